@@ -21,3 +21,6 @@ A photo too large for JSON, or an offer from a spool, can take no mark either. I
 
 **A second reader finds the argument too wide.** The new bridge must indeed publish the reading. But a broker sends it again under its first packet id, with the DUP flag. If both bridges put that id in the stream, the rescue could leave out
 the second copy at the heal. That is in doubt only for equal readings at a broker that may have used the id again meanwhile. Only there can no system do better.
+
+**Tried: a mark on every update at such a broker.** It is one line, and the test then passes. But it loses readings. In a model, five tips were published, the session began again, and a bridge was sent five more and died.
+The next one took those for the first five. It also adds an `ahead` field to every reading. The salt must come first: a few random bits in each subscription's identifier, which come back with each copy. Neither that nor the rescue's part was built.

@@ -13,6 +13,6 @@ A load that changes the topics, kills the bridge and restarts the broker every f
 
 **Fix.** A queue's new subscriptions and the end of its old ones [go in one write](../one-session-and-one-barrier.md). New filters are first tried on another connection, so a refusal ends nothing.
 
-**What is left.** A reading that the broker takes between the two requests has two copies. We argued that they look like two equal readings. A second reader rejects that, so it is [an open bug](reading-in-a-switch-comes-twice.md).
+**What is left.** A reading that the broker takes between the two requests has two copies. We argued that they look like two equal readings. A second reader rejects that, so it has [an entry of its own](reading-in-a-switch-comes-twice.md).
 
 **Cost.** One more connection for each change.

@@ -128,7 +128,6 @@ func TestAChangeThatTheBrokerRefusesLeavesTheTopicsAsTheyWere(t *testing.T) {
 	s.expectOnce("b", 5)
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/reading-in-a-switch-comes-twice.md.
 func TestAReadingInTheMiddleOfASwitchComesOnce(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
@@ -150,6 +149,6 @@ func TestAReadingInTheMiddleOfASwitchComesOnce(t *testing.T) {
 	release()
 	bridge.await("subscribed")
 	if s.broker.send("g/1", 2, 2); s.repeats("g/1", 2) > 0 {
-		t.Skip("a known issue: it came twice")
+		t.Error("it came twice")
 	}
 }

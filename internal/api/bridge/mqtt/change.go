@@ -49,6 +49,9 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 			ch.connections = append(ch.connections, c)
 		}
 	}
+	if ch.isFreshSwitch(earlier) {
+		ch.plan.switchFrom(earlier.Topics)
+	}
 	t.cutOff.Store(false)
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -62,6 +65,13 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 	}
 	<-running.Done()
 	return true, context.Cause(running)
+}
+
+// isFreshSwitch reports that these connections are the first since the topics changed, and can hold both the old and the new ones.
+func (ch *change) isFreshSwitch(earlier record) bool {
+	hasUrgent := slices.ContainsFunc(ch.connections, func(c *connection) bool { return c.isOwn && c.urgent })
+	return !earlier.Topics.equal(ch.plan.topics) && ch.plan.record.Before != nil && (hasUrgent || len(earlier.Topics.Urgent) == 0) &&
+		slices.ContainsFunc(ch.connections, func(c *connection) bool { return c.isOwn && !c.urgent && c.SessionPresent && c.hasSubscriptionIDs() })
 }
 
 // connect gives nil for a queue that is opened only in case something waits in it, and that the broker does not allow.
@@ -119,7 +129,7 @@ func (ch *change) resumeUnconnected(ctx context.Context) {
 
 // make drains, switches, and then sees the earlier messages out. earlier is the record as it was found.
 func (ch *change) make(ctx context.Context, earlier record) error {
-	// A message that comes while a topic moves can be published twice, so no answer should then be behind a backlog.
+	// A bridge that ends while a topic moves leaves it in both queues, so no answer should then be behind a backlog.
 	if !ch.isOpen.Load() {
 		ch.Notice("the topics have changed: first reading what waits under the earlier ones")
 		ch.awaitEmptyPipes(ctx)
@@ -153,7 +163,7 @@ func (ch *change) make(ctx context.Context, earlier record) error {
 	return errNextChange
 }
 
-// subscribe makes new subscriptions before old ones end, so that no message falls between them. Each queue's
+// subscribe makes new subscriptions before old ones end, so that no message falls between them. Unless a topic moves, each queue's
 // requests go in one write, which the broker reads whole even if this bridge is then killed.
 func (ch *change) subscribe(ctx context.Context, earlier record) error {
 	var had []string // filters whose retained messages have been published
@@ -164,19 +174,12 @@ func (ch *change) subscribe(ctx context.Context, earlier record) error {
 		}
 	}
 	moves := !ch.isOpen.Load()
-	for _, c := range ch.connections {
-		requests := c.subscribingAll(had)
-		if !moves || !c.urgent || !c.isOwn {
-			requests = append(requests, c.unsubscribingOthers(ch.plan.filters)...)
-		}
-		if err := c.write(requests...); err != nil {
+	for _, b := range ch.batches(had, moves) {
+		if err := b.write(b.list...); err != nil {
 			return err
-		} else if moves && !c.roundTrip(ctx) {
+		} else if moves && !b.roundTrip(ctx) {
 			return context.Cause(ctx)
 		}
-	}
-	if first := ch.connections[0]; moves && !first.roundTrip(ctx, first.unsubscribingOthers(ch.plan.filters)...) {
-		return context.Cause(ctx)
 	}
 	for _, c := range ch.connections {
 		for _, s := range c.wanted {
@@ -202,18 +205,50 @@ func checkGrant(filter string, answer *packets.Suback) error {
 	return nil
 }
 
-func (c *connection) subscribingAll(had []string) (requests []io.WriterTo) {
-	for _, s := range c.wanted {
-		options := packets.SubOptions{Topic: s.Filter, QoS: 1, RetainHandling: retainedOnlyIfNew}
-		if coveredByAny(had, s.Filter) {
-			options.RetainHandling = neverRetained
+// batch is one write.
+type batch struct {
+	*connection
+	list []io.WriterTo
+}
+
+// batches has one for each connection, unless the queues must keep step.
+func (ch *change) batches(had []string, inStep bool) (all []batch) {
+	add := func(c *connection, list ...io.WriterTo) {
+		for i := len(all) - 1; i >= 0 && (!inStep || i == len(all)-1); i-- {
+			if all[i].connection == c {
+				all[i].list = append(all[i].list, list...)
+				return
+			}
 		}
-		request := c.subscribing(options)
-		if requests = append(requests, request); c.hasSubscriptionIDs() {
-			request.Properties.SubscriptionIdentifier = new(s.id())
+		all = append(all, batch{c, list})
+	}
+	subscribe := func(requests []request, isInterim bool) {
+		for _, r := range requests {
+			c := ch.connections[slices.IndexFunc(ch.connections, func(c *connection) bool { return c.isOwn && c.urgent == r.urgent })]
+			if add(c, c.requesting(r, had)); isInterim {
+				c.interim.Add(1)
+			}
 		}
 	}
-	return requests
+	before, after := ch.plan.steps(ch.connections[0].hasSubscriptionIDs())
+	subscribe(before, after != nil)
+	for _, c := range slices.Backward(ch.connections) {
+		add(c, c.unsubscribingOthers(ch.plan.filters)...)
+	}
+	subscribe(after, false)
+	return all
+}
+
+func (c *connection) requesting(r request, had []string) *packets.Subscribe {
+	options := packets.SubOptions{Topic: r.Filter, QoS: 1, RetainHandling: retainedOnlyIfNew}
+	if r.isRepeat || coveredByAny(had, r.Filter) {
+		options.RetainHandling = neverRetained
+	}
+	packet := c.subscribing(options)
+	if c.hasSubscriptionIDs() {
+		packet.Properties.SubscriptionIdentifier = &r.id
+	}
+	return packet
 }
 
 func (c *connection) unsubscribingOthers(filters []string) []io.WriterTo {

@@ -40,6 +40,8 @@ type connection struct {
 	clock   arrivalClock
 	wanted  []subscription
 	answers chan *packets.Suback
+	// interim counts the answers that come before those to wanted.
+	interim atomic.Int64
 	strays  map[int]bool // the identifiers of subscriptions that it has tried to end
 	drops   dropWatch
 	// arrivals counts those above QoS 0.
@@ -166,6 +168,9 @@ func (c *connection) readAll(ctx context.Context) error {
 		case *arrival:
 			c.arrive(ctx, packet)
 		case *packets.Suback:
+			if c.interim.Add(-1) >= 0 {
+				continue
+			}
 			select {
 			case c.answers <- packet:
 			default: // nobody waits for it
@@ -229,7 +234,7 @@ func (c *connection) source() source {
 // judge makes an update of a message, or one that is marked as accepted if it is left out.
 func (r *run) judge(p *plan, a *arrival, from source) *bridge.Message {
 	m := new(bridge.Message)
-	if m.Accepted = ownTopic.MatchString(a.topic) || !p.owns(a, from); m.Accepted {
+	if m.Accepted = ownTopic.MatchString(a.topic) || p.isSecondCopy(a, from.urgent) || !p.owns(a, from); m.Accepted {
 		return m
 	}
 	body := envelope(a.topic, a.payload)

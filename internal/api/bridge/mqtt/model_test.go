@@ -48,6 +48,36 @@ func (b *modelBroker) publish(topic, payload string) {
 	}
 }
 
+// subscribe follows a plan. It asks before each request that changes anything, and stops at a no.
+func (b *modelBroker) subscribe(p *plan, goesOn func() bool) {
+	before, after := p.steps(true)
+	for _, urgent := range []bool{false, true} {
+		for _, filter := range p.filters {
+			if end := (request{subscription: subscription{Filter: filter}, urgent: urgent}); !slices.ContainsFunc(p.requests(true), end.replaces) {
+				before = append(before, end)
+			}
+		}
+	}
+	for _, r := range append(before, after...) {
+		ids := b.sessions[1].ids
+		if r.urgent {
+			ids = b.sessions[0].ids
+		}
+		if ids[r.Filter] != r.id && !goesOn() {
+			return
+		} else if ids[r.Filter] = r.id; r.id == 0 {
+			delete(ids, r.Filter)
+		}
+	}
+}
+
+func (b *modelBroker) subscriptionsTo(topic string) (count int) {
+	for _, s := range b.sessions {
+		count += len(overlapping(slices.Collect(maps.Keys(s.ids)), topic))
+	}
+	return count
+}
+
 // send returns nil if the session has nothing that it may send.
 func (b *modelBroker) send(s *modelSession) *arrival {
 	if s.sent == len(s.queue) || s.sent == b.window {

@@ -43,8 +43,10 @@ func (s subscription) equal(other subscription) bool {
 
 // id is even. The third release's are odd.
 func (s subscription) id() int {
-	return int(xxhash.Sum64String(fmt.Sprintf("%q%q%s", s.Filter, s.Yields, s.Cession))%(1<<27-1)+1) << 1
+	return evenID(xxhash.Sum64String(fmt.Sprintf("%q%q%s", s.Filter, s.Yields, s.Cession)))
 }
+
+func evenID(hash uint64) int { return int(hash%(1<<27-1)+1) << 1 }
 
 // subscriptions lists those of the urgent or the ordinary queue. Made in this order, the urgent queue's first, none
 // yields to one that is not yet there.
@@ -88,7 +90,8 @@ type plan struct {
 	oldTags  oldTags
 	filters  []string // that may be in force
 	// isGuess says that no record told under which topics the broker took what waits.
-	isGuess bool
+	isGuess   bool
+	switching *topicSwitch // nil unless this plan's connections make one
 }
 
 func newPlan(r record) *plan {
@@ -96,6 +99,7 @@ func newPlan(r record) *plan {
 	for _, s := range r.Before {
 		all = append(all, s.Topics.everySubscription()...)
 	}
+	p.learnSteps()
 	p.record.remember(all)
 	for _, s := range p.record.Past {
 		p.meanings[s.id()], p.filters = append(p.meanings[s.id()], s), append(p.filters, s.Filter)

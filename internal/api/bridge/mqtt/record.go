@@ -30,6 +30,8 @@ type record struct {
 	Topics topics `json:"topics"`
 	// Before is set from a change of topics until all that the broker took under the earlier ones is published.
 	Before []stage `json:"before,omitzero"`
+	// Changes counts the changes of topics, so that the identifiers of one switch are not those of another.
+	Changes uint64 `json:"changes,omitzero"`
 	// Past gives the meaning of identifiers that may still be on messages, and the filters that may still be in force.
 	Past []subscription `json:"past"`
 	// Term and Post are those of the post at which its latest run published.
@@ -93,6 +95,7 @@ func (r *record) turnTo(t topics) {
 		return
 	} else if len(r.Topics.all()) > 0 {
 		r.follow(*r)
+		r.Changes++
 	}
 	r.Topics = t
 	r.remember(t.everySubscription())

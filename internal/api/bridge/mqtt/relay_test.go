@@ -28,6 +28,7 @@ type relay struct {
 	// leeway counts the repeats that MQTT leaves no way to avoid.
 	leeway    int
 	forgotten [2]*arrival
+	changing  bool // the broker has only a part of a switch
 }
 
 type relayLink struct {
@@ -38,6 +39,12 @@ type relayLink struct {
 }
 
 var sensorTopics = []string{"site/orders/1", "site/gauge/1", "site/gauge/alarm"}
+
+// Each of these asks for all of sensorTopics.
+var topicChoices = []string{
+	"site/#", "| site/#", "site/# | site/orders/#", "site/# | +/+/alarm site/orders/#",
+	"+/+/1 site/gauge/#", "+/+/1 site/gauge/# site/gauge/1 | +/+/alarm site/gauge/alarm",
+}
 
 func newRelay(trial *bridgetest.Trial) *relay {
 	r, draw := &relay{Trial: trial, sent: map[string]int{}, notes: [2]shelved{{}, {}}, folders: 1}, trial.Random.IntN
@@ -52,7 +59,9 @@ func (r *relay) sense() {
 	if r.sent[topic]++; r.numbered {
 		payload = fmt.Sprint(r.sent[topic])
 	}
-	r.broker.publish(topic, payload)
+	if r.broker.publish(topic, payload); r.changing { // see journal/bugs/switch-that-is-cut-short-repeats.md
+		r.leeway += min(r.broker.subscriptionsTo(topic)-1, 4)
+	}
 }
 
 func (r *relay) begin(t topics) {
@@ -63,18 +72,29 @@ func (r *relay) begin(t topics) {
 	r.sender = newSender(r.Disk, r.Post, fmt.Sprint("folder", folder))
 	r.survey()
 	saved, _ := r.Adopt()
-	r.record.Before = nil
+	earlier := r.record.Topics
+	if !earlier.equal(t) {
+		r.record.Before = nil // this model has no barrier to wait for
+	}
 	r.record.turnTo(t)
 	r.plan = newPlan(r.record)
+	r.plan.switchFrom(earlier)
 	for i := range r.links {
 		its := slices.DeleteFunc(slices.Clone(saved), func(m *bridge.Message) bool { return !m.IsAtBroker() || m.Delivery.Session != fmt.Sprint(i) })
 		r.links[i].deliveries = newDeliveries(fmt.Sprint(i), r.Outbox, uint64(folder), its)
 		r.reconnect(i)
-		clear(r.broker.sessions[i].ids)
-		for _, s := range t.subscriptions(i == 0, true) {
-			r.broker.sessions[i].ids[s.Filter] = s.id()
-		}
 	}
+	r.broker.subscribe(r.plan, func() bool {
+		if len(earlier.all()) == 0 { // nothing is promised before the first subscriptions
+			return true
+		} else if r.changing && r.Seed%3 == 2 && r.Random.IntN(5) == 0 {
+			r.sense()
+		}
+		isAlive := r.Step()
+		r.changing = r.changing || isAlive
+		return isAlive
+	})
+	r.changing = r.changing && r.Dead
 	govern(r.Outbox, map[string]*deliveries{"0": r.links[0].deliveries, "1": r.links[1].deliveries}, func(m *bridge.Message) string { return m.Delivery.Session })
 }
 
@@ -149,6 +169,7 @@ func (r *relay) play() {
 		case choice < 8:
 			r.sense()
 		case choice < 9:
+			r.plan = newPlan(r.record)
 			r.reconnect(link)
 		case choice < 11 && r.links[link].busy:
 			r.links[link].stall()
@@ -243,16 +264,11 @@ func TestEqualReadingsGoOnceWhileFoldersTakeTurns(t *testing.T) { passOn(t, 3, f
 func TestReadingsKeepTheirOrderWhileFoldersTakeTurns(t *testing.T) { passOn(t, 3, true) }
 
 func TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange(t *testing.T) {
-	// Each of these asks for all of sensorTopics.
-	choices := []string{
-		"site/#", "| site/#", "site/# | site/orders/#", "site/# | +/+/alarm site/orders/#",
-		"+/+/1 site/gauge/#", "+/+/1 site/gauge/# site/gauge/1 | +/+/alarm site/gauge/alarm",
-	}
 	t.Parallel()
 	bridgetest.AtEachStep(t, func(trial *bridgetest.Trial) {
 		r := newRelay(trial)
 		r.room *= int(r.Seed % 2)
-		choose := func() topics { return topicsOf(choices[r.Random.IntN(len(choices))]) }
+		choose := func() topics { return topicsOf(topicChoices[r.Random.IntN(len(topicChoices))]) }
 		for range 4 {
 			r.begin(choose())
 			r.play()
