@@ -3,21 +3,18 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 31
+## Open: 27
 
 | Kind | Bug |
 | --- | --- |
-| loss | [An earlier release's roster cannot vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
-| loss | [A refilled log passes for the old one if only its middle differs](refilled-log-is-known-only-by-its-ends.md) |
-| loss | [A tablet sheds on one proof when the second copy is slow, though the site has room for it](slow-second-copy-is-not-awaited.md) |
+| loss | [Revoking a post with an earlier release's roster forgets late tablets that were never heard](unheard-tablet-of-a-roster-with-no-census.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
-| wrong | [The readings behind one whose confirmation was lost can come twice too](followers-of-a-forgotten-reading-come-twice.md) |
 | wrong | [`cot-out` takes back an honest event that a thief had recovered, while its holders are away](honest-event-that-a-thief-recovered-is-taken-back.md) |
 | wrong | [A takeover repeats readings of which the broker can keep no note](read-only-broker-repeats-at-a-takeover.md) |
 | wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
-| wrong | [A reading that comes in the middle of a switch of topics is published twice](reading-in-a-switch-comes-twice.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
+| wrong | [A switch of topics can repeat readings if it is cut short, or they are equal](switch-that-is-cut-short-repeats.md) |
 | wrong | [A revoked thief's alarm stays in ATAK once its node has forgotten his term](thiefs-alarm-stays-once-its-term-is-forgotten.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
@@ -34,7 +31,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
-| promise | [A tablet can take over three minutes to fetch its share of old history](share-moves-slowly-over-lossy-links.md) |
 | promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
@@ -52,7 +48,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 611
+## Fixed: 617
 
 | Kind | Bug |
 | --- | --- |
@@ -103,6 +99,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
 | loss | [An event with a zone of +24:00 could not be saved](odd-zone-spoils-a-spool-record.md) |
 | loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
+| loss | [An earlier release's roster could not vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
 | loss | [An older release opened a newer log, and wrote over it](older-release-overwrites-a-newer-log.md) |
 | loss | [One flipped bit in the only copy lost the rest of its block](one-flipped-bit-loses-a-block-of-readings.md) |
 | loss | [A `cot-in` could take its own update for another bridge's copy of an equal event](own-update-cancels-an-equal-group-event.md) |
@@ -120,6 +117,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Read errors at a start made a node erase or set aside its log](read-error-at-start-deletes-a-branch.md) |
 | loss | [A read-only card gave up all its segments, and deleted them once mended](read-only-card-trims-everything.md) |
 | loss | [A rebuilt post did not list members that it learnt of later](rebuilt-post-lists-no-late-members.md) |
+| loss | [A refilled log passes for the old one if only its middle differs](refilled-log-is-known-only-by-its-ends.md) |
 | loss | [After 19 replugs of a network card no multicast event came](replugged-cable-ends-multicast.md) |
 | loss | [`republish` after a restart ended the warning, and admitted nothing](republish-after-a-night-off-ends-the-warning.md) |
 | loss | [`republish` after an upgrade ended the warning, and admitted nothing](republish-after-an-upgrade-ends-the-warning.md) |
@@ -145,6 +143,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A warning of more withheld updates ended with a restart](second-warning-ends-with-a-night-off.md) |
 | loss | [A limit on messages that the broker does not announce broke every connection](size-limit-breaks-every-connection.md) |
 | loss | [A deletion that waited behind a stalled sync took the last copy](slow-card-sheds-on-an-old-proof.md) |
+| loss | [A tablet shed on one proof when the second copy was slow, though the site had room for it](slow-second-copy-is-not-awaited.md) |
 | loss | [A small tablet deleted the last copy of a branch on the post's old word](small-tablet-deletes-the-last-copy-of-a-branch.md) |
 | loss | [What a post accepted after an upgrade was not owed, if the split was older](split-across-an-upgrade-leaves-no-debt.md) |
 | loss | [A split from before the first update left no debt across an upgrade](split-before-the-first-update-leaves-no-debt.md) |
@@ -271,6 +270,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`publish --follow` repeated a log that was saved with a backup](follow-repeats-a-log-that-is-saved-with-a-backup.md) |
 | wrong | [`publish --follow` published old files again from the tenth of a day on](follow-repeats-files-from-the-tenth.md) |
 | wrong | [`publish --follow` published a linked log over and over](follow-through-a-link-repeats-for-ever.md) |
+| wrong | [The readings behind one whose confirmation was lost can come twice too](followers-of-a-forgotten-reading-come-twice.md) |
 | wrong | [`promote --forget-keys` did nothing while a hole was filling, and said that it had](forget-keys-does-nothing-while-history-comes.md) |
 | wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
 | wrong | [A post that hung for 45 s passed on real processes](frozen-post-passes-in-cluster.md) |
@@ -358,6 +358,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`read` and `export` exited 0 on a record that lacked its end](read-is-silent-about-a-missing-end.md) |
 | wrong | [A tablet that could not write counted as a witness](read-only-tablet-counts-as-a-witness.md) |
 | wrong | [`read` followed a void term of the shared key](read-stops-at-a-void-term-on-an-upgraded-site.md) |
+| wrong | [A reading that comes in the middle of a switch of topics is published twice](reading-in-a-switch-comes-twice.md) |
 | wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
@@ -630,6 +631,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
 | promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
 | promise | [A shaped link is left idle on a busy machine, and the site gets just under 85%](shaped-link-is-left-idle.md) |
+| promise | [A tablet could take over three minutes to fetch its share of old history](share-moves-slowly-over-lossy-links.md) |
 | promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
 | promise | [A wiped tablet jumped the last of its backlog, and vouched without it](short-jump-leaves-a-witness-with-a-gap.md) |
 | promise | [A full key stick left members with no keys](site-add-on-a-full-stick-leaves-members-without-keys.md) |
