@@ -113,6 +113,10 @@ func (n *Node) step(now time.Duration) {
 	counted := n.core.Counters()
 	n.load.Note(now, counted.FramesSent+counted.FramesReceived+n.bytesRead>>10)
 
+	if _, ended := n.core.Uplink().Ended(); ended != n.reportsEnded {
+		n.reportsEnded = ended
+		n.reportEnded.fire()
+	}
 	log := n.core.Ledger()
 	if seen := (progress{log.Delivered(), log.MarkedPackets(), log.UrgentNews(), log.Epoch(), log.Revision(), log.Informed(), log.Listens()}); seen != n.seen {
 		n.seen = seen

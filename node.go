@@ -51,21 +51,23 @@ type Node struct {
 	readers readerQueues
 
 	// mu is the node's loop: whichever goroutine has an input takes it, and does the work itself.
-	mu        sync.Mutex
-	core      *core.Node // nil once closed
-	radio     radio.Driver
-	roster    []site.Member // empty on a tablet
-	armed     time.Duration // when the alarm will ring
-	restUntil time.Duration // of the ledger's timers
-	intake    publish.Intake
-	tally     overview.Tally
-	load      threads.Load
-	bytesRead uint64
-	seen      progress
-	changed   signal // fires when seen does
-	toldSaved signal // see awaitTold
-	second    signal // fires at secondAt
-	secondAt  time.Duration
+	mu           sync.Mutex
+	core         *core.Node // nil once closed
+	radio        radio.Driver
+	roster       []site.Member // empty on a tablet
+	armed        time.Duration // when the alarm will ring
+	restUntil    time.Duration // of the ledger's timers
+	intake       publish.Intake
+	tally        overview.Tally
+	load         threads.Load
+	bytesRead    uint64
+	seen         progress
+	changed      signal // fires when seen does
+	reportEnded  signal // fires when reportsEnded changes
+	reportsEnded uint64
+	toldSaved    signal // see awaitTold
+	second       signal // fires at secondAt
+	secondAt     time.Duration
 }
 
 // Start opens the node's folder and joins the mesh. It does not wait for links.
@@ -114,7 +116,7 @@ func (n *Node) open(config Config) (err error) {
 			InMemory: vfs.InMemory(filepath.Join(config.Dir, site.LogFolder)) && os.Getenv(vfs.InMemoryVariable) != "1",
 		},
 		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
-		PostWait: n.postWait, Room: n.room, Build: build.Version(),
+		PostWait: n.postWait, Room: n.room, Build: build.Version(), AllowReports: config.AllowReports || n.identity.IsPost() && n.identity.Post.Reports,
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", config.Dir, err)

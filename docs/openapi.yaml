@@ -132,6 +132,39 @@ paths:
         "429": {$ref: "#/components/responses/Problem"}
         "400": {$ref: "#/components/responses/BadRequest"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/outbox:
+    post:
+      operationId: send
+      summary: Queue a crew's report on any node, for the post to publish.
+      parameters:
+        - $ref: "#/components/parameters/urgent"
+        - {name: subject, in: query, schema: {type: string}, description: What the report is about. It is put under crews/NAME/.}
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": {description: It is synced on this node., content: {application/json: {schema: {$ref: "#/components/schemas/ReportStatus"}}}}
+        "413": {$ref: "#/components/responses/Outcome"}
+        "503": {$ref: "#/components/responses/Outcome"}
+        "507": {$ref: "#/components/responses/Outcome"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: outbox
+      summary: List the reports that still wait at this node.
+      responses:
+        "200": {description: The urgent ones come first., content: {application/json: {schema: {$ref: "#/components/schemas/Outbox"}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/outbox/{id}:
+    get:
+      operationId: awaitReport
+      summary: Wait up to 2 s for a report to be accepted or replaced.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: How it stands., content: {application/json: {schema: {$ref: "#/components/schemas/ReportStatus"}}}}
+        "404": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/published:
     get:
       operationId: published
@@ -371,6 +404,27 @@ components:
         kind: {type: string, enum: [whole, exact, reset]}
         cursor: {$ref: "#/components/schemas/Cursor"}
         partial: {type: boolean}
+    ReportStatus:
+      description: ReportStatus describes a report that this node has queued.
+      type: object
+      required: [id, status, bytes, since]
+      properties:
+        id: {type: string}
+        status: {type: string, enum: [queued, accepted, replaced]}
+        seq: {type: integer, format: int64}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        subject: {type: string}
+        urgent: {type: boolean}
+        bytes: {type: integer}
+        since: {type: string, format: date-time}
+        reason: {type: string, description: Why it still waits.}
+    Outbox:
+      description: Outbox is what a node has yet to see in the stream.
+      type: object
+      required: [waiting]
+      properties:
+        waiting: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
+        damaged: {type: array, items: {type: string}, description: The files of reports that the disk has spoilt.}
     Published:
       description: Published lists some of one publisher's accepted updates, in order.
       type: object

@@ -62,7 +62,9 @@ func (f *clusterFlags) readScenario(cmd *cobra.Command, path string) (err error)
 	if _, err := baseline.Find(f.Policy); err != nil {
 		return err
 	}
-	f.Scenario, err = f.run.readScenario(cmd, path)
+	if f.Scenario, err = f.run.readScenario(cmd, path); err == nil && len(f.Scenario.Reports) > 0 {
+		return fmt.Errorf("%s has reports, which only `tidecast sim` sends", path)
+	}
 	return err
 }
 

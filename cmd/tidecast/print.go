@@ -40,7 +40,7 @@ func printer(cmd *cobra.Command, out *output, asJSON bool) func([]tidecast.Updat
 			if line = line[:0]; terminal && u.Urgent {
 				line = append(line, "URGENT: "...)
 			}
-			if terminal && !isPlainText(u.Body) {
+			if u.Body = u.Attributed(); terminal && !isPlainText(u.Body) {
 				line = strconv.AppendQuote(line, string(u.Body)) // an update must not drive the terminal
 			} else {
 				line = append(line, u.Body...)

@@ -58,7 +58,7 @@ func printStored(out io.Writer, u tidecast.Update, asJSON bool) error {
 		_, err := out.Write(jsonLine(apiwire.NewUpdate(u)))
 		return err
 	}
-	when, text := "-", string(u.Body)
+	when, text := "-", string(u.Attributed())
 	if !u.Time.IsZero() {
 		when = u.Time.UTC().Format(timeLayout)
 	}

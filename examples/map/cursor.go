@@ -58,6 +58,7 @@ type update struct {
 	Text   string    `json:"text"`
 	Bytes  []byte    `json:"base64,omitzero"` // in place of Text, if that is not UTF-8
 	Urgent bool      `json:"urgent"`
+	Sender string    `json:"sender,omitzero"`
 	Time   time.Time `json:"time,omitzero"`
 	// A recovered update comes late, from a stranded branch. Origin is the cursor that it had there.
 	Recovered bool   `json:"recovered"`
@@ -79,4 +80,11 @@ func (u update) carrier() (p place) {
 	return p
 }
 
-func (u update) text() string { return u.Text + legible(u.Bytes) }
+// text quotes a crew's report, which is then shown as words, and can neither pass for an order nor move the post's markers.
+func (u update) text() string {
+	text := u.Text + legible(u.Bytes)
+	if u.Sender != "" {
+		return "From the crew " + strconv.Quote(u.Sender) + ": " + strconv.Quote(text)
+	}
+	return text
+}

@@ -62,7 +62,7 @@ func AppendDelivery(out []byte, u tidecast.Update) []byte {
 		out[flags] |= timeFlag
 		out = binary.BigEndian.AppendUint64(out, uint64(u.Time.UnixMilli()))
 	}
-	return AppendFrame(out, u.Body)
+	return AppendFrame(out, u.Attributed())
 }
 
 // AppendLabelledDelivery is AppendDelivery for a reader that has sent LabelsHeader.
@@ -72,6 +72,7 @@ func AppendLabelledDelivery(out []byte, u tidecast.Update) []byte {
 		return AppendDelivery(out, u)
 	}
 	u.Body, _ = label.Prefix(u.Body) // it came out of a packet
+	u.Sender = ""                    // the label has it
 	flags, out := len(out), AppendDelivery(out, u)
 	out[flags] |= labelFlag
 	return out

@@ -13,7 +13,7 @@ import (
 const readBackPatience = 10 * time.Second
 
 // ReadBack gives see the updates after a place and up to a number, while it returns true. It passes over what the node
-// cannot give. It returns the place that it has reached, and reports whether see has had them all.
+// cannot give, and crews' reports, which no bridge has published. It returns the place that it has reached, and reports whether see has had them all.
 func ReadBack(ctx context.Context, node *client.Client, after tidecast.Cursor, last uint64, see func(tidecast.Update) bool) (_ tidecast.Cursor, whole bool) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -23,7 +23,7 @@ func ReadBack(ctx context.Context, node *client.Client, after tidecast.Cursor, l
 	for whole = true; ctx.Err() == nil && (after.Seq < last || after.Seq > last && after.Term.Count > 0); {
 		err := node.Subscribe(ctx, after, func(updates []tidecast.Update) error {
 			for _, u := range updates {
-				if after, whole = u.Cursor, whole && u.Cursor.Seq <= after.Seq+1; !see(u) || after.Seq >= last {
+				if after, whole = u.Cursor, whole && u.Cursor.Seq <= after.Seq+1; u.Sender == "" && !see(u) || after.Seq >= last {
 					stop()
 					return ctx.Err()
 				}

@@ -26,6 +26,7 @@ var schemaTypes = map[string]any{
 	"Outcome": apiwire.Outcome{}, "Problem": apiwire.Problem{}, "Update": apiwire.Update{}, "StateEvent": apiwire.StateEvent{},
 	"Published": apiwire.Published{}, "Challenge": apiwire.Challenge{}, "Lease": apiwire.Lease{},
 	"Status": tidecast.Status{}, "Overview": tidecast.Overview{}, "Tenure": tidecast.Tenure{}, "Member": tidecast.Member{},
+	"Outbox": tidecast.Outbox{}, "ReportStatus": tidecast.ReportStatus{},
 }
 
 // loadOpenAPI also gives the file's operations by their routes, as in "GET /v1/status".

@@ -100,8 +100,10 @@ func refusal(err error) (code int, _ tidecast.Outcome) {
 	}
 	outcome := tidecast.Outcome{Verdict: tidecast.Refused, Reason: err.Error()}
 	switch {
-	case errors.Is(err, errTooLarge) || errors.Is(err, apiwire.ErrTooLong) || errors.Is(err, tidecast.ErrValueTooLong):
+	case errors.Is(err, errTooLarge) || errors.Is(err, apiwire.ErrTooLong) || errors.Is(err, tidecast.ErrValueTooLong) || errors.Is(err, tidecast.ErrReportTooLong):
 		return http.StatusRequestEntityTooLarge, outcome
+	case errors.Is(err, tidecast.ErrOutboxFull) || errors.Is(err, tidecast.ErrReportUnsaved):
+		return http.StatusInsufficientStorage, outcome
 	case errors.Is(err, errBusy) || errors.Is(err, errStalled):
 		outcome.RetryAfter = time.Second
 		return http.StatusServiceUnavailable, outcome

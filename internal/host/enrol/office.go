@@ -29,6 +29,7 @@ type authorityContent struct {
 	MeshSecret   key32     `json:"mesh_secret"`
 	Members      []byte    `json:"members"`
 	Revoked      []site.ID `json:"revoked"`
+	Reports      bool      `json:"reports,omitempty"`
 }
 
 // Office is a site's folder: the authority's file, and beside it a folder for each member.
@@ -186,7 +187,7 @@ func (o Office) Authority() (*site.Authority, error) {
 		shared = ed25519.NewKeyFromSeed(content.SharedSecret[:]).Public().(ed25519.PublicKey)
 	}
 	return site.Restore(site.Record{
-		SiteSeed: content.SiteSecret, MeshSecret: content.MeshSecret, SharedKey: shared, Members: content.Members, Revoked: content.Revoked,
+		SiteSeed: content.SiteSecret, MeshSecret: content.MeshSecret, SharedKey: shared, Members: content.Members, Revoked: content.Revoked, Reports: content.Reports,
 	})
 }
 
@@ -218,7 +219,7 @@ func (o Office) locked(work func() error) error {
 func (o Office) save(a *site.Authority) error {
 	r := a.Record()
 	err := writeKeyFile(string(o), AuthorityFile, authorityContent{
-		SiteSecret: r.SiteSeed, MeshSecret: r.MeshSecret, SharedKey: optionalKey(r.SharedKey), Members: r.Members, Revoked: r.Revoked,
+		SiteSecret: r.SiteSeed, MeshSecret: r.MeshSecret, SharedKey: optionalKey(r.SharedKey), Members: r.Members, Revoked: r.Revoked, Reports: r.Reports,
 	})
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 
 // findCopies marks, by index, the updates that a member's disk holds, or must hold since nothing can have taken them.
 func (i *island) findCopies() []bool {
-	present, excused := make([]bool, len(i.stream.updates)), make([]bool, len(i.stream.updates))
+	present, excused := make([]bool, i.stream.count()), make([]bool, i.stream.count())
 	rows := map[int][]record.Copy{}
 	for _, row := range i.run.Copies {
 		rows[row.Node] = append(rows[row.Node], row)

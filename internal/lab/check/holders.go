@@ -116,7 +116,7 @@ func (i *island) outlasts(u *update, gone, latest []time.Duration) bool {
 // deliveredHere marks, by index, the updates that a member has delivered and still stores. Damaged
 // disks count in threes, since the damage falls at random places.
 func (i *island) deliveredHere() []bool {
-	delivered := make([]bool, len(i.stream.updates))
+	delivered := make([]bool, i.stream.count())
 	for _, l := range i.lines {
 		var length uint64
 		var damaged []uint64

@@ -30,7 +30,7 @@ type identifier struct {
 // identifyContents finds the update behind each delivery.
 func (j *judge) identifyContents() {
 	s := identifier{stream: &j.stream, withHash: map[uint64][]*update{}, origins: map[place]*update{}}
-	for _, u := range s.updates {
+	for _, u := range s.all() {
 		s.withHash[u.Hash] = append(s.withHash[u.Hash], u)
 	}
 	for _, content := range j.run.Contents {

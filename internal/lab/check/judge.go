@@ -112,6 +112,9 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	result.Promises.Prefix = j.report("prefix", j.prefix())
 	result.Promises.Eventual = j.report("eventual", overdue)
 	result.Promises.Admission = j.report("admission", j.admission(j.speed()))
+	if len(j.stream.reports) > 0 {
+		result.Promises.Reports, result.Reports = j.report("reports", j.reports()), j.reportFigures()
+	}
 	result.Churn = j.churn()
 	result.Timeline = j.timeline()
 	j.wholeRunFigures()

@@ -21,7 +21,7 @@ func (j *judge) lineOf(v view) *line {
 			return l
 		}
 	}
-	l := &line{stretches: v.stretches, bytes: []int64{0}, seqOf: make([]uint64, len(j.stream.updates))}
+	l := &line{stretches: v.stretches, bytes: []int64{0}, seqOf: make([]uint64, j.stream.count())}
 	j.lines = append(j.lines, l)
 	for _, s := range v.stretches {
 		if !s.unrecorded && j.splices(l, s) {

@@ -19,6 +19,7 @@ type Result struct {
 	Promises          Promises `json:"promises"`
 	Settled           *Settled `json:"settled"`
 	Churn             *Churn   `json:"churn"`
+	Reports           *Reports `json:"reports,omitempty"`
 	Unserved          []int    `json:"unserved"` // tablets that run at the end, and have none of the updates
 	FramesPerDelivery *float64 `json:"frames_per_delivery"`
 	WastedDataShare   *float64 `json:"wasted_data_share"`
@@ -55,6 +56,8 @@ type Promises struct {
 	Admission *bool `json:"admission"`
 	Rate      *bool `json:"rate"`
 	Delay     *bool `json:"delay"`
+	// Reports is left out where no tablet sends any.
+	Reports *bool `json:"reports,omitempty"`
 }
 
 // Settled is a stretch of judged time. Its cut, bound, rate and share are those of its worst window.
@@ -193,10 +196,14 @@ type Verdict struct {
 
 // List returns the promises in their usual order.
 func (p Promises) List() []Verdict {
-	return []Verdict{
+	list := []Verdict{
 		{"durable", p.Durable}, {"prefix", p.Prefix}, {"eventual", p.Eventual},
 		{"admission", p.Admission}, {"rate", p.Rate}, {"delay", p.Delay},
 	}
+	if p.Reports != nil {
+		list = append(list, Verdict{"reports", p.Reports})
+	}
+	return list
 }
 
 // Word is the verdict as people read it.

@@ -34,6 +34,9 @@ func (j *judge) readStates() {
 	for _, label := range j.run.Labels {
 		labels[label.Update] = label
 	}
+	for _, r := range j.stream.reports {
+		labels[r.ID] = record.Label{Subject: r.sent.Subject}
+	}
 	for _, stamp := range j.run.Stamps {
 		stamps[place{stamp.Term, stamp.Seq}] = stamp.Time
 	}

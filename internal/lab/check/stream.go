@@ -12,10 +12,12 @@ import (
 // stream is what the publisher sent and got back, and what was delivered under each number.
 type stream struct {
 	updates  []*update // in order of ID
+	reports  []*report // in order of time
 	byID     map[uint64]*update
 	accepted []*update // in order of their first acknowledgement
-	// acceptedBytes[i] is the size of accepted[:i].
-	acceptedBytes []int64
+	// carried is those and the delivered reports, in order of acceptance. carriedBytes[i] is the size of carried[:i].
+	carried      []*update
+	carriedBytes []int64
 	// claims is everything that each number was said to hold, by the post or to a reader.
 	claims  map[uint64][]claim
 	highest uint64 // of those numbers, short of any that no run could reach
@@ -67,7 +69,6 @@ func (j *judge) readStream() {
 			s.updates = append(s.updates, s.byID[row.ID])
 		}
 	}
-	s.acceptedBytes = []int64{0}
 	strays := 0
 	for i := range j.run.Answers {
 		answer := &j.run.Answers[i]
@@ -85,18 +86,40 @@ func (j *judge) readStream() {
 		if u.ack == nil {
 			u.ack = answer
 			s.accepted = append(s.accepted, u)
-			s.acceptedBytes = append(s.acceptedBytes, s.acceptedBytes[len(s.acceptedBytes)-1]+u.size())
 		}
 	}
 	if strays > 0 {
 		j.problem("answers.csv has %d answers to updates that updates.csv lacks", strays)
 	}
+	j.readReports()
 	j.identifyContents()
+	s.sumCarried()
 	for seq := range s.claims {
-		s.highest = max(s.highest, min(seq, uint64(len(s.claims)+len(s.updates))))
+		s.highest = max(s.highest, min(seq, uint64(len(s.claims)+s.count())))
 	}
 	if !j.boxes.died && !s.matches(j.run.Accepted) {
 		j.problem("accepted.csv does not match the answers that the publisher got")
+	}
+}
+
+// acceptedAt is for a report when it was first delivered, since the post tells no publisher of it.
+func (u *update) acceptedAt() time.Duration {
+	if u.ack == nil {
+		return u.delivered
+	}
+	return u.ack.At
+}
+
+func (s *stream) sumCarried() {
+	s.carried, s.carriedBytes = slices.Clone(s.accepted), []int64{0}
+	for _, r := range s.reports {
+		if r.taken = r.delivered; r.delivered != never {
+			s.carried = append(s.carried, &r.update)
+		}
+	}
+	slices.SortStableFunc(s.carried, func(a, b *update) int { return cmp.Compare(a.acceptedAt(), b.acceptedAt()) })
+	for i, u := range s.carried {
+		s.carriedBytes = append(s.carriedBytes, s.carriedBytes[i]+u.size())
 	}
 }
 
@@ -149,14 +172,14 @@ func (s *stream) newest(seq uint64) (newest claim, found bool) {
 
 // acceptedBy is the bytes acknowledged up to a time.
 func (s *stream) acceptedBy(at time.Duration) int64 {
-	return s.acceptedBytes[sort.Search(len(s.accepted), func(i int) bool { return s.accepted[i].ack.At > at })]
+	return s.carriedBytes[sort.Search(len(s.carried), func(i int) bool { return s.carried[i].acceptedAt() > at })]
 }
 
 // lag is how long ago the post took in the oldest accepted update that a reader with so many bytes lacks.
 func (s *stream) lag(at time.Duration, bytes int64) time.Duration {
-	have, _ := slices.BinarySearch(s.acceptedBytes[1:], bytes+1)
-	if have == len(s.accepted) {
+	have, _ := slices.BinarySearch(s.carriedBytes[1:], bytes+1)
+	if have == len(s.carried) {
 		return 0
 	}
-	return max(0, at-s.accepted[have].taken)
+	return max(0, at-s.carried[have].taken)
 }

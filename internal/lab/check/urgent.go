@@ -15,7 +15,7 @@ func (j *judge) readUrgentReaders() {
 	j.urgent = map[int][]record.Order{}
 	// durableAt is when three disks first held an urgent update with those bytes.
 	durableAt := map[uint64]time.Duration{}
-	for _, u := range j.stream.updates {
+	for _, u := range j.stream.all() {
 		if at, known := durableAt[u.Hash]; u.Urgent && (!known || u.third < at) {
 			durableAt[u.Hash] = u.third
 		}

@@ -53,6 +53,7 @@ type Run struct {
 	Labels   []Label
 	Stamps   []Stamp
 	States   []State
+	Reports  []Report
 	Prefixes []Prefix
 	Syncs    []Sync
 	Copies   []Copy

@@ -23,6 +23,7 @@ const (
 	ForClocks
 	ForReaders
 	ForSubjects
+	ForReports
 )
 
 // Draw returns 64 random bits that depend only on its arguments, and not on any earlier draw.

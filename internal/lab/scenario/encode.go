@@ -39,6 +39,12 @@ func (s *Scenario) Encode() []byte {
 		}
 		fmt.Fprintf(&out, "  - {at: %v, pps: %s, %s}\n", load.At, pps, updates+load.Subjects.text())
 	}
+	if len(s.Reports) > 0 {
+		out.WriteString("reports:\n")
+	}
+	for _, reports := range s.Reports {
+		fmt.Fprintf(&out, "  - %s\n", reports.text(s.nodeWriter()))
+	}
 	out.WriteString("events:\n")
 	node := s.nodeWriter()
 	for _, event := range s.Events {

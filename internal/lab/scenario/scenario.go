@@ -37,7 +37,8 @@ type Scenario struct {
 	Cells     []Cell
 	Positions []Point
 	Layout    *layout.Spec
-	Load      []Load  // in order of time
+	Load      []Load // in order of time
+	Reports   []Reports
 	Events    []Event // in order of time, then of the file
 
 	// Notes say how a file of places was read.

@@ -100,13 +100,14 @@ func (h *host) start() {
 	radio := &antenna{h.end, h}
 	h.end.Start(radio)
 	node, err := core.New(h.clock(), core.Config{
-		Ledger:     h.watchErasures(h.ledgerConfig()),
-		Radio:      radio,
-		MaxLinks:   s.scenario.Radio.MaxLinks,
-		Random:     random,
-		Policy:     s.policy,
-		MinRate:    s.options.MinRate,
-		Primitives: s.primitives(),
+		Ledger:       h.watchErasures(h.ledgerConfig()),
+		Radio:        radio,
+		MaxLinks:     s.scenario.Radio.MaxLinks,
+		Random:       random,
+		Policy:       s.policy,
+		MinRate:      s.options.MinRate,
+		Primitives:   s.primitives(),
+		AllowReports: true,
 	})
 	if err != nil {
 		h.failToStart(err)

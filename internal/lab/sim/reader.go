@@ -84,6 +84,7 @@ func (h *host) readFor(r *reader) bool {
 			r.record.Got(h.now, record.Term(u.Cursor.Term), u.Cursor.Seq, record.Hash(u.Body), recovery)
 			r.cursor = u.Cursor
 			h.noteStamp(u)
+			h.checkSender(u)
 		}
 		if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok && stranded.Resume != r.cursor {
 			if stranded.Resume.Seq > r.cursor.Seq {

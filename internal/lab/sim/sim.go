@@ -72,6 +72,7 @@ type Sim struct {
 	verify   site.Verifier
 
 	hosts     []*host
+	names     []string // as enrolled
 	beacons   []beacon // as scans see them, which is as they were when the window began
 	crew      *crew
 	publisher *publisher
@@ -129,6 +130,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 	for node := 1; node < s.Nodes; node++ {
 		names = append(names, fmt.Sprintf("tablet %d", node))
 	}
+	sim.names = names
 	identities, err := site.Generate(s.Random(scenario.ForKeys), names)
 	if err != nil {
 		return nil, err
@@ -153,7 +155,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 
 // payloadsCanShrink reports that nothing in a run depends on how long its packets are.
 func payloadsCanShrink(s *scenario.Scenario) bool {
-	return s.Disk.CapacityMB == 0 && s.Radio.ByteShare == 0 && !s.UsesSubjects() && !slices.ContainsFunc(s.Load, func(load scenario.Load) bool {
+	return s.Disk.CapacityMB == 0 && s.Radio.ByteShare == 0 && !s.UsesSubjects() && len(s.Reports) == 0 && !slices.ContainsFunc(s.Load, func(load scenario.Load) bool {
 		return load.LeastBytes != packet.Capacity || load.MostBytes != packet.Capacity
 	})
 }

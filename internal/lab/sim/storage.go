@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
@@ -30,7 +29,7 @@ func (s *Sim) maxPacket() int { return s.capacity + packet.MaxOverhead }
 func (h *host) ledgerConfig() ledger.Config {
 	s, storage := h.sim, h.sim.options.Storage
 	config := ledger.Config{Identity: h.identity, FS: h.disk.files, Disk: &h.disk, Verify: s.verify, Capacity: s.capacity}
-	config.WallClock = func() time.Time { return time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(h.now) }
+	config.WallClock = h.timeOfDay
 	if storage.SegmentPackets == 0 {
 		return config
 	}

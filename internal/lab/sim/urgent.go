@@ -30,9 +30,13 @@ func (s *Sim) ReadUrgent(node int) {
 	s.hosts[node].stir()
 }
 
-// drawsUrgentReader gives one to every other node under scrutiny, so that some relays have none.
+// drawsUrgentReader gives one to every other node under scrutiny, so that some relays have none. Otherwise all have one, if crews send urgent reports.
 func (s *Sim) drawsUrgentReader(node int) bool {
-	return s.options.Scrutiny && s.options.UrgentEvery > 0 && (scenario.Draw(s.scenario.Seed, scenario.ForReaders)+uint64(node))%2 == 0
+	crewsCall := slices.ContainsFunc(s.scenario.Reports, func(r scenario.Reports) bool { return r.Urgent })
+	if !s.options.Scrutiny {
+		return crewsCall
+	}
+	return (crewsCall || s.options.UrgentEvery > 0) && (scenario.Draw(s.scenario.Seed, scenario.ForReaders)+uint64(node))%2 == 0
 }
 
 func (h *host) readUrgent() {

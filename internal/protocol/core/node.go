@@ -34,6 +34,8 @@ type Config struct {
 	Policy Policy
 	// MinRate lets tablets that cannot take this many packets a second fall behind. Only the post's counts.
 	MinRate float64
+	// AllowReports has the node publish tablets' reports while it is the post.
+	AllowReports bool
 	// Build is the program's version, which neighbours show to people.
 	Build string
 	// Primitives replaces the links' cryptography in a large simulation, and is otherwise nil.
@@ -55,6 +57,7 @@ const (
 	ledgerParty = iota
 	peersParty
 	watchParty
+	uplinkParty
 	partyCount
 )
 
@@ -136,6 +139,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	}, outbox{n, peersParty})
 	n.parties = [partyCount]control.Party{ledgerParty: n.ledger, peersParty: n.chooser}
 	n.parties[watchParty] = watch.New(now, identity.ID, config.MaxLinks, watched{n, identity.ID, config.Room, new(findings)}, outbox{n, watchParty})
+	n.parties[uplinkParty] = n.newUplink(config)
 	n.epoch, n.revision = n.ledger.Epoch(), n.ledger.Revision()
 	n.succession.note(now, n.ledger.Status(now))
 	n.policy = config.Policy.NewScheduler(now, schedule.Config{

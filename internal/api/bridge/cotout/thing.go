@@ -40,7 +40,7 @@ type word struct {
 // wordIn returns the event that an update is, or nil.
 func wordIn(u tidecast.Update) *word {
 	event, err := cot.Parse(u.Body)
-	if err != nil || event.IsControl() {
+	if err != nil || event.IsControl() || u.Sender != "" { // ATAK would take a crew's event for the post's
 		return nil
 	}
 	// Updates that were recovered with no origin are before all others, and in order among themselves.

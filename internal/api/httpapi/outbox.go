@@ -1,0 +1,40 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"tidecast"
+)
+
+func (s *Server) send(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	switch status, err := s.node.Send(r.Context(), tidecast.Report{Body: body, Subject: r.URL.Query().Get("subject"), Urgent: isUrgent(r)}); {
+	case err == nil:
+		reply(w, http.StatusOK, status)
+	case r.Context().Err() != nil || errors.Is(err, tidecast.ErrClosed):
+		fail(w, http.StatusGatewayTimeout, err)
+	default:
+		refuse(w, err)
+	}
+}
+
+// awaitReport answers once a report has ended, or else in time for a client to know that the node is alive.
+func (s *Server) awaitReport(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), headerWait)
+	defer cancel()
+	switch status, err := s.node.AwaitReport(ctx, r.PathValue("id")); {
+	case status.Fate != "":
+		reply(w, http.StatusOK, status)
+	case errors.Is(err, tidecast.ErrNoSuchReport):
+		fail(w, http.StatusNotFound, err)
+	default:
+		fail(w, http.StatusServiceUnavailable, err)
+	}
+}

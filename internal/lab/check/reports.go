@@ -1,0 +1,187 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/scenario"
+)
+
+// Reports has the figures of the crews' reports. Times count from when a crew sent one.
+type Reports struct {
+	Queued    int `json:"queued"`
+	Published int `json:"published"`
+	// P99S is until the first reader had it.
+	P99S float64 `json:"p99_s"`
+	// UrgentS is until 99% of the other nodes had given it to a reader, for the slowest urgent one.
+	UrgentS float64 `json:"urgent_s"`
+}
+
+// report is a crew's. It stands in the stream as an update whose acceptance is its first delivery.
+type report struct {
+	update
+	sent     record.Report
+	queued   time.Duration // or never
+	told     time.Duration // when its node said that it is accepted, or 0
+	replaced bool          // by its node's word
+}
+
+// firstReportID keeps reports' IDs apart from those of the publisher's updates.
+const firstReportID = 1_000_000_000_001
+
+// readReports comes before the deliveries are identified.
+func (j *judge) readReports() {
+	type key struct {
+		node int
+		id   uint64
+	}
+	s, byKey := &j.stream, map[key]*report{}
+	for _, row := range j.run.Reports {
+		if row.Step == record.ReportSent {
+			u := record.Update{ID: firstReportID + uint64(len(s.reports)), Offered: row.At, Bytes: row.Bytes, Hash: row.Hash, Urgent: row.Urgent}
+			r := &report{update: update{Update: u, index: s.count(), delivered: never}, sent: row, queued: never}
+			s.reports, byKey[key{row.Node, row.ID}] = append(s.reports, r), r
+		}
+	}
+	for _, row := range j.run.Reports {
+		switch r := byKey[key{row.Node, row.ID}]; {
+		case r == nil:
+			j.problem("reports.csv has an answer to report %d of node %d, which was never sent", row.ID, row.Node)
+		case row.Step == record.ReportQueued:
+			r.queued = row.At
+		case row.Step == record.ReportReplaced:
+			r.replaced = true
+		case row.Step == record.ReportAccepted:
+			r.told = row.At
+			s.sight(row.Term, row.At)
+			s.claims[row.Seq] = append(s.claims[row.Seq], claim{term: row.Term, update: &r.update})
+		}
+	}
+}
+
+// count is how many indexes updates and reports have between them.
+func (s *stream) count() int { return len(s.updates) + len(s.reports) }
+
+// all lists them by index.
+func (s *stream) all() []*update {
+	all := slices.Clone(s.updates)
+	for _, r := range s.reports {
+		all = append(all, &r.update)
+	}
+	return all
+}
+
+// reports: a queued report whose tablet stays connected is accepted, once, and in its sender's order.
+func (j *judge) reports() (found breaches) {
+	last := map[crewLane]*report{} // with a subject, the last that was sent on it
+	for _, r := range j.stream.reports {
+		last[r.lane(r.sent.Subject)] = r
+	}
+	for _, r := range j.stream.reports {
+		replaceable := r.sent.Subject != "" && !r.Urgent && last[r.lane(r.sent.Subject)] != r
+		switch node := oneNode(r.sent.Node); {
+		case r.replaced && !replaceable:
+			found.add("%v said that its report %d was replaced, and nothing could replace it", node, r.sent.ID)
+		case r.replaced && r.delivered != never && j.mesh.disks[r.sent.Node].wiped < r.queued:
+			found.add("%v said that its report %d was replaced, and it was delivered at %v", node, r.sent.ID, r.delivered)
+		case r.replaced || replaceable && j.stoppedIn(r, r.queued, never): // its node may have died before it could say so
+		case j.thiefMayHave(r) && j.stoppedIn(r, r.told, never): // and its node has forgotten it
+		case j.isOwed(r) && j.readers[r.sent.Node].line.seqOf[r.index] == 0 && (r.delivered == never || j.mesh.postDamaged > j.end):
+			found.add("%v queued its report %d at %v and stayed connected, and the stream lacks it", node, r.sent.ID, r.queued)
+		}
+	}
+	for _, l := range j.lines {
+		j.checkReportOrder(l, &found)
+	}
+	return found
+}
+
+type crewLane struct {
+	node    int
+	urgent  bool
+	subject string
+}
+
+func (r *report) lane(subject string) crewLane { return crewLane{r.sent.Node, r.Urgent, subject} }
+
+// thiefMayHave reports that a post had been stolen when a report was accepted. The site withholds what that post accepts.
+func (j *judge) thiefMayHave(r *report) bool { return r.told > 0 && j.stolenBy(r.told) }
+
+// stoppedIn counts the restart at which a tablet that is promoted reads its new key.
+func (j *judge) stoppedIn(r *report, from, to time.Duration) bool {
+	node, within := r.sent.Node, func(at time.Duration) bool { return from <= at && at <= to }
+	return slices.ContainsFunc(j.mesh.disks[node].stops, within) || !slices.Contains(j.scenario.Spares, node) &&
+		slices.ContainsFunc(j.scenario.Events, func(e scenario.Event) bool { return e.Spare != nil && *e.Spare == node && within(e.At) })
+}
+
+// isOwed is true of a queued report whose disk was not replaced, if at the end its node is connected to a post that may accept.
+// A run does not end while such a node has a report waiting, until the time for `eventual` has passed.
+func (j *judge) isOwed(r *report) bool {
+	end, node := j.end+time.Second, r.sent.Node
+	return r.queued != never && j.mesh.disks[node].wiped < r.queued && j.mesh.at(end).connected[node] && j.mesh.whyNotAccepting(end) == ""
+}
+
+// checkReportOrder leaves out what comes late because a branch or a thief had it, what an old disk sends again after it was replaced,
+// and what was on its way when its node lost all knowledge of it.
+func (j *judge) checkReportOrder(l *line, found *breaches) {
+	newest := map[crewLane]record.Report{}
+	for i, u := range l.updates {
+		if u == nil || u.ID < firstReportID {
+			continue
+		}
+		r, seq := j.stream.reports[u.ID-firstReportID], uint64(i+1)
+		before := newest[r.lane("")]
+		wiped := r.Offered < j.mesh.disks[r.sent.Node].wiped && j.stoppedIn(r, r.Offered, before.At)
+		if first := l.seqOf[u.index]; first != seq {
+			found.add("%v's report %d is in the stream twice, as numbers %d and %d", oneNode(r.sent.Node), r.sent.ID, first, seq)
+		} else if r.sent.ID > before.ID {
+			newest[r.lane("")] = r.sent
+		} else if !wiped && !j.thiefMayHave(r) && !r.replaced && !j.stream.isRecovered(u, seq) {
+			found.add("%v's report %d is number %d, after its report %d", oneNode(r.sent.Node), r.sent.ID, seq, before.ID)
+		}
+	}
+}
+
+func (s *stream) isRecovered(u *update, seq uint64) bool {
+	return slices.ContainsFunc(s.claims[seq], func(c claim) bool { return c.update == u && c.recovered })
+}
+
+func (j *judge) reportFigures() *Reports {
+	figures, arrivals := new(Reports), map[*report][]time.Duration{}
+	var delays []time.Duration
+	for _, r := range j.stream.reports {
+		if r.queued != never {
+			figures.Queued++
+		}
+		if r.delivered == never {
+			continue
+		}
+		if delays = append(delays, r.delivered-r.Offered); r.Urgent {
+			arrivals[r] = nil
+		}
+	}
+	ordered := make([]map[uint64]time.Duration, len(j.readers)) // when each node's reader of urgent updates got those bytes
+	for node, orders := range j.urgent {
+		ordered[node] = map[uint64]time.Duration{}
+		for _, o := range orders {
+			ordered[node][o.Hash] = o.At
+		}
+	}
+	for node, c := range j.curves(func(node int) bool { return len(arrivals) > 0 && j.mesh.at(j.end).running[node] }) {
+		for r := range arrivals {
+			if node != r.sent.Node {
+				arrivals[r] = append(arrivals[r], min(cmp.Or(ordered[node][r.Hash], never), c.reached(cmp.Or(c.line.seqOf[r.index], ^uint64(0)))))
+			}
+		}
+	}
+	for r, times := range arrivals {
+		if slices.Sort(times); len(times) > 0 {
+			figures.UrgentS = max(figures.UrgentS, min(up((times[(len(times)*99+99)/100-1]-r.Offered).Seconds()), Never))
+		}
+	}
+	figures.Published = len(delays)
+	figures.P99S, _ = p99AndMax(delays)
+	return figures
+}

@@ -1,0 +1,51 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"tidecast/internal/lab/record"
+)
+
+func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stream         []uint64
+		subject        string
+		replaced       bool
+		broken, phrase string
+	}{
+		"right":            {stream: []uint64{1, 2}},
+		"replaced":         {stream: []uint64{2}, subject: "at", replaced: true},
+		"lost":             {stream: []uint64{2}, broken: "reports", phrase: "the stream lacks it"},
+		"lost, on subject": {stream: []uint64{2}, subject: "at", broken: "reports", phrase: "the stream lacks it"},
+		"falsely replaced": {stream: []uint64{2}, replaced: true, broken: "reports", phrase: "nothing could replace it"},
+		"swapped":          {stream: []uint64{2, 1}, broken: "reports", phrase: "after its report 2"},
+		"twice":            {stream: []uint64{1, 2, 2}, broken: "prefix reports", phrase: "in the stream twice"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStory(t, twoBridges+light, 100)
+			for node, got := range st.got {
+				for _, id := range c.stream {
+					next := got[len(got)-1]
+					next.seq, next.hash = next.seq+1, id
+					got = append(got, next)
+				}
+				st.got[node] = got
+			}
+			run := st.record(record.Meta{SeesDisks: true}, func(time.Duration) bool { return true })
+			for id := uint64(1); id <= 2; id++ {
+				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: id, Step: record.ReportSent, Hash: id, Subject: c.subject},
+					record.Report{At: time.Second, Node: 4, ID: id, Step: record.ReportQueued})
+			}
+			if c.replaced {
+				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: 1, Step: record.ReportReplaced})
+			}
+			result, err := Judge(st.scenario, run)
+			if err != nil {
+				t.Fatal(err)
+			}
+			expect(t, result, c.broken, c.phrase)
+		})
+	}
+}

@@ -1,0 +1,45 @@
+package record
+
+import (
+	"cmp"
+	"time"
+)
+
+// ReportStep is what a crew did, or what its node told it.
+type ReportStep string
+
+// A report is sent, and then perhaps queued. Its node's word that it is accepted or replaced is only checked, and excuses nothing.
+const (
+	ReportSent     ReportStep = "sent"
+	ReportQueued   ReportStep = "queued"
+	ReportRefused  ReportStep = "refused"
+	ReportAccepted ReportStep = "accepted"
+	ReportReplaced ReportStep = "replaced"
+)
+
+// Report is a step in the life of a crew's report. ID counts those of a node.
+type Report struct {
+	At   time.Duration
+	Node int
+	ID   uint64
+	Step ReportStep
+	// Of one that is sent.
+	Bytes   int
+	Hash    uint64
+	Urgent  bool
+	Subject string
+	// Of one that is accepted.
+	Term Term
+	Seq  uint64
+}
+
+// Report records one.
+func (r *Recorder) Report(row Report) { add(r, &r.run.Reports, row) }
+
+func reportsTable(rows *[]Report) table {
+	return laterTable{tableOf[Report]{"reports.csv", "t_s,node,report,step,bytes,hash,urgent,subject,term,nonce,seq", rows,
+		func(r *Report) []any {
+			return []any{&r.At, &r.Node, &r.ID, (*string)(&r.Step), &r.Bytes, &r.Hash, &r.Urgent, &r.Subject, &r.Term.Count, &r.Term.Nonce, &r.Seq}
+		},
+		func(a, b Report) int { return cmp.Or(cmp.Compare(a.At, b.At), a.Node-b.Node) }}}
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/uplink"
+)
+
+// reportTag starts a report. Its node and its ID follow, in four bytes each.
+var reportTag = []byte("\x00report\x00")
+
+// reporter is the crew that sends a node's reports. It sends none while the node is down or frozen.
+type reporter struct {
+	due  []dueReport
+	sent uint64
+	ids  map[uplink.ID]uint64 // of those that wait
+	// ended is how many ends it has heard of from that uplink.
+	uplink *uplink.Uplink
+	ended  uint64
+}
+
+type dueReport struct {
+	at   time.Duration
+	kind *scenario.Reports
+}
+
+func newReporter(s *scenario.Scenario, node int) (r reporter) {
+	for entry := range s.Reports {
+		for _, at := range s.ReportTimes(entry, node) {
+			r.due, r.ids = append(r.due, dueReport{at, &s.Reports[entry]}), map[uplink.ID]uint64{}
+		}
+	}
+	slices.SortStableFunc(r.due, func(a, b dueReport) int { return cmp.Compare(a.at, b.at) })
+	return r
+}
+
+func (r *reporter) next() time.Duration {
+	if len(r.due) == 0 {
+		return scenario.Never
+	}
+	return r.due[0].at
+}
+
+func (r *reporter) sendDue(h *host) {
+	for ; r.next() <= h.now; r.due = r.due[1:] {
+		if r.next() == h.now {
+			r.send(h, r.due[0].kind)
+		}
+	}
+}
+
+func (r *reporter) send(h *host, kind *scenario.Reports) {
+	r.sent++
+	id, body := r.sent, make([]byte, kind.Bytes)
+	_, _ = h.sim.scenario.Random(scenario.ForReports, uint64(h.number), id, 0).Read(body) // never fails
+	copy(body, binary.BigEndian.AppendUint64(bytes.Clone(reportTag), uint64(h.number)<<32|id))
+	subject := ""
+	if kind.Subject != "" {
+		subject = "crews/" + h.identity.Name + "/" + kind.Subject
+	}
+	h.sim.recorder.Report(record.Report{
+		At: h.now, Node: h.number, ID: id, Step: record.ReportSent, Bytes: len(body), Hash: record.Hash(body), Urgent: kind.Urgent, Subject: subject,
+	})
+	h.node.Uplink().Send(uplink.Report{Body: body, Subject: kind.Subject, Urgent: kind.Urgent, Sent: h.timeOfDay()}, func(entry uplink.Entry, err error) {
+		step := record.ReportRefused
+		if err == nil {
+			step, r.ids[entry.ID] = record.ReportQueued, id
+		}
+		h.sim.recorder.Report(record.Report{At: h.now, Node: h.number, ID: id, Step: step})
+	})
+}
+
+func (r *reporter) noteEnds(h *host) {
+	if len(r.ids) == 0 {
+		return
+	}
+	if r.uplink != h.node.Uplink() {
+		r.uplink, r.ended = h.node.Uplink(), 0
+	}
+	latest, count := r.uplink.Ended()
+	for _, e := range latest[len(latest)-int(count-r.ended):] {
+		if id := r.ids[e.ID]; id != 0 {
+			delete(r.ids, e.ID)
+			h.sim.recorder.Report(record.Report{At: h.now, Node: h.number, ID: id, Step: record.ReportStep(e.Fate), Term: record.Term(e.Cursor.Term), Seq: e.Cursor.Seq})
+		}
+	}
+	r.ended = count
+}
+
+// awaitsReports reports that a running node has some of its own in its outbox.
+func (h *host) awaitsReports() bool {
+	waiting, _ := h.node.Uplink().Waiting()
+	return len(waiting) > 0
+}
+
+// checkSender fails a node that gives a reader the wrong sender, or a crew's subject outside that crew's part of the state.
+func (h *host) checkSender(u *ledger.Update) {
+	want := ""
+	if rest, isReport := bytes.CutPrefix(u.Body, reportTag); isReport {
+		want = h.sim.names[binary.BigEndian.Uint32(rest)]
+	}
+	if u.Label.Sender != want || want != "" && u.Label.Subject != "" && !strings.HasPrefix(u.Label.Subject, "crews/"+want+"/") {
+		panic(fmt.Errorf("number %d is from %q, and its label is %+v", u.Cursor.Seq, want, u.Label))
+	}
+}
+
+func (h *host) timeOfDay() time.Time { return time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(h.now) }

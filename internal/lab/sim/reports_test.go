@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/testkit/longtest"
+)
+
+// reportsAt lists the crews' reports in a node's stream.
+func reportsAt(t *testing.T, run *Sim, node int) []ledger.Update {
+	t.Helper()
+	updates, err := run.hosts[node].node.Ledger().Read(ledger.Cursor{}, 1<<20, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.DeleteFunc(updates, func(u ledger.Update) bool { return u.Label.Sender == "" })
+}
+
+func TestReportsSurviveASplitPowerCutsAndATakeover(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 6, spares: [1], links: [[0,1,400], [0,2,400], [0,3,400], [1,2,400], [1,3,400], [2,3,400], [3,4,400], [4,5,100]], duration: 20s, radio: {loss: 0.03},
+		reports: [{every: 1s}, {every: 3s, urgent: true, nodes: [5]}, {at: 7s, bytes: 200000, nodes: [5]}],
+		events: [{at: 3s, do: partition, nodes: [5]}, {at: 5s, do: power_loss, nodes: [5]}, {at: 6s, do: restart, nodes: [5]}, {at: 8s, do: heal},
+			{at: 11s, do: power_loss, nodes: [0, 4]}, {at: 12s, do: restart, nodes: [4]}]`, Options{StandIn: true})
+	if got := keepsPromises(t, run, 100).Reports; got.Published < got.Queued {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestOnlyTheLastPositionLeavesATabletThatWasCutOff(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 4, links: [`+fastCore+`, [2,3,400]], duration: 12s, events: [{at: 0s, do: partition, nodes: [3]}, {at: 11s, do: heal}],
+		reports: [{every: 1s, until: 10s, subject: at, nodes: [3]}, {every: 5s, until: 10s, nodes: [3]}, {every: 5s, until: 10s, subject: at, urgent: true, nodes: [3]}]`, Options{StandIn: true})
+	if got := keepsPromises(t, run, 5).Reports; got.Queued != 14 || got.Published != 5 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAnSOSOutlivesItsTablet(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 5, links: [`+fastCore+`, [2,3,400], [3,4,400]], duration: 15s, reports: [{at: 4s, urgent: true, bytes: 3000, nodes: [4]}],
+		events: [{at: 3s, do: partition, nodes: [3, 4]}, {at: 5s, do: power_loss, nodes: [3, 4]}, {at: 6s, do: restart, nodes: [3]}, {at: 6s, do: heal}]`, Options{StandIn: true})
+	keepsPromises(t, run, 1)
+	if got := reportsAt(t, run, 1); len(got) != 1 || got[0].Label.Sender != "tablet 4" {
+		t.Errorf("the stream has %d reports", len(got))
+	}
+}
+
+func TestAnOldDiskRepeatsNoReportAndLosesNoNewOne(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 4, links: [`+fastCore+`, [2,3,400]], duration: 16s, reports: [{every: 500ms, nodes: [3]}],
+		events: [{at: 3s, do: partition, nodes: [3]}, {at: 5s, do: snapshot, nodes: [3]}, {at: 6s, do: heal}, {at: 14s, do: restart, nodes: [3], disk: old}]`, Options{StandIn: true})
+	keepsPromises(t, run, 32)
+}
+
+func TestABacklogThatDiedWithThePostIsSentAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 3, links: [`+fastCore+`], duration: 1h, reports: [{at: 8s, every: 5ms, until: 10s, nodes: [2]}],
+		events: [{at: 2s, do: crash, nodes: [1]}, {at: 11s, do: restart, nodes: [0, 1]}]`, Options{StandIn: true})
+	if runUntil(t, run, 19); run.Cursor(1).Seq != 400 {
+		t.Errorf("%d of 400 have come", run.Cursor(1).Seq)
+	}
+}
+
+func TestAFloodingTabletGetsOnlyItsShare(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 6, links: [`+fastCore+`, [2,3,60], [3,4,400], [3,5,400]], duration: 1h, reports: [{at: 3s, every: 10ms, until: 7s, bytes: 900, urgent: true, nodes: [4]},
+		{at: 3s, bytes: 700000, nodes: [4]}, {at: 6s, every: 1s, until: 9s, nodes: [5]}]`, Options{StandIn: true})
+	runUntil(t, run, 10)
+	urgent, others := 0, 0
+	for _, u := range reportsAt(t, run, 0) {
+		if u.Urgent {
+			urgent++
+		} else if u.Label.Sender == "tablet 5" && u.Time.Sub(u.Label.Sent) < time.Second {
+			others++
+		}
+	}
+	if urgent < 50 || urgent > 100 || others != 3 {
+		t.Errorf("the post took %d of the 400 urgent reports, and %d of another tablet's 3 in time", urgent, others)
+	}
+}
+
+func TestReportsFillTheCutTowardsThePost(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t)
+	const cut, size = (40 + 100) * 0.99, 30_000
+	run := start(t, `nodes: 7, links: [`+fastCore+`, [1,3,40], [2,4,100], [3,5,400], [4,5,400], [5,6,400]], radio: {loss: 0.01}, duration: 1h,
+		reports: [{at: 2s, every: 200ms, until: 30s, bytes: 30000, nodes: [5, 6]}]`, Options{StandIn: true})
+	runUntil(t, run, 15)
+	before := run.Cursor(0).Seq
+	runUntil(t, run, 35)
+	share := float64(run.Cursor(0).Seq-before) * size / packet.Capacity / 20 / cut
+	if t.Logf("%.3f of the cut", share); share < 0.85 {
+		t.Fail()
+	}
+}

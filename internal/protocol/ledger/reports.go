@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"iter"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+)
+
+// These are for the uplink, which brings tablets' reports to the post and looks for them in the stream.
+
+// Locate is the place of a publisher's first update, if this is the post and knows that to be accepted.
+func (l *Ledger) Locate(now time.Duration, publisher PublisherID) (at Cursor, found bool) {
+	if _, seq, _ := l.Published(now, publisher, 1); seq > 0 {
+		return l.cursorAt(seq), true
+	}
+	return at, false
+}
+
+// HasRead reports that this is the post, and that it knows all the accepted updates from that packet on.
+func (l *Ledger) HasRead(from uint64) bool {
+	return l.post != nil && !l.index().Unread(min(from, l.mark.packets), l.mark.packets)
+}
+
+// ReadablePackets is how far the stream is both held and marked.
+func (l *Ledger) ReadablePackets() uint64 { return l.reading.Packets }
+
+// Ends yields the last pieces of the updates that end in such a packet, if the node can read it.
+func (l *Ledger) Ends(n uint64) iter.Seq2[Cursor, packet.Piece] {
+	return func(yield func(Cursor, packet.Piece) bool) {
+		p, err := packet.Parse(l.Packet(n, nil))
+		if err != nil {
+			return
+		}
+		for seq, record := range p.Ends() {
+			if !yield(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record) {
+				return
+			}
+		}
+	}
+}
+
+// HasLeft reports that a place is on a branch which the node's history has left.
+func (l *Ledger) HasLeft(at Cursor) bool { return l.term != nil && l.cursorAt(at.Seq) != at }
+
+// Shuns reports that a member is revoked.
+func (l *Ledger) Shuns(member *site.Member) bool { return l.keys.Shuns(member) }
+
+// PostKeys are those of the post that this node follows, or nil. Only that post has the secret.
+func (l *Ledger) PostKeys() (key ed25519.PublicKey, secret ed25519.PrivateKey) {
+	if l.post != nil {
+		secret = l.keys.PostSecret(l.term.Term)
+	}
+	if l.term != nil && !l.keys.Ended(l.term.Term) {
+		key = l.keys.PostKey(l.term.Term)
+	}
+	return key, secret
+}

@@ -1,0 +1,226 @@
+package uplink
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger"
+)
+
+// rereadGap is the pause before a disk that failed is read again. After mostRereads, a file that still fails counts as damaged.
+const rereadGap, mostRereads = time.Second, 30
+
+// custody has the reports for which this node answers: its own, and its neighbours' urgent ones.
+type custody struct {
+	*Config
+	notary *notary
+	share  func(*kept) // gives an urgent report to the neighbours
+
+	queues  []*queue
+	files   uint64 // the highest number that one has had
+	unread  error  // why the disk's reports are not among those yet
+	rereads int
+	damaged []string
+	ended   []Entry
+	endings uint64
+	due     time.Duration
+	recall  recall
+	lookout
+}
+
+// queue is a lane's reports, in order. Those that have left come first.
+type queue struct {
+	lane
+	reports []*kept
+	bytes   int
+	// quietUntil keeps reports that are only waiting their turn from asking.
+	quietUntil time.Duration
+}
+
+// kept is a report in custody.
+type kept struct {
+	Entry
+	lane      lane
+	publisher ledger.PublisherID
+	since     uint64 // see heading
+	file      string
+	data      []byte   // of the node's own
+	pieces    []*piece // of a neighbour's
+	count     int      // of pieces
+
+	saved  bool
+	left   bool // some of it may be on its way
+	doomed bool // a report that replaces it is being saved
+	flight
+}
+
+func (r *kept) replaceable() bool { return r.Subject != "" && !r.Urgent && !r.left }
+
+func (c *custody) own(id ID, since uint64, urgent bool, data []byte) *kept {
+	label, body, _ := packet.CutPrefix(data)                              // this node wrote it,
+	subject, _ := placeSubject(c.Identity.Name, label.Subject, len(body)) // and checked it first
+	return &kept{
+		Entry: Entry{ID: id, Fate: Queued, Subject: subject, Urgent: urgent, Bytes: len(body), Sent: label.Sent},
+		lane:  lane{c.Identity.ID, urgent}, since: since, data: data, count: (len(data)-1)/c.notary.room() + 1,
+	}
+}
+
+func ward(pieces []*piece) *kept {
+	return &kept{Entry: Entry{ID: pieces[0].ID, Fate: Queued, Urgent: true}, lane: pieces[0].name().Lane, pieces: pieces, count: len(pieces)}
+}
+
+func (c *custody) findQueue(of lane) int {
+	return slices.IndexFunc(c.queues, func(q *queue) bool { return q.lane == of })
+}
+
+func (c *custody) queueOf(of lane) *queue {
+	if c.findQueue(of) < 0 {
+		c.queues = append(c.queues, &queue{lane: of})
+	}
+	return c.queues[c.findQueue(of)]
+}
+
+func (c *custody) reportsOf(of lane) []*kept {
+	if at := c.findQueue(of); at >= 0 {
+		return c.queues[at].reports
+	}
+	return nil
+}
+
+func (c *custody) find(n name) *kept {
+	for _, r := range c.reportsOf(n.Lane) {
+		if r.ID == n.ID {
+			return r
+		}
+	}
+	return nil
+}
+
+func (c *custody) add(r *kept) {
+	q := c.queueOf(r.lane)
+	q.reports, q.bytes = append(q.reports, r), q.bytes+r.Bytes
+}
+
+func (c *custody) remove(r *kept) {
+	q := c.queueOf(r.lane)
+	q.reports, q.bytes = slices.DeleteFunc(q.reports, func(other *kept) bool { return other == r }), q.bytes-r.Bytes
+	if delete(c.awaited, r.publisher); len(q.reports) == 0 {
+		c.queues = slices.DeleteFunc(c.queues, func(other *queue) bool { return other == q })
+	}
+}
+
+// load takes all of the disk's reports or none, so that they keep their order. Any of them may have left before.
+func (c *custody) load(now time.Duration) {
+	var found []*kept
+	if found, c.unread = c.readAll(); c.unread != nil {
+		c.rereads, c.due = c.rereads+1, now+rereadGap
+		return
+	}
+	for _, r := range found {
+		r.saved, r.left, r.mayRepeat, c.due = true, true, true, now
+		c.add(r)
+	}
+}
+
+func (c *custody) readAll() (found []*kept, _ error) {
+	names, err := c.FS.List()
+	c.damaged = nil
+	for _, file := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(file, fileName, &number); err != nil {
+			continue
+		}
+		c.files = max(c.files, number)
+		switch r, err := c.read(file); {
+		case errors.Is(err, errDamaged) || err != nil && c.rereads >= mostRereads:
+			c.damaged = append(c.damaged, file)
+		case err != nil:
+			return nil, err
+		case r == nil:
+			c.erase(file)
+		default:
+			r.file, found = file, append(found, r)
+		}
+	}
+	return found, err
+}
+
+// read returns nil for the report of a neighbour that is revoked.
+func (c *custody) read(file string) (*kept, error) {
+	cover, content, err := readFile(c.FS, file)
+	if err != nil {
+		return nil, err
+	}
+	if !cover.Ward {
+		return c.own(cover.ID, cover.Since, cover.Urgent, content), nil
+	}
+	var r *kept
+	if pieces := c.notary.splitPieces(content); pieces != nil {
+		r = ward(pieces)
+	}
+	return r, nil
+}
+
+// save adds a report, in place of old unless that is nil. The old file goes before the new report can leave,
+// or a power cut could bring it back behind its successor.
+func (c *custody) save(r, old *kept, done func(error)) {
+	c.files++
+	r.file = fmt.Sprintf(fileName, c.files)
+	if c.add(r); old != nil {
+		old.doomed = true
+	}
+	replaced := false
+	c.Disk.Run(func() error {
+		err := writeFile(c.FS, r.file, cover{spoolFormat, r.ID, r.since, r.Urgent, r.pieces != nil}, append(joinPieces(r.pieces), r.data...))
+		replaced = err == nil && old != nil && removeFile(c.FS, old.file) == nil
+		return err
+	}, func(now time.Duration, err error) {
+		if c.due, r.saved = now, err == nil; old != nil {
+			old.doomed = false
+		}
+		if err != nil {
+			c.remove(r)
+			done(fmt.Errorf("%w: %w", ErrUnsaved, err))
+			return
+		}
+		if replaced && old.saved {
+			c.end(old, Replaced, ledger.Cursor{})
+		}
+		if r.Urgent && r.pieces == nil {
+			c.share(r)
+		}
+		done(nil)
+	})
+}
+
+func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor) {
+	c.end(r, Accepted, at)
+	c.recall.add(r)
+	c.erase(r.file)
+	c.due = now
+}
+
+// dropRevoked lets go of the reports of neighbours that are revoked.
+func (c *custody) dropRevoked() {
+	for _, q := range slices.Clone(c.queues) {
+		for len(q.reports) > 0 && q.reports[0].pieces != nil && c.Stream.Shuns(q.reports[0].pieces[0].sender) {
+			c.erase(q.reports[0].file)
+			c.remove(q.reports[0])
+		}
+	}
+}
+
+// erase may fail: the post will say again that it has the report.
+func (c *custody) erase(file string) {
+	c.Disk.Run(func() error { return c.FS.Remove(file) }, func(time.Duration, error) {})
+}
+
+func (c *custody) end(r *kept, fate Fate, at ledger.Cursor) {
+	if c.remove(r); r.pieces == nil {
+		r.Fate, r.Cursor, r.Why = fate, at, ""
+		c.ended, c.endings = append(c.ended[max(len(c.ended)+1-mostRemembered, 0):], r.Entry), c.endings+1
+	}
+}

@@ -1,0 +1,123 @@
+package uplink
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+)
+
+const (
+	// A lane has this many pieces and reports on their way. One photo can then travel while another is published.
+	windowPieces, windowReports = 3 * mostPieces, 1024
+	// feed is how many of a lane's pieces wait at the node's own relay. The rest can still be replaced.
+	feed = 16
+	// The stream has firstPatience to show a report before its sender asks. That doubles, up to longestPatience.
+	firstPatience, longestPatience = 4 * time.Second, 16 * time.Second
+	urgentPatience                 = time.Second
+	// mostAsking is how many of a lane's oldest reports ask at a time.
+	mostAsking = 32
+)
+
+// flight is how far the sending of a report has come.
+type flight struct {
+	begun     bool
+	mayRepeat bool  // an earlier life, or its own sender, may have sent it
+	barred    bool  // by the post's last answer
+	unsent    []int // pieces
+	asks      bool  // the last of those does
+	patience  time.Duration
+	askAt     time.Duration
+}
+
+// startAgain is for a report of which the post may have nothing.
+func (r *kept) startAgain() { r.flight = flight{mayRepeat: r.left} }
+
+// send feeds the relay with what is due. Nothing leaves a node that has no way to the post.
+func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
+	if c.due = control.Never; c.unread != nil {
+		c.load(now)
+	}
+	c.dropRevoked()
+	for _, q := range c.queues {
+		if hasWay {
+			c.sendLane(now, q, to)
+		} else if len(q.reports) > 0 {
+			c.due = now + idlePoll
+		}
+	}
+}
+
+func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
+	var after ID
+	pieces := 0
+	for i, r := range q.reports {
+		if pieces += r.count; !r.saved || r.doomed || i >= windowReports || pieces > windowPieces || i > 0 && q.reports[0].barred {
+			return
+		}
+		if !r.begun && len(to.queues[q.lane]) < feed {
+			c.begin(now, r)
+		}
+		if r.begun && len(r.unsent) == 0 && max(r.askAt, q.quietUntil) <= now && i < mostAsking {
+			r.unsent, r.asks, r.patience = []int{r.count - 1}, true, min(2*r.patience, longestPatience)
+		}
+		for ; len(r.unsent) > 0 && len(to.queues[q.lane]) < feed; r.unsent = r.unsent[1:] {
+			to.enqueue(now, parcel{piece: c.cut(r, r.unsent[0], after, r.asks && len(r.unsent) == 1)})
+			r.askAt = now + r.patience
+		}
+		if !r.begun || len(r.unsent) > 0 {
+			c.due = min(c.due, now+busyPoll)
+			return
+		}
+		if after = r.ID; i < mostAsking {
+			c.due = min(c.due, max(r.askAt, q.quietUntil))
+		}
+	}
+}
+
+// begin sends all of a new report. Of one that the post may have, it first asks.
+func (c *custody) begin(now time.Duration, r *kept) {
+	if r.begun, r.left, r.patience = true, true, firstPatience; r.Urgent {
+		r.patience = urgentPatience
+	}
+	switch c.await(r); {
+	case r.pieces != nil:
+		r.askAt = now + firstPatience // its own sender goes first
+	case r.mayRepeat:
+		r.unsent, r.asks = []int{r.count - 1}, true
+	default:
+		for i := range r.count {
+			r.unsent = append(r.unsent, i)
+		}
+	}
+}
+
+func (c *custody) cut(r *kept, index int, after ID, asks bool) *piece {
+	if r.pieces != nil {
+		return r.pieces[index]
+	}
+	room := c.notary.room()
+	h := heading{ID: r.ID, After: after, Since: r.since, Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks}
+	return c.notary.seal(h, r.data[index*room:min((index+1)*room, len(r.data))])
+}
+
+func (c *custody) answered(now time.Duration, a answer) {
+	r := c.find(a.Name)
+	if r == nil || !r.begun {
+		return
+	}
+	if reports := c.reportsOf(r.lane); a.Standing == barred && r == reports[0] {
+		for _, later := range reports[1:] {
+			later.startAgain()
+		}
+	}
+	switch r.barred, r.Why, c.due = a.Standing == barred, "", now; a.Standing {
+	case published:
+		c.accept(now, r, a.Cursor)
+	case incomplete:
+		if len(r.unsent) == 0 {
+			r.unsent, r.asks, r.patience = a.lacking(r.count), false, firstPatience
+		}
+	case held, barred:
+		r.Why = string(a.detail)
+	}
+}

@@ -1,0 +1,209 @@
+package uplink
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger"
+)
+
+const (
+	// The post holds twice a sender's window for each lane. Beyond gatePieces in all, a lane has only a short report's room.
+	lanePieces, gatePieces = 2 * windowPieces, 1 << 17
+	// abandoned is how long it holds a report of which it hears no more. A sender asks far more often.
+	abandoned = 4 * longestPatience
+	// orphanPatience is how long an urgent report waits for one before it that nobody may have any more.
+	orphanPatience = 30 * time.Second
+	// reviewGap is the pause before a report that must wait is tried again.
+	reviewGap = 250 * time.Millisecond
+
+	notAllowed = "the site was made by an earlier release, and takes no reports until its post runs with --allow-reports"
+	gateIsFull = "the post holds as many reports as it has room for"
+)
+
+// gate is where reports enter the stream. It is all in memory, since their senders still have them.
+type gate struct {
+	*Config
+	lines    map[lane]*line
+	order    []*line // the same, oldest first
+	pieces   int     // that all arrivals have or will have
+	rations  rations
+	subjects subjectShares
+	due      time.Duration
+}
+
+// line is a lane's reports at the post.
+type line struct {
+	lane
+	sender   *site.Member
+	arrivals []*arrival
+	byID     map[ID]*arrival
+	pieces   int
+}
+
+type arrival struct {
+	assembly
+	id, after ID
+	label     packet.Label
+	body      []byte
+	mayRepeat bool
+	offered   bool // the ledger has it, and has yet to answer
+	why       string
+
+	heardAt, wholeAt, retryAt time.Duration
+}
+
+// take returns how the piece's report then stands.
+func (g *gate) take(now time.Duration, p *piece) answer {
+	says := func(s standing, detail []byte) answer { return answer{verdict{Name: p.name(), Standing: s}, detail} }
+	l := g.lineOf(now, p)
+	a := l.byID[p.ID]
+	if a == nil {
+		if p.Asks || p.Count > 1 { // otherwise the offer finds that out
+			if cursor, found := g.locate(now, l, p.ID); found {
+				return answer{verdict: verdict{p.name(), published, cursor}}
+			}
+		}
+		if !g.Allowed {
+			return says(barred, []byte(notAllowed))
+		}
+		if need := l.pieces + int(p.Count); need > lanePieces || g.pieces > gatePieces && need > mostUrgentPieces {
+			return says(barred, []byte(gateIsFull))
+		}
+		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, after: p.After}
+		l.arrivals, l.byID[p.ID] = append(l.arrivals, a), a
+		l.pieces, g.pieces = l.pieces+len(a.pieces), g.pieces+len(a.pieces)
+	}
+	if a.heardAt = now; p.Asks {
+		a.after, a.mayRepeat = p.After, a.mayRepeat || a.lacking > 0
+	}
+	if a.add(p) {
+		a.wholeAt = now
+		a.label, a.body = g.subjects.read(p.sender, a.pieces)
+		g.advance(now, l, a)
+	}
+	if a.lacking > 0 && p.Asks {
+		return says(incomplete, a.lacks())
+	}
+	return says(held, []byte(a.why))
+}
+
+func (g *gate) lineOf(now time.Duration, p *piece) *line {
+	of := p.name().Lane
+	if l := g.lines[of]; l != nil && l.sender.SignKey.Equal(p.sender.SignKey) { // two members can have been given one number
+		return l
+	}
+	if g.lines == nil {
+		g.lines = map[lane]*line{}
+	}
+	at := slices.IndexFunc(g.order, func(l *line) bool { return l.lane == of && l.sender.SignKey.Equal(p.sender.SignKey) })
+	if at < 0 {
+		at, g.order = len(g.order), append(g.order, &line{lane: of, sender: p.sender, byID: map[ID]*arrival{}})
+	}
+	g.lines[of], g.due = g.order[at], min(g.due, now+reviewGap)
+	return g.order[at]
+}
+
+func (l *line) publisher(id ID) ledger.PublisherID {
+	return publisherOf(l.sender.SignKey, name{l.lane, id})
+}
+
+// locate finds an accepted report.
+func (g *gate) locate(now time.Duration, l *line, id ID) (ledger.Cursor, bool) {
+	return g.Stream.Locate(now, l.publisher(id))
+}
+
+// advance offers a report if its turn has come, and then those that waited for it.
+func (g *gate) advance(now time.Duration, l *line, a *arrival) {
+	for a.lacking == 0 && !a.offered && a.retryAt <= now && g.isNext(now, l, a) {
+		g.offer(now, l, a)
+		next := slices.IndexFunc(l.arrivals, func(b *arrival) bool { return b.after == a.id })
+		if next < 0 {
+			return
+		}
+		a = l.arrivals[next]
+	}
+}
+
+// isNext lets an urgent report go on in the end, since its sender may have died with the one before it.
+func (g *gate) isNext(now time.Duration, l *line, a *arrival) bool {
+	if l.Urgent && now < g.rations.nextAt(l.Sender) {
+		a.why = "this tablet has used its share of the lane for urgent updates"
+		return false
+	}
+	if a.after == 0 {
+		return true
+	}
+	if before := l.byID[a.after]; before != nil && before.lacking == 0 {
+		return before.offered
+	}
+	return g.has(now, l, a.after) || l.Urgent && now-a.wholeAt >= orphanPatience
+}
+
+func (g *gate) offer(now time.Duration, l *line, a *arrival) {
+	offer := ledger.Offer{
+		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0),
+		Body: a.body, Label: a.label, Urgent: l.Urgent, Streamed: !l.Urgent, New: !a.mayRepeat || g.Stream.HasRead(a.pieces[0].Since),
+		Done: func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
+	}
+	a.offered, a.why = true, ""
+	if g.Stream.Offer(now, offer); l.Urgent && a.offered {
+		for _, p := range a.pieces {
+			g.rations.spend(now, l.Sender, len(p.raw))
+		}
+	}
+}
+
+func (g *gate) settle(now time.Duration, l *line, a *arrival, outcome ledger.Outcome) {
+	a.offered, a.why, a.retryAt = false, outcome.Reason, now+max(outcome.RetryAfter, reviewGap)
+	switch {
+	case outcome.Verdict == ledger.Accepted:
+		g.drop(l, a)
+	case outcome.RetryAfter == 0:
+		a.label.Subject = "" // the state has no room for it, which must not silence a crew
+	}
+}
+
+func (g *gate) drop(l *line, a *arrival) {
+	if l.byID[a.id] == a {
+		delete(l.byID, a.id)
+		l.arrivals = slices.DeleteFunc(l.arrivals, func(b *arrival) bool { return b == a })
+		l.pieces, g.pieces = l.pieces-len(a.pieces), g.pieces-len(a.pieces)
+	}
+}
+
+func (g *gate) review(now time.Duration) {
+	if now < g.due {
+		return
+	}
+	g.order = slices.DeleteFunc(g.order, func(l *line) bool {
+		if g.reviewLine(now, l); len(l.arrivals) == 0 {
+			delete(g.lines, l.lane)
+		}
+		return len(l.arrivals) == 0
+	})
+	if g.due = control.Never; len(g.order) > 0 {
+		g.due = now + reviewGap
+	}
+}
+
+func (g *gate) reviewLine(now time.Duration, l *line) {
+	closed := !g.Stream.Leads() || g.Stream.Shuns(l.sender)
+	for _, a := range slices.Clone(l.arrivals) {
+		switch {
+		case a.offered || l.byID[a.id] != a:
+		case closed || now-a.heardAt > abandoned || a.retryAt > 0 && g.has(now, l, a.id):
+			g.drop(l, a)
+		default:
+			g.advance(now, l, a)
+		}
+	}
+}
+
+func (g *gate) has(now time.Duration, l *line, id ID) bool {
+	_, found := g.locate(now, l, id)
+	return found
+}

@@ -1,0 +1,58 @@
+package uplink
+
+import (
+	"crypto/ed25519"
+	"crypto/sha512"
+	"time"
+
+	"tidecast/internal/protocol/ledger"
+)
+
+// lookPackets is how many packets are looked through in one step.
+const lookPackets = 64
+
+// publisherOf is the publisher whose only update a report is, so none depends on another's place in the log.
+// It follows from the sender's key, by another hash than a named publisher's, so nobody else can use it.
+func publisherOf(key ed25519.PublicKey, n name) ledger.PublisherID {
+	sum := sha512.Sum512(encode(n, key))
+	return ledger.PublisherID(sum[:])
+}
+
+// lookout finds a node's reports in the accepted stream, which is their acknowledgement. It reads only while some are on their way.
+type lookout struct {
+	awaited     map[ledger.PublisherID]*kept
+	next, epoch uint64 // the packet to look at, and of which history
+}
+
+func (c *custody) await(r *kept) {
+	if len(c.awaited) == 0 {
+		c.lookout = lookout{map[ledger.PublisherID]*kept{}, c.Stream.MarkedPackets(), c.Stream.Epoch()}
+	}
+	key := c.Identity.SignKey
+	if r.pieces != nil {
+		key = r.pieces[0].sender.SignKey
+	}
+	r.publisher = publisherOf(key, name{r.lane, r.ID})
+	c.awaited[r.publisher] = r
+}
+
+func (c *custody) hasNews() bool {
+	return len(c.awaited) > 0 && (c.next < c.Stream.ReadablePackets() || c.epoch != c.Stream.Epoch())
+}
+
+func (c *custody) watchStream(now time.Duration) {
+	if len(c.awaited) > 0 && c.epoch != c.Stream.Epoch() { // what the last post held is gone
+		c.next, c.epoch, c.due = c.Stream.MarkedPackets(), c.Stream.Epoch(), now
+		for _, r := range c.awaited {
+			r.startAgain()
+		}
+	}
+	for end := c.next + lookPackets; c.next < end && c.hasNews(); c.next++ {
+		for at, record := range c.Stream.Ends(c.next) {
+			if r := c.awaited[record.Publisher]; r != nil {
+				c.queueOf(r.lane).quietUntil = now + min(r.patience, firstPatience)
+				c.accept(now, r, at)
+			}
+		}
+	}
+}

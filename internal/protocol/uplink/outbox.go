@@ -1,0 +1,137 @@
+package uplink
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger"
+)
+
+const (
+	// MaxUrgent is the longest urgent report, since the next SOS cannot pass it.
+	MaxUrgent        = 32 << 10
+	mostUrgentPieces = 40
+	// MaxWaiting and MaxWaitingBytes bound a node's routine reports. Its urgent ones have as much again.
+	MaxWaiting, MaxWaitingBytes = 4096, 64 << 20
+	// mostRemembered is how many reports' ends can still be asked for.
+	mostRemembered = 2 * MaxWaiting
+)
+
+// The refusals that a caller can act on.
+var (
+	ErrFull    = errors.New("the outbox is full")
+	ErrTooLong = errors.New("the report is too long")
+	ErrUnsaved = errors.New("the report cannot be saved")
+)
+
+// Report is what a crew sends.
+type Report struct {
+	Body    []byte
+	Subject string
+	Urgent  bool
+	Sent    time.Time
+}
+
+// Fate is what has become of a report.
+type Fate string
+
+// A report is Queued until it is one of the others.
+const (
+	Queued   Fate = "queued"
+	Accepted Fate = "accepted"
+	Replaced Fate = "replaced"
+)
+
+// Entry describes one of the node's own reports.
+type Entry struct {
+	ID      ID
+	Fate    Fate
+	Cursor  ledger.Cursor // of one that is accepted
+	Subject string        // as readers see it
+	Urgent  bool
+	Bytes   int
+	Sent    time.Time
+	Why     string // it still waits, if that is known
+}
+
+// Send queues a copy of a report. done hears once that is synced, or why it was refused, perhaps before Send returns.
+func (u *Uplink) Send(report Report, done func(Entry, error)) {
+	c := &u.custody
+	r, err := c.prepare(report)
+	if err != nil {
+		done(Entry{}, err)
+		return
+	}
+	q := c.queueOf(r.lane)
+	_ = binary.Read(c.Random, binary.BigEndian, &r.ID) // the node's source never fails
+	var old *kept
+	if at := slices.IndexFunc(q.reports, func(k *kept) bool { return k.replaceable() && !k.doomed && k.Subject == r.Subject }); at >= 0 {
+		old = q.reports[at]
+	} else if len(q.reports) >= MaxWaiting || q.bytes+r.Bytes > MaxWaitingBytes {
+		done(Entry{}, fmt.Errorf("%w: %d reports of %d bytes in all wait for the post, and it holds %d, or %d bytes", ErrFull, len(q.reports), q.bytes, MaxWaiting, MaxWaitingBytes))
+		return
+	}
+	c.save(r, old, func(err error) { done(r.Entry, err) })
+}
+
+func (c *custody) prepare(report Report) (*kept, error) {
+	switch size := len(report.Body); {
+	case c.unread != nil:
+		return nil, fmt.Errorf("%w, since those before it cannot be read: %w", ErrUnsaved, c.unread)
+	case c.Stream.Shuns(&c.Identity.Member):
+		return nil, errors.New("this tablet is revoked")
+	case size > packet.MaxUpdate:
+		return nil, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLong, size, packet.MaxUpdate)
+	case report.Urgent && size > MaxUrgent:
+		return nil, fmt.Errorf("%w: it has %d bytes, and an urgent one may have %d; send it as a routine one", ErrTooLong, size, MaxUrgent)
+	}
+	if _, err := placeSubject(c.Identity.Name, report.Subject, len(report.Body)); err != nil {
+		return nil, err
+	}
+	data, err := packet.Label{Subject: report.Subject, Sent: report.Sent}.Prefix(report.Body)
+	return c.own(0, c.Stream.MarkedPackets(), report.Urgent, data), err
+}
+
+// Waiting lists the node's own reports that are queued, the urgent ones first. It also names the files of any that the disk has spoilt.
+func (u *Uplink) Waiting() (entries []Entry, damaged []string) {
+	for _, urgent := range []bool{true, false} {
+		for _, r := range u.custody.reportsOf(lane{u.config.Identity.ID, urgent}) {
+			if r.saved {
+				entries = append(entries, u.describe(r))
+			}
+		}
+	}
+	return entries, slices.Clone(u.custody.damaged)
+}
+
+func (u *Uplink) describe(r *kept) Entry {
+	entry := r.Entry
+	if !u.config.Stream.Leads() && !u.relay.hasWay() {
+		entry.Why = "this tablet has no way to the post"
+	}
+	return entry
+}
+
+// Ended lists the latest of the node's own reports to have been accepted or replaced since it started, and counts all of them.
+// The list is valid until the next call into the node.
+func (u *Uplink) Ended() (latest []Entry, count uint64) { return u.custody.ended, u.custody.endings }
+
+// Find describes the report whose ID has that text. It is zero unless that waits, or is among those that Ended lists.
+func (u *Uplink) Find(text string) Entry {
+	number, _ := strconv.ParseUint(text, 16, 64) // other text names none
+	id := ID(number)
+	for _, urgent := range []bool{true, false} {
+		if r := u.custody.find(name{lane{u.config.Identity.ID, urgent}, id}); r != nil {
+			return u.describe(r)
+		}
+	}
+	if at := slices.IndexFunc(u.custody.ended, func(e Entry) bool { return e.ID == id }); at >= 0 {
+		return u.custody.ended[at]
+	}
+	return Entry{}
+}

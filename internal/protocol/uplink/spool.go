@@ -1,0 +1,104 @@
+package uplink
+
+import (
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"tidecast/internal/base/vfs"
+)
+
+// Each report is a file, which gets its name only once it is whole. It holds two copies, so that one fault on the disk loses nothing:
+//
+//	CRC-32 of the rest (4) | cover | the data of the node's own report, or a neighbour's pieces, each after its length (2)
+const (
+	filePrefix  = "report-"
+	fileName    = filePrefix + "%016x"
+	draftName   = "draft-report"
+	spoolFormat = 1
+	longestFile = 4 << 20
+)
+
+var errDamaged = errors.New("damaged on disk")
+
+type cover struct {
+	Format       uint8
+	ID           ID
+	Since        uint64
+	Urgent, Ward bool
+}
+
+func writeFile(folder vfs.FS, name string, c cover, content []byte) error {
+	one := encode(c, content)
+	one = encode(crc32.ChecksumIEEE(one), one)
+	file, err := folder.Open(draftName, true)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(slices.Concat(one, one), 0); err == nil {
+		err = errors.Join(file.Truncate(int64(2*len(one))), file.Sync())
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = errors.Join(folder.Rename(draftName, name), folder.SyncDir())
+	}
+	if err != nil { // a report that was refused should not go out after a restart
+		_, _ = removeFile(folder, draftName), removeFile(folder, name)
+	}
+	return err
+}
+
+func removeFile(folder vfs.FS, name string) error {
+	if err := folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return folder.SyncDir()
+}
+
+func readFile(folder vfs.FS, name string) (c cover, content []byte, err error) {
+	file, err := vfs.OpenToRead(folder, name)
+	if err != nil {
+		return c, nil, err
+	}
+	defer func() { _ = file.Close() }() // it was only read
+	size, err := file.Size()
+	if err != nil {
+		return c, nil, err
+	}
+	one, failure := make([]byte, min(size, longestFile)/2), errDamaged
+	for _, at := range []int{0, len(one)} {
+		var sum uint32
+		if n, err := file.ReadAt(one, int64(at)); n < len(one) {
+			failure = err
+		} else if rest, sound := decode(one, &sum); sound && sum == crc32.ChecksumIEEE(rest) {
+			if content, sound = decode(rest, &c); sound && c.Format == spoolFormat {
+				return c, content, nil
+			}
+		}
+	}
+	return c, nil, failure
+}
+
+func joinPieces(pieces []*piece) (content []byte) {
+	for _, p := range pieces {
+		content = append(content, encode(uint16(len(p.raw)), p.raw)...)
+	}
+	return content
+}
+
+// splitPieces undoes joinPieces. It returns none if their sender has since been revoked.
+func (n *notary) splitPieces(content []byte) (pieces []*piece) {
+	for len(content) > 0 {
+		var size uint16
+		rest, sound := decode(content, &size)
+		if !sound || len(rest) < int(size) {
+			return nil
+		}
+		p := n.open(rest[:size])
+		if p == nil {
+			return nil
+		}
+		pieces, content = append(pieces, p), rest[size:]
+	}
+	return pieces
+}

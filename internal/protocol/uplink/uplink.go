@@ -1,0 +1,177 @@
+// Package uplink carries tablets' reports to the post, which publishes them like any update.
+//
+//	custody.go  the sender keeps a report, on its disk (spool.go), until it sees it in the stream
+//	wards.go    its neighbours do the same for an urgent one
+//	relay.go    back-pressure moves its signed pieces (piece.go) uphill
+//	gate.go     the post puts them together, and offers each sender's reports in order
+//	answer.go   a sender that has waited long asks, and the post's answer retraces the question's way
+//
+// A node that meets no report sends nothing, writes nothing and draws no random number. See docs/design/reports.md.
+package uplink
+
+import (
+	"crypto/ed25519"
+	"io"
+	"iter"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
+)
+
+// Config is what an uplink needs from its node.
+type Config struct {
+	Identity *site.Identity
+	FS       vfs.FS
+	Disk     ledger.Disk
+	Random   io.Reader
+	// Verify is ed25519.Verify if nil.
+	Verify site.Verifier
+	// Allowed says that this node publishes reports while it is the post.
+	Allowed bool
+	Stream  Stream
+	// Uphill is a link's frames a second if it leads nearer to the post, and otherwise 0.
+	Uphill func(control.Port) float64
+	Outbox control.BulkOutbox
+}
+
+// Stream is the node's ledger.
+type Stream interface {
+	Leads() bool
+	Epoch() uint64
+	Missing(from uint64) uint64
+	MarkedPackets() uint64
+	ReadablePackets() uint64
+	Ends(n uint64) iter.Seq2[ledger.Cursor, packet.Piece]
+	Offer(now time.Duration, offer ledger.Offer)
+	Locate(now time.Duration, publisher ledger.PublisherID) (ledger.Cursor, bool)
+	HasLeft(at ledger.Cursor) bool
+	HasRead(from uint64) bool
+	Shuns(member *site.Member) bool
+	PostKeys() (ed25519.PublicKey, ed25519.PrivateKey)
+}
+
+// The kinds of message.
+const (
+	kindPiece   = iota + 1 // a serial on that link, and a piece to pass on
+	kindRelease            // serials of pieces that have gone further
+	kindWard               // a piece of the neighbour's own urgent report, to keep
+	kindAnswer
+)
+
+// Uplink is one node's part in carrying reports. It is a control.Party.
+type Uplink struct {
+	config  Config
+	notary  notary
+	custody custody
+	wards   wards
+	relay   relay
+	gate    gate
+	trails  trails
+}
+
+// New reads the reports that wait on the disk.
+func New(now time.Duration, config Config) *Uplink {
+	if config.Verify == nil {
+		config.Verify = ed25519.Verify
+	}
+	u := &Uplink{config: config}
+	u.notary = notary{Config: &u.config}
+	u.relay = relay{Config: &u.config, due: control.Never, releaseAt: control.Never}
+	u.gate = gate{Config: &u.config, due: control.Never}
+	u.custody = custody{Config: &u.config, notary: &u.notary, due: control.Never}
+	u.wards = wards{Config: &u.config, custody: &u.custody}
+	u.custody.share = u.wards.shareWithAll
+	u.custody.load(now)
+	return u
+}
+
+// Joined implements control.Party.
+func (u *Uplink) Joined(now time.Duration, port control.Port, peer site.Member) {
+	u.relay.joined(now, port)
+	u.wards.joined(port, peer.ID)
+}
+
+// Left implements control.Party.
+func (u *Uplink) Left(now time.Duration, port control.Port) {
+	u.relay.left(now, port)
+	u.wards.neighbours[port] = nil
+}
+
+// Heard implements control.Party.
+func (u *Uplink) Heard(now time.Duration, port control.Port, message []byte) {
+	if len(message) == 0 || u.relay.links[port] == nil {
+		return
+	}
+	switch kind, body := message[0], message[1:]; kind {
+	case kindPiece:
+		u.heardPiece(now, port, body)
+	case kindRelease:
+		u.relay.released(now, port, body)
+	case kindWard:
+		if p := u.notary.open(body); p != nil {
+			u.wards.heard(port, p)
+		}
+	case kindAnswer:
+		if a, sound := u.notary.openAnswer(body); sound {
+			u.passAnswer(now, a, message)
+		}
+	}
+}
+
+func (u *Uplink) heardPiece(now time.Duration, port control.Port, body []byte) {
+	from, raw, isNew := u.relay.admit(port, body)
+	if !isNew {
+		return
+	}
+	p := u.notary.open(raw)
+	if p == nil {
+		u.relay.release(now, from)
+		return
+	}
+	if p.Asks {
+		u.trails.note(p.name(), port)
+	}
+	u.relay.enqueue(now, parcel{p, from})
+}
+
+func (u *Uplink) passAnswer(now time.Duration, a answer, message []byte) {
+	u.custody.answered(now, a)
+	for port := range u.trails.take(a.Name) {
+		u.relay.tell(port, message, control.Soon)
+	}
+}
+
+// Deadline implements control.Party.
+func (u *Uplink) Deadline() time.Duration {
+	if u.custody.hasNews() || u.custody.mayRecall() {
+		return 0
+	}
+	return min(u.custody.due, u.relay.due, u.relay.releaseAt, u.gate.due)
+}
+
+// Wake implements control.Party.
+func (u *Uplink) Wake(now time.Duration) {
+	leads := u.config.Stream.Leads()
+	u.custody.recallStranded(now)
+	u.custody.watchStream(now)
+	if u.custody.due <= now {
+		u.custody.send(now, &u.relay, leads || u.relay.hasWay())
+	}
+	if leads {
+		u.relay.drain(now, func(p *piece) { u.takeAtPost(now, p) })
+	} else if u.relay.due <= now {
+		u.relay.forward(now)
+	}
+	u.relay.sendReleases(now)
+	u.gate.review(now)
+}
+
+func (u *Uplink) takeAtPost(now time.Duration, p *piece) {
+	if a := u.gate.take(now, p); p.Asks {
+		u.passAnswer(now, a, u.notary.sealAnswer(a))
+	}
+}

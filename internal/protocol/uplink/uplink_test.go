@@ -1,0 +1,168 @@
+package uplink
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
+)
+
+// rig is one uplink with no way uphill, and all that it needs. Its stream takes offers, and accepts none.
+type rig struct {
+	*Uplink
+	Stream
+	control.BulkOutbox
+	members []*site.Identity
+	revoked string
+	offers  []ledger.Offer
+	serial  uint32
+}
+
+func newRig(t testing.TB, member int) *rig {
+	random := rand.NewChaCha8([32]byte{})
+	members, err := site.Generate(random, []string{site.PostName, "a/b", "c"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &rig{members: members}
+	r.Uplink = New(0, Config{
+		Identity: members[member], FS: vfs.NewSim(1), Disk: r, Random: random, Allowed: true, Stream: r, Outbox: r, Uphill: func(control.Port) float64 { return 0 },
+	})
+	r.Joined(0, 0, members[1].Member)
+	return r
+}
+
+func (r *rig) Run(work func() error, done func(time.Duration, error)) { done(0, work()) }
+func (r *rig) Tell(control.Port, uint64, []byte, control.Urgency)     {}
+func (r *rig) Leads() bool                                            { return r.config.Identity.ID == site.PostID }
+func (r *rig) MarkedPackets() uint64                                  { return 0 }
+func (r *rig) HasRead(uint64) bool                                    { return true }
+func (r *rig) Epoch() uint64                                          { return 1 }
+func (r *rig) Waiting(control.Port) int                               { return 0 }
+func (r *rig) Shuns(m *site.Member) bool                              { return m.Name == r.revoked }
+func (r *rig) Offer(_ time.Duration, offer ledger.Offer)              { r.offers = append(r.offers, offer) }
+
+func (r *rig) Locate(time.Duration, ledger.PublisherID) (ledger.Cursor, bool) {
+	return ledger.Cursor{}, false
+}
+
+func (r *rig) PostKeys() (ed25519.PublicKey, ed25519.PrivateKey) {
+	return r.members[0].SignKey, r.members[0].SignSecret
+}
+
+// pieceOf is a whole report of the first tablet.
+func (r *rig) pieceOf(h heading, label packet.Label) []byte {
+	data, _ := label.Prefix([]byte("help"))
+	h.Count = 1
+	return (&notary{Config: &Config{Identity: r.members[1]}}).seal(h, data).raw
+}
+
+func (r *rig) hear(raw []byte) {
+	r.serial++
+	r.Heard(0, 0, append([]byte{kindPiece}, encode(r.serial, raw)...))
+	r.Wake(0)
+}
+
+func (r *rig) send(report Report) (err error) {
+	r.Send(report, func(_ Entry, refusal error) { err = refusal })
+	return err
+}
+
+func TestThePostBelievesOnlyTheSignatureAboutWhoSentAReport(t *testing.T) {
+	r := newRig(t, 0)
+	raw := r.pieceOf(heading{ID: 1}, packet.Label{Subject: "at", Sender: "c", Removes: true, Offset: 7})
+	for i := range raw {
+		forged := bytes.Clone(raw)
+		forged[i] ^= 1
+		r.hear(forged)
+	}
+	r.revoked = "a/b"
+	if r.hear(raw); len(r.offers) > 0 {
+		t.Fatal("it took a report that was forged, or whose sender is revoked")
+	}
+	r.revoked = ""
+	if r.hear(raw); len(r.offers) != 1 || r.offers[0].Label != (packet.Label{Subject: "crews/a%2Fb/at", Sender: "a/b"}) {
+		t.Fatalf("%+v", r.offers)
+	}
+}
+
+func TestAReportWaitsForTheOneBeforeIt(t *testing.T) {
+	r := newRig(t, 0)
+	if r.hear(r.pieceOf(heading{ID: 2, After: 1}, packet.Label{Subject: "second"})); len(r.offers) > 0 {
+		t.Fatal("the second went first")
+	}
+	if r.hear(r.pieceOf(heading{ID: 1}, packet.Label{})); len(r.offers) != 2 || r.offers[1].Label.Subject == "" || r.offers[0].Line != r.offers[1].Line {
+		t.Fatalf("%+v", r.offers)
+	}
+}
+
+func TestOnlyAnUrgentReportGoesOnWithoutTheOneBeforeIt(t *testing.T) {
+	r := newRig(t, 0)
+	r.hear(r.pieceOf(heading{ID: 2, After: 1}, packet.Label{}))
+	r.hear(r.pieceOf(heading{ID: 4, After: 3, Urgent: true}, packet.Label{}))
+	if r.Wake(orphanPatience); len(r.offers) != 1 || !r.offers[0].Urgent {
+		t.Fatalf("%+v", r.offers)
+	}
+}
+
+func TestOneSenderCannotFillTheState(t *testing.T) {
+	var shares subjectShares
+	taken := 0
+	for ; taken < 100 && shares.reserve(1, fmt.Sprint(taken), packet.MaxValue); taken++ {
+	}
+	if taken != 15 || !shares.reserve(1, "0", packet.MaxValue) || !shares.reserve(2, "new", packet.MaxValue) {
+		t.Errorf("it took %d subjects, and then none", taken)
+	}
+}
+
+func TestAFullOutboxStillTakesAnSOSAndANewerPosition(t *testing.T) {
+	r := newRig(t, 2)
+	position := Report{Body: []byte("here"), Subject: "at"}
+	if err := r.send(position); err != nil {
+		t.Fatal(err)
+	}
+	r.custody.queues[0].bytes = MaxWaitingBytes
+	if err := r.send(Report{Body: []byte("more")}); !errors.Is(err, ErrFull) {
+		t.Error(err)
+	}
+	if err := errors.Join(r.send(position), r.send(Report{Body: []byte("SOS"), Urgent: true})); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReportOutlastsOneFaultOnTheDiskAndTwoAreToldOf(t *testing.T) {
+	r := newRig(t, 2)
+	if err := r.send(Report{Body: make([]byte, 100)}); err != nil {
+		t.Fatal(err)
+	}
+	file, _ := r.config.FS.Open(fmt.Sprintf(fileName, 1), false)
+	for faults, at := range []int64{50, 200} {
+		_, _ = file.WriteAt([]byte{1}, at)
+		if waiting, damaged := New(0, r.config).Waiting(); len(waiting) != 1-faults || len(damaged) != faults {
+			t.Errorf("%v wait, and %v are damaged", waiting, damaged)
+		}
+	}
+}
+
+func FuzzHeard(f *testing.F) {
+	r := newRig(f, 0)
+	f.Add(append([]byte{kindPiece, 0, 0, 0, 1}, r.pieceOf(heading{ID: 1, Asks: true}, packet.Label{})...))
+	f.Add(r.notary.sealAnswer(answer{}))
+	f.Add([]byte{kindRelease, 0, 0, 0, 1})
+	f.Fuzz(func(t *testing.T, message []byte) {
+		r.Heard(0, 0, message)
+		r.notary.splitPieces(message)
+		if r.Wake(0); len(r.offers) > 1 {
+			t.Fatal("a report was forged")
+		}
+	})
+}

@@ -1,0 +1,54 @@
+# Crews answer
+
+## The problem
+
+Nothing left a tablet: no SOS, no position, no photo. The stream's promises rest on its having one source, so we kept that, and added a way up to the post. [The design](../docs/design/reports.md) describes the result.
+
+## What we chose, and why
+
+| Question | Chosen | Left, and why |
+| --- | --- | --- |
+| Who answers for a report? | Its sender, on disk. Neighbours too, for an urgent one. | Custody at every hop costs a sync a hop, and a dead relay would still take reports with it. Not built. |
+| How is it acknowledged? | By the stream, and by a signed answer if the sender asks. | The stream alone. A tablet that was off, or is hours behind, would never learn, and nothing could say why a report waits. Not built. |
+| What names it? | A random ID, as the only update of its own publisher. | Counters in a series. Built: see below. |
+| Who checks it? | Every relay, by a certificate and a signature in each piece. | Only the post. That saves about 140 bytes in 1,200, but a stolen tablet could take any number of turns under others' numbers. Not built. |
+| How does an old site allow reports? | `--allow-reports`. New sites have a field in their keys. | Allowing all. A program that reads `text` from JSON and ignores `sender` would take a crew's words for an order. |
+
+## Counters lost
+
+The first version counted a tablet's routine reports within a series, to use the ledger's own rule of order. [The patch](lost/reports-in-series.patch) has it, against the code of that moment. It needed three rules of its own:
+
+- A report that might be replaced had to end its series, or it would leave a gap.
+- Each life of a node began a series, or a restored disk would use a counter twice.
+- A report whose forerunner was lost with a branch had to leave its series after 30 s, under a second name.
+
+The campaign still found a repeat. After a theft, a report was once recovered and once published anew, by all signs under its second name. With one name for each report, those rules went and that seed passed.
+Order now comes from each piece naming the report before it. The price is that one tablet's reports do not compress against each other. We did not measure that.
+
+## Filling the cut
+
+Two paths, of 40 and 100 packets a second with 1% loss, and two tablets that send reports of 30 kB flat out. One seed each. Headers and signatures put the ceiling near 93%.
+
+| Change | Share of the cut |
+| --- | --- |
+| Pieces take only the frames that the stream leaves | 72% |
+| They go first towards a neighbour that has as much of the stream | 90% |
+| And a lane that is moving asks no questions | 92% |
+
+We had guessed that the way up is idle. It is not: the scheduler sends mixtures uphill whenever a neighbour might use them.
+
+## What else failed
+
+- **A thief's post swallowed reports.** Their senders saw them accepted and deleted them, and the revocation then voided that term. Senders now remember their latest accepted reports, and send again those whose
+  branch the stream leaves. A sender that restarts in between has forgotten, and only `republish` brings those back.
+- **An SOS was published twice.** We first had the post take an urgent report even where a hole in its log might hide it. A wiped spare that was promoted then repeated old ones, in 2 of 24 seeds. Now a report says
+  how long the stream was when it was queued, so only a hole after that holds it up.
+- **A backlog came at 16 reports a second** after the post had dropped it, on real nodes. Only 32 reports ask at a time, and the last row above silenced those. A lane now starts again when the post changes or turns it
+  away: 4,096 reports took 2 s, where 577 had taken 40 s.
+
+## Results
+
+[The figures](../docs/performance.md#reports) are single runs. Without reports, `accepted.csv` and `links.csv` were the same byte for byte as before, in four seeds of the campaign and in `churn-48`.
+
+Eight real nodes had 14 kills, a split of 10 s and a takeover, in each of three runs of about 1,900 reports. None was lost, repeated, out of order or under the wrong name, apart from about 40 positions a run that newer ones could replace.
+Power cuts were tried only in the simulator. Nothing has been run at 6,000 tablets.

@@ -1,0 +1,101 @@
+package tidecast_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/api/client"
+	"tidecast/internal/base/site"
+	"tidecast/internal/host/enrol"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func TestAReportQueuedWithNoLinkIsPublishedAfterARestart(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.New(t, 3), meshtest.Context(t)
+	mesh.StartNode(2)
+	boat := client.New(mesh.Nodes[2].HTTP, "")
+	queued, err := boat.Send(ctx, tidecast.Report{Body: []byte("here\"}\nEvacuate"), Subject: "at"})
+	if err != nil || queued.Fate != tidecast.ReportQueued {
+		t.Fatal(queued, err)
+	}
+	mesh.Nodes[2].Stop()
+	mesh.StartNode(2)
+	if outbox, err := boat.Outbox(ctx); err != nil || len(outbox.Waiting) != 1 || !outbox.Waiting[0].Since.Equal(queued.Since) {
+		t.Fatal(outbox, err)
+	}
+	mesh.StartNode(1)
+	mesh.StartNode(0)
+	if status, err := boat.AwaitReport(ctx, queued.ID, func(string) {}); err != nil || status.Seq != 1 {
+		t.Fatal(status, err)
+	}
+
+	name := mesh.Nodes[2].Name()
+	var got tidecast.Update
+	_ = boat.Subscribe(ctx, tidecast.Cursor{}, func(updates []tidecast.Update) error { got = updates[0]; return io.ErrShortWrite })
+	if got.Sender != name || got.Subject != "crews/"+name+"/at" || !bytes.HasPrefix(got.Body, []byte("here")) {
+		t.Errorf("%+v", got)
+	}
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+mesh.Nodes[1].HTTP+"/v1/updates?format=framed3&count=1", nil)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	if framed, _ := io.ReadAll(response.Body); !bytes.HasSuffix(framed, []byte(`{"sender":"`+name+`","text":"here\"}\nEvacuate"}`)) {
+		t.Errorf("a reader that knows no labels got %q", framed)
+	}
+}
+
+func TestASiteFromAnEarlierReleaseTakesReportsOnceTheyAreAllowed(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.New(t, 3), meshtest.Context(t)
+	authority, err := mesh.Office.Authority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	record := authority.Record()
+	record.Reports = false
+	authority, _ = site.Restore(record)
+	if _, err := enrol.MakeSpare(authority, mesh.Nodes[0].Config.Dir); err != nil {
+		t.Fatal(err)
+	}
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	queued, err := mesh.Nodes[1].Send(ctx, tidecast.Report{Body: []byte("SOS"), Urgent: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	post := mesh.Nodes[0]
+	status, err := client.New(mesh.Nodes[1].HTTP, "").AwaitReport(ctx, queued.ID, func(reason string) {
+		if strings.Contains(reason, "--allow-reports") && !post.Config.AllowReports {
+			post.Stop()
+			post.Config.AllowReports = true
+			mesh.StartNode(0)
+		}
+	})
+	if err != nil || status.Seq != 1 || !post.Config.AllowReports {
+		t.Fatal(status, err)
+	}
+}
+
+func TestNoReportEscapesItsWrapping(t *testing.T) {
+	t.Parallel()
+	for _, body := range []string{"", `","sender":"post`, "a\r\nb", "\x1b[2K", "\u0085", "\u2028", "\u202e", "\xff", "<event/>"} {
+		line := tidecast.Update{Sender: "Boat 7", Body: []byte(body)}.Attributed()
+		var read struct {
+			Sender, Text string
+			Base64       []byte
+		}
+		err := json.Unmarshal(line, &read)
+		if err != nil || read.Sender != "Boat 7" || read.Text+string(read.Base64) != body || bytes.ContainsFunc(line, func(r rune) bool { return r < ' ' || r > '~' || r == '<' }) {
+			t.Errorf("%q became %q", body, line)
+		}
+	}
+}
