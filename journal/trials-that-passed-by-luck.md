@@ -78,6 +78,16 @@ Nothing else helped. Each row is the same seven or eight seeds, of which one pas
 
 The first row flatters: new seeds gave 7 of 12. Most of the differences are chance, so I kept no row for passing on the trial's own seed. [The site is still open](bugs/K27.md).
 
+**Is there room at all?** I modelled only the far side: eight fading links in a row with half the load, where a loss is known at once. With the post capped at 80 to 88 packets/s, 37 of 40 runs keep both promises, with a mean p99 of 3.5 to 4.1 s.
+So there is a little. In the simulator, a plan fixed at 98, a cap of 82 and a wider window passed 7 of 8 hard seeds, most near 4.3 s. A cap of 86 with a plan of 100 passed 4 of 6.
+
+But 82 is 81% of the cut. It passes only because the load rises and falls, and it would miss `rate` flat out. [A governor that slows like that where links fade](lost/slack-for-fades.patch) gained nothing, and cost others their promise:
+
+| | as kept | 16% slower from a queue of 0.84 s | from 0.44 s |
+| --- | --- | --- | --- |
+| Seeds that pass | 7 of 13 | 7 of 16 | 8 of 16, with the trial's own |
+| Shares of four drawn sites that fade, flat out | 0.96, 0.89, 0.83, 0.76 | Not run | 0.85, **0.81**, 0.81, 0.74 |
+
 ## Cost
 
 On a new seed, 40 drawn sites flat out kept every promise with the same figures as before: a median share of 0.962, and 0.910 at worst. So did 40 drawn days, whose lateness went
