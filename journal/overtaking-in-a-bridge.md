@@ -74,3 +74,10 @@ copy that bears the present one is dropped.
 
 Quiet topics can pass only among the messages that the bridge has been sent, so it asks the broker for 65,535 at a time, where it had asked for 512.
 The cost is that acknowledgements, which go in order, wait behind the oldest message, and a spare that takes over in an overload repeats more.
+
+## A stall is not a lull
+
+A window that has not been filled lately shrinks. But that was judged by the time between two looks at the lane. So 2 s in which the disk, the bridge or the mesh stood still counted as disuse, and a window of 8 MiB fell to one large message with thousands waiting.
+It took about ten seconds to open again. On a starved machine a test's backlog of 2,400 drawings then missed its minute. We first took that for a test that asked for speed, but the post had nothing waiting and the processes were idle.
+
+Looking at the lane as each answer came was not enough, since the bridge itself may be what stalls. A lane now remembers that its window was full at the last look. With the bridge paused for 2.1 s in every 5.1, that test failed in three runs of three before, and now passes in 32, 34 and 41 s.

@@ -53,13 +53,15 @@ type lane struct {
 	// peak is the most weight that it has had since peakSince.
 	peak      int
 	peakSince time.Time
+	// filled says that the window held messages back at the last look. A long gap since then is a stall, and not a lull.
+	filled bool
 }
 
 // shrinkToUse keeps a window no larger than it has lately been filled. One that was earned on other links, or with
 // other messages, would otherwise let a burst through to the post, where nothing can pass it.
 func (l *lane) shrinkToUse(now time.Time) {
 	if passed := now.Sub(l.peakSince); passed >= keepingUp {
-		if passed >= 2*keepingUp {
+		if passed >= 2*keepingUp && !l.filled {
 			l.peak = l.weight
 		}
 		l.window, l.peak, l.peakSince = min(l.window, max(2*l.peak, leastWindow)), l.weight, now
@@ -183,7 +185,8 @@ func (q *queue) enrol(s *subject) {
 // peek returns the message to offer next on a lane, or nil if it has none or its window is full.
 func (q *queue) peek(now time.Time, kind laneKind) *Message {
 	l := &q.lanes[kind]
-	if l.shrinkToUse(now); len(l.line) == 0 || l.weight >= l.window {
+	l.shrinkToUse(now)
+	if l.filled = len(l.line) > 0 && l.weight >= l.window; l.filled || len(l.line) == 0 {
 		return nil
 	}
 	q.replacePositions(now, l.line[0])

@@ -136,6 +136,26 @@ func TestAWindowThatIsNoLongerFilledShrinks(t *testing.T) {
 	}
 }
 
+func TestAFullWindowOutlastsAStall(t *testing.T) {
+	b := newBench()
+	for range 5000 {
+		b.put(Message{Subject: "backlog", Body: make([]byte, 200)})
+	}
+	for range 1000 {
+		b.fill(0)
+		b.accept(0, 0)
+	}
+	b.fill(0)
+	before := len(b.lanes[0].offered)
+	b.now = b.now.Add(3 * keepingUp)
+	for range before {
+		b.accept(0, 0)
+	}
+	if after := len(b.fill(0)); after < before {
+		t.Errorf("%d went to the post after the stall, and %d before", after, before)
+	}
+}
+
 func TestAReportOfNoFixDoesNotReplaceTheLastKnownPlace(t *testing.T) {
 	b := newBench()
 	for _, noFix := range []bool{true, false, false, true} {
