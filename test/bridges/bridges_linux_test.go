@@ -1,6 +1,7 @@
 package bridges
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -79,21 +80,28 @@ func sendEvents(t *testing.T, address string, events []string) {
 		if err != nil {
 			continue
 		}
-		ended := make(chan struct{})
-		go func() { _, _ = io.Copy(io.Discard, connection); close(ended) }()
-		for open := true; open && sent < len(events); {
-			select {
-			case <-ended:
-				open = false
-			case <-time.After(time.Until(began.Add(time.Duration(sent) * gap))):
-				if _, err := io.WriteString(connection, events[sent]); err != nil {
-					t.Error(err)
-				}
-				sent++
+		for ; sent < len(events); sent++ {
+			if time.Sleep(time.Until(began.Add(time.Duration(sent) * gap))); hasEnded(connection) {
+				break
+			}
+			if _, err := io.WriteString(connection, events[sent]); err != nil {
+				t.Error(err)
 			}
 		}
 		_ = connection.Close()
 	}
+}
+
+// hasEnded asks the system. A goroutine that read the end might not yet have run, in a sender that has been held up.
+func hasEnded(connection net.Conn) (ended bool) {
+	raw, err := connection.(*net.TCPConn).SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) {
+			n, _, failure := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_DONTWAIT)
+			ended = n <= 0 && !errors.Is(failure, syscall.EAGAIN)
+		})
+	}
+	return ended || err != nil
 }
 
 func reading(n int) string {

@@ -90,9 +90,10 @@ func addDatagram(o *bridge.Outbox, port *Port, e cot.Event) {
 }
 
 func serveSender(ctx context.Context, b *bridge.Bridge, connection *net.TCPConn, take func(cot.Event)) {
-	// A sender that sees the stream end and stops writing loses nothing.
-	defer context.AfterFunc(ctx, func() { _ = connection.CloseWrite() })()
-	w := cotnet.NewWindDown(ctx, b, connection.SetReadDeadline, lingerTime, func() int { return socket.UnreadBytes(connection) })
+	// A sender that sees the stream end and stops writing loses nothing. Its time for that runs from when it is told.
+	told, tell := context.WithCancel(context.Background())
+	defer context.AfterFunc(ctx, func() { _ = connection.CloseWrite(); tell() })()
+	w := cotnet.NewWindDown(told, b, connection.SetReadDeadline, lingerTime, func() int { return socket.UnreadBytes(connection) })
 	defer w.End()
 	var lastRead atomic.Pointer[time.Time]
 	var wholeReads atomic.Int64 // in a row, that have ended with an event
