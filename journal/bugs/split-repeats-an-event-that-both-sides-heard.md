@@ -20,3 +20,6 @@ Positions and markers that have a time could be defined so too, but each would n
 
 **Why it is open.** A second reader upholds the argument only for events with no time or a stopped clock. The others need no publisher of their own: the rescue could leave out a recovered event whose bytes, with a time that was right
 when it was heard, are already in the winning term since the fork. That costs a search at each heal and nothing on the air, but a record must say which of its bytes name it. It was not built.
+
+**Subjects do not settle it.** The rescue could leave out an update that equals its subject's latest. But a boat that has moved during the split has many positions, of which that would catch one. The two copies also differ, since each bridge stamps a routine
+event with its own clock. So a fix needs all of these: a label that says which bytes name the event, an index by content of all since the fork, and a record in place of the copy that is left out, so that its publisher's retry is still known for a repeat. None is the bridges' to give, and none was built.
