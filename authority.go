@@ -67,6 +67,27 @@ func (n *Node) Tenure(key ed25519.PublicKey) (tenure Tenure, err error) {
 	return tenure, err
 }
 
+// Holder says whose a term was. A reader that saves the Key can learn of a theft after every node in reach has forgotten the term.
+type Holder struct {
+	// Key opened the term. It is empty if the node has not heard of the term.
+	Key ed25519.PublicKey `json:"key,omitzero"`
+	// Void says that a revocation of that key has ended the term, and that nothing of it has been republished.
+	Void bool `json:"void"`
+}
+
+// Holder judges a cursor's term. If the node has not heard of it, it goes by the remembered key, which may be nil.
+func (n *Node) Holder(of Cursor, remembered ed25519.PublicKey) (holder Holder, err error) {
+	err = n.look(func(time.Duration) error {
+		keys := n.core.Ledger().Keys()
+		if holder.Key = slices.Clone(keys.PostKey(of.Term)); holder.Key != nil {
+			remembered = holder.Key
+		}
+		holder.Void = keys.EndedUnder(remembered, of.Term)
+		return nil
+	})
+	return holder, err
+}
+
 // Appoint spreads an appointment that the site's key has signed, to a post or spare that has only the shared key.
 func (n *Node) Appoint(signed []byte) error {
 	return n.decree(func(now time.Duration) error { return n.core.Ledger().Appoint(now, signed) })

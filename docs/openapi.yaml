@@ -213,6 +213,17 @@ paths:
         "200": {description: What this node knows of them., content: {application/json: {schema: {$ref: "#/components/schemas/Tenure"}}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/holder:
+    get:
+      operationId: holder
+      summary: The key that opened a cursor's term, and whether its revocation has ended that term.
+      parameters:
+        - {name: cursor, in: query, required: true, schema: {type: string}, description: An update's whole cursor.}
+        - {name: key, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}, description: An earlier answer's key in hex. It counts if this node has not heard of the term.}
+      responses:
+        "200": {description: What this node knows of it., content: {application/json: {schema: {$ref: "#/components/schemas/Holder"}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/challenge:
     get:
       operationId: challenge
@@ -457,6 +468,13 @@ components:
         key: {type: string, format: byte}
         listed: {type: boolean}
         revoked: {type: boolean}
+    Holder:
+      description: Holder says whose a term was.
+      type: object
+      required: [void]
+      properties:
+        key: {type: string, format: byte}
+        void: {type: boolean}
     Tenure:
       description: Tenure is what a node knows of a key's time as the post.
       type: object

@@ -1,13 +1,14 @@
 # A revoked thief's alarm stays in ATAK once its node has forgotten his term
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestBothSidesAlarmsAreShownIfNobodyKnowsATerm` in `internal/api/bridge/cotout`, which passes and pins this
+- Test: `TestAThiefsAlarmIsCancelledThoughTheNodeHasForgottenHisTerm` in `internal/api/bridge/cotout`, and `TestANodeJudgesATermThatItNeverHeardOfByItsHolder` in `cmd/tidecast`
 
-**How it shows.** `cot-out` serves a thief's alarm. Its node's folder is then replaced, and no other tablet of that side returns. The thief is revoked, but the alarm stays, with NOT CONFIRMED. A bridge that has been restarted says nothing of it.
+**How it showed.** `cot-out` served a thief's alarm. Its node's folder was then replaced, and no other tablet of that side returned. The thief was revoked, but the alarm stayed, with NOT CONFIRMED. A bridge that had been restarted said nothing of it.
 
-**The argument.** [No node in reach has heard of that term](../judging-served-terms.md), so an honest crew's looks the same.
+**Cause.** We had argued that [an honest crew's term looks the same](../judging-served-terms.md). But the node knew whose term it was when the alarm was served, and nobody kept that.
 
-**Why it is open.** A second reader rejects that. The node knew whose term it was when the bridge served the alarm, and the bridge's folder has survived. It could save each term's holder with its alarms, and later ask whether that member is revoked.
-The two runs then differ. The node's API would have to name a term's holder, and judge a term by it. It was not built.
+**Fix.** The bridge asks for each served term's key, and saves it with that term's events. A revocation lists the terms of its key that stand, so a node that is given the key can judge a term that it has never heard of (`GET /v1/holder`).
+
+The alarm still stays, with NOT CONFIRMED, if the revocation was unsure or a part of the term has been republished. So it does if the node forgot the term before the bridge had asked: in the quarter second after that term's first event, or under an earlier release.

@@ -67,6 +67,16 @@ func (c *Client) Tenure(ctx context.Context, key ed25519.PublicKey) (tenure tide
 	return tenure, err
 }
 
+// Holder is tidecast.Node.Holder.
+func (c *Client) Holder(ctx context.Context, of tidecast.Cursor, remembered ed25519.PublicKey) (holder tidecast.Holder, err error) {
+	query := url.Values{"cursor": {of.String()}}
+	if remembered != nil {
+		query.Set("key", fmt.Sprintf("%x", remembered))
+	}
+	err = c.ask(ctx, http.MethodGet, "/v1/holder?"+query.Encode(), nil, &holder)
+	return holder, err
+}
+
 // Appoint hands the node an appointment that the site's key has signed, to spread through the mesh.
 func (c *Client) Appoint(ctx context.Context, signed []byte) error {
 	return c.ask(ctx, http.MethodPost, "/v1/appoint", signed, new(tidecast.Status))

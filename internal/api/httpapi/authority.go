@@ -79,10 +79,34 @@ func (s *Server) promote(w http.ResponseWriter, r *http.Request) {
 	viewOf(s.node.Status)(w, r)
 }
 
-func (s *Server) tenure(w http.ResponseWriter, r *http.Request) {
-	key, err := hex.DecodeString(r.PathValue("key"))
+func parseKey(text string) (ed25519.PublicKey, error) {
+	key, err := hex.DecodeString(text)
 	if err != nil || len(key) != ed25519.PublicKeySize {
-		fail(w, http.StatusBadRequest, errors.New("a key is 64 hex digits"))
+		return nil, errors.New("a key is 64 hex digits")
+	}
+	return key, nil
+}
+
+func (s *Server) holder(w http.ResponseWriter, r *http.Request) {
+	var key ed25519.PublicKey
+	query := r.URL.Query()
+	cursor, err := tidecast.ParseCursor(query.Get("cursor"))
+	if err != nil || cursor.Term.IsZero() {
+		err = errors.New("cursor must be an update's whole cursor")
+	} else if query.Has("key") {
+		key, err = parseKey(query.Get("key"))
+	}
+	if err != nil {
+		fail(w, http.StatusBadRequest, err)
+		return
+	}
+	viewOf(func() (tidecast.Holder, error) { return s.node.Holder(cursor, key) })(w, r)
+}
+
+func (s *Server) tenure(w http.ResponseWriter, r *http.Request) {
+	key, err := parseKey(r.PathValue("key"))
+	if err != nil {
+		fail(w, http.StatusBadRequest, err)
 		return
 	}
 	viewOf(func() (tidecast.Tenure, error) { return s.node.Tenure(key) })(w, r)

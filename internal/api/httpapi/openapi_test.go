@@ -18,11 +18,13 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/meshtest"
 )
 
 // schemaTypes has what the server encodes. The other schemas are parts of these.
 var schemaTypes = map[string]any{
+	"Holder":  tidecast.Holder{},
 	"Outcome": apiwire.Outcome{}, "Problem": apiwire.Problem{}, "Update": apiwire.Update{}, "StateEvent": apiwire.StateEvent{},
 	"Published": apiwire.Published{}, "Challenge": apiwire.Challenge{}, "Lease": apiwire.Lease{},
 	"Status": tidecast.Status{}, "Overview": tidecast.Overview{}, "Tenure": tidecast.Tenure{}, "Member": tidecast.Member{},
@@ -164,6 +166,7 @@ func compareSchema(t *testing.T, name string, of reflect.Type, ref *openapi3.Sch
 
 // goodQueries are for the requests that need one to succeed, or to end.
 var goodQueries = map[string]string{
+	"GET /v1/holder":  "cursor=" + bridgetest.Place(1, 1).String(),
 	"GET /v1/updates": "count=0", "POST /v1/waiting": "waited_s=0", "POST /v1/lease": "name=a&holder=b", "GET /v1/published": "publisher=p",
 }
 

@@ -78,6 +78,7 @@ func Listen(node *tidecast.Node, address, token string, origins ...Origin) (*Ser
 	s.routes.HandleFunc("POST /v1/promote", s.promote)
 	s.routes.Handle("GET /v1/challenge", strictly(viewOf(s.setChallenge), 0))
 	s.routes.Handle("GET /v1/terms/{key}", strictly(s.tenure, 0))
+	s.routes.Handle("GET /v1/holder", strictly(s.holder, 0, "cursor", "key"))
 	s.routes.Handle("GET /v1/members", strictly(viewOf(node.Members), 0))
 	s.routes.Handle("POST /v1/appoint", strictly(s.signed(node.Appoint), site.AppointmentSize))
 	s.routes.Handle("POST /v1/revoke", strictly(s.signed(node.Revoke), site.MaxRevocation))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type ScriptedNode struct {
 	// Spared has, by count, the terms of a void branch whose own keys stand.
 	Spared map[uint32]tidecast.BranchError
 	Looks  atomic.Int64 // at its status
+	// Revoked is the count of a term whose key is revoked. The node knows a term's key only while its stream has that term.
+	Revoked uint32
 }
 
 func (n *ScriptedNode) Start(t *testing.T) *meshtest.Node {
@@ -50,6 +53,11 @@ func (n *ScriptedNode) Keep(shared uint64, term uint32, texts ...string) {
 
 func (n *ScriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n.Lock()
+	if r.URL.Path == "/v1/holder" {
+		defer n.Unlock()
+		_ = json.NewEncoder(w).Encode(n.holder(r))
+		return
+	}
 	stream, shared, busy, honest := n.Stream, n.shared, n.Busy, n.Honest
 	urgent := r.FormValue("urgent") == "true"
 	if !urgent {
@@ -85,6 +93,15 @@ func (n *ScriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	}
+}
+
+func (n *ScriptedNode) holder(r *http.Request) tidecast.Holder {
+	of, _ := tidecast.ParseCursor(r.FormValue("cursor"))
+	key := fmt.Appendf(nil, "%032d", of.Term.Count)
+	if slices.ContainsFunc(n.Stream, func(u tidecast.Update) bool { return u.Cursor.Term == of.Term }) {
+		return tidecast.Holder{Key: key, Void: of.Term.Count == n.Revoked}
+	}
+	return tidecast.Holder{Void: of.Term.Count == n.Revoked && r.FormValue("key") == fmt.Sprintf("%x", key)}
 }
 
 func (n *ScriptedNode) Add(body string) tidecast.Cursor {

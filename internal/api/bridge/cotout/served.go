@@ -2,6 +2,7 @@ package cotout
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,7 +33,8 @@ type served struct {
 	mu      sync.Mutex
 	events  map[servedKey]*servedEvent
 	unsaved map[servedKey]bool
-	last    map[tidecast.Cursor]tidecast.Cursor // of each term that has accepted or carried one
+	last    map[tidecast.Cursor]tidecast.Cursor   // of each term that has accepted or carried one
+	holders map[tidecast.Cursor]ed25519.PublicKey // of those terms, since the node may forget them
 
 	file    *bridge.RecordFile // nil until the site is known, and without a folder
 	lock    io.Closer
@@ -48,6 +50,9 @@ type servedEvent struct {
 	Cursor    tidecast.Cursor `json:"cursor"`
 	Recovered bool            `json:"recovered,omitzero"`
 	Origin    tidecast.Cursor `json:"origin,omitzero"`
+	// The holders of those two terms are set only on the way to the file and back.
+	Holder       ed25519.PublicKey `json:"holder,omitzero"`
+	OriginHolder ed25519.PublicKey `json:"origin_holder,omitzero"`
 	cot.Outline
 }
 
@@ -62,12 +67,15 @@ func (e *servedEvent) key() servedKey {
 }
 
 func newServed(b *bridge.Bridge) *served {
-	return &served{Bridge: b, events: map[servedKey]*servedEvent{}, unsaved: map[servedKey]bool{}, last: map[tidecast.Cursor]tidecast.Cursor{}}
+	return &served{
+		Bridge: b, events: map[servedKey]*servedEvent{}, unsaved: map[servedKey]bool{},
+		last: map[tidecast.Cursor]tidecast.Cursor{}, holders: map[tidecast.Cursor]ed25519.PublicKey{},
+	}
 }
 
 func (s *served) note(u tidecast.Update, e cot.Event) {
 	if e.Disconnects == "" && !e.IsReceipt() {
-		s.keep(&servedEvent{u.Cursor, u.Recovered, u.Origin, e.Outline()}, true)
+		s.keep(&servedEvent{Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin, Outline: e.Outline()}, true)
 	}
 }
 
@@ -95,6 +103,27 @@ func (s *served) keep(e *servedEvent, unsaved bool) {
 	}
 }
 
+func (s *served) holderOf(term tidecast.Cursor) ed25519.PublicKey {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.holders[term]
+}
+
+// noteHolder has a term's events saved again, if its holder is news.
+func (s *served) noteHolder(term tidecast.Cursor, holder ed25519.PublicKey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if holder == nil || s.holders[term] != nil {
+		return
+	}
+	s.holders[term] = holder
+	for key := range s.events {
+		if key.term == term || key.origin == term {
+			s.unsaved[key] = true
+		}
+	}
+}
+
 // load reads what earlier runs have served. Bridges that share a folder each take the first file that is free.
 func (s *served) load(site string) {
 	if s.Disk == nil || s.file != nil {
@@ -112,6 +141,8 @@ func (s *served) load(site string) {
 		_, s.file.Size = file.Close(), int64(len(data))
 		for _, content := range bridge.Records(s.file.Name, data) {
 			if e := new(servedEvent); json.Unmarshal(content, e) == nil {
+				s.noteHolder(termOf(e.Cursor), e.Holder)
+				s.noteHolder(termOf(e.Origin), e.OriginHolder)
 				s.keep(e, false)
 			} else {
 				err = bridge.ErrDamaged
@@ -136,9 +167,10 @@ func (s *served) save() {
 	if clear(s.unsaved); afresh {
 		keys = slices.Collect(maps.Keys(s.events))
 	}
-	events := make([]*servedEvent, len(keys))
+	events := make([]servedEvent, len(keys))
 	for i, key := range keys {
-		events[i] = s.events[key]
+		events[i] = *s.events[key]
+		events[i].Holder, events[i].OriginHolder = s.holders[key.term], s.holders[key.origin]
 	}
 	s.mu.Unlock()
 	if len(events) == 0 {

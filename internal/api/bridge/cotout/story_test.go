@@ -22,6 +22,8 @@ func remarksOf(t *testing.T, events ...[]byte) (all []string) {
 			event.Remarks = "greys " + event.Disconnects
 		} else if event.Remarks == "" && event.Deletes != "" {
 			event.Remarks = "deletes " + event.Deletes
+		} else if event.Remarks == "" && event.IsCancel() {
+			event.Remarks = "cancels " + event.UID
 		}
 		all = append(all, event.Remarks)
 	}

@@ -59,6 +59,9 @@ func (f *follower) judgeTerms(ctx context.Context) error {
 func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
 	began, soundUnder := time.Now(), term
 	for wait := time.Duration(0); bridge.Pause(ctx, wait); {
+		if f.served.holderOf(term) == nil {
+			f.served.noteHolder(term, f.askHolder(ctx, term).Key)
+		}
 		newest := f.newestTerm.Load()
 		if wait = 2 * lookGap; newest != nil && (*newest == term || *newest == soundUnder) {
 			continue
@@ -69,6 +72,10 @@ func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
 		}
 		if left == nil {
 			continue
+		}
+		if !left.Void && left.Resume.Seq == 0 {
+			holder := f.askHolder(ctx, term)
+			left.Void = holder.Void && holder.Key == nil // or else the node's own notice knows better
 		}
 		left.overdue = time.Since(began) >= recallGap
 		if f.picture.has(func(w *word) bool { return !w.astray && left.covers(w.cursor) }) {
@@ -88,6 +95,11 @@ func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
 		}
 	}
 	return nil
+}
+
+func (f *follower) askHolder(ctx context.Context, term tidecast.Cursor) tidecast.Holder {
+	holder, _ := f.Node.Holder(ctx, f.served.lastOfEachTerm()[term], f.served.holderOf(term)) // it is asked again, and the readers tell of trouble
+	return holder
 }
 
 // ask gives neither answer if the node has nothing to say yet.

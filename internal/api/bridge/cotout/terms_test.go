@@ -1,6 +1,10 @@
 package cotout
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +64,48 @@ func TestBothSidesAlarmsAreShownIfNobodyKnowsATerm(t *testing.T) {
 	expect("cancelled", "false alarm")
 	n.Keep(0, 1, alarm)
 	expect("true alarm", "NOT CONFIRMED: the alarm from false came by a command post that this tablet no longer knows. Check it by voice radio.")
+}
+
+func TestAThiefsAlarmIsCancelledThoughTheNodeHasForgottenHisTerm(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	alarm := eventOf("b-a-o-tbl", "true", "true alarm")
+	serve := func(t *testing.T, n *bridgetest.ScriptedNode, folder string) func(...string) {
+		n.Keep(0, 1, alarm)
+		n.Keep(1, thiefs, eventOf("b-a-o-tbl", "false", "false alarm"))
+		expect := connectAt(t, n.Start(t), anyPort(t), folder)
+		expect("true alarm", "false alarm")
+		awaitSavedHolder(t, folder)
+		n.Keep(0, 1, alarm, eventOf("a-f-G", "buoy", "a new folder"))
+		expect("a new folder")
+		return expect
+	}
+	t.Run("in one run", func(t *testing.T) {
+		t.Parallel()
+		n := &bridgetest.ScriptedNode{Honest: true}
+		expect := serve(t, n, t.TempDir())
+		n.Lock()
+		n.Revoked = thiefs
+		n.Unlock()
+		expect("cancels false")
+	})
+	t.Run("after a restart", func(t *testing.T) {
+		t.Parallel()
+		n, folder := &bridgetest.ScriptedNode{Honest: true}, t.TempDir()
+		t.Run("before", func(t *testing.T) { serve(t, n, folder) })
+		n.Revoked = thiefs
+		connectAt(t, n.Start(t), anyPort(t), folder)("true alarm", "a new folder", "cancels false")
+	})
+}
+
+func awaitSavedHolder(t *testing.T, folder string) {
+	saved := regexp.MustCompile(fmt.Sprintf(`\.%d\.\w+","holder"`, thiefs))
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(lookGap / 10) {
+		if data, _ := os.ReadFile(filepath.Join(folder, "cot-out--1"+servedSuffix)); saved.Match(data) {
+			return
+		}
+	}
+	t.Fatal("the term's holder was not saved")
 }
 
 func TestATabletThatIsFarBehindShowsEveryOrderOnce(t *testing.T) {

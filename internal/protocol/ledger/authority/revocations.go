@@ -72,7 +72,7 @@ func (k *Keys) review() {
 	for _, id := range terms {
 		key := string(k.terms[id])
 		if judges[key] == nil {
-			judges[key] = k.judgesOf(append(inForce(k.revoked[key]), k.closuresOf(key)...))
+			judges[key] = k.judgesOfKey(key)
 		}
 		for _, j := range judges[key] {
 			k.standings[id] = max(k.standings[id], j.standingOf(id))
@@ -112,6 +112,16 @@ func (k *Keys) Settled(key ed25519.PublicKey) bool {
 func inForce(revocations []site.Revocation) []site.Revocation {
 	settled := slices.ContainsFunc(revocations, isSure)
 	return slices.DeleteFunc(slices.Clone(revocations), func(r site.Revocation) bool { return r.Unsure && settled })
+}
+
+// EndedUnder is Ended for a term that only a reader remembers, with the key that opened it. A ruling to publish it counts against that.
+func (k *Keys) EndedUnder(key ed25519.PublicKey, term packet.Term) bool {
+	ruling, _ := k.RulingOn(term)
+	return !ruling.Publish && slices.ContainsFunc(k.judgesOfKey(string(key)), func(j judge) bool { return j.standingOf(term) >= endedAlone })
+}
+
+func (k *Keys) judgesOfKey(key string) []judge {
+	return k.judgesOf(append(inForce(k.revoked[key]), k.closuresOf(key)...))
 }
 
 func (k *Keys) judgesOf(revocations []site.Revocation) (judges []judge) {
