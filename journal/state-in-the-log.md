@@ -15,7 +15,7 @@ These were measured with the real packer, or in the simulator, before anything w
 | A base and deltas | With full packets, a delta over half a sweep is 54 to 80% of the state |
 | Pages of the post's table in the log | 13 s in the simulator. Chosen, since nothing else needs a new rule. |
 
-## What the plan got wrong
+## What the first design got wrong
 
 **A page in every 16th block is not enough.** After a burst, the latest sweep is spread over 16 to 32 times its own size in full packets, and a quiet site takes many minutes to write another. So the post writes
 a sweep at once in a lull. By itself that took a simulated tablet on a link of 100, which joined 20 s after a burst, from 61 s to 9 s.
