@@ -56,11 +56,11 @@ Each is one run. The publisher asks for the status four times a second, which is
 
 | From the post's power loss to the next acceptance, flat out | |
 | --- | --- |
-| 800 tablets: `crews`, `river`, `spread` | 3.5, 3.8 and 4.5 s |
-| 800 in a corridor, with the only spare the last node | 5.0 s |
-| Eight real processes at the cut's rate: a kill, a power cut, a freeze | 3.6, 3.7 and 3.6 s |
+| 800 tablets, while a takeover still waited for seats: `crews`, `river`, `spread`, and a `corridor` whose only spare is its last node | 3.5, 3.8, 4.5 and 5.0 s |
+| The last two again, with the panel as it is now | 3.8 s each |
+| Eight real processes at the cut's rate: a kill, a power cut, a freeze | 3.6, 3.5 and 3.6 s |
 | 48 real processes with a real feed of 300 updates a second: a kill | 3.4 s |
 
-An hour of 5% churn on 12 nodes had no takeover. Nor had an hour in which each of the post's four links was out for a third of the time, but for one: all four had just been out together, and two had been back in reach for 1.4 s at most.
+An hour of 5% churn on 12 nodes had no takeover. Nor had an hour in which each of the post's four links was out for a third of the time, but for one: all four had just been out together, and two had been back in reach for 1.5 s at most.
 
-The audit's first run at full load never got its hand-back. The post was a steady 290 packets behind, and had to stay within 256. It now goes by seconds.
+The audit's first run at full load never got its hand-back. The post was a steady 290 packets behind, and had to stay within 256. It now goes by seconds, and the role came back some 40 s after each restart and 95 s after the thaw, once the post had caught up.
