@@ -36,6 +36,8 @@ type follower struct {
 	history history
 	// newestTerm is that of the last update that has been read onward, or nil.
 	newestTerm atomic.Pointer[tidecast.Cursor]
+	// toldOfReports says that the log has had its notice of routine reports.
+	toldOfReports atomic.Bool
 }
 
 // follow runs until ctx ends, or the node turns out to be another site's.
@@ -84,6 +86,11 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 
 // wordIn is for an update that clients may be sent.
 func (f *follower) wordIn(u tidecast.Update) *word {
+	if u.Sender != "" && u.Urgent { // a kind of its own, which no stream of positions can hush
+		f.Say("update %d is an URGENT report from the crew %q, and ATAK is not shown crews' reports: read it on the map, or with `tidecast subscribe`", u.Cursor.Seq, u.Sender)
+	} else if u.Sender != "" && !f.toldOfReports.Swap(true) {
+		f.Say("the stream has crews' reports, such as update %d from %q, and ATAK is shown none of them: read them with `tidecast subscribe`", u.Cursor.Seq, u.Sender)
+	}
 	w := wordIn(u)
 	if w != nil {
 		f.served.note(u, w.Event)
