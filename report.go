@@ -19,6 +19,7 @@ const MaxUrgentReport = uplink.MaxUrgent
 // Why Send may refuse a report that is sound otherwise.
 var (
 	ErrOutboxFull    = uplink.ErrFull
+	ErrShareOfState  = uplink.ErrShare
 	ErrReportTooLong = uplink.ErrTooLong
 	ErrReportUnsaved = uplink.ErrUnsaved
 )
@@ -55,10 +56,12 @@ type ReportStatus struct {
 	Since   time.Time `json:"since"`
 	// Reason is why it still waits, if that is known.
 	Reason string `json:"reason,omitzero"`
+	// Warning says that it is published without its subject, or may be, for lack of room in the state.
+	Warning string `json:"warning,omitzero"`
 }
 
 func statusOfReport(e uplink.Entry) ReportStatus {
-	return ReportStatus{e.ID.String(), e.Fate, e.Cursor.Seq, Cursor(e.Cursor), e.Subject, e.Urgent, e.Bytes, e.Sent.UTC(), e.Why}
+	return ReportStatus{e.ID.String(), e.Fate, e.Cursor.Seq, Cursor(e.Cursor), e.Subject, e.Urgent, e.Bytes, e.Sent.UTC(), e.Why, e.Warning}
 }
 
 // Outbox is what a node has yet to see in the stream.
@@ -67,6 +70,8 @@ type Outbox struct {
 	Waiting []ReportStatus `json:"waiting"`
 	// Damaged names the files, in the log's folder, of reports that the disk has spoilt. They cannot be sent.
 	Damaged []string `json:"damaged,omitempty"`
+	// WithoutSubject has the latest reports that were published without their subjects, since the node started.
+	WithoutSubject []ReportStatus `json:"without_subject,omitempty"`
 }
 
 // Send returns once a report is synced on this node, which needs no link. The node then sees to it that the report is published, once.
@@ -100,6 +105,9 @@ func (n *Node) Outbox() (Outbox, error) {
 		entries, outbox.Damaged = n.core.Uplink().Waiting()
 		for _, e := range entries {
 			outbox.Waiting = append(outbox.Waiting, statusOfReport(e))
+		}
+		for _, e := range n.core.Uplink().WithoutSubject() {
+			outbox.WithoutSubject = append(outbox.WithoutSubject, statusOfReport(e))
 		}
 		return nil
 	})

@@ -3,8 +3,10 @@ package tidecast_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -97,5 +99,35 @@ func TestNoReportEscapesItsWrapping(t *testing.T) {
 		if err != nil || read.Sender != "Boat 7" || read.Text+string(read.Base64) != body || bytes.ContainsFunc(line, func(r rune) bool { return r < ' ' || r > '~' || r == '<' }) {
 			t.Errorf("%q became %q", body, line)
 		}
+	}
+}
+
+func TestASenderIsToldWhenItsShareOfTheStateIsUsedUp(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
+	publish := func(subject string, urgent bool) (queued, ended tidecast.ReportStatus, err error) {
+		if queued, err = mesh.Nodes[2].Send(ctx, tidecast.Report{Body: make([]byte, tidecast.MaxValue), Subject: subject, Urgent: urgent}); err == nil {
+			ended, err = mesh.Nodes[2].AwaitReport(ctx, queued.ID)
+		}
+		return queued, ended, err
+	}
+	for n := range 15 {
+		if queued, ended, err := publish(strconv.Itoa(n), false); err != nil || queued.Warning+ended.Warning != "" {
+			t.Fatal(queued, ended, err)
+		}
+	}
+	if _, _, err := publish("more", false); !errors.Is(err, tidecast.ErrShareOfState) {
+		t.Errorf("a routine report got %v", err)
+	}
+	if queued, ended, err := publish("sos", true); err != nil || queued.Warning == "" || ended.Warning == "" {
+		t.Errorf("an urgent one: %+v, then %+v, %v", queued, ended, err)
+	}
+	mesh.Nodes[2].Stop()
+	mesh.StartNode(2)
+	if _, ended, err := publish("more", false); err != nil || ended.Warning == "" {
+		t.Errorf("after a restart: %+v, %v", ended, err)
+	}
+	if outbox, err := mesh.Nodes[2].Outbox(); err != nil || len(outbox.WithoutSubject) != 1 || outbox.WithoutSubject[0].Seq != 17 {
+		t.Error(outbox, err)
 	}
 }

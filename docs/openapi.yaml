@@ -429,6 +429,7 @@ components:
         bytes: {type: integer}
         since: {type: string, format: date-time}
         reason: {type: string, description: Why it still waits.}
+        warning: {type: string, description: "That it is published without its subject, or may be."}
     Outbox:
       description: Outbox is what a node has yet to see in the stream.
       type: object
@@ -436,6 +437,7 @@ components:
       properties:
         waiting: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
         damaged: {type: array, items: {type: string}, description: The files of reports that the disk has spoilt.}
+        without_subject: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
     Published:
       description: Published lists some of one publisher's accepted updates, in order.
       type: object

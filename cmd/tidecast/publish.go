@@ -56,9 +56,7 @@ offered again in order, and is never published twice.`,
 	flags.StringVar(&options.key, "key", "", "`name` this input, so that running the command again publishes nothing twice")
 	flags.DurationVar(&options.patience, "patience", time.Minute, "give up after this long with nothing accepted; 0 is never, which is the default with --follow")
 	addLabelFlags(cmd, &options.labelling)
-	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
-		return fmt.Errorf("%w (put -- before an update that starts with a hyphen)", err)
-	})
+	hintAtHyphens(cmd, "an update")
 	return asClientOfAll(cmd, func(nodes client.Nodes, args []string) error {
 		// A reader of the numbers that goes away must not end the publishing, unseen and half done.
 		signal.Ignore(syscall.SIGPIPE)
@@ -266,4 +264,11 @@ func readUpdateFile(source io.Reader, path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s, which is an update, is empty", path)
 	}
 	return body, err
+}
+
+// hintAtHyphens is for a command whose argument, such as a negative number, may look like a flag.
+func hintAtHyphens(cmd *cobra.Command, argument string) {
+	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		return fmt.Errorf("%w (put -- before %s that starts with a hyphen)", err, argument)
+	})
 }

@@ -33,6 +33,7 @@ With both TEXT and --file, the text goes first, as a report of its own.`,
 	flags.StringVar(&options.subject, "subject", "", "`name` what it is about, under crews/NAME/; it replaces a routine report on that which has not left")
 	flags.StringVar(&options.file, "file", "", "send the file at this `path`, of up to 1 MiB")
 	flags.BoolVar(&options.wait, "wait", false, "wait until it is published, and print its number in the stream")
+	hintAtHyphens(cmd, "a text")
 	return asClientOfOne(cmd, func(node *client.Client, args []string) error {
 		return interruptibly(cmd, func() error { return options.send(cmd, node, args) })
 	})
@@ -73,7 +74,9 @@ func (o *sendOptions) send(cmd *cobra.Command, node *client.Client, args []strin
 		} else if err != nil {
 			return err
 		}
-		queued = append(queued, status.ID)
+		if queued = append(queued, status.ID); status.Warning != "" && !o.wait {
+			notice(cmd, "%s", status.Warning)
+		}
 	}
 	if !o.wait {
 		_, err := fmt.Fprintln(cmd.OutOrStdout(), tidecast.ReportQueued)
@@ -96,6 +99,8 @@ func printNumber(cmd *cobra.Command, node *client.Client, id string) error {
 		return err
 	case status.Fate == tidecast.ReportReplaced:
 		return errors.New("a newer report on its subject has replaced it, so it has no number")
+	case status.Warning != "":
+		notice(cmd, "%s", status.Warning)
 	}
 	_, err = fmt.Fprintln(cmd.OutOrStdout(), status.Seq)
 	return err
@@ -110,6 +115,9 @@ func newOutboxCommand() *cobra.Command {
 		}
 		for _, file := range outbox.Damaged {
 			notice(cmd, "the disk has spoilt a report, which cannot be sent: see %s in the node's log folder", file)
+		}
+		for _, r := range outbox.WithoutSubject {
+			notice(cmd, "number %d, on %s: %s", r.Seq, r.Subject, r.Warning)
 		}
 		out := newOutput(cmd.OutOrStdout())
 		for _, r := range outbox.Waiting {

@@ -102,7 +102,7 @@ func refusal(err error) (code int, _ tidecast.Outcome) {
 	switch {
 	case errors.Is(err, errTooLarge) || errors.Is(err, apiwire.ErrTooLong) || errors.Is(err, tidecast.ErrValueTooLong) || errors.Is(err, tidecast.ErrReportTooLong):
 		return http.StatusRequestEntityTooLarge, outcome
-	case errors.Is(err, tidecast.ErrOutboxFull) || errors.Is(err, tidecast.ErrReportUnsaved):
+	case errors.Is(err, tidecast.ErrOutboxFull) || errors.Is(err, tidecast.ErrShareOfState) || errors.Is(err, tidecast.ErrReportUnsaved):
 		return http.StatusInsufficientStorage, outcome
 	case errors.Is(err, errBusy) || errors.Is(err, errStalled):
 		outcome.RetryAfter = time.Second

@@ -42,6 +42,16 @@ func (l *Ledger) Ends(n uint64) iter.Seq2[Cursor, packet.Piece] {
 	}
 }
 
+// SubjectOf is the subject of an accepted update, if the node can read that.
+func (l *Ledger) SubjectOf(seq uint64) (subject string, known bool) {
+	if seq > 0 && seq <= l.reading.Updates {
+		l.reading.Read(seq-1, 1, func(p packet.Packet, number uint64, record packet.Record) {
+			subject, known = l.update(p, number, record).Label.Subject, number == seq
+		})
+	}
+	return subject, known
+}
+
 // HasLeft reports that a place is on a branch which the node's history has left.
 func (l *Ledger) HasLeft(at Cursor) bool { return l.term != nil && l.cursorAt(at.Seq) != at }
 

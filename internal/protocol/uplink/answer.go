@@ -13,13 +13,14 @@ const (
 	mostTrails = 1 << 14
 	// longestDetail keeps an answer within a message.
 	longestDetail = 400
+	noSubject     = "no subject"
 )
 
 // standing is how a report stands at the post.
 type standing uint8
 
 const (
-	published  standing = iota + 1 // at the answer's Cursor
+	published  standing = iota + 1 // at the answer's Cursor, and the detail is noSubject if it has none there
 	held                           // whole, and the detail says what it waits for, if that is known
 	incomplete                     // the detail has a bit for each piece that is lacking
 	barred                         // the post keeps none of it, and the detail says why

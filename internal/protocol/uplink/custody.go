@@ -19,15 +19,16 @@ type custody struct {
 	notary *notary
 	share  func(*kept) // gives an urgent report to the neighbours
 
-	queues  []*queue
-	files   uint64 // the highest number that one has had
-	unread  error  // why the disk's reports are not among those yet
-	rereads int
-	damaged []string
-	ended   []Entry
-	endings uint64
-	due     time.Duration
-	recall  recall
+	queues   []*queue
+	files    uint64 // the highest number that one has had
+	unread   error  // why the disk's reports are not among those yet
+	rereads  int
+	damaged  []string
+	ended    []Entry
+	endings  uint64
+	due      time.Duration
+	recall   recall
+	subjects ownSubjects
 	lookout
 }
 
@@ -187,7 +188,7 @@ func (c *custody) save(r, old *kept, done func(error)) {
 			return
 		}
 		if replaced && old.saved {
-			c.end(old, Replaced, ledger.Cursor{})
+			c.end(old, Replaced, ledger.Cursor{}, "")
 		}
 		if r.Urgent && r.pieces == nil {
 			c.share(r)
@@ -196,8 +197,14 @@ func (c *custody) save(r, old *kept, done func(error)) {
 	})
 }
 
-func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor) {
-	c.end(r, Accepted, at)
+func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectless bool) {
+	warning := ""
+	if r.Subject != "" {
+		if c.subjects.noteEnd(r.Entry, at, subjectless); subjectless {
+			warning = lostSubject
+		}
+	}
+	c.end(r, Accepted, at, warning)
 	c.recall.add(r)
 	c.erase(r.file)
 	c.due = now
@@ -218,9 +225,9 @@ func (c *custody) erase(file string) {
 	c.Disk.Run(func() error { return c.FS.Remove(file) }, func(time.Duration, error) {})
 }
 
-func (c *custody) end(r *kept, fate Fate, at ledger.Cursor) {
+func (c *custody) end(r *kept, fate Fate, at ledger.Cursor, warning string) {
 	if c.remove(r); r.pieces == nil {
-		r.Fate, r.Cursor, r.Why = fate, at, ""
+		r.Fate, r.Cursor, r.Why, r.Warning = fate, at, "", warning
 		c.ended, c.endings = append(c.ended[max(len(c.ended)+1-mostRemembered, 0):], r.Entry), c.endings+1
 	}
 }

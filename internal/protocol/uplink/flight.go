@@ -112,7 +112,7 @@ func (c *custody) answered(now time.Duration, a answer) {
 	}
 	switch r.barred, r.Why, c.due = a.Standing == barred, "", now; a.Standing {
 	case published:
-		c.accept(now, r, a.Cursor)
+		c.accept(now, r, a.Cursor, string(a.detail) == noSubject)
 	case incomplete:
 		if len(r.unsent) == 0 {
 			r.unsent, r.asks, r.patience = a.lacking(r.count), false, firstPatience

@@ -64,7 +64,7 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 	if a == nil {
 		if p.Asks || p.Count > 1 { // otherwise the offer finds that out
 			if cursor, found := g.locate(now, l, p.ID); found {
-				return answer{verdict: verdict{p.name(), published, cursor}}
+				return g.publishedAt(p.name(), cursor)
 			}
 		}
 		if !g.Allowed {
@@ -89,6 +89,14 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		return says(incomplete, a.lacks())
 	}
 	return says(held, []byte(a.why))
+}
+
+func (g *gate) publishedAt(report name, at ledger.Cursor) answer {
+	a := answer{verdict: verdict{report, published, at}}
+	if subject, known := g.Stream.SubjectOf(at.Seq); known && subject == "" {
+		a.detail = []byte(noSubject)
+	}
+	return a
 }
 
 func (g *gate) lineOf(now time.Duration, p *piece) *line {
@@ -163,7 +171,7 @@ func (g *gate) settle(now time.Duration, l *line, a *arrival, outcome ledger.Out
 	case outcome.Verdict == ledger.Accepted:
 		g.drop(l, a)
 	case outcome.RetryAfter == 0:
-		a.label.Subject = "" // the state has no room for it, which must not silence a crew
+		a.label.Subject = "" // the state has no room for it, which must not silence a crew; its sender sees that
 	}
 }
 

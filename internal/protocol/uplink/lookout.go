@@ -51,8 +51,17 @@ func (c *custody) watchStream(now time.Duration) {
 		for at, record := range c.Stream.Ends(c.next) {
 			if r := c.awaited[record.Publisher]; r != nil {
 				c.queueOf(r.lane).quietUntil = now + min(r.patience, firstPatience)
-				c.accept(now, r, at)
+				c.acceptSeen(now, r, at)
 			}
 		}
+	}
+}
+
+// acceptSeen leaves a report to ask the post, if the node cannot read whether it has kept its subject.
+func (c *custody) acceptSeen(now time.Duration, r *kept, at ledger.Cursor) {
+	if r.Subject == "" {
+		c.accept(now, r, at, true)
+	} else if subject, known := c.Stream.SubjectOf(at.Seq); known {
+		c.accept(now, r, at, subject == "")
 	}
 }

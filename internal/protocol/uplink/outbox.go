@@ -25,6 +25,7 @@ const (
 // The refusals that a caller can act on.
 var (
 	ErrFull    = errors.New("the outbox is full")
+	ErrShare   = errors.New("this tablet has used its share of the state")
 	ErrTooLong = errors.New("the report is too long")
 	ErrUnsaved = errors.New("the report cannot be saved")
 )
@@ -57,6 +58,7 @@ type Entry struct {
 	Bytes   int
 	Sent    time.Time
 	Why     string // it still waits, if that is known
+	Warning string // that it has lost its subject, or may
 }
 
 // Send queues a copy of a report. done hears once that is synced, or why it was refused, perhaps before Send returns.
@@ -74,6 +76,10 @@ func (u *Uplink) Send(report Report, done func(Entry, error)) {
 		old = q.reports[at]
 	} else if len(q.reports) >= MaxWaiting || q.bytes+r.Bytes > MaxWaitingBytes {
 		done(Entry{}, fmt.Errorf("%w: %d reports of %d bytes in all wait for the post, and it holds %d, or %d bytes", ErrFull, len(q.reports), q.bytes, MaxWaiting, MaxWaitingBytes))
+		return
+	}
+	if r.Warning, err = c.subjects.admit(r.Entry); err != nil {
+		done(Entry{}, err)
 		return
 	}
 	c.save(r, old, func(err error) { done(r.Entry, err) })
@@ -108,6 +114,9 @@ func (u *Uplink) Waiting() (entries []Entry, damaged []string) {
 	}
 	return entries, slices.Clone(u.custody.damaged)
 }
+
+// WithoutSubject lists the latest of the node's own reports to have lost their subjects, unless a later one has reached the state.
+func (u *Uplink) WithoutSubject() []Entry { return slices.Clone(u.custody.subjects.lost) }
 
 func (u *Uplink) describe(r *kept) Entry {
 	entry := r.Entry

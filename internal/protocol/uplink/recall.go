@@ -37,7 +37,7 @@ func (c *custody) recallStranded(now time.Duration) {
 		if c.Stream.HasLeft(r.Cursor) && c.find(name{r.lane, r.ID}) == nil {
 			q := c.queueOf(r.lane)
 			r.startAgain()
-			r.Fate, r.Cursor = Queued, ledger.Cursor{}
+			r.Fate, r.Cursor, r.Warning = Queued, ledger.Cursor{}, ""
 			q.reports, q.bytes, m.pieces, c.due = slices.Insert(q.reports, 0, r), q.bytes+r.Bytes, m.pieces-r.count, now
 		}
 	}

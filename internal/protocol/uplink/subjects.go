@@ -2,17 +2,27 @@ package uplink
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger"
 )
 
 const (
 	// subjectShare is how many bytes of the state a running post lets one sender's subjects take. Each costs subjectCost more than its bytes.
 	subjectShare, subjectCost = 512 << 10, 256
+	// subjectSlack is how much more those that it has may grow, so that a full share still takes the next position.
+	subjectSlack = subjectShare / 8
+	// mostLost is how many reports that have lost their subjects a node lists.
+	mostLost = 100
+
+	lostSubject    = "it is published without its subject, since the state or this tablet's share of it is full"
+	mayLoseSubject = "it may be published without its subject, since the state or this tablet's share of it has been full"
+
 	// lastYear is the last that JSON can tell of.
 	lastYear = 9999
 )
@@ -66,12 +76,50 @@ func (s *subjectShares) reserve(sender site.ID, subject string, size int) bool {
 		*s = subjectShares{}
 	}
 	if (*s)[sender] == nil {
-		(*s)[sender] = &share{sizes: map[string]int{}}
+		(*s)[sender] = new(share)
 	}
-	own, cost := (*s)[sender], subjectCost+len(subject)+size
-	total := own.total - own.sizes[subject] + cost
-	if total <= subjectShare {
-		own.total, own.sizes[subject] = total, cost
+	return (*s)[sender].reserve(subject, size)
+}
+
+func (s *share) reserve(subject string, size int) bool {
+	if s.sizes == nil {
+		s.sizes = map[string]int{}
 	}
-	return total <= subjectShare
+	cost := subjectCost + len(subject) + size
+	total, limit := s.total-s.sizes[subject]+cost, subjectShare
+	if s.sizes[subject] > 0 {
+		limit += subjectSlack
+	}
+	if total <= limit {
+		s.total, s.sizes[subject] = total, cost
+	}
+	return total <= limit
+}
+
+// ownSubjects is the sender's copy of the post's account, so that it can refuse at once. It starts afresh with the node, and knows
+// nothing of a state that is full. So the sender also looks at what was published.
+type ownSubjects struct {
+	share
+	lost []Entry
+}
+
+// admit refuses no urgent report, since getting through matters most.
+func (s *ownSubjects) admit(e Entry) (warning string, _ error) {
+	if e.Subject == "" {
+		return "", nil
+	}
+	switch fits := s.reserve(e.Subject, e.Bytes); {
+	case !fits && !e.Urgent:
+		return "", fmt.Errorf("%w, %d KiB in %d subjects: send the report with no subject, or under one that it has used", ErrShare, s.total>>10, len(s.sizes))
+	case !fits || len(s.lost) > 0:
+		return mayLoseSubject, nil
+	}
+	return "", nil
+}
+
+func (s *ownSubjects) noteEnd(e Entry, at ledger.Cursor, lost bool) {
+	if s.lost = slices.DeleteFunc(s.lost, func(earlier Entry) bool { return earlier.Subject == e.Subject }); lost {
+		e.Fate, e.Cursor, e.Why, e.Warning = Accepted, at, "", lostSubject
+		s.lost = append(s.lost[max(len(s.lost)+1-mostLost, 0):], e)
+	}
 }

@@ -48,6 +48,7 @@ type Stream interface {
 	Ends(n uint64) iter.Seq2[ledger.Cursor, packet.Piece]
 	Offer(now time.Duration, offer ledger.Offer)
 	Locate(now time.Duration, publisher ledger.PublisherID) (ledger.Cursor, bool)
+	SubjectOf(seq uint64) (subject string, known bool)
 	HasLeft(at ledger.Cursor) bool
 	HasRead(from uint64) bool
 	Shuns(member *site.Member) bool

@@ -46,6 +46,7 @@ func (r *rig) Tell(control.Port, uint64, []byte, control.Urgency)     {}
 func (r *rig) Leads() bool                                            { return r.config.Identity.ID == site.PostID }
 func (r *rig) MarkedPackets() uint64                                  { return 0 }
 func (r *rig) HasRead(uint64) bool                                    { return true }
+func (r *rig) SubjectOf(uint64) (string, bool)                        { return "", true }
 func (r *rig) Epoch() uint64                                          { return 1 }
 func (r *rig) Waiting(control.Port) int                               { return 0 }
 func (r *rig) Shuns(m *site.Member) bool                              { return m.Name == r.revoked }
@@ -121,6 +122,20 @@ func TestOneSenderCannotFillTheState(t *testing.T) {
 	}
 	if taken != 15 || !shares.reserve(1, "0", packet.MaxValue) || !shares.reserve(2, "new", packet.MaxValue) {
 		t.Errorf("it took %d subjects, and then none", taken)
+	}
+}
+
+func TestThePostsAnswerSaysThatASubjectWasLost(t *testing.T) {
+	r := newRig(t, 2)
+	if err := r.send(Report{Subject: "at"}); err != nil {
+		t.Fatal(err)
+	}
+	r.custody.send(0, &r.relay, true)
+	r.custody.send(0, &r.relay, true)
+	sent := r.custody.queues[0].reports[0]
+	r.Heard(0, 0, r.notary.sealAnswer(r.gate.publishedAt(name{sent.lane, sent.ID}, ledger.Cursor{Seq: 1})))
+	if got := r.Find(sent.ID.String()); got.Fate != Accepted || got.Warning != lostSubject {
+		t.Errorf("%+v", got)
 	}
 }
 
