@@ -34,6 +34,8 @@ type Report struct {
 	Subject string
 	// Urgent has it pass routine ones, and has the tablet's neighbours keep it too.
 	Urgent bool
+	// Key, if set, makes Send safe to try again: a tablet's reports with the same key and content are published once.
+	Key string
 }
 
 // Fate is what has become of a report.
@@ -79,7 +81,7 @@ func (n *Node) Send(ctx context.Context, report Report) (ReportStatus, error) {
 	var status ReportStatus
 	saved := make(chan error, 1)
 	n.turn(func(time.Duration) {
-		n.core.Uplink().Send(uplink.Report{Body: report.Body, Subject: report.Subject, Urgent: report.Urgent, Sent: time.Now()}, func(e uplink.Entry, err error) {
+		n.core.Uplink().Send(uplink.Report{Body: report.Body, Subject: report.Subject, Urgent: report.Urgent, Sent: time.Now(), Key: report.Key}, func(e uplink.Entry, err error) {
 			if err == nil {
 				status = statusOfReport(e)
 			}

@@ -137,6 +137,7 @@ paths:
       operationId: send
       summary: Queue a crew's report on any node, for the post to publish.
       parameters:
+        - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/urgent"
         - {name: subject, in: query, schema: {type: string}, description: What the report is about. It is put under crews/NAME/.}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}

@@ -15,7 +15,7 @@ import (
 // savePatience is how long a slow card may take over a report.
 const savePatience = 30 * time.Second
 
-// Send returns once the node has synced a report. It is never tried twice, which would queue it twice.
+// Send returns once the node has synced a report. It sends no Key, so it is never tried twice.
 func (c *Client) Send(ctx context.Context, report tidecast.Report) (status tidecast.ReportStatus, err error) {
 	query := url.Values{"urgent": {strconv.FormatBool(report.Urgent)}}
 	if report.Subject != "" {

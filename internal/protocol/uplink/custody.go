@@ -56,6 +56,7 @@ type kept struct {
 	left   bool // some of it may be on its way
 	doomed bool // a report that replaces it is being saved
 	flight
+	retries []func(Entry, error) // that came while it was being saved
 }
 
 func (r *kept) replaceable() bool { return r.Subject != "" && !r.Urgent && !r.left }

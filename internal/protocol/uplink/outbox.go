@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type Report struct {
 	Subject string
 	Urgent  bool
 	Sent    time.Time
+	// Key, if set, makes it the same report as any other with that key and content.
+	Key string
 }
 
 // Fate is what has become of a report.
@@ -69,8 +72,12 @@ func (u *Uplink) Send(report Report, done func(Entry, error)) {
 		done(Entry{}, err)
 		return
 	}
+	if report.Key == "" {
+		_ = binary.Read(c.Random, binary.BigEndian, &r.ID) // the node's source never fails
+	} else if r.ID = report.keyedID(); c.answerRetry(r, done) {
+		return
+	}
 	q := c.queueOf(r.lane)
-	_ = binary.Read(c.Random, binary.BigEndian, &r.ID) // the node's source never fails
 	var old *kept
 	if at := slices.IndexFunc(q.reports, func(k *kept) bool { return k.replaceable() && !k.doomed && k.Subject == r.Subject }); at >= 0 {
 		old = q.reports[at]
@@ -82,7 +89,33 @@ func (u *Uplink) Send(report Report, done func(Entry, error)) {
 		done(Entry{}, err)
 		return
 	}
-	c.save(r, old, func(err error) { done(r.Entry, err) })
+	c.save(r, old, func(err error) {
+		for _, tell := range append(r.retries, done) {
+			tell(r.Entry, err)
+		}
+		r.retries = nil
+	})
+}
+
+// keyedID lets the post find a retry out, when the node no longer can. It covers the content, so that a key which is used again loses nothing.
+func (r Report) keyedID() ID {
+	sum := sha256.Sum256(append(fmt.Appendf(nil, "%q %q %t ", r.Key, r.Subject, r.Urgent), r.Body...))
+	return ID(binary.BigEndian.Uint64(sum[:]))
+}
+
+// answerRetry reports whether the node knows of that report, and if so has done told how it stands.
+func (c *custody) answerRetry(r *kept, done func(Entry, error)) bool {
+	switch first, ended := c.find(name{r.lane, r.ID}), c.findEnded(r.ID); {
+	case first != nil && !first.saved:
+		first.retries = append(first.retries, done)
+	case first != nil:
+		done(first.Entry, nil)
+	case ended.Fate != "":
+		done(ended, nil)
+	default:
+		return false
+	}
+	return true
 }
 
 func (c *custody) prepare(report Report) (*kept, error) {
@@ -139,8 +172,15 @@ func (u *Uplink) Find(text string) Entry {
 			return u.describe(r)
 		}
 	}
-	if at := slices.IndexFunc(u.custody.ended, func(e Entry) bool { return e.ID == id }); at >= 0 {
-		return u.custody.ended[at]
+	return u.custody.findEnded(id)
+}
+
+// findEnded gives the last end of a report, which has several if a branch had accepted it.
+func (c *custody) findEnded(id ID) Entry {
+	for _, e := range slices.Backward(c.ended) {
+		if e.ID == id {
+			return e
+		}
 	}
 	return Entry{}
 }

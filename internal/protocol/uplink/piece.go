@@ -21,7 +21,7 @@ const (
 	pieceDomain, answerDomain = "tidecast report piece\x00", "tidecast report answer\x00"
 )
 
-// ID names a report among its sender's, for good. It is random, so no wiped or restored disk uses one twice.
+// ID names a report among its sender's, for good. It is random, or the hash of a caller's key, so no wiped or restored disk uses one twice.
 type ID uint64
 
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
