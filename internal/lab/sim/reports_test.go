@@ -40,6 +40,24 @@ func TestOnlyTheLastPositionLeavesATabletThatWasCutOff(t *testing.T) {
 	}
 }
 
+func TestAPositionIsReplacedAfterARestartUnlessItHadLeft(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		events    string
+		published int
+	}{
+		{`{at: 12s, do: power_loss, nodes: [3]}`, 1},
+		// The post gets the first position, and lacks a third disk on which to accept it until the sender has gone.
+		{`{at: 3s, do: crash, nodes: [1, 2]}, {at: 5s, do: heal}, {at: 11s, do: partition, nodes: [3]}, {at: 12s, do: power_loss, nodes: [3]}, {at: 12s, do: restart, nodes: [1, 2]}`, 2},
+	} {
+		run := start(t, `nodes: 4, links: [`+fastCore+`, [0,3,400]], duration: 20s, reports: [{at: 2s, subject: at, nodes: [3]}, {at: 16s, subject: at, nodes: [3]}],
+			events: [{at: 0s, do: partition, nodes: [3]}, `+c.events+`, {at: 13s, do: restart, nodes: [3]}, {at: 18s, do: heal}]`, Options{StandIn: true})
+		if got := keepsPromises(t, run, 1).Reports; got.Queued != 2 || got.Published != c.published {
+			t.Errorf("%s: %+v", c.events, got)
+		}
+	}
+}
+
 func TestAnSOSOutlivesItsTablet(t *testing.T) {
 	t.Parallel()
 	run := start(t, `nodes: 5, links: [`+fastCore+`, [2,3,400], [3,4,400]], duration: 15s, reports: [{at: 4s, urgent: true, bytes: 3000, nodes: [4]}],

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -54,6 +55,7 @@ type kept struct {
 
 	saved  bool
 	left   bool // some of it may be on its way
+	marked bool // the disk says that none is
 	doomed bool // a report that replaces it is being saved
 	flight
 	retries []func(Entry, error) // that came while it was being saved
@@ -114,7 +116,7 @@ func (c *custody) remove(r *kept) {
 	}
 }
 
-// load takes all of the disk's reports or none, so that they keep their order. Any of them may have left before.
+// load takes all of the disk's reports or none, so that they keep their order. Even a marked one may repeat, if the disk is an old copy.
 func (c *custody) load(now time.Duration) {
 	var found []*kept
 	if found, c.unread = c.readAll(); c.unread != nil {
@@ -122,7 +124,8 @@ func (c *custody) load(now time.Duration) {
 		return
 	}
 	for _, r := range found {
-		r.saved, r.left, r.mayRepeat, c.due = true, true, true, now
+		r.marked = strings.HasSuffix(r.file, unsentMark)
+		r.saved, r.left, r.mayRepeat, c.due = true, !r.marked, true, now
 		c.add(r)
 	}
 }
@@ -170,7 +173,9 @@ func (c *custody) read(file string) (*kept, error) {
 // or a power cut could bring it back behind its successor.
 func (c *custody) save(r, old *kept, done func(error)) {
 	c.files++
-	r.file = fmt.Sprintf(fileName, c.files)
+	if r.file = fmt.Sprintf(fileName, c.files); r.marked {
+		r.file += unsentMark
+	}
 	if c.add(r); old != nil {
 		old.doomed = true
 	}

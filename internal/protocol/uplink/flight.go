@@ -1,6 +1,8 @@
 package uplink
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -30,7 +32,7 @@ type flight struct {
 }
 
 // startAgain is for a report of which the post may have nothing.
-func (r *kept) startAgain() { r.flight = flight{mayRepeat: r.left} }
+func (r *kept) startAgain() { r.flight = flight{mayRepeat: r.left || r.mayRepeat} }
 
 // send feeds the relay with what is due. Nothing leaves a node that has no way to the post.
 func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
@@ -55,6 +57,10 @@ func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
 			return
 		}
 		if !r.begun && len(to.queues[q.lane]) < feed {
+			if r.marked {
+				c.unmark(q.reports[i:])
+				return
+			}
 			c.begin(now, r)
 		}
 		if r.begun && len(r.unsent) == 0 && max(r.askAt, q.quietUntil) <= now && i < mostAsking {
@@ -72,6 +78,39 @@ func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
 			c.due = min(c.due, max(r.askAt, q.quietUntil))
 		}
 	}
+}
+
+// isHeldUp reports that a new report would have to wait for those before it.
+func (q *queue) isHeldUp() bool {
+	return slices.ContainsFunc(q.reports, func(r *kept) bool { return r.barred || !r.begun || len(r.unsent) > 0 })
+}
+
+// unmark has the disk say that the first few of these reports may have left, so that no later life calls one replaced which is published.
+// They leave even if it fails, since getting through matters more.
+func (c *custody) unmark(reports []*kept) {
+	if reports[0].left {
+		return // the disk is at it
+	}
+	var files []string
+	for _, r := range reports[:min(len(reports), max(feed/reports[0].count, 1))] {
+		if !r.marked || !r.saved || r.doomed {
+			break
+		}
+		r.left, files = true, append(files, r.file)
+	}
+	leaving := slices.Clone(reports[:len(files)])
+	c.Disk.Run(func() error {
+		for i, file := range files {
+			if plain := strings.TrimSuffix(file, unsentMark); c.FS.Rename(file, plain) == nil {
+				files[i] = plain
+			}
+		}
+		return c.FS.SyncDir()
+	}, func(now time.Duration, _ error) {
+		for i, r := range leaving {
+			r.file, r.marked, c.due = files[i], false, now
+		}
+	})
 }
 
 // begin sends all of a new report. Of one that the post may have, it first asks.

@@ -89,6 +89,7 @@ func (u *Uplink) Send(report Report, done func(Entry, error)) {
 		done(Entry{}, err)
 		return
 	}
+	r.marked = r.replaceable() && (!u.hasWay() || q.isHeldUp()) // one that leaves at once is spared a second sync
 	c.save(r, old, func(err error) {
 		for _, tell := range append(r.retries, done) {
 			tell(r.Entry, err)
@@ -153,7 +154,7 @@ func (u *Uplink) WithoutSubject() []Entry { return slices.Clone(u.custody.subjec
 
 func (u *Uplink) describe(r *kept) Entry {
 	entry := r.Entry
-	if !u.config.Stream.Leads() && !u.relay.hasWay() {
+	if !u.hasWay() {
 		entry.Why = "this tablet has no way to the post"
 	}
 	return entry

@@ -13,8 +13,10 @@ import (
 //
 //	CRC-32 of the rest (4) | cover | the data of the node's own report, or a neighbour's pieces, each after its length (2)
 const (
-	filePrefix  = "report-"
-	fileName    = filePrefix + "%016x"
+	filePrefix = "report-"
+	fileName   = filePrefix + "%016x"
+	// unsentMark ends the name of a report that a newer one may replace. It is taken off before any of that leaves.
+	unsentMark  = ".unsent"
 	draftName   = "draft-report"
 	spoolFormat = 1
 	longestFile = 4 << 20

@@ -160,7 +160,7 @@ func (u *Uplink) Wake(now time.Duration) {
 	u.custody.recallStranded(now)
 	u.custody.watchStream(now)
 	if u.custody.due <= now {
-		u.custody.send(now, &u.relay, leads || u.relay.hasWay())
+		u.custody.send(now, &u.relay, u.hasWay())
 	}
 	if leads {
 		u.relay.drain(now, func(p *piece) { u.takeAtPost(now, p) })
@@ -170,6 +170,8 @@ func (u *Uplink) Wake(now time.Duration) {
 	u.relay.sendReleases(now)
 	u.gate.review(now)
 }
+
+func (u *Uplink) hasWay() bool { return u.config.Stream.Leads() || u.relay.hasWay() }
 
 func (u *Uplink) takeAtPost(now time.Duration, p *piece) {
 	if a := u.gate.take(now, p); p.Asks {
