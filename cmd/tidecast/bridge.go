@@ -84,7 +84,7 @@ func newMQTTCommand() *cobra.Command {
 		Short: "On the post, publish a broker's messages with their topics",
 		Long: `Subscribe to an MQTT 5 broker, and publish each message as {"topic":…,"json":…}, or with "text" or "base64".
 A message is acknowledged only once the mesh has accepted it. While the mesh is behind, urgent topics go first and
-the others take turns. On a spare post the bridge stands by until that is promoted.
+the others take turns. On a spare post the bridge stands by until that takes over.
 The broker's password is read from $TIDECAST_MQTT_PASSWORD.`,
 		Example: "  tidecast bridge mqtt --broker 10.0.0.5 --topic 'gauges/#' --urgent-topic 'orders/#'",
 	}

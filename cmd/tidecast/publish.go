@@ -54,7 +54,7 @@ offered again in order, and is never published twice.`,
 	flags.BoolVar(&options.base64, "base64", false, "the lines are base64")
 	flags.BoolVar(&options.urgent, "urgent", false, "go ahead of the updates that are waiting, and show as urgent: for orders and alarms")
 	flags.StringVar(&options.key, "key", "", "`name` this input, so that running the command again publishes nothing twice")
-	flags.DurationVar(&options.patience, "patience", time.Minute, "give up after this long with nothing accepted; 0 is never, which is the default with --follow")
+	flags.DurationVar(&options.patience, "patience", time.Minute, "give up after this long with nothing accepted; 0 is never, as with --follow once a node has answered")
 	addLabelFlags(cmd, &options.labelling)
 	hintAtHyphens(cmd, "an update")
 	return asClientOfAll(cmd, func(nodes client.Nodes, args []string) error {

@@ -26,7 +26,7 @@ func newSiteCommand() *cobra.Command {
 func siteSpare(office *enrol.Office) *cobra.Command {
 	return &cobra.Command{
 		Use:   "spare NAME",
-		Short: "Appoint a tablet as a spare, so that `tidecast promote` can make it the post",
+		Short: "Appoint a tablet as a spare, which takes over if the post is lost",
 		Args:  arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			member, err := office.Spare(args[0])

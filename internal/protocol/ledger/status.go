@@ -106,7 +106,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 	if p := l.post; p != nil {
 		s.Role, s.State, s.Reason = RolePost, StateAccepting, p.obstacle(now)
 		s.Accepted, s.Witnesses, s.Waiting = p.tally.Confirmed.Updates, p.tally.Witnesses(now), l.desk.Len()
-		s.Unanswered = l.members(slices.Concat(p.PassedOver, l.election.SilentLatecomers()))
+		s.Unanswered = l.members(slices.DeleteFunc(slices.Concat(p.PassedOver, l.election.SilentLatecomers()), l.keys.Revoked))
 		if s.Reason != "" {
 			s.State = StateRefusing
 		}
@@ -167,7 +167,7 @@ func (l *Ledger) notLeading() Outcome {
 	case l.takeover.Expected():
 		return Outcome{Verdict: Unknown, Reason: "this spare hears no post, and is asking the panel whether to take over", RetryAfter: offers.SlowRetry}
 	case l.me.IsPost():
-		return Outcome{Verdict: Refused, Reason: "this node is a spare post that has not been promoted"}
+		return Outcome{Verdict: Refused, Reason: "this node is a spare post that has not taken over"}
 	}
 	return Outcome{Verdict: Refused, Reason: "this node is not the post"}
 }
