@@ -40,7 +40,14 @@ We had guessed that the way up is idle. It is not: the scheduler sends mixtures 
 ## What else failed
 
 - **A thief's post swallowed reports.** Their senders saw them accepted and deleted them, and the revocation then voided that term. Senders now remember their latest accepted reports, and send again those whose
-  branch the stream leaves. A sender that restarts in between has forgotten, and only `republish` brings those back.
+  branch the stream leaves. At first that was in memory, and the checker excused a sender that restarted. Now the file stays, renamed with its place, which needs no sync, and the excuse has gone.
+  A newer position deletes the older one's file, or a node would read 2,560 of them at each start. [The bound remains](bugs/a-thief-withholds-older-reports.md).
+- **A report lost its subject in silence,** beyond its sender's share of the state. Holding it at the post would have blocked its lane for good. The sender now keeps the same account and refuses at once. Since it cannot know
+  of a full state, it also reads its report in the stream, and warns.
+- **No report was replaced after a restart,** since the disk did not say which had left. Taking all for unsent calls a published report replaced, which a test shows. A sync before every departure would double a position's cost.
+  So only a report that must wait is marked, in its file's name.
+- **A retry published an SOS twice.** The outbox ignored `Idempotency-Key`. A table of keys on the tablet would need saving and a bound. Hashing the key into the report's ID needs neither. The hash covers the content,
+  because a restarted node could not otherwise tell a key that is used again from a retry, and would lose the new report.
 - **An SOS was published twice.** We first had the post take an urgent report even where a hole in its log might hide it. A wiped spare that was promoted then repeated old ones, in 2 of 24 seeds. Now a report says
   how long the stream was when it was queued, so only a hole after that holds it up.
 - **A backlog came at 16 reports a second** after the post had dropped it, on real nodes. Only 32 reports ask at a time, and the last row above silenced those. A lane now starts again when the post changes or turns it

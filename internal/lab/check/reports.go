@@ -87,7 +87,6 @@ func (j *judge) reports() (found breaches) {
 		case r.replaced && r.delivered != never && j.mesh.disks[r.sent.Node].wiped < r.queued:
 			found.add("%v said that its report %d was replaced, and it was delivered at %v", node, r.sent.ID, r.delivered)
 		case r.replaced || replaceable && j.stoppedIn(r, r.queued, never): // its node may have died before it could say so
-		case j.thiefMayHave(r) && j.stoppedIn(r, r.told, never): // and its node has forgotten it
 		case j.isOwed(r) && j.readers[r.sent.Node].line.seqOf[r.index] == 0 && (r.delivered == never || j.mesh.postDamaged > j.end):
 			found.add("%v queued its report %d at %v and stayed connected, and the stream lacks it", node, r.sent.ID, r.queued)
 		}

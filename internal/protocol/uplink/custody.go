@@ -126,7 +126,12 @@ func (c *custody) load(now time.Duration) {
 	for _, r := range found {
 		r.marked = strings.HasSuffix(r.file, unsentMark)
 		r.saved, r.left, r.mayRepeat, c.due = true, !r.marked, true, now
-		c.add(r)
+		if at, accepted := c.placeOf(r.file); accepted {
+			r.Fate, r.Cursor = Accepted, at
+			c.remember(r)
+		} else {
+			c.add(r)
+		}
 	}
 }
 
@@ -139,7 +144,11 @@ func (c *custody) readAll() (found []*kept, _ error) {
 			continue
 		}
 		c.files = max(c.files, number)
+		_, accepted := c.placeOf(file)
 		switch r, err := c.read(file); {
+		case accepted && errors.Is(err, errDamaged):
+			c.erase(file)
+		case accepted && err != nil: // it must not hold up those that wait
 		case errors.Is(err, errDamaged) || err != nil && c.rereads >= mostRereads:
 			c.damaged = append(c.damaged, file)
 		case err != nil:
@@ -211,8 +220,7 @@ func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectle
 		}
 	}
 	c.end(r, Accepted, at, warning)
-	c.recall.add(r)
-	c.erase(r.file)
+	c.keepAccepted(r)
 	c.due = now
 }
 

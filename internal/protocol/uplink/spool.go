@@ -16,7 +16,9 @@ const (
 	filePrefix = "report-"
 	fileName   = filePrefix + "%016x"
 	// unsentMark ends the name of a report that a newer one may replace. It is taken off before any of that leaves.
-	unsentMark  = ".unsent"
+	unsentMark = ".unsent"
+	// placeMark ends the name of one that is accepted, with its term and number.
+	placeMark   = ".at-%d-%x-%d"
 	draftName   = "draft-report"
 	spoolFormat = 1
 	longestFile = 4 << 20

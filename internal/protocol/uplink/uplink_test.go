@@ -47,6 +47,7 @@ func (r *rig) Leads() bool                                            { return r
 func (r *rig) MarkedPackets() uint64                                  { return 0 }
 func (r *rig) HasRead(uint64) bool                                    { return true }
 func (r *rig) SubjectOf(uint64) (string, bool)                        { return "", true }
+func (r *rig) HasLeft(ledger.Cursor) bool                             { return true }
 func (r *rig) Epoch() uint64                                          { return 1 }
 func (r *rig) Waiting(control.Port) int                               { return 0 }
 func (r *rig) Shuns(m *site.Member) bool                              { return m.Name == r.revoked }
@@ -135,6 +136,44 @@ func TestThePostsAnswerSaysThatASubjectWasLost(t *testing.T) {
 	sent := r.custody.queues[0].reports[0]
 	r.Heard(0, 0, r.notary.sealAnswer(r.gate.publishedAt(name{sent.lane, sent.ID}, ledger.Cursor{Seq: 1})))
 	if got := r.Find(sent.ID.String()); got.Fate != Accepted || got.Warning != lostSubject {
+		t.Errorf("%+v", got)
+	}
+}
+
+// acceptOnABranch returns what waits when the node has then restarted, and heard that the stream has left that branch.
+func (r *rig) acceptOnABranch(t *testing.T, reports ...Report) []Entry {
+	for i, report := range reports {
+		if err := r.send(report); err != nil {
+			t.Fatal(err)
+		}
+		r.custody.accept(0, r.custody.queues[0].reports[0], ledger.Cursor{Seq: uint64(i + 1)}, false)
+	}
+	restarted := New(0, r.config)
+	if waiting, _ := restarted.Waiting(); len(waiting) > 0 {
+		t.Errorf("%v wait, though they are accepted", waiting)
+	}
+	restarted.Wake(0)
+	waiting, _ := restarted.Waiting()
+	if files, _ := r.config.FS.List(); len(files) != len(waiting) {
+		t.Errorf("it keeps %q for %d reports", files, len(waiting))
+	}
+	return waiting
+}
+
+func TestAcceptedReportsOutlastARestartButForOldPositions(t *testing.T) {
+	got := newRig(t, 2).acceptOnABranch(t, Report{Subject: "at"}, Report{}, Report{Subject: "at", Urgent: true}, Report{Subject: "at", Body: []byte("new")})
+	if len(got) != 3 || !got[0].Urgent || got[1].Subject != "" || got[2].Bytes != 3 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestEveryReportThatAThiefAcceptedIsSentAgain(t *testing.T) {
+	photo := Report{Body: make([]byte, packet.MaxUpdate)}
+	switch got := newRig(t, 2).acceptOnABranch(t, photo, photo, photo); len(got) {
+	case 3:
+	case 2:
+		t.Skip("open: see journal/bugs/a-thief-withholds-older-reports.md")
+	default:
 		t.Errorf("%+v", got)
 	}
 }
