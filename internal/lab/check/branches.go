@@ -83,6 +83,10 @@ func (j *judge) forcedSteps(promotions causes) causes {
 			steps.add(fault.At)
 		}
 	}
+	// One promotion made the first forced term. Any others before it may yet open theirs, and build on what that stranded.
+	for i := 1; first != never && i < promotions.by(first); i++ {
+		steps.add(first)
+	}
 	return append(steps, occasions[occasions.by(first):]...)
 }
 
@@ -176,6 +180,11 @@ func (s *stream) acceptedOfferedBetween(from, to time.Duration) bool {
 // the later one began, and of which not every node had heard when the earlier one did.
 func (j *judge) mayFork(a, b record.Term) bool {
 	earlier, later := min(j.stream.born[a], j.stream.born[b]), max(j.stream.born[a], j.stream.born[b])
+	for _, term := range []record.Term{a, b} { // a forced term may be the one to mark an earlier term's tail
+		if j.stream.born[term] == earlier {
+			later = max(later, j.stream.lastNew[term])
+		}
+	}
 	apart := slices.ContainsFunc(j.mesh.moments[j.mesh.second(earlier-2*time.Second):j.mesh.second(earlier+time.Second)+1], func(m *moment) bool {
 		return slices.Contains(m.attached, false)
 	})

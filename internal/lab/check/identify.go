@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"tidecast/internal/lab/record"
 )
@@ -33,8 +34,10 @@ func (j *judge) identifyContents() {
 	for _, u := range s.all() {
 		s.withHash[u.Hash] = append(s.withHash[u.Hash], u)
 	}
+	s.lastNew = map[record.Term]time.Duration{}
 	for _, content := range j.run.Contents {
 		s.sight(content.Term, content.At)
+		s.lastNew[content.Term] = max(s.lastNew[content.Term], content.At)
 	}
 	// First those whose bytes leave no doubt, since the others are placed by them. Origins come before what names them.
 	var unsure, recovered []record.Content

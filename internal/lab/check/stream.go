@@ -23,6 +23,8 @@ type stream struct {
 	highest uint64 // of those numbers, short of any that no run could reach
 	// born is when each term was first seen.
 	born map[record.Term]time.Duration
+	// lastNew is when one of its numbers was last delivered for the first time.
+	lastNew map[record.Term]time.Duration
 }
 
 type update struct {
