@@ -88,6 +88,27 @@ But 82 is 81% of the cut. It passes only because the load rises and falls, and i
 | Seeds that pass | 7 of 13 | 7 of 16 | 8 of 16, with the trial's own |
 | Shares of four drawn sites that fade, flat out | 0.96, 0.89, 0.83, 0.76 | Not run | 0.85, **0.81**, 0.81, 0.74 |
 
+**Where the time goes.** I later traced when each block became whole at each tablet. The trial's own seed was by then 5.5 s late. A late block takes 0.7 s to make, and is whole at the junction
+1.2 to 2.1 s after it began. The other 3 s or so pass on the slow way, whose two ends each wait for symbols from the far one. For seconds on end the post admits over 90 packets/s into a cut of 101,
+and the post's link to that way is full. In the middle of the way, under 2% of the symbols are repairs, and 2 to 5% teach nothing. So the time is spent in queues, and no one timer holds it.
+
+These changes are mostly outside the governor. Each row is the trial's own seed, and seeds 101 to 111.
+
+| change | pass, of 12 | mean share | mean p99, s |
+| --- | --- | --- | --- |
+| None | 6 | 0.887 | 5.02 |
+| Links that fade have every frame acknowledged at once, and probe at their full rate | 4 | 0.863 | 5.10 |
+| Up to 5 s of patience | 5 | 0.900 | 5.12 |
+| Both, a report as soon as a block is whole, the window by the plan, and harder slowing | 8 | 0.885 | 4.96 |
+| 5 s of patience, quotas for 15% more pace, and idle links fill whole blocks unasked | 0 | 0.837 | 5.71 |
+| [A relay takes its supplier's quota](lost/relays-take-their-suppliers-quota.patch), if their rates are within 15% | 9 | 0.886 | 4.79 |
+
+The last looked like a cure. Fades make equal links read from 48 to 54, so the lowest thins or puts off a block's last symbols. Without that the trial's own seed passes, at 4.45 s.
+But on seeds 201 to 211, with the rule kept to links that fade, 8 of 11 pass both with it and without. The mean p99 is 4.87 s against 4.84, and the mean share 0.87 against 0.89. So it was not kept.
+The p99 varies by about 0.5 s from seed to seed, and a dozen seeds cannot show a gain of 0.2 s.
+
+One lead is left. With that rule, seed 105 held an estimate of 67 to 82 for a minute. The slow way was then as full as at the true cut, and 4 s late at only 63 packets/s.
+
 ## Cost
 
 On a new seed, 40 drawn sites flat out kept every promise with the same figures as before: a median share of 0.962, and 0.910 at worst. So did 40 drawn days, whose lateness went
