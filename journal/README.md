@@ -160,6 +160,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Emulated air](emulated-air.md) | Write the radio's rules once, as messages between two ends. | The simulator and real processes use the same radio |
 | [Simulator windows](simulator-windows.md) | Step all nodes in parallel through windows of 4.5 ms. | The same run on any number of cores |
 | [Cells](cells-in-the-laboratory.md) | Count the copies that no way round a cell can spare. | A cut for shelters inside a mesh, and shared channels on several cores |
+| [Checks side by side](checks-side-by-side.md) | Give tests in real time their own cores, and each slow raced test a process. | One run reports every failure |
+| [What the panel and digests cost](what-the-panel-and-digests-cost.md) | Time the old and new programs in turn. | Acceptance is no slower; short updates lose 12% |
 | [Simulated disks](simulated-disk.md) | Disks share pages that are equal. | 150 KB of memory for a log of 2.7 MB |
 | [Real-time air](real-time-air.md) | Run each computer's radio in one loop that ticks every 2 ms. | About 1% of a core for each node |
 | [Real power cuts](real-power-cuts.md) | Undo a killed node's unsynced writes from a record of them. | Power loss on real processes, with no need for root |
