@@ -57,5 +57,8 @@ We had guessed that the way up is idle. It is not: the scheduler sends mixtures 
 
 [The figures](../docs/performance.md#reports) are single runs. Without reports, `accepted.csv` and `links.csv` were the same byte for byte as before, in four seeds of the campaign and in `churn-48`.
 
+One full run of `reports-800` (160 s, `--stand-in`) kept every promise, and published all 12,828 reports. The slowest SOS reached 99% of the tablets in 1.95 s. Settled, the worst tablet got 304 packets a second with a p99 of 0.74 s.
+The post's own publisher had a p99 wait of 6.4 s over the whole run. It took 32 core-minutes and over 15 GB, and came before reports' files were marked or kept after acceptance.
+
 Eight real nodes had 14 kills, a split of 10 s and a takeover, in each of three runs of about 1,900 reports. None was lost, repeated, out of order or under the wrong name, apart from about 40 positions a run that newer ones could replace.
 Power cuts were tried only in the simulator. Nothing has been run at 6,000 tablets.
