@@ -52,6 +52,11 @@ func (o *openUpdates) find(counter uint64, body func() ([]byte, bool)) uint64 {
 	return 0
 }
 
+func (o *openUpdates) dropFirst() {
+	o.bodies[0], o.bodies = nil, o.bodies[1:]
+	o.first, o.ids, o.hashes = o.first+1, o.ids[1:], o.hashes[1:]
+}
+
 // ReuseKey has the publisher go on under one fixed key, counting from 1, as an operator does who runs the same
 // command on other input. With atNextPost it first waits for a promotion. It takes a new key if told to.
 func (s *Sim) ReuseKey(atNextPost bool) {
@@ -102,8 +107,8 @@ func (s *sender) answered(outcome ledger.Outcome) {
 			Verdict: record.Acknowledged, Term: record.Term(outcome.Cursor.Term), Seq: outcome.Cursor.Seq, Taken: attempt.Sent + outcome.Waited,
 		})
 		s.noteAccepted(attempt.Counter-o.bases[len(o.bases)-1], o.bodies[0])
-		o.bodies[0], o.bodies = nil, o.bodies[1:]
-		p.lastAccepted, o.first, o.ids, o.hashes = outcome.Cursor, o.first+1, o.ids[1:], o.hashes[1:]
+		o.dropFirst()
+		p.lastAccepted = outcome.Cursor
 		return
 	}
 	neverTaken := outcome.Verdict == ledger.Refused || s.window.Untried()
@@ -111,12 +116,25 @@ func (s *sender) answered(outcome ledger.Outcome) {
 		s.window.Tried()
 	}
 	s.fail(outcome.Verdict == ledger.Unknown, record.Unknown)
+	if outcome.Unreadable > 0 {
+		s.passOver(outcome.Unreadable)
+	}
 	if s.key == reusedKey && neverTaken && outcome.RetryAfter == 0 && p.post.node.Ledger().Leads() {
 		s.rekey(ledger.PublisherID{3, byte(len(o.bases))})
 	}
 	if s.pausedTo, p.lastReason = p.post.now+outcome.RetryAfter, outcome.Reason; outcome.RetryAfter == 0 {
 		s.pausedTo += rerunPause
 	}
+}
+
+// passOver goes on past updates that were published into what is now a hole, as `tidecast publish` does. They stay on record as unknown.
+func (s *sender) passOver(count uint64) {
+	s.window.Send(0)
+	for range min(count, uint64(s.window.Len())) {
+		s.window.Accept()
+		s.open.dropFirst()
+	}
+	s.window.Fail(false)
 }
 
 // fail ends the pipeline, and records its open updates as refused, or as doubt if they may have been taken.
