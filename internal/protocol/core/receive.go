@@ -80,7 +80,7 @@ func (n *Node) takeAck(p *port, ack *wire.Ack) {
 		}
 	})
 	view := &n.view.Links[p.number]
-	view.Goodput, view.RoundTrip = p.sent.Goodput(), p.sent.RoundTrip()
+	view.Goodput, view.RoundTrip, view.Fading = p.sent.Goodput(), p.sent.RoundTrip(), p.sent.Fading()
 	n.gauge.Faded(p.number, p.sent.Fading())
 }
 

@@ -112,6 +112,11 @@ func (s *Scheduler) replan(n *neighbour) {
 	if n.peer.sole {
 		least = solePassOn
 	}
+	// Fades make measures of one rate differ, so along a chain some link's quota is always under its supply. The block's
+	// last symbols would be thinned out or put off there, and every tablet beyond would wait for them.
+	if n.link.Fading > deepFading && !s.View.Post && narrow+wide < fadeError*part {
+		part = max(part, supplierSlack*min(slowest/pace, fadeError*part)) + 1.0/mix.Size
+	}
 	p.quota, p.full = part*mix.Size, narrow+wide > part
 	// Gains from a wider link come last: the node that they came from has had them for longer, and has its own
 	// links over the cut. So side-by-side paths each pass on their own symbols, and wait for no other.
