@@ -69,3 +69,8 @@ another would cure it, but two nodes could then wait for each other.
 
 Seeds 147 and 264 of `TestWhatAnyNodeInReachHoldsComes` waited for over a minute beside holders. Blocks now come in parts, so a node can gain the first packets of a stretch that it has noted as lost. It then searched for a packet that it
 held. A holder joins nobody's round, so whenever a neighbour began a higher one, its own never ended, and its patience doubled. A loss is now dropped once the node holds its first packet. All of 1,000 seeds pass.
+
+## A bound on the wait for a late packet
+
+A late packet is ordered on another lane only after that lane's own wait. Unbounded, that once slowed a reader to 4,992 updates in 20 s, where 5,100 are due. With the extra wait capped
+at 0.7 s it got 5,824. Three other timings of that test gave 5,824 or more either way. Whether the cap brings back duplicates between slow lanes was not measured.
