@@ -28,6 +28,7 @@ type alert struct {
 	Key  string `json:"key"`
 	Text string `json:"text,omitzero"`
 	mark
+	tenure
 	Carrier   place     `json:"carrier,omitzero"`
 	Time      time.Time `json:"time,omitzero"`
 	Feature   string    `json:"feature,omitzero"` // the key of the first that it draws
@@ -36,11 +37,14 @@ type alert struct {
 	// Dropped says that the panel had no room for it.
 	Dropped bool   `json:"dropped,omitzero"`
 	Alarm   *alarm `json:"alarm,omitzero"`
+	// Replaced and Expired say how its tenure has ended.
+	Replaced bool `json:"replaced,omitzero"`
+	Expired  bool `json:"expired,omitzero"`
 }
 
-func (a alert) stands() bool { return !a.Dismissed && !a.Dropped }
+func (a alert) stands() bool { return !a.Dismissed && !a.Dropped && !a.Replaced && !a.Expired }
 
-func (a alert) size() int { return alertBytes + len(a.Key) + len(a.Text) }
+func (a alert) size() int { return alertBytes + len(a.Key) + len(a.Subject) + len(a.Text) }
 
 // board has every alert that the map has read. Like the features, they do not depend on the order of reading.
 type board struct {
@@ -121,14 +125,14 @@ func (b *board) show(a alert) {
 }
 
 func (b *board) put(a alert) {
-	if !a.stands() && a.Alarm == nil {
+	if (a.Dismissed || a.Dropped || a.Replaced) && a.Alarm == nil {
 		a.Text, a.Feature = "", ""
 	}
 	b.forget(a.Key)
 	b.alerts[a.Key], b.bytes = a, b.bytes+a.size()
 	if a.stands() {
 		b.standing[a.Key] = true
-	} else if !a.Dismissed {
+	} else if a.Dropped && !a.Dismissed {
 		b.dropped++
 	}
 	if b.version.Changes++; b.changed != nil {
@@ -188,7 +192,7 @@ func (b *board) strand(shared string) {
 	b.version.Rewinds++
 	for _, a := range slices.Collect(maps.Values(b.alerts)) {
 		switch {
-		case a.Dropped: // there may be room for it now
+		case !a.stands() && !a.Dismissed: // there may be room for it now, or the branch may have ended it
 			b.forget(a.Key)
 		case a.Alarm != nil:
 			b.strandAlarm(a, seq)

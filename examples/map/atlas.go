@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"tidecast/internal/api/cot"
 )
 
 // atlas is the map: for each id, the feature that was accepted last. That does not depend on the order
@@ -19,6 +21,9 @@ type atlas struct {
 	state state
 	board board
 	room
+	// bySubject has the keys of the features that each subject has given.
+	bySubject map[string]map[string]bool
+	clock     cot.PostClock
 	// revision counts changes. Those up to forgottenAt cannot be told one by one, since features have been forgotten.
 	revision, forgottenAt uint64
 	// edition tells these revisions from another run's, or those before a branch.
@@ -49,6 +54,7 @@ type state struct {
 // that came later would bring its feature back.
 type entry struct {
 	mark
+	tenure
 	Recovered bool `json:"recovered,omitzero"`
 	Removed   bool `json:"removed,omitzero"`
 	// Feature is nil if there was no room for it, or only a doubt is known.
@@ -59,7 +65,7 @@ type entry struct {
 }
 
 func newAtlas() *atlas {
-	return &atlas{edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), room: newRoom()}
+	return &atlas{edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), room: newRoom(), bySubject: map[string]map[string]bool{}}
 }
 
 // position is the last update of the live stream that the map has.
@@ -80,8 +86,8 @@ func (a *atlas) apply(u update) {
 func (a *atlas) merge(u update) {
 	a.revision++
 	a.state.Tips.note(u.Cursor)
-	text := u.text()
-	c, drawn := contentOf(text)
+	c, drawn := u.content()
+	lasts, replaces := tenureOf(u, c)
 	m := markOf(u, c)
 	// The end of an alarm may have been read before anything showed that its id was an alarm's.
 	if e := a.state.Features[textKey(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && e.Removed && e.Feature != nil {
@@ -89,7 +95,7 @@ func (a *atlas) merge(u update) {
 	}
 	before, first := a.board.version, ""
 	for i, raw := range c.features {
-		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), entry{mark: m, Recovered: u.Recovered})
+		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), entry{mark: m, tenure: lasts, Recovered: u.Recovered})
 		if id, named := strings.CutPrefix(f.key, textKey("")); named && f.removes && id != c.alarm && a.board.knows(id) {
 			a.board.hear(id, alert{mark: m, Text: id + takenOff, Carrier: u.carrier(), Time: u.Time})
 		}
@@ -98,11 +104,20 @@ func (a *atlas) merge(u update) {
 	if c.doubted != "" {
 		a.addDoubt(textKey(c.doubted), doubt{c.why, m})
 	}
+	if replaces {
+		a.endEarlier(u)
+	}
+	order := func() alert {
+		return alert{
+			mark: m, Text: wordsOf(u.text(), c), Carrier: u.carrier(), Time: u.Time, Feature: first,
+			tenure: lasts, Replaced: a.isReplaced(lasts.Subject, m), Expired: a.clock.HasPassed(lasts.Until),
+		}
+	}
 	switch {
 	case c.alarm != "":
-		a.board.hear(c.alarm, alert{mark: m, Text: wordsOf(text, c), Carrier: u.carrier(), Time: u.Time, Feature: first})
+		a.board.hear(c.alarm, order())
 	case u.Urgent:
-		a.board.raise(alert{mark: m, Text: wordsOf(text, c), Carrier: u.carrier(), Time: u.Time, Feature: first})
+		a.board.raise(order())
 	case !drawn:
 		a.state.Skipped++
 	}
@@ -127,12 +142,19 @@ func (a *atlas) add(raw json.RawMessage, key string, e entry) feature {
 	key, e.Feature, e.Removed = cmp.Or(f.key, key), f.json, f.removes
 	old, known := a.state.Features[key]
 	isDrawn := known && !old.Removed
-	switch e.Doubt = old.Doubt.outlasting(e.mark); {
+	if e.Doubt = old.Doubt.outlasting(e.mark); a.isReplaced(e.Subject, e.lastWord()) {
+		e.Feature, e.Removed = nil, true
+	}
+	if e.Removed {
+		e.tenure = tenure{}
+	}
+	ended := e.Removed
+	switch e.Removed = ended || a.clock.HasPassed(e.Until); {
 	case f.unfixed:
 		a.addDoubt(key, doubt{noFix, e.mark})
-	case known && e.before(old.mark) || f.removes && f.key == "":
-	case a.hasRoom(f, isDrawn):
-		if a.put(key, e); f.key != "" && !f.removes && !isDrawn {
+	case known && e.before(old.mark) || ended && f.key == "":
+	case e.Removed || a.hasRoom(f, isDrawn):
+		if a.put(key, e); (f.key != "" || e.Subject != "") && !ended && !isDrawn {
 			a.state.Forgotten.drawn(e.mark)
 		}
 	default:
@@ -150,13 +172,20 @@ func (a *atlas) put(key string, e entry) {
 	a.forget(key)
 	e.revision = a.revision
 	a.state.Features[key] = e
-	a.count(key, e, 1)
+	if a.count(key, e, 1); a.bySubject[e.Subject] != nil {
+		a.bySubject[e.Subject][key] = true
+	} else if e.Subject != "" {
+		a.bySubject[e.Subject] = map[string]bool{key: true}
+	}
 }
 
 func (a *atlas) forget(key string) {
 	if old, known := a.state.Features[key]; known {
 		delete(a.state.Features, key)
 		a.count(key, old, -1)
+		if delete(a.bySubject[old.Subject], key); len(a.bySubject[old.Subject]) == 0 {
+			delete(a.bySubject, old.Subject)
+		}
 	}
 }
 
@@ -212,6 +241,7 @@ type changes struct {
 func (a *atlas) changes(edition string, after uint64) changes {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.expire()
 	c := changes{state: a.state, Edition: a.edition, Revision: a.revision, AlertsDropped: a.board.dropped, board: a.board.version}
 	c.Gaps, c.Tips, c.Whole = slices.Clone(c.Gaps), maps.Clone(c.Tips), edition != a.edition || after < a.forgottenAt
 	if c.Whole || a.alertsRevision > after {

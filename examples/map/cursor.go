@@ -60,6 +60,10 @@ type update struct {
 	Urgent bool      `json:"urgent"`
 	Sender string    `json:"sender,omitzero"`
 	Time   time.Time `json:"time,omitzero"`
+	// Subject, Removed and Expires are its part in the state.
+	Subject string  `json:"subject,omitzero"`
+	Removed bool    `json:"removed,omitzero"`
+	Expires float64 `json:"expires_s,omitzero"`
 	// A recovered update comes late, from a stranded branch. Origin is the cursor that it had there.
 	Recovered bool   `json:"recovered"`
 	Origin    string `json:"origin"`
@@ -80,11 +84,15 @@ func (u update) carrier() (p place) {
 	return p
 }
 
-// text quotes a crew's report, which is then shown as words, and can neither pass for an order nor move the post's markers.
-func (u update) text() string {
-	text := u.Text + legible(u.Bytes)
-	if u.Sender != "" {
-		return "From the crew " + strconv.Quote(u.Sender) + ": " + strconv.Quote(text)
+func (u update) text() string { return u.Text + legible(u.Bytes) }
+
+// content has only words for a crew's report, which can then neither pass for an order nor move the post's markers.
+func (u update) content() (c content, drawn bool) {
+	switch {
+	case u.Sender != "":
+		return content{words: "From the crew " + strconv.Quote(u.Sender) + ": " + strconv.Quote(u.text())}, false
+	case u.Removed:
+		return content{words: "CANCELLED: " + strconv.Quote(u.Subject) + " no longer stands."}, true
 	}
-	return text
+	return contentOf(u.text())
 }

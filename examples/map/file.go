@@ -23,9 +23,9 @@ const (
 	saveGap     = 2 * time.Second
 	saveRate    = 50_000
 	largestFile = 8 * mostBytes
-	// fileFormat 3 kept an id that was a number apart from the same as text. Format 2 had no checksums, and kept the alerts.
+	// fileFormat 4 knew no subjects. Format 3 kept an id that was a number apart from the same as text. Format 2 had no checksums, and kept the alerts.
 	// The first release's files say 0, and hold one record with no places.
-	fileFormat, firstSummedFormat = 4, 3
+	fileFormat, firstTextIDFormat, firstSummedFormat = 5, 4, 3
 )
 
 var (

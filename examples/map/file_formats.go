@@ -36,10 +36,10 @@ func (a *atlas) restore(r savedRecord) {
 		if r.Format < firstSummedFormat {
 			e = redrawn(e)
 		}
-		if !strings.HasPrefix(key, textKey("")) && !strings.HasPrefix(key, namelessKey) {
+		if !strings.HasPrefix(key, textKey("")) && !strings.HasPrefix(key, namelessKey) && !strings.HasPrefix(key, subjectKey) {
 			key = textKey(key)
 		}
-		if held, known := a.state.Features[key]; r.Format == fileFormat || !known || !e.before(held.mark) {
+		if held, known := a.state.Features[key]; r.Format >= firstTextIDFormat || !known || !e.before(held.mark) {
 			a.put(key, e)
 		}
 	}

@@ -56,7 +56,11 @@ func (a *atlas) lookAt(after string, u update) bool {
 	}
 	a.revision++
 	a.state.Tips.note(u.Cursor)
-	c, _ := contentOf(u.text())
+	c, _ := u.content()
+	if _, replaces := tenureOf(u, c); replaces && a.bySubject[u.Subject] != nil {
+		a.endEarlier(u)
+		a.alertsRevision = a.revision
+	}
 	for _, raw := range c.features {
 		f, err := parseFeature(raw)
 		if e, known := a.state.Features[f.key]; err == nil && f.removes && known && !e.Removed {

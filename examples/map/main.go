@@ -133,7 +133,7 @@ func routes(atlas *atlas, health *health, saveAlerts func()) http.Handler {
 	mux.Handle("GET /names.js", names.Script)
 	mux.HandleFunc("GET /changes", func(w http.ResponseWriter, r *http.Request) {
 		after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64) // 0 asks for everything
-		c := atlas.changes(r.FormValue("edition"), after)
+		c := atlas.changes(r.FormValue("edition"), after).forPage()
 		w.Header().Set("Content-Type", "application/json")
 		_ = encode(w, struct { // fails only if the page has gone
 			changes

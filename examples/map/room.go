@@ -26,7 +26,7 @@ type room struct {
 func newRoom() room { return room{mostDrawn: mostFeatures, mostRemovedBytes: mostBytes / 2} }
 
 func (r *room) count(key string, e entry, sign int) {
-	bytes := sign * (len(key) + len(e.Feature) + entryBytes)
+	bytes := sign * (len(key) + len(e.Subject) + len(e.Feature) + entryBytes)
 	if r.bytes += bytes; e.Removed {
 		r.removedBytes += bytes
 		return
@@ -41,8 +41,6 @@ func (r *room) count(key string, e entry, sign int) {
 func (r *room) hasRoom(f feature, replaces bool) bool {
 	bytes := r.bytes - r.removedBytes + len(f.json)
 	switch {
-	case f.removes:
-		return true
 	case replaces:
 		return bytes <= 2*mostBytes
 	case f.key == "" && (r.nameless >= r.mostDrawn/2 || r.namelessBytes+len(f.json) > mostBytes/2):

@@ -115,6 +115,7 @@ func (f *follower) stayLive(ctx context.Context, delivered uint64) error {
 		if err != nil {
 			status = tidecast.Status{}
 		}
+		f.picture.expire()
 		if news, stands := f.contact.note(status); news != "" {
 			f.picture.announce(news, stands)
 		}

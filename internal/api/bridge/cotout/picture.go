@@ -28,6 +28,9 @@ type picture struct {
 	tombstones                   map[uint64]tombstone
 	seed                         maphash.Seed
 	forgotten, forgottenRemovals forgotten
+	// labelled has the uid that each label last showed.
+	labelled map[string]string
+	clock    cot.PostClock
 	// searches counts those that have begun, and hasDoubts says that another is due.
 	searches  int
 	hasDoubts bool
@@ -43,12 +46,13 @@ type tombstone struct {
 	rank
 	// removal says that its word took something off the map, which would otherwise be likely to come back.
 	removal bool
+	seq     uint64 // of a label's update
 }
 
 func newPicture(onFull func()) *picture {
 	return &picture{
 		things: map[string]*thing{}, tombstones: map[uint64]tombstone{}, seed: maphash.MakeSeed(), watchers: map[*watcher]bool{},
-		onFull: onFull, mostUIDs: maxUIDs, mostTombstones: maxTombstones,
+		labelled: map[string]string{}, onFull: onFull, mostUIDs: maxUIDs, mostTombstones: maxTombstones,
 	}
 }
 
@@ -62,11 +66,9 @@ func (p *picture) key(w *word) uint64 {
 	return hash.Sum64()
 }
 
-// add brings the clients up to date with an event. One that is live goes to them whatever the tablet's
+// addEvent brings the clients up to date with an event. One that is live goes to them whatever the tablet's
 // clock says. Others go only if they stand, since ATAK times an event's life from its arrival.
-func (p *picture) add(added *word, live bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+func (p *picture) addEvent(added *word, live bool) {
 	if later, found := p.tombstones[p.key(added)]; found && added.compare(later.rank) <= 0 {
 		return
 	}
@@ -94,7 +96,7 @@ func (p *picture) add(added *word, live bool) {
 			w.put(notice.XML)
 		case added == latest && live:
 			w.putUntil(latest, now.Add(max(latest.Stale.Sub(latest.Time), stallTime)))
-		case added == latest, latest != nil && !latest.stands(now) && !wasShown:
+		case added == latest, latest != nil && !latest.hasEnded() && !latest.stands(now) && !wasShown:
 			w.show(now, t)
 		}
 	}
@@ -112,14 +114,11 @@ func (p *picture) makeRoom(now time.Time) {
 			break
 		}
 		for _, w := range t.words {
-			p.tombstones[p.key(w)] = tombstone{w.rank, w.Deletes != "" || w.IsCancel()}
+			p.tombstones[p.key(w)] = tombstone{rank: w.rank, removal: w.Deletes != "" || w.IsCancel()}
 		}
 		delete(p.things, t.uid)
 		p.bytes -= t.size()
 		p.onFull()
-	}
-	if len(p.tombstones) > p.mostTombstones {
-		p.thinTombstones()
 	}
 }
 
@@ -152,6 +151,10 @@ func (p *picture) strand(shared uint64) {
 		for _, w := range t.words {
 			if w.cursor.Seq > shared {
 				w.astray, w.timing.Stranded, w.unvouched = true, true, w.unvouched || shared == 0
+			}
+			if w.replacedBy > shared && !w.astray {
+				w.replacedBy = 0
+				p.showAgain(t, w)
 			}
 		}
 	}

@@ -54,8 +54,9 @@ func (p *picture) beginSearch() (isDue bool) {
 func (p *picture) isInDoubtOf(w *word) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	t := p.things[w.Subject()]
-	return t != nil && slices.ContainsFunc(t.words, func(held *word) bool { return held.search > 0 })
+	return slices.ContainsFunc([]*thing{p.things[w.Subject()], p.things[p.labelled[w.label]]}, func(t *thing) bool {
+		return t != nil && slices.ContainsFunc(t.words, func(held *word) bool { return held.search > 0 })
+	})
 }
 
 // endSearch shows what was in doubt before it began. If it did not reach the end, that is searched for again.

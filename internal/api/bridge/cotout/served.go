@@ -74,7 +74,7 @@ func newServed(b *bridge.Bridge) *served {
 }
 
 func (s *served) note(u tidecast.Update, e cot.Event) {
-	if e.Disconnects == "" && !e.IsReceipt() {
+	if e.XML != nil && e.Disconnects == "" && !e.IsReceipt() {
 		s.keep(&servedEvent{Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin, Outline: e.Outline()}, true)
 	}
 }

@@ -3,6 +3,7 @@ package cotout
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast"
@@ -22,7 +23,7 @@ func (r rank) compare(other rank) int {
 	return r.timing.Compare(other.timing, r.place.Compare(other.place))
 }
 
-// word is an event in the stream.
+// word is an event in the stream, or another update that may end one.
 type word struct {
 	cot.Event
 	rank
@@ -35,17 +36,37 @@ type word struct {
 	// search is the first that can clear a doubt about it, or zero if there is none. hidden says that clients must wait for that.
 	search int
 	hidden bool
+
+	// label is its update's subject in the state. replaces says that it ends that one's earlier words, and removes that it does no more.
+	label              string
+	replaces, removes  bool
+	published, expires time.Time
+	replacedBy         uint64 // the number of an update, or zero
+	expired            bool
 }
 
-// wordIn returns the event that an update is, or nil.
+func (w *word) isEvent() bool { return w.XML != nil }
+
+func (w *word) hasEnded() bool { return w.replacedBy != 0 || w.expired }
+
+// wordIn returns nil for an update that is no event, and can end none.
 func wordIn(u tidecast.Update) *word {
 	event, err := cot.Parse(u.Body)
-	if err != nil || event.IsControl() || u.Sender != "" { // ATAK would take a crew's event for the post's
+	if err != nil || event.IsControl() {
+		event = cot.Event{}
+	}
+	if event.XML == nil && u.Subject == "" || u.Sender != "" { // ATAK would take a crew's event for the post's
 		return nil
 	}
 	// Updates that were recovered with no origin are before all others, and in order among themselves.
 	place := cmp.Or(u.Place(), tidecast.Cursor{Seq: u.Cursor.Seq})
-	return &word{Event: event, rank: rank{place, event.Timing(u.Time, u.Recovered)}, cursor: u.Cursor}
+	w := &word{Event: event, rank: rank{place, event.Timing(u.Time, u.Recovered)}, cursor: u.Cursor, label: u.Subject, removes: u.Removes, published: u.Time}
+	// The labels that cot-in gives only repeat what its events say, and know less of their order.
+	bridged := w.isEvent() && strings.HasPrefix(u.Subject, "cot/"+event.Subject())
+	if w.replaces = u.Subject != "" && !bridged; w.replaces && u.Expires > 0 {
+		w.expires = u.Time.Add(u.Expires)
+	}
+	return w
 }
 
 var endOfTime = time.Unix(1<<40, 0)
@@ -82,7 +103,7 @@ func (t *thing) latestFor(names []string) (event, notice *word) {
 		if w.Disconnects != "" {
 			latest = &notice
 		}
-		if !w.hidden && cot.IsFor(w.To, names) && (*latest == nil || w.compare((*latest).rank) > 0) {
+		if !w.hidden && (w.Disconnects == "" || !w.hasEnded()) && cot.IsFor(w.To, names) && (*latest == nil || w.compare((*latest).rank) > 0) {
 			*latest = w
 		}
 	}

@@ -94,6 +94,10 @@ type watcher struct {
 // show sends what makes a thing right on a client, whatever that has held before.
 func (w *watcher) show(now time.Time, t *thing) {
 	switch latest, notice := t.latestFor(w.names); {
+	case latest != nil && latest.hasEnded():
+		if undoing := cot.Retraction(now, latest.Event); undoing != nil && !latest.IsChat() { // a client cannot forget a message
+			w.put(undoing)
+		}
 	case latest != nil && latest.stands(now):
 		if w.putUntil(latest, latest.until()); notice != nil {
 			w.put(notice.XML)

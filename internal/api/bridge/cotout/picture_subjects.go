@@ -1,0 +1,74 @@
+package cotout
+
+import (
+	"hash/maphash"
+	"slices"
+	"time"
+)
+
+// An event lasts until the next update of its subject in the state, or its expiry. That subject is called its label here, since
+// an event's Subject is a uid. A label's latest update is kept as a tombstone for the earlier ones.
+
+func (p *picture) labelKey(label string) uint64 { return maphash.String(p.seed, label) }
+
+// add brings the clients up to date with an update.
+func (p *picture) add(added *word, live bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.clock.Note(added.published, live)
+	if key := p.labelKey(added.label); added.replaces && added.place.Compare(p.tombstones[key].place) >= 0 {
+		p.tombstones[key] = tombstone{rank: rank{place: added.place}, seq: added.cursor.Seq, removal: added.removes}
+	}
+	earlier := p.things[p.labelled[added.label]]
+	if added.isEvent() {
+		if p.review(added); added.label != "" && added.replacedBy == 0 {
+			p.labelled[added.label] = added.Subject()
+		}
+		p.addEvent(added, live && !added.hasEnded())
+	}
+	if earlier != nil && added.replaces {
+		p.settle(earlier)
+	}
+	if len(p.tombstones) > p.mostTombstones {
+		p.thinTombstones()
+	}
+}
+
+// review reports whether a word has just ended, or come back since the clock was wrong.
+func (p *picture) review(w *word) (changed bool) {
+	hadEnded := w.hasEnded()
+	if latest := p.tombstones[p.labelKey(w.label)]; w.replacedBy == 0 && w.place.Compare(latest.place) < 0 {
+		w.replacedBy = latest.seq
+	}
+	w.expired = p.clock.HasPassed(w.expires)
+	return w.hasEnded() != hadEnded
+}
+
+func (p *picture) settle(t *thing) {
+	for _, w := range t.words {
+		if p.review(w) {
+			p.showAgain(t, w)
+		}
+	}
+}
+
+func (p *picture) showAgain(t *thing, changed *word) {
+	for w := range p.watchers {
+		if latest, _ := t.latestFor(w.names); latest == changed || changed.Disconnects != "" {
+			w.show(time.Now(), t)
+		}
+	}
+}
+
+// expire takes back what is due, and forgets the labels whose words have gone.
+func (p *picture) expire() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for label, uid := range p.labelled {
+		if t := p.things[uid]; t == nil || !slices.ContainsFunc(t.words, func(w *word) bool { return w.label == label }) {
+			delete(p.labelled, label)
+		} else if slices.ContainsFunc(t.words, func(w *word) bool { return !w.expires.IsZero() }) {
+			p.settle(t)
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package cotout
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/testkit/bridgetest"
+)
+
+func labelled(label tidecast.Label, uid, kind string) tidecast.Update {
+	u := tidecast.Update{Label: label, Time: time.Now()}
+	if uid != "" {
+		u.Body = []byte(strings.Replace(bridgetest.EventText(uid, uid, time.Hour), "a-f-G", kind, 1))
+	}
+	return u
+}
+
+func (s *story) read(seq int, u tidecast.Update, live bool) {
+	u.Cursor = bridgetest.Place(1, uint64(seq))
+	if w := wordIn(u); w != nil {
+		s.add(w, live)
+	}
+}
+
+func TestWhatASubjectShowedGoesWithIt(t *testing.T) {
+	label := tidecast.Label{Subject: "s"}
+	tent, removal := labelled(label, "tent", "b-m-p"), labelled(tidecast.Label{Subject: "s", Removes: true}, "", "")
+	for name, c := range map[string]struct {
+		updates         []tidecast.Update
+		live, restarted string
+	}{
+		"removed":          {[]tidecast.Update{tent, removal}, "tent,deletes tent", "deletes tent"},
+		"moved":            {[]tidecast.Update{tent, tent}, "tent,tent", "tent"},
+		"back":             {[]tidecast.Update{tent, removal, tent}, "tent,deletes tent,tent", "tent"},
+		"replaced":         {[]tidecast.Update{tent, labelled(label, "hut", "b-m-p")}, "tent,hut,deletes tent", "hut,deletes tent"},
+		"replaced by text": {[]tidecast.Update{tent, labelled(label, "", "")}, "tent,deletes tent", "deletes tent"},
+		"bridged alarm": {
+			[]tidecast.Update{labelled(tidecast.Label{Subject: "cot/sos"}, "sos", "b-a-o-tbl"), labelled(tidecast.Label{Subject: "cot/sos", Removes: true}, "", "")},
+			"sos,cancels sos", "cancels sos",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, second := story{t: t, picture: newPicture(nil)}, story{t: t, picture: newPicture(nil)}
+			before, after := first.watch(nil), second.watch(nil)
+			for i, u := range c.updates {
+				first.read(i+1, u, true)
+			}
+			for i, u := range slices.Backward(c.updates) {
+				second.read(i+1, u, false)
+			}
+			first.expect(before, strings.Split(c.live, ",")...)
+			second.expect(after, strings.Split(c.restarted, ",")...)
+		})
+	}
+}
+
+func TestARemovalOnABranchIsUndone(t *testing.T) {
+	s := story{t: t, picture: newPicture(nil)}
+	s.read(1, labelled(tidecast.Label{Subject: "s"}, "tent", "b-m-p"), true)
+	s.read(2, labelled(tidecast.Label{Subject: "s", Removes: true}, "", ""), true)
+	client := s.watch(nil)
+	s.expect(client, "deletes tent")
+	s.strand(1)
+	s.expect(client, "tent")
+}
+
+func TestAnEventExpiresWithItsSubjectByThePostsClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, u := story{t: t, picture: newPicture(nil)}, labelled(tidecast.Label{Subject: "s", Expires: time.Minute}, "tent", "b-m-p")
+		u.Time = u.Time.Add(-time.Hour)
+		client := s.watch(nil)
+		s.read(1, u, true)
+		s.expire()
+		s.expect(client, "tent")
+		time.Sleep(time.Minute)
+		s.expire()
+		s.expect(client, "deletes tent")
+		s.picture = newPicture(nil)
+		s.read(1, u, false)
+		s.expect(s.watch(nil), "deletes tent")
+	})
+}
