@@ -3,19 +3,23 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 27
+## Open: 34
 
 | Kind | Bug |
 | --- | --- |
+| loss | [A tablet sends again only the last 2 MiB of the reports that a thief's post accepted](a-thief-withholds-older-reports.md) |
+| loss | [A fenced post with no panel in reach keeps its branch to itself](fenced-side-with-no-panel-keeps-its-branch.md) |
 | loss | [Revoking a post with an earlier release's roster forgets late tablets that were never heard](unheard-tablet-of-a-roster-with-no-census.md) |
+| loss | [After the post's disk is emptied, small tablets have none of the first updates](wiped-post-finds-its-first-updates-shed.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | wrong | [`cot-out` takes back an honest event that a thief had recovered, while its holders are away](honest-event-that-a-thief-recovered-is-taken-back.md) |
 | wrong | [A takeover repeats readings of which the broker can keep no note](read-only-broker-repeats-at-a-takeover.md) |
 | wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
+| wrong | [Three trials with reports, failing disks and a promotion break a promise](reports-beside-a-promotion.md) |
+| wrong | [A tablet's reports change order after a branch](reports-change-order-after-a-branch.md) |
 | wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | wrong | [A switch of topics can repeat readings if it is cut short, or they are equal](switch-that-is-cut-short-repeats.md) |
-| wrong | [A revoked thief's alarm stays in ATAK once its node has forgotten his term](thiefs-alarm-stays-once-its-term-is-forgotten.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
@@ -25,6 +29,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
 | promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
+| promise | [A node that dies as it bids stops the site for half a minute](dead-bidder-stops-the-site.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
@@ -32,7 +37,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
 | promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
+| promise | [A small state is slow to become exact on a slow link](small-state-is-slow-to-be-exact.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
+| promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
 ## No fix possible: 8
@@ -48,7 +55,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 617
+## Fixed: 620
 
 | Kind | Bug |
 | --- | --- |
@@ -313,6 +320,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`cot-out` cancelled a true emergency whose recovered copy it had yet to read](long-branch-cancels-a-true-alarm.md) |
 | wrong | [A post that loses its index on a failing disk publishes a retry twice](lost-index-skips-unread-packets.md) |
 | wrong | [A late update brought back a feature whose removal the map had forgotten](map-forgets-a-removal.md) |
+| wrong | [The map and ATAK keep what a subject no longer says](map-ignores-remove-and-expires.md) |
 | wrong | [With under 1,000 packets to fetch, the map replayed the past and did not say so](map-replays-a-short-backlog.md) |
 | wrong | [Under `--min-rate` the map jumped over orders, and said "Live"](map-says-live-past-an-order.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
@@ -387,6 +395,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An update was refused as a reuse of its key, and then came back with a branch](reused-key-is-refused-and-comes-back.md) |
 | wrong | [A revocation had ATAK withdraw the true post's events](revocation-withdraws-the-true-posts-events.md) |
 | wrong | [On an upgraded site, a false claim kept `export` failing after its maker was revoked](revoked-liars-claim-keeps-export-failing.md) |
+| wrong | [A lost post stays `Unanswered` after it is revoked](revoked-member-stays-unanswered.md) |
 | wrong | [A post that a thief had deposed lost to an earlier promotion](revoked-thief-makes-the-earlier-promotion-stand.md) |
 | wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
 | wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
@@ -425,6 +434,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A takeover behind a slow link to the broker repeated the backlog](takeover-on-a-slow-link-repeats-the-backlog.md) |
 | wrong | [A reading that was on its way when the post was lost came twice](takeover-repeats-readings-in-flight.md) |
 | wrong | [A spare's bridge repeated every reading that had passed a photo](takeover-repeats-readings.md) |
+| wrong | [A revoked thief's alarm stays in ATAK once its node has forgotten his term](thiefs-alarm-stays-once-its-term-is-forgotten.md) |
 | wrong | [A thief's order stayed "not confirmed" if the revocation came after the branch](thiefs-order-is-never-withdrawn.md) |
 | wrong | [Making a topic urgent swapped its orders](topic-made-urgent-swaps-orders.md) |
 | wrong | [A torn batch was counted as a stranded branch for good](torn-batch-is-stranded-for-good.md) |

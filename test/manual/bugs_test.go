@@ -22,7 +22,10 @@ var (
 	testName = regexp.MustCompile(`\bTest[A-Z]\w+|test/open/[\w/-]+\.py`)
 	testFunc = regexp.MustCompile(`(?m)^func (Test\w+)`)
 	// kinds are in order of harm.
-	kinds = []string{"loss", "security", "wrong", "crash", "hang", "promise"}
+	kinds     = []string{"loss", "security", "wrong", "crash", "hang", "promise"}
+	kindWords = map[string]string{
+		"loss": "lost updates", "security": "security", "wrong": "wrong answers", "crash": "crashes", "hang": "hangs", "promise": "other missed promises",
+	}
 )
 
 type bug struct {
@@ -57,6 +60,23 @@ func indexOfBugs(bugs []bug) string {
 		}
 	}
 	return text.String()
+}
+
+func readmeWithCounts(t *testing.T, top fs.FS, bugs []bug) string {
+	const lead = "(docs/known-issues.md), by kind: "
+	readme, err := fs.ReadFile(top, "README.md")
+	before, rest, found := strings.Cut(string(readme), lead)
+	if !found {
+		t.Fatal("the README does not count the open bugs:", err)
+	}
+	var counts []string
+	for _, kind := range kinds {
+		if open := slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return b.state != "open" || b.kind != kind }); len(open) > 0 {
+			counts = append(counts, fmt.Sprint(kindWords[kind], " ", len(open)))
+		}
+	}
+	_, after, _ := strings.Cut(rest, "\n")
+	return before + lead + strings.Join(counts, ", ") + ".\n" + after
 }
 
 // testsIn lists the names of the Go tests, and the paths of the scripts.
@@ -103,17 +123,18 @@ func TestBugsAreIndexedTestedAndOwnedUpTo(t *testing.T) {
 	}
 	top := os.DirFS("../..")
 	bugs, exists := readBugs(t, top), testsIn(t, top)
-	if *bugsFlag == "index" {
-		if err := os.WriteFile("../../"+bugIndex, []byte(indexOfBugs(bugs)), 0o644); err != nil {
-			t.Fatal(err)
+	for name, want := range map[string]string{bugIndex: indexOfBugs(bugs), "README.md": readmeWithCounts(t, top, bugs)} {
+		if *bugsFlag == "index" {
+			if err := os.WriteFile("../../"+name, []byte(want), 0o644); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if text, err := fs.ReadFile(top, name); string(text) != want {
+			t.Errorf("%s is out of date, so run this test with -bugs index: %v", name, err)
 		}
 	}
-	if index, err := fs.ReadFile(top, bugIndex); string(index) != indexOfBugs(bugs) {
-		t.Errorf("%s is out of date, so run this test with -bugs index: %v", bugIndex, err)
-	}
-	readme, _ := fs.ReadFile(top, "README.md") // without it, every open bug is reported
-	_, known, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	limits := limitsIn(t, top)
+	page, _ := fs.ReadFile(top, "docs/known-issues.md") // without it, every open bug is reported
+	known, limits := string(page), limitsIn(t, top)
 	for _, b := range bugs {
 		tests := testName.FindAllString(b.tests, -1)
 		for _, test := range tests {
@@ -126,7 +147,7 @@ func TestBugsAreIndexedTestedAndOwnedUpTo(t *testing.T) {
 		case len(tests) == 0:
 			t.Errorf("%s names no test", b.file)
 		case b.state == "open" && !slices.ContainsFunc(tests, named):
-			t.Errorf("%s is open, and the README's known issues name none of its tests", b.file)
+			t.Errorf("%s is open, and the known issues name none of its tests", b.file)
 		case b.state == "no fix possible" && !b.upheld:
 			t.Errorf("%s is open until a second reader upholds that no fix is possible", b.file)
 		case b.state == "no fix possible" && !strings.Contains(limits, "/journal/bugs/"+b.file+")"):
