@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scripts that show the bugs which are still open. The README's known issues describe each.
+"""Runs the scripts that show the bugs which are still open. docs/known-issues.md describes each.
 
 Every one is expected to fail, so none of their results changes the exit status. They need root, since each makes
 network, mount and process namespaces of its own. Some need strace, mosquitto, e2fsprogs or FUSE.
