@@ -39,7 +39,7 @@ func (d watchedDisk) Remove(name string) error {
 	h := d.host
 	packets := h.suppliable(first)
 	var err error
-	if h.removedBy(func() { err = d.Sim.Remove(name) }, h.disk.shed); err != nil {
+	if h.removedBy(func() { err = d.Sim.Remove(name) }, h.disk.shed, first); err != nil {
 		return err
 	}
 	holders := map[uint64]int{}

@@ -37,9 +37,9 @@ func (h *host) logIn(folder vfs.FS) *store.Reader {
 
 // copies lists the packets in a node's log and stranded branches. With each is the numbers of the updates that
 // need its block.
-func (h *host) copies() map[copyOf]store.Span {
+func (h *host) copies(firsts ...uint64) map[copyOf]store.Span {
 	found := map[copyOf]store.Span{}
-	for _, packets := range h.packets() {
+	for _, packets := range h.packets(firsts...) {
 		for len(packets) > 0 {
 			end := packet.BlockStart(packets[0].n) + packet.BlockSize
 			count := sort.Search(len(packets), func(i int) bool { return packets[i].n >= end })
@@ -53,10 +53,10 @@ func (h *host) copies() map[copyOf]store.Span {
 }
 
 // removedBy lists the copies that a change takes from a node's disk, and adds their updates to an account.
-func (h *host) removedBy(change func(), account holdings) map[copyOf]store.Span {
-	gone := h.copies()
+func (h *host) removedBy(change func(), account holdings, firsts ...uint64) map[copyOf]store.Span {
+	gone := h.copies(firsts...)
 	change()
-	h.dropCopies(gone)
+	h.dropCopies(gone, firsts...)
 	for c, updates := range gone {
 		account.add(c.term, updates)
 	}
@@ -64,8 +64,8 @@ func (h *host) removedBy(change func(), account holdings) map[copyOf]store.Span 
 }
 
 // dropCopies leaves in a list only what this node lacks.
-func (h *host) dropCopies(list map[copyOf]store.Span) {
-	for c := range h.copies() {
+func (h *host) dropCopies(list map[copyOf]store.Span, firsts ...uint64) {
+	for c := range h.copies(firsts...) {
 		delete(list, c)
 	}
 }

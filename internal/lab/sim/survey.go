@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/lab/record"
@@ -103,13 +105,14 @@ type storedPacket struct {
 }
 
 // packets lists in order those of the node's log and of each stranded branch, by the prefix of their files.
-func (h *host) packets() map[string][]storedPacket {
+// Given any firsts, it reads only the segments that begin there.
+func (h *host) packets(firsts ...uint64) map[string][]storedPacket {
 	defer h.disk.suspendFaults()()
 	found := map[string][]storedPacket{}
 	names, _ := h.disk.files.List() // that never fails
 	for _, name := range names {
 		prefix, first, isSegment := segmentOf(name)
-		if !isSegment {
+		if !isSegment || firsts != nil && !slices.Contains(firsts, first) {
 			continue
 		}
 		log := h.logIn(vfs.Prefixed(h.disk.files, prefix))
