@@ -14,12 +14,13 @@ import (
 func TestSubjectsOverHTTP(t *testing.T) {
 	t.Parallel()
 	post := meshtest.Start(t, 3).Nodes[0]
-	expect(t, post, "POST /v1/updates?subject=a/1&expires=10m", "one", http.StatusOK, `"seq":1`)
+	// Expiry goes by the post's time of day, which test/purity has jump by two days.
+	expect(t, post, "POST /v1/updates?subject=a/1&expires=50h", "one", http.StatusOK, `"seq":1`)
 	expect(t, post, "POST /v1/updates/batch?subject_from=id", `{"id":"b/1"}`+"\n"+`{"id":"b/2"}`, http.StatusOK, `"seq":3`)
 	expect(t, post, "POST /v1/updates/stream?subject=a/2", "two\n", http.StatusOK, `"seq":4`)
 	expect(t, post, "POST /v1/updates?subject=b/1&remove=true", "", http.StatusOK, `"seq":5`)
 	expect(t, post, "GET /v1/updates?subject=b/2&count=1", "", http.StatusOK, `"seq":3`)
-	expect(t, post, "GET /v1/state?subject=a/1", "", http.StatusOK, `"subject":"a/1","expires_s":600,"text":"one"`)
+	expect(t, post, "GET /v1/state?subject=a/1", "", http.StatusOK, `"subject":"a/1","expires_s":180000,"text":"one"`)
 	if _, text := expect(t, post, "GET /v1/state", "", http.StatusOK, "event: exact\ndata:{\"kind\":\"exact\",\"cursor\":\"5@"); strings.Count(text, "data: ") != 3 {
 		t.Errorf("the state is %s", text)
 	}
