@@ -65,3 +65,16 @@ func TestARecoveredUpdateRevivesNoSubject(t *testing.T) {
 		t.Errorf("only %d states were checked", result.States)
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/reader-of-history-holds-up-the-state.md.
+func TestAReaderOfHistoryDoesNotHoldUpTheState(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t)
+	const joins = 120 * time.Second
+	run := start(t, fmt.Sprintf(`nodes: 4, links: [%s, [2,3,400]], radio: {loss: 0.02}, duration: 1h, load: [{pps: 300, subjects: 400}, {at: 100s, pps: 300}],
+		events: [{at: 1s, do: crash, nodes: [3]}, {at: %v, do: restart, nodes: [3], disk: empty}]`, fastCore, joins), Options{StandIn: true, MinRate: 330})
+	run.ReadState(3)
+	if runUntil(t, run, joins.Seconds()+70); run.hosts[3].stateReader.recorded.At < joins {
+		t.Skip("a known issue: the state is not exact after 70 s")
+	}
+}
