@@ -65,6 +65,8 @@ type Status struct {
 
 	// Delivered is the number of the last update that can be read here.
 	Delivered uint64 `json:"delivered"`
+	// PostTime is when the post made the newest packet that can be read here, by the post's clock. Subjects expire by it.
+	PostTime time.Time `json:"post_time,omitzero"`
 	// Stale is the time since this node last knew that it had all that the post had accepted. It grows
 	// everywhere while the post lacks two witnesses, and so cannot know that it is still the post. With
 	// NeverCurrent it has not known that since it started, so Stale is its uptime, and only a lower limit.
@@ -187,7 +189,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 			status.LiveStale = new(live.Age.Seconds())
 		}
 		status.Version, status.Warnings = n.core.Build(), n.warnings(stream.Links)
-		status.Withheld = n.withheld()
+		status.Withheld, status.PostTime = n.withheld(), n.core.Ledger().PostTime()
 		revoked := n.core.Ledger().Keys().RevokedMembers()
 		status.Revoked = n.revokedNames(revoked)
 		status.HighestMember = uint32(n.highestMember(revoked, stream.Links))

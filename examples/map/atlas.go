@@ -23,7 +23,6 @@ type atlas struct {
 	room
 	// bySubject has the keys of the features that each subject has given.
 	bySubject map[string]map[string]bool
-	clock     cot.PostClock
 	// revision counts changes. Those up to forgottenAt cannot be told one by one, since features have been forgotten.
 	revision, forgottenAt uint64
 	// edition tells these revisions from another run's, or those before a branch.
@@ -39,6 +38,8 @@ type state struct {
 	Gaps   []gap  `json:"gaps,omitzero"`
 	Tips   tips   `json:"tips,omitzero"`
 	Orders orders `json:"orders,omitzero"`
+
+	Clock cot.PostClock `json:"clock,omitzero"`
 
 	Skipped uint64 `json:"skipped"`           // updates that were not GeoJSON features
 	Bad     uint64 `json:"bad,omitzero"`      // features that could not be drawn
@@ -85,7 +86,9 @@ func (a *atlas) apply(u update) {
 
 func (a *atlas) merge(u update) {
 	a.revision++
-	a.state.Tips.note(u.Cursor)
+	if a.state.Tips.note(u.Cursor); !u.Recovered {
+		a.state.Clock.Note(u.Seq, u.Time)
+	}
 	c, drawn := u.content()
 	lasts, replaces := tenureOf(u, c)
 	m := markOf(u, c)
@@ -110,7 +113,7 @@ func (a *atlas) merge(u update) {
 	order := func() alert {
 		return alert{
 			mark: m, Text: wordsOf(u.text(), c), Carrier: u.carrier(), Time: u.Time, Feature: first,
-			tenure: lasts, Replaced: a.isReplaced(lasts.Subject, m), Expired: a.clock.HasPassed(lasts.Until),
+			tenure: lasts, Replaced: a.isReplaced(lasts.Subject, m), Expired: a.state.Clock.HasPassed(lasts.Until),
 		}
 	}
 	switch {
@@ -149,7 +152,7 @@ func (a *atlas) add(raw json.RawMessage, key string, e entry) feature {
 		e.tenure = tenure{}
 	}
 	ended := e.Removed
-	switch e.Removed = ended || a.clock.HasPassed(e.Until); {
+	switch e.Removed = ended || a.state.Clock.HasPassed(e.Until); {
 	case f.unfixed:
 		a.addDoubt(key, doubt{noFix, e.mark})
 	case known && e.before(old.mark) || ended && f.key == "":

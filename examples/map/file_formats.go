@@ -22,6 +22,7 @@ func (a *atlas) restore(r savedRecord) {
 	saved := r.Features
 	r.Features = a.state.Features
 	a.state = r.state
+	a.state.Clock.Advance()
 	for key, e := range saved {
 		if r.Format == 0 {
 			f, err := parseFeature(e.Feature)

@@ -102,7 +102,6 @@ func (f follower) readLive(ctx context.Context) error {
 				if first = false; connection.Err() != nil {
 					return false
 				}
-				f.atlas.noteTime(u.Time, f.health.node().isNews(u))
 				f.atlas.apply(u)
 				return true
 			})
@@ -131,11 +130,6 @@ func (f follower) willLeap(ctx context.Context, seq uint64) bool {
 // isFarAhead reports that reading from an update to the node's last would be slow.
 func (s nodeStatus) isFarAhead(seq uint64) bool {
 	return s.Delivered > seq+longHistory || s.HistoryMissing > 0 && s.Delivered > seq+backfill.StepUpdates
-}
-
-// isNews reports that an update has come straight from the post, since the node was current without it.
-func (s nodeStatus) isNews(u update) bool {
-	return !u.Recovered && u.Seq > s.Delivered && s.Stale != nil && *s.Stale < frozenAfter.Seconds()
 }
 
 // backlog is the packets that the node knows of, and has yet to get.

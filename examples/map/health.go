@@ -50,6 +50,7 @@ func (h *health) watch(ctx context.Context, node node, atlas *atlas) {
 	for more := true; more; more = pause(ctx, statusGap) {
 		asked := time.Now()
 		status, err := node.status(ctx)
+		atlas.noteTime(status)
 		_, seq := atlas.position()
 		h.mu.Lock()
 		h.settle(seq)

@@ -142,6 +142,8 @@ type nodeStatus struct {
 		Last        uint64 `json:"last"`
 		HoldsUpLive bool   `json:"holds_up_live"`
 	} `json:"waiting_for"`
+	// PostTime is zero if the node does not know it.
+	PostTime time.Time `json:"post_time"`
 	// Stale leaves out history that is still to come, which the map tells of by its gaps.
 	Stale *float64 `json:"live_stale_s"`
 	postNews

@@ -57,23 +57,23 @@ func (a *atlas) endEarlier(u update) {
 	}
 }
 
-func (a *atlas) noteTime(published time.Time, live bool) {
+func (a *atlas) noteTime(s nodeStatus) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.clock.Note(published, live)
+	a.state.Clock.Note(s.Delivered, s.PostTime)
 }
 
-// expire also brings back what a wrong clock took away.
+// expire also brings back what a post's wrong clock took away.
 func (a *atlas) expire() {
 	for key, e := range a.state.Features {
-		if !e.Until.IsZero() && e.Feature != nil && e.Removed != a.clock.HasPassed(e.Until) && (!e.Removed || a.drawn < a.mostDrawn) {
+		if !e.Until.IsZero() && e.Feature != nil && e.Removed != a.state.Clock.HasPassed(e.Until) && (!e.Removed || a.drawn < a.mostDrawn) {
 			a.revision++
 			e.Removed = !e.Removed
 			a.put(key, e)
 		}
 	}
 	for _, order := range a.board.alerts {
-		if order.Expired != a.clock.HasPassed(order.Until) {
+		if order.Expired != a.state.Clock.HasPassed(order.Until) {
 			a.revision++
 			order.Expired, a.alertsRevision = !order.Expired, a.revision
 			order.Replaced = order.Replaced || a.isReplaced(order.Subject, order.mark)

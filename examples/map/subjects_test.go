@@ -95,16 +95,40 @@ func TestWhatASubjectShowedGoesWithItInAnyOrderAndAcrossRestarts(t *testing.T) {
 	}
 }
 
-func TestExpiryGoesByThePostsClockOnceThatIsKnown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a, u := newAtlas(), labelled(t, 1, `"subject":"s","expires_s":60,"urgent":true`, unit("a", "A", 5, 51))
-		u.Time = u.Time.Add(-time.Hour)
-		a.apply(u)
-		byTablet := seen(a)
-		a.noteTime(u.Time, true)
-		byPost := seen(a)
-		if time.Sleep(time.Minute); byTablet != "[] []" || byPost != "[1] [A]" || seen(a) != "[] []" {
-			t.Errorf("the map had %s, then %s, then %s", byTablet, byPost, seen(a))
-		}
-	})
+func TestExpiryGoesByThePostsClockWhateverTheTabletsSays(t *testing.T) {
+	for _, wrong := range []time.Duration{-24 * time.Hour, 0, 24 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			u := labelled(t, 1, `"subject":"s","expires_s":60,"urgent":true`, unit("a", "A", 5, 51))
+			u.Time = u.Time.Add(wrong)
+			want := func(a *atlas, when, shown string) {
+				if got := seen(a); got != shown {
+					t.Errorf("with clocks %v apart, %s, the map has %s, not %s", wrong, when, got, shown)
+				}
+			}
+			late := newAtlas()
+			late.apply(u)
+			want(late, "before any live update", "[1] [A]")
+			late.noteTime(nodeStatus{Delivered: 1, PostTime: u.Time.Add(time.Minute)})
+			want(late, "once an idle post has said that the time is up", "[] []")
+			late.noteTime(nodeStatus{Delivered: 2, PostTime: u.Time.Add(time.Second)})
+			want(late, "once the post's clock is set back", "[1] [A]")
+
+			path := filepath.Join(t.TempDir(), "map.json")
+			cutOff, err := openState(path)
+			if err == nil {
+				cutOff.atlas.apply(u)
+				time.Sleep(time.Minute)
+				_, err = cutOff.save()
+			}
+			if cutOff.close(); err == nil {
+				cutOff, err = openState(path)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer cutOff.close()
+			cutOff.atlas.noteTime(nodeStatus{Delivered: 1, PostTime: u.Time})
+			want(cutOff.atlas, "after a minute out of reach and a restart", "[] []")
+		})
+	}
 }

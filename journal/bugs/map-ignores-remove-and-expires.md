@@ -15,4 +15,4 @@ Three choices went with it:
 
 - A bridge's own labels end nothing. Else a silent unit would lose its last place, and an MQTT topic could carry only one feature.
 - A crew's label ends nothing, so that its next position cannot hide its SOS.
-- A node does not give the post's time, and a watch of the state is a larger change. So expiry goes by the times of live updates, and by the tablet's clock before the first. It is undone if that clock proves wrong.
+- Expiry went by the times of live updates, and by the tablet's clock before the first. [That was wrong too](map-expires-by-the-tablets-clock.md).

@@ -1,10 +1,23 @@
 package ledger
 
-import "time"
+import (
+	"time"
+
+	"tidecast/internal/base/packet"
+)
 
 // FirstLacking is the first packet that this node wants and does not have.
 func (l *replica) FirstLacking() uint64 {
 	return min(l.history.backlog.FirstLacking(), l.frontier())
+}
+
+// PostTime is that of the last packet that readers can have, or zero.
+func (l *replica) PostTime() time.Time {
+	if l.reading.Packets == 0 {
+		return time.Time{}
+	}
+	p, _ := packet.Parse(l.reading.Packet(l.reading.Packets - 1))
+	return p.Time()
 }
 
 // SentBetween is the time from the sending of one packet to that of a later one, or 0 where the log does not tell.

@@ -54,6 +54,7 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 			return err
 		}
 		s.load(status.Site)
+		p.noteTime(status)
 		readers, reading := errgroup.WithContext(ctx)
 		f := &follower{Bridge: b, picture: p, served: s, contact: told, readers: readers}
 		f.present.start(time.Now(), status)
@@ -115,6 +116,7 @@ func (f *follower) stayLive(ctx context.Context, delivered uint64) error {
 		if err != nil {
 			status = tidecast.Status{}
 		}
+		f.picture.noteTime(status)
 		f.picture.expire()
 		if news, stands := f.contact.note(status); news != "" {
 			f.picture.announce(news, stands)

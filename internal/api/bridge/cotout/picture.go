@@ -146,6 +146,7 @@ func (p *picture) strand(shared uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	clear(p.tombstones)
+	p.clock = cot.PostClock{}
 	p.forgotten, p.forgottenRemovals = forgotten{}, forgotten{}
 	for _, t := range p.things {
 		for _, w := range t.words {

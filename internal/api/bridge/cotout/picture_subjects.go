@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"slices"
 	"time"
+
+	"tidecast"
 )
 
 // An event lasts until the next update of its subject in the state, or its expiry. That subject is called its label here, since
@@ -15,7 +17,9 @@ func (p *picture) labelKey(label string) uint64 { return maphash.String(p.seed, 
 func (p *picture) add(added *word, live bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.clock.Note(added.published, live)
+	if added.place == added.cursor {
+		p.clock.Note(added.cursor.Seq, added.published)
+	}
 	if key := p.labelKey(added.label); added.replaces && added.place.Compare(p.tombstones[key].place) >= 0 {
 		p.tombstones[key] = tombstone{rank: rank{place: added.place}, seq: added.cursor.Seq, removal: added.removes}
 	}
@@ -32,6 +36,12 @@ func (p *picture) add(added *word, live bool) {
 	if len(p.tombstones) > p.mostTombstones {
 		p.thinTombstones()
 	}
+}
+
+func (p *picture) noteTime(s tidecast.Status) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.clock.Note(s.Delivered, s.PostTime)
 }
 
 // review reports whether a word has just ended, or come back since the clock was wrong.

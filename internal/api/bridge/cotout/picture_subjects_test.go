@@ -81,6 +81,9 @@ func TestAnEventExpiresWithItsSubjectByThePostsClock(t *testing.T) {
 		s.expect(client, "deletes tent")
 		s.picture = newPicture(nil)
 		s.read(1, u, false)
+		s.expect(s.watch(nil), "tent")
+		s.noteTime(tidecast.Status{Delivered: 1, PostTime: u.Time.Add(time.Minute)})
+		s.expire()
 		s.expect(s.watch(nil), "deletes tent")
 	})
 }
