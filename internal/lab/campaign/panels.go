@@ -76,7 +76,7 @@ func (d *drawing) drawAimed() {
 		return
 	}
 	d.mend()
-	s.Duration = d.faultsEnd + pick(d, 5*time.Second, 5*time.Second, 5*time.Second, judgedTail)
+	s.Duration = d.faultsEnd + pick(d, 5*time.Second, 5*time.Second, 35*time.Second, judgedTail)
 }
 
 // pass reports false once a node has failed, as it then will in the trial.
