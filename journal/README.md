@@ -84,6 +84,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Fixed slots](fixed-slots.md) | Give every packet a fixed place in the log. | No index, and a start in 34 ms with 78 million packets |
 | [Recovering the post](recovering-the-post.md) | A starting post asks the tablets what they hold, and opens a new term. | An emptied post of 800 tablets accepts again in under 3 s |
 | [The panel](the-panel.md) | Count receipts from a named few, so that a spare can take over on their word. The highest term wins. | A dead post is replaced in about 3.5 s, with no operator and no notice |
+| [A post for every branch](a-post-for-every-branch.md) | A spare beside a stranded branch forces a term when it hears no post. | The branch is back in about half a minute, where it waited for an operator |
 | [Nothing on hearsay](nothing-on-hearsay.md) | Keep a stranded branch until its updates are seen in the stream. Its way of fetching was **replaced** by [one way for history](one-way-for-history.md), and its settlements by [settling by rounds](settling-by-rounds.md). Its choice not to save the mark before answering was **reversed** in [a cursor that remembers](a-cursor-that-remembers.md). | Five ways to lose accepted updates are closed |
 | [History behind the stream](history-behind-the-stream.md) | Fetch gaps apart from the live stream, from any distance. Partly **replaced** by [one way for history](one-way-for-history.md). | One bad bit no longer stops a tablet or the site |
 | [One way for history](one-way-for-history.md) | Fetch gaps and branches by one protocol, and count a gap as a backlog. Its orders, and its way of sharing a full link, were **replaced** by [a window for each lane](a-window-for-each-lane.md) and [pressing for a gap](pressing-for-a-gap.md). | A reader behind a gap gets about 300 updates a second, from 5 |

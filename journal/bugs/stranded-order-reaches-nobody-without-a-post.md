@@ -46,4 +46,4 @@ So it mends only a site with every tablet on, and stops a working post after a p
 a partition alone turns what the rightful post has accepted into a branch.
 
 **Fix.** With [the panel](../the-panel.md), the two runs need not be told apart. The fenced post is a spare, and takes over on the word of the dead winner's panel. A winner that is only cut off has then lost that panel, and must force a term to go on.
-If two of the winner's panel are out of reach as well, the branch still waits for `promote`.
+If two of the winner's panel are out of reach as well, it [forces a term](../a-post-for-every-branch.md).

@@ -63,7 +63,7 @@ func (i *island) owedOfCopies() (owed []*update) {
 		}
 	}
 	for _, u := range i.stream.accepted {
-		if i.present[u.index] && (i.accepting || delivered[u.index] || u.ack.Seq <= marked[u.ack.Term] && !stranded(u)) {
+		if i.present[u.index] && (i.accepting || delivered[u.index] || u.ack.Seq <= marked[u.ack.Term] && (i.rescuing || !stranded(u))) {
 			owed = append(owed, u)
 		}
 	}
@@ -85,7 +85,8 @@ func (i *island) beforeHole(node int, owed []*update) []*update {
 			next.update = r.line.updates[seq-1]
 		}
 		if next.update == nil || !i.present[next.update.index] {
-			return slices.DeleteFunc(slices.Clone(owed), func(u *update) bool { return r.lacks(u) && !reachable[u] })
+			stranded, passable := i.stranded(), i.rescuing && seq >= i.unmendableFork()
+			return slices.DeleteFunc(slices.Clone(owed), func(u *update) bool { return r.lacks(u) && !reachable[u] && (!passable || !stranded(u)) })
 		}
 		reachable[next.update] = true
 	}

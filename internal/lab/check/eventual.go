@@ -40,6 +40,7 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 			root, i.accepting = last.post, j.mesh.whyNotAccepting(j.end+time.Second) == ""
 		}
 		i.accepting = i.accepting || heir >= 0 && i.inside[heir]
+		i.rescuing = i.hasRescuer()
 		owed := i.owed()
 		furthest := slices.MaxFunc(i.members, func(a, b int) int { return cmp.Compare(j.readers[a].length, j.readers[b].length) })
 		for _, u := range i.beforeHole(furthest, owed) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/flow"
+	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
 )
 
@@ -40,6 +41,24 @@ func (j *judge) heir(at time.Duration, inReach []flow.Edge) int {
 		}
 	}
 	return -1
+}
+
+// hasRescuer reports that an island with no post has a fork, three disks that work, and a spare with the stream up to that fork.
+func (i *island) hasRescuer() bool {
+	fork := i.unmendableFork()
+	if fork == ^uint64(0) {
+		return false
+	}
+	able := slices.DeleteFunc(slices.Clone(i.members), func(node int) bool {
+		return i.mesh.disks[node].unwritable >= 0 || slices.ContainsFunc(i.run.Faults, func(f record.Fault) bool {
+			return f.Node == node && (f.Kind == record.Revoked || f.Kind == record.Usurped)
+		})
+	})
+	post := i.mesh.at(i.end + time.Second).post // if it is here, it rightly waits for the operator
+	return len(able) >= 3 && slices.ContainsFunc(able, func(node int) bool {
+		d := i.mesh.disks[node]
+		return node != post && i.mayLead(node, i.end) && d.corrupted < 0 && d.wiped < 0 && i.readers[node].length+1 >= fork
+	})
 }
 
 // mayLead reports whether the node had the post's key by then.

@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
+	"tidecast/internal/protocol/ledger/debts"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/ledger/takeover"
 )
 
@@ -25,6 +28,20 @@ func (h host) Progress(now time.Duration) takeover.Progress {
 	packets, whole := l.DeliveredPackets()
 	fit := l.term != nil && whole && !l.Behind() && h.CanWrite() && h.Index(now, packets) && !h.Unindexed(0, packets)
 	return takeover.Progress{Held: packets, Marked: l.mark.packets, Fit: fit}
+}
+
+// BranchWaits counts only accepted packets, and only those up to whose fork this node has the whole stream.
+func (h host) BranchWaits() bool {
+	l, view, terms := h.l, View{l: &h.l.replica}, &h.l.facts.terms
+	if l.term == nil || !h.CanWrite() {
+		return false
+	}
+	whole, owed := l.log.Missing(l.log.Trimmed()), l.outstanding(l.state.Marked())
+	if whole < max(l.term.First, l.mark.packets) { // word of a repayment outruns the new copies
+		owed = stretch.Join(slices.Concat(owed, l.keys.Repaid()))
+	}
+	held := debts.Admitted(terms, view.Outside(slices.Concat(l.shelf.Claims.Claimed, l.shelf.Stranded())))
+	return slices.ContainsFunc(held.Within(owed), func(s stretch.Stretch) bool { return view.shared(s) <= whole })
 }
 
 // WhyNoTakeover is empty unless this node has heard no post for some time, and would have taken over if it could.

@@ -62,6 +62,8 @@ type Node interface {
 	Verifiable() store.Spans
 	// Shelved reports that the node keeps packets outside its log.
 	Shelved() bool
+	// BranchWaits reports that nodes on this side hold accepted updates which only a post can give back to readers.
+	BranchWaits() bool
 	// LooksCopied reports that the folder's files have the times of a copy.
 	LooksCopied() bool
 	// Index takes a step towards knowing every update in the first packets, and reports whether it does.

@@ -46,6 +46,7 @@ func (h host) Marked() uint64                      { return h.m.marked }
 func (h host) Verifiable() store.Spans             { return store.Spans{{To: h.m.Log.End()}} }
 func (h host) Unindexed(uint64, uint64) bool       { return false }
 func (h host) LooksCopied() bool                   { return false }
+func (h host) BranchWaits() bool                   { return false }
 func (h host) Rivalled() bool                      { return false }
 func (h host) Shelved() bool                       { return false }
 func (h host) Index(time.Duration, uint64) bool    { return true }

@@ -21,7 +21,7 @@ func (e *Election) NoteUpgrade() {
 
 // goesWithout is the list for a term that a poll opens now.
 func (e *Election) goesWithout(p *poll) []site.ID {
-	if e.record.Promoted || slices.Contains(e.record.PassedOver, site.Nobody) {
+	if e.makesDo() || slices.Contains(e.record.PassedOver, site.Nobody) {
 		return e.silent(p, e.keys.Roster)
 	}
 	return e.silent(p, slices.Concat(e.record.PassedOver, e.latecomers()))

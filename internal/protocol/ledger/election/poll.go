@@ -51,6 +51,8 @@ type poll struct {
 	patientUntil, enoughAt time.Duration
 	// panelAt is when it first waited for a bidder alone.
 	panelAt time.Duration
+	// rescuing says that it is a takeover for which a stranded branch waits.
+	rescuing bool
 	// bidder is this node's disk in a takeover, and otherwise 0.
 	bidder message.Disk
 	// forerunner is a post that is still running, and so has the longest tail. It is asked with the panel.
@@ -175,11 +177,11 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 	e.callRoster(now, p, e.toCall(now, p))
 	longest, known := e.longestTail()
 	e.reviewDoubts(p)
-	p.NeedsPromote, p.Awaited = false, nil
+	p.NeedsPromote, p.Awaited, p.rescuing = false, nil, e.isSucceeding() && e.node.BranchWaits()
 	switch {
 	case len(silent) > 0 && !e.heardEnough(now):
 		p.refilledAt = now
-	case !known && (!e.record.Promoted || now-p.answeredAt < refillPatience):
+	case !known && (!e.makesDo() || now-p.answeredAt < refillPatience):
 		p.For = "the records of earlier terms"
 		p.NeedsPromote = now-p.startedAt >= refillPatience
 		e.askAgain(now, e.log.End())
@@ -198,16 +200,16 @@ func (e *Election) heardEnough(now time.Duration) bool {
 	switch members := e.clerk.Standing().IDs(); {
 	case e.surePanel(p) != nil:
 		return len(e.toCall(now, p)) == 0 || e.heardTheLast(now, p)
-	case e.record.Unbidden && !e.record.Promoted && e.doubted() == doubtTakeover && e.panelHasAnswered(p):
+	case e.isSucceeding() && e.panelHasAnswered(p):
 		p.For, p.Awaited, p.panelAt = "a node that had begun to take over", nil, min(p.panelAt, now)
 		return now >= p.panelAt+bidderPatience
 	case now < p.panelOnlyUntil:
 		p.For, p.Awaited = "the answers of the panel", members
-	case e.doubted() != "" && !e.record.Promoted:
+	case e.doubted() != "" && !e.makesDo():
 		p.For, p.NeedsPromote = "the panel's or every tablet's answer, or for `tidecast promote`, because "+e.doubted(), true
 	case len(p.answers) < quorum.Size:
 		p.For = "answers: fewer than two other nodes are in reach"
-	case e.record.Promoted:
+	case e.makesDo():
 		p.For, p.Awaited = "the last answers", nil
 		return now-p.answeredAt >= promotedQuiet
 	case now >= p.patientUntil:

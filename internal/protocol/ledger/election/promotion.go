@@ -52,3 +52,11 @@ func (e *Election) Succeed(now time.Duration, postRuns bool) {
 		e.poll.forerunner = []site.ID{e.node.Term().Leader()}
 	}
 }
+
+// isSucceeding reports that the poll is one that Succeed began, in this life or an earlier one.
+func (e *Election) isSucceeding() bool {
+	return e.record.Unbidden && !e.record.Promoted && e.doubted() == doubtTakeover
+}
+
+// makesDo reports that the poll may open its term on whichever nodes and packets are in reach.
+func (e *Election) makesDo() bool { return e.record.Promoted || e.poll.rescuing }

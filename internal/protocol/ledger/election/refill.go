@@ -33,9 +33,12 @@ func (e *Election) offersMore(v vote) bool {
 // refill waits until the log reaches longest and has all that the voters have, and then opens the term.
 func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 	p, revision := e.poll, e.log.Revision()
-	_, first := e.soundRuns()
+	sound, first := e.soundRuns()
 	if e.node.Term() == nil {
 		first = 0
+	} else if p.rescuing && len(silent) > 0 && len(sound) > 0 {
+		// Readers would wait at a hole that only the silent can fill. What follows it is stranded, and comes back with the branch.
+		first = sound.Reach(e.node.Term().ID(), e.log.Trimmed())
 	}
 	votes := slices.Collect(maps.Values(p.answers))
 	offered := slices.ContainsFunc(votes, e.offersMore)
@@ -43,11 +46,11 @@ func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 	indexed := !short && e.node.Index(now, first)
 	// A silent tablet may hold a new hole whose keys the post does not know, and until then it could take no unknown key.
 	own, _, _ := message.DecodeOpening(e.record.Opening)
-	unsure := indexed && len(silent) > 0 && !e.record.Promoted && e.node.Unindexed(own.First, first)
+	unsure := indexed && len(silent) > 0 && !e.makesDo() && e.node.Unindexed(own.First, first)
 	// A mark outruns its packets, so after a split it often names some that nobody on this side has.
 	hopeless := !offered && len(e.log.Doubtful()) == 0 && !slices.ContainsFunc(votes, func(v vote) bool { return v.More })
-	stuck := now-p.refilledAt >= refillPatience || e.record.Promoted && hopeless && now-p.refilledAt >= promotedQuiet
-	if unsure || short && (!stuck || !e.record.Promoted) {
+	stuck := now-p.refilledAt >= refillPatience || e.makesDo() && hopeless && now-p.refilledAt >= promotedQuiet
+	if unsure || short && (!stuck || !e.makesDo()) {
 		p.For = "its log to be refilled"
 		if stuck {
 			p.For, p.NeedsPromote, p.Awaited = "packets that no node in reach holds, or for `tidecast promote`", true, silent

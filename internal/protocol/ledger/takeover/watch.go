@@ -2,7 +2,8 @@
 // role back. Nothing here is needed for a right answer: the election is as safe after a needless bid as after any.
 //
 // A ballot fences the post wherever they meet. So a spare first canvasses the panel, and bids only if all but one of
-// the members say that they hear no post, which can then have one witness at most.
+// the members say that they hear no post, which can then have one witness at most. The exception is a stranded branch,
+// which no reader gets without a post. For that a spare bids once it has canvassed in vain.
 package takeover
 
 import (
@@ -50,7 +51,9 @@ type Node interface {
 	Bidding() bool
 	MayLead() bool
 	Progress(now time.Duration) Progress
-	// Bid asks for a term that only the panel can open.
+	// BranchWaits reports that nodes on this side hold accepted updates which only a post can give back to readers.
+	BranchWaits() bool
+	// Bid asks for a term, with no word from the operator.
 	Bid(now time.Duration, postRuns bool)
 	Neighbours() []site.ID
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
@@ -201,7 +204,7 @@ func (w *Watch) look(now time.Duration) {
 
 func (w *Watch) campaign(now time.Duration, returning, fit bool) {
 	members := w.clerk.Standing().Members
-	if len(members) == 0 {
+	if len(members) == 0 && !w.node.BranchWaits() {
 		return
 	}
 	if w.own == nil || w.own.returning != returning {
@@ -226,9 +229,10 @@ func (w *Watch) campaign(now time.Duration, returning, fit bool) {
 			voters = append(voters, m)
 		}
 	}
-	if !members.Quorate(voters) || now >= c.witnessedUntil {
+	rescuing := w.Thwarted(now) && len(w.node.Neighbours()) > 0 && w.node.BranchWaits()
+	if !rescuing && (!members.Quorate(voters) || now >= c.witnessedUntil) {
 		c.bidAt = control.Never
-	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && fit {
+	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && (fit || rescuing) {
 		w.bid(now, returning)
 	}
 }

@@ -1,0 +1,30 @@
+# A post for every branch
+
+## The problem
+
+What was accepted must reach every reader that is connected to a holder. [One trial](bugs/fenced-side-with-no-panel-keeps-its-branch.md) left ten nodes with 30 accepted updates on their shelves, and none in their stream.
+They had heard of the winning term in a meeting of a few seconds. Its post and its panel were then gone for good.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Holders keep their branch until they hear the winner alive. | The winner can be lost just after that. Readers that began on its side get nothing. |
+| Tablets deliver the branch with no numbers. | No cursor can name such an update, so it is repeated or missed at each reconnection. |
+| Any spare that hears no post for long forces a term. | Every long split would make a branch, though only one side had anything to say. |
+| A spare forces a term only for an accepted branch on its side. | Chosen. That needs an earlier forced step, so a site that has had none sees no change. |
+
+The spare canvasses for 10 s as usual. If that fails, and a holder has claimed packets that a mark covers, it bids. Its poll then makes do with what is in reach, as a promotion's does.
+It is a stand-in, so the role goes back when the sides meet. The price is a notice for readers beside the other post, if that has accepted anything meanwhile.
+
+A short meeting can leave the loser with any part of the winner's news, and the test has five of them. Two needed more than the bid.
+
+- The loser has the winner's live stream but not its backlog. A term over that hole would leave readers waiting at it, so it opens before the hole. What follows comes back as recovered.
+- It has heard that the branch was repaid, but lacks the new copies. So a repayment counts only at a spare whose history is whole.
+
+## What is left
+
+A side with no post's key, or with fewer than three disks, still waits. Its readers hold the winner's numbers, so the branch needs new ones, and a number that a tablet could give out could be given out by a stolen one too.
+So does a side whose spare lacks the stream before the fork, or was started with `--no-takeover`.
+
+A holder stops claiming a branch once it hears the winner's settlement. If the sides part between that and the new copies, only a spare that holds the branch itself takes over for it.
