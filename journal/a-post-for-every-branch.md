@@ -26,5 +26,3 @@ A short meeting can leave the loser with any part of the winner's news, and the 
 
 A side with no post's key, or with fewer than three disks, still waits. Its readers hold the winner's numbers, so the branch needs new ones, and a number that a tablet could give out could be given out by a stolen one too.
 So does a side whose spare lacks the stream before the fork, or was started with `--no-takeover`.
-
-A holder stops claiming a branch once it hears the winner's settlement. If the sides part between that and the new copies, only a spare that holds the branch itself takes over for it.

@@ -73,6 +73,8 @@ type Ledger struct {
 	// lastMarked is yet to be signed. See noteLastMarked.
 	lastMarked debts.End
 	forced     int // see Status
+	// settledAt is the packets that were marked when the latest settlement came.
+	settledAt uint64
 
 	noCompression bool
 	wallClock     func() time.Time

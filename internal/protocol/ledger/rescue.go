@@ -43,6 +43,9 @@ func (l *Ledger) isCrowded() bool {
 }
 
 func (l *Ledger) heardOfBranch(now time.Duration, from *neighbour, raw []byte) {
-	l.shelf.Heard(now, from.port, raw)
+	round := l.shelf.Claims.Latest
+	if l.shelf.Heard(now, from.port, raw); l.shelf.Claims.Latest != round {
+		l.settledAt = l.mark.packets
+	}
 	l.reviewPostBy(now + claimGap)
 }

@@ -37,10 +37,13 @@ func (h host) BranchWaits() bool {
 		return false
 	}
 	whole, owed := l.log.Missing(l.log.Trimmed()), l.outstanding(l.state.Marked())
-	if whole < max(l.term.First, l.mark.packets) { // word of a repayment outruns the new copies
-		owed = stretch.Join(slices.Concat(owed, l.keys.Repaid()))
+	held := slices.Concat(l.shelf.Claims.Claimed, l.shelf.Stranded())
+	if whole < max(l.term.First, l.mark.packets) { // word that a branch is back outruns the new copies
+		if owed = stretch.Join(slices.Concat(owed, l.keys.Repaid())); whole <= l.settledAt {
+			held = append(held, l.shelf.Claims.Settled...)
+		}
 	}
-	held := debts.Admitted(terms, view.Outside(slices.Concat(l.shelf.Claims.Claimed, l.shelf.Stranded())))
+	held = debts.Admitted(terms, view.Outside(held))
 	return slices.ContainsFunc(held.Within(owed), func(s stretch.Stretch) bool { return view.shared(s) <= whole })
 }
 

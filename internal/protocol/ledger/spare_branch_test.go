@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,9 +60,11 @@ func TestABranchComesBackOnASideThatHasNeitherThePostNorItsPanel(t *testing.T) {
 
 func TestATailThatNobodyAcceptedForcesNoTerm(t *testing.T) {
 	u := newUnattended(t, 1, 9)
-	u.partition(0)
+	u.tamper = func(int, int, uint64, []byte) []byte { return nil }
 	u.nodes[0].ledger.Offer(u.now, Offer{Publisher: PublisherID{'b'}, Counter: 1, Done: func(time.Duration, Outcome) {}})
-	u.nodes[0].step()
+	u.run(200 * time.Millisecond)
+	u.partition(0)
+	u.tamper = nil
 	u.work(6 * time.Second)
 	u.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindClaim }
 	u.partition()
@@ -70,4 +73,33 @@ func TestATailThatNobodyAcceptedForcesNoTerm(t *testing.T) {
 	if u.work(40 * time.Second); u.status(0).State != StateFenced || u.status(0).Stranded != 1 {
 		t.Errorf("the old post has bid, or has no tail\n%s", u.mesh)
 	}
+}
+
+// The holders have stopped claiming the branch, and the spare never had it.
+func TestASettledBranchComesBackIfItsNewCopiesNeverCame(t *testing.T) {
+	s := newStory(t, append(slices.Clone(twoCamps), [2]int{1, 6}), 5, 6)
+	s.run(time.Second)
+	s.crash(6)
+	s.partition(0, 1, 2)
+	s.publishAt(0, 10)
+	s.run(time.Second)
+	s.crash(0)
+	s.takeOver(5)
+	s.takeover = true
+	s.start(6)
+	s.tamper = func(from, to int, _ uint64, raw []byte) []byte {
+		if from > 2 && to <= 2 {
+			return nil
+		}
+		return raw
+	}
+	s.partition(0, 6)
+	s.await("the new term", time.Minute, func() bool { return s.status(1).Term == s.status(5).Term })
+	s.partition()
+	s.await("the settlement", time.Minute, func() bool { return len(s.nodes[6].ledger.shelf.Claims.Settled) > 0 })
+	s.partition(1, 2, 6)
+	if s.tamper = nil; s.lacking(1) != 10 {
+		t.Fatalf("the new copies have come\n%s", s.mesh)
+	}
+	s.await("the branch", 45*time.Second, func() bool { return s.lacking(1) == 0 })
 }
