@@ -1,10 +1,19 @@
-# A tablet's reports change order after a branch
+# A tablet's reports changed order after a branch
 
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: none
 - Found by: the campaign's seed 100005378, one of 4,500 new ones
-- Test: `test/open/links/reports-change-order-after-a-branch.py`
+- Test: `TestAReportThatCountsOnAnotherHistoryWaitsForItsSender` in `internal/protocol/uplink`
 
-The post is wiped and a spare is forced in. Node 5's reports 13 to 22 then come after its 23. Each comes once. It has not been traced.
-A tester also saw routine reports from before a tablet was emptied come after its newer ones, twice, on real nodes under overload.
+Node 5's reports 13 to 22 came after its 23. It had seen them accepted, so 23 named no forerunner. That piece waited at a relay, and reached a post whose history lacked the ten.
+On real nodes, pieces from before a tablet was emptied likewise waited at relays, and came after its newer reports.
+
+Both have one cause: a piece outlives what its sender knew. It now says what that was, and the post checks that it still holds. [The design](../../docs/design/reports.md#order) has the rule.
+It costs 21 bytes a piece, and one round trip for a tablet's first routine report after a restart. A sender also put stranded reports back in the order in which it had heard of their acceptance, and now goes by the order of sending.
+
+Not built:
+
+- **Always name the forerunner.** One that is in a hole of the post's log would block its lane for good.
+- **Order a tablet's runs by its clock, or by a count on its disk.** An emptied tablet may have lost both.
+- **Mark a report that is sent again as recovered.** The post would have only a tablet's word for its origin.

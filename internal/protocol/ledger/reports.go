@@ -55,6 +55,19 @@ func (l *Ledger) SubjectOf(seq uint64) (subject string, known bool) {
 // HasLeft reports that a place is on a branch which the node's history has left.
 func (l *Ledger) HasLeft(at Cursor) bool { return l.term != nil && l.cursorAt(at.Seq) != at }
 
+// Continues reports that the node's history is known to begin with the first so many updates of that epoch's.
+func (l *Ledger) Continues(epoch, updates uint64) bool {
+	for term := range l.term.Line {
+		if term.Term.Nonce == epoch {
+			return true
+		}
+		if term.Before < updates {
+			break
+		}
+	}
+	return updates == 0
+}
+
 // Shuns reports that a member is revoked.
 func (l *Ledger) Shuns(member *site.Member) bool { return l.keys.Shuns(member) }
 

@@ -24,6 +24,7 @@ const (
 	held                           // whole, and the detail says what it waits for, if that is known
 	incomplete                     // the detail has a bit for each piece that is lacking
 	barred                         // the post keeps none of it, and the detail says why
+	renumbered                     // the post keeps none of it, and the detail is a renumbering
 )
 
 type verdict struct {

@@ -28,6 +28,8 @@ type custody struct {
 	ended    []Entry
 	endings  uint64
 	due      time.Duration
+	run      uint32 // see premise
+	known    bool   // a post has taken that for the latest
 	recall   recall
 	subjects ownSubjects
 	lookout
@@ -48,6 +50,7 @@ type kept struct {
 	lane      lane
 	publisher ledger.PublisherID
 	since     uint64 // see heading
+	number    uint64 // of its file, which is its place in its lane
 	file      string
 	data      []byte   // of the node's own
 	pieces    []*piece // of a neighbour's
@@ -156,7 +159,7 @@ func (c *custody) readAll() (found []*kept, _ error) {
 		case r == nil:
 			c.erase(file)
 		default:
-			r.file, found = file, append(found, r)
+			r.number, r.file, found = number, file, append(found, r)
 		}
 	}
 	return found, err
@@ -182,7 +185,7 @@ func (c *custody) read(file string) (*kept, error) {
 // or a power cut could bring it back behind its successor.
 func (c *custody) save(r, old *kept, done func(error)) {
 	c.files++
-	if r.file = fmt.Sprintf(fileName, c.files); r.marked {
+	if r.number, r.file = c.files, fmt.Sprintf(fileName, c.files); r.marked {
 		r.file += unsentMark
 	}
 	if c.add(r); old != nil {

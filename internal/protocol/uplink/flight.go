@@ -135,7 +135,8 @@ func (c *custody) cut(r *kept, index int, after ID, asks bool) *piece {
 		return r.pieces[index]
 	}
 	room := c.notary.room()
-	h := heading{ID: r.ID, After: after, Since: r.since, Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks}
+	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks}
+	h.Greets = !r.Urgent && !c.known && after == 0 && index == 0
 	return c.notary.seal(h, r.data[index*room:min((index+1)*room, len(r.data))])
 }
 
@@ -144,6 +145,11 @@ func (c *custody) answered(now time.Duration, a answer) {
 	if r == nil || !r.begun {
 		return
 	}
+	if a.Standing == renumbered {
+		c.renumber(now, a)
+		return
+	}
+	c.known = c.known || !r.Urgent
 	if reports := c.reportsOf(r.lane); a.Standing == barred && r == reports[0] {
 		for _, later := range reports[1:] {
 			later.startAgain()

@@ -31,6 +31,7 @@ type gate struct {
 	order    []*line // the same, oldest first
 	pieces   int     // that all arrivals have or will have
 	rations  rations
+	runs     runs
 	subjects subjectShares
 	due      time.Duration
 }
@@ -46,7 +47,8 @@ type line struct {
 
 type arrival struct {
 	assembly
-	id, after ID
+	premise
+	id        ID
 	label     packet.Label
 	body      []byte
 	mayRepeat bool
@@ -56,9 +58,18 @@ type arrival struct {
 	heardAt, wholeAt, retryAt time.Duration
 }
 
-// take returns how the piece's report then stands.
+// take returns how the piece's report then stands. That is zero for one whose sender will start again anyway, when it hears of this term.
 func (g *gate) take(now time.Duration, p *piece) answer {
 	says := func(s standing, detail []byte) answer { return answer{verdict{Name: p.name(), Standing: s}, detail} }
+	current := p.Epoch == g.Stream.Epoch()
+	if !p.Urgent {
+		if !current {
+			return answer{}
+		}
+		if change := g.runs.meet(p); change != nil {
+			return says(renumbered, encode(change))
+		}
+	}
 	l := g.lineOf(now, p)
 	a := l.byID[p.ID]
 	if a == nil {
@@ -73,12 +84,13 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		if need := l.pieces + int(p.Count); need > lanePieces || g.pieces > gatePieces && need > mostUrgentPieces {
 			return says(barred, []byte(gateIsFull))
 		}
-		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, after: p.After}
+		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, premise: p.premise}
 		l.arrivals, l.byID[p.ID] = append(l.arrivals, a), a
 		l.pieces, g.pieces = l.pieces+len(a.pieces), g.pieces+len(a.pieces)
 	}
-	if a.heardAt = now; p.Asks {
-		a.after, a.mayRepeat = p.After, a.mayRepeat || a.lacking > 0
+	a.heardAt, a.mayRepeat = now, a.mayRepeat || p.Asks && a.lacking > 0
+	if current || !g.holds(l, a.premise) {
+		a.premise = p.premise
 	}
 	if a.add(p) {
 		a.wholeAt = now
@@ -128,27 +140,12 @@ func (g *gate) locate(now time.Duration, l *line, id ID) (ledger.Cursor, bool) {
 func (g *gate) advance(now time.Duration, l *line, a *arrival) {
 	for a.lacking == 0 && !a.offered && a.retryAt <= now && g.isNext(now, l, a) {
 		g.offer(now, l, a)
-		next := slices.IndexFunc(l.arrivals, func(b *arrival) bool { return b.after == a.id })
+		next := slices.IndexFunc(l.arrivals, func(b *arrival) bool { return b.After == a.id })
 		if next < 0 {
 			return
 		}
 		a = l.arrivals[next]
 	}
-}
-
-// isNext lets an urgent report go on in the end, since its sender may have died with the one before it.
-func (g *gate) isNext(now time.Duration, l *line, a *arrival) bool {
-	if l.Urgent && now < g.rations.nextAt(l.Sender) {
-		a.why = "this tablet has used its share of the lane for urgent updates"
-		return false
-	}
-	if a.after == 0 {
-		return true
-	}
-	if before := l.byID[a.after]; before != nil && before.lacking == 0 {
-		return before.offered
-	}
-	return g.has(now, l, a.after) || l.Urgent && now-a.wholeAt >= orphanPatience
 }
 
 func (g *gate) offer(now time.Duration, l *line, a *arrival) {

@@ -16,7 +16,7 @@ import (
 const (
 	// MaxUrgent is the longest urgent report, since the next SOS cannot pass it.
 	MaxUrgent        = 32 << 10
-	mostUrgentPieces = 40
+	mostUrgentPieces = 42
 	// MaxWaiting and MaxWaitingBytes bound a node's routine reports. Its urgent ones have as much again.
 	MaxWaiting, MaxWaitingBytes = 4096, 64 << 20
 	// mostRemembered is how many reports' ends can still be asked for.

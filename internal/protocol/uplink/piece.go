@@ -40,14 +40,15 @@ type name struct {
 // heading starts a piece. The sender's certificate, the data and the sender's signature follow, so any relay can check it.
 type heading struct {
 	ID ID
-	// After, unless zero, is the report before this one in its lane, which the sender has yet to see accepted.
-	After ID
+	premise
 	// Since is how many packets the stream had at least, when the report was queued. No hole before that can hide it.
 	Since        uint64
 	Index, Count uint16
 	Urgent       bool
 	// Asks says that the report may have been sent before, and that the post is to answer.
-	Asks            bool
+	Asks bool
+	// Greets asks only for an answer, since the post may not know this run of the sender.
+	Greets          bool
 	CertificateSize uint8
 }
 
@@ -59,6 +60,8 @@ type piece struct {
 	sender    *site.Member
 	data, raw []byte
 }
+
+func (h heading) wantsAnswer() bool { return h.Asks || h.Greets }
 
 func (p *piece) name() name { return name{lane{p.sender.ID, p.Urgent}, p.ID} }
 

@@ -3,6 +3,7 @@ package uplink
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -18,6 +19,8 @@ type recall struct {
 	reports []*kept
 	pieces  int
 	epoch   uint64 // in which they were last looked at
+	// furthest is the highest number that each lane has in that history.
+	furthest map[lane]uint64
 }
 
 // keepAccepted need not sync: a report whose file has its old name asks the post. Of a tablet's positions only the last keeps its file.
@@ -51,6 +54,10 @@ func (c *custody) dropFile(r *kept) {
 
 func (c *custody) remember(r *kept) {
 	m := &c.recall
+	if m.furthest == nil {
+		m.furthest = map[lane]uint64{}
+	}
+	m.furthest[r.lane] = max(m.furthest[r.lane], r.Cursor.Seq)
 	m.reports, m.pieces = append(m.reports, r), m.pieces+r.count
 	for ; m.pieces > recallPieces; m.reports = m.reports[1:] {
 		c.dropFile(m.reports[0])
@@ -61,18 +68,30 @@ func (c *custody) remember(r *kept) {
 func (c *custody) mayRecall() bool { return c.recall.pieces > 0 && c.recall.epoch != c.Stream.Epoch() }
 
 func (c *custody) recallStranded(now time.Duration) {
-	if !c.mayRecall() {
+	m := &c.recall
+	if m.epoch == c.Stream.Epoch() {
 		return
 	}
-	m := &c.recall
-	m.epoch = c.Stream.Epoch()
-	for _, r := range slices.Backward(m.reports) {
-		if c.Stream.HasLeft(r.Cursor) && c.find(name{r.lane, r.ID}) == nil {
-			q := c.queueOf(r.lane)
-			r.startAgain()
-			r.Fate, r.Cursor, r.Warning = Queued, ledger.Cursor{}, ""
-			q.reports, q.bytes, m.pieces, c.due = slices.Insert(q.reports, 0, r), q.bytes+r.Bytes, m.pieces-r.count, now
+	accepted := m.reports
+	*m = recall{epoch: c.Stream.Epoch()}
+	for _, r := range accepted {
+		if !c.Stream.HasLeft(r.Cursor) {
+			c.remember(r)
+		} else {
+			c.queueAgain(now, r)
 		}
 	}
-	m.reports = slices.DeleteFunc(m.reports, func(r *kept) bool { return r.Fate == Queued })
+}
+
+// queueAgain goes by the order of sending, since a sender can hear of acceptances in any order.
+func (c *custody) queueAgain(now time.Duration, r *kept) {
+	if c.find(name{r.lane, r.ID}) != nil {
+		c.dropFile(r)
+		return
+	}
+	r.startAgain()
+	r.Fate, r.Cursor, r.Warning = Queued, ledger.Cursor{}, ""
+	q := c.queueOf(r.lane)
+	at := sort.Search(len(q.reports), func(i int) bool { return q.reports[i].number > r.number })
+	q.reports, q.bytes, c.due = slices.Insert(q.reports, at, r), q.bytes+r.Bytes, now
 }

@@ -3,7 +3,7 @@
 //	custody.go  the sender keeps a report, on its disk (spool.go), until it sees it in the stream
 //	wards.go    its neighbours do the same for an urgent one
 //	relay.go    back-pressure moves its signed pieces (piece.go) uphill
-//	gate.go     the post puts them together, and offers each sender's reports in order
+//	gate.go     the post puts them together, and offers each sender's reports in order (order.go)
 //	answer.go   a sender that has waited long asks, and the post's answer retraces the question's way
 //
 // A node that meets no report sends nothing, writes nothing and draws no random number. See docs/design/reports.md.
@@ -50,6 +50,7 @@ type Stream interface {
 	Locate(now time.Duration, publisher ledger.PublisherID) (ledger.Cursor, bool)
 	SubjectOf(seq uint64) (subject string, known bool)
 	HasLeft(at ledger.Cursor) bool
+	Continues(epoch, updates uint64) bool
 	HasRead(from uint64) bool
 	Shuns(member *site.Member) bool
 	PostKeys() (ed25519.PublicKey, ed25519.PrivateKey)
@@ -133,7 +134,7 @@ func (u *Uplink) heardPiece(now time.Duration, port control.Port, body []byte) {
 		u.relay.release(now, from)
 		return
 	}
-	if p.Asks {
+	if p.wantsAnswer() {
 		u.trails.note(p.name(), port)
 	}
 	u.relay.enqueue(now, parcel{p, from})
@@ -174,7 +175,7 @@ func (u *Uplink) Wake(now time.Duration) {
 func (u *Uplink) hasWay() bool { return u.config.Stream.Leads() || u.relay.hasWay() }
 
 func (u *Uplink) takeAtPost(now time.Duration, p *piece) {
-	if a := u.gate.take(now, p); p.Asks {
+	if a := u.gate.take(now, p); p.wantsAnswer() && a.Standing != 0 {
 		u.passAnswer(now, a, u.notary.sealAnswer(a))
 	}
 }

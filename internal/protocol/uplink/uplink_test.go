@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -48,6 +49,7 @@ func (r *rig) MarkedPackets() uint64                                  { return 0
 func (r *rig) HasRead(uint64) bool                                    { return true }
 func (r *rig) SubjectOf(uint64) (string, bool)                        { return "", true }
 func (r *rig) HasLeft(ledger.Cursor) bool                             { return true }
+func (r *rig) Continues(epoch, updates uint64) bool                   { return epoch == r.Epoch() || updates == 0 }
 func (r *rig) Epoch() uint64                                          { return 1 }
 func (r *rig) Waiting(control.Port) int                               { return 0 }
 func (r *rig) Shuns(m *site.Member) bool                              { return m.Name == r.revoked }
@@ -64,7 +66,7 @@ func (r *rig) PostKeys() (ed25519.PublicKey, ed25519.PrivateKey) {
 // pieceOf is a whole report of the first tablet.
 func (r *rig) pieceOf(h heading, label packet.Label) []byte {
 	data, _ := label.Prefix([]byte("help"))
-	h.Count = 1
+	h.Count, h.Epoch = 1, cmp.Or(h.Epoch, r.Epoch())
 	return (&notary{Config: &Config{Identity: r.members[1]}}).seal(h, data).raw
 }
 
@@ -99,7 +101,7 @@ func TestThePostBelievesOnlyTheSignatureAboutWhoSentAReport(t *testing.T) {
 
 func TestAReportWaitsForTheOneBeforeIt(t *testing.T) {
 	r := newRig(t, 0)
-	if r.hear(r.pieceOf(heading{ID: 2, After: 1}, packet.Label{Subject: "second"})); len(r.offers) > 0 {
+	if r.hear(r.pieceOf(heading{ID: 2, premise: premise{After: 1}}, packet.Label{Subject: "second"})); len(r.offers) > 0 {
 		t.Fatal("the second went first")
 	}
 	if r.hear(r.pieceOf(heading{ID: 1}, packet.Label{})); len(r.offers) != 2 || r.offers[1].Label.Subject == "" || r.offers[0].Line != r.offers[1].Line {
@@ -109,8 +111,8 @@ func TestAReportWaitsForTheOneBeforeIt(t *testing.T) {
 
 func TestOnlyAnUrgentReportGoesOnWithoutTheOneBeforeIt(t *testing.T) {
 	r := newRig(t, 0)
-	r.hear(r.pieceOf(heading{ID: 2, After: 1}, packet.Label{}))
-	r.hear(r.pieceOf(heading{ID: 4, After: 3, Urgent: true}, packet.Label{}))
+	r.hear(r.pieceOf(heading{ID: 2, premise: premise{After: 1}}, packet.Label{}))
+	r.hear(r.pieceOf(heading{ID: 4, premise: premise{After: 3}, Urgent: true}, packet.Label{}))
 	if r.Wake(orphanPatience); len(r.offers) != 1 || !r.offers[0].Urgent {
 		t.Fatalf("%+v", r.offers)
 	}

@@ -1,0 +1,91 @@
+package uplink
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// The gate offers a report only when its own history has each earlier one that the sender still answers for, and it offers none
+// for which the sender has ceased to answer once a later one is in. A piece may be older than either's history, so it says what
+// its sender went by, and the gate checks that this still holds.
+
+// premise is what a sender went by when it cut a piece.
+type premise struct {
+	// After, unless zero, is the report before this one in its lane, which the sender has yet to see accepted.
+	After ID
+	// Epoch names the history in which it has seen all the earlier ones, within the first so many Updates.
+	Epoch, Updates uint64
+	// Run tells the sender's present run from those before it, whose disk it may not have.
+	Run uint32
+}
+
+// runs is the gate's record of which run of each sender is the latest, in one epoch. No clock or disk can be trusted to say.
+// So it takes the first that it meets, and gives any other a higher number to come back with, which only a living one can do.
+type runs struct {
+	epoch uint64
+	byKey map[string]*runNumbers
+}
+
+// runNumbers may wrap round.
+type runNumbers struct{ latest, given uint32 }
+
+// renumbering is the detail of an answer to a run that is not known to be the latest.
+type renumbering struct{ From, To uint32 }
+
+// meet returns nil if the piece is of its sender's latest run.
+func (r *runs) meet(p *piece) *renumbering {
+	if r.byKey == nil || r.epoch != p.Epoch {
+		*r = runs{p.Epoch, map[string]*runNumbers{}}
+	}
+	switch n := r.byKey[string(p.sender.SignKey)]; {
+	case n == nil:
+		r.byKey[string(p.sender.SignKey)] = &runNumbers{p.Run, p.Run}
+	case p.Run-n.latest <= n.given-n.latest:
+		n.latest = p.Run
+	default:
+		n.given++
+		return &renumbering{p.Run, n.given}
+	}
+	return nil
+}
+
+// isNext lets an urgent report go on in the end, since its sender may have died with the one before it.
+func (g *gate) isNext(now time.Duration, l *line, a *arrival) bool {
+	if l.Urgent && now < g.rations.nextAt(l.Sender) {
+		a.why = "this tablet has used its share of the lane for urgent updates"
+		return false
+	}
+	before := l.byID[a.After]
+	whole := before != nil && before.lacking == 0
+	if whole && !before.offered {
+		return false
+	}
+	return g.holds(l, a.premise) && (a.After == 0 || whole || g.has(now, l, a.After)) || l.Urgent && now-a.wholeAt >= orphanPatience
+}
+
+// holds asks less of an urgent report, which a neighbour may bring for a sender that is dead.
+func (g *gate) holds(l *line, p premise) bool {
+	if l.Urgent {
+		return g.Stream.Continues(p.Epoch, p.Updates)
+	}
+	run := g.runs.byKey[string(l.sender.SignKey)]
+	return p.Epoch == g.Stream.Epoch() && run != nil && run.latest == p.Run
+}
+
+func (c *custody) premiseOf(r *kept, after ID) premise {
+	if c.run == 0 {
+		_ = binary.Read(c.Random, binary.BigEndian, &c.run) // the node's source never fails
+	}
+	return premise{after, c.recall.epoch, c.recall.furthest[r.lane], c.run}
+}
+
+// renumber sends the lane again. The post took none of it under the old number, so that makes none a repeat.
+func (c *custody) renumber(now time.Duration, a answer) {
+	var change renumbering
+	if _, sound := decode(a.detail, &change); sound && change.From == c.run {
+		c.run, c.due = change.To, now
+		for _, r := range c.reportsOf(a.Name.Lane) {
+			r.flight = flight{mayRepeat: r.mayRepeat}
+		}
+	}
+}
