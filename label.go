@@ -29,6 +29,9 @@ type Label struct {
 	Removes bool
 	// Expires, unless 0, does that so long after the update's Time, if no other has replaced it by then.
 	Expires time.Duration
+	// Trailer, unless 0, says that publishers on both sides of a split may hear this event, and that their updates differ only in so many
+	// last bytes. Readers then get the second copy empty. They are not told the Trailer.
+	Trailer int
 }
 
 // Check says why an update of so many bytes would be refused with this label.
@@ -39,7 +42,9 @@ func (l Label) Check(size int) error {
 		}
 	}
 	switch {
-	case l == Label{}:
+	case l.Trailer < 0 || l.Trailer > size:
+		return fmt.Errorf("an update of %d bytes cannot have a trailer of %d", size, l.Trailer)
+	case l == Label{Trailer: l.Trailer}:
 	case l.Subject == "":
 		return errors.New("a removal or an expiry needs a subject")
 	case len(l.Subject) > MaxSubject:
@@ -57,10 +62,10 @@ func (l Label) Check(size int) error {
 }
 
 func (l Label) packed() packet.Label {
-	return packet.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires}
+	return packet.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires, Trailer: l.Trailer}
 }
 
-func labelOf(l packet.Label) Label { return Label{l.Subject, l.Removes, l.Expires} }
+func labelOf(l packet.Label) Label { return Label{l.Subject, l.Removes, l.Expires, l.Trailer} }
 
 // withLabel gives a body the form that Publisher.Labelled describes.
 func withLabel(body []byte, choose func([]byte) (Label, error)) ([]byte, error) {
@@ -79,7 +84,7 @@ func checkOffered(body []byte, labelled bool) (err error) {
 	var label packet.Label
 	if labelled {
 		if label, body, err = packet.CutPrefix(body); err != nil || labelOf(label).packed() != label {
-			return errors.New("each update must start with a label, which may give only a subject, a removal and an expiry")
+			return errors.New("each update must start with a label, which may give only a subject, a removal, an expiry and a trailer")
 		}
 	}
 	if len(body) > MaxUpdate {
@@ -135,8 +140,8 @@ func (l Labelling) Rule() (rule func(body []byte) (Label, error), _ error) {
 		rule = l.Of
 	}
 	if l.SubjectFrom == "" {
-		return rule, l.Check(0)
+		return rule, l.Check(l.Trailer)
 	}
 	l.Subject += "_" // the least that an update could add
-	return rule, l.Check(1)
+	return rule, l.Check(max(1, l.Trailer))
 }

@@ -137,6 +137,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [One session and one barrier](one-session-and-one-barrier.md) | An MQTT bridge keeps its session through a change of topics: it saves one record, drains, and switches. | Four bugs closed, and 39 repeats under a harsh load, from 240 |
 | [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
 | [What ATAK needs](what-atak-needs.md) | Follow ATAK's source, and mend events that it would drop. | Deletes, alarms and chat behave as its users expect |
+| [Echoes](echoes.md) | The second copy of an event that both sides of a split heard is logged whole, and read empty. | It comes once, for 3 bytes before compression |
 | [Named alerts](named-alerts.md) | Every bridge offers an alert at once, under a name made from its content. | It comes once, also across a split |
 | [Judging served terms](judging-served-terms.md) | `cot-out` asks about every term that it has served, and goes by the one that first accepted an event. | Three wrong pictures after a theft are gone |
 | [Pictures in any order](pictures-in-any-order.md) | Order a unit's events by a vote of the stream and two clocks, and read history around what the node lacks. | No one wrong clock, gap or revoked post leaves a false picture |

@@ -46,7 +46,7 @@ func (b *board) hear(id string, word alert) {
 	if latest.Dismissed = record.wasSeen(latest); latest.Dismissed {
 		latest.Dropped = false
 	}
-	if left, found := b.alerts[astrayKey+id]; found && left.stands() && !word.before(left.mark) && (word.Place == left.Place || left.Astray == unconfirmed) {
+	if left, found := b.alerts[astrayKey+id]; found && left.stands() && (!word.before(left.mark) || word.isCopyOf(left)) && (word.Place == left.Place || left.Astray == unconfirmed) {
 		b.put(left.dismissed())
 	}
 	b.show(latest)
@@ -115,4 +115,9 @@ func (s spells) with(from, length, near int64) spells {
 // join reports whether two times are of one spell, as far as is known.
 func (s spells) join(a, b int64) bool {
 	return a == b || a == 0 || b == 0 || slices.ContainsFunc(s, func(one [2]int64) bool { return one[0] <= min(a, b) && max(a, b) <= one[1] })
+}
+
+// isCopyOf reports that two bridges have heard one event. After a split the stream has only one of their copies.
+func (a alert) isCopyOf(other alert) bool {
+	return a.Timing.Sent != 0 && a.Timing.Sent == other.Timing.Sent && a.Text == other.Text
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/testkit/longtest"
@@ -148,19 +149,26 @@ func TestASparesBridgeLeavesTheSessionAloneUntilItsPostAccepts(t *testing.T) {
 	spare.await("subscribed")
 }
 
-// Neither side can tell one position that both heard from two equal ones: see journal/bugs/split-repeats-an-event-that-both-sides-heard.md.
-func TestEqualEventsOnTheTwoSidesOfASplitAreBothKept(t *testing.T) {
+func TestAnEventThatBothSidesOfASplitHeardComesOnce(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
 	s, middle := startSplittableSite(t)
 	middle.stop(syscall.SIGKILL)
 	s.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })
 	run(t, s.program, "promote", "--node", s.http[3])
+	both := marker(1) + event("sos", "b-a-o-tbl", time.Hour, "")
+	time.Sleep(2 * time.Second) // so each bridge gives the alarm, too, a stamp of its own
 	for _, post := range []int{0, 3} {
 		_, address := s.cotIn("--node", s.http[post], "--state", t.TempDir())
-		write(t, dial(t, "udp", address), marker(1))
-		s.await(post+2, "each side to have it", func(s tidecast.Status) bool { return s.Delivered == 1 })
+		write(t, dial(t, "tcp", address), both)
+		s.await(post+2, "each side to have them", func(s tidecast.Status) bool { return s.Delivered == 2 })
+		write(t, dial(t, "udp", address), marker(10+post))
+		s.await(post+2, "one that only this side hears", func(s tidecast.Status) bool { return s.Delivered == 3 })
 	}
 	middle.again()
-	s.awaitCount(`uid="marker-1"`, 2)
+	s.awaitCount(`uid="marker-10"`, 1)
+	expectMarkersOnce(t, s.stream, 3)
+	if alarms := strings.Count(s.stream.String(), `uid="sos"`); alarms != 1 {
+		t.Errorf("the alarm came %d times", alarms)
+	}
 }

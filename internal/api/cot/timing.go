@@ -10,7 +10,7 @@ import (
 // A stamp is a comment at the very end of an event, which says when a bridge read it.
 const (
 	stampOpening, stampClosing = "<!--arrived ", "-->" + end
-	stampBytes                 = len(stampOpening) + len(timeLayout) + len(stampClosing)
+	StampBytes                 = len(stampOpening) + len(timeLayout) + len(stampClosing)
 )
 
 // heldAfter is the wait in a bridge from which later events may have gone ahead by another.
@@ -22,7 +22,7 @@ func Stamp(xml []byte, arrived time.Time) []byte {
 }
 
 func cutStamp(text []byte) (xml []byte, arrived time.Time) {
-	at := max(len(text)-stampBytes, 0)
+	at := max(len(text)-StampBytes, 0)
 	arrived, err := time.Parse(stampOpening+timeLayout+stampClosing, string(text[at:]))
 	if err != nil {
 		return text, time.Time{}

@@ -23,6 +23,8 @@ type Label struct {
 	// File is the SHA-256 of the file that the update is a part of, and Offset where in that it belongs.
 	File   [sha256.Size]byte
 	Offset uint64
+	// Trailer, unless 0, says that other publishers may have heard the same event, and that their updates differ only in so many last bytes.
+	Trailer int
 }
 
 // A label is a list of tagged fields. A reader passes over any tag that it does not know.
@@ -33,6 +35,7 @@ const (
 	tagSender
 	tagSent
 	tagPart
+	tagTrailer
 )
 
 // longestExpiry is the most milliseconds in a time.Duration.
@@ -52,6 +55,7 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	add(l.Sender != "", tagSender, []byte(l.Sender))
 	add(!l.Sent.IsZero(), tagSent, appendTime(nil, l.Sent))
 	add(l.File != [sha256.Size]byte{} || l.Offset > 0, tagPart, binary.AppendUvarint(l.File[:], l.Offset))
+	add(l.Trailer > 0, tagTrailer, binary.AppendUvarint(nil, uint64(l.Trailer)))
 	if len(all) == 0 {
 		return r, nil
 	}
@@ -120,5 +124,7 @@ func (l *Label) read(tag uint64, value *fields) {
 	case tagPart:
 		copy(l.File[:], value.bytes(sha256.Size))
 		l.Offset = value.number()
+	case tagTrailer:
+		l.Trailer = int(min(value.number(), MaxUpdate+1))
 	}
 }

@@ -201,7 +201,7 @@ func (p *Packer) appendName(to []byte, r Record, flags byte, gap uint64) []byte 
 	if p.pieces > 0 && flags&recordContinued == 0 && (p.open != nil) == (flags&recordCompressed != 0) && r.follows(p.previous) {
 		return to
 	}
-	flags |= flagIf(gap > 1, recordGap)
+	flags |= flagIf(gap > 1 || r.Echo, recordGap)
 	if at, named := p.named[r.Publisher]; named {
 		to = binary.AppendUvarint(append(to, flags|recordNamed), uint64(at))
 	} else {
@@ -210,7 +210,10 @@ func (p *Packer) appendName(to []byte, r Record, flags byte, gap uint64) []byte 
 	if to = binary.AppendUvarint(to, r.Counter); r.Recovered {
 		to = appendTime(appendOrigin(to, r.Origin), r.Time)
 	}
-	if gap > 1 {
+	if r.Echo {
+		to = append(to, 0)
+	}
+	if flags&recordGap != 0 {
 		to = binary.AppendUvarint(to, gap)
 	}
 	return to

@@ -20,6 +20,8 @@ type Record struct {
 	Bulk      bool   // it took only the room that all others left, as a part of a file does
 	// Labelled says that Body starts with a Label. So whatever compares, compresses or recovers bodies does so for labels too.
 	Labelled bool
+	// Echo says that an earlier update has brought its Event from another side of a split. Readers get it empty.
+	Echo bool
 	// Time is the post's wall clock when it first sent the update's end. It is zero in packets before version 4.
 	Time time.Time
 }
@@ -49,7 +51,7 @@ func (r *Record) step() {
 
 func (r *Record) follows(before Record) bool {
 	before.step()
-	return r.identity() == before.identity() && r.flags() == before.flags() && r.Time.Equal(before.Time)
+	return r.identity() == before.identity() && r.flags() == before.flags() && r.Echo == before.Echo && r.Time.Equal(before.Time)
 }
 
 // flags are those of the record's name that hold for all its pieces.
@@ -86,7 +88,7 @@ const (
 	recordContinued
 	recordCompressed
 	recordNamed // its publisher is given as a place in the packet's records
-	recordGap   // it says how far back the piece is that it continues
+	recordGap   // it says how far back the piece is that it continues, after a zero if it is an echo
 	recordLabelled
 	recordBulk
 )
@@ -155,7 +157,9 @@ func (p Packet) readHead(in *fields, piece *Piece) (count int) {
 			piece.Origin, piece.Time = in.origin(), timeOf(in.fixed(timeSize))
 		}
 		if piece.gap = uint64(flagIf(p.version >= versionApart, 1)); flags&recordGap != 0 {
-			piece.gap = in.number()
+			if piece.gap = in.number(); piece.gap == 0 && p.HasSkip() {
+				piece.Echo, piece.gap = true, in.number()
+			}
 		}
 	}
 	if piece.compressed {

@@ -162,6 +162,9 @@ func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) Upda
 }
 
 func updateAt(at Cursor, record packet.Record) Update {
+	if record.Echo {
+		record.Body, record.Labelled, record.Urgent = []byte{}, false, false
+	}
 	u := Update{Cursor: at, Recovered: record.Recovered, Urgent: record.Urgent, Time: record.Time}
 	u.Label, u.Body, _ = record.CutLabel() // no honest post signs a malformed one, so that update is left empty
 	if record.Recovered && record.Origin.Seq > 0 {

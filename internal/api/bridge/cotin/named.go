@@ -211,12 +211,16 @@ func (n *namedSender) prepare(lane *namedLane, e *namedEvent) []byte {
 // under the next name. It reports false if it cannot tell yet.
 func (n *namedSender) conclude(ctx context.Context, post *client.Client, e *namedEvent, answer tidecast.Outcome) bool {
 	u, done := tidecast.Update{Cursor: answer.Cursor}, answer.Verdict == tidecast.Accepted && (e.final || !answer.Repeat)
+	isEcho := false
 	if seq := cmp.Or(answer.Cursor.Seq, answer.Last); !done && seq > 0 {
-		bridge.ReadBack(ctx, post, tidecast.Cursor{Seq: seq - 1}, seq, func(found tidecast.Update) bool { u = found; return false })
+		bridge.ReadBack(ctx, post, tidecast.Cursor{Seq: seq - 1}, seq, func(found tidecast.Update) bool {
+			u, isEcho = found, len(found.Body) == 0 && !found.Time.IsZero()
+			return false
+		})
 	}
 	// The number may have gone to another update, if the post was replaced before it could accept the first.
 	first, err := cot.Parse(u.Body)
-	isEqual := err == nil && timelessKeyOf(first) == timelessKeyOf(e.event)
+	isEqual := isEcho && answer.Unreadable == 0 || err == nil && timelessKeyOf(first) == timelessKeyOf(e.event)
 	n.Lock()
 	defer n.Unlock()
 	if e.given = false; !done && !isEqual && answer.Unreadable == 0 {

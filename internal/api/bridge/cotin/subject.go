@@ -22,6 +22,9 @@ func labelOf(update []byte) tidecast.Label {
 		return tidecast.Label{}
 	}
 	label := tidecast.Label{Subject: "cot/" + e.Subject(), Expires: min(max(e.Stale.Sub(e.Time), leastLife), longestLife)}
+	if isDated(e, e.Arrived) {
+		label.Trailer = cot.StampBytes
+	}
 	if e.Disconnects != "" {
 		label.Subject += "/lost"
 	}

@@ -46,7 +46,7 @@ func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, re
 		return p, nil, k.isLost(n, n)
 	}
 	for seq, end := range p.Ends() {
-		if !end.Labelled {
+		if !end.Labelled || end.Echo {
 			continue
 		}
 		lacking, lacks := n, false

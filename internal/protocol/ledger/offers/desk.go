@@ -48,6 +48,7 @@ type History interface {
 	FindCounter(now time.Duration, publisher packet.Publisher, counter uint64) repeat.Standing
 	Add(publisher packet.Publisher, counter, block uint64)
 	AddBroken(publisher packet.Publisher, counter uint64)
+	Events() *repeat.Events
 }
 
 // Desk is where offers wait: for admission, and then for their receipts.
@@ -69,6 +70,7 @@ type inTerm struct {
 	taken    []*ticket // numbered and not yet accepted, by number
 	skipping []*ticket // see laterWaits
 	accepted uint64
+	echoes   echoes
 
 	retriesUntil, retriesForgottenAt time.Duration
 	// unclaimed is as the node last gave it, and has been so since unclaimedAt.
@@ -178,6 +180,8 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	case !d.hasRoom(t) || d.couldPass(t):
 		d.turnAway(now, t, d.busy(meshIsFull))
 	case d.refuseSubject(now, t, offer):
+	case !d.judgeEcho(now, t):
+		d.turnAway(now, t, d.busy("the post is recovering the same event from a stranded branch"))
 	default:
 		if t.skips {
 			d.skipping = append(d.skipping, t)
@@ -203,7 +207,9 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 			return
 		}
 		d.unqueue(t)
-		t.seq, t.Body = seq, nil
+		t.seq = seq
+		d.echoes.numbered(t, n, d.term.Term)
+		t.Body = nil
 		if d.history.Add(t.Publisher, t.Counter, n/packet.BlockSize); t.skips {
 			d.history.AddBroken(t.Publisher, t.Counter)
 		}

@@ -1,6 +1,7 @@
 // Package offers takes each publisher's updates in order and once, decides whose go next, and answers them.
 //
 //	order.go  an offer is checked for a repeat, and for its publisher's order
+//	echoes.go and for an event that another side of a split has published
 //	room.go   it waits for its publisher's turn
 //	desk.go   it is packed, and waits for its receipts
 package offers

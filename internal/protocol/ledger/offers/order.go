@@ -229,7 +229,7 @@ func (t *ticket) share(again *ticket) {
 // Recover queues an update of a stranded branch, unless the post has it already or cannot tell. Against busy
 // publishers, those so queued get that share of the pace.
 func (d *Desk) Recover(now time.Duration, record packet.Record, share float64) rescue.Fate {
-	record.Recovered, d.rescueShare = true, share
+	record.Recovered, record.Echo, d.rescueShare = true, false, share
 	if t := d.findWaiting(record); t != nil && t.Recovered {
 		return rescue.Taken
 	} else if t != nil {
@@ -244,7 +244,7 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, share float64) r
 		return rescue.Taken
 	case (s == repeat.Unreadable || s == repeat.Untraced) && !d.node.HolesAreFinal(now):
 		return rescue.InHole
-	case s == repeat.Unindexed || d.couldPass(t) || retrying && d.awaitsRetry(now):
+	case s == repeat.Unindexed || d.couldPass(t) || retrying && d.awaitsRetry(now) || !d.judgeEcho(now, t):
 		return rescue.Busy
 	}
 	d.enqueue(t, d.node.Holds())

@@ -202,7 +202,7 @@ func (t *turn) ruleOut(n uint64, p packet.Packet) (changed bool) {
 // deliver takes the urgent updates that end in packet n, which starts the first span.
 func (t *turn) deliver(n uint64, p packet.Packet) {
 	for seq, end := range p.Ends() {
-		if seq <= t.Seq || !end.Urgent {
+		if seq <= t.Seq || !end.Urgent || end.Echo {
 			continue
 		}
 		if t.isFull() {

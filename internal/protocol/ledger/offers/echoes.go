@@ -1,0 +1,92 @@
+package offers
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/repeat"
+)
+
+// echoLife is how long after the last recovered event a publisher's backlog is still compared with those.
+const echoLife = 10 * time.Minute
+
+// echoes has readers get an event once that both sides of a split have published. It is zero but around a rescue.
+// The second copy is logged whole, so that nothing else need know. See journal/echoes.md.
+type echoes struct {
+	events *repeat.Events
+	until  time.Duration
+	// waiting has tickets by subject. Some may have left the room.
+	waiting map[string][]waitingEvent
+}
+
+type waitingEvent struct {
+	*ticket
+	name []byte
+}
+
+// judgeEcho decides whether t, which is to join the waiting room, is an echo. It reports false if t must come again for that.
+func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
+	e := &d.echoes
+	if !t.Recovered && now >= e.until {
+		*e = echoes{}
+		return true
+	}
+	event, isEvent := t.Event()
+	if !isEvent {
+		return true
+	} else if t.Recovered && !d.readEvents(now, t) {
+		return false
+	}
+	var ahead []packet.Record
+	undecided, outranks := false, false
+	for _, other := range e.waiting[event.Subject] {
+		if other.queue == nil {
+			continue
+		}
+		if equal := bytes.Equal(other.name, event.Name); other.Recovered != t.Recovered {
+			undecided = undecided || equal && !other.Echo // it may never reach the log
+		} else if equal {
+			ahead = append(ahead, other.Record)
+		}
+		outranks = outranks || !t.Recovered && !other.Recovered && !other.Echo
+	}
+	if undecided && !outranks && (!t.Recovered || d.awaitsRetry(now)) {
+		return false
+	}
+	t.Echo = !outranks && e.events.Admit(now, t.Record, event, ahead)
+	e.wait(t)
+	return true
+}
+
+// readEvents reports whether all that a stranded event could repeat has been read.
+func (d *Desk) readEvents(now time.Duration, t *ticket) bool {
+	e := &d.echoes
+	if e.until = now + echoLife; e.events == nil {
+		e.events, e.waiting = d.history.Events(), map[string][]waitingEvent{}
+		for _, other := range d.queued() {
+			e.wait(other)
+		}
+	}
+	return e.events.ReadFor(now, t.Record)
+}
+
+func (e *echoes) wait(t *ticket) {
+	if event, isEvent := t.Event(); isEvent {
+		e.waiting[event.Subject] = append(e.waiting[event.Subject], waitingEvent{t, event.Name})
+	}
+}
+
+// numbered takes a ticket that has just left the room for packet n.
+func (e *echoes) numbered(t *ticket, n uint64, term packet.Term) {
+	if e.events == nil {
+		return
+	}
+	e.events.Add(t.Record, n, term, t.seq)
+	event, _ := t.Event()
+	hasLeft := func(other waitingEvent) bool { return other.queue == nil }
+	if e.waiting[event.Subject] = slices.DeleteFunc(e.waiting[event.Subject], hasLeft); len(e.waiting[event.Subject]) == 0 {
+		delete(e.waiting, event.Subject)
+	}
+}

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/packet"
+)
+
+// hearer publishes events at one post, as a bridge does. An event's first letter is its subject.
+type hearer struct {
+	*story
+	post int
+	sent uint64
+}
+
+func (h *hearer) hear(events string) {
+	h.t.Helper()
+	for event := range strings.FieldsSeq(events) {
+		var outcome *Outcome
+		h.sent++
+		h.nodes[h.post].ledger.Offer(h.now, Offer{
+			Publisher: PublisherID{'h', byte(h.post)}, Counter: h.sent, Body: fmt.Appendf(nil, "%s@%d", event, h.post), Urgent: event[0] == '!',
+			Label: packet.Label{Subject: event[:1], Trailer: 2}, Done: func(_ time.Duration, o Outcome) { outcome = &o },
+		})
+		h.nodes[h.post].step()
+		if h.await("an outcome", time.Minute, func() bool { return outcome != nil }); outcome.Verdict != Accepted {
+			h.t.Fatalf("%s: %+v", event, outcome)
+		}
+	}
+}
+
+// expectEvents reads a node's stream from its start, and then only the urgent part of that.
+func (s *story) expectEvents(id int, events string) {
+	s.t.Helper()
+	want := strings.Fields(events)
+	for _, onlyUrgent := range []bool{false, true} {
+		updates, err := s.nodes[id].ledger.readOn(&Progress{OnlyUrgent: onlyUrgent}, Cursor{}, 10_000, nil)
+		must(s.t, err)
+		var got []string
+		for _, u := range updates {
+			if event, _, found := strings.Cut(string(u.Body), "@"); found || onlyUrgent {
+				got = append(got, event)
+			}
+		}
+		if !slices.Equal(got, want) {
+			s.t.Errorf("node %d gives %q, not %q", id, got, want)
+		}
+		want = slices.DeleteFunc(want, func(event string) bool { return event[0] != '!' })
+	}
+}
+
+func TestAnEventThatBothSidesOfASplitHeardIsReadOnce(t *testing.T) {
+	long := strings.Repeat("long", testCapacity)
+	for name, c := range map[string]struct{ loser, winner, backlog, want string }{
+		"both hear all":                      {"a1 !1 a2 " + long, "a1 !1 a2 " + long, "", "a1 !1 a2 " + long},
+		"each misses some":                   {"a1 a2 b1", "a2 a3", "", "a2 a3 a1 b1"},
+		"a sender repeats itself":            {"a1 a1 a1 b1", "a1 b1 b1", "", "a1 b1 b1 a1 a1"},
+		"and does so after the heal":         {"a1", "a1", "a1", "a1 a1"},
+		"the winner's bridge is behind":      {"a1 a2 !1", "", "a1 a2 !1 a3", "a1 a2 !1 a3"},
+		"an older event would outrank it":    {"a1 a2", "a1", "a2", "a1 a2 a2"},
+		"one event begins with all of other": {"a12", "a1", "", "a1 a12"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := threeIslands(t)
+			loser, winner := &hearer{story: s}, &hearer{story: s, post: 3}
+			loser.hear(c.loser)
+			s.takeOver(3)
+			winner.hear(c.winner)
+			s.partition()
+			s.run(20 * time.Second)
+			s.expectEmptyShelves()
+			winner.hear(c.backlog)
+			first := strings.Fields(c.loser)[0]
+			s.nodes[3].ledger.Offer(s.now, Offer{Publisher: PublisherID{'h'}, Counter: 1, Body: []byte(first + "@0"), Done: func(_ time.Duration, o Outcome) {
+				if o.Verdict != Accepted || !o.Repeat {
+					t.Errorf("the loser's retry: %+v", o)
+				}
+			}})
+			s.run(time.Second)
+			s.expectEvents(1, c.want)
+		})
+	}
+}
+
+func TestAnEventThatThreeSidesHeardIsReadOnceAfterTwoRescues(t *testing.T) {
+	s := threeIslands(t)
+	s.takeOver(3)
+	s.takeOver(6)
+	for post, events := range []string{"a1 b1 c1", "a1 b1", "a1"} {
+		(&hearer{story: s, post: 3 * post}).hear(events)
+	}
+	s.meet(0, 1)
+	s.partition()
+	s.run(30 * time.Second)
+	s.expectEvents(1, "a1 b1 c1")
+}
+
+func TestAnEchoOfAThiefsCopyIsReadOnceHeIsRevoked(t *testing.T) {
+	s := threeIslands(t)
+	(&hearer{story: s}).hear("!1")
+	s.crash(0)
+	s.takeOver(3)
+	(&hearer{story: s, post: 3}).hear("!1")
+	s.meet(0, 1)
+	s.expectEvents(1, "!1")
+	s.crash(3)
+	s.takeOver(6)
+	s.revokeAt(6, 3)
+	s.partition()
+	s.run(30 * time.Second)
+	s.expectEvents(1, "!1")
+}
