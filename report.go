@@ -74,6 +74,8 @@ type Outbox struct {
 	Damaged []string `json:"damaged,omitempty"`
 	// WithoutSubject has the latest reports that were published without their subjects, since the node started.
 	WithoutSubject []ReportStatus `json:"without_subject,omitempty"`
+	// Withheld has, of each revoked post's term, the last report that the node is too late to send again. Only `republish` brings those back.
+	Withheld []Cursor `json:"withheld,omitempty"`
 }
 
 // Send returns once a report is synced on this node, which needs no link. The node then sees to it that the report is published, once.
@@ -107,6 +109,9 @@ func (n *Node) Outbox() (Outbox, error) {
 		entries, outbox.Damaged = n.core.Uplink().Waiting()
 		for _, e := range entries {
 			outbox.Waiting = append(outbox.Waiting, statusOfReport(e))
+		}
+		for _, at := range n.core.Uplink().Withheld() {
+			outbox.Withheld = append(outbox.Withheld, Cursor(at))
 		}
 		for _, e := range n.core.Uplink().WithoutSubject() {
 			outbox.WithoutSubject = append(outbox.WithoutSubject, statusOfReport(e))

@@ -438,6 +438,7 @@ components:
       properties:
         waiting: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
         damaged: {type: array, items: {type: string}, description: The files of reports that the disk has spoilt.}
+        withheld: {type: array, items: {type: string}, description: "Of each revoked post's term, the cursor of the last report that is too old to send again."}
         without_subject: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
     Published:
       description: Published lists some of one publisher's accepted updates, in order.

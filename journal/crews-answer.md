@@ -41,7 +41,7 @@ We had guessed that the way up is idle. It is not: the scheduler sends mixtures 
 
 - **A thief's post swallowed reports.** Their senders saw them accepted and deleted them, and the revocation then voided that term. Senders now remember their latest accepted reports, and send again those whose
   branch the stream leaves. At first that was in memory, and the checker excused a sender that restarted. Now the file stays, renamed with its place, which needs no sync, and the excuse has gone.
-  A newer position deletes the older one's file, or a node would read 2,560 of them at each start. [The bound remains](bugs/a-thief-withholds-older-reports.md).
+  A newer position deletes the older one's file, or a node would read 2,560 of them at each start. [The bound of 2 MiB went later](bugs/a-thief-withholds-older-reports.md).
 - **A report lost its subject in silence,** beyond its sender's share of the state. Holding it at the post would have blocked its lane for good. The sender now keeps the same account and refuses at once. Since it cannot know
   of a full state, it also reads its report in the stream, and warns.
 - **No report was replaced after a restart,** since the disk did not say which had left. Taking all for unsent calls a published report replaced, which a test shows. A sync before every departure would double a position's cost.

@@ -116,6 +116,9 @@ func newOutboxCommand() *cobra.Command {
 		for _, file := range outbox.Damaged {
 			notice(cmd, "the disk has spoilt a report, which cannot be sent: see %s in the node's log folder", file)
 		}
+		for _, last := range outbox.Withheld {
+			notice(cmd, "a revoked post accepted reports of this tablet, and those up to %v are too old to send again: ask the post to run `tidecast republish`", last)
+		}
 		for _, r := range outbox.WithoutSubject {
 			notice(cmd, "number %d, on %s: %s", r.Seq, r.Subject, r.Warning)
 		}

@@ -55,6 +55,12 @@ func (l *Ledger) SubjectOf(seq uint64) (subject string, known bool) {
 // HasLeft reports that a place is on a branch which the node's history has left.
 func (l *Ledger) HasLeft(at Cursor) bool { return l.term != nil && l.cursorAt(at.Seq) != at }
 
+// Withholds reports that a place is a revoked post's, whose update no ruling has let back into the stream.
+func (l *Ledger) Withholds(at Cursor) bool {
+	limit, suspect := l.facts.terms.Limit(at.Term)
+	return suspect && at.Seq > limit.Updates && l.HasLeft(at)
+}
+
 // Continues reports that the node's history is known to begin with the first so many updates of that epoch's.
 func (l *Ledger) Continues(epoch, updates uint64) bool {
 	for term := range l.term.Line {

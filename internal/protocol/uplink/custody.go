@@ -31,6 +31,7 @@ type custody struct {
 	run      uint32 // see premise
 	known    bool   // a post has taken that for the latest
 	recall   recall
+	archive  archive
 	subjects ownSubjects
 	lookout
 }
@@ -121,12 +122,16 @@ func (c *custody) remove(r *kept) {
 
 // load takes all of the disk's reports or none, so that they keep their order. Even a marked one may repeat, if the disk is an old copy.
 func (c *custody) load(now time.Duration) {
-	var found []*kept
-	if found, c.unread = c.readAll(); c.unread != nil {
+	found, older, err := c.readAll()
+	if c.unread = err; err != nil {
 		c.rereads, c.due = c.rereads+1, now+rereadGap
 		return
 	}
-	for _, r := range found {
+	c.recall.epoch = 0
+	for _, f := range slices.Backward(older) {
+		c.putAway(f)
+	}
+	for _, r := range slices.Backward(found) {
 		r.marked = strings.HasSuffix(r.file, unsentMark)
 		r.saved, r.left, r.mayRepeat, c.due = true, !r.marked, true, now
 		if at, accepted := c.placeOf(r.file); accepted {
@@ -138,47 +143,57 @@ func (c *custody) load(now time.Duration) {
 	}
 }
 
-func (c *custody) readAll() (found []*kept, _ error) {
+// readAll lists the newest first. Accepted reports that recall has no room for, or that cannot be read just now, are left for the archive.
+func (c *custody) readAll() (found []*kept, older []filed, _ error) {
 	names, err := c.FS.List()
+	room := recallPieces
 	c.damaged = nil
-	for _, file := range names {
+	for _, file := range slices.Backward(names) {
 		var number uint64
 		if _, err := fmt.Sscanf(file, fileName, &number); err != nil {
 			continue
 		}
 		c.files = max(c.files, number)
-		_, accepted := c.placeOf(file)
-		switch r, err := c.read(file); {
-		case accepted && errors.Is(err, errDamaged):
-			c.erase(file)
-		case accepted && err != nil: // it must not hold up those that wait
+		at, accepted := c.placeOf(file)
+		r, err := (*kept)(nil), errUnread
+		if !accepted || room > 0 && !strings.HasSuffix(file, goneMark) {
+			r, err = c.read(file)
+		}
+		switch {
+		case accepted && err != nil:
+			older = append(older, filed{file, number, at, sizeOf(c.FS, file)})
 		case errors.Is(err, errDamaged) || err != nil && c.rereads >= mostRereads:
 			c.damaged = append(c.damaged, file)
 		case err != nil:
-			return nil, err
+			return nil, nil, err
 		case r == nil:
 			c.erase(file)
 		default:
-			r.number, r.file, found = number, file, append(found, r)
+			if r.number, r.file, found = number, file, append(found, r); accepted {
+				room -= r.count
+			}
 		}
 	}
-	return found, err
+	return found, older, err
 }
 
-// read returns nil for the report of a neighbour that is revoked.
 func (c *custody) read(file string) (*kept, error) {
 	cover, content, err := readFile(c.FS, file)
 	if err != nil {
 		return nil, err
 	}
+	return c.restore(cover, content), nil
+}
+
+// restore returns nil for the report of a neighbour that is revoked.
+func (c *custody) restore(cover cover, content []byte) *kept {
 	if !cover.Ward {
-		return c.own(cover.ID, cover.Since, cover.Urgent, content), nil
+		return c.own(cover.ID, cover.Since, cover.Urgent, content)
 	}
-	var r *kept
 	if pieces := c.notary.splitPieces(content); pieces != nil {
-		r = ward(pieces)
+		return ward(pieces)
 	}
-	return r, nil
+	return nil
 }
 
 // save adds a report, in place of old unless that is nil. The old file goes before the new report can leave,

@@ -38,6 +38,10 @@ func (r *kept) startAgain() { r.flight = flight{mayRepeat: r.left || r.mayRepeat
 func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
 	if c.due = control.Never; c.unread != nil {
 		c.load(now)
+		c.recallStranded(now)
+	}
+	if c.archive.reading > 0 {
+		return
 	}
 	c.dropRevoked()
 	for _, q := range c.queues {

@@ -76,7 +76,7 @@ func (c *custody) premiseOf(r *kept, after ID) premise {
 	if c.run == 0 {
 		_ = binary.Read(c.Random, binary.BigEndian, &c.run) // the node's source never fails
 	}
-	return premise{after, c.recall.epoch, c.recall.furthest[r.lane], c.run}
+	return premise{after, c.recall.epoch, max(c.recall.furthest[r.lane], c.recall.archived), c.run}
 }
 
 // renumber sends the lane again. The post took none of it under the old number, so that makes none a repeat.

@@ -10,7 +10,7 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
-// recallPieces is how much of its accepted reports a node remembers.
+// recallPieces is how much of its accepted reports a node has in memory. Older ones go to the archive.
 const recallPieces = 2 * mostPieces
 
 // recall has the latest accepted reports, whose files stay too. They are sent again if the stream leaves their branch,
@@ -19,8 +19,9 @@ type recall struct {
 	reports []*kept
 	pieces  int
 	epoch   uint64 // in which they were last looked at
-	// furthest is the highest number that each lane has in that history.
+	// furthest is the highest number that each lane has in that history, and archived the highest in the archive, whose lanes are not known.
 	furthest map[lane]uint64
+	archived uint64
 }
 
 // keepAccepted need not sync: a report whose file has its old name asks the post. Of a tablet's positions only the last keeps its file.
@@ -60,12 +61,16 @@ func (c *custody) remember(r *kept) {
 	m.furthest[r.lane] = max(m.furthest[r.lane], r.Cursor.Seq)
 	m.reports, m.pieces = append(m.reports, r), m.pieces+r.count
 	for ; m.pieces > recallPieces; m.reports = m.reports[1:] {
-		c.dropFile(m.reports[0])
+		if old := m.reports[0]; old.file != "" {
+			c.putAway(filed{old.file, old.number, old.Cursor, int64(2 * (len(old.data) + len(joinPieces(old.pieces))))})
+		}
 		m.pieces, m.reports[0] = m.pieces-m.reports[0].count, nil
 	}
 }
 
-func (c *custody) mayRecall() bool { return c.recall.pieces > 0 && c.recall.epoch != c.Stream.Epoch() }
+func (c *custody) mayRecall() bool {
+	return c.recall.pieces+len(c.archive.files) > 0 && c.recall.epoch != c.Stream.Epoch()
+}
 
 func (c *custody) recallStranded(now time.Duration) {
 	m := &c.recall
@@ -74,6 +79,7 @@ func (c *custody) recallStranded(now time.Duration) {
 	}
 	accepted := m.reports
 	*m = recall{epoch: c.Stream.Epoch()}
+	c.recallArchived()
 	for _, r := range accepted {
 		if !c.Stream.HasLeft(r.Cursor) {
 			c.remember(r)

@@ -18,13 +18,15 @@ const (
 	// unsentMark ends the name of a report that a newer one may replace. It is taken off before any of that leaves.
 	unsentMark = ".unsent"
 	// placeMark ends the name of one that is accepted, with its term and number.
-	placeMark   = ".at-%d-%x-%d"
+	placeMark = ".at-%d-%x-%d"
+	// goneMark follows that, once the file has been emptied to save room.
+	goneMark    = ".gone"
 	draftName   = "draft-report"
 	spoolFormat = 1
 	longestFile = 4 << 20
 )
 
-var errDamaged = errors.New("damaged on disk")
+var errDamaged, errUnread = errors.New("damaged on disk"), errors.New("not read")
 
 type cover struct {
 	Format       uint8
@@ -81,6 +83,15 @@ func readFile(folder vfs.FS, name string) (c cover, content []byte, err error) {
 		}
 	}
 	return c, nil, failure
+}
+
+// sizeOf is 0 if the disk will not say.
+func sizeOf(folder vfs.FS, name string) (size int64) {
+	if file, err := vfs.OpenToRead(folder, name); err == nil {
+		size, _ = file.Size()
+		_ = file.Close() // it was only read
+	}
+	return size
 }
 
 func joinPieces(pieces []*piece) (content []byte) {

@@ -51,6 +51,7 @@ type Stream interface {
 	SubjectOf(seq uint64) (subject string, known bool)
 	HasLeft(at ledger.Cursor) bool
 	Continues(epoch, updates uint64) bool
+	Withholds(at ledger.Cursor) bool
 	HasRead(from uint64) bool
 	Shuns(member *site.Member) bool
 	PostKeys() (ed25519.PublicKey, ed25519.PrivateKey)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,6 +51,7 @@ func (r *rig) HasRead(uint64) bool                                    { return t
 func (r *rig) SubjectOf(uint64) (string, bool)                        { return "", true }
 func (r *rig) HasLeft(ledger.Cursor) bool                             { return true }
 func (r *rig) Continues(epoch, updates uint64) bool                   { return epoch == r.Epoch() || updates == 0 }
+func (r *rig) Withholds(ledger.Cursor) bool                           { return true }
 func (r *rig) Epoch() uint64                                          { return 1 }
 func (r *rig) Waiting(control.Port) int                               { return 0 }
 func (r *rig) Shuns(m *site.Member) bool                              { return m.Name == r.revoked }
@@ -142,14 +144,18 @@ func TestThePostsAnswerSaysThatASubjectWasLost(t *testing.T) {
 	}
 }
 
-// acceptOnABranch returns what waits when the node has then restarted, and heard that the stream has left that branch.
-func (r *rig) acceptOnABranch(t *testing.T, reports ...Report) []Entry {
+func (r *rig) acceptAll(t *testing.T, reports []Report) {
 	for i, report := range reports {
 		if err := r.send(report); err != nil {
 			t.Fatal(err)
 		}
 		r.custody.accept(0, r.custody.queues[0].reports[0], ledger.Cursor{Seq: uint64(i + 1)}, false)
 	}
+}
+
+// acceptOnABranch returns what waits when the node has then restarted, and heard that the stream has left that branch.
+func (r *rig) acceptOnABranch(t *testing.T, reports ...Report) []Entry {
+	r.acceptAll(t, reports)
 	restarted := New(0, r.config)
 	if waiting, _ := restarted.Waiting(); len(waiting) > 0 {
 		t.Errorf("%v wait, though they are accepted", waiting)
@@ -171,12 +177,29 @@ func TestAcceptedReportsOutlastARestartButForOldPositions(t *testing.T) {
 
 func TestEveryReportThatAThiefAcceptedIsSentAgain(t *testing.T) {
 	photo := Report{Body: make([]byte, packet.MaxUpdate)}
-	switch got := newRig(t, 2).acceptOnABranch(t, photo, photo, photo); len(got) {
-	case 3:
-	case 2:
-		t.Skip("open: see journal/bugs/a-thief-withholds-older-reports.md")
-	default:
+	if got := newRig(t, 2).acceptOnABranch(t, Report{Body: []byte("first")}, photo, photo, photo, photo); len(got) != 5 || got[0].Bytes != len("first") {
 		t.Errorf("%+v", got)
+	}
+	if got := newRig(t, 2).acceptOnABranch(t, make([]Report, 2*recallPieces)...); len(got) != 2*recallPieces {
+		t.Errorf("%d of %d are sent again", len(got), 2*recallPieces)
+	}
+}
+
+type smallDisk struct{ vfs.FS }
+
+func (smallDisk) Space() (free, size int64) { return 50 << 20, 100 << 20 }
+
+func TestASenderTellsOfWithheldReportsThatItHadNoRoomToKeep(t *testing.T) {
+	r := newRig(t, 2)
+	r.config.FS = smallDisk{r.config.FS}
+	r.acceptAll(t, slices.Repeat([]Report{{Body: make([]byte, packet.MaxUpdate)}}, 7))
+	restarted := New(0, r.config)
+	for _, u := range []*Uplink{r.Uplink, restarted} {
+		u.Wake(0)
+		files, _ := r.config.FS.List()
+		if waiting, _ := u.Waiting(); len(waiting) != 4 || len(u.Withheld()) != 1 || u.Withheld()[0].Seq != 3 || len(files) != 5 {
+			t.Errorf("%d wait, %v are withheld, and it keeps %q", len(waiting), u.Withheld(), files)
+		}
 	}
 }
 
