@@ -20,6 +20,7 @@ func (j *judge) durable(lost []*update) (found breaches) {
 			found.add("update %d was acknowledged at %v, before the post's disk had synced it", u.ID, u.ack.At)
 		}
 	}
+	j.checkReportCopies(&found)
 	for _, u := range lost {
 		found.add("update %d was accepted as number %d at %v and reached nobody, though a copy should survive", u.ID, u.ack.Seq, u.ack.At)
 	}
@@ -29,6 +30,14 @@ func (j *judge) durable(lost []*update) (found breaches) {
 // pastSyncs reports that three disks have the update, and that it awaits no acknowledgement.
 func (u *update) pastSyncs(at time.Duration) bool {
 	return u.third != never && (u.ack == nil || u.ack.At < at)
+}
+
+func (u *update) noteSync(node int, at time.Duration) {
+	if i := slices.IndexFunc(u.copies, func(c diskCopy) bool { return c.node == node }); i >= 0 {
+		u.copies[i].last = at
+	} else if u.copies = append(u.copies, diskCopy{node, at, at}); len(u.copies) == 3 {
+		u.third = at
+	}
 }
 
 // readSyncs finds the disks behind each update.
@@ -45,11 +54,7 @@ func (j *judge) readSyncs() {
 			if u.pastSyncs(sync.At) {
 				continue
 			}
-			if i := slices.IndexFunc(u.copies, func(c diskCopy) bool { return c.node == sync.Node }); i >= 0 {
-				u.copies[i].last = sync.At
-			} else if u.copies = append(u.copies, diskCopy{sync.Node, sync.At, sync.At}); len(u.copies) == 3 {
-				u.third = sync.At
-			}
+			u.noteSync(sync.Node, sync.At)
 		}
 	}
 }

@@ -37,16 +37,21 @@ func (j *judge) readReports() {
 		node int
 		id   uint64
 	}
-	s, byKey := &j.stream, map[key]*report{}
+	s, byKey, byHash := &j.stream, map[key]*report{}, map[uint64][]*report{}
 	for _, row := range j.run.Reports {
 		if row.Step == record.ReportSent {
 			u := record.Update{ID: firstReportID + uint64(len(s.reports)), Offered: row.At, Bytes: row.Bytes, Hash: row.Hash, Urgent: row.Urgent}
-			r := &report{update: update{Update: u, index: s.count(), delivered: never}, sent: row, queued: never}
+			r := &report{update: update{Update: u, index: s.count(), delivered: never, third: never}, sent: row, queued: never}
 			s.reports, byKey[key{row.Node, row.ID}] = append(s.reports, r), r
+			byHash[row.Hash] = append(byHash[row.Hash], r)
 		}
 	}
 	for _, row := range j.run.Reports {
 		switch r := byKey[key{row.Node, row.ID}]; {
+		case row.Step == record.ReportSynced:
+			for _, r := range byHash[row.Hash] {
+				r.noteSync(row.Node, row.At)
+			}
 		case r == nil:
 			j.problem("reports.csv has an answer to report %d of node %d, which was never sent", row.ID, row.Node)
 		case row.Step == record.ReportQueued:
@@ -95,6 +100,22 @@ func (j *judge) reports() (found breaches) {
 		j.checkReportOrder(l, &found)
 	}
 	return found
+}
+
+// checkReportCopies is `durable` for reports, which count as acknowledged once their sender or any reader is told.
+// Only with one post is it known whose disk must be among the three.
+func (j *judge) checkReportCopies(found *breaches) {
+	for _, r := range j.stream.reports {
+		at := min(cmp.Or(r.told, never), r.delivered)
+		byPost := func(c diskCopy) bool { return c.node == 0 && c.first <= at }
+		switch {
+		case at == never || !j.run.Boxes[0].SeesDisks:
+		case at < r.third:
+			found.add("%v's report %d was accepted at %v, before three disks had synced it", oneNode(r.sent.Node), r.sent.ID, at)
+		case !slices.ContainsFunc(r.copies, byPost) && len(j.scenario.Posts()) == 1 && !j.stolenBy(at):
+			found.add("%v's report %d was accepted at %v, before the post's disk had synced it", oneNode(r.sent.Node), r.sent.ID, at)
+		}
+	}
 }
 
 type crewLane struct {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 		stream         []uint64
 		subject        string
 		replaced       bool
+		lateDisks      []int
 		broken, phrase string
 	}{
 		"right":            {stream: []uint64{1, 2}},
@@ -21,6 +23,8 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 		"lost, on subject": {stream: []uint64{2}, subject: "at", broken: "reports", phrase: "the stream lacks it"},
 		"falsely replaced": {stream: []uint64{2}, replaced: true, broken: "reports", phrase: "nothing could replace it"},
 		"swapped":          {stream: []uint64{2, 1}, broken: "reports", phrase: "after its report 2"},
+		"on two disks":     {stream: []uint64{1, 2}, lateDisks: []int{2, 3}, broken: "durable", phrase: "before three disks"},
+		"not at the post":  {stream: []uint64{1, 2}, lateDisks: []int{0}, broken: "durable", phrase: "before the post's disk"},
 		"twice":            {stream: []uint64{1, 2, 2}, broken: "prefix reports", phrase: "in the stream twice"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -37,6 +41,13 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 			for id := uint64(1); id <= 2; id++ {
 				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: id, Step: record.ReportSent, Hash: id, Subject: c.subject},
 					record.Report{At: time.Second, Node: 4, ID: id, Step: record.ReportQueued})
+				for disk := range 4 {
+					synced := record.Report{At: 2 * time.Second, Node: disk, Step: record.ReportSynced, Hash: id}
+					if slices.Contains(c.lateDisks, disk) {
+						synced.At = st.scenario.Duration + time.Second
+					}
+					run.Reports = append(run.Reports, synced, synced)
+				}
 			}
 			if c.replaced {
 				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: 1, Step: record.ReportReplaced})

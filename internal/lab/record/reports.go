@@ -15,6 +15,8 @@ const (
 	ReportRefused  ReportStep = "refused"
 	ReportAccepted ReportStep = "accepted"
 	ReportReplaced ReportStep = "replaced"
+	// ReportSynced says that the log on Node's disk has a report with that Hash. It has no ID.
+	ReportSynced ReportStep = "synced"
 )
 
 // Report is a step in the life of a crew's report. ID counts those of a node.

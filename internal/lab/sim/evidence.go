@@ -24,11 +24,13 @@ type evidence struct {
 	usual, urgent openUpdates
 	places        []place
 	from          uint64 // the least of the places' packets
+	reports       reportCopies
 }
 
 func (e *evidence) collect(h *host) {
 	e.places = append(e.places, h.witness.found...)
 	h.witness.found = h.witness.found[:0]
+	e.reports.collect(h)
 }
 
 func (e *evidence) settle(p *publisher) {
@@ -56,12 +58,13 @@ type witness struct {
 	furthest uint64
 	seen     map[uint64][]byte
 
-	firstRun, lastRun uint64  // consecutive updates that are found and not yet recorded
-	found             []place // at a post, for Sim.share
+	firstRun, lastRun uint64       // consecutive updates that are found and not yet recorded
+	found             []place      // at a post, for Sim.share
+	reports           []reportFind // for that too
 }
 
 // forget starts afresh, on what may be another disk.
-func (w *witness) forget() { *w = witness{found: w.found} }
+func (w *witness) forget() { *w = witness{found: w.found, reports: w.reports} }
 
 // numbers reports whether new updates may turn up anywhere in the host's log. A former post is a tablet,
 // whose log may have long gaps.
@@ -73,9 +76,12 @@ func (h *host) numbers() bool {
 func (w *witness) inspect(h *host) {
 	e := &h.sim.evidence
 	from := e.from
+	if h.sim.hasReports() {
+		from = 0
+	}
 	if h.numbers() {
 		from = 0
-	} else if len(e.places) == 0 {
+	} else if len(e.places) == 0 && !h.sim.hasReports() {
 		return
 	} else if h.node != nil {
 		from = max(from, h.node.Ledger().Floor()) // a tablet bears witness beyond a gap
@@ -152,6 +158,9 @@ func (w *witness) synced(n uint64) []byte {
 // examine notes the open updates that end in packet n.
 func (w *witness) examine(h *host, n uint64, p packet.Packet) {
 	for _, update := range p.Ends() {
+		if h.sim.hasReports() {
+			w.examineReport(h, n, p, update)
+		}
 		update.Counter = h.openUpdates(update.Publisher).find(update.Counter, func() ([]byte, bool) {
 			whole, _, ok := w.bodies.Update(w.synced, n, p, update)
 			_, body, err := whole.CutLabel()

@@ -87,7 +87,7 @@ func (r *reporter) noteEnds(h *host) {
 		r.uplink, r.ended = h.node.Uplink(), 0
 	}
 	latest, count := r.uplink.Ended()
-	for _, e := range latest[len(latest)-int(count-r.ended):] {
+	for _, e := range latest[max(len(latest)-int(count-r.ended), 0):] {
 		if id := r.ids[e.ID]; id != 0 {
 			delete(r.ids, e.ID)
 			h.sim.recorder.Report(record.Report{At: h.now, Node: h.number, ID: id, Step: record.ReportStep(e.Fate), Term: record.Term(e.Cursor.Term), Seq: e.Cursor.Seq})

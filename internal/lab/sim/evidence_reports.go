@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"slices"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/lab/record"
+)
+
+// No publisher says when a crew's report awaits acceptance. So where crews send any, every log is searched throughout,
+// and a report is looked for until three disks have had it, a post's among them.
+
+// reportCopies has the disks on which each report has been found, by its publisher.
+type reportCopies map[packet.Publisher]foundOn
+
+type foundOn struct {
+	disks []int
+	post  bool
+}
+
+type reportFind struct {
+	publisher packet.Publisher
+	atPost    bool
+}
+
+func (c *reportCopies) collect(h *host) {
+	for _, find := range h.witness.reports {
+		if *c == nil {
+			*c = reportCopies{}
+		}
+		on := (*c)[find.publisher]
+		if on.post = on.post || find.atPost; !slices.Contains(on.disks, h.number) {
+			on.disks = append(on.disks, h.number)
+		}
+		(*c)[find.publisher] = on
+	}
+	h.witness.reports = h.witness.reports[:0]
+}
+
+// examineReport records an update that ends in packet n, if it is such a report.
+func (w *witness) examineReport(h *host, n uint64, p packet.Packet, end packet.Piece) {
+	if on := h.sim.evidence.reports[end.Publisher]; end.Counter != 1 || on.post && len(on.disks) >= 3 {
+		return
+	}
+	whole, _, ok := w.bodies.Update(w.synced, n, p, end)
+	if label, body, err := whole.CutLabel(); ok && err == nil && label.Sender != "" {
+		h.sim.recorder.Report(record.Report{At: h.now, Node: h.number, Step: record.ReportSynced, Hash: record.Hash(body)})
+		w.reports = append(w.reports, reportFind{end.Publisher, h.numbers()})
+		h.markChanged()
+	}
+}
+
+func (s *Sim) hasReports() bool { return len(s.scenario.Reports) > 0 }
