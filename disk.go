@@ -56,6 +56,7 @@ func (n *Node) runJobs() bool {
 // is synced already, and it fetches the rest again.
 func (n *Node) closeLedger(log *ledger.Ledger) error {
 	n.mu.Lock()
+	log.SettleTold()
 	log.CheckFiles(n.now())
 	log.Flush(n.now(), func(time.Duration, error) {})
 	n.mu.Unlock()

@@ -8,18 +8,18 @@ import (
 )
 
 // ResumeReader is NewReader for a program that kept only the number of its last update. Unlike a Cursor with only
-// Seq set, it gets a *BranchError where a stranded branch has used that number too. So that the node still knows
-// that after a crash, it saves each number before this reader gets it.
+// Seq set, it gets a *BranchError where a stranded branch has used that number too.
 func (n *Node) ResumeReader(number uint64) *Reader {
-	return &Reader{node: n, after: Cursor{Seq: number}, number: number, resumed: true}
+	return &Reader{node: n, after: Cursor{Seq: number}, number: number}
 }
 
-// readSaved is read for a resumed reader. What it has to give up waiting for is kept for its next call.
-func (r *Reader) readSaved(ctx context.Context, limit int, none func(outruns bool)) (updates []Update, err error) {
+// read calls none, on the loop, if it has nothing to return. It returns only numbers that the node will know of
+// after a crash. What it has to give up waiting for is kept for its next call.
+func (r *Reader) read(ctx context.Context, limit int, none func(outruns bool)) (updates []Update, err error) {
 	if r.unsaved == nil {
 		before := r.after
-		if updates, err = r.readNext(ctx, limit, none); len(updates) == 0 {
-			return nil, err
+		if updates, err = r.readNext(ctx, limit, none); len(updates) == 0 || r.mayTell {
+			return updates, err
 		}
 		r.after, r.unsaved = before, updates
 	}

@@ -137,6 +137,9 @@ func (w *watcher) next(ctx context.Context) (news ledger.TableNews, _ error) {
 		}
 		return news.Paused, nil
 	})
+	if err == nil && news.Exact {
+		err = n.awaitTold(ctx, Cursor(news.Cursor))
+	}
 	return news, err
 }
 

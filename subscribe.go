@@ -80,12 +80,13 @@ type Reader struct {
 	node   *Node
 	after  Cursor
 	latest ledger.Latest
+	placed bool // by the node
 	prefix string
 
-	// These are for ResumeReader.
-	resumed bool
-	number  uint64
-	unsaved []Update
+	number  uint64   // see ResumeReader
+	unsaved []Update // see read
+	// mayTell says that the last updates which it found need not wait for the disk.
+	mayTell bool
 
 	progress ledger.Progress
 	// idle says that its last turn found nothing to read.
@@ -116,6 +117,9 @@ func (r *Reader) Cursor() Cursor { return r.after }
 // go on from it if you are stopped before the first update. Its errors are ctx's, ErrClosed and *HoleError.
 func (r *Reader) Place(ctx context.Context) (Cursor, error) {
 	_, err := r.await(ctx, 0, func() bool { return r.after != Latest })
+	if err == nil && r.placed {
+		err = r.node.awaitTold(ctx, r.after)
+	}
 	return r.after, err
 }
 
@@ -179,7 +183,7 @@ func (r *Reader) look(now time.Duration, limit int) ([]ledger.Update, error) {
 		if !placed {
 			return nil, err
 		}
-		r.after = Cursor(place)
+		r.after, r.placed = Cursor(place), true
 	}
 	r.progress.TurnIsOver = r.turnIsOver
 	found, err := log.ReadPastNumber(&r.progress, r.number, ledger.Cursor(r.after), limit)
@@ -187,14 +191,6 @@ func (r *Reader) look(now time.Duration, limit int) ([]ledger.Update, error) {
 		err = log.AwaitTerm(now, ledger.Cursor(r.after), touch)
 	}
 	return found, err
-}
-
-// read calls none, on the loop, if it has nothing to return.
-func (r *Reader) read(ctx context.Context, limit int, none func(outruns bool)) ([]Update, error) {
-	if r.resumed {
-		return r.readSaved(ctx, limit, none)
-	}
-	return r.readNext(ctx, limit, none)
 }
 
 func (r *Reader) readNext(ctx context.Context, limit int, none func(outruns bool)) ([]Update, error) {
@@ -220,6 +216,9 @@ func (r *Reader) readNext(ctx context.Context, limit int, none func(outruns bool
 			}
 			r.after = Cursor(found[len(found)-1].Cursor)
 			found = slices.DeleteFunc(found, func(u ledger.Update) bool { return !strings.HasPrefix(u.Label.Subject, r.prefix) })
+			if len(found) > 0 {
+				r.mayTell, _ = log.MayTell(now, ledger.Cursor(r.after), n.toldSaved.fire)
+			}
 			paused = true // if that has left none
 			return true, nil
 		})

@@ -21,4 +21,4 @@ In another run the tablet dies before it delivers those updates, and the reader 
 
 **Cost.** Such a reader waits for one sync, and up to 0.1 s more while the stream is busy. Its node syncs up to ten more times a second. Other readers do not wait.
 
-**What is left** is [a bug of its own](reader-that-began-with-no-number-misses-a-notice.md).
+**Since then.** [Every reader has its numbers saved](reader-that-began-with-no-number-misses-a-notice.md), ahead of the stream while that flows.

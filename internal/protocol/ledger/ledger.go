@@ -96,6 +96,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	if err != nil {
 		return nil, err
 	}
+	l.recallTold()
 	l.digests = digests.Open(l.folder, l.disk, func() uint64 { return l.log.SegmentPackets() })
 	if l.log, err = l.openLog(now, config.FS); err != nil {
 		return nil, err
@@ -143,7 +144,7 @@ func (l *Ledger) Deadline() time.Duration {
 	if l.post != nil {
 		due = min(due, l.post.reviewAt)
 	}
-	return min(due, l.takeover.Deadline(), l.election.Deadline(), l.shelf.Deadline())
+	return min(due, l.takeover.Deadline(), l.election.Deadline(), l.shelf.Deadline(), l.paceDeadline())
 }
 
 // Wake does what is due.
@@ -161,6 +162,9 @@ func (l *Ledger) Wake(now time.Duration) {
 	l.wakeHistory(now)
 	if l.choresAt <= now {
 		l.chores(now)
+	}
+	if l.paceDeadline() <= now {
+		l.keepPace(now)
 	}
 	if l.filesAt <= now {
 		l.CheckFiles(now)

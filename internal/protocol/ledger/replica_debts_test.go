@@ -27,14 +27,16 @@ func (m *mesh) expectOwed(packets uint64, ids ...int) {
 }
 
 // strandWest has the east hear of the west's branch, and get none of it.
-func strandWest(t *testing.T) (m *mesh, west *publisher, packets uint64) {
+func strandWest(t *testing.T, unsent ...message.Kind) (m *mesh, west *publisher, packets uint64) {
 	m, west = campsWithSpare(t)
 	m.partition(3, 4, 5)
 	west.publish(300)
 	m.promote(5)
 	m.awaitState(5, StateAccepting)
 	packets = m.status(0).Marked - m.nodes[5].ledger.term.First
-	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	m.unheard = func(_ int, kind message.Kind) bool {
+		return kind == message.KindParcel || slices.Contains(unsent, kind)
+	}
 	m.partition()
 	m.run(5 * time.Second)
 	return m, west, packets
@@ -195,7 +197,7 @@ func TestAClaimThatAMarkCoversOutlastsARevocation(t *testing.T) {
 }
 
 func TestAClaimOnABranchThatAnEarlierReleaseShelvedOutlastsARevocation(t *testing.T) {
-	m, _, packets := strandWest(t)
+	m, _, packets := strandWest(t, message.KindRepayment) // no post of that release says where its marks ended
 	m.partition(3, 4, 5)
 	m.offer(5, 'e', 1, []byte("after the fork"))
 	for _, n := range m.nodes[3:] {

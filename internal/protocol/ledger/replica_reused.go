@@ -26,7 +26,9 @@ type reused struct {
 
 // noteReused follows a change of term.
 func (l *replica) noteReused() {
-	l.noteReusedUpTo(l.history.delivered.Term, l.history.delivered.Seq)
+	defer l.SettleTold()
+	last := l.toldSoFar()
+	l.noteReusedUpTo(last.Term, last.Seq)
 	// A node that has lost its facts may enter an earlier term on its way back to that one.
 	if told := l.state.Told; l.facts.terms.Find(told.Term) != nil {
 		l.noteReusedUpTo(told.Term, told.Seq)
@@ -38,11 +40,16 @@ func (l *replica) noteReusedUpTo(branch TermID, last uint64) {
 	if last <= shared || slices.ContainsFunc(s.Reused, func(r reused) bool { return r.Branch == branch && last <= r.Through }) {
 		return
 	}
-	if s.Reused = append(s.Reused, reused{Branch: branch, Shared: shared, Through: last}); len(s.Reused) > mostReused {
+	l.addReused(reused{Branch: branch, Shared: shared, Through: last})
+	l.saveState(nil)
+}
+
+func (l *replica) addReused(r reused) {
+	s := &l.state
+	if s.Reused = append(s.Reused, r); len(s.Reused) > mostReused {
 		a, b := s.Reused[0], s.Reused[1]
 		s.Reused = slices.Replace(s.Reused, 0, 2, reused{a.Branch, min(l.sharedWith(a), l.sharedWith(b)), max(a.Through, b.Through), true})
 	}
-	l.saveState(nil)
 }
 
 // sharedWith is the last update that the stream now shares with a branch.
@@ -72,7 +79,7 @@ func (l *Ledger) noteLastMarked(now time.Duration) {
 		}
 		last = p.Through()
 	}
-	if l.post.press.Head.Updates > last {
+	if l.post.press.Head.Updates > l.term.Before {
 		l.lastMarked = debts.End{Term: l.term.Term, Updates: last}
 		l.choresBy(now)
 	}
@@ -124,6 +131,17 @@ func (l *replica) ReadPastNumber(progress *Progress, number uint64, after Cursor
 		for _, r := range l.state.Reused {
 			if number <= r.Through {
 				resume = min(resume, l.sharedWith(r))
+			}
+		}
+		for _, t := range l.state.CutShort {
+			switch branch := l.facts.terms.Find(t.Term); {
+			case number > t.ceiling() || l.neverMarked(t.Term, number):
+			case branch == nil && t.Term.After(l.term.ID()): // the node may be on its way back to that term
+			case branch == nil && !l.Informed():
+				progress.Paused, progress.CaughtUp = false, false
+				return nil, nil
+			default:
+				resume = min(resume, lineage.Share(branch, l.term).Updates)
 			}
 		}
 		for branch, shared := range l.branchesUsing(number) {

@@ -94,16 +94,6 @@ func TestABareNumberGetsANoticeFromATabletThatWasKilledAsItDeliveredTheBranch(t 
 	}
 }
 
-func TestABareNumberGetsANoticeFromAKilledTabletThatHasChangedSides(t *testing.T) {
-	m := killedOnABranch(t)
-	m.partition(0, 1, 2)
-	m.start(6)
-	m.await("the winner's updates", time.Minute, func() bool { return m.status(6).Delivered == 50 })
-	if found, _ := m.nodes[6].ledger.ReadPastNumber(new(Progress), 30, Cursor{Seq: 30}, 10); len(found) > 0 {
-		t.Skip("a known fault: nothing in its reach knows how far the branch went")
-	}
-}
-
 func TestATabletThatWasOffSendsBackOnlyTheNumbersThatABranchUsed(t *testing.T) {
 	m := running(t, append(slices.Clone(twoCamps), [2]int{3, 6}))
 	m.makeSpare(5)

@@ -28,6 +28,8 @@ type state struct {
 	Mark    []byte   `json:",omitempty"`
 	Reused  []reused `json:",omitempty"`
 	Told    told     `json:",omitzero"`
+	// CutShort is Told as it stood at crashes, the highest of each term.
+	CutShort []told `json:",omitempty"`
 	// Aligned, unless it is zero, is a term whose history has every packet in the log's files, readable or not.
 	Aligned TermID `json:",omitzero"`
 	debts.Account
