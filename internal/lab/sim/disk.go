@@ -24,6 +24,8 @@ type disk struct {
 
 	destroyed, shed holdings
 	struck          map[copyOf]strike
+	// delivered is what the node's reader has had, which the checker takes to have reached the disk.
+	delivered holdings
 	// The node's last pause, in which a proof may have grown old.
 	pausedAt, resumedAt time.Duration
 

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -39,7 +41,11 @@ func (d watchedDisk) Remove(name string) error {
 	h := d.host
 	packets := h.suppliable(first)
 	var err error
-	if h.removedBy(func() { err = d.Sim.Remove(name) }, h.disk.shed, first); err != nil {
+	written := h.removedBy(func() { err = d.Sim.Remove(name) }, h.disk.shed, first)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		h.noteShedFromMemory(first, written)
+	}
+	if err != nil {
 		return err
 	}
 	holders := map[uint64]int{}

@@ -83,6 +83,7 @@ func (h *host) readFor(r *reader) bool {
 			recovery := record.Recovery{Recovered: u.Recovered, OriginTerm: record.Term(u.Origin.Term), OriginSeq: u.Origin.Seq}
 			r.record.Got(h.now, record.Term(u.Cursor.Term), u.Cursor.Seq, record.Hash(u.Body), recovery)
 			r.cursor = u.Cursor
+			h.noteDelivered(r)
 			h.noteStamp(u)
 			h.checkSender(u)
 		}

@@ -63,6 +63,40 @@ func (h *host) removedBy(change func(), account holdings, firsts ...uint64) map[
 	return gone
 }
 
+// noteDelivered follows each update that a reader gets.
+func (h *host) noteDelivered(r *reader) {
+	if r == &h.reader && h.sim.options.Storage.SegmentPackets > 0 {
+		h.disk.delivered.add(r.cursor.Term, store.Span{From: r.cursor.Seq, To: r.cursor.Seq + 1})
+	}
+}
+
+// noteShedFromMemory accounts for the part of a segment that a node has delivered, and sheds before it has written it.
+// Only what another disk has synced counts, so the node still answers for a last copy.
+func (h *host) noteShedFromMemory(first uint64, written map[copyOf]store.Span) {
+	size := h.sim.options.Storage.SegmentPackets
+	if uint64(len(written)) >= size {
+		return
+	}
+	unwritten := map[copyOf]store.Span{}
+	for _, other := range h.sim.hosts {
+		if other == h {
+			continue
+		}
+		log := other.logIn(other.disk.files.Synced())
+		for n := first; n < first+size; n++ {
+			if p, err := packet.Parse(log.Read(n, nil)); err == nil {
+				unwritten[copyOf{p.Term, n}] = store.Span{From: p.Before + 1, To: p.Through() + 2} // the next may begin in it
+			}
+		}
+	}
+	h.dropCopies(unwritten, first)
+	for c, updates := range unwritten {
+		for _, delivered := range h.disk.delivered[c.term].Clip(updates) {
+			h.disk.shed.add(c.term, delivered)
+		}
+	}
+}
+
 // dropCopies leaves in a list only what this node lacks.
 func (h *host) dropCopies(list map[copyOf]store.Span, firsts ...uint64) {
 	for c := range h.copies(firsts...) {

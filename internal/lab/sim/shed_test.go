@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"testing"
 
 	"tidecast/internal/protocol/store"
@@ -40,4 +43,39 @@ func TestAnUpdateThatIsGoneWithNoFaultOfItsOwnIsNotExcused(t *testing.T) {
 	expect("it shed what a fault then took, and no node warned", damaged+"shed 501-550; ")
 	run.warned = true
 	expect("a node warned", damaged+"shed 501-600; ")
+}
+
+func TestAShedFromMemoryCountsOnlyForWhatWasDeliveredAndIsOnAnotherDisk(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		lacking     []int
+		undelivered bool
+		want        store.Spans
+	}{
+		"another disk has it":    {lacking: []int{1, 2}, want: store.Spans{{From: 1, To: 130}}},
+		"it is the last copy":    {lacking: []int{0, 1, 2}},
+		"it was never delivered": {lacking: []int{1}, undelivered: true},
+	} {
+		options := Options{StandIn: true, Scrutiny: true, Workers: 1}
+		options.Storage.SegmentPackets = 128
+		run := start(t, triangle+"duration: 4s, load: [{pps: 100}]", options)
+		h := run.hosts[1]
+		h.reader.frozen = c.undelivered
+		runUntil(t, run, 4)
+		files, _ := h.disk.files.List()
+		oldest := files[slices.IndexFunc(files, func(file string) bool {
+			_, first, isSegment := segmentOf(file)
+			return isSegment && first == 0
+		})]
+		for _, node := range c.lacking {
+			files := run.hosts[node].disk.files
+			if err := errors.Join(files.Remove(oldest), files.SyncDir()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		err := watchedDisk{h.disk.files, h}.Remove(oldest)
+		if got := h.disk.shed[run.Cursor(0).Term]; !errors.Is(err, fs.ErrNotExist) || !slices.Equal(got, c.want) {
+			t.Errorf("%s: it counts as having shed %v, not %v: %v", name, got, c.want, err)
+		}
+	}
 }

@@ -1,3 +1,4 @@
+# The simulator missed the shed of a segment that a tablet had delivered and not yet written.
 name: "campaign-100005072"
 seed: 100005072
 duration: 32.9206s
