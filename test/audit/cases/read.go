@@ -31,6 +31,7 @@ func numberOf(cursor string) int {
 
 // view is what a reader has, after obeying every notice. The text of an update is its label.
 type view struct {
+	// Copies of a view share these, so they may only be appended to.
 	updates, gaps []event
 	branches      int
 	// wrong is the first thing that no reader should ever get.
@@ -55,8 +56,8 @@ func (v *view) take(e event) {
 		v.updates, v.cursor = append(v.updates, e), e.Cursor
 	case "branch":
 		v.branches++
-		v.updates = slices.DeleteFunc(v.updates, func(u event) bool { return u.Seq > numberOf(e.Resume) })
-		v.gaps = slices.DeleteFunc(v.gaps, func(gap event) bool { return gap.Seq > numberOf(e.Resume) })
+		v.updates = slices.DeleteFunc(slices.Clone(v.updates), func(u event) bool { return u.Seq > numberOf(e.Resume) })
+		v.gaps = slices.DeleteFunc(slices.Clone(v.gaps), func(gap event) bool { return gap.Seq > numberOf(e.Resume) })
 		v.cursor = strconv.Itoa(0)
 		if e.Resume != "" {
 			v.cursor = e.Resume
@@ -159,7 +160,7 @@ func (r *reader) now() view {
 	defer r.mu.Unlock()
 	expect(r.view.wrong == "", "the reader at node %d: %s", r.node, r.view.wrong)
 	v := r.view
-	v.updates = slices.Clone(v.updates)
+	v.updates, v.gaps = slices.Clip(v.updates), slices.Clip(v.gaps)
 	return v
 }
 
@@ -189,15 +190,20 @@ func (s *site) reaches(label string, nodes ...int) {
 		v := r.awaitUpdate(label)
 		r.stop()
 		if slices.Contains(s.reusedNumbers, number-1) { // the reader's bare cursor has two meanings, so it may be sent back
-			v.updates = slices.DeleteFunc(v.updates, func(u event) bool { return u.Seq < number && u.Text != label })
+			v.updates = slices.DeleteFunc(slices.Clone(v.updates), func(u event) bool { return u.Seq < number && u.Text != label })
 		}
 		expect(v.updates[0].Text == label && v.updates[0].Seq == number, "node %d has %s as number %d, which was given to %s", i, v.updates[0].Text, v.updates[0].Seq, label)
 	}
 	s.note("%s has reached %v", label, nodes)
 }
 
-// lacks counts the accepted updates that are not in a view.
-func (s *site) lacks(v view) (count int, example string) {
+// lacks complains if more than most of the accepted updates are not in a view.
+func (s *site) lacks(v view, most int) string {
+	// A long view takes so long to search that doing so at every poll would starve its reader.
+	if short := len(s.accepted) - len(v.updates); short > most {
+		return fmt.Sprintf("lacks at least %d accepted updates, where %d may be lost", short, most)
+	}
+	count, example := 0, ""
 	has := make(map[string]bool, len(v.updates))
 	for _, u := range v.updates {
 		has[u.Text] = true
@@ -207,7 +213,7 @@ func (s *site) lacks(v view) (count int, example string) {
 			count, example = count+1, label
 		}
 	}
-	return count, example
+	return unless(count <= most, "lacks %d accepted updates, such as %s, where %d may be lost", count, example, most)
 }
 
 // judge holds each update in a view against what its publisher was told.
@@ -232,10 +238,7 @@ func (s *site) judge(i int, v view) {
 func (s *site) allBut(most, i int) view {
 	r := s.follow(i, "1")
 	defer r.stop()
-	v := r.await(func(v view) string {
-		count, example := s.lacks(v)
-		return unless(count <= most, "lacks %d accepted updates, such as %s, where %d may be lost", count, example, most)
-	})
+	v := r.await(func(v view) string { return s.lacks(v, most) })
 	s.judge(i, v)
 	s.note("node %d has %v", i, v)
 	return v
@@ -250,8 +253,7 @@ func (s *site) whole(nodes ...int) (stream view) {
 	}
 	complete := func(v view) string {
 		expect(len(v.gaps) == 0, "a reader who needs all of the stream has %v", v)
-		count, example := s.lacks(v)
-		return unless(count == 0, "lacks %d accepted updates, such as %s", count, example)
+		return s.lacks(v, 0)
 	}
 	readers[0].await(complete)
 	s.sleep(3 * time.Second)
