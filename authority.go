@@ -73,6 +73,8 @@ type Holder struct {
 	Key ed25519.PublicKey `json:"key,omitzero"`
 	// Void says that a revocation of that key has ended the term, and that nothing of it has been republished.
 	Void bool `json:"void"`
+	// Owed says that updates which the term accepted are stranded, and are yet to come again. A thief's recovery of them does not count.
+	Owed bool `json:"owed,omitzero"`
 }
 
 // Holder judges a cursor's term. If the node has not heard of it, it goes by the remembered key, which may be nil.
@@ -82,7 +84,7 @@ func (n *Node) Holder(of Cursor, remembered ed25519.PublicKey) (holder Holder, e
 		if holder.Key = slices.Clone(keys.PostKey(of.Term)); holder.Key != nil {
 			remembered = holder.Key
 		}
-		holder.Void = keys.EndedUnder(remembered, of.Term)
+		holder.Void, holder.Owed = keys.EndedUnder(remembered, of.Term), n.core.Ledger().IsOwed(of.Term)
 		return nil
 	})
 	return holder, err

@@ -479,6 +479,7 @@ components:
       properties:
         key: {type: string, format: byte}
         void: {type: boolean}
+        owed: {type: boolean}
     Tenure:
       description: Tenure is what a node knows of a key's time as the post.
       type: object

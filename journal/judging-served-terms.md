@@ -24,4 +24,4 @@ An event is taken back if the term that first accepted it is revoked, and the st
   A bridge that has been restarted no longer has that alarm, and says nothing of it.
 
 A second reader rejects both as arguments that no system could do better. Each rests on evidence that was in reach and was not kept: [the first post's signature](bugs/honest-event-that-a-thief-recovered-is-taken-back.md),
-and [the term's holder](bugs/thiefs-alarm-stays-once-its-term-is-forgotten.md). The first is an open bug. The bridge now saves the holder, which mends the second.
+and [the term's holder](bugs/thiefs-alarm-stays-once-its-term-is-forgotten.md). Nodes now keep the first post's mark, which mends the first. The bridge now saves the holder, which mends the second.

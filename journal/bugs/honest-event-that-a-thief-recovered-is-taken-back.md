@@ -1,21 +1,24 @@
 # `cot-out` takes back an honest event that a thief had recovered, while its holders are away
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestWhatAThiefRecoveredIsTakenBackOnlyIfItIsSlowToComeAgain` in `internal/api/bridge/cotout`, which passes and pins this
+- Test: `TestATrueAlarmThatAThiefRecoveredStaysAndHisFalseOnesGo` in `internal/api/bridge/cotout`
 
-**How it shows.** A stolen post recovers a true emergency, and is revoked. If the tablets that first held it stay away for 15 s, ATAK is told to cancel it until they are back.
+**How it showed.** A stolen post recovered a true emergency, and was revoked. If the tablets that first held it stayed away for 15 s, ATAK was told to cancel it until they were back.
 
-**The argument.** [The thief may have made the origin up](../judging-served-terms.md), and everything in reach is the same.
+**Cause.** [The thief may have made the origin up](../judging-served-terms.md), and nothing in reach showed otherwise. Every node had had the honest post's signed mark for the branch, but dropped it on the thief's repayment.
 
-**Why it is open.** A second reader finds that true of the bridge, and not of every system. The runs are alike only because a recovered update drops its first post's signature. If that signed packet and its mark came with it,
-a thief could make up no origin, and the event could stay. That sends a branch twice, and needs a new kind of record. It was not built.
+**Fix.** A node keeps a repaid mark. When the payer is revoked the mark is a debt again, and floods as one. `GET /v1/holder` says whether a term is owed, and `cot-out` keeps what the thief recovered from such a term.
+An alarm gets NOT CONFIRMED. Once the branch is back, whatever it did not bring is taken back. So is, as before, what names a term that is unknown, void or whole. A thief cannot sign an honest post's mark.
 
-**Ways within the bridge.** These were weighed, and none was built.
+**Cost.** One mark in `ledger.state` for each branch. And a thief who has changed the program, and names a real branch that is missing, keeps a false alarm on show with NOT CONFIRMED until that branch is back.
+
+**Ways that lost.**
 
 | Way | Why not |
 | --- | --- |
-| Ask for the [holder](thiefs-alarm-stays-once-its-term-is-forgotten.md) of the origin's term | A thief can name a real, honest term as the origin of a false event. |
-| Keep the event, with NOT CONFIRMED | A thief who marked his alarms as recovered could then never have them cancelled. |
-| Keep it if this bridge also served the same bytes from the origin's term | That is sound, but helps only a tablet that was on the first post's side. |
+| Send each recovered update with its first signed packets | It would end that cost, but sends every branch twice, and needs a new kind of record. |
+| Ask for the [holder](thiefs-alarm-stays-once-its-term-is-forgotten.md) of the origin's term | A thief can always name a real, honest term. |
+| Keep every such event, with NOT CONFIRMED | A thief who marked his alarms as recovered could then never have them cancelled. |
+| Keep it if this bridge also served the same bytes from the origin's term | That helps only a tablet that was on the first post's side. |

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack` and `TestWhatAThiefRecoveredIsTakenBackOnlyIfItIsSlowToComeAgain` in `internal/api/bridge/cotout`
+- Test: `TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack` and `TestWhatAThiefRecoveredIsTakenBackIfNothingShowsThatItIsOwed` in `internal/api/bridge/cotout`
 
 **How it showed.** A spare takes over from a thief, and recovers an honest branch. When the thief is revoked, ATAK is told to take back those recovered events too, until they come again.
 An independent tester (a model) then showed it on real nodes, also where the thief had recovered them. An emergency was cancelled for under a second, and a chat message got a WITHDRAWN that nothing takes back.

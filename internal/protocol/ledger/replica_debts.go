@@ -55,6 +55,8 @@ func (l *replica) owe(now time.Duration, from *neighbour, raw []byte, updates ui
 		if last, err := packet.Parse(l.shelf.Packet(m.Term, m.Packets-1)); err == nil && last.Through() > updates {
 			updates, from = last.Through(), nil // the teller may not know that
 		}
+	case View{l: l}.IsRepaid(covers) && l.keys.SignedByPost(m.Term, raw):
+		l.keepPaid(now, raw, updates)
 	}
 	if extended := l.state.Extend(debts.End{Term: m.Term, Updates: updates}); news || extended {
 		l.state.stale = true
@@ -85,7 +87,30 @@ func (l *replica) reviewDebts(now time.Duration) {
 	for _, n := range l.neighbours {
 		n.debts = slices.DeleteFunc(n.debts, func(raw []byte) bool { return l.judgeDebt(now, n, raw) })
 	}
-	l.state.Forget(func(s stretch.Stretch) bool { return len(l.outstanding(stretch.Set{s})) == 0 })
+	for _, paid := range l.state.Paid {
+		if m, _, _ := message.Decode[message.Mark](paid.Mark); len(l.outstanding(stretch.Set{{Branch: m.Term, To: m.Packets}})) > 0 {
+			l.owe(now, nil, paid.Mark, paid.Updates)
+		}
+	}
+	l.state.Forget(func(s stretch.Stretch) bool {
+		if (View{l: l}).IsRepaid(s) {
+			l.keepPaid(now, l.state.MarkOf(s.Branch), l.state.EndOf(s.Branch))
+		}
+		return len(l.outstanding(stretch.Set{s})) == 0
+	})
+}
+
+func (l *replica) keepPaid(now time.Duration, mark []byte, updates uint64) {
+	if l.state.KeepPaid(debts.Paid{Mark: mark, Updates: updates}) {
+		l.state.stale = true
+		l.choresBy(now)
+	}
+}
+
+// IsOwed reports that a post's mark shows a term to have accepted updates which are stranded, and are yet to come again.
+func (l *replica) IsOwed(term TermID) bool {
+	owed := l.outstanding(debts.Admitted(&l.facts.terms, l.state.Marked()))
+	return slices.ContainsFunc(owed, func(s stretch.Stretch) bool { return s.Branch == term })
 }
 
 func (l *replica) tellDebts(to *neighbour) {

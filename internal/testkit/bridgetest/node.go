@@ -33,6 +33,8 @@ type ScriptedNode struct {
 	Looks  atomic.Int64 // at its status
 	// Revoked is the count of a term whose key is revoked. The node knows a term's key only while its stream has that term.
 	Revoked uint32
+	// Owed is the count of a term whose stranded updates are yet to come again.
+	Owed atomic.Uint32
 }
 
 func (n *ScriptedNode) Start(t *testing.T) *meshtest.Node {
@@ -101,7 +103,7 @@ func (n *ScriptedNode) holder(r *http.Request) tidecast.Holder {
 	if slices.ContainsFunc(n.Stream, func(u tidecast.Update) bool { return u.Cursor.Term == of.Term }) {
 		return tidecast.Holder{Key: key, Void: of.Term.Count == n.Revoked}
 	}
-	return tidecast.Holder{Void: of.Term.Count == n.Revoked && r.FormValue("key") == fmt.Sprintf("%x", key)}
+	return tidecast.Holder{Owed: of.Term.Count == n.Owed.Load(), Void: of.Term.Count == n.Revoked && r.FormValue("key") == fmt.Sprintf("%x", key)}
 }
 
 func (n *ScriptedNode) Add(body string) tidecast.Cursor {

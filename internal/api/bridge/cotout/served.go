@@ -217,6 +217,19 @@ func (s *served) lastOfEachTerm() map[tidecast.Cursor]tidecast.Cursor {
 	return maps.Clone(s.last)
 }
 
+// originsIn has the terms from which one says that it has recovered events.
+func (s *served) originsIn(term tidecast.Cursor) map[tidecast.Cursor]bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	origins := map[tidecast.Cursor]bool{}
+	for key := range s.events {
+		if key.term == term && !key.origin.Term.IsZero() {
+			origins[key.origin] = true
+		}
+	}
+	return origins
+}
+
 // voidedBy returns the events that a notice makes void, but for chat that is too old to matter.
 func (s *served) voidedBy(branch *leftAt) (events []cot.Event) {
 	s.mu.Lock()

@@ -27,6 +27,8 @@ type leftAt struct {
 	cursor tidecast.Cursor
 	// overdue says that the branch's honest events have had their time to come again.
 	overdue bool
+	// owed has the terms whose stranded updates the node still awaits.
+	owed map[tidecast.Cursor]bool
 }
 
 func (b *leftAt) covers(c tidecast.Cursor) bool {
@@ -34,9 +36,10 @@ func (b *leftAt) covers(c tidecast.Cursor) bool {
 }
 
 // voids reports whether an event must be taken back, unless the stream has it. Its place is where it says that it was first accepted.
-// A thief could make that up, so what he has recovered is believed only for a while. So is what names no place.
+// A thief could make that up, so what he has recovered is believed only while that term's own signature shows
+// that updates of it are missing. What names no place is believed only for a while.
 func (b *leftAt) voids(cursor, place tidecast.Cursor) bool {
-	return b.Void && (!b.Honest && b.covers(place) || b.overdue && b.covers(cursor) && (!b.Honest || place.Term.IsZero()))
+	return b.Void && (!b.Honest && b.covers(place) || b.overdue && b.covers(cursor) && !b.owed[termOf(place)] && (!b.Honest || place.Term.IsZero()))
 }
 
 func (b *leftAt) voidsWord(w *word) bool { return w.astray && b.voids(w.cursor, w.place) }
@@ -57,7 +60,7 @@ func (f *follower) judgeTerms(ctx context.Context) error {
 // judge ends with an error if the stream must be read again. The newest reader hears of any branch in its own term. So that answers
 // too for each term that was found in the stream while the reader was there.
 func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
-	began, soundUnder := time.Now(), term
+	began, soundUnder, owedAt := time.Now(), term, map[tidecast.Cursor]time.Time{}
 	for wait := time.Duration(0); bridge.Pause(ctx, wait); {
 		if f.served.holderOf(term) == nil {
 			f.served.noteHolder(term, f.askHolder(ctx, term).Key)
@@ -77,7 +80,9 @@ func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
 			holder := f.askHolder(ctx, term)
 			left.Void = holder.Void && holder.Key == nil // or else the node's own notice knows better
 		}
-		left.overdue = time.Since(began) >= recallGap
+		if left.overdue = time.Since(began) >= recallGap; left.Void {
+			left.owed = f.owedOrigins(ctx, term, owedAt)
+		}
 		if f.picture.has(func(w *word) bool { return !w.astray && left.covers(w.cursor) }) {
 			return left
 		} else if f.picture.dropVoid(left.voidsWord) {
@@ -87,14 +92,33 @@ func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
 		if left.Void && (left.overdue || f.history.Unread().IsEmpty()) {
 			f.picture.takeBack(f.served.voidedBy(left))
 		}
-		if left.overdue {
-			f.picture.warnOfAlarms(func(w *word) bool { return w.unvouched && left.Resume.Seq == 0 && left.covers(w.cursor) })
-			if wait = recallGap; left.Void && !left.Honest {
+		if isThiefs := left.Void && !left.Honest; left.overdue {
+			f.picture.warnOfAlarms(func(w *word) bool {
+				return left.covers(w.cursor) && (w.unvouched && left.Resume.Seq == 0 || w.astray && isThiefs)
+			})
+			if !isThiefs {
+				wait = recallGap
+			} else if len(left.owed) == 0 {
 				return nil
 			}
 		}
 	}
 	return nil
+}
+
+// owedOrigins picks those of the terms that one has recovered from, whose updates may yet come. owedAt has when each was last owed,
+// since a node hears that a branch is back before it has delivered that.
+func (f *follower) owedOrigins(ctx context.Context, term tidecast.Cursor, owedAt map[tidecast.Cursor]time.Time) map[tidecast.Cursor]bool {
+	owed, last := map[tidecast.Cursor]bool{}, f.served.lastOfEachTerm()
+	for origin := range f.served.originsIn(term) {
+		if holder, err := f.Node.Holder(ctx, last[origin], nil); err != nil || holder.Owed {
+			owedAt[origin] = time.Now()
+		}
+		if time.Since(owedAt[origin]) < recallGap {
+			owed[origin] = true
+		}
+	}
+	return owed
 }
 
 func (f *follower) askHolder(ctx context.Context, term tidecast.Cursor) tidecast.Holder {

@@ -41,7 +41,35 @@ func TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack(t *testing.T
 	expect("nothing came before this")
 }
 
-func TestWhatAThiefRecoveredIsTakenBackOnlyIfItIsSlowToComeAgain(t *testing.T) {
+func TestATrueAlarmThatAThiefRecoveredStaysAndHisFalseOnesGo(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	const whole = honests - 1 // an honest term of which nothing is missing
+	n := &bridgetest.ScriptedNode{Spared: map[uint32]tidecast.BranchError{honests: {}, whole: {}}}
+	n.Owed.Store(honests)
+	alarm := eventOf("b-a-o-tbl", "true", "true alarm")
+	n.Keep(0, 1, "no event")
+	n.Keep(1, thiefs, eventOf("b-a-o-tbl", "own", "his own"), alarm, eventOf("b-a-o-tbl", "forged", "forged"), eventOf("a-f-G", "sly", "sly"))
+	for i, origin := range []uint32{honests, whole, honests} {
+		n.Stream[2+i].Recovered, n.Stream[2+i].Origin = true, bridgetest.Place(origin, uint64(7+i))
+	}
+	expect := connect(t, n.Start(t))
+	expect("forged", "true alarm", "sly", "his own")
+	n.Keep(1, 1)
+	expect("cancels own")
+	expect("cancels forged", "NOT CONFIRMED: the alarm from true came by a command post that this tablet no longer knows. Check it by voice radio.")
+	n.Lock()
+	n.Stream = append(n.Stream, tidecast.Update{Cursor: bridgetest.Place(1, 2), Recovered: true, Origin: bridgetest.Place(honests, 7), Body: []byte(alarm)})
+	n.Unlock()
+	n.Owed.Store(0)
+	expect("deletes sly")
+	n.Lock()
+	n.Stream = append(n.Stream, tidecast.Update{Cursor: bridgetest.Place(1, 3), Body: []byte(eventOf("a-f-G", "buoy", "nothing came before this"))})
+	n.Unlock()
+	expect("nothing came before this")
+}
+
+func TestWhatAThiefRecoveredIsTakenBackIfNothingShowsThatItIsOwed(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	n, expect := recoveredBy(t, thiefs)

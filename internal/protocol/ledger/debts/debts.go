@@ -23,6 +23,8 @@ type Account struct {
 	Marks [][]byte `json:",omitempty"`
 	// Ends has the last numbers of those terms, where a holder has told them. Nothing proves them, so each goes with its mark.
 	Ends []End `json:",omitempty"`
+	// Paid has the furthest mark of each term that is repaid. It is a debt again if its payer turns out to be a thief.
+	Paid []Paid `json:",omitempty"`
 	// Claimed is the encoded stretch.Set that holders have told this node, as the post, that they have. Nothing proves it, so it
 	// is not passed on, and beyond what is Lasting it counts only while the node knows of as many revocations as ClaimedAmid.
 	Claimed     []byte `json:",omitempty"`
@@ -35,6 +37,26 @@ type Account struct {
 type End struct {
 	Term    packet.Term
 	Updates uint64
+}
+
+// Paid is a mark, and its End if that was known.
+type Paid struct {
+	Mark    []byte
+	Updates uint64 `json:",omitempty"`
+}
+
+// KeepPaid takes a repaid mark in place of any of the same term that goes less far, and reports whether it is news.
+func (a *Account) KeepPaid(paid Paid) bool {
+	run := covered(paid.Mark)
+	paid.Mark = bytes.Clone(paid.Mark)
+	if at := slices.IndexFunc(a.Paid, func(old Paid) bool { return covered(old.Mark).Branch == run.Branch }); at < 0 {
+		a.Paid = append(a.Paid, paid)
+	} else if covered(a.Paid[at].Mark).To < run.To {
+		a.Paid[at] = paid
+	} else {
+		return false
+	}
+	return true
 }
 
 func covered(mark []byte) stretch.Stretch {
