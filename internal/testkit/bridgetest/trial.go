@@ -2,6 +2,7 @@ package bridgetest
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -51,29 +52,32 @@ func (r *Trial) EndRun(stop func() error) {
 	r.Dead = false
 }
 
-// AtEachStep plays a story whole, and then killed at each of its steps in turn.
+// AtEachStep plays a story whole, and then killed at each of its steps in turn. Its seeds run side by side.
 func AtEachStep(t *testing.T, play func(*Trial)) {
-	t.Run("some steps", func(t *testing.T) { atSteps(t, 3, 11, play) })
-	t.Run("every step", func(t *testing.T) {
-		longtest.Only(t)
-		atSteps(t, 6, 1, play)
-	})
+	const seeds, quickSeeds, stride = 6, 3, 11
+	for seed := range uint64(seeds) {
+		isQuick := func(killAt int) bool { return seed < quickSeeds && killAt%stride == 0 }
+		if seed < quickSeeds {
+			t.Run(fmt.Sprint("some steps of seed ", seed), func(t *testing.T) { atSteps(t, seed, isQuick, play) })
+		}
+		t.Run(fmt.Sprint("the other steps of seed ", seed), func(t *testing.T) {
+			longtest.Only(t)
+			atSteps(t, seed, func(killAt int) bool { return !isQuick(killAt) }, play)
+		})
+	}
 }
 
-func atSteps(t *testing.T, seeds, stride int, play func(*Trial)) {
-	for seed := range uint64(seeds) {
-		for killAt, steps := 0, 1; killAt <= steps; killAt += stride {
-			func() {
-				r := NewTrial(t, seed, killAt)
-				defer func() {
-					if t.Failed() {
-						t.Logf("seed %d, killed at step %d", seed, killAt)
-					}
-				}()
-				if play(r); killAt == 0 {
-					steps = r.steps
-				}
-			}()
+func atSteps(t *testing.T, seed uint64, isChosen func(killAt int) bool, play func(*Trial)) {
+	t.Parallel()
+	killAt, whole := 0, NewTrial(t, seed, 0)
+	defer func() {
+		if t.Failed() {
+			t.Logf("killed at step %d", killAt)
+		}
+	}()
+	for play(whole); killAt < whole.steps && !t.Failed(); {
+		if killAt++; isChosen(killAt) {
+			play(NewTrial(t, seed, killAt))
 		}
 	}
 }
