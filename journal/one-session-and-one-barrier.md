@@ -11,7 +11,7 @@ sessions, cessions, sidings, borrowed spools and a side channel for answers. Fou
 ## What holds now
 
 - **The record is saved before any subscription changes,** at the broker and in the folder. Every connection then makes the same requests, so a change can be cut short anywhere.
-- **A queue's new subscriptions and the end of its old ones go in one write,** unless a topic moves between queues. A kill then cannot leave both in force. A reading between them [has its copies paired](bugs/reading-in-a-switch-comes-twice.md).
+- **A queue's new subscriptions and the end of its old ones go in one write,** unless a topic passes from one to another. Then [the record says whose copies count](a-switch-is-one-saved-record.md).
 - **Nothing is taken from where a topic has gone until every queue has given all that it had.** The barrier is before the spool, so it holds for QoS 0, and a restart has nothing to remember.
   It stays in the record until the earlier messages are acknowledged, so it holds for another machine too. A second such change waits for the first.
 - **No post is given an offer that the next bridge could not know.** This is [as before](handing-offers-over.md), but each queue has series of its own, and pages only grow.

@@ -11,7 +11,7 @@ It is what is left of [a wider bug](stop-in-a-change-doubles-readings.md).
 **Cause.** MQTT has no request that does both, and the two copies look like two equal readings.
 
 **Fix.** The subscriptions change their identifiers in steps. The old one gets a new identifier once the new one is in force, so each such copy is known to have a twin. The bridge counts those, and leaves out a copy only where its twin
-has been let through. Anything that it forgets costs a repeat, and no reading. [A switch that is cut short, and equal readings](switch-that-is-cut-short-repeats.md), are left.
+has been let through. Anything that it forgets costs a repeat, and no reading. [A switch that is cut short, and equal readings](switch-that-is-cut-short-repeats.md), were left, and their fix has replaced this one.
 
 | | Before | After |
 | --- | --- | --- |

@@ -1,17 +1,21 @@
 # A switch of topics can repeat readings if it is cut short, or they are equal
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestASwitchRepeatsNothingThoughItIsCutShortOrItsReadingsAreEqual` in `internal/api/bridge/mqtt`, which skips while this shows
+- Test: `TestASwitchRepeatsNothingThoughItIsCutShortOrItsReadingsAreEqual` in `internal/api/bridge/mqtt`, and `TestASwitchThatIsLeftHalfMadeRepeatsAndLosesNothingThoughTheBrokerRestarts` in `test/bridges`
 
-**How it shows.** [The two copies of a reading in a switch](reading-in-a-switch-comes-twice.md) are not paired in these cases. No reading is lost.
+**How it shows.** [The two copies of a reading in a switch](reading-in-a-switch-comes-twice.md) were both published if the connection ended, or if equal readings came in two steps.
 
-- The connection ends before both are read and saved. If it ends while a topic is in both queues, that topic comes twice until the bridge is back.
-- One topic has equal readings in two different steps of one switch. Counts of identifiers cannot then say how many there were, and the bridge takes the most.
-- The broker has no subscription identifiers, or a filter is shared.
+**Cause.** The counts that paired them lived in one connection's memory.
 
-The kill model allows a reading in a switch one repeat for each further subscription that matches it, up to four. The fourth release's allowed four for any.
+**Fix.** [One saved record says which copies count](../a-switch-is-one-saved-record.md).
 
-**Why it is open.** The counts live in one connection's memory. A later one that saw only some of the copies could leave out a reading, so they would have to go into the notes before each confirmation.
-A marker could settle the equal readings, with the counts to fall back on when it does not come. Neither was built.
+**Limits.** In each, two equal copies may be one reading or two, and leaving one out could lose a reading.
+
+- *The broker has no subscription identifiers.* A copy then does not say which subscription it is for, nor whether the other was in force.
+- *A filter is shared.* The twin may have gone to another client.
+- *The broker keeps no record, or has no room for it, and another folder takes over in a switch.* That bridge does not know the earlier topics.
+- *A switch is cut short at a broker that sends a reading's copies apart, and in another order than mosquitto.* A counted copy and then a filter's first is also what a restarted mosquitto sends for two
+  equal readings. That costs at most one repeat for each filter and connection.
+- *Another change is waiting, and eight tries were unclear,* or the broker refuses an old filter. Waiting longer would lose the next topics' readings, so the bridge decides, and says so.

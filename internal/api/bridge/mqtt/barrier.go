@@ -37,12 +37,15 @@ func (c *connection) watchBacklog(ctx context.Context) {
 			return
 		}
 		c.holding.Lock()
+		if wasEmpty && c.heldCount == 0 && c.arrivals.Load() == before { // so the broker had room for another copy
+			c.takeRuled(ctx, c.neighbours.end())
+		}
 		l, arrivals := c.load(), c.arrivals.Load()
-		isEmpty := wasEmpty && l.count+c.heldCount == 0 && arrivals == before
+		isEmpty := wasEmpty && l.count+c.untaken() == 0 && arrivals == before
 		if idle++; arrivals != last || c.heldCount > 0 {
 			idle, last = 0, arrivals
 		}
-		if inForce && (isEmpty || c.backlog.hasEnded(l.count+c.heldCount, l.confirming)) {
+		if inForce && (isEmpty || c.backlog.hasEnded(l.count+c.untaken(), l.confirming)) {
 			c.markDrained()
 		}
 		if c.holding.Unlock(); idle > 1 {
@@ -83,12 +86,33 @@ func (b *backlog) hasEnded(owed, confirming int) bool {
 }
 
 func (c *connection) mustWait(a *arrival) bool {
-	if c.isOpen.Load() || !c.plan.record.hasMovedTo(c.session, a.topic) || !c.plan.owns(a, c.source()) {
+	if c.isOpen.Load() || !c.plan.record.hasMovedTo(c.session, a.topic) {
 		return false
+	} else if !c.plan.owns(a, c.source()) {
+		// With no record at the broker, no other machine could find the session that has the copy which counts.
+		return !c.shelf.retains && len(c.plan.record.sessions()) > 1 && !c.hasOverflowed
 	} else if a.qos > 0 { // so it has passed none that waited here
 		c.markDrained()
 	}
 	return true
+}
+
+// untaken counts the copies above QoS 0 that are in no outbox yet. It needs c.holding.
+func (c *connection) untaken() int { return c.heldCount + len(c.neighbours.waiting) }
+
+func (c *connection) holdsAny() bool {
+	c.holding.Lock()
+	defer c.holding.Unlock()
+	return c.untaken() > 0
+}
+
+// ends gives the place of each queue's next delivery.
+func (ch *change) ends() map[*connection]uint64 {
+	ends := map[*connection]uint64{}
+	for _, c := range ch.connections {
+		ends[c] = c.load().next
+	}
+	return ends
 }
 
 func (c *connection) isHoldFull() bool {
@@ -117,10 +141,7 @@ func (ch *change) passBarrier(ctx context.Context) bool {
 	if !ch.awaitAll(ctx, (*connection).hasGivenAll) {
 		return false
 	}
-	ends := map[*connection]uint64{}
-	for _, c := range ch.connections {
-		ends[c] = c.load().next
-	}
+	ends := ch.ends()
 	ch.isOpen.Store(true)
 	for _, c := range ch.connections {
 		c.releaseHeld(ctx, true)
@@ -136,7 +157,7 @@ func (c *connection) hasGivenAll() bool {
 	c.holding.Lock()
 	defer c.holding.Unlock()
 	l := c.load()
-	return bridge.IsClosed(c.drained) && l.parked == 0 && (c.heldCount > 0 || l.resumed)
+	return bridge.IsClosed(c.drained) && l.parked == 0 && (c.heldCount > 0 || c.untaken() == 0) && (c.heldCount > 0 || l.resumed)
 }
 
 func (ch *change) awaitAll(ctx context.Context, holds func(*connection) bool) bool {

@@ -49,9 +49,6 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 			ch.connections = append(ch.connections, c)
 		}
 	}
-	if ch.isFreshSwitch(earlier) {
-		ch.plan.switchFrom(earlier.Topics)
-	}
 	t.cutOff.Store(false)
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -65,13 +62,6 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 	}
 	<-running.Done()
 	return true, context.Cause(running)
-}
-
-// isFreshSwitch reports that these connections are the first since the topics changed, and can hold both the old and the new ones.
-func (ch *change) isFreshSwitch(earlier record) bool {
-	hasUrgent := slices.ContainsFunc(ch.connections, func(c *connection) bool { return c.isOwn && c.urgent })
-	return !earlier.Topics.equal(ch.plan.topics) && ch.plan.record.Before != nil && (hasUrgent || len(earlier.Topics.Urgent) == 0) &&
-		slices.ContainsFunc(ch.connections, func(c *connection) bool { return c.isOwn && !c.urgent && c.SessionPresent && c.hasSubscriptionIDs() })
 }
 
 // connect gives nil for a queue that is opened only in case something waits in it, and that the broker does not allow.
@@ -91,7 +81,7 @@ func (ch *change) connect(ctx context.Context, q *queue) (c *connection, err err
 	} else if err != nil {
 		return nil, err
 	}
-	c = &connection{queue: q, brokerLink: link, change: ch, drained: make(chan struct{}), answers: make(chan *packets.Suback, maxTopics), strays: map[int]bool{}}
+	c = &connection{queue: q, brokerLink: link, change: ch, drained: make(chan struct{}), answers: make(chan *packets.Suback, rounds*maxPast), strays: map[int]bool{}}
 	if c.markDrained = sync.OnceFunc(func() { close(c.drained) }); q.isOwn {
 		c.wanted = ch.plan.subscriptions(q.urgent, link.hasSubscriptionIDs())
 	}
@@ -129,16 +119,29 @@ func (ch *change) resumeUnconnected(ctx context.Context) {
 
 // make drains, switches, and then sees the earlier messages out. earlier is the record as it was found.
 func (ch *change) make(ctx context.Context, earlier record) error {
-	// A bridge that ends while a topic moves leaves it in both queues, so no answer should then be behind a backlog.
+	// The queues keep step while a topic moves, so no answer should then be behind a backlog.
 	if !ch.isOpen.Load() {
 		ch.Notice("the topics have changed: first reading what waits under the earlier ones")
 		ch.awaitEmptyPipes(ctx)
 	}
-	if err := ch.subscribe(ctx, earlier); err != nil {
+	had, announce := ch.hadFilters(earlier), sync.OnceFunc(func() { ch.announce(earlier) })
+	if ch.mustTry() {
+		if err := ch.winSwitch(ctx, had, announce); err != nil {
+			return err
+		}
+	}
+	var kept []string
+	for _, c := range ch.connections {
+		if c.SessionPresent {
+			kept = append(kept, c.session)
+		}
+	}
+	now, later := ch.plan.lastSteps(ch.connections[0].hasSubscriptionIDs(), kept)
+	if _, err := ch.request(ctx, now, had, !ch.isOpen.Load()); err != nil {
 		return err
 	}
 	close(ch.inForce)
-	ch.announce(earlier)
+	announce()
 	var askers sync.WaitGroup
 	defer askers.Wait()
 	for _, c := range ch.connections {
@@ -147,7 +150,9 @@ func (ch *change) make(ctx context.Context, earlier record) error {
 	if !ch.passBarrier(ctx) {
 		return nil
 	}
-	if err := ch.endChange(ctx); err != nil {
+	if _, err := ch.request(ctx, later, nil, true); err != nil {
+		return err
+	} else if err := ch.endChange(ctx); err != nil {
 		return err
 	}
 	for _, c := range ch.connections {
@@ -163,37 +168,44 @@ func (ch *change) make(ctx context.Context, earlier record) error {
 	return errNextChange
 }
 
-// subscribe makes new subscriptions before old ones end, so that no message falls between them. Unless a topic moves, each queue's
-// requests go in one write, which the broker reads whole even if this bridge is then killed.
-func (ch *change) subscribe(ctx context.Context, earlier record) error {
-	var had []string // filters whose retained messages have been published
+// hadFilters lists those whose retained messages have been published.
+func (ch *change) hadFilters(earlier record) (had []string) {
 	if slices.ContainsFunc(ch.connections, func(c *connection) bool { return c.SessionPresent }) {
 		had = earlier.Topics.all()
 		for _, s := range ch.plan.record.Before {
 			had = append(had, s.Topics.all()...)
 		}
 	}
-	moves := !ch.isOpen.Load()
-	for _, b := range ch.batches(had, moves) {
+	return had
+}
+
+// request fails if the broker refuses a topic that the bridge is to have. Unless the queues must keep step, each one's
+// requests go in one write, which the broker reads whole even if this bridge is then killed.
+func (ch *change) request(ctx context.Context, list []request, had []string, inStep bool) (granted bool, err error) {
+	for _, b := range ch.batches(list, had, inStep) {
 		if err := b.write(b.list...); err != nil {
-			return err
-		} else if moves && !b.roundTrip(ctx) {
-			return context.Cause(ctx)
+			return false, err
+		} else if inStep && !b.roundTrip(ctx) {
+			return false, context.Cause(ctx)
 		}
 	}
-	for _, c := range ch.connections {
-		for _, s := range c.wanted {
-			select {
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			case answer := <-c.answers:
-				if err := checkGrant(s.Filter, answer); err != nil && ch.plan.equal(ch.subscribed()) {
-					return err
-				}
+	granted = true
+	for _, r := range list {
+		if r.id == 0 {
+			continue
+		}
+		c := ch.connectionOf(r.queue)
+		select {
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		case answer := <-c.answers:
+			err := checkGrant(r.Filter, answer)
+			if granted = granted && err == nil; err != nil && c.wants(r.Filter) && ch.plan.equal(ch.subscribed()) {
+				return false, err
 			}
 		}
 	}
-	return nil
+	return granted, nil
 }
 
 func checkGrant(filter string, answer *packets.Suback) error {
@@ -212,7 +224,7 @@ type batch struct {
 }
 
 // batches has one for each connection, unless the queues must keep step.
-func (ch *change) batches(had []string, inStep bool) (all []batch) {
+func (ch *change) batches(requests []request, had []string, inStep bool) (all []batch) {
 	add := func(c *connection, list ...io.WriterTo) {
 		for i := len(all) - 1; i >= 0 && (!inStep || i == len(all)-1); i-- {
 			if all[i].connection == c {
@@ -222,20 +234,15 @@ func (ch *change) batches(had []string, inStep bool) (all []batch) {
 		}
 		all = append(all, batch{c, list})
 	}
-	subscribe := func(requests []request, isInterim bool) {
-		for _, r := range requests {
-			c := ch.connections[slices.IndexFunc(ch.connections, func(c *connection) bool { return c.isOwn && c.urgent == r.urgent })]
-			if add(c, c.requesting(r, had)); isInterim {
-				c.interim.Add(1)
-			}
+	var ending []string
+	for i, r := range requests {
+		if c := ch.connectionOf(r.queue); r.id != 0 {
+			add(c, c.requesting(r, had))
+		} else if ending = append(ending, r.Filter); i+1 == len(requests) || requests[i+1].id != 0 || requests[i+1].queue != r.queue {
+			add(c, c.unsubscribing(ending)...)
+			ending = nil
 		}
 	}
-	before, after := ch.plan.steps(ch.connections[0].hasSubscriptionIDs())
-	subscribe(before, after != nil)
-	for _, c := range slices.Backward(ch.connections) {
-		add(c, c.unsubscribingOthers(ch.plan.filters)...)
-	}
-	subscribe(after, false)
 	return all
 }
 
@@ -251,17 +258,15 @@ func (c *connection) requesting(r request, had []string) *packets.Subscribe {
 	return packet
 }
 
-func (c *connection) unsubscribingOthers(filters []string) []io.WriterTo {
-	return c.unsubscribing(slices.DeleteFunc(slices.Clone(filters), func(filter string) bool {
-		return !c.SessionPresent || slices.ContainsFunc(c.wanted, func(s subscription) bool { return s.Filter == filter })
-	}))
+func (c *connection) wants(filter string) bool {
+	return slices.ContainsFunc(c.wanted, func(s subscription) bool { return s.Filter == filter })
 }
 
 // endStrays ends a subscription of which no record tells. Its filter is one of those that match the message.
 func (c *connection) endStrays(a *arrival) {
-	if id := slices.Max(append(a.ids, 0)); !c.strays[id] {
+	if id := slices.Max(append(a.ids, 0)); !c.strays[id] && c.SessionPresent {
 		c.strays[id] = true
-		_ = c.write(c.unsubscribingOthers(filtersMatching(a.topic))...) // the next read fails too
+		_ = c.write(c.unsubscribing(slices.DeleteFunc(filtersMatching(a.topic), c.wants))...) // the next read fails too
 	}
 }
 

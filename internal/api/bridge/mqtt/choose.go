@@ -26,6 +26,9 @@ func (k known) recordOf(session string) record {
 	} else if len(kept.Topics.all()) == 0 || kept.Format == 0 && own.Topics.equal(kept.Topics) { // it has no room for them, or is the fourth release's
 		kept.Topics, kept.Before = own.Topics, own.Before
 	}
+	if kept.Past == nil && kept.Switches == nil && own.Topics.equal(kept.Topics) { // nor for these
+		kept.Switches = own.Switches
+	}
 	own.remember(kept.Past)
 	kept.Holder, kept.Past = own.Holder, own.Past
 	return kept

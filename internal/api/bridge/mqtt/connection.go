@@ -40,8 +40,6 @@ type connection struct {
 	clock   arrivalClock
 	wanted  []subscription
 	answers chan *packets.Suback
-	// interim counts the answers that come before those to wanted.
-	interim atomic.Int64
 	strays  map[int]bool // the identifiers of subscriptions that it has tried to end
 	drops   dropWatch
 	// arrivals counts those above QoS 0.
@@ -50,12 +48,16 @@ type connection struct {
 	drained     chan struct{}
 	markDrained func()
 	emptied     atomic.Bool
-	// held wait at the barrier, with all that follow them.
+	// held wait at the barrier or for a try, with all that follow them.
 	holding   sync.Mutex
 	held      []*arrival
 	heldCount int // of those above QoS 0
 	heldBytes int
-	backlog   backlog
+	// hasOverflowed says that those have taken all the room that there is for them.
+	hasOverflowed     bool
+	neighbours        neighbours
+	backlog, sinceTry backlog
+	hasSentTry        bool
 	// stop ends this connection alone, and waits for that. With ends set, the broker then forgets the queue.
 	stop func()
 	ends atomic.Bool
@@ -168,9 +170,6 @@ func (c *connection) readAll(ctx context.Context) error {
 		case *arrival:
 			c.arrive(ctx, packet)
 		case *packets.Suback:
-			if c.interim.Add(-1) >= 0 {
-				continue
-			}
 			select {
 			case c.answers <- packet:
 			default: // nobody waits for it
@@ -204,11 +203,18 @@ func (c *connection) arrive(ctx context.Context, a *arrival) {
 		if c.arrivals.Add(1); !bridge.IsClosed(c.drained) {
 			c.backlog.add(a.size)
 		}
+		if !bridge.IsClosed(c.inForce) {
+			c.sinceTry.add(a.size)
+		}
 		if missing := c.drops.missingBefore(a.packetID); missing > 0 {
 			c.Count(missing, "the broker has dropped %d readings or more, since its queue was full or they had expired; for mosquitto, set max_queued_messages 0", missing)
 		}
 	}
-	if len(c.held) > 0 || c.mustWait(a) {
+	c.holdOrTake(ctx, a, c.plan.tries.note(a))
+}
+
+func (c *connection) holdOrTake(ctx context.Context, a *arrival, isUndecided bool) {
+	if isUndecided || len(c.held) > 0 || c.mustWait(a) {
 		c.held, c.heldCount, c.heldBytes = append(c.held, a), c.heldCount+min(int(a.qos), 1), c.heldBytes+len(a.topic)+len(a.payload)
 	} else {
 		c.take(ctx, a)
@@ -220,10 +226,16 @@ func (c *connection) take(ctx context.Context, a *arrival) {
 	if c.plan.isStray(a, c.source()) && bridge.IsClosed(c.inForce) && !ownTopic.MatchString(a.topic) {
 		c.endStrays(a)
 	}
-	if a.qos == 0 {
-		c.takeLoose(ctx, c.judge(c.plan, a, c.source()), a.at)
-	} else if c.stopping.Err() == nil && ctx.Err() == nil { // or else the broker keeps it, and all that follow
-		c.deliveries.take(a, c.judge(c.plan, a, c.source()))
+	c.takeRuled(ctx, c.neighbours.next(c.plan, a, c.source()))
+}
+
+func (c *connection) takeRuled(ctx context.Context, list []ruling) {
+	for _, r := range list {
+		if r.qos == 0 {
+			c.takeLoose(ctx, c.judge(r, c.urgent), r.at)
+		} else if c.stopping.Err() == nil && ctx.Err() == nil { // or else the broker keeps it, and all that follow
+			c.deliveries.take(r.arrival, c.judge(r, c.urgent))
+		}
 	}
 }
 
@@ -232,9 +244,9 @@ func (c *connection) source() source {
 }
 
 // judge makes an update of a message, or one that is marked as accepted if it is left out.
-func (r *run) judge(p *plan, a *arrival, from source) *bridge.Message {
+func (r *run) judge(a ruling, cameUrgent bool) *bridge.Message {
 	m := new(bridge.Message)
-	if m.Accepted = ownTopic.MatchString(a.topic) || p.isSecondCopy(a, from.urgent) || !p.owns(a, from); m.Accepted {
+	if m.Accepted = ownTopic.MatchString(a.topic) || !a.counts; m.Accepted {
 		return m
 	}
 	body := envelope(a.topic, a.payload)
@@ -242,7 +254,7 @@ func (r *run) judge(p *plan, a *arrival, from source) *bridge.Message {
 		r.Count(1, "left out a message of %d bytes on %.100q: with its topic, an update is at most %d", a.size, a.topic, tidecast.MaxUpdate)
 		return m
 	}
-	return &bridge.Message{Subject: a.topic, Body: body, Urgent: matchesAny(r.UrgentTopics, a.topic) || from.urgent && !matchesAny(r.Topics, a.topic)}
+	return &bridge.Message{Subject: a.topic, Body: body, Urgent: matchesAny(r.UrgentTopics, a.topic) || cameUrgent && !matchesAny(r.Topics, a.topic)}
 }
 
 func (r *run) takeLoose(ctx context.Context, m *bridge.Message, arrived time.Time) {

@@ -108,12 +108,12 @@ func (t *turn) isSharedWithNamesake(ctx context.Context, s bridge.Survey) bool {
 	trial, cancel := context.WithTimeout(ctx, trialTime)
 	defer cancel()
 	context.AfterFunc(trial, func() { _ = link.Close() })
-	p := newPlan(record{Topics: t.subscribed(), Past: t.recorded().Past})
+	p := newPlan(record{Topics: t.subscribed(), Past: t.recorded().Past, Switches: t.recorded().Switches})
 	for link.SessionPresent && err == nil {
 		var packet any
 		packet, err = link.read()
 		if a, ok := packet.(*arrival); ok && err == nil && a.qos == 0 {
-			t.takeLoose(ctx, t.judge(p, a, source{withIDs: link.hasSubscriptionIDs()}), time.Now())
+			t.takeLoose(ctx, t.judge(ruling{a, p.owns(a, source{withIDs: link.hasSubscriptionIDs()})}, false), time.Now())
 		}
 	}
 	if err == nil || trial.Err() != nil {

@@ -18,8 +18,10 @@ import (
 type modelBroker struct {
 	// lowestFree has it give the lowest packet id that is free, and oneCopy send one copy for all of a session's subscriptions.
 	lowestFree, oneCopy bool
-	window              int
-	sessions            [2]modelSession // the urgent one first
+	// ranked has it go by byRank, and restarted keep only the first copy, as mosquitto does.
+	ranked, restarted bool
+	window            int
+	sessions          [2]modelSession // the urgent one first
 }
 
 type modelSession struct {
@@ -33,8 +35,12 @@ func (b *modelBroker) publish(topic, payload string) {
 	for i := range b.sessions {
 		s := &b.sessions[i]
 		var copies [][]int
-		for _, filter := range slices.Sorted(maps.Keys(s.ids)) {
-			if !matchesAny([]string{filter}, topic) {
+		filters := slices.Sorted(maps.Keys(s.ids))
+		if b.ranked {
+			slices.SortFunc(filters, byRank)
+		}
+		for _, filter := range filters {
+			if !matchesAny([]string{filter}, topic) || b.restarted && len(copies) > 0 {
 				continue
 			} else if b.oneCopy && len(copies) > 0 {
 				copies[0] = append(copies[0], s.ids[filter])
@@ -48,34 +54,41 @@ func (b *modelBroker) publish(topic, payload string) {
 	}
 }
 
-// subscribe follows a plan. It asks before each request that changes anything, and stops at a no.
-func (b *modelBroker) subscribe(p *plan, goesOn func() bool) {
-	before, after := p.steps(true)
-	for _, urgent := range []bool{false, true} {
-		for _, filter := range p.filters {
-			if end := (request{subscription: subscription{Filter: filter}, urgent: urgent}); !slices.ContainsFunc(p.requests(true), end.replaces) {
-				before = append(before, end)
-			}
-		}
-	}
-	for _, r := range append(before, after...) {
-		ids := b.sessions[1].ids
-		if r.urgent {
-			ids = b.sessions[0].ids
-		}
+var modelQueues = []string{urgentSuffix, ""}
+
+// request asks before each one that changes anything, and stops at a no.
+func (b *modelBroker) request(list []request, goesOn func() bool) bool {
+	for _, r := range list {
+		ids := b.sessions[slices.Index(modelQueues, r.queue)].ids
 		if ids[r.Filter] != r.id && !goesOn() {
-			return
+			return false
 		} else if ids[r.Filter] = r.id; r.id == 0 {
 			delete(ids, r.Filter)
 		}
 	}
+	return true
 }
 
-func (b *modelBroker) subscriptionsTo(topic string) (count int) {
-	for _, s := range b.sessions {
-		count += len(overlapping(slices.Collect(maps.Keys(s.ids)), topic))
+// subscribe does what a connection does before its barrier, and gives the requests that are left for after it.
+func (b *modelBroker) subscribe(r *record, p *plan, random *rand.Rand, goesOn func() bool) (later []request, whole bool) {
+	for r.openSwitch() != nil && r.openSwitch().Won == 0 {
+		s, try := *r.openSwitch(), random.Uint32()|1
+		s.Tries = append(slices.Clip(s.Tries), try)
+		*r = r.with(s)
+		if p.tries.begin(s, try); !b.request(p.trySteps(try), goesOn) || !goesOn() {
+			return nil, false
+		}
+		for _, a := range slices.Concat(b.sessions[0].queue, b.sessions[1].queue) {
+			p.tries.note(a)
+		}
+		if v := p.tries.verdict(); v.isClear {
+			s.Won, s.Twins = try, v.twins
+		}
+		*r = r.with(s)
+		p.tries.decide(s)
 	}
-	return count
+	now, later := p.lastSteps(true, modelQueues)
+	return later, b.request(now, goesOn)
 }
 
 // send returns nil if the session has nothing that it may send.

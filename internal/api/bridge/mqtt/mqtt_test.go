@@ -128,7 +128,7 @@ func TestACopyWhoseIdentifierIsKnownIsNeverDroppedForComingLate(t *testing.T) {
 
 func TestWhatWaitedInAFormerSessionGoesWhateverItsTopic(t *testing.T) {
 	a := &arrival{topic: "weather/1", payload: []byte("wet"), ids: []int{2}}
-	if new(run).judge(newPlan(record{Topics: topicsOf("gauges/#")}), a, source{withIDs: true}).Accepted {
+	if new(run).judge(ruling{a, newPlan(record{Topics: topicsOf("gauges/#")}).owns(a, source{withIDs: true})}, false).Accepted {
 		t.Error("the other half of a bridge that was split lost its reading")
 	}
 }

@@ -41,6 +41,8 @@ func (s subscription) equal(other subscription) bool {
 	return s.Filter == other.Filter && s.Cession == other.Cession && slices.Equal(s.Yields, other.Yields)
 }
 
+func (s subscription) matches(topic string) bool { return matchesAny([]string{s.Filter}, topic) }
+
 // id is even. The third release's are odd.
 func (s subscription) id() int {
 	return evenID(xxhash.Sum64String(fmt.Sprintf("%q%q%s", s.Filter, s.Yields, s.Cession)))
@@ -90,8 +92,8 @@ type plan struct {
 	oldTags  oldTags
 	filters  []string // that may be in force
 	// isGuess says that no record told under which topics the broker took what waits.
-	isGuess   bool
-	switching *topicSwitch // nil unless this plan's connections make one
+	isGuess bool
+	tries   tries
 }
 
 func newPlan(r record) *plan {
@@ -99,7 +101,10 @@ func newPlan(r record) *plan {
 	for _, s := range r.Before {
 		all = append(all, s.Topics.everySubscription()...)
 	}
-	p.learnSteps()
+	p.tries.roles = map[int]role{}
+	for _, s := range r.Switches {
+		p.tries.learn(s, true, s.Tries...)
+	}
 	p.record.remember(all)
 	for _, s := range p.record.Past {
 		p.meanings[s.id()], p.filters = append(p.meanings[s.id()], s), append(p.filters, s.Filter)
@@ -107,6 +112,26 @@ func newPlan(r record) *plan {
 	p.filters = sortedSet(p.filters)
 	p.oldTags = oldTags{urgent: p.Urgent, known: p.filters}
 	return p
+}
+
+// lastSteps makes the present subscriptions, and then ends all others in these queues. Some must wait until the backlog is published.
+func (p *plan) lastSteps(withIDs bool, queues []string) (now, later []request) {
+	wanted := requestsOf(withIDs, stage{p.record.Session, p.topics})
+	inherited := new(sides)
+	if s := p.record.openSwitch(); s != nil && s.Won != 0 {
+		inherited = s.sides()
+	}
+	now = slices.Clone(wanted)
+	for _, queue := range slices.Backward(queues) {
+		for _, filter := range p.filters {
+			if end := (request{subscription: subscription{Filter: filter}, queue: queue}); inherited.mayHide(end) {
+				later = append(later, end)
+			} else if !slices.ContainsFunc(wanted, end.replaces) {
+				now = append(now, end)
+			}
+		}
+	}
+	return now, later
 }
 
 // source is the connection over which a copy came.
@@ -118,7 +143,10 @@ type source struct {
 
 // isStray reports a copy that comes for no subscription in the record.
 func (p *plan) isStray(a *arrival, from source) bool {
-	return from.withIDs && !slices.ContainsFunc(a.ids, func(id int) bool { return p.meanings[id] != nil })
+	return from.withIDs && !slices.ContainsFunc(a.ids, func(id int) bool {
+		_, isTried := p.tries.roleOf(id, a.topic)
+		return isTried || p.meanings[id] != nil
+	})
 }
 
 // owns reports whether this is the copy to publish. Where that cannot be known it says yes, since the other answer could lose a reading.
@@ -134,6 +162,8 @@ func (p *plan) owns(a *arrival, from source) bool {
 	return len(a.ids) == 0 || slices.ContainsFunc(a.ids, func(id int) bool {
 		if urgent, ok := p.oldTags.meaningOf(id); ok {
 			return matchesAny(urgent, a.topic) == from.urgent
+		} else if r, ok := p.tries.roleOf(id, a.topic); ok {
+			return r.counts(a)
 		}
 		known := false
 		for _, s := range p.meanings[id] {

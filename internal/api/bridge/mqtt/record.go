@@ -30,8 +30,8 @@ type record struct {
 	Topics topics `json:"topics"`
 	// Before is set from a change of topics until all that the broker took under the earlier ones is published.
 	Before []stage `json:"before,omitzero"`
-	// Changes counts the changes of topics, so that the identifiers of one switch are not those of another.
-	Changes uint64 `json:"changes,omitzero"`
+	// Switches are the last two, since copies of one may still wait when the next begins.
+	Switches []topicSwitch `json:"switches,omitzero"`
 	// Past gives the meaning of identifiers that may still be on messages, and the filters that may still be in force.
 	Past []subscription `json:"past"`
 	// Term and Post are those of the post at which its latest run published.
@@ -89,16 +89,57 @@ func (r *record) follow(earlier record) {
 	r.remember(earlier.Past)
 }
 
-// turnTo begins a change of topics, unless a topic is still on its way between two queues. There is only one barrier at a time.
-func (r *record) turnTo(t topics) {
-	if r.Topics.equal(t) || r.hasMoves() {
-		return
-	} else if len(r.Topics.all()) > 0 {
-		r.follow(*r)
-		r.Changes++
+// turnTo begins a change of topics, and takes on the sessions that are retiring. There is only one barrier or switch at a time, so the topics may have to wait.
+func (r *record) turnTo(t topics, retiring ...record) {
+	var from []stage
+	turns := !r.Topics.equal(t) && !r.hasMoves() && r.openSwitch() == nil
+	if turns {
+		if len(r.Topics.all()) > 0 {
+			r.follow(*r)
+			from = []stage{{r.Session, r.Topics}}
+		}
+		r.Topics = t
+		r.remember(t.everySubscription())
 	}
-	r.Topics = t
-	r.remember(t.everySubscription())
+	for _, other := range retiring {
+		for _, s := range other.Switches { // whose copies may wait there
+			s.Over = true
+			r.Switches = append([]topicSwitch{s}, r.Switches...)
+		}
+		if r.follow(other); !other.abandoned && !other.unused {
+			from = append(from, stage{other.Session, other.Topics})
+		}
+	}
+	if s := (topicSwitch{From: from, To: stage{r.Session, t}}); turns && s.sides().canBeTried() {
+		r.Switches = append(slices.Clip(r.Switches), s)
+	}
+}
+
+// openSwitch is nil unless one has yet to be over.
+func (r *record) openSwitch() *topicSwitch {
+	if last := len(r.Switches) - 1; last >= 0 && !r.Switches[last].Over {
+		return &r.Switches[last]
+	}
+	return nil
+}
+
+// with gives a copy in which this is the latest switch.
+func (r *record) with(s topicSwitch) record {
+	next := *r
+	next.Switches = append(slices.Clone(r.Switches[:len(r.Switches)-1]), s)
+	return next
+}
+
+// changed gives a copy in which the change has ended.
+func (r *record) changed() record {
+	next := *r
+	if s := r.openSwitch(); s != nil {
+		over := *s
+		over.Over = true
+		next = r.with(over)
+	}
+	next.Before, next.Switches = nil, next.Switches[max(len(next.Switches)-2, 0):]
+	return next
 }
 
 // hasMoves reports that some topic comes through another queue than it did before.
@@ -142,6 +183,16 @@ func parseRecord(content []byte) (r record, ok bool) {
 	filters := r.Topics.all()
 	for _, s := range r.Before {
 		filters, ok = append(filters, s.Topics.all()...), ok && (s.Session == r.Session || defaultName.MatchString(s.Session))
+	}
+	identifiers := 0
+	for _, s := range r.Switches {
+		for _, st := range append(slices.Clip(s.From), s.To) {
+			filters, ok = append(filters, st.Topics.all()...), ok && len(st.Topics.all()) <= maxPast
+			identifiers += len(st.Topics.all()) * len(s.Tries)
+		}
+	}
+	if s := r.openSwitch(); identifiers > 1<<18 || s != nil && (s.To.Session != r.Session || !s.To.Topics.equal(r.Topics)) {
+		r.Switches = nil
 	}
 	for _, s := range r.Past {
 		filters = append(filters, s.Filter)

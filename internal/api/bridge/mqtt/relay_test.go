@@ -28,14 +28,14 @@ type relay struct {
 	// leeway counts the repeats that MQTT leaves no way to avoid.
 	leeway    int
 	forgotten [2]*arrival
-	changing  bool // the broker has only a part of a switch
 }
 
 type relayLink struct {
 	*deliveries
-	output []func() // what the broker has yet to read
-	input  []func()
-	busy   bool // with an errand
+	output     []func() // what the broker has yet to read
+	input      []func()
+	neighbours neighbours
+	busy       bool // with an errand
 }
 
 var sensorTopics = []string{"site/orders/1", "site/gauge/1", "site/gauge/alarm"}
@@ -49,7 +49,7 @@ var topicChoices = []string{
 func newRelay(trial *bridgetest.Trial) *relay {
 	r, draw := &relay{Trial: trial, sent: map[string]int{}, notes: [2]shelved{{}, {}}, folders: 1}, trial.Random.IntN
 	r.Post.AllowsGaps, r.room = draw(2) == 0, noteSizes[1-draw(2)]
-	r.broker = modelBroker{lowestFree: r.Seed%3 == 1, oneCopy: draw(2) == 0, window: []int{3, 100}[draw(2)]}
+	r.broker = modelBroker{ranked: true, lowestFree: r.Seed%3 == 1, oneCopy: draw(2) == 0, window: []int{3, 100}[draw(2)]}
 	r.broker.sessions = [2]modelSession{{ids: map[string]int{}, lastID: 1}, {ids: map[string]int{}, lastID: 1}}
 	return r
 }
@@ -59,9 +59,7 @@ func (r *relay) sense() {
 	if r.sent[topic]++; r.numbered {
 		payload = fmt.Sprint(r.sent[topic])
 	}
-	if r.broker.publish(topic, payload); r.changing { // see journal/bugs/switch-that-is-cut-short-repeats.md
-		r.leeway += min(r.broker.subscriptionsTo(topic)-1, 4)
-	}
+	r.broker.publish(topic, payload)
 }
 
 func (r *relay) begin(t topics) {
@@ -73,28 +71,26 @@ func (r *relay) begin(t topics) {
 	r.survey()
 	saved, _ := r.Adopt()
 	earlier := r.record.Topics
-	if !earlier.equal(t) {
-		r.record.Before = nil // this model has no barrier to wait for
-	}
 	r.record.turnTo(t)
 	r.plan = newPlan(r.record)
-	r.plan.switchFrom(earlier)
 	for i := range r.links {
 		its := slices.DeleteFunc(slices.Clone(saved), func(m *bridge.Message) bool { return !m.IsAtBroker() || m.Delivery.Session != fmt.Sprint(i) })
 		r.links[i].deliveries = newDeliveries(fmt.Sprint(i), r.Outbox, uint64(folder), its)
 		r.reconnect(i)
 	}
-	r.broker.subscribe(r.plan, func() bool {
+	later, whole := r.broker.subscribe(&r.record, r.plan, r.Random, func() bool {
 		if len(earlier.all()) == 0 { // nothing is promised before the first subscriptions
 			return true
-		} else if r.changing && r.Seed%3 == 2 && r.Random.IntN(5) == 0 {
+		} else if r.Random.IntN(5) == 0 {
 			r.sense()
 		}
-		isAlive := r.Step()
-		r.changing = r.changing || isAlive
-		return isAlive
+		return r.Step()
 	})
-	r.changing = r.changing && r.Dead
+	if whole && r.broker.request(later, r.Step) { // this model has no barrier to wait for, so it forgets no switch
+		former := r.record.Switches[:max(len(r.record.Switches)-2, 0)]
+		r.record = r.record.changed()
+		r.record.Switches = slices.Concat(former, r.record.Switches)
+	}
 	govern(r.Outbox, map[string]*deliveries{"0": r.links[0].deliveries, "1": r.links[1].deliveries}, func(m *bridge.Message) string { return m.Delivery.Session })
 }
 
@@ -140,7 +136,11 @@ func (r *relay) talk(i, choice int) bool {
 		a := r.broker.send(&r.broker.sessions[i])
 		if a != nil {
 			judge := &run{Options: Options{Topics: r.plan.Ordinary, UrgentTopics: r.plan.Urgent}}
-			l.input = append(l.input, func() { l.take(a, judge.judge(r.plan, a, source{urgent: i == 0, withIDs: true})) })
+			l.input = append(l.input, func() {
+				for _, ruled := range l.neighbours.next(r.plan, a, source{urgent: i == 0, withIDs: true}) {
+					l.take(ruled.arrival, judge.judge(ruled, i == 0))
+				}
+			})
 		}
 		return a != nil
 	case choice == 1 && len(l.input) > 0:

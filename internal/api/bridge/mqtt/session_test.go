@@ -50,7 +50,8 @@ func TestThereIsOneBarrierAtATimeAndOnlyForATopicThatMoves(t *testing.T) {
 				t.Errorf("%s: %s waits: %v", after, topic, waits)
 			}
 		}
-		if r.turnTo(topicsOf("z")); r.Topics.equal(topicsOf("z")) != (moved == "") {
+		switches := after == "g/# | o/#"
+		if r.turnTo(topicsOf("z")); r.Topics.equal(topicsOf("z")) != (moved == "" && !switches) {
 			t.Errorf("%s: a second change gave %v", after, r.Topics)
 		}
 	}

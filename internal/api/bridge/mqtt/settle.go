@@ -20,6 +20,9 @@ func (t *turn) settleRecord(ctx context.Context) (found record, err error) {
 	if err := t.readRecordsAtBroker(ctx, t.site, t.chosen.session); err != nil {
 		return found, err
 	}
+	if err := t.endTries(ctx); err != nil {
+		return found, err
+	}
 	k, post := t.known(t.site), t.latest.Load().Status
 	k.inFolder = append([]record{t.recorded()}, k.inFolder...) // which the disk may lack
 	found = k.recordOf(t.chosen.session)
@@ -42,11 +45,12 @@ func (t *turn) settleRecord(ctx context.Context) (found record, err error) {
 	if !post.Accepting { // so it may have been replaced, by one whose bridge has more topics
 		wanted = wanted.withAllOf(found.Topics)
 	}
-	if next.turnTo(wanted); t.hasOneSession { // where no topic can move
-		next.Before = nil
-	}
+	var retiring []record
 	for _, session := range t.retiring {
-		next.follow(k.recordOf(session))
+		retiring = append(retiring, k.recordOf(session))
+	}
+	if next.turnTo(wanted, retiring...); t.hasOneSession && len(retiring) == 0 { // where no topic can move
+		next.Before = nil
 	}
 	if post.Accepting { // or else it may have been replaced
 		next.Term, next.Post = post.Term, post.Name
@@ -60,6 +64,20 @@ func (t *turn) settleRecord(ctx context.Context) (found record, err error) {
 	}
 	t.isSettled, t.retiring = true, nil
 	return found, nil
+}
+
+// endTries takes the session from any bridge that could still win a try, and then reads whether it has.
+func (t *turn) endTries(ctx context.Context) error {
+	kept, _ := find(t.atBroker, t.chosen.session)
+	if s := kept.openSwitch(); s == nil || s.Won != 0 || len(s.Tries) == 0 {
+		return nil
+	}
+	link, err := t.connect(ctx, kept.Session)
+	if err != nil {
+		return err
+	}
+	link.hangUp(!link.SessionPresent)
+	return t.readRecordsAtBroker(ctx, t.site, kept.Session)
 }
 
 func (t *turn) lacksQueuesOf(session string) bool {
@@ -91,21 +109,33 @@ func (t *turn) tryFilters(ctx context.Context, from, to topics) error {
 	})
 }
 
+// fitted is as much of a record as the broker has room for.
+func (s shelf) fitted(r record) record {
+	if r.Place, r.Holder = "", ""; !s.keeps(r) {
+		r.Past = nil
+	}
+	if !s.keeps(r) {
+		r.Switches = nil
+	}
+	if !s.keeps(r) {
+		r.Topics, r.Before = topics{}, nil
+	}
+	return r
+}
+
+func (t *turn) storingRecord(l *brokerLink, r record) []io.WriterTo {
+	if kept := t.shelf.fitted(r); t.shelf.keeps(kept) {
+		return []io.WriterTo{l.storing(t.shelf, t.shelf.recordTopic(r.Session), kept.encode())}
+	}
+	return nil
+}
+
 // saveEverywhere also deletes the records of the sessions that this one has taken on.
 func (t *turn) saveEverywhere(ctx context.Context, r record) error {
 	if t.shelf.retains {
-		kept := r
-		if kept.Place, kept.Holder = "", ""; !t.shelf.keeps(kept) {
-			kept.Past = nil
-		}
-		if !t.shelf.keeps(kept) {
-			kept.Topics, kept.Before = topics{}, nil
-		}
+		kept := t.shelf.fitted(r)
 		err := t.visit(ctx, r.Session, func(l *brokerLink) error {
-			var list []io.WriterTo
-			if t.shelf.keeps(kept) {
-				list = append(list, l.storing(t.shelf, t.shelf.recordTopic(r.Session), kept.encode()))
-			}
+			list := t.storingRecord(l, r)
 			for _, session := range t.retiring {
 				list = append(list, l.storing(t.shelf, t.shelf.recordTopic(session), nil))
 			}
@@ -119,22 +149,27 @@ func (t *turn) saveEverywhere(ctx context.Context, r record) error {
 			return err
 		}
 	}
-	if t.setRecord(r); saveRecord(t.Bridge, r) == nil { // it tells of a failure itself
+	t.saveHere(r)
+	return nil
+}
+
+func (t *turn) saveHere(r record) {
+	t.setRecord(r)
+	err := saveRecord(t.Bridge, r) // it tells of a failure itself
+	if t.isSwitchSaved = err == nil || t.shelf.fitted(r).Switches != nil; err == nil {
 		for _, session := range t.retiring {
 			_ = t.Disk.Remove(groupOf(r.Place, session) + recordSuffix) // there may be none
 		}
 	}
-	return nil
 }
 
 // endChange takes the barrier down.
-func (t *turn) endChange(ctx context.Context) error {
-	r := t.recorded()
-	if r.Before == nil {
+func (ch *change) endChange(ctx context.Context) error {
+	r := ch.recorded()
+	if r.Before == nil && r.openSwitch() == nil {
 		return nil
 	}
-	r.Before = nil
-	return t.saveEverywhere(ctx, r)
+	return ch.save(ctx, r.changed())
 }
 
 func (t *turn) recorded() record { return *t.record.Load() }

@@ -6,164 +6,248 @@ import (
 	"sync"
 )
 
-// No request both makes one subscription and ends another, so a reading in a switch of topics has two copies, which look like
-// two equal readings. So the subscriptions change their identifiers in steps, and a copy's identifier says whether it must have a twin.
-const (
-	// joining puts the old and the new subscriptions in force. The old ones' copies count.
-	joining = iota + 1
-	// twinned is given to the old ones once the new ones are there.
-	twinned
-	// leading has the new ones' copies count. The old ones end before it does.
-	leading
-)
+// No request both makes one subscription and ends another, so for a while the broker makes a copy for each. One saved record says which counts.
+//
+// A try gives the subscriptions new identifiers, in rounds, each time those that give a topic up before those that take it. So a giver's copy
+// from the second round on has a twin, and only those of the first are in doubt. The bridge holds the try's copies until it has seen all those.
+// If it can tell which have twins, it saves that the try is won. Under any other try the old subscriptions still count, however it ended.
+
+// rounds has one to open the time of doubt, one to close it, and one whose copies show that the broker has sent all before them.
+const rounds = 3
+
+// topicSwitch is a change in which topics pass from one subscription to another.
+type topicSwitch struct {
+	From []stage `json:"from"`
+	To   stage   `json:"to"`
+	// Tries are random numbers, from which the identifiers follow.
+	Tries []uint32 `json:"tries,omitzero"`
+	Won   uint32   `json:"won,omitzero"`
+	// Twins are the hashes of the givers' copies of that try's first round which do not count.
+	Twins []uint64 `json:"twins,omitzero"`
+	// Over says that the old subscriptions have ended.
+	Over bool `json:"over,omitzero"`
+}
 
 // request is a subscription as a queue is to ask for it.
 type request struct {
 	subscription
-	urgent bool
-	id     int
+	queue string
+	id    int // zero to end it
 	// isRepeat says that the broker has had the filter, and must send nothing that it retains.
 	isRepeat bool
 }
 
-// topicSwitch pairs the copies of a switch. It belongs to the connections that make it, since others would not see them all.
-type topicSwitch struct {
-	from, to []request    // by rank
-	ids      map[int]bool // of its steps
-
-	mu      sync.Mutex
-	tallies map[uint64]tally // by hash
-}
-
-// tally counts the copies of equal readings that were published and whose twins have not come. The old
-// subscription's is below zero while twins have come first.
-type tally struct{ old, new int }
-
-func (t topics) requests(withIDs bool) (list []request) {
-	for _, urgent := range []bool{true, false} {
-		for _, s := range t.subscriptions(urgent, withIDs) {
-			list = append(list, request{subscription: s, urgent: urgent, id: s.id()})
+// requestsOf lists them by rank.
+func requestsOf(withIDs bool, stages ...stage) (list []request) {
+	for _, st := range stages {
+		for _, urgent := range []bool{true, false} {
+			for _, s := range st.Topics.subscriptions(urgent, withIDs) {
+				list = append(list, request{subscription: s, queue: queueName(st.Session, urgent), id: s.id()})
+			}
 		}
 	}
 	return list
 }
 
 func (r request) replaces(other request) bool {
-	return r.urgent == other.urgent && r.Filter == other.Filter
+	return r.queue == other.queue && r.Filter == other.Filter
 }
 
-// idAt is a subscription's identifier at a step of the record's latest change.
-func (p *plan) idAt(step int, s subscription) int {
-	return evenID(hashOf(uint64(s.id()), p.record.Changes, uint64(step)))
-}
+func (r request) overlaps(other request) bool { return r.matches(other.Filter) }
 
-// learnSteps gives meaning to what an earlier connection's switch may have left. A joining subscription that overlaps an old one
-// in its queue stays unknown, so its copies count: see byRank for when there is no other.
-func (p *plan) learnSteps() {
-	learn := func(step int, r request) {
-		id := p.idAt(step, r.subscription)
-		p.meanings[id] = append(p.meanings[id], r.subscription)
+// ownerIn is zero if none asks for the topic.
+func ownerIn(list []request, topic string) request {
+	if i := slices.IndexFunc(list, func(r request) bool { return r.matches(topic) }); i >= 0 {
+		return list[i]
 	}
-	for _, earlier := range p.record.Before {
-		from := earlier.Topics.requests(true)
-		for _, old := range from {
-			learn(joining, old)
-			learn(twinned, old)
+	return request{}
+}
+
+// sides are a switch's subscriptions. The last three are those between which a topic can pass, and it does so only in that order.
+type sides struct{ from, to, removed, kept, added []request }
+
+func (s topicSwitch) sides() *sides {
+	d := &sides{from: requestsOf(true, s.From...), to: requestsOf(true, s.To)}
+	only := func(these, others []request) []request {
+		return slices.DeleteFunc(slices.Clone(these), func(r request) bool {
+			return slices.ContainsFunc(others, r.replaces) || !slices.ContainsFunc(others, r.overlaps)
+		})
+	}
+	d.removed, d.added = only(d.from, d.to), only(d.to, d.from)
+	for _, r := range d.to {
+		if slices.ContainsFunc(d.from, r.replaces) && slices.ContainsFunc(slices.Concat(d.removed, d.added), r.overlaps) {
+			d.kept = append(d.kept, r)
 		}
-		for _, r := range p.requests(true) {
-			mayHide := func(old request) bool { return old.urgent == r.urgent && matchesAny([]string{old.Filter}, r.Filter) }
-			if learn(leading, r); !slices.ContainsFunc(from, mayHide) {
-				learn(joining, r.beside(from))
+	}
+	return d
+}
+
+func (d *sides) movers() []request { return slices.Concat(d.removed, d.kept, d.added) }
+
+// canBeTried is false if a filter is shared, since another client may then get a twin.
+func (d *sides) canBeTried() bool {
+	movers := d.movers()
+	return len(movers) > 0 && !slices.ContainsFunc(movers, func(r request) bool { return strings.HasPrefix(r.Filter, sharedPrefix) })
+}
+
+func (r request) at(try uint32, round int) request {
+	r.id = evenID(hashOf(uint64(try), uint64(round), uint64(subscription{Filter: r.Filter, Cession: r.queue}.id())))
+	return r
+}
+
+// trySteps leaves the present topics in force, beside the old subscriptions that they take over from.
+func (p *plan) trySteps(try uint32) (list []request) {
+	s := p.record.openSwitch()
+	d := s.sides()
+	movers := d.movers()
+	list = slices.DeleteFunc(slices.Clone(d.to), func(r request) bool { return slices.ContainsFunc(movers, r.replaces) })
+	for round := 1; round <= rounds; round++ {
+		for _, r := range slices.Concat(d.removed, d.kept) {
+			r.isRepeat = true
+			list = append(list, r.at(try, round))
+		}
+		for _, r := range requestsOf(true, p.record.Before...) {
+			isOwn := r.queue == s.To.Session || r.queue == queueName(s.To.Session, true)
+			if r.id = 0; round == 1 && isOwn && !slices.ContainsFunc(slices.Concat(d.to, d.removed), r.replaces) {
+				list = append(list, r)
+			}
+		}
+		for _, r := range d.added {
+			r.isRepeat = round > 1
+			list = append(list, r.at(try, round))
+		}
+	}
+	return list
+}
+
+// role is what an identifier of a try means.
+type role struct {
+	request
+	*sides
+	try   uint32
+	round int
+	isWon bool
+	twins []uint64
+	// isInherited says that an earlier connection made the try, so the broker may have restarted since.
+	isInherited bool
+}
+
+func (r role) counts(a *arrival) bool {
+	ownsIn := func(list []request) bool {
+		i := slices.IndexFunc(list, r.replaces)
+		return i >= 0 && !matchesAny(list[i].Yields, a.topic)
+	}
+	switch wasOwn, isOwn := ownsIn(r.from), ownsIn(r.to); {
+	case !r.isWon:
+		return wasOwn || isOwn && ownerIn(r.from, a.topic).Filter == ""
+	case r.round == 1:
+		return isOwn || wasOwn && !slices.Contains(r.twins, a.hash)
+	default:
+		return isOwn || wasOwn && ownerIn(r.to, a.topic).Filter == ""
+	}
+}
+
+// tries knows the identifiers of a record's switches, and counts the copies of the try that is being made.
+type tries struct {
+	mu      sync.Mutex
+	roles   map[int]role
+	latest  uint32
+	tallies map[uint64]tally // by hash; nil once the latest is decided
+	// passed are the queues that have given a copy of its last round.
+	passed map[string]bool
+}
+
+// tally counts the copies of equal readings, by round.
+type tally struct{ giver, taker [rounds + 1]int }
+
+func (t *tries) learn(s topicSwitch, isInherited bool, list ...uint32) {
+	d := s.sides()
+	for _, try := range list {
+		for _, r := range d.movers() {
+			for round := 1; round <= rounds; round++ {
+				t.roles[r.at(try, round).id] = role{r, d, try, round, try == s.Won, s.Twins, isInherited}
 			}
 		}
 	}
 }
 
-// switchFrom has the plan go in steps, if a topic may change hands. It needs subscription identifiers.
-func (p *plan) switchFrom(earlier topics) {
-	from, to := earlier.requests(true), p.requests(true)
-	isShared := func(r request) bool { return strings.HasPrefix(r.Filter, sharedPrefix) } // so another client may get the twin
-	handsOver := func(old request) bool {
-		return slices.ContainsFunc(to, func(r request) bool {
-			return matchesAny([]string{old.Filter}, r.Filter) && (!slices.ContainsFunc(to, old.replaces) || !slices.ContainsFunc(from, r.replaces))
-		})
-	}
-	if !slices.ContainsFunc(from, handsOver) || slices.ContainsFunc(slices.Concat(from, to), isShared) {
-		return
-	}
-	p.switching = &topicSwitch{from: from, to: to, ids: map[int]bool{}, tallies: map[uint64]tally{}}
-	steps, _ := p.steps(true)
-	for _, r := range steps {
-		p.switching.ids[r.id], p.meanings[r.id] = true, append(p.meanings[r.id], r.subscription)
-	}
+func (t *tries) begin(s topicSwitch, try uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.learn(s, false, try)
+	t.latest, t.tallies, t.passed = try, map[uint64]tally{}, map[string]bool{}
 }
 
-// steps lists the subscriptions to make before all others are ended, and after. Cut short anywhere, they lose no reading.
-func (p *plan) steps(withIDs bool) (before, after []request) {
-	s := p.switching
-	if s == nil {
-		return p.requests(withIDs), nil
-	}
-	add := func(step int, isRepeat bool, list ...request) {
-		for _, r := range list {
-			before = append(before, request{r.subscription, r.urgent, p.idAt(step, r.subscription), isRepeat})
-		}
-	}
-	add(joining, true, s.from...)
-	for _, r := range s.to {
-		if after = append(after, request{r.subscription, r.urgent, r.id, true}); !slices.ContainsFunc(s.from, r.replaces) {
-			add(joining, false, r.beside(s.from))
-		}
-	}
-	add(twinned, true, s.from...)
-	add(leading, true, s.to...)
-	return before, after
+// decide is given the switch as it is saved.
+func (t *tries) decide(s topicSwitch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.learn(s, false, t.latest)
+	t.tallies = nil
 }
 
-// beside is a new subscription as it is while the old ones' copies count.
-func (r request) beside(from []request) request {
-	r.Yields = slices.Clip(r.Yields)
-	for _, old := range from {
-		if r.Yields = append(r.Yields, old.Filter); r.replaces(old) {
-			return old
-		}
-	}
-	return r
+func (t *tries) roleOf(id int, topic string) (role, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r, ok := t.roles[id]
+	return r, ok && r.matches(topic)
 }
 
-// isSecondCopy is given every copy once. It says yes only where a twin has been let through.
-func (p *plan) isSecondCopy(a *arrival, urgent bool) (second bool) {
-	s := p.switching
-	if s == nil || !slices.ContainsFunc(a.ids, func(id int) bool { return s.ids[id] }) {
+// note is given each copy as it comes, and reports whether it must wait for the latest try to be decided.
+func (t *tries) note(a *arrival) (waits bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var giver, taker int
+	for _, id := range a.ids {
+		r, ok := t.roles[id]
+		if !ok || r.try != t.latest || !r.matches(a.topic) {
+			continue
+		}
+		if r.round == rounds && a.qos > 0 { // one at QoS 0 can pass a backlog
+			t.passed[r.queue] = true
+		}
+		if gives, takes := r.replaces(ownerIn(r.from, a.topic)), r.replaces(ownerIn(r.to, a.topic)); gives && !takes {
+			giver = r.round
+		} else if takes && !gives {
+			taker = r.round
+		}
+	}
+	if t.tallies == nil || (giver > 0) == (taker > 0) { // one copy for both counts either way
 		return false
 	}
-	matches := func(r request) bool { return matchesAny([]string{r.Filter}, a.topic) }
-	from, to := slices.IndexFunc(s.from, matches), slices.IndexFunc(s.to, matches)
-	if from < 0 || to < 0 || s.to[to].replaces(s.from[from]) {
-		return false
+	n := t.tallies[a.hash]
+	n.giver[giver]++
+	n.taker[taker]++
+	t.tallies[a.hash] = n
+	return true
+}
+
+func (t *tries) hasPassed(queue string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.passed[queue]
+}
+
+// verdict is what the copies say, if the broker has sent them all.
+type verdict struct {
+	twins []uint64
+	// isQuiet says that no copy is in doubt, so that the takers' do not matter.
+	isQuiet, isClear bool
+}
+
+func (t *tries) verdict() verdict {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	v := verdict{isQuiet: true, isClear: true}
+	for hash, n := range t.tallies {
+		// A taker's copy of one round is the twin of a giver's of that round or the next.
+		switch v.isQuiet = v.isQuiet && n.giver[1] == 0; {
+		case n.giver[1] == 0, n.taker[1] == 0, n.taker[2] == 0 && n.taker[1] == n.giver[2]:
+		case n.taker[1] == n.giver[1]+n.giver[2]:
+			v.twins = append(v.twins, hash)
+		default:
+			v.isClear = false
+		}
 	}
-	cameAt := func(step int, r request) bool {
-		return r.urgent == urgent && slices.Contains(a.ids, p.idAt(step, r.subscription))
-	}
-	joined := s.to[to].beside(s.from)
-	isOld, isNew, isEarly := cameAt(twinned, s.from[from]), cameAt(leading, s.to[to]), cameAt(joining, joined) || cameAt(twinned, joined)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	t := s.tallies[a.hash]
-	switch {
-	case isOld == (isNew || isEarly): // one copy for both, or neither's
-		return false
-	case isEarly:
-		t.old--
-	case isNew && t.old > 0:
-		t.old, second = t.old-1, true
-	case isNew:
-		t.new++
-	case t.old >= 0 && t.new > 0:
-		t.new, second = t.new-1, true
-	default:
-		t.old++
-	}
-	s.tallies[a.hash] = t
-	return second
+	return v
 }

@@ -6,14 +6,21 @@ import (
 	"testing"
 )
 
-type switchTrial struct{ equal, cutShort bool }
+// switchTrial's broker sends a reading's copies as mosquitto does, unless it is unranked.
+type switchTrial struct{ equal, cutShort, restarts, unranked bool }
 
 // repeats switches between two sets of topics, with readings between the requests, and reads the queues in any order. It fails at a loss.
 func (s switchTrial) repeats(t *testing.T, seed uint64) (count int) {
-	draw := rand.New(rand.NewPCG(seed, 0)).IntN
+	random := rand.New(rand.NewPCG(seed, 0))
+	draw := random.IntN
 	from, to := topicsOf(topicChoices[draw(len(topicChoices))]), topicsOf(topicChoices[draw(len(topicChoices))])
-	b, owed := modelBroker{oneCopy: draw(2) == 0, sessions: [2]modelSession{{ids: map[string]int{}}, {ids: map[string]int{}}}}, map[string]int{}
+	b, owed := modelBroker{ranked: !s.unranked, oneCopy: draw(2) == 0, sessions: [2]modelSession{{ids: map[string]int{}}, {ids: map[string]int{}}}}, map[string]int{}
+	requests := 0
 	sense := func() bool {
+		// No try is won in an unbroken flood of equal readings, so it thins out after several.
+		if requests++; requests > 60 && draw(20) > 0 {
+			return true
+		}
 		for range draw(3) {
 			topic, payload := sensorTopics[draw(len(sensorTopics))], fmt.Sprint(len(owed))
 			if s.equal {
@@ -24,24 +31,43 @@ func (s switchTrial) repeats(t *testing.T, seed uint64) (count int) {
 		}
 		return !s.cutShort || draw(10) > 0
 	}
+	publish := func(list []ruling) int {
+		for _, r := range list {
+			if r.counts {
+				owed[r.topic+" "+string(r.payload)]--
+			}
+		}
+		return len(list)
+	}
 	var r record
 	r.turnTo(from)
-	b.subscribe(newPlan(r), func() bool { return true })
+	b.subscribe(&r, newPlan(r), random, func() bool { return true })
 	r.turnTo(to)
-	p := newPlan(r)
-	p.switchFrom(from)
-	b.subscribe(p, sense)
-	if sense(); s.cutShort {
-		p = newPlan(r)
-	}
-	for bias := draw(11); len(b.sessions[0].queue)+len(b.sessions[1].queue) > 0; {
-		i := 1
-		if draw(12) <= bias {
-			i = 0
+	leeway := 0
+	for cuts, whole := 0, false; !whole; cuts++ {
+		p := newPlan(r)
+		s.cutShort = s.cutShort && cuts < 4
+		_, whole = b.subscribe(&r, p, random, sense)
+		sense()
+		for i := range b.sessions {
+			q, acknowledged := &b.sessions[i].queue, 0
+			var n neighbours
+			for _, a := range *q {
+				if !whole && (p.tries.note(a) || draw(10) == 0) {
+					break
+				}
+				acknowledged += publish(n.next(p, a, source{urgent: i == 0, withIDs: true}))
+			}
+			if *q = (*q)[acknowledged:]; whole {
+				publish(n.end())
+			}
 		}
-		if q := b.sessions[i].queue; len(q) > 0 {
-			if b.sessions[i].queue = q[1:]; !new(run).judge(p, q[0], source{urgent: i == 0, withIDs: true}).Accepted {
-				owed[q[0].topic+" "+string(q[0].payload)]--
+		if !whole {
+			b.restarted = s.restarts && draw(2) == 0
+			sense()
+			sense()
+			if b.restarted = false; s.unranked && !b.oneCopy { // a filter's first copy looks as if the broker had restarted
+				leeway += len(from.all()) + len(to.all())
 			}
 		}
 	}
@@ -50,7 +76,7 @@ func (s switchTrial) repeats(t *testing.T, seed uint64) (count int) {
 			t.Fatalf("seed %d: %q is lost between %v and %v", seed, reading, from, to)
 		}
 	}
-	return count
+	return max(count-leeway, 0)
 }
 
 func (s switchTrial) total(t *testing.T) (repeats int) {
@@ -61,22 +87,26 @@ func (s switchTrial) total(t *testing.T) (repeats int) {
 }
 
 func TestAReadingBetweenAnyTwoRequestsOfASwitchComesOnce(t *testing.T) {
-	t.Parallel()
-	if repeats := (switchTrial{}).total(t); repeats > 0 {
-		t.Errorf("%d came twice", repeats)
-	}
+	expectNoRepeats(t, switchTrial{}, switchTrial{unranked: true})
 }
 
-func TestNoSwitchLosesOneOfManyEqualReadings(t *testing.T) {
-	t.Parallel()
-	switchTrial{equal: true}.total(t)
-	switchTrial{equal: true, cutShort: true}.total(t)
-}
-
-// This is expected to fail, and skips while it does: see journal/bugs/switch-that-is-cut-short-repeats.md.
 func TestASwitchRepeatsNothingThoughItIsCutShortOrItsReadingsAreEqual(t *testing.T) {
+	expectNoRepeats(t, switchTrial{cutShort: true}, switchTrial{equal: true}, switchTrial{equal: true, unranked: true}, switchTrial{equal: true, cutShort: true})
+}
+
+func TestASwitchThatIsCutShortLosesNothingAtABrokerThatRestarts(t *testing.T) {
+	expectNoRepeats(t, switchTrial{cutShort: true, restarts: true}, switchTrial{equal: true, cutShort: true, restarts: true})
+}
+
+func TestABrokerThatSendsCopiesInAnotherOrderRepeatsAtMostOneForEachFilter(t *testing.T) {
+	expectNoRepeats(t, switchTrial{cutShort: true, unranked: true}, switchTrial{equal: true, cutShort: true, unranked: true})
+}
+
+func expectNoRepeats(t *testing.T, trials ...switchTrial) {
 	t.Parallel()
-	if cut, equal := (switchTrial{cutShort: true}).total(t), (switchTrial{equal: true}).total(t); cut+equal > 0 {
-		t.Skipf("a known issue: %d and %d came twice", cut, equal)
+	for _, s := range trials {
+		if repeats := s.total(t); repeats > 0 {
+			t.Errorf("%+v: %d came twice", s, repeats)
+		}
 	}
 }

@@ -34,11 +34,13 @@ type turn struct {
 	// retiring are the sessions that its record has yet to take on. isSettled says that it has been saved.
 	retiring  []string
 	isSettled bool
-	record    atomic.Pointer[record]
-	lock      io.Closer // keeps the session from this machine's other bridges
-	outbox    *bridge.Outbox
-	queues    []*queue // the urgent one, the ordinary one, and then the same for each session that is being drained
-	stopping  context.Context
+	// isSwitchSaved says that the next run can know the record's switches.
+	isSwitchSaved bool
+	record        atomic.Pointer[record]
+	lock          io.Closer // keeps the session from this machine's other bridges
+	outbox        *bridge.Outbox
+	queues        []*queue // the urgent one, the ordinary one, and then the same for each session that is being drained
+	stopping      context.Context
 
 	renewed time.Time
 	latest  atomic.Pointer[bridge.Survey] // that found a post
