@@ -84,8 +84,9 @@ func (j *judge) reports() (found breaches) {
 	for _, r := range j.stream.reports {
 		last[r.lane(r.sent.Subject)] = r
 	}
+	isReplaceable := func(r *report) bool { return r.sent.Subject != "" && !r.Urgent && last[r.lane(r.sent.Subject)] != r }
 	for _, r := range j.stream.reports {
-		replaceable := r.sent.Subject != "" && !r.Urgent && last[r.lane(r.sent.Subject)] != r
+		replaceable := isReplaceable(r)
 		switch node := oneNode(r.sent.Node); {
 		case r.replaced && !replaceable:
 			found.add("%v said that its report %d was replaced, and nothing could replace it", node, r.sent.ID)
@@ -94,6 +95,13 @@ func (j *judge) reports() (found breaches) {
 		case r.replaced || replaceable && j.stoppedIn(r, r.queued, never): // its node may have died before it could say so
 		case j.isOwed(r) && j.readers[r.sent.Node].line.seqOf[r.index] == 0 && (r.delivered == never || j.mesh.postDamaged > j.end):
 			found.add("%v queued its report %d at %v and stayed connected, and the stream lacks it", node, r.sent.ID, r.queued)
+		}
+	}
+	for _, content := range j.run.Contents {
+		if c, _ := j.stream.delivery(content.Term, content.Seq); c.recovered && c.origin.seq == 0 && c.update != nil && c.update.ID >= firstReportID {
+			if r := j.stream.reports[c.update.ID-firstReportID]; !isReplaceable(r) {
+				found.add("%v's report %d is marked as outdated, and nothing could outdate it", oneNode(r.sent.Node), r.sent.ID)
+			}
 		}
 	}
 	for _, l := range j.lines {
@@ -129,6 +137,13 @@ func (r *report) lane(subject string) crewLane { return crewLane{r.sent.Node, r.
 // thiefMayHave reports that a post had been stolen when a report was accepted. The site withholds what that post accepts.
 func (j *judge) thiefMayHave(r *report) bool { return r.told > 0 && j.stolenBy(r.told) }
 
+// mayOutliveItsDisk is true of a report that neighbours keep, or that an old copy of the disk may bring back.
+func (j *judge) mayOutliveItsDisk(r *report) bool {
+	return r.Urgent || slices.ContainsFunc(j.scenario.Events, func(e scenario.Event) bool {
+		return e.Disk == scenario.DiskOld && e.At > r.Offered && slices.Contains(e.Nodes, r.sent.Node)
+	})
+}
+
 // stoppedIn counts the restart at which a tablet that is promoted reads its new key.
 func (j *judge) stoppedIn(r *report, from, to time.Duration) bool {
 	node, within := r.sent.Node, func(at time.Duration) bool { return from <= at && at <= to }
@@ -143,23 +158,34 @@ func (j *judge) isOwed(r *report) bool {
 	return r.queued != never && j.mesh.disks[node].wiped < r.queued && j.mesh.at(end).connected[node] && j.mesh.whyNotAccepting(end) == ""
 }
 
-// checkReportOrder leaves out what comes late because a branch or a thief had it, what an old disk sends again after it was replaced,
-// and what was on its way when its node lost all knowledge of it.
+// checkReportOrder leaves out what is marked as recovered, and what an old disk or a neighbour brings after its node had lost all knowledge of it.
+// A branch's rescue waits for no sender, so a thief's report may follow a recovered one, unless it would then take that one's place in the state.
 func (j *judge) checkReportOrder(l *line, found *breaches) {
-	newest := map[crewLane]record.Report{}
+	newest, newestUnmarked := map[crewLane]record.Report{}, map[crewLane]record.Report{}
+	note := func(in map[crewLane]record.Report, r *report, subject string) {
+		if r.sent.ID > in[r.lane(subject)].ID {
+			in[r.lane(subject)] = r.sent
+		}
+	}
 	for i, u := range l.updates {
 		if u == nil || u.ID < firstReportID {
 			continue
 		}
 		r, seq := j.stream.reports[u.ID-firstReportID], uint64(i+1)
-		before := newest[r.lane("")]
-		wiped := r.Offered < j.mesh.disks[r.sent.Node].wiped && j.stoppedIn(r, r.Offered, before.At)
+		before, recovered := newest[r.lane("")], j.stream.isRecovered(u, seq)
+		outdated := r.sent.Subject != "" && !r.Urgent && r.sent.ID < newest[r.lane(r.sent.Subject)].ID
+		if j.thiefMayHave(r) && !outdated {
+			before = newestUnmarked[r.lane("")]
+		}
+		wiped := r.Offered < j.mesh.disks[r.sent.Node].wiped && j.stoppedIn(r, r.Offered, before.At) && j.mayOutliveItsDisk(r)
 		if first := l.seqOf[u.index]; first != seq {
 			found.add("%v's report %d is in the stream twice, as numbers %d and %d", oneNode(r.sent.Node), r.sent.ID, first, seq)
-		} else if r.sent.ID > before.ID {
-			newest[r.lane("")] = r.sent
-		} else if !wiped && !j.thiefMayHave(r) && !r.replaced && !j.stream.isRecovered(u, seq) {
+		} else if r.sent.ID < before.ID && !wiped && !r.replaced && !recovered {
 			found.add("%v's report %d is number %d, after its report %d", oneNode(r.sent.Node), r.sent.ID, seq, before.ID)
+		}
+		note(newest, r, "")
+		if note(newest, r, r.sent.Subject); !recovered {
+			note(newestUnmarked, r, "")
 		}
 	}
 }

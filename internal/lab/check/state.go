@@ -78,6 +78,9 @@ func (f *fold) extend(s *stream, labels map[uint64]record.Label, seq uint64) boo
 		if !known || c.update == nil {
 			return false
 		}
+		if c.update.ID >= firstReportID && c.recovered && c.origin.seq == 0 {
+			continue // a report with a newer one on its subject, as `reports` checks
+		}
 		next := folded{labels[c.update.ID], cmp.Or(c.origin, at), at.seq, c.update.Hash}
 		if next.Subject != "" && next.place.compare(f.latest[next.Subject].place) >= 0 {
 			f.latest[next.Subject] = next

@@ -75,6 +75,15 @@ func TestAnOldDiskRepeatsNoReportAndLosesNoNewOne(t *testing.T) {
 	keepsPromises(t, run, 32)
 }
 
+func TestNoReportFromBeforeADiskWasEmptiedFollowsANewOne(t *testing.T) {
+	t.Parallel()
+	// The old ones wait at node 3, and the new ones go round by node 4.
+	run := start(t, `nodes: 6, links: [`+fastCore+`, [2,3,10], [3,5,400], [1,4,400], [4,5,400]], duration: 20s, reports: [{at: 3s, every: 50ms, until: 15s, bytes: 800, nodes: [5]}],
+		events: [{at: 1s, do: crash, nodes: [4]}, {at: 6s, do: pause, nodes: [3]}, {at: 7s, do: restart, nodes: [5], disk: empty}, {at: 7s, do: restart, nodes: [4]},
+			{at: 13s, do: resume, nodes: [3]}]`, Options{StandIn: true})
+	keepsPromises(t, run, 160)
+}
+
 func TestABacklogThatDiedWithThePostIsSentAgainAtOnce(t *testing.T) {
 	t.Parallel()
 	run := start(t, `nodes: 3, links: [`+fastCore+`], duration: 1h, reports: [{at: 8s, every: 5ms, until: 10s, nodes: [2]}],

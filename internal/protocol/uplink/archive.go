@@ -108,7 +108,8 @@ func (c *custody) recallArchived() {
 			if failures[i] != nil {
 				c.damaged = append(c.damaged, f.file)
 			} else if r := c.restore(covers[i], contents[i]); r != nil {
-				r.number, r.file, r.saved, r.left = f.number, f.file, true, true
+				r.number, r.file, r.left = f.number, f.file, true
+				c.noteSaved(r)
 				c.queueAgain(now, r)
 			}
 		}

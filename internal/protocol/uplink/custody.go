@@ -33,6 +33,7 @@ type custody struct {
 	recall   recall
 	archive  archive
 	subjects ownSubjects
+	newest   map[string]uint64 // the number of the last routine report on each subject
 	lookout
 }
 
@@ -57,15 +58,23 @@ type kept struct {
 	pieces    []*piece // of a neighbour's
 	count     int      // of pieces
 
-	saved  bool
-	left   bool // some of it may be on its way
-	marked bool // the disk says that none is
-	doomed bool // a report that replaces it is being saved
+	saved    bool
+	left     bool // some of it may be on its way
+	marked   bool // the disk says that none is
+	doomed   bool // a report that replaces it is being saved
+	stranded bool // a branch had accepted it
 	flight
 	retries []func(Entry, error) // that came while it was being saved
 }
 
-func (r *kept) replaceable() bool { return r.Subject != "" && !r.Urgent && !r.left }
+func (r *kept) setsValue() bool   { return r.Subject != "" && !r.Urgent }
+func (r *kept) replaceable() bool { return r.setsValue() && !r.left }
+
+func (c *custody) noteSaved(r *kept) {
+	if r.saved = true; r.setsValue() {
+		c.newest[r.Subject] = max(c.newest[r.Subject], r.number)
+	}
+}
 
 func (c *custody) own(id ID, since uint64, urgent bool, data []byte) *kept {
 	label, body, _ := packet.CutPrefix(data)                              // this node wrote it,
@@ -133,7 +142,8 @@ func (c *custody) load(now time.Duration) {
 	}
 	for _, r := range slices.Backward(found) {
 		r.marked = strings.HasSuffix(r.file, unsentMark)
-		r.saved, r.left, r.mayRepeat, c.due = true, !r.marked, true, now
+		r.left, r.mayRepeat, c.due = !r.marked, true, now
+		c.noteSaved(r)
 		if at, accepted := c.placeOf(r.file); accepted {
 			r.Fate, r.Cursor = Accepted, at
 			c.remember(r)
@@ -212,7 +222,7 @@ func (c *custody) save(r, old *kept, done func(error)) {
 		replaced = err == nil && old != nil && removeFile(c.FS, old.file) == nil
 		return err
 	}, func(now time.Duration, err error) {
-		if c.due, r.saved = now, err == nil; old != nil {
+		if c.due = now; old != nil {
 			old.doomed = false
 		}
 		if err != nil {
@@ -220,7 +230,7 @@ func (c *custody) save(r, old *kept, done func(error)) {
 			done(fmt.Errorf("%w: %w", ErrUnsaved, err))
 			return
 		}
-		if replaced && old.saved {
+		if c.noteSaved(r); replaced && old.saved {
 			c.end(old, Replaced, ledger.Cursor{}, "")
 		}
 		if r.Urgent && r.pieces == nil {

@@ -152,7 +152,8 @@ func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 	offer := ledger.Offer{
 		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0),
 		Body: a.body, Label: a.label, Urgent: l.Urgent, Streamed: !l.Urgent, New: !a.mayRepeat || g.Stream.HasRead(a.pieces[0].Since),
-		Done: func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
+		Outdated: a.pieces[0].Outdated && !l.Urgent,
+		Done:     func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
 	}
 	a.offered, a.why = true, ""
 	if g.Stream.Offer(now, offer); l.Urgent && a.offered {

@@ -96,7 +96,7 @@ func (c *custody) queueAgain(now time.Duration, r *kept) {
 		return
 	}
 	r.startAgain()
-	r.Fate, r.Cursor, r.Warning = Queued, ledger.Cursor{}, ""
+	r.Fate, r.Cursor, r.Warning, r.stranded = Queued, ledger.Cursor{}, "", true
 	q := c.queueOf(r.lane)
 	at := sort.Search(len(q.reports), func(i int) bool { return q.reports[i].number > r.number })
 	q.reports, q.bytes, c.due = slices.Insert(q.reports, at, r), q.bytes+r.Bytes, now

@@ -85,7 +85,7 @@ func New(now time.Duration, config Config) *Uplink {
 	u.notary = notary{Config: &u.config}
 	u.relay = relay{Config: &u.config, due: control.Never, releaseAt: control.Never}
 	u.gate = gate{Config: &u.config, due: control.Never}
-	u.custody = custody{Config: &u.config, notary: &u.notary, due: control.Never}
+	u.custody = custody{Config: &u.config, notary: &u.notary, newest: map[string]uint64{}, due: control.Never}
 	u.wards = wards{Config: &u.config, custody: &u.custody}
 	u.custody.share = u.wards.shareWithAll
 	u.custody.load(now)

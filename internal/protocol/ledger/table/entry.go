@@ -35,7 +35,8 @@ const (
 // NewEntry takes a record in the form that a page has it. It reports false for one with no subject.
 func NewEntry(r packet.Record) (Entry, bool) {
 	label, _, _ := r.CutLabel()
-	if label.Subject == "" {
+	outdatedReport := label.Sender != "" && r.Recovered && r.Origin.Seq == 0
+	if label.Subject == "" || outdatedReport {
 		return "", false
 	}
 	var flags byte
