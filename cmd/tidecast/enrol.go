@@ -93,7 +93,7 @@ func siteInit(office *enrol.Office) *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Made a site in %s. Tablets: %d.\n"+
-			"Copy each member's folder to its machine, and there run `tidecast node FOLDER`.\n"+
+			"On each member's machine, run `tidecast site install NAME FOLDER`, and then `tidecast node FOLDER`.\n"+
 			"The post's is %s, and the first tablet's is %s.\n"+
 			"Keep %s off the post and the tablets: it enrols and revokes.\n",
 			*office, len(names), office.Folder(site.PostName), office.Folder(names[0]), enrol.AuthorityFile)

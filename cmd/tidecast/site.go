@@ -19,8 +19,30 @@ func newSiteCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.PersistentFlags().StringVar((*string)(&office), "dir", "site", "the site's `folder`")
-	cmd.AddCommand(siteInit(&office), siteAdd(&office), siteRevoke(&office), siteSpare(&office), siteUpgrade(&office), siteList(&office))
+	cmd.AddCommand(siteInit(&office), siteInstall(&office), siteAdd(&office), siteRevoke(&office), siteSpare(&office), siteUpgrade(&office), siteList(&office))
 	return cmd
+}
+
+func siteInstall(office *enrol.Office) *cobra.Command {
+	return &cobra.Command{
+		Use:   "install NAME FOLDER",
+		Short: "Copy a member's keys to the folder in which its node will run",
+		Args:  arguments(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			member, first, err := office.Install(args[0], args[1])
+			if err != nil {
+				return err
+			}
+			out := cmd.OutOrStdout()
+			fmt.Fprintf(out, "Installed %s in %s.\n", member.Name, args[1])
+			if first {
+				fmt.Fprintln(out, "It will start a new site.")
+			} else if member.ID == site.PostID {
+				fmt.Fprintln(out, "The site has had a post before. Without its log, this one waits until the tablets show how far the stream has got.")
+			}
+			return nil
+		},
+	}
 }
 
 func siteSpare(office *enrol.Office) *cobra.Command {

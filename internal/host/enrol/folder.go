@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 
 	"tidecast/internal/base/site"
-	"tidecast/internal/base/vfs"
 )
 
 // The files that enrolment puts in a node's folder. Only a post or a spare has the last two.
@@ -50,6 +49,8 @@ func open(folder string, sync func(path string) error) (*site.Identity, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A site's folder that cannot be written leaves a plain copy. A post that cannot write to its own opens no term.
+	_ = takeFirstStart(folder, identity)
 	for _, name := range []string{IdentityFile, PostFile, RosterFile, ".", ".."} {
 		_ = sync(filepath.Join(folder, name)) // a disk that cannot sync is no reason to stay down, and the log reports it
 	}
@@ -136,10 +137,7 @@ func (c postContent) heldBy(identity *site.Identity) (*site.Post, error) {
 // WriteFolder makes a node's folder if need be, and writes a member of the site into it, appointed if
 // it is a post. It refuses a folder that belongs to another node.
 func WriteFolder(a *site.Authority, folder string, identity *site.Identity) error {
-	if held, err := Load(folder); err == nil && !held.SignKey.Equal(identity.SignKey) {
-		return fmt.Errorf("%s already holds the keys of %q", folder, held.Name)
-	}
-	if err := os.MkdirAll(folder, 0o700); err != nil {
+	if err := makeFolderFor(folder, identity); err != nil {
 		return err
 	}
 	if identity.IsPost() {
@@ -156,6 +154,13 @@ func WriteFolder(a *site.Authority, folder string, identity *site.Identity) erro
 		LinkSecret:  identity.LinkSecret,
 		MeshSecret:  identity.MeshSecret,
 	})
+}
+
+func makeFolderFor(folder string, identity *site.Identity) error {
+	if held, err := Load(folder); err == nil && !held.SignKey.Equal(identity.SignKey) {
+		return fmt.Errorf("%s already holds the keys of %q", folder, held.Name)
+	}
+	return os.MkdirAll(folder, 0o700)
 }
 
 // MakeSpare appoints the tablet whose folder this is, and gives it the roster.
@@ -183,15 +188,4 @@ func writePost(a *site.Authority, folder string, member site.Member) error {
 // SaveRoster replaces the roster that a post or spare reads at its next start. Check it first.
 func SaveRoster(folder string, signed, census []byte) error {
 	return writeKeyFile(folder, RosterFile, rosterContent{signed, census})
-}
-
-func markNewSite(postFolder string) error {
-	log := filepath.Join(postFolder, site.LogFolder)
-	if err := os.Mkdir(log, 0o700); err != nil {
-		return err
-	}
-	if err := os.WriteFile(filepath.Join(log, site.NewSiteFile), nil, 0o600); err != nil {
-		return err
-	}
-	return errors.Join(vfs.SyncDirectory(log), vfs.SyncDirectory(postFolder))
 }

@@ -51,11 +51,15 @@ func writeKeyFile(folder, name string, content any) error {
 	if err != nil {
 		return err
 	}
+	return replaceFile(folder, name, append(text, '\n'))
+}
+
+func replaceFile(folder, name string, text []byte) error {
 	file, err := os.CreateTemp(folder, name+".*.new")
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(append(text, '\n'))
+	_, err = file.Write(text)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), filepath.Join(folder, name))
 	}

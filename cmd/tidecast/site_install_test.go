@@ -1,0 +1,88 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/base/site"
+	"tidecast/internal/host/enrol"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func TestAPostThatIsSetUpAgainWaits(t *testing.T) {
+	for name, setUp := range map[string]func(t *testing.T, office, fresh string) (folder string){
+		"installed": func(t *testing.T, office, _ string) string {
+			folder := t.TempDir()
+			mustRunSite(t, office, "install", site.PostName, folder)
+			return folder
+		},
+		"installed after an older stick was copied back": func(t *testing.T, office, fresh string) string {
+			folder := t.TempDir()
+			copyPostBack(t, office, fresh)
+			mustRunSite(t, office, "install", site.PostName, folder)
+			return folder
+		},
+		"copied into the site's folder": copyPostBack,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh, fresh := meshtest.New(t, 5), t.TempDir()
+			post := mesh.Nodes[0]
+			if err := os.CopyFS(fresh, os.DirFS(post.Config.Dir)); err != nil {
+				t.Fatal(err)
+			}
+			for life, want := range []string{"accepting", "waiting for promote"} {
+				post.Config.Dir = setUp(t, string(mesh.Office), fresh)
+				mesh.StartNode(0)
+				post.Stop() // which must not use up the first start
+				for _, i := range []int{0, 2*life + 1, 2*life + 2} {
+					mesh.StartNode(i)
+				}
+				got := post.Await("a decision", func(s tidecast.Status) bool { return s.State == "accepting" || s.State == "waiting for promote" })
+				if got.State != want {
+					t.Fatalf("post %d is %s", life+1, got.State)
+				}
+				for _, node := range mesh.Nodes {
+					node.Stop()
+				}
+			}
+		})
+	}
+}
+
+func copyPostBack(t *testing.T, office, fresh string) string {
+	folder := filepath.Join(office, site.PostName)
+	if err := errors.Join(os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(fresh))); err != nil {
+		t.Fatal(err)
+	}
+	return folder
+}
+
+func TestSiteInstall(t *testing.T) {
+	office, post, spare, tablet := filepath.Join(t.TempDir(), "site"), t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "new")
+	mustRunSite(t, office, "init", "--tablets", "3")
+	mustRunSite(t, office, "spare", "tablet-1")
+	for _, step := range []struct{ name, folder, says string }{
+		{"tablet-1", spare, "Installed tablet-1"},
+		{"tablet-2", tablet, "Installed tablet-2"},
+		{"post", spare, `already holds the keys of "tablet-1"`},
+		{"post", filepath.Join(office, "post"), "is where the keys are now"},
+		{"post", post, "It will start a new site"},
+		{"post", post, "It will start a new site"},
+		{"post", t.TempDir(), "has had a post before"},
+	} {
+		out, err := runSite(t, office, "install", step.name, step.folder)
+		if err != nil {
+			out = err.Error()
+		} else if held, err := enrol.Load(step.folder); err != nil || held.Name != step.name || held.IsPost() == (step.folder == tablet) {
+			t.Errorf("%s has the wrong keys: %v", step.name, err)
+		}
+		if !strings.Contains(out, step.says) {
+			t.Errorf("installing %s says %q, not %q", step.name, out, step.says)
+		}
+	}
+}

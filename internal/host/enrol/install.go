@@ -1,0 +1,66 @@
+package enrol
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tidecast/internal/base/site"
+)
+
+// Install copies a member's keys to the folder in which its node will run, and leaves any log there alone.
+// It reports whether that folder may start a new site, which at most one ever may.
+func (o Office) Install(name, folder string) (member site.Member, first bool, err error) {
+	authority, err := o.Authority()
+	if err != nil {
+		return member, false, err
+	}
+	if member, err = authority.Find(name); err != nil {
+		return member, false, err
+	}
+	if authority.Revoked(member.ID) {
+		return member, false, fmt.Errorf("%q is revoked", member.Name)
+	}
+	source := o.Folder(member.Name)
+	if err := copyKeys(source, folder); err != nil || member.ID != site.PostID {
+		return member, false, err
+	}
+	if err := o.moveFirstStart(source, folder); err != nil {
+		return member, false, fmt.Errorf("move the site's first start from %s to %s: %w", o, folder, err)
+	}
+	_, err = os.Stat(newSitePath(folder))
+	return member, err == nil, nil
+}
+
+func copyKeys(from, to string) error {
+	identity, err := Load(from)
+	if err != nil {
+		return err
+	}
+	if err := makeFolderFor(to, identity); err != nil {
+		return err
+	}
+	source, sourceErr := os.Stat(from)
+	target, targetErr := os.Stat(to)
+	if err := errors.Join(sourceErr, targetErr); err != nil {
+		return err
+	}
+	if os.SameFile(source, target) {
+		return fmt.Errorf("%s is where the keys are now; name the folder in which the node will run", to)
+	}
+	names := []string{IdentityFile}
+	if identity.IsPost() {
+		names = []string{RosterFile, PostFile, IdentityFile}
+	}
+	for _, name := range names {
+		text, err := os.ReadFile(filepath.Join(from, name))
+		if err == nil {
+			err = replaceFile(to, name, text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
