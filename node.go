@@ -224,7 +224,7 @@ func (n *Node) SetRoster(signed []byte) error {
 	}
 	return n.try(func(now time.Duration) error {
 		n.roster = roster
-		n.core.Ledger().SetRoster(now, roster, census)
+		n.core.Ledger().SetRoster(now, roster, site.CensusOf(signed, census))
 		return nil
 	})
 }

@@ -19,4 +19,4 @@ spreads its certificate as a fact, which counts as a census up to its number. Th
 | --- | --- |
 | List the revoked post's whole count as in doubt | A thief's count of a thousand would be listed for good, and hide the true ones. |
 
-A tablet that [has never been heard since the upgrade](unheard-tablet-of-a-roster-with-no-census.md) is still forgotten.
+For a tablet that has never been heard since the upgrade, [the post spreads its whole roster](unheard-tablet-of-a-roster-with-no-census.md).

@@ -11,6 +11,6 @@
 
 **Fix.** It also tells once it is appointed.
 
-**What is left.** A site that stays on the shared key [tells no count](old-roster-has-no-census.md).
+A site that stays on the shared key [spreads its whole roster](unheard-tablet-of-a-roster-with-no-census.md).
 
 **Cost.** None.

@@ -26,6 +26,14 @@ func (i *Identity) CheckCensus(statement []byte, verify Verifier) (numbers ID, e
 	return ID(binary.BigEndian.Uint32(body)), nil
 }
 
+// CensusOf returns what proves the count of a signed roster: its census, or if it came with none the whole of it.
+func CensusOf(roster, census []byte) []byte {
+	if len(census) == 0 {
+		return roster
+	}
+	return census
+}
+
 // CutCensus parts a signed roster from the census that may follow it.
 func (i *Identity) CutCensus(signed []byte, verify Verifier) (roster, census []byte) {
 	at := max(0, len(signed)-censusSize)

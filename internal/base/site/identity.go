@@ -44,7 +44,7 @@ type Identity struct {
 	// Post is set only at the post and the spares.
 	Post   *Post
 	Roster []Member // there, every member that is not revoked, the post included
-	Census []byte   // the one that came with Roster, if any
+	Census []byte   // the one that came with Roster, or for lack of one the signed roster itself
 }
 
 // Post is what lets a member number updates: one of an Appointment and a SharedSecret.

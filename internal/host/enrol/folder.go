@@ -110,7 +110,7 @@ func loadPost(folder string, identity *site.Identity) error {
 	if identity.Roster, err = identity.CheckRoster(roster.Signed, nil); err != nil {
 		return fmt.Errorf("%s: %w", filepath.Join(folder, RosterFile), err)
 	}
-	identity.Census = roster.Census
+	identity.Census = site.CensusOf(roster.Signed, roster.Census)
 	return nil
 }
 

@@ -185,6 +185,14 @@ func TestARosterHasAFormatThatEarlierReleasesRefuse(t *testing.T) {
 	}
 }
 
+func TestARosterWithNoCensusStandsInForOne(t *testing.T) {
+	office, _ := newOffice(t)
+	post, signed := office.Folder("post"), ok(office.Authority()).SignedRoster()
+	if err := SaveRoster(post, signed, nil); err != nil || !bytes.Equal(ok(Load(post)).Census, signed) {
+		t.Errorf("the post has no proof of its count: %v", err)
+	}
+}
+
 func TestBadFoldersAreRefusedWithTheCause(t *testing.T) {
 	office, _ := newOffice(t)
 	other, _ := newOffice(t)

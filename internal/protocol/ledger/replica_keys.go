@@ -53,10 +53,11 @@ func (l *replica) SetRoster(now time.Duration, members []site.Member, census []b
 }
 
 // TellRoster tells the mesh how many members this node knows of, if no post or spare has told of as many.
-// census is the one that came with its roster, or nil. A node that has yet to be appointed tells once it is.
+// census is as in a site.Identity. A node that has yet to be appointed tells again once it is.
 func (l *replica) TellRoster(now time.Duration, census []byte) {
 	l.rosterUntold, l.census = l.keys.Appointment == nil, census
 	if fact := l.keys.SignMuster(census); fact != nil {
 		l.learn(now, nil, fact)
 	}
+	l.learn(now, nil, l.keys.SignRosterPieces(census)...)
 }

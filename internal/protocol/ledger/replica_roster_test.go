@@ -1,11 +1,15 @@
 package ledger
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/authority"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -255,10 +259,73 @@ func TestTheLastMemberInReachAloneVouchesForARosterWithNoCensus(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/unheard-tablet-of-a-roster-with-no-census.md.
+// tellRosterWithNoCensus starts the post as a folder of an earlier release would, on a site with so many members.
+func (m *mesh) tellRosterWithNoCensus(members int) {
+	authority, _ := testSite(m.t, members)
+	m.nodes[0].ledger.SetRoster(m.now, authority.Roster(), authority.SignedRoster())
+	m.nodes[0].step()
+}
+
 func TestRevokingThePostForgetsNoUnheardMemberOfARosterWithNoCensus(t *testing.T) {
-	m := running(t, lateTabletsBehindThePost)
-	if m.crash(4, 5); m.unlistedOnceRevokedWithNoCensus() != 2 {
-		t.Skip("a known issue: it has forgotten the late tablets that were never heard")
+	for _, members := range []int{6, 800} {
+		m := running(t, lateTabletsBehindThePost)
+		m.crash(4, 5)
+		post := m.nodes[0].ledger
+		post.learn(m.now, nil, post.keys.Sign(message.Muster{Highest: 1000}, post.keys.Appointment))
+		m.tellRosterWithNoCensus(members)
+		facts := len(post.facts.all)
+		if m.tellRosterWithNoCensus(members); len(post.facts.all) != facts {
+			t.Error("it told the same again")
+		}
+		if unlisted := m.unlistedOnceRevokedWithNoCensus(); unlisted != members-4 {
+			t.Errorf("it knows of %d late tablets, not %d", unlisted, members-4)
+		}
+		m.run(time.Second)
+		m.wipe(3)
+		m.start(3)
+		if m.run(5 * time.Second); m.nodes[3].ledger.keys.Unlisted() != members-4 {
+			t.Errorf("with an empty disk, it has heard of %d late tablets, not %d", m.nodes[3].ledger.keys.Unlisted(), members-4)
+		}
+	}
+}
+
+func TestAPostOnTheSharedKeyTellsItsCountOfMembers(t *testing.T) {
+	m, _ := sharedKeyMesh(t)
+	m.nodes[5].identity.Roster = m.nodes[5].identity.Roster[:4]
+	m.restart(5)
+	m.tellRosterWithNoCensus(30)
+	if m.run(5 * time.Second); m.nodes[5].ledger.keys.Unlisted() != 26 {
+		t.Errorf("the spare has heard that it lacks %d members", m.nodes[5].ledger.keys.Unlisted())
+	}
+}
+
+// The thief has the post's key, and signs an altered twin of each piece.
+func TestARosterComesInAnyOrderAmongAThiefsPieces(t *testing.T) {
+	office, identities := testSite(t, 100)
+	notary := message.NewNotary(identities[0].Site, nil)
+	keysOf := func(id int) *authority.Keys { return authority.New(identities[id], notary, &lineage.Tree{}) }
+	post := keysOf(0)
+	honest := post.SignRosterPieces(office.SignedRoster())
+	var forged [][]byte
+	for _, raw := range honest {
+		piece, tail, _ := message.Decode[message.RosterPiece](slices.Clone(raw))
+		if tablet := keysOf(1); len(raw) > control.MaxMessage || tablet.Apply(tablet.Sign(piece, tail)) || tablet.Apply(post.Sign(piece, nil)) {
+			t.Fatal("a piece is too long, or counts though a tablet signed it or it is cut short")
+		}
+		tail[3] ^= 4 // in the first, this numbers a member over a thousand
+		forged = append(forged, post.Sign(piece, tail))
+	}
+	for seed := range uint64(20) {
+		spare := keysOf(1)
+		spare.SetRoster(office.Roster()[:4])
+		late := int(seed) % len(honest)
+		early := slices.Concat(honest[:late], honest[late+1:], forged)
+		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(early)) {
+			spare.Apply(early[i])
+		}
+		before := spare.Unlisted()
+		if spare.Apply(honest[late]); before != 0 || spare.Unlisted() != 96 {
+			t.Errorf("seed %d: it counts %d late tablets before the last piece, and %d after", seed, before, spare.Unlisted())
+		}
 	}
 }

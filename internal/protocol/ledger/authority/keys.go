@@ -31,6 +31,9 @@ type Keys struct {
 	musters []muster
 	// lastEnrolled is the highest number that a revocation or a census shows the site to have given out.
 	lastEnrolled site.ID
+	// lastRostered is the highest on any roster that has come whole, in pieces.
+	lastRostered site.ID
+	pieces       rosterPieces
 	// empanelled has the numbers beyond the roster that panels have named.
 	empanelled []site.ID
 	namesakes  []namesake
@@ -113,6 +116,9 @@ func (k *Keys) Apply(raw []byte) bool {
 	}
 	if heard, tail, ok := message.Decode[message.Muster](raw); ok {
 		return k.addMuster(heard, tail, raw)
+	}
+	if heard, tail, ok := message.Decode[message.RosterPiece](raw); ok {
+		return k.addRosterPiece(heard, tail, raw)
 	}
 	if _, certificate, ok := message.Decode[message.Enrolment](raw); ok {
 		return k.addEnrolment(certificate)
@@ -207,11 +213,15 @@ func (k *Keys) Sign(fields message.Fields, tail []byte) []byte {
 
 // SignBallot signs a bid of the node's own: under its appointment, or if it has none with the shared key.
 func (k *Keys) SignBallot(term packet.Term) []byte {
+	return k.signAsBidder(message.Ballot{Term: term, Holder: k.me.ID}, k.Appointment)
+}
+
+func (k *Keys) signAsBidder(fields message.Fields, tail []byte) []byte {
 	secret := k.me.SignSecret
 	if k.Appointment == nil {
 		secret = k.me.Post.SharedSecret
 	}
-	return k.notary.Sign(secret, message.Ballot{Term: term, Holder: k.me.ID}, k.Appointment)
+	return k.notary.Sign(secret, fields, tail)
 }
 
 // PostSecret signs for a term of this node's own, once its ballot is a fact.

@@ -64,7 +64,8 @@ func (k *Keys) noteEnrolled(numbers site.ID) {
 
 // mustered is the highest number on the roster of any post or spare. A thief could name any number, so the word of
 // one that is revoked counts only as far as the site has signed that it gave them out.
-func (k *Keys) mustered() (highest site.ID) {
+func (k *Keys) mustered() site.ID {
+	highest := k.lastRostered
 	for _, m := range k.musters {
 		if k.Shuns(&m.by) {
 			m.highest = min(m.highest, k.lastEnrolled)

@@ -1,10 +1,24 @@
 package message
 
-// KindEnrolment is a fact.
-const KindEnrolment = KindCarriage + 1
+import "crypto/sha256"
+
+// These are facts.
+const (
+	KindEnrolment = KindCarriage + 1 + iota
+	KindRosterPiece
+)
 
 // Enrolment has no fields. Its tail is a member's certificate, which is the site's own word that it has given out that number
 // and all before it. It stands in for the census that a Muster lacks.
 type Enrolment struct{}
 
-func (Enrolment) Kind() Kind { return KindEnrolment }
+// RosterPiece is a part of a signed roster that has no census. Its tail is Size bytes of that, and then its signer's appointment, if any.
+// Next is the hash of the following piece, or zero at the end, so that a thief who has the signer's key can slip none in.
+type RosterPiece struct {
+	First bool
+	Size  uint16
+	Next  [sha256.Size]byte
+}
+
+func (Enrolment) Kind() Kind   { return KindEnrolment }
+func (RosterPiece) Kind() Kind { return KindRosterPiece }
