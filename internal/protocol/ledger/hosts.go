@@ -128,4 +128,3 @@ func (h host) SaveSoon(now time.Duration) {
 
 func (h host) Panel() panel.Members { return h.l.clerk.Newest().Members }
 func (h host) Disk() message.Disk   { return h.l.state.Disk }
-func (h host) Rivalled() bool       { return h.l.takeover.Rivalled() }

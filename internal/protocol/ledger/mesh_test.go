@@ -39,8 +39,9 @@ type mesh struct {
 	pace   int // packets that the post may make, and a link move, in each hop's time
 	// toldPace, unless 0, is the packets a second that the post is told in place of that.
 	toldPace float64
-	takeover bool // spares that start take over by themselves
-	halted   bool // the post admits nothing
+	takeover bool   // spares that start take over by themselves
+	hops     uint64 // how far every node takes itself to be from the post
+	halted   bool   // the post admits nothing
 	told     map[message.Kind]int
 	// full links carry Spare messages only when hurried.
 	full bool

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/protocol/ledger/election"
+
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
@@ -151,9 +153,9 @@ func TestThePanelFollowsThePost(t *testing.T) {
 }
 
 func TestAPostThatHasLostItsPanelGoesOnInAForcedTerm(t *testing.T) {
-	for takeover, patience := range map[bool]time.Duration{false: unrivalledPatience, true: forcePatience} {
+	for spare, patience := range map[string]time.Duration{"opted out": unrivalledPatience, "in reach": unrivalledPatience, "silent": election.RivalPatience} {
 		m := newMesh(t, 1, append(slices.Clone(ladder), [2]int{0, 7}, [2]int{0, 8}))
-		m.takeover = takeover
+		m.takeover = spare != "opted out"
 		m.start(0, 1, 2, 3, 4)
 		m.awaitPanel(0, 1, 2, 3, 4)
 		m.startAll()
@@ -161,9 +163,11 @@ func TestAPostThatHasLostItsPanelGoesOnInAForcedTerm(t *testing.T) {
 		p := m.publisher('a')
 		p.publish(10)
 		m.run(time.Second)
-		m.crash(1, 2, 3, 4)
+		if m.crash(1, 2, 3, 4); spare == "silent" {
+			m.crash(9)
+		}
 		m.run(patience - reviewGap)
-		if s := m.status(0); s.Forced > 0 || (s.State == StateRefusing) != takeover {
+		if s := m.status(0); s.Forced > 0 || (s.State == StateRefusing) != (spare == "silent") {
 			t.Fatalf("it has not waited, or has refused updates for a short wait\n%s", m)
 		}
 		if m.run(time.Second); m.status(0).State != StateAccepting || m.status(0).Sure || m.status(0).Forced != 1 {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/quorum"
@@ -14,9 +15,9 @@ const (
 	seatGap = time.Second
 	// seatPatience is how long it goes on taking offers meanwhile. They wait for the seats as they would for receipts.
 	seatPatience = 2 * time.Second
-	// A post that has witnesses but cannot reach its panel goes on without it, in a forced term. It waits for forcePatience where a spare
-	// may have taken over meanwhile, so that a short split makes no branch. Elsewhere it only gives the seats time to come.
-	forcePatience, unrivalledPatience = 15 * time.Second, 1500 * time.Millisecond
+	// A post that has witnesses but cannot reach its panel goes on without it, in a forced term. Unless a rival is silent,
+	// it only gives the seats unrivalledPatience to come.
+	unrivalledPatience = 1500 * time.Millisecond
 )
 
 // chairing is the post's upkeep of its panel.
@@ -52,15 +53,18 @@ func (p *post) tendPanel(now time.Duration) {
 
 // mustForce reports that only the want of its panel has stopped the post, for as long as it will bear.
 func (p *post) mustForce(now time.Duration) bool {
-	c, patience := &p.chair, unrivalledPatience
+	c, patience := &p.chair, election.RivalPatience
 	if p.tally.Willing(now) < quorum.Size || p.tally.Witnesses(now) >= quorum.Size {
 		c.hinderedAt = control.Never
 		return false
 	}
-	c.hinderedAt = min(c.hinderedAt, now)
+	if c.hinderedAt == control.Never {
+		c.hinderedAt = now
+		p.l.election.ForgetRivals(now)
+	}
 	p.ReviewBy(now + reviewGap)
-	if p.l.takeover.Rivalled() {
-		patience = forcePatience
+	if p.l.election.HeardRivals(now) {
+		patience = unrivalledPatience
 	}
 	return now >= c.hinderedAt+patience
 }

@@ -24,7 +24,7 @@ func (m *mesh) tick() {
 	}
 	for _, n := range m.nodes {
 		if n.ledger != nil {
-			n.ledger.Pulse(m.now, n.stamp, n.stamp%2 == 1)
+			n.ledger.Pulse(m.now, n.stamp, m.hops, n.stamp%2 == 1)
 			n.step()
 			n.reader.follow(m.t, n.ledger)
 		}

@@ -9,25 +9,26 @@ import (
 	"tidecast/internal/protocol/ledger/takeover"
 )
 
-// Pulse takes the newest of the post's stamps that has come, by which the node knows whether the post is silent.
+// Pulse takes the newest of the post's stamps that has come, by which the node knows whether the post is silent, and how far away.
 // The node calls it whenever it is awake.
-func (l *Ledger) Pulse(now time.Duration, stamp uint64, failing bool) {
-	l.takeover.Pulse(now, stamp, failing)
+func (l *Ledger) Pulse(now time.Duration, stamp, hops uint64, failing bool) {
+	l.takeover.Pulse(now, stamp, hops, failing)
 }
 
 // Failing reports that the disk takes no writes. A post then says so in its pulse, since it can accept nothing.
 func (l *Ledger) Failing() bool { return l.diskTrouble() != nil }
 
-func (h host) Bidding() bool                        { return h.l.role() != follower }
-func (h host) MayLead() bool                        { return h.l.election.Disqualified() == nil }
-func (h host) Bid(now time.Duration, postRuns bool) { h.l.election.Succeed(now, postRuns) }
+func (h host) Bidding() bool                             { return h.l.role() != follower }
+func (h host) MayLead() bool                             { return h.l.election.Disqualified() == nil }
+func (h host) Bid(now time.Duration, postRuns, far bool) { h.l.election.Succeed(now, postRuns, far) }
+func (h host) HeardCandidate(now time.Duration)          { h.l.takeover.HeardCandidate(now) }
 
 // Progress wants a log with no hole. A term that opened over one would call it lost, though the old post may only be out of reach.
 func (h host) Progress(now time.Duration) takeover.Progress {
 	l := h.l
 	packets, whole := l.DeliveredPackets()
 	fit := l.term != nil && whole && !l.Behind() && h.CanWrite() && h.Index(now, packets) && !h.Unindexed(0, packets)
-	return takeover.Progress{Held: packets, Marked: l.mark.packets, Fit: fit}
+	return takeover.Progress{Held: packets, Marked: l.mark.packets, Writable: h.CanWrite(), Fit: fit}
 }
 
 // BranchWaits counts only accepted packets, and only those up to whose fork this node has the whole stream.

@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -13,18 +15,19 @@ func TestABranchComesBackOnASideThatHasNeitherThePostNorItsPanel(t *testing.T) {
 	const east = 3000 // updates
 	none := func(uint64) bool { return false }
 	for name, meeting := range map[string]struct {
-		crosses func(packet uint64) bool
+		crosses func(n uint64) bool
 		unheard message.Kind
 	}{
 		"the west gets the winner's stream": {func(uint64) bool { return true }, message.KindClaim},
 		"it gets only the start":            {func(n uint64) bool { return n < 128 }, message.KindClaim},
-		"it is left with a hole":            {func(n uint64) bool { return n < 128 || n >= 512 }, message.KindClaim},
+		"it is left with a hole":            {func(n uint64) bool { return n < 128 || n >= east-packet.BlockSize }, message.KindClaim},
 		"it hears of no panel":              {none, message.KindPanel},
 		"it hears that the branch is back":  {crosses: func(n uint64) bool { return n < east }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := strandCamp(t, 10)
+			west := &story{mesh: s.mesh, owed: maps.Clone(s.owed)}
 			for range east / 250 {
 				s.publishAt(5, 250)
 			}
@@ -34,7 +37,7 @@ func TestABranchComesBackOnASideThatHasNeitherThePostNorItsPanel(t *testing.T) {
 				s.awaitState(post, StateAccepting)
 			}
 			s.unheard = func(to int, kind message.Kind) bool {
-				return kind == meeting.unheard && (to > 2) == (kind == message.KindClaim)
+				return kind == message.KindParcel && to <= 2 || kind == meeting.unheard && (to > 2) == (kind == message.KindClaim)
 			}
 			s.tamper = func(from, to int, n uint64, raw []byte) []byte {
 				if from > 2 && to <= 2 && !meeting.crosses(n) {
@@ -44,13 +47,22 @@ func TestABranchComesBackOnASideThatHasNeitherThePostNorItsPanel(t *testing.T) {
 			}
 			s.partition()
 			s.awaitState(0, StateFenced)
+			s.run(time.Second)
+			for _, n := range s.nodes[:3] {
+				if meeting.crosses(east) {
+					n.place(new(Latest))
+				}
+			}
 			s.publishAt(5, 100)
 			s.run(2 * time.Second)
 			s.partition(0, 1, 2)
 			s.unheard, s.tamper = nil, nil
-			lacking := s.lacking(0)
+			if west.lacking(1) == 0 {
+				t.Fatalf("the branch is back already\n%s", s.mesh)
+			}
 			s.await("the branch", 45*time.Second, func() bool {
-				return s.accepting(0) && s.lacking(1) <= lacking-10 && int(s.status(1).Delivered) == len(s.owed)-s.lacking(1)
+				_, whole := s.nodes[1].ledger.DeliveredPackets()
+				return s.accepting(0) && whole && west.lacking(1) == 0
 			})
 			s.partition()
 			s.await("every update, and the role back", 2*time.Minute, func() bool { return s.accepting(5) && s.lacking(5)+s.lacking(1) == 0 })

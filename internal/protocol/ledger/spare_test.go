@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/protocol/ledger/backlog"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/testkit/longtest"
@@ -128,6 +129,8 @@ func TestTheSecondSpareTakesOverFromTheFirst(t *testing.T) {
 // Spare 9 is cut off as soon as it has the panel's answers, and accepts updates in a term that the panel never hears of.
 func TestNobodyOverlooksASpareThatThePanelHasAnswered(t *testing.T) {
 	u := newUnattended(t, 1, 9)
+	u.hops = 100
+	u.work(time.Second)
 	u.settle(u.publisher)
 	u.wipe(0)
 	u.await("the answers", time.Minute, func() bool { return !u.nodes[9].ledger.election.Opening().IsZero() })
@@ -272,6 +275,7 @@ func TestStormsWithNoOperatorStrandNothingUnlessATermIsForced(t *testing.T) {
 			t.Parallel()
 			u := newUnattended(t, seed, 2, 9)
 			u.loss = []float64{0, 0.02, 0.2}[seed%3]
+			u.hops = seed % 2 * 100
 			u.storm()
 			u.partition()
 			u.startAll()
@@ -348,15 +352,58 @@ func TestAPostThatWaitsForItsPanelCanStillRevokeTheSpare(t *testing.T) {
 
 func TestAPostThatDiesAsItTakesTheRoleBackStopsNobodyForGood(t *testing.T) {
 	u := newUnattended(t, 1, 9)
+	u.hops = 100
 	u.powerLoss(0)
 	u.work(5 * time.Second)
 	u.start(0)
 	u.await("the answers", time.Minute, func() bool { return !u.nodes[0].ledger.election.Opening().IsZero() })
 	u.powerLoss(0)
-	if pause := u.longestPause(30 * time.Second); pause > 27*time.Second || u.status(9).Forced != 1 {
+	if pause := u.longestPause(30 * time.Second); pause > 20*time.Second || u.status(9).Forced != 1 {
 		t.Fatalf("it paused for %v\n%s", pause, u.mesh)
 	}
 	u.start(0)
 	u.work(25 * time.Second)
+	u.expect(0, 2)
+}
+
+func TestANearBidderThatDiesCostsNoMoreThanADeadPost(t *testing.T) {
+	for name, dies := range map[string]func(*unattended) bool{
+		"with its ballot out": func(u *unattended) bool { return u.nodes[9].ledger.keys.Ballot.Holder == 0 },
+		"with its answers":    func(u *unattended) bool { return !u.nodes[0].ledger.election.Opening().IsZero() },
+		"in its new term":     func(u *unattended) bool { return u.status(9).Post == 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUnattended(t, 1, 9)
+			u.powerLoss(0)
+			u.work(5 * time.Second)
+			u.start(0)
+			u.await("its bid", time.Minute, func() bool { return dies(u) })
+			u.powerLoss(0)
+			if pause := u.longestPause(8 * time.Second); pause > 4*time.Second || u.status(9).Forced > 0 {
+				t.Fatalf("it paused for %v\n%s", pause, u.mesh)
+			}
+			u.expect(9, 1)
+		})
+	}
+}
+
+func TestAPostServesItsProbationWhileItCatchesUp(t *testing.T) {
+	u := newUnattended(t, 1, 9)
+	u.powerLoss(0)
+	u.work(5 * time.Second)
+	u.publish(2 * backlog.ShortGap)
+	u.tamper = func(_, to int, _ uint64, raw []byte) []byte {
+		if to == 0 {
+			return nil
+		}
+		return raw
+	}
+	u.start(0)
+	u.work(12 * time.Second)
+	u.expectState(9, StateAccepting)
+	u.tamper = nil
+	u.await("the backlog", time.Minute, func() bool { return u.status(0).Delivered == u.total })
+	u.work(2 * time.Second)
 	u.expect(0, 2)
 }

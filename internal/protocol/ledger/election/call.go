@@ -57,7 +57,9 @@ func (e *Election) HeardCall(now time.Duration, from control.Port, raw []byte) {
 		return
 	}
 	e.call = call{Call: fields, wanted: new(big.Int).SetBytes(wanted), raw: bytes.Clone(raw), heardAt: now, upstream: from}
-	e.node.Flood(from, raw)
+	if e.node.Flood(from, raw); !fields.InTerm {
+		e.node.HeardCandidate(now)
+	}
 	e.Answer(now)
 }
 

@@ -82,8 +82,8 @@ type Node interface {
 	// TimeOfDay is by a clock that may be wrong, or zero.
 	TimeOfDay() time.Time
 
-	// Rivalled reports that some other node might take over by itself.
-	Rivalled() bool
+	// HeardCandidate says that the holder of the newest ballot is still polling.
+	HeardCandidate(now time.Duration)
 	Neighbours() []site.ID
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	// Flood tells every neighbour but the one at a port, if there is one.

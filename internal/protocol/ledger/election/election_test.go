@@ -47,7 +47,7 @@ func (h host) Verifiable() store.Spans             { return store.Spans{{To: h.m
 func (h host) Unindexed(uint64, uint64) bool       { return false }
 func (h host) LooksCopied() bool                   { return false }
 func (h host) BranchWaits() bool                   { return false }
-func (h host) Rivalled() bool                      { return false }
+func (h host) HeardCandidate(time.Duration)        {}
 func (h host) Shelved() bool                       { return false }
 func (h host) Index(time.Duration, uint64) bool    { return true }
 func (h host) Promised() packet.Term               { return h.m.promised }

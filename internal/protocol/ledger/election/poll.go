@@ -17,7 +17,7 @@ const (
 	neighbourPatience = 30 * time.Second
 	// promotedQuiet is how long a promoted post waits after the latest answer, for more.
 	promotedQuiet = 3 * time.Second
-	// Calls are repeated after leastCallGap, and more slowly while they bring nothing.
+	// Calls are repeated after leastCallGap, and a post's more slowly while they bring nothing.
 	leastCallGap = time.Second
 	mostCallGap  = 4 * time.Second
 	// A poll looks at its timeouts every reviewGap, lets news gather for newsGap, and rests a failed disk for diskRetry.
@@ -53,7 +53,7 @@ type poll struct {
 	panelAt time.Duration
 	// rescuing says that it is a takeover for which a stranded branch waits.
 	rescuing bool
-	// bidder is this node's disk in a takeover, and otherwise 0.
+	// bidder is this node's disk in a takeover from afar, and otherwise 0.
 	bidder message.Disk
 	// forerunner is a post that is still running, and so has the longest tail. It is asked with the panel.
 	forerunner     []site.ID
@@ -93,7 +93,7 @@ func (e *Election) sendBallot(p *poll) {
 			p.reviewAt = now + diskRetry
 			return
 		}
-		p.balloted, p.reviewAt = true, now
+		p.balloted, p.reviewAt, p.callAt = true, now, now
 		e.node.Learn(now, e.record.Opening) // in case this poll cut the last one short
 		e.node.Learn(now, e.record.Ballot)
 	})
@@ -136,6 +136,8 @@ func (e *Election) silent(p *poll, among []site.ID) (ids []site.ID) {
 // Deadline is when Wake is next due, or control.Never.
 func (e *Election) Deadline() time.Duration {
 	switch {
+	case e.poll != nil && e.poll.balloted:
+		return min(e.poll.reviewAt, e.poll.callAt)
 	case e.poll != nil:
 		return e.poll.reviewAt
 	case e.anchorIsDue():
@@ -148,7 +150,12 @@ func (e *Election) Deadline() time.Duration {
 func (e *Election) Wake(now time.Duration) {
 	switch {
 	case e.poll != nil:
-		e.stepPoll(now, e.poll)
+		if e.poll.reviewAt <= now {
+			e.stepPoll(now, e.poll)
+		}
+		if p := e.poll; p != nil && p.balloted && p.callAt <= now {
+			e.callVoters(now, p)
+		}
 	case e.anchorIsDue():
 		e.moveAnchor(now)
 	}
@@ -174,7 +181,6 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 	p.reviewAt = now + reviewGap
 	e.anchorPoll(now)
 	silent := e.silent(p, e.keys.Roster)
-	e.callRoster(now, p, e.toCall(now, p))
 	longest, known := e.longestTail()
 	e.reviewDoubts(p)
 	p.NeedsPromote, p.Awaited, p.rescuing = false, nil, e.isSucceeding() && e.node.BranchWaits()
@@ -202,7 +208,7 @@ func (e *Election) heardEnough(now time.Duration) bool {
 		return len(e.toCall(now, p)) == 0 || e.heardTheLast(now, p)
 	case e.isSucceeding() && e.panelHasAnswered(p):
 		p.For, p.Awaited, p.panelAt = "a node that had begun to take over", nil, min(p.panelAt, now)
-		return now >= p.panelAt+bidderPatience
+		return now >= p.panelAt+RivalPatience
 	case now < p.panelOnlyUntil:
 		p.For, p.Awaited = "the answers of the panel", members
 	case e.doubted() != "" && !e.makesDo():
@@ -214,7 +220,7 @@ func (e *Election) heardEnough(now time.Duration) bool {
 		return now-p.answeredAt >= promotedQuiet
 	case now >= p.patientUntil:
 		return e.heardTheLast(now, p)
-	case len(members) > 0 && e.node.Rivalled():
+	case len(members) > 0 && len(e.silentRivals(p)) > 0:
 		p.For, p.Awaited = "the answers of its panel", members
 	case len(e.record.Neighbours) == 0: // a new site, or a copy of its folder from before the first term
 		p.For, p.Awaited = "the last answers", nil
@@ -240,6 +246,15 @@ func (e *Election) longestTail() (longest uint64, known bool) {
 		longest = max(longest, e.reach(answer.Term, answer.Packets))
 	}
 	return longest, known
+}
+
+// callVoters calls at a steady pace, even when it needs no answer, since a candidate that is silent is taken for dead.
+func (e *Election) callVoters(now time.Duration, p *poll) {
+	asked := e.toCall(now, p)
+	if p.callGap = leastCallGap; len(asked) == 0 {
+		asked = []site.ID{e.me.ID}
+	}
+	e.callRoster(now, p, asked)
 }
 
 // callRoster floods a call for the answers of silent tablets, a window at a time, if one is due.

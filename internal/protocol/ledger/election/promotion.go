@@ -44,11 +44,15 @@ func (e *Election) Promote(now time.Duration) error {
 }
 
 // Succeed has a follower bid with no word from the operator, for a term that opens on the panel's answers.
-func (e *Election) Succeed(now time.Duration, postRuns bool) {
+// Only one that is far from the panel asks to be remembered, since its death would then force the next term.
+func (e *Election) Succeed(now time.Duration, postRuns, far bool) {
 	r := e.record
 	r.Doubt, r.Blank, r.Promoted, r.Unbidden = doubtTakeover, nil, false, true
 	e.bid(now, e.nextStride())
-	if e.poll.panelOnlyUntil, e.poll.bidder = now+panelFirst, e.clerk.Me().Disk; postRuns {
+	if far {
+		e.poll.bidder = e.clerk.Me().Disk
+	}
+	if e.poll.panelOnlyUntil = now + panelFirst; postRuns {
 		e.poll.forerunner = []site.ID{e.node.Term().Leader()}
 	}
 }

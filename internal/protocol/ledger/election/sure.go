@@ -15,8 +15,6 @@ const (
 	lastQuiet, lastPatience = 200 * time.Millisecond, time.Second
 	// panelFirst is how long a takeover asks only the panel, whose answers would otherwise queue behind thousands.
 	panelFirst = 8 * time.Second
-	// bidderPatience is how long a takeover waits for an earlier bidder, which may have died as it bid. Its term is then forced.
-	bidderPatience = 15 * time.Second
 )
 
 // vouchingDisk is this node's disk, or none if the end of its log is damaged, where it may have lost what it gave a receipt for.

@@ -3,7 +3,7 @@ package takeover
 import "time"
 
 const (
-	// A post that is back must keep up for probation before it has the role again. That doubles, as far as
+	// A post that is back must hear its stand-in for probation before it has the role again. That doubles, as far as
 	// longestProbation, each time that it loses the role within settled.
 	probation, longestProbation, settled = 10 * time.Second, 320 * time.Second, 10 * time.Minute
 	// Nothing is accepted while it fetches what it lacks, so it then waits for a lag under shortLag. The way to it may
@@ -24,20 +24,22 @@ func (c *Conduct) nextProbation() time.Duration {
 // trial is how a post that is back has followed its stand-in, since the last break.
 type trial struct {
 	since time.Duration
+	// unfitAt is when it was last far behind. Its probation runs while it catches up.
+	unfitAt time.Duration
 	// lag is how long it took to reach the last mark that it timed. It is now timing one that came at markedAt.
 	lag, markedAt time.Duration
 	marked        uint64
 }
 
-func newTrial(now time.Duration) trial { return trial{since: now, markedAt: now} }
+func newTrial(now time.Duration) trial { return trial{since: now, unfitAt: now, markedAt: now} }
 
 // passed takes in the node's progress, and reports whether it is time to ask for the role.
 func (t *trial) passed(now time.Duration, p Progress, probation time.Duration) bool {
 	if p.Held >= t.marked {
 		t.lag, t.markedAt, t.marked = now-t.markedAt, now, p.Marked
 	}
-	overtime := now - t.since - probation
-	return overtime >= 0 && max(t.lag, now-t.markedAt) <= shortLag+overtime/lagEasing
+	overtime := now - max(t.since+probation, t.unfitAt)
+	return p.Fit && overtime >= 0 && max(t.lag, now-t.markedAt) <= shortLag+overtime/lagEasing
 }
 
 // isAway reports that another node stands in for this one.

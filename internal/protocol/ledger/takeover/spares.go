@@ -15,11 +15,6 @@ func (w *Watch) Notice() []byte {
 	return message.Encode(message.Appointment{}, w.keys.Appointment)
 }
 
-// Rivalled reports that some other node might take over from this one.
-func (w *Watch) Rivalled() bool {
-	return slices.ContainsFunc(w.keys.Appointees(), func(m site.Member) bool { return m.ID != w.keys.Me().ID })
-}
-
 // rank counts the spares that are to have their turn before this one. The post that has fallen silent is none of them.
 func (w *Watch) rank() (ahead int) {
 	for _, m := range w.keys.Appointees() {

@@ -24,7 +24,7 @@ const (
 	silence, headStart = 3 * time.Second, time.Second
 	// It asks sooner still if the last busyStamps came within busyGap of each other, as they do only under load.
 	busyHeadStart, busyGap, busyStamps = 2200 * time.Millisecond, 200 * time.Millisecond, 20
-	// A post gets ballotGrace to open its term. A node that has just started or thawed listens for wakingGrace.
+	// A candidate that keeps calling gets ballotGrace to open its term. A node that has just started or thawed listens for wakingGrace.
 	ballotGrace, wakingGrace = 10 * time.Second, 5 * time.Second
 	// frozenAfter is longer than a node that has links ever sleeps.
 	frozenAfter = 2 * time.Second
@@ -34,6 +34,8 @@ const (
 	roundGap, slowRoundGap = time.Second, 2 * time.Second
 	// consentLife spans a round, but not a post's return.
 	consentLife = 1500 * time.Millisecond
+	// Beyond nearHops from the post, the trips for a new term's seats would take more than a quarter of a second.
+	nearHops = 12
 	// lookGap is how often a spare that is waiting looks at itself again.
 	lookGap = 100 * time.Millisecond
 )
@@ -41,8 +43,8 @@ const (
 // Progress is how far a node has the stream, in packets.
 type Progress struct {
 	Held, Marked uint64
-	// Fit says that it could open a term soon: its disk works, and its log is near the mark and has no hole.
-	Fit bool
+	// Writable says that its disk works. Fit says that it could open a term soon: its log is also near the mark, and has no hole.
+	Writable, Fit bool
 }
 
 // Node is the replica that a Watch works for, and its links.
@@ -53,8 +55,8 @@ type Node interface {
 	Progress(now time.Duration) Progress
 	// BranchWaits reports that nodes on this side hold accepted updates which only a post can give back to readers.
 	BranchWaits() bool
-	// Bid asks for a term, with no word from the operator.
-	Bid(now time.Duration, postRuns bool)
+	// Bid asks for a term, with no word from the operator. One that is far from the panel is to be remembered as a bidder.
+	Bid(now time.Duration, postRuns, far bool)
 	Neighbours() []site.ID
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	Spread(except control.Port, subject uint64, raw []byte, urgency control.Urgency)
@@ -72,9 +74,9 @@ type Watch struct {
 	// silentAt is when the post counts as silent, unless it is heard again. It was last heard at heardAt.
 	silentAt, heardAt time.Duration
 	awakeAt           time.Duration
-	stamp             uint64
+	stamp, hops       uint64
 	quickStamps       int // in a row
-	ballot            packet.Term
+	ballot, opened    packet.Term
 	ballotAt          time.Duration
 	trial             trial
 	// patience is what this node gives another's ballot. It doubles with each bid of its own that opens no term, which ends any duel.
@@ -123,13 +125,13 @@ func (w *Watch) Thwarted(now time.Duration) bool {
 }
 
 // Pulse takes the newest of the post's stamps that has come. One that is failing counts as silent. Call it whenever the node is awake.
-func (w *Watch) Pulse(now time.Duration, stamp uint64, failing bool) {
+func (w *Watch) Pulse(now time.Duration, stamp, hops uint64, failing bool) {
 	w.noteAwake(now)
 	if stamp > w.stamp && !failing && w.keys.Terms().Newest().ID() == w.keys.Ballot.Term {
 		if w.quickStamps++; now > w.heardAt+busyGap {
 			w.quickStamps = 0
 		}
-		w.silentAt, w.heardAt, w.patience = now+silence, now, ballotGrace
+		w.silentAt, w.heardAt, w.patience, w.hops = now+silence, now, ballotGrace, hops
 	}
 	w.stamp = stamp
 }
@@ -142,11 +144,19 @@ func (w *Watch) noteAwake(now time.Duration) {
 	w.awakeAt = now
 }
 
-// Learned gives a new ballot its time.
+// Learned gives a new ballot or opening its time.
 func (w *Watch) Learned(now time.Duration) {
 	if w.ballot != w.keys.Ballot.Term {
-		w.ballot, w.ballotAt, w.silentAt, w.own = w.keys.Ballot.Term, now, now+w.patience, nil
+		w.ballot, w.ballotAt, w.silentAt, w.own = w.keys.Ballot.Term, now, max(w.silentAt, now+silence), nil
 	}
+	if newest := w.keys.Terms().Newest().ID(); newest != w.opened {
+		w.opened, w.silentAt = newest, max(w.silentAt, now+silence)
+	}
+}
+
+// HeardCandidate takes a call as the pulse of a term that is yet to open, for as long as this node has patience with it.
+func (w *Watch) HeardCandidate(now time.Duration) {
+	w.silentAt = max(w.silentAt, min(now+silence, w.ballotAt+w.patience))
 }
 
 // Deadline is when Wake is next due, or control.Never.
@@ -191,10 +201,12 @@ func (w *Watch) look(now time.Duration) {
 		return
 	}
 	progress := w.node.Progress(now)
-	if !progress.Fit || now >= w.heardAt+silence {
+	if !progress.Writable || now >= w.heardAt+silence {
 		w.trial = newTrial(now)
+	} else if !progress.Fit {
+		w.trial.unfitAt = now
 	}
-	asking := w.own != nil && w.own.returning && w.own.beganAt > w.trial.since
+	asking := w.own != nil && w.own.returning && w.own.beganAt > w.trial.unfitAt
 	if returning := w.isAway() && (asking || w.trial.passed(now, progress, w.conduct.nextProbation())); returning || now >= suspectAt {
 		w.campaign(now, returning, progress.Fit)
 	} else {
@@ -242,5 +254,5 @@ func (w *Watch) bid(now time.Duration, returning bool) {
 		w.conduct.Probation = w.conduct.nextProbation() // saved with the ballot
 	}
 	w.own, w.patience = nil, min(2*w.patience, time.Hour)
-	w.node.Bid(now, returning)
+	w.node.Bid(now, returning, w.hops > nearHops)
 }
