@@ -84,6 +84,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Fixed slots](fixed-slots.md) | Give every packet a fixed place in the log. | No index, and a start in 34 ms with 78 million packets |
 | [Recovering the post](recovering-the-post.md) | A starting post asks the tablets what they hold, and opens a new term. | An emptied post of 800 tablets accepts again in under 3 s |
 | [The panel](the-panel.md) | Count receipts from a named few, so that a spare can take over on their word. The highest term wins. | A dead post is replaced in about 3.5 s, with no operator and no notice |
+| [Signs of life](signs-of-life.md) | Wait for a rival only while it is silent, and for a candidate only while it calls. | A near bidder's death costs 3 s, not 25, and a lost panel 1.5 s, not 15 |
 | [A post for every branch](a-post-for-every-branch.md) | A spare beside a stranded branch forces a term when it hears no post. | The branch is back in about half a minute, where it waited for an operator |
 | [Nothing on hearsay](nothing-on-hearsay.md) | Keep a stranded branch until its updates are seen in the stream. Its way of fetching was **replaced** by [one way for history](one-way-for-history.md), and its settlements by [settling by rounds](settling-by-rounds.md). Its choice not to save the mark before answering was **reversed** in [a cursor that remembers](a-cursor-that-remembers.md). | Five ways to lose accepted updates are closed |
 | [History behind the stream](history-behind-the-stream.md) | Fetch gaps apart from the live stream, from any distance. Partly **replaced** by [one way for history](one-way-for-history.md). | One bad bit no longer stops a tablet or the site |
@@ -176,6 +177,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [A stricter checker](a-stricter-checker.md) | Take back the checker's allowances, and keep each trial as a file. | 16 failures shown in 3,000 seeds, from about 2 |
 | [Reading the disks](reading-the-disks.md) | Record what each fault takes from each disk, and have readers go on past a real hole. | The campaign excuses no trial, and the checker blames none for a copy that is gone |
 | [Judging takeovers](judging-takeovers.md) | Take the post from acknowledgements, and rehearse a trial to aim its faults at the panel. | Faults land within 0.3 s of a change, and three planted bugs in the panel are caught |
+| [What a takeover may show a reader](what-a-takeover-may-show.md) | Say which notices and pauses are faults, and which are limits. | Two failures of a tester's script are the script's |
 | [Auditing from outside](auditing-from-outside.md) | Test the built program with code that shares nothing with it. | It sees an early acknowledgement even when nothing is lost |
 | [Quick tests](quick-tests.md) | Run long cases only in CI or by name, and reserve the ports that tests use twice. | `go test ./...` takes about a third of the CPU |
 

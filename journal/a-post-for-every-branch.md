@@ -20,6 +20,7 @@ It is a stand-in, so the role goes back when the sides meet. The price is a noti
 A short meeting can leave the loser with any part of the winner's news, and the test has five of them. Two needed more than the bid.
 
 - The loser has the winner's live stream but not its backlog. A term over that hole would leave readers waiting at it, so it opens before the hole. What follows comes back as recovered.
+  The first test of this passed without the fix, since fetched parcels filled its hole.
 - It has heard that the branch was repaid, but lacks the new copies. So a repayment counts only at a spare whose history is whole.
 
 ## What is left

@@ -46,7 +46,7 @@ A corridor of 800 went from 5.25 s to 4.2 s. With the spare beside the post it i
 
 Another way to save two trips is to put the ballot in the canvass, and let the panel enact it. That was not built: any relay could then enact it alone, and depose the post.
 The bidder has a price too. If a node dies between its voters' answers and its opening, nobody can be sure that it opened nothing. At first the site then waited for a promotion,
-which the campaign showed to be a hang from one fault. The next spare now forces its term after 15 s, so that costs 25 s in the test, and the trial that showed it has a longest wait of 39 s.
+which the campaign showed to be a hang from one fault. The next spare now forces its term after 15 s, so that costs 25 s in the test, and the trial that showed it has a longest wait of 39 s. [That was later cut](signs-of-life.md).
 
 Two hours of 5% churn on sites of 48 caused no takeover. In two hours with each of the post's four links flapping there were three, each when all four had been down together for 3 s.
 Under churn the median time to accept was the same as before to within 1 ms on three sites. Frames per delivery rose by up to 0.8%, and by 4% with flapping links and a thin stream.
