@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io/fs"
@@ -11,7 +12,7 @@ import (
 
 // Each report is a file, which gets its name only once it is whole. It holds two copies, so that one fault on the disk loses nothing:
 //
-//	CRC-32 of the rest (4) | cover | the data of the node's own report, or a neighbour's pieces, each after its length (2)
+//	length of the copy (4) | CRC-32 of the rest (4) | cover | the data of the node's own report, or a neighbour's pieces, each after its length (2)
 const (
 	filePrefix = "report-"
 	fileName   = filePrefix + "%016x"
@@ -23,6 +24,7 @@ const (
 	goneMark    = ".gone"
 	draftName   = "draft-report"
 	spoolFormat = 1
+	lengthSize  = 4
 	longestFile = 4 << 20
 )
 
@@ -37,7 +39,7 @@ type cover struct {
 
 func writeFile(folder vfs.FS, name string, c cover, content []byte) error {
 	one := encode(c, content)
-	one = encode(crc32.ChecksumIEEE(one), one)
+	one = encode(uint32(lengthSize+crc32.Size+len(one)), encode(crc32.ChecksumIEEE(one), one))
 	file, err := folder.Open(draftName, true)
 	if err != nil {
 		return err
@@ -71,12 +73,18 @@ func readFile(folder vfs.FS, name string) (c cover, content []byte, err error) {
 	if err != nil {
 		return c, nil, err
 	}
-	one, failure := make([]byte, min(size, longestFile)/2), errDamaged
-	for _, at := range []int{0, len(one)} {
-		var sum uint32
-		if n, err := file.ReadAt(one, int64(at)); n < len(one) {
+	size, failure := min(size, longestFile), errDamaged
+	// The second copy is found by the file's size, and the first by its own word, in case the file has been cut short.
+	stated := make([]byte, lengthSize)
+	if n, err := file.ReadAt(stated, 0); n < min(lengthSize, int(size)) {
+		failure = err
+	}
+	for _, span := range [][2]int64{{0, min(int64(binary.BigEndian.Uint32(stated)), size)}, {size / 2, size}} {
+		var head struct{ Length, Sum uint32 }
+		one := make([]byte, span[1]-span[0])
+		if n, err := file.ReadAt(one, span[0]); n < len(one) {
 			failure = err
-		} else if rest, sound := decode(one, &sum); sound && sum == crc32.ChecksumIEEE(rest) {
+		} else if rest, sound := decode(one, &head); sound && head.Sum == crc32.ChecksumIEEE(rest) {
 			if content, sound = decode(rest, &c); sound && c.Format == spoolFormat {
 				return c, content, nil
 			}

@@ -232,6 +232,21 @@ func TestAReportOutlastsOneFaultOnTheDiskAndTwoAreToldOf(t *testing.T) {
 	}
 }
 
+func TestAReportOutlastsTheLossOfItsFilesSecondHalf(t *testing.T) {
+	r := newRig(t, 2)
+	if err := r.send(Report{Body: make([]byte, 100)}); err != nil {
+		t.Fatal(err)
+	}
+	file, _ := r.config.FS.Open(fmt.Sprintf(fileName, 1), false)
+	whole, _ := file.Size()
+	for size := whole + 10; size >= 0; size-- {
+		_ = file.Truncate(size)
+		if waiting, damaged := New(0, r.config).Waiting(); len(waiting)+len(damaged) != 1 || (len(waiting) == 1) != (size >= whole/2) {
+			t.Fatalf("with %d of %d bytes, %v wait, and %v are damaged", size, whole, waiting, damaged)
+		}
+	}
+}
+
 func FuzzHeard(f *testing.F) {
 	r := newRig(f, 0)
 	f.Add(append([]byte{kindPiece, 0, 0, 0, 1}, r.pieceOf(heading{ID: 1, Asks: true}, packet.Label{})...))
