@@ -166,6 +166,40 @@ paths:
         "404": {$ref: "#/components/responses/Problem"}
         "400": {$ref: "#/components/responses/BadRequest"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/orders:
+    get:
+      operationId: orders
+      summary: The post's latest 16 urgent updates, the newest first, without crews' reports.
+      responses:
+        "200": {description: It is empty on any node but the post., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Order"}}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/orders/{order}:
+    get:
+      operationId: receipts
+      summary: Who has acknowledged an urgent update, who has only received it, and who is missing. Any node but the post answers 409.
+      parameters:
+        - {name: order, in: path, required: true, schema: {type: string}, description: The urgent update's number or cursor.}
+      responses:
+        "200": {description: The lists so far., content: {application/json: {schema: {$ref: "#/components/schemas/Receipts"}}}}
+        "404": {$ref: "#/components/responses/Problem"}
+        "409": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/orders/{order}/ack:
+    post:
+      operationId: acknowledge
+      summary: Say that this node's crew has seen an urgent update. It needs no link, and is safe to repeat.
+      parameters:
+        - {name: order, in: path, required: true, schema: {type: string}, description: The urgent update's number or cursor.}
+      responses:
+        "200":
+          description: It is synced on this node.
+          content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [acknowledged]}}}}}
+        "404": {$ref: "#/components/responses/Problem"}
+        "503": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/published:
     get:
       operationId: published
@@ -549,6 +583,41 @@ components:
         radio_trouble: {type: array, items: {type: string}}
         links: {type: array, items: {$ref: "#/components/schemas/LinkStatus"}, nullable: true}
         counters: {$ref: "#/components/schemas/Counters"}
+    Order:
+      description: Order is an urgent update, with counts of its receipts.
+      type: object
+      required: [seq, cursor, asked_s, counts]
+      properties:
+        seq: {type: integer, format: int64}
+        cursor: {type: string}
+        time: {type: string, format: date-time}
+        text: {type: string, description: "The start of its body, as one line."}
+        sender: {type: string}
+        asked_s: {type: number, description: For how long this post has been asking.}
+        counts: {$ref: "#/components/schemas/OrderCounts"}
+    OrderCounts:
+      description: OrderCounts counts each tablet once.
+      type: object
+      required: [acknowledged, received, missing]
+      properties:
+        acknowledged: {type: integer}
+        received: {type: integer}
+        missing: {type: integer}
+    Receipts:
+      description: Receipts has every member but the post and the revoked on one of three lists.
+      type: object
+      required: [seq, cursor, asked_s, counts, acknowledged, received, missing]
+      properties:
+        seq: {type: integer, format: int64}
+        cursor: {type: string}
+        time: {type: string, format: date-time}
+        text: {type: string, description: "The start of its body, as one line."}
+        sender: {type: string}
+        asked_s: {type: number, description: For how long this post has been asking.}
+        counts: {$ref: "#/components/schemas/OrderCounts"}
+        acknowledged: {type: array, items: {type: string}}
+        received: {type: array, items: {type: string}}
+        missing: {type: array, items: {type: string}}
     Overview:
       description: Overview is the site as its post sees it.
       type: object

@@ -34,6 +34,8 @@ type alert struct {
 	Feature   string    `json:"feature,omitzero"` // the key of the first that it draws
 	Astray    string    `json:"astray,omitzero"`
 	Dismissed bool      `json:"dismissed,omitzero"`
+	// Owed is the cursor of one that the user has dismissed, until the node has acknowledged that.
+	Owed string `json:"owed,omitzero"`
 	// Dropped says that the panel had no room for it.
 	Dropped bool   `json:"dropped,omitzero"`
 	Alarm   *alarm `json:"alarm,omitzero"`
@@ -91,7 +93,7 @@ func (b *board) raise(fresh alert) {
 		if old.Seq == fresh.Seq && old.Astray == "" {
 			return
 		}
-		fresh.Dismissed = old.Dismissed && old.Astray != withdrawn && old.Astray != superseded
+		fresh.Dismissed, fresh.Owed = old.Dismissed && old.Astray != withdrawn && old.Astray != superseded, old.Owed
 	}
 	b.show(fresh)
 }
@@ -165,6 +167,7 @@ func (b *board) forgetOldest() {
 func (b *board) dismiss(seen map[string]string) {
 	for key, text := range seen {
 		if a := b.alerts[key]; b.standing[key] && a.Text == text {
+			a.Owed = a.Place.cursor(b.cursor)
 			b.put(a.dismissed())
 		}
 	}

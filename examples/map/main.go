@@ -96,13 +96,22 @@ func run(ctx context.Context, source node, name string, listener net.Listener, p
 	defer file.close()
 	f := follower{source, file.atlas, &health{}}
 	saveAlerts := func() { f.health.saved(alertsSuffix, file.saveAlerts()) }
-	server := &http.Server{Handler: locked(pageToken, routes(f.atlas, f.health, saveAlerts)), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+	dismissed := make(chan struct{}, 1)
+	afterDismissal := func() {
+		saveAlerts()
+		select {
+		case dismissed <- struct{}{}:
+		default:
+		}
+	}
+	server := &http.Server{Handler: locked(pageToken, routes(f.atlas, f.health, afterDismissal)), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		f.health.watch(ctx, f.node, f.atlas)
 		return server.Close()
 	})
 	group.Go(func() error { return f.follow(ctx) })
+	group.Go(func() error { f.acknowledge(ctx, dismissed); return nil })
 	group.Go(func() error {
 		for pause(ctx, alertsGap) {
 			saveAlerts()
@@ -126,7 +135,7 @@ func run(ctx context.Context, source node, name string, listener net.Listener, p
 	return errors.Join(err, unsaved)
 }
 
-func routes(atlas *atlas, health *health, saveAlerts func()) http.Handler {
+func routes(atlas *atlas, health *health, afterDismissal func()) http.Handler {
 	files, _ := fs.Sub(page, "page") // the name is valid
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
@@ -147,7 +156,7 @@ func routes(atlas *atlas, health *health, saveAlerts func()) http.Handler {
 			return
 		}
 		atlas.dismiss(seen)
-		saveAlerts()
+		afterDismissal()
 	})
 	guarded := http.NewCrossOriginProtection().Handler(mux) // or any web page could dismiss an order
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

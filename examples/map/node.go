@@ -47,9 +47,13 @@ func (r *refusal) Error() string { return fmt.Sprintf("the node answered %s: %s"
 // isGap reports that the node lacks the updates up to Resume.
 func (r *refusal) isGap() bool { return r.Kind == "hole" }
 
-// get returns the body of an answer. Any error but a *refusal may pass by itself.
 func (n node) get(ctx context.Context, path string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.address+path, nil)
+	return n.call(ctx, http.MethodGet, path)
+}
+
+// call returns the body of an answer. Any error but a *refusal may pass by itself.
+func (n node) call(ctx context.Context, method, path string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+n.address+path, nil)
 	if err != nil {
 		return nil, &refusal{status: "nothing", Reason: err.Error()}
 	}

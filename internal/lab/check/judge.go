@@ -115,6 +115,9 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	if len(j.stream.reports) > 0 {
 		result.Promises.Reports, result.Reports = j.report("reports", j.reports()), j.reportFigures()
 	}
+	if len(j.run.Receipts) > 0 {
+		result.Promises.Receipts, result.Receipts = j.report("receipts", j.receipts()), j.receiptFigures()
+	}
 	result.Churn = j.churn()
 	result.Timeline = j.timeline()
 	j.wholeRunFigures()

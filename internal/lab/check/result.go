@@ -12,17 +12,18 @@ const Never = 999999
 
 // Result is the verdicts and figures of a run, as result.json has them. Rates are in packets a second.
 type Result struct {
-	Scenario          string   `json:"scenario"`
-	Nodes             int      `json:"nodes"`
-	Accepted          int      `json:"accepted"`
-	States            int      `json:"states_checked,omitzero"`
-	Promises          Promises `json:"promises"`
-	Settled           *Settled `json:"settled"`
-	Churn             *Churn   `json:"churn"`
-	Reports           *Reports `json:"reports,omitempty"`
-	Unserved          []int    `json:"unserved"` // tablets that run at the end, and have none of the updates
-	FramesPerDelivery *float64 `json:"frames_per_delivery"`
-	WastedDataShare   *float64 `json:"wasted_data_share"`
+	Scenario          string    `json:"scenario"`
+	Nodes             int       `json:"nodes"`
+	Accepted          int       `json:"accepted"`
+	States            int       `json:"states_checked,omitzero"`
+	Promises          Promises  `json:"promises"`
+	Settled           *Settled  `json:"settled"`
+	Churn             *Churn    `json:"churn"`
+	Reports           *Reports  `json:"reports,omitempty"`
+	Receipts          *Receipts `json:"receipts,omitempty"`
+	Unserved          []int     `json:"unserved"` // tablets that run at the end, and have none of the updates
+	FramesPerDelivery *float64  `json:"frames_per_delivery"`
+	WastedDataShare   *float64  `json:"wasted_data_share"`
 
 	Names  []string `json:"names,omitempty"` // of the nodes, where the scenario has them
 	Driver string   `json:"driver"`
@@ -58,6 +59,8 @@ type Promises struct {
 	Delay     *bool `json:"delay"`
 	// Reports is left out where no tablet sends any.
 	Reports *bool `json:"reports,omitempty"`
+	// Receipts is left out where the post publishes nothing urgent.
+	Receipts *bool `json:"receipts,omitempty"`
 }
 
 // Settled is a stretch of judged time. Its cut, bound, rate and share are those of its worst window.
@@ -202,6 +205,9 @@ func (p Promises) List() []Verdict {
 	}
 	if p.Reports != nil {
 		list = append(list, Verdict{"reports", p.Reports})
+	}
+	if p.Receipts != nil {
+		list = append(list, Verdict{"receipts", p.Receipts})
 	}
 	return list
 }

@@ -54,6 +54,7 @@ type Run struct {
 	Stamps   []Stamp
 	States   []State
 	Reports  []Report
+	Receipts []Receipt
 	Prefixes []Prefix
 	Syncs    []Sync
 	Copies   []Copy

@@ -37,7 +37,7 @@ func (s *Sim) drained() bool {
 	if still == 0 || mayBranch && min(still, s.now-end) < branchPatience {
 		return false
 	}
-	return (!s.publisher.awaitsAnswer() || !s.publisher.post.running()) && s.allCurrent()
+	return (!s.publisher.awaitsAnswer() || !s.publisher.post.running()) && s.allCurrent() && !s.awaitsReceipts()
 }
 
 // allCurrent reports whether every running node's reader has all that was accepted, and the same as

@@ -86,6 +86,7 @@ func (h *host) readFor(r *reader) bool {
 			h.noteDelivered(r)
 			h.noteStamp(u)
 			h.checkSender(u)
+			h.acknowledger.noteRead(h, u)
 		}
 		if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok && stranded.Resume != r.cursor {
 			if stranded.Resume.Seq > r.cursor.Seq {

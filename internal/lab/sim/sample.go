@@ -33,6 +33,7 @@ func (s *Sim) sample() {
 		return
 	}
 	s.noteScarcity()
+	s.noteListings()
 	now := totals{frames: s.totals.frames, accepted: s.Accepted(), refused: s.publisher.refused}
 	now.channel = s.ChannelTraffic()
 	var counts []air.Traffic

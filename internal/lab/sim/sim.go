@@ -194,6 +194,9 @@ func (s *Sim) Finish(ctx context.Context) (*record.Run, error) {
 			return nil, err
 		}
 	}
+	if s.err == nil {
+		s.noteFinalListings()
+	}
 	if s.options.CheckSticks && s.err == nil {
 		s.checkSticks()
 	}

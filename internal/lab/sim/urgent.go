@@ -64,6 +64,7 @@ func (r *urgentReader) takeTurn(h *host) (more bool) {
 	updates, err := r.log.ReadPastNumber(&r.progress, 0, r.cursor, readBatch)
 	for _, u := range updates {
 		r.cursor = u.Cursor
+		h.acknowledger.noteRead(h, &u)
 		h.sim.recorder.Order(record.Order{At: h.now, Node: h.number, Term: record.Term(u.Cursor.Term), Seq: u.Cursor.Seq, Hash: record.Hash(u.Body)})
 	}
 	if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok && stranded.Resume != r.cursor {

@@ -47,6 +47,8 @@ type replica struct {
 	facts     facts
 	keys      *authority.Keys
 	sightings sightings
+	// noteUrgent, unless nil, hears of each urgent update that is read.
+	noteUrgent func(Update)
 	// rosterUntold and census are a call of TellRoster that waits.
 	rosterUntold bool
 	census       []byte

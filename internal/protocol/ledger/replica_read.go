@@ -158,7 +158,11 @@ func (l *replica) Listens() bool { return l.Behind() || l.history.backlog.Pressi
 
 // update is the delivery of a record that ends in p.
 func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) Update {
-	return updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record)
+	u := updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record)
+	if u.Urgent && l.noteUrgent != nil {
+		l.noteUrgent(u)
+	}
+	return u
 }
 
 func updateAt(at Cursor, record packet.Record) Update {

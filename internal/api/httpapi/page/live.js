@@ -24,6 +24,7 @@ const orders = {
 };
 const choice = {filter: "all", sort: "need", rows: pageRows};
 let site = null;
+let chosenOrder = null; // a cursor, or null for the newest
 
 const diskLeft = t => t.disk_free_bytes ?? Number.MAX_VALUE;
 const whole = n => Math.round(n).toLocaleString("en");
@@ -220,6 +221,24 @@ function drawTablets() {
   $("more").hidden = rows.length <= choice.rows;
 }
 
+const receiptLists = {missing: "Missing", received: "Received, not acknowledged", acknowledged: "Acknowledged"};
+
+async function refreshOrders() {
+  const sent = site ? await ask("/v1/orders") : [];
+  const shown = () => sent.find(order => order.cursor === chosenOrder) ?? sent[0];
+  // The node may have stopped being the post since it listed them.
+  const receipts = shown() && await ask(`/v1/orders/${shown().cursor}`).catch(() => null);
+  if (($("receipts").hidden = !receipts) || receipts.cursor !== shown().cursor) return;
+  fill($("orders"), sent, () => make("button"), (button, order) => {
+    const {missing, received, acknowledged} = (order === shown() ? receipts : order).counts;
+    set(button, "textContent", `Order ${order.seq}${order.time ? `, ${new Date(order.time).toLocaleTimeString()}` : ""}${order.text ? `: ${isolate(order.text)}` : ""}\n` +
+      `${whole(missing)} missing, ${whole(received)} only received, ${whole(acknowledged)} acknowledged`);
+    button.value = order === sent[0] ? "" : order.cursor;
+    button.ariaPressed = order === shown();
+  });
+  fillList($("roll"), Object.entries(receiptLists).map(([list, heading]) => `${heading}: ${receipts[list].map(isolate).join(", ") || "none"}`));
+}
+
 function draw(status) {
   document.title = `${isolate(status.name)}: tidecast`;
   set($("name"), "textContent", status.name);
@@ -256,6 +275,10 @@ $("search").oninput = () => {
   choice.filter = "all";
   drawTablets();
 };
+$("orders").onclick = ({target}) => {
+  if (target.matches("button")) chosenOrder = target.value || null;
+  refreshOrders().catch(() => {}); // the next refresh says why
+};
 $("site").onclick = ({target}) => {
   const button = target.closest("button");
   if (target.parentNode === $("tiles")) [$("search").value, choice.filter] = [target.title, "all"];
@@ -272,6 +295,7 @@ async function follow() {
       const [status, overview] = await Promise.all([ask("/v1/status"), ask("/v1/overview")]);
       site = overview;
       draw(status);
+      await refreshOrders();
       answeredAt = new Date();
       $("lost").hidden = true;
     } catch (error) {

@@ -1,0 +1,21 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"tidecast"
+)
+
+// Acknowledge returns once the node has synced that its crew has seen an order.
+func (c *Client) Acknowledge(ctx context.Context, order tidecast.Cursor) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, savePatience, silentFor(savePatience))
+	defer cancel()
+	return c.await(ctx, http.MethodPost, "/v1/orders/"+order.String()+"/ack", nil, new(struct{}))
+}
+
+// Receipts asks the post who has an order.
+func (c *Client) Receipts(ctx context.Context, order tidecast.Cursor) (receipts tidecast.Receipts, err error) {
+	err = c.ask(ctx, http.MethodGet, "/v1/orders/"+order.String(), nil, &receipts)
+	return receipts, err
+}

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/rollcall"
+)
+
+// acknowledgeGap is how long a crew takes to look at its newest order.
+const acknowledgeGap = time.Second
+
+var listedAs = [...]record.ReceiptStep{
+	rollcall.Missing: record.ListedMissing, rollcall.Received: record.ListedReceived, rollcall.Acknowledged: record.ListedAcknowledged,
+}
+
+// acknowledger is the crew that looks at a node's orders, and acknowledges half of those that it sees.
+type acknowledger struct {
+	readAt map[packet.Origin]time.Duration
+	// passed is the last number that the node could deliver while its reader was frozen, or stood at a gap.
+	passed uint64
+	unseen *ledger.Update
+	lookAt time.Duration
+	// listed is the most that any post has said of each order.
+	listed map[packet.Origin]rollcall.State
+}
+
+func (a *acknowledger) noteRead(h *host, u *ledger.Update) {
+	if !u.Urgent {
+		return
+	}
+	if a.readAt == nil {
+		a.readAt = map[packet.Origin]time.Duration{}
+	}
+	if _, again := a.readAt[u.FirstPlace()]; !again {
+		a.readAt[u.FirstPlace()] = h.now
+	}
+	if a.unseen == nil {
+		a.lookAt = h.now + acknowledgeGap
+	}
+	if u.Label.Sender == "" {
+		a.unseen = &ledger.Update{Cursor: u.Cursor, Origin: u.Origin}
+	}
+}
+
+func (a *acknowledger) notePassed(h *host) {
+	if delivered := h.node.Ledger().Delivered(); h.reader.cursor.Seq < delivered {
+		a.passed = max(a.passed, delivered)
+	}
+}
+
+func (a *acknowledger) look(h *host) {
+	u := a.unseen
+	if u == nil || h.now < a.lookAt {
+		return
+	}
+	if a.unseen = nil; scenario.Draw(h.sim.scenario.Seed, scenario.ForReaders, uint64(h.number), u.Cursor.Seq)%2 == 1 {
+		h.acknowledge(u)
+	}
+}
+
+func (h *host) acknowledge(u *ledger.Update) {
+	h.recordReceipt(h.now, record.OrderAcknowledged, u.FirstPlace(), false)
+	h.node.RollCall().Acknowledge(h.clock(), u.Cursor, func(err error) {
+		if err == nil {
+			h.recordReceipt(h.now, record.OrderSaved, u.FirstPlace(), false)
+		}
+	})
+}
+
+func (h *host) recordReceipt(at time.Duration, step record.ReceiptStep, name packet.Origin, final bool) {
+	h.sim.recorder.Receipt(record.Receipt{At: at, Node: h.number, Step: step, Term: record.Term(name.Term), Seq: name.Seq, Final: final})
+}
+
+// eachListing goes through what a node lists, if it is a post.
+func (s *Sim) eachListing(post *host, visit func(tablet *host, order *ledger.Update, state rollcall.State)) {
+	if !post.running() {
+		return
+	}
+	for _, roll := range post.node.RollCall().Newest() {
+		for i, tablet := range roll.Tablets {
+			visit(s.hosts[tablet.ID], &roll.Update, roll.States[i])
+		}
+	}
+}
+
+// noteListings records what is new in the lists of every post.
+func (s *Sim) noteListings() {
+	for _, post := range s.hosts {
+		s.eachListing(post, s.noteListing)
+	}
+}
+
+func (s *Sim) noteListing(h *host, order *ledger.Update, state rollcall.State) {
+	a, name := &h.acknowledger, order.FirstPlace()
+	if state <= a.listed[name] {
+		return
+	}
+	if a.listed == nil {
+		a.listed = map[packet.Origin]rollcall.State{}
+	}
+	if a.listed[name] == rollcall.Missing {
+		s.noteHad(h, order)
+	}
+	a.listed[name] = state
+	h.recordReceipt(s.now, listedAs[state], name, false)
+}
+
+func (s *Sim) noteHad(h *host, order *ledger.Update) {
+	name := order.FirstPlace()
+	if at, read := h.acknowledger.readAt[name]; read {
+		h.recordReceipt(at, record.OrderHad, name, false)
+	} else if h.acknowledger.passed >= min(name.Seq, order.Cursor.Seq) {
+		h.recordReceipt(s.now, record.OrderHad, name, false)
+	}
+}
+
+func (s *Sim) noteFinalListings() {
+	s.noteListings()
+	s.eachListing(s.publisher.post, func(h *host, order *ledger.Update, state rollcall.State) {
+		if h.acknowledger.listed[order.FirstPlace()] == rollcall.Missing {
+			s.noteHad(h, order)
+		}
+		h.recordReceipt(s.now, listedAs[state], order.FirstPlace(), true)
+	})
+}
+
+// awaitsReceipts reports that the post's lists lag behind some running node.
+func (s *Sim) awaitsReceipts() (awaits bool) {
+	s.eachListing(s.publisher.post, func(h *host, order *ledger.Update, state rollcall.State) {
+		awaits = awaits || h.running() && state < max(h.node.RollCall().State(order.FirstPlace()), rollcall.Received)
+	})
+	return awaits
+}

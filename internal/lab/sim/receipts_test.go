@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/rollcall"
+)
+
+const receiptsSite = `nodes: 6, spares: [1], links: [[0,1,400], [0,2,400], [0,3,400], [1,2,400], [1,3,400], [2,3,400], [3,4,400], [4,5,100]], `
+
+func TestReceiptsSurviveASplitPowerCutsAndATakeover(t *testing.T) {
+	t.Parallel()
+	run := start(t, receiptsSite+`duration: 20s, radio: {loss: 0.03}, load: [{at: 0s, pps: 10}, {at: 7s, pps: 0}],
+		events: [{at: 7500ms, do: partition, nodes: [4, 5]}, {at: 9s, do: power_loss, nodes: [0, 4, 5]}, {at: 10s, do: restart, nodes: [4, 5]}, {at: 18s, do: heal}]`,
+		Options{StandIn: true, UrgentEvery: 5})
+	const orders, tablets = 14, 4 // besides the two posts
+	if got := keepsPromises(t, run, 60).Receipts; got.Received < orders*tablets || got.Acknowledged < 5 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAReceiptThatDiesWithARelayIsSentAgain(t *testing.T) {
+	t.Parallel()
+	// Tablet 4 has no way on for what tablet 5 acknowledges, and then loses it.
+	run := start(t, receiptsSite+`duration: 15s, load: [{at: 0s, pps: 10}, {at: 3s, pps: 0}],
+		events: [{at: 9s, do: partition, nodes: [4, 5]}, {at: 10s, do: power_loss, nodes: [4]}, {at: 11s, do: restart, nodes: [4]}, {at: 11s, do: heal}]`,
+		Options{StandIn: true, UrgentEvery: 5})
+	runUntil(t, run, 9)
+	boat := run.hosts[5]
+	for _, roll := range run.hosts[0].node.RollCall().Newest() {
+		boat.acknowledge(&roll.Update)
+	}
+	boat.stir()
+	if got := keepsPromises(t, run, 25).Receipts; got.Acknowledged < 6 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestThePostAsksAboutAnOldOrderWhenSomebodyDoes(t *testing.T) {
+	t.Parallel()
+	run := start(t, receiptsSite+`duration: 25s, load: [{at: 0s, pps: 20}, {at: 3s, pps: 0}], events: [{at: 0s, do: partition, nodes: [5]}, {at: 10s, do: heal}]`,
+		Options{StandIn: true, UrgentEvery: 2})
+	for i, want := range []rollcall.State{rollcall.Missing, rollcall.Received} {
+		runUntil(t, run, float64(20+3*i))
+		post := run.hosts[0]
+		first, _ := post.node.Ledger().ReadPastNumber(&ledger.Progress{OnlyUrgent: true}, 0, ledger.Cursor{}, 1)
+		if roll, err := post.node.RollCall().Ask(post.clock(), first[0].Cursor); err != nil || roll.States[4] != want {
+			t.Errorf("asked %d times before, the post has %v, %v", i, roll.States, err)
+		}
+		post.stir()
+	}
+}

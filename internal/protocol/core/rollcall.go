@@ -1,0 +1,17 @@
+package core
+
+import (
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/rollcall"
+)
+
+// RollCall is where applications acknowledge orders, and where the post learns who has them.
+func (n *Node) RollCall() *rollcall.RollCall { return n.parties[rollCallParty].(*rollcall.RollCall) }
+
+func (n *Node) newRollCall(config Config) *rollcall.RollCall {
+	return rollcall.New(rollcall.Config{
+		Identity: config.Ledger.Identity, FS: config.Ledger.FS, Disk: config.Ledger.Disk, Verify: config.Ledger.Verify,
+		Stream: n.ledger, Uphill: n.wayToPost, Outbox: outbox{n, rollCallParty},
+		Roster: func() []site.Member { return n.ledger.Keys().Members(n.ledger.Keys().Roster...) },
+	})
+}

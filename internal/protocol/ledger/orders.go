@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"cmp"
+
+	"tidecast/internal/base/packet"
+)
+
+// These are for the roll call, which finds out who has an urgent update.
+
+// Order is an accepted urgent update. One that is long, or partly missing, has no Body or Label.
+type Order struct {
+	Update
+	// A node that holds the packets From up to To can read it.
+	From, To uint64
+}
+
+// FirstPlace names an update for good, also after it is recovered under another number.
+func (u *Update) FirstPlace() packet.Origin {
+	first := cmp.Or(u.Origin, u.Cursor)
+	return packet.Origin{Term: first.Term, Seq: first.Seq}
+}
+
+// OnUrgent has note hear of each urgent update that is read here.
+func (l *Ledger) OnUrgent(note func(Update)) { l.noteUrgent = note }
+
+// Holds reports that those packets are accepted, and that the node has them all.
+func (l *Ledger) Holds(from, to uint64) bool {
+	if l.term == nil || to > l.reading.Packets {
+		return false
+	}
+	for from < to {
+		first, end := l.history.backlog.Run(from)
+		if first != from || end <= first {
+			return false
+		}
+		from = end
+	}
+	return true
+}
+
+// OrdersIn lists those that end in accepted packet n. No other ends from packet quiet on, which is 0 where the node cannot tell.
+func (l *Ledger) OrdersIn(n uint64) (orders []Order, quiet uint64) {
+	if l.term == nil || n >= l.history.urgent.Packets() {
+		return nil, 0
+	}
+	p, err := packet.Parse(l.history.glances.Packet(n, nil))
+	if err != nil {
+		return nil, 0
+	}
+	for seq, end := range p.Ends() {
+		if !end.Urgent {
+			continue
+		}
+		record, whole := l.history.urgent.Glimpse(n, p, end)
+		if !whole {
+			record = end.Record
+		}
+		first := n
+		if end.Continued {
+			first -= min(n, p.Back)
+		}
+		orders = append(orders, Order{updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record), packet.BlockStart(first), n + 1})
+	}
+	if !p.HasSkip() {
+		return orders, 0
+	}
+	return orders, n - min(n, p.Skip)
+}
+
+// OrderAt is update seq, if that is urgent and the node holds its end.
+func (l *Ledger) OrderAt(seq uint64) (_ Order, found bool) {
+	if l.term != nil && seq > 0 {
+		orders, _ := l.OrdersIn(l.history.urgent.Place(seq))
+		for _, order := range orders {
+			if order.Cursor.Seq == seq {
+				return order, true
+			}
+		}
+	}
+	return Order{}, false
+}
+
+// Complete gives a bare number its site and term in the node's history.
+func (l *Ledger) Complete(at Cursor) Cursor {
+	if l.term == nil || !at.Term.IsZero() {
+		return at
+	}
+	return l.cursorAt(at.Seq)
+}

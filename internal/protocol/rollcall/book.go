@@ -1,0 +1,166 @@
+package rollcall
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/store"
+)
+
+const (
+	bookName   = "orders"
+	bookFormat = 1
+	// A book has the newest mostKept orders that are acknowledged, and as many that are only received.
+	mostKept = 512
+	// saveGap is the least time between writes for orders that are only received.
+	saveGap = 10 * time.Second
+)
+
+// Why an order cannot be acknowledged or asked about.
+var (
+	ErrNoSuchOrder = errors.New("this node has no urgent update with that number")
+	ErrUnsaved     = errors.New("the acknowledgement could not be saved")
+)
+
+// entry is an order that the node has had. Name is its first place, and Place where it was last read.
+type entry struct {
+	Name, Place packet.Origin
+	State       State
+}
+
+func placeOf(at ledger.Cursor) packet.Origin { return packet.Origin{Term: at.Term, Seq: at.Seq} }
+
+// book outlasts the orders' packets, which a tablet may shed or may have held only in memory.
+type book struct {
+	*Config
+	value   *store.Value // nil while the disk will not open it
+	entries []entry      // by name
+	saving  []entry      // acknowledgements that count once they are synced
+	unsaved bool
+	saveAt  time.Duration
+}
+
+func (b *book) open() error {
+	value, data, err := store.OpenValue(b.FS, b.Disk, bookName)
+	if value == nil {
+		return err
+	}
+	remnants, _ := store.Remnants(b.FS, bookName) // a book only grows, so any old copy is true
+	for _, saved := range append(remnants, data) {
+		if len(saved) == 0 || saved[0] != bookFormat {
+			continue
+		}
+		entries := make([]entry, len(saved[1:])/binary.Size(entry{}))
+		_, _ = binary.Decode(saved[1:], binary.BigEndian, entries) // they fit
+		for _, e := range entries {
+			b.add(e)
+		}
+	}
+	b.value, b.unsaved = value, b.unsaved || err != nil
+	return nil
+}
+
+func (b *book) find(name packet.Origin) (at int, found bool) {
+	return slices.BinarySearchFunc(b.entries, name, func(e entry, name packet.Origin) int {
+		return cmp.Or(e.Name.Term.Compare(name.Term), cmp.Compare(e.Name.Seq, name.Seq))
+	})
+}
+
+func (b *book) state(name packet.Origin) State {
+	if at, found := b.find(name); found {
+		return b.entries[at].State
+	}
+	return Missing
+}
+
+func (b *book) add(e entry) (changed bool) {
+	at, found := b.find(e.Name)
+	if found {
+		e.State = max(e.State, b.entries[at].State)
+		changed, b.entries[at] = b.entries[at] != e, e
+		return changed
+	}
+	if b.entries = slices.Insert(b.entries, at, e); len(b.entries) > 2*mostKept {
+		left := map[State]int{}
+		for _, e := range b.entries {
+			left[e.State]++
+		}
+		b.entries = slices.DeleteFunc(b.entries, func(e entry) bool { left[e.State]--; return left[e.State] >= mostKept })
+	}
+	return true
+}
+
+func (b *book) receive(name, place packet.Origin) {
+	b.unsaved = b.add(entry{name, place, Received}) || b.unsaved
+}
+
+func (b *book) deadline() time.Duration {
+	if b.unsaved {
+		return b.saveAt
+	}
+	return control.Never
+}
+
+func (b *book) wake(now time.Duration) {
+	if now >= b.deadline() {
+		b.save(now, func(_ time.Duration, err error) { b.unsaved = b.unsaved || err != nil })
+	}
+}
+
+func (b *book) save(now time.Duration, done store.Done) {
+	if b.unsaved, b.saveAt = false, now+saveGap; b.value == nil {
+		if err := b.open(); err != nil {
+			done(now, err)
+			return
+		}
+	}
+	data, _ := binary.Append([]byte{bookFormat}, binary.BigEndian, slices.Concat(b.entries, b.saving)) // they have a fixed size
+	b.value.Set(data, done)
+}
+
+// nameAt is the name of an order that the node has had at that place.
+func (b *book) nameAt(at ledger.Cursor) (name packet.Origin, found bool) {
+	if at.Site != b.Identity.Site {
+		return name, false
+	}
+	if i := slices.IndexFunc(b.entries, func(e entry) bool { return e.Place == placeOf(at) || e.Name == placeOf(at) }); i >= 0 {
+		return b.entries[i].Name, true
+	}
+	order, found := b.Stream.OrderAt(at.Seq)
+	return order.FirstPlace(), found && order.Cursor == at && b.Stream.Holds(order.From, order.To)
+}
+
+// Acknowledge takes an order's cursor or bare number. done hears once that is synced, which needs no link.
+func (r *RollCall) Acknowledge(now time.Duration, at ledger.Cursor, done func(error)) {
+	b, at := &r.book, r.config.Stream.Complete(at)
+	name, found := b.nameAt(at)
+	if !found {
+		done(ErrNoSuchOrder)
+		return
+	} else if b.state(name) == Acknowledged {
+		done(nil)
+		return
+	}
+	e := entry{name, placeOf(at), Acknowledged}
+	b.saving = append(b.saving, e)
+	b.save(now, func(now time.Duration, err error) {
+		i := slices.Index(b.saving, e)
+		if b.saving = slices.Delete(b.saving, i, i+1); err != nil {
+			done(fmt.Errorf("%w: %w", ErrUnsaved, err))
+			return
+		}
+		b.add(e)
+		r.answerer.stir(now)
+		done(nil)
+	})
+}
+
+// State is how far the order of that name has got with this node.
+func (r *RollCall) State(name packet.Origin) State { return r.book.state(name) }

@@ -1,0 +1,153 @@
+package rollcall
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger"
+)
+
+// stream is as much of a ledger as calls and receipts need.
+type stream struct {
+	Stream
+	epoch   uint64
+	post    *site.Identity
+	revoked site.ID
+}
+
+func (s *stream) Epoch() uint64             { return s.epoch }
+func (s *stream) Quiet() (from, to uint64)  { return 0, 0 }
+func (s *stream) Shuns(m *site.Member) bool { return m.ID == s.revoked }
+func (s *stream) PostKeys() (ed25519.PublicKey, ed25519.PrivateKey) {
+	return s.post.SignKey, s.post.SignSecret
+}
+
+// rig is a post that has asked question 1. Its roster lacks tablet 4, and tablet 3 is revoked.
+type rig struct {
+	nodes  []*Config
+	stream *stream
+	caller *caller
+	roll   *roll
+	signed []byte
+}
+
+func newRig(t testing.TB) *rig {
+	t.Helper()
+	members, err := site.Generate(rand.NewChaCha8([32]byte{}), []string{site.PostName, "a", "b", "c", "d"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &rig{stream: &stream{epoch: 1, post: members[0], revoked: 3}}
+	for _, m := range members {
+		r.nodes = append(r.nodes, &Config{Identity: m, Verify: ed25519.Verify, Stream: r.stream, Roster: func() []site.Member { return members[0].Roster[:4] }})
+	}
+	r.caller = newCaller(r.nodes[0])
+	r.roll = r.caller.include(0, ledger.Order{Update: ledger.Update{Cursor: ledger.Cursor{Seq: 7}}, To: 1}, &r.caller.asked, mostAsked)
+	r.signed = r.caller.wake(0)
+	return r
+}
+
+// acknowledgement is made with one tablet's secrets, and claims a number and a certificate.
+func (r *rig) acknowledgement(maker, number, certified site.ID) receipt {
+	c := r.nodes[maker]
+	one, _ := c.sealReceipt(c.sharedKey(r.stream.post.LinkKey),
+		receipt{tablet: number, certificate: r.nodes[certified].Identity.Certificate, answers: appendAnswer(nil, 1, Acknowledged)})
+	return one
+}
+
+func (r *rig) listed() (ids []site.ID) {
+	roll := r.caller.show(r.roll, r.caller.tablets())
+	for i, tablet := range roll.Tablets {
+		if roll.States[i] != Missing {
+			ids = append(ids, tablet.ID)
+		}
+	}
+	return ids
+}
+
+func TestATabletAcknowledgesOnlyForItself(t *testing.T) {
+	for name, c := range map[string]struct {
+		maker, number, certified site.ID
+		epoch                    uint64
+		want                     []site.ID
+	}{
+		"its own":                    {1, 1, 1, 1, []site.ID{1}},
+		"newer than the roster":      {4, 4, 4, 1, []site.ID{4}},
+		"for another":                {1, 2, 1, 1, nil},
+		"for a newer one":            {1, 4, 1, 1, nil},
+		"with that one's credential": {1, 4, 4, 1, nil},
+		"revoked":                    {3, 3, 3, 1, nil},
+		"from another term":          {1, 1, 1, 2, nil},
+	} {
+		r := newRig(t)
+		one := r.acknowledgement(c.maker, c.number, c.certified)
+		r.stream.epoch = c.epoch
+		if _, confirmed := r.caller.take(one); !slices.Equal(r.listed(), c.want) || confirmed != (c.want != nil) {
+			t.Errorf("%s: confirmed is %v, and the post lists %v", name, confirmed, r.listed())
+		}
+	}
+}
+
+func TestOnlyThePostCalls(t *testing.T) {
+	r := newRig(t)
+	made, _ := readCall(r.signed)
+	if !r.nodes[2].signedByPost(r.signed) || r.nodes[2].signedByPost(r.nodes[1].signCall(r.nodes[1].Identity.SignSecret, made)) {
+		t.Error("a tablet cannot tell whose a call is")
+	}
+}
+
+func TestTheLongestCallFitsInAMessage(t *testing.T) {
+	const far = 1 << 48
+	r := newRig(t)
+	q := question{far, packet.Origin{Term: packet.Term{Count: 1<<32 - 1, Nonce: 1<<64 - 1}, Seq: far}, far, 2 * far}
+	if signed := r.nodes[0].signCall(r.stream.post.SignSecret, call{questions: slices.Repeat([]question{q}, mostQuestions)}); len(signed) > control.MaxMessage {
+		t.Errorf("it has %d bytes", len(signed))
+	}
+}
+
+func TestManyOrdersDoNotPushAnAcknowledgementOutOfTheBook(t *testing.T) {
+	var b book
+	b.add(entry{Name: packet.Origin{Seq: 1}, State: Acknowledged})
+	for seq := range uint64(10 * mostKept) {
+		b.receive(packet.Origin{Seq: seq}, packet.Origin{})
+	}
+	if len(b.entries) > 2*mostKept || b.state(packet.Origin{Seq: 1}) != Acknowledged || b.state(packet.Origin{Seq: 9 * mostKept}) != Received {
+		t.Errorf("it has %d entries, from %+v", len(b.entries), b.entries[0])
+	}
+}
+
+func TestANeighbourThatFloodsLeavesRoomForAnother(t *testing.T) {
+	r, via := newRig(t), new(relay)
+	for number := range uint64(2 * mostQueued) {
+		junk, _ := r.nodes[1].sealReceipt(nil, receipt{tablet: 2, answers: appendAnswer(nil, number, Received)})
+		via.enqueue(0, 0, junk)
+	}
+	via.enqueue(0, 1, r.acknowledgement(2, 2, 2))
+	for one := range readReceipts(via.fillBatch()[1:]) {
+		r.caller.take(one)
+	}
+	if len(via.queued) > mostQueued || len(r.listed()) != 1 {
+		t.Errorf("%d wait, and after the first batch the post lists %v", len(via.queued), r.listed())
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	r := newRig(f)
+	f.Add(r.signed)
+	f.Add(r.acknowledgement(1, 2, 2).raw)
+	f.Fuzz(func(t *testing.T, message []byte) {
+		if _, sound := readCall(message); sound && r.nodes[1].signedByPost(message) && !slices.Equal(message, r.signed) {
+			t.Error("a changed call passes for the post's")
+		}
+		for one := range readReceipts(message) {
+			if _, sound := r.caller.take(one); sound {
+				t.Error("a forged receipt is confirmed")
+			}
+		}
+	})
+}
