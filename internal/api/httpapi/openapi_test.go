@@ -29,6 +29,7 @@ var schemaTypes = map[string]any{
 	"Published": apiwire.Published{}, "Challenge": apiwire.Challenge{}, "Lease": apiwire.Lease{},
 	"Status": tidecast.Status{}, "Overview": tidecast.Overview{}, "Tenure": tidecast.Tenure{}, "Member": tidecast.Member{},
 	"Outbox": tidecast.Outbox{}, "ReportStatus": tidecast.ReportStatus{},
+	"Order": tidecast.Order{}, "OrderCounts": tidecast.OrderCounts{}, "Receipts": tidecast.Receipts{},
 }
 
 // loadOpenAPI also gives the file's operations by their routes, as in "GET /v1/status".

@@ -11,8 +11,8 @@ import (
 func TestThePostListsOnlyWhatHappenedAndInTheEndAllOfIt(t *testing.T) {
 	t.Parallel()
 	for steps, phrase := range map[string]string{
-		"listed-missing":      "",
-		"had listed-received": "",
+		"listed-missing":                             "",
+		"had listed-received":                        "",
 		"had acknowledged saved listed-acknowledged": "",
 		"listed-received had":                        "as having received",
 		"had listed-acknowledged":                    "as having acknowledged",
