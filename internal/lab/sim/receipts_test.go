@@ -11,7 +11,7 @@ const receiptsSite = `nodes: 6, spares: [1], links: [[0,1,400], [0,2,400], [0,3,
 
 func TestReceiptsSurviveASplitPowerCutsAndATakeover(t *testing.T) {
 	t.Parallel()
-	run := start(t, receiptsSite+`duration: 20s, radio: {loss: 0.03}, load: [{at: 0s, pps: 10}, {at: 7s, pps: 0}],
+	run := start(t, receiptsSite+`duration: 20s, radio: {loss: 0.03}, load: [{at: 0s, pps: 10}, {at: 7s, pps: 0}, {at: 17s, pps: 1}],
 		events: [{at: 7500ms, do: partition, nodes: [4, 5]}, {at: 9s, do: power_loss, nodes: [0, 4, 5]}, {at: 10s, do: restart, nodes: [4, 5]}, {at: 18s, do: heal}]`,
 		Options{StandIn: true, UrgentEvery: 5})
 	const orders, tablets = 14, 4 // besides the two posts
@@ -49,5 +49,13 @@ func TestThePostAsksAboutAnOldOrderWhenSomebodyDoes(t *testing.T) {
 			t.Errorf("asked %d times before, the post has %v, %v", i, roll.States, err)
 		}
 		post.stir()
+	}
+}
+
+func TestATabletThatIsBehindGivesNoReceiptUntilItHasTheOrder(t *testing.T) {
+	t.Parallel()
+	run := start(t, receiptsSite+`duration: 6s, load: [{at: 0s, pps: 250}]`, Options{StandIn: true, UrgentEvery: 200, MinRate: 250})
+	if got := keepsPromises(t, run, 1000).Receipts; got.Received < 25 {
+		t.Errorf("%+v", got)
 	}
 }
