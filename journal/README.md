@@ -71,6 +71,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Gaps in a publisher's counters](gaps-in-a-publishers-counters.md) | Take a gap only on the publisher's word, after a wait, and never tell it to skip what lies there. | Offers in any order are taken in their own |
 | [The log has the last word](the-log-has-the-last-word.md) | Recognise a repeat by comparing it with the log. | A key is honoured for the whole log, and not for 15 minutes |
 | [Orders first](orders-first.md) | Let marks and packets say where the last order ends, and fetch only those packets. One new format serves that, state, files and reports. | Behind 40 packets/s under 300, every order in about 0.5 s |
+| [Calling the roll](calling-the-roll.md) | The post asks who has its orders, and each tablet answers under a secret that only the two share. | 13 bytes a tablet, where a signed report takes about 270 |
 | [Crews answer](crews-answer.md) | Leave a report in its sender's custody, carry it uphill in signed pieces, and give each a name of its own. | Reports alone fill 92% of the cut towards the post |
 | [The state is in the log](state-in-the-log.md) | Write the table of subjects into the log as pages, and keep no removals in it. | After 3 million updates, a new tablet on 100 packets/s is exact in 7 to 11 s |
 | [A digest for each packet](a-digest-for-each-packet.md) | Sign a list of digests, and keep it beside the log. | A damaged packet costs a branch only itself, for 3% of disk and no air |
