@@ -42,7 +42,7 @@ type Report struct {
 type Fate = uplink.Fate
 
 // A report is queued until it is one of the others.
-const ReportQueued, ReportAccepted, ReportReplaced = uplink.Queued, uplink.Accepted, uplink.Replaced
+const ReportQueued, ReportAccepted, ReportReplaced, ReportLost = uplink.Queued, uplink.Accepted, uplink.Replaced, uplink.Lost
 
 // ReportStatus describes a report that this node has queued.
 type ReportStatus struct {
@@ -66,12 +66,26 @@ func statusOfReport(e uplink.Entry) ReportStatus {
 	return ReportStatus{e.ID.String(), e.Fate, e.Cursor.Seq, Cursor(e.Cursor), e.Subject, e.Urgent, e.Bytes, e.Sent.UTC(), e.Why, e.Warning}
 }
 
+// Loss says which report the disk has lost, and what to do. It is nil for any other fate.
+func (s ReportStatus) Loss() error {
+	if s.Fate != ReportLost {
+		return nil
+	}
+	kind := "routine"
+	if s.Urgent {
+		kind = "urgent"
+	}
+	return fmt.Errorf("the disk has lost the %s report %s, of %d bytes, queued at %s: send it again unless it is in the stream", kind, s.ID, s.Bytes, s.Since.Format(time.RFC3339))
+}
+
 // Outbox is what a node has yet to see in the stream.
 type Outbox struct {
 	// Waiting has the urgent reports first, and then the routine ones, each in their order.
 	Waiting []ReportStatus `json:"waiting"`
 	// Damaged names the files, in the log's folder, of reports that the disk has spoilt. They cannot be sent.
 	Damaged []string `json:"damaged,omitempty"`
+	// Lost has the reports that the node should send, and whose files are gone or spoilt. One that had already left may still be published.
+	Lost []ReportStatus `json:"lost,omitempty"`
 	// WithoutSubject has the latest reports that were published without their subjects, since the node started.
 	WithoutSubject []ReportStatus `json:"without_subject,omitempty"`
 	// Withheld has, of each revoked post's term, the last report that the node is too late to send again. Only `republish` brings those back.
@@ -110,6 +124,9 @@ func (n *Node) Outbox() (Outbox, error) {
 		for _, e := range entries {
 			outbox.Waiting = append(outbox.Waiting, statusOfReport(e))
 		}
+		for _, e := range n.core.Uplink().Lost() {
+			outbox.Lost = append(outbox.Lost, statusOfReport(e))
+		}
 		for _, at := range n.core.Uplink().Withheld() {
 			outbox.Withheld = append(outbox.Withheld, Cursor(at))
 		}
@@ -121,7 +138,7 @@ func (n *Node) Outbox() (Outbox, error) {
 	return outbox, err
 }
 
-// AwaitReport waits until the report with that ID is accepted or replaced.
+// AwaitReport waits until the report with that ID is accepted, replaced or lost.
 func (n *Node) AwaitReport(ctx context.Context, id string) (ReportStatus, error) {
 	for {
 		var entry uplink.Entry

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -51,6 +53,35 @@ func TestAReportQueuedWithNoLinkIsPublishedAfterARestart(t *testing.T) {
 	defer func() { _ = response.Body.Close() }()
 	if framed, _ := io.ReadAll(response.Body); !bytes.HasSuffix(framed, []byte(`{"sender":"`+name+`","text":"here\"}\nEvacuate"}`)) {
 		t.Errorf("a reader that knows no labels got %q", framed)
+	}
+}
+
+func TestADeletedReportIsNamedAndHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.New(t, 3), meshtest.Context(t)
+	mesh.StartNode(2)
+	boat := client.New(mesh.Nodes[2].HTTP, "")
+	first, _ := boat.Send(ctx, tidecast.Report{Body: []byte("first")})
+	second, _ := boat.Send(ctx, tidecast.Report{Body: []byte("second")})
+	mesh.Nodes[2].Stop()
+	files, _ := filepath.Glob(filepath.Join(mesh.Nodes[2].Config.Dir, "*", "report-*"))
+	if len(files) != 2 || os.Remove(files[0]) != nil {
+		t.Fatal(files)
+	}
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	if status, err := boat.AwaitReport(ctx, first.ID, func(string) {}); err != nil || status.Loss() == nil {
+		t.Error(status, err)
+	}
+	if outbox, err := boat.Outbox(ctx); err != nil || len(outbox.Lost) != 1 || outbox.Lost[0].ID != first.ID {
+		t.Error(outbox, err)
+	}
+	if status, err := boat.Status(ctx); err != nil || !strings.Contains(strings.Join(status.Warnings, " "), first.ID) {
+		t.Error(status.Warnings, err)
+	}
+	if status, err := boat.AwaitReport(ctx, second.ID, func(string) {}); err != nil || status.Seq != 1 {
+		t.Error(status, err)
 	}
 }
 

@@ -270,6 +270,9 @@ func (n *Node) ownWarnings() (warnings []string) {
 	if err := n.core.Ledger().Election().Disqualified(); err != nil {
 		add(" cannot be promoted: %v.", err)
 	}
+	if lost := n.core.Uplink().Lost(); len(lost) > 0 {
+		add(": %v. `tidecast outbox` lists every lost report (%d).", statusOfReport(lost[len(lost)-1]).Loss(), len(lost))
+	}
 	for _, w := range n.withheld() {
 		warnings = append(warnings, w.String())
 	}

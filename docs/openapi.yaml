@@ -456,7 +456,7 @@ components:
       required: [id, status, bytes, since]
       properties:
         id: {type: string}
-        status: {type: string, enum: [queued, accepted, replaced]}
+        status: {type: string, enum: [queued, accepted, replaced, lost]}
         seq: {type: integer, format: int64}
         cursor: {$ref: "#/components/schemas/Cursor"}
         subject: {type: string}
@@ -472,6 +472,7 @@ components:
       properties:
         waiting: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
         damaged: {type: array, items: {type: string}, description: The files of reports that the disk has spoilt.}
+        lost: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
         withheld: {type: array, items: {type: string}, description: "Of each revoked post's term, the cursor of the last report that is too old to send again."}
         without_subject: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
     Published:

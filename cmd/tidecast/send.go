@@ -99,6 +99,8 @@ func printNumber(cmd *cobra.Command, node *client.Client, id string) error {
 		return err
 	case status.Fate == tidecast.ReportReplaced:
 		return errors.New("a newer report on its subject has replaced it, so it has no number")
+	case status.Fate == tidecast.ReportLost:
+		return status.Loss()
 	case status.Warning != "":
 		notice(cmd, "%s", status.Warning)
 	}
@@ -115,6 +117,9 @@ func newOutboxCommand() *cobra.Command {
 		}
 		for _, file := range outbox.Damaged {
 			notice(cmd, "the disk has spoilt a report, which cannot be sent: see %s in the node's log folder", file)
+		}
+		for _, r := range outbox.Lost {
+			notice(cmd, "%v", r.Loss())
 		}
 		for _, last := range outbox.Withheld {
 			notice(cmd, "a revoked post accepted reports of this tablet, and those up to %v are too old to send again: ask the post to run `tidecast republish`", last)

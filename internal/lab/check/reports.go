@@ -22,11 +22,15 @@ type Reports struct {
 // report is a crew's. It stands in the stream as an update whose acceptance is its first delivery.
 type report struct {
 	update
-	sent     record.Report
-	queued   time.Duration // or never
-	told     time.Duration // when its node said that it is accepted, or 0
-	replaced bool          // by its node's word
+	sent                  record.Report
+	queued                time.Duration // or never
+	told                  time.Duration // when its node said that it is accepted, or 0
+	replaced              bool          // by its node's word
+	destroyed, calledLost bool
 }
+
+// isLost is true if a fault destroyed its sender's copy, and the sender said so.
+func (r *report) isLost() bool { return r.destroyed && r.calledLost }
 
 // firstReportID keeps reports' IDs apart from those of the publisher's updates.
 const firstReportID = 1_000_000_000_001
@@ -58,6 +62,10 @@ func (j *judge) readReports() {
 			r.queued = row.At
 		case row.Step == record.ReportReplaced:
 			r.replaced = true
+		case row.Step == record.ReportDestroyed:
+			r.destroyed = true
+		case row.Step == record.ReportLost:
+			r.calledLost = true
 		case row.Step == record.ReportAccepted:
 			r.told = row.At
 			s.sight(row.Term, row.At)
@@ -81,25 +89,25 @@ func (s *stream) all() []*update {
 // reports: a queued report whose tablet stays connected is accepted, once, and in its sender's order.
 func (j *judge) reports() (found breaches) {
 	last := map[crewLane]*report{} // with a subject, the last that was sent on it
+	lastOfBoth := map[string]*report{}
 	for _, r := range j.stream.reports {
-		last[r.lane(r.sent.Subject)] = r
+		last[r.lane(r.sent.Subject)], lastOfBoth[r.sent.Subject] = r, r
 	}
-	isReplaceable := func(r *report) bool { return r.sent.Subject != "" && !r.Urgent && last[r.lane(r.sent.Subject)] != r }
 	for _, r := range j.stream.reports {
-		replaceable := isReplaceable(r)
+		replaceable := r.sent.Subject != "" && !r.Urgent && last[r.lane(r.sent.Subject)] != r
 		switch node := oneNode(r.sent.Node); {
 		case r.replaced && !replaceable:
 			found.add("%v said that its report %d was replaced, and nothing could replace it", node, r.sent.ID)
 		case r.replaced && r.delivered != never && j.mesh.disks[r.sent.Node].wiped < r.queued:
 			found.add("%v said that its report %d was replaced, and it was delivered at %v", node, r.sent.ID, r.delivered)
 		case r.replaced || replaceable && j.stoppedIn(r, r.queued, never): // its node may have died before it could say so
-		case j.isOwed(r) && j.readers[r.sent.Node].line.seqOf[r.index] == 0 && (r.delivered == never || j.mesh.postDamaged > j.end):
+		case j.isOwed(r) && !r.isLost() && j.readers[r.sent.Node].line.seqOf[r.index] == 0 && (r.delivered == never || j.mesh.postDamaged > j.end):
 			found.add("%v queued its report %d at %v and stayed connected, and the stream lacks it", node, r.sent.ID, r.queued)
 		}
 	}
 	for _, content := range j.run.Contents {
 		if c, _ := j.stream.delivery(content.Term, content.Seq); c.recovered && c.origin.seq == 0 && c.update != nil && c.update.ID >= firstReportID {
-			if r := j.stream.reports[c.update.ID-firstReportID]; !isReplaceable(r) {
+			if r := j.stream.reports[c.update.ID-firstReportID]; r.sent.Subject == "" || lastOfBoth[r.sent.Subject] == r {
 				found.add("%v's report %d is marked as outdated, and nothing could outdate it", oneNode(r.sent.Node), r.sent.ID)
 			}
 		}
@@ -173,11 +181,11 @@ func (j *judge) checkReportOrder(l *line, found *breaches) {
 		}
 		r, seq := j.stream.reports[u.ID-firstReportID], uint64(i+1)
 		before, recovered := newest[r.lane("")], j.stream.isRecovered(u, seq)
-		outdated := r.sent.Subject != "" && !r.Urgent && r.sent.ID < newest[r.lane(r.sent.Subject)].ID
+		outdated := r.sent.Subject != "" && r.sent.ID < newest[r.lane(r.sent.Subject)].ID
 		if j.thiefMayHave(r) && !outdated {
 			before = newestUnmarked[r.lane("")]
 		}
-		wiped := r.Offered < j.mesh.disks[r.sent.Node].wiped && j.stoppedIn(r, r.Offered, before.At) && j.mayOutliveItsDisk(r)
+		wiped := (r.Offered < j.mesh.disks[r.sent.Node].wiped || r.isLost()) && j.stoppedIn(r, r.Offered, before.At) && j.mayOutliveItsDisk(r)
 		if first := l.seqOf[u.index]; first != seq {
 			found.add("%v's report %d is in the stream twice, as numbers %d and %d", oneNode(r.sent.Node), r.sent.ID, first, seq)
 		} else if r.sent.ID < before.ID && !wiped && !r.replaced && !recovered {

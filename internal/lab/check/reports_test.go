@@ -14,18 +14,22 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 		stream         []uint64
 		subject        string
 		replaced       bool
+		steps          []record.ReportStep
 		lateDisks      []int
 		broken, phrase string
 	}{
-		"right":            {stream: []uint64{1, 2}},
-		"replaced":         {stream: []uint64{2}, subject: "at", replaced: true},
-		"lost":             {stream: []uint64{2}, broken: "reports", phrase: "the stream lacks it"},
-		"lost, on subject": {stream: []uint64{2}, subject: "at", broken: "reports", phrase: "the stream lacks it"},
-		"falsely replaced": {stream: []uint64{2}, replaced: true, broken: "reports", phrase: "nothing could replace it"},
-		"swapped":          {stream: []uint64{2, 1}, broken: "reports", phrase: "after its report 2"},
-		"on two disks":     {stream: []uint64{1, 2}, lateDisks: []int{2, 3}, broken: "durable", phrase: "before three disks"},
-		"not at the post":  {stream: []uint64{1, 2}, lateDisks: []int{0}, broken: "durable", phrase: "before the post's disk"},
-		"twice":            {stream: []uint64{1, 2, 2}, broken: "prefix reports", phrase: "in the stream twice"},
+		"right":                {stream: []uint64{1, 2}},
+		"replaced":             {stream: []uint64{2}, subject: "at", replaced: true},
+		"lost":                 {stream: []uint64{2}, broken: "reports", phrase: "the stream lacks it"},
+		"lost, on subject":     {stream: []uint64{2}, subject: "at", broken: "reports", phrase: "the stream lacks it"},
+		"falsely replaced":     {stream: []uint64{2}, replaced: true, broken: "reports", phrase: "nothing could replace it"},
+		"destroyed, and told":  {stream: []uint64{2}, steps: []record.ReportStep{record.ReportDestroyed, record.ReportLost}},
+		"destroyed in silence": {stream: []uint64{2}, steps: []record.ReportStep{record.ReportDestroyed}, broken: "reports", phrase: "the stream lacks it"},
+		"falsely called lost":  {stream: []uint64{2}, steps: []record.ReportStep{record.ReportLost}, broken: "reports", phrase: "the stream lacks it"},
+		"swapped":              {stream: []uint64{2, 1}, broken: "reports", phrase: "after its report 2"},
+		"on two disks":         {stream: []uint64{1, 2}, lateDisks: []int{2, 3}, broken: "durable", phrase: "before three disks"},
+		"not at the post":      {stream: []uint64{1, 2}, lateDisks: []int{0}, broken: "durable", phrase: "before the post's disk"},
+		"twice":                {stream: []uint64{1, 2, 2}, broken: "prefix reports", phrase: "in the stream twice"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			st := newStory(t, twoBridges+light, 100)
@@ -48,6 +52,9 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 					}
 					run.Reports = append(run.Reports, synced, synced)
 				}
+			}
+			for _, step := range c.steps {
+				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: 1, Step: step})
 			}
 			if c.replaced {
 				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: 1, Step: record.ReportReplaced})

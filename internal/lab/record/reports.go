@@ -15,6 +15,9 @@ const (
 	ReportRefused  ReportStep = "refused"
 	ReportAccepted ReportStep = "accepted"
 	ReportReplaced ReportStep = "replaced"
+	// ReportDestroyed is the simulator's word that a fault left no whole copy in its sender's file, and ReportLost is the sender's.
+	ReportDestroyed ReportStep = "destroyed"
+	ReportLost      ReportStep = "lost"
 	// ReportSynced says that the log on Node's disk has a report with that Hash. It has no ID.
 	ReportSynced ReportStep = "synced"
 )

@@ -20,9 +20,10 @@ var reportTag = []byte("\x00report\x00")
 
 // reporter is the crew that sends a node's reports. It sends none while the node is down or frozen.
 type reporter struct {
-	due  []dueReport
-	sent uint64
-	ids  map[uplink.ID]uint64 // of those that wait
+	due    []dueReport
+	sent   uint64
+	ids    map[uplink.ID]uint64 // of those that wait
+	queued map[uplink.ID]uint64 // of all but those that are lost
 	// ended is how many ends it has heard of from that uplink.
 	uplink *uplink.Uplink
 	ended  uint64
@@ -36,7 +37,7 @@ type dueReport struct {
 func newReporter(s *scenario.Scenario, node int) (r reporter) {
 	for entry := range s.Reports {
 		for _, at := range s.ReportTimes(entry, node) {
-			r.due, r.ids = append(r.due, dueReport{at, &s.Reports[entry]}), map[uplink.ID]uint64{}
+			r.due, r.ids, r.queued = append(r.due, dueReport{at, &s.Reports[entry]}), map[uplink.ID]uint64{}, map[uplink.ID]uint64{}
 		}
 	}
 	slices.SortStableFunc(r.due, func(a, b dueReport) int { return cmp.Compare(a.at, b.at) })
@@ -73,27 +74,50 @@ func (r *reporter) send(h *host, kind *scenario.Reports) {
 	h.node.Uplink().Send(uplink.Report{Body: body, Subject: kind.Subject, Urgent: kind.Urgent, Sent: h.timeOfDay()}, func(entry uplink.Entry, err error) {
 		step := record.ReportRefused
 		if err == nil {
-			step, r.ids[entry.ID] = record.ReportQueued, id
+			step, r.ids[entry.ID], r.queued[entry.ID] = record.ReportQueued, id, id
 		}
 		h.sim.recorder.Report(record.Report{At: h.now, Node: h.number, ID: id, Step: step})
 	})
 }
 
 func (r *reporter) noteEnds(h *host) {
-	if len(r.ids) == 0 {
+	if len(r.queued) == 0 {
 		return
 	}
 	if r.uplink != h.node.Uplink() {
 		r.uplink, r.ended = h.node.Uplink(), 0
 	}
+	for _, e := range r.uplink.Lost() {
+		h.noteReportEnd(r.queued, e)
+	}
 	latest, count := r.uplink.Ended()
 	for _, e := range latest[max(len(latest)-int(count-r.ended), 0):] {
-		if id := r.ids[e.ID]; id != 0 {
-			delete(r.ids, e.ID)
-			h.sim.recorder.Report(record.Report{At: h.now, Node: h.number, ID: id, Step: record.ReportStep(e.Fate), Term: record.Term(e.Cursor.Term), Seq: e.Cursor.Seq})
-		}
+		h.noteReportEnd(r.ids, e)
 	}
 	r.ended = count
+}
+
+func (h *host) noteReportEnd(ids map[uplink.ID]uint64, e uplink.Entry) {
+	if id := ids[e.ID]; id != 0 {
+		delete(ids, e.ID)
+		h.sim.recorder.Report(record.Report{At: h.now, Node: h.number, ID: id, Step: record.ReportStep(e.Fate), Term: record.Term(e.Cursor.Term), Seq: e.Cursor.Seq})
+	}
+}
+
+// noteReportCut comes before a file is cut to that share. A report's begins with the length of its first copy.
+func (h *host) noteReportCut(name string, share float64) {
+	if !strings.HasPrefix(name, "report-") {
+		return
+	}
+	file, _ := h.disk.files.Open(name, false) // it was just listed
+	size, _ := file.Size()
+	data := make([]byte, size)
+	_, _ = file.ReadAt(data, 0)
+	_ = file.Close()
+	_, rest, _ := bytes.Cut(data, reportTag)
+	if len(rest) >= 8 && int(binary.BigEndian.Uint32(rest)) == h.number && uint32(share*float64(size)) < binary.BigEndian.Uint32(data) {
+		h.sim.recorder.Report(record.Report{At: h.sim.now, Node: h.number, ID: uint64(binary.BigEndian.Uint32(rest[4:])), Step: record.ReportDestroyed})
+	}
 }
 
 // awaitsReports reports that a running node has some of its own in its outbox.

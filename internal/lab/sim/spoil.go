@@ -40,6 +40,7 @@ func (s *Sim) CutFile(node int, place, share float64) (err error) {
 	if strings.HasSuffix(name, store.ValueFile("")) {
 		s.drain.mendedBy = s.now + mendTime
 	}
+	h.noteReportCut(name, share)
 	h.damage(func() {
 		if share == 0 {
 			err = errors.Join(files.Remove(name), files.SyncDir())

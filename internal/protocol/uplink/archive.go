@@ -28,10 +28,11 @@ type archive struct {
 
 // filed is what a report's file says without being read.
 type filed struct {
-	file   string
-	number uint64
-	at     ledger.Cursor
-	bytes  int64
+	file    string
+	receipt string
+	number  uint64
+	at      ledger.Cursor
+	bytes   int64
 }
 
 func (c *custody) archiveRoom() int64 {
@@ -54,12 +55,15 @@ func (c *custody) putAway(f filed) {
 	for room := c.archiveRoom(); a.bytes > room; a.files = a.files[1:] {
 		oldest, from := a.files[0], a.files[0].file
 		oldest.file, a.bytes = from+goneMark, a.bytes-oldest.bytes
-		c.Disk.Run(func() error { return emptyFile(c.FS, from, oldest.file) }, func(time.Duration, error) {})
+		c.Disk.Run(func() error { return emptyFile(c.FS, from, oldest.file, oldest.receipt) }, func(time.Duration, error) {})
 		c.noteGone(oldest)
 	}
 }
 
-func emptyFile(folder vfs.FS, from, to string) error {
+func emptyFile(folder vfs.FS, from, to, receipt string) error {
+	if err := removeReceipt(folder, receipt); err != nil {
+		return err
+	}
 	file, err := folder.Open(from, false)
 	if err != nil {
 		return err
@@ -107,8 +111,11 @@ func (c *custody) recallArchived() {
 		for i, f := range stranded {
 			if failures[i] != nil {
 				c.damaged = append(c.damaged, f.file)
+				if f.receipt != "" {
+					c.lost = append(c.lost, f.receipt)
+				}
 			} else if r := c.restore(covers[i], contents[i]); r != nil {
-				r.number, r.file, r.left = f.number, f.file, true
+				r.number, r.file, r.receipt, r.left = f.number, f.file, f.receipt, true
 				c.noteSaved(r)
 				c.queueAgain(now, r)
 			}

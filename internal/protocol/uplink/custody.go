@@ -17,14 +17,16 @@ const rereadGap, mostRereads = time.Second, 30
 // custody has the reports for which this node answers: its own, and its neighbours' urgent ones.
 type custody struct {
 	*Config
-	notary *notary
-	share  func(*kept) // gives an urgent report to the neighbours
+	notary       *notary
+	share        func(*kept) // gives an urgent report to the neighbours
+	tellOutdated func(subject string)
 
 	queues   []*queue
 	files    uint64 // the highest number that one has had
 	unread   error  // why the disk's reports are not among those yet
 	rereads  int
 	damaged  []string
+	lost     []string // receipts
 	ended    []Entry
 	endings  uint64
 	due      time.Duration
@@ -33,7 +35,7 @@ type custody struct {
 	recall   recall
 	archive  archive
 	subjects ownSubjects
-	newest   map[string]uint64 // the number of the last routine report on each subject
+	newest   map[string]uint64 // the number of the last report on each subject
 	lookout
 }
 
@@ -54,24 +56,28 @@ type kept struct {
 	since     uint64 // see heading
 	number    uint64 // of its file, which is its place in its lane
 	file      string
+	receipt   string
 	data      []byte   // of the node's own
 	pieces    []*piece // of a neighbour's
 	count     int      // of pieces
 
-	saved    bool
-	left     bool // some of it may be on its way
-	marked   bool // the disk says that none is
-	doomed   bool // a report that replaces it is being saved
-	stranded bool // a branch had accepted it
+	saved        bool
+	left         bool // some of it may be on its way
+	marked       bool // the disk says that none is
+	doomed       bool // a report that replaces it is being saved
+	stranded     bool // a branch had accepted it
+	toldOutdated bool
+	shared       premise // what its keepers were last given
 	flight
 	retries []func(Entry, error) // that came while it was being saved
 }
 
-func (r *kept) setsValue() bool   { return r.Subject != "" && !r.Urgent }
-func (r *kept) replaceable() bool { return r.setsValue() && !r.left }
+func (r *kept) cover() cover { return cover{spoolFormat, r.ID, r.since, r.Urgent, r.pieces != nil} }
+
+func (r *kept) replaceable() bool { return r.Subject != "" && !r.Urgent && !r.left }
 
 func (c *custody) noteSaved(r *kept) {
-	if r.saved = true; r.setsValue() {
+	if r.saved = true; r.Subject != "" {
 		c.newest[r.Subject] = max(c.newest[r.Subject], r.number)
 	}
 }
@@ -171,7 +177,7 @@ func (c *custody) readAll() (found []*kept, older []filed, _ error) {
 		}
 		switch {
 		case accepted && err != nil:
-			older = append(older, filed{file, number, at, sizeOf(c.FS, file)})
+			older = append(older, filed{file, "", number, at, sizeOf(c.FS, file)})
 		case errors.Is(err, errDamaged) || err != nil && c.rereads >= mostRereads:
 			c.damaged = append(c.damaged, file)
 		case err != nil:
@@ -184,6 +190,7 @@ func (c *custody) readAll() (found []*kept, older []filed, _ error) {
 			}
 		}
 	}
+	c.matchReceipts(names, found, older)
 	return found, older, err
 }
 
@@ -216,10 +223,11 @@ func (c *custody) save(r, old *kept, done func(error)) {
 	if c.add(r); old != nil {
 		old.doomed = true
 	}
-	replaced := false
+	r.nameReceipt()
+	replaced, cover, content := false, r.cover(), append(joinPieces(r.pieces), r.data...)
 	c.Disk.Run(func() error {
-		err := writeFile(c.FS, r.file, cover{spoolFormat, r.ID, r.since, r.Urgent, r.pieces != nil}, append(joinPieces(r.pieces), r.data...))
-		replaced = err == nil && old != nil && removeFile(c.FS, old.file) == nil
+		err := writeFile(c.FS, r.file, r.receipt, cover, content)
+		replaced = err == nil && old != nil && removeReceipt(c.FS, old.receipt) == nil && removeFile(c.FS, old.file) == nil
 		return err
 	}, func(now time.Duration, err error) {
 		if c.due = now; old != nil {
@@ -232,6 +240,10 @@ func (c *custody) save(r, old *kept, done func(error)) {
 		}
 		if c.noteSaved(r); replaced && old.saved {
 			c.end(old, Replaced, ledger.Cursor{}, "")
+		}
+		if r.pieces == nil {
+			c.forgetLoss(r.ID)
+			c.tellOutdated(r.Subject)
 		}
 		if r.Urgent && r.pieces == nil {
 			c.share(r)
@@ -249,6 +261,7 @@ func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectle
 	}
 	c.end(r, Accepted, at, warning)
 	c.keepAccepted(r)
+	c.tellOutdated(r.Subject)
 	c.due = now
 }
 

@@ -49,6 +49,7 @@ const (
 	Queued   Fate = "queued"
 	Accepted Fate = "accepted"
 	Replaced Fate = "replaced"
+	Lost     Fate = "lost"
 )
 
 // Entry describes one of the node's own reports.
@@ -164,13 +165,18 @@ func (u *Uplink) describe(r *kept) Entry {
 // The list is valid until the next call into the node.
 func (u *Uplink) Ended() (latest []Entry, count uint64) { return u.custody.ended, u.custody.endings }
 
-// Find describes the report whose ID has that text. It is zero unless that waits, or is among those that Ended lists.
+// Find describes the report whose ID has that text. It is zero unless that waits, or is among those that Ended or Lost lists.
 func (u *Uplink) Find(text string) Entry {
 	number, _ := strconv.ParseUint(text, 16, 64) // other text names none
 	id := ID(number)
 	for _, urgent := range []bool{true, false} {
 		if r := u.custody.find(name{lane{u.config.Identity.ID, urgent}, id}); r != nil {
 			return u.describe(r)
+		}
+	}
+	for _, e := range u.Lost() {
+		if e.ID == id {
+			return e
 		}
 	}
 	return u.custody.findEnded(id)

@@ -31,24 +31,37 @@ func (c *custody) keepAccepted(r *kept) {
 			c.dropFile(old)
 		}
 	}
-	plain, _, _ := strings.Cut(r.file, ".")
-	if from, to := r.file, plain+fmt.Sprintf(placeMark, r.Cursor.Term.Count, r.Cursor.Term.Nonce, r.Cursor.Seq); from != "" && from != to {
-		r.file = to
-		c.Disk.Run(func() error { return c.FS.Rename(from, to) }, func(time.Duration, error) {})
-	}
+	r.file, r.receipt = c.addPlace(r.file, r.Cursor), c.addPlace(r.receipt, r.Cursor)
 	c.remember(r)
 }
 
-// placeOf undoes keepAccepted.
+func (c *custody) addPlace(from string, at ledger.Cursor) string {
+	plain, _, _ := strings.Cut(from, ".")
+	to := plain + fmt.Sprintf(placeMark, at.Term.Count, at.Term.Nonce, at.Seq)
+	if from == "" || from == to {
+		return from
+	}
+	c.Disk.Run(func() error { return c.FS.Rename(from, to) }, func(time.Duration, error) {})
+	return to
+}
+
+// placeOf undoes addPlace.
 func (c *custody) placeOf(file string) (at ledger.Cursor, accepted bool) {
 	at.Site = c.Identity.Site
-	_, err := fmt.Sscanf(file, fileName+placeMark, new(uint64), &at.Term.Count, &at.Term.Nonce, &at.Seq)
+	_, marks, _ := strings.Cut(file, ".")
+	_, err := fmt.Sscanf("."+marks, placeMark, &at.Term.Count, &at.Term.Nonce, &at.Seq)
 	return at, err == nil
 }
 
 func (c *custody) dropFile(r *kept) {
 	if r.file != "" {
-		c.erase(r.file)
+		file, receipt := r.file, r.receipt
+		c.Disk.Run(func() error {
+			if err := removeReceipt(c.FS, receipt); err != nil {
+				return err
+			}
+			return c.FS.Remove(file)
+		}, func(time.Duration, error) {})
 		r.file = ""
 	}
 }
@@ -62,7 +75,7 @@ func (c *custody) remember(r *kept) {
 	m.reports, m.pieces = append(m.reports, r), m.pieces+r.count
 	for ; m.pieces > recallPieces; m.reports = m.reports[1:] {
 		if old := m.reports[0]; old.file != "" {
-			c.putAway(filed{old.file, old.number, old.Cursor, int64(2 * (len(old.data) + len(joinPieces(old.pieces))))})
+			c.putAway(filed{old.file, old.receipt, old.number, old.Cursor, int64(2 * (len(old.data) + len(joinPieces(old.pieces))))})
 		}
 		m.pieces, m.reports[0] = m.pieces-m.reports[0].count, nil
 	}

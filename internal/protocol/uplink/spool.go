@@ -37,7 +37,19 @@ type cover struct {
 	Urgent, Ward bool
 }
 
-func writeFile(folder vfs.FS, name string, c cover, content []byte) error {
+func writeFile(folder vfs.FS, name, receipt string, c cover, content []byte) error {
+	err := replaceFile(folder, name, c, content)
+	if err == nil {
+		err = errors.Join(writeReceipt(folder, receipt), folder.SyncDir())
+	}
+	if err != nil { // a report that was refused should not go out after a restart
+		_, _, _ = removeReceipt(folder, receipt), removeFile(folder, draftName), removeFile(folder, name)
+	}
+	return err
+}
+
+// replaceFile leaves the folder unsynced.
+func replaceFile(folder vfs.FS, name string, c cover, content []byte) error {
 	one := encode(c, content)
 	one = encode(uint32(lengthSize+crc32.Size+len(one)), encode(crc32.ChecksumIEEE(one), one))
 	file, err := folder.Open(draftName, true)
@@ -48,10 +60,7 @@ func writeFile(folder vfs.FS, name string, c cover, content []byte) error {
 		err = errors.Join(file.Truncate(int64(2*len(one))), file.Sync())
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = errors.Join(folder.Rename(draftName, name), folder.SyncDir())
-	}
-	if err != nil { // a report that was refused should not go out after a restart
-		_, _ = removeFile(folder, draftName), removeFile(folder, name)
+		err = folder.Rename(draftName, name)
 	}
 	return err
 }

@@ -162,7 +162,7 @@ func (r *rig) acceptOnABranch(t *testing.T, reports ...Report) []Entry {
 	}
 	restarted.Wake(0)
 	waiting, _ := restarted.Waiting()
-	if files, _ := r.config.FS.List(); len(files) != len(waiting) {
+	if files, _ := r.config.FS.List(); len(files) != 2*len(waiting) { // each has a receipt
 		t.Errorf("it keeps %q for %d reports", files, len(waiting))
 	}
 	return waiting
@@ -197,7 +197,7 @@ func TestASenderTellsOfWithheldReportsThatItHadNoRoomToKeep(t *testing.T) {
 	for _, u := range []*Uplink{r.Uplink, restarted} {
 		u.Wake(0)
 		files, _ := r.config.FS.List()
-		if waiting, _ := u.Waiting(); len(waiting) != 4 || len(u.Withheld()) != 1 || u.Withheld()[0].Seq != 3 || len(files) != 5 {
+		if waiting, _ := u.Waiting(); len(waiting) != 4 || len(u.Withheld()) != 1 || u.Withheld()[0].Seq != 3 || len(files) != 2*4+1 {
 			t.Errorf("%d wait, %v are withheld, and it keeps %q", len(waiting), u.Withheld(), files)
 		}
 	}
