@@ -16,4 +16,4 @@ links: [[0, 1, 400], [0, 2, 400], [1, 2, 400], [2, 3, 400]]
 ---
 stand_in: true
 faults:
-- {at: 8s, do: cut_file, node: 3, free: 0, places: [1.8]}
+- {at: 8s, do: cut_file, node: 3, free: 0, places: [1.65]}
