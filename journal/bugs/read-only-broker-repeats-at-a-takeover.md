@@ -1,26 +1,30 @@
 # A takeover repeats readings of which the broker can keep no note
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestATakeoverAtABrokerThatAllowsNoNotesRepeatsNothing` in `test/bridges`, which skips while this shows
+- Test: `TestATakeoverAtABrokerThatAllowsNoNotesRepeatsNothing` in `test/bridges`, and `TestFoldersTakeTurnsAtABrokerThatAllowsNoNotes` in `internal/api/bridge/mqtt`
 
 **How it shows.** An access list lets the bridge write nothing. Five readings are on their way when it is killed, and a bridge with another folder publishes them again.
-The bridge says at each start that this can happen. It is what is left of [a wider bug](untold-offers-come-twice.md).
+It was left of [a wider bug](untold-offers-come-twice.md).
 
-**Where no system could do better.** Suppose that the broker hears nothing from the old bridge, because it forbids notes or the link is down, and that the mesh is split.
-Then nothing that the old bridge does can reach the new one. That sees the same whether a reading was published or the old machine was destroyed first, so it must publish it.
-At the heal, two equal updates could be two readings. Holding readings until the broker answers would lose them if the broker is destroyed.
+**Fix.** Such a broker still keeps subscriptions, and says whether one existed when it is ended. So each update has a mark, and goes once the broker has a subscription that is named after it: its *witness*.
+That ends just before the acknowledgement. A successor leaves out a reading only if its mark is in the stream and the broker still has the witness. A photo's mark goes in its first line.
+[A split, and a broker that refuses witnesses](takeover-with-no-notes-and-no-witness.md), are left.
 
-**Why the rest is open.** Without a split, the stream could carry what the broker will not. That needs a mark on every update, and a salt that the broker would give back, which
-only a subscription identifier can be. Without one, a session that starts again would match old marks, and lose readings. That was not built. Readings that pass an earlier one do get a mark.
+| Option | Outcome |
+| --- | --- |
+| A mark alone | Lost 5 of 10 equal readings in a model, once the session began again. |
+| A mark, and a salt in the subscription identifier | A broker that loses power goes back to an old salt and old packet ids, so it too can lose equal readings. Reasoned only. |
+| A witness for each batch | One that outlived some of its readings would vouch for later ones. Reasoned only. |
+| A witness for each reading | Chosen. 12,000 modelled runs lose nothing, and repeat only a reading whose witness or confirmation was cut off. |
 
-A photo too large for JSON, or an offer from a spool, can take no mark either. It comes twice if it goes while the broker is out of reach, and another folder then takes over.
+**Cost.** At such a broker, 27 bytes for each update, and two more requests for each reading. A backlog goes at about 3,300 readings a second, and a lane has at most 512 on their way,
+since mosquitto slowed down with more witnesses.
 
-**Cost.** None, since nothing changed.
+**Under load,** with a backlog of 60,000, six kills and two folders, in one run each: 0 of 94,290 came twice. With restarts of the broker too, 512 of 91,260 did, which fits what is left but was not traced. None was lost.
+When the sensor sent before the bridge was back from such a restart, 270 were lost, and 600 before this change: mosquitto 2.0.11 with an access list then queues nothing, for its own client too.
+That run repeated 16,834, against 2,793 before this change. A folder may have published its readings anew, so the stream's marks now show that a broker counts its ids. A second such run ended 870 short of 88,530, and was stopped before it counted losses and repeats apart.
 
-**A second reader finds the argument too wide.** The new bridge must indeed publish the reading. But a broker sends it again under its first packet id, with the DUP flag. If both bridges put that id in the stream, the rescue could leave out
-the second copy at the heal. That is in doubt only for equal readings at a broker that may have used the id again meanwhile. Only there can no system do better.
-
-**Tried: a mark on every update at such a broker.** It is one line, and the test then passes. But it loses readings. In a model, five tips were published, the session began again, and a bridge was sent five more and died.
-The next one took those for the first five. It also adds an `ahead` field to every reading. The salt must come first: a few random bits in each subscription's identifier, which come back with each copy. Neither that nor the rescue's part was built.
+**What the model found.** A folder that came back took new, equal readings for its own published ones, at a broker that uses ids again: 4 of 2,400 runs lost readings, with no witnesses. One that has no witness is now published anew.
+That first put it last in the spool, so the next start repeated all behind it.

@@ -127,7 +127,6 @@ func TestABacklogOfPhotosThatFillsTheBridgeIsPublished(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/read-only-broker-repeats-at-a-takeover.md.
 func TestATakeoverAtABrokerThatAllowsNoNotesRepeatsNothing(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
@@ -143,6 +142,6 @@ func TestATakeoverAtABrokerThatAllowsNoNotesRepeatsNothing(t *testing.T) {
 	first.stop(syscall.SIGKILL)
 	s.with("--topic g/# --state " + t.TempDir())
 	if s.broker.send("g/1", 6, 6); s.repeats("g/1", 6) > 0 {
-		t.Skip("a known issue: they came twice")
+		t.Error("they came twice")
 	}
 }

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"regexp"
@@ -20,21 +21,32 @@ const MarkSize = len(`,"ahead":""`) + 16
 
 var markField = regexp.MustCompile(`^,"ahead":"([0-9a-f]{16})"\}$`)
 
-// WithMark adds a field to a JSON object.
-func WithMark(object []byte, mark uint64) []byte {
-	end := len(object) - 1
-	return fmt.Appendf(object[:end:end], markFormat, mark)
+// headEnd is where an update's JSON ends: at the end of its first line if that counts the bytes which follow.
+func headEnd(update []byte) int {
+	if line, _, hasMore := bytes.Cut(update, []byte("\n")); hasMore && bytesHead.Match(line) {
+		return len(line)
+	}
+	return len(update)
+}
+
+var bytesHead = regexp.MustCompile(`^\{"topic":"(?:[^"\\]|\\.)*","bytes":`)
+
+// WithMark adds a field to an update's JSON object.
+func WithMark(update []byte, mark uint64) []byte {
+	end := headEnd(update) - 1
+	return append(fmt.Appendf(update[:end:end], markFormat, mark), update[end+1:]...)
 }
 
 // WithoutMark undoes that. The mark is zero if the update has none.
-func WithoutMark(update []byte) (object []byte, mark uint64) {
-	end := max(len(update)-1-MarkSize, 0)
-	found := markField.FindSubmatch(update[end:])
+func WithoutMark(update []byte) (plain []byte, mark uint64) {
+	end := headEnd(update)
+	start := max(end-1-MarkSize, 0)
+	found := markField.FindSubmatch(update[start:end])
 	if found == nil {
 		return update, 0
 	}
 	mark, _ = strconv.ParseUint(string(found[1]), 16, 64) // it has matched
-	return append(update[:end:end], '}'), mark
+	return append(update[:start:start], update[end-1:]...), mark
 }
 
 // MarkOffer has the message go with its link, unless a post may have had it without.

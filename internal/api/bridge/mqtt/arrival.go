@@ -20,6 +20,7 @@ type arrival struct {
 	topic    string
 	qos      byte
 	again    bool // the broker may have sent it before
+	expires  bool
 	packetID uint16
 	ids      []int     // of the subscriptions for which it comes
 	payload  []byte    // nil if it is too long for an update
@@ -64,6 +65,7 @@ func (a *arrival) readProperties(r *fieldReader) {
 			r.take(2)
 		case int(packets.PropMessageExpiry):
 			r.take(4)
+			a.expires = true
 		case int(packets.PropUser):
 			r.take(r.short())
 			r.take(r.short())

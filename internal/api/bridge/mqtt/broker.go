@@ -259,7 +259,7 @@ func (l *brokerLink) subscribing(options packets.SubOptions) *packets.Subscribe 
 	return &packets.Subscribe{PacketID: l.nextPacketID(), Properties: new(packets.Properties), Subscriptions: []packets.SubOptions{options}}
 }
 
-func (l *brokerLink) nextPacketID() uint16 { return uint16(l.requests.Add(1)%mqttWindow) + 1 }
+func (l *brokerLink) nextPacketID() uint16 { return uint16(l.requests.Add(1)%(witnessIDs-1)) + 1 }
 
 func disconnecting(endsSession bool) *packets.Disconnect {
 	end := &packets.Disconnect{Properties: new(packets.Properties)}

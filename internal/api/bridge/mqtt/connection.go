@@ -37,11 +37,12 @@ type connection struct {
 	*queue
 	*brokerLink
 	*change
-	clock   arrivalClock
-	wanted  []subscription
-	answers chan *packets.Suback
-	strays  map[int]bool // the identifiers of subscriptions that it has tried to end
-	drops   dropWatch
+	clock     arrivalClock
+	wanted    []subscription
+	answers   chan *packets.Suback
+	testimony chan bool
+	strays    map[int]bool // the identifiers of subscriptions that it has tried to end
+	drops     dropWatch
 	// arrivals counts those above QoS 0.
 	arrivals atomic.Int64
 	// drained is closed once the broker has sent all that it took before the present topics were in force. emptied says so beyond doubt.
@@ -65,6 +66,9 @@ type connection struct {
 
 // serve reads the connection until it breaks or ctx ends.
 func (c *connection) serve(ctx context.Context, fail func(error)) {
+	if c.shelf.witnessRoot != "" {
+		c.useWitnesses(func(marks []uint64) []bool { return c.askWitnesses(ctx, marks) })
+	}
 	defer bridge.InBackground(ctx, c.keepPinging)()
 	defer c.clock.start(ctx, c.brokerLink)()
 	defer bridge.InBackground(ctx, c.watchBacklog)()
@@ -95,7 +99,7 @@ func (c *connection) keepRunningErrands(ctx, whole context.Context) {
 	for more, running, notes := false, true, 0; patient.Err() == nil && (running || more); {
 		running = bridge.Pause(ctx, bridge.SaveGap)
 		e := c.nextErrand(true)
-		if more = len(e.notes)+len(e.acks) > 0; more && !c.runErrand(patient, e) {
+		if more = !e.isEmpty(); more && !c.runErrand(patient, e) {
 			return // no acknowledgement may be sent twice, since its id may now be another's
 		}
 		if notes += len(e.notes); notes >= mostQueuedNotes && !c.shelf.retains {
@@ -133,7 +137,14 @@ func (c *connection) packetsOf(e errand) (list []io.WriterTo) {
 	for _, n := range e.notes {
 		list = append(list, c.storing(c.shelf, c.shelf.handoverTopic(c.session)+n.name, n.content))
 	}
-	for _, name := range e.acks {
+	for _, mark := range e.witnesses {
+		list = append(list, c.witnessing(c.shelf.witnessRoot, mark))
+	}
+	list = append(list, c.unwitnessing(c.shelf.witnessRoot, e.stale...)...)
+	for i, name := range e.acks {
+		if e.ended != nil {
+			list = append(list, c.unwitnessing(c.shelf.witnessRoot, e.ended[i]...)...)
+		}
 		if name.QoS == 1 {
 			list = append(list, &packets.Puback{PacketID: name.PacketID, Properties: new(packets.Properties)})
 		} else { // queued for a session that another client had subscribed at QoS 2
@@ -173,6 +184,10 @@ func (c *connection) readAll(ctx context.Context) error {
 			select {
 			case c.answers <- packet:
 			default: // nobody waits for it
+			}
+		case *packets.Unsuback:
+			if packet.PacketID > witnessIDs && len(c.testimony) < cap(c.testimony) {
+				c.testimony <- saysItExisted(packet)
 			}
 		case *packets.Pubrel:
 			err = c.write(&packets.Pubcomp{PacketID: packet.PacketID, Properties: new(packets.Properties)})

@@ -35,16 +35,20 @@ type deliveries struct {
 	next uint64
 	// reusesIDs says that the broker has been seen to go back to a packet id that was free, where most count on.
 	reusesIDs bool
+	// countsIDs says that it has passed over one. hasResumed says that this turn has caught up with other bridges once.
+	countsIDs, hasResumed bool
 	sitting
 }
 
 // sitting is what is known of a session's latest connection.
 type sitting struct {
-	found    legacy
-	handover *handover
-	salt     uint64
-	last     bridge.Delivery
-	lastNew  uint16 // the packet id of the latest delivery that was no repeat
+	found       legacy
+	handover    *handover
+	witnesses   *witnesses // nil unless they stand in for notes
+	sessionKept bool
+	salt        uint64
+	last        bridge.Delivery
+	lastNew     uint16 // the packet id of the latest delivery that was no repeat
 	// inTurn has for each lane the place before which every delivery is accepted, or offered on that lane.
 	inTurn [bridge.LaneCount]uint64
 	// repeats counts the deliveries that the broker had sent before, and inherited says that the first was unknown here.
@@ -86,7 +90,7 @@ func (d *deliveries) reconnected(found legacy, room int, sessionKept bool) []not
 	if found.By == ^d.folder && d.resumed {
 		found.By = d.folder
 	}
-	d.sitting = sitting{found: found, handover: newHandover(found, room), salt: cmp.Or(found.Salt, rand.Uint64())}
+	d.sitting = sitting{found: found, sessionKept: sessionKept, handover: newHandover(found, room), salt: cmp.Or(found.Salt, rand.Uint64())}
 	for _, m := range d.earlier {
 		m.Withheld = true
 	}
@@ -126,6 +130,9 @@ func (d *deliveries) lose(count int) {
 
 func (d *deliveries) disownOrphans() {
 	for _, m := range d.orphans {
+		if w := d.witnesses; w != nil {
+			w.stale = append(w.stale, w.end(m)...)
+		}
 		if m.IsOffered() { // perhaps by another bridge too, so it must stay as it is
 			m.Link = 0
 		}
@@ -175,17 +182,23 @@ func (d *deliveries) place(a *arrival, m *bridge.Message) {
 		known = d.recall(name)
 		d.inherited, d.repeats = d.inherited || known == nil && d.repeats == 0, d.repeats+1
 	} else {
+		d.countsIDs = d.countsIDs || d.lastNew > 0 && int(a.packetID) > len(d.owed)+len(d.parked)+1
 		d.reusesIDs, d.lastNew = d.reusesIDs || a.packetID <= d.lastNew && d.lastNew < mqttWindow/2, a.packetID
 		d.endRepeats()
 	}
 	if known != nil {
+		if d.witnesses != nil && !d.resumed {
+			d.witnesses.anew[known] = m
+		}
 		m, known.Place = known, d.next
 	} else {
 		m.Delivery, m.Place, m.After, m.Withheld = name, d.next, d.outbox.Delivered(), !d.resumed
 		if !d.repeatsEnded {
 			m.Accepted, m.After = m.Accepted || d.isPublished(m), min(m.After, d.found.publishedAfter(m))
 		}
-		m.Link = d.linkOf(m)
+		if d.witnesses == nil || !a.expires { // a witness would outlast it
+			m.Link = d.linkOf(m)
+		}
 		d.outbox.AddLocked(m)
 	}
 	if d.resumed && !d.repeatsEnded && m.Accepted {

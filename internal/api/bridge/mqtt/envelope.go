@@ -48,7 +48,7 @@ func envelope(topic string, payload []byte) []byte {
 func withArrival(envelope []byte, arrived time.Time) []byte {
 	end := len(envelope) - 1
 	stamped := fmt.Appendf(envelope[:end:end], `,"arrived":%q}`, arrived.UTC().Format("2006-01-02T15:04:05.000Z"))
-	if !canBeMarked(envelope) || len(stamped) > tidecast.MaxUpdate {
+	if !canBeMarked(envelope) || !isAllJSON(envelope) || len(stamped) > tidecast.MaxUpdate {
 		return envelope
 	}
 	return stamped
@@ -56,9 +56,10 @@ func withArrival(envelope []byte, arrived time.Time) []byte {
 
 var topicField = regexp.MustCompile(`^\{"topic":"(?:[^"\\]|\\.)*"`)
 
-// canBeMarked is false for an envelope that is not all JSON, or has no room.
-func canBeMarked(envelope []byte) bool {
-	return len(envelope)+bridge.MarkSize <= tidecast.MaxUpdate && !bytes.HasPrefix(envelope[len(topicField.Find(envelope)):], []byte(`,"bytes":`))
+func canBeMarked(envelope []byte) bool { return len(envelope)+bridge.MarkSize <= tidecast.MaxUpdate }
+
+func isAllJSON(envelope []byte) bool {
+	return !bytes.HasPrefix(envelope[len(topicField.Find(envelope)):], []byte(`,"bytes":`))
 }
 
 // labelOf names an envelope by its topic.

@@ -14,7 +14,12 @@ type errand struct {
 	notes []note
 	acks  []bridge.Delivery
 	round int
+	// witnesses are made first, and stale ones ended. Those of each acknowledgement end just before it.
+	witnesses, stale []uint64
+	ended            [][]uint64
 }
+
+func (e errand) isEmpty() bool { return len(e.notes)+len(e.acks)+len(e.witnesses)+len(e.stale) == 0 }
 
 // nextErrand has acknowledgements only if asked. Ask for more only once those are done.
 func (d *deliveries) nextErrand(withAcks bool) (e errand) {
@@ -26,6 +31,9 @@ func (d *deliveries) nextErrand(withAcks bool) (e errand) {
 			d.confirming = len(e.acks)
 		}
 		e.notes = d.handover.news(d.summary())
+		if d.witnesses != nil {
+			d.addWitnesses(&e)
+		}
 		e.round = d.handover.round
 	}
 	mustBeSaved := len(e.acks) > 0 || d.handover.last.By != before
@@ -79,7 +87,7 @@ func (d *deliveries) done(e errand) {
 	d.owed, d.confirming, d.handover.confirmed, d.handover.stalled = d.owed[len(e.acks):], 0, e.round, false
 	d.unpark()
 	d.outbox.Unlock()
-	if slices.ContainsFunc(e.notes, func(n note) bool { return n.name != summaryName && n.content != nil }) {
+	if len(e.witnesses) > 0 || slices.ContainsFunc(e.notes, func(n note) bool { return n.name != summaryName && n.content != nil }) {
 		_ = d.outbox.Save() // which lets the offers go; it tells of a failure itself
 	}
 }

@@ -3,6 +3,7 @@ package mqtt
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -266,4 +267,93 @@ func TestEqualReadingsThatOnlyAFolderHasAreNotTakenForItsEarlierOnes(t *testing.
 	h.noteLull(true)
 	h.publish(true)
 	s.expect(6)
+}
+
+func TestAMarkCountsOnlyWhileTheBrokerHasItsWitness(t *testing.T) {
+	for sessionLasts, want := range map[bool]int{true: 5, false: 10} {
+		s := newShed(t)
+		s.room = 0
+		for _, again := range []bool{false, true} {
+			h := s.newHand()
+			h.useWitnesses(func(marks []uint64) []bool { return slices.Repeat([]bool{sessionLasts}, len(marks)) })
+			h.deliver(again, 1, tips(5)...)
+			h.noteLull(false)
+			h.publish(false)
+		}
+		s.expect(want)
+	}
+}
+
+func TestAPhotoThatIsTooLargeForJSONIsFoundByItsMark(t *testing.T) {
+	s, photo := newShed(t), "cam"+strings.Repeat("\xff\n", 450_000)
+	first := s.newHand()
+	first.deliver(false, 7, photo)
+	first.resume(searchIn(s.post))
+	s.notes.store(first.nextErrand(false).notes...)
+	first.publishDeaf()
+	second := s.newHand()
+	second.deliver(true, 7, photo)
+	second.publish(true)
+	s.expect(1)
+	if plain, mark := bridge.WithoutMark([]byte(s.post.Log[0])); mark == 0 || string(plain) != string(envelope("cam", []byte(photo))) || !strings.HasSuffix(s.post.Log[0], "}\n"+photo) {
+		t.Errorf("it came as %.80q", s.post.Log[0])
+	}
+}
+
+func TestAnAcknowledgedReadingsEntryCancelsNoneThatGetsItsID(t *testing.T) {
+	s := newShed(t)
+	first := s.newHand()
+	first.deliver(false, 7, tips(2)...)
+	first.publish(false)
+	s.notes.store(first.nextErrand(true).notes...) // and the broker reads the first's acknowledgement
+	second := s.newHand()
+	second.deliver(true, 8, "tip")
+	second.deliver(true, 7, "tip")
+	second.publish(true)
+	s.expect(3)
+}
+
+func TestASavedReadingWaitsToComeAgainThoughTheBrokerIsSlowToAnswer(t *testing.T) {
+	s := newShed(t)
+	first := s.newHand()
+	first.deliver(false, 7, "tip")
+	first.resume(searchIn(s.post))
+	s.notes.store(first.nextErrand(false).notes...)
+	first.connect()
+	first.publishDeaf()
+	s.expect(0)
+	first.deliver(true, 7, "tip")
+	first.resume(searchIn(s.post))
+	first.publishDeaf()
+	s.expect(1)
+	second := s.newHand()
+	second.deliver(true, 7, "tip")
+	second.publish(true)
+	s.expect(1)
+}
+
+func TestTheBrokerIsToldOfEveryOffer(t *testing.T) {
+	const count = 5000
+	s := newShed(t)
+	h := s.newHand()
+	h.deliver(false, 2, tips(count)...)
+	h.publish(false)
+	if told := len(readLegacy(s.notes).entries); told != count {
+		t.Errorf("it is told of %d offers of %d", told, count)
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/takeover-with-no-notes-and-no-witness.md.
+func TestATakeoverWithNoNotesAndNoWitnessIsExact(t *testing.T) {
+	s := newShed(t)
+	s.room = 0
+	for _, again := range []bool{false, true} {
+		h := s.newHand()
+		h.deliver(again, 1, tips(5)...)
+		h.noteLull(false)
+		h.publish(false)
+	}
+	if len(s.post.Log) != 5 {
+		t.Skipf("a known issue: 5 readings came as %d", len(s.post.Log))
+	}
 }

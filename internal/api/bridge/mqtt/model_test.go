@@ -209,7 +209,7 @@ func (h hand) publish(withAcks bool) {
 		e := h.nextErrand(withAcks)
 		h.shed.notes.store(e.notes...)
 		h.done(e)
-		more = len(e.notes)+len(e.acks) > 0
+		more = !e.isEmpty()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
 	"tidecast/internal/testkit/bridgetest"
+	"tidecast/internal/testkit/longtest"
 )
 
 // relay is bridges that have a broker's queues in turn, each with a new folder or that of any earlier one.
@@ -19,8 +20,11 @@ type relay struct {
 	links  [2]relayLink
 	notes  [2]shelved
 	room   int
-	record record
-	plan   *plan
+	// witnesses are those at the broker, if the bridges use any.
+	witnesses   map[uint64]bool
+	unwitnessed [2]map[uint16]bool
+	record      record
+	plan        *plan
 	// folders is how many there may be. Readings are equal unless they are numbered.
 	folders  int
 	numbered bool
@@ -109,6 +113,25 @@ func (r *relay) reconnect(i int) {
 		r.notes[i].store(l.reconnected(legacy{}, r.room, false)...)
 	}
 	r.write(i, errand{notes: l.reconnected(readLegacy(r.notes[i]), r.room, true)})
+	if r.witnesses == nil {
+		return
+	}
+	// A connection may end between a witness's end and its acknowledgement, or between asking for one and putting it back.
+	r.leeway, r.unwitnessed[i] = r.leeway+len(r.unwitnessed[i]), map[uint16]bool{}
+	l.useWitnesses(func(marks []uint64) (existed []bool) {
+		for _, mark := range marks {
+			existed = append(existed, r.endWitness(i, mark))
+		}
+		return existed
+	})
+}
+
+func (r *relay) endWitness(i int, mark uint64) (existed bool) {
+	if existed = r.witnesses[mark]; existed {
+		r.unwitnessed[i][uint16(mark)] = true
+	}
+	delete(r.witnesses, mark)
+	return existed
 }
 
 func (r *relay) write(i int, e errand) {
@@ -118,8 +141,19 @@ func (r *relay) write(i int, e errand) {
 			r.T.Fatalf("a note has %d bytes", len(n.content))
 		}
 	}
-	for _, name := range e.acks {
-		l.output = append(l.output, func() { r.broker.sessions[i].acknowledge(r.T, name.PacketID) })
+	for _, mark := range e.witnesses {
+		l.output = append(l.output, func() { r.witnesses[mark] = true; delete(r.unwitnessed[i], uint16(mark)) })
+	}
+	for _, mark := range e.stale {
+		l.output = append(l.output, func() { delete(r.witnesses, mark) })
+	}
+	for at, name := range e.acks {
+		if e.ended != nil {
+			for _, mark := range e.ended[at] {
+				l.output = append(l.output, func() { r.endWitness(i, mark) })
+			}
+		}
+		l.output = append(l.output, func() { r.broker.sessions[i].acknowledge(r.T, name.PacketID); delete(r.unwitnessed[i], name.PacketID) })
 	}
 }
 
@@ -151,7 +185,7 @@ func (r *relay) talk(i, choice int) bool {
 			r.forgotten[i] = r.broker.sessions[i].queue[0]
 		}
 		l.busy, l.output = true, append(l.output, func() { l.input = append(l.input, func() { l.busy = false; l.done(e) }) })
-		return len(e.acks)+len(e.notes) > 0
+		return !e.isEmpty()
 	case choice == 3 && len(l.output) > 0 && r.Step():
 		next(&l.output)
 	case choice == 4 && !l.resumed:
@@ -252,6 +286,18 @@ func TestOnlyAForgottenReadingComesTwiceAndNotThoseBehindIt(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
 		newRelay(bridgetest.NewTrial(t, seed, 0)).takeTurns(3, true)
+	}
+}
+
+func TestFoldersTakeTurnsAtABrokerThatAllowsNoNotes(t *testing.T) {
+	t.Parallel()
+	for seed := range longtest.Seeds(uint64(600)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := newRelay(bridgetest.NewTrial(t, seed, int(seed%600)))
+			r.room, r.witnesses = 0, map[uint64]bool{}
+			r.takeTurns([]int{3, 3, 1 << 30, 3}[seed%4], seed%5 == 0)
+		})
 	}
 }
 

@@ -23,6 +23,8 @@ func (d *deliveries) mayRelease(m *bridge.Message) bool {
 		return true
 	case !d.resumed || d.interrupted:
 		return false
+	case d.witnesses != nil:
+		return d.mayGo(m) || h.stalled && d.isDeaf
 	case isTold && h.tell(m):
 		return true
 	case h.stalled || h.room == 0 && d.passes(m):
@@ -66,6 +68,8 @@ func (d *deliveries) linkOf(m *bridge.Message) uint64 {
 		return 0
 	case d.handover.room > 0:
 		return saltedLink(d.salt, m)
+	case d.witnesses != nil:
+		return d.witnessedLink(m)
 	case d.reusesIDs:
 		return 0
 	}

@@ -18,27 +18,33 @@ func (d *deliveries) resume(search searcher) bool {
 	ready, orphans, mayBeMarked := d.hasHeardEnough(), d.othersMayHave(d.orphans), d.repeats > 0
 	since, delivered := d.found.Since, d.outbox.Delivered()
 	if d.found.Format != notesFormat {
-		since, mayBeMarked = delivered-min(delivered, mqttWindow), d.inherited
+		since, mayBeMarked = delivered-min(delivered, mqttWindow), d.inherited || d.witnesses != nil && d.repeats+len(orphans) > 0
 	}
 	d.outbox.Unlock()
 	if !ready {
 		return false
 	}
-	marks, latest := map[uint64]bool{}, map[string]uint64{}
+	marks, latest, sighted := map[uint64]bool{}, map[string]uint64{}, newSightings(d.session)
 	published, whole := d.findPublished(search, orphans)
 	if !whole || mayBeMarked && !search(tidecast.Cursor{Seq: since}, func(u tidecast.Update) bool {
-		_, mark := bridge.WithoutMark(u.Body)
+		body, mark := bridge.WithoutMark(u.Body)
 		if marks[mark] = mark != 0; !u.Recovered && d.handover.room == 0 {
 			latest[string(topicField.Find(u.Body))] = mark
+			sighted.add(mark, body)
 		}
 		return true
 	}) {
 		return false
 	}
+	witnessed, whole := d.findWitnessed(sighted)
+	if !whole {
+		return false
+	}
 	d.outbox.Lock()
 	defer d.outbox.Unlock()
 	d.marks = marks
-	d.takeOn(append(published, d.upToLatest(latest)...))
+	d.hasResumed = true
+	d.takeOn(slices.Concat(published, witnessed, d.upToLatest(latest)))
 	return true
 }
 
@@ -47,7 +53,7 @@ func (d *deliveries) resume(search searcher) bool {
 func (d *deliveries) hasHeardEnough() bool {
 	if d.repeatsEnded || d.lulled {
 		return true
-	} else if d.repeats == 0 || d.inherited && d.handover.room == 0 {
+	} else if d.repeats == 0 || d.witnesses != nil || d.inherited && d.handover.room == 0 {
 		return false
 	}
 	known := d.next
@@ -170,13 +176,13 @@ func (d *deliveries) findPublished(search searcher, saved []*bridge.Message) (fo
 	return found, whole
 }
 
-// upToLatest is for a broker without notes, where a mark may fit several readings. It counts only on its
+// upToLatest is for a broker without notes or witnesses, where a mark may fit several readings. It counts only on its
 // topic's latest update, and for a repeat that comes too early to have a packet id for the second time.
 func (d *deliveries) upToLatest(latest map[string]uint64) (published []*bridge.Message) {
 	before := map[string][]*bridge.Message{}
 	for _, m := range unaccepted(d.owed[:min(d.repeats, mqttWindow/2)]) {
 		topic := string(topicField.Find(m.Body))
-		if before[topic] = append(before[topic], m); m.Link != 0 && latest[topic] == m.Link {
+		if before[topic] = append(before[topic], m); m.Link != 0 && latest[topic] == m.Link && d.witnesses == nil {
 			published = append(published, before[topic]...)
 			delete(latest, topic)
 		}

@@ -34,6 +34,8 @@ type shelf struct {
 	retains bool
 	// packetRoom is what the broker says that a packet may hold. It is zero until the broker has been asked.
 	packetRoom int
+	// witnessRoot is set if there can be no notes, but witnesses.
+	witnessRoot string
 }
 
 func (s shelf) handoverTopic(queue string) string {
@@ -88,6 +90,17 @@ func (r *run) findShelf(ctx context.Context, site, session string) error {
 					return err
 				}
 			}
+		}
+	}
+	for _, root := range shelfRoots {
+		err := r.visit(ctx, session, func(l *brokerLink) error {
+			if l.keepsWitnesses(root + site + "/") {
+				r.shelf.witnessRoot = root + site + "/"
+			}
+			return nil
+		})
+		if err != nil || r.shelf.witnessRoot != "" {
+			return err
 		}
 	}
 	return nil
