@@ -14,7 +14,7 @@ They had heard of the winning term in a meeting of a few seconds. Its post and i
 | Any spare that hears no post for long forces a term. | Every long split would make a branch, though only one side had anything to say. |
 | A spare forces a term only for an accepted branch on its side. | Chosen. That needs an earlier forced step, so a site that has had none sees no change. |
 
-The spare canvasses for 10 s as usual. If that fails, and a holder has claimed packets that a mark covers, it bids. Its poll then makes do with what is in reach, as a promotion's does.
+The spare canvasses for 10 s as usual. If that fails, and a holder of packets that a mark covers answers the canvass, it bids. We first went by claims, but those outlast their holders, and a spare became a second post for a branch that was elsewhere. Its poll then makes do with what is in reach, as a promotion's does.
 It is a stand-in, so the role goes back when the sides meet. The price is a notice for readers beside the other post, if that has accepted anything meanwhile.
 
 A short meeting can leave the loser with any part of the winner's news, and the test has five of them. Two needed more than the bid.
@@ -23,7 +23,16 @@ A short meeting can leave the loser with any part of the winner's news, and the 
   The first test of this passed without the fix, since fetched parcels filled its hole.
 - It has heard that the branch was repaid, but lacks the new copies. So a repayment counts only at a spare whose history is whole.
 
+## Fewer than three disks
+
+We first held that such a side must wait. A second reader saw that it need not, since the branch's mark shows that three disks have held its updates.
+A spare that has called for witnesses in vain now opens its term alone, no further on than its mark. It refuses every offer, renumbers only what a mark covers, and marks that on its own disk's word.
+It confirms nothing, so no holder drops its copy and no publisher is answered. Once it has two witnesses it is an ordinary post.
+
+The price is the same as for three nodes, but one spare can now incur it: at the heal, what the other side has accepted meanwhile becomes a branch and comes back as recovered.
+
 ## What is left
 
-A side with no post's key, or with fewer than three disks, still waits. Its readers hold the winner's numbers, so the branch needs new ones, and a number that a tablet could give out could be given out by a stolen one too.
+A node that is already the post, and then loses its witnesses, renumbers nothing until it has two again. Nor does one that restarts as the post.
+A side with no post's key still waits too. Its readers hold the winner's numbers, so the branch needs new ones, and a number that a tablet could give out could be given out by a stolen one too.
 So does a side whose spare lacks the stream before the fork, or was started with `--no-takeover`.

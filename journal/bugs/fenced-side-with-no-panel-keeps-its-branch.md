@@ -12,3 +12,4 @@ Its 30 accepted updates reach nobody, which breaks `eventual`. Nothing is delete
 **Cause.** Word of a newer term strands a branch at once, but only a post can number it again. The word travels further than the post's reach, and a spare took over only with the panel's consent.
 
 **Fix.** A spare that hears no post, beside a holder of an accepted branch, [forces a term](../a-post-for-every-branch.md).
+With fewer than three disks that term only renumbers: see `TestABranchComesBackOnASideOfUnderThreeNodes` and the trial `fenced-side-has-two-disks`.

@@ -153,7 +153,7 @@ func (p *player) holdUntil(to time.Duration) (changed bool) {
 
 func (p *player) noteEvent(event scenario.Event) {
 	if event.Do == scenario.Promote {
-		p.logLost = -1
+		p.logLost, p.post = -1, p.tenures.postAt(event.At)
 	}
 	if event.Spare != nil {
 		p.post = *event.Spare

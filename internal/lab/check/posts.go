@@ -36,6 +36,8 @@ func (j *judge) findTenures() {
 		for ; len(events) > 0 && events[0].At <= at; events = events[1:] {
 			if spare := events[0].Spare; spare != nil {
 				begin(tenure{events[0].At, *spare, true})
+			} else if events[0].Do == scenario.Promote {
+				begin(tenure{events[0].At, j.publishersPost(events[0].At), true})
 			}
 		}
 	}
@@ -53,6 +55,18 @@ func (j *judge) findTenures() {
 		}
 	}
 	promoteUntil(never)
+}
+
+// publishersPost is the node that gets a promotion which names none. The publisher may have turned to it, and had nothing acknowledged.
+func (j *judge) publishersPost(at time.Duration) int {
+	last := j.tenures[len(j.tenures)-1]
+	post, since := last.post, last.from
+	for _, answer := range j.run.Answers {
+		if since < answer.Sent && answer.Sent <= at {
+			post, since = answer.Post, answer.Sent
+		}
+	}
+	return post
 }
 
 // nextAccepted is the first update that was accepted on an offer sent from that time on, or nil.

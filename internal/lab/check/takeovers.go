@@ -43,7 +43,7 @@ func (j *judge) heir(at time.Duration, inReach []flow.Edge) int {
 	return -1
 }
 
-// hasRescuer reports that an island with no post has a fork, three disks that work, and a spare with the stream up to that fork.
+// hasRescuer reports that an island with no post has a fork, and a spare with a disk that works and the stream up to that fork.
 func (i *island) hasRescuer() bool {
 	fork := i.unmendableFork()
 	if fork == ^uint64(0) {
@@ -55,7 +55,7 @@ func (i *island) hasRescuer() bool {
 		})
 	})
 	post := i.mesh.at(i.end + time.Second).post // if it is here, it rightly waits for the operator
-	return len(able) >= 3 && slices.ContainsFunc(able, func(node int) bool {
+	return slices.ContainsFunc(able, func(node int) bool {
 		d := i.mesh.disks[node]
 		return node != post && i.mayLead(node, i.end) && d.corrupted < 0 && d.wiped < 0 && i.readers[node].length+1 >= fork
 	})

@@ -6,6 +6,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/offers"
@@ -14,6 +15,7 @@ import (
 	"tidecast/internal/protocol/ledger/press"
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/rescue"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
 
@@ -37,6 +39,8 @@ type post struct {
 
 	blocked  bool // whether there was an obstacle at the last look
 	reviewAt time.Duration
+	// renumbered is how far it marked while it was Alone, which lasts until it first has witnesses.
+	renumbered uint64
 
 	witnessed, wasWitnessed bool   // at the last look, and ever in this term
 	searched                uint64 // see rescue.Load
@@ -107,7 +111,7 @@ func (l *Ledger) Wanted() int {
 // packets a second, from which the ledger sizes its waiting room and its Retry-After.
 func (l *Ledger) Admit(now time.Duration, packets int, pace float64) int {
 	p := l.post
-	if l.desk.SetPace(max(pace, 1)); p == nil || p.blocked || p.tally.TooFarAhead(now) {
+	if l.desk.SetPace(max(pace, 1)); p == nil || p.blocked || !p.Alone && p.tally.TooFarAhead(now) {
 		return 0
 	}
 	if p.pager.Wanted() {
@@ -121,7 +125,7 @@ func (p *post) obstacle(now time.Duration) string {
 	switch err := p.l.diskTrouble(); {
 	case err != nil:
 		return "the post's disk is full or failing: " + err.Error()
-	case p.tally.Willing(now) < quorum.Size:
+	case p.Alone || p.tally.Willing(now) < quorum.Size:
 		return "fewer than two other nodes are in reach and up to date"
 	case p.tally.Witnesses(now) < quorum.Size && now-seatPatience >= p.chair.hinderedAt:
 		return "the post cannot reach its panel, and waits in case a spare has taken over"
@@ -160,8 +164,14 @@ func (p *post) review(now time.Duration) {
 		return // what it has just signed has ended its term
 	}
 	p.beat(now)
-	p.blocked = p.obstacle(now) != ""
-	p.press.Flush(now)
+	if p.Alone = p.Alone && p.tally.Willing(now) < quorum.Size; p.Alone {
+		p.blocked = l.diskTrouble() != nil
+	} else {
+		p.blocked = p.obstacle(now) != ""
+	}
+	if p.press.Flush(now); p.Alone {
+		p.press.Record(now)
+	}
 	if p.tally.AdjustReach(now, len(l.neighbours), l.diskTrouble() == nil) {
 		l.assignDuties(now)
 	}
@@ -174,7 +184,7 @@ func (p *post) review(now time.Duration) {
 		p.ReviewBy(now + rollCallGap)
 	}
 	l.desk.Expire(now, p.tally.StalledFor(now), now-p.press.StartedAt)
-	if p.blocked || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.indexer.Blind() {
+	if p.blocked || p.Alone || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.indexer.Blind() {
 		p.ReviewBy(now + reviewGap)
 	}
 }
@@ -201,7 +211,11 @@ func (p *post) noteWitnessed(now time.Duration) {
 
 // Count marks what a quorum holds, and accepts what a quorum holds with its mark.
 func (p *post) Count(now time.Duration) {
-	if packets, urgency := p.tally.Markable(p.press.HighWater); packets > p.Marked() {
+	packets, urgency := p.tally.Markable(p.press.HighWater)
+	if p.Alone { // it has numbered only what earlier marks cover
+		packets, p.renumbered = p.press.HighWater, p.press.HighWater
+	}
+	if packets > p.Marked() {
 		m := message.Mark{Term: p.l.term.Term, Packets: packets}
 		p.l.takeMark(now, mark{m, packets}, p.Sign(m, p.press.MarkTail(packets)), urgency)
 	}
@@ -240,6 +254,11 @@ func (p *post) Recover(now time.Duration, record packet.Record, share float64) r
 	fate := p.l.desk.Recover(now, record, share)
 	p.searched += p.l.indexer.Searched - before
 	return fate
+}
+
+func (p *post) MayRenumber(s stretch.Stretch) bool {
+	terms := &p.l.facts.terms
+	return !p.Alone || len(p.l.outstanding(stretch.Set{s}).Minus(debts.ByMaker(terms, p.l.state.Marked()))) == 0
 }
 
 func (p *post) Knows(now time.Duration, publisher packet.Publisher, counter uint64, end []byte) bool {

@@ -48,6 +48,12 @@ func (h host) BranchWaits() bool {
 	return slices.ContainsFunc(held.Within(owed), func(s stretch.Stretch) bool { return view.shared(s) <= whole })
 }
 
+func (h host) HoldsBranch() bool {
+	l := h.l
+	held := debts.Admitted(&l.facts.terms, View{l: &l.replica}.Outside(l.shelf.Stranded()))
+	return len(held) > 0 && len(held.Within(stretch.Join(slices.Concat(l.outstanding(l.state.Marked()), l.keys.Repaid())))) > 0
+}
+
 // WhyNoTakeover is empty unless this node has heard no post for some time, and would have taken over if it could.
 func (l *Ledger) WhyNoTakeover(now time.Duration) string {
 	switch {

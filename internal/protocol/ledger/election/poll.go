@@ -17,6 +17,8 @@ const (
 	neighbourPatience = 30 * time.Second
 	// promotedQuiet is how long a promoted post waits after the latest answer, for more.
 	promotedQuiet = 3 * time.Second
+	// lonePatience is how long a spare calls for witnesses before it brings a branch back without them.
+	lonePatience = 10 * time.Second
 	// Calls are repeated after leastCallGap, and a post's more slowly while they bring nothing.
 	leastCallGap = time.Second
 	mostCallGap  = 4 * time.Second
@@ -215,6 +217,7 @@ func (e *Election) heardEnough(now time.Duration) bool {
 		p.For, p.NeedsPromote = "the panel's or every tablet's answer, or for `tidecast promote`, because "+e.doubted(), true
 	case len(p.answers) < quorum.Size:
 		p.For = "answers: fewer than two other nodes are in reach"
+		return p.rescuing && now >= p.panelOnlyUntil+lonePatience
 	case e.makesDo():
 		p.For, p.Awaited = "the last answers", nil
 		return now-p.answeredAt >= promotedQuiet

@@ -62,6 +62,8 @@ type Consent struct {
 	Disk  Disk
 	// Links is how many the voter has.
 	Links uint8
+	// Holder makes it no vote, but word that the signer holds a branch which waits for a post.
+	Holder bool
 }
 
 func (Panel) Kind() Kind   { return KindPanel }

@@ -38,6 +38,13 @@ func (p *Press) Flush(now time.Duration) {
 	}
 }
 
+// Record brings the high-water record up to date, for a post that has no receipts to prompt that.
+func (p *Press) Record(now time.Duration) {
+	if now >= p.restUntil && !p.syncing && p.Released > p.HighWater {
+		p.saveProgress()
+	}
+}
+
 // flushBatch signs and syncs the packets made since the last sync, as one batch, if that is due.
 func (p *Press) flushBatch(now time.Duration) {
 	c := &p.config

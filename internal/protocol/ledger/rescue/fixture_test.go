@@ -207,6 +207,8 @@ func (n *node) Load() Load {
 	return Load{Pace: 1000, Room: 100, Head: n.marked, Confirmed: n.marked, Searched: n.searched}
 }
 
+func (n *node) MayRenumber(stretch.Stretch) bool { return true }
+
 func (n *node) Knows(_ time.Duration, _ packet.Publisher, counter uint64, _ []byte) bool {
 	return slices.Contains(n.counters(), counter)
 }

@@ -34,6 +34,8 @@ type Post interface {
 	Load() Load
 	// Recover queues an update. Against busy publishers, those so queued get that share of the pace.
 	Recover(now time.Duration, record packet.Record, share float64) Fate
+	// MayRenumber is false for packets that no mark covers, at a post that has no witnesses for them.
+	MayRenumber(packets stretch.Stretch) bool
 	// Knows reports whether the log has an update under that publisher and counter, whose body ends with those bytes.
 	Knows(now time.Duration, publisher packet.Publisher, counter uint64, end []byte) bool
 	Sign(fields message.Fields, tail []byte) []byte
@@ -201,6 +203,10 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 		}
 		if !admits(n) {
 			rs.giveUp(stretch.Stretch{Branch: branch, From: n, To: n + 1})
+			continue
+		}
+		if one := (stretch.Stretch{Branch: branch, From: n, To: n + 1}); !rs.post.MayRenumber(one) {
+			rs.postpone(one)
 			continue
 		}
 		p, err := packet.Parse(source(n))

@@ -20,7 +20,7 @@ type canvass struct {
 	upstream control.Port
 	// pending says that this node is a member, and has yet to consent.
 	pending bool
-	// passed has the round of each member's last consent.
+	// passed has the round of each member's last consent, and under site.Nobody that of any holder's.
 	passed map[site.ID]uint64
 }
 
@@ -48,7 +48,9 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, w.clerk.Newest().Has(me.ID, me.Disk)
 	w.node.Spread(from, uint64(fields.Spare), raw, control.Now)
 	w.noteAwake(now)
-	w.consider(now, c)
+	if w.consider(now, c); !c.Returning && now >= w.silentAt && w.node.HoldsBranch() {
+		w.HeardConsent(now, w.keys.Sign(message.Consent{Spare: c.Spare, Round: c.Round, Voter: me.ID, Disk: me.Disk, Holder: true}, nil))
+	}
 }
 
 // consider consents to a round once the post is silent, or at once if the post's own role is asked back.
@@ -63,17 +65,24 @@ func (w *Watch) consider(now time.Duration, c *canvass) {
 // HeardConsent counts a consent at its spare, and elsewhere passes it on.
 func (w *Watch) HeardConsent(now time.Duration, raw []byte) {
 	consent, _, ok := message.Decode[message.Consent](raw)
-	c := w.canvassOf(consent.Spare)
-	if !ok || c == nil || consent.Round > c.Round || consent.Round <= c.passed[consent.Voter] {
+	c, speaksFor := w.canvassOf(consent.Spare), consent.Voter
+	if consent.Holder { // one is as good as thousands
+		speaksFor = site.Nobody
+	}
+	if !ok || c == nil || consent.Round > c.Round || consent.Round <= c.passed[speaksFor] {
 		return
 	}
 	member, signed := w.clerk.Signer(consent.Voter, consent.Disk, raw)
-	if !signed {
+	if !signed && !consent.Holder { // relays lack a holder's key, so its word is taken as its claim is
 		return
 	}
-	if c.passed[consent.Voter] = consent.Round; c.upstream != panel.Here {
+	if c.passed[speaksFor] = consent.Round; c.upstream != panel.Here {
 		w.node.Tell(c.upstream, uint64(consent.Spare)*site.MaxMembers+uint64(consent.Voter), raw, control.Now)
 	} else if w.own != nil && consent.Spare == w.keys.Me().ID && consent.Round >= w.own.firstRound {
+		if consent.Holder {
+			w.own.holderUntil = now + canvassLife
+			return
+		}
 		neighbours := w.node.Neighbours()
 		w.own.consents[member], w.lookAt = now, now
 		if len(neighbours) > 1 || consent.Links > 1 || member != w.clerk.Me() && !slices.Contains(neighbours, member.ID) {

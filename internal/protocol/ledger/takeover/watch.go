@@ -55,6 +55,8 @@ type Node interface {
 	Progress(now time.Duration) Progress
 	// BranchWaits reports that nodes on this side hold accepted updates which only a post can give back to readers.
 	BranchWaits() bool
+	// HoldsBranch reports that this node may be one of them.
+	HoldsBranch() bool
 	// Bid asks for a term, with no word from the operator. One that is far from the panel is to be remembered as a bidder.
 	Bid(now time.Duration, postRuns, far bool)
 	Neighbours() []site.ID
@@ -98,6 +100,8 @@ type campaign struct {
 	bidAt time.Duration
 	// witnessedUntil ends the last sign of two other nodes in reach. Without them it could only depose the post, and accept nothing.
 	witnessedUntil time.Duration
+	// holderUntil ends the last sign that a holder of a branch is in reach. Its claim is none, since claims outlast their holders.
+	holderUntil time.Duration
 }
 
 // New has heard no post yet. Unless it is willing, the node only votes and relays.
@@ -224,7 +228,7 @@ func (w *Watch) campaign(now time.Duration, returning, fit bool) {
 			_ = binary.Read(w.random, binary.BigEndian, &w.lastRound) // at worst, one does
 			w.lastRound /= 2
 		}
-		w.own = &campaign{returning, w.lastRound + 1, now, now, map[panel.Member]time.Duration{}, control.Never, now}
+		w.own = &campaign{returning, w.lastRound + 1, now, now, map[panel.Member]time.Duration{}, control.Never, now, now}
 	}
 	c := w.own
 	if now >= c.roundAt {
@@ -241,7 +245,7 @@ func (w *Watch) campaign(now time.Duration, returning, fit bool) {
 			voters = append(voters, m)
 		}
 	}
-	rescuing := w.Thwarted(now) && len(w.node.Neighbours()) > 0 && w.node.BranchWaits()
+	rescuing := w.Thwarted(now) && now < c.holderUntil && w.node.BranchWaits()
 	if !rescuing && (!members.Quorate(voters) || now >= c.witnessedUntil) {
 		c.bidAt = control.Never
 	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && (fit || rescuing) {
