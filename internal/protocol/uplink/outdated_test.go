@@ -39,3 +39,19 @@ func TestAnOldUrgentReportComesAgainAsOutdatedFromItsSenderOrAKeeper(t *testing.
 		}
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/absent-keeper-brings-an-old-report-unmarked.md.
+func TestAKeeperThatMissedANewerReportCannotReplaceIt(t *testing.T) {
+	sender, keeper, post, report := newRig(t, 1), newRig(t, 2), newRig(t, 0), Report{Subject: "at", Urgent: true}
+	for _, neighbour := range []*rig{keeper, newRig(t, 2)} {
+		sender.config.Outbox = linkTo{neighbour}
+		sender.acceptAll(t, []Report{report})
+	}
+	post.hear(sender.custody.cut(sender.custody.recall.reports[1], 0, 0, false).raw)
+	post.hear(keeper.custody.queues[0].reports[0].pieces[0].raw)
+	if post.Wake(orphanPatience); len(post.offers) != 2 {
+		t.Fatalf("%+v", post.offers)
+	} else if !post.offers[0].Outdated && !post.offers[1].Outdated {
+		t.Skip("a known issue: its copy is not marked")
+	}
+}
