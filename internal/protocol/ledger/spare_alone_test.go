@@ -51,3 +51,18 @@ func TestASpareForcesNoTermForABranchThatItsSideLacks(t *testing.T) {
 		t.Errorf("the spare has bid\n%s", s.mesh)
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/branch-waits-for-three-disks.md.
+func TestABranchComesBackBesideAPostThatHasLostItsWitnesses(t *testing.T) {
+	s := newStory(t, append(slices.Clone(twoCamps), [2]int{1, 5}), 5)
+	s.run(time.Second)
+	s.partition(3, 4, 5)
+	s.takeOver(5)
+	s.awaitState(5, StateAccepting)
+	s.await("the branch", time.Minute, func() bool { return s.publishAt(0, 10) })
+	s.run(time.Second)
+	s.partition(1, 5)
+	if s.run(time.Minute); s.lacking(5) > 0 {
+		t.Skip("a known issue: the post reaches a holder of the branch, and delivers none of it")
+	}
+}
