@@ -177,12 +177,13 @@ func (s *stream) acceptedOfferedBetween(from, to time.Duration) bool {
 }
 
 // mayFork reports whether two terms may give one number to different updates. That needs a cause which came before
-// the later one began, and of which not every node had heard when the earlier one did.
-func (j *judge) mayFork(a, b record.Term) bool {
+// the later one began or the earlier one's number was told, and of which not every node had heard when the earlier one began.
+func (j *judge) mayFork(one, other claim) bool {
+	a, b := one.term, other.term
 	earlier, later := min(j.stream.born[a], j.stream.born[b]), max(j.stream.born[a], j.stream.born[b])
-	for _, term := range []record.Term{a, b} { // a forced term may be the one to mark an earlier term's tail
-		if j.stream.born[term] == earlier {
-			later = max(later, j.stream.lastNew[term])
+	for _, c := range []claim{one, other} { // a forced term may be the one to mark an earlier term's tail
+		if j.stream.born[c.term] == earlier {
+			later = max(later, c.at)
 		}
 	}
 	apart := slices.ContainsFunc(j.mesh.moments[j.mesh.second(earlier-2*time.Second):j.mesh.second(earlier+time.Second)+1], func(m *moment) bool {

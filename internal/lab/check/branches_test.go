@@ -165,3 +165,12 @@ func TestAHistoryIsNotTakenForAnotherWhoseEndsAreAlike(t *testing.T) {
 	st.got[5] = slices.Concat(stranded, []delivery{{at: 4 * sec, notice: record.Branched}}, st.got[5])
 	expect(t, st.judge(), "prefix", "got update 1 twice")
 }
+
+func TestALaterPromotionExcusesNoNumberThatWasUsedTwiceBeforeIt(t *testing.T) {
+	t.Parallel()
+	st := newStory(t, twoBridges+"duration: 12s\nload: [{at: 0s, pps: 1}]\nevents: [{at: 9600ms, do: promote, spare: 2}]", 1000)
+	again := st.answers[2]
+	again.Term, again.Seq = secondTerm, 2
+	st.answers = slices.Insert(st.answers, 3, again)
+	expect(t, st.judge(), "prefix", "with no branch to allow it")
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"time"
 
 	"tidecast/internal/lab/record"
 )
@@ -34,10 +33,8 @@ func (j *judge) identifyContents() {
 	for _, u := range s.all() {
 		s.withHash[u.Hash] = append(s.withHash[u.Hash], u)
 	}
-	s.lastNew = map[record.Term]time.Duration{}
 	for _, content := range j.run.Contents {
 		s.sight(content.Term, content.At)
-		s.lastNew[content.Term] = max(s.lastNew[content.Term], content.At)
 	}
 	// First those whose bytes leave no doubt, since the others are placed by them. Origins come before what names them.
 	var unsure, recovered []record.Content
@@ -86,7 +83,7 @@ func (s *identifier) claim(content record.Content, u *update) {
 	}
 	fromTail := content.Recovered && u != nil && !u.certain() &&
 		!slices.ContainsFunc(s.claims[content.OriginSeq], func(c claim) bool { return c.term == content.OriginTerm })
-	s.claims[content.Seq] = append(s.claims[content.Seq], claim{content.Term, u, true, content.Recovered, fromTail, place{content.OriginTerm, content.OriginSeq}})
+	s.claims[content.Seq] = append(s.claims[content.Seq], claim{content.Term, content.At, u, true, content.Recovered, fromTail, place{content.OriginTerm, content.OriginSeq}})
 }
 
 // unanswered picks, for a place of which the publisher was never told, one of the updates with those bytes. It

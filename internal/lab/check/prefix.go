@@ -20,7 +20,7 @@ func (j *judge) prefix() breaches {
 			found.add("update %d was delivered at %v, before three disks had held it", u.ID, u.delivered)
 		}
 		for _, answer := range u.answers {
-			if answer.Verdict == record.Acknowledged && answer.Seq != u.ack.Seq && !j.mayFork(u.ack.Term, answer.Term) {
+			if answer.Verdict == record.Acknowledged && answer.Seq != u.ack.Seq && !j.mayFork(claim{term: u.ack.Term, at: u.ack.At}, claim{term: answer.Term, at: answer.At}) {
 				found.add("update %d was accepted twice, as numbers %d and %d", u.ID, u.ack.Seq, answer.Seq)
 			}
 		}
@@ -32,7 +32,7 @@ func (j *judge) prefix() breaches {
 func (j *judge) checkNumber(seq uint64, found *breaches) {
 	claims := j.stream.claims[seq]
 	for i, c := range claims {
-		differs := func(other claim) bool { return other.update != c.update && !j.mayFork(c.term, other.term) }
+		differs := func(other claim) bool { return other.update != c.update && !j.mayFork(c, other) }
 		switch {
 		case seq == 0:
 			found.add("an update was given the number 0")

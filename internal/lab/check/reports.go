@@ -69,7 +69,7 @@ func (j *judge) readReports() {
 		case row.Step == record.ReportAccepted:
 			r.told = row.At
 			s.sight(row.Term, row.At)
-			s.claims[row.Seq] = append(s.claims[row.Seq], claim{term: row.Term, update: &r.update})
+			s.claims[row.Seq] = append(s.claims[row.Seq], claim{term: row.Term, at: row.At, update: &r.update})
 		}
 	}
 }

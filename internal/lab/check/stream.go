@@ -23,8 +23,6 @@ type stream struct {
 	highest uint64 // of those numbers, short of any that no run could reach
 	// born is when each term was first seen.
 	born map[record.Term]time.Duration
-	// lastNew is when one of its numbers was last delivered for the first time.
-	lastNew map[record.Term]time.Duration
 }
 
 type update struct {
@@ -47,6 +45,7 @@ type diskCopy struct {
 
 type claim struct {
 	term                 record.Term
+	at                   time.Duration
 	update               *update // nil if nobody published these bytes
 	delivered, recovered bool
 	// fromTail says that it was recovered from a place of which nobody had been told: a post had left its offer in doubt.
@@ -84,7 +83,7 @@ func (j *judge) readStream() {
 			continue
 		}
 		s.sight(answer.Term, answer.At)
-		s.claims[answer.Seq] = append(s.claims[answer.Seq], claim{term: answer.Term, update: u})
+		s.claims[answer.Seq] = append(s.claims[answer.Seq], claim{term: answer.Term, at: answer.At, update: u})
 		if u.ack == nil {
 			u.ack = answer
 			s.accepted = append(s.accepted, u)

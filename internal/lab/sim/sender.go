@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -131,6 +132,9 @@ func (s *sender) answered(outcome ledger.Outcome) {
 func (s *sender) passOver(count uint64) {
 	s.window.Send(0)
 	for range min(count, uint64(s.window.Len())) {
+		if s.key != reusedKey && s.window.Untried() {
+			s.publisher.post.fail(fmt.Errorf("it has its publisher skip update %d, which no post can have taken", s.open.ids[0]))
+		}
 		s.window.Accept()
 		s.open.dropFirst()
 	}
