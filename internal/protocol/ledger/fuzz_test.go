@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/authority"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -43,5 +46,34 @@ func FuzzHeard(f *testing.F) {
 		m.run(100 * time.Millisecond)
 		p.publish(5)
 		m.settle(p)
+	})
+}
+
+// A thief with the post's key signs the fuzzed piece. It may neither give a false count, nor spoil the true roster.
+func FuzzRosterPiece(f *testing.F) {
+	const members, listed = 40, 4
+	office, identities := testSite(f, members)
+	notary := message.NewNotary(identities[0].Site, nil)
+	post := authority.New(identities[0], notary, &lineage.Tree{})
+	honest := post.SignRosterPieces(office.SignedRoster())
+	for _, raw := range honest {
+		piece, tail, _ := message.Decode[message.RosterPiece](raw)
+		f.Add(piece.First, int16(0), piece.Next[:], tail[:piece.Size])
+		f.Add(true, int16(0), []byte{}, tail[:piece.Size/2])
+		f.Add(true, int16(-1), []byte{}, []byte{})
+	}
+	f.Fuzz(func(t *testing.T, first bool, sizeError int16, next, data []byte) {
+		spare := authority.New(identities[1], notary, &lineage.Tree{})
+		spare.SetRoster(office.Roster()[:listed])
+		piece := message.RosterPiece{First: first, Size: uint16(len(data) + int(sizeError))}
+		copy(piece.Next[:], next)
+		spare.Apply(message.Encode(piece, data))
+		spare.Apply(post.Sign(piece, slices.Concat(data, post.Appointment)))
+		for _, raw := range honest {
+			spare.Apply(raw)
+		}
+		if spare.Unlisted() != members-listed {
+			t.Errorf("it counts %d late tablets", spare.Unlisted())
+		}
 	})
 }
