@@ -13,3 +13,5 @@ If that term is withheld, the outbox says so and names `republish`, also after a
 
 We weighed having the next post publish a thief's reports again by their senders' signatures, with no store at the sender. The stream does not carry those signatures, and they would add 64 bytes to each position, on every link.
 Above all, it is the thief who writes that stream: it can leave them out, or answer "accepted" and publish nothing. Only the sender's copy is out of its reach.
+
+A second reader upholds that some bound is needed, by the count of bytes in [K8](K8.md). Its size is a choice.

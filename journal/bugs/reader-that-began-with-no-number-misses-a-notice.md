@@ -35,3 +35,4 @@ On the panel a lone update takes 105 ms in place of 9, since the save queues beh
 **The limit.** A card that has failed, or has not finished a save in 1 s, does not hold delivery up. Suppose that the tablet then restarts on the other side. In a second run it was off meanwhile, and its reader has the winner's 30.
 The card has taken no write in either run, so the disk, the messages and the request are the same. One answer must serve both, as for [a reader that changes sides](bare-number-does-not-say-what-was-read.md). A notice in both is a notice for every number past every forced fork, for good.
 The only other way is to deliver nothing from a failed card, and the promises rule that out. No wait tells a slow card from one that has hung, so any limit leaves the same two runs.
+A second reader upholds this. Neighbours could keep the number in place of the card, but they are on the side that the tablet has left.

@@ -30,3 +30,5 @@ Deleting `log/new-site` is not enough, since copying one stick over the other de
 Take a post and four tablets. In one run the post starts beside tablets 1 and 2, and the others stay off. In the other a copy has first accepted updates with 3 and 4. The second test runs both, and finds the same bytes on the three disks in reach.
 Nothing wrote to the stick, so that is the same too. The first run must accept, since connected nodes are promised the stream, so the second does. This is [a post restored from an image](post-restored-from-an-image-uses-numbers-again.md) that was taken before its first start.
 No update is lost: when the sides meet, one becomes a branch and is published again. A copy of a post that has been started at all [is noticed](backup-keeps-an-old-promotion.md).
+
+A second reader upholds this. The stick is the only other witness, and nothing wrote to it.

@@ -13,5 +13,5 @@ In 9090 the checker found two updates under one number, with no branch to allow 
 at 10.1 s on top of its own unaccepted tail, numbers 66 to 215. Those were first delivered at 11.2 s, still under the first term's name. The spare's readers got notices, and its updates were recovered.
 The checker dated a fork by when its two terms were first seen, and both came before the forced step.
 
-We thought that a change of timing had then hidden it. In fact the checker had been mended for another seed, to date a term's tail by its first delivery. The deliveries are the same byte for byte:
+We thought that a change of timing had then hidden it. In fact the checker had been mended for another seed, to date a term's tail by its delivery. The deliveries are the same byte for byte:
 the old checker fails the new program's record, and the new one passes the old program's.

@@ -23,4 +23,4 @@ checks the site's signature, and counts up to the highest number, whoever is rev
 
 **What no system can know.** Say that the post's roster has not reached the spare's side under this release, as when the post was lost before the upgrade, and neither has any late tablet. That side then holds at most a count, signed by a key that the thief has.
 A site with no late tablets, whose thief signed the same count, leaves the same bytes on every disk there, and in the old `site.key`. So no program can list the members in the one case and not in the other.
-`site revoke` says that the node has heard of more members, and they count again once they are in reach. A second reader has yet to check this.
+`site revoke` says that the node has heard of more members, and they count again once they are in reach. A second reader upholds this.

@@ -29,7 +29,7 @@ Every node had warned of scarce history by 3.75 s. So the updates are gone by th
 deleted, and there was none. The checker takes a node to have written what it delivered.
 
 **Fix.** At each deletion the simulator also records what the node had not written. It counts only updates that this node's reader has had, in that term, and that another disk has synced at that moment.
-The checker is unchanged, and the record has no more than it would if the write had come just before the deletion. A node that drops a last copy from memory still answers for it.
+The checker is unchanged, and the record has no more than it would if the write had come just before the deletion. A node that drops a last copy from memory still answers for it. A second reader upholds this, and the verdict of K8.
 
 | not taken | why |
 | --- | --- |
