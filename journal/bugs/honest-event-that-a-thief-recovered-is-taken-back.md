@@ -10,9 +10,10 @@
 **Cause.** [The thief may have made the origin up](../judging-served-terms.md), and nothing in reach showed otherwise. Every node had had the honest post's signed mark for the branch, but dropped it on the thief's repayment.
 
 **Fix.** A node keeps a repaid mark. When the payer is revoked the mark is a debt again, and floods as one. `GET /v1/holder` says whether a term is owed, and `cot-out` keeps what the thief recovered from such a term.
-An alarm gets NOT CONFIRMED. Once the branch is back, whatever it did not bring is taken back. So is, as before, what names a term that is unknown, void or whole. A thief cannot sign an honest post's mark.
+All of it is shown as NOT CONFIRMED: a marker in its name, and an alert, message, cancellation or deletion in chat. The map drops his features, and marks his alerts.
+Once the branch is back, a true marker gets its name again, and whatever the branch did not bring is taken back, even if it named a true event's place. So is, as before, what names a term that is unknown, void or whole. A thief cannot sign an honest post's mark.
 
-**Cost.** One mark in `ledger.state` for each branch. And a thief who has changed the program, and names a real branch that is missing, keeps a false alarm on show with NOT CONFIRMED until that branch is back.
+**Cost.** One mark in `ledger.state` for each branch. And a thief who has changed the program, and names a real branch that is missing, keeps a false event on show with NOT CONFIRMED until that branch is back.
 
 **Ways that lost.**
 

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/xml"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -71,10 +72,59 @@ func Confirmation(now time.Time, chat Event) []byte {
 	return Chat(now, fmt.Sprintf("CONFIRMED: the command post has now confirmed the message \"%.500s\"", chat.Remarks))
 }
 
-// Doubt says that nobody can vouch for an alarm.
-func Doubt(now time.Time, alarm Event) []byte {
-	from := cmp.Or(alarm.Callsign, alarm.UID)
-	return Chat(now, fmt.Sprintf("NOT CONFIRMED: the alarm from %.100s came by a command post that this tablet no longer knows. Check it by voice radio.", from))
+const notConfirmed = "NOT CONFIRMED: "
+
+// Doubt is a chat message which says that nobody can vouch for an event. A marker has Unconfirmed instead.
+func Doubt(now time.Time, e Event) []byte {
+	what := fmt.Sprintf("the alarm from %.100s", cmp.Or(e.Callsign, e.UID))
+	switch {
+	case e.IsChat():
+		what = fmt.Sprintf("the message \"%.500s\"", e.Remarks)
+	case e.IsCancel():
+		what = "the cancellation of " + what
+	case e.Deletes != "":
+		what = fmt.Sprintf("the deletion of %.100s", e.Deletes)
+	}
+	return Chat(now, notConfirmed+what+" came by a command post that this tablet no longer knows. Check it by voice radio.")
+}
+
+// Unconfirmed is a marker or a drawing, under a name which says that nobody can vouch for it.
+func Unconfirmed(e Event) []byte {
+	contact, opening, closing := newTag("contact"), "<detail>", "/></detail>"
+	from, to := len(e.XML)-len(end), len(e.XML)-len(end)
+	if t, start, stop := findTag(e.XML, "event/detail/contact"); t != nil {
+		contact, opening, closing, from, to = t, "", ">", start, stop
+		if e.XML[stop-2] == '/' {
+			closing = "/>"
+		}
+	} else if t, start, stop = findTag(e.XML, "event/detail"); t != nil {
+		if from, to = start, stop; e.XML[stop-2] != '/' {
+			closing = "/>"
+		}
+	}
+	out := bytes.NewBufferString(opening)
+	contact.set("callsign", notConfirmed+cmp.Or(e.Callsign, e.UID))
+	contact.write(out, closing)
+	return slices.Concat(e.XML[:from], out.Bytes(), e.XML[to:])
+}
+
+// findTag returns the first start tag at a path, and where that is, or nil.
+func findTag(text []byte, path string) (_ *tag, from, to int) {
+	var open []string
+	for decoder := xml.NewDecoder(bytes.NewReader(text)); ; from = to {
+		token, err := decoder.RawToken()
+		if to = int(decoder.InputOffset()); err != nil {
+			return nil, 0, 0
+		}
+		switch token := token.(type) {
+		case xml.StartElement:
+			if open = append(open, qualified(token.Name)); strings.Join(open, "/") == path {
+				return &tag{StartElement: token}, from, to
+			}
+		case xml.EndElement:
+			open = open[:len(open)-1]
+		}
+	}
 }
 
 func deletion(now time.Time, e Event, forced bool) []byte {

@@ -63,9 +63,9 @@ func connectAt(t *testing.T, node *meshtest.Node, listener *net.TCPListener, fol
 	t.Cleanup(func() { _ = connection.Close() })
 	next, stop := iter.Pull2(cot.Read(connection))
 	t.Cleanup(stop)
-	_ = connection.SetReadDeadline(time.Now().Add(time.Minute))
 	return func(want ...string) {
 		t.Helper()
+		_ = connection.SetReadDeadline(time.Now().Add(time.Minute))
 		var got []string
 		for more := true; len(got) < len(want) && more; {
 			var event cot.Event

@@ -88,6 +88,7 @@ func (p *picture) addEvent(added *word, live bool) {
 			}
 		}
 	}
+	p.undoBelied(now, t, added)
 	p.doubt(t, added)
 	t.keep(added)
 	for w := range p.watchers {
@@ -102,6 +103,20 @@ func (p *picture) addEvent(added *word, live bool) {
 	}
 	if p.bytes += t.size() - size; len(p.things) > p.mostUIDs || p.bytes > maxPictureBytes {
 		p.makeRoom(now)
+	}
+}
+
+// undoBelied takes back a forged alarm or message, since a client would keep that beside the true event of its uid.
+func (p *picture) undoBelied(now time.Time, t *thing, truth *word) {
+	for _, held := range t.words {
+		if !truth.belies(held) || !held.IsAlarm() && !held.IsChat() {
+			continue
+		}
+		for w := range p.watchers {
+			if cot.IsFor(held.To, w.names) {
+				w.put(cot.Retraction(now, held.Event))
+			}
+		}
 	}
 }
 
@@ -172,19 +187,24 @@ func (p *picture) has(wanted func(*word) bool) bool {
 	return false
 }
 
-// warnOfAlarms tells clients once that some may be a thief's. They are not cancelled, since they may as well be true.
-func (p *picture) warnOfAlarms(inDoubt func(*word) bool) {
+// warnOf tells clients once that some events may be a thief's. They are not taken back, since they may as well be true.
+func (p *picture) warnOf(inDoubt func(*word) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	now := time.Now()
 	for _, t := range p.things {
-		for _, alarm := range t.words {
-			if !alarm.IsAlarm() || alarm.warning != nil || !inDoubt(alarm) {
+		for _, e := range t.words {
+			if !e.isEvent() || e.Disconnects != "" || e.IsReceipt() || e.warning != nil || e.renamed || !inDoubt(e) {
 				continue
 			}
-			alarm.warning = cot.Doubt(time.Now(), alarm.Event)
+			if e.renamed = !e.IsUrgent() && e.Deletes == ""; !e.renamed {
+				e.warning = cot.Doubt(now, e.Event)
+			}
 			for w := range p.watchers {
-				if latest, _ := t.latestFor(w.names); latest == alarm {
-					w.put(alarm.warning)
+				if latest, _ := t.latestFor(w.names); latest == e && e.renamed {
+					w.show(now, t)
+				} else if latest == e {
+					w.put(e.warning)
 				}
 			}
 		}

@@ -24,6 +24,8 @@ func remarksOf(t *testing.T, events ...[]byte) (all []string) {
 			event.Remarks = "deletes " + event.Deletes
 		} else if event.Remarks == "" && event.IsCancel() {
 			event.Remarks = "cancels " + event.UID
+		} else if strings.HasPrefix(event.Callsign, "NOT CONFIRMED") {
+			event.Remarks = event.Callsign
 		}
 		all = append(all, event.Remarks)
 	}

@@ -93,8 +93,8 @@ func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
 			f.picture.takeBack(f.served.voidedBy(left))
 		}
 		if isThiefs := left.Void && !left.Honest; left.overdue {
-			f.picture.warnOfAlarms(func(w *word) bool {
-				return left.covers(w.cursor) && (w.unvouched && left.Resume.Seq == 0 || w.astray && isThiefs)
+			f.picture.warnOf(func(w *word) bool {
+				return left.covers(w.cursor) && (w.IsAlarm() && w.unvouched && left.Resume.Seq == 0 || w.astray && isThiefs)
 			})
 			if !isThiefs {
 				wait = recallGap

@@ -47,24 +47,29 @@ func TestATrueAlarmThatAThiefRecoveredStaysAndHisFalseOnesGo(t *testing.T) {
 	const whole = honests - 1 // an honest term of which nothing is missing
 	n := &bridgetest.ScriptedNode{Spared: map[uint32]tidecast.BranchError{honests: {}, whole: {}}}
 	n.Owed.Store(honests)
-	alarm := eventOf("b-a-o-tbl", "true", "true alarm")
+	alarm, marker := eventOf("b-a-o-tbl", "true", "true alarm"), eventOf("a-f-G", "tent", "true marker")
 	n.Keep(0, 1, "no event")
-	n.Keep(1, thiefs, eventOf("b-a-o-tbl", "own", "his own"), alarm, eventOf("b-a-o-tbl", "forged", "forged"), eventOf("a-f-G", "sly", "sly"))
-	for i, origin := range []uint32{honests, whole, honests} {
+	n.Keep(1, thiefs, eventOf("b-a-o-tbl", "own", "his own"), alarm, eventOf("b-a-o-tbl", "forged", "forged"), eventOf("a-f-G", "sly", "sly"),
+		marker, eventOf("b-t-f", "order", "Cross"))
+	for i, origin := range []uint32{honests, whole, honests, honests, honests} {
 		n.Stream[2+i].Recovered, n.Stream[2+i].Origin = true, bridgetest.Place(origin, uint64(7+i))
 	}
 	expect := connect(t, n.Start(t))
-	expect("forged", "true alarm", "sly", "his own")
+	expect("forged", "true alarm", "sly", "his own", "true marker", "Cross")
 	n.Keep(1, 1)
 	expect("cancels own")
-	expect("cancels forged", "NOT CONFIRMED: the alarm from true came by a command post that this tablet no longer knows. Check it by voice radio.")
+	const why = " came by a command post that this tablet no longer knows. Check it by voice radio."
+	expect("cancels forged", "NOT CONFIRMED: the alarm from true"+why, `NOT CONFIRMED: the message "Cross"`+why, "NOT CONFIRMED: sly", "NOT CONFIRMED: tent")
 	n.Lock()
-	n.Stream = append(n.Stream, tidecast.Update{Cursor: bridgetest.Place(1, 2), Recovered: true, Origin: bridgetest.Place(honests, 7), Body: []byte(alarm)})
+	for origin, truth := range map[uint64]string{7: alarm, 10: marker, 11: eventOf("b-t-f", "order", "Stay")} {
+		n.Stream = append(n.Stream, tidecast.Update{Cursor: bridgetest.Place(1, uint64(len(n.Stream)+1)), Recovered: true, Origin: bridgetest.Place(honests, origin), Body: []byte(truth)})
+	}
 	n.Unlock()
 	n.Owed.Store(0)
+	expect("true marker", "Stay", `WITHDRAWN: the command post does not confirm the message "Cross"`)
 	expect("deletes sly")
 	n.Lock()
-	n.Stream = append(n.Stream, tidecast.Update{Cursor: bridgetest.Place(1, 3), Body: []byte(eventOf("a-f-G", "buoy", "nothing came before this"))})
+	n.Stream = append(n.Stream, tidecast.Update{Cursor: bridgetest.Place(1, 5), Body: []byte(eventOf("a-f-G", "buoy", "nothing came before this"))})
 	n.Unlock()
 	expect("nothing came before this")
 }

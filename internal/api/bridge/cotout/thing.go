@@ -2,6 +2,7 @@ package cotout
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
@@ -28,11 +29,14 @@ type word struct {
 	cot.Event
 	rank
 	cursor tidecast.Cursor // of its update, which for a recovered one is not its place
+	sum    uint64          // of that update's body
 	// astray says that the stream has left its branch, and has yet to bring it again.
 	astray bool
-	// unvouched says that the node cannot even say whose that branch was. warning tells clients so, of an alarm.
+	// unvouched says that the node cannot even say whose that branch was.
 	unvouched bool
-	warning   []byte
+	// warning tells clients that it is not confirmed. A marker is renamed instead.
+	renamed bool
+	warning []byte
 	// search is the first that can clear a doubt about it, or zero if there is none. hidden says that clients must wait for that.
 	search int
 	hidden bool
@@ -47,7 +51,14 @@ type word struct {
 
 func (w *word) isEvent() bool { return w.XML != nil }
 
+// belies reports that a word from a branch has named this one's place for other bytes, as only a thief would.
+func (w *word) belies(held *word) bool {
+	return held.astray && held.place == w.place && held.sum != w.sum && !w.place.Term.IsZero()
+}
+
 func (w *word) hasEnded() bool { return w.replacedBy != 0 || w.expired }
+
+var sumSeed = maphash.MakeSeed()
 
 // wordIn returns nil for an update that is no event, and can end none.
 func wordIn(u tidecast.Update) *word {
@@ -61,6 +72,7 @@ func wordIn(u tidecast.Update) *word {
 	// Updates that were recovered with no origin are before all others, and in order among themselves.
 	place := cmp.Or(u.Place(), tidecast.Cursor{Seq: u.Cursor.Seq})
 	w := &word{Event: event, rank: rank{place, event.Timing(u.Time, u.Recovered)}, cursor: u.Cursor, label: u.Subject, removes: u.Removes, published: u.Time}
+	w.sum = maphash.Bytes(sumSeed, u.Body)
 	// The labels that cot-in gives only repeat what its events say, and know less of their order.
 	bridged := w.isEvent() && strings.HasPrefix(u.Subject, "cot/"+event.Subject())
 	if w.replaces = u.Subject != "" && !bridged; w.replaces && u.Expires > 0 {
@@ -137,7 +149,9 @@ func (t *thing) keep(w *word) {
 	i := t.indexOfKind(w)
 	if i < 0 {
 		t.words = append(t.words, w)
-	} else if held := t.words[i]; w.place == held.place {
+	} else if held := t.words[i]; w.place == held.place && held.renamed || w.belies(held) {
+		t.words[i] = w
+	} else if w.place == held.place {
 		held.rank, held.cursor, held.astray, held.unvouched, held.warning = w.rank, w.cursor, false, false, nil
 	} else if w.compare(held.rank) > 0 || held.unvouched && !held.IsAlarm() {
 		t.words[i] = w

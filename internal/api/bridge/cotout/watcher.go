@@ -114,8 +114,11 @@ func (w *watcher) show(now time.Time, t *thing) {
 
 // putUntil is for an event that a client would show as fresh, however late it read it.
 func (w *watcher) putUntil(event *word, staleAt time.Time) {
-	before := len(w.events)
-	if w.put(event.XML); len(w.events) > before && event.until().Equal(event.Stale) {
+	before, xml := len(w.events), event.XML
+	if event.renamed {
+		xml = cot.Unconfirmed(event.Event)
+	}
+	if w.put(xml); len(w.events) > before && event.until().Equal(event.Stale) {
 		w.events[before].word, w.events[before].staleAt = event, staleAt
 	}
 }
