@@ -25,5 +25,8 @@ The price is that the rescue waits for that reading, at about 60,000 updates a s
 ## Wrong guesses
 
 - **Equal bytes are one event.** Senders repeat an event unchanged, and [dropping that](bugs/restarted-cot-in-drops-a-repeated-state.md) was a bug. So copies are counted: readers get as many as the side that heard most.
-- **Only a recovered copy can be second.** The winner's bridge may have the event in its backlog at the heal. So new updates are judged too, for ten minutes.
+- **Only a recovered copy can be second.** The winner's bridge may have the event in its backlog at the heal. So new updates are judged too.
+- **Ten minutes after the rescue will do for that.** A second reader broke it both ways: a later backlog repeated, and a sender's A, B, heal, A was read empty, which left B in the state.
+  An offer now says how long it has waited. The invariant: *no update is an echo of a copy that the history had before it was heard.* A wait needs no agreement of clocks, and any delay on its way makes it too short,
+  which can only repeat an event. The packets' own times say when each copy came, so the index is only a cache, and a restarted post builds it again.
 - **A second copy tells nothing.** It may have the later place. If only the winner has had an older position of that unit, a reader who goes by places would keep that one for good. Such a copy is given whole.

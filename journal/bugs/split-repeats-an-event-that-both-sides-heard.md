@@ -15,9 +15,13 @@
 Every node and bridge sees the same in both, since the two sides cannot talk and a datagram has no name. The first run needs one update and the second two, since [dropping such a repeat](restarted-cot-in-drops-a-repeated-state.md) was itself a bug.
 A second reader upholds that.
 
-**Where a timed event still comes twice.** No second reader has checked these.
+A timed event also comes twice if the post cannot read the first copy. It then cannot know that there is one, and to wait might withhold an accepted update for good. A second reader upholds this too.
 
-- The post cannot read the first copy. It then cannot know that there is one.
-- The first copy has an earlier place than an older event of its uid from the other side. That needs the winner's copy to be in a backlog at the heal, or in a lower term. Readers are told to keep the update with the latest place,
-  and a place cannot change once it is delivered. So without the second copy they would keep the older event.
-- The state had no room for its subject, so it went with no label, which the bridge says. Or the winner's copy was still in a backlog ten minutes after the rescue, or when the post restarted. These are prices of this design, and another could avoid them.
+**A backlog, or sent again?** An offer says how long it has waited, and no update is an echo of a copy that the history had before it was heard (`TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`).
+Until the first copy is recovered, equal timed bytes on the two sides count as one event: the two runs above are again alike, unless the sides' clocks are trusted.
+
+**Where the second copy is still given whole.** No second reader has upheld these.
+
+- It tells readers something. The first ranks below an older event of its uid, and a place cannot change once it is delivered. Or only the second has a subject, which the state needs.
+- It is an alert in a backlog, and a later event of its uid has been recovered. It may have been raised again during the split, and silence would be worse.
+- Nothing shows that it was heard first. Yet another post has taken over since the rescue, with another clock. Or it was heard before the rescue by less than its offer then spent on the way.

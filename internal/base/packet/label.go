@@ -25,6 +25,8 @@ type Label struct {
 	Offset uint64
 	// Trailer, unless 0, says that other publishers may have heard the same event, and that their updates differ only in so many last bytes.
 	Trailer int
+	// Waited is how long ago, at least, its publisher heard that event. Only an offer has it, in milliseconds, rounded down.
+	Waited time.Duration
 }
 
 // A label is a list of tagged fields. A reader passes over any tag that it does not know.
@@ -36,6 +38,7 @@ const (
 	tagSent
 	tagPart
 	tagTrailer
+	tagWaited
 )
 
 // longestExpiry is the most milliseconds in a time.Duration.
@@ -56,6 +59,7 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	add(!l.Sent.IsZero(), tagSent, appendTime(nil, l.Sent))
 	add(l.File != [sha256.Size]byte{} || l.Offset > 0, tagPart, binary.AppendUvarint(l.File[:], l.Offset))
 	add(l.Trailer > 0, tagTrailer, binary.AppendUvarint(nil, uint64(l.Trailer)))
+	add(l.Waited > 0, tagWaited, binary.AppendUvarint(nil, uint64(l.Waited/time.Millisecond)))
 	if len(all) == 0 {
 		return r, nil
 	}
@@ -88,12 +92,15 @@ func (r Record) CutLabel() (l Label, body []byte, err error) {
 // SameContent reports whether two records have the same bytes from their publisher, and the same label if both have one.
 // An update may have gone without its label, because a table was full or an earlier release sent it.
 func (r Record) SameContent(other Record) bool {
-	if r.Labelled != other.Labelled {
-		_, r.Body, _ = r.CutLabel()
-		_, other.Body, _ = other.CutLabel()
+	mine, body, _ := r.CutLabel()
+	theirs, otherBody, _ := other.CutLabel()
+	if r.Labelled != other.Labelled || mine.isOnlyTrailer() || theirs.isOnlyTrailer() {
+		r.Body, other.Body = body, otherBody
 	}
 	return bytes.Equal(r.Body, other.Body)
 }
+
+func (l Label) isOnlyTrailer() bool { return l.Trailer > 0 && l == Label{Trailer: l.Trailer} }
 
 // Prefix returns a body with l before it, even if l says nothing. It fails as WithLabel does.
 func (l Label) Prefix(body []byte) ([]byte, error) {
@@ -124,6 +131,8 @@ func (l *Label) read(tag uint64, value *fields) {
 	case tagPart:
 		copy(l.File[:], value.bytes(sha256.Size))
 		l.Offset = value.number()
+	case tagWaited:
+		l.Waited = time.Duration(min(value.number(), longestExpiry)) * time.Millisecond
 	case tagTrailer:
 		l.Trailer = int(min(value.number(), MaxUpdate+1))
 	}

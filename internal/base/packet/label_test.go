@@ -62,3 +62,20 @@ func FuzzCutLabel(f *testing.F) {
 		}
 	})
 }
+
+func TestACopyThatLostItsSubjectIsTheSameEventButStandsForNoneThatHasOne(t *testing.T) {
+	with := func(subject string) (Record, Event) {
+		r, _ := Record{Body: []byte("here@1")}.WithLabel(Label{Subject: subject, Trailer: 2})
+		e, _ := r.Event()
+		return r, e
+	}
+	boatsRecord, boat := with("boat")
+	raftsRecord, raft := with("raft")
+	bareRecord, bare := with("")
+	if !boat.StandsFor(bare) || !bare.StandsFor(bare) || bare.StandsFor(boat) || boat.StandsFor(raft) {
+		t.Error("a copy stands for the wrong ones")
+	}
+	if !bareRecord.SameContent(boatsRecord) || boatsRecord.SameContent(raftsRecord) {
+		t.Error("a retry is not told from another update")
+	}
+}

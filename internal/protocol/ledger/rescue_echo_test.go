@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,8 @@ type hearer struct {
 	*story
 	post int
 	sent uint64
+	// behindSince, unless 0, is when it heard all that it has yet to publish.
+	behindSince time.Duration
 }
 
 func (h *hearer) hear(events string) {
@@ -24,7 +27,7 @@ func (h *hearer) hear(events string) {
 		h.sent++
 		h.nodes[h.post].ledger.Offer(h.now, Offer{
 			Publisher: PublisherID{'h', byte(h.post)}, Counter: h.sent, Body: fmt.Appendf(nil, "%s@%d", event, h.post), Urgent: event[0] == '!',
-			Label: packet.Label{Subject: event[:1], Trailer: 2}, Done: func(_ time.Duration, o Outcome) { outcome = &o },
+			Label: packet.Label{Subject: event[:1], Trailer: 2, Waited: h.now - cmp.Or(h.behindSince, h.now)}, Done: func(_ time.Duration, o Outcome) { outcome = &o },
 		})
 		h.nodes[h.post].step()
 		if h.await("an outcome", time.Minute, func() bool { return outcome != nil }); outcome.Verdict != Accepted {
@@ -56,20 +59,22 @@ func (s *story) expectEvents(id int, events string) {
 func TestAnEventThatBothSidesOfASplitHeardIsReadOnce(t *testing.T) {
 	long := strings.Repeat("long", testCapacity)
 	for name, c := range map[string]struct{ loser, winner, backlog, want string }{
-		"both hear all":                      {"a1 !1 a2 " + long, "a1 !1 a2 " + long, "", "a1 !1 a2 " + long},
-		"each misses some":                   {"a1 a2 b1", "a2 a3", "", "a2 a3 a1 b1"},
-		"a sender repeats itself":            {"a1 a1 a1 b1", "a1 b1 b1", "", "a1 b1 b1 a1 a1"},
-		"and does so after the heal":         {"a1", "a1", "a1", "a1 a1"},
-		"the winner's bridge is behind":      {"a1 a2 !1", "", "a1 a2 !1 a3", "a1 a2 !1 a3"},
-		"an older event would outrank it":    {"a1 a2", "a1", "a2", "a1 a2 a2"},
-		"one event begins with all of other": {"a12", "a1", "", "a1 a12"},
+		"both hear all":                         {"a1 !1 a2 " + long, "a1 !1 a2 " + long, "", "a1 !1 a2 " + long},
+		"each misses some":                      {"a1 a2 b1", "a2 a3", "", "a2 a3 a1 b1"},
+		"a sender repeats itself":               {"a1 a1 a1 b1", "a1 b1 b1", "", "a1 b1 b1 a1 a1"},
+		"and does so after the heal":            {"a1", "a1", "a1", "a1 a1"},
+		"the winner's bridge is behind":         {"a1 a2 !1", "", "a1 a2 !1 a3", "a1 a2 !1 a3"},
+		"an older event would outrank it":       {"a1 a2", "a1", "a2", "a1 a2 a2"},
+		"a cancelled alarm may be raised again": {"!1 !2", "", "!1", "!1 !2 !1"},
+		"one event begins with all of other":    {"a12", "a1", "", "a1 a12"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := threeIslands(t)
+			s := islandsWithClocks(t)
 			loser, winner := &hearer{story: s}, &hearer{story: s, post: 3}
 			loser.hear(c.loser)
 			s.takeOver(3)
 			winner.hear(c.winner)
+			winner.behindSince = s.now
 			s.partition()
 			s.run(20 * time.Second)
 			s.expectEmptyShelves()
@@ -113,4 +118,68 @@ func TestAnEchoOfAThiefsCopyIsReadOnceHeIsRevoked(t *testing.T) {
 	s.partition()
 	s.run(30 * time.Second)
 	s.expectEvents(1, "!1")
+}
+
+func islandsWithClocks(t *testing.T) *story {
+	s := threeIslands(t)
+	s.wallClock = s.trueClock
+	s.restart(3)
+	return s
+}
+
+func TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal(t *testing.T) {
+	for name, meanwhile := range map[string]func(*story){
+		"at once":    func(*story) {},
+		"much later": func(s *story) { s.run(11 * time.Minute) },
+		"after a restart": func(s *story) {
+			s.crash(3)
+			s.start(3)
+			s.run(20 * time.Second)
+		},
+	} {
+		for _, c := range []struct {
+			isBacklog            bool
+			offered, want, state string
+		}{{true, "a1 a2", "a1 a2 b1", "a2@0"}, {false, "a1", "a1 a2 b1 a1", "a1@3"}, {false, "a2", "a1 a2 b1 a2", "a2@3"}} {
+			t.Run(name+" "+c.offered, func(t *testing.T) {
+				s := islandsWithClocks(t)
+				(&hearer{story: s}).hear("a1 a2")
+				winner, heardAt := &hearer{story: s, post: 3}, s.now
+				s.takeOver(3)
+				s.partition()
+				if s.run(20 * time.Second); !c.isBacklog {
+					heardAt = s.now
+				}
+				meanwhile(s)
+				winner.hear("b1")
+				winner.behindSince = heardAt
+				winner.hear(c.offered)
+				s.run(2 * time.Second)
+				s.expectEvents(1, c.want)
+				keeper := s.nodes[1].ledger.keeper
+				keeper.Advance(nil)
+				if value := keeper.Table.Snapshot().Get("a"); value == "" || !strings.HasSuffix(string(value.Record().Body), c.state) {
+					t.Errorf("the state has %q, not %s", value, c.state)
+				}
+			})
+		}
+	}
+}
+
+func TestAnEventThatIsSentAgainComesWholeThoughItWaitsThroughAnotherRescue(t *testing.T) {
+	s := islandsWithClocks(t)
+	s.restart(6)
+	(&hearer{story: s}).hear("a1 a2")
+	s.takeOver(3)
+	(&hearer{story: s, post: 3}).hear("b1")
+	s.takeOver(6)
+	s.restart(6) // so that its term is the highest
+	s.awaitState(6, StateAccepting)
+	s.meet(0, 2)
+	winner := &hearer{story: s, post: 6, behindSince: s.now}
+	s.partition()
+	s.run(30 * time.Second)
+	winner.hear("a1 b1")
+	s.run(2 * time.Second)
+	s.expectEvents(1, "a1 a2 b1 a1")
 }

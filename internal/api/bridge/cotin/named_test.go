@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -169,5 +170,25 @@ func TestAnAlertIsOfferedInTheSameBytesHoweverLateAndByWhicheverBridge(t *testin
 	again := tidecast.Stream{Publisher: tidecast.Publisher{Name: nameOf(keyOf(e), 1)}, Bodies: bodies, Report: func(a tidecast.Attempt) { answer = a }}
 	if err := post.PublishStream(meshtest.Context(t), again); err != nil || !answer.Repeat {
 		t.Errorf("the post does not know it: %v", err)
+	}
+}
+
+func TestAnAlertWhoseNameIsOnAnEchoIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	node := &bridgetest.ScriptedNode{Stream: []tidecast.Update{{Cursor: bridgetest.Place(1, 1), Time: time.Now()}}}
+	l := newLoner(t, node.Start(t)).hear(direct, worded("boat", "b-a-o-tbl", "help", time.Now()))
+	e := &namedEvent{Message: l.AllHeld()[0], final: true}
+	if !newNamedSender(l.groupWatch).conclude(meshtest.Context(t), l.Node, e, tidecast.Outcome{Verdict: tidecast.Refused, Last: 1}) || !e.Accepted {
+		t.Error("the alert still waits")
+	}
+}
+
+func TestAnOfferNeverSaysThatItHasWaitedLongerThanItHas(t *testing.T) {
+	stamp := time.Now().Add(-time.Minute).Truncate(time.Second)
+	for kind, doubt := range map[string]time.Duration{"a-f-G": 0, "b-a-o-tbl": sameMoment} {
+		waited := labelOf(cot.Stamp([]byte(worded("boat", kind, "", stamp)), stamp)).Waited
+		if waited < time.Minute-doubt-time.Second || waited > time.Since(stamp)-doubt {
+			t.Errorf("%s has waited %v", kind, waited)
+		}
 	}
 }

@@ -23,7 +23,7 @@ func labelOf(update []byte) tidecast.Label {
 	}
 	label := tidecast.Label{Subject: "cot/" + e.Subject(), Expires: min(max(e.Stale.Sub(e.Time), leastLife), longestLife)}
 	if isDated(e, e.Arrived) {
-		label.Trailer = cot.StampBytes
+		label.Trailer, label.Waited = cot.StampBytes, leastWait(e)
 	}
 	if e.Disconnects != "" {
 		label.Subject += "/lost"
@@ -37,6 +37,15 @@ func labelOf(update []byte) tidecast.Label {
 		label.Expires = 0
 	}
 	return label
+}
+
+// leastWait allows for a stamp that is an alert's own time: see stampOf.
+func leastWait(e cot.Event) time.Duration {
+	waited := time.Since(e.Arrived) - time.Millisecond // which a stamp leaves out
+	if e.IsUrgent() && e.Arrived.Sub(e.Time).Abs() < time.Millisecond {
+		waited -= sameMoment
+	}
+	return max(waited, 0)
 }
 
 func (n *namedSender) labelNamed(named []byte) (tidecast.Label, error) {

@@ -29,6 +29,7 @@ const (
 // Node is what a desk asks of its node. Only NotLeading is asked outside a term.
 type Node interface {
 	NotLeading() Outcome
+	TimeOfDay() time.Time
 	// Obstacle is why the post takes no new updates just now, or empty.
 	Obstacle(now time.Duration) string
 	// Holds is how many bytes of updates a packet has lately held.
@@ -89,6 +90,7 @@ type ticket struct {
 	line               packet.Publisher // see Offer
 	done               func(time.Duration, Outcome)
 	offeredAt, takenAt time.Duration
+	heardAt            time.Duration // by its publisher, at the latest
 	seq                uint64
 	queue              *queue // while it waits
 	packed             int    // bytes of Body that are in packets already
@@ -110,8 +112,8 @@ func NewDesk(node Node, site [16]byte, capacity int) *Desk {
 }
 
 // Lead opens the desk for a term of the node's own.
-func (d *Desk) Lead(term *lineage.Term, history History) {
-	d.inTerm = inTerm{term: term, history: history, waitingRoom: newWaitingRoom(d.capacity, assume.Stream)}
+func (d *Desk) Lead(now time.Duration, term *lineage.Term, history History) {
+	d.inTerm = inTerm{term: term, history: history, waitingRoom: newWaitingRoom(d.capacity, assume.Stream), echoes: echoes{rescuedAt: now}}
 }
 
 // Resign ends the term, and answers the offers that are still open.
@@ -162,6 +164,7 @@ func (d *Desk) busy(reason string) Outcome {
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes, outdated: offer.Outdated}
+	t.heardAt, offer.Label.Waited = now-offer.Label.Waited, 0
 	var err error
 	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}.WithLabel(offer.Label)
 	switch {
@@ -182,7 +185,7 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 		d.turnAway(now, t, d.busy(meshIsFull))
 	case d.refuseSubject(now, t, offer):
 	case !d.judgeEcho(now, t):
-		d.turnAway(now, t, d.busy("the post is recovering the same event from a stranded branch"))
+		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: "the post is finding out whether a stranded branch has brought the same event", RetryAfter: echoRetry})
 	default:
 		if t.skips {
 			d.skipping = append(d.skipping, t)

@@ -1,7 +1,6 @@
 package offers
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -9,34 +8,44 @@ import (
 	"tidecast/internal/protocol/ledger/repeat"
 )
 
-// echoLife is how long after the last recovered event a publisher's backlog is still compared with those.
-const echoLife = 10 * time.Minute
+const (
+	// indexLife is how long the index of events is kept up after its last use. It decides nothing, since it is built again if need be.
+	indexLife = 10 * time.Minute
+	echoRetry = 50 * time.Millisecond
+)
 
-// echoes has readers get an event once that both sides of a split have published. It is zero but around a rescue.
+// echoes has readers get an event once that both sides of a split have published.
 // The second copy is logged whole, so that nothing else need know. See journal/echoes.md.
 type echoes struct {
-	events *repeat.Events
-	until  time.Duration
+	// rescuedAt is when the post last had a stranded event in hand, or else when its term began. What is heard later repeats none.
+	rescuedAt time.Duration
+	events    *repeat.Events
+	until     time.Duration
 	// waiting has tickets by subject. Some may have left the room.
 	waiting map[string][]waitingEvent
 }
 
 type waitingEvent struct {
 	*ticket
-	name []byte
+	event packet.Event
 }
 
 // judgeEcho decides whether t, which is to join the waiting room, is an echo. It reports false if t must come again for that.
 func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
 	e := &d.echoes
-	if !t.Recovered && now >= e.until {
-		*e = echoes{}
+	if !t.Recovered && t.heardAt >= e.rescuedAt {
+		if now >= e.until {
+			*e = echoes{rescuedAt: e.rescuedAt}
+		} else {
+			e.wait(t)
+		}
 		return true
 	}
+	heard := d.node.TimeOfDay().Add(t.heardAt - now)
 	event, isEvent := t.Event()
 	if !isEvent {
 		return true
-	} else if t.Recovered && !d.readEvents(now, t) {
+	} else if !d.readEvents(now, t, heard) {
 		return false
 	}
 	var ahead []packet.Record
@@ -45,7 +54,7 @@ func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
 		if other.queue == nil {
 			continue
 		}
-		if equal := bytes.Equal(other.name, event.Name); other.Recovered != t.Recovered {
+		if equal := other.event.StandsFor(event); other.Recovered != t.Recovered {
 			undecided = undecided || equal && !other.Echo // it may never reach the log
 		} else if equal {
 			ahead = append(ahead, other.Record)
@@ -55,26 +64,30 @@ func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
 	if undecided && !outranks && (!t.Recovered || d.awaitsRetry(now)) {
 		return false
 	}
-	t.Echo = !outranks && e.events.Admit(now, t.Record, event, ahead)
+	t.Echo = !outranks && e.events.Admit(now, t.Record, event, heard, ahead)
 	e.wait(t)
 	return true
 }
 
-// readEvents reports whether all that a stranded event could repeat has been read.
-func (d *Desk) readEvents(now time.Duration, t *ticket) bool {
+// readEvents reports whether all that an event could repeat has been read.
+func (d *Desk) readEvents(now time.Duration, t *ticket, heard time.Time) bool {
 	e := &d.echoes
-	if e.until = now + echoLife; e.events == nil {
+	if e.until = now + indexLife; e.events == nil {
 		e.events, e.waiting = d.history.Events(), map[string][]waitingEvent{}
 		for _, other := range d.queued() {
 			e.wait(other)
 		}
 	}
+	if !t.Recovered {
+		return e.events.ReadSince(now, heard)
+	}
+	e.rescuedAt = now
 	return e.events.ReadFor(now, t.Record)
 }
 
 func (e *echoes) wait(t *ticket) {
 	if event, isEvent := t.Event(); isEvent {
-		e.waiting[event.Subject] = append(e.waiting[event.Subject], waitingEvent{t, event.Name})
+		e.waiting[event.Subject] = append(e.waiting[event.Subject], waitingEvent{t, event})
 	}
 }
 

@@ -1,6 +1,10 @@
 package offers
 
-import "time"
+import (
+	"time"
+
+	"tidecast/internal/base/packet"
+)
 
 // Subjects is the post's table. See pager.Pager.
 type Subjects interface {
@@ -19,6 +23,7 @@ func (d *Desk) refuseSubject(now time.Duration, t *ticket, offer Offer) bool {
 		return false
 	case offer.MayLoseLabel:
 		t.Labelled, t.Body, t.unlabelled = false, offer.Body, full.Error()
+		t.Record, _ = t.WithLabel(packet.Label{Trailer: offer.Label.Trailer}) // which is never too long
 		return false
 	default:
 		d.refuseForGood(now, t, Outcome{Reason: full.Error()})

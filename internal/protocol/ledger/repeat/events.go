@@ -1,7 +1,6 @@
 package repeat
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -22,20 +21,23 @@ const (
 	eventStep, packetCost = 8192, 8
 )
 
-// Events finds, by content, the events of the post's history since a fork. It exists only around a rescue, so that
+// Events finds, by content, the events of the post's history since a fork. It exists only around a rescue or a change of term, so that
 // an unbroken stream pays nothing. What it cannot read counts as absent, and the event then comes twice.
 type Events struct {
 	x *Indexer
 	// It has been given all that ends from packet from on, but for unread.
 	from   uint64
 	unread store.Spans
+	// It has looked for rescues back to packet looked, which was made at lookedTime.
+	looked     uint64
+	lookedTime time.Time
 	// latest has, by a hash of the subject, the last place of an event that readers get.
 	latest map[uint64]packet.Origin
 }
 
 // Events is for the post, which must Add each update that it numbers from now on.
 func (x *Indexer) Events() *Events {
-	return &Events{x: x, from: x.unreleased().To, latest: map[uint64]packet.Origin{}}
+	return &Events{x: x, from: x.unreleased().To, looked: x.unreleased().To, latest: map[uint64]packet.Origin{}}
 }
 
 // nameOf stands in the index for a publisher, whose one update has packets in the place of blocks.
@@ -86,16 +88,50 @@ func (e *Events) show(event packet.Event, at packet.Origin) {
 
 // ReadFor takes a step through the history since a stranded update's fork, and reports whether it has read all of that.
 func (e *Events) ReadFor(now time.Duration, r packet.Record) bool {
-	x := e.x
-	if since := x.firstPlaceFor(r); since < e.from {
+	e.reachForkOf(r)
+	return e.readOn(now)
+}
+
+// ReadSince is ReadFor, for all that has been recovered since a time of day.
+func (e *Events) ReadSince(now time.Duration, heard time.Time) bool {
+	for cost := 0; e.looked > 0 && (e.lookedTime.IsZero() || e.lookedTime.After(heard)); cost++ {
+		if cost == eventStep {
+			return false
+		}
+		e.looked--
+		p, err := packet.Parse(e.x.packet(e.looked))
+		if e.lookedTime = p.Time(); err != nil || !e.isByOwnClock(p) {
+			e.looked = 0
+			break
+		}
+		for _, end := range p.Ends() {
+			if end.Labelled && end.Origin.Seq > 0 {
+				e.reachForkOf(end.Record)
+			}
+		}
+	}
+	return e.readOn(now)
+}
+
+// isByOwnClock reports that this node gave a packet its time. Another post's clock says nothing of what came first.
+func (e *Events) isByOwnClock(p packet.Packet) bool {
+	return !p.Time().IsZero() && e.x.terms.Find(p.Term).Leader() == e.x.term.Leader()
+}
+
+func (e *Events) reachForkOf(r packet.Record) {
+	if since := e.x.firstPlaceFor(r); since < e.from {
 		e.unread.Add(store.Span{From: since, To: e.from})
 		e.from = since
 	}
+}
+
+func (e *Events) readOn(now time.Duration) bool {
+	x := e.x
 	for cost := 0; len(e.unread) > 0 && cost < eventStep; cost += packetCost {
 		n := e.unread[0].From
 		e.unread.Remove(store.Span{From: n, To: n + 1})
-		e.read(n, func(found packet.Record, term packet.Term, seq uint64) {
-			e.Add(found, n, term, seq)
+		e.read(n, func(found packet.Record, p packet.Packet, seq uint64) {
+			e.Add(found, n, p.Term, seq)
 			cost += 1 + len(found.Body)/packet.Capacity
 		})
 	}
@@ -106,7 +142,7 @@ func (e *Events) ReadFor(now time.Duration, r packet.Record) bool {
 }
 
 // read gives the labelled updates that end in packet n.
-func (e *Events) read(n uint64, take func(r packet.Record, term packet.Term, seq uint64)) {
+func (e *Events) read(n uint64, take func(r packet.Record, p packet.Packet, seq uint64)) {
 	x := e.x
 	if n >= x.unreleased().To { // the index may name a packet of another history
 		return
@@ -118,27 +154,28 @@ func (e *Events) read(n uint64, take func(r packet.Record, term packet.Term, seq
 			continue
 		}
 		if found, _, whole := x.bodies.Update(x.packet, n, p, end); whole {
-			take(found, p.Term, seq)
+			take(found, p, seq)
 		}
 	}
 }
 
 // Admit judges an update that is about to wait for its number, behind some others of the same event.
 // It is an echo if readers get that event from other sides of a split more often than its own side has had it so far.
-func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, waiting []packet.Record) (isEcho bool) {
+// A copy that the history had before a new update was heard is of an earlier sending, and does not count.
+func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, heard time.Time, waiting []packet.Record) (isEcho bool) {
 	place, surplus, shownAt := e.nextPlace(r), 0, packet.Origin{}
-	count := func(other packet.Record, at packet.Origin) {
+	count := func(other packet.Record, at packet.Origin, mayBeSame bool) {
 		if e.onOneSide(at, place) {
 			surplus--
 		}
-		if !other.Echo && (other.Urgent || !r.Urgent) {
+		if mayBeSame && !other.Echo && (other.Urgent || !r.Urgent) {
 			if surplus++; isAfter(at, shownAt) {
 				shownAt = at
 			}
 		}
 	}
 	for _, other := range waiting {
-		count(other, e.nextPlace(other))
+		count(other, e.nextPlace(other), true)
 	}
 	packets, err := e.x.Blocks(nameOf(event), 1, nil)
 	e.x.rereadIfLost(now, err)
@@ -146,13 +183,13 @@ func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, w
 	if packets = slices.Compact(packets); err == nil && len(packets) <= mostCopies {
 		for _, n := range packets {
 			e.x.Searched++
-			e.read(n, func(found packet.Record, term packet.Term, seq uint64) {
-				if len(found.Body) == len(r.Body) && bytes.HasPrefix(found.Body, event.Name) {
-					count(found, placeOf(found, term, seq))
+			e.read(n, func(found packet.Record, p packet.Packet, seq uint64) {
+				if other, ok := found.Event(); ok && other.StandsFor(event) {
+					count(found, placeOf(found, p.Term, seq), r.Recovered || !found.Recovered || e.isByOwnClock(p) && p.Time().After(heard))
 				}
 			})
 		}
-		isEcho = surplus > 0 && !e.needsPlace(event, shownAt, place)
+		isEcho = surplus > 0 && !e.needsPlace(event, shownAt, place, r.Urgent && !r.Recovered)
 	}
 	if !isEcho && r.Recovered { // it is never refused
 		e.show(event, place)
@@ -161,7 +198,9 @@ func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, w
 }
 
 // needsPlace reports that a reader who goes by places would keep an older update of the subject, but for the event's later place.
-func (e *Events) needsPlace(event packet.Event, shownAt, place packet.Origin) bool {
+// If it may be an alarm that is raised again, even what followed its first copy counts as older.
+func (e *Events) needsPlace(event packet.Event, shownAt, place packet.Origin, mayBeRaisedAgain bool) bool {
 	latest := e.latest[xxhash.Sum64String(event.Subject)]
-	return isAfter(place, latest) && isAfter(latest, shownAt) && !e.onOneSide(latest, shownAt)
+	mayBeLatest := isAfter(place, latest) || event.Subject == "" && isAfter(place, shownAt)
+	return mayBeLatest && isAfter(latest, shownAt) && (mayBeRaisedAgain || !e.onOneSide(latest, shownAt))
 }
