@@ -35,4 +35,5 @@ The price is the same as for three nodes, but one spare can now incur it: at the
 
 A node that is already the post, and then loses its witnesses, renumbers nothing until it has two again. Nor does one that restarts as the post.
 A side with no post's key still waits too. Its readers hold the winner's numbers, so the branch needs new ones, and a number that a tablet could give out could be given out by a stolen one too.
-So does a side whose spare lacks the stream before the fork, or was started with `--no-takeover`.
+A second reader upholds this, but only for a side that has both histories.
+A side also waits if its spare lacks the stream before the fork, or was started with `--no-takeover`. [Those that need not](bugs/branch-waits-for-three-disks.md) are an open bug.

@@ -1,13 +1,16 @@
 # A stranded branch reaches no reader on a side where no spare can renumber it
 
 - State: open
-- Kind: loss
+- Kind: promise
 - Case: its test
 - Found by: a second reader
 - Test: `TestABranchComesBackBesideAPostThatHasLostItsWitnesses` in `internal/protocol/ledger`, which skips while this shows
 
 **How it shows.** A branch's holder is left with the post itself but under three disks, or with a spare that lacks the stream before the fork, or with no spare.
 Readers there that have not had its updates get none until a working post is in reach. Nothing is deleted. The test shows only the first case.
+
+It misses `eventual`, for as long as the split lasts, but loses nothing and answers nothing wrongly. The test checks that the holder and the post count the branch in their status, and that a third disk brings it back.
+A tablet that holds none of it counts none.
 
 **What is fixed.** A spare with under three disks [opens a term that only renumbers](../a-post-for-every-branch.md).
 

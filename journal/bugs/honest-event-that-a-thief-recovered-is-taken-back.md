@@ -13,7 +13,7 @@
 All of it is shown as NOT CONFIRMED: a marker in its name, and an alert, message, cancellation or deletion in chat. The map drops his features, and marks his alerts.
 Once the branch is back, a true marker gets its name again, and whatever the branch did not bring is taken back, even if it named a true event's place. So is, as before, what names a term that is unknown, void or whole. A thief cannot sign an honest post's mark.
 
-**Cost.** One mark in `ledger.state` for each branch. And a thief who has changed the program, and names a real branch that is missing, keeps a false event on show with NOT CONFIRMED until that branch is back.
+**Cost.** One mark in `ledger.state` for each branch. And a thief who has changed the program, and names a real branch that is missing, keeps a false event on show with NOT CONFIRMED until that branch is back. A second reader takes that for a price and no limit, but for no wrong answer either, since the warning is true.
 
 **Ways that lost.**
 

@@ -13,7 +13,7 @@ Both have one cause: a piece outlives what its sender knew. It now says what tha
 It costs 22 bytes a piece (reports alone now carry 89% of the cut, from 92%), and one round trip for a tablet's first routine report after a restart. A sender also put stranded reports back in the order in which it had heard of their acceptance, and now goes by the order of sending.
 
 We then took away the checker's excuse for thieves, and a kept trial failed. A thief had accepted report 2, and an honest branch report 3. The rescue brought 3 back before its sender had sent 2 again.
-No post can avoid that order. The only copy of 2 that counts is on a tablet that may be away for good, and 3 is accepted, so it must come back without it. The harm was that an old position would replace a newer one in the state.
+No post can avoid that order. The only copy of 2 that counts is on a tablet that may be away for good, and 3 is accepted, so it must come back without it. A second reader upholds this. The harm was that an old position would replace a newer one in the state.
 Such a report is now marked as recovered with no origin, so it replaces nothing. The state leaves it out, or each node would search its whole log for a removal of that subject. [Urgent ones](old-urgent-report-retakes-its-subject.md) now follow the same rule.
 
 Not built:

@@ -41,6 +41,7 @@ type mesh struct {
 	toldPace float64
 	takeover bool   // spares that start take over by themselves
 	hops     uint64 // how far every node takes itself to be from the post
+	replaces bool   // a later message with the same key stops even the first sending, as on a real link
 	halted   bool   // the post admits nothing
 	told     map[message.Kind]int
 	// full links carry Spare messages only when hurried.

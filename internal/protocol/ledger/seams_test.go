@@ -124,7 +124,7 @@ func (n *node) Tell(port control.Port, key uint64, raw []byte, urgency control.U
 	send = func() {
 		if m.random.Float64() >= m.loss {
 			m.after(hop+time.Duration(m.loss*m.random.Float64()*float64(20*hop)), func() {
-				if n.links[port] == link {
+				if n.links[port] == link && (!m.replaces || link.latest[key] == serial) {
 					link.to.ledger.Heard(m.now, control.Port(n.id), raw)
 					link.to.step()
 				}

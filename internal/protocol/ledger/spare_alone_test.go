@@ -62,7 +62,46 @@ func TestABranchComesBackBesideAPostThatHasLostItsWitnesses(t *testing.T) {
 	s.await("the branch", time.Minute, func() bool { return s.publishAt(0, 10) })
 	s.run(time.Second)
 	s.partition(1, 5)
-	if s.run(time.Minute); s.lacking(5) > 0 {
+	s.run(time.Minute)
+	waits := s.lacking(5) > 0
+	if waits && (s.status(1).Stranded == 0 || s.status(5).Stranded == 0) {
+		t.Errorf("the holder or the post does not say that it waits\n%s", s.mesh)
+	}
+	s.partition(1, 3, 5)
+	if s.await("the branch, with a third disk", time.Minute, func() bool { return s.lacking(5) == 0 }); waits {
 		t.Skip("a known issue: the post reaches a holder of the branch, and delivers none of it")
+	}
+}
+
+func TestAPanelThatHoldsABranchStillConsentsToATakeover(t *testing.T) {
+	s := newStory(t, append(slices.Clone(twoCamps), [2]int{1, 5}, [2]int{2, 5}), 5)
+	s.run(time.Second)
+	s.partition(3, 4, 5)
+	s.takeOver(5)
+	s.awaitState(5, StateAccepting)
+	s.await("the branch", time.Minute, func() bool { return s.publishAt(0, 10) })
+	s.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	s.partition()
+	s.awaitPanel(5, 1, 2, 3, 4)
+	s.run(5 * time.Second)
+	s.crash(0, 5)
+	s.run(5 * time.Second) // so each member gives both answers at once
+	s.takeover, s.replaces = true, true
+	s.start(0)
+	s.await("the takeover", 8*time.Second, func() bool { return s.accepting(0) })
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/lone-spare-strands-the-site.md.
+func TestALoneSparesTermStrandsNothingThatThePostHasAccepted(t *testing.T) {
+	s := unfetchedBranch(t)
+	s.partition(0)
+	s.await("the branch", 45*time.Second, func() bool { return s.lacking(0) == 0 })
+	s.publishAt(5, 10)
+	s.run(time.Second)
+	last := s.nodes[4].ledger.history.delivered
+	s.partition()
+	s.run(time.Minute)
+	if _, err := s.nodes[4].ledger.readOn(new(Progress), last, 1, nil); err != nil {
+		t.Skip("a known issue:", err)
 	}
 }

@@ -77,7 +77,8 @@ func (w *Watch) HeardConsent(now time.Duration, raw []byte) {
 		return
 	}
 	if c.passed[speaksFor] = consent.Round; c.upstream != panel.Here {
-		w.node.Tell(c.upstream, uint64(consent.Spare)*site.MaxMembers+uint64(consent.Voter), raw, control.Now)
+		// A holder's word must not replace its vote on the link.
+		w.node.Tell(c.upstream, uint64(consent.Spare)*(site.MaxMembers+1)+uint64(min(speaksFor, site.MaxMembers)), raw, control.Now)
 	} else if w.own != nil && consent.Spare == w.keys.Me().ID && consent.Round >= w.own.firstRound {
 		if consent.Holder {
 			w.own.holderUntil = now + canvassLife
