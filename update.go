@@ -38,6 +38,7 @@ func UpdateOf(u ledger.Update) Update {
 
 // Place is where the update belongs in the order of publication. Where updates replace each other, keep
 // the Place of the one that you hold, and replace it only if update.Place().Compare(held) >= 0.
+// Crews' reports go by their sender's order instead, so take their values from Node.State.
 func (u Update) Place() Cursor {
 	if u.Recovered {
 		return u.Origin

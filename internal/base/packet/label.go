@@ -20,6 +20,8 @@ type Label struct {
 	// Sender names the tablet whose report this is, and Sent is when that queued it, by its own clock. The post's own updates have neither.
 	Sender string
 	Sent   time.Time
+	// Rank orders the reports on one subject.
+	Rank Rank
 	// File is the SHA-256 of the file that the update is a part of, and Offset where in that it belongs.
 	File   [sha256.Size]byte
 	Offset uint64
@@ -39,6 +41,7 @@ const (
 	tagPart
 	tagTrailer
 	tagWaited
+	tagRank
 )
 
 // longestExpiry is the most milliseconds in a time.Duration.
@@ -60,6 +63,9 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	add(l.File != [sha256.Size]byte{} || l.Offset > 0, tagPart, binary.AppendUvarint(l.File[:], l.Offset))
 	add(l.Trailer > 0, tagTrailer, binary.AppendUvarint(nil, uint64(l.Trailer)))
 	add(l.Waited > 0, tagWaited, binary.AppendUvarint(nil, uint64(l.Waited/time.Millisecond)))
+	if l.Rank != (Rank{}) {
+		add(true, tagRank, l.Rank.encode())
+	}
 	if len(all) == 0 {
 		return r, nil
 	}
@@ -128,6 +134,8 @@ func (l *Label) read(tag uint64, value *fields) {
 		l.Sender = string(value.rest)
 	case tagSent:
 		l.Sent = timeOf(value.fixed(timeSize))
+	case tagRank:
+		l.Rank = value.rank()
 	case tagPart:
 		copy(l.File[:], value.bytes(sha256.Size))
 		l.Offset = value.number()

@@ -89,9 +89,8 @@ func (s *stream) all() []*update {
 // reports: a queued report whose tablet stays connected is accepted, once, and in its sender's order.
 func (j *judge) reports() (found breaches) {
 	last := map[crewLane]*report{} // with a subject, the last that was sent on it
-	lastOfBoth := map[string]*report{}
 	for _, r := range j.stream.reports {
-		last[r.lane(r.sent.Subject)], lastOfBoth[r.sent.Subject] = r, r
+		last[r.lane(r.sent.Subject)] = r
 	}
 	for _, r := range j.stream.reports {
 		replaceable := r.sent.Subject != "" && !r.Urgent && last[r.lane(r.sent.Subject)] != r
@@ -103,13 +102,6 @@ func (j *judge) reports() (found breaches) {
 		case r.replaced || replaceable && j.stoppedIn(r, r.queued, never): // its node may have died before it could say so
 		case j.isOwed(r) && !r.isLost() && j.readers[r.sent.Node].line.seqOf[r.index] == 0 && (r.delivered == never || j.mesh.postDamaged > j.end):
 			found.add("%v queued its report %d at %v and stayed connected, and the stream lacks it", node, r.sent.ID, r.queued)
-		}
-	}
-	for _, content := range j.run.Contents {
-		if c, _ := j.stream.delivery(content.Term, content.Seq); c.recovered && c.origin.seq == 0 && c.update != nil && c.update.ID >= firstReportID {
-			if r := j.stream.reports[c.update.ID-firstReportID]; r.sent.Subject == "" || lastOfBoth[r.sent.Subject] == r {
-				found.add("%v's report %d is marked as outdated, and nothing could outdate it", oneNode(r.sent.Node), r.sent.ID)
-			}
 		}
 	}
 	for _, l := range j.lines {
@@ -152,6 +144,11 @@ func (j *judge) mayOutliveItsDisk(r *report) bool {
 	})
 }
 
+// forgotBy is true if a report's node may by then have started again without its file.
+func (j *judge) forgotBy(r *report, at time.Duration) bool {
+	return (r.Offered < j.mesh.disks[r.sent.Node].wiped || r.isLost()) && j.stoppedIn(r, r.Offered, at)
+}
+
 // stoppedIn counts the restart at which a tablet that is promoted reads its new key.
 func (j *judge) stoppedIn(r *report, from, to time.Duration) bool {
 	node, within := r.sent.Node, func(at time.Duration) bool { return from <= at && at <= to }
@@ -167,12 +164,12 @@ func (j *judge) isOwed(r *report) bool {
 }
 
 // checkReportOrder leaves out what is marked as recovered, and what an old disk or a neighbour brings after its node had lost all knowledge of it.
-// A branch's rescue waits for no sender, so a thief's report may follow a recovered one, unless it would then take that one's place in the state.
+// A branch's rescue waits for no sender, so a thief's report may follow a recovered one. The check of states sees that it replaces nothing.
 func (j *judge) checkReportOrder(l *line, found *breaches) {
 	newest, newestUnmarked := map[crewLane]record.Report{}, map[crewLane]record.Report{}
-	note := func(in map[crewLane]record.Report, r *report, subject string) {
-		if r.sent.ID > in[r.lane(subject)].ID {
-			in[r.lane(subject)] = r.sent
+	note := func(in map[crewLane]record.Report, r *report) {
+		if r.sent.ID > in[r.lane("")].ID {
+			in[r.lane("")] = r.sent
 		}
 	}
 	for i, u := range l.updates {
@@ -181,19 +178,17 @@ func (j *judge) checkReportOrder(l *line, found *breaches) {
 		}
 		r, seq := j.stream.reports[u.ID-firstReportID], uint64(i+1)
 		before, recovered := newest[r.lane("")], j.stream.isRecovered(u, seq)
-		outdated := r.sent.Subject != "" && r.sent.ID < newest[r.lane(r.sent.Subject)].ID
-		if j.thiefMayHave(r) && !outdated {
+		if j.thiefMayHave(r) {
 			before = newestUnmarked[r.lane("")]
 		}
-		wiped := (r.Offered < j.mesh.disks[r.sent.Node].wiped || r.isLost()) && j.stoppedIn(r, r.Offered, before.At) && j.mayOutliveItsDisk(r)
+		wiped := j.forgotBy(r, before.At) && j.mayOutliveItsDisk(r)
 		if first := l.seqOf[u.index]; first != seq {
 			found.add("%v's report %d is in the stream twice, as numbers %d and %d", oneNode(r.sent.Node), r.sent.ID, first, seq)
 		} else if r.sent.ID < before.ID && !wiped && !r.replaced && !recovered {
 			found.add("%v's report %d is number %d, after its report %d", oneNode(r.sent.Node), r.sent.ID, seq, before.ID)
 		}
-		note(newest, r, "")
-		if note(newest, r, r.sent.Subject); !recovered {
-			note(newestUnmarked, r, "")
+		if note(newest, r); !recovered {
+			note(newestUnmarked, r)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 // Every exact state is the fold of the log up to its cursor: for each subject the update with the latest place, unless
 // that is a removal or has expired. The log is what readers of everything got, and the labels are the publisher's.
+// A crew's subject has the report that was sent last, wherever that is in the log.
 
 func (p place) compare(other place) int {
 	return cmp.Or(cmp.Compare(p.term.Count, other.term.Count), cmp.Compare(p.term.Nonce, other.term.Nonce), cmp.Compare(p.seq, other.seq))
@@ -21,6 +22,8 @@ type fold struct {
 	view    view
 	through uint64
 	latest  map[string]folded
+	// crews has the reports that each subject may have. That is one, unless a disk was lost between two that came out of order.
+	crews map[string]map[*report]folded
 }
 
 type folded struct {
@@ -46,13 +49,13 @@ func (j *judge) readStates() {
 			continue
 		}
 		if folds[at] == nil {
-			folds[at] = &fold{view: j.views[at], latest: map[string]folded{}}
+			folds[at] = &fold{view: j.views[at], latest: map[string]folded{}, crews: map[string]map[*report]folded{}}
 		}
-		if !folds[at].extend(&j.stream, labels, got.Seq) {
+		if !folds[at].extend(j, labels, got.Seq) {
 			continue // no reader got across a hole that pages did
 		}
 		j.result.States++
-		if values, sum := folds[at].sum(stamps, got.Time); values != got.Values || sum != got.Sum {
+		if values, sums := folds[at].sums(stamps, got.Time); values != got.Values || !sums[got.Sum] {
 			j.misread.add("%v's exact state at %v, with %d values, is not the fold of the log up to number %d, which has %d", oneNode(got.Node), got.At, got.Values, got.Seq, values)
 		}
 		if last, _ := j.stream.delivery(got.Term, got.Seq); last.update != nil && j.run.Boxes[0].SeesDisks && got.At < last.update.third {
@@ -71,31 +74,62 @@ func (v view) termAt(seq uint64) record.Term {
 }
 
 // extend reports whether the records have every update up to seq.
-func (f *fold) extend(s *stream, labels map[uint64]record.Label, seq uint64) bool {
+func (f *fold) extend(j *judge, labels map[uint64]record.Label, seq uint64) bool {
 	for ; f.through < seq; f.through++ {
 		at := place{f.view.termAt(f.through + 1), f.through + 1}
-		c, known := s.delivery(at.term, at.seq)
+		c, known := j.stream.delivery(at.term, at.seq)
 		if !known || c.update == nil {
 			return false
 		}
-		if c.update.ID >= firstReportID && c.recovered && c.origin.seq == 0 {
-			continue // a report with a newer one on its subject, as `reports` checks
-		}
 		next := folded{labels[c.update.ID], cmp.Or(c.origin, at), at.seq, c.update.Hash}
-		if next.Subject != "" && next.place.compare(f.latest[next.Subject].place) >= 0 {
+		if next.Subject != "" && c.update.ID >= firstReportID {
+			f.addReport(j, j.stream.reports[c.update.ID-firstReportID], next)
+		} else if next.Subject != "" && next.place.compare(f.latest[next.Subject].place) >= 0 {
 			f.latest[next.Subject] = next
 		}
 	}
 	return true
 }
 
-func (f *fold) sum(stamps map[place]uint64, now uint64) (values int, sum uint64) {
+func (f *fold) addReport(j *judge, r *report, next folded) {
+	may := map[*report]folded{}
+	for held, value := range f.crews[next.Subject] {
+		older, newer := held, r
+		if r.sent.ID < held.sent.ID {
+			older, newer = r, held
+		}
+		either := j.forgotBy(older, newer.Offered) && (newer == r) != (next.place.compare(value.place) >= 0)
+		if newer == held || either {
+			may[held] = value
+		}
+		if newer == r || either {
+			may[r] = next
+		}
+	}
+	if len(may) == 0 {
+		may[r] = next
+	}
+	f.crews[next.Subject] = may
+}
+
+func (f *fold) sums(stamps map[place]uint64, now uint64) (values int, sums map[uint64]bool) {
+	var sum uint64
 	for subject, u := range f.latest {
 		if !u.Removes && (u.Expires == 0 || now < stamps[u.place]+uint64(u.Expires.Milliseconds())) {
 			values, sum = values+1, sum+record.ValueHash(subject, u.seq, u.hash)
 		}
 	}
-	return values, sum
+	sums = map[uint64]bool{sum: true}
+	for subject, may := range f.crews {
+		with := map[uint64]bool{}
+		for _, u := range may {
+			for sum := range sums {
+				with[sum+record.ValueHash(subject, u.seq, u.hash)] = true
+			}
+		}
+		sums = with
+	}
+	return values + len(f.crews), sums
 }
 
 // checkStateEnds finds the readers of the state that are left short of where their node's other reader is.

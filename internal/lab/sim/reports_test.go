@@ -125,3 +125,22 @@ func TestReportsFillTheCutTowardsThePost(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestASubjectKeepsItsSendersLatestReport(t *testing.T) {
+	t.Parallel()
+	const overtaken = `{at: 3s, bytes: 20000, subject: at, nodes: [3]}, {at: 7s, urgent: true, subject: at, nodes: [3]}`
+	const cutOff, positions = `{at: 2s, do: partition, nodes: [3]}, `, `{every: 1s, until: 8s, subject: at, nodes: [3]}, {at: 11s, subject: at, nodes: [3]}`
+	for name, c := range map[string]struct{ reports, events string }{
+		"overtaken":       {overtaken, cutOff + `{at: 8s, do: heal}`},
+		"after a restart": {overtaken, cutOff + `{at: 5s, do: restart, nodes: [3]}, {at: 8s, do: heal}`},
+		"an empty disk":   {positions, `{at: 9s, do: restart, nodes: [3], disk: empty}`},
+		"an old disk":     {positions, `{at: 2500ms, do: snapshot, nodes: [3]}, {at: 4500ms, do: restart, nodes: [3]}, {at: 9s, do: restart, nodes: [3], disk: old}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run := start(t, `nodes: 4, links: [`+fastCore+`, [2,3,40]], duration: 16s, load: [{at: 0s, pps: 2, subjects: 3}], reports: [`+c.reports+`], events: [`+c.events+`]`, Options{StandIn: true})
+			if got := keepsPromises(t, run, 2); got.States == 0 || got.Reports.Published < 2 {
+				t.Errorf("%d states were checked, with %+v", got.States, got.Reports)
+			}
+		})
+	}
+}

@@ -45,7 +45,8 @@ func (s *Sim) ReadState(node int) {
 func (s *Sim) drawStateReader(node int) *stateReader {
 	const few = 8
 	draw := func(key uint64) uint64 { return scenario.Draw(s.scenario.Seed, scenario.ForReaders, uint64(node), key) }
-	if !s.scenario.UsesSubjects() || draw(0)%uint64(max(2, s.scenario.Nodes/few)) != 0 {
+	fromCrews := slices.ContainsFunc(s.scenario.Reports, func(r scenario.Reports) bool { return r.Subject != "" })
+	if !s.scenario.UsesSubjects() && !fromCrews || draw(0)%uint64(max(2, s.scenario.Nodes/few)) != 0 {
 		return nil
 	}
 	return &stateReader{retryAt: time.Duration(draw(1) % 2 * (draw(2) % uint64(s.scenario.Duration+1)))}

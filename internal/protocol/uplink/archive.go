@@ -116,7 +116,7 @@ func (c *custody) recallArchived() {
 				}
 			} else if r := c.restore(covers[i], contents[i]); r != nil {
 				r.number, r.file, r.receipt, r.left = f.number, f.file, f.receipt, true
-				c.noteSaved(r)
+				r.saved = true
 				c.queueAgain(now, r)
 			}
 		}

@@ -17,9 +17,8 @@ const rereadGap, mostRereads = time.Second, 30
 // custody has the reports for which this node answers: its own, and its neighbours' urgent ones.
 type custody struct {
 	*Config
-	notary       *notary
-	share        func(*kept) // gives an urgent report to the neighbours
-	tellOutdated func(subject string)
+	notary *notary
+	share  func(*kept) // gives an urgent report to the neighbours
 
 	queues   []*queue
 	files    uint64 // the highest number that one has had
@@ -35,7 +34,7 @@ type custody struct {
 	recall   recall
 	archive  archive
 	subjects ownSubjects
-	newest   map[string]uint64 // the number of the last report on each subject
+	ranks    ranks
 	lookout
 }
 
@@ -53,34 +52,28 @@ type kept struct {
 	Entry
 	lane      lane
 	publisher ledger.PublisherID
-	since     uint64 // see heading
-	number    uint64 // of its file, which is its place in its lane
+	since     uint64      // see heading
+	number    uint64      // of its file, which is its place in its lane
+	lastRank  packet.Rank // see cover
 	file      string
 	receipt   string
 	data      []byte   // of the node's own
 	pieces    []*piece // of a neighbour's
 	count     int      // of pieces
 
-	saved        bool
-	left         bool // some of it may be on its way
-	marked       bool // the disk says that none is
-	doomed       bool // a report that replaces it is being saved
-	stranded     bool // a branch had accepted it
-	toldOutdated bool
-	shared       premise // what its keepers were last given
+	saved  bool
+	left   bool // some of it may be on its way
+	marked bool // the disk says that none is
+	doomed bool // a report that replaces it is being saved
 	flight
 	retries []func(Entry, error) // that came while it was being saved
 }
 
-func (r *kept) cover() cover { return cover{spoolFormat, r.ID, r.since, r.Urgent, r.pieces != nil} }
+func (r *kept) cover() cover {
+	return cover{spoolFormat, r.ID, r.since, r.Urgent, r.pieces != nil, r.lastRank}
+}
 
 func (r *kept) replaceable() bool { return r.Subject != "" && !r.Urgent && !r.left }
-
-func (c *custody) noteSaved(r *kept) {
-	if r.saved = true; r.Subject != "" {
-		c.newest[r.Subject] = max(c.newest[r.Subject], r.number)
-	}
-}
 
 func (c *custody) own(id ID, since uint64, urgent bool, data []byte) *kept {
 	label, body, _ := packet.CutPrefix(data)                              // this node wrote it,
@@ -149,7 +142,8 @@ func (c *custody) load(now time.Duration) {
 	for _, r := range slices.Backward(found) {
 		r.marked = strings.HasSuffix(r.file, unsentMark)
 		r.left, r.mayRepeat, c.due = !r.marked, true, now
-		c.noteSaved(r)
+		r.saved = true
+		c.ranks.last = r.lastRank
 		if at, accepted := c.placeOf(r.file); accepted {
 			r.Fate, r.Cursor = Accepted, at
 			c.remember(r)
@@ -199,7 +193,11 @@ func (c *custody) read(file string) (*kept, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.restore(cover, content), nil
+	r := c.restore(cover, content)
+	if r != nil {
+		r.lastRank = cover.LastRank
+	}
+	return r, nil
 }
 
 // restore returns nil for the report of a neighbour that is revoked.
@@ -217,6 +215,7 @@ func (c *custody) restore(cover cover, content []byte) *kept {
 // or a power cut could bring it back behind its successor.
 func (c *custody) save(r, old *kept, done func(error)) {
 	c.files++
+	r.lastRank = c.ranks.last
 	if r.number, r.file = c.files, fmt.Sprintf(fileName, c.files); r.marked {
 		r.file += unsentMark
 	}
@@ -238,12 +237,11 @@ func (c *custody) save(r, old *kept, done func(error)) {
 			done(fmt.Errorf("%w: %w", ErrUnsaved, err))
 			return
 		}
-		if c.noteSaved(r); replaced && old.saved {
+		if r.saved = true; replaced && old.saved {
 			c.end(old, Replaced, ledger.Cursor{}, "")
 		}
 		if r.pieces == nil {
 			c.forgetLoss(r.ID)
-			c.tellOutdated(r.Subject)
 		}
 		if r.Urgent && r.pieces == nil {
 			c.share(r)
@@ -261,7 +259,6 @@ func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectle
 	}
 	c.end(r, Accepted, at, warning)
 	c.keepAccepted(r)
-	c.tellOutdated(r.Subject)
 	c.due = now
 }
 

@@ -141,9 +141,6 @@ func (c *custody) cut(r *kept, index int, after ID, asks bool) *piece {
 	room := c.notary.room()
 	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks}
 	h.Greets = !r.Urgent && !c.known && after == 0 && index == 0
-	if h.Outdated = c.isOutdated(r); r.Fate == Accepted { // it is for the keepers, whose copy keeps its turn
-		h.premise = r.shared
-	}
 	return c.notary.seal(h, r.data[index*room:min((index+1)*room, len(r.data))])
 }
 

@@ -52,7 +52,6 @@ type arrival struct {
 	label     packet.Label
 	body      []byte
 	mayRepeat bool
-	outdated  bool // by any piece, since a keeper may bring older ones
 	offered   bool // the ledger has it, and has yet to answer
 	why       string
 
@@ -90,7 +89,6 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		l.pieces, g.pieces = l.pieces+len(a.pieces), g.pieces+len(a.pieces)
 	}
 	a.heardAt, a.mayRepeat = now, a.mayRepeat || p.Asks && a.lacking > 0
-	a.outdated = a.outdated || p.Outdated
 	if current || !g.holds(l, a.premise) {
 		a.premise = p.premise
 	}
@@ -154,8 +152,7 @@ func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 	offer := ledger.Offer{
 		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0),
 		Body: a.body, Label: a.label, Urgent: l.Urgent, Streamed: !l.Urgent, New: !a.mayRepeat || g.Stream.HasRead(a.pieces[0].Since),
-		Outdated: a.outdated,
-		Done:     func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
+		Done: func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
 	}
 	a.offered, a.why = true, ""
 	if g.Stream.Offer(now, offer); l.Urgent && a.offered {

@@ -134,7 +134,11 @@ func (c *custody) prepare(report Report) (*kept, error) {
 	if _, err := placeSubject(c.Identity.Name, report.Subject, len(report.Body)); err != nil {
 		return nil, err
 	}
-	data, err := packet.Label{Subject: report.Subject, Sent: report.Sent}.Prefix(report.Body)
+	label := packet.Label{Subject: report.Subject, Sent: report.Sent}
+	if label.Subject != "" {
+		label.Rank = c.ranks.next(c.Random)
+	}
+	data, err := label.Prefix(report.Body)
 	return c.own(0, c.Stream.MarkedPackets(), report.Urgent, data), err
 }
 

@@ -48,9 +48,7 @@ type heading struct {
 	// Asks says that the report may have been sent before, and that the post is to answer.
 	Asks bool
 	// Greets asks only for an answer, since the post may not know this run of the sender.
-	Greets bool
-	// Outdated says that a branch had accepted it, and that a newer one on its subject may have come back first.
-	Outdated        bool
+	Greets          bool
 	CertificateSize uint8
 }
 

@@ -109,7 +109,7 @@ func (c *custody) queueAgain(now time.Duration, r *kept) {
 		return
 	}
 	r.startAgain()
-	r.Fate, r.Cursor, r.Warning, r.stranded = Queued, ledger.Cursor{}, "", true
+	r.Fate, r.Cursor, r.Warning = Queued, ledger.Cursor{}, ""
 	q := c.queueOf(r.lane)
 	at := sort.Search(len(q.reports), func(i int) bool { return q.reports[i].number > r.number })
 	q.reports, q.bytes, c.due = slices.Insert(q.reports, at, r), q.bytes+r.Bytes, now

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 )
 
@@ -35,6 +36,8 @@ type cover struct {
 	ID           ID
 	Since        uint64
 	Urgent, Ward bool
+	// LastRank is the latest that the node had given. Every file has it, since only the newest are read at a start.
+	LastRank packet.Rank
 }
 
 func writeFile(folder vfs.FS, name, receipt string, c cover, content []byte) error {

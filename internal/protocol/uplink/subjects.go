@@ -54,7 +54,7 @@ type share struct {
 // subjectShares keeps one sender from filling the state.
 type subjectShares map[site.ID]*share
 
-// read makes an update of a whole report. Of its sender's label it believes only the time, and a subject in the sender's own part of the state.
+// read makes an update of a whole report. Of its sender's label it believes only the time, the rank, and a subject in the sender's own part of the state.
 func (s *subjectShares) read(sender *site.Member, pieces []*piece) (packet.Label, []byte) {
 	var data []byte
 	for _, p := range pieces {
@@ -66,7 +66,7 @@ func (s *subjectShares) read(sender *site.Member, pieces []*piece) (packet.Label
 		label.Sent = claimed.Sent
 	}
 	if subject, _ := placeSubject(sender.Name, claimed.Subject, len(body)); subject != "" && s.reserve(sender.ID, subject, len(body)) {
-		label.Subject = subject
+		label.Subject, label.Rank = subject, claimed.Rank.Compact()
 	}
 	return label, body
 }

@@ -63,7 +63,6 @@ const (
 	kindRelease            // serials of pieces that have gone further
 	kindWard               // a piece of the neighbour's own urgent report, to keep
 	kindAnswer
-	kindOutdated // a new first piece for a report that was given to keep
 )
 
 // Uplink is one node's part in carrying reports. It is a control.Party.
@@ -86,9 +85,9 @@ func New(now time.Duration, config Config) *Uplink {
 	u.notary = notary{Config: &u.config}
 	u.relay = relay{Config: &u.config, due: control.Never, releaseAt: control.Never}
 	u.gate = gate{Config: &u.config, due: control.Never}
-	u.custody = custody{Config: &u.config, notary: &u.notary, newest: map[string]uint64{}, due: control.Never}
+	u.custody = custody{Config: &u.config, notary: &u.notary, due: control.Never}
 	u.wards = wards{Config: &u.config, custody: &u.custody}
-	u.custody.share, u.custody.tellOutdated = u.wards.shareWithAll, u.wards.tellOutdated
+	u.custody.share = u.wards.shareWithAll
 	u.custody.load(now)
 	return u
 }
@@ -118,10 +117,6 @@ func (u *Uplink) Heard(now time.Duration, port control.Port, message []byte) {
 	case kindWard:
 		if p := u.notary.open(body); p != nil {
 			u.wards.heard(port, p)
-		}
-	case kindOutdated:
-		if p := u.notary.open(body); p != nil && p.Outdated && p.Index == 0 {
-			u.wards.heardOutdated(p)
 		}
 	case kindAnswer:
 		if a, sound := u.notary.openAnswer(body); sound {

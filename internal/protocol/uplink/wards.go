@@ -48,7 +48,7 @@ func (w *wards) share(port control.Port, only *kept) {
 			return
 		}
 		for i := 0; i < r.count && (only == nil || r == only); i++ {
-			w.keys, r.shared = w.keys+1, w.custody.premiseOf(r, after)
+			w.keys++
 			w.Outbox.Tell(port, wardKeys|w.keys, append([]byte{kindWard}, w.custody.cut(r, i, after, i == r.count-1).raw...), control.Now)
 		}
 		after = r.ID

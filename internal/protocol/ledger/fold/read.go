@@ -83,7 +83,7 @@ func (k *Keeper) isLost(lacking, n uint64) bool {
 	return true
 }
 
-// apply keeps whichever update of the subject has the later place.
+// apply keeps whichever update of the subject is the later.
 func (k *Keeper) apply(e table.Entry) {
 	subject := e.Subject()
 	held, doubted := k.Table.Get(subject), k.doubts.Get(subject)
@@ -92,7 +92,7 @@ func (k *Keeper) apply(e table.Entry) {
 	case e.Removes():
 		k.Table.Delete(subject)
 		k.doubts.Delete(subject)
-	case e.Recovered() && held == "":
+	case e.Recovered() && held == "" && !e.IsReport():
 		k.doubt(e)
 	default:
 		if k.Table.Put(e); doubted != "" {

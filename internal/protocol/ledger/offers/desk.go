@@ -101,7 +101,6 @@ type ticket struct {
 	skips              bool   // the post does not have its publisher's update before
 	repeat             bool   // of an update that another offer brought
 	unlabelled         string // why it has lost its label
-	outdated           bool   // see Offer
 }
 
 func (t *ticket) name() name { return name{t.Publisher, t.Counter} }
@@ -163,7 +162,7 @@ func (d *Desk) busy(reason string) Outcome {
 
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
-	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes, outdated: offer.Outdated}
+	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
 	t.heardAt, offer.Label.Waited = now-offer.Label.Waited, 0
 	var err error
 	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}.WithLabel(offer.Label)
@@ -203,9 +202,7 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 		if t.packed == 0 {
 			t.takenAt, t.firstPacket = now, n // with its first piece, or the time that a large update takes to send would be hidden
 		}
-		record := t.Record
-		record.Recovered = t.Recovered || t.outdated
-		taken, used, seq := add(record, t.packed, t.awaited || t.Urgent)
+		taken, used, seq := add(t.Record, t.packed, t.awaited || t.Urgent)
 		if seq > 0 || taken > 0 {
 			d.took(t, taken, used)
 		}

@@ -37,8 +37,6 @@ type Offer struct {
 	// Resumes says that the publisher has had the update before this one accepted. Without that word, an offer is taken only
 	// after the one before it.
 	Resumes bool
-	// Outdated has it marked as recovered, with no origin, so that it replaces no other update. It takes its turn as usual.
-	Outdated bool
 	// Done is called once on the node's loop, perhaps before Offer returns.
 	Done func(now time.Duration, outcome Outcome)
 }

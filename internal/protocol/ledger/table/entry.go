@@ -30,13 +30,13 @@ const (
 	recovered = 1 << iota
 	urgent
 	removes
+	report
 )
 
 // NewEntry takes a record in the form that a page has it. It reports false for one with no subject.
 func NewEntry(r packet.Record) (Entry, bool) {
 	label, _, _ := r.CutLabel()
-	outdatedReport := label.Sender != "" && r.Recovered && r.Origin.Seq == 0
-	if label.Subject == "" || outdatedReport {
+	if label.Subject == "" {
 		return "", false
 	}
 	var flags byte
@@ -46,6 +46,9 @@ func NewEntry(r packet.Record) (Entry, bool) {
 	}
 	if r.Urgent {
 		flags |= urgent
+	}
+	if label.Sender != "" {
+		flags |= report
 	}
 	if label.Removes {
 		flags |= removes
@@ -80,10 +83,21 @@ func (e Entry) Place() packet.Origin {
 	return packet.Origin{Term: packet.Term{Count: uint32(e.field(termAt) >> 32), Nonce: e.field(nonceAt)}, Seq: e.field(placeAt)}
 }
 
-// After reports that e has a later place than other.
+// After reports that e replaces other: by their sender's order if they are reports whose ranks give it, and otherwise by their places.
 func (e Entry) After(other Entry) bool {
 	a, b := e.Place(), other.Place()
-	return cmp.Or(a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq)) > 0
+	return cmp.Or(e.rank().Compare(other.rank()), a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq)) > 0
+}
+
+// IsReport is true of a crew's entry. Its subject is never removed, and never expires.
+func (e Entry) IsReport() bool { return e[flagsAt]&report != 0 }
+
+func (e Entry) rank() packet.Rank {
+	if !e.IsReport() {
+		return packet.Rank{}
+	}
+	label, _, _ := packet.CutPrefix([]byte(e[bodyAt:min(len(e), bodyAt+packet.MaxLabel)])) // NewEntry has read it
+	return label.Rank
 }
 
 // Number is the update's number in the stream.

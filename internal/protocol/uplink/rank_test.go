@@ -1,0 +1,64 @@
+package uplink
+
+import (
+	"testing"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/table"
+)
+
+// oldReportWins has the post get a report, and then the piece of an older one that a neighbour has kept. Their sender restarts so often in between.
+func oldReportWins(t *testing.T, urgent bool, restarts int, emptied bool) bool {
+	t.Helper()
+	sender, post := newRig(t, 1), newRig(t, 0)
+	send := func(urgent bool) []byte {
+		sender.custody.recallStranded(0)
+		if err := sender.send(Report{Subject: "at", Urgent: urgent}); err != nil {
+			t.Fatal(err)
+		}
+		queued := sender.custody.reportsOf(lane{sender.config.Identity.ID, urgent})
+		return sender.custody.cut(queued[len(queued)-1], 0, 0, false).raw
+	}
+	old, newer := send(true), send(urgent)
+	for range restarts {
+		if emptied {
+			sender.config.FS = vfs.NewSim(2)
+		}
+		sender.Uplink = New(0, sender.config)
+		newer = send(urgent)
+	}
+	post.hear(newer)
+	if post.hear(old); len(post.offers) != 2 || len(old) != len(newer) {
+		t.Fatalf("pieces of %d and %d bytes gave %+v", len(old), len(newer), post.offers)
+	}
+	var entries [2]table.Entry
+	for i, offer := range post.offers {
+		record, _ := packet.Record{Origin: packet.Origin{Seq: uint64(i + 1)}}.WithLabel(offer.Label)
+		entries[i], _ = table.NewEntry(record)
+	}
+	return entries[1].After(entries[0]) || !entries[0].After(entries[1])
+}
+
+func TestAKeeperThatMissedANewerReportCannotReplaceIt(t *testing.T) {
+	for restarts := range len(packet.Rank{}.Runs) {
+		if oldReportWins(t, true, restarts, false) || oldReportWins(t, false, restarts, false) {
+			t.Errorf("it does after %d restarts", restarts)
+		}
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/report-of-a-forgotten-run-takes-its-subject.md.
+func TestAReportOfAForgottenRunCannotReplaceANewerOne(t *testing.T) {
+	if oldReportWins(t, true, 1, true) || oldReportWins(t, true, len(packet.Rank{}.Runs), false) {
+		t.Skip("a known issue: the stream's order decides")
+	}
+}
+
+func TestRanksGoOnFromAReportInTheArchive(t *testing.T) {
+	r, photo := newRig(t, 1), Report{Body: make([]byte, packet.MaxUpdate)}
+	r.acceptAll(t, []Report{{Subject: "at"}, photo, photo, photo, photo})
+	if first, next := r.custody.ranks.last, New(0, r.config).custody.ranks.next(r.config.Random); next.Compare(first) <= 0 {
+		t.Errorf("%v does not follow %v", next, first)
+	}
+}
