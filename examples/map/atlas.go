@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"tidecast/internal/api/cot"
 )
@@ -23,6 +24,8 @@ type atlas struct {
 	room
 	// bySubject has the keys of the features that each subject has given.
 	bySubject map[string]map[string]bool
+	// owedAt has when the node last awaited each term's stranded updates.
+	owedAt map[[2]uint64]time.Time
 	// revision counts changes. Those up to forgottenAt cannot be told one by one, since features have been forgotten.
 	revision, forgottenAt uint64
 	// edition tells these revisions from another run's, or those before a branch.
@@ -66,7 +69,10 @@ type entry struct {
 }
 
 func newAtlas() *atlas {
-	return &atlas{edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), room: newRoom(), bySubject: map[string]map[string]bool{}}
+	return &atlas{
+		edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), room: newRoom(),
+		bySubject: map[string]map[string]bool{}, owedAt: map[[2]uint64]time.Time{},
+	}
 }
 
 // position is the last update of the live stream that the map has.

@@ -5,11 +5,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -104,7 +106,12 @@ func (n node) ask(ctx context.Context, cursor string) (goesOn bool, err error) {
 	return goesOn, err
 }
 
-// nodeEvent is an update, a place (which has only a cursor), word of whether all urgent updates have come, or a refusal.
+const reset, exact = "reset", "exact"
+
+// stateKinds are those of the events between the state's values.
+var stateKinds = []string{reset, "whole", exact}
+
+// nodeEvent is an update, a place (which has only a cursor), word of whether all urgent updates have come or of the state, or a refusal.
 type nodeEvent struct {
 	update
 	refusal
@@ -120,10 +127,10 @@ func eachEvent(events io.ReadCloser, take func(nodeEvent) bool) error {
 	defer func() { _ = events.Close() }()
 	lines := bufio.NewScanner(events)
 	for lines.Buffer(nil, longestEvent); lines.Scan(); {
-		if data, found := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); found {
+		if data, found := bytes.CutPrefix(lines.Bytes(), []byte("data:")); found {
 			var event nodeEvent
 			switch err := json.Unmarshal(data, &event); {
-			case err == nil && event.Kind != "":
+			case err == nil && event.Kind != "" && !slices.Contains(stateKinds, event.Kind):
 				event.status = event.Kind
 				return &event.refusal
 			case err != nil || !take(event): // the line may be cut short
@@ -162,13 +169,25 @@ type postNews struct {
 }
 
 func (n node) status(ctx context.Context) (status nodeStatus, err error) {
+	err = n.decode(ctx, "/v1/status", &status)
+	return status, err
+}
+
+// mayBeOwed is false once the node says that it awaits no stranded updates of a cursor's term.
+func (n node) mayBeOwed(ctx context.Context, cursor string) bool {
+	var holder struct{ Owed bool }
+	err := n.decode(ctx, "/v1/holder?cursor="+url.QueryEscape(cursor), &holder)
+	_, refused := errors.AsType[*refusal](err)
+	return holder.Owed || err != nil && !refused
+}
+
+func (n node) decode(ctx context.Context, path string, into any) error {
 	ctx, cancel := context.WithTimeout(ctx, frozenAfter)
 	defer cancel()
-	body, err := n.get(ctx, "/v1/status")
+	body, err := n.get(ctx, path)
 	if err != nil {
-		return status, err
+		return err
 	}
 	defer func() { _ = body.Close() }()
-	err = json.NewDecoder(io.LimitReader(body, longestAnswer)).Decode(&status)
-	return status, err
+	return json.NewDecoder(io.LimitReader(body, longestAnswer)).Decode(into)
 }

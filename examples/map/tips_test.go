@@ -25,8 +25,8 @@ type forkedNode struct {
 }
 
 type leftTerm struct {
-	shared       uint64
-	void, honest bool
+	shared             uint64
+	void, honest, owed bool
 }
 
 func (n *forkedNode) change(edit func()) {
@@ -60,6 +60,9 @@ func (n *forkedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			made = 2 * longBacklog
 		}
 		fmt.Fprintf(w, `{"delivered":%d,"packets_made":%d}`, len(stream), made)
+		return
+	} else if r.URL.Path == "/v1/holder" {
+		fmt.Fprintf(w, `{"owed":%t}`, left[placeOf(r.FormValue("cursor"))[0]].owed)
 		return
 	} else if term, isLeft := left[cursor[0]]; isLeft && after > term.shared {
 		w.WriteHeader(http.StatusConflict)

@@ -7,7 +7,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
+
+// owedGrace allows for a node that hears that a branch is back before it has delivered that.
+const owedGrace = 15 * time.Second
 
 // sources are where an alert was first accepted, and where the map read it if that was as a recovered update.
 func (a alert) sources() []place { return []place{a.Place, a.Carrier} }
@@ -49,13 +53,22 @@ func (a *atlas) site() string {
 	return site
 }
 
-// withdraw marks the unconfirmed alerts that a cursor's term has given after a number.
+// noteOwed is for a term whose stranded updates are yet to come again.
+func (a *atlas) noteOwed(cursor string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.owedAt[placeOf(cursor).term()] = time.Now()
+}
+
+// withdraw marks the unconfirmed alerts that a cursor's term has given after a number. It spares those that were
+// only recovered there, from a term that is owed, since they may well be true.
 func (a *atlas) withdraw(cursor string, shared uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	isRevoked := func(p place) bool { return p.term() == placeOf(cursor).term() && p[2] > shared }
 	for _, key := range slices.Collect(maps.Keys(a.board.standing)) {
-		if left := a.board.alerts[key]; left.Astray == unconfirmed && slices.ContainsFunc(left.sources(), isRevoked) {
+		left := a.board.alerts[key]
+		if left.Astray == unconfirmed && (isRevoked(left.Place) || isRevoked(left.Carrier) && time.Since(a.owedAt[left.Place.term()]) >= owedGrace) {
 			left.Astray = withdrawn
 			a.board.put(left)
 			a.revision++
@@ -67,7 +80,13 @@ func (a *atlas) withdraw(cursor string, shared uint64) {
 // seekVerdicts asks about each term by itself, since a branch may hold both honest posts' and a thief's.
 // A key may be revoked long after its branch was left.
 func (f follower) seekVerdicts(ctx context.Context) {
-	for _, cursor := range f.atlas.awaitingVerdict() {
+	cursors := f.atlas.awaitingVerdict()
+	for _, cursor := range cursors {
+		if f.node.mayBeOwed(ctx, cursor) {
+			f.atlas.noteOwed(cursor)
+		}
+	}
+	for _, cursor := range cursors {
 		_, err := f.node.ask(ctx, cursor)
 		if r, refused := errors.AsType[*refusal](err); refused && r.Void && !r.Honest {
 			f.atlas.withdraw(cursor, seqOf(r.Resume))

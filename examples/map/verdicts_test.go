@@ -43,3 +43,19 @@ func TestEachOrderOfABranchIsJudgedByItsOwnTerm(t *testing.T) {
 			"Recovered from the thief:withdrawn", "Cross:withdrawn", "Said to be recovered:withdrawn")
 	})
 }
+
+func TestWhatAThiefRecoveredIsNotWithdrawnWhileItsBranchIsOwed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, a := &forkedNode{}, newAtlas()
+		node.accept(1, "")
+		node.accept(2, "Cross", "Evacuate")
+		node.stream[2].Recovered, node.stream[2].Origin = true, cursorAt(7, 1)
+		followFor(t, node, a, time.Second)
+		node.fork(1, map[uint64]leftTerm{1: {shared: 1, owed: true}, 2: {shared: 1, void: true}})
+		followFor(t, node, a, time.Minute)
+		expectPanel(t, a, "Evacuate:unconfirmed", "Cross:withdrawn")
+		node.fork(1, map[uint64]leftTerm{1: {shared: 1}, 2: {shared: 1, void: true}})
+		followFor(t, node, a, time.Minute)
+		expectPanel(t, a, "Cross:withdrawn", "Evacuate:withdrawn")
+	})
+}
