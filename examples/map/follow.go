@@ -44,6 +44,7 @@ func (f follower) follow(ctx context.Context) error {
 		readers.Go(func() error { return f.readLive(reading) })
 		readers.Go(func() error { return f.readOrders(reading) })
 		readers.Go(func() error { return f.readNewOrders(reading) })
+		readers.Go(func() error { backfill.Survey(reading, f); return nil })
 		readers.Go(func() error { return f.readGaps(reading) })
 		readers.Go(func() error { return f.keepAsking(reading) })
 		readers.Go(func() error { return f.keepNodeLive(reading) })

@@ -40,6 +40,7 @@ type fakeNode struct {
 	toCome []string
 	// seeksOrders says that it has yet to fetch the urgent updates up to fetching.
 	seeksOrders bool
+	watches     int
 }
 
 func newFakeNode(t *testing.T) *fakeNode {
@@ -87,6 +88,9 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{%s"delivered":%d,"packets_made":%d,"live_stale_s":%[3]d.3,"post_wait_s":%v,"waiting_for":{"holds_up_live":%t}}`,
 			now.news, len(now.texts), now.behind, now.postWait, now.heldUp)
 		return
+	case r.URL.Path == "/v1/state":
+		n.serveState(w, now.texts)
+		return
 	case r.FormValue("urgent") == "true":
 		n.serveOrders(w, r, after)
 		return
@@ -117,7 +121,11 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func sendUpdate(w http.ResponseWriter, seq uint64, text string) {
 	text, urgent := strings.CutPrefix(text, urgently)
-	data, _ := json.Marshal(update{Seq: seq, Cursor: cursorAt(seq, 1), Text: text, Urgent: urgent, Time: time.Unix(1.9e9, 0)})
+	subject, rest, found := strings.Cut(text, subjectEnd)
+	if !found {
+		subject, rest = "", text
+	}
+	data, _ := json.Marshal(update{Subject: subject, Seq: seq, Cursor: cursorAt(seq, 1), Text: rest, Urgent: urgent, Time: time.Unix(1.9e9, 0)})
 	fmt.Fprintf(w, "data: %s\n\n", data)
 }
 

@@ -81,3 +81,24 @@ func (f follower) Read(ctx context.Context, step backfill.Span) error {
 	}
 	return nil
 }
+
+// Watch reads the node's state. The live reader hears of any refusal.
+func (f follower) Watch(ctx context.Context, take func(backfill.Value)) (exactAt uint64) {
+	events, err := f.node.get(ctx, "/v1/state?watch=true")
+	if err != nil {
+		return 0
+	}
+	resets := 0 // every answer starts with one
+	_ = eachEvent(events, func(e nodeEvent) bool {
+		switch u := e.update; {
+		case e.Kind == reset:
+			resets++
+		case e.Kind == exact:
+			exactAt = seqOf(e.Cursor)
+		case u.Subject != "" && !u.Removed && !u.Urgent:
+			take(backfill.Value{Subject: u.Subject, Seq: u.Seq, Add: func() { f.atlas.takeEarly(u) }})
+		}
+		return resets <= 1 && e.Kind != exact
+	})
+	return exactAt
+}

@@ -29,7 +29,7 @@ func (f follower) readUrgent(ctx context.Context, at orders, reached func(orders
 		if err == nil {
 			err = eachEvent(events, func(e nodeEvent) bool {
 				if e.Urgent {
-					f.atlas.takeOrder(e.update)
+					f.atlas.takeEarly(e.update)
 				} else if e.CaughtUp != nil {
 					caughtUp(*e.CaughtUp)
 				}
@@ -48,14 +48,14 @@ func (f follower) readUrgent(ctx context.Context, at orders, reached func(orders
 	return nil
 }
 
-// takeOrder leaves the counts to the reader of everything, which gets the same update.
-func (a *atlas) takeOrder(u update) {
+// takeEarly leaves the counts to the reader of everything, which gets the same update.
+func (a *atlas) takeEarly(u update) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if u.Seq > a.state.Seq || a.gapWith(u.Seq) >= 0 {
-		bad, leftOut := a.state.Bad, a.state.LeftOut
+		skipped, bad, leftOut := a.state.Skipped, a.state.Bad, a.state.LeftOut
 		a.merge(u)
-		a.state.Bad, a.state.LeftOut = bad, leftOut
+		a.state.Skipped, a.state.Bad, a.state.LeftOut = skipped, bad, leftOut
 	}
 }
 

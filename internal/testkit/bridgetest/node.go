@@ -26,6 +26,8 @@ type ScriptedNode struct {
 	shared uint64
 	// Lacks is how many of the last updates it has yet to get, but for a reader of the urgent ones.
 	Lacks int
+	// Fetching is how many of the first it has yet to get, but for a reader of the state.
+	Fetching uint64
 	// Honest says that the branch is not known to be void.
 	Honest bool
 	// Spared has, by count, the terms of a void branch whose own keys stand.
@@ -61,6 +63,7 @@ func (n *ScriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	stream, shared, busy, honest := n.Stream, n.shared, n.Busy, n.Honest
+	fetching := n.Fetching
 	urgent := r.FormValue("urgent") == "true"
 	if !urgent {
 		stream = stream[:len(stream)-n.Lacks]
@@ -84,6 +87,15 @@ func (n *ScriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.1}`, last.Seq)
 	case busy > 0:
 		refuse(http.StatusTooManyRequests, apiwire.ErrTooManyReaders)
+	case r.URL.Path == "/v1/state": // no two have one subject
+		for _, u := range stream {
+			if u.Subject != "" {
+				data, _ := json.Marshal(apiwire.NewUpdate(u))
+				fmt.Fprintf(w, "data: %s\n\n", data)
+			}
+		}
+		fmt.Fprintf(w, "data:{\"kind\":\"exact\",\"cursor\":%q}\n\n", last)
+	case after.Seq < fetching:
 	case after.Term.After(last.Term):
 		notice, isSpared := n.Spared[after.Term.Count]
 		notice.Resume, notice.Void = Place(last.Term.Count, shared), notice.Void || !isSpared && !honest

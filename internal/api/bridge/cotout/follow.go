@@ -70,6 +70,7 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 			return nil
 		})
 		readers.Go(func() error { return f.keepSearching(reading) })
+		readers.Go(func() error { backfill.Survey(reading, &f.history); return nil })
 		readers.Go(func() error { return f.history.run(reading) })
 		readers.Go(func() error { return f.stayLive(reading, status.Delivered) })
 		err = readers.Wait()

@@ -98,3 +98,22 @@ func (h *history) addFound() {
 	}
 	h.found = nil
 }
+
+// Watch reads the node's state. The other readers tell of any trouble.
+func (h *history) Watch(ctx context.Context, take func(backfill.Value)) (exact uint64) {
+	_ = h.Node.Watch(ctx, "", func(e tidecast.Event) error {
+		switch u := e.Update; {
+		case e.Kind == tidecast.Exact, e.Kind == tidecast.Reset:
+			exact = e.Cursor.Seq
+			return errEnough
+		case u.Subject != "" && !u.Removes && !u.Urgent:
+			take(backfill.Value{Subject: u.Subject, Seq: u.Cursor.Seq, Add: func() {
+				if w := h.wordIn(u); w != nil {
+					h.picture.add(w, false)
+				}
+			}})
+		}
+		return nil
+	})
+	return exact
+}
