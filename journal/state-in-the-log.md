@@ -39,8 +39,8 @@ Expiry goes by each packet's own time. With the highest time so far, one post wh
 
 ## What the first runs showed
 
-- Under 300 full packets a second on a link of 400, the simulated tablet was whole in 4 s and not exact after 70. It kept taking each new page, which moved the place that it had to read up to. It now takes none while
-  it is reading towards that place at half the stream's rate or more: 34 s.
+- Under 300 full packets a second on a link of 400, the simulated tablet was whole in 4 s and not exact after 70. It kept taking each new page, which moved the place that it had to read up to. Taking none while
+  it read towards that place at half the stream's rate or more gave 34 s. [That rule has since been mended](nearest-the-present-first.md).
 - 200,000 subjects took a tablet from 33 MB to 174. The shared reader kept dozens of pages expanded: without that, 149. Go's collector allows as much garbage as live data, though the table has hardly any pointers. With the table
   left out of that allowance, 102. A program that embeds a node keeps its own collector's setting.
 - Flat out on cuts of 40 and 300, with 2,000 subjects of 1 KB, pages took the share from 0.996 to 0.975 and 0.964.

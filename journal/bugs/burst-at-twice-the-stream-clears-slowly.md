@@ -9,4 +9,7 @@
 
 **Cause.** History is promised 85% of the stream, which leaves the live reader 15% to catch up with.
 
-**Why it is open.** [Equal turns were worse](live-reader-is-forgotten-after-three-seconds.md). Nothing shows that the 77% is needed, and the post could slow for the live reader. Neither was tried.
+**Why it is open.** [Equal turns were worse](live-reader-is-forgotten-after-three-seconds.md). Nothing shows that the 77% is needed.
+
+**Slowing the post would not help.** On a link of 300 with 150 offered, history is due 127.5 a second, so new packets get 172.5 at most. A burst of 3,800 then takes 170 s to clear, whether it waits at the post or beside the tablet.
+Only the 77% can be mended. The balance that history may run up or down is a second of the link, which is a tenth of such a stream's 20 s.

@@ -55,7 +55,7 @@ func TestAWipedTabletOnTheOnlyBridgeRelaysWhileItRefills(t *testing.T) {
 	if early, late := far[5]-far[0], run.Cursor(4).Seq-far[5]; min(early, late) < 1250 {
 		t.Errorf("the tablet beyond the bridge got %d and %d updates in 5 s, of 1,500 offered", early, late)
 	}
-	if node, now := run.Node(3); !node.Status(now).CatchingUp {
+	if node, now := run.Node(3); !node.Status(now).CatchingUp && node.Ledger().Status(now).Lacking == 0 {
 		t.Fatal("the bridge has refilled already, so the test shows nothing")
 	}
 	keepsPromises(t, run, 25_000)

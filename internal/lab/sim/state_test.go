@@ -28,10 +28,12 @@ func TestANewTabletGetsTheStateWithoutTheHistory(t *testing.T) {
 		link         int
 		load         string
 		whole, exact time.Duration
+		history      bool
 	}{
-		"in a lull":           {100, "{at: 100s, pps: 12, bytes: 100, subjects: 400}", 20 * time.Second, 20 * time.Second},
-		"under a full stream": {400, "{at: 100s, pps: 300}", 10 * time.Second, 70 * time.Second},
-		"ever further behind": {40, "{at: 100s, pps: 300}", 40 * time.Second, 0},
+		"in a lull":                  {100, "{at: 100s, pps: 12, bytes: 100, subjects: 400}", 20 * time.Second, 20 * time.Second, false},
+		"under a full stream":        {400, "{at: 100s, pps: 300}", 10 * time.Second, 70 * time.Second, false},
+		"beside a reader of history": {400, "{at: 100s, pps: 300}", 10 * time.Second, 70 * time.Second, true},
+		"ever further behind":        {40, "{at: 100s, pps: 300}", 40 * time.Second, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,7 +41,7 @@ func TestANewTabletGetsTheStateWithoutTheHistory(t *testing.T) {
 			run := start(t, fmt.Sprintf(`nodes: 4, links: [%s, [2,3,%d]], radio: {loss: 0.02}, duration: 1h, load: [{pps: 300, subjects: 400}, %s],
 				events: [{at: 1s, do: crash, nodes: [3]}, {at: %v, do: restart, nodes: [3], disk: empty}]`, fastCore, c.link, c.load, joins), Options{StandIn: true, MinRate: 330})
 			run.ReadState(3)
-			run.FreezeReader(3, true) // nothing there wants the history
+			run.FreezeReader(3, !c.history)
 			r := run.hosts[3].stateReader
 			runUntil(t, run, joins.Seconds())
 			for r.wholeAt = 0; run.Now() < joins+max(c.whole, c.exact) && r.recorded.At < joins; {
@@ -63,18 +65,5 @@ func TestARecoveredUpdateRevivesNoSubject(t *testing.T) {
 	}
 	if result := keepsPromises(t, run, 450); result.States < 100 {
 		t.Errorf("only %d states were checked", result.States)
-	}
-}
-
-// This is expected to fail, and skips while it does: see journal/bugs/reader-of-history-holds-up-the-state.md.
-func TestAReaderOfHistoryDoesNotHoldUpTheState(t *testing.T) {
-	t.Parallel()
-	longtest.Only(t)
-	const joins = 120 * time.Second
-	run := start(t, fmt.Sprintf(`nodes: 4, links: [%s, [2,3,400]], radio: {loss: 0.02}, duration: 1h, load: [{pps: 300, subjects: 400}, {at: 100s, pps: 300}],
-		events: [{at: 1s, do: crash, nodes: [3]}, {at: %v, do: restart, nodes: [3], disk: empty}]`, fastCore, joins), Options{StandIn: true, MinRate: 330})
-	run.ReadState(3)
-	if runUntil(t, run, joins.Seconds()+70); run.hosts[3].stateReader.recorded.At < joins {
-		t.Skip("a known issue: the state is not exact after 70 s")
 	}
 }

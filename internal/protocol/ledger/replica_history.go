@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/backlog"
 	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/fetch"
@@ -135,6 +136,10 @@ func (h historyHost) Verified(term TermID, start uint64, block [][]byte) [][]byt
 func (h historyHost) Posting() bool { return h.l.above.role() != follower }
 
 func (h historyHost) Witnessing() bool { return h.l.witness.OnDuty() }
+
+func (h historyHost) SeeksPages() bool { return h.l.history.glances.SeeksPages() }
+
+func (h historyHost) Padding() int { return packet.Capacity - h.l.capacity }
 
 func (h historyHost) Moved() {
 	h.l.history.caughtUp = false // it has left a gap, however short

@@ -140,10 +140,29 @@ func (l *replica) noteEnd(seq uint64) {
 	b, r := l.history.backlog, l.reading
 	if r.Packets >= b.Passed() {
 		b.Live(r.Packets)
+		if n := l.placeFor(seq); n > r.Packets {
+			b.Skip(n)
+		}
 	}
 	if l.Behind() {
 		b.Await(seq, backlog.Gap{From: r.Packets, To: r.Packets, Before: seq, Resume: seq})
 	}
+}
+
+// placeFor is where the live run should be for a reader that has had all there is, or more than that: it has come from another
+// node, or this one has lost its disk. It goes by the latest packets. If that is too far, the reader finds its place as in any gap.
+func (l *replica) placeFor(seq uint64) uint64 {
+	r := l.reading
+	from := max(l.Floor(), r.Packets-min(r.Packets, backlog.ShortGap))
+	if seq <= r.Updates || !l.Behind() || from >= r.Packets {
+		return r.Packets
+	}
+	p, held := l.parsed(from)
+	ahead := float64(seq-r.Updates) * float64(r.Packets-from) / float64(max(r.Updates-p.Before, 1))
+	if !held || ahead <= backlog.ShortGap {
+		return r.Packets
+	}
+	return r.Packets + uint64(min(ahead, float64(l.mark.packets-1-r.Packets)))
 }
 
 // Behind reports that readers are held back from much that is accepted. They should then ask again several times a

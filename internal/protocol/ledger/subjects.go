@@ -105,3 +105,11 @@ func (h foldHost) GoLive() {
 		h.l.history.backlog.Live(h.Marked())
 	}
 }
+
+func (h foldHost) Rates() (intake, stream float64) {
+	b := h.l.history.backlog
+	if intake, stream = b.Rates(); b.Waiting().HoldsUpLive {
+		intake = 0
+	}
+	return intake, stream
+}

@@ -43,6 +43,10 @@ type Node interface {
 	Posting() bool
 	// Witnessing reports that the post wants the node's receipts, which wait until it has refilled.
 	Witnessing() bool
+	// SeeksPages reports that a reader of the state waits for some.
+	SeeksPages() bool
+	// Padding is what the fetcher adds to each packet, where those are stand-ins.
+	Padding() int
 	// Moved says that the live run is somewhere else, so that the scheduler must start afresh.
 	Moved()
 	// Mended says that the live run has grown at its old end, where the scheduler may remember a hole.

@@ -36,10 +36,12 @@ type rig struct {
 	absentFrom, absentTo uint64
 	serial               uint32
 	link                 control.Link
+	seeksPages           bool
+	padding              int
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, link: control.Link{Goodput: 300}}
+	r := &rig{t: t, link: control.Link{Goodput: 300}, padding: packet.Capacity}
 	log, err := store.Open(0, store.Config{FS: vfs.NewSim(1), Disk: promptDisk{}, MaxPacket: 16, SegmentPackets: segment})
 	if err != nil {
 		t.Fatal(err)
@@ -76,6 +78,8 @@ func (r *rig) Absent(_ packet.Term, n uint64) (fetch.Absence, uint64, uint64) {
 	return 0, n, n
 }
 
+func (r *rig) SeeksPages() bool       { return r.seeksPages }
+func (r *rig) Padding() int           { return r.padding }
 func (*rig) Waiting(control.Port) int { return 0 }
 
 func (r *rig) update() {
@@ -368,6 +372,49 @@ func TestALiveReaderGivesWayOnlyWhereTheLinkCannotServeBoth(t *testing.T) {
 					break
 				}
 			}
+		}
+	}
+}
+
+func TestHistoryGivesWayToPages(t *testing.T) {
+	r := jumped(t, 64000)
+	for seeks, want := range map[bool]string{true: "-1@1024", false: "1@1024"} {
+		r.seeksPages = seeks
+		if r.run(10*lookGap, 300, r.readerAt(segment, 64000)); r.priorities()[0] != want {
+			t.Errorf("seeking pages is %v, and it wants %v", seeks, r.priorities())
+		}
+	}
+}
+
+func TestHistoryGivesWayUntilTheStateIsExact(t *testing.T) {
+	r := jumped(t, 64000)
+	history := r.readerAt(segment, 64000)
+	r.run(10*lookGap, 300, history, func() { r.AwaitOnward(60 * segment) })
+	during := r.priorities()[:2]
+	if r.run(3*lookGap, 300, history); !slices.Equal(during, []string{"1@61440", "-1@1024"}) || !slices.Contains(r.priorities(), "1@1024") {
+		t.Errorf("it wants %v, and then %v", during, r.priorities())
+	}
+}
+
+func TestAReaderOfTheStateNeverHoldsUpALiveOne(t *testing.T) {
+	r := jumped(t, 64000)
+	if r.run(2*liveGrace, 300, func() { r.AwaitOnward(segment) }, r.liveReader); r.Pressing() {
+		t.Error("it presses")
+	}
+}
+
+func TestOnlyALongBacklogOfShortPacketsIsLeftToTheFetcher(t *testing.T) {
+	for _, c := range []struct {
+		bytes  int
+		marked uint64
+		jumps  bool
+	}{{200, 64000, true}, {700, 64000, false}, {200, segment + 2500, false}} {
+		r := newRig(t)
+		r.put(0, segment)
+		r.run(10*lookGap, 0)
+		r.padding, r.marked = c.bytes, c.marked
+		if r.run(4*lookGap, 0, r.readerAt(segment, segment)); (r.Frontier() > segment) != c.jumps {
+			t.Errorf("%+v: the live run is at %d", c, r.Frontier())
 		}
 	}
 }

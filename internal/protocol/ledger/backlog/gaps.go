@@ -122,6 +122,7 @@ func (b *Backlog) Wants(yield func(fetch.Want) bool) {
 	if b.pressing && b.idleShare(frontier) > 0 {
 		want(fetch.Pressing, b.appendGaps(nil, frontier, marked, b.log.Run)...)
 	}
+	want(fetch.Pressing, b.squeezedIn(gaps)...)
 	for _, gap := range slices.Backward(gaps) {
 		rest := fetch.Want{Stretch: gap, Backward: true, Priority: fetch.Background}
 		if b.node.Posting() || b.node.Witnessing() && gap.To > b.log.Trimmed() {
@@ -137,12 +138,41 @@ func (b *Backlog) priority(w *wait) fetch.Priority {
 	switch {
 	case w == b.hindmost && w.packet < b.passed && b.isLittle(w.lacking, time.Second):
 		return fetch.Urgent
+	case b.givesWay(w):
+		return fetch.Background
 	case !w.seen && b.last.at > w.seenAt+waitSpan: // it has stopped asking, so the live stream must not wait for it
 	// A neighbour that holds the gap looks like no dependant, but may still get the stream only from here.
-	case b.pressing && !slices.ContainsFunc(b.neighbours, func(other neighbour) bool { return b.outbox.Link(other.port).Starved }):
+	case b.pressing && !b.starvesNeighbour():
 		return fetch.Pressing
 	}
 	return fetch.Usual
+}
+
+func (b *Backlog) starvesNeighbour() bool {
+	return slices.ContainsFunc(b.neighbours, func(other neighbour) bool { return b.outbox.Link(other.port).Starved })
+}
+
+// squeezedIn is a block that was skipped, and goes before the stream while the live run is within half a second of the mark.
+// The scheduler leaves no frames on a link that is slower than the stream, though other links would make up for them.
+func (b *Backlog) squeezedIn(gaps stretch.Set) stretch.Set {
+	_, stream := b.Rates()
+	if !b.crowdedOut || b.Frontier()+uint64(stream/2) < b.node.Marked() || b.starvesNeighbour() {
+		return nil
+	}
+	for _, gap := range slices.Backward(gaps) {
+		if gap.To <= b.skipped {
+			gap.From = max(gap.From, packet.BlockStart(gap.To-1))
+			return stretch.Set{gap}
+		}
+	}
+	return nil
+}
+
+// givesWay reports that a reader of the state, which is nearer the present, would wait behind this one's queue.
+func (b *Backlog) givesWay(w *wait) bool {
+	state := b.findWait(onward)
+	readsOn := state != nil && state != w && b.last.at < state.missedAt+waitSpan && b.pastAbsent(state.packet, fetch.Unfound) == state.packet
+	return !b.overriding && (readsOn || b.node.SeeksPages())
 }
 
 // Take keeps as much of a fetched block as the newest signature vouches for: in the log if it is meant to be

@@ -35,6 +35,8 @@ type press struct {
 	live int
 	// leftBehind does the same once the run has jumped, and left that reader in a gap.
 	leftBehind int
+	// crowdedOut says that the fetcher got almost nothing between the last two looks.
+	crowdedOut bool
 	// overriding says that the node stays pressing even for such a reader.
 	pressing, overriding bool
 }
@@ -55,13 +57,15 @@ func (b *Backlog) look(now time.Duration) {
 	span, made, behind := (now - last.at).Seconds(), b.last.mark-min(last.mark, b.last.mark), b.last.mark-min(b.Frontier(), b.last.mark)
 	gained, fetched := b.last.gained-last.gained, b.last.fetched-last.fetched
 	b.intake += (float64(gained)/span - b.intake) / 3
+	b.crowdedOut = fetched < gained/4
 	b.made = [2]float64{b.made[1], float64(made) / span}
 	if w != nil && w.packet < b.passed && !b.node.Posting() {
 		longest := b.intake * longBacklog.Seconds()
 		w.mostLacking = max(w.mostLacking, float64(w.lacking+behind))
 		starved := fetched < max(made, gained-fetched) // the scheduler may have a backlog of its own
-		// What the log has shed is no backlog of the node's own, so a reader of that never holds up a live one.
-		overdue := w.mostLacking > longest && w.packet >= b.log.Trimmed() && now >= w.since+liveGrace
+		// What the log has shed is no backlog of the node's own, so a reader of that never holds up a live one. Nor does
+		// the reader of the state, which is promised no rate.
+		overdue := w.mostLacking > longest && w.packet >= b.log.Trimmed() && w.seq != onward && now >= w.since+liveGrace
 		b.spare = min(max(b.spare+float64(fetched)-promise.Rate*float64(made), -b.intake), b.intake)
 		// Where there is room for both, the two take turns. Equal ones would keep the live reader behind.
 		roomForBoth := b.intake*span >= (1+promise.Rate)*float64(made)

@@ -23,6 +23,8 @@ const (
 	waitSpan = time.Second
 	// readerLife is how long blocks are still fetched and kept for a reader that has stopped asking.
 	readerLife = 10 * time.Second
+	// onward stands for an update's number in the wait of the reader of the state.
+	onward = math.MaxUint64 / 2
 )
 
 // Gap is packets that a reader has met and the node cannot read.
@@ -84,7 +86,11 @@ func (b *Backlog) Await(seq uint64, gap Gap) (lost bool) {
 	w := b.findWait(seq)
 	if w == nil && len(b.waits) < maxWaits {
 		w = &wait{seq: seq, missedAt: -waitSpan}
-		b.waits = append(b.waits, w)
+		at := len(b.waits)
+		if seq == onward {
+			at = 0
+		}
+		b.waits = slices.Insert(b.waits, at, w)
 	}
 	if w != nil {
 		standing := w.guesses > 0 && gap.From <= w.packet && w.packet < gap.To && b.pastAbsent(w.packet, fetch.Unfound) == w.packet
@@ -108,8 +114,7 @@ func (b *Backlog) AwaitPackets(from, to uint64) (lost bool) {
 
 // AwaitOnward is AwaitPackets for the one reader that goes through the packets in order, and has come to packet n.
 func (b *Backlog) AwaitOnward(n uint64) (lost bool) {
-	const name = math.MaxUint64 / 2
-	return b.Await(name, Gap{From: n, To: n + 1, Before: name, Resume: name})
+	return b.Await(onward, Gap{From: n, To: n + 1, Before: onward, Resume: onward})
 }
 
 // guess is a packet of the gap to look at next. The block that comes for it narrows the gap from one side.

@@ -15,6 +15,8 @@ const (
 	missedAfter, stuckAfter = 300 * time.Millisecond, 3 * time.Second
 	// mostIdle is the idleShare beyond which a long backlog is left to the fetcher.
 	mostIdle = 1.0 / 3
+	// So is one that would take longer than shortWait, if a block of it has at most shortBlock bytes.
+	shortWait, shortBlock = 10 * time.Second, packet.BlockSize * packet.Capacity / 3
 )
 
 type run struct {
@@ -29,6 +31,8 @@ type run struct {
 	stuckAt time.Duration
 	// missing says that the fetcher is bringing its blocks, until it is back among those that all neighbours have.
 	missing bool
+	// skipped is where the run last went for a cursor that was ahead of it.
+	skipped uint64
 }
 
 // Passed is the packet before which the scheduler is to fetch nothing.
@@ -62,6 +66,12 @@ func (b *Backlog) Live(n uint64) {
 	b.live = liveLooks
 }
 
+// Skip is Live for a reader that has had the stream up to about packet n elsewhere. The node is still to get that part soon.
+func (b *Backlog) Skip(n uint64) {
+	b.Live(n)
+	b.skipped = b.passed
+}
+
 func (b *Backlog) placeRun(now time.Duration) {
 	marked, frontier := b.node.Marked(), b.Frontier()
 	if held, ok := b.log.NextHeld(frontier); packet.BlockStart(marked) <= frontier || (!ok || held >= b.found) && b.idleShare(frontier) == 0 {
@@ -77,7 +87,7 @@ func (b *Backlog) placeRun(now time.Duration) {
 		b.stuckAt, b.missing = control.Never, false
 	}
 	if now >= b.last.at+lookGap {
-		if b.look(now); b.idleShare(frontier+ShortGap) > mostIdle {
+		if b.look(now); b.idleShare(frontier+ShortGap) > mostIdle || b.lacksShortPackets() {
 			b.Pass(b.liveStart())
 		}
 	}
@@ -92,6 +102,19 @@ func (b *Backlog) placeRun(now time.Duration) {
 		b.told = floor
 		b.tellFloor(control.Idle)
 	}
+}
+
+// lacksShortPackets reports a long backlog that the fetcher would bring sooner, to judge by its start. That puts
+// several short packets in a frame, and the scheduler only one. But it may get no frames unless a reader waits.
+func (b *Backlog) lacksShortPackets() bool {
+	frontier, marked, bytes := b.Frontier(), b.node.Marked(), 0
+	if b.hindmost == nil || frontier+ShortGap >= marked || b.isLittle(marked-frontier, shortWait) || b.Floor()+packet.BlockSize > frontier {
+		return false
+	}
+	for n := frontier - packet.BlockSize; n < frontier && bytes <= shortBlock; n++ {
+		bytes += len(b.log.Read(n, nil)) + b.node.Padding()
+	}
+	return bytes <= shortBlock
 }
 
 // liveStart is where to join the live stream: at the mark, or just before it if a neighbour has got no further than

@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -11,9 +12,8 @@ type cover []span
 // span runs from just past after to the next one's.
 type span struct {
 	after string
-	// through counts the packets that its entries took account of when they were last replaced, and paged says that a page did that.
-	through uint64
-	paged   bool
+	// through counts the packets that its entries took account of when they were last replaced. page is where the page starts that did so, or 0.
+	through, page uint64
 }
 
 func (c cover) search(subject string) (at int, found bool) {
@@ -60,4 +60,6 @@ func (c cover) latest() (most uint64) {
 	return most
 }
 
-func (c cover) isPaged() bool { return !slices.ContainsFunc(c, func(s span) bool { return !s.paged }) }
+func (c cover) oldestPage() uint64 {
+	return slices.MinFunc(c, func(a, b span) int { return cmp.Compare(a.page, b.page) }).page
+}

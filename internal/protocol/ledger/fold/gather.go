@@ -10,8 +10,8 @@ import (
 const (
 	// farBehind is the packets beyond which pages may be quicker than reading on.
 	farBehind = 2 * packet.PageGap
-	// A search looks at mostBlocks at a time, and has mostSought packets fetched. That leaves room for readers of orders.
-	mostBlocks, mostSought = 12, 48
+	// A search looks at mostBlocks at a time, and has fetched what the links bring in half a second, or leastSought packets.
+	mostBlocks, leastSought = 12, 48
 	// A page's length shows only at its end, so no more of it is sought than pageGrowth times what has come.
 	pageGrowth = 8
 )
@@ -22,8 +22,9 @@ type search struct {
 	floor, next, top, at uint64
 	open                 []candidate
 	// begun and ended are of the first search. missed says that this one has passed over packets which were out of reach.
-	begun, ended, missed bool
-	sought               int // in this turn
+	// cut says that it met a page which went on past the mark.
+	begun, ended, missed, cut bool
+	sought                    int // in this turn
 }
 
 // candidate is a block whose packets before end are a page's.
@@ -39,12 +40,21 @@ func (k *Keeper) wantsPages(marked uint64) bool {
 		return true
 	case len(s.open) > 0 || s.next > max(s.floor, k.At):
 		return false
+	case k.used > 0 && k.At < s.top && s.top <= max(k.At, k.cover.latest())+farBehind && k.isRacing() && !k.history.Has(marked-min(marked, packet.PageSlot)):
+		return false // its links are going to making it exact, which each newer page would put off
+	case k.At+packet.BlockSize < s.top && marked > s.top && (s.cut || packet.BlockStart(marked-1) >= s.top):
+		return true // the post may have written a sweep, and then have nothing more to say
 	case marked <= k.At+farBehind && k.used > 0:
 		return false
-	case k.At < k.cover.latest() && k.At-s.at >= (marked-s.top)/2 && !k.history.Has(marked-min(marked, packet.PageSlot)):
-		return false // its links are going to making it exact, which each newer page would put off
 	}
 	return marked >= s.top+packet.PageSlot || s.missed && k.At >= s.at+packet.PageSlot
+}
+
+// isRacing reports that the links bring about what the post makes. On much faster ones newer pages hardly put off being
+// exact, and on much slower ones they are the only way to fresh values.
+func (k *Keeper) isRacing() bool {
+	intake, stream := k.history.Rates()
+	return stream/2 <= intake && intake < 4*stream
 }
 
 func (k *Keeper) beginSearch(marked uint64) {
@@ -86,7 +96,7 @@ func (k *Keeper) gather() {
 func (k *Keeper) examine(i int) (done bool) {
 	s := &k.search
 	start := s.open[i].start
-	if start <= k.At {
+	if start <= k.At || start < s.floor {
 		return true
 	}
 	limit := min(start+packet.BlockSize, k.history.Marked())
@@ -96,7 +106,7 @@ func (k *Keeper) examine(i int) (done bool) {
 			return false
 		}
 		if held && !p.Page && n%packet.PageGap == 0 {
-			k.take(packet.Page{Through: n, Last: true}, false)
+			k.take(packet.Page{Through: n, Last: true}, 0)
 		}
 		if !p.Page {
 			break
@@ -106,8 +116,9 @@ func (k *Keeper) examine(i int) (done bool) {
 		}
 	}
 	if s.open[i].end > start {
+		s.cut = s.cut || s.open[i].end >= s.top
 		if page, found := k.readPage(start); found && (!page.Partial || !k.history.Leads()) {
-			k.take(page, true)
+			k.take(page, start)
 		}
 	}
 	return true
@@ -116,7 +127,8 @@ func (k *Keeper) examine(i int) (done bool) {
 // seek has some packets fetched, and reports whether the first is absent.
 func (k *Keeper) seek(from, to uint64) (absent bool) {
 	s := &k.search
-	for n := from; n < to && s.sought < mostSought; n++ {
+	intake, _ := k.history.Rates()
+	for n := from; n < to && s.sought < max(leastSought, int(intake/2)); n++ {
 		if n > from && k.history.Has(n) {
 			continue
 		}
@@ -134,8 +146,8 @@ func (k *Keeper) readPage(start uint64) (packet.Page, bool) {
 	return page, found
 }
 
-// take replaces those parts of a page's range for which it is newer than the table.
-func (k *Keeper) take(page packet.Page, paged bool) {
+// take replaces those parts of a page's range for which it is newer than the table. start is 0 for one that was not written, since it is empty.
+func (k *Keeper) take(page packet.Page, start uint64) {
 	entries, last := make([]table.Entry, 0, len(page.Entries)), page.After
 	for _, r := range page.Entries {
 		e, ok := table.NewEntry(r)
@@ -160,12 +172,13 @@ func (k *Keeper) take(page packet.Page, paged bool) {
 		if s.through < page.Through {
 			k.Table.Replace(s.after, last, entries[:count])
 			k.doubts.Replace(s.after, last, nil)
-			if s.through, s.paged = page.Through, paged; page.Partial {
+			if s.through, s.page = page.Through, start; page.Partial {
 				k.Partial, k.partialAt = true, max(k.partialAt, page.Through)
 			}
 		}
 		entries = entries[count:]
 	}
 	k.At = max(k.At, k.cover.earliest())
-	k.search.at = k.At
+	// In a burst, dozens of older pages may lie between a page and the place that it names.
+	k.search.at, k.search.floor = k.At, max(k.search.floor, slotOf(k.cover.oldestPage()))
 }

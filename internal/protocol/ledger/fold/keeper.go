@@ -37,6 +37,8 @@ type History interface {
 	Await(n uint64) (lost bool)
 	// GoLive says that what is new is wanted before any long backlog.
 	GoLive()
+	// Rates is the packets a second that Await can bring, and that the post is making.
+	Rates() (intake, stream float64)
 }
 
 // Keeper belongs to the node's loop.
@@ -97,7 +99,7 @@ func (k *Keeper) Advance(isOver func() bool) (paused bool) {
 		k.readOn()
 		k.settleDoubts()
 	}
-	k.whole = k.whole || k.cover.isPaged()
+	k.whole = k.whole || k.cover.oldestPage() > 0
 	return k.work <= 0
 }
 

@@ -28,6 +28,8 @@ const (
 	askLife, heldLife = 3 * time.Second, 30 * time.Second
 	// mostSought is few, since they go before the live stream. mostHeld is enough for several of the largest updates.
 	mostSought, mostHeld = 64, 4 * packet.MaxUpdate / packet.Capacity
+	// Pages have room of their own, so that they never keep out an order.
+	mostPageSought = 3 * packet.BlockSize
 )
 
 // Node is what Glances needs of its node.
@@ -86,13 +88,31 @@ func (g *Glances) Seek(n uint64) { g.seek(n, fetch.Early) }
 // SeekPage is Seek for a packet of a page. Those are too many to come out of the ration for orders.
 func (g *Glances) SeekPage(n uint64) { g.seek(n, fetch.Pressing) }
 
+// SeeksPages reports that some are on their way.
+func (g *Glances) SeeksPages() bool {
+	return slices.ContainsFunc(g.sought, func(s *sought) bool { return s.due && s.priority == fetch.Pressing && !g.isAbsent(s.n) })
+}
+
 func (g *Glances) seek(n uint64, priority fetch.Priority) {
 	if at := slices.IndexFunc(g.sought, func(s *sought) bool { return s.n == n }); at >= 0 {
 		g.sought[at].asked, g.sought[at].priority = true, max(g.sought[at].priority, priority)
-	} else if len(g.sought) < mostSought {
+	} else if g.hasRoom(priority) {
 		g.sought = append(g.sought, &sought{n: n, priority: priority, asked: true})
 	}
 	g.asked = true
+}
+
+func (g *Glances) hasRoom(priority fetch.Priority) bool {
+	room := mostSought
+	if priority != fetch.Early {
+		room = mostPageSought
+	}
+	for _, s := range g.sought {
+		if s.priority == priority {
+			room--
+		}
+	}
+	return room > 0 && len(g.sought) < mostSought+mostPageSought
 }
 
 // Deadline is when Update is next due, or control.Never.
@@ -128,7 +148,7 @@ func (g *Glances) date(now time.Duration, s *sought) {
 		s.dated, s.since = true, now
 	}
 	g.dueAt = min(g.dueAt, s.askedAt+askLife)
-	switch from := s.since + g.leftToScheduler(s.n); {
+	switch from := s.since + g.leftToScheduler(s); {
 	case s.due:
 	case now < from:
 		g.dueAt = min(g.dueAt, from)
@@ -142,9 +162,11 @@ func (g *Glances) date(now time.Duration, s *sought) {
 	}
 }
 
-// leftToScheduler is how long packet n is not sought, since it is about to come anyway.
-func (g *Glances) leftToScheduler(n uint64) time.Duration {
+// leftToScheduler is how long a packet is not sought, since it is about to come anyway.
+func (g *Glances) leftToScheduler(s *sought) time.Duration {
+	n := s.n
 	switch intake, stream := g.backlog.Rates(); {
+	case s.priority != fetch.Early: // the newest page would wait behind all the others
 	case 2*intake >= stream && g.backlog.Nears(n, 2*promise.Delay): // the measured intake lags when the post speeds up
 		return longPatience
 	case g.backlog.Nears(n, patience):
@@ -334,7 +356,7 @@ func (g *Glances) Lost(from, to uint64) bool { return g.backlog.AwaitPackets(fro
 // Check reports an invariant that does not hold.
 func (g *Glances) Check() error {
 	switch marked := g.node.Marked(); {
-	case len(g.sought) > mostSought || len(g.held) > mostHeld:
+	case len(g.sought) > mostSought+mostPageSought || len(g.held) > mostHeld:
 		return errors.New("glances take bounded memory")
 	case slices.ContainsFunc(g.sought, func(s *sought) bool { return s.n >= marked }):
 		return errors.New("nothing beyond the mark is sought for a reader")

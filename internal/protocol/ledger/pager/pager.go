@@ -66,6 +66,7 @@ type page struct {
 	// whole is the subject of its last whole entry, and open that of the next.
 	whole, open     string
 	packets, weight int
+	behind          uint64 // the packets before it that it takes no account of
 }
 
 // New returns the pager of a term that has just opened.
@@ -98,7 +99,7 @@ func (p *Pager) Review(now time.Duration) (due time.Duration) {
 	if p.isEmpty() {
 		return control.Never
 	}
-	due = min(now+reviewGap, p.sweep.review(now, k.Table.Weight, k.Exact()))
+	due = min(now+reviewGap, p.sweep.review(now, k.Table.Weight, p.head, k.Exact()))
 	if expiry, any := k.Table.NextDue(); any {
 		at := max(now+min(expiry.Sub(p.WallClock()), reviewGap), p.madeAt+reviewGap)
 		if p.tickDue = at <= now && k.At == p.head; at > now {
@@ -148,7 +149,7 @@ func (p *Pager) givesWay(now time.Duration) bool {
 
 // startPage gives the page an empty range while the table is not exact. To write none would say that there are no subjects.
 func (p *Pager) startPage(now time.Duration, packer *packet.Packer, n uint64) {
-	k, page := p.Keeper, &page{began: now, whole: p.after, open: p.after}
+	k, page := p.Keeper, &page{began: now, whole: p.after, open: p.after, behind: n - p.Keeper.At}
 	if p.page, p.sweep.lastPage = page, n; !k.Exact() {
 		page.PageWriter = packer.StartPage(packet.Page{}, nil)
 		return
@@ -173,7 +174,7 @@ func (p *Pager) endPage(now time.Duration) {
 		p.after = page.open
 	}
 	if page.Stop(); page.Entries > 0 || p.after != from {
-		p.sweep.wrote(from, p.after, page.packets, page.weight)
+		p.sweep.wrote(from, p.after, page.packets, page.weight, page.behind)
 	}
 	p.sweep.rest(now + now - page.began)
 }

@@ -10,6 +10,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/fold"
 	"tidecast/internal/protocol/ledger/table"
 	"tidecast/internal/testkit/longtest"
 )
@@ -83,6 +84,68 @@ func TestALullAfterABurstGetsOneSweep(t *testing.T) {
 		t.Errorf("an idle post made %d more packets", len(s.log)-made)
 	}
 }
+
+func TestLittleFollowsTheLastPageOfASmallState(t *testing.T) {
+	for _, c := range []struct {
+		subjects int
+		idle     time.Duration
+	}{{3, 0}, {40, 10 * time.Second}} {
+		s := newSite(t)
+		s.feed(packet.PageGap, c.subjects, 900)
+		for range 12 {
+			s.feed(230, c.subjects, 900)
+			s.idle(c.idle)
+			tablet := s.newNode()
+			if tablet.expectFold(); len(tablet.got) > 2*packet.PageSlot {
+				t.Errorf("%+v: it fetched %d packets", c, len(tablet.got))
+			}
+		}
+		if pages := s.pagePackets(0); c.idle == 0 && pages > len(s.log)/16 || len(s.log) > 2*(packet.PageGap+12*230) {
+			t.Errorf("%+v: %d of %d packets are pages", c, pages, len(s.log))
+		}
+	}
+}
+
+func TestATabletThatIsReadingOnTakesTheSweepOfALull(t *testing.T) {
+	s := newSite(t)
+	s.feed(2*packet.PageGap-80, 40, 900)
+	tablet := &slowNode{node: s.newNode()}
+	keeper := fold.New(tablet)
+	for range 100 {
+		keeper.Advance(nil)
+		s.idle(100 * time.Millisecond)
+	}
+	if keeper.At < 2*packet.PageGap-packet.BlockSize {
+		t.Errorf("it is at packet %d of %d", keeper.At, len(s.log))
+	}
+}
+
+func TestPagesThatLagBehindABurstAreNotAllFetchedAndAreMadeGoodInTheLull(t *testing.T) {
+	s := newSite(t)
+	s.feed(packet.PageGap+100, 20, 900)
+	for s.unmarkedFrom = len(s.log); len(s.log) < 6*packet.PageGap+50; {
+		s.feed(1, 20, 900)
+	}
+	s.unmarkedFrom = 0
+	tablet := slowNode{s.newNode()}
+	keeper := fold.New(tablet)
+	for range 20 {
+		keeper.Advance(nil)
+	}
+	if tablet.got[2*packet.PageGap+10] {
+		t.Error("it fetched a page that could be no newer than the last")
+	}
+	s.idle(10 * time.Second)
+	late := s.newNode()
+	if late.expectFold(); len(late.got) > packet.PageSlot {
+		t.Errorf("after the lull a tablet fetched %d packets", len(late.got))
+	}
+}
+
+// slowNode gets only pages.
+type slowNode struct{ *node }
+
+func (slowNode) Await(uint64) bool { return false }
 
 func TestPagesGiveWayToUpdatesThatWait(t *testing.T) {
 	s := newSite(t)

@@ -16,6 +16,8 @@ import (
 
 // site is a post with no mesh, whose every packet is marked at once.
 type site struct {
+	unmarkedFrom int // or 0
+
 	*testing.T
 	terms   lineage.Tree
 	log     [][]byte
@@ -169,12 +171,14 @@ func (s *site) newNode() *node {
 }
 
 func (n *node) Term() *lineage.Term    { return n.terms.Newest() }
-func (n *node) Marked() uint64         { return uint64(len(n.log)) }
+func (n *node) Marked() uint64         { return uint64(cmp.Or(n.unmarkedFrom, len(n.log))) }
 func (n *node) Leads() bool            { return n.post == n }
 func (n *node) Bodies() *packet.Reader { return &n.bodies }
 func (n *node) GoLive()                {}
 func (n *node) Await(at uint64) bool   { return n.Seek(at) }
 func (n *node) Has(at uint64) bool     { return (n.Leads() || n.got[at]) && !n.lost[at] }
+
+func (n *node) Rates() (intake, stream float64) { return 0, 0 }
 
 func (n *node) Seek(at uint64) bool {
 	n.got[at] = true

@@ -16,8 +16,10 @@ import (
 const (
 	// shortCost is the least of a frame that fetching a packet takes.
 	shortCost = 0.25
-	// A sweep is worth its packets once the debt is debtFactor times as many frames, and at least leastDebt.
-	debtFactor, leastDebt = 1.25, 512
+	// A sweep is worth its packets, and the empty ones before them, once the debt is debtFactor times as many frames, and at least leastDebt.
+	debtFactor, leastDebt = 1.25, 128
+	// A table of one page needs no lull once the updates since the last cost busyFactor times that, which keeps pages within their usual share.
+	busyFactor = packet.PageGap / packet.BlockSize
 	// In a lull the stream takes under lullRate frames a second to fetch, and under lullShare of the pace.
 	lullRate, lullShare = 20, 0.5
 	lullTime            = 2 * time.Second
@@ -36,12 +38,15 @@ func (p position) isBefore(other position) bool {
 type sweep struct {
 	next position
 	// cost is the frames that all of this term's updates take to fetch. written has it as of each page of the latest sweep.
-	cost    float64
-	written []writtenPage
+	cost       float64
+	written    []writtenPage
+	costAtPage float64
+	usual      float64 // the cost of one of the latest packets
 	// packets and weight are fading sums over pages, which say how well the table shrinks.
 	packets, weight float64
-	lastPage        uint64 // where it started
-	paging          bool   // the last packet is a page's
+	size            float64 // about how many packets a sweep takes
+	lastPage        uint64  // where it started
+	paging          bool    // the last packet is a page's
 
 	// made counts the packets of updates since measuredAt.
 	pace, costBefore, made float64
@@ -63,13 +68,16 @@ type writtenPage struct {
 func (s *sweep) count(used, pace float64) {
 	if s.pace = pace; used > 0 && !s.paging {
 		s.cost, s.made = s.cost+max(used, shortCost), s.made+1
+		s.usual += (max(used, shortCost) - s.usual) / packet.BlockSize
 	}
 }
 
-func (s *sweep) wrote(from, to string, packets, weight int) {
+// wrote takes a page whose table was so many packets behind, which in a burst may be thousands.
+func (s *sweep) wrote(from, to string, packets, weight int, behind uint64) {
 	const fade = 0.75
 	s.packets, s.weight = s.packets*fade+float64(packets), s.weight*fade+float64(weight)
-	s.written = append(s.written, writtenPage{position{s.next.lap, from}, s.cost})
+	s.costAtPage = s.cost
+	s.written = append(s.written, writtenPage{position{s.next.lap, from}, s.cost - s.usual*float64(behind)})
 	if s.next.after = to; to == "" {
 		s.next.lap++
 	}
@@ -84,20 +92,29 @@ func (s *sweep) isOn() bool { return s.lull && s.next.isBefore(s.goal) }
 
 // wants reports whether the block at packet n is to start with a page.
 func (s *sweep) wants(n uint64) bool {
-	return s.isOn() && (n%packet.PageSlot == 0 || n == s.lastPage+packet.BlockSize)
+	if n%packet.PageSlot != 0 {
+		return s.isOn() && n == s.lastPage+packet.BlockSize
+	}
+	return s.isOn() || s.size <= mostPackets && s.cost-s.costAtPage > max(leastDebt, busyFactor*s.size) && s.debt() > 0
 }
 
-// review starts a sweep if that is worth it for a table of that weight, and returns when it is next due.
-func (s *sweep) review(now time.Duration, weight int, exact bool) (due time.Duration) {
+// debt is 0 until the first page.
+func (s *sweep) debt() float64 {
+	if len(s.written) == 0 {
+		return 0
+	}
+	return s.cost - s.written[0].cost
+}
+
+// review starts a sweep if that is worth it for a table of that weight and a log of head packets, and returns when it is next due.
+func (s *sweep) review(now time.Duration, weight int, head uint64, exact bool) (due time.Duration) {
 	if span := now - s.measuredAt; span >= lullTime {
 		s.lull = s.cost-s.costBefore < lullRate*span.Seconds() && s.made < lullShare*s.pace*span.Seconds()
 		s.costBefore, s.made, s.measuredAt = s.cost, 0, now
 	}
-	if len(s.written) > 0 && s.weight > 0 && s.lull && !s.isOn() {
-		size := float64(weight) * s.packets / s.weight
-		if size > mostPackets && s.cost-s.written[0].cost > max(leastDebt, debtFactor*size) {
-			s.goal = position{s.next.lap + 1, s.next.after}
-		}
+	s.size = float64(weight) * s.packets / max(s.weight, 1)
+	if empty := float64(-head % packet.PageSlot); s.lull && !s.isOn() && s.debt() > max(leastDebt, debtFactor*(empty+s.size)) {
+		s.goal = position{s.next.lap + 1, s.next.after}
 	}
 	if s.hurrying = s.isOn() && exact && now >= s.restUntil; s.isOn() && now < s.restUntil {
 		return s.restUntil
