@@ -26,6 +26,9 @@ but each acknowledgement would then cost a frame on every link.
 ## Measured
 
 [The figures](../docs/performance.md#receipts) compare each run with one whose post never calls.
+With 6,000 tablets, the median order took 0.60 s to reach 99% of them in both, and the post accepted 9,182 updates against 9,136.
+Six of the seven orders were within 0.07 s of their twins. The last took 0.94 s against 0.61 s. That was not traced, and one pair of runs cannot tell it from chance.
+A crowd on one channel was not measured.
 
 On eight real nodes on loopback, all were listed 0.16 s after an order. One then acknowledged it behind a split, and was killed together with the post.
 The spare had taken over and had the right lists 3.2 s later. It had that acknowledgement 1.2 s after the split healed.
