@@ -3,43 +3,35 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 36
+## Open: 28
 
 | Kind | Bug |
 | --- | --- |
-| loss | [A tablet sends again only the last 2 MiB of the reports that a thief's post accepted](a-thief-withholds-older-reports.md) |
-| loss | [A fenced post with no panel in reach keeps its branch to itself](fenced-side-with-no-panel-keeps-its-branch.md) |
-| loss | [Revoking a post with an earlier release's roster forgets late tablets that were never heard](unheard-tablet-of-a-roster-with-no-census.md) |
-| loss | [After the post's disk is emptied, small tablets have none of the first updates](wiped-post-finds-its-first-updates-shed.md) |
+| loss | [A takeover is not exact with neither notes nor a witness](takeover-with-no-notes-and-no-witness.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
-| wrong | [`cot-out` takes back an honest event that a thief had recovered, while its holders are away](honest-event-that-a-thief-recovered-is-taken-back.md) |
-| wrong | [A takeover repeats readings of which the broker can keep no note](read-only-broker-repeats-at-a-takeover.md) |
-| wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
-| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
-| wrong | [Three trials with reports, failing disks and a promotion break a promise](reports-beside-a-promotion.md) |
-| wrong | [A tablet's reports change order after a branch](reports-change-order-after-a-branch.md) |
-| wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
-| wrong | [A switch of topics can repeat readings if it is cut short, or they are equal](switch-that-is-cut-short-repeats.md) |
+| wrong | [A late report from a run that its sender has forgotten takes its subject](report-of-a-forgotten-run-takes-its-subject.md) |
+| wrong | [An event that both sides heard can still come twice if it waited in a bridge](second-copy-is-sometimes-given-whole.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Three tablets still had a backlog a minute after a promotion](backlog-outlasts-a-minute.md) |
 | promise | [A fast site keeps links that carry 84% of what others would](better-links-are-not-found-after-promotions.md) |
+| promise | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
 | promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
-| promise | [A node that dies as it bids stops the site for half a minute](dead-bidder-stops-the-site.md) |
+| promise | [A far node that dies as it bids stops the site for 18 s](dead-bidder-stops-the-site.md) |
+| promise | [Many orders a second can make a tablet miss `admission` or `delay`](dense-orders-make-a-tablet-late.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
+| promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
 | promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
-| promise | [A reader of the whole history delays a new tablet's exact state](reader-of-history-holds-up-the-state.md) |
 | promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
-| promise | [A small state is slow to become exact on a slow link](small-state-is-slow-to-be-exact.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
@@ -57,10 +49,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 620
+## Fixed: 640
 
 | Kind | Bug |
 | --- | --- |
+| loss | [A tablet sent again only the last 2 MiB of the reports that a thief's post accepted](a-thief-withholds-older-reports.md) |
 | loss | [An alert from a unit named "S&R 1" was left out](ampersand-in-name-drops-alert.md) |
 | loss | [Any revocation ended the debt of an earlier release's branch](any-revocation-ends-an-old-branchs-debt.md) |
 | loss | [The end of a backlog could be taken for copies of newer subscriptions, and dropped](backlog-is-dropped-after-a-change-of-topics.md) |
@@ -71,15 +64,18 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A last copy could be shed on claims that nobody had proved](claims-alone-let-the-last-copy-go.md) |
 | loss | [A box removed its records with its disks](cluster-deletes-its-own-records.md) |
 | loss | [`cot-in` dropped events past 128 MiB with gigabytes free](cot-in-drops-events-with-room-on-its-disk.md) |
+| loss | [A report's file that was cut short lost both of its copies](cut-file-loses-both-copies-of-a-report.md) |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | loss | [One damaged packet kept back the rest of its stranded block](damaged-packet-keeps-back-its-stranded-block.md) |
 | loss | [A bridge went on writing to spools that had been deleted](deleted-folder-loses-what-waits.md) |
+| loss | [A report whose file was deleted was lost in silence](deleted-report-is-lost-in-silence.md) |
 | loss | [A later `republish` could find the dismissed updates deleted](dismissed-updates-can-be-deleted-before-a-republish.md) |
 | loss | [A killed post's disk lacked the mark of what it had just accepted](export-of-a-dead-post-drops-accepted-updates.md) |
 | loss | [An export wrote over another site's stick](export-overwrites-another-sites-record.md) |
 | loss | [An export into memory said that the stick could be removed](export-to-memory-says-remove-the-stick.md) |
 | loss | [An export under a void mark was empty](export-under-a-void-mark-leaves-out-the-whole-stream.md) |
 | loss | [After a failing disk, new equal readings were taken for repeats](failed-spool-takes-readings-for-repeats.md) |
+| loss | [A fenced post with no panel in reach keeps its branch to itself](fenced-side-with-no-panel-keeps-its-branch.md) |
 | loss | [A restart made a post forget whom its promotion had gone without](final-export-after-a-promotion-lacks-accepted-updates.md) |
 | loss | [The final export passed while a branch was still coming back](final-export-during-a-rescue-passes-every-check.md) |
 | loss | [Reads that fail now and then erase part of a branch](flaky-reads-erase-part-of-a-branch.md) |
@@ -168,11 +164,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Tablets shed a segment that the post had lost without knowing](tablets-shed-what-the-post-has-lost.md) |
 | loss | [Tablets that shed together left a segment at the post alone](tablets-that-shed-together-leave-one-copy.md) |
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
+| loss | [Revoking a post with an earlier release's roster forgot late tablets that were never heard](unheard-tablet-of-a-roster-with-no-census.md) |
 | loss | [A unit that only the second `cot-in` heard never appeared while it kept reporting](unit-heard-by-second-bridge-never-appears.md) |
 | loss | [A warning of what a later term had stranded ended with a restart](unsure-warning-ends-with-a-night-off.md) |
 | loss | [An upgrade made a post forget whom its promotion had gone without](upgrade-forgets-unanswered-tablets.md) |
 | loss | [A post that got its own key while it ran told nobody its count of members](upgraded-site-tells-no-count-of-members.md) |
 | loss | [Honest updates were withheld with the thief's term that had recovered them](void-term-swallows-honest-updates.md) |
+| loss | [After the post's disk was emptied, small tablets had none of the first updates](wiped-post-finds-its-first-updates-shed.md) |
 | loss | [A tablet shed the last copy of a packet that it had once failed to read](written-off-last-copy-is-shed.md) |
 | security | [One member could make others shed a last copy, or report a false hole](K4.md) |
 | security | [Any program on a spare could republish a thief's updates](any-program-on-a-spare-lets-in-a-thief.md) |
@@ -226,6 +224,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A revoked tablet's page did not say so](P7.md) |
 | wrong | [Repeats from before a restart were counted as offered](P8.md) |
 | wrong | [A new term made healthy tablets behind or silent](P9.md) |
+| wrong | [A neighbour that missed a newer report brings the old one unmarked](absent-keeper-brings-an-old-report-unmarked.md) |
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
 | wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |
@@ -290,6 +289,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An older event replaced a newer one after a change of post](held-cancellation-clears-new-alert.md) |
 | wrong | [A holder warned for good of updates that were back in the stream](holder-counts-what-is-back.md) |
 | wrong | [A reader that was rightly told of a hole failed the run](hole-fails-cluster-but-not-sim.md) |
+| wrong | [`cot-out` takes back an honest event that a thief had recovered, while its holders are away](honest-event-that-a-thief-recovered-is-taken-back.md) |
 | wrong | [`cot-out` takes back an honest event that a spare had recovered on top of a thief's term](honest-recovered-event-is-taken-back.md) |
 | wrong | [An honest spare's order and alarm were withdrawn with a thief's](honest-spares-alarm-is-withdrawn.md) |
 | wrong | [A disk that stopped answering was never reported](hung-disk-is-never-reported.md) |
@@ -321,10 +321,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
 | wrong | [`cot-out` cancelled a true emergency whose recovered copy it had yet to read](long-branch-cancels-a-true-alarm.md) |
 | wrong | [A post that loses its index on a failing disk publishes a retry twice](lost-index-skips-unread-packets.md) |
+| wrong | [The map and ATAK judge expiry by the tablet's clock](map-expires-by-the-tablets-clock.md) |
 | wrong | [A late update brought back a feature whose removal the map had forgotten](map-forgets-a-removal.md) |
 | wrong | [The map and ATAK keep what a subject no longer says](map-ignores-remove-and-expires.md) |
 | wrong | [With under 1,000 packets to fetch, the map replayed the past and did not say so](map-replays-a-short-backlog.md) |
 | wrong | [Under `--min-rate` the map jumped over orders, and said "Live"](map-says-live-past-an-order.md) |
+| wrong | [The map withdraws a true order that a thief had recovered](map-withdraws-what-a-thief-recovered.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
@@ -340,6 +342,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An old power cut made a tablet call shared numbers a branch](old-power-cut-calls-shared-numbers-a-branch.md) |
 | wrong | [A post with an old roster took its answers for everybody's](old-roster-leaves-out-late-tablets.md) |
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
+| wrong | [An old urgent report took its subject back from a newer one](old-urgent-report-retakes-its-subject.md) |
 | wrong | [A change of topics repeated the saved readings at a broker that names its clients](one-session-broker-repeats-at-a-change-of-topics.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
@@ -366,15 +369,20 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`read` failed for good over a thief's withheld updates](read-asks-to-import-a-thiefs-updates.md) |
 | wrong | [A read error made an export drop a stick's mark](read-error-makes-export-drop-a-sticks-mark.md) |
 | wrong | [`read` and `export` exited 0 on a record that lacked its end](read-is-silent-about-a-missing-end.md) |
+| wrong | [A takeover repeats readings of which the broker can keep no note](read-only-broker-repeats-at-a-takeover.md) |
 | wrong | [A tablet that could not write counted as a witness](read-only-tablet-counts-as-a-witness.md) |
 | wrong | [`read` followed a void term of the shared key](read-stops-at-a-void-term-on-an-upgraded-site.md) |
+| wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
 | wrong | [A reading that comes in the middle of a switch of topics is published twice](reading-in-a-switch-comes-twice.md) |
+| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
+| wrong | [Three trials with reports, failing disks and a promotion broke a promise](reports-beside-a-promotion.md) |
+| wrong | [A tablet's reports changed order after a branch](reports-change-order-after-a-branch.md) |
 | wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
 | wrong | [The map called a republished order withdrawn](republished-order-is-withdrawn-again.md) |
 | wrong | [A rerun put old readings after new ones, as new updates](rerun-puts-old-readings-after-new-ones.md) |
@@ -419,6 +427,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
+| wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | wrong | [A reading that both sides of a split had published came again when it healed](split-repeats-what-both-sides-had.md) |
 | wrong | [In a split, the two posts' bridges both published a backlog](split-with-a-backlog-repeats-readings.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
@@ -431,6 +440,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`subscribe` crossed a branch that it had printed and not saved](subscribe-crosses-a-branch-unknowingly.md) |
 | wrong | [`subscribe` cut another program's lines from its output](subscribe-cuts-what-others-wrote.md) |
 | wrong | [`subscribe` repeated lines on a FAT card after a reboot](subscribe-repeats-on-a-stick.md) |
+| wrong | [A switch of topics can repeat readings if it is cut short, or they are equal](switch-that-is-cut-short-repeats.md) |
 | wrong | [Nodes beside a replaced post said that they were current](tablet-beside-a-replaced-post-says-current.md) |
 | wrong | [A tablet that had been off called unused numbers a branch](tablet-that-was-off-calls-unused-numbers-a-branch.md) |
 | wrong | [A takeover behind a slow link to the broker repeated the backlog](takeover-on-a-slow-link-repeats-the-backlog.md) |
@@ -631,6 +641,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A window that a backlog had opened let a later burst past the turn-taking](quiet-gauge-waits-behind-busy-one.md) |
 | promise | [A tablet stayed over its quota after a split](quota-is-exceeded-after-a-split.md) |
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
+| promise | [A reader of the whole history delays a new tablet's exact state](reader-of-history-holds-up-the-state.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
 | promise | [A batch that was refused part way could get a reset for its answer](refused-batch-resets-its-connection.md) |
 | promise | [After the package was removed and installed again, its services stayed stopped](reinstall-leaves-services-stopped.md) |
@@ -653,6 +664,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Slow, lossy links behind a shaper were taken for a shared channel](slow-lossy-links-halve-the-site.md) |
 | promise | [On a slow machine, a late map read older history before it had finished the newest](slow-map-reads-older-history-first.md) |
 | promise | [A backlog behind a slow uplink was never confirmed](slow-uplink-never-confirms-a-backlog.md) |
+| promise | [A small state is slow to become exact on a slow link](small-state-is-slow-to-be-exact.md) |
 | promise | [`rp_filter` kept nodes of different subnets apart, and the status said nothing](source-filter-hides-another-subnet.md) |
 | promise | [A spare with a token could have no map](spare-listed-for-alerts-has-no-map.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
