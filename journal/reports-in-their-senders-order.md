@@ -14,4 +14,4 @@ Now the newer report carries the proof, as a signed rank, and the state's fold a
 | A count in each run, with the names of earlier runs | Chosen. Unless two 32-bit names collide, it is right or silent. |
 
 Only the last was built. A report with a subject takes 38 more bytes on its way up, and 10 to 38 in the stream before compression. The effect on speed was not measured.
-Where ranks are silent, [places decide](bugs/report-of-a-forgotten-run-takes-its-subject.md). Readers of the plain stream lost the mark, and must read the state for a crew's latest value.
+Where ranks are silent, [places decide](bugs/report-of-a-forgotten-run-takes-its-subject.md) until the sender restates the newer report. The list of runs stays, since it also serves a sender that has died. Readers of the plain stream lost the mark, and must read the state for a crew's latest value.

@@ -1,11 +1,21 @@
 # A late report from a run that its sender has forgotten takes its subject
-- State: open
+- State: fixed
 - Kind: wrong
-- Case: its test
+- Case: none
 - Found by: review
-- Test: `TestAReportOfAForgottenRunCannotReplaceANewerOne` in `internal/protocol/uplink`, which skips while this shows
+- Test: `TestAReportOfAForgottenRunCannotKeepItsSubject` in `internal/lab/sim`
 
 A report's [rank](../reports-in-their-senders-order.md) names its sender's last eight runs that sent a report with a subject. Two reports that name neither each other's run go by their places in the stream.
 That is wrong if the older comes later, as from a neighbour that was away. It needs an emptied or restored disk between the two, or eight such runs.
 
-If the sender lost its disk and has since died, nothing may be left that says which came first. While it lives it could say, by sending its latest report again with the other run's name. That is not built.
+The sender now watches its own subjects, and [restates](../../docs/design/reports.md#order) the newer report in a marked copy. The older one holds the subject until that arrives.
+
+**What no system can decide without a clock.** The disk was lost between the two, and the newer one's run has ended too.
+Take a copy of a disk. Run A starts from it out of the post's reach, leaves a report with a neighbour, and stops. Run B starts from the same copy, and leaves one with another neighbour.
+Now swap A and B in time, and in both cases go on from B's disk. Every disk and message is the same, and the right answer is the opposite. So only a run that still lives can say that it is the later.
+
+**What that does not cover.**
+
+- If both runs had heard the post, what they had heard might order them. We do not use that: a run can hear an old stream from a neighbour that is behind.
+- With eight reporting runs between the two on one disk, the repair needs the sender to come back. Only a rank that named every run would do without it.
+- A run that has seen another's report knows that to be earlier, but does not write this down for the runs after it.

@@ -42,6 +42,7 @@ const (
 	tagTrailer
 	tagWaited
 	tagRank
+	tagOver
 )
 
 // longestExpiry is the most milliseconds in a time.Duration.
@@ -65,6 +66,7 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	add(l.Waited > 0, tagWaited, binary.AppendUvarint(nil, uint64(l.Waited/time.Millisecond)))
 	if l.Rank != (Rank{}) {
 		add(true, tagRank, l.Rank.encode())
+		add(l.Rank.Over != 0, tagOver, binary.BigEndian.AppendUint32(nil, l.Rank.Over))
 	}
 	if len(all) == 0 {
 		return r, nil
@@ -135,7 +137,9 @@ func (l *Label) read(tag uint64, value *fields) {
 	case tagSent:
 		l.Sent = timeOf(value.fixed(timeSize))
 	case tagRank:
-		l.Rank = value.rank()
+		value.rank(&l.Rank)
+	case tagOver:
+		l.Rank.Over = uint32(value.fixed(4))
 	case tagPart:
 		copy(l.File[:], value.bytes(sha256.Size))
 		l.Offset = value.number()

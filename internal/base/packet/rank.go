@@ -15,6 +15,8 @@ type Rank struct {
 	Number uint32
 	// Runs has that run's random name, and then those of the runs before it, the latest first. Zeros may end it.
 	Runs [8]uint32
+	// Over, unless zero, makes the report a copy. It names a run that the sender has since found to be earlier.
+	Over uint32
 }
 
 // Compare is positive if r was sent after other, negative if before, and 0 if neither says.
@@ -23,12 +25,17 @@ func (r Rank) Compare(other Rank) int {
 	case own == 0 || others == 0:
 	case own == others:
 		return cmp.Compare(r.Number, other.Number)
-	case slices.Contains(r.Runs[:], others):
+	case r.Names(other):
 		return 1
-	case slices.Contains(other.Runs[:], own):
+	case other.Names(r):
 		return -1
 	}
 	return 0
+}
+
+// Names reports that r knows of the other's run.
+func (r Rank) Names(other Rank) bool {
+	return r.Over == other.Runs[0] || slices.Contains(r.Runs[:], other.Runs[0])
 }
 
 // Compact names each run once.
@@ -45,10 +52,9 @@ func (r Rank) encode() []byte {
 	return raw
 }
 
-func (f *fields) rank() Rank {
-	r := Rank{Number: uint32(f.fixed(4))}
+func (f *fields) rank(r *Rank) {
+	r.Number = uint32(f.fixed(4))
 	for i := 0; i < len(r.Runs) && len(f.rest) > 0; i++ {
 		r.Runs[i] = uint32(f.fixed(4))
 	}
-	return r
 }

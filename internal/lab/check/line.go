@@ -37,7 +37,7 @@ func (j *judge) lineOf(v view) *line {
 				return l
 			}
 			l.updates, l.bytes = append(l.updates, c.update), append(l.bytes, l.bytes[seq-1]+c.update.size())
-			if c.update == nil {
+			if c.update == nil || c.restates() {
 				continue
 			}
 			if earlier := l.seqOf[c.update.index]; earlier != 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
 )
@@ -104,6 +105,14 @@ func (j *judge) reports() (found breaches) {
 			found.add("%v queued its report %d at %v and stayed connected, and the stream lacks it", node, r.sent.ID, r.queued)
 		}
 	}
+	for _, content := range j.run.Contents {
+		if c, _ := j.stream.delivery(content.Term, content.Seq); c.restates() {
+			r := j.stream.reports[c.update.ID-firstReportID]
+			if !slices.ContainsFunc(j.stream.reports, func(older *report) bool { return older.sent.Subject == r.sent.Subject && j.ranksMayBeSilent(older, r) }) {
+				found.add("%v's report %d came again as number %d, and no older one could have replaced it", oneNode(r.sent.Node), r.sent.ID, content.Seq)
+			}
+		}
+	}
 	for _, l := range j.lines {
 		j.checkReportOrder(l, &found)
 	}
@@ -173,7 +182,7 @@ func (j *judge) checkReportOrder(l *line, found *breaches) {
 		}
 	}
 	for i, u := range l.updates {
-		if u == nil || u.ID < firstReportID {
+		if u == nil || u.ID < firstReportID || slices.ContainsFunc(j.stream.claims[uint64(i+1)], func(c claim) bool { return c.update == u && c.restates() }) {
 			continue
 		}
 		r, seq := j.stream.reports[u.ID-firstReportID], uint64(i+1)
@@ -191,6 +200,17 @@ func (j *judge) checkReportOrder(l *line, found *breaches) {
 			note(newestUnmarked, r)
 		}
 	}
+}
+
+// restates is true of a report's marked copy, with which its sender takes a subject back from an older one.
+func (c claim) restates() bool {
+	return c.recovered && c.origin.seq == 0 && c.update != nil && c.update.ID >= firstReportID
+}
+
+// ranksMayBeSilent is true if a disk was lost between two reports, or more runs ended than a rank names.
+func (j *judge) ranksMayBeSilent(older, newer *report) bool {
+	stops := slices.DeleteFunc(slices.Clone(j.mesh.disks[older.sent.Node].stops), func(at time.Duration) bool { return at < older.Offered || at > newer.Offered })
+	return j.forgotBy(older, newer.Offered) || len(stops) >= len(packet.Rank{}.Runs)
 }
 
 func (s *stream) isRecovered(u *update, seq uint64) bool {

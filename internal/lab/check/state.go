@@ -22,8 +22,8 @@ type fold struct {
 	view    view
 	through uint64
 	latest  map[string]folded
-	// crews has the reports that each subject may have. That is one, unless a disk was lost between two that came out of order.
-	crews map[string]map[*report]folded
+	// crews has the reports that each subject may have. That is one, unless the log cannot show the order of two.
+	crews map[string]map[folded]*report
 }
 
 type folded struct {
@@ -49,10 +49,13 @@ func (j *judge) readStates() {
 			continue
 		}
 		if folds[at] == nil {
-			folds[at] = &fold{view: j.views[at], latest: map[string]folded{}, crews: map[string]map[*report]folded{}}
+			folds[at] = &fold{view: j.views[at], latest: map[string]folded{}, crews: map[string]map[folded]*report{}}
 		}
 		if !folds[at].extend(j, labels, got.Seq) {
 			continue // no reader got across a hole that pages did
+		}
+		if got.Seq == j.readers[got.Node].length {
+			folds[at].settle(j)
 		}
 		j.result.States++
 		if values, sums := folds[at].sums(stamps, got.Time); values != got.Values || !sums[got.Sum] {
@@ -92,24 +95,38 @@ func (f *fold) extend(j *judge, labels map[uint64]record.Label, seq uint64) bool
 }
 
 func (f *fold) addReport(j *judge, r *report, next folded) {
-	may := map[*report]folded{}
-	for held, value := range f.crews[next.Subject] {
+	may := map[folded]*report{}
+	for value, held := range f.crews[next.Subject] {
 		older, newer := held, r
 		if r.sent.ID < held.sent.ID {
 			older, newer = r, held
 		}
-		either := j.forgotBy(older, newer.Offered) && (newer == r) != (next.place.compare(value.place) >= 0)
+		either := j.ranksMayBeSilent(older, newer) && (newer == r) != (next.place.compare(value.place) >= 0)
 		if newer == held || either {
-			may[held] = value
+			may[value] = held
 		}
 		if newer == r || either {
-			may[r] = next
+			may[next] = r
 		}
 	}
 	if len(may) == 0 {
-		may[r] = next
+		may[next] = r
 	}
 	f.crews[next.Subject] = may
+}
+
+// settle is for the log's end. By then a sender that has read it all has put right each subject whose order it knows.
+func (f *fold) settle(j *judge) {
+	for _, may := range f.crews {
+		for _, newer := range maps.Clone(may) {
+			if j.isOwed(newer) && j.readers[newer.sent.Node].length == f.through {
+				maps.DeleteFunc(may, func(_ folded, older *report) bool {
+					unknowable := (j.forgotBy(older, newer.Offered) || newer.destroyed) && j.stoppedIn(newer, newer.Offered, never)
+					return older.sent.ID < newer.sent.ID && !unknowable
+				})
+			}
+		}
+	}
 }
 
 func (f *fold) sums(stamps map[place]uint64, now uint64) (values int, sums map[uint64]bool) {
@@ -122,7 +139,7 @@ func (f *fold) sums(stamps map[place]uint64, now uint64) (values int, sums map[u
 	sums = map[uint64]bool{sum: true}
 	for subject, may := range f.crews {
 		with := map[uint64]bool{}
-		for _, u := range may {
+		for u := range may {
 			for sum := range sums {
 				with[sum+record.ValueHash(subject, u.seq, u.hash)] = true
 			}

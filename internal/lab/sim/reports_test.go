@@ -144,3 +144,19 @@ func TestASubjectKeepsItsSendersLatestReport(t *testing.T) {
 		})
 	}
 }
+
+// Node 4 keeps node 3's first report, and is away until the last is in the stream.
+func TestAReportOfAForgottenRunCannotKeepItsSubject(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"empty", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			run := start(t, `nodes: 5, links: [`+fastCore+`, [2,3,200], [3,4,200]], duration: 30s, load: [{at: 0s, pps: 2, subjects: 3}],
+				reports: [{at: 3s, urgent: true, subject: at, nodes: [3]}, {at: 9s, subject: at, nodes: [3]}],
+				events: [{at: 1s, do: snapshot, nodes: [3]}, {at: 2s, do: partition, nodes: [3, 4]}, {at: 5s, do: crash, nodes: [4]},
+					{at: 6s, do: restart, nodes: [3], disk: `+disk+`}, {at: 7s, do: heal}, {at: 14s, do: restart, nodes: [4]}]`, Options{StandIn: true})
+			if got := keepsPromises(t, run, 2); got.States == 0 || got.Reports.Published != 2 {
+				t.Errorf("%d states were checked, with %+v", got.States, got.Reports)
+			}
+		})
+	}
+}

@@ -44,12 +44,20 @@ func (l *Ledger) Ends(n uint64) iter.Seq2[Cursor, packet.Piece] {
 
 // SubjectOf is the subject of an accepted update, if the node can read that.
 func (l *Ledger) SubjectOf(seq uint64) (subject string, known bool) {
+	u, known := l.UpdateAt(seq)
+	return u.Label.Subject, known
+}
+
+// UpdateAt is an accepted update, if the node can read it.
+func (l *Ledger) UpdateAt(seq uint64) (u Update, known bool) {
 	if seq > 0 && seq <= l.reading.Updates {
 		l.reading.Read(seq-1, 1, func(p packet.Packet, number uint64, record packet.Record) {
-			subject, known = l.update(p, number, record).Label.Subject, number == seq
+			if known = number == seq; known {
+				u = l.update(p, number, record)
+			}
 		})
 	}
-	return subject, known
+	return u, known
 }
 
 // HasLeft reports that a place is on a branch which the node's history has left.

@@ -35,6 +35,7 @@ type custody struct {
 	archive  archive
 	subjects ownSubjects
 	ranks    ranks
+	restater restater
 	lookout
 }
 
@@ -78,6 +79,9 @@ func (r *kept) replaceable() bool { return r.Subject != "" && !r.Urgent && !r.le
 func (c *custody) own(id ID, since uint64, urgent bool, data []byte) *kept {
 	label, body, _ := packet.CutPrefix(data)                              // this node wrote it,
 	subject, _ := placeSubject(c.Identity.Name, label.Subject, len(body)) // and checked it first
+	if label.Rank.Over != 0 {
+		subject = "" // a copy must not replace a newer report here
+	}
 	return &kept{
 		Entry: Entry{ID: id, Fate: Queued, Subject: subject, Urgent: urgent, Bytes: len(body), Sent: label.Sent},
 		lane:  lane{c.Identity.ID, urgent}, since: since, data: data, count: (len(data)-1)/c.notary.room() + 1,
@@ -151,13 +155,16 @@ func (c *custody) load(now time.Duration) {
 			c.add(r)
 		}
 	}
+	if len(c.ranks.runs) > 0 {
+		c.watchSubjectsFrom(max(c.storedPackets(), lookBack) - lookBack)
+	}
 }
 
 // readAll lists the newest first. Accepted reports that recall has no room for, or that cannot be read just now, are left for the archive.
 func (c *custody) readAll() (found []*kept, older []filed, _ error) {
 	names, err := c.FS.List()
 	room := recallPieces
-	c.damaged = nil
+	c.damaged, c.files = nil, max(c.files, c.ranks.readRuns(names))
 	for _, file := range slices.Backward(names) {
 		var number uint64
 		if _, err := fmt.Sscanf(file, fileName, &number); err != nil {
@@ -224,7 +231,11 @@ func (c *custody) save(r, old *kept, done func(error)) {
 	}
 	r.nameReceipt()
 	replaced, cover, content := false, r.cover(), append(joinPieces(r.pieces), r.data...)
+	run := c.ranks.runFile(c.files)
 	c.Disk.Run(func() error {
+		if err := writeReceipt(c.FS, run); err != nil {
+			return err
+		}
 		err := writeFile(c.FS, r.file, r.receipt, cover, content)
 		replaced = err == nil && old != nil && removeReceipt(c.FS, old.receipt) == nil && removeFile(c.FS, old.file) == nil
 		return err
@@ -237,6 +248,7 @@ func (c *custody) save(r, old *kept, done func(error)) {
 			done(fmt.Errorf("%w: %w", ErrUnsaved, err))
 			return
 		}
+		c.ranks.filed = c.ranks.filed || run != ""
 		if r.saved = true; replaced && old.saved {
 			c.end(old, Replaced, ledger.Cursor{}, "")
 		}

@@ -44,6 +44,7 @@ func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
 		return
 	}
 	c.dropRevoked()
+	c.saveRestated(now)
 	for _, q := range c.queues {
 		if hasWay {
 			c.sendLane(now, q, to)

@@ -11,10 +11,14 @@ import (
 // lookPackets is how many packets are looked through in one step.
 const lookPackets = 64
 
+// senderHint is how many bytes of a sender's key begin its reports' publishers, so that it can find its own without unpacking everybody's.
+const senderHint = 2
+
 // publisherOf is the publisher whose only update a report is, so none depends on another's place in the log.
 // It follows from the sender's key, by another hash than a named publisher's, so nobody else can use it.
 func publisherOf(key ed25519.PublicKey, n name) ledger.PublisherID {
 	sum := sha512.Sum512(encode(n, key))
+	copy(sum[:senderHint], key)
 	return ledger.PublisherID(sum[:])
 }
 

@@ -137,6 +137,7 @@ func (c *custody) prepare(report Report) (*kept, error) {
 	label := packet.Label{Subject: report.Subject, Sent: report.Sent}
 	if label.Subject != "" {
 		label.Rank = c.ranks.next(c.Random)
+		c.watchSubjectsFrom(c.Stream.MarkedPackets())
 	}
 	data, err := label.Prefix(report.Body)
 	return c.own(0, c.Stream.MarkedPackets(), report.Urgent, data), err

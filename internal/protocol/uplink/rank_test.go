@@ -4,12 +4,11 @@ import (
 	"testing"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/table"
 )
 
 // oldReportWins has the post get a report, and then the piece of an older one that a neighbour has kept. Their sender restarts so often in between.
-func oldReportWins(t *testing.T, urgent bool, restarts int, emptied bool) bool {
+func oldReportWins(t *testing.T, urgent bool, restarts int) bool {
 	t.Helper()
 	sender, post := newRig(t, 1), newRig(t, 0)
 	send := func(urgent bool) []byte {
@@ -22,9 +21,6 @@ func oldReportWins(t *testing.T, urgent bool, restarts int, emptied bool) bool {
 	}
 	old, newer := send(true), send(urgent)
 	for range restarts {
-		if emptied {
-			sender.config.FS = vfs.NewSim(2)
-		}
 		sender.Uplink = New(0, sender.config)
 		newer = send(urgent)
 	}
@@ -42,16 +38,9 @@ func oldReportWins(t *testing.T, urgent bool, restarts int, emptied bool) bool {
 
 func TestAKeeperThatMissedANewerReportCannotReplaceIt(t *testing.T) {
 	for restarts := range len(packet.Rank{}.Runs) {
-		if oldReportWins(t, true, restarts, false) || oldReportWins(t, false, restarts, false) {
+		if oldReportWins(t, true, restarts) || oldReportWins(t, false, restarts) {
 			t.Errorf("it does after %d restarts", restarts)
 		}
-	}
-}
-
-// This is expected to fail, and skips while it does: see journal/bugs/report-of-a-forgotten-run-takes-its-subject.md.
-func TestAReportOfAForgottenRunCannotReplaceANewerOne(t *testing.T) {
-	if oldReportWins(t, true, 1, true) || oldReportWins(t, true, len(packet.Rank{}.Runs), false) {
-		t.Skip("a known issue: the stream's order decides")
 	}
 }
 

@@ -30,9 +30,11 @@ const (
 // escaper keeps the tablet "a" from writing under the name of the tablet "a/b".
 var escaper = strings.NewReplacer("%", "%25", "/", "%2F")
 
+func subjectsOf(sender string) string { return "crews/" + escaper.Replace(sender) + "/" }
+
 // placeSubject returns the subject that readers see, or why a report of that size cannot have it.
 func placeSubject(sender, subject string, size int) (string, error) {
-	full := "crews/" + escaper.Replace(sender) + "/" + subject
+	full := subjectsOf(sender) + subject
 	switch {
 	case subject == "":
 		return "", nil
@@ -60,8 +62,8 @@ func (s *subjectShares) read(sender *site.Member, pieces []*piece) (packet.Label
 	for _, p := range pieces {
 		data = append(data, p.data...)
 	}
-	claimed, body, _ := packet.CutPrefix(data) // no honest sender signs a malformed one, so that report is left empty
-	label := packet.Label{Sender: sender.Name}
+	claimed, body, _ := packet.CutPrefix(data)                                             // no honest sender signs a malformed one, so that report is left empty
+	label := packet.Label{Sender: sender.Name, Rank: packet.Rank{Over: claimed.Rank.Over}} // a copy is marked even if it loses its subject
 	if year := claimed.Sent.UTC().Year(); year > 0 && year <= lastYear {
 		label.Sent = claimed.Sent
 	}

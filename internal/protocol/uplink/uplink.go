@@ -49,6 +49,9 @@ type Stream interface {
 	Offer(now time.Duration, offer ledger.Offer)
 	Locate(now time.Duration, publisher ledger.PublisherID) (ledger.Cursor, bool)
 	SubjectOf(seq uint64) (subject string, known bool)
+	UpdateAt(seq uint64) (u ledger.Update, known bool)
+	Packet(n uint64, into []byte) []byte
+	ReadTable(w *ledger.Watch, touch ledger.Touch, turnIsOver func() bool) ledger.TableNews
 	HasLeft(at ledger.Cursor) bool
 	Continues(epoch, updates uint64) bool
 	Withholds(at ledger.Cursor) bool
@@ -150,10 +153,10 @@ func (u *Uplink) passAnswer(now time.Duration, a answer, message []byte) {
 
 // Deadline implements control.Party.
 func (u *Uplink) Deadline() time.Duration {
-	if u.custody.hasNews() || u.custody.mayRecall() {
+	if u.custody.hasNews() || u.custody.mayRecall() || u.custody.subjectsHaveNews() {
 		return 0
 	}
-	return min(u.custody.due, u.relay.due, u.relay.releaseAt, u.gate.due)
+	return min(u.custody.due, u.custody.stateDue(), u.relay.due, u.relay.releaseAt, u.gate.due)
 }
 
 // Wake implements control.Party.
@@ -161,6 +164,7 @@ func (u *Uplink) Wake(now time.Duration) {
 	leads := u.config.Stream.Leads()
 	u.custody.recallStranded(now)
 	u.custody.watchStream(now)
+	u.custody.watchSubjects(now)
 	if u.custody.due <= now {
 		u.custody.send(now, &u.relay, u.hasWay())
 	}

@@ -47,6 +47,8 @@ func (r *rig) Run(work func() error, done func(time.Duration, error)) { done(0, 
 func (r *rig) Tell(control.Port, uint64, []byte, control.Urgency)     {}
 func (r *rig) Leads() bool                                            { return r.config.Identity.ID == site.PostID }
 func (r *rig) MarkedPackets() uint64                                  { return 0 }
+func (r *rig) ReadablePackets() uint64                                { return 0 }
+func (r *rig) Missing(uint64) uint64                                  { return 0 }
 func (r *rig) HasRead(uint64) bool                                    { return true }
 func (r *rig) SubjectOf(uint64) (string, bool)                        { return "", true }
 func (r *rig) HasLeft(ledger.Cursor) bool                             { return true }
@@ -162,7 +164,7 @@ func (r *rig) acceptOnABranch(t *testing.T, reports ...Report) []Entry {
 	}
 	restarted.Wake(0)
 	waiting, _ := restarted.Waiting()
-	if files, _ := r.config.FS.List(); len(files) != 2*len(waiting) { // each has a receipt
+	if files, _ := r.config.FS.List(); len(files) != 2*len(waiting)+len(r.custody.ranks.runs) { // each has a receipt
 		t.Errorf("it keeps %q for %d reports", files, len(waiting))
 	}
 	return waiting

@@ -101,6 +101,7 @@ type ticket struct {
 	skips              bool   // the post does not have its publisher's update before
 	repeat             bool   // of an update that another offer brought
 	unlabelled         string // why it has lost its label
+	restates           bool   // an earlier report, so it is marked as recovered, though it takes its turn as a new one
 }
 
 func (t *ticket) name() name { return name{t.Publisher, t.Counter} }
@@ -163,6 +164,7 @@ func (d *Desk) busy(reason string) Outcome {
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
+	t.restates = offer.Label.Rank.Over != 0
 	t.heardAt, offer.Label.Waited = now-offer.Label.Waited, 0
 	var err error
 	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}.WithLabel(offer.Label)
@@ -202,7 +204,9 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 		if t.packed == 0 {
 			t.takenAt, t.firstPacket = now, n // with its first piece, or the time that a large update takes to send would be hidden
 		}
-		taken, used, seq := add(t.Record, t.packed, t.awaited || t.Urgent)
+		record := t.Record
+		record.Recovered = t.Recovered || t.restates
+		taken, used, seq := add(record, t.packed, t.awaited || t.Urgent)
 		if seq > 0 || taken > 0 {
 			d.took(t, taken, used)
 		}

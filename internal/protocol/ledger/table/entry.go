@@ -86,13 +86,14 @@ func (e Entry) Place() packet.Origin {
 // After reports that e replaces other: by their sender's order if they are reports whose ranks give it, and otherwise by their places.
 func (e Entry) After(other Entry) bool {
 	a, b := e.Place(), other.Place()
-	return cmp.Or(e.rank().Compare(other.rank()), a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq)) > 0
+	return cmp.Or(e.Rank().Compare(other.Rank()), a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq)) > 0
 }
 
 // IsReport is true of a crew's entry. Its subject is never removed, and never expires.
 func (e Entry) IsReport() bool { return e[flagsAt]&report != 0 }
 
-func (e Entry) rank() packet.Rank {
+// Rank is zero unless it is a report.
+func (e Entry) Rank() packet.Rank {
 	if !e.IsReport() {
 		return packet.Rank{}
 	}

@@ -1,0 +1,186 @@
+package uplink
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/table"
+)
+
+// lookBack is how many packets a node looks through again at a start, since it may have stored them and stopped before it looked.
+const lookBack = 16 * lookPackets
+
+// restater folds the node's own subjects as the state does. Where ranks are silent, places may let a report win which the node
+// knows to be the older. It then restates the newer: it sends a copy, whose rank names the other's run. The post marks that as recovered.
+type restater struct {
+	held        map[string]ledger.Update // nil until the node has used a subject
+	next, epoch uint64                   // as the lookout's
+	unsaved     []*kept
+	state       *ledger.Watch // while it must be consulted
+	stateAt     time.Duration
+}
+
+func (c *custody) watchSubjectsFrom(n uint64) {
+	if c.restater.held == nil {
+		c.restater = restater{held: map[string]ledger.Update{}, next: n, epoch: c.Stream.Epoch()}
+	}
+}
+
+func (c *custody) subjectsHaveNews() bool {
+	s := &c.restater
+	return s.held != nil && (s.next < c.Stream.ReadablePackets() || s.epoch != c.Stream.Epoch())
+}
+
+func (c *custody) stateDue() time.Duration {
+	if c.restater.state == nil {
+		return control.Never
+	}
+	return c.restater.stateAt
+}
+
+func (c *custody) watchSubjects(now time.Duration) {
+	s := &c.restater
+	if s.held != nil && s.epoch != c.Stream.Epoch() {
+		s.next, s.epoch = min(s.next, c.storedPackets()), c.Stream.Epoch()
+		maps.DeleteFunc(s.held, func(_ string, u ledger.Update) bool { return c.Stream.HasLeft(u.Cursor) })
+	}
+	if c.stateDue() <= now && !c.subjectsHaveNews() {
+		c.consultState(now)
+	}
+	for end := s.next + lookPackets; s.next < end && c.subjectsHaveNews(); s.next++ {
+		if !c.foldPacket(now, s.next) && s.state == nil {
+			s.state = &ledger.Watch{Prefix: subjectsOf(c.Identity.Name), OnlyExact: true}
+		}
+	}
+}
+
+func (c *custody) storedPackets() uint64 { return min(c.Stream.Missing(0), c.Stream.MarkedPackets()) }
+
+// foldPacket reports whether it could read all that it needed.
+func (c *custody) foldPacket(now time.Duration, n uint64) bool {
+	found := false
+	for at, record := range c.Stream.Ends(n) {
+		if found = true; !bytes.HasPrefix(c.Identity.SignKey, record.Publisher[:senderHint]) {
+			continue
+		}
+		if u, known := c.Stream.UpdateAt(at.Seq); !known {
+			return false
+		} else if u.Label.Sender == c.Identity.Name && u.Label.Subject != "" {
+			c.foldOwn(now, u)
+		}
+	}
+	return found || c.Stream.Packet(n, nil) != nil
+}
+
+func entryOf(u ledger.Update) table.Entry {
+	place := u.Cursor
+	if u.Recovered {
+		place = u.Origin
+	}
+	record, _ := packet.Record{Origin: packet.Origin{Term: place.Term, Seq: place.Seq}, Body: u.Body}.WithLabel(u.Label) // it was in a record
+	e, _ := table.NewEntry(record)
+	return e
+}
+
+func (c *custody) foldOwn(now time.Duration, u ledger.Update) {
+	u.Body = slices.Clone(u.Body)
+	winner := u
+	loser, contested := c.restater.held[u.Label.Subject]
+	if contested && entryOf(loser).After(entryOf(winner)) {
+		winner, loser = loser, winner
+	}
+	if c.restater.held[u.Label.Subject] = winner; contested {
+		c.restate(now, loser.Label, loser.Body, winner.Label.Rank, c.restater.next)
+	} else {
+		c.compareWithFiles(u.Cursor.Seq, u)
+	}
+}
+
+// consultState stands in for packets that the node could not read.
+func (c *custody) consultState(now time.Duration) {
+	s := &c.restater
+	news := c.Stream.ReadTable(s.state, ledger.Touch{}, nil)
+	if !news.Exact {
+		if !news.Paused {
+			s.stateAt = now + reviewGap
+		}
+		return
+	}
+	s.state = nil
+	clear(s.held)
+	values := slices.Collect(news.Updates())
+	for _, u := range values {
+		s.held[u.Label.Subject] = u
+	}
+	c.compareWithFiles(news.Through, values...)
+}
+
+// compareWithFiles is for reports that hold their subjects after so many updates, when the node has not seen what they replaced.
+func (c *custody) compareWithFiles(through uint64, values ...ledger.Update) {
+	values = slices.DeleteFunc(values, func(u ledger.Update) bool { return c.ranks.last.Names(u.Label.Rank) }) // then so does each rank in between
+	if len(values) == 0 {
+		return
+	}
+	latest, since, known := map[string]ledger.Update{}, c.restater.next, c.ranks
+	for _, u := range values {
+		latest[u.Label.Subject] = u
+	}
+	consider := func(data []byte) {
+		label, body, _ := packet.CutPrefix(data) // this node wrote it
+		if label.Subject = subjectsOf(c.Identity.Name) + label.Subject; known.isLater(label.Rank, latest[label.Subject].Label.Rank) {
+			latest[label.Subject] = ledger.Update{Label: label, Body: body}
+		}
+	}
+	for _, r := range c.recall.reports {
+		if r.Cursor.Seq <= through {
+			consider(r.data)
+		}
+	}
+	archived := slices.DeleteFunc(slices.Clone(c.archive.files), func(f filed) bool { return f.at.Seq > through })
+	c.Disk.Run(func() error {
+		for _, f := range archived {
+			if cover, data, err := readFile(c.FS, f.file); err == nil && !cover.Ward {
+				consider(data)
+			}
+		}
+		return nil
+	}, func(now time.Duration, _ error) {
+		for _, u := range values {
+			c.restate(now, latest[u.Label.Subject].Label, latest[u.Label.Subject].Body, u.Label.Rank, since)
+		}
+	})
+}
+
+// restate queues a copy of a report, if it is later than the other and their ranks do not show it. Doing so twice makes one copy.
+func (c *custody) restate(now time.Duration, label packet.Label, body []byte, other packet.Rank, since uint64) {
+	if label.Rank.Compare(other) != 0 || !c.ranks.isLater(label.Rank, other) {
+		return
+	}
+	label = packet.Label{Subject: label.Subject[len(subjectsOf(c.Identity.Name)):], Sent: label.Sent, Rank: label.Rank.Compact()}
+	label.Rank.Over = other.Runs[0]
+	data, _ := label.Prefix(body) // a subject leaves room for the rest
+	r := c.own(Report{Key: string(encode(other)), Body: data}.keyedID(), since, false, data)
+	r.mayRepeat = true
+	c.restater.unsaved, c.due = append(c.restater.unsaved, r), now
+}
+
+func (c *custody) saveRestated(now time.Duration) {
+	unsaved := c.restater.unsaved
+	c.restater.unsaved = nil
+	for _, r := range unsaved {
+		if now < r.askAt {
+			c.restater.unsaved, c.due = append(c.restater.unsaved, r), min(c.due, r.askAt)
+		} else if c.find(name{r.lane, r.ID}) == nil {
+			c.save(r, nil, func(err error) {
+				if err != nil {
+					r.askAt, c.restater.unsaved = now+rereadGap, append(c.restater.unsaved, r)
+				}
+			})
+		}
+	}
+}

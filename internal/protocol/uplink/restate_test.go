@@ -1,0 +1,84 @@
+package uplink
+
+import (
+	"iter"
+	"testing"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/table"
+)
+
+// lateStream ends with one report of the rig's, in a packet that may be lost.
+type lateStream struct {
+	*rig
+	late ledger.Update
+	lost bool
+}
+
+func (s lateStream) ReadablePackets() uint64               { return 1 }
+func (s lateStream) Packet(uint64, []byte) []byte          { return nil }
+func (s lateStream) UpdateAt(uint64) (ledger.Update, bool) { return s.late, true }
+
+func (s lateStream) Ends(uint64) iter.Seq2[ledger.Cursor, packet.Piece] {
+	return func(yield func(ledger.Cursor, packet.Piece) bool) {
+		var end packet.Piece
+		if end.Publisher = publisherOf(s.config.Identity.SignKey, name{}); !s.lost {
+			yield(s.late.Cursor, end)
+		}
+	}
+}
+
+func (s lateStream) ReadTable(*ledger.Watch, ledger.Touch, func() bool) (news ledger.TableNews) {
+	news.Exact, news.Through = true, s.late.Cursor.Seq
+	news.Changes = func(yield func(string, table.Entry) bool) { yield(s.late.Label.Subject, entryOf(s.late)) }
+	return news
+}
+
+func TestASenderRestatesJustWhatItKnowsToBeLater(t *testing.T) {
+	for about, c := range map[string]struct {
+		runsBetween, photos                int
+		emptied, restarted, lost, restates bool
+	}{
+		"ranks decide":      {runsBetween: 6},
+		"many runs":         {runsBetween: 7, restarted: true, restates: true},
+		"from the archive":  {runsBetween: 7, photos: 4, restarted: true, restates: true},
+		"an emptied disk":   {emptied: true, restates: true},
+		"a hole in the log": {emptied: true, lost: true, restates: true},
+		"nobody knows":      {emptied: true, restarted: true},
+	} {
+		r := newRig(t, 1)
+		live := func(reports ...Report) {
+			r.Uplink = New(0, r.config)
+			r.acceptAll(t, reports)
+		}
+		live(Report{Subject: "at"})
+		old := packet.Label{Sender: "a/b", Subject: "crews/a%2Fb/at", Rank: r.custody.ranks.last}
+		for range c.runsBetween {
+			live(Report{Subject: "other"})
+		}
+		if c.emptied {
+			r.config.FS = vfs.NewSim(2)
+		}
+		live(Report{Subject: "at", Body: []byte("new")})
+		for range c.photos {
+			r.acceptAll(t, []Report{{Body: make([]byte, packet.MaxUpdate)}})
+		}
+		if c.restarted {
+			live()
+		}
+		r.config.Stream = lateStream{r, ledger.Update{Cursor: ledger.Cursor{Seq: 1000}, Label: old}, c.lost}
+		r.custody.watchSubjects(0)
+		r.custody.watchSubjects(0)
+		r.custody.saveRestated(0)
+		queued := r.custody.reportsOf(lane{r.config.Identity.ID, false})
+		if len(queued) > 1 || len(queued) == 1 != c.restates {
+			t.Errorf("%s: it queued %d copies", about, len(queued))
+		} else if c.restates {
+			if label, body, _ := packet.CutPrefix(queued[0].data); label.Subject != "at" || string(body) != "new" || label.Rank.Compare(old.Rank) <= 0 {
+				t.Errorf("%s: it queued %q with %+v", about, body, label)
+			}
+		}
+	}
+}
