@@ -46,9 +46,10 @@ func parse(args []string) (o options, _ error) {
 	f.DurationVar(&o.warmUp, "warm-up", 20*time.Second, "of load that is not judged")
 	f.DurationVar(&o.judged, "judged", 40*time.Second, "of load that is")
 	f.DurationVar(&o.drain, "drain", 10*time.Second, "the longest wait for the judged updates after that")
-	f.Float64Var(&o.norm.share, "norm-share", 0.95, "NORM's fixed rate as a share of each channel, or 0 for its congestion control")
-	f.IntVar(&o.norm.block, "norm-block", 128, "segments in a block")
-	f.IntVar(&o.norm.parity, "norm-parity", 0, "parity segments sent unasked with each block in a cell")
+	f.Float64Var(&o.norm.share, "norm-share", 0.97, "NORM's fixed rate as a share of each channel, or 0 for its congestion control")
+	f.IntVar(&o.norm.block, "norm-block", 220, "segments in a block")
+	f.IntVar(&o.norm.parity, "norm-parity", 20, "parity segments sent unasked with each block in a cell")
+	f.DurationVar(&o.norm.grtt, "norm-grtt", 10*time.Millisecond, "the most that NORM takes the round trip to be, or 0 for no limit")
 	switch err := f.Parse(args); {
 	case err != nil || f.NArg() > 0:
 		return o, errors.New("crowd takes only flags")

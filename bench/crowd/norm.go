@@ -18,6 +18,7 @@ var normSource []byte
 type normTuning struct {
 	share         float64
 	block, parity int
+	grtt          time.Duration
 }
 
 // norm is RFC 5740, as Debian's libnorm has it. Each channel of the site's tree has a session of its own, so that
@@ -45,7 +46,7 @@ func (norm) start(ctx context.Context, t *trial) (publisher io.Writer, _ error) 
 			parity = 0
 		}
 		input, taken, err := sender.start(program, c.name, fmt.Sprint(6000+int(c.subnet)), "1", fmt.Sprint(t.norm.share*c.mbit*1e6/c.groupCost),
-			fmt.Sprint(t.norm.block), fmt.Sprint(parity), fmt.Sprint(len(c.ports)))
+			fmt.Sprint(t.norm.block), fmt.Sprint(parity), fmt.Sprint(len(c.ports)), fmt.Sprint(t.norm.grtt.Seconds()))
 		if err != nil {
 			return nil, err
 		}

@@ -1,7 +1,7 @@
 // Carries standard input to the standard output of every receiver on one card, as a NORM stream.
 //
-//	stream CARD PORT ID                                    receives
-//	stream CARD PORT ID BITS/S BLOCK PARITY GROUP-SIZE     sends, and prints what NORM has taken
+//	stream CARD PORT ID                                       receives
+//	stream CARD PORT ID BITS/S BLOCK PARITY GROUP-SIZE GRTT   sends, and prints what NORM has taken
 #include <normApi.h>
 #include <poll.h>
 #include <unistd.h>
@@ -52,7 +52,7 @@ void receive(NormInstanceHandle norm, NormSessionHandle session) {
     }
 }
 
-void send(NormInstanceHandle norm, NormSessionHandle session, double rate, int block, int parity, int groupSize) {
+void send(NormInstanceHandle norm, NormSessionHandle session, double rate, int block, int parity, int groupSize, double grtt) {
     if (rate > 0) {
         NormSetTxRate(session, rate);
     } else {
@@ -60,6 +60,10 @@ void send(NormInstanceHandle norm, NormSessionHandle session, double rate, int b
         NormSetCongestionControl(session, true);
     }
     NormSetGrttEstimate(session, 0.02);
+    if (grtt > 0) {  // all its timers follow the slowest answer that it has lately had
+        NormSetGrttMax(session, grtt);
+        NormSetGrttEstimate(session, grtt);
+    }
     NormSetGroupSize(session, groupSize);
     require(NormStartSender(session, 1, bufferBytes, segmentBytes, block, mostParity), "start the sender");
     NormSetAutoParity(session, parity);
@@ -82,13 +86,13 @@ void send(NormInstanceHandle norm, NormSessionHandle session, double rate, int b
 }  // namespace
 
 int main(int count, char** words) {
-    require(count == 4 || count == 8, "understand the arguments");
+    require(count == 4 || count == 9, "understand the arguments");
     NormInstanceHandle norm = NormCreateInstance();
     NormSessionHandle session = NormCreateSession(norm, "239.0.0.1", atoi(words[2]), atoi(words[3]));
     require(session != NORM_SESSION_INVALID && NormSetMulticastInterface(session, words[1]), "make a session");
     if (count == 4) {
         receive(norm, session);
     } else {
-        send(norm, session, atof(words[4]), atoi(words[5]), atoi(words[6]), atoi(words[7]));
+        send(norm, session, atof(words[4]), atoi(words[5]), atoi(words[6]), atoi(words[7]), atof(words[8]));
     }
 }
