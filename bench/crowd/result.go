@@ -17,11 +17,11 @@ type result struct {
 	from, to time.Time
 	paced    bool
 
-	slowest string
-	rate    float64
-	p99     time.Duration // an update that never came counts as coming at the end
-	missing int
-	checked int // updates at all tablets, over the whole run
+	slowest         string
+	rate            float64
+	p99             time.Duration // an update that never came counts as coming at the end
+	judged, missing int
+	checked         int // updates at all tablets, over the whole run
 
 	uses               map[string]map[string]use // by channel and kind
 	handed, handedLate int64
@@ -39,6 +39,7 @@ func (r *result) account(channels []*channel) {
 
 func (r *result) judge(origin *timeline, tablets []*host, end time.Time) {
 	first, last, began := origin.countAt(r.from), origin.countAt(r.to), origin.all()
+	r.judged = last - first
 	for _, h := range tablets {
 		if rate := float64(h.got.countAt(r.to)-h.got.countAt(r.from)) / r.to.Sub(r.from).Seconds(); r.slowest == "" || rate < r.rate {
 			r.slowest, r.rate = h.name, rate
@@ -65,6 +66,9 @@ func (r result) String() string {
 		since = "the offer"
 	}
 	fmt.Fprintf(&out, "slowest %.1f updates/s (%s), worst p99 %.2f s after %s; all %d updates read had the right bytes\n", r.rate, r.slowest, r.p99.Seconds(), since, r.checked)
+	if r.judged == 0 {
+		fmt.Fprintln(&out, "STALLED: the post had no new update in the judged time, so there is no p99")
+	}
 	if r.missing > 0 {
 		fmt.Fprintf(&out, "BEHIND: a tablet still lacked %d updates at the end, so the true p99 may be higher\n", r.missing)
 	}
