@@ -32,8 +32,9 @@ type Label struct {
 	// Trailer, unless 0, says that publishers on both sides of a split may hear this event, and that their updates differ only in so many
 	// last bytes. Readers then get the second copy empty. They are not told the Trailer.
 	Trailer int
-	// Waited is how long ago, at least, the publisher heard that event. One that it heard after the heal is no second copy. It is not stored.
-	Waited time.Duration
+	// Heard is a Status.Cursor that an accepting post gave after the publisher had heard that event, the sooner the better.
+	// The update is a second copy only of what has been recovered since. It is not stored.
+	Heard Cursor
 }
 
 // Check says why an update of so many bytes would be refused with this label.
@@ -46,9 +47,9 @@ func (l Label) Check(size int) error {
 	switch {
 	case l.Trailer < 0 || l.Trailer > size:
 		return fmt.Errorf("an update of %d bytes cannot have a trailer of %d", size, l.Trailer)
-	case l.Waited < 0:
-		return fmt.Errorf("an update cannot have waited %v", l.Waited)
-	case l == Label{Trailer: l.Trailer, Waited: l.Waited}:
+	case l.Heard.Term.IsZero() && l.Heard != Cursor{}:
+		return fmt.Errorf("an event cannot have been heard at %v, which names no term", l.Heard)
+	case l == Label{Trailer: l.Trailer, Heard: l.Heard}:
 	case l.Subject == "":
 		return errors.New("a removal or an expiry needs a subject")
 	case len(l.Subject) > MaxSubject:
@@ -66,11 +67,12 @@ func (l Label) Check(size int) error {
 }
 
 func (l Label) packed() packet.Label {
-	return packet.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires, Trailer: l.Trailer, Waited: l.Waited}
+	heard := packet.Origin{Term: l.Heard.Term, Seq: l.Heard.Seq}
+	return packet.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires, Trailer: l.Trailer, Heard: heard}
 }
 
 func labelOf(l packet.Label) Label {
-	return Label{l.Subject, l.Removes, l.Expires, l.Trailer, l.Waited}
+	return Label{l.Subject, l.Removes, l.Expires, l.Trailer, Cursor{Term: l.Heard.Term, Seq: l.Heard.Seq}}
 }
 
 // withLabel gives a body the form that Publisher.Labelled describes.
@@ -90,7 +92,7 @@ func checkOffered(body []byte, labelled bool) (err error) {
 	var label packet.Label
 	if labelled {
 		if label, body, err = packet.CutPrefix(body); err != nil || labelOf(label).packed() != label {
-			return errors.New("each update must start with a label, which may give only a subject, a removal, an expiry, a trailer and a wait")
+			return errors.New("each update must start with a label, which may give only a subject, a removal, an expiry, a trailer and a cursor")
 		}
 	}
 	if len(body) > MaxUpdate {

@@ -65,6 +65,8 @@ type Status struct {
 
 	// Delivered is the number of the last update that can be read here.
 	Delivered uint64 `json:"delivered"`
+	// Cursor is that place, while this node is a post that accepts. See Label.Heard.
+	Cursor Cursor `json:"cursor,omitzero"`
 	// PostTime is when the post made the newest packet that can be read here, by the post's clock. Subjects expire by it.
 	PostTime time.Time `json:"post_time,omitzero"`
 	// Stale is the time since this node last knew that it had all that the post had accepted. It grows
@@ -173,6 +175,9 @@ func (n *Node) statusInMemory() (status Status, err error) {
 				counted.FramesSent, counted.FramesReceived, counted.DataReceived, counted.DataWasted, log.Damaged, log.Forged, n.bytesRead,
 				air.Unsent,
 			},
+		}
+		if status.Accepting {
+			status.Cursor = Cursor{Site: n.identity.Site, Term: log.Term, Seq: log.Delivered}
 		}
 		if status.PostWait = stream.PostWait; log.Role == ledger.RolePost {
 			backlog := n.intake.Backlog(now)

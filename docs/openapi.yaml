@@ -562,6 +562,7 @@ components:
         unanswered: {type: array, items: {type: string}}
         awaited: {type: array, items: {type: string}}
         delivered: {type: integer, format: int64}
+        cursor: {$ref: "#/components/schemas/Cursor"}
         post_time: {type: string, format: date-time}
         stale_s: {type: number}
         never_current: {type: boolean}

@@ -27,6 +27,8 @@ The price is that the rescue waits for that reading, at about 60,000 updates a s
 - **Equal bytes are one event.** Senders repeat an event unchanged, and [dropping that](bugs/restarted-cot-in-drops-a-repeated-state.md) was a bug. So copies are counted: readers get as many as the side that heard most.
 - **Only a recovered copy can be second.** The winner's bridge may have the event in its backlog at the heal. So new updates are judged too.
 - **Ten minutes after the rescue will do for that.** A second reader broke it both ways: a later backlog repeated, and a sender's A, B, heal, A was read empty, which left B in the state.
-  An offer now says how long it has waited. The invariant: *no update is an echo of a copy that the history had before it was heard.* A wait needs no agreement of clocks, and any delay on its way makes it too short,
-  which can only repeat an event. The packets' own times say when each copy came, so the index is only a cache, and a restarted post builds it again.
+  The invariant: *no update is an echo of a copy that the history had before it was heard.*
+- **An offer can say how long it has waited.** A clock step overstated that, and could blank a distinct update. A new post could not compare it with the old one's times.
+  The bridge now saves with each waiting event the first cursor that a post gives after it. A cursor from before the event would be unsafe, while a late one can only repeat it.
+  The log's own order says which copies came since, so the index is only a cache, which any later post builds again.
 - **A second copy tells nothing.** It may have the later place. If only the winner has had an older position of that unit, a reader who goes by places would keep that one for good. Such a copy is given whole.

@@ -10,4 +10,7 @@
 | case | not built |
 | --- | --- |
 | The first copy ranks below an older event of its uid, or has no subject | An echo could lend its place and label to the first copy. Every reader would need that rule. |
-| Nothing shows that the second was heard before the rescue | The bridge could save its node's cursor with each event, in place of a wait. |
+| Its offer has no cursor from before the rescue: no accepting post answered its bridge in between, or it went into the stream's window before one had | A retry could take a fresh label, and the bridge could ask more often than twice a second. |
+
+In the first case the second copy changes the state, so it cannot just be made empty. `TestASenderWhoSaysAThenBThenAAcrossASplitEndsAtA` shows that, with a sender who really said it again, which no node can tell from one who said B and then A.
+A second reader holds that this is a price, and no limit.

@@ -17,11 +17,11 @@ A second reader upholds that.
 
 A timed event also comes twice if the post cannot read the first copy. It then cannot know that there is one, and to wait might withhold an accepted update for good. A second reader upholds this too.
 
-**A backlog, or sent again?** An offer says how long it has waited, and no update is an echo of a copy that the history had before it was heard (`TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`).
+**A backlog, or sent again?** An offer has a cursor from when it was heard, and no update is an echo of a copy that the history had before it was heard (`TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`).
 Until the first copy is recovered, equal timed bytes on the two sides count as one event: the two runs above are again alike, unless the sides' clocks are trusted.
 
 **Where the second copy is still given whole.** A second reader upholds the second, and the rule above. [The others are open](second-copy-is-sometimes-given-whole.md).
 
 - It tells readers something. The first ranks below an older event of its uid, and a place cannot change once it is delivered. Or only the second has a subject, which the state needs.
 - It is an alert in a backlog, and a later event of its uid has been recovered. It may have been raised again during the split, and silence would be worse.
-- Nothing shows that it was heard first. Yet another post has taken over since the rescue, with another clock. Or it was heard before the rescue by less than its offer then spent on the way.
+- Nothing shows that it was heard first. It has no cursor from before the rescue, or one of a lost history that may have had the first copy.

@@ -16,6 +16,9 @@ const RetryGap = 250 * time.Millisecond
 
 // Bridge is what every bridge needs.
 type Bridge struct {
+	// SavesHeard has each message that waits saved with a cursor, since another side of a split may publish it too.
+	SavesHeard bool
+
 	// LabelOf gives an update its subject. It must go by the bytes alone, so that a retry is the same update.
 	LabelOf func(update []byte) tidecast.Label
 	Node    *client.Client

@@ -57,6 +57,8 @@ type progress struct {
 	Disowned bool `json:"disowned,omitzero"`
 	// Follows is the update of an equal event that was heard before this one. No copy of this one lies at or before it.
 	Follows tidecast.Cursor `json:"follows,omitzero"`
+	// Heard is the first cursor that a post gave after it had arrived. See tidecast.Label.
+	Heard tidecast.Cursor `json:"heard,omitzero"`
 }
 
 // Delivery is how a broker names a message until it is acknowledged.

@@ -21,7 +21,7 @@ func (o *Outbox) Publish(ctx context.Context, allowed func(Survey) (bool, error)
 	}
 	defer halt()
 	var refusal error
-	_, err := o.SurveyUntil(ctx, func(s Survey) bool {
+	_, err := repeatSurvey(ctx, o.surveyForHeard, func(s Survey) bool {
 		if refusal = o.Learn(s); refusal != nil {
 			return true
 		}

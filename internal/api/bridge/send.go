@@ -22,6 +22,8 @@ type feed struct {
 	bodies chan []byte // nil once it is closed
 	last   Offer
 	given  int // of the lane's offers
+	// unlabelled are the messages that the stream has been given and has yet to label, if they have cursors to give.
+	unlabelled []*Message
 	// turnedAway says that the post took nothing of the last attempt, and could not say whether it had before.
 	turnedAway bool
 	// void says that the lane has changed under the stream, whose answers therefore mean nothing.
@@ -188,7 +190,9 @@ func (o *Outbox) feedLane(kind laneKind) {
 			f.bodies = nil
 			return
 		}
-		f.bodies <- m.Update()
+		if f.bodies <- m.Update(); o.SavesHeard {
+			f.unlabelled = append(f.unlabelled, m)
+		}
 		f.last, m.tried = m.Offer, true
 	}
 }
@@ -209,7 +213,7 @@ func (o *Outbox) OpenStream(kind laneKind) tidecast.Stream {
 	return tidecast.Stream{
 		Publisher: tidecast.Publisher{Name: before.Publisher, Sent: before.Counter, Urgent: kind&urgentLane != 0, New: isNew, MayLoseLabel: true},
 		Bodies:    bodies,
-		Label:     o.Label,
+		Label:     o.labeller(o.feeds[kind]),
 		Report:    func(a tidecast.Attempt) { o.report(kind, a) },
 		PassOver: func(uint64) {
 			o.Count(1, "passed over a message that the post took before, in a part of its log that no node in reach can read")

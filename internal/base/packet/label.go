@@ -27,8 +27,8 @@ type Label struct {
 	Offset uint64
 	// Trailer, unless 0, says that other publishers may have heard the same event, and that their updates differ only in so many last bytes.
 	Trailer int
-	// Waited is how long ago, at least, its publisher heard that event. Only an offer has it, in milliseconds, rounded down.
-	Waited time.Duration
+	// Heard is how far a history went, at most, when its publisher heard that event. Only an offer has it.
+	Heard Origin
 }
 
 // A label is a list of tagged fields. A reader passes over any tag that it does not know.
@@ -40,7 +40,7 @@ const (
 	tagSent
 	tagPart
 	tagTrailer
-	tagWaited
+	tagHeard
 	tagRank
 	tagOver
 )
@@ -63,7 +63,9 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	add(!l.Sent.IsZero(), tagSent, appendTime(nil, l.Sent))
 	add(l.File != [sha256.Size]byte{} || l.Offset > 0, tagPart, binary.AppendUvarint(l.File[:], l.Offset))
 	add(l.Trailer > 0, tagTrailer, binary.AppendUvarint(nil, uint64(l.Trailer)))
-	add(l.Waited > 0, tagWaited, binary.AppendUvarint(nil, uint64(l.Waited/time.Millisecond)))
+	if l.Heard != (Origin{}) {
+		add(true, tagHeard, binary.AppendUvarint(appendTerm(nil, l.Heard.Term), l.Heard.Seq))
+	}
 	if l.Rank != (Rank{}) {
 		add(true, tagRank, l.Rank.encode())
 		add(l.Rank.Over != 0, tagOver, binary.BigEndian.AppendUint32(nil, l.Rank.Over))
@@ -143,8 +145,8 @@ func (l *Label) read(tag uint64, value *fields) {
 	case tagPart:
 		copy(l.File[:], value.bytes(sha256.Size))
 		l.Offset = value.number()
-	case tagWaited:
-		l.Waited = time.Duration(min(value.number(), longestExpiry)) * time.Millisecond
+	case tagHeard:
+		l.Heard = value.origin()
 	case tagTrailer:
 		l.Trailer = int(min(value.number(), MaxUpdate+1))
 	}

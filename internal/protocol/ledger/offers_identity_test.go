@@ -183,7 +183,7 @@ func TestARetryThatMayLieInAHoleWaitsForItsMending(t *testing.T) {
 		if !indexed {
 			post.indexer = repeat.NewIndexer(repeat.Node{Folder: vfs.NewSim(1), Disk: m.nodes[0], Log: post.log})
 			post.index().Lead(post.post.press)
-			post.desk.Lead(m.now, post.term, post.indexer)
+			post.desk.Lead(post.term, post.indexer)
 			post.desk.AcceptUpTo(m.now, m.status(0).Accepted)
 		}
 		if o := m.offer(0, 'a', 101, p.body(101)); o.Verdict != Unknown || o.RetryAfter == 0 {

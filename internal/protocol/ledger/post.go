@@ -63,7 +63,7 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 		Capacity: l.capacity, NoCompression: l.noCompression, WallClock: l.wallClock,
 	})
 	l.index().Lead(p.press)
-	l.desk.Lead(now, l.term, l.indexer)
+	l.desk.Lead(l.term, l.indexer)
 	l.desk.Subjects = p.pager
 	p.rescuer, l.post = rescue.NewRescuer(l.shelf, p, l.history.fetcher), p
 	l.deliver(now)      // a post's readers pass any hole that its term was opened over

@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -15,19 +15,27 @@ import (
 type hearer struct {
 	*story
 	post int
+	name PublisherID
 	sent uint64
-	// behindSince, unless 0, is when it heard all that it has yet to publish.
-	behindSince time.Duration
+	// behindSince, if set, is where the stream was when it had heard all that it has yet to publish.
+	behindSince packet.Origin
+}
+
+func (s *story) placeAt(post int) packet.Origin {
+	status := s.nodes[post].ledger.Status(s.now)
+	return packet.Origin{Term: status.Term, Seq: status.Delivered}
 }
 
 func (h *hearer) hear(events string) {
 	h.t.Helper()
 	for event := range strings.FieldsSeq(events) {
 		var outcome *Outcome
-		h.sent++
+		if h.sent++; h.sent == 1 {
+			h.name = PublisherID{'h', byte(h.post)}
+		}
 		h.nodes[h.post].ledger.Offer(h.now, Offer{
-			Publisher: PublisherID{'h', byte(h.post)}, Counter: h.sent, Body: fmt.Appendf(nil, "%s@%d", event, h.post), Urgent: event[0] == '!',
-			Label: packet.Label{Subject: event[:1], Trailer: 2, Waited: h.now - cmp.Or(h.behindSince, h.now)}, Done: func(_ time.Duration, o Outcome) { outcome = &o },
+			Publisher: h.name, Counter: h.sent, Body: fmt.Appendf(nil, "%s@%d", event, h.post), Urgent: event[0] == '!',
+			Label: packet.Label{Subject: event[:1], Trailer: 2, Heard: h.behindSince}, Done: func(_ time.Duration, o Outcome) { outcome = &o },
 		})
 		h.nodes[h.post].step()
 		if h.await("an outcome", time.Minute, func() bool { return outcome != nil }); outcome.Verdict != Accepted {
@@ -69,12 +77,12 @@ func TestAnEventThatBothSidesOfASplitHeardIsReadOnce(t *testing.T) {
 		"one event begins with all of other":    {"a12", "a1", "", "a1 a12"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := islandsWithClocks(t)
+			s := threeIslands(t)
 			loser, winner := &hearer{story: s}, &hearer{story: s, post: 3}
 			loser.hear(c.loser)
 			s.takeOver(3)
 			winner.hear(c.winner)
-			winner.behindSince = s.now
+			winner.behindSince = s.placeAt(3)
 			s.partition()
 			s.run(20 * time.Second)
 			s.expectEmptyShelves()
@@ -120,18 +128,16 @@ func TestAnEchoOfAThiefsCopyIsReadOnceHeIsRevoked(t *testing.T) {
 	s.expectEvents(1, "!1")
 }
 
-func islandsWithClocks(t *testing.T) *story {
-	s := threeIslands(t)
-	s.wallClock = s.trueClock
-	s.restart(3)
-	return s
-}
-
 func TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal(t *testing.T) {
-	for name, meanwhile := range map[string]func(*story){
-		"at once":    func(*story) {},
-		"much later": func(s *story) { s.run(11 * time.Minute) },
-		"after a restart": func(s *story) {
+	for name, meanwhile := range map[string]func(*hearer){
+		"at once":    func(*hearer) {},
+		"much later": func(s *hearer) { s.run(11 * time.Minute) },
+		"at another post": func(s *hearer) {
+			s.crash(3)
+			s.takeOver(6)
+			s.post = 6
+		},
+		"after a restart": func(s *hearer) {
 			s.crash(3)
 			s.start(3)
 			s.run(20 * time.Second)
@@ -140,34 +146,89 @@ func TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal(t *testing.T) {
 		for _, c := range []struct {
 			isBacklog            bool
 			offered, want, state string
-		}{{true, "a1 a2", "a1 a2 b1", "a2@0"}, {false, "a1", "a1 a2 b1 a1", "a1@3"}, {false, "a2", "a1 a2 b1 a2", "a2@3"}} {
+		}{{true, "a1 a2", "a1 a2 b1", "a2@0"}, {false, "a1", "a1 a2 b1 a1", "a1@W"}, {false, "a2", "a1 a2 b1 a2", "a2@W"}} {
 			t.Run(name+" "+c.offered, func(t *testing.T) {
-				s := islandsWithClocks(t)
+				s := threeIslands(t)
 				(&hearer{story: s}).hear("a1 a2")
-				winner, heardAt := &hearer{story: s, post: 3}, s.now
 				s.takeOver(3)
+				winner, heardAt := &hearer{story: s, post: 3}, s.placeAt(3)
 				s.partition()
 				if s.run(20 * time.Second); !c.isBacklog {
-					heardAt = s.now
+					heardAt = s.placeAt(3)
 				}
-				meanwhile(s)
+				meanwhile(winner)
 				winner.hear("b1")
 				winner.behindSince = heardAt
 				winner.hear(c.offered)
 				s.run(2 * time.Second)
 				s.expectEvents(1, c.want)
-				keeper := s.nodes[1].ledger.keeper
-				keeper.Advance(nil)
-				if value := keeper.Table.Snapshot().Get("a"); value == "" || !strings.HasSuffix(string(value.Record().Body), c.state) {
-					t.Errorf("the state has %q, not %s", value, c.state)
-				}
+				s.expectInState("a", strings.Replace(c.state, "W", strconv.Itoa(winner.post), 1))
 			})
 		}
 	}
 }
 
+func (s *story) expectInState(subject, want string) {
+	s.t.Helper()
+	keeper := s.nodes[1].ledger.keeper
+	keeper.Advance(nil)
+	if value := keeper.Table.Snapshot().Get(subject); value == "" || !strings.HasSuffix(string(value.Record().Body), want) {
+		s.t.Errorf("the state has %q, not %s", value, want)
+	}
+}
+
+// The loser hears the first of A, B, A. Until the winner has published the last, its stream is that of a sender who said only A, B.
+func TestASenderWhoSaysAThenBThenAAcrossASplitEndsAtA(t *testing.T) {
+	s := threeIslands(t)
+	(&hearer{story: s}).hear("aA")
+	s.takeOver(3)
+	winner := &hearer{story: s, post: 3, behindSince: s.placeAt(3)}
+	winner.hear("aB")
+	s.partition()
+	s.run(20 * time.Second)
+	s.expectEvents(1, "aB aA")
+	s.expectInState("a", "aB@3")
+	winner.hear("aA")
+	s.run(2 * time.Second)
+	s.expectEvents(1, "aB aA aA")
+	s.expectInState("a", "aA@3")
+}
+
+func TestABacklogWithACursorOfTheLosingSideIsReadOnce(t *testing.T) {
+	s := threeIslands(t)
+	loser := &hearer{story: s}
+	loser.hear("b1")
+	winner := &hearer{story: s, post: 3, behindSince: s.placeAt(0)}
+	loser.hear("a1")
+	s.takeOver(3)
+	s.partition()
+	s.run(20 * time.Second)
+	winner.hear("a1")
+	s.run(2 * time.Second)
+	s.expectEvents(1, "b1 a1")
+}
+
+func TestAnEventThatWasSentAgainOnTheLosingSideComesWhole(t *testing.T) {
+	for _, sameBridge := range []bool{false, true} {
+		s := threeIslands(t)
+		first := &hearer{story: s, behindSince: s.placeAt(0)}
+		first.hear("a1 a2")
+		second := &hearer{story: s, behindSince: s.placeAt(0)}
+		if sameBridge {
+			second = first
+		}
+		s.takeOver(3)
+		s.partition()
+		s.run(20 * time.Second)
+		second.post = 3
+		second.hear("a1")
+		s.run(2 * time.Second)
+		s.expectEvents(1, "a1 a2 a1")
+	}
+}
+
 func TestAnEventThatIsSentAgainComesWholeThoughItWaitsThroughAnotherRescue(t *testing.T) {
-	s := islandsWithClocks(t)
+	s := threeIslands(t)
 	s.restart(6)
 	(&hearer{story: s}).hear("a1 a2")
 	s.takeOver(3)
@@ -176,7 +237,7 @@ func TestAnEventThatIsSentAgainComesWholeThoughItWaitsThroughAnotherRescue(t *te
 	s.restart(6) // so that its term is the highest
 	s.awaitState(6, StateAccepting)
 	s.meet(0, 2)
-	winner := &hearer{story: s, post: 6, behindSince: s.now}
+	winner := &hearer{story: s, post: 6, behindSince: s.placeAt(6)}
 	s.partition()
 	s.run(30 * time.Second)
 	winner.hear("a1 b1")

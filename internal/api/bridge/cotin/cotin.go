@@ -39,7 +39,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	if err := b.OpenFolder(); err != nil {
 		return err
 	}
-	b.LabelOf = labelOf
+	b.LabelOf, b.SavesHeard = labelOf, true
 	b.ConvertOldEvents("")
 	o := b.NewOutbox(bridge.EventsGroup)
 	groups := watchGroups(o, ports)

@@ -109,11 +109,13 @@ func (n *namedSender) sendTo(ctx context.Context, post *client.Client) {
 // stream goes on until an offer is not accepted, and returns how long to wait.
 func (n *namedSender) stream(ctx context.Context, post *client.Client, lane *namedLane) time.Duration {
 	bodies, given := make(chan []byte), make(chan *namedEvent, namedAtOnce)
-	stopFeeding := bridge.InBackground(ctx, func(ctx context.Context) { n.feed(ctx, lane, bodies, given) })
+	unlabelled := make(chan *namedEvent, 1)
+	stopFeeding := bridge.InBackground(ctx, func(ctx context.Context) { n.feed(ctx, lane, bodies, given, unlabelled) })
 	err := post.Publish(ctx, tidecast.Stream{
 		// An alert must not wait for a post that lacks old history to rule out a repeat.
 		Publisher: tidecast.Publisher{Urgent: true, New: true, Named: true, MayLoseLabel: true},
-		Bodies:    bodies, Patience: -1, Label: n.labelNamed,
+		Bodies:    bodies, Patience: -1,
+		Label: func(named []byte) (tidecast.Label, error) { return n.labelNamed(<-unlabelled, named), nil },
 		Report: func(a tidecast.Attempt) {
 			if n.TellOfLostLabel(a); a.Verdict == tidecast.Accepted {
 				n.conclude(ctx, post, <-given, a.Outcome)
@@ -135,7 +137,7 @@ func (n *namedSender) stream(ctx context.Context, post *client.Client, lane *nam
 	return cmp.Or(setback.RetryAfter, bridge.RetryGap)
 }
 
-func (n *namedSender) feed(ctx context.Context, lane *namedLane, bodies chan<- []byte, given chan<- *namedEvent) {
+func (n *namedSender) feed(ctx context.Context, lane *namedLane, bodies chan<- []byte, given, unlabelled chan<- *namedEvent) {
 	for isFirst := true; bridge.Pause(ctx, bridge.SaveGap); isFirst = false {
 		n.Lock()
 		lane.events = slices.DeleteFunc(lane.events, func(e *namedEvent) bool {
@@ -145,7 +147,7 @@ func (n *namedSender) feed(ctx context.Context, lane *namedLane, bodies chan<- [
 		waiting := slices.Clone(lane.events)
 		n.Unlock()
 		for _, e := range waiting {
-			if body := n.prepare(lane, e); body != nil && (!put(ctx, given, e) || !put(ctx, bodies, body)) {
+			if body := n.prepare(lane, e); body != nil && (!put(ctx, given, e) || !put(ctx, unlabelled, e) || !put(ctx, bodies, body)) {
 				return
 			}
 		}

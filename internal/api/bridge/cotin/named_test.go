@@ -182,13 +182,3 @@ func TestAnAlertWhoseNameIsOnAnEchoIsNotSentAgain(t *testing.T) {
 		t.Error("the alert still waits")
 	}
 }
-
-func TestAnOfferNeverSaysThatItHasWaitedLongerThanItHas(t *testing.T) {
-	stamp := time.Now().Add(-time.Minute).Truncate(time.Second)
-	for kind, doubt := range map[string]time.Duration{"a-f-G": 0, "b-a-o-tbl": sameMoment} {
-		waited := labelOf(cot.Stamp([]byte(worded("boat", kind, "", stamp)), stamp)).Waited
-		if waited < time.Minute-doubt-time.Second || waited > time.Since(stamp)-doubt {
-			t.Errorf("%s has waited %v", kind, waited)
-		}
-	}
-}

@@ -23,7 +23,7 @@ func labelOf(update []byte) tidecast.Label {
 	}
 	label := tidecast.Label{Subject: "cot/" + e.Subject(), Expires: min(max(e.Stale.Sub(e.Time), leastLife), longestLife)}
 	if isDated(e, e.Arrived) {
-		label.Trailer, label.Waited = cot.StampBytes, leastWait(e)
+		label.Trailer = cot.StampBytes
 	}
 	if e.Disconnects != "" {
 		label.Subject += "/lost"
@@ -39,16 +39,11 @@ func labelOf(update []byte) tidecast.Label {
 	return label
 }
 
-// leastWait allows for a stamp that is an alert's own time: see stampOf.
-func leastWait(e cot.Event) time.Duration {
-	waited := time.Since(e.Arrived) - time.Millisecond // which a stamp leaves out
-	if e.IsUrgent() && e.Arrived.Sub(e.Time).Abs() < time.Millisecond {
-		waited -= sameMoment
-	}
-	return max(waited, 0)
-}
-
-func (n *namedSender) labelNamed(named []byte) (tidecast.Label, error) {
+func (n *namedSender) labelNamed(e *namedEvent, named []byte) tidecast.Label {
 	_, update, _ := bytes.Cut(named, []byte(" "))
-	return n.LabelWithin(update, len(named)), nil
+	label := n.LabelWithin(update, len(named))
+	n.Lock()
+	defer n.Unlock()
+	label.Heard = e.Heard
+	return label
 }

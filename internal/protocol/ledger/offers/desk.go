@@ -29,7 +29,6 @@ const (
 // Node is what a desk asks of its node. Only NotLeading is asked outside a term.
 type Node interface {
 	NotLeading() Outcome
-	TimeOfDay() time.Time
 	// Obstacle is why the post takes no new updates just now, or empty.
 	Obstacle(now time.Duration) string
 	// Holds is how many bytes of updates a packet has lately held.
@@ -90,7 +89,7 @@ type ticket struct {
 	line               packet.Publisher // see Offer
 	done               func(time.Duration, Outcome)
 	offeredAt, takenAt time.Duration
-	heardAt            time.Duration // by its publisher, at the latest
+	heard              packet.Origin // see packet.Label
 	seq                uint64
 	queue              *queue // while it waits
 	packed             int    // bytes of Body that are in packets already
@@ -112,8 +111,8 @@ func NewDesk(node Node, site [16]byte, capacity int) *Desk {
 }
 
 // Lead opens the desk for a term of the node's own.
-func (d *Desk) Lead(now time.Duration, term *lineage.Term, history History) {
-	d.inTerm = inTerm{term: term, history: history, waitingRoom: newWaitingRoom(d.capacity, assume.Stream), echoes: echoes{rescuedAt: now}}
+func (d *Desk) Lead(term *lineage.Term, history History) {
+	d.inTerm = inTerm{term: term, history: history, waitingRoom: newWaitingRoom(d.capacity, assume.Stream)}
 }
 
 // Resign ends the term, and answers the offers that are still open.
@@ -165,7 +164,7 @@ func (d *Desk) busy(reason string) Outcome {
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
 	t.restates = offer.Label.Rank.Over != 0
-	t.heardAt, offer.Label.Waited = now-offer.Label.Waited, 0
+	t.heard, offer.Label.Heard = offer.Label.Heard, packet.Origin{}
 	var err error
 	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}.WithLabel(offer.Label)
 	switch {

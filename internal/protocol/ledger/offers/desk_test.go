@@ -28,7 +28,7 @@ type office struct {
 func newOffice(count uint32) *office {
 	o := new(office)
 	o.Desk = NewDesk(o, [16]byte{}, capacity)
-	o.Lead(o.now, &lineage.Term{Opening: message.Opening{Term: packet.Term{Count: count}}}, o)
+	o.Lead(&lineage.Term{Opening: message.Opening{Term: packet.Term{Count: count}}}, o)
 	return o
 }
 
@@ -41,7 +41,6 @@ func (o *office) AwaitsBranch(time.Duration) bool      { return false }
 func (o *office) KnownBranches() (bool, uint64)        { return false, 0 }
 func (o *office) Add(packet.Publisher, uint64, uint64) {}
 func (o *office) Events() *repeat.Events               { return nil }
-func (o *office) TimeOfDay() time.Time                 { return time.Time{} }
 func (o *office) AddBroken(packet.Publisher, uint64)   {}
 
 func (o *office) FindUpdate(_ time.Duration, r packet.Record) (uint64, repeat.Standing) {
@@ -106,7 +105,7 @@ func TestALaterCounterNeverPassesARefusedOneEvenInTheNextTerm(t *testing.T) {
 	o.obstacle = ""
 	term := o.term
 	o.Resign(0)
-	o.Lead(o.now, term, o)
+	o.Lead(term, o)
 	if later := o.offer('a', 6, "y"); later.Verdict != Refused || later.RetryAfter == 0 {
 		t.Fatalf("%+v", later)
 	}
@@ -134,7 +133,7 @@ func TestOffersInAnyOrderAreTakenInTheirOwn(t *testing.T) {
 			if o.number(); random.IntN(10) == 0 {
 				term := o.term
 				o.Desk = NewDesk(o, [16]byte{}, capacity)
-				o.Lead(o.now, term, o)
+				o.Lead(term, o)
 			}
 		}
 		for i, r := range o.log {

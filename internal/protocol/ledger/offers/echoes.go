@@ -17,10 +17,10 @@ const (
 // echoes has readers get an event once that both sides of a split have published.
 // The second copy is logged whole, so that nothing else need know. See journal/echoes.md.
 type echoes struct {
-	// rescuedAt is when the post last had a stranded event in hand, or else when its term began. What is heard later repeats none.
-	rescuedAt time.Duration
-	events    *repeat.Events
-	until     time.Duration
+	// rescued is the number of the last stranded update that the term has logged while it had an index.
+	rescued uint64
+	events  *repeat.Events
+	until   time.Duration
 	// waiting has tickets by subject. Some may have left the room.
 	waiting map[string][]waitingEvent
 }
@@ -33,19 +33,18 @@ type waitingEvent struct {
 // judgeEcho decides whether t, which is to join the waiting room, is an echo. It reports false if t must come again for that.
 func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
 	e := &d.echoes
-	if !t.Recovered && t.heardAt >= e.rescuedAt {
+	if !t.Recovered && !e.mayFollowRescue(t, d.term.Term) {
 		if now >= e.until {
-			*e = echoes{rescuedAt: e.rescuedAt}
+			*e = echoes{rescued: e.rescued}
 		} else {
 			e.wait(t)
 		}
 		return true
 	}
-	heard := d.node.TimeOfDay().Add(t.heardAt - now)
 	event, isEvent := t.Event()
 	if !isEvent {
 		return true
-	} else if !d.readEvents(now, t, heard) {
+	} else if !d.readEvents(now, t) {
 		return false
 	}
 	var ahead []packet.Record
@@ -64,13 +63,23 @@ func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
 	if undecided && !outranks && (!t.Recovered || d.awaitsRetry(now)) {
 		return false
 	}
-	t.Echo = !outranks && e.events.Admit(now, t.Record, event, heard, ahead)
+	t.Echo = !outranks && e.events.Admit(now, t.Record, event, t.heard, ahead)
 	e.wait(t)
 	return true
 }
 
+// mayFollowRescue reports that a stranded event may have been taken in since a new one was heard.
+func (e *echoes) mayFollowRescue(t *ticket, term packet.Term) bool {
+	if t.heard.Term.IsZero() {
+		return false
+	}
+	event, _ := t.Event()
+	isStranded := func(other waitingEvent) bool { return other.Recovered && other.queue != nil }
+	return t.heard.Term != term || t.heard.Seq < e.rescued || slices.ContainsFunc(e.waiting[event.Subject], isStranded)
+}
+
 // readEvents reports whether all that an event could repeat has been read.
-func (d *Desk) readEvents(now time.Duration, t *ticket, heard time.Time) bool {
+func (d *Desk) readEvents(now time.Duration, t *ticket) bool {
 	e := &d.echoes
 	if e.until = now + indexLife; e.events == nil {
 		e.events, e.waiting = d.history.Events(), map[string][]waitingEvent{}
@@ -79,9 +88,8 @@ func (d *Desk) readEvents(now time.Duration, t *ticket, heard time.Time) bool {
 		}
 	}
 	if !t.Recovered {
-		return e.events.ReadSince(now, heard)
+		return e.events.ReadSince(now, t.heard)
 	}
-	e.rescuedAt = now
 	return e.events.ReadFor(now, t.Record)
 }
 
@@ -96,7 +104,9 @@ func (e *echoes) numbered(t *ticket, n uint64, term packet.Term) {
 	if e.events == nil {
 		return
 	}
-	e.events.Add(t.Record, n, term, t.seq)
+	if e.events.Add(t.Record, n, term, t.seq); t.Recovered {
+		e.rescued = t.seq
+	}
 	event, _ := t.Event()
 	hasLeft := func(other waitingEvent) bool { return other.queue == nil }
 	if e.waiting[event.Subject] = slices.DeleteFunc(e.waiting[event.Subject], hasLeft); len(e.waiting[event.Subject]) == 0 {

@@ -28,16 +28,15 @@ type Events struct {
 	// It has been given all that ends from packet from on, but for unread.
 	from   uint64
 	unread store.Spans
-	// It has looked for rescues back to packet looked, which was made at lookedTime.
-	looked     uint64
-	lookedTime time.Time
+	// It has looked for rescues back to packet looked, which has lookedAfter updates before it.
+	looked, lookedAfter uint64
 	// latest has, by a hash of the subject, the last place of an event that readers get.
 	latest map[uint64]packet.Origin
 }
 
 // Events is for the post, which must Add each update that it numbers from now on.
 func (x *Indexer) Events() *Events {
-	return &Events{x: x, from: x.unreleased().To, looked: x.unreleased().To, latest: map[uint64]packet.Origin{}}
+	return &Events{x: x, from: x.unreleased().To, looked: x.unreleased().To, lookedAfter: math.MaxUint64, latest: map[uint64]packet.Origin{}}
 }
 
 // nameOf stands in the index for a publisher, whose one update has packets in the place of blocks.
@@ -92,15 +91,15 @@ func (e *Events) ReadFor(now time.Duration, r packet.Record) bool {
 	return e.readOn(now)
 }
 
-// ReadSince is ReadFor, for all that has been recovered since a time of day.
-func (e *Events) ReadSince(now time.Duration, heard time.Time) bool {
-	for cost := 0; e.looked > 0 && (e.lookedTime.IsZero() || e.lookedTime.After(heard)); cost++ {
+// ReadSince is ReadFor, for all that has been recovered since an event was heard.
+func (e *Events) ReadSince(now time.Duration, heard packet.Origin) bool {
+	for cost, had := 0, e.sharedWith(heard); e.looked > 0 && e.lookedAfter > had; cost++ {
 		if cost == eventStep {
 			return false
 		}
 		e.looked--
 		p, err := packet.Parse(e.x.packet(e.looked))
-		if e.lookedTime = p.Time(); err != nil || !e.isByOwnClock(p) {
+		if e.lookedAfter = p.Before; err != nil {
 			e.looked = 0
 			break
 		}
@@ -113,9 +112,20 @@ func (e *Events) ReadSince(now time.Duration, heard time.Time) bool {
 	return e.readOn(now)
 }
 
-// isByOwnClock reports that this node gave a packet its time. Another post's clock says nothing of what came first.
-func (e *Events) isByOwnClock(p packet.Packet) bool {
-	return !p.Time().IsZero() && e.x.terms.Find(p.Term).Leader() == e.x.term.Leader()
+// sharedWith counts the updates up to a place that this history has too. A term that it does not know rules none out.
+func (e *Events) sharedWith(place packet.Origin) uint64 {
+	if term := e.x.terms.Find(place.Term); term != nil {
+		return min(place.Seq, lineage.Share(term, e.x.term).Updates)
+	}
+	return math.MaxUint64
+}
+
+// isRecoveredSince reports that the history in which an event was heard then lacked this one's recovered update seq.
+// A history that has been lost can have recovered only from older terms.
+func (e *Events) isRecoveredSince(heard, origin packet.Origin, seq uint64) bool {
+	shared := e.sharedWith(heard)
+	hadOrigin := !isAfter(origin, heard) && e.onOneSide(origin, heard)
+	return seq > shared && !hadOrigin && (shared == heard.Seq || !heard.Term.After(origin.Term))
 }
 
 func (e *Events) reachForkOf(r packet.Record) {
@@ -162,13 +172,14 @@ func (e *Events) read(n uint64, take func(r packet.Record, p packet.Packet, seq 
 // Admit judges an update that is about to wait for its number, behind some others of the same event.
 // It is an echo if readers get that event from other sides of a split more often than its own side has had it so far.
 // A copy that the history had before a new update was heard is of an earlier sending, and does not count.
-func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, heard time.Time, waiting []packet.Record) (isEcho bool) {
+func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, heard packet.Origin, waiting []packet.Record) (isEcho bool) {
 	place, surplus, shownAt := e.nextPlace(r), 0, packet.Origin{}
 	count := func(other packet.Record, at packet.Origin, mayBeSame bool) {
 		if e.onOneSide(at, place) {
 			surplus--
 		}
-		if mayBeSame && !other.Echo && (other.Urgent || !r.Urgent) {
+		isOtherSending := other.Publisher == r.Publisher && other.Counter != r.Counter && !e.onOneSide(at, place) // by a bridge that changed sides
+		if mayBeSame && !isOtherSending && !other.Echo && (other.Urgent || !r.Urgent) {
 			if surplus++; isAfter(at, shownAt) {
 				shownAt = at
 			}
@@ -185,7 +196,7 @@ func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, h
 			e.x.Searched++
 			e.read(n, func(found packet.Record, p packet.Packet, seq uint64) {
 				if other, ok := found.Event(); ok && other.StandsFor(event) {
-					count(found, placeOf(found, p.Term, seq), r.Recovered || !found.Recovered || e.isByOwnClock(p) && p.Time().After(heard))
+					count(found, placeOf(found, p.Term, seq), r.Recovered || !found.Recovered || e.isRecoveredSince(heard, found.Origin, seq))
 				}
 			})
 		}
