@@ -9,13 +9,18 @@
 
 **Cause.** The counts that paired them lived in one connection's memory.
 
-**Fix.** [One saved record says which copies count](../a-switch-is-one-saved-record.md).
+**Fix.** [One saved record says which copies count](../a-switch-is-one-saved-record.md). Three more cases were first taken for limits:
+
+| Case | Now |
+| --- | --- |
+| The broker has no subscription identifiers | The switch is refused, and the old topics stay. It can be made in two starts. A second session could do it in one, but only by a second way of pairing copies. |
+| It sends copies in another order than mosquitto | A trial on the bridge's own topics shows that, and turns off the rule for a restarted mosquitto. |
+| Another change waits, and eight tries were unclear | No decision is forced. That change waits, and the bridge says so in place of `subscribed`. |
 
 **Limits.** In each, two equal copies may be one reading or two, and leaving one out could lose a reading.
 
-- *The broker has no subscription identifiers.* A copy then does not say which subscription it is for, nor whether the other was in force.
 - *A filter is shared.* The twin may have gone to another client.
-- *The broker keeps no record, or has no room for it, and another folder takes over in a switch.* That bridge does not know the earlier topics.
-- *A switch is cut short at a broker that sends a reading's copies apart, and in another order than mosquitto.* A counted copy and then a filter's first is also what a restarted mosquitto sends for two
-  equal readings. That costs at most one repeat for each filter and connection.
-- *Another change is waiting, and eight tries were unclear,* or the broker refuses an old filter. Waiting longer would lose the next topics' readings, so the bridge decides, and says so.
+- *The broker now refuses an old filter,* so its copies cannot be renumbered. The bridge says so.
+- *A switch is cut short at a broker that has another order, but forbids the trial or hides that in it.* All that it sends is then what a restarted mosquitto sends for two equal readings. That costs at most one repeat for each filter.
+
+A second reader upholds these. [A takeover with no record](takeover-in-a-switch-with-no-record.md) is open.

@@ -1,20 +1,34 @@
-# A takeover is not exact with neither notes nor a witness
-- State: open
+# A takeover could lose equal readings with neither notes nor a witness
+- State: fixed
 - Kind: loss
 - Case: its test
 - Found by: review
-- Test: `TestATakeoverWithNoNotesAndNoWitnessIsExact` in `internal/api/bridge/mqtt`, which skips while the repeats show
+- Test: `TestAFolderThatComesBackWithNoProofTakesNoNewReadingForItsOwn` and `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo` in `internal/api/bridge/mqtt`
 
-**How it shows.** The broker lets the bridge write nothing, which that says at each start. [Witnesses](read-only-broker-repeats-at-a-takeover.md) then stand in for notes, but readings come twice if:
+**How it showed.** The broker allowed neither notes nor [witnesses](read-only-broker-repeats-at-a-takeover.md), and used packet ids again. A folder that came back took new, equal readings for published ones.
 
-- the mesh is split, so the successor cannot see the marks;
-- they went while the broker was out of reach, or have an expiry, which a witness would outlast;
-- a connection ends between a witness's end and its acknowledgement, or between asking for witnesses and putting them back;
-- the broker refuses those subscriptions too. Mosquitto's access list does not.
+**Cause.** Such a broker had rules of its own, which guessed from ids, payloads and each topic's latest mark.
 
-In the last case equal readings can be lost, if the broker also uses packet ids again at once and a folder comes back after another: `TestFoldersTakeTurnsAtABrokerThatAllowsNoNotes` shows that with no witnesses, three folders and seed 478.
+Witnesses had the same fault in a split: a bridge that could not see a mark left its witness behind, to vouch for a later reading.
 
-**Where no system could do better.** If the broker hears nothing from the old bridge and the mesh is split, the new one sees the same whether a reading was published or not. At the heal, two equal updates with one packet id
-could be two readings, wherever the id may have been used again.
+**Fix.** The guesses are deleted. Subscriptions spell out a *seal* of 64 bits, which each bridge breaks before it acknowledges anything. With no notes, a reading that the broker sends again is left out only if
 
-**Why the rest is open.** In a split, [an echo](../echoes.md) by packet id and payload would lose equal readings once the ids come round. Subscriptions could spell out the old bridge's offers bit by bit. That was not built.
+- the broker has its witness, under the seal that was found, or
+- this folder published it, and the seal is this folder's. No other bridge has then freed an id.
+
+Any other is published, and the bridge counts those that it knows may be repeats.
+
+**The limit.** Readings with no witness can come twice: the broker refuses those, or was out of reach, or the connection ended just as a witness or the seal had been ended. Take two histories.
+
+1. A bridge publishes a reading and dies. The broker sends it again.
+2. The same, but the broker has let that reading go: it read the acknowledgement, or the reading or the session expired. An equal one gets the same id, and is sent to a connection that breaks.
+
+The successor gets the same packet in both, and the same stream. Only the broker knows which it was, and it has kept nothing that could tell. Leaving the reading out loses one in the second, so every system that loses none repeats in the first.
+In a split the successor cannot even see whether the old post took the reading. A bridge can tell the broker before or after the post takes it, and may die between.
+
+**Tried first.** Trusting a broker that counts its ids on, if the stream's last mark is this folder's. A bridge across a split could bring the ids round unseen.
+
+As with notes, a broker that loses power can [go back to just the same ids and payloads](reused-packet-ids-lose-readings.md).
+
+**Cost.** A lone folder can now repeat what it had published and not yet acknowledged: at each break if the broker refuses witnesses, and otherwise if the break comes just as the seal is broken.
+The kill model allowed it no such repeat before. A second reader upholds the limit.

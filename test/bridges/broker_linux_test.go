@@ -112,6 +112,12 @@ func (l *link) cut() { _ = (*l.latest.Load()).Close() }
 
 // newWay leads to an address. carry passes on what a client sends, and the connection ends when it returns.
 func newWay(t *testing.T, to string, carry func(near, far net.Conn)) (address string) {
+	return newTwoWay(t, to, carry, pass)
+}
+
+func pass(from, to net.Conn) { _, _ = io.Copy(to, from) }
+
+func newTwoWay(t *testing.T, to string, carry, carryBack func(from, to net.Conn)) (address string) {
 	address = newAddress()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -124,7 +130,7 @@ func newWay(t *testing.T, to string, carry func(near, far net.Conn)) (address st
 			if err != nil {
 				return
 			}
-			go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
+			go func() { carryBack(far, near); _ = near.Close() }()
 			go func() { carry(near, far); _ = far.Close() }()
 		}
 	}()

@@ -38,7 +38,7 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 		return false, err
 	}
 	ch := &change{turn: t, plan: newPlan(t.recorded()), inForce: make(chan struct{})}
-	ch.plan.isGuess = earlier.Post == ""
+	ch.plan.isGuess, ch.plan.hidesNone = earlier.Post == "", t.shelf.isUnranked
 	ch.isOpen.Store(!ch.plan.record.hasMoves())
 	for _, q := range t.queues {
 		c, err := ch.connect(ctx, q)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,12 +69,17 @@ type connection struct {
 func (c *connection) serve(ctx context.Context, fail func(error)) {
 	if c.shelf.witnessRoot != "" {
 		c.useWitnesses(func(marks []uint64) []bool { return c.askWitnesses(ctx, marks) })
+	} else if c.shelf.root == "" {
+		c.useWitnesses(nil)
 	}
 	defer bridge.InBackground(ctx, c.keepPinging)()
 	defer c.clock.start(ctx, c.brokerLink)()
 	defer bridge.InBackground(ctx, c.watchBacklog)()
 	defer bridge.InBackground(ctx, func(ctx context.Context) {
 		for gap := time.Millisecond; !c.resume(c.searcher(ctx)) && bridge.Pause(ctx, gap); gap = min(2*gap, patienceStep) {
+		}
+		if count := c.doubtful(); count > 0 {
+			c.Count(count, "%d readings may be repeats, since nothing proves that they were published; let this bridge read and write $tidecast/# or tidecast/#", count)
 		}
 	})()
 	whole, markBroken := context.WithCancel(context.Background())
@@ -137,7 +143,7 @@ func (c *connection) packetsOf(e errand) (list []io.WriterTo) {
 	for _, n := range e.notes {
 		list = append(list, c.storing(c.shelf, c.shelf.handoverTopic(c.session)+n.name, n.content))
 	}
-	for _, mark := range e.witnesses {
+	for _, mark := range slices.Concat(e.seal, e.witnesses) {
 		list = append(list, c.witnessing(c.shelf.witnessRoot, mark))
 	}
 	list = append(list, c.unwitnessing(c.shelf.witnessRoot, e.stale...)...)

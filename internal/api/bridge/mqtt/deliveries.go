@@ -35,8 +35,6 @@ type deliveries struct {
 	next uint64
 	// reusesIDs says that the broker has been seen to go back to a packet id that was free, where most count on.
 	reusesIDs bool
-	// countsIDs says that it has passed over one. hasResumed says that this turn has caught up with other bridges once.
-	countsIDs, hasResumed bool
 	sitting
 }
 
@@ -44,13 +42,10 @@ type deliveries struct {
 type sitting struct {
 	found       legacy
 	handover    *handover
-	witnesses   *witnesses // nil unless they stand in for notes
+	witnesses   *witnesses // nil if the broker keeps notes
 	sessionKept bool
 	salt        uint64
-	last        bridge.Delivery
 	lastNew     uint16 // the packet id of the latest delivery that was no repeat
-	// inTurn has for each lane the place before which every delivery is accepted, or offered on that lane.
-	inTurn [bridge.LaneCount]uint64
 	// repeats counts the deliveries that the broker had sent before, and inherited says that the first was unknown here.
 	repeats   int
 	inherited bool
@@ -182,7 +177,6 @@ func (d *deliveries) place(a *arrival, m *bridge.Message) {
 		known = d.recall(name)
 		d.inherited, d.repeats = d.inherited || known == nil && d.repeats == 0, d.repeats+1
 	} else {
-		d.countsIDs = d.countsIDs || d.lastNew > 0 && int(a.packetID) > len(d.owed)+len(d.parked)+1
 		d.reusesIDs, d.lastNew = d.reusesIDs || a.packetID <= d.lastNew && d.lastNew < mqttWindow/2, a.packetID
 		d.endRepeats()
 	}
@@ -196,7 +190,7 @@ func (d *deliveries) place(a *arrival, m *bridge.Message) {
 		if !d.repeatsEnded {
 			m.Accepted, m.After = m.Accepted || d.isPublished(m), min(m.After, d.found.publishedAfter(m))
 		}
-		if d.witnesses == nil || !a.expires { // a witness would outlast it
+		if d.witnesses == nil || d.witnesses.ask == nil || !a.expires { // a witness would outlast it
 			m.Link = d.linkOf(m)
 		}
 		d.outbox.AddLocked(m)
@@ -204,7 +198,7 @@ func (d *deliveries) place(a *arrival, m *bridge.Message) {
 	if d.resumed && !d.repeatsEnded && m.Accepted {
 		d.handover.tell(m)
 	}
-	d.owed, d.last, d.next = append(d.owed, m), name, d.next+1
+	d.owed, d.next = append(d.owed, m), d.next+1
 }
 
 // hasGoneBack reports a broker that has given the next packet id to another reading, as it does after a power cut.
@@ -233,15 +227,15 @@ func (d *deliveries) recall(name bridge.Delivery) (m *bridge.Message) {
 
 // load is what a connection has yet to acknowledge.
 type load struct {
-	count, confirming, parked int
-	head, next                uint64
-	resumed, repeatsEnded     bool
+	count, confirming, parked     int
+	head, next                    uint64
+	resumed, repeatsEnded, isDeaf bool
 }
 
 func (d *deliveries) load() load {
 	d.outbox.Lock()
 	defer d.outbox.Unlock()
-	return load{len(d.owed) + len(d.parked), d.confirming, len(d.parked), d.head(), d.next, d.resumed, d.repeatsEnded}
+	return load{len(d.owed) + len(d.parked), d.confirming, len(d.parked), d.head(), d.next, d.resumed, d.repeatsEnded, d.isDeaf}
 }
 
 // noteLull is for a broker that has sent nothing for a while. If it is owed nothing, it has nothing more.

@@ -16,10 +16,13 @@ type errand struct {
 	round int
 	// witnesses are made first, and stale ones ended. Those of each acknowledgement end just before it.
 	witnesses, stale []uint64
+	seal             []uint64
 	ended            [][]uint64
 }
 
-func (e errand) isEmpty() bool { return len(e.notes)+len(e.acks)+len(e.witnesses)+len(e.stale) == 0 }
+func (e errand) isEmpty() bool {
+	return len(e.notes)+len(e.acks)+len(e.witnesses)+len(e.stale)+len(e.seal) == 0
+}
 
 // nextErrand has acknowledgements only if asked. Ask for more only once those are done.
 func (d *deliveries) nextErrand(withAcks bool) (e errand) {
@@ -36,7 +39,7 @@ func (d *deliveries) nextErrand(withAcks bool) (e errand) {
 		}
 		e.round = d.handover.round
 	}
-	mustBeSaved := len(e.acks) > 0 || d.handover.last.By != before
+	mustBeSaved := len(e.acks)+len(e.seal) > 0 || d.handover.last.By != before
 	d.outbox.Unlock()
 	if mustBeSaved {
 		_ = d.outbox.Save() // it tells of a failure itself, and the mesh has the messages

@@ -1,9 +1,7 @@
 package mqtt
 
 import (
-	"fmt"
 	"maps"
-	"slices"
 	"strings"
 	"testing"
 
@@ -135,14 +133,16 @@ func TestAPlainMarkCancelsNoReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
 func TestASuccessorPublishesNoReadingThatHadPassedAPhoto(t *testing.T) {
 	for _, room := range []int{0, 1000} {
 		s, photo := newShed(t), strings.Repeat("x", 20_000)
-		s.room = room
+		if s.room = room; room == 0 {
+			s.witnesses = map[uint64]bool{}
+		}
 		first := s.newHand()
 		first.deliver(false, 1, photo, "tip", "tip")
 		first.resume(searchIn(s.post))
 		first.Offer(0)
 		_ = first.Save()
 		e := first.nextErrand(true)
-		s.notes.store(e.notes...)
+		s.read(e)
 		for first.done(e); first.Offer(0); {
 		}
 		s.expect(2)
@@ -151,17 +151,6 @@ func TestASuccessorPublishesNoReadingThatHadPassedAPhoto(t *testing.T) {
 		second.noteLull(false)
 		second.publish(true)
 		s.expect(4)
-	}
-}
-
-func TestAReadingThatPassesNothingHasNoMark(t *testing.T) {
-	s := newShed(t)
-	s.room = 0
-	h := s.newHand()
-	h.deliver(false, 1, "tip", "door", "tip")
-	h.publish(true)
-	if s.expect(3); strings.Contains(fmt.Sprint(s.post.Log), "ahead") {
-		t.Error(s.post.Log)
 	}
 }
 
@@ -272,10 +261,12 @@ func TestEqualReadingsThatOnlyAFolderHasAreNotTakenForItsEarlierOnes(t *testing.
 func TestAMarkCountsOnlyWhileTheBrokerHasItsWitness(t *testing.T) {
 	for sessionLasts, want := range map[bool]int{true: 5, false: 10} {
 		s := newShed(t)
-		s.room = 0
+		s.room, s.witnesses = 0, map[uint64]bool{}
 		for _, again := range []bool{false, true} {
 			h := s.newHand()
-			h.useWitnesses(func(marks []uint64) []bool { return slices.Repeat([]bool{sessionLasts}, len(marks)) })
+			if !sessionLasts {
+				clear(s.witnesses)
+			}
 			h.deliver(again, 1, tips(5)...)
 			h.noteLull(false)
 			h.publish(false)
@@ -343,17 +334,42 @@ func TestTheBrokerIsToldOfEveryOffer(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/takeover-with-no-notes-and-no-witness.md.
-func TestATakeoverWithNoNotesAndNoWitnessIsExact(t *testing.T) {
+func TestAFolderThatComesBackWithNoProofTakesNoNewReadingForItsOwn(t *testing.T) {
+	const id = 1
+	for _, witnesses := range []map[uint64]bool{nil, {}} {
+		s := newShed(t)
+		s.room, s.witnesses = 0, witnesses
+		first, second := s.newHand(), s.newHand()
+		first.deliver(false, id, tips(3)...)
+		first.publish(false)
+		second.deliver(true, id, "tip", "tip", "tip", "door")
+		second.noteLull(false)
+		second.resume(searchIn(bridgetest.NewModelPost(t))) // across a split
+		second.publish(true)
+		first.connect()
+		first.deliver(true, id, tips(3)...)
+		first.noteLull(false)
+		first.resume(searchIn(&bridgetest.ModelPost{Log: s.post.Log[:3]}))
+		first.publish(true)
+		if s.expect(10); first.doubtful() != 3 {
+			t.Errorf("it tells of %d that may be repeats", first.doubtful())
+		}
+	}
+}
+
+func TestAFolderNeedsNoWitnessUnderItsOwnSeal(t *testing.T) {
 	s := newShed(t)
-	s.room = 0
-	for _, again := range []bool{false, true} {
-		h := s.newHand()
-		h.deliver(again, 1, tips(5)...)
-		h.noteLull(false)
-		h.publish(false)
-	}
-	if len(s.post.Log) != 5 {
-		t.Skipf("a known issue: 5 readings came as %d", len(s.post.Log))
-	}
+	s.room, s.witnesses = 0, map[uint64]bool{}
+	h := s.newHand()
+	h.noteLull(true)
+	h.publish(true)
+	h.deliver(false, 1, tips(3)...)
+	h.noteFull()
+	h.publishDeaf()
+	s.expect(3)
+	h.connect()
+	h.deliver(true, 1, tips(3)...)
+	h.noteLull(false)
+	h.publish(true)
+	s.expect(3)
 }

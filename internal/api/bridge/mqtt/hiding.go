@@ -1,6 +1,12 @@
 package mqtt
 
-import "slices"
+import (
+	"crypto/rand"
+	"io"
+	"slices"
+
+	"github.com/eclipse/paho.golang/packets"
+)
 
 // A mosquitto that has restarted keeps only the first match's copy: see byRank. If a switch was cut short before that, the first
 // may be one that does not count. Such a copy counts after all, unless the one that does is next to it.
@@ -48,7 +54,7 @@ func (n *neighbours) next(p *plan, a *arrival, from source) (ruled []ruling) {
 	this := ruling{a, p.owns(a, from)}
 	if a.qos == 0 {
 		return []ruling{this}
-	} else if from.emptied || len(a.ids) != 1 || len(p.record.Switches) == 0 {
+	} else if from.emptied || p.hidesNone || len(a.ids) != 1 || len(p.record.Switches) == 0 {
 		return append(n.end(), this)
 	}
 	r, isTried := p.tries.roleOf(a.ids[0], a.topic)
@@ -88,4 +94,25 @@ func (n *neighbours) end() []ruling {
 		ruled[0].counts = true
 	}
 	return ruled
+}
+
+// sendsUnranked reports a broker that gives the copies of a trial message in another order than mosquitto's.
+func (l *brokerLink) sendsUnranked(s shelf) bool {
+	prefix := s.handoverTopic(rand.Text())
+	ranked := []string{prefix + "order", prefix + "+", prefix + "#"}
+	var list []io.WriterTo
+	for _, rank := range []int{2, 1, 3} { // so that no order by age is mosquitto's
+		packet := l.subscribing(packets.SubOptions{Topic: ranked[rank-1]})
+		packet.Properties.SubscriptionIdentifier = &rank
+		list = append(list, packet)
+	}
+	came, _ := l.ask(append(list, &packets.Publish{Topic: ranked[0], Properties: new(packets.Properties)})...) // a failure shows no order
+	_, _ = l.ask(l.unsubscribing(ranked)...)
+	var order []int
+	for _, packet := range came {
+		if a, ok := packet.(*arrival); ok && a.topic == ranked[0] && len(a.ids) == 1 && a.ids[0] <= len(ranked) {
+			order = append(order, a.ids[0])
+		}
+	}
+	return !slices.IsSorted(order)
 }

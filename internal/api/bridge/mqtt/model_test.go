@@ -158,10 +158,28 @@ type shed struct {
 	post  *bridgetest.ModelPost
 	notes shelved
 	room  int
+	// witnesses is nil if the broker refuses them.
+	witnesses map[uint64]bool
 }
 
 func newShed(t *testing.T) *shed {
-	return &shed{t, bridgetest.NewModelPost(t), shelved{}, noteSizes[0]}
+	return &shed{t, bridgetest.NewModelPost(t), shelved{}, noteSizes[0], nil}
+}
+
+func (s *shed) read(e errand) {
+	s.notes.store(e.notes...)
+	for _, name := range slices.Concat(e.seal, e.witnesses) {
+		s.witnesses[name] = true
+	}
+	s.end(append(slices.Concat(e.ended...), e.stale...))
+}
+
+func (s *shed) end(names []uint64) (existed []bool) {
+	for _, name := range names {
+		existed = append(existed, s.witnesses[name])
+		delete(s.witnesses, name)
+	}
+	return existed
 }
 
 func (s *shed) start() sender { return newSender(bridgetest.NewSimDisk(1), s.post, "mqtt") }
@@ -189,6 +207,11 @@ func (s *shed) newHand() hand {
 
 func (h hand) connect() {
 	h.shed.notes.store(h.reconnected(readLegacy(h.shed.notes), h.shed.room, true)...)
+	if h.shed.witnesses != nil {
+		h.useWitnesses(h.shed.end)
+	} else if h.shed.room == 0 {
+		h.useWitnesses(nil)
+	}
 }
 
 // deliver takes each payload's first three letters for its topic.
@@ -207,7 +230,7 @@ func (h hand) publish(withAcks bool) {
 	for more := true; more; {
 		h.SendAll()
 		e := h.nextErrand(withAcks)
-		h.shed.notes.store(e.notes...)
+		h.shed.read(e)
 		h.done(e)
 		more = !e.isEmpty()
 	}

@@ -93,7 +93,9 @@ type plan struct {
 	filters  []string // that may be in force
 	// isGuess says that no record told under which topics the broker took what waits.
 	isGuess bool
-	tries   tries
+	// hidesNone says that the broker is known to be no mosquitto.
+	hidesNone bool
+	tries     tries
 }
 
 func newPlan(r record) *plan {

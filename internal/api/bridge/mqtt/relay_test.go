@@ -113,7 +113,16 @@ func (r *relay) reconnect(i int) {
 		r.notes[i].store(l.reconnected(legacy{}, r.room, false)...)
 	}
 	r.write(i, errand{notes: l.reconnected(readLegacy(r.notes[i]), r.room, true)})
+	if r.room > 0 {
+		return
+	} else if r.witnesses == nil || r.unwitnessed[i][0] { // with no seal, nothing proves that a reading which was on its way is published
+		for _, a := range s.queue {
+			r.leeway += min(int(a.packetID), 1)
+		}
+		clear(r.unwitnessed[i])
+	}
 	if r.witnesses == nil {
+		l.useWitnesses(nil)
 		return
 	}
 	// A connection may end between a witness's end and its acknowledgement, or between asking for one and putting it back.
@@ -140,6 +149,14 @@ func (r *relay) write(i int, e errand) {
 		if l.output = append(l.output, func() { r.notes[i].store(n) }); len(n.content) > r.room {
 			r.T.Fatalf("a note has %d bytes", len(n.content))
 		}
+	}
+	if e.seal != nil { // in one step, since a part is as good as none
+		l.output = append(l.output, func() {
+			for _, name := range e.seal {
+				r.witnesses[name] = true
+			}
+			delete(r.unwitnessed[i], 0)
+		})
 	}
 	for _, mark := range e.witnesses {
 		l.output = append(l.output, func() { r.witnesses[mark] = true; delete(r.unwitnessed[i], uint16(mark)) })
@@ -289,13 +306,21 @@ func TestOnlyAForgottenReadingComesTwiceAndNotThoseBehindIt(t *testing.T) {
 	}
 }
 
-func TestFoldersTakeTurnsAtABrokerThatAllowsNoNotes(t *testing.T) {
+func TestFoldersTakeTurnsAtABrokerThatAllowsNoNotes(t *testing.T) { takeTurnsWithNoNotes(t, true) }
+
+func TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo(t *testing.T) {
+	takeTurnsWithNoNotes(t, false)
+}
+
+func takeTurnsWithNoNotes(t *testing.T, witnessed bool) {
 	t.Parallel()
 	for seed := range longtest.Seeds(uint64(600)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := newRelay(bridgetest.NewTrial(t, seed, int(seed%600)))
-			r.room, r.witnesses = 0, map[uint64]bool{}
+			if r.room = 0; witnessed {
+				r.witnesses = map[uint64]bool{}
+			}
 			r.takeTurns([]int{3, 3, 1 << 30, 3}[seed%4], seed%5 == 0)
 		})
 	}
@@ -313,7 +338,7 @@ func TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange(t
 	t.Parallel()
 	bridgetest.AtEachStep(t, func(trial *bridgetest.Trial) {
 		r := newRelay(trial)
-		r.room *= int(r.Seed % 2)
+		r.room, r.witnesses = r.room*int(r.Seed%2), map[uint64]bool{}
 		choose := func() topics { return topicsOf(topicChoices[r.Random.IntN(len(topicChoices))]) }
 		for range 4 {
 			r.begin(choose())

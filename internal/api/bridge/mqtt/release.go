@@ -27,24 +27,10 @@ func (d *deliveries) mayRelease(m *bridge.Message) bool {
 		return d.mayGo(m) || h.stalled && d.isDeaf
 	case isTold && h.tell(m):
 		return true
-	case h.stalled || h.room == 0 && d.passes(m):
+	case h.stalled:
 		d.outbox.MarkOffer(m)
 	}
 	return h.tell(m) || h.room == 0 || h.stalled && (m.Offer.Ahead || d.isDeaf)
-}
-
-// passes reports that an offer leaves an earlier delivery waiting, or on another lane.
-func (d *deliveries) passes(m *bridge.Message) bool {
-	inTurn := &d.inTurn[m.Offer.Lane]
-	from, _ := slices.BinarySearchFunc(d.owed, *inTurn, func(other *bridge.Message, place uint64) int { return cmp.Compare(other.Place, place) })
-	for _, other := range d.owed[from:] {
-		if *inTurn = other.Place; other.Place >= m.Place {
-			break
-		} else if !other.Accepted && (!other.IsOffered() || other.Offer.Lane != m.Offer.Lane) {
-			return true
-		}
-	}
-	return false
 }
 
 // stall lets offers go without the broker.
@@ -61,7 +47,7 @@ func (d *deliveries) interrupt() {
 	d.interrupted = true
 }
 
-// linkOf is for the delivery that follows the last. Without notes there is no salt, and the one before it must do.
+// linkOf is zero for a delivery that can have no mark.
 func (d *deliveries) linkOf(m *bridge.Message) uint64 {
 	switch {
 	case m.Accepted || !canBeMarked(m.Body):
@@ -70,10 +56,8 @@ func (d *deliveries) linkOf(m *bridge.Message) uint64 {
 		return saltedLink(d.salt, m)
 	case d.witnesses != nil:
 		return d.witnessedLink(m)
-	case d.reusesIDs:
-		return 0
 	}
-	return hashOf(xxhash.Sum64String(d.session), uint64(d.last.PacketID), d.last.Hash, uint64(m.Delivery.PacketID), m.Delivery.Hash)
+	return 0
 }
 
 // saltedLink fits no other delivery.

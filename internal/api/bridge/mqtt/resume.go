@@ -24,12 +24,11 @@ func (d *deliveries) resume(search searcher) bool {
 	if !ready {
 		return false
 	}
-	marks, latest, sighted := map[uint64]bool{}, map[string]uint64{}, newSightings(d.session)
+	marks, sighted := map[uint64]bool{}, newSightings(d.session)
 	published, whole := d.findPublished(search, orphans)
 	if !whole || mayBeMarked && !search(tidecast.Cursor{Seq: since}, func(u tidecast.Update) bool {
 		body, mark := bridge.WithoutMark(u.Body)
 		if marks[mark] = mark != 0; !u.Recovered && d.handover.room == 0 {
-			latest[string(topicField.Find(u.Body))] = mark
 			sighted.add(mark, body)
 		}
 		return true
@@ -43,8 +42,7 @@ func (d *deliveries) resume(search searcher) bool {
 	d.outbox.Lock()
 	defer d.outbox.Unlock()
 	d.marks = marks
-	d.hasResumed = true
-	d.takeOn(slices.Concat(published, witnessed, d.upToLatest(latest)))
+	d.takeOn(slices.Concat(published, witnessed))
 	return true
 }
 
@@ -53,7 +51,7 @@ func (d *deliveries) resume(search searcher) bool {
 func (d *deliveries) hasHeardEnough() bool {
 	if d.repeatsEnded || d.lulled {
 		return true
-	} else if d.repeats == 0 || d.witnesses != nil || d.inherited && d.handover.room == 0 {
+	} else if d.repeats == 0 || d.witnesses != nil {
 		return false
 	}
 	known := d.next
@@ -174,18 +172,4 @@ func (d *deliveries) findPublished(search searcher, saved []*bridge.Message) (fo
 		return len(found) < len(saved)
 	})
 	return found, whole
-}
-
-// upToLatest is for a broker without notes or witnesses, where a mark may fit several readings. It counts only on its
-// topic's latest update, and for a repeat that comes too early to have a packet id for the second time.
-func (d *deliveries) upToLatest(latest map[string]uint64) (published []*bridge.Message) {
-	before := map[string][]*bridge.Message{}
-	for _, m := range unaccepted(d.owed[:min(d.repeats, mqttWindow/2)]) {
-		topic := string(topicField.Find(m.Body))
-		if before[topic] = append(before[topic], m); m.Link != 0 && latest[topic] == m.Link && d.witnesses == nil {
-			published = append(published, before[topic]...)
-			delete(latest, topic)
-		}
-	}
-	return published
 }

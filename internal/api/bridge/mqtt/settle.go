@@ -3,6 +3,7 @@ package mqtt
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -59,6 +60,8 @@ func (t *turn) settleRecord(ctx context.Context) (found record, err error) {
 	}
 	if err := t.tryFilters(ctx, found.Topics, next.Topics); err != nil {
 		return found, err
+	} else if err := t.refuseBlindSwitch(ctx, next, append(retiring, found)); err != nil {
+		return found, err
 	} else if err := t.saveEverywhere(ctx, next); err != nil {
 		return found, err
 	}
@@ -107,6 +110,29 @@ func (t *turn) tryFilters(ctx context.Context, from, to topics) error {
 		}
 		return nil
 	})
+}
+
+// refuseBlindSwitch is for a broker without identifiers, where nothing tells a reading's two copies from two equal readings. An upgrade is never refused.
+func (t *turn) refuseBlindSwitch(ctx context.Context, next record, earlier []record) error {
+	s := next.openSwitch()
+	if s == nil {
+		return nil
+	}
+	from, _ := find(earlier, s.From[0].Session)
+	if from.Format != notesFormat || from.openSwitch() != nil {
+		return nil
+	}
+	link, err := t.connect(ctx, from.Session)
+	if errors.As(err, new(rejection)) {
+		return nil // it is not read, so it has no second copies
+	} else if err != nil {
+		return err
+	}
+	if link.hangUp(!link.SessionPresent); !link.SessionPresent || link.hasSubscriptionIDs() {
+		return nil
+	}
+	return refusal{fmt.Errorf("this broker has no subscription identifiers, so the change could repeat readings on %q, and is not made. Go back to the earlier flags, "+
+		"or use --session %s: you can then add and remove topics, and replace one by removing it in one start and adding the new one in the next", s.sides().movers()[0].Filter, from.Session)}
 }
 
 // fitted is as much of a record as the broker has room for.

@@ -36,6 +36,8 @@ type shelf struct {
 	packetRoom int
 	// witnessRoot is set if there can be no notes, but witnesses.
 	witnessRoot string
+	// isUnranked says that a trial there has shown another order of copies than byRank.
+	isUnranked bool
 }
 
 func (s shelf) handoverTopic(queue string) string {
@@ -83,6 +85,7 @@ func (r *run) findShelf(ctx context.Context, site, session string) error {
 			for tries, hungUp := 0, true; hungUp && tries < 2; tries++ {
 				err := r.visit(ctx, session, func(l *brokerLink) error {
 					s, err := r.tryShelf(l, root+site+"/", size)
+					s.isUnranked = s.root != "" && l.hasSubscriptionIDs() && l.sendsUnranked(s)
 					r.shelf, hungUp = s, err != nil
 					return nil
 				})

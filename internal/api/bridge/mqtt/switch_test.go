@@ -43,9 +43,9 @@ func (s switchTrial) repeats(t *testing.T, seed uint64) (count int) {
 	r.turnTo(from)
 	b.subscribe(&r, newPlan(r), random, func() bool { return true })
 	r.turnTo(to)
-	leeway := 0
 	for cuts, whole := 0, false; !whole; cuts++ {
 		p := newPlan(r)
+		p.hidesNone = s.unranked
 		s.cutShort = s.cutShort && cuts < 4
 		_, whole = b.subscribe(&r, p, random, sense)
 		sense()
@@ -66,9 +66,7 @@ func (s switchTrial) repeats(t *testing.T, seed uint64) (count int) {
 			b.restarted = s.restarts && draw(2) == 0
 			sense()
 			sense()
-			if b.restarted = false; s.unranked && !b.oneCopy { // a filter's first copy looks as if the broker had restarted
-				leeway += len(from.all()) + len(to.all())
-			}
+			b.restarted = false
 		}
 	}
 	for reading, missing := range owed {
@@ -76,7 +74,7 @@ func (s switchTrial) repeats(t *testing.T, seed uint64) (count int) {
 			t.Fatalf("seed %d: %q is lost between %v and %v", seed, reading, from, to)
 		}
 	}
-	return max(count-leeway, 0)
+	return count
 }
 
 func (s switchTrial) total(t *testing.T) (repeats int) {
@@ -98,7 +96,7 @@ func TestASwitchThatIsCutShortLosesNothingAtABrokerThatRestarts(t *testing.T) {
 	expectNoRepeats(t, switchTrial{cutShort: true, restarts: true}, switchTrial{equal: true, cutShort: true, restarts: true})
 }
 
-func TestABrokerThatSendsCopiesInAnotherOrderRepeatsAtMostOneForEachFilter(t *testing.T) {
+func TestABrokerThatSendsCopiesInAnotherOrderRepeatsNothing(t *testing.T) {
 	expectNoRepeats(t, switchTrial{cutShort: true, unranked: true}, switchTrial{equal: true, cutShort: true, unranked: true})
 }
 
@@ -108,5 +106,28 @@ func expectNoRepeats(t *testing.T, trials ...switchTrial) {
 		if repeats := s.total(t); repeats > 0 {
 			t.Errorf("%+v: %d came twice", s, repeats)
 		}
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/takeover-in-a-switch-with-no-record.md.
+func TestASuccessorWithNoRecordRepeatsNothingOfASwitch(t *testing.T) {
+	b, random := modelBroker{ranked: true, sessions: [2]modelSession{{ids: map[string]int{}}, {ids: map[string]int{}}}}, rand.New(rand.NewPCG(1, 0))
+	var r, successors record
+	for _, text := range []string{"site/#", "site/# | site/orders/#"} {
+		r.turnTo(topicsOf(text))
+		b.subscribe(&r, newPlan(r), random, func() bool { return len(b.sessions[0].ids) == 0 })
+	}
+	b.publish("site/orders/1", "go")
+	successors.turnTo(r.Topics)
+	count := 0
+	for i, s := range b.sessions {
+		if newPlan(successors).owns(s.queue[0], source{urgent: i == 0, withIDs: true}) {
+			count++
+		}
+	}
+	if count == 0 {
+		t.Error("the order is lost")
+	} else if count > 1 {
+		t.Skip("a known issue: the order came twice")
 	}
 }

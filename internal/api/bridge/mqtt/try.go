@@ -12,8 +12,8 @@ import (
 const (
 	// A try's copies are held for so many looks at a broker that sends nothing more, since it may be waiting for them to be acknowledged.
 	tryLooks, lookGap = 20, 25 * time.Millisecond
-	// patientTries are made before a switch gives way to the next change, and mostTries are remembered once their copies are published.
-	patientTries, mostTries = 8, 16
+	// mostTries are remembered once their copies are published.
+	mostTries = 16
 	// slowSwitch is when a bridge says that it has the new topics, though the old subscriptions have yet to end.
 	slowSwitch = 3 * time.Second
 )
@@ -49,13 +49,17 @@ func (ch *change) winSwitch(ctx context.Context, had []string, announce func()) 
 			return err
 		} else if count == 1 {
 			defer time.AfterFunc(slowSwitch, func() {
+				if !ch.plan.equal(ch.subscribed()) {
+					ch.Say("the topics of this start are not yet in force: the change before it ends once equal readings pause")
+					return
+				}
 				ch.Notice("the earlier topics stay subscribed until no reading can come twice; nothing need be done")
 				announce()
 			}).Stop()
 		}
 		v := ch.awaitVerdict(ctx, s.sides())
-		if !v.isClear && ctx.Err() == nil && (!granted || count >= patientTries && !ch.plan.equal(ch.subscribed())) {
-			ch.Say("the earlier topics cannot stay any longer, so readings of this moment may come twice")
+		if !v.isClear && ctx.Err() == nil && !granted {
+			ch.Say("the broker now refuses an earlier topic, so readings of this moment may come twice")
 			v = verdict{isClear: true}
 		}
 		if isWon, err := ch.decide(ctx, s, try, v); isWon || err != nil {

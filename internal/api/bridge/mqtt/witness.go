@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/eclipse/paho.golang/packets"
@@ -17,6 +19,9 @@ import (
 // A broker that lets a bridge write nothing still keeps its subscriptions, and says whether one existed when it is ended.
 // So there each update has a mark, and the broker has a subscription that is named after it until the reading is acknowledged.
 // The mark says that a reading with this packet id and payload is published. Its witness says that this is still the same one.
+//
+// A bridge that cannot see a mark, as in a split, acknowledges the reading and leaves its witness. So further subscriptions spell out a seal, a bit each,
+// which every bridge breaks before it acknowledges anything. Witnesses count only under the seal that is found, and a folder's memory only under its own.
 
 // witnessIDs begins the packet ids of their requests, whose answers are kept apart from all others.
 const witnessIDs = 1 << 15
@@ -26,7 +31,7 @@ const mostWitnessed = 512
 
 // witnesses is one connection's. It belongs to the outbox's lock.
 type witnesses struct {
-	// ask ends some, and says which the broker had. It gives nil if the connection ends first.
+	// ask ends some, and says which the broker had. It gives nil if the connection ends first, and is nil if the broker refuses them.
 	ask        func(marks []uint64) []bool
 	of         map[*bridge.Message][]witness
 	fresh      []*bridge.Message
@@ -34,6 +39,11 @@ type witnesses struct {
 	onTheirWay [bridge.LaneCount]int
 	// anew has what each message that was recalled would be as a new reading, until the queue is resumed.
 	anew map[*bridge.Message]*bridge.Message
+	// doubtful counts the readings that are published for want of proof, though an equal one with their packet id has been.
+	doubtful int
+	// seal is half the folder's name, and half a random number.
+	seal     uint64
+	isSealed bool
 }
 
 // witness has the round in which the broker is sent it.
@@ -42,21 +52,14 @@ type witness struct {
 	round int
 }
 
-const (
-	// cameAgain is set in the link of a delivery that another bridge may have published before this one had it.
-	cameAgain = 1 << (63 - iota)
-	// fromCounter is set if its broker is known to count on, where others use a packet id again at once.
-	fromCounter
-)
+// cameAgain is set in the link of a delivery that another bridge may have published before this one had it.
+const cameAgain = 1 << 63
 
 // witnessedLink is half a random number, and half what a successor knows of the delivery.
 func (d *deliveries) witnessedLink(m *bridge.Message) uint64 {
-	link := uint64(rand.Uint32()>>2|1)<<32 | uint64(checkOf(m))
+	link := uint64(rand.Uint32()>>1|1)<<32 | uint64(checkOf(m))
 	if !d.repeatsEnded {
 		link |= cameAgain
-	}
-	if d.countsIDs && !d.reusesIDs {
-		link |= fromCounter
 	}
 	return link
 }
@@ -98,9 +101,37 @@ func (d *deliveries) useWitnesses(ask func([]uint64) []bool) {
 	d.witnesses = &witnesses{ask: ask, of: map[*bridge.Message][]witness{}, anew: map[*bridge.Message]*bridge.Message{}}
 }
 
+// under gives the name of a mark's witness.
+func under(seal, mark uint64) uint64 { return mark ^ hashOf(seal)<<16 }
+
+// spelling names the subscriptions for the bits that are set.
+func (d *deliveries) spelling(seal uint64) (names []uint64) {
+	for bit := range uint64(64) {
+		if seal>>bit&1 == 1 {
+			names = append(names, bit<<32|uint64(tagOf(d.session))<<16)
+		}
+	}
+	return names
+}
+
+// breakSeal gives the one that the broker had, or zero.
+func (d *deliveries) breakSeal(w *witnesses) (seal uint64, whole bool) {
+	if w.ask == nil {
+		return 0, true
+	}
+	answers := w.ask(d.spelling(math.MaxUint64))
+	for bit, existed := range answers {
+		if existed {
+			seal |= 1 << bit
+		}
+	}
+	return seal, answers != nil
+}
+
 // hasWitness asks for one, and reports whether the broker has read that.
 func (d *deliveries) hasWitness(m *bridge.Message, mark uint64) bool {
 	w := d.witnesses
+	mark = under(w.seal, mark)
 	if i := slices.IndexFunc(w.of[m], func(other witness) bool { return other.mark == mark }); i >= 0 {
 		return w.of[m][i].round <= d.handover.confirmed
 	}
@@ -111,7 +142,7 @@ func (d *deliveries) hasWitness(m *bridge.Message, mark uint64) bool {
 // mayGo marks an offer, and reports whether it has its witness or can have none.
 func (d *deliveries) mayGo(m *bridge.Message) bool {
 	w := d.witnesses
-	if d.outbox.MarkOffer(m); !m.Offer.Ahead {
+	if d.outbox.MarkOffer(m); !m.Offer.Ahead || w.ask == nil {
 		return true
 	} else if w.of[m] == nil {
 		if w.onTheirWay[m.Offer.Lane] >= mostWitnessed {
@@ -127,8 +158,9 @@ func (w *witnesses) end(m *bridge.Message) (marks []uint64) {
 	for _, one := range w.of[m] {
 		marks = append(marks, one.mark)
 	}
-	if delete(w.of, m); m.Offer.Ahead && !slices.Contains(marks, m.Offer.Mark) {
-		marks = append(marks, m.Offer.Mark)
+	own := under(w.seal, m.Offer.Mark)
+	if delete(w.of, m); w.ask != nil && m.Offer.Ahead && !slices.Contains(marks, own) {
+		marks = append(marks, own)
 	}
 	return marks
 }
@@ -143,6 +175,9 @@ func (d *deliveries) addWitnesses(e *errand) {
 		for _, one := range w.of[m] {
 			e.witnesses = append(e.witnesses, one.mark)
 		}
+	}
+	if !w.isSealed && w.ask != nil {
+		e.seal, w.isSealed = d.spelling(w.seal), true
 	}
 	before := w.onTheirWay
 	clear(w.onTheirWay[:])
@@ -162,26 +197,30 @@ func (d *deliveries) addWitnesses(e *errand) {
 func (d *deliveries) findWitnessed(seen sightings) (published []*bridge.Message, whole bool) {
 	d.outbox.Lock()
 	w := d.witnesses
-	isCounted := func(m *bridge.Message) bool { return m.Link&fromCounter != 0 }
-	for mark := range seen.marks {
-		d.countsIDs = d.countsIDs || mark&fromCounter != 0
+	if d.outbox.Unlock(); w == nil {
+		return nil, true
 	}
-	if w != nil && (d.hasResumed || d.countsIDs && !d.reusesIDs || slices.ContainsFunc(d.owed, isCounted)) { // so none is mistaken
+	found, whole := d.breakSeal(w)
+	if !whole {
+		return nil, false
+	}
+	d.outbox.Lock()
+	if w.seal = (hashOf(d.folder)|1)<<32 | uint64(rand.Uint32()); found>>32 == w.seal>>32 { // so none is mistaken
+		w.seal = found
 		clear(w.anew)
 	}
 	var suspects []*bridge.Message
 	var questions []uint64
-	for i := 0; w != nil && i < d.repeats; i++ {
-		m := d.owed[i]
+	for _, m := range d.owed[:d.repeats] {
 		if mark := seen.markOf(m, cmp.Or(w.anew[m], m).Body); mark != 0 {
-			suspects, questions = append(suspects, m), append(questions, mark)
+			suspects, questions = append(suspects, m), append(questions, under(found, mark))
 		}
 	}
 	d.outbox.Unlock()
-	if w == nil {
-		return nil, true
+	answers := make([]bool, len(questions))
+	if found != 0 {
+		answers = w.ask(questions)
 	}
-	answers := w.ask(questions)
 	if len(answers) < len(questions) {
 		return nil, false
 	}
@@ -189,8 +228,10 @@ func (d *deliveries) findWitnessed(seen sightings) (published []*bridge.Message,
 	defer d.outbox.Unlock()
 	for i, existed := range answers {
 		if existed {
-			d.hasWitness(suspects[i], questions[i]) // since asking has ended it
+			d.hasWitness(suspects[i], under(found, questions[i])) // since asking has ended it
 			published = append(published, suspects[i])
+		} else if !suspects[i].Accepted && !suspects[i].IsOffered() {
+			w.doubtful++
 		}
 	}
 	for _, m := range d.orphans { // whose witnesses went with their acknowledgements
@@ -198,8 +239,24 @@ func (d *deliveries) findWitnessed(seen sightings) (published []*bridge.Message,
 			published = append(published, m)
 		}
 	}
+	if w.seal != found && slices.ContainsFunc(d.earlier, func(m *bridge.Message) bool { return d.mayBePublished(m, seen) }) {
+		d.loseRest() // or they would be recalled unchecked
+	}
 	d.renewMistaken(seen)
 	return unaccepted(published), true
+}
+
+func (d *deliveries) mayBePublished(m *bridge.Message, seen sightings) bool {
+	return m.Accepted || m.IsOffered() && (m.Link == 0 || seen.marks[m.Offer.Mark] || m.Offer.After+mqttWindow < d.outbox.Delivered())
+}
+
+func (d *deliveries) doubtful() int {
+	d.outbox.Lock()
+	defer d.outbox.Unlock()
+	if d.witnesses == nil {
+		return 0
+	}
+	return d.witnesses.doubtful
 }
 
 // renewMistaken is for readings that were recalled as published, but have no witness. If another bridge has had the queue since, it may have
@@ -209,7 +266,8 @@ func (d *deliveries) renewMistaken(seen sightings) {
 	offers := map[*bridge.Message]bridge.Offer{}
 	for i, m := range d.owed[:d.repeats] {
 		switch fresh := w.anew[m]; {
-		case fresh == nil || fresh.Accepted || w.of[m] != nil || !seen.marks[m.Offer.Mark]:
+		case fresh == nil || fresh.Accepted || w.of[m] != nil || !d.mayBePublished(m, seen):
+			continue
 		case m.Accepted:
 			fresh.Delivery, fresh.Place, fresh.After, fresh.Withheld, fresh.Link = m.Delivery, m.Place, d.outbox.Delivered(), true, d.witnessedLink(m)
 			d.outbox.Disown(m)
@@ -218,6 +276,7 @@ func (d *deliveries) renewMistaken(seen sightings) {
 		default:
 			m.Link, offers[m] = d.witnessedLink(m), bridge.Offer{}
 		}
+		w.doubtful++
 	}
 	d.outbox.Rearrange(nil, offers)
 	clear(w.anew)
@@ -239,6 +298,7 @@ func (l *brokerLink) unwitnessing(root string, marks ...uint64) []io.WriterTo {
 	return l.unsubscribing(filters)
 }
 
+// askWitnesses takes all for missing if there is no room to read up to the answers.
 func (c *connection) askWitnesses(ctx context.Context, marks []uint64) (existed []bool) {
 	for some := range slices.Chunk(marks, cap(c.testimony)) {
 		var list []io.WriterTo
@@ -246,10 +306,14 @@ func (c *connection) askWitnesses(ctx context.Context, marks []uint64) (existed 
 			list = append(list, &packets.Unsubscribe{PacketID: c.nextPacketID() + witnessIDs, Topics: []string{witnessFilter(c.shelf.witnessRoot, mark)}, Properties: new(packets.Properties)})
 		}
 		_ = c.write(list...) // the next read fails too
-		for range some {
+		for wanted := len(existed) + len(some); len(existed) < wanted; {
 			select {
 			case <-ctx.Done():
 				return nil
+			case <-time.After(patienceStep):
+				if c.load().isDeaf {
+					return make([]bool, len(marks))
+				}
 			case answer := <-c.testimony:
 				existed = append(existed, answer)
 			}
