@@ -118,7 +118,7 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	if len(j.run.Receipts) > 0 {
 		result.Promises.Receipts, result.Receipts = j.report("receipts", j.receipts()), j.receiptFigures()
 	}
-	result.Churn = j.churn()
+	result.Churn, result.Felt = j.churn(), j.felt()
 	result.Timeline = j.timeline()
 	j.wholeRunFigures()
 	j.postFigures()

@@ -24,6 +24,7 @@ type Result struct {
 	Unserved          []int     `json:"unserved"` // tablets that run at the end, and have none of the updates
 	FramesPerDelivery *float64  `json:"frames_per_delivery"`
 	WastedDataShare   *float64  `json:"wasted_data_share"`
+	*Felt
 
 	Names  []string `json:"names,omitempty"` // of the nodes, where the scenario has them
 	Driver string   `json:"driver"`
@@ -275,6 +276,10 @@ func (r *Result) Summary() string {
 			c.Share, c.WorstPPS, c.MeanCutPPS, c.MeanBoundPPS, Seconds(c.P99S))
 	}
 	line("whole run", "p99 %s, publisher's p99 wait %s", Seconds(r.Whole.P99S), Seconds(r.Whole.WaitP99S))
+	if f := r.Felt; f != nil {
+		line("stale", "median %s, p95 %s, worst %s; longest pause %s, catching up %s",
+			Seconds(f.StaleMedianS), Seconds(f.StaleP95S), Seconds(f.StaleWorstS), Seconds(f.PauseS), Seconds(f.CatchUpS))
+	}
 	if wait := r.Posts.LossToAcceptanceS; wait != nil {
 		line("post", "changes: %d; from a loss to the next acceptance: %s", r.Posts.Changes, Seconds(*wait))
 	}
