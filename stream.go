@@ -20,6 +20,8 @@ type Stream struct {
 	Bodies <-chan []byte
 	// Label, if set, gives each update its label, once. An error ends the stream there, as an update over a limit does.
 	Label func(body []byte) (Label, error)
+	// Heard, if set, is asked at each retry for the Label.Heard of any update that has a Trailer and was labelled before that was known.
+	Heard func(counter uint64) Cursor
 	// Window is the most updates taken from Bodies and not yet accepted. The default is MaxWindow.
 	Window int
 	// Patience is how long to go on retrying with nothing accepted. Zero is for ever, and less is not at all.
@@ -105,6 +107,9 @@ func (s Stream) Run(ctx context.Context, open func(Publisher) Pipeline) error {
 		}
 		if !sleep(ctx, wait) {
 			return context.Cause(ctx)
+		}
+		if r.Heard != nil && r.Publisher.Labelled {
+			r.window.Rewrite(r.withHeard)
 		}
 	}
 }
@@ -193,6 +198,22 @@ func (r *streamRun) take(body []byte, more bool) {
 		}
 		r.window.Add(body)
 	}
+}
+
+func (r *streamRun) withHeard(counter uint64, labelled []byte) []byte {
+	packed, body, _ := packet.CutPrefix(labelled) // take has checked it
+	label := labelOf(packed)
+	if label.Trailer == 0 || !label.Heard.Term.IsZero() {
+		return labelled
+	}
+	if label.Heard = r.Heard(counter); label.Heard.Term.IsZero() {
+		return labelled
+	}
+	fresh, err := label.packed().Prefix(body)
+	if err != nil {
+		return labelled
+	}
+	return fresh
 }
 
 // settle reports the acceptances, up to the first outcome that is not one.

@@ -49,3 +49,14 @@ func (o *Outbox) labeller(f *feed) func([]byte) (tidecast.Label, error) {
 		return label, err
 	}
 }
+
+// heardOf is for an offer that a lane's stream has been given, and that is not yet accepted.
+func (o *Outbox) heardOf(kind laneKind, counter uint64) tidecast.Cursor {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f := o.feeds[kind]
+	if f.void {
+		return tidecast.Cursor{}
+	}
+	return o.queue.lanes[kind].offered[f.given-1-int(f.last.Counter-counter)].Heard
+}

@@ -1,6 +1,8 @@
 package bridge
 
 import (
+	"context"
+	"slices"
 	"testing"
 
 	"tidecast"
@@ -33,5 +35,53 @@ func TestAMessageKeepsTheFirstCursorThatWasAskedForAfterItCame(t *testing.T) {
 		if label, _ := stream.Label(body); label.Heard != want {
 			t.Errorf("%s was heard at %v, not %v", body, label.Heard, want)
 		}
+	}
+}
+
+// scriptedPost is a pipeline that answers each sending at once.
+type scriptedPost struct {
+	answer   func(bodies [][]byte) []tidecast.Outcome
+	outcomes []tidecast.Outcome
+	ready    chan struct{}
+}
+
+func (p *scriptedPost) Send(bodies [][]byte) {
+	p.outcomes = p.answer(bodies)
+	Wake(p.ready)
+}
+func (p *scriptedPost) Ready() <-chan struct{}                     { return p.ready }
+func (p *scriptedPost) Take([]tidecast.Outcome) []tidecast.Outcome { return p.outcomes }
+func (p *scriptedPost) Close()                                     {}
+
+func TestARetryHasTheCursorThatCameAfterItsFirstAttempt(t *testing.T) {
+	o := newShed(t).start()
+	o.SavesHeard, o.LabelOf = true, func([]byte) tidecast.Label { return tidecast.Label{Trailer: 1} }
+	o.addAll("first", "second", "third", "fourth")
+	stream := o.OpenStream(0)
+	if err := o.Save(); err != nil || len(stream.Bodies) != 4 {
+		t.Fatalf("%d are offered: %v", len(stream.Bodies), err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var heard []uint64
+	answer := func(bodies [][]byte) []tidecast.Outcome {
+		for _, body := range bodies {
+			label, _, _ := packet.CutPrefix(body)
+			heard = append(heard, label.Heard.Seq)
+		}
+		if len(bodies) < 4 {
+			stop()
+			return nil
+		}
+		for i := range uint64(3) {
+			o.setHeard(o.queue.lanes[0].offered[i:i+1], tidecast.Cursor{Term: packet.Term{Count: 1, Nonce: 7}, Seq: 11 + i})
+		}
+		return []tidecast.Outcome{{Verdict: tidecast.Accepted}, {Verdict: tidecast.Refused, RetryAfter: 1}}
+	}
+	_ = stream.Run(ctx, func(tidecast.Publisher) tidecast.Pipeline {
+		return &scriptedPost{answer: answer, ready: make(chan struct{}, 1)}
+	})
+	if want := []uint64{0, 0, 0, 0, 12, 13, 0}; !slices.Equal(heard, want) {
+		t.Errorf("the offers were heard at %v, not %v", heard, want)
 	}
 }

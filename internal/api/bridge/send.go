@@ -214,6 +214,7 @@ func (o *Outbox) OpenStream(kind laneKind) tidecast.Stream {
 		Publisher: tidecast.Publisher{Name: before.Publisher, Sent: before.Counter, Urgent: kind&urgentLane != 0, New: isNew, MayLoseLabel: true},
 		Bodies:    bodies,
 		Label:     o.labeller(o.feeds[kind]),
+		Heard:     func(counter uint64) tidecast.Cursor { return o.heardOf(kind, counter) },
 		Report:    func(a tidecast.Attempt) { o.report(kind, a) },
 		PassOver: func(uint64) {
 			o.Count(1, "passed over a message that the post took before, in a part of its log that no node in reach can read")

@@ -65,6 +65,13 @@ func (w *Window) AddAs(body []byte, size int) {
 	w.weight += Weight(size)
 }
 
+// Rewrite replaces each update by another form of it, between two pipelines. Their weights stay.
+func (w *Window) Rewrite(form func(counter uint64, body []byte) []byte) {
+	for i, body := range w.bodies {
+		w.bodies[i] = form(w.Settled+uint64(i)+1, body)
+	}
+}
+
 // Send returns the updates that the present pipeline has yet to be given.
 func (w *Window) Send(now time.Duration) [][]byte {
 	fresh := w.bodies[len(w.sent):]
