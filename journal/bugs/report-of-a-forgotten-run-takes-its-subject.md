@@ -14,8 +14,4 @@ The sender now watches its own subjects, and [restates](../../docs/design/report
 Take a copy of a disk. Run A starts from it out of the post's reach, leaves a report with a neighbour, and stops. Run B starts from the same copy, and leaves one with another neighbour.
 Now swap A and B in time, and in both cases go on from B's disk. Every disk and message is the same, and the right answer is the opposite. So only a run that still lives can say that it is the later.
 
-**What that does not cover.**
-
-- If both runs had heard the post, what they had heard might order them. We do not use that: a run can hear an old stream from a neighbour that is behind.
-- With eight reporting runs between the two on one disk, the repair needs the sender to come back. Only a rank that named every run would do without it.
-- A run that has seen another's report knows that to be earlier, but does not write this down for the runs after it.
+A second reader upholds this for two runs that learned nothing which orders them. The names of runs are random, and a tablet's clock may be wrong. [The other cases are open](order-of-two-runs-is-not-always-kept.md).

@@ -1,16 +1,16 @@
-# An event that both sides heard can still come twice if it waited in a bridge
+# An event that both sides heard comes twice if its cursor is late, or it has no subject
 - State: open
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestAnEventThatBothSidesOfASplitHeardIsReadOnce` in `internal/protocol/ledger`, which passes and pins the first of these
+- Test: `TestAnEventThatBothSidesOfASplitHeardIsReadOnce` in `internal/protocol/ledger`, which passes and pins the second of these
 
-[Echoes](split-repeats-an-event-that-both-sides-heard.md) leave two repeats that another design could avoid. Nothing is lost.
+[Echoes](split-repeats-an-event-that-both-sides-heard.md) leave two repeats beyond [those that no system could avoid](second-copy-may-be-a-new-sending.md). Nothing is lost.
 
 | case | not built |
 | --- | --- |
-| The first copy ranks below an older event of its uid, or has no subject | An echo could lend its place and label to the first copy. Every reader would need that rule. |
-| Its offer has no cursor from before the rescue: no accepting post answered its bridge in between, or it went into the stream's window before one had | A retry could take a fresh label, and the bridge could ask more often than twice a second. |
+| The rescue falls between the event and the bridge's next survey, up to half a second later. Only one round trip of that is needed. | The bridge could ask at each arrival. |
+| It has no subject, and follows another event with none. The post takes all those for one uid, so it thinks that the first copy is outranked. | A label could keep a hash of the subject that it lost. |
 
-In the first case the second copy changes the state, so it cannot just be made empty. `TestASenderWhoSaysAThenBThenAAcrossASplitEndsAtA` shows that, with a sender who really said it again, which no node can tell from one who said B and then A.
-A second reader holds that this is a price, and no limit.
+**Fixed.** The window was wider: an update that was first offered with no cursor had none at any retry, however long the post refused it.
+A retry now takes the cursor that has come since (`TestARetryHasTheCursorThatCameAfterItsFirstAttempt`).

@@ -10,4 +10,4 @@
 **Where no system could do better.** A switch that loses nothing has both subscriptions in force for a while, and must save somewhere which of the old one's copies have twins.
 If the broker keeps nothing and the mesh is split, nothing that was saved reaches the successor. It sees the same copies for one reading as for two equal ones.
 
-**Why it is open.** With the mesh whole, the record could be kept in the stream. Refusing every switch at such a broker would also end it, but would stop all who use a plain access list.
+**Why it is open.** With the mesh whole, the record could be kept in the stream, and a broker that allows witnesses could keep it in subscriptions. Refusing every switch at such a broker would also end it, but would stop all who use a plain access list.

@@ -35,7 +35,7 @@ func (h *hearer) hear(events string) {
 		}
 		h.nodes[h.post].ledger.Offer(h.now, Offer{
 			Publisher: h.name, Counter: h.sent, Body: fmt.Appendf(nil, "%s@%d", event, h.post), Urgent: event[0] == '!',
-			Label: packet.Label{Subject: event[:1], Trailer: 2, Heard: h.behindSince}, Done: func(_ time.Duration, o Outcome) { outcome = &o },
+			Label: packet.Label{Subject: strings.Trim(event[:1], "-"), Trailer: 2, Heard: h.behindSince}, Done: func(_ time.Duration, o Outcome) { outcome = &o },
 		})
 		h.nodes[h.post].step()
 		if h.await("an outcome", time.Minute, func() bool { return outcome != nil }); outcome.Verdict != Accepted {
@@ -73,6 +73,7 @@ func TestAnEventThatBothSidesOfASplitHeardIsReadOnce(t *testing.T) {
 		"and does so after the heal":            {"a1", "a1", "a1", "a1 a1"},
 		"the winner's bridge is behind":         {"a1 a2 !1", "", "a1 a2 !1 a3", "a1 a2 !1 a3"},
 		"an older event would outrank it":       {"a1 a2", "a1", "a2", "a1 a2 a2"},
+		"two events have no subject":            {"-a", "-b", "-a", "-b -a -a"}, // see journal/bugs/second-copy-is-sometimes-given-whole.md
 		"a cancelled alarm may be raised again": {"!1 !2", "", "!1", "!1 !2 !1"},
 		"one event begins with all of other":    {"a12", "a1", "", "a1 a12"},
 	} {

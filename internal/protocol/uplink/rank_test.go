@@ -44,6 +44,13 @@ func TestAKeeperThatMissedANewerReportCannotReplaceIt(t *testing.T) {
 	}
 }
 
+// This is expected to fail, and skips while it does: see journal/bugs/order-of-two-runs-is-not-always-kept.md.
+func TestAReportFromEightRunsAgoLosesWithoutItsSendersHelp(t *testing.T) {
+	if oldReportWins(t, true, len(packet.Rank{}.Runs)) {
+		t.Skip("a known issue: the stream's order decides")
+	}
+}
+
 func TestRanksGoOnFromAReportInTheArchive(t *testing.T) {
 	r, photo := newRig(t, 1), Report{Body: make([]byte, packet.MaxUpdate)}
 	r.acceptAll(t, []Report{{Subject: "at"}, photo, photo, photo, photo})

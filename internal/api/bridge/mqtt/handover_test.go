@@ -373,3 +373,26 @@ func TestAFolderNeedsNoWitnessUnderItsOwnSeal(t *testing.T) {
 	h.publish(true)
 	s.expect(3)
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/takeover-in-a-split-with-only-witnesses.md.
+func TestATakeoverInASplitIsAsExactWithWitnessesAsWithNotes(t *testing.T) {
+	published := func(room int, witnesses map[uint64]bool) int {
+		s := newShed(t)
+		s.room, s.witnesses = room, witnesses
+		first := s.newHand()
+		first.deliver(false, 1, tips(3)...)
+		first.publish(false)
+		second := s.newHand()
+		second.deliver(true, 1, tips(3)...)
+		second.noteLull(false)
+		second.resume(searchIn(bridgetest.NewModelPost(t))) // across a split
+		second.publish(true)
+		return len(s.post.Log)
+	}
+	if n := published(1000, nil); n != 3 {
+		t.Fatalf("with notes, 3 readings came as %d", n)
+	}
+	if n := published(0, map[uint64]bool{}); n != 3 {
+		t.Skipf("a known issue: 3 readings came as %d", n)
+	}
+}
