@@ -10,7 +10,7 @@ It was left of [a wider bug](untold-offers-come-twice.md).
 
 **Fix.** Such a broker still keeps subscriptions, and says whether one existed when it is ended. So each update has a mark, and goes once the broker has a subscription that is named after it: its *witness*.
 That ends just before the acknowledgement. A successor leaves out a reading only if its mark is in the stream and the broker still has the witness. A photo's mark goes in its first line.
-[A split, and a broker that refuses witnesses](takeover-with-no-notes-and-no-witness.md), are left.
+[A split, and a broker that refuses witnesses](takeover-with-no-notes-and-no-witness.md), are limits.
 
 | Option | Outcome |
 | --- | --- |
@@ -24,7 +24,9 @@ since mosquitto slowed down with more witnesses.
 
 **Under load,** with a backlog of 60,000, six kills and two folders, in one run each: 0 of 94,290 came twice. With restarts of the broker too, 512 of 91,260 did, which fits what is left but was not traced. None was lost.
 When the sensor sent before the bridge was back from such a restart, 270 were lost, and 600 before this change: mosquitto 2.0.11 with an access list then queues nothing, for its own client too.
-That run repeated 16,834, against 2,793 before this change. A folder may have published its readings anew, so the stream's marks now show that a broker counts its ids. A second such run ended 870 short of 88,530, and was stopped before it counted losses and repeats apart.
+That run repeated 16,834, probably because a folder published its own readings anew. With [the seal](takeover-with-no-notes-and-no-witness.md), eight such runs repeated 0, 0, 0, 131, 373, 500, 512 and 512.
+Three with no witnesses repeated 32, 290 and 2,793. The eight lost 150 to 1,380, and the three 180 to 600. In the five that were traced, each stretch of losses began exactly at a restart.
+The bridge told of the repeats in four runs. The two of those that were traced fit a broker that stopped while the seal was broken, which lasts while a backlog is read. The 373 were not told of, and their cause was not found.
 
 **What the model found.** A folder that came back took new, equal readings for its own published ones, at a broker that uses ids again: 4 of 2,400 runs lost readings, with no witnesses. One that has no witness is now published anew.
 That first put it last in the spool, so the next start repeated all behind it.

@@ -126,7 +126,10 @@ func (r *relay) reconnect(i int) {
 		return
 	}
 	// A connection may end between a witness's end and its acknowledgement, or between asking for one and putting it back.
-	r.leeway, r.unwitnessed[i] = r.leeway+len(r.unwitnessed[i]), map[uint16]bool{}
+	if r.folders > 1 {
+		r.leeway += len(r.unwitnessed[i])
+	}
+	r.unwitnessed[i] = map[uint16]bool{}
 	l.useWitnesses(func(marks []uint64) (existed []bool) {
 		for _, mark := range marks {
 			existed = append(existed, r.endWitness(i, mark))
