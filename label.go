@@ -35,7 +35,12 @@ type Label struct {
 	// Heard is a Status.Cursor that an accepting post gave after the publisher had heard that event, the sooner the better.
 	// The update is a second copy only of what has been recovered since. It is not stored.
 	Heard Cursor
+	// About, unless 0, tells apart the things that such events are about where they have no Subject. WithoutSubject sets it. Readers are not told it.
+	About uint64
 }
+
+// WithoutSubject is the label for the same update if the state cannot hold it.
+func (l Label) WithoutSubject() Label { return labelOf(l.packed().WithoutSubject()) }
 
 // Check says why an update of so many bytes would be refused with this label.
 func (l Label) Check(size int) error {
@@ -49,7 +54,9 @@ func (l Label) Check(size int) error {
 		return fmt.Errorf("an update of %d bytes cannot have a trailer of %d", size, l.Trailer)
 	case l.Heard.Term.IsZero() && l.Heard != Cursor{}:
 		return fmt.Errorf("an event cannot have been heard at %v, which names no term", l.Heard)
-	case l == Label{Trailer: l.Trailer, Heard: l.Heard}:
+	case l.About != 0 && (l.Trailer == 0 || l.Subject != ""):
+		return errors.New("a subject's hash is only for an update that has a trailer and no subject")
+	case l == Label{Trailer: l.Trailer, Heard: l.Heard, About: l.About}:
 	case l.Subject == "":
 		return errors.New("a removal or an expiry needs a subject")
 	case len(l.Subject) > MaxSubject:
@@ -68,11 +75,11 @@ func (l Label) Check(size int) error {
 
 func (l Label) packed() packet.Label {
 	heard := packet.Origin{Term: l.Heard.Term, Seq: l.Heard.Seq}
-	return packet.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires, Trailer: l.Trailer, Heard: heard}
+	return packet.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires, Trailer: l.Trailer, Heard: heard, About: l.About}
 }
 
 func labelOf(l packet.Label) Label {
-	return Label{l.Subject, l.Removes, l.Expires, l.Trailer, Cursor{Term: l.Heard.Term, Seq: l.Heard.Seq}}
+	return Label{l.Subject, l.Removes, l.Expires, l.Trailer, Cursor{Term: l.Heard.Term, Seq: l.Heard.Seq}, l.About}
 }
 
 // withLabel gives a body the form that Publisher.Labelled describes.
@@ -92,7 +99,7 @@ func checkOffered(body []byte, labelled bool) (err error) {
 	var label packet.Label
 	if labelled {
 		if label, body, err = packet.CutPrefix(body); err != nil || labelOf(label).packed() != label {
-			return errors.New("each update must start with a label, which may give only a subject, a removal, an expiry, a trailer and a cursor")
+			return errors.New("each update must start with a label, which may give only a subject or its hash, a removal, an expiry, a trailer and a cursor")
 		}
 	}
 	if len(body) > MaxUpdate {

@@ -32,7 +32,7 @@ type Update struct {
 
 // UpdateOf is for tidecast's own commands, which also read logs with no node.
 func UpdateOf(u ledger.Update) Update {
-	u.Label.Trailer = 0
+	u.Label.Trailer, u.Label.About = 0, 0
 	return Update{Cursor(u.Cursor), u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Recovered, Cursor(u.Origin), u.Urgent, u.Time}
 }
 

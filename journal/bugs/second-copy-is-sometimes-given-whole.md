@@ -1,16 +1,22 @@
 # An event that both sides heard comes twice if its cursor is late, or it has no subject
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestAnEventThatBothSidesOfASplitHeardIsReadOnce` in `internal/protocol/ledger`, which passes and pins the second of these
+- Test: `TestACursorIsAskedForAtAnArrivalAndNotAtTheNextSurvey` in `internal/api/bridge`, and `TestAnEventThatBothSidesOfASplitHeardIsReadOnce` in `internal/protocol/ledger`
 
-[Echoes](split-repeats-an-event-that-both-sides-heard.md) leave two repeats beyond [those that no system could avoid](second-copy-may-be-a-new-sending.md). Nothing is lost.
+[Echoes](split-repeats-an-event-that-both-sides-heard.md) left two repeats beyond [those that no system could avoid](second-copy-may-be-a-new-sending.md). Nothing was lost.
 
-| case | not built |
+| case | fix |
 | --- | --- |
-| The rescue falls between the event and the bridge's next survey, up to half a second later. Only one round trip of that is needed. | The bridge could ask at each arrival. |
-| It has no subject, and follows another event with none. The post takes all those for one uid, so it thinks that the first copy is outranked. | A label could keep a hash of the subject that it lost. |
+| The rescue fell between the event and the bridge's next survey, up to half a second later. | The bridge asks as soon as an event lacks a cursor, with one request at a time. A routine offer waits for that attempt, since it may then queue at the post. An alert does not wait. |
+| It had no subject, and followed another event with none. The post took all those for one uid, so it thought that the first copy was outranked. | A label that loses its subject, at the bridge or at the post, keeps a hash of it: `Label.About`. Events rank by that hash, whether or not they have the subject. |
 
-**Fixed.** The window was wider: an update that was first offered with no cursor had none at any retry, however long the post refused it.
+The second also hid a wrong blank: a copy was empty though an event of its uid outranked the first, if just one of those had lost its subject.
+A publisher that gives neither a subject nor a hash has not said what its events replace, so they still count as one uid.
+
+**What asking takes.** One round trip, or two if a request is already on its way. While no post answers, the bridge asks again after 50 ms, and a survey that waits for a silent node asks the others each 200 ms.
+A post that has just gone silent holds a request until the next survey. A rescue within those times still repeats the event. No second reader has checked this remainder.
+
+The window was once wider still: an update that was first offered with no cursor had none at any retry, however long the post refused it.
 A retry now takes the cursor that has come since (`TestARetryHasTheCursorThatCameAfterItsFirstAttempt`).

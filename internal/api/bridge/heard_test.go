@@ -2,10 +2,16 @@ package bridge
 
 import (
 	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidecast"
+	"tidecast/internal/api/client"
 	"tidecast/internal/base/packet"
 )
 
@@ -83,5 +89,49 @@ func TestARetryHasTheCursorThatCameAfterItsFirstAttempt(t *testing.T) {
 	})
 	if want := []uint64{0, 0, 0, 0, 12, 13, 0}; !slices.Equal(heard, want) {
 		t.Errorf("the offers were heard at %v, not %v", heard, want)
+	}
+}
+
+func receive[T any](t *testing.T, what string, from <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-from:
+	case <-time.After(30 * time.Second):
+		t.Fatalf("%s never came", what)
+	}
+	return value
+}
+
+func TestACursorIsAskedForAtAnArrivalAndNotAtTheNextSurvey(t *testing.T) {
+	o := newShed(t).start()
+	var delivered atomic.Uint64
+	post := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		at := tidecast.Cursor{Term: packet.Term{Count: 1, Nonce: 7}, Seq: delivered.Load()}
+		if at.Seq == 3 { // an event comes while this answer is on its way
+			o.addAll("during")
+			delivered.Store(9)
+		}
+		_ = json.NewEncoder(w).Encode(tidecast.Status{Role: "post", Accepting: true, Term: 1, Cursor: at})
+	}))
+	defer post.Close()
+	o.SavesHeard, o.Node = true, client.New(post.Listener.Addr().String(), "")
+	surveyed := make(chan struct{})
+	defer InBackground(t.Context(), o.KeepSaving)()
+	defer InBackground(t.Context(), func(ctx context.Context) {
+		_ = o.Publish(ctx, func(Survey) (bool, error) {
+			close(surveyed)
+			<-ctx.Done() // so there is no next survey
+			return false, ctx.Err()
+		})
+	})()
+	receive(t, "the survey", surveyed)
+	stream := o.OpenStream(0)
+	delivered.Store(3)
+	o.addAll("before")
+	for _, want := range []uint64{3, 9} {
+		body := receive(t, "an offer", stream.Bodies)
+		if label, _ := stream.Label(body); label.Heard.Seq != want {
+			t.Errorf("%s was heard at %d, not %d", body, label.Heard.Seq, want)
+		}
 	}
 }

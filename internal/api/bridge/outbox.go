@@ -57,6 +57,7 @@ type Outbox struct {
 	// sessions has the broker's session of each series, since each is taken over by itself.
 	sessions [LaneCount]string
 	lastTurn uint64
+	arrivals arrivals
 	// delivered is how many updates the stream had when a node last told.
 	delivered uint64
 	postName  string // of the node that it sends to
@@ -113,6 +114,7 @@ func (o *Outbox) AddLocked(m *Message) {
 
 func (o *Outbox) hold(m *Message) {
 	o.held, o.memory, m.Withheld = o.held+1, o.memory+indexCost+len(m.Body), o.Withholds(m)
+	o.arrivals.add(m)
 }
 
 func (o *Outbox) setBody(m *Message, body []byte) {

@@ -20,10 +20,17 @@ func (o *Outbox) Publish(ctx context.Context, allowed func(Survey) (bool, error)
 		}
 	}
 	defer halt()
+	var asked *client.Client
+	stopAsking := o.startAsking(ctx, nil)
+	defer func() { stopAsking() }()
 	var refusal error
-	_, err := repeatSurvey(ctx, o.surveyForHeard, func(s Survey) bool {
+	_, err := o.SurveyUntil(ctx, func(s Survey) bool {
 		if refusal = o.Learn(s); refusal != nil {
 			return true
+		}
+		if s.Post != asked {
+			stopAsking()
+			asked, stopAsking = s.Post, o.startAsking(ctx, s.Post)
 		}
 		var may bool
 		if may, refusal = allowed(s); !may || refusal != nil {

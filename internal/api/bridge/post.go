@@ -47,12 +47,8 @@ func (b *Bridge) Survey(ctx context.Context) (Survey, error) {
 
 // SurveyUntil repeats a survey until it is as wanted.
 func (b *Bridge) SurveyUntil(ctx context.Context, wanted func(Survey) bool) (Survey, error) {
-	return repeatSurvey(ctx, b.Survey, wanted)
-}
-
-func repeatSurvey(ctx context.Context, survey func(context.Context) (Survey, error), wanted func(Survey) bool) (Survey, error) {
 	for {
-		s, err := survey(ctx)
+		s, err := b.Survey(ctx)
 		if err != nil || wanted(s) {
 			return s, err
 		}

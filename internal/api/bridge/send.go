@@ -182,7 +182,9 @@ func (o *Outbox) feedLane(kind laneKind) {
 	f, offered := o.feeds[kind], o.queue.lanes[kind].offered
 	for ; f != nil && f.bodies != nil && f.given < len(offered) && offered[f.given].released && !offered[f.given].Withheld; f.given++ {
 		m := offered[f.given]
-		if len(f.bodies) == feedSize {
+		if m.awaitsHeard {
+			return
+		} else if len(f.bodies) == feedSize {
 			Wake(o.work)
 			return
 		} else if !m.Offer.follows(f.last) {

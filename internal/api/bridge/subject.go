@@ -16,7 +16,7 @@ func (b *Bridge) LabelWithin(update []byte, size int) (label tidecast.Label) {
 	}
 	if err := label.Check(size); err != nil {
 		b.Count(1, withoutSubject, err)
-		return tidecast.Label{Trailer: label.Trailer}
+		return label.WithoutSubject()
 	}
 	return label
 }

@@ -1,10 +1,15 @@
 package packet
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // Event is what the updates have in common of all publishers that have heard one thing. See Label.Trailer.
 type Event struct {
-	Subject string
+	// About is a hash of its subject, even if it has lost that. It is 0 if the event may be about anything.
+	About uint64
 	// Name is the body, less the trailer. It shares the record's bytes.
 	Name  []byte
 	label Label
@@ -16,10 +21,26 @@ func (r Record) Event() (Event, bool) {
 	if l.Trailer == 0 || l.Trailer > len(body) {
 		return Event{}, false
 	}
-	return Event{l.Subject, body[:len(body)-l.Trailer], l}, true
+	return Event{l.about(), body[:len(body)-l.Trailer], l}, true
 }
 
 // StandsFor reports that a reader who has e learns nothing from the other, which may have lost its subject for want of room.
 func (e Event) StandsFor(other Event) bool {
-	return (e.label == other.label || other.label == Label{Trailer: e.label.Trailer}) && bytes.Equal(e.Name, other.Name)
+	saysNoMore := other.label == e.label || other.label == e.label.WithoutSubject() || other.label == Label{Trailer: e.label.Trailer}
+	return saysNoMore && bytes.Equal(e.Name, other.Name)
+}
+
+// WithoutSubject is what is left of a label whose update the state cannot hold.
+func (l Label) WithoutSubject() Label {
+	if l.Trailer == 0 {
+		return Label{}
+	}
+	return Label{Trailer: l.Trailer, Heard: l.Heard, About: l.about()}
+}
+
+func (l Label) about() uint64 {
+	if l.Subject == "" {
+		return l.About
+	}
+	return xxhash.Sum64String(l.Subject)
 }

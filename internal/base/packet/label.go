@@ -29,6 +29,8 @@ type Label struct {
 	Trailer int
 	// Heard is how far a history went, at most, when its publisher heard that event. Only an offer has it.
 	Heard Origin
+	// About is a hash of the subject that such an event has had to go without.
+	About uint64
 }
 
 // A label is a list of tagged fields. A reader passes over any tag that it does not know.
@@ -43,6 +45,7 @@ const (
 	tagHeard
 	tagRank
 	tagOver
+	tagAbout
 )
 
 // longestExpiry is the most milliseconds in a time.Duration.
@@ -69,6 +72,9 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	if l.Rank != (Rank{}) {
 		add(true, tagRank, l.Rank.encode())
 		add(l.Rank.Over != 0, tagOver, binary.BigEndian.AppendUint32(nil, l.Rank.Over))
+	}
+	if l.About != 0 {
+		add(true, tagAbout, binary.BigEndian.AppendUint64(nil, l.About))
 	}
 	if len(all) == 0 {
 		return r, nil
@@ -104,13 +110,13 @@ func (r Record) CutLabel() (l Label, body []byte, err error) {
 func (r Record) SameContent(other Record) bool {
 	mine, body, _ := r.CutLabel()
 	theirs, otherBody, _ := other.CutLabel()
-	if r.Labelled != other.Labelled || mine.isOnlyTrailer() || theirs.isOnlyTrailer() {
+	if r.Labelled != other.Labelled || mine.isBareEvent() || theirs.isBareEvent() {
 		r.Body, other.Body = body, otherBody
 	}
 	return bytes.Equal(r.Body, other.Body)
 }
 
-func (l Label) isOnlyTrailer() bool { return l.Trailer > 0 && l == Label{Trailer: l.Trailer} }
+func (l Label) isBareEvent() bool { return l.Trailer > 0 && l == l.WithoutSubject() }
 
 // Prefix returns a body with l before it, even if l says nothing. It fails as WithLabel does.
 func (l Label) Prefix(body []byte) ([]byte, error) {
@@ -145,6 +151,8 @@ func (l *Label) read(tag uint64, value *fields) {
 	case tagPart:
 		copy(l.File[:], value.bytes(sha256.Size))
 		l.Offset = value.number()
+	case tagAbout:
+		l.About = value.fixed(8)
 	case tagHeard:
 		l.Heard = value.origin()
 	case tagTrailer:

@@ -11,7 +11,8 @@ import (
 	"tidecast/internal/base/packet"
 )
 
-// hearer publishes events at one post, as a bridge does. An event's first letter is its subject.
+// hearer publishes events at one post, as a bridge does. An event's first letter is its subject, unless that is a dash.
+// One that ends with a dash has lost its subject.
 type hearer struct {
 	*story
 	post int
@@ -33,9 +34,13 @@ func (h *hearer) hear(events string) {
 		if h.sent++; h.sent == 1 {
 			h.name = PublisherID{'h', byte(h.post)}
 		}
+		label := packet.Label{Subject: strings.Trim(event[:1], "-"), Trailer: 2, Heard: h.behindSince}
+		if strings.HasSuffix(event, "-") {
+			label = label.WithoutSubject()
+		}
 		h.nodes[h.post].ledger.Offer(h.now, Offer{
 			Publisher: h.name, Counter: h.sent, Body: fmt.Appendf(nil, "%s@%d", event, h.post), Urgent: event[0] == '!',
-			Label: packet.Label{Subject: strings.Trim(event[:1], "-"), Trailer: 2, Heard: h.behindSince}, Done: func(_ time.Duration, o Outcome) { outcome = &o },
+			Label: label, Done: func(_ time.Duration, o Outcome) { outcome = &o },
 		})
 		h.nodes[h.post].step()
 		if h.await("an outcome", time.Minute, func() bool { return outcome != nil }); outcome.Verdict != Accepted {
@@ -73,7 +78,11 @@ func TestAnEventThatBothSidesOfASplitHeardIsReadOnce(t *testing.T) {
 		"and does so after the heal":            {"a1", "a1", "a1", "a1 a1"},
 		"the winner's bridge is behind":         {"a1 a2 !1", "", "a1 a2 !1 a3", "a1 a2 !1 a3"},
 		"an older event would outrank it":       {"a1 a2", "a1", "a2", "a1 a2 a2"},
-		"two events have no subject":            {"-a", "-b", "-a", "-b -a -a"}, // see journal/bugs/second-copy-is-sometimes-given-whole.md
+		"two units have lost their subjects":    {"a1-", "b1-", "a1-", "b1- a1-"},
+		"one unit has, and would be outranked":  {"a1-", "a2-", "a1-", "a2- a1- a1-"},
+		"only the event that outranks it has":   {"a1", "a2-", "a1", "a2- a1 a1"},
+		"only the outranked event has":          {"a1-", "a2", "a1-", "a2 a1- a1-"},
+		"two events may be about anything":      {"-a", "-b", "-a", "-b -a -a"},
 		"a cancelled alarm may be raised again": {"!1 !2", "", "!1", "!1 !2 !1"},
 		"one event begins with all of other":    {"a12", "a1", "", "a1 a12"},
 	} {

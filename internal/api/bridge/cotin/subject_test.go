@@ -48,3 +48,19 @@ func TestAnEventWithNoTimesHasTheSameLabelAtEachTry(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEventThatIsTooLongForTheStateStillTellsItsUID(t *testing.T) {
+	b, now := &bridge.Bridge{LabelOf: labelOf, Notice: func(string) {}}, time.Now()
+	about := func(uid, filler string) uint64 {
+		xml := fmt.Appendf(nil, `<event version="2.0" uid=%q type="b-m-p" time=%[2]q start=%[2]q stale=%[2]q><point lat="1" lon="2"/><detail>%s</detail></event>`,
+			uid, now.UTC().Format(time.RFC3339), strings.Repeat(filler, tidecast.MaxValue))
+		label, _ := b.Label(cot.Stamp(xml, now))
+		if err := label.Check(len(xml)); err != nil {
+			t.Fatal(err)
+		}
+		return label.About
+	}
+	if boat, again, raft := about("boat", "x"), about("boat", "y"), about("raft", "x"); boat != again || boat == raft {
+		t.Errorf("the boat's events are about %x and %x, and the raft's about %x", boat, again, raft)
+	}
+}

@@ -1,6 +1,7 @@
 package offers
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -202,5 +203,24 @@ func TestAnEarlierCounterStaysBehindALaterOneOnlyWhileThatWaits(t *testing.T) {
 	o.Expire(o.now+maxWait+1, 0, 0)
 	if o.offer('a', 1, "y"); o.Len() != 1 {
 		t.Fatal("it is held up by an update that was refused")
+	}
+}
+
+type fullTable struct{}
+
+func (fullTable) Reserve(time.Duration, string, int, bool) (bool, error) {
+	return false, errors.New("full")
+}
+
+func TestAnEventThatAFullStateRefusesStillTellsWhatItIsAbout(t *testing.T) {
+	o := newOffice(1)
+	o.Subjects = fullTable{}
+	label, body := packet.Label{Subject: "boat", Trailer: 2}, []byte("here@1")
+	o.Offer(0, Offer{Publisher: packet.Publisher{'a'}, Counter: 1, Body: body, Label: label, MayLoseLabel: true, Done: func(time.Duration, Outcome) {}})
+	o.number()
+	offered, _ := packet.Record{Body: body}.WithLabel(label)
+	whole, _ := offered.Event()
+	if logged, _ := o.log[0].Event(); logged.About != whole.About || !whole.StandsFor(logged) || logged.StandsFor(whole) || !offered.SameContent(o.log[0]) {
+		t.Errorf("%+v was logged as %+v", whole, logged)
 	}
 }

@@ -21,8 +21,8 @@ type echoes struct {
 	rescued uint64
 	events  *repeat.Events
 	until   time.Duration
-	// waiting has tickets by subject. Some may have left the room.
-	waiting map[string][]waitingEvent
+	// waiting has tickets by what they are about. Some may have left the room.
+	waiting map[uint64][]waitingEvent
 }
 
 type waitingEvent struct {
@@ -49,7 +49,7 @@ func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
 	}
 	var ahead []packet.Record
 	undecided, outranks := false, false
-	for _, other := range e.waiting[event.Subject] {
+	for _, other := range e.waiting[event.About] {
 		if other.queue == nil {
 			continue
 		}
@@ -75,14 +75,14 @@ func (e *echoes) mayFollowRescue(t *ticket, term packet.Term) bool {
 	}
 	event, _ := t.Event()
 	isStranded := func(other waitingEvent) bool { return other.Recovered && other.queue != nil }
-	return t.heard.Term != term || t.heard.Seq < e.rescued || slices.ContainsFunc(e.waiting[event.Subject], isStranded)
+	return t.heard.Term != term || t.heard.Seq < e.rescued || slices.ContainsFunc(e.waiting[event.About], isStranded)
 }
 
 // readEvents reports whether all that an event could repeat has been read.
 func (d *Desk) readEvents(now time.Duration, t *ticket) bool {
 	e := &d.echoes
 	if e.until = now + indexLife; e.events == nil {
-		e.events, e.waiting = d.history.Events(), map[string][]waitingEvent{}
+		e.events, e.waiting = d.history.Events(), map[uint64][]waitingEvent{}
 		for _, other := range d.queued() {
 			e.wait(other)
 		}
@@ -95,7 +95,7 @@ func (d *Desk) readEvents(now time.Duration, t *ticket) bool {
 
 func (e *echoes) wait(t *ticket) {
 	if event, isEvent := t.Event(); isEvent {
-		e.waiting[event.Subject] = append(e.waiting[event.Subject], waitingEvent{t, event})
+		e.waiting[event.About] = append(e.waiting[event.About], waitingEvent{t, event})
 	}
 }
 
@@ -109,7 +109,7 @@ func (e *echoes) numbered(t *ticket, n uint64, term packet.Term) {
 	}
 	event, _ := t.Event()
 	hasLeft := func(other waitingEvent) bool { return other.queue == nil }
-	if e.waiting[event.Subject] = slices.DeleteFunc(e.waiting[event.Subject], hasLeft); len(e.waiting[event.Subject]) == 0 {
-		delete(e.waiting, event.Subject)
+	if e.waiting[event.About] = slices.DeleteFunc(e.waiting[event.About], hasLeft); len(e.waiting[event.About]) == 0 {
+		delete(e.waiting, event.About)
 	}
 }

@@ -1,10 +1,6 @@
 package offers
 
-import (
-	"time"
-
-	"tidecast/internal/base/packet"
-)
+import "time"
 
 // Subjects is the post's table. See pager.Pager.
 type Subjects interface {
@@ -23,7 +19,7 @@ func (d *Desk) refuseSubject(now time.Duration, t *ticket, offer Offer) bool {
 		return false
 	case offer.MayLoseLabel:
 		t.Labelled, t.Body, t.unlabelled = false, offer.Body, full.Error()
-		t.Record, _ = t.WithLabel(packet.Label{Trailer: offer.Label.Trailer}) // which is never too long
+		t.Record, _ = t.WithLabel(offer.Label.WithoutSubject()) // which is never too long
 		return false
 	default:
 		d.refuseForGood(now, t, Outcome{Reason: full.Error()})

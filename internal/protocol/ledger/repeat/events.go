@@ -80,8 +80,8 @@ func (e *Events) Add(r packet.Record, n uint64, term packet.Term, seq uint64) {
 }
 
 func (e *Events) show(event packet.Event, at packet.Origin) {
-	if subject := xxhash.Sum64String(event.Subject); isAfter(at, e.latest[subject]) {
-		e.latest[subject] = at
+	if isAfter(at, e.latest[event.About]) {
+		e.latest[event.About] = at
 	}
 }
 
@@ -211,7 +211,7 @@ func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, h
 // needsPlace reports that a reader who goes by places would keep an older update of the subject, but for the event's later place.
 // If it may be an alarm that is raised again, even what followed its first copy counts as older.
 func (e *Events) needsPlace(event packet.Event, shownAt, place packet.Origin, mayBeRaisedAgain bool) bool {
-	latest := e.latest[xxhash.Sum64String(event.Subject)]
-	mayBeLatest := isAfter(place, latest) || event.Subject == "" && isAfter(place, shownAt)
+	latest := e.latest[event.About]
+	mayBeLatest := isAfter(place, latest) || event.About == 0 && isAfter(place, shownAt)
 	return mayBeLatest && isAfter(latest, shownAt) && (mayBeRaisedAgain || !e.onOneSide(latest, shownAt))
 }
