@@ -60,7 +60,18 @@ func (g *gate) isNext(now time.Duration, l *line, a *arrival) bool {
 	if whole && !before.offered {
 		return false
 	}
-	return g.holds(l, a.premise) && (a.After == 0 || whole || g.has(now, l, a.After)) || l.Urgent && now-a.wholeAt >= orphanPatience
+	return g.holds(l, a.premise) && (a.After == 0 || whole || g.tookItsTurn(now, l, a.After)) || l.Urgent && now-a.wholeAt >= orphanPatience
+}
+
+// tookItsTurn is true of an accepted report that vouches for those before it. A recovered one does not, since a rescue waits for no sender.
+// Its sender will see it accepted, and then name another.
+func (g *gate) tookItsTurn(now time.Duration, l *line, id ID) bool {
+	at, found := g.locate(now, l, id)
+	if !found {
+		return false
+	}
+	u, known := g.Stream.UpdateAt(at.Seq)
+	return known && !u.Recovered
 }
 
 // holds asks less of an urgent report, which a neighbour may bring for a sender that is dead.
