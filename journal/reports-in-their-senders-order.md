@@ -11,7 +11,8 @@ Now the newer report carries the proof, as a signed rank, and the state's fold a
 | The time of sending | A clock can go back. |
 | A count on the disk | After an old or empty disk, every new position would lose until the count caught up. |
 | The stream's length when it was queued | An emptied tablet starts from 0, and branches differ. |
-| A count in each run, with the names of earlier runs | Chosen. Unless two 32-bit names collide, it is right or silent. |
+| A count in each run, with the names of earlier runs | Built first. It was right or silent, but [silent too often](bugs/order-of-two-runs-is-not-always-kept.md), and its order was not transitive. |
+| A logical clock: the highest place or rank that the sender knows, then a count | Chosen. It is a total order, any number of restarts apart. After a lost disk it can be too low until the tablet hears news. |
 
-Only the last was built. A report with a subject takes 38 more bytes on its way up, and 10 to 38 in the stream before compression. The effect on speed was not measured.
-Where ranks are silent, [places decide](bugs/report-of-a-forgotten-run-takes-its-subject.md) until the sender restates the newer report. The list of runs stays, since it also serves a sender that has died. Readers of the plain stream lost the mark, and must read the state for a crew's latest value.
+A report with a subject takes 34 more bytes, on its way up and in the stream before compression. The effect on speed was not measured.
+Where a rank is too low, [the sender restates the newer report](bugs/report-of-a-forgotten-run-takes-its-subject.md). The copy stands just above the report that it answers: with a fresh rank it would beat newer ones that are still on their way. Readers of the plain stream lost the mark, and must read the state for a crew's latest value.

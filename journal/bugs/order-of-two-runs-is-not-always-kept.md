@@ -1,12 +1,18 @@
 # An old report can keep its subject though the order of the two runs could be known
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestAReportFromEightRunsAgoLosesWithoutItsSendersHelp` in `internal/protocol/uplink`, which skips while the second case shows
+- Test: `TestAKeeperThatMissedANewerReportCannotReplaceIt` in `internal/protocol/uplink`
 
-Both reports are in the stream, but the state keeps the older. [The argument that no system could order two runs](report-of-a-forgotten-run-takes-its-subject.md) does not cover these cases. The first and last need a lost disk.
+Both reports were in the stream, but the state kept the older. A rank is now [a logical clock](../../docs/design/reports.md#order), which mends three cases.
 
-- If both runs had heard the post, what they had heard might order them. We do not use that: a run can hear an old stream from a neighbour that is behind.
-- With eight reporting runs between the two on one disk, the repair needs the sender to come back. Only a rank that named every run would do without it.
-- A run that has seen another's report knows that to be earlier, but does not write this down for the runs after it.
+- Eight reporting runs lay between the two on one disk. Each run now ranks above all before it.
+- The disk was lost, but the later run had heard news from the post. What it has heard now leads its ranks (`TestWhatARunHasHeardOrdersItAfterALostDisk`).
+- A run had seen another's report, and did not write that down. It now saves its clock and the other's name (`TestARankFollowsOneThatItsSenderHasSeen`, `TestASenderRestatesJustWhatItKnowsToBeLater`).
+
+What is left needs a lost disk, and a newer report from a run that had heard no news. A neighbour that is behind proves no order. The sender restates it if it can tell, and otherwise [no system could](report-of-a-forgotten-run-takes-its-subject.md).
+Two corners of that are worse than under the list of runs:
+
+- The disk is a copy from the middle of the older report's run, and the sender never comes back to restate. The list named that run, so the argument that no system could tell does not cover this.
+- An emptied tablet reports before it has heard anybody, and restarts before it meets the stream. Nothing proves the order. Places used to guess for the report that came last, and the clock guesses for the one that had heard more.

@@ -71,7 +71,7 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	}
 	if l.Rank != (Rank{}) {
 		add(true, tagRank, l.Rank.encode())
-		add(l.Rank.Over != 0, tagOver, binary.BigEndian.AppendUint32(nil, l.Rank.Over))
+		add(l.Rank.IsCopy(), tagOver, binary.BigEndian.AppendUint32(l.Rank.Over.encode(), l.Rank.Lift))
 	}
 	if l.About != 0 {
 		add(true, tagAbout, binary.BigEndian.AppendUint64(nil, l.About))
@@ -145,9 +145,9 @@ func (l *Label) read(tag uint64, value *fields) {
 	case tagSent:
 		l.Sent = timeOf(value.fixed(timeSize))
 	case tagRank:
-		value.rank(&l.Rank)
+		l.Rank.Tick = value.tick()
 	case tagOver:
-		l.Rank.Over = uint32(value.fixed(4))
+		l.Rank.Over, l.Rank.Lift = value.tick(), uint32(value.fixed(4))
 	case tagPart:
 		copy(l.File[:], value.bytes(sha256.Size))
 		l.Offset = value.number()

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/base/packet"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
 )
@@ -108,7 +107,7 @@ func (j *judge) reports() (found breaches) {
 	for _, content := range j.run.Contents {
 		if c, _ := j.stream.delivery(content.Term, content.Seq); c.restates() {
 			r := j.stream.reports[c.update.ID-firstReportID]
-			if !slices.ContainsFunc(j.stream.reports, func(older *report) bool { return older.sent.Subject == r.sent.Subject && j.ranksMayBeSilent(older, r) }) {
+			if !j.mayBeOutranked(r, r) {
 				found.add("%v's report %d came again as number %d, and no older one could have replaced it", oneNode(r.sent.Node), r.sent.ID, content.Seq)
 			}
 		}
@@ -207,10 +206,38 @@ func (c claim) restates() bool {
 	return c.recovered && c.origin.seq == 0 && c.update != nil && c.update.ID >= firstReportID
 }
 
-// ranksMayBeSilent is true if a disk was lost between two reports, or more runs ended than a rank names.
-func (j *judge) ranksMayBeSilent(older, newer *report) bool {
-	stops := slices.DeleteFunc(slices.Clone(j.mesh.disks[older.sent.Node].stops), func(at time.Duration) bool { return at < older.Offered || at > newer.Offered })
-	return j.forgotBy(older, newer.Offered) || len(stops) >= len(packet.Rank{}.Runs)
+// ranksMayMislead is true if a disk was lost between two reports, and the newer one's run had heard nothing to show that it is the later.
+func (j *judge) ranksMayMislead(older, newer *report) bool {
+	return j.forgotBy(older, newer.Offered) && !j.heardNewsSince(older.Offered, newer)
+}
+
+// mayBeOutranked reports that r's rank may be below that of a report on its subject from before another.
+func (j *judge) mayBeOutranked(r, before *report) bool {
+	return slices.ContainsFunc(j.stream.reports, func(older *report) bool {
+		return older.sent.Subject == r.sent.Subject && older.sent.ID < before.sent.ID && j.ranksMayMislead(older, r)
+	})
+}
+
+// heardNewsSince reports that the run which sent r had delivered an update that was offered after that time, in a term that none outranks.
+func (j *judge) heardNewsSince(since time.Duration, r *report) bool {
+	for _, span := range j.readers[r.sent.Node].spans {
+		for at, seq := range span.Steps() {
+			if at >= r.Offered {
+				break
+			}
+			if at <= since || j.stoppedIn(r, at, r.Offered) {
+				continue
+			}
+			if c, _ := j.stream.delivery(span.Term, seq); c.update != nil && c.update.Offered > since {
+				outranks := func(other record.Content) bool { return place{term: other.Term}.compare(place{term: span.Term}) > 0 }
+				if !j.stolenBy(since) && !slices.ContainsFunc(j.run.Contents, outranks) {
+					return true
+				}
+				break
+			}
+		}
+	}
+	return false
 }
 
 func (s *stream) isRecovered(u *update, seq uint64) bool {

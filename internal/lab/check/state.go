@@ -30,6 +30,7 @@ type folded struct {
 	record.Label
 	place     place
 	seq, hash uint64
+	restates  bool
 }
 
 func (j *judge) readStates() {
@@ -84,7 +85,7 @@ func (f *fold) extend(j *judge, labels map[uint64]record.Label, seq uint64) bool
 		if !known || c.update == nil {
 			return false
 		}
-		next := folded{labels[c.update.ID], cmp.Or(c.origin, at), at.seq, c.update.Hash}
+		next := folded{labels[c.update.ID], cmp.Or(c.origin, at), at.seq, c.update.Hash, c.restates()}
 		if next.Subject != "" && c.update.ID >= firstReportID {
 			f.addReport(j, j.stream.reports[c.update.ID-firstReportID], next)
 		} else if next.Subject != "" && next.place.compare(f.latest[next.Subject].place) >= 0 {
@@ -95,24 +96,25 @@ func (f *fold) extend(j *judge, labels map[uint64]record.Label, seq uint64) bool
 }
 
 func (f *fold) addReport(j *judge, r *report, next folded) {
-	may := map[folded]*report{}
+	may, beaten := map[folded]*report{}, false
 	for value, held := range f.crews[next.Subject] {
-		older, newer := held, r
-		if r.sent.ID < held.sent.ID {
-			older, newer = r, held
-		}
-		either := j.ranksMayBeSilent(older, newer) && (newer == r) != (next.place.compare(value.place) >= 0)
-		if newer == held || either {
+		if !j.mustReplace(r, next, held, value) {
 			may[value] = held
 		}
-		if newer == r || either {
-			may[next] = r
-		}
+		beaten = beaten || j.mustReplace(held, value, r, next)
 	}
-	if len(may) == 0 {
+	if !beaten {
 		may[next] = r
 	}
 	f.crews[next.Subject] = may
+}
+
+// mustReplace takes two reports, each with one of its values in the log. A copy stands as high as the older report that it answers.
+func (j *judge) mustReplace(r *report, value folded, other *report, others folded) bool {
+	if r == other {
+		return value.restates && !others.restates
+	}
+	return r.sent.ID > other.sent.ID && !j.ranksMayMislead(other, r) && (!others.restates || !j.mayBeOutranked(r, other))
 }
 
 // settle is for the log's end. By then a sender that has read it all has put right each subject whose order it knows.

@@ -160,3 +160,20 @@ func TestAReportOfAForgottenRunCannotKeepItsSubject(t *testing.T) {
 		})
 	}
 }
+
+// As above, but node 3 sends its last report before it has heard the post again, or stops for good before the first one comes.
+func TestALostDiskNeedsEitherNewsOrALivingSender(t *testing.T) {
+	t.Parallel()
+	for name, events := range map[string]string{"news": `{at: 7s, do: heal}, {at: 13s, do: crash, nodes: [3]}`, "a living sender": `{at: 12s, do: heal}`} {
+		t.Run(name, func(t *testing.T) {
+			run := start(t, `nodes: 5, links: [`+fastCore+`, [2,3,200], [3,4,200], [2,4,200]], duration: 30s, load: [{at: 0s, pps: 2, subjects: 3}],
+				reports: [{at: 2500ms, subject: at, nodes: [3]}, {at: 3s, urgent: true, subject: at, nodes: [3]}, {at: 11s, subject: at, nodes: [3]}],
+				events: [{at: 2s, do: partition, nodes: [3, 4]}, {at: 5s, do: crash, nodes: [4]},
+					{at: 6s, do: restart, nodes: [3], disk: empty}, `+events+`, {at: 14s, do: restart, nodes: [4]}]`, Options{StandIn: true})
+			run.ReadState(1)
+			if got := keepsPromises(t, run, 2); got.States == 0 || got.Reports.Published != 2 {
+				t.Errorf("%d states were checked, with %+v", got.States, got.Reports)
+			}
+		})
+	}
+}

@@ -24,6 +24,11 @@ func (l *Ledger) HasRead(from uint64) bool {
 	return l.post != nil && !l.index().Unread(min(from, l.mark.packets), l.mark.packets)
 }
 
+// LastMark is the term and the count of packets in the latest mark that the node has heard, however few of those it holds.
+func (l *Ledger) LastMark() packet.Origin {
+	return packet.Origin{Term: l.mark.Term, Seq: l.mark.Packets}
+}
+
 // ReadablePackets is how far the stream is both held and marked.
 func (l *Ledger) ReadablePackets() uint64 { return l.reading.Packets }
 

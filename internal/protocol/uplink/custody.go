@@ -55,7 +55,7 @@ type kept struct {
 	publisher ledger.PublisherID
 	since     uint64      // see heading
 	number    uint64      // of its file, which is its place in its lane
-	lastRank  packet.Rank // see cover
+	clock     packet.Tick // see cover
 	file      string
 	receipt   string
 	data      []byte   // of the node's own
@@ -71,7 +71,7 @@ type kept struct {
 }
 
 func (r *kept) cover() cover {
-	return cover{spoolFormat, r.ID, r.since, r.Urgent, r.pieces != nil, r.lastRank}
+	return cover{spoolFormat, r.ID, r.since, r.Urgent, r.pieces != nil, r.clock}
 }
 
 func (r *kept) replaceable() bool { return r.Subject != "" && !r.Urgent && !r.left }
@@ -79,7 +79,7 @@ func (r *kept) replaceable() bool { return r.Subject != "" && !r.Urgent && !r.le
 func (c *custody) own(id ID, since uint64, urgent bool, data []byte) *kept {
 	label, body, _ := packet.CutPrefix(data)                              // this node wrote it,
 	subject, _ := placeSubject(c.Identity.Name, label.Subject, len(body)) // and checked it first
-	if label.Rank.Over != 0 {
+	if label.Rank.IsCopy() {
 		subject = "" // a copy must not replace a newer report here
 	}
 	return &kept{
@@ -147,7 +147,7 @@ func (c *custody) load(now time.Duration) {
 		r.marked = strings.HasSuffix(r.file, unsentMark)
 		r.left, r.mayRepeat, c.due = !r.marked, true, now
 		r.saved = true
-		c.ranks.last = r.lastRank
+		c.ranks.raise(r.clock)
 		if at, accepted := c.placeOf(r.file); accepted {
 			r.Fate, r.Cursor = Accepted, at
 			c.remember(r)
@@ -163,8 +163,14 @@ func (c *custody) load(now time.Duration) {
 // readAll lists the newest first. Accepted reports that recall has no room for, or that cannot be read just now, are left for the archive.
 func (c *custody) readAll() (found []*kept, older []filed, _ error) {
 	names, err := c.FS.List()
+	if err == nil {
+		err = c.readRuns(names)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
 	room := recallPieces
-	c.damaged, c.files = nil, max(c.files, c.ranks.readRuns(names))
+	c.damaged = nil
 	for _, file := range slices.Backward(names) {
 		var number uint64
 		if _, err := fmt.Sscanf(file, fileName, &number); err != nil {
@@ -192,7 +198,7 @@ func (c *custody) readAll() (found []*kept, older []filed, _ error) {
 		}
 	}
 	c.matchReceipts(names, found, older)
-	return found, older, err
+	return found, older, nil
 }
 
 func (c *custody) read(file string) (*kept, error) {
@@ -202,7 +208,7 @@ func (c *custody) read(file string) (*kept, error) {
 	}
 	r := c.restore(cover, content)
 	if r != nil {
-		r.lastRank = cover.LastRank
+		r.clock = cover.Clock
 	}
 	return r, nil
 }
@@ -222,7 +228,7 @@ func (c *custody) restore(cover cover, content []byte) *kept {
 // or a power cut could bring it back behind its successor.
 func (c *custody) save(r, old *kept, done func(error)) {
 	c.files++
-	r.lastRank = c.ranks.last
+	r.clock = c.ranks.last
 	if r.number, r.file = c.files, fmt.Sprintf(fileName, c.files); r.marked {
 		r.file += unsentMark
 	}
@@ -231,11 +237,7 @@ func (c *custody) save(r, old *kept, done func(error)) {
 	}
 	r.nameReceipt()
 	replaced, cover, content := false, r.cover(), append(joinPieces(r.pieces), r.data...)
-	run := c.ranks.runFile(c.files)
 	c.Disk.Run(func() error {
-		if err := writeReceipt(c.FS, run); err != nil {
-			return err
-		}
 		err := writeFile(c.FS, r.file, r.receipt, cover, content)
 		replaced = err == nil && old != nil && removeReceipt(c.FS, old.receipt) == nil && removeFile(c.FS, old.file) == nil
 		return err
@@ -248,7 +250,6 @@ func (c *custody) save(r, old *kept, done func(error)) {
 			done(fmt.Errorf("%w: %w", ErrUnsaved, err))
 			return
 		}
-		c.ranks.filed = c.ranks.filed || run != ""
 		if r.saved = true; replaced && old.saved {
 			c.end(old, Replaced, ledger.Cursor{}, "")
 		}

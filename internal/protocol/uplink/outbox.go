@@ -136,7 +136,8 @@ func (c *custody) prepare(report Report) (*kept, error) {
 	}
 	label := packet.Label{Subject: report.Subject, Sent: report.Sent}
 	if label.Subject != "" {
-		label.Rank = c.ranks.next(c.Random)
+		label.Rank = c.ranks.next(c.Random, c.Stream.LastMark())
+		c.saveRuns()
 		c.watchSubjectsFrom(c.Stream.MarkedPackets())
 	}
 	data, err := label.Prefix(report.Body)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/table"
 )
 
@@ -37,24 +38,45 @@ func oldReportWins(t *testing.T, urgent bool, restarts int) bool {
 }
 
 func TestAKeeperThatMissedANewerReportCannotReplaceIt(t *testing.T) {
-	for restarts := range len(packet.Rank{}.Runs) {
+	for restarts := range 20 {
 		if oldReportWins(t, true, restarts) || oldReportWins(t, false, restarts) {
 			t.Errorf("it does after %d restarts", restarts)
 		}
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/order-of-two-runs-is-not-always-kept.md.
-func TestAReportFromEightRunsAgoLosesWithoutItsSendersHelp(t *testing.T) {
-	if oldReportWins(t, true, len(packet.Rank{}.Runs)) {
-		t.Skip("a known issue: the stream's order decides")
+func TestWhatARunHasHeardOrdersItAfterALostDisk(t *testing.T) {
+	r := newRig(t, 1)
+	var last packet.Tick
+	for _, heard := range []packet.Origin{{Seq: 5}, {Seq: 6}, {Seq: 900}, {Term: packet.Term{Count: 2}, Seq: 3}} {
+		r.config.FS, r.heard = vfs.NewSim(1), heard
+		for range 3 {
+			r.Uplink = New(0, r.config)
+			if err := r.send(Report{Subject: "at"}); err != nil || r.custody.ranks.last.Compare(last) <= 0 {
+				t.Fatalf("%v after %v: %v", r.custody.ranks.last, last, err)
+			}
+			last, r.heard = r.custody.ranks.last, packet.Origin{}
+		}
+		if files, _ := r.config.FS.List(); len(files) != 3 {
+			t.Errorf("one report, its receipt and the runs take %q", files)
+		}
+	}
+}
+
+func TestARankFollowsOneThatItsSenderHasSeen(t *testing.T) {
+	r, seen := newRig(t, 1), packet.Tick{Heard: packet.Origin{Seq: 9}, Generation: 7, Number: 50, Run: 1}
+	r.custody.seeRank(packet.Rank{Tick: seen})
+	for _, u := range []*Uplink{r.Uplink, New(0, r.config)} {
+		if next := u.custody.ranks.next(r.config.Random, r.heard); next.Tick.Compare(seen) <= 0 {
+			t.Errorf("%v does not follow %v", next, seen)
+		}
 	}
 }
 
 func TestRanksGoOnFromAReportInTheArchive(t *testing.T) {
 	r, photo := newRig(t, 1), Report{Body: make([]byte, packet.MaxUpdate)}
 	r.acceptAll(t, []Report{{Subject: "at"}, photo, photo, photo, photo})
-	if first, next := r.custody.ranks.last, New(0, r.config).custody.ranks.next(r.config.Random); next.Compare(first) <= 0 {
+	if first, next := r.custody.ranks.last, New(0, r.config).custody.ranks.next(r.config.Random, r.heard); next.Tick.Compare(first) <= 0 {
 		t.Errorf("%v does not follow %v", next, first)
 	}
 }

@@ -15,8 +15,8 @@ import (
 // lookBack is how many packets a node looks through again at a start, since it may have stored them and stopped before it looked.
 const lookBack = 16 * lookPackets
 
-// restater folds the node's own subjects as the state does. Where ranks are silent, places may let a report win which the node
-// knows to be the older. It then restates the newer: it sends a copy, whose rank names the other's run. The post marks that as recovered.
+// restater folds the node's own subjects as the state does. After a lost disk, a report may have the higher rank which the node
+// knows to be the older. It then restates the newer: it sends a copy, whose rank is just above the other's. The post marks that as recovered.
 type restater struct {
 	held        map[string]ledger.Update // nil until the node has used a subject
 	next, epoch uint64                   // as the lookout's
@@ -87,7 +87,14 @@ func entryOf(u ledger.Update) table.Entry {
 	return e
 }
 
+func (c *custody) seeRank(rank packet.Rank) {
+	c.ranks.see(rank.Over)
+	c.ranks.see(rank.Tick)
+	c.saveRuns()
+}
+
 func (c *custody) foldOwn(now time.Duration, u ledger.Update) {
+	c.seeRank(u.Label.Rank)
 	u.Body = slices.Clone(u.Body)
 	winner := u
 	loser, contested := c.restater.held[u.Label.Subject]
@@ -115,6 +122,7 @@ func (c *custody) consultState(now time.Duration) {
 	clear(s.held)
 	values := slices.Collect(news.Updates())
 	for _, u := range values {
+		c.seeRank(u.Label.Rank)
 		s.held[u.Label.Subject] = u
 	}
 	c.compareWithFiles(news.Through, values...)
@@ -122,7 +130,7 @@ func (c *custody) consultState(now time.Duration) {
 
 // compareWithFiles is for reports that hold their subjects after so many updates, when the node has not seen what they replaced.
 func (c *custody) compareWithFiles(through uint64, values ...ledger.Update) {
-	values = slices.DeleteFunc(values, func(u ledger.Update) bool { return c.ranks.last.Names(u.Label.Rank) }) // then so does each rank in between
+	values = slices.DeleteFunc(values, func(u ledger.Update) bool { return !c.ranks.mayBeatALaterOne(u.Label.Rank) })
 	if len(values) == 0 {
 		return
 	}
@@ -132,7 +140,7 @@ func (c *custody) compareWithFiles(through uint64, values ...ledger.Update) {
 	}
 	consider := func(data []byte) {
 		label, body, _ := packet.CutPrefix(data) // this node wrote it
-		if label.Subject = subjectsOf(c.Identity.Name) + label.Subject; known.isLater(label.Rank, latest[label.Subject].Label.Rank) {
+		if label.Subject = subjectsOf(c.Identity.Name) + label.Subject; known.isLater(label.Rank.Tick, latest[label.Subject].Label.Rank.Tick) {
 			latest[label.Subject] = ledger.Update{Label: label, Body: body}
 		}
 	}
@@ -158,11 +166,10 @@ func (c *custody) compareWithFiles(through uint64, values ...ledger.Update) {
 
 // restate queues a copy of a report, if it is later than the other and their ranks do not show it. Doing so twice makes one copy.
 func (c *custody) restate(now time.Duration, label packet.Label, body []byte, other packet.Rank, since uint64) {
-	if label.Rank.Compare(other) != 0 || !c.ranks.isLater(label.Rank, other) {
+	if label.Rank.Compare(other) >= 0 || !c.ranks.isLater(label.Rank.Tick, other.Tick) {
 		return
 	}
-	label = packet.Label{Subject: label.Subject[len(subjectsOf(c.Identity.Name)):], Sent: label.Sent, Rank: label.Rank.Compact()}
-	label.Rank.Over = other.Runs[0]
+	label = packet.Label{Subject: label.Subject[len(subjectsOf(c.Identity.Name)):], Sent: label.Sent, Rank: label.Rank.Above(other)}
 	data, _ := label.Prefix(body) // a subject leaves room for the rest
 	r := c.own(Report{Key: string(encode(other)), Body: data}.keyedID(), since, false, data)
 	r.mayRepeat = true

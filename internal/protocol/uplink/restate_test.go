@@ -38,23 +38,26 @@ func (s lateStream) ReadTable(*ledger.Watch, ledger.Touch, func() bool) (news le
 
 func TestASenderRestatesJustWhatItKnowsToBeLater(t *testing.T) {
 	for about, c := range map[string]struct {
-		runsBetween, photos                int
-		emptied, restarted, lost, restates bool
+		runsBetween, photos                              int
+		emptied, seen, wentOn, restarted, lost, restates bool
 	}{
-		"ranks decide":      {runsBetween: 6},
-		"many runs":         {runsBetween: 7, restarted: true, restates: true},
-		"from the archive":  {runsBetween: 7, photos: 4, restarted: true, restates: true},
-		"an emptied disk":   {emptied: true, restates: true},
-		"a hole in the log": {emptied: true, lost: true, restates: true},
-		"nobody knows":      {emptied: true, restarted: true},
+		"ranks decide":        {runsBetween: 20, restarted: true},
+		"an old disk":         {runsBetween: 7, wentOn: true, restarted: true, restates: true},
+		"from the archive":    {wentOn: true, photos: 4, restarted: true, restates: true},
+		"an earlier run knew": {emptied: true, seen: true, wentOn: true, restarted: true, restates: true},
+		"an emptied disk":     {emptied: true, restates: true},
+		"a hole in the log":   {emptied: true, lost: true, restates: true},
+		"nobody knows":        {emptied: true, restarted: true},
 	} {
 		r := newRig(t, 1)
 		live := func(reports ...Report) {
 			r.Uplink = New(0, r.config)
 			r.acceptAll(t, reports)
 		}
+		r.heard.Seq = 5
 		live(Report{Subject: "at"})
-		old := packet.Label{Sender: "a/b", Subject: "crews/a%2Fb/at", Rank: r.custody.ranks.last}
+		r.heard.Seq = 0
+		old := packet.Label{Sender: "a/b", Subject: "crews/a%2Fb/at", Rank: packet.Rank{Tick: r.custody.ranks.last}}
 		for range c.runsBetween {
 			live(Report{Subject: "other"})
 		}
@@ -64,6 +67,14 @@ func TestASenderRestatesJustWhatItKnowsToBeLater(t *testing.T) {
 		live(Report{Subject: "at", Body: []byte("new")})
 		for range c.photos {
 			r.acceptAll(t, []Report{{Body: make([]byte, packet.MaxUpdate)}})
+		}
+		if c.seen {
+			other := old
+			other.Subject += "-other"
+			r.custody.foldOwn(0, ledger.Update{Label: other})
+		}
+		if c.wentOn {
+			old.Rank.Heard.Seq++
 		}
 		if c.restarted {
 			live()

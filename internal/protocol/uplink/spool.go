@@ -36,8 +36,8 @@ type cover struct {
 	ID           ID
 	Since        uint64
 	Urgent, Ward bool
-	// LastRank is the latest that the node had given. Every file has it, since only the newest are read at a start.
-	LastRank packet.Rank
+	// Clock is how far the node's ranks had come. Every file has it, since only the newest are read at a start.
+	Clock packet.Tick
 }
 
 func writeFile(folder vfs.FS, name, receipt string, c cover, content []byte) error {

@@ -63,12 +63,12 @@ func (s *subjectShares) read(sender *site.Member, pieces []*piece) (packet.Label
 		data = append(data, p.data...)
 	}
 	claimed, body, _ := packet.CutPrefix(data)                                             // no honest sender signs a malformed one, so that report is left empty
-	label := packet.Label{Sender: sender.Name, Rank: packet.Rank{Over: claimed.Rank.Over}} // a copy is marked even if it loses its subject
+	label := packet.Label{Sender: sender.Name, Rank: packet.Rank{Lift: claimed.Rank.Lift}} // a copy is marked even if it loses its subject
 	if year := claimed.Sent.UTC().Year(); year > 0 && year <= lastYear {
 		label.Sent = claimed.Sent
 	}
 	if subject, _ := placeSubject(sender.Name, claimed.Subject, len(body)); subject != "" && s.reserve(sender.ID, subject, len(body)) {
-		label.Subject, label.Rank = subject, claimed.Rank.Compact()
+		label.Subject, label.Rank = subject, claimed.Rank
 	}
 	return label, body
 }

@@ -43,6 +43,7 @@ type Stream interface {
 	Leads() bool
 	Epoch() uint64
 	Missing(from uint64) uint64
+	LastMark() packet.Origin
 	MarkedPackets() uint64
 	ReadablePackets() uint64
 	Ends(n uint64) iter.Seq2[ledger.Cursor, packet.Piece]

@@ -27,6 +27,7 @@ type rig struct {
 	revoked string
 	offers  []ledger.Offer
 	serial  uint32
+	heard   packet.Origin
 }
 
 func newRig(t testing.TB, member int) *rig {
@@ -46,6 +47,7 @@ func newRig(t testing.TB, member int) *rig {
 func (r *rig) Run(work func() error, done func(time.Duration, error)) { done(0, work()) }
 func (r *rig) Tell(control.Port, uint64, []byte, control.Urgency)     {}
 func (r *rig) Leads() bool                                            { return r.config.Identity.ID == site.PostID }
+func (r *rig) LastMark() packet.Origin                                { return r.heard }
 func (r *rig) MarkedPackets() uint64                                  { return 0 }
 func (r *rig) ReadablePackets() uint64                                { return 0 }
 func (r *rig) Missing(uint64) uint64                                  { return 0 }
@@ -164,7 +166,7 @@ func (r *rig) acceptOnABranch(t *testing.T, reports ...Report) []Entry {
 	}
 	restarted.Wake(0)
 	waiting, _ := restarted.Waiting()
-	if files, _ := r.config.FS.List(); len(files) != 2*len(waiting)+len(r.custody.ranks.runs) { // each has a receipt
+	if files, _ := r.config.FS.List(); len(files) != 2*len(waiting)+min(len(r.custody.ranks.runs), 1) { // each has a receipt
 		t.Errorf("it keeps %q for %d reports", files, len(waiting))
 	}
 	return waiting

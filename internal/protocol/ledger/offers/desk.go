@@ -163,7 +163,7 @@ func (d *Desk) busy(reason string) Outcome {
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
-	t.restates = offer.Label.Rank.Over != 0
+	t.restates = offer.Label.Rank.IsCopy()
 	t.heard, offer.Label.Heard = offer.Label.Heard, packet.Origin{}
 	var err error
 	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}.WithLabel(offer.Label)
