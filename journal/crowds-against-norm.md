@@ -64,4 +64,13 @@ NORM was chosen over UFTP because it has an ordered stream, where UFTP sends fil
 The first guess was that the size of a block would matter most. The cap on the round trip did: all of NORM's timers follow that estimate.
 
 These figures need an operator who knows the channel's rate, loss and round trip. With its own congestion control, in the variant that tolerates loss, NORM got 505 to 639
-in three runs, and 181 to 460 with the cap. With group frames held for 300 ms and no cap, it was 9 to 12 s late at 300 a second, and got under 200 of 400. That case was not tuned further.
+in three runs, and 181 to 460 with the cap.
+
+A poor access point needs another tuning again. Each of these has three runs of 40 s, on a busy machine.
+
+| site | tuning | offered | slowest tablet | p99, s |
+| --- | --- | --- | --- | --- |
+| 16 tablets, `-hold 300ms` | `-norm-grtt 0` | 400 | 176 to 200 | over 31 |
+| The same | `-norm-share 0.37 -norm-parity 26 -norm-grtt 300ms`, so that what is held fits the queue | 380 | 367 to 376 | 3.7 to over 7 |
+| 16 tablets, `-cost 20` | `-norm-block 32 -norm-parity 4 -norm-grtt 50ms` | 45 | 44 to 45 | 1.6 to 2.6 |
+| 100 tablets again, with 6 to 16% of frames handed over late | `-norm-parity 22` | 1,020 | 852 to 966 | 2.8 to over 9 |
