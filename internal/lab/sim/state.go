@@ -28,11 +28,17 @@ type stateReader struct {
 	recorded record.State
 
 	// These last as long as its connection, which is to that ledger.
-	log    *ledger.Ledger
+	log  *ledger.Ledger
+	news uint64
+	// asked takes only exact states, as `tidecast state` does. It is used while the node is cut off and watched is not exact.
+	watched, asked stateView
+}
+
+type stateView struct {
 	watch  core.TableWatch
 	values map[string]uint64 // each one's record.ValueHash
 	sum    uint64
-	news   uint64
+	exact  bool
 }
 
 // ReadState starts an application at a node which watches every subject.
@@ -63,24 +69,27 @@ func (r *stateReader) read(h *host) bool {
 		h.sim.recorder.State(record.State{At: h.now, Node: h.number, Joined: true})
 	}
 	if r.joined, r.news, r.retryAt = true, news, h.now+statePoll; r.log != log {
-		r.log, r.watch, r.values, r.sum = log, core.TableWatch{}, map[string]uint64{}, 0
+		r.log, r.watched, r.asked = log, stateView{}, stateView{}
+		r.asked.watch.OnlyExact = true
 	}
-	for r.takeTurn(h) {
+	for r.takeTurn(h, &r.watched) {
+	}
+	for r.watched.watch.CutOff && !r.watched.exact && r.takeTurn(h, &r.asked) {
 	}
 	return true
 }
 
-func (r *stateReader) takeTurn(h *host) (more bool) {
-	news := h.node.ReadTable(h.clock(), &r.watch, nil)
-	if news.Reset {
-		r.values, r.sum = map[string]uint64{}, 0
+func (r *stateReader) takeTurn(h *host, v *stateView) (more bool) {
+	news := h.node.ReadTable(h.clock(), &v.watch, nil)
+	if v.exact = news.Exact; news.Reset || v.values == nil {
+		v.values, v.sum = map[string]uint64{}, 0
 	}
 	for u := range news.Updates() {
 		subject := u.Label.Subject
-		r.sum -= r.values[subject]
-		if delete(r.values, subject); !u.Label.Removes {
-			r.values[subject] = record.ValueHash(subject, u.Cursor.Seq, record.Hash(u.Body))
-			r.sum += r.values[subject]
+		v.sum -= v.values[subject]
+		if delete(v.values, subject); !u.Label.Removes {
+			v.values[subject] = record.ValueHash(subject, u.Cursor.Seq, record.Hash(u.Body))
+			v.sum += v.values[subject]
 		}
 	}
 	if news.Whole && r.wholeAt == 0 {
@@ -88,7 +97,7 @@ func (r *stateReader) takeTurn(h *host) (more bool) {
 	}
 	state := record.State{
 		At: r.recorded.At, Node: h.number, Term: record.Term(news.Cursor.Term), Seq: news.Cursor.Seq, Time: uint64(max(news.Time.UnixMilli(), 0)),
-		Partial: news.Partial, Values: len(r.values), Sum: r.sum,
+		Partial: news.Partial, Values: len(v.values), Sum: v.sum,
 	}
 	if news.Exact && state != r.recorded && (h.now >= state.At+stateGap || h.now >= h.sim.scenario.Duration) {
 		r.recorded = state

@@ -48,8 +48,8 @@ func TestANewTabletGetsTheStateWithoutTheHistory(t *testing.T) {
 				runUntil(t, run, run.Now().Seconds()+1)
 			}
 			whole, exact := r.wholeAt-joins, r.recorded.At-joins
-			if t.Logf("whole in %v, exact in %v", whole, exact); whole < 0 || whole > c.whole || c.exact > 0 && exact < 0 || len(r.values) != 400 {
-				t.Errorf("it has %d values", len(r.values))
+			if t.Logf("whole in %v, exact in %v", whole, exact); whole < 0 || whole > c.whole || c.exact > 0 && exact < 0 || len(r.watched.values) != 400 {
+				t.Errorf("it has %d values", len(r.watched.values))
 			}
 		})
 	}

@@ -35,8 +35,8 @@ func (l *Ledger) ReadTable(w *Watch, touch Touch, turnIsOver func() bool) TableN
 	if touch.Live && l.term != nil {
 		made = max(touch.Old, l.term.First)
 	}
-	news := TableNews{Paused: l.keeper.Advance(turnIsOver)}
-	if news.News = l.keeper.Tell(w, made); news.Through > 0 {
+	var news TableNews
+	if news.News, news.Paused = l.keeper.Serve(w, made, turnIsOver); news.Through > 0 {
 		news.Cursor = l.cursorAt(news.Through)
 	}
 	for term := range l.term.Line {

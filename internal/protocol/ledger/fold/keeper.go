@@ -5,7 +5,7 @@
 //	cover.go   remembers up to which packet each range of subjects is known
 //	read.go    reads on from there
 //	doubt.go   finds out whether a recovered update's subject has since been removed
-//	watch.go   tells a reader what has changed
+//	watch.go   tells a reader what has changed, from a second table (fallback.go) if a gap keeps this one from being exact
 package fold
 
 import (
@@ -69,9 +69,10 @@ type attempt struct {
 	hole, partialAt uint64
 	whole           bool
 
-	cover  cover
-	search search
-	doubts doubts
+	cover    cover
+	search   search
+	doubts   doubts
+	fallback *Keeper // or nil
 }
 
 // New returns a keeper that has yet to read anything.
