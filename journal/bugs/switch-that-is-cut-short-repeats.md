@@ -23,4 +23,4 @@
 - *The broker now refuses an old filter,* so its copies cannot be renumbered. The bridge says so.
 - *A switch is cut short at a broker that has another order, but forbids the trial or hides that in it.* All that it sends is then what a restarted mosquitto sends for two equal readings. That costs at most one repeat for each filter.
 
-A second reader upholds these. [A takeover with no record](takeover-in-a-switch-with-no-record.md) is open.
+A second reader upholds these. [A switch with no record](takeover-in-a-switch-with-no-record.md) is refused.

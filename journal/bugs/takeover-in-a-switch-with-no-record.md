@@ -1,13 +1,23 @@
 # A takeover in a switch repeats readings if the broker keeps no record
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestASuccessorWithNoRecordRepeatsNothingOfASwitch` in `internal/api/bridge/mqtt`, which skips while it shows
+- Test: `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord` in `test/bridges`
 
 **How it shows.** The broker retains nothing for the bridge, which dies in the middle of [a switch](../a-switch-is-one-saved-record.md). A bridge with another folder does not know the try's identifiers, so it publishes both copies. None is lost.
 
 **Where no system could do better.** A switch that loses nothing has both subscriptions in force for a while, and must save somewhere which of the old one's copies have twins.
 If the broker keeps nothing and the mesh is split, nothing that was saved reaches the successor. It sees the same copies for one reading as for two equal ones.
 
-**Why it is open.** With the mesh whole, the record could be kept in the stream, and a broker that allows witnesses could keep it in subscriptions. Refusing every switch at such a broker would also end it, but would stop all who use a plain access list.
+**Fix.** No switch begins unless the broker has room to retain its record. The bridge stops, and names the line for the access list. The old subscriptions stay.
+
+| Option | Outcome |
+| --- | --- |
+| The record in the stream | Does not cross a split. Reasoned only. |
+| The record in subscriptions | [Reading it erases it](takeover-in-a-split-with-only-witnesses.md). Reasoned only. |
+| Refusing | Chosen. |
+
+**Cost.** At such a broker a session's name follows its topics, so even adding a topic is a switch. It now needs the `--session` that the message names.
+
+**What is not refused.** An upgrade with the same topics that must change its session's name, and any from the third release, which did not save its last topics. There would be no flags to go back to. A takeover in just that switch can still repeat readings.

@@ -219,7 +219,8 @@ func TestABrokerThatForbidsTheNotesStillServesAChangeOfTopics(t *testing.T) {
 	s.broker = startBroker(t, "acl_file "+list, "retain_available false")
 	s.with("--topic gauges/#").stop(syscall.SIGTERM)
 	s.broker.send("gauges/4", 1, 10)
-	bridge := s.with("--topic gauges/# --topic pumps/#")
+	session := s.bridge("mqtt", "--broker", s.broker.address, "--topic", "gauges/#", "--topic", "pumps/#").await(`--session tidecast[[:xdigit:]]{14}`)
+	bridge := s.with("--topic gauges/# --topic pumps/# " + session)
 	s.expectOnce("gauges/4", 10)
 	if s.expectOnce("gauges/4", 11); strings.Contains(bridge.printed.String(), "retrying") {
 		t.Errorf("its connection broke: %s", &bridge.printed)

@@ -374,25 +374,35 @@ func TestAFolderNeedsNoWitnessUnderItsOwnSeal(t *testing.T) {
 	s.expect(3)
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/takeover-in-a-split-with-only-witnesses.md.
-func TestATakeoverInASplitIsAsExactWithWitnessesAsWithNotes(t *testing.T) {
-	published := func(room int, witnesses map[uint64]bool) int {
-		s := newShed(t)
-		s.room, s.witnesses = room, witnesses
-		first := s.newHand()
-		first.deliver(false, 1, tips(3)...)
-		first.publish(false)
-		second := s.newHand()
-		second.deliver(true, 1, tips(3)...)
-		second.noteLull(false)
-		second.resume(searchIn(bridgetest.NewModelPost(t))) // across a split
-		second.publish(true)
-		return len(s.post.Log)
+func TestWithNoNotesOnlyItsOwnFolderTakesAReadingToAnotherPost(t *testing.T) {
+	s := newShed(t)
+	s.room, s.witnesses = 0, map[uint64]bool{}
+	first := s.newHand()
+	first.deliver(false, 1, tips(3)...)
+	first.publish(false)
+	s.term++
+	resumesInASplit := func(h hand) bool {
+		h.deliver(true, 1, tips(4)...)
+		h.noteLull(false)
+		return h.resume(searchIn(bridgetest.NewModelPost(t)))
 	}
-	if n := published(1000, nil); n != 3 {
-		t.Fatalf("with notes, 3 readings came as %d", n)
+	before, second := maps.Clone(s.witnesses), s.newHand()
+	if resumesInASplit(second) {
+		t.Fatal("another folder takes over")
 	}
-	if n := published(0, map[uint64]bool{}); n != 3 {
-		t.Skipf("a known issue: 3 readings came as %d", n)
+	count, restore := second.refused()
+	s.read(restore)
+	if second.forgetRefused(); count != 4 || !maps.Equal(s.witnesses, before) || second.Unaccepted() > 0 {
+		t.Errorf("it refuses %d, keeps %d, and leaves %d subscriptions of %d", count, second.Unaccepted(), len(s.witnesses), len(before))
 	}
+	if first.connect(); !resumesInASplit(first) {
+		t.Fatal("their own folder is refused")
+	}
+	first.publish(true)
+	s.expect(4)
+	s.term++
+	third := s.newHand()
+	third.deliver(false, 5, "tip")
+	third.publish(true)
+	s.expect(5)
 }

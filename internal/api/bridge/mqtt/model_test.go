@@ -160,10 +160,11 @@ type shed struct {
 	room  int
 	// witnesses is nil if the broker refuses them.
 	witnesses map[uint64]bool
+	term      uint64
 }
 
 func newShed(t *testing.T) *shed {
-	return &shed{t, bridgetest.NewModelPost(t), shelved{}, noteSizes[0], nil}
+	return &shed{t, bridgetest.NewModelPost(t), shelved{}, noteSizes[0], nil, 0}
 }
 
 func (s *shed) read(e errand) {
@@ -208,9 +209,9 @@ func (s *shed) newHand() hand {
 func (h hand) connect() {
 	h.shed.notes.store(h.reconnected(readLegacy(h.shed.notes), h.shed.room, true)...)
 	if h.shed.witnesses != nil {
-		h.useWitnesses(h.shed.end)
+		h.useWitnesses(h.shed.term, h.shed.end)
 	} else if h.shed.room == 0 {
-		h.useWitnesses(nil)
+		h.useWitnesses(h.shed.term, nil)
 	}
 }
 

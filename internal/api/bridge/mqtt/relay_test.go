@@ -122,7 +122,7 @@ func (r *relay) reconnect(i int) {
 		clear(r.unwitnessed[i])
 	}
 	if r.witnesses == nil {
-		l.useWitnesses(nil)
+		l.useWitnesses(0, nil)
 		return
 	}
 	// A connection may end between a witness's end and its acknowledgement, or between asking for one and putting it back.
@@ -130,7 +130,7 @@ func (r *relay) reconnect(i int) {
 		r.leeway += len(r.unwitnessed[i])
 	}
 	r.unwitnessed[i] = map[uint16]bool{}
-	l.useWitnesses(func(marks []uint64) (existed []bool) {
+	l.useWitnesses(0, func(marks []uint64) (existed []bool) {
 		for _, mark := range marks {
 			existed = append(existed, r.endWitness(i, mark))
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -112,14 +113,20 @@ func (t *turn) tryFilters(ctx context.Context, from, to topics) error {
 	})
 }
 
-// refuseBlindSwitch is for a broker without identifiers, where nothing tells a reading's two copies from two equal readings. An upgrade is never refused.
+// refuseBlindSwitch is for a broker without identifiers, where nothing tells a reading's two copies from two equal readings,
+// and for one that cannot keep the switch for a successor. An upgrade with the same topics is never refused.
 func (t *turn) refuseBlindSwitch(ctx context.Context, next record, earlier []record) error {
 	s := next.openSwitch()
 	if s == nil {
 		return nil
 	}
 	from, _ := find(earlier, s.From[0].Session)
-	if from.Format != notesFormat || from.openSwitch() != nil {
+	longest := *s
+	longest.Tries, longest.Won = slices.Repeat([]uint32{math.MaxUint32}, 2*mostTries), math.MaxUint32
+	isKept := t.shelf.fitted(next.with(longest)).Switches != nil
+	isChange := len(from.Topics.all()) > 0 && !from.Topics.equal(next.Topics)
+	isThirds := from.Format == notesFormat && from.Post == "" // that release did not save which topics it had last
+	if isThirds || from.Format != notesFormat && (isKept || !isChange) || from.openSwitch() != nil {
 		return nil
 	}
 	link, err := t.connect(ctx, from.Session)
@@ -128,11 +135,15 @@ func (t *turn) refuseBlindSwitch(ctx context.Context, next record, earlier []rec
 	} else if err != nil {
 		return err
 	}
-	if link.hangUp(!link.SessionPresent); !link.SessionPresent || link.hasSubscriptionIDs() {
+	if link.hangUp(!link.SessionPresent); !link.SessionPresent || link.hasSubscriptionIDs() && isKept {
 		return nil
 	}
-	return refusal{fmt.Errorf("this broker has no subscription identifiers, so the change could repeat readings on %q, and is not made. Go back to the earlier flags, "+
-		"or use --session %s: you can then add and remove topics, and replace one by removing it in one start and adding the new one in the next", s.sides().movers()[0].Filter, from.Session)}
+	lack, remedy := "has no subscription identifiers", ""
+	if link.hasSubscriptionIDs() {
+		lack, remedy = "keeps no record for a bridge that takes over", "Allow retained messages of some kilobytes, and "+allowNotes+". Failing that: "
+	}
+	return refusal{fmt.Errorf("this broker %s, so the change could repeat readings on %q, and is not made. %sGo back to the earlier flags, "+
+		"or use --session %s: you can then add and remove topics, and replace one by removing it in one start and adding the new one in the next", lack, s.sides().movers()[0].Filter, remedy, from.Session)}
 }
 
 // fitted is as much of a record as the broker has room for.

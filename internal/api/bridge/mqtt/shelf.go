@@ -18,6 +18,8 @@ import (
 // notesClient is added to a session's name for a connection of its own, since a broker may hang up on what it forbids.
 const notesClient = "-notes"
 
+const allowNotes = "add `topic readwrite $tidecast/#` to the broker's access list for this bridge's user (tidecast/# if it forbids $ topics)"
+
 var (
 	// shelfRoots are tried in turn. No wildcard matches the first, but some brokers forbid it.
 	shelfRoots = []string{"$tidecast/", "tidecast/"}

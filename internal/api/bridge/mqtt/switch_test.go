@@ -108,26 +108,3 @@ func expectNoRepeats(t *testing.T, trials ...switchTrial) {
 		}
 	}
 }
-
-// This is expected to fail, and skips while it does: see journal/bugs/takeover-in-a-switch-with-no-record.md.
-func TestASuccessorWithNoRecordRepeatsNothingOfASwitch(t *testing.T) {
-	b, random := modelBroker{ranked: true, sessions: [2]modelSession{{ids: map[string]int{}}, {ids: map[string]int{}}}}, rand.New(rand.NewPCG(1, 0))
-	var r, successors record
-	for _, text := range []string{"site/#", "site/# | site/orders/#"} {
-		r.turnTo(topicsOf(text))
-		b.subscribe(&r, newPlan(r), random, func() bool { return len(b.sessions[0].ids) == 0 })
-	}
-	b.publish("site/orders/1", "go")
-	successors.turnTo(r.Topics)
-	count := 0
-	for i, s := range b.sessions {
-		if newPlan(successors).owns(s.queue[0], source{urgent: i == 0, withIDs: true}) {
-			count++
-		}
-	}
-	if count == 0 {
-		t.Error("the order is lost")
-	} else if count > 1 {
-		t.Skip("a known issue: the order came twice")
-	}
-}

@@ -41,10 +41,15 @@ type witnesses struct {
 	anew map[*bridge.Message]*bridge.Message
 	// doubtful counts the readings that are published for want of proof, though an equal one with their packet id has been.
 	doubtful int
-	// seal is half the folder's name, and half a random number.
-	seal     uint64
-	isSealed bool
+	// post names the post and its term.
+	post, seal uint64
+	isSealed   bool
+	// refused counts the readings that another folder may have given to another post. Only that folder knows their offers.
+	refused int
 }
+
+// The parts of a seal. The rest is random. It is made and broken from one end, so only a whole one has both.
+const sealEnds, sealFolder, sealPost uint64 = 1<<63 | 1, (1<<23 - 1) << 40, (1<<16 - 1) << 24
 
 // witness has the round in which the broker is sent it.
 type witness struct {
@@ -91,18 +96,18 @@ func (s sightings) markOf(m *bridge.Message, body []byte) uint64 {
 	return s.latest[[2]uint64{uint64(checkOf(m)), xxhash.Sum64(body)}]
 }
 
-func (d *deliveries) useWitnesses(ask func([]uint64) []bool) {
+func (d *deliveries) useWitnesses(post uint64, ask func([]uint64) []bool) {
 	d.outbox.Lock()
 	defer d.outbox.Unlock()
 	// A spool has a renewed reading last.
 	if slices.SortStableFunc(d.earlier, func(a, b *bridge.Message) int { return cmp.Compare(a.Place, b.Place) }); len(d.earlier) > 0 {
 		d.next = d.earlier[0].Place
 	}
-	d.witnesses = &witnesses{ask: ask, of: map[*bridge.Message][]witness{}, anew: map[*bridge.Message]*bridge.Message{}}
+	d.witnesses = &witnesses{post: post, ask: ask, of: map[*bridge.Message][]witness{}, anew: map[*bridge.Message]*bridge.Message{}}
 }
 
 // under gives the name of a mark's witness.
-func under(seal, mark uint64) uint64 { return mark ^ hashOf(seal)<<16 }
+func under(seal, mark uint64) uint64 { return mark ^ hashOf(seal&^sealPost)<<16 }
 
 // spelling names the subscriptions for the bits that are set.
 func (d *deliveries) spelling(seal uint64) (names []uint64) {
@@ -193,6 +198,46 @@ func (d *deliveries) addWitnesses(e *errand) {
 	d.handover.round++
 }
 
+// succeed chooses the seal that follows the one found. It reports false if marks of the repeats may be in another post's stream.
+func (d *deliveries) succeed(found uint64) bool {
+	w := d.witnesses
+	w.seal = sealEnds | hashOf(d.folder)&sealFolder | hashOf(w.post)&sealPost | rand.Uint64()&^(sealFolder|sealPost)
+	switch differs := found ^ w.seal; {
+	case differs&sealEnds != 0:
+	case differs&sealFolder == 0: // so none is mistaken
+		w.seal = found&^sealPost | w.seal&sealPost
+		clear(w.anew)
+	case differs&sealPost != 0:
+		for _, m := range d.owed[:d.repeats] {
+			if !cmp.Or(w.anew[m], m).Accepted {
+				w.seal, w.refused = found, w.refused+1
+			}
+		}
+	}
+	return w.refused == 0
+}
+
+// refused gives the errand that puts the other folder's seal back, if there are readings that must be left to it.
+func (d *deliveries) refused() (count int, restore errand) {
+	d.outbox.Lock()
+	defer d.outbox.Unlock()
+	if w := d.witnesses; w != nil && w.refused > 0 {
+		return w.refused, errand{seal: d.spelling(w.seal)}
+	}
+	return 0, errand{}
+}
+
+// forgetRefused leaves with the broker all that came over a refused connection, or a start with no broker would publish it.
+func (d *deliveries) forgetRefused() {
+	d.outbox.Lock()
+	defer d.outbox.Unlock()
+	if w := d.witnesses; w != nil && w.refused > 0 {
+		came := slices.DeleteFunc(slices.Clone(d.owed), func(m *bridge.Message) bool { return w.anew[m] != nil })
+		d.outbox.Disown(came...)
+		d.outbox.Rearrange(came, nil)
+	}
+}
+
 // findWitnessed lists the repeats that are published.
 func (d *deliveries) findWitnessed(seen sightings) (published []*bridge.Message, whole bool) {
 	d.outbox.Lock()
@@ -205,9 +250,9 @@ func (d *deliveries) findWitnessed(seen sightings) (published []*bridge.Message,
 		return nil, false
 	}
 	d.outbox.Lock()
-	if w.seal = (hashOf(d.folder)|1)<<32 | uint64(rand.Uint32()); found>>32 == w.seal>>32 { // so none is mistaken
-		w.seal = found
-		clear(w.anew)
+	if !d.succeed(found) {
+		d.outbox.Unlock()
+		return nil, false
 	}
 	var suspects []*bridge.Message
 	var questions []uint64
