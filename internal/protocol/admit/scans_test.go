@@ -48,3 +48,24 @@ func TestARestartIsAChangeEvenWithNoBacklog(t *testing.T) {
 		t.Errorf("a tablet that started at 98 s dated the change at %.1f s", at)
 	}
 }
+
+func TestNoiseDoesNotMakeAnOldShiftOfSignalANewChange(t *testing.T) {
+	for seed := range uint64(50) {
+		g, random, signal := NewGauge(0, 5, 1), rand.New(rand.NewPCG(seed, 2)), 5
+		for second := 1; second < 200; second++ {
+			const lastChurn = 20
+			if second <= lastChurn {
+				signal = random.IntN(8)
+			}
+			noise := 0
+			if random.Float64() < 0.1 {
+				noise = 2*random.IntN(2) - 1
+			}
+			g.Heard(time.Duration(second)*time.Second, 0, &wire.Pulse{Stamp: stamps(float64(second))}, false)
+			g.Scanned([]radio.Sighting{{Peer: 1, Signal: signal + noise}})
+			if at := SecondsBetween(0, g.Pulse.Changed); at > lastChurn+0.1 {
+				t.Fatalf("seed %d: the signal last shifted by %d s, and a change is dated %.0f s", seed, lastChurn, at)
+			}
+		}
+	}
+}
