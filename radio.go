@@ -25,6 +25,10 @@ type (
 	RadioAddr = radio.Addr
 	// Sighting is one peer in reach, with its signal and its beacon.
 	Sighting = radio.Sighting
+	// RadioSpeaker is a Radio that can also send one frame to all on a shared medium: GroupOf and Speak.
+	RadioSpeaker = radio.Speaker
+	// RadioOverhearer is a RadioListener that takes such frames: Overhear.
+	RadioOverhearer = radio.Overhearer
 	// RadioReporter is a Radio that adds a RadioReport to the node's Status.
 	RadioReporter = radio.Reporter
 	// RadioReport is how a radio is doing.

@@ -16,7 +16,7 @@ import (
 	"tidecast/internal/base/cards"
 )
 
-// DiscoveryPort is where greetings are broadcast. All nodes on a machine share it.
+// DiscoveryPort is where greetings and group frames are broadcast. All nodes on a machine share it.
 const DiscoveryPort = 7378
 
 var (
@@ -44,6 +44,7 @@ type broadcast struct {
 // lan is the networks on which a node looks for peers.
 type lan struct {
 	broadcasts []broadcast
+	groups     []group
 	own        []netip.Addr
 	names      map[int]string // of the cards
 	home       home
@@ -64,6 +65,7 @@ func surveyLAN(local netip.Addr) lan {
 			found.own = append(found.own, own.Addr())
 		}
 		found.broadcasts = append(found.broadcasts, c.broadcasts(local)...)
+		found.groups = append(found.groups, c.groups(local)...)
 	}
 	return found
 }

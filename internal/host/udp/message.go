@@ -13,6 +13,7 @@ import (
 //	bare frame: kind | link u32 | the frame, which the layer above has sealed
 //	frame:      kind | link u32 | longest u16 | the frame
 //	piece:      kind | link u32 | longest u16 | serial u16 | frame's length u16 | index u4, count u4 | part of the frame
+//	group:      kind | from u64 | the frame
 //	greeting:   kind | flags u32 | from u64 | to u64 | round u32 | dials u32 | beacon | tag [8]
 //	others:     kind | link u32  | from u64 | to u64 | round u32 | dials u32 | flags u8 | tag [8] | a probe's padding
 //
@@ -34,12 +35,13 @@ const (
 	kindPiece
 	kindProbe // does this route work, for a datagram this long?
 	kindEcho  // your probe came
+	kindGroup // a frame for all on this wire
 )
 
 type flags uint8
 
 const (
-	flagPaths  flags = 1 << iota // the sender knows the kinds from kindFrame on
+	flagPaths  flags = 1 << iota // the sender knows the kinds from kindFrame to kindEcho
 	flagDirect                   // sent by a card and not by the routing table, so answer by the card that it came in on
 	flagDeaf                     // the sender has stopped hearing this link
 )
@@ -48,6 +50,7 @@ const (
 	bareHeader    = 1 + 4
 	frameHeader   = bareHeader + 2
 	pieceHeader   = frameHeader + 2 + 2 + 1
+	groupHeader   = 1 + 8
 	messageHeader = bareHeader + 8 + 8 + 4 + 4
 	tagSize       = 8
 	// bareProbe is the size of a probe with no padding.

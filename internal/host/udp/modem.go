@@ -39,7 +39,7 @@ func AttachModem(address string, newModem func(Sender) Modem) radio.Attach {
 		}
 		d := &modemDriver{Modem: newModem(socket), Socket: socket}
 		d.reader.Go(func() {
-			socket.feed(loop, 0, func(now time.Duration, a *Arrival, node radio.Listener) {
+			socket.feed(loop, func(now time.Duration, a *Arrival, node radio.Listener) {
 				d.Datagram(now, a.From, a.Datagram, node)
 			})
 		})

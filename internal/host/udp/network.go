@@ -80,9 +80,9 @@ func (n Network) Attach(loop radio.Loop, slots int) (radio.Driver, error) {
 	ctx, d.stop = context.WithCancel(context.Background())
 	first := d.survey()
 	d.lan, d.home = first, first.home
-	d.workers.Go(func() { d.feed(loop, 0, d.hear) })
+	d.workers.Go(func() { d.feed(loop, d.hear) })
 	if n.Discovery {
-		d.workers.Go(func() { d.discovery.feed(loop, greetingRest, d.hearBroadcast) })
+		d.workers.Go(d.feedShared)
 	}
 	if n.Discovery || !d.home.address.IsLoopback() {
 		d.workers.Go(func() { d.followLAN(ctx, first) })
@@ -113,7 +113,7 @@ func (d *driver) listen(n Network) (err error) {
 func (d *driver) survey() lan {
 	found := surveyLAN(d.Addr().Addr())
 	if d.discovery == nil {
-		found.broadcasts = nil
+		found.broadcasts, found.groups = nil, nil
 	}
 	return found
 }

@@ -82,9 +82,8 @@ func (s *Socket) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.U
 // SendTo implements Sender.
 func (s *Socket) SendTo(to netip.AddrPort, datagram []byte) { s.SendOn(Route{To: to}, datagram) }
 
-// feed hands each batch of arrivals to a node's loop, until the socket is closed. After a short batch it
-// rests, so that more can pile up.
-func (s *Socket) feed(loop radio.Loop, rest time.Duration, hear func(time.Duration, *Arrival, radio.Listener)) {
+// feed hands each batch of arrivals to a node's loop, until the socket is closed.
+func (s *Socket) feed(loop radio.Loop, hear func(time.Duration, *Arrival, radio.Listener)) {
 	var batch []Arrival
 	input := func(now time.Duration, node radio.Listener) {
 		for i := range batch {
@@ -94,7 +93,6 @@ func (s *Socket) feed(loop radio.Loop, rest time.Duration, hear func(time.Durati
 	s.Serve(func(arrivals []Arrival) {
 		batch = arrivals
 		loop(input)
-		time.Sleep(rest / time.Duration(len(arrivals)))
 	})
 }
 

@@ -1,15 +1,19 @@
 package air
 
 import (
-	"time"
+	"slices"
 
 	"tidecast/internal/base/radio"
 	"tidecast/internal/lab/scenario"
 )
 
-// Overhearer is a radio.Listener that takes group frames. Any other is given none.
-type Overhearer interface {
-	Overhear(now time.Duration, from radio.Addr, frame []byte)
+// GroupOf implements radio.Speaker. Like a real radio, it cannot tell that a cell drops its group frames.
+func (e *End) GroupOf(peer radio.Addr) int {
+	c := e.rules.channels.between(e.node, nodeAt(peer))
+	if c == nil || c.cell.Uplinks {
+		return 0
+	}
+	return 1 + slices.Index(e.rules.channels, c)
 }
 
 // Speak sends one group frame in the cell that this node shares with a linked peer. Every node of that cell which is
@@ -40,7 +44,7 @@ func (c *Channel) scatter(sent Message, carry func(*Message)) {
 }
 
 func (e *End) overhear(m *Message) {
-	if listener, listens := e.listener.(Overhearer); listens && e.pair(m.From).PPS > 0 {
+	if listener, listens := e.listener.(radio.Overhearer); listens && e.pair(m.From).PPS > 0 {
 		listener.Overhear(e.medium.Now(), radio.Addr(m.From), m.Frame)
 	}
 }

@@ -104,3 +104,12 @@ func TestAPairHasItsOwnLatencyAndJitter(t *testing.T) {
 		t.Errorf("the near one at %v", near.arrivals)
 	}
 }
+
+func TestEachCellIsAGroupEvenIfItDropsGroupFrames(t *testing.T) {
+	r := newRig(t, "nodes: 5, links: [[0, 3, 100]], cells: [{nodes: [1, 2, 3], pps: 50}, {nodes: [3, 4], pps: 20, group: {pps: 0}}]")
+	for peer, want := range map[radio.Addr]int{0: 0, 1: 1, 2: 1, 4: 2, 1 << 40: 0} {
+		if got := radio.SpeakerOf(r.nodes[3]).GroupOf(peer); got != want {
+			t.Errorf("peer %d is in group %d, want %d", peer, got, want)
+		}
+	}
+}
