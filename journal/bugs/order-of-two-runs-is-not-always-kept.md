@@ -16,3 +16,6 @@ Two corners of that are worse than under the list of runs:
 
 - The disk is a copy from the middle of the older report's run, and the sender never comes back to restate. The list named that run, so the argument that no system could tell does not cover this.
 - An emptied tablet reports before it has heard anybody, and restarts before it meets the stream. Nothing proves the order. Places used to guess for the report that came last, and the clock guesses for the one that had heard more.
+
+**Why the first corner stays.** Tablets merge pages and packets in any order and must end with one value, so ranks must be a total order. Take three reports: A had heard 900 packets, D had heard 500 on an emptied disk,
+and B had heard 100 on an old copy of A's disk. If the later run is the one that has heard more, A must beat D, and D must beat B. Then B cannot beat A. The list of runs was not a total order. No second reader has checked this.

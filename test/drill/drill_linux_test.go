@@ -94,7 +94,7 @@ func (s *shell) step(commands, wanted string) {
 	began, last := time.Now(), commands[strings.LastIndex(commands, "\n")+1:]
 	output, ok := s.paste(commands)
 	for ; !ok || !shows(output, wanted); output, ok = s.paste(last) {
-		if !strings.HasSuffix(last, " status") || time.Since(began) > patience {
+		if !strings.HasSuffix(strings.TrimSuffix(last, " $order"), " status") || time.Since(began) > patience {
 			log, _ := s.paste("tail -n 5 publish.log post.log")
 			s.t.Fatalf("%s\nshould show:\n%sbut shows:\n%s\n%s", commands, wanted, output, log)
 		}
