@@ -3,14 +3,11 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 28
+## Open: 25
 
 | Kind | Bug |
 | --- | --- |
-| loss | [A takeover is not exact with neither notes nor a witness](takeover-with-no-notes-and-no-witness.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
-| wrong | [A late report from a run that its sender has forgotten takes its subject](report-of-a-forgotten-run-takes-its-subject.md) |
-| wrong | [An event that both sides heard can still come twice if it waited in a bridge](second-copy-is-sometimes-given-whole.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
@@ -36,7 +33,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
-## No fix possible: 8
+## No fix possible: 9
 
 | Kind | Bug |
 | --- | --- |
@@ -47,9 +44,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
+| wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 640
+## Fixed: 649
 
 | Kind | Bug |
 | --- | --- |
@@ -163,6 +161,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | loss | [Tablets shed a segment that the post had lost without knowing](tablets-shed-what-the-post-has-lost.md) |
 | loss | [Tablets that shed together left a segment at the post alone](tablets-that-shed-together-leave-one-copy.md) |
+| loss | [A takeover could lose equal readings with neither notes nor a witness](takeover-with-no-notes-and-no-witness.md) |
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
 | loss | [Revoking a post with an earlier release's roster forgot late tablets that were never heard](unheard-tablet-of-a-roster-with-no-census.md) |
 | loss | [A unit that only the second `cot-in` heard never appeared while it kept reporting](unit-heard-by-second-bridge-never-appears.md) |
@@ -344,6 +343,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
 | wrong | [An old urgent report took its subject back from a newer one](old-urgent-report-retakes-its-subject.md) |
 | wrong | [A change of topics repeated the saved readings at a broker that names its clients](one-session-broker-repeats-at-a-change-of-topics.md) |
+| wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
 | wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |
@@ -381,6 +381,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
+| wrong | [A report followed a recovered one, and passed earlier ones](report-follows-a-recovered-one-out-of-turn.md) |
+| wrong | [A late report from a run that its sender has forgotten takes its subject](report-of-a-forgotten-run-takes-its-subject.md) |
 | wrong | [Three trials with reports, failing disks and a promotion broke a promise](reports-beside-a-promotion.md) |
 | wrong | [A tablet's reports changed order after a branch](reports-change-order-after-a-branch.md) |
 | wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
@@ -412,6 +414,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |
 | wrong | [The simulator judged the record before a node was due to mend a state file](run-ends-before-a-cut-file-is-mended.md) |
 | wrong | [An alarm with a long life hid the next one for up to 70 minutes](second-alarm-after-silence-is-not-shown.md) |
+| wrong | [An event that both sides heard comes twice if its cursor is late, or it has no subject](second-copy-is-sometimes-given-whole.md) |
 | wrong | [After a second fork, a bare number was not sent back far enough](second-fork-sends-a-bare-number-back-too-little.md) |
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
 | wrong | [A second branch made `subscribe` forget a notice that it had printed](second-notice-cancels-the-owed-one.md) |
@@ -443,6 +446,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A switch of topics can repeat readings if it is cut short, or they are equal](switch-that-is-cut-short-repeats.md) |
 | wrong | [Nodes beside a replaced post said that they were current](tablet-beside-a-replaced-post-says-current.md) |
 | wrong | [A tablet that had been off called unused numbers a branch](tablet-that-was-off-calls-unused-numbers-a-branch.md) |
+| wrong | [A takeover in a split repeats readings at a broker that allows only subscriptions](takeover-in-a-split-with-only-witnesses.md) |
+| wrong | [A takeover in a switch repeats readings if the broker keeps no record](takeover-in-a-switch-with-no-record.md) |
 | wrong | [A takeover behind a slow link to the broker repeated the backlog](takeover-on-a-slow-link-repeats-the-backlog.md) |
 | wrong | [A reading that was on its way when the post was lost came twice](takeover-repeats-readings-in-flight.md) |
 | wrong | [A spare's bridge repeated every reading that had passed a photo](takeover-repeats-readings.md) |
@@ -517,6 +522,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [One unfinished photo kept every later block of a branch](one-unproven-update-keeps-a-whole-branch.md) |
 | hang | [A crew that heard deaf peers never bid for a place in the site](one-way-peers-keep-a-crew-out.md) |
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
+| hang | [A page from beyond a gap kept a cut-off node from giving any exact state](page-beyond-a-gap-withholds-the-state.md) |
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
 | hang | [After a failover, a reused key was answered `unknown` for good](publisher-gets-unknown-for-good.md) |
@@ -624,6 +630,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The model of authority and the code differ on an adoption that no heir has repeated](model-and-code-differ-on-an-unrepeated-adoption.md) |
 | promise | [A tablet falls far behind where its neighbours keep under a second of the stream](neighbours-shed-what-a-tablet-still-needs.md) |
 | promise | [A ninth publisher starved beside eight cameras](ninth-publisher-starves.md) |
+| promise | [After churn, noise in the signal counted as a change for minutes](noise-keeps-a-site-changing.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [One empty file made a whole stick unreadable](one-cut-file-makes-a-whole-stick-unreadable.md) |
 | promise | [One reader of old photos on a slow card held up orders for 11 s](one-history-reader-stalls-orders.md) |
