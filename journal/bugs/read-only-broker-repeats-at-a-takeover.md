@@ -26,7 +26,10 @@ since mosquitto slowed down with more witnesses.
 When the sensor sent before the bridge was back from such a restart, 270 were lost, and 600 before this change: mosquitto 2.0.11 with an access list then queues nothing, for its own client too.
 That run repeated 16,834, probably because a folder published its own readings anew. With [the seal](takeover-with-no-notes-and-no-witness.md), eight such runs repeated 0, 0, 0, 131, 373, 500, 512 and 512.
 Three with no witnesses repeated 32, 290 and 2,793. The eight lost 150 to 1,380, and the three 180 to 600. In the five that were traced, each stretch of losses began exactly at a restart.
-The bridge told of the repeats in four runs. The two of those that were traced fit a broker that stopped while the seal was broken, which lasts while a backlog is read. The 373 were not told of, and their cause was not found.
+The bridge told of the repeats in four runs. The two of those that were traced fit a broker that stopped while the seal was broken, which lasts while a backlog is read. The 373 were not told of, and fit [a fault with long backlogs](long-backlog-with-no-seal-repeats.md).
+
+In 20 timed restarts, the readings lost were those sent before the bridge had connected again, to within one batch of 30. A running bridge took up to 0.7 s. One that was killed just then took 1.1 to 2.9 s, since it reads its saved backlog first.
+Witnesses slow the backlog, so tens of thousands were still saved when the earlier build had nearly finished. That probably is why more were lost; the earlier build's return was not timed.
 
 **What the model found.** A folder that came back took new, equal readings for its own published ones, at a broker that uses ids again: 4 of 2,400 runs lost readings, with no witnesses. One that has no witness is now published anew.
 That first put it last in the spool, so the next start repeated all behind it.

@@ -174,7 +174,10 @@ func (d *deliveries) place(a *arrival, m *bridge.Message) {
 	d.next += (uint64(a.packetID) + mqttWindow - d.next%mqttWindow) % mqttWindow
 	var known *bridge.Message
 	if a.again && !d.repeatsEnded && !d.hasGoneBack(name) {
-		known = d.recall(name)
+		if known = d.recall(name); d.witnesses != nil && d.witnesses.unproven[known] {
+			d.orphans, known = append(d.orphans, known), nil
+			d.disownOrphans()
+		}
 		d.inherited, d.repeats = d.inherited || known == nil && d.repeats == 0, d.repeats+1
 	} else {
 		d.reusesIDs, d.lastNew = d.reusesIDs || a.packetID <= d.lastNew && d.lastNew < mqttWindow/2, a.packetID

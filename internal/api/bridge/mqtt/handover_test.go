@@ -406,3 +406,42 @@ func TestWithNoNotesOnlyItsOwnFolderTakesAReadingToAnotherPost(t *testing.T) {
 	third.publish(true)
 	s.expect(5)
 }
+
+func TestSavedReadingsThatComeAgainAfterALullGoOnceWithNoSeal(t *testing.T) {
+	s := newShed(t)
+	s.room = 0
+	h := s.newHand()
+	deliverRest := func(again bool) {
+		leftOut := new(bridge.Message)
+		leftOut.Accepted = true
+		h.take(&arrival{qos: 1, again: again, packetID: 3}, leftOut)
+		h.deliver(again, 4, tips(3)...)
+	}
+	h.deliver(false, 2, "door")
+	deliverRest(false)
+	h.connect()
+	h.deliver(true, 2, "door")
+	h.noteLull(false)
+	h.publish(true)
+	deliverRest(true)
+	h.publish(true)
+	s.expect(4)
+}
+
+func TestAnUnprovenReadingThatComesAfterALullIsPublishedAndToldOf(t *testing.T) {
+	s := newShed(t)
+	s.room = 0
+	h := s.newHand()
+	h.deliver(false, 2, "door", "tip")
+	h.publish(false)
+	h.connect()
+	h.deliver(true, 2, "door")
+	h.noteLull(false)
+	h.publish(true)
+	told := h.doubtful()
+	h.deliver(true, 3, "tip")
+	h.publish(true)
+	if s.expect(4); told != 2 {
+		t.Errorf("it tells of %d that may be repeats", told)
+	}
+}

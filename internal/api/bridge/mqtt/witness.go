@@ -39,6 +39,8 @@ type witnesses struct {
 	onTheirWay [bridge.LaneCount]int
 	// anew has what each message that was recalled would be as a new reading, until the queue is resumed.
 	anew map[*bridge.Message]*bridge.Message
+	// unproven had not come again when the queue was resumed. What looks like one of them may be a new reading.
+	unproven map[*bridge.Message]bool
 	// doubtful counts the readings that are published for want of proof, though an equal one with their packet id has been.
 	doubtful int
 	// post names the post and its term.
@@ -103,7 +105,7 @@ func (d *deliveries) useWitnesses(post uint64, ask func([]uint64) []bool) {
 	if slices.SortStableFunc(d.earlier, func(a, b *bridge.Message) int { return cmp.Compare(a.Place, b.Place) }); len(d.earlier) > 0 {
 		d.next = d.earlier[0].Place
 	}
-	d.witnesses = &witnesses{post: post, ask: ask, of: map[*bridge.Message][]witness{}, anew: map[*bridge.Message]*bridge.Message{}}
+	d.witnesses = &witnesses{post: post, ask: ask, of: map[*bridge.Message][]witness{}, anew: map[*bridge.Message]*bridge.Message{}, unproven: map[*bridge.Message]bool{}}
 }
 
 // under gives the name of a mark's witness.
@@ -284,8 +286,12 @@ func (d *deliveries) findWitnessed(seen sightings) (published []*bridge.Message,
 			published = append(published, m)
 		}
 	}
-	if w.seal != found && slices.ContainsFunc(d.earlier, func(m *bridge.Message) bool { return d.mayBePublished(m, seen) }) {
-		d.loseRest() // or they would be recalled unchecked
+	for _, m := range d.earlier {
+		if (w.seal^found)&^sealPost != 0 && d.mayBePublished(m, seen) {
+			if w.unproven[m] = true; m.IsOffered() || m.Link != 0 { // or else it was left out
+				w.doubtful++
+			}
+		}
 	}
 	d.renewMistaken(seen)
 	return unaccepted(published), true
