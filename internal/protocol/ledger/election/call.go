@@ -24,10 +24,9 @@ const answerRoom = 1000
 // A reply that a broken link loses is asked for again by the next round, which finds new ways.
 type call struct {
 	message.Call
-	wanted   *big.Int // has a bit for each member from Start on whose answer is still to go upstream
-	raw      []byte
-	heardAt  time.Duration
-	upstream control.Port
+	raw     []byte
+	heardAt time.Duration
+	windows windows
 }
 
 func (e *Election) sendCall(now time.Duration, term packet.Term, start uint64, wanted []byte) {
@@ -56,7 +55,11 @@ func (e *Election) HeardCall(now time.Duration, from control.Port, raw []byte) {
 	if !ok || !newer || fields.Term != e.keys.Ballot.Term || !e.keys.SignedByPost(fields.Term, raw) {
 		return
 	}
-	e.call = call{Call: fields, wanted: new(big.Int).SetBytes(wanted), raw: bytes.Clone(raw), heardAt: now, upstream: from}
+	if fields.Term != e.call.Term {
+		e.call.windows = nil
+	}
+	e.call.Call, e.call.raw, e.call.heardAt = fields, bytes.Clone(raw), now
+	e.call.windows.open(window{fields.Start, new(big.Int).SetBytes(wanted), from})
 	if e.node.Flood(from, raw); !fields.InTerm {
 		e.node.HeardCandidate(now)
 	}
@@ -86,28 +89,22 @@ func (e *Election) Joined(now time.Duration, to control.Port) {
 
 // Left says that a link has ended. No answer goes that way again.
 func (e *Election) Left(port control.Port) {
-	if e.early[port] = nil; e.call.upstream == port {
-		e.call.wanted = nil
-	}
+	e.early[port] = nil
+	e.call.windows.closeTowards(port)
 }
 
 // passUp sends a member's answer towards the post, once in a round.
 func (e *Election) passUp(voter site.ID, raw []byte) {
-	if e.call.wants(voter) {
-		e.call.wanted.SetBit(e.call.wanted, int(uint64(voter)-e.call.Start), 0)
-		e.node.Tell(e.call.upstream, uint64(voter), raw, control.Now)
+	if w := e.call.windows.wanting(voter); w != nil {
+		w.strikeOff(voter)
+		e.node.Tell(w.upstream, uint64(voter), raw, control.Now)
 	}
-}
-
-func (c *call) wants(voter site.ID) bool {
-	place := uint64(voter) - c.Start
-	return c.wanted != nil && place < callWindow && c.wanted.Bit(int(place)) == 1
 }
 
 // Answer tells a polling post what this node knows, once its promise is durable.
 func (e *Election) Answer(now time.Duration) {
 	c := &e.call
-	if !e.callIsOpen(now) || c.Term != e.node.Promised() || !c.wants(e.me.ID) {
+	if !e.callIsOpen(now) || c.Term != e.node.Promised() || c.windows.wanting(e.me.ID) == nil {
 		return
 	}
 	if !e.clerk.Heed(message.Bidder{Term: c.Term, ID: e.keys.Ballot.Holder, Disk: c.Bidder}, e.Answer) {

@@ -200,3 +200,19 @@ func TestATabletAnswersOnlyOnceItsPromiseIsSavedAndRelaysEachAnswerOnce(t *testi
 		t.Errorf("it sent the answers of %v", voters)
 	}
 }
+
+func TestACallForTheNextWindowLeavesTheAnswersToTheLastOnTheirWay(t *testing.T) {
+	const first, second = 2, 3
+	nodes := ledgertest.Site(t, 4)
+	m, post, term := newMember(t, nodes, 1), nodes[0].Keys, packet.Term{Count: 1, Nonce: 1}
+	host{m}.Learn(0, post.SignBallot(term))
+	m.HeardCall(0, first, post.Sign(message.Call{Term: term, Round: 1}, big.NewInt(0b1110).Bytes()))
+	m.HeardCall(0, second, post.Sign(message.Call{Term: term, Round: 2, Start: callWindow}, big.NewInt(1).Bytes()))
+	m.Work()
+	m.HeardAnswer(0, nodes[2].Keys.Sign(message.Answer{Poll: term, Voter: 2}, nil))
+	m.HeardCall(0, second, post.Sign(message.Call{Term: term, Round: 3, Start: 4}, big.NewInt(1).Bytes()))
+	m.HeardAnswer(0, nodes[3].Keys.Sign(message.Answer{Poll: term, Voter: 3}, nil))
+	if len(m.told[first]) != 2 || len(m.told[second]) != 0 {
+		t.Errorf("%d answers went the way of their call, and %d the other way", len(m.told[first]), len(m.told[second]))
+	}
+}

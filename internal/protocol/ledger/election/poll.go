@@ -24,8 +24,6 @@ const (
 	mostCallGap  = 4 * time.Second
 	// A poll looks at its timeouts every reviewGap, lets news gather for newsGap, and rests a failed disk for diskRetry.
 	reviewGap, newsGap, diskRetry = 100 * time.Millisecond, 10 * time.Millisecond, time.Second
-	// callWindow is how many members one call can name.
-	callWindow = 8000
 )
 
 // poll is a post's recovery: it asks the mesh what it holds, fetches the longest tail, and opens a term.
@@ -265,8 +263,8 @@ func (e *Election) callRoster(now time.Duration, p *poll, silent []site.ID) {
 	if now < p.callAt || len(silent) == 0 {
 		return
 	}
-	windows := uint32(silent[len(silent)-1]-silent[0])/callWindow + 1
-	start := silent[0] + site.ID(p.round%windows*callWindow)
+	starts := windowStarts(silent)
+	start := starts[p.round%uint32(len(starts))]
 	wanted := new(big.Int)
 	for _, id := range silent {
 		if place := uint64(id) - uint64(start); place < callWindow {
@@ -274,6 +272,6 @@ func (e *Election) callRoster(now time.Duration, p *poll, silent []site.ID) {
 		}
 	}
 	p.round++
-	p.callAt, p.callGap = now+p.callGap/time.Duration(windows), min(p.callGap*2, mostCallGap)
+	p.callAt, p.callGap = now+p.callGap/time.Duration(len(starts)), min(p.callGap*2, mostCallGap)
 	e.sendCall(now, p.term, uint64(start), wanted.Bytes())
 }
