@@ -127,12 +127,9 @@ func (j *judge) takenBetween(from, to time.Duration) (origins []origin) {
 // delaysOf measures each reader, counting some dropped updates as undelivered. With excuses, a
 // tablet that is catching up is measured only once it is current, and a reader not while it counts as frozen.
 func (j *judge) delaysOf(origins []origin, dropped int, curves iter.Seq2[int, curve], excuses bool) (all []delays) {
-	type timed struct {
-		seq uint64
-		at  time.Duration
-	}
 	byLine := map[*line][]timed{}
-	var counts histogram
+	var each []*delays
+	group := onAllCores()
 	for node, c := range curves {
 		if byLine[c.line] == nil {
 			list := make([]timed, len(origins))
@@ -142,31 +139,45 @@ func (j *judge) delaysOf(origins []origin, dropped int, curves iter.Seq2[int, cu
 			sort.Slice(list, func(a, b int) bool { return list[a].seq < list[b].seq })
 			byLine[c.line] = list
 		}
-		excusedUntil, steps := time.Duration(0), c.steps
-		if counts.reset(); excuses {
-			excusedUntil = j.readers[node].current
-		}
-		counts.infinite = dropped
-		overdue := j.end
-		for _, u := range byLine[c.line] {
-			for len(steps) > 0 && steps[0].seq <= u.seq {
-				steps = steps[1:]
-			}
-			if u.at < excusedUntil || excuses && j.readers[node].frozenIn(u.at, u.at+delayLimit) {
-				continue
-			}
-			if len(steps) == 0 {
-				counts.infinite++
-			} else {
-				counts.add(steps[0].at - u.at)
-			}
-			if len(steps) == 0 || steps[0].at-u.at >= delayLimit {
-				overdue = min(overdue, u.at+delayLimit)
-			}
-		}
-		all = append(all, delays{node, counts.quantile(0.5), counts.quantile(0.99), counts.quantile(1), overdue})
+		d, updates, steps := new(delays), byLine[c.line], slices.Clone(c.steps)
+		each = append(each, d)
+		group.Go(func() error {
+			*d = j.delaysAt(node, updates, steps, dropped, excuses)
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+	for _, d := range each {
+		all = append(all, *d)
 	}
 	return all
+}
+
+// timed is an update's place in a line, from 0, and its origin.
+type timed struct {
+	seq uint64
+	at  time.Duration
+}
+
+func (j *judge) delaysAt(node int, updates []timed, steps []step, dropped int, excuses bool) delays {
+	r, counts, overdue := &j.readers[node], histogram{infinite: dropped}, j.end
+	for _, u := range updates {
+		for len(steps) > 0 && steps[0].seq <= u.seq {
+			steps = steps[1:]
+		}
+		if u.at < 0 || excuses && (u.at < r.current || r.frozenIn(u.at, u.at+delayLimit)) {
+			continue
+		}
+		if len(steps) == 0 {
+			counts.infinite++
+		} else {
+			counts.add(steps[0].at - u.at)
+		}
+		if len(steps) == 0 || steps[0].at-u.at >= delayLimit {
+			overdue = min(overdue, u.at+delayLimit)
+		}
+	}
+	return delays{node, counts.quantile(0.5), counts.quantile(0.99), counts.quantile(1), overdue}
 }
 
 func worstOf(all []delays) (p99, longest float64) {

@@ -3,9 +3,12 @@ package check
 import (
 	"cmp"
 	"maps"
+	"runtime"
 	"slices"
 	"sort"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidecast/internal/base/flow"
 	"tidecast/internal/lab/record"
@@ -84,12 +87,25 @@ type player struct {
 	unheard   map[[2]int]bool
 	// logLost is when the post last started without a log that it could trust, or -1 after a promotion.
 	logLost time.Duration
+	// sameReach says that only the links held have changed since the last moment.
+	sameReach bool
+	cells     []scenario.Cell
+	// measuring has the moments that are not yet complete.
+	measuring *errgroup.Group
+}
+
+// onAllCores returns a group that runs as many tasks at once as there are cores.
+func onAllCores() *errgroup.Group {
+	group := new(errgroup.Group)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	return group
 }
 
 func (j *judge) playMesh() error {
 	p := &player{
 		judge: j, world: world.New(j.scenario), events: j.scenario.Events, mishaps: j.boxes.mishaps, holds: j.run.Holds,
 		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, shortened: map[int]time.Duration{}, logLost: -1,
+		cells: j.scenario.AllCells(), measuring: onAllCores(),
 	}
 	p.takeovers = slices.DeleteFunc(slices.Clone(j.tenures[1:]), func(t tenure) bool { return t.promoted })
 	m := &j.mesh
@@ -97,6 +113,7 @@ func (j *judge) playMesh() error {
 	m.settled, m.postDamaged = m.spells[len(m.spells)-1].settled, never
 	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1, unwritable: -1, troubled: -1, spoilt: -1}}, j.scenario.Nodes)
 	var now *moment
+	var troubles []diskTrouble
 	for at := time.Duration(0); at < j.end+time.Second; at += time.Second {
 		if changed := p.advance(min(at, j.end)); p.world.Err() != nil {
 			return p.world.Err()
@@ -112,7 +129,11 @@ func (j *judge) playMesh() error {
 		if i := sort.Search(len(m.spells), func(i int) bool { return m.spells[i].disturbed > at }); at <= m.spells[i].settled+settleTime {
 			m.spells[i].inReach = m.inReach
 		}
-		m.refusing = append(m.refusing, p.whyNotAccepting(at, now))
+		troubles = append(troubles, p.diskTrouble())
+	}
+	_ = p.measuring.Wait() // none fails
+	for second, trouble := range troubles {
+		m.refusing = append(m.refusing, j.whyNotAccepting(time.Duration(second)*time.Second, m.moments[second], trouble))
 	}
 	return nil
 }
@@ -130,6 +151,7 @@ func (p *player) advance(to time.Duration) (changed bool) {
 		p.holdUntil(p.mishaps[0].at - 1)
 		p.noteMishap(p.mishaps[0])
 	}
+	p.sameReach = p.sameReach && !changed
 	return p.holdUntil(to) || changed
 }
 
@@ -221,7 +243,7 @@ func (p *player) noteMishap(m mishap) {
 	}
 }
 
-// moment measures the site as it now is.
+// moment starts to measure the site as it now is.
 func (p *player) moment() *moment {
 	m := &moment{post: p.post, running: make([]bool, p.scenario.Nodes)}
 	for node := range m.running {
@@ -234,54 +256,33 @@ func (p *player) moment() *moment {
 		boxA, boxB := p.boxes.of[a], p.boxes.of[b]
 		return m.running[a] && m.running[b] && (len(p.unheard) == 0 || !p.unheard[[2]int{boxA, boxB}] && !p.unheard[[2]int{boxB, boxA}])
 	}
-	inReach := make([]flow.Edge, 0, len(p.mesh.inReach))
-	for a := range m.running {
-		for _, pair := range p.world.Reach(a) {
-			if a < pair.Peer && pair.Loss < 1 && usable(a, pair.Peer) {
-				inReach = append(inReach, flow.Edge{A: a, B: pair.Peer, Capacity: pair.PPS * (1 - pair.Loss)})
-			}
-		}
+	if !p.sameReach {
+		p.mesh.inReach, p.sameReach = p.pairsInReach(usable), true
 	}
 	for ends := range p.held {
 		if pair := p.world.Pair(ends[0], ends[1]); pair.PPS > 0 && pair.Loss < 1 && usable(ends[0], ends[1]) {
 			m.held = append(m.held, flow.Edge{A: ends[0], B: ends[1], Capacity: pair.PPS * (1 - pair.Loss)})
 		}
 	}
-	slices.SortFunc(m.held, func(x, y flow.Edge) int { return cmp.Or(x.A-y.A, x.B-y.B) })
-	p.mesh.inReach = inReach
-	m.measure(inReach, p.scenario.Radio.MaxLinks)
-	m.cells, m.loss, m.delays = p.scenario.AllCells(), p.scenario.Radio.Loss, p.world.Delays()
-	m.withinCells(inReach)
+	m.cells, m.loss, m.delays = p.cells, p.scenario.Radio.Loss, p.world.Delays()
+	inReach := p.mesh.inReach
+	p.measuring.Go(func() error {
+		slices.SortFunc(m.held, func(x, y flow.Edge) int { return cmp.Or(x.A-y.A, x.B-y.B) })
+		m.measure(inReach, p.scenario.Radio.MaxLinks)
+		m.withinCells(inReach)
+		return nil
+	})
 	return m
 }
 
-func (p *player) whyNotAccepting(at time.Duration, m *moment) string {
-	switch {
-	case !m.running[m.post]:
-		return "the post is down"
-	case m.tablets < 2:
-		return "the post reaches fewer than two tablets"
-	case p.mesh.disks[m.post].unwritable >= 0:
-		return "the post's disk takes no writes"
-	case !p.reachesTwoDisks(m):
-		return "fewer than two of the tablets in reach have a disk that takes writes"
-	case p.logLost >= 0 && p.stream.acceptedBy(at) == p.stream.acceptedBy(p.logLost) && !p.allCanAnswer(m):
-		return "the post has lost its log, cannot ask every tablet, and waits for a promotion"
-	}
-	return ""
-}
-
-// allCanAnswer reports that a post's poll can hear every tablet. An answer is a promise, which must be synced.
-func (p *player) allCanAnswer(m *moment) bool {
-	return m.whole() && !slices.ContainsFunc(p.mesh.disks, func(d disk) bool { return d.unwritable >= 0 })
-}
-
-func (p *player) reachesTwoDisks(m *moment) bool {
-	disks := 0
-	for node := 0; node < len(m.running) && disks < 2; node++ {
-		if m.tablet(node) && p.mesh.disks[node].unwritable < 0 {
-			disks++
+func (p *player) pairsInReach(usable func(a, b int) bool) []flow.Edge {
+	inReach := make([]flow.Edge, 0, len(p.mesh.inReach))
+	for a := range p.scenario.Nodes {
+		for _, pair := range p.world.Reach(a) {
+			if a < pair.Peer && pair.Loss < 1 && usable(a, pair.Peer) {
+				inReach = append(inReach, flow.Edge{A: a, B: pair.Peer, Capacity: pair.PPS * (1 - pair.Loss)})
+			}
 		}
 	}
-	return disks == 2
+	return inReach
 }
