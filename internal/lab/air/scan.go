@@ -52,9 +52,10 @@ func (s *Scanner) Scan(e *End) {
 	}
 	reach := e.rules.world.Reach(int(e.node))
 	s.sightings, s.beacons = s.sightings[:0], slices.Grow(s.beacons[:0], len(reach)*radio.MaxBeacon)
+	now, ofEnd := e.medium.Now(), scenario.Draw(e.rules.seed, scenario.ForScans, uint64(e.node))
 	for _, pair := range reach {
 		beacon, heard := s.Beacon(pair.Peer)
-		if signal, sighted := e.sight(pair); heard && sighted {
+		if signal, sighted := e.sight(pair, now, ofEnd); heard && sighted {
 			start := len(s.beacons)
 			s.beacons = append(s.beacons, beacon...)
 			s.sightings = append(s.sightings, radio.Sighting{
@@ -62,15 +63,14 @@ func (s *Scanner) Scan(e *End) {
 			})
 		}
 	}
-	e.listener.Scan(e.medium.Now(), s.sightings)
+	e.listener.Scan(now, s.sightings)
 }
 
 // sight is what this scan makes of a peer in reach. Its draws are apart from the frames', so noise moves no loss.
-func (e *End) sight(pair world.Pair) (signal int, sighted bool) {
+func (e *End) sight(pair world.Pair, now time.Duration, ofEnd uint64) (signal int, sighted bool) {
 	r := &e.rules.radio
-	chance := func(of uint64) float64 {
-		return scenario.Fraction(scenario.Draw(e.rules.seed, scenario.ForScans, uint64(e.node), uint64(pair.Peer), uint64(e.medium.Now()), of))
-	}
+	drawn := scenario.DrawOn(ofEnd, uint64(pair.Peer), uint64(now))
+	chance := func(of uint64) float64 { return scenario.Fraction(scenario.DrawOn(drawn, of)) }
 	signal, sighted = Signal(pair.PPS), r.ScanLoss == 0 || chance(0) >= r.ScanLoss
 	if r.NoSignal {
 		return radio.NoSignal, sighted

@@ -28,7 +28,11 @@ const (
 
 // Draw returns 64 random bits that depend only on its arguments, and not on any earlier draw.
 func Draw(seed uint64, purpose Purpose, keys ...uint64) uint64 {
-	bits := mix(mix(seed) + uint64(purpose)*golden)
+	return DrawOn(mix(mix(seed)+uint64(purpose)*golden), keys...)
+}
+
+// DrawOn adds more keys to a Draw.
+func DrawOn(bits uint64, keys ...uint64) uint64 {
 	for _, key := range keys {
 		bits = mix(bits + (key+1)*golden)
 	}

@@ -14,7 +14,7 @@ const (
 	// nodesPerWorker is the fewest nodes whose work in a window pays for waking a core.
 	nodesPerWorker = 16
 	// shardsPerWorker lets a worker that finishes early take some of a slower one's load.
-	shardsPerWorker = 6
+	shardsPerWorker = 12
 )
 
 // crew steps the nodes through windows.
@@ -23,17 +23,19 @@ type crew struct {
 	workers []*worker
 	shards  []shard
 
-	// These are set between windows.
-	parallel bool // workers are running, so messages must wait in outboxes
+	// A round does one task to every shard. It waits for no worker that has not taken one, since that may have no core.
+	rounds, shardsDone *counter
+
+	// These are set between rounds.
+	task     func(w *worker, shard int)
+	parallel bool // workers are in a window, so messages must wait in outboxes
 	window   uint64
-	end      time.Duration
-	finished sync.WaitGroup
 }
 
 // shard is some nodes that one worker at a time takes through a window.
 type shard struct {
 	hosts   []*host
-	claimed atomic.Uint64 // the last window in which a worker took it
+	claimed atomic.Uint64 // the last round in which a worker took it
 	_       [32]byte      // keeps each shard to a cache line of its own
 }
 
@@ -41,7 +43,7 @@ type shard struct {
 type worker struct {
 	crew     *crew
 	home     int // the first of the shards that it tries first, and so has in its cache
-	begin    chan struct{}
+	waiter   waiter
 	outboxes [2][][]air.Message // by the window's parity, then the receiver's shard
 	next     time.Duration      // the earliest event that it has seen to be waiting
 	changed  []*host            // those with something for Sim.share
@@ -56,7 +58,7 @@ func newCrew(sim *Sim) *crew {
 		count = min(runtime.GOMAXPROCS(0), len(sim.hosts)/nodesPerWorker)
 	}
 	count = min(max(count, 1), len(sim.hosts))
-	c := &crew{sim: sim, shards: make([]shard, min(count*shardsPerWorker, len(sim.hosts)))}
+	c := &crew{sim: sim, rounds: newCounter(), shardsDone: newCounter(), shards: make([]shard, min(count*shardsPerWorker, len(sim.hosts)))}
 	for i := range count {
 		w := &worker{crew: c, home: i * len(c.shards) / count}
 		w.outboxes = [2][][]air.Message{make([][]air.Message, len(c.shards)), make([][]air.Message, len(c.shards))}
@@ -75,21 +77,33 @@ func (c *crew) shardOf(node int32) int { return int(node) * len(c.shards) / len(
 
 // hire starts the workers' goroutines, and returns what ends them. The caller is worker 0.
 func (c *crew) hire() (dismiss func()) {
+	if len(c.workers) == 1 {
+		return func() {}
+	}
+	var dismissed atomic.Bool
+	var hired sync.WaitGroup
 	for _, w := range c.workers[1:] {
-		begin := make(chan struct{}, 1)
-		w.begin = begin
-		go func() {
-			for range begin {
-				w.work()
-				c.finished.Done()
+		hired.Go(func() {
+			for round := c.rounds.Load(); !dismissed.Load(); round = c.rounds.Load() {
+				w.work(round)
+				w.waiter.await(c.rounds, round+1)
 			}
-		}()
+		})
 	}
 	return func() {
-		for _, w := range c.workers[1:] {
-			close(w.begin)
-		}
+		dismissed.Store(true)
+		c.round(func(*worker, int) {})
+		hired.Wait()
 	}
+}
+
+// round does a task to every shard, with the help of any workers that are hired.
+func (c *crew) round(task func(w *worker, shard int)) {
+	c.task = task
+	round, first := c.rounds.Add(1), c.workers[0]
+	c.rounds.announce()
+	first.work(round)
+	first.waiter.await(c.shardsDone, round*uint64(len(c.shards)))
 }
 
 // survey returns the time of the earliest event, when the outboxes are empty.
@@ -116,13 +130,11 @@ func (c *crew) runWindow(end time.Duration) time.Duration {
 		}
 		return c.survey()
 	}
-	c.parallel, c.window, c.end = true, c.window+1, end
-	c.finished.Add(len(c.workers) - 1)
-	for _, w := range c.workers[1:] {
-		w.begin <- struct{}{}
+	c.parallel, c.window = true, c.window+1
+	for _, w := range c.workers {
+		w.next = scenario.Never
 	}
-	c.workers[0].work()
-	c.finished.Wait()
+	c.round(func(w *worker, shard int) { w.runShard(shard, end) })
 	c.parallel = false
 
 	next := channels.Next()
@@ -132,27 +144,33 @@ func (c *crew) runWindow(end time.Duration) time.Duration {
 	return next
 }
 
-// work takes this worker's own shards in order, and then what others have left, from their far ends.
-func (w *worker) work() {
+func (w *worker) runShard(shard int, end time.Duration) {
 	c := w.crew
-	w.next = scenario.Never
-	for i := range c.shards {
+	c.distribute(c.window-1, shard)
+	for _, h := range c.shards[shard].hosts {
+		if h.next() < end {
+			h.worker = w
+			h.run(end)
+		}
+		w.next = min(w.next, h.next())
+	}
+}
+
+// work takes this worker's own shards in order, and then what others have left, from their far ends. It finds none in a round that is over.
+func (w *worker) work(round uint64) {
+	c := w.crew
+	for i := 0; i < len(c.shards) && c.rounds.Load() == round; i++ {
 		place := w.home + i
 		if i >= shardsPerWorker {
 			place = w.home + len(c.shards) + shardsPerWorker - 1 - i
 		}
 		place %= len(c.shards)
-		s := &c.shards[place]
-		if s.claimed.Load() == c.window || s.claimed.Swap(c.window) == c.window {
+		if s := &c.shards[place]; s.claimed.Load() >= round || !s.claimed.CompareAndSwap(round-1, round) {
 			continue
 		}
-		c.distribute(c.window-1, place)
-		for _, h := range s.hosts {
-			if h.next() < c.end {
-				h.worker = w
-				h.run(c.end)
-			}
-			w.next = min(w.next, h.next())
+		if c.task(w, place); c.shardsDone.Add(1) == round*uint64(len(c.shards)) {
+			c.shardsDone.announce()
+			return
 		}
 	}
 }
@@ -172,8 +190,8 @@ func (c *crew) distribute(window uint64, shard int) {
 
 // flush empties the outboxes.
 func (c *crew) flush() {
-	for shard := range c.shards {
-		c.distribute(c.window, shard)
+	if len(c.workers) > 1 {
+		c.round(func(_ *worker, shard int) { c.distribute(c.window, shard) })
 	}
 }
 

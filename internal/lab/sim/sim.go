@@ -104,7 +104,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 	if err := s.OpenFeeds(); err != nil {
 		return nil, err
 	}
-	preferHugePages(s.Nodes)
+	prepareHeap(s.Nodes)
 	sim := &Sim{
 		scenario: s,
 		options:  options,
@@ -114,7 +114,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 		recorder: record.NewRecorder(record.Meta{
 			Driver: "sim", Seed: s.Seed, Policy: options.Policy, Nodes: s.Nodes, Scenario: s.Encode(), SeesDisks: true, ReadsDisks: true,
 		}),
-		verify:  newVerifier(s.Nodes),
+		verify:  newVerifier(),
 		beacons: make([]beacon, s.Nodes),
 	}
 	if options.StandIn && payloadsCanShrink(s) {

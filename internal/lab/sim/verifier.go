@@ -18,8 +18,8 @@ type verdict struct {
 
 // newVerifier returns a verifier that remembers its answers, since every node checks the same
 // signatures. It is a table with one entry for each hash, so it takes no lock and never grows.
-func newVerifier(nodes int) site.Verifier {
-	table := make([]atomic.Pointer[verdict], min(nodes<<9, 1<<18))
+func newVerifier() site.Verifier {
+	table := make([]atomic.Pointer[verdict], 1<<17)
 	return func(key ed25519.PublicKey, message, signature []byte) bool {
 		if len(key) != ed25519.PublicKeySize || len(signature) != ed25519.SignatureSize {
 			return false

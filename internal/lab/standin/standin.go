@@ -54,20 +54,19 @@ var errWrongTag = errors.New("wrong tag")
 func (*standInCipher) NonceSize() int { return 12 }
 func (*standInCipher) Overhead() int  { return tagSize }
 
-func (c *standInCipher) tag(nonce []byte, length int) (tag [tagSize]byte) {
-	binary.LittleEndian.PutUint64(tag[:], c.a^binary.LittleEndian.Uint64(nonce[4:]))
-	binary.LittleEndian.PutUint64(tag[8:], c.b^uint64(length))
-	return tag
+func (c *standInCipher) tag(nonce []byte, length int) (first, second uint64) {
+	return c.a ^ binary.LittleEndian.Uint64(nonce[4:]), c.b ^ uint64(length)
 }
 
 func (c *standInCipher) Seal(before, nonce, body, _ []byte) []byte {
-	tag := c.tag(nonce, len(body))
-	return append(before[:len(before)+len(body)], tag[:]...)
+	first, second := c.tag(nonce, len(body))
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(before[:len(before)+len(body)], first), second)
 }
 
 func (c *standInCipher) Open(_, nonce, sealed, _ []byte) ([]byte, error) {
 	length := len(sealed) - tagSize
-	if [tagSize]byte(sealed[length:]) != c.tag(nonce, length) {
+	first, second := c.tag(nonce, length)
+	if binary.LittleEndian.Uint64(sealed[length:]) != first || binary.LittleEndian.Uint64(sealed[length+8:]) != second {
 		return nil, errWrongTag
 	}
 	return sealed[:length], nil
