@@ -25,10 +25,10 @@ func (b *Block) addRows(work []byte, which uint64, factors *[Size]byte) (length 
 	if !hasGFNI {
 		return b.addRowsPortably(work, which, factors)
 	}
-	return addRowsGFNI(&work[:b.width][0], &b.rows[0], b.width, &b.lengths, which, factors, &matrices)
+	return addRowsGFNI(&work[:b.width][0], &b.rows[0], b.width, &b.lengths, which, b.plain, factors, &matrices)
 }
 
 // addRowsGFNI works in whole columns, so it reads the zeros past a row's length.
 //
 //go:noescape
-func addRowsGFNI(work, rows *byte, width int, lengths *[Size]uint16, which uint64, factors *[Size]byte, matrices *[256]uint64) (length int)
+func addRowsGFNI(work, rows *byte, width int, lengths *[Size]uint16, which, plain uint64, factors *[Size]byte, matrices *[256]uint64) (length int)
