@@ -68,6 +68,10 @@ func (g *Gathering) Step(from Source) (lacking uint64, ok bool) {
 // Update returns the update that ends with that piece of p, which is packet n. Its body is the caller's to
 // keep. If it cannot be read, lacking is where a hole starts that it needs filled.
 func (r *Reader) Update(from Source, n uint64, p Packet, end Piece) (update Record, lacking uint64, ok bool) {
+	if !end.Continued && !end.compressed { // there is nothing to gather
+		end.Body = append([]byte{}, end.stored...)
+		return end.Record, 0, true
+	}
 	g := Gather(n, p, end)
 	return r.Finish(from, &g)
 }

@@ -1,7 +1,7 @@
 package link
 
 import (
-	"container/list"
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,27 +26,28 @@ type message struct {
 	body    []byte
 	urgency control.Urgency
 	since   time.Duration // when it began to wait; kept when it is replaced
-	place   *list.Element // in its queue, while it waits
 	round   uint64        // counts the times that it was queued or finished, which makes earlier copies void
 	copies  int           // of this round, that are on their way
 	risk    float64       // that all of those are lost
+
+	waits         bool
+	ahead, behind *message // in its line, while it waits
 }
 
 // ride is one copy of a message.
 type ride struct {
 	*message
-	round uint64
+	round, frame uint64
 }
 
 func (r ride) void() bool { return r.round != r.message.round }
 
 // Outbox holds one link's control messages until they are known to have arrived.
 type Outbox struct {
-	byKey   map[messageKey]*message
-	waiting [control.Now + 1]list.List
-	flying  map[uint64][]ride // by frame
-	echoes  []ride            // short and urgent, and still too likely to be lost
-	counts  [MaxParties]int
+	byKey   [MaxParties]map[uint64]*message
+	waiting [control.Now + 1]line
+	flying  []ride // in order of frame
+	echoes  []ride // short and urgent, and still too likely to be lost
 }
 
 // echoRisk is the chance of losing every copy at which a short, urgent message is no longer repeated unasked.
@@ -54,49 +55,41 @@ const echoRisk = 0.03
 
 // Put queues a copy of body, in place of any message with the same party and key.
 func (o *Outbox) Put(now time.Duration, party uint8, key uint64, body []byte, urgency control.Urgency) {
-	id := messageKey{party, key}
-	m := o.byKey[id]
+	m := o.byKey[party][key]
 	switch {
 	case m == nil:
-		if o.byKey == nil {
-			o.byKey, o.flying = map[messageKey]*message{}, map[uint64][]ride{}
+		if o.byKey[party] == nil {
+			o.byKey[party] = map[uint64]*message{}
 		}
-		m = &message{messageKey: id}
-		o.byKey[id] = m
-		o.counts[party]++
-	case m.place == nil:
+		m = &message{messageKey: messageKey{party, key}}
+		o.byKey[party][key] = m
+	case !m.waits:
 	case m.urgency >= urgency:
 		m.body = append(m.body[:0], body...)
 		return
 	default:
-		o.waiting[m.urgency].Remove(m.place)
+		o.waiting[m.urgency].remove(m)
 	}
 	m.body, m.urgency, m.since, m.round = append(m.body[:0], body...), urgency, now, m.round+1
-	m.place = o.waiting[urgency].PushBack(m)
+	o.waiting[urgency].insert(m, nil)
 }
 
 // Withdraw forgets a message, if there is one with that party and key.
 func (o *Outbox) Withdraw(party uint8, key uint64) {
-	if m := o.byKey[messageKey{party, key}]; m != nil {
-		if m.place != nil {
-			o.waiting[m.urgency].Remove(m.place)
+	if m := o.byKey[party][key]; m != nil {
+		if m.waits {
+			o.waiting[m.urgency].remove(m)
 		}
 		m.round++
-		delete(o.byKey, m.messageKey)
-		o.counts[party]--
+		delete(o.byKey[party], key)
 	}
 }
 
 // Count is the number of a party's messages not yet known to have arrived.
-func (o *Outbox) Count(party uint8) int { return o.counts[party] }
+func (o *Outbox) Count(party uint8) int { return len(o.byKey[party]) }
 
 // next is the message of that urgency that has waited longest, or nil.
-func (o *Outbox) next(urgency control.Urgency) *message {
-	if front := o.waiting[urgency].Front(); front != nil {
-		return front.Value.(*message)
-	}
-	return nil
-}
+func (o *Outbox) next(urgency control.Urgency) *message { return o.waiting[urgency].first }
 
 func (m *message) size() int { return len(m.body) + wire.MessageOverhead }
 
@@ -109,7 +102,7 @@ func (o *Outbox) First(urgency control.Urgency) (size int, since time.Duration) 
 }
 
 // Has reports whether a message of that urgency is waiting.
-func (o *Outbox) Has(urgency control.Urgency) bool { return o.waiting[urgency].Len() > 0 }
+func (o *Outbox) Has(urgency control.Urgency) bool { return o.next(urgency) != nil }
 
 // Foremost is the size on the wire of the message that Load would take first, or 0.
 func (o *Outbox) Foremost() int {
@@ -132,7 +125,7 @@ func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64, idleSince 
 	board := func(m *message) {
 		b, room, want = wire.AppendMessage(b, m.party, m.body), room-m.size(), max(want, wantOf[m.urgency])
 		m.copies, m.risk = m.copies+1, m.risk*loss
-		o.flying[frame] = append(o.flying[frame], ride{m, m.round})
+		o.flying = append(o.flying, ride{m, m.round, frame})
 	}
 	earlier := len(o.echoes)
 	for i := range slices.Backward(o.waiting[:]) {
@@ -145,10 +138,10 @@ func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64, idleSince 
 			}
 		}
 		for m := o.next(urgency); m != nil && m.size() <= room && (urgency != control.Idle || m.since <= idleSince); m = o.next(urgency) {
-			o.waiting[urgency].Remove(m.place)
-			m.place, m.copies, m.risk = nil, 0, 1
+			o.waiting[urgency].remove(m)
+			m.copies, m.risk = 0, 1
 			if board(m); urgency >= control.Soon && len(m.body) <= control.MaxRider {
-				o.echoes = append(o.echoes, ride{m, m.round})
+				o.echoes = append(o.echoes, ride{m, m.round, frame})
 			}
 		}
 	}
@@ -158,7 +151,10 @@ func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64, idleSince 
 
 // Settle forgets the messages of a frame that arrived, and queues again those whose last copy was lost.
 func (o *Outbox) Settle(frame uint64, fate Fate) {
-	for _, r := range o.flying[frame] {
+	from, _ := slices.BinarySearchFunc(o.flying, frame, func(r ride, frame uint64) int { return cmp.Compare(r.frame, frame) })
+	to := from
+	for ; to < len(o.flying) && o.flying[to].frame == frame; to++ {
+		r := o.flying[to]
 		if r.void() {
 			continue
 		}
@@ -166,8 +162,16 @@ func (o *Outbox) Settle(frame uint64, fate Fate) {
 		if m.copies--; fate != Lost {
 			o.Withdraw(m.party, m.key)
 		} else if m.copies == 0 {
-			m.round, m.place = m.round+1, o.waiting[m.urgency].PushFront(m)
+			m.round++
+			o.waiting[m.urgency].insert(m, o.next(m.urgency))
 		}
 	}
-	delete(o.flying, frame)
+	// Frames settle nearly in order, so on a long link the few earlier rides are the ones to move.
+	if from < len(o.flying)-to {
+		copy(o.flying[to-from:], o.flying[:from])
+		clear(o.flying[:to-from])
+		o.flying = o.flying[to-from:]
+	} else {
+		o.flying = slices.Delete(o.flying, from, to)
+	}
 }

@@ -57,6 +57,10 @@ func NewLookout(identity *site.Identity) *Lookout {
 // Scan takes the list of who is in reach.
 func (l *Lookout) Scan(now time.Duration, inReach []radio.Sighting) {
 	l.scanned, l.members = now, l.members[:0]
+	if len(l.strangers) == 0 && l.isOrdinary(inReach) {
+		l.doubles = nil
+		return
+	}
 	clear(l.seen)
 	maps.DeleteFunc(l.strangers, func(_ site.ID, s Stranger) bool { return s.Wire != beaconVersion })
 	l.seen[l.self]++
@@ -84,6 +88,22 @@ func (l *Lookout) Scan(now time.Duration, inReach []radio.Sighting) {
 		}
 		l.doubles[member] = since
 	}
+}
+
+// isOrdinary reports that no beacon, true or false, has another version or a number twice. Then no tag needs checking.
+func (l *Lookout) isOrdinary(inReach []radio.Sighting) bool {
+	var taken [1 << 14]bool
+	taken[l.self%site.ID(len(taken))] = true
+	for _, sighting := range inReach {
+		if b := sighting.Beacon; len(b) == beaconBody+beaconTag {
+			place := &taken[binary.LittleEndian.Uint32(b[2:])%uint32(len(taken))]
+			if b[0] != beaconVersion || *place {
+				return false
+			}
+			*place = true
+		}
+	}
+	return true
 }
 
 func (l *Lookout) isThere(peer radio.Addr) bool { return l.Prove == nil || l.Prove(peer) }

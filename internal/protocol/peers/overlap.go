@@ -1,6 +1,10 @@
 package peers
 
-import "math/rand/v2"
+import (
+	"math"
+	"math/rand/v2"
+	"sync"
+)
 
 // A pair is rare if hardly anyone hears both its ends, as across a river. Any narrow cut of the site is made
 // of such pairs, and they show before a single link is held. Each beacon names a few of those that its node
@@ -29,11 +33,14 @@ func (o overlap) nearness() float64 {
 	return shared * shared * shared
 }
 
+// nameTables serve every node in the process, and are empty when not in use.
+var nameTables = sync.Pool{New: func() any { return new([math.MaxUint16 + 1]int32) }}
+
 // compare takes in the names that the last scan's beacons showed.
 func (c *crowd) compare() {
-	byName := make(map[name]*peer, len(c.peers))
+	places := nameTables.Get().(*[math.MaxUint16 + 1]int32) // in peers, from 1
 	for i := range c.peers {
-		byName[nameOf(c.peers[i].id)] = &c.peers[i]
+		places[nameOf(c.peers[i].id)] = int32(i + 1)
 	}
 	for i := range c.peers {
 		p := &c.peers[i]
@@ -43,14 +50,18 @@ func (c *crowd) compare() {
 		const kept = 1 - 1.0/overlapMemory
 		p.overlap = overlap{kept*p.scans + 1, kept * p.signs, kept * p.strangers}
 		for _, heard := range p.hears {
-			if named := byName[heard]; named != nil {
+			if place := places[heard]; place > 0 {
 				p.signs++
-				named.signs++
+				c.peers[place-1].signs++
 			} else {
 				p.strangers++
 			}
 		}
 	}
+	for i := range c.peers {
+		places[nameOf(c.peers[i].id)] = 0
+	}
+	nameTables.Put(places)
 }
 
 // drawNames picks those that the beacon will name.

@@ -121,7 +121,9 @@ func (b *Book) Written(packets iter.Seq2[uint64, []byte]) {
 	if b.roomless.Load() {
 		return
 	}
-	var records []byte
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	records := (*buffer)[:0]
 	var segment, end uint64
 	for n, raw := range packets {
 		if b.segmentOf(n) != segment {
@@ -133,13 +135,16 @@ func (b *Book) Written(packets iter.Seq2[uint64, []byte]) {
 		}
 	}
 	b.write(segment, records, end)
-	if len(b.unsigned) > packet.BlockSize {
+	if *buffer = records; len(b.unsigned) > packet.BlockSize {
 		clear(b.unsigned)
 	}
 	for n, raw := range b.unsigned {
 		b.unsigned[n] = bytes.Clone(raw)
 	}
 }
+
+// recordBuffers serves every book in the process.
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // appendRun appends the record of the run that ends with packet last. A packet that is signed by itself needs none.
 func (b *Book) appendRun(records []byte, last uint64) []byte {
