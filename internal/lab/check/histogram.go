@@ -14,11 +14,6 @@ type histogram struct {
 	count, infinite int
 }
 
-func (h *histogram) reset() {
-	clear(h.buckets)
-	h.buckets, h.count, h.infinite = h.buckets[:0], 0, 0
-}
-
 func (h *histogram) add(t time.Duration) {
 	bucket := int((max(t, 0) + time.Millisecond - 1) / time.Millisecond)
 	if bucket > fineBuckets {
