@@ -1,23 +1,25 @@
 # A takeover in a split repeats readings at a broker that allows only subscriptions
-- State: fixed
+- State: no fix possible
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestWithNoNotesATakeoverInASplitIsRefusedAndLosesNothing` in `test/bridges`
+- Test: `TestWithNoNotesATakeoverInASplitGoesOnAndTellsOfRepeats` in `test/bridges`
 
 A [witness](read-only-broker-repeats-at-a-takeover.md) vouches for a mark in the stream. Across a split the successor cannot see that mark, so it publishes the readings that were on their way as new ones. None is lost.
 
-**Fix.** The seal names the post and its term as well as the folder. A bridge that finds another folder's seal from another post or term, and is sent readings again, puts the seal back and stops.
-It publishes, keeps and acknowledges none of them. Its message gives two ways on. The old folder has the offers, so with it the heal makes each reading one. Or the operator allows notes, and is told that those readings may come twice.
+**What the bridge does.** The seal names the post and its term as well as the folder. Under another folder's seal from another post, a bridge counts the readings that come again with no mark,
+says that they may be repeats, and names the line for the access list. The old folder, brought to the new post, repeats none.
+
+**Why it is a limit.** A second reader has yet to check this. In a split, only the broker can tell the successor under which publisher and counter a reading was offered, and this one keeps only subscriptions.
+
+- A SUBACK is the same for a new subscription as for an old one, and nothing is retained that it could bring. Only an UNSUBACK tells, so reading a bit erases it.
+  A bridge that dies before it has put the bit back has destroyed it. Spare copies only raise the number of deaths that it takes.
+- A successor cannot tell a split from a destroyed post, so it could wait for ever. Meanwhile the broker's queue overflows, and readings at QoS 0 are not received. That trades repeats for a loss.
+
+This shows that no design is exact under any number of kills. One that is exact when the successor survives its reading is possible, at up to 8,000 requests for a page of notes, and is not built.
 
 | Option | Outcome |
 | --- | --- |
-| The notes themselves in subscriptions, and no witnesses | A SUBACK is the same for a new subscription as for an old one. Only an UNSUBACK tells, so reading a bit erases it, and a kill before it is put back damages the note. A full page would also be 8,000 requests. Reasoned only. |
-| A seal alone, refusing every other folder | Smaller, but it would refuse takeovers at one post, which witnesses make exact. Reasoned only. |
-| Waiting for the heal | A destroyed post never heals, and a reading that it never took has no mark to wait for. Reasoned only. |
-| Refusing at another post | Chosen. |
-
-**Cost.** A successor cannot tell a dead post from a split. So at such a broker any change of post with readings on their way stops the bridge until an operator acts. The bridge warns of that at each start.
-Meanwhile readings at QoS 0 are not received, and the broker keeps the others only up to its queue's limit.
-
-**What is not refused.** With no whole seal a bridge cannot tell another folder's readings from its own, and publishes them: see [the limit](takeover-with-no-notes-and-no-witness.md).
+| The notes themselves in subscriptions, and no witnesses | As above. Reasoned only. |
+| [Refusing to take over](../lost/refuse-a-takeover-with-no-notes.patch) | Built, and taken out. It stopped the bridge after any change of post with readings on their way. Unless the old folder was brought, they still came twice once notes were allowed. |
+| Publishing, and saying so | Chosen. |

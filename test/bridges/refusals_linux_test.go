@@ -44,40 +44,18 @@ func TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord(t *testing.T) {
 	s.expectOnce("g/orders", 5)
 }
 
-func TestWithNoNotesATakeoverInASplitIsRefusedAndLosesNothing(t *testing.T) {
+func TestWithNoNotesATakeoverInASplitGoesOnAndTellsOfRepeats(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
-	for name, hasFolder := range map[string]bool{"the folder is brought": true, "notes are allowed": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, middle := startSplittableSite(t)
-			broker, allow := startBrokerWithNoNotes(t)
-			s.broker = broker
-			middle.stop(syscall.SIGKILL)
-			s.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })
-			old, spares := s.with("--topic g/# --node "+withoutAnswers(t, s.post)), t.TempDir()
-			s.broker.send("g/1", 1, 5)
-			s.await(2, "the old post's side to have them", func(s tidecast.Status) bool { return s.Delivered == 5 })
-			old.stop(syscall.SIGKILL)
-			run(t, s.program, "publish", "--node", s.post, "the old side's last")
-			run(t, s.program, "promote", "--node", s.http[3])
-			for reading := 6; reading <= 7; reading++ { // as a service manager would start it again
-				refused := s.bridge("mqtt", "--broker", s.broker.address, "--topic", "g/#", "--node", s.http[3], "--state", spares)
-				refused.await("does not take over")
-				if s.broker.send("g/1", reading, reading); reading == 7 && !hasFolder {
-					allow(refused.await(accessLine))
-				}
-			}
-			if !hasFolder {
-				s.with("--topic g/# --node " + s.http[3] + " --state " + spares)
-				s.expectOnce("g/1", 7) // on this side
-				return
-			}
-			s.with("--topic g/# --node " + s.http[3])
-			s.repeats("g/1", 7)
-			middle.again()
-			s.awaitCount("the old side's last", 1)
-			s.expectOnce("g/1", 7)
-		})
-	}
+	s, middle := startSplittableSite(t)
+	s.broker, _ = startBrokerWithNoNotes(t)
+	middle.stop(syscall.SIGKILL)
+	s.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })
+	old := s.with("--topic g/# --node " + withoutAnswers(t, s.post))
+	s.broker.send("g/1", 1, 5)
+	s.await(2, "the old post's side to have them", func(s tidecast.Status) bool { return s.Delivered == 5 })
+	old.stop(syscall.SIGKILL)
+	run(t, s.program, "promote", "--node", s.http[3])
+	s.with("--topic g/# --node " + s.http[3] + " --state " + t.TempDir()).await("5 readings may be repeats.*" + accessLine)
+	s.expectOnce("g/1", 5) // on this side
 }

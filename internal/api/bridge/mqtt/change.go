@@ -81,7 +81,7 @@ func (ch *change) connect(ctx context.Context, q *queue) (c *connection, err err
 	} else if err != nil {
 		return nil, err
 	}
-	c = &connection{queue: q, brokerLink: link, change: ch, drained: make(chan struct{}), decided: make(chan struct{}), answers: make(chan *packets.Suback, rounds*maxPast), testimony: make(chan bool, longestRun), strays: map[int]bool{}}
+	c = &connection{queue: q, brokerLink: link, change: ch, drained: make(chan struct{}), answers: make(chan *packets.Suback, rounds*maxPast), testimony: make(chan bool, longestRun), strays: map[int]bool{}}
 	if c.markDrained = sync.OnceFunc(func() { close(c.drained) }); q.isOwn {
 		c.wanted = ch.plan.subscriptions(q.urgent, link.hasSubscriptionIDs())
 	}
@@ -284,7 +284,7 @@ func (c *connection) askForDrops(ctx context.Context) {
 
 func (ch *change) announce(earlier record) {
 	if ch.shelf.witnessRoot != "" {
-		ch.Say("the broker lets this bridge keep no notes, so a bridge at another post will refuse to take over while readings are on their way; " + allowNotes)
+		ch.Say("the broker lets this bridge keep no notes, so a takeover while the mesh is split can repeat readings; " + allowNotes)
 	} else if ch.shelf.root == "" {
 		ch.Say("the broker lets this bridge keep no notes, so a takeover can repeat readings; " + allowNotes)
 	}

@@ -3,7 +3,6 @@ package mqtt
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -46,8 +45,6 @@ type connection struct {
 	testimony chan bool
 	strays    map[int]bool // the identifiers of subscriptions that it has tried to end
 	drops     dropWatch
-	// decided is closed once the queue is resumed or refused, or the connection has ended.
-	decided chan struct{}
 	// arrivals counts those above QoS 0.
 	arrivals atomic.Int64
 	// drained is closed once the broker has sent all that it took before the present topics were in force. emptied says so beyond doubt.
@@ -77,16 +74,14 @@ func (c *connection) serve(ctx context.Context, fail func(error)) {
 	} else if c.shelf.root == "" {
 		c.useWitnesses(post, nil)
 	}
-	defer c.forgetRefused()
 	defer bridge.InBackground(ctx, c.keepPinging)()
 	defer c.clock.start(ctx, c.brokerLink)()
 	defer bridge.InBackground(ctx, c.watchBacklog)()
 	defer bridge.InBackground(ctx, func(ctx context.Context) {
-		if err := c.resumeOrRefuse(ctx); err != nil {
-			for _, other := range c.connections { // whose seal may be broken just now
-				<-other.decided
-			}
-			fail(err)
+		for gap := time.Millisecond; !c.resume(c.searcher(ctx)) && bridge.Pause(ctx, gap); gap = min(2*gap, patienceStep) {
+		}
+		if count := c.doubtful(); count > 0 {
+			c.Count(count, "%d readings may be repeats, since nothing proves that they were published; "+allowNotes, count)
 		}
 	})()
 	whole, markBroken := context.WithCancel(context.Background())
@@ -97,23 +92,6 @@ func (c *connection) serve(ctx context.Context, fail func(error)) {
 	}
 	c.interrupt()
 	c.releaseHeld(ctx, false)
-}
-
-func (c *connection) resumeOrRefuse(ctx context.Context) error {
-	defer close(c.decided)
-	for gap := time.Millisecond; !c.resume(c.searcher(ctx)); gap = min(2*gap, patienceStep) {
-		if count, restore := c.refused(); count > 0 {
-			c.roundTrip(ctx, c.packetsOf(restore)...)
-			return refusal{fmt.Errorf("another post's bridge may have published %d readings that wait at the broker, which allows no notes of that, so this bridge does not take over. "+
-				"Start it with that bridge's --state folder, and none comes twice. Or %s: those readings may then come twice, and later takeovers are exact", count, allowNotes)}
-		} else if !bridge.Pause(ctx, gap) {
-			break
-		}
-	}
-	if count := c.doubtful(); count > 0 {
-		c.Count(count, "%d readings may be repeats, since nothing proves that they were published; "+allowNotes, count)
-	}
-	return nil
 }
 
 // keepRunningErrands closes the connection when ctx ends. whole ends when that breaks.

@@ -374,37 +374,29 @@ func TestAFolderNeedsNoWitnessUnderItsOwnSeal(t *testing.T) {
 	s.expect(3)
 }
 
-func TestWithNoNotesOnlyItsOwnFolderTakesAReadingToAnotherPost(t *testing.T) {
-	s := newShed(t)
-	s.room, s.witnesses = 0, map[uint64]bool{}
-	first := s.newHand()
-	first.deliver(false, 1, tips(3)...)
-	first.publish(false)
-	s.term++
-	resumesInASplit := func(h hand) bool {
-		h.deliver(true, 1, tips(4)...)
+func TestWithNoNotesOnlyAnotherFolderAtAnotherPostRepeatsAndItSaysSo(t *testing.T) {
+	for _, c := range []struct {
+		sameFolder, samePost bool
+		repeats              int
+	}{{true, false, 0}, {false, true, 0}, {false, false, 3}} {
+		s := newShed(t)
+		s.room, s.witnesses = 0, map[uint64]bool{}
+		h, stream := s.newHand(), s.post
+		h.deliver(false, 1, tips(3)...)
+		if h.publish(false); !c.samePost {
+			s.term, stream = 1, bridgetest.NewModelPost(t) // across a split
+		}
+		if h.connect(); !c.sameFolder {
+			h = s.newHand()
+		}
+		h.deliver(true, 1, tips(3)...)
 		h.noteLull(false)
-		return h.resume(searchIn(bridgetest.NewModelPost(t)))
+		h.resume(searchIn(stream))
+		h.publish(true)
+		if s.expect(3 + c.repeats); h.doubtful() != c.repeats {
+			t.Errorf("%+v: it tells of %d", c, h.doubtful())
+		}
 	}
-	before, second := maps.Clone(s.witnesses), s.newHand()
-	if resumesInASplit(second) {
-		t.Fatal("another folder takes over")
-	}
-	count, restore := second.refused()
-	s.read(restore)
-	if second.forgetRefused(); count != 4 || !maps.Equal(s.witnesses, before) || second.Unaccepted() > 0 {
-		t.Errorf("it refuses %d, keeps %d, and leaves %d subscriptions of %d", count, second.Unaccepted(), len(s.witnesses), len(before))
-	}
-	if first.connect(); !resumesInASplit(first) {
-		t.Fatal("their own folder is refused")
-	}
-	first.publish(true)
-	s.expect(4)
-	s.term++
-	third := s.newHand()
-	third.deliver(false, 5, "tip")
-	third.publish(true)
-	s.expect(5)
 }
 
 func TestSavedReadingsThatComeAgainAfterALullGoOnceWithNoSeal(t *testing.T) {

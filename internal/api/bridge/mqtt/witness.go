@@ -46,8 +46,6 @@ type witnesses struct {
 	// post names the post and its term.
 	post, seal uint64
 	isSealed   bool
-	// refused counts the readings that another folder may have given to another post. Only that folder knows their offers.
-	refused int
 }
 
 // The parts of a seal. The rest is random. It is made and broken from one end, so only a whole one has both.
@@ -200,44 +198,18 @@ func (d *deliveries) addWitnesses(e *errand) {
 	d.handover.round++
 }
 
-// succeed chooses the seal that follows the one found. It reports false if marks of the repeats may be in another post's stream.
-func (d *deliveries) succeed(found uint64) bool {
+// succeed chooses the seal that follows the one found. It returns a test for a repeat whose mark may be in another post's stream.
+func (d *deliveries) succeed(found uint64) (mayBeElsewhere func(*bridge.Message) bool) {
 	w := d.witnesses
 	w.seal = sealEnds | hashOf(d.folder)&sealFolder | hashOf(w.post)&sealPost | rand.Uint64()&^(sealFolder|sealPost)
-	switch differs := found ^ w.seal; {
-	case differs&sealEnds != 0:
-	case differs&sealFolder == 0: // so none is mistaken
+	differs := found ^ w.seal
+	if differs&sealEnds != 0 {
+		return func(m *bridge.Message) bool { return w.anew[m] == nil }
+	} else if differs&sealFolder == 0 { // so none is mistaken
 		w.seal = found&^sealPost | w.seal&sealPost
 		clear(w.anew)
-	case differs&sealPost != 0:
-		for _, m := range d.owed[:d.repeats] {
-			if !cmp.Or(w.anew[m], m).Accepted {
-				w.seal, w.refused = found, w.refused+1
-			}
-		}
 	}
-	return w.refused == 0
-}
-
-// refused gives the errand that puts the other folder's seal back, if there are readings that must be left to it.
-func (d *deliveries) refused() (count int, restore errand) {
-	d.outbox.Lock()
-	defer d.outbox.Unlock()
-	if w := d.witnesses; w != nil && w.refused > 0 {
-		return w.refused, errand{seal: d.spelling(w.seal)}
-	}
-	return 0, errand{}
-}
-
-// forgetRefused leaves with the broker all that came over a refused connection, or a start with no broker would publish it.
-func (d *deliveries) forgetRefused() {
-	d.outbox.Lock()
-	defer d.outbox.Unlock()
-	if w := d.witnesses; w != nil && w.refused > 0 {
-		came := slices.DeleteFunc(slices.Clone(d.owed), func(m *bridge.Message) bool { return w.anew[m] != nil })
-		d.outbox.Disown(came...)
-		d.outbox.Rearrange(came, nil)
-	}
+	return func(*bridge.Message) bool { return differs&sealFolder != 0 && differs&sealPost != 0 }
 }
 
 // findWitnessed lists the repeats that are published.
@@ -252,15 +224,14 @@ func (d *deliveries) findWitnessed(seen sightings) (published []*bridge.Message,
 		return nil, false
 	}
 	d.outbox.Lock()
-	if !d.succeed(found) {
-		d.outbox.Unlock()
-		return nil, false
-	}
+	mayBeElsewhere := d.succeed(found)
 	var suspects []*bridge.Message
 	var questions []uint64
 	for _, m := range d.owed[:d.repeats] {
 		if mark := seen.markOf(m, cmp.Or(w.anew[m], m).Body); mark != 0 {
 			suspects, questions = append(suspects, m), append(questions, under(found, mark))
+		} else if !m.Accepted && !m.IsOffered() && mayBeElsewhere(m) {
+			w.doubtful++
 		}
 	}
 	d.outbox.Unlock()
