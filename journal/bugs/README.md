@@ -33,7 +33,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
-## No fix possible: 9
+## No fix possible: 10
 
 | Kind | Bug |
 | --- | --- |
@@ -45,9 +45,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
+| wrong | [A takeover in a split repeats readings at a broker that allows only subscriptions](takeover-in-a-split-with-only-witnesses.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 649
+## Fixed: 650
 
 | Kind | Bug |
 | --- | --- |
@@ -318,6 +319,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Common EventSource clients lost their place, and skipped an update in silence](latest-skips-with-nodes-eventsource.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
+| wrong | [A long backlog comes twice in silence at a broker that allows no notes](long-backlog-with-no-seal-repeats.md) |
 | wrong | [`cot-out` cancelled a true emergency whose recovered copy it had yet to read](long-branch-cancels-a-true-alarm.md) |
 | wrong | [A post that loses its index on a failing disk publishes a retry twice](lost-index-skips-unread-packets.md) |
 | wrong | [The map and ATAK judge expiry by the tablet's clock](map-expires-by-the-tablets-clock.md) |
@@ -446,7 +448,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A switch of topics can repeat readings if it is cut short, or they are equal](switch-that-is-cut-short-repeats.md) |
 | wrong | [Nodes beside a replaced post said that they were current](tablet-beside-a-replaced-post-says-current.md) |
 | wrong | [A tablet that had been off called unused numbers a branch](tablet-that-was-off-calls-unused-numbers-a-branch.md) |
-| wrong | [A takeover in a split repeats readings at a broker that allows only subscriptions](takeover-in-a-split-with-only-witnesses.md) |
 | wrong | [A takeover in a switch repeats readings if the broker keeps no record](takeover-in-a-switch-with-no-record.md) |
 | wrong | [A takeover behind a slow link to the broker repeated the backlog](takeover-on-a-slow-link-repeats-the-backlog.md) |
 | wrong | [A reading that was on its way when the post was lost came twice](takeover-repeats-readings-in-flight.md) |
@@ -641,6 +642,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
 | promise | [Six ordinary exports were refused whole](plan-refuses-ordinary-exports.md) |
 | promise | [The plan's own metres were refused as degrees](plan-saves-a-scenario-that-is-refused.md) |
+| promise | [A post of over 8,000 tablets took 30 s to start](poll-drops-answers-past-8000-members.md) |
 | promise | [`promote` did nothing at a post that was accepting](promote-at-an-accepting-post-is-dropped.md) |
 | promise | [A working post that is promoted is fenced by a spare that has been switched off](promoted-working-post-is-fenced-by-a-stopped-spare.md) |
 | promise | [A promotion was confirmed before it was saved](promotion-is-confirmed-before-it-is-saved.md) |
