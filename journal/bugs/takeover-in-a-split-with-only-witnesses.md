@@ -1,5 +1,5 @@
 # A takeover in a split repeats readings at a broker that allows only subscriptions
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
@@ -10,7 +10,7 @@ A [witness](read-only-broker-repeats-at-a-takeover.md) vouches for a mark in the
 **What the bridge does.** The seal names the post and its term as well as the folder. Under another folder's seal from another post, a bridge counts the readings that come again with no mark,
 says that they may be repeats, and names the line for the access list. The old folder, brought to the new post, repeats none.
 
-**Why it is a limit.** A second reader has yet to check this. In a split, only the broker can tell the successor under which publisher and counter a reading was offered, and this one keeps only subscriptions.
+**Why it is open.** In a split, only the broker can tell the successor under which publisher and counter a reading was offered, and this one keeps only subscriptions.
 
 - A SUBACK is the same for a new subscription as for an old one, and nothing is retained that it could bring. Only an UNSUBACK tells, so reading a bit erases it.
   A bridge that dies before it has put the bit back has destroyed it. Spare copies only raise the number of deaths that it takes.
