@@ -22,6 +22,7 @@ type Sender interface {
 // Its methods are those of a radio.Driver.
 type Modem interface {
 	radio.Radio
+	radio.Speaker
 	// Datagram hands over what arrived, valid only during the call. The modem may call node.
 	Datagram(now time.Duration, from netip.AddrPort, datagram []byte, node radio.Listener)
 	Deadline() time.Duration

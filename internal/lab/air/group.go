@@ -2,6 +2,7 @@ package air
 
 import (
 	"slices"
+	"time"
 
 	"tidecast/internal/base/radio"
 	"tidecast/internal/lab/scenario"
@@ -18,13 +19,16 @@ func (e *End) GroupOf(peer radio.Addr) int {
 
 // Speak sends one group frame in the cell that this node shares with a linked peer. Every node of that cell which is
 // in reach may hear it, linked or not. With no such link or cell it is dropped, and nobody is told.
-func (e *End) Speak(peer radio.Addr, frame []byte) {
+func (e *End) Speak(peer radio.Addr, frame []byte) { e.SpeakAt(e.medium.Now(), peer, frame) }
+
+// SpeakAt is to Speak what SendAt is to Send.
+func (e *End) SpeakAt(now time.Duration, peer radio.Addr, frame []byte) {
 	s := e.slot(nodeAt(peer))
 	if s == nil || !s.carries() || s.channel == nil || s.channel.cell.Group.PPS == 0 || len(frame) > radio.MaxFrame {
 		return
 	}
 	s.spoken++
-	at := e.medium.Now() + e.rules.hop
+	at := now + e.rules.hop
 	if hold := s.channel.cell.Group.Hold; hold > 0 {
 		at = (at + hold - 1).Truncate(hold)
 	}

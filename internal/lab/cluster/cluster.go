@@ -84,9 +84,6 @@ type box struct {
 // Run plays this box's part and leaves its records in Out. An error means that the box could not;
 // whether the promises held is for the checker to say.
 func Run(ctx context.Context, config Config) (err error) {
-	if len(config.Scenario.AllCells()) > 0 {
-		return errors.New("radio.channel and cells are queues that many nodes share, which cluster cannot emulate: use sim, or leave the key out")
-	}
 	b := &box{Config: config, byNode: map[int]*member{}, began: make(chan struct{})}
 	b.boxOf = placement.Place(b.Scenario, max(len(b.Boxes), 1))
 	meta := b.meta()

@@ -6,6 +6,7 @@
 package medium
 
 import (
+	"fmt"
 	"math"
 	"net/netip"
 	"sync"
@@ -38,6 +39,18 @@ type Config struct {
 	RunID uint64
 }
 
+// checkCells refuses a channel whose nodes are on several boxes, since each box would give it a queue of its own.
+func (c Config) checkCells() error {
+	for _, cell := range c.Scenario.AllCells() {
+		for _, node := range cell.Nodes {
+			if first := cell.Nodes[0]; c.BoxOf[node] != c.BoxOf[first] {
+				return fmt.Errorf("nodes %d and %d share a channel, but would be on different boxes: run this scenario on one box, or use sim", first, node)
+			}
+		}
+	}
+	return nil
+}
+
 // Medium is the air of one box. Its methods are safe for concurrent use.
 type Medium struct {
 	config   Config
@@ -68,6 +81,9 @@ type Medium struct {
 
 // Open makes a box's air, and binds its address if there are other boxes. Nothing moves until Start.
 func Open(config Config) (*Medium, error) {
+	if err := config.checkCells(); err != nil {
+		return nil, err
+	}
 	m := &Medium{
 		config: config, world: world.New(config.Scenario), byNode: map[int32]*station{},
 		stop: make(chan struct{}),
@@ -154,6 +170,7 @@ func (m *Medium) run() {
 		m.advanceWorld()
 		busy := m.listen()
 		m.countTraffic()
+		m.rules.Channels().Pass(m.now+m.rules.Lookahead(), carrier{m}.Carry)
 		m.deliverDue()
 		next := m.flush()
 
@@ -228,7 +245,7 @@ func (m *Medium) deliverDue() {
 
 // flush sends what the tick has gathered, and returns when there is next something to do.
 func (m *Medium) flush() time.Duration {
-	next := min(m.due.next(), m.world.Next(), m.nextCount)
+	next := min(m.due.next(), m.rules.Channels().Next(), m.world.Next(), m.nextCount)
 	for _, s := range m.stations {
 		if m.now >= s.nextScan {
 			s.nextScan = s.end.NextScan(m.now)

@@ -1,10 +1,13 @@
 package medium
 
 import (
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidecast"
+	"tidecast/internal/base/radio"
 	"tidecast/internal/host/udp"
 	"tidecast/internal/lab/cluster/tether"
 	"tidecast/internal/lab/record"
@@ -15,12 +18,38 @@ import (
 
 func TestEmulatedRadioKeepsTheRules(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(`{duration: 1h, nodes: 3, radio: {connect_time: 50ms, max_links: 1, loss: 0.1},
-		links: [[0, 1, 100], [0, 2, 100], [1, 2, 100]]}`))
+	if checkRules(t, "links: [[0, 1, 100], [0, 2, 100], [1, 2, 100]]") {
+		t.Error("plain links were taken for a group")
+	}
+}
+
+const oneCell = "links: [[0, 1, 1000]], cells: [{nodes: [0, 1, 2], pps: 1000, group: {hold: 20ms}}]"
+
+func TestACellKeepsTheRulesOfGroupFramesToo(t *testing.T) {
+	t.Parallel()
+	if !checkRules(t, oneCell) {
+		t.Error("the cell was not taken for a group")
+	}
+}
+
+func TestACellCannotSpanBoxes(t *testing.T) {
+	if _, err := Open(Config{Scenario: threeNodes(t, oneCell), BoxOf: []int{0, 0, 1}}); err == nil || !strings.Contains(err.Error(), "nodes 0 and 2") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func threeNodes(t *testing.T, site string) *scenario.Scenario {
+	s, err := scenario.Parse([]byte("{duration: 1h, nodes: 3, radio: {connect_time: 50ms, max_links: 1, loss: 0.1}, " + site + "}"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	m, err := Open(Config{Scenario: s, BoxOf: []int{0, 0, 0}})
+	return s
+}
+
+// checkRules reports whether those of group frames were among them.
+func checkRules(t *testing.T, site string) bool {
+	var spoke atomic.Bool
+	m, err := Open(Config{Scenario: threeNodes(t, site), BoxOf: []int{0, 0, 0}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -34,19 +63,27 @@ func TestEmulatedRadioKeepsTheRules(t *testing.T) {
 			if err != nil {
 				return nil, err
 			}
-			radio, err := udp.AttachModem("127.0.0.1:0", func(socket udp.Sender) udp.Modem { return tether.NewModem(socket, air) })(loop, slots)
-			return switchedOff{radio, func() { m.Detach(node) }}, err
+			driver, err := udp.AttachModem("127.0.0.1:0", func(socket udp.Sender) udp.Modem { return tether.NewModem(socket, air) })(loop, slots)
+			return switchedOff{driver, radio.SpeakerOf(driver), &spoke, func() { m.Detach(node) }}, err
 		}
 	}
 	if err := radiotest.Check(meshtest.Context(t), radios[0], radios[1], radios[2]); err != nil {
 		t.Error(err)
 	}
+	return spoke.Load()
 }
 
 // switchedOff tells the air that a radio has closed, as the cluster does when a node's process ends.
 type switchedOff struct {
 	tidecast.Radio
+	tidecast.RadioSpeaker
+	spoke  *atomic.Bool
 	detach func()
+}
+
+func (s switchedOff) Speak(peer radio.Addr, frame []byte) {
+	s.spoke.Store(true)
+	s.RadioSpeaker.Speak(peer, frame)
 }
 
 func (s switchedOff) Close() error {

@@ -79,6 +79,8 @@ func (s *station) obey(sent time.Duration, entry tether.Entry) {
 	switch peer := radio.Addr(entry.Peer); entry.Kind {
 	case tether.Frame:
 		s.end.SendAt(sent, peer, entry.Data)
+	case tether.GroupFrame:
+		s.end.SpeakAt(sent, peer, entry.Data)
 	case tether.Beacon:
 		s.end.SetBeacon(entry.Data)
 	case tether.Dial:
@@ -97,6 +99,9 @@ func (s *station) Scan(_ time.Duration, inReach []radio.Sighting) {
 	var data [1 + radio.MaxBeacon]byte
 	for _, sighting := range inReach {
 		s.line.Say(tether.Sighting, int(sighting.Peer), append(append(data[:0], byte(sighting.Signal)), sighting.Beacon...))
+		if group := s.end.GroupOf(sighting.Peer); group != 0 {
+			s.line.Say(tether.Group, int(sighting.Peer), order.AppendUint32(data[:0], uint32(group)))
+		}
 	}
 	s.line.Say(tether.ScanEnds, 0, nil)
 }
@@ -110,4 +115,8 @@ func (s *station) Unlinked(_ time.Duration, peer radio.Addr) {
 
 func (s *station) Receive(_ time.Duration, peer radio.Addr, frame []byte) {
 	s.line.Say(tether.Frame, int(peer), frame)
+}
+
+func (s *station) Overhear(_ time.Duration, from radio.Addr, frame []byte) {
+	s.line.Say(tether.GroupFrame, int(from), frame)
 }

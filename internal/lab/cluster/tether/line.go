@@ -19,8 +19,10 @@ type Kind uint8
 // The kinds of entry. Those from Hello on are signals.
 const (
 	Frame Kind = iota
+	GroupFrame
 	ScanBegins
 	Sighting // the signal strength, then the beacon
+	Group    // the number of the one that is shared with a peer in the scan
 	ScanEnds
 
 	Hello

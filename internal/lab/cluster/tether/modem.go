@@ -18,6 +18,7 @@ type Modem struct {
 	air     netip.AddrPort
 	linked  map[radio.Addr]bool   // has a key for each slot held
 	changed map[radio.Addr]uint32 // the number of the last Dial or Drop
+	groups  map[radio.Addr]int
 	beacon  []byte
 
 	scan    []radio.Sighting
@@ -31,6 +32,7 @@ func NewModem(socket udp.Sender, air netip.AddrPort) *Modem {
 		air:     air,
 		linked:  map[radio.Addr]bool{},
 		changed: map[radio.Addr]uint32{},
+		groups:  map[radio.Addr]int{},
 	}
 	m.Say(Hello, 0, nil)
 	return m
@@ -79,6 +81,12 @@ func (m *Modem) Drop(peer radio.Addr) {
 // Send implements radio.Radio.
 func (m *Modem) Send(peer radio.Addr, frame []byte) { m.Say(Frame, int(peer), frame) }
 
+// GroupOf implements radio.Speaker.
+func (m *Modem) GroupOf(peer radio.Addr) int { return m.groups[peer] }
+
+// Speak implements radio.Speaker.
+func (m *Modem) Speak(peer radio.Addr, frame []byte) { m.Say(GroupFrame, int(peer), frame) }
+
 // Datagram implements udp.Modem.
 func (m *Modem) Datagram(now time.Duration, from netip.AddrPort, datagram []byte, node radio.Listener) {
 	if from == m.air {
@@ -95,6 +103,14 @@ func (m *Modem) handle(now time.Duration, entry Entry, node radio.Listener) {
 	case Frame:
 		if m.linked[peer] {
 			node.Receive(now, peer, entry.Data)
+		}
+	case GroupFrame:
+		if listener, listens := node.(radio.Overhearer); listens {
+			listener.Overhear(now, peer, entry.Data)
+		}
+	case Group:
+		if len(entry.Data) == 4 {
+			m.groups[peer] = int(order.Uint32(entry.Data))
 		}
 	case ScanBegins:
 		m.scan, m.beacons = m.scan[:0], m.beacons[:0]
