@@ -193,6 +193,7 @@ These record what was found, and decide nothing by themselves.
 | [Three failures](three-failures.md) | Do simpler schedulers fail as feared? | Only near the cut. With room to spare, they differ mostly in air time. |
 | [Against GossipSub and JetStream](peers-compared.md) | How do tuned alternatives do in the same air time? | tidecast carried 2.16 times as much, before compression. |
 | [A crowd against NORM](crowds-against-norm.md) | What can a crowd on one Wi-Fi get, and how is that measured? | Tuned NORM holds 1,000 updates a second for 100 tablets. Copies give 16 tablets about 50. |
+| [Group frames on an ordinary network](group-frames-on-udp.md) | How does one frame reach every node of a Wi-Fi, with no setting? | By the address and port that greetings use |
 | [Runs on real machines](runs-on-real-machines.md) | Do 800 processes match the simulator? The scheduler has since been **replaced**: see the next entry. | Within three points of the cut |
 | [Where real processes differed](where-real-processes-differed.md) | Do they still? | At radio rates, mostly. A LAN and a link of 100 kbit/s each showed faults. |
 | [Winning back speed](winning-back-speed.md) | Why had real processes slowed since the second release? | JSON answers, a pause that outlasted its cause, and a timer. Short runs on a LAN mostly time the governor's start. |

@@ -13,7 +13,8 @@ import (
 // Check attaches three radios that are in reach of each other, with one slot each, takes them through
 // scans, dials, frames and drops, and closes them. It returns the first rule that was broken, or what it
 // was waiting for when ctx ended. Radios that answer at once pass in under ten seconds. Frames may be lost,
-// but a dial to a willing peer must succeed within a few tries.
+// but a dial to a willing peer must succeed within a few tries. Group frames are checked if the first radio is a
+// tidecast.RadioSpeaker that shares a group with the second.
 func Check(ctx context.Context, first, second, third tidecast.AttachRadio) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -33,6 +34,7 @@ func Check(ctx context.Context, first, second, third tidecast.AttachRadio) error
 		{"scans show each peer's latest beacon", r.beacons},
 		{"a dial that is refused, or to nobody, ends in Unlinked", r.failedDials},
 		{"a link carries frames of every size both ways", r.frames},
+		{"a group frame reaches the others of its group", r.groupFrames},
 		{"no link is made without a slot", r.slots},
 		{"Drop frees the slot, and the other end hears Unlinked", r.drops},
 		{"two that dial each other get one link", r.crossedDials},
@@ -122,9 +124,11 @@ func (r *rig) pass(from, to *station, size int) {
 	}
 }
 
+var sizes = []int{1, 2, 255, 256, 1024, tidecast.MaxFrame - 1, tidecast.MaxFrame}
+
 func (r *rig) frames() {
 	r.link(r.a, r.b)
-	for _, size := range []int{1, 2, 255, 256, 1024, tidecast.MaxFrame - 1, tidecast.MaxFrame} {
+	for _, size := range sizes {
 		r.pass(r.a, r.b, size)
 		r.pass(r.b, r.a, size)
 	}

@@ -30,8 +30,16 @@ func (s *spoilt) Wake(now time.Duration, node tidecast.RadioListener) {
 	s.Radio.Wake(now, node)
 }
 
-// checkUDP checks three UDP radios on loopback, each of which lists those before it.
 func checkUDP(t *testing.T, spareSlots int, spoil func(*spoilt)) error {
+	return checkWrappedUDP(t, spareSlots, func(radio tidecast.Radio, _ tidecast.RadioLoop) tidecast.Radio {
+		s := &spoilt{Radio: radio, send: radio.Send, drop: radio.Drop}
+		spoil(s)
+		return s
+	})
+}
+
+// checkWrappedUDP checks three UDP radios on loopback, each of which lists those before it.
+func checkWrappedUDP(t *testing.T, spareSlots int, wrap func(tidecast.Radio, tidecast.RadioLoop) tidecast.Radio) error {
 	var peers []string
 	attach := func(loop tidecast.RadioLoop, slots int) (tidecast.Radio, error) {
 		network := udp.Network{Listen: "127.0.0.1:0", Peers: peers, SiteKey: []byte("site"), Random: rand.New(rand.NewPCG(uint64(len(peers)), 0))}
@@ -40,9 +48,7 @@ func checkUDP(t *testing.T, spareSlots int, spoil func(*spoilt)) error {
 			return nil, err
 		}
 		peers = append(peers, radio.(interface{ Addr() netip.AddrPort }).Addr().String())
-		s := &spoilt{Radio: radio, send: radio.Send, drop: radio.Drop}
-		spoil(s)
-		return s, nil
+		return wrap(radio, loop), nil
 	}
 	return radiotest.Check(meshtest.Context(t), attach, attach, attach)
 }

@@ -27,6 +27,8 @@ type station struct {
 	// held has a key for each dial or link, which is true once it is linked.
 	held   map[tidecast.RadioAddr]bool
 	frames map[string]bool
+	// overheard gives the sender of each size of group frame.
+	overheard map[int]tidecast.RadioAddr
 }
 
 func (s *station) broke(format string, args ...any) {
@@ -37,6 +39,7 @@ func (s *station) attach(attach tidecast.AttachRadio) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.started, s.held, s.frames = time.Now(), map[tidecast.RadioAddr]bool{}, map[string]bool{}
+	s.overheard = map[int]tidecast.RadioAddr{}
 	radio, err := attach(s.loop, 1)
 	if err == nil {
 		s.radio, s.alarm = radio, time.AfterFunc(0, func() { s.do(func() {}) })
@@ -168,11 +171,15 @@ func (s *station) Receive(_ time.Duration, peer tidecast.RadioAddr, frame []byte
 	if !s.held[peer] {
 		s.broke("called Receive before Linked, or after the link ended")
 	}
+	s.checkWhole(frame)
+	s.frames[string(frame)] = true
+	clear(frame)
+}
+
+func (s *station) checkWhole(frame []byte) {
 	if !bytes.Equal(frame, pattern(len(frame))) || len(frame) == 0 {
 		s.broke("handed over a frame of %d bytes that was not sent: is a frame cut short, or kept and not copied?", len(frame))
 	}
-	s.frames[string(frame)] = true
-	clear(frame)
 }
 
 // pattern is the frame of a size. No part of one is the whole of another.

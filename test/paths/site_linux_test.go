@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,6 +31,12 @@ const patience = time.Minute
 var program = programtest.Inside()
 
 func TestMain(m *testing.M) {
+	if len(os.Args) == 4 && os.Args[1] == asRadio {
+		if err := playRadio(os.Args[2], os.Args[3]); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	_ = flag.Set("test.parallel", "16") // these tests mostly wait; the command line can still say otherwise
 	os.Exit(programtest.RunInNamespaces(m))
 }
