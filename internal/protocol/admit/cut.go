@@ -202,7 +202,7 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 	if c.mark = min(c.mark, c.rate); bounded {
 		Smooth(&c.rate, r.bound, r.dt, slow)
 	}
-	room := 1 - r.shortfall/aimedShortfall
+	room, likely := 1-r.shortfall/aimedShortfall, min(r.bound/headroom, stretch*c.peak)
 	switch {
 	case fill > 1 && c.peak < collapse*c.rate, c.rate > surprise*c.mark:
 		c.restart()
@@ -212,6 +212,10 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 	case room < 0 && c.since > turn && c.rate*(1-slowing/2) > c.peak:
 		c.mark, c.climb = c.rate, slowClimb
 		c.rate *= math.Exp(-gain * min(r.shortfall-aimedShortfall, 2*grossShortfall) * r.dt / turn)
+	// Queues with no shortfall mean that quotas add up to more than a block. Fades can end a search that far under the cut.
+	case r.shortfall == 0 && r.queue > fullQueue && c.rate < likely:
+		Smooth(&c.rate, likely, r.dt, slow)
+		c.mark = c.rate
 	case room > 0 && fill < 1 && slowing < mostSlowing && !bounded:
 		c.climb = min(max(c.climb*math.Exp((2*room-1)*r.dt/turn), slowClimb), fastClimb)
 		c.rate *= math.Exp(c.climb * room * r.dt / turn)

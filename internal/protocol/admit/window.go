@@ -33,7 +33,11 @@ func (w *window) measure(r reading, c *cut) (size, fill float64) {
 	if r.pressed || r.outstanding > w.usual {
 		Smooth(&w.usual, r.outstanding, r.dt, 2*calmTime)
 	}
-	size = min(flow*r.trip+max(least, packet.BlockSize+flow, windowTime*flow), w.usual+surge(flow))
+	size = flow*r.trip + max(least, packet.BlockSize+flow, windowTime*flow)
+	if c.found { // the peak leaps after each fade, and a reader waits a block's time on top of any backlog
+		size = min(size, c.rate*r.trip+max(blind, windowTime*c.rate-packet.BlockSize))
+	}
+	size = min(size, w.usual+surge(flow))
 	if !c.found && lanShare*c.guess > firstGuess && c.peak < firstGuess {
 		// Links that read as fast as a LAN and carry less than radios lose frames until their meters have learnt.
 		size = min(size, packet.BlockSize+flow/2)
