@@ -1,7 +1,9 @@
 package world
 
 import (
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"tidecast/internal/base/assume"
@@ -78,7 +80,7 @@ func (p *pair) rate() float64 {
 	return p.base
 }
 
-// refresh shows a pair's rate and loss to both its nodes.
+// refresh notes a change in a pair's rate or loss.
 func (w *World) refresh(p *pair) {
 	pps := p.rate()
 	if w.apart[p.a] != w.apart[p.b] {
@@ -88,10 +90,30 @@ func (w *World) refresh(p *pair) {
 		return
 	}
 	p.shownPPS, p.shownLoss = pps, p.loss
-	a, b := int(p.a), int(p.b)
-	w.show(a, Pair{b, pps, p.loss})
-	w.show(b, Pair{a, pps, p.loss})
-	w.changes = append(w.changes, Change{a, b, pps, p.loss})
+	w.changes = append(w.changes, Change{int(p.a), int(p.b), pps, p.loss})
+}
+
+// showChanges brings Reach up to date. Churn on a large site makes enough of them to share the nodes among cores.
+func (w *World) showChanges() {
+	const changesPerCore = 2000
+	parts := min(1+len(w.changes)/changesPerCore, runtime.GOMAXPROCS(0))
+	showTo := func(part int) {
+		from, to := part*len(w.reach)/parts, (part+1)*len(w.reach)/parts
+		for _, c := range w.changes {
+			if from <= c.A && c.A < to {
+				w.show(c.A, Pair{c.B, c.PPS, c.Loss})
+			}
+			if from <= c.B && c.B < to {
+				w.show(c.B, Pair{c.A, c.PPS, c.Loss})
+			}
+		}
+	}
+	var others sync.WaitGroup
+	for part := 1; part < parts; part++ {
+		others.Go(func() { showTo(part) })
+	}
+	showTo(0)
+	others.Wait()
 }
 
 func (w *World) show(node int, p Pair) {

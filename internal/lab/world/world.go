@@ -62,6 +62,7 @@ func New(s *scenario.Scenario) *World {
 	if w.positions != nil {
 		w.measure(func(int) bool { return true })
 	}
+	w.showChanges()
 	w.changes = nil
 	return w
 }
@@ -127,6 +128,7 @@ func (w *World) Advance(to time.Duration) []Change {
 			w.apply(events[w.nextEvent])
 		}
 	}
+	w.showChanges()
 	return w.changes
 }
 
