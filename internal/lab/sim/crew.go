@@ -8,6 +8,7 @@ import (
 
 	"tidecast/internal/lab/air"
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/warm"
 )
 
 const (
@@ -50,6 +51,8 @@ type worker struct {
 	frames   framePool
 	scanner  air.Scanner
 	scratch  scratch
+	due      []*host        // those that it is running
+	ahead    warm.Footprint // what it has yet to fetch of the next
 }
 
 func newCrew(sim *Sim) *crew {
@@ -123,11 +126,7 @@ func (c *crew) runWindow(end time.Duration) time.Duration {
 		channels.Pass(end, func(m *air.Message) { c.sim.hosts[m.From].Carry(m) })
 	}
 	if len(c.workers) == 1 {
-		for _, h := range c.sim.hosts {
-			if h.next() < end {
-				h.run(end)
-			}
-		}
+		c.workers[0].runHosts(c.sim.hosts, end)
 		return c.survey()
 	}
 	c.parallel, c.window = true, c.window+1
@@ -147,11 +146,8 @@ func (c *crew) runWindow(end time.Duration) time.Duration {
 func (w *worker) runShard(shard int, end time.Duration) {
 	c := w.crew
 	c.distribute(c.window-1, shard)
+	w.runHosts(c.shards[shard].hosts, end)
 	for _, h := range c.shards[shard].hosts {
-		if h.next() < end {
-			h.worker = w
-			h.run(end)
-		}
 		w.next = min(w.next, h.next())
 	}
 }

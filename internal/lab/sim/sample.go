@@ -32,6 +32,7 @@ func (s *Sim) sample() {
 	if s.now == 0 || s.now%time.Second != 0 {
 		return
 	}
+	s.crew.findFootprints()
 	s.noteScarcity()
 	s.noteListings()
 	now := totals{frames: s.totals.frames, accepted: s.Accepted(), refused: s.publisher.refused}

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"time"
+
+	"tidecast/internal/lab/air"
+	"tidecast/internal/lab/warm"
+)
+
+// While a worker runs one node, it fetches the next one's memory a little at a time. That changes no result.
+
+const (
+	// cachedNodes is about how many nodes a core keeps in its caches anyway.
+	cachedNodes = 24
+	// footprintLife is how long a node's footprint is used if its links stay the same.
+	footprintLife = 10 * time.Second
+	// usualArrivals is how many messages a node takes in a window, which is one from each link.
+	usualArrivals = 4
+)
+
+// findFootprints notes where the nodes now have their memory. It is due each second.
+func (c *crew) findFootprints() {
+	if len(c.sim.hosts) <= cachedNodes*len(c.workers) {
+		return
+	}
+	c.round(func(_ *worker, shard int) {
+		var survey warm.Survey
+		for _, h := range c.shards[shard].hosts {
+			if h.footprintUntil <= h.now {
+				survey.Add(h, 0) // first, so that nothing leads through it to the rest of the run
+				survey.Add(h.end, 0)
+				survey.Add(h.node, 2)
+				h.footprint, h.footprintUntil = survey.Take(h.footprint), h.now+footprintLife
+			}
+		}
+	})
+}
+
+// runHosts takes some hosts through their events before end.
+func (w *worker) runHosts(hosts []*host, end time.Duration) {
+	w.due = w.due[:0]
+	for _, h := range hosts {
+		if h.next() < end {
+			w.due = append(w.due, h)
+		}
+	}
+	for i, h := range w.due {
+		if i == 0 {
+			w.expect(h)
+		}
+		if w.finishFetching(h); i+1 < len(w.due) {
+			w.expect(w.due[i+1])
+		}
+		h.worker = w
+		h.run(end)
+	}
+}
+
+func (w *worker) expect(h *host) {
+	if w.ahead = h.footprint; w.ahead != nil {
+		warm.Slice(w.ahead)
+		warm.Slice(h.nextArrivals())
+	}
+}
+
+// fetchAhead is due a few times in each of a node's steps.
+func (w *worker) fetchAhead() { w.ahead = w.ahead.FetchSome() }
+
+func (w *worker) finishFetching(h *host) {
+	for i, arrivals := 0, h.nextArrivals(); h.footprint != nil && i < len(arrivals); i++ {
+		warm.Slice(arrivals[i].Frame)
+	}
+	for len(w.ahead) > 0 {
+		w.fetchAhead()
+	}
+}
+
+func (h *host) nextArrivals() []air.Message {
+	waiting := h.inbox.messages[h.inbox.head:]
+	return waiting[:min(len(waiting), usualArrivals)]
+}

@@ -1,0 +1,18 @@
+package sim
+
+import (
+	"reflect"
+	"testing"
+)
+
+func TestFetchingAheadChangesNoRecord(t *testing.T) {
+	t.Parallel()
+	const site = "seed: 2, duration: 4s, nodes: 50, layout: {kind: spread}, load: [{pps: 10}]"
+	ahead, plain := start(t, site, Options{Workers: 2, StandIn: true}), start(t, site, Options{Workers: 3, StandIn: true})
+	if !reflect.DeepEqual(finish(t, ahead), finish(t, plain)) {
+		t.Error("the runs differ")
+	}
+	if ahead.hosts[1].footprint == nil || plain.hosts[1].footprint != nil {
+		t.Error("just one of the runs was to fetch ahead")
+	}
+}

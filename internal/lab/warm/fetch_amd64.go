@@ -1,0 +1,3 @@
+package warm
+
+func fetch(from, to uintptr)
