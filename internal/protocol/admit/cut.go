@@ -56,7 +56,7 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 		Smooth(&c.former, c.peak, r.dt, long)
 	}
 	if c.found && !c.tested && !ownLinks && r.pressed && r.queue > quietQueue { // the first guess was no more than that
-		c.former, c.tested = c.peak, true
+		c.former, c.tested = gentle*c.best, true
 	}
 
 	// Links with nothing waiting have room, though no scan may show why. A shortfall shows sooner than a queue that they have none.
@@ -68,7 +68,7 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	if c.found && r.changed || c.empty > turn || c.tight && r.bound > stretch*surprise*max(c.rate, c.peak) {
 		c.restart()
 	}
-	if (r.changed || r.forming()) && fill < roomy && !c.found {
+	if (r.calm < calmTime || r.forming()) && fill < roomy && !c.found {
 		c.guess = c.former
 	}
 	c.leap(r)

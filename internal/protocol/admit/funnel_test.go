@@ -26,6 +26,7 @@ type funnel struct {
 	tamper func(*wire.Worst)
 
 	pile, backlog float64 // at the post, and before the cut
+	standing      float64
 }
 
 func newFunnel() *funnel {
@@ -64,7 +65,8 @@ func (f *funnel) run(offered, cut float64, span time.Duration) (o outcome) {
 }
 
 func (f *funnel) report(cut float64) {
-	worst := wire.Worst{Lag: uint64(f.backlog), Held: f.pulse.Head - uint64(f.backlog), Echo: f.pulse.Stamp, Tablets: 20}
+	standing(&f.standing, f.backlog, Period.Seconds())
+	worst := wire.Worst{Lag: uint64(f.backlog), Standing: uint64(f.standing), Held: f.pulse.Head - uint64(f.backlog), Echo: f.pulse.Stamp, Tablets: 20}
 	if f.backlog > cut/2 {
 		worst.Behind = 10
 	}

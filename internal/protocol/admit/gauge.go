@@ -72,6 +72,7 @@ type Gauge struct {
 	intake    Rate
 	catchUp   catchUp
 	scans     scans
+	standing  float64       // the rank that it has lacked for some time
 	blockLag  uint64        // the lag when the last block was finished
 	madeAt    time.Duration // as in neighbour
 	stampedAt time.Duration
@@ -170,7 +171,9 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 	own.CatchingUp = g.catchUp.active
 	if g.own = (wire.Worst{Held: unbounded}); own.Stamp > 0 {
 		if !own.CatchingUp {
-			g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: min(own.Prefix+max(self.Partial, self.Ahead), own.Head), Echo: own.Stamp, Narrowest: self.Narrowest, Inflow: self.Inflow}
+			held := min(own.Prefix+max(self.Partial, self.Ahead), own.Head)
+			standing(&g.standing, float64(own.Head-held), elapsed.Seconds())
+			g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: held, Standing: uint64(g.standing), Echo: own.Stamp, Narrowest: self.Narrowest, Inflow: self.Inflow}
 		}
 		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, reach
 		if g.own.Tablets = 1; own.CatchingUp || secondsBehind(lag, own) > currentLag/2 {
@@ -296,7 +299,7 @@ func merge(worst, other *wire.Worst) {
 	if other.Lag > worst.Lag {
 		worst.Laggard, worst.Lag = other.Laggard, other.Lag
 	}
-	worst.Deepest = max(worst.Deepest, other.Deepest)
+	worst.Deepest, worst.Standing = max(worst.Deepest, other.Deepest), max(worst.Standing, other.Standing)
 	worst.Tablets, worst.Behind = worst.Tablets+other.Tablets, worst.Behind+other.Behind
 	worst.Queue, worst.Shortfall = max(worst.Queue, other.Queue), max(worst.Shortfall, other.Shortfall)
 	if Lower(other.Narrowest, worst.Narrowest) {

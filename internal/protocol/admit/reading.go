@@ -37,6 +37,7 @@ type reading struct {
 
 	outstanding float64 // packets that the worst tablet is not known to hold
 	unread      float64 // packets that its readers lack, since a block of mixtures may wait for one last row
+	standing    float64 // packets that one tablet has lacked for longer than a dip
 	tablets     float64 // how many are heard
 	fewBehind   bool    // nearly all tablets are current
 	trip        float64 // to the worst tablet and back
@@ -45,6 +46,7 @@ type reading struct {
 	shortfall   float64
 
 	calm    float64 // since the site last changed
+	unrest  float64 // since it was last still
 	changed bool    // news of that has just come
 	// A tablet that is catching up asks for a ceiling, and relays little. It has rejoined when the last ceiling goes.
 	awaited, rejoined bool
@@ -69,6 +71,9 @@ func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
 func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pulse) {
 	calm := SecondsBetween(pulse.Changed, pulse.Stamp)
 	r.dt, r.calm, r.changed = dt, calm, calm < r.calm
+	if r.unrest += dt; calm > calmTime {
+		r.unrest = 0
+	}
 	r.awaited, r.rejoined = pulse.Ceiling > 0, r.awaited && pulse.Ceiling == 0
 	r.pressed, r.shortfall, r.narrowest = pulse.HoldingBack, pulse.Shortfall, pulse.Narrowest
 	r.Post, r.tablets, r.fewBehind = post, pulse.Tablets, max(pulse.Behind, 1) <= few*pulse.Tablets
@@ -93,7 +98,7 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 	r.busy = pulse.Queue > fullQueue && pulse.Shortfall > 2*grossShortfall && pulse.Head > pulse.Held+packet.BlockSize
 
 	held := min(pulse.Held, pulse.Head)
-	r.outstanding = float64(pulse.Head - held)
+	r.outstanding, r.standing = float64(pulse.Head-held), float64(pulse.Standing)
 	Smooth(&r.unread, float64(pulse.Lag), dt, 1)
 	if pulse.Echo > 0 {
 		r.followWorst(float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), SecondsBetween(pulse.Echo, pulse.Stamp))

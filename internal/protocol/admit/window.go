@@ -1,9 +1,6 @@
 package admit
 
 import (
-	"math"
-
-	"tidecast/internal/base/assume"
 	"tidecast/internal/base/packet"
 )
 
@@ -13,9 +10,7 @@ const roomy = 0.5
 // window answers the second question: how far behind may a tablet be? About two seconds on a still site, and just
 // after a change as far as it can make up before the promises fall due.
 type window struct {
-	usual  float64 // the packets that are normally on their way
-	load   float64 // the rate that was last offered and fitted
-	credit float64 // the packets that a tablet may lack while that load goes on being admitted
+	usual float64 // the packets that are normally on their way
 }
 
 // measure returns the window's size in packets, and the share of it that is taken. It is in seconds of what the cut
@@ -64,29 +59,4 @@ func opening(fill float64) float64 { return min(max(1-(fill-1)/closing, 0), 1) }
 func slowing(r reading, flow float64) float64 {
 	late := r.unread/flow - max(mostDelay-r.trip/2, 0) // no slowing shortens the way itself
 	return min((max(r.queue-quietQueue, 0)+2*max(late, 0))/queueTime, mostSlowing)
-}
-
-// throughDip is what may be admitted whatever the cut carries. Just after a change, a load that fitted is likely to fit
-// again, and meanwhile only the tablets beyond the dip need wait.
-func (w *window) throughDip(r reading, fill float64) float64 {
-	const slowest = 0.9 * assume.SlowestLink // after loss
-	if r.pressed {
-		w.credit = max(w.credit-payback*max(r.carried, slowest)*r.dt, 0)
-		Smooth(&w.load, min(r.carried, w.load), r.dt, long)
-	} else if fill < roomy {
-		Smooth(&w.load, r.made, r.dt, slow)
-		w.credit = min(calmTime*w.load, mostCredit)
-	}
-	load, credit := w.load, w.credit
-	// At the start nothing has fitted yet. But one tablet with weak links must not hold up the many, and nor must
-	// the slow links on which the crews of a large site hang for their first seconds.
-	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream && r.Goodput > assume.Stream
-	if weakTablet || r.forming() && r.Members >= largeSite {
-		load, credit = assume.Stream, math.Inf(1)
-	}
-	if credit = min(credit, slowest*(aim-r.calm)); credit <= 0 {
-		return 0
-	}
-	// It shuts sharply, so that nearly all of the credit is of use.
-	return stretch * load * opening(1+closing+2*(r.outstanding/credit-1))
 }

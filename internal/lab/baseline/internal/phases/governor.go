@@ -46,6 +46,9 @@ type governor struct {
 // New returns a governor that knows nothing of the mesh.
 func New() admit.Governor { return &governor{} }
 
+// Inherit implements admit.Governor. This one starts afresh.
+func (g *governor) Inherit(float64) {}
+
 // Steer implements admit.Governor.
 func (g *governor) Steer(dt, admitted float64, post admit.Post, pulse *wire.Pulse) (limit float64) {
 	g.least = max(pulse.MinRate, leastPace)

@@ -1,0 +1,53 @@
+package admit
+
+import "tidecast/internal/base/assume"
+
+// ride keeps the stream going while the site changes. Another tablet is then the worst each second, and none of those
+// dips is the cut. So each tablet queues its own, and the post follows only a backlog that lasts.
+type ride struct {
+	on      bool    // from a change until the site is still and the window holds again
+	lasting float64 // the rate that has been getting through
+	room    float64 // the packets that a tablet may lack after the last change
+}
+
+// follow takes in a reading, and returns what may be admitted whatever the cut carries just now.
+func (d *ride) follow(r reading, fill float64) float64 {
+	const slowest = 0.9 * assume.SlowestLink // after loss
+	share := max(stretch-(stretch-1)*r.standing/(windowTime*max(d.lasting, leastPace)), 1-payback)
+	switch {
+	case !r.pressed:
+		Smooth(&d.lasting, r.made, r.dt, slow)
+	case share < 1:
+		Smooth(&d.lasting, r.carried, r.dt, slow)
+	default:
+		Smooth(&d.lasting, r.carried, r.dt, 2*dipTime)
+	}
+	measuring := r.calm > calmTime && r.pressed // the search is then the better guide
+	if d.on = r.changed || d.on && (!measuring || fill > 1); measuring {
+		share = min(share, 1)
+	}
+	// A lone change may be a collapse to the slowest link. Only a site that goes on changing is allowed more than that could clear.
+	if r.changed {
+		d.room = min(calmTime*d.lasting, loneDip)
+	}
+	rate, room := share*d.lasting, max(d.room, min(min(r.unrest-r.calm, calmTime)*d.lasting, 2*dipTime*r.carried))
+	// At the start nothing has lasted yet. But one tablet with weak links must not hold up the many, and nor must
+	// the slow links on which the crews of a large site hang for their first seconds.
+	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream && r.Goodput > assume.Stream
+	if weakTablet || r.forming() && r.Members >= largeSite {
+		rate, room = stretch*assume.Stream, slowest*aim
+	} else if !d.on {
+		return 0
+	}
+	if room = min(room, max(slowest, payback*min(r.carried, d.lasting))*(aim-r.calm)); room <= 0 {
+		return 0
+	}
+	// It shuts sharply, so that nearly all of the room is of use.
+	return rate * opening(1+closing+2*(r.outstanding/room-1))
+}
+
+// standing keeps the part of a backlog that has lasted. It rises slowly, and falls at once.
+func standing(part *float64, backlog, dt float64) {
+	Smooth(part, backlog, dt, dipTime)
+	*part = min(*part, backlog)
+}

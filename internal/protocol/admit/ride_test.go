@@ -1,0 +1,33 @@
+package admit
+
+import (
+	"testing"
+	"time"
+
+	"tidecast/internal/protocol/wire"
+)
+
+func TestDipsOnASiteThatKeepsChangingDoNotHoldTheStreamBack(t *testing.T) {
+	f := newFunnel()
+	f.run(600, 1000, time.Minute)
+	for at := range 60 {
+		cut := 1000.0
+		if at%10 >= 7 {
+			cut = 250
+		}
+		if f.change().run(600, cut, second); f.pile > 100 {
+			t.Fatalf("after %d s of churn, %.0f packets waited at the post", at+1, f.pile)
+		}
+	}
+}
+
+func TestANewPostOpensAtTheRateThatItOverheard(t *testing.T) {
+	f := newFunnel()
+	for ; f.now < time.Minute; f.now += Period {
+		f.pacer.Overhear(&wire.Pulse{Stamp: uint64(f.now / StampUnit), Pace: 630, Intake: 600})
+	}
+	f.pile = 3 * 600
+	if o := f.run(600, 1000, 3*second); o.admitted < 700 {
+		t.Errorf("with 600 a second offered and more waiting, it admitted %.0f", o.admitted)
+	}
+}
