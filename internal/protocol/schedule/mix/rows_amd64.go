@@ -2,9 +2,21 @@ package mix
 
 import "golang.org/x/sys/cpu"
 
-// The library takes one row a call, and the calls cost more than a short row does. With GFNI, one loop
+// The library takes one row a call, and the calls cost more than a short row does. With GFNI or AVX2, one loop
 // takes all the rows.
-var hasGFNI = cpu.X86.HasAVX512GFNI
+var hasGFNI, hasAVX2 = cpu.X86.HasAVX512GFNI, cpu.X86.HasAVX2 && cpu.X86.HasBMI1
+
+// nibbles holds each factor's products with a byte's low four bits, and then with its high four.
+var nibbles = func() (all [256][32]byte) {
+	var halves [32]byte
+	for half := range byte(16) {
+		halves[half], halves[16+half] = half, half<<4
+	}
+	for factor := range all {
+		field.GalMulSlice(byte(factor), halves[:], all[factor][:])
+	}
+	return all
+}()
 
 // matrices holds multiplication by each factor as the 8 × 8 bits that VGF2P8AFFINEQB takes.
 var matrices = func() (all [256]uint64) {
@@ -22,13 +34,19 @@ var matrices = func() (all [256]uint64) {
 
 // addRows does what addRowsPortably does.
 func (b *Block) addRows(work []byte, which uint64, factors *[Size]byte) (length int) {
-	if !hasGFNI {
-		return b.addRowsPortably(work, which, factors)
+	switch {
+	case hasGFNI:
+		return addRowsGFNI(&work[:b.width][0], &b.rows[0], b.width, &b.lengths, which, b.plain, factors, &matrices[0])
+	case hasAVX2:
+		return addRowsAVX2(&work[:b.width][0], &b.rows[0], b.width, &b.lengths, which, b.plain, factors, &nibbles[0])
 	}
-	return addRowsGFNI(&work[:b.width][0], &b.rows[0], b.width, &b.lengths, which, b.plain, factors, &matrices)
+	return b.addRowsPortably(work, which, factors)
 }
 
-// addRowsGFNI works in whole columns, so it reads the zeros past a row's length.
-//
+// These work in whole columns, so they read the zeros past a row's length.
+
 //go:noescape
-func addRowsGFNI(work, rows *byte, width int, lengths *[Size]uint16, which, plain uint64, factors *[Size]byte, matrices *[256]uint64) (length int)
+func addRowsGFNI(work, rows *byte, width int, lengths *[Size]uint16, which, plain uint64, factors *[Size]byte, products *uint64) (length int)
+
+//go:noescape
+func addRowsAVX2(work, rows *byte, width int, lengths *[Size]uint16, which, plain uint64, factors *[Size]byte, products *[32]byte) (length int)

@@ -1,25 +1,31 @@
 package mix
 
+import "encoding/binary"
+
 // A packet's first byte is its flags. Those from templateFrom to templateTo are its term, time, skip, number and publisher.
 const templateFrom, templateTo = 1, 40
 
 // Template is the part of one packet's header that others near it mostly repeat. Where all of a mixture's packets
 // have the template's byte, the mixture has that byte times the sum of its coefficients, which need not travel.
-type Template [templateTo - templateFrom]byte
+// It is a whole column, with zeros around that part, which takes one step to multiply.
+type Template [column]byte
 
 // TemplateOf takes the template from a packet.
 func TemplateOf(packet []byte) (t Template) {
-	copy(t[:], packet[min(templateFrom, len(packet)):])
+	copy(t[templateFrom:templateTo], packet[min(templateFrom, len(packet)):])
 	return t
 }
 
 // flip adds to a payload what the template predicts of it, which in this field also takes that away.
+// Both slices have room for a whole column, and the coefficients have zeros there.
 func (t *Template) flip(payload, coefficients []byte) {
-	var sum byte
-	for _, coefficient := range coefficients {
-		sum ^= coefficient
+	var sum uint64
+	for all, i := coefficients[:Size], 0; i < Size; i += 8 {
+		sum ^= binary.LittleEndian.Uint64(all[i:])
 	}
-	field.GalMulSliceXor(sum, t[:], payload[templateFrom:templateTo])
+	sum ^= sum >> 32
+	sum ^= sum >> 16
+	field.GalMulSliceXor(byte(sum^sum>>8), t[:], payload[:column])
 }
 
 // appendPayload appends how many of its first and last bytes the template predicts, and the payload less
