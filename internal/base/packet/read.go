@@ -85,7 +85,13 @@ func (r *Reader) Finish(from Source, g *Gathering) (update Record, lacking uint6
 	}
 	n, end := g.pieces[0].n, g.pieces[0].piece
 	update = end.Record
-	update.Body = []byte{}
+	stored := 0
+	for i := range g.pieces {
+		if piece := &g.pieces[i].piece; !piece.compressed {
+			stored += len(piece.stored)
+		}
+	}
+	update.Body = make([]byte, 0, stored)
 	for _, l := range slices.Backward(g.pieces) {
 		body, lacking, ok := r.Piece(from, l.n, l.packet, l.piece)
 		if !ok {

@@ -29,7 +29,7 @@ func (c *crew) findFootprints() {
 			if h.footprintUntil <= h.now {
 				survey.Add(h, 0) // first, so that nothing leads through it to the rest of the run
 				survey.Add(h.end, 0)
-				survey.Add(h.node, 2)
+				survey.Add(h.node, 1)
 				h.footprint, h.footprintUntil = survey.Take(h.footprint), h.now+footprintLife
 			}
 		}

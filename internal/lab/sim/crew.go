@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,7 @@ type crew struct {
 	sim     *Sim
 	workers []*worker
 	shards  []shard
+	shardOf []int32 // by node
 
 	// A round does one task to every shard. It waits for no worker that has not taken one, since that may have no core.
 	rounds, shardsDone *counter
@@ -61,7 +63,7 @@ func newCrew(sim *Sim) *crew {
 		count = min(runtime.GOMAXPROCS(0), len(sim.hosts)/nodesPerWorker)
 	}
 	count = min(max(count, 1), len(sim.hosts))
-	c := &crew{sim: sim, rounds: newCounter(), shardsDone: newCounter(), shards: make([]shard, min(count*shardsPerWorker, len(sim.hosts)))}
+	c := &crew{sim: sim, rounds: newCounter(), shardsDone: newCounter(), shards: make([]shard, count*min(shardsPerWorker, len(sim.hosts)/count))}
 	for i := range count {
 		w := &worker{crew: c, home: i * len(c.shards) / count}
 		w.outboxes = [2][][]air.Message{make([][]air.Message, len(c.shards)), make([][]air.Message, len(c.shards))}
@@ -69,14 +71,19 @@ func newCrew(sim *Sim) *crew {
 		c.workers = append(c.workers, w)
 	}
 	for _, h := range sim.hosts {
-		s := &c.shards[c.shardOf(int32(h.number))]
-		s.hosts = append(s.hosts, h)
+		shard := c.assign(h.number)
+		c.shardOf, c.shards[shard].hosts = append(c.shardOf, int32(shard)), append(c.shards[shard].hosts, h)
 		h.worker = c.workers[0]
 	}
 	return c
 }
 
-func (c *crew) shardOf(node int32) int { return int(node) * len(c.shards) / len(c.sim.hosts) }
+// assign gives each worker an equal run of nodes, in shards that get smaller. So the last that are taken keep nobody waiting for long.
+func (c *crew) assign(node int) (shard int) {
+	nodes, each := len(c.sim.hosts), len(c.shards)/len(c.workers)
+	worker, through := node*len(c.workers)/nodes, float64(node*len(c.workers)%nodes)/float64(nodes)
+	return worker*each + int(float64(each)*(1-math.Sqrt(1-through)))
+}
 
 // hire starts the workers' goroutines, and returns what ends them. The caller is worker 0.
 func (c *crew) hire() (dismiss func()) {
@@ -152,15 +159,15 @@ func (w *worker) runShard(shard int, end time.Duration) {
 	}
 }
 
-// work takes this worker's own shards in order, and then what others have left, from their far ends. It finds none in a round that is over.
+// work takes this worker's own shards in order, and then what others have left, the largest first. It finds none in a round that is over.
 func (w *worker) work(round uint64) {
 	c := w.crew
+	each := len(c.shards) / len(c.workers)
 	for i := 0; i < len(c.shards) && c.rounds.Load() == round; i++ {
 		place := w.home + i
-		if i >= shardsPerWorker {
-			place = w.home + len(c.shards) + shardsPerWorker - 1 - i
+		if others := len(c.workers) - 1; i >= each {
+			place = (w.home + (1+(i-each)%others)*each + (i-each)/others) % len(c.shards)
 		}
-		place %= len(c.shards)
 		if s := &c.shards[place]; s.claimed.Load() >= round || !s.claimed.CompareAndSwap(round-1, round) {
 			continue
 		}
@@ -173,6 +180,9 @@ func (w *worker) work(round uint64) {
 
 // distribute moves the messages sent to one shard in that window into its nodes' inboxes.
 func (c *crew) distribute(window uint64, shard int) {
+	for _, w := range c.workers {
+		warm.Slice(w.outboxes[window%2][shard])
+	}
 	for _, w := range c.workers {
 		if outbox := &w.outboxes[window%2][shard]; len(*outbox) > 0 {
 			for i := range *outbox {
@@ -198,7 +208,7 @@ func (w *worker) post(m *air.Message) {
 		c.sim.hosts[m.To].inbox.push(m)
 		return
 	}
-	outbox := &w.outboxes[c.window%2][c.shardOf(m.To)]
+	outbox := &w.outboxes[c.window%2][c.shardOf[m.To]]
 	*outbox = append(*outbox, *m)
 	w.next = min(w.next, m.At)
 }

@@ -88,10 +88,11 @@ type printed struct {
 	err     error
 }
 
-func readAll(source *stick.Source, err error) (p printed) {
+func (c stickCheck) readAll(source *stick.Source, err error) (p printed) {
 	if err != nil {
 		return printed{err: err}
 	}
+	p.updates = make([]ledger.Update, 0, len(c.want.updates))
 	err = source.Read(context.Background(), stick.Reading{
 		Update: func(u ledger.Update) error { p.updates = append(p.updates, u); return nil },
 		Gap:    func(_, _ uint64) {},
@@ -101,11 +102,11 @@ func readAll(source *stick.Source, err error) (p printed) {
 }
 
 func (c stickCheck) readDisk(disk *vfs.Sim) printed {
-	return readAll(stick.OpenNode(c.sim.offlineConfig(c.number, disk)))
+	return c.readAll(stick.OpenNode(c.sim.offlineConfig(c.number, disk)))
 }
 
 func (c stickCheck) readStick(from *vfs.Sim) printed {
-	return readAll(stick.OpenKeyless(from, c.sim.capacity))
+	return c.readAll(stick.OpenKeyless(from, c.sim.capacity))
 }
 
 // exported returns a new stick, and what `export` and then `read` make of it.
