@@ -1,3 +1,6 @@
 package warm
 
-func fetch(from, to uintptr)
+//go:noescape
+func fetch(lines *[freeLines]uintptr)
+
+func fetchRange(from, to uintptr)

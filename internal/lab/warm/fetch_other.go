@@ -2,4 +2,6 @@
 
 package warm
 
-func fetch(_, _ uintptr) {}
+func fetch(*[freeLines]uintptr) {}
+
+func fetchRange(_, _ uintptr) {}

@@ -1,7 +1,6 @@
 package warm
 
 import (
-	"cmp"
 	"reflect"
 	"slices"
 	"unsafe"
@@ -59,17 +58,19 @@ func (s *Survey) include(first unsafe.Pointer, of reflect.Type, count, depth int
 
 // Take returns all that was added, in place of an old footprint, and starts afresh.
 func (s *Survey) Take(old Footprint) Footprint {
-	slices.SortFunc(s.found, func(a, b stretch) int { return cmp.Compare(a.from, b.from) })
-	f, end := old[:0], uintptr(0)
+	var lines []uintptr
 	for _, part := range s.found {
-		for line := max(run(part.from).from(), end); line < part.to; line += lineBytes {
-			if line == end && f[len(f)-1].lines() < freeLines/2 {
-				f[len(f)-1]++
-			} else {
-				f = append(f, run(line))
-			}
-			end = line + lineBytes
+		for line := part.from &^ (lineBytes - 1); line < part.to; line += lineBytes {
+			lines = append(lines, line)
 		}
+	}
+	slices.Sort(lines)
+	for lines = slices.Compact(lines); len(lines)%freeLines != 0; {
+		lines = append(lines, lines[0])
+	}
+	f := old[:0]
+	for some := range slices.Chunk(lines, freeLines) {
+		f = append(f, [freeLines]uintptr(some))
 	}
 	s.found = s.found[:0]
 	return f

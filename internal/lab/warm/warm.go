@@ -13,28 +13,21 @@ const (
 )
 
 // Footprint is some lines of memory. It keeps nothing alive and is never read through, so one that is out of date only helps less.
-type Footprint []run
-
-// run is the address of a line, plus how many follow it.
-type run uintptr
-
-func (r run) lines() uintptr { return uintptr(r)%lineBytes + 1 }
-func (r run) from() uintptr  { return uintptr(r) &^ (lineBytes - 1) }
-func (r run) to() uintptr    { return r.from() + r.lines()*lineBytes }
+type Footprint [][freeLines]uintptr
 
 // FetchSome starts to fetch as many lines as cost no wait, and returns the rest.
 func (f Footprint) FetchSome() Footprint {
-	for lines := uintptr(0); lines < freeLines && len(f) > 0; f = f[1:] {
-		fetch(f[0].from(), f[0].to())
-		lines += f[0].lines()
+	if len(f) == 0 {
+		return f
 	}
-	return f
+	fetch(&f[0])
+	return f[1:]
 }
 
 // Slice starts to fetch a slice's elements.
 func Slice[T any](s []T) {
 	if len(s) > 0 {
 		from := uintptr(unsafe.Pointer(&s[0]))
-		fetch(from, from+uintptr(len(s))*unsafe.Sizeof(s[0]))
+		fetchRange(from, from+uintptr(len(s))*unsafe.Sizeof(s[0]))
 	}
 }

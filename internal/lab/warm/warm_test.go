@@ -23,12 +23,12 @@ func TestAFootprintHasWhatIsNearAndShort(t *testing.T) {
 			&a.next: true, &a.short[2]: true, &b.next: true, &c.next: depth > 1, &a.long[500]: false, &b.short[500]: false,
 		} {
 			at := reflect.ValueOf(place).Pointer()
-			if slices.ContainsFunc(f, func(r run) bool { return r.from() <= at && at < r.to() }) != want {
+			if slices.ContainsFunc(f, func(lines [freeLines]uintptr) bool { return slices.Contains(lines[:], at-at%lineBytes) }) != want {
 				t.Errorf("at depth %d, having a %T should be %v", depth, place, want)
 			}
 		}
 		if rest := f.FetchSome(); len(rest) > 0 {
-			t.Errorf("%d runs of so few are left", len(rest))
+			t.Errorf("%d batches of so few lines are left", len(rest))
 		}
 	}
 }

@@ -17,7 +17,10 @@ type Spans []Span
 
 // search is the index of the first range that ends after n.
 func (set Spans) search(n uint64) int {
-	return sort.Search(len(set), func(i int) bool { return set[i].To > n })
+	if len(set) == 0 || set[0].To > n { // most sets are one span
+		return 0
+	}
+	return 1 + sort.Search(len(set)-1, func(i int) bool { return set[1+i].To > n })
 }
 
 // gap is the first number at or after from that is not in the set.

@@ -40,13 +40,23 @@ func (r *Reader) fixed(size int) (v uint32) {
 }
 
 // Byte takes one byte.
-func (r *Reader) Byte() byte { return byte(r.fixed(1)) }
+func (r *Reader) Byte() (b byte) {
+	if len(r.rest) == 0 {
+		r.fail()
+		return 0
+	}
+	b, r.rest = r.rest[0], r.rest[1:]
+	return b
+}
 
 // Uint16 takes a little-endian number.
 func (r *Reader) Uint16() uint16 { return uint16(r.fixed(2)) }
 
 // Uvarint takes a variable-length number below 2^56, so that sums of a few cannot overflow.
 func (r *Reader) Uvarint() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 { // as most are
+		return uint64(r.Byte())
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 || n > 8 {
 		r.fail()

@@ -168,9 +168,17 @@ func Decode[T Fields](raw []byte) (fields T, tail []byte, ok bool) {
 	if KindOf(raw) != fields.Kind() || end < 1 {
 		return fields, nil, false
 	}
-	size, err := binary.Decode(raw[1:end], binary.BigEndian, &fields)
-	return fields, raw[1+size : end], err == nil
+	if mark, isMark := any(&fields).(*Mark); isMark && end > markSize { // they are too many to read by reflection
+		order := binary.BigEndian
+		*mark = Mark{packet.Term{Count: order.Uint32(raw[1:]), Nonce: order.Uint64(raw[5:])}, order.Uint64(raw[13:])}
+		return fields, raw[1+markSize : end], true
+	}
+	decoded := new(T)
+	size, err := binary.Decode(raw[1:end], binary.BigEndian, decoded)
+	return *decoded, raw[1+size : end], err == nil
 }
+
+var markSize = binary.Size(Mark{})
 
 // Notary signs and checks messages for one site.
 type Notary struct {
