@@ -42,3 +42,5 @@ by 40% with the machine's other load, so the rows marked * shared one core with 
 
 In small meshes the cost is signatures instead: signing and checking are 39% of a campaign, even with each check remembered. I kept
 them real, because forged and replayed frames are among the faults.
+
+[A later entry](a-quicker-simulator.md) takes this up again at 6,000 nodes.
