@@ -46,6 +46,19 @@ func (m *mesh) awaitSureTerm(post int) {
 	}
 }
 
+func TestAPostsStatusLeavesOutANewcomerWhoseReceiptsDoNotCount(t *testing.T) {
+	m := running(t, ladder)
+	m.crash(4)
+	m.awaitPanel(0, 1, 2, 3)
+	m.await("news of that", time.Minute, func() bool { return len(m.status(1).Panel) == 3 })
+	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindSeat }
+	m.start(4)
+	m.await("a panel that names the newcomer", time.Minute, func() bool { return len(m.status(1).Panel) == 4 })
+	if shown := m.status(0).Panel; len(shown) != 3 {
+		t.Errorf("the post says that it counts %v", shown)
+	}
+}
+
 func TestAPostWithAnyLogNeedsOnlyAllButOneOfItsPanel(t *testing.T) {
 	for _, disk := range []string{"whole", "empty", "old"} {
 		m := running(t, ladder)

@@ -46,7 +46,8 @@ type Status struct {
 	Reason string
 	Term   TermID
 	Post   site.ID // who holds that term
-	// Panel is the newest that this node has heard of. Sure says that the term opened on a panel's answers, and StandIn that
+	// Panel is the newest that this node has heard of. A post leaves out newcomers whose receipts do not count yet.
+	// Sure says that the term opened on a panel's answers, and StandIn that
 	// its holder took over by itself.
 	Panel         []site.ID
 	Sure, StandIn bool
@@ -97,6 +98,9 @@ func (l *Ledger) Status(now time.Duration) Status {
 		s.Post, s.Sure, s.StandIn = l.term.Holder, l.term.Sure, l.term.StandIn
 	}
 	s.Panel, s.Takeover, s.Forced = l.clerk.Standing().IDs(), l.takeover.Enabled(), l.forced
+	if p := l.post; p != nil && len(p.chair.Counted()) > 0 {
+		s.Panel = p.chair.Counted().IDs()
+	}
 	if err := cmp.Or(l.diskTrouble(), l.log.ReadErr(), l.state.remnants.err); err != nil {
 		s.DiskTrouble = err.Error()
 	}
