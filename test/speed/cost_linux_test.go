@@ -1,6 +1,7 @@
 package speed
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -8,15 +9,46 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// BenchmarkCost reports what nodes use while updates of 1 KB flow at 300 a second for 30 s. Every
+var (
+	costRate = flag.Int("cost-rate", 300, "updates a second in Cost and Relay")
+	costTime = flag.Int("cost-seconds", 30, "how long they flow")
+)
+
+// BenchmarkCost reports what nodes use while updates of 1 KB flow evenly. Every
 // tablet holds four links, feeds a reader over HTTP and, as the post's neighbour, syncs promptly.
 func BenchmarkCost(b *testing.B) {
-	all := span{b, loaded(b, startMesh(b, 0)), 1, b.N * 9000, 1024}
+	all := span{b, loaded(b, startMesh(b, 0)), 1, b.N * *costRate * *costTime, 1024}
 	before := all.usage()
 	b.ResetTimer()
-	all.carryFrom(all.evenly(300))
+	all.carryFrom(all.evenly(time.Duration(*costRate)))
 	all.report()
 	all.reportUsage(before)
+}
+
+// BenchmarkRelay reports what an update of 1 KB, which is about a packet, costs each kind of node in a chain with no readers.
+func BenchmarkRelay(b *testing.B) {
+	for _, load := range []struct {
+		name   string
+		count  int
+		bodies func(span) <-chan []byte
+	}{
+		{"evenly", *costRate * *costTime, func(s span) <-chan []byte { return s.evenly(time.Duration(*costRate)) }},
+		{"flat-out", 300_000, span.bodies},
+	} {
+		b.Run(load.name, func(b *testing.B) {
+			all := span{b, loaded(b, startChain(b)), 1, b.N * load.count, 1024}
+			before := all.usage()
+			b.ResetTimer()
+			all.publish(b, load.bodies(all))
+			all.report()
+			after := all.usage()
+			for role, i := range map[string]int{"post": 0, "witness": 2, "relay": 3} {
+				b.ReportMetric(1e6*(after[i].cpuSeconds-before[i].cpuSeconds)/float64(all.count()), role+"-µs")
+				b.ReportMetric((after[i].wakeUps-before[i].wakeUps)/b.Elapsed().Seconds(), role+"-wakeups/s")
+			}
+			all.readAt(meshSize - 1)
+		})
+	}
 }
 
 // BenchmarkIdle reports what nodes use in 20 s with nothing to carry, once the mesh has settled.

@@ -105,24 +105,27 @@ func (s span) carry() { s.carryFrom(s.bodies()) }
 func (s span) carryFrom(bodies <-chan []byte) {
 	var readers sync.WaitGroup
 	for tablet := 1; tablet < meshSize; tablet++ {
-		readers.Go(func() {
-			next := s.first
-			err := s.client(tablet).Subscribe(s.Context(), tidecast.Cursor{Seq: uint64(next - 1)}, func(updates []tidecast.Update) error {
-				for _, u := range updates {
-					s.check(next, u.Cursor.Seq, u.Body)
-					if next++; next > s.last {
-						return io.EOF
-					}
-				}
-				return nil
-			})
-			if !errors.Is(err, io.EOF) {
-				s.Error(err)
-			}
-		})
+		readers.Go(func() { s.readAt(tablet) })
 	}
 	s.publish(s.B, bodies)
 	readers.Wait()
+}
+
+// readAt checks that a tablet delivers the whole span.
+func (s span) readAt(tablet int) {
+	next := s.first
+	err := s.client(tablet).Subscribe(s.Context(), tidecast.Cursor{Seq: uint64(next - 1)}, func(updates []tidecast.Update) error {
+		for _, u := range updates {
+			s.check(next, u.Cursor.Seq, u.Body)
+			if next++; next > s.last {
+				return io.EOF
+			}
+		}
+		return nil
+	})
+	if !errors.Is(err, io.EOF) {
+		s.Error(err)
+	}
 }
 
 func (s span) lines() io.Reader {

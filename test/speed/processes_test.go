@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -41,16 +42,34 @@ func startMesh(b *testing.B, embedded int) *mesh {
 			m.processes = append(m.processes, m.startProcess(b, node.Config.Dir))
 		}
 	}
+	m.awaitLinks(b, slices.Repeat([]int{meshSize - 1}, meshSize))
+	return m
+}
+
+// startChain runs a post with two neighbours. From the second, the other tablets follow in a row.
+func startChain(b *testing.B) *mesh {
+	m := &mesh{binary: programtest.Build(b), body: meshtest.Body}
+	for i, node := range meshtest.New(b, meshSize).Nodes {
+		feeder := mesh{binary: m.binary, processes: m.processes[:min(i, 1)]}
+		if i > 2 {
+			feeder.processes = m.processes[i-1:]
+		}
+		m.processes = append(m.processes, feeder.startProcess(b, node.Config.Dir))
+	}
+	m.awaitLinks(b, []int{2, 1, 2, 2, 1})
+	return m
+}
+
+func (m *mesh) awaitLinks(b *testing.B, byNode []int) {
 	for i, ctx := 0, meshtest.Context(b); i < meshSize; time.Sleep(10 * time.Millisecond) {
 		status, err := m.client(i).Status(ctx)
 		if err != nil {
 			b.Fatal(err)
 		}
-		if len(status.Links) == meshSize-1 && (i > 0 || status.Accepting) {
+		if len(status.Links) == byNode[i] && (i > 0 || status.Accepting) {
 			i++
 		}
 	}
-	return m
 }
 
 func (m *mesh) startProcess(b *testing.B, dir string) (p process) {
