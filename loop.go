@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"runtime/debug"
 	"time"
+
+	"tidecast/internal/host/threads"
 )
 
 const (
@@ -111,7 +113,7 @@ func (n *Node) step(now time.Duration) {
 	}
 
 	counted := n.core.Counters()
-	n.load.Note(now, counted.FramesSent+counted.FramesReceived+n.bytesRead>>10)
+	n.load.Note(now, counted.FramesSent+counted.FramesReceived+n.bytesRead>>10+n.pipelines*threads.RequestWork)
 
 	if _, ended := n.core.Uplink().Ended(); ended != n.reportsEnded {
 		n.reportsEnded = ended

@@ -61,6 +61,7 @@ type Node struct {
 	tally        overview.Tally
 	load         threads.Load
 	bytesRead    uint64
+	pipelines    uint64 // opened so far
 	seen         progress
 	changed      signal // fires when seen does
 	reportEnded  signal // fires when reportsEnded changes

@@ -33,6 +33,7 @@ func (p *pipeline) Send(bodies [][]byte) {
 	n := p.node
 	n.turn(func(now time.Duration) {
 		if p.open == nil {
+			n.pipelines++
 			p.open = n.intake.Open(now, p.publisher, p.from.Sent, p.report)
 			p.open.Labelled, p.open.MayLoseLabel = p.from.Labelled, p.from.MayLoseLabel
 			if p.open.Urgent, p.open.New = p.from.Urgent, p.from.New; p.from.Named {

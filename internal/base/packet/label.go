@@ -53,6 +53,9 @@ const longestExpiry = uint64(math.MaxInt64 / time.Millisecond)
 
 // WithLabel returns r, which has no label, with that one. It fails if the label is longer than MaxLabel.
 func (r Record) WithLabel(l Label) (Record, error) {
+	if l == (Label{}) {
+		return r, nil
+	}
 	var all []byte
 	add := func(given bool, tag byte, value []byte) {
 		if given {

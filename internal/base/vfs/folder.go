@@ -95,7 +95,7 @@ type readOnlyFolder struct {
 func (f readOnlyFolder) List() ([]string, error) { return f.folder.List() }
 
 func (f readOnlyFolder) Open(name string, _ bool) (File, error) {
-	file, err := os.Open(f.folder.pathOf(name))
+	file, _, err := f.folder.open(name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -154,12 +154,7 @@ func (f *Folder) Open(name string, create bool) (File, error) {
 		}
 		flags |= os.O_CREATE
 	}
-	path := filepath.Join(f.path, name)
-	file, err := os.OpenFile(path, flags, 0o600)
-	if isWrecked(err) {
-		path = f.pathOf(name)
-		file, err = os.OpenFile(path, flags, 0o600)
-	}
+	file, path, err := f.open(name, flags)
 	if unwritable(err) && !create {
 		if file, readErr := os.Open(path); readErr == nil {
 			return frozenFile{realFile{file, f}, err}, nil

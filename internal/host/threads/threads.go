@@ -13,6 +13,8 @@ const (
 	busyWork, busyTime = 800, 200 * time.Millisecond
 	busyThreads        = 4
 	busyMemory         = 5 * time.Second
+	// RequestWork is what a call to publish counts for. A thousand a second would keep a single thread from the disk and the links.
+	RequestWork = 4
 )
 
 var (
@@ -53,7 +55,7 @@ type Load struct {
 	at   time.Duration
 }
 
-// Note takes in the frames and kilobytes read so far.
+// Note takes in the work done so far.
 func (l *Load) Note(now time.Duration, work uint64) {
 	if now-l.at > busyTime {
 		l.work, l.at = work, now

@@ -110,9 +110,13 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 
 // readAll appends up to limit updates that follow number after in the node's history.
 func (l *replica) readAll(progress *reading.Progress, after uint64, limit int, into []Update) ([]Update, error) {
+	const likelyBatch = 256
 	r, seq := l.reading, after
 	if seq < r.Updates && limit > 0 {
 		place, gap := r.ReadOn(progress, seq, uint64(limit), func(p packet.Packet, number uint64, record packet.Record) {
+			if into == nil {
+				into = make([]Update, 0, min(uint64(limit), r.Updates-seq, likelyBatch))
+			}
 			into = append(into, l.update(p, number, record))
 		})
 		seq = place.Seq

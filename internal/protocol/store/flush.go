@@ -108,6 +108,7 @@ func (l *Log) gather(buffer *[]byte) *batch {
 		}
 		dirty = append(dirty, c)
 	}
+	*buffer = slices.Grow(*buffer, len(dirty)*chunkPackets*l.slotSize())
 	slices.SortFunc(dirty, func(a, b *chunk) int { return cmp.Compare(a.first, b.first) })
 	for _, c := range dirty {
 		for run := range c.runs(c.dirty) {

@@ -78,11 +78,6 @@ type inTerm struct {
 	unclaimedAt time.Duration
 }
 
-type name struct {
-	publisher packet.Publisher
-	counter   uint64
-}
-
 // ticket is an offer in the post's hands.
 type ticket struct {
 	packet.Record
@@ -91,19 +86,18 @@ type ticket struct {
 	offeredAt, takenAt time.Duration
 	heard              packet.Origin // see packet.Label
 	seq                uint64
-	queue              *queue // while it waits
-	packed             int    // bytes of Body that are in packets already
-	firstPacket        uint64 // of those
-	awaited            bool   // its publisher does nothing until it is answered
-	mayRepeat          bool   // an earlier post may have taken it
-	resumes            bool   // see Offer
-	skips              bool   // the post does not have its publisher's update before
-	repeat             bool   // of an update that another offer brought
-	unlabelled         string // why it has lost its label
-	restates           bool   // an earlier report, so it is marked as recovered, though it takes its turn as a new one
+	queue              *queue  // while it waits
+	namesake           *ticket // see names
+	packed             int     // bytes of Body that are in packets already
+	firstPacket        uint64  // of those
+	awaited            bool    // its publisher does nothing until it is answered
+	mayRepeat          bool    // an earlier post may have taken it
+	resumes            bool    // see Offer
+	skips              bool    // the post does not have its publisher's update before
+	repeat             bool    // of an update that another offer brought
+	unlabelled         string  // why it has lost its label
+	restates           bool    // an earlier report, so it is marked as recovered, though it takes its turn as a new one
 }
-
-func (t *ticket) name() name { return name{t.Publisher, t.Counter} }
 
 // NewDesk is for packets of that capacity. It turns offers away until Lead.
 func NewDesk(node Node, site [16]byte, capacity int) *Desk {

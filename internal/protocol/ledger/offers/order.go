@@ -96,7 +96,7 @@ func (d *Desk) repaid(now time.Duration, t *ticket) {
 // refuseOutOfOrder reports whether taking t would break its publisher's order, and if so answers it.
 func (d *Desk) refuseOutOfOrder(now time.Duration, t *ticket) bool {
 	before := t.Counter - 1
-	if before == 0 || d.byName[name{t.Publisher, before}] != nil {
+	if before == 0 || d.byName.has(name{t.Publisher, before}) {
 		return false
 	}
 	s := d.history.FindCounter(now, t.Publisher, before)
@@ -154,7 +154,7 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
 	}
 	var s repeat.Standing
 	t.seq, s = d.history.FindUpdate(now, t.Record)
-	rival := slices.ContainsFunc(d.byName[t.name()], func(other *ticket) bool { return !other.Recovered })
+	rival := d.byName.find(t.name(), func(other *ticket) bool { return !other.Recovered }) != nil
 	switch {
 	case s == repeat.Unindexed:
 		d.turnAway(now, t, stillReading)
@@ -173,7 +173,7 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
 		d.answerInHole(now, t)
 	case !t.Recovered && d.laterWaits(t):
 		d.turnAway(now, t, overtaken)
-	case s == repeat.Untraced && t.mayRepeat && d.byName[name{t.Publisher, t.Counter - 1}] == nil && !d.node.HolesAreFinal(now):
+	case s == repeat.Untraced && t.mayRepeat && !d.byName.has(name{t.Publisher, t.Counter - 1}) && !d.node.HolesAreFinal(now):
 		d.turnAway(now, t, untraced)
 	default:
 		return false

@@ -37,7 +37,7 @@ type waitingRoom struct {
 	byOwner map[owner]*queue
 	begun   []*ticket // partly packed
 	// byName has all the tickets. All but one under a name are recovered, and all differ in content.
-	byName       map[name][]*ticket
+	byName       names
 	waiting      int // tickets
 	waitingBytes int
 	opened       int        // queues so far
@@ -50,7 +50,7 @@ type waitingRoom struct {
 }
 
 func newWaitingRoom(capacity int, pace float64) waitingRoom {
-	return waitingRoom{capacity: capacity, pace: pace, byOwner: map[owner]*queue{}, byName: map[name][]*ticket{}}
+	return waitingRoom{capacity: capacity, pace: pace, byOwner: map[owner]*queue{}, byName: names{}}
 }
 
 // room is how many packets' worth may wait.
@@ -129,17 +129,12 @@ func (w *waitingRoom) packetsIn(q *queue) float64 {
 
 // couldPass reports that the update before t, of the same publisher, waits in another queue than t would.
 func (w *waitingRoom) couldPass(t *ticket) bool {
-	return slices.ContainsFunc(w.byName[name{t.Publisher, t.Counter - 1}], func(before *ticket) bool { return before.Recovered != t.Recovered })
+	return w.byName.find(name{t.Publisher, t.Counter - 1}, func(before *ticket) bool { return before.Recovered != t.Recovered }) != nil
 }
 
 // findWaiting returns the ticket of that very update, or nil.
 func (w *waitingRoom) findWaiting(r packet.Record) *ticket {
-	for _, t := range w.byName[name{r.Publisher, r.Counter}] {
-		if t.SameContent(r) {
-			return t
-		}
-	}
-	return nil
+	return w.byName.find(name{r.Publisher, r.Counter}, func(t *ticket) bool { return t.SameContent(r) })
 }
 
 // enqueue expects a new queue's updates to shrink until a packet holds so many of their bytes.
@@ -154,7 +149,7 @@ func (w *waitingRoom) enqueue(t *ticket, packetHolds int) {
 		heap.Push(&w.queues, t.queue)
 	}
 	t.queue.tickets = append(t.queue.tickets, t)
-	w.byName[t.name()] = append(w.byName[t.name()], t)
+	w.byName.add(t)
 	w.count(t, 1)
 }
 
@@ -190,9 +185,7 @@ func (w *waitingRoom) unqueue(t *ticket) {
 		heap.Remove(&w.queues, q.place)
 		delete(w.byOwner, t.owner())
 	}
-	if w.byName[t.name()] = without(w.byName[t.name()], t); len(w.byName[t.name()]) == 0 {
-		delete(w.byName, t.name())
-	}
+	w.byName.remove(t)
 }
 
 func without(tickets []*ticket, one *ticket) []*ticket {
