@@ -19,6 +19,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/base/site"
+	"tidecast/internal/base/verify"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/alarm"
 	"tidecast/internal/host/clock"
@@ -112,7 +113,7 @@ func (n *Node) open(config Config) (err error) {
 	}
 	n.core, err = core.New(n.now(), core.Config{
 		Ledger: ledger.Config{
-			Identity: n.identity, FS: files, Disk: n.disk, Verify: ed25519.Verify,
+			Identity: n.identity, FS: files, Disk: n.disk, Verify: new(verify.Verifier).Verify,
 			Capacity: packet.Capacity, Quota: config.Quota, NoCompression: config.NoCompression, NoTakeover: config.NoTakeover, WallClock: time.Now,
 			InMemory: vfs.InMemory(filepath.Join(config.Dir, site.LogFolder)) && os.Getenv(vfs.InMemoryVariable) != "1",
 		},
