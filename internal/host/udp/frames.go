@@ -35,6 +35,13 @@ func (r *Radio) Send(name radio.Addr, frame []byte) {
 	}
 }
 
+// SetCable implements radio.Bundler.
+func (r *Radio) SetCable(name radio.Addr, cable bool) {
+	if l := r.linkTo(name); l != nil {
+		l.watch.cable = cable
+	}
+}
+
 func (r *Radio) header(l *link, k kind) []byte {
 	return binary.BigEndian.AppendUint16(r.codec.begin(k, l.id), l.watch.report())
 }

@@ -24,6 +24,21 @@ func TestOnlyABusyLinksFramesLeaveAsTrains(t *testing.T) {
 	}
 }
 
+func TestACablesFramesLeaveAsTrainsSoonerUntilItTurnsThin(t *testing.T) {
+	_, a, b := linkedPair(t)
+	socket := &flushCounter{router: a.socket}
+	a.socket = socket
+	for _, cable := range []bool{true, false} {
+		a.SetCable(b.self, cable)
+		for range 2 * cableRound {
+			a.say(b.self, "frame")
+		}
+	}
+	if want := cableRound + 2*cableRound; socket.flushes != want {
+		t.Errorf("%d frames left singly, want %d", socket.flushes, want)
+	}
+}
+
 func TestProbesBackOffBehindALongQueue(t *testing.T) {
 	n, a, b := linkedPair(t)
 	n.latency, n.sent = 3*time.Second, nil

@@ -11,8 +11,8 @@ const (
 	deafTime = linklayer.IdleHeartbeat * 3 / 2
 	// doubtsToProbe is how many datagrams in a row go unreported before loss stops explaining it.
 	doubtsToProbe = 3
-	// busyRound is more datagrams than a radio's link sends in a round.
-	busyRound = 1000
+	// busyRound is more datagrams than a radio's link sends in a round, and cableRound more than a shaper lets through at once.
+	busyRound, cableRound = 1000, 200
 )
 
 // watch tells from a link's own frames whether its path still works, so that a sound path costs no probes.
@@ -23,6 +23,7 @@ type watch struct {
 	// What is sent in one round has until the end of the next to be reported.
 	this, last tally
 	doubts     int
+	cable      bool // see radio.Bundler
 }
 
 // tally is one round of a watch.
@@ -53,7 +54,10 @@ func (w *watch) report() uint16 {
 // reported is the longest datagram that has lately reached the peer.
 func (w *watch) reported() int { return max(w.last.reported, w.this.reported) }
 
-func (w *watch) busy() bool { return max(w.this.datagrams, w.last.datagrams) > busyRound }
+func (w *watch) busy() bool {
+	sent := max(w.this.datagrams, w.last.datagrams)
+	return sent > busyRound || w.cable && sent > cableRound
+}
 
 func (w *watch) deaf(now time.Duration) bool { return now-w.heardAt > deafTime }
 
