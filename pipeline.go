@@ -16,11 +16,12 @@ type pipeline struct {
 	*mailbox.Box[Outcome]
 	node      *Node
 	publisher ledger.PublisherID
-	from      Publisher         // Sent counts on
-	open      *publish.Pipeline // from the first Send; it belongs to the loop
+	from      Publisher           // Sent counts on
+	open      *publish.Pipeline   // from the first Send; it belongs to the loop
+	slack     func(time.Duration) // see Stream.Slack
 }
 
-func (n *Node) newPipeline(from Publisher) Pipeline {
+func (n *Node) newPipeline(from Publisher) *pipeline {
 	return &pipeline{Box: mailbox.New[Outcome](), node: n, publisher: publisherID(from.Name), from: from}
 }
 
@@ -31,6 +32,7 @@ func publisherID(name string) ledger.PublisherID {
 
 func (p *pipeline) Send(bodies [][]byte) {
 	n := p.node
+	var slack time.Duration
 	n.turn(func(now time.Duration) {
 		if p.open == nil {
 			n.pipelines++
@@ -43,8 +45,13 @@ func (p *pipeline) Send(bodies [][]byte) {
 		before := p.from.Sent
 		p.from.Sent += uint64(len(bodies))
 		n.tally.Offered(now, p.publisher, before, p.from.Sent)
-		p.open.Send(now, bodies)
+		if p.open.Send(now, bodies); p.open.Streams(now) && !p.from.Urgent {
+			slack = n.core.Ledger().Slack(now)
+		}
 	})
+	if slack > 0 && p.slack != nil {
+		p.slack(slack)
+	}
 }
 
 func (p *pipeline) ReportWait(waited time.Duration) { p.node.ReportWait(waited) }

@@ -125,7 +125,11 @@ func (n *Node) PublishStream(ctx context.Context, stream Stream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(n.life, func() { cancel(ErrClosed) })()
-	return stream.Run(ctx, n.newPipeline)
+	return stream.Run(ctx, func(from Publisher) Pipeline {
+		p := n.newPipeline(from)
+		p.slack = stream.Slack
+		return p
+	})
 }
 
 // ReportWait tells the post that the caller holds an update which has waited that long to be published.

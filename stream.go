@@ -41,6 +41,9 @@ type Stream struct {
 	Rename func(counter uint64, body []byte, last uint64) string
 	// Flush, if set, is called after each run of reports.
 	Flush func()
+	// Slack, if set, hears from Node.PublishStream for how long from now the source can let updates gather, and have them
+	// published no later. One that does so spares the post a wake-up for each.
+	Slack func(time.Duration)
 }
 
 // Attempt is how one sending of one update ended.

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"net"
 	"net/http"
 	"time"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/base/mailbox"
+	"tidecast/internal/host/doze"
 )
 
 // publishStream answers each update with a line while it is still reading later ones.
@@ -53,10 +55,14 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 		})
 	}()
 
+	socket, _ := r.Context().Value(connectionKey{}).(net.Conn)
+	source := doze.New(socket)
+	defer source.Wake()
+
 	var answers []byte
 	started := false
 	err = s.node.PublishStream(ctx, tidecast.Stream{
-		Publisher: from, Bodies: bodies, Label: label, Patience: -1,
+		Publisher: from, Bodies: bodies, Label: label, Patience: -1, Slack: source.For,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
 				answers = apiwire.NewOutcome(a.Outcome).AppendLine(answers)

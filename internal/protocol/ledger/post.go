@@ -98,6 +98,14 @@ func (l *Ledger) Offer(now time.Duration, offer Offer) {
 // Waiting counts the offers that wait for admission, and gives the time of the first.
 func (l *Ledger) Waiting() (count int, since time.Duration) { return l.desk.Len(), l.desk.Since() }
 
+// Slack is how long from now streamed updates can go unoffered, and be published no later for it.
+func (l *Ledger) Slack(now time.Duration) time.Duration {
+	if l.post == nil {
+		return 0
+	}
+	return l.post.press.Slack(now)
+}
+
 // Wanted is roughly how many packets the waiting offers would fill; 0 unless this is a post that may number.
 func (l *Ledger) Wanted() int {
 	if p := l.post; p == nil || p.blocked || l.desk.Len() == 0 && !p.pager.Wanted() {

@@ -62,6 +62,9 @@ type sending struct {
 // Holding reports that what is sent now will not be offered at once.
 func (p *Pipeline) Holding() bool { return p.paused || p.halted }
 
+// Streams reports that the publisher goes on without waiting for its answers.
+func (p *Pipeline) Streams(now time.Duration) bool { return now < p.streamsUntil }
+
 // Close stops the offers and the reports. What the post has taken in goes on.
 func (p *Pipeline) Close() { p.halted, p.ended = true, true }
 
@@ -111,7 +114,7 @@ func (p *Pipeline) offer(now time.Duration) {
 	counter, rewinds := p.settled+uint64(p.offered), s.rewinds
 	p.offering, s.offeredAt = s, now
 	p.submit(now, ledger.Offer{
-		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, New: p.New, Resumes: p.offered == 1, Streamed: now < p.streamsUntil,
+		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, New: p.New, Resumes: p.offered == 1, Streamed: p.Streams(now),
 		Done: func(at time.Duration, o ledger.Outcome) {
 			// While earlier updates are open, a refusal could not even be reported, and the post would idle.
 			place, busy := int(counter-p.settled-1), o.Busy() && !p.halted

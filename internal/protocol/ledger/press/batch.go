@@ -15,7 +15,8 @@ const (
 	// batchGap is the least time between batches, unless a block is full or a publisher waits on an idle post.
 	batchGap = quorum.RoundPatience / 4
 	// roundGap is the least time between rounds that no publisher waits for.
-	roundGap = 3*batchGap - batchGap/2
+	roundGap     = roundBatches*batchGap - batchGap/2
+	roundBatches = 3
 	// A packet costs a frame of air however empty it is, and each batch may end with one that has room left. Under tightPace
 	// those would take half of the pace or more, so such a packet waits up to fillPatience to be filled.
 	tightPace    = 2 * float64(time.Second) / float64(batchGap)
@@ -63,7 +64,8 @@ func (p *Press) flushBatch(now time.Duration) {
 	}
 	// Publishers that wait share rounds, back to back, so that several never get less than one alone.
 	hurry := p.awaited && c.Tally.Confirmed.Packets == p.Released
-	if !hurry && len(p.unsigned) < packet.BlockSize && waits(p.flushedAt+batchGap) ||
+	due, _ := p.nextBatch()
+	if !hurry && len(p.unsigned) < packet.BlockSize && waits(due) ||
 		p.dense && !p.awaited && len(p.unsigned) <= fullBatch && waits(p.flushedAt+fillPatience) {
 		return
 	}
@@ -78,7 +80,9 @@ func (p *Press) flushBatch(now time.Duration) {
 		packet.Prompt(batch[len(batch)-1])
 		p.promptedAt = now
 	}
-	p.sign(now, batch)
+	if p.sign(now, batch); p.awaited {
+		p.hurriedUntil = now + batchGap
+	}
 	p.flushedAt, p.awaited = now, false
 	p.unsigned, p.syncing = slices.Delete(p.unsigned, 0, len(batch)), true
 	end := c.Digest.Next()

@@ -86,6 +86,7 @@ type Press struct {
 
 	syncing, saving, stopped bool
 	flushedAt, promptedAt    time.Duration
+	hurriedUntil             time.Duration // publishers that wait are setting the rhythm
 	restUntil                time.Duration // after a failure
 }
 

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package doze
+
+func loweringWakes() bool { return false }
