@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/lab/scenario"
 )
 
@@ -24,7 +25,11 @@ type Channel struct {
 }
 
 // ChannelTraffic counts the frames that have come to a channel, and those that found its queue full.
-type ChannelTraffic struct{ Offered, Dropped int }
+type ChannelTraffic struct {
+	Offered, Dropped int
+	// Busy is the air time of the rest, and Chatter that of those which are too short to hold a full packet.
+	Busy, Chatter time.Duration
+}
 
 // offer is a frame on its way to the channel. Its time includes the least latency, which is the same for all.
 type offer struct {
@@ -85,6 +90,9 @@ func (c *Channel) pass(end time.Duration, carry func(*Message)) {
 
 // emit sends on a frame that is off the air at that time.
 func (c *Channel) emit(o *offer, off time.Duration, carry func(*Message)) {
+	if c.traffic.Busy += c.airTimeOf(o); len(o.Frame) < packet.Capacity {
+		c.traffic.Chatter += c.airTimeOf(o)
+	}
 	if o.At = off + o.onward; o.Kind == Group {
 		c.scatter(o.Message, carry)
 	} else if !o.lost {

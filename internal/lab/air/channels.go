@@ -54,6 +54,7 @@ func (cs Channels) Pass(end time.Duration, carry func(*Message)) {
 func (cs Channels) Traffic() (sum ChannelTraffic) {
 	for _, c := range cs {
 		sum.Offered, sum.Dropped = sum.Offered+c.traffic.Offered, sum.Dropped+c.traffic.Dropped
+		sum.Busy, sum.Chatter = sum.Busy+c.traffic.Busy, sum.Chatter+c.traffic.Chatter
 	}
 	return sum
 }
