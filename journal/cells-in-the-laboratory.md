@@ -43,4 +43,4 @@ One run each, with cc24e33's protocol.
 | As `cells-48`, with a grid of 500 and three cells of 100 | 300 | 0 | 9 | 400 | 183 s |
 
 The second beats its cut because frames are charged by the byte. The last sends 10.3 frames for each delivery, and breaks `eventual`, `admission`, `rate` and `delay`:
-see [the open entry](bugs/crowd-stops-the-site.md).
+see [its entry](bugs/crowd-stops-the-site.md).

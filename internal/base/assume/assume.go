@@ -7,6 +7,8 @@ const (
 	SlowestLink = 40.0
 	// FastestLink is a radio link's rate at close range.
 	FastestLink = 400.0
+	// Channel is what a crowd's Wi-Fi carries at its basic rate of 6 Mbit/s.
+	Channel = 520.0
 	// Stream is the load that a site is built to carry.
 	Stream = 300.0
 )

@@ -179,6 +179,7 @@ func (r *Radio) tendSize(now time.Duration, l *link, p *path) {
 	case now < p.resizeAt || p.volley.flying:
 	case p.size < fullSize:
 		r.probe(now, l, p, p.size+1) // its echo would reopen the search
+	case l.watch.rest > 0: // a crowd has no air to spare, and frames that go missing raise the question
 	case p.resizeAt == 0 || round.longest[0] > fullSize/2: // an idle link is asked only once
 		r.probe(now, l, p, fullSize)
 	}

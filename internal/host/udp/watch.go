@@ -3,6 +3,7 @@ package udp
 import (
 	"time"
 
+	"tidecast/internal/base/radio"
 	linklayer "tidecast/internal/protocol/link"
 )
 
@@ -18,8 +19,9 @@ const (
 // watch tells from a link's own frames whether its path still works, so that a sound path costs no probes.
 type watch struct {
 	heardAt time.Duration
-	longest int // heard since the last report
-	bytes   int // sent since the paths were last compared
+	rest    time.Duration // how much longer than usual the peer may be silent
+	longest int           // heard since the last report
+	bytes   int           // sent since the paths were last compared
 	// What is sent in one round has until the end of the next to be reported.
 	this, last tally
 	doubts     int
@@ -59,10 +61,20 @@ func (w *watch) busy() bool {
 	return sent > busyRound || w.cable && sent > cableRound
 }
 
-func (w *watch) deaf(now time.Duration) bool { return now-w.heardAt > deafTime }
+func (w *watch) deaf(now time.Duration) bool { return now-w.heardAt > deafTime+2*w.rest }
+
+// Rests implements radio.Rester.
+func (r *Radio) Rests(peer radio.Addr, longest time.Duration) {
+	if l := r.linkTo(peer); l != nil {
+		l.watch.rest = longest
+	}
+}
 
 // endRound reports whether the longest datagrams seem not to arrive.
 func (w *watch) endRound() (doubtful bool) {
+	if w.rest > 0 && w.this.reported == 0 { // the round lasts until the peer has had its say
+		return false
+	}
 	reported := w.reported()
 	if w.last.longest[0] <= reported {
 		w.doubts = 0

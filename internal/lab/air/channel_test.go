@@ -24,7 +24,7 @@ func TestAllLinksShareAChannelsRateAndQueue(t *testing.T) {
 			t.Errorf("node %d got frames at %v, want %v", node, got, want)
 		}
 	}
-	if got, want := channel.Traffic(), (ChannelTraffic{Offered: 8, Dropped: 3}); got != want {
+	if got, want := channel.Traffic(), (ChannelTraffic{Offered: 8, Dropped: 3, Busy: 50 * time.Millisecond, Chatter: 50 * time.Millisecond}); got != want {
 		t.Errorf("the channel counted %+v, want %+v", got, want)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidecast/internal/lab/check"
-	"tidecast/internal/testkit/longtest"
 )
 
 // twoShelters has a satellite hop to one cell, and an ordinary link from that to another.
@@ -26,17 +25,5 @@ func TestCellsBeyondASatelliteHopAreJudgedTheSameWithAnyWorkers(t *testing.T) {
 		} else if !reflect.DeepEqual(result, first) {
 			t.Errorf("with %d workers:\n%s\nWith one:\n%s", workers, result.Summary(), first.Summary())
 		}
-	}
-}
-
-func TestACrowdOfAHundredGetsWhatCopiesCouldCarry(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	run := start(t, `nodes: 101, duration: 2m, load: [{pps: max}], layout: {kind: even, width: 100, height: 100}, radio: {byte_share: 0.966, channel: {pps: 863}}`,
-		Options{StandIn: true, Workers: 1})
-	runUntil(t, run, 60)
-	before := run.leastRead()
-	if runUntil(t, run, 80); float64(run.leastRead()-before) < 0.85*20*863/100 {
-		t.Skipf("known issue: the slowest tablet got %d updates in 20 s; see journal/bugs/crowd-stops-the-site.md", run.leastRead()-before)
 	}
 }

@@ -42,6 +42,7 @@ func SecondsBetween(from, to uint64) float64 { return float64(to-min(from, to)) 
 type neighbour struct {
 	pulse     wire.Pulse
 	heardAt   time.Duration
+	rest      time.Duration // how much longer than usual it may then be silent
 	madeAt    time.Duration // when the post made the pulse's stamp, on this node's clock
 	valid     bool
 	pressure  schedule.Pressure // on the link to it
@@ -108,6 +109,9 @@ func (g *Gauge) Heard(now time.Duration, port control.Port, pulse *wire.Pulse, p
 	own.Changed = max(own.Changed, min(pulse.Changed, own.Stamp))
 	own.ChangedHead = max(own.ChangedHead, min(pulse.ChangedHead, own.Head))
 }
+
+// Rests takes in how long a neighbour in a crowd may go without a frame.
+func (g *Gauge) Rests(port control.Port, rest time.Duration) { g.ports[port].rest = rest }
 
 // Bypassed reports that a deeper neighbour's pulse has taken so long on its link that it is out of date, while that neighbour
 // gets the stream by a quicker way. Its old backlogs would slow the post for a queue that nobody waits behind.
@@ -197,7 +201,8 @@ func (g *Gauge) Behind() float64 {
 }
 
 func (g *Gauge) fresh(now time.Duration, n *neighbour) bool {
-	return n.valid && (now-n.heardAt < staleAfter || g.Idle() && now-n.heardAt < 2*staleAfter)
+	silence := now - n.heardAt - n.rest
+	return n.valid && (silence < staleAfter || g.Idle() && silence < 2*staleAfter)
 }
 
 // Uphill reports whether a neighbour is nearer the post than this node is.

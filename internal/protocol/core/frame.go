@@ -72,6 +72,7 @@ func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told
 	pulse := &n.gauge.Pulse
 	if f.HasPulse = !withData || pulse.Stamp != p.pulseStamp || n.now-p.pulseAt >= pulseGap || n.gauge.News(p.number); f.HasPulse {
 		f.Pulse, f.Goodput, f.Clock = n.gauge.Tell(n.now, p.number), p.sent.Goodput(), link.Clock(n.now)
+		n.tellCrowd(p, f)
 	}
 	frame = f.AppendState(n.frame[:seal.Header])
 	acks := p.got.Unconfirmed() && (!withData || p.sent.Troubled(n.now) || p.got.AckRides(n.now, len(f.Report) > 0))
@@ -89,7 +90,7 @@ func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told
 		frame = f.AppendState(n.frame[:seal.Header])
 	}
 	if f.HasPulse {
-		p.pulseAt, p.pulseStamp = n.now, pulse.Stamp
+		p.pulseAt, p.pulseStamp, p.quiet.toldRest = n.now, pulse.Stamp, f.Rest
 		n.gauge.Told(p.number)
 	}
 	if f.HasAck = acks; acks {

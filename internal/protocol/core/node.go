@@ -82,6 +82,7 @@ type Node struct {
 	waited  func(now time.Duration) time.Duration
 	cushion link.Cushion
 	warning link.Warning
+	crowd   crowd
 	shortBy int // bytes that the ledger's packets lack, if they stand in for full ones
 	bans    map[site.ID]ban
 	ports   []*port // by control.Port; nil where the slot is free

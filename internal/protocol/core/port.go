@@ -30,6 +30,7 @@ type port struct {
 	got    link.Arrivals
 	sent   link.Departures
 	outbox link.Outbox
+	quiet  quiet
 	useful admit.Rate
 
 	epoch     uint32 // as this end last sent it,
@@ -70,6 +71,7 @@ func (n *Node) sendRate(p *port) float64 {
 // Scan implements radio.Listener.
 func (n *Node) Scan(now time.Duration, inReach []radio.Sighting) {
 	n.now = now
+	n.countCrowd(inReach)
 	n.gauge.Scanned(inReach)
 	n.lookout.Scan(now, inReach)
 	n.chooser.Scan(now, inReach)

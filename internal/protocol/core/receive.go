@@ -48,6 +48,7 @@ func (n *Node) Receive(now time.Duration, peer radio.Addr, sealed []byte) {
 	}
 	if f.HasPulse = f.HasPulse && number > p.pulseFrom; f.HasPulse {
 		p.pulseFrom, p.leftAt = number, p.sent.Date(now, f)
+		n.hearRest(p, f)
 	}
 	// A frame that names no epoch means the last that its sender knew to have arrived.
 	if !p.trading || f.HasEpoch && f.Epoch != p.peerEpoch || !f.HasEpoch && number < p.peerEpochFrom {
@@ -92,6 +93,7 @@ func (n *Node) takeState(p *port, number uint64, f *wire.Frame) {
 		p.peerDepth, view.GoodputIn = f.Pulse.Depth, max(f.Goodput, 1)
 		if travel := n.now - p.leftAt; !n.gauge.Bypassed(&f.Pulse, travel) {
 			f.Pulse.Age += travel
+			n.gauge.Rests(p.number, p.quiet.peerRest)
 			n.gauge.Heard(n.now, p.number, &f.Pulse, n.leads())
 		}
 		if f.Pulse.Depth == 0 {

@@ -51,9 +51,11 @@ func (n *Node) serve(p *port) time.Duration {
 			n.cargo = data
 		}
 		if tag != 0 {
-			p.dataAt = n.now
+			if p.dataAt = n.now; p.quiet.rest > 0 {
+				p.quiet.supplied.Add(1)
+			}
 		}
-		if due := max(n.frameDue(p), n.rideUntil(p), p.sent.BareAt(), p.sent.LastSent()+n.bareGap(p)); tag == 0 && !p.dataOwed && due > n.now {
+		if due := max(n.frameDue(p), n.rideUntil(p), p.sent.BareAt(), n.restsUntil(p), p.sent.LastSent()+n.bareGap(p)); tag == 0 && !p.dataOwed && due > n.now {
 			return min(due, p.sent.ResumeAt(n.now), p.session.Deadline())
 		}
 		n.send(p, data, tag)
@@ -100,7 +102,12 @@ func (n *Node) messagesOverdue(p *port) bool {
 // bareGap spaces frames without data under a slow stream. At their usual pace they would take a third of a slow channel.
 // History is not spaced: its lanes have windows of their own, and the stream may have been slowed just to make room for it.
 func (n *Node) bareGap(p *port) time.Duration {
-	if !schedule.Trickles(n.view.Pace, false) || p.outbox.Has(control.Spare) {
+	switch {
+	case p.outbox.Has(control.Spare):
+		return 0
+	case p.quiet.rest > 0 && !p.outbox.Has(control.Now):
+		return min(p.quiet.gap, p.quiet.toldRest)
+	case p.quiet.rest > 0 || !schedule.Trickles(n.view.Pace, false):
 		return 0
 	}
 	return p.sent.SparingGap()

@@ -45,6 +45,7 @@ type departure struct {
 	ackBy   time.Duration // when the peer should answer, but for the round trip; or control.Never
 	planned time.Duration // how long the meter expected it to spend in the radio
 	bytes   int
+	behind  int // frames that were on their way before it
 	settled bool
 	alone   bool // no frame with data or padding was on its way before it
 
@@ -126,7 +127,7 @@ func (d *Departures) overdueAt() time.Duration {
 	if d.awaited == 0 {
 		return control.Never
 	}
-	return max(d.ackBy+d.rtt, d.heardAt) + d.rtt/4 + ackGrace
+	return max(d.ackBy+d.sharing.crowding.ackHold+d.rtt, d.heardAt) + d.rtt/4 + ackGrace
 }
 
 // Awaiting reports whether frames that want an ack are unsettled.
@@ -187,6 +188,7 @@ func (d *Departures) Send(now time.Duration, bytes int, want wire.Want, cargo Ca
 		d.allowance.charge(now, float64(bytes)/d.dataBytes)
 	}
 	frame := departure{Cargo: cargo, at: now, ackBy: control.Never, planned: d.freeAt - now, bytes: bytes, alone: d.flight.lastFull <= d.highest}
+	frame.behind = len(d.log)
 	if cargo.Tag != 0 || d.train > 0 {
 		d.flight.lastFull = d.Next()
 	}
@@ -221,6 +223,7 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 			d.rtt, d.dating.quickest = trip, trip
 		}
 		d.dating.ackedLeft, d.dating.quickest = frames[len(frames)-1].at, min(d.dating.quickest, trip)
+		d.sharing.crowding.timeTrip(trip-d.dating.quickest, frames[len(frames)-1].behind)
 		d.highest, d.rtt = highest, d.rtt+(trip-d.rtt)/8
 		d.longTrip = 2 * max(trip, d.rtt).Seconds()
 	}

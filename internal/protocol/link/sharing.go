@@ -61,7 +61,8 @@ func (r *round) lossy(loss float64) bool {
 // frames only when they are long.
 type sharing struct {
 	round
-	warning *Warning
+	warning  *Warning
+	crowding crowding
 
 	floor, nextFloor float64 // the least delay, and the same since floorAt
 	floorAt          time.Duration
@@ -82,6 +83,7 @@ func newSharing(now time.Duration, warning *Warning) sharing {
 
 // count takes in the fate of a frame of that size.
 func (s *sharing) count(frame *departure, size float64) {
+	blend(&s.crowding.lost, frame.missing, lostMemory)
 	if s.frames, s.size = s.frames+1, s.size+size; frame.missing {
 		s.lost++
 	} else if frame.wasted {
@@ -146,7 +148,7 @@ func (s *sharing) endRound(now time.Duration, loss float64) {
 		s.until = now + sharingMemory
 	}
 	// A link that left a full channel would measure it again, with enough padding to jam it.
-	s.isShared = now < s.until || s.warning.Full(now) && (s.isShared || hint)
+	s.isShared = s.crowding.on || now < s.until || s.warning.Full(now) && (s.isShared || hint)
 	s.longest = s.longest * math.Exp(-took/sharingMemory.Seconds())
 	s.round = round{from: now, least: math.Inf(1)}
 }

@@ -14,7 +14,12 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math"
+	"time"
 )
+
+// A rest is announced in the goodput's place, so that it costs nothing outside a crowd.
+const restFollows, restUnit = 0, 64 * time.Millisecond
 
 const (
 	flagEpoch = 1 << iota
@@ -45,8 +50,9 @@ type Frame struct {
 	Epoch                      uint32
 	Ack                        Ack
 	Pulse                      Pulse
-	Goodput                    float64 // from the sender to the receiver; it goes with the pulse
-	Clock                      uint16  // the low bits of the sender's milliseconds; it goes with the pulse
+	Goodput                    float64       // from the sender to the receiver; it goes with the pulse
+	Clock                      uint16        // the low bits of the sender's milliseconds; it goes with the pulse
+	Rest                       time.Duration // in a crowd, the longest until the sender's next frame, or else 0; it goes with the pulse
 	Report                     []byte
 	Messages                   []byte
 	Data                       []byte
@@ -72,7 +78,10 @@ func (f *Frame) AppendState(b []byte) []byte {
 		b = f.Ack.append(b)
 	}
 	if f.HasPulse {
-		b = appendNumbers(f.Pulse.Append(b), fromRate(f.Goodput))
+		if b = f.Pulse.Append(b); f.Rest > 0 {
+			b = appendNumbers(b, restFollows, uint64((f.Rest+restUnit-1)/restUnit))
+		}
+		b = appendNumbers(b, fromRate(f.Goodput)+1)
 		b = binary.LittleEndian.AppendUint16(b, f.Clock)
 	}
 	if len(f.Report) > 0 {
@@ -105,7 +114,11 @@ func (f *Frame) Decode(body []byte) error {
 	}
 	if f.HasPulse = flags&flagPulse != 0; f.HasPulse {
 		f.Pulse.read(&r)
-		f.Goodput, f.Clock = toRate(r.Uvarint()), r.Uint16()
+		goodput := r.Uvarint()
+		if f.Rest = 0; goodput == restFollows {
+			f.Rest, goodput = time.Duration(min(r.Uvarint(), math.MaxUint16))*restUnit, r.Uvarint()
+		}
+		f.Goodput, f.Clock = toRate(before(goodput, 1)), r.Uint16()
 	}
 	if flags&flagReport != 0 {
 		f.Report = r.Section()
