@@ -20,7 +20,7 @@ const (
 
 // findFootprints notes where the nodes now have their memory. It is due each second.
 func (c *crew) findFootprints() {
-	if len(c.sim.hosts) <= cachedNodes*len(c.workers) {
+	if !c.fetchesAhead {
 		return
 	}
 	c.round(func(_ *worker, shard int) {

@@ -8,7 +8,8 @@ import (
 func TestFetchingAheadChangesNoRecord(t *testing.T) {
 	t.Parallel()
 	const site = "seed: 2, duration: 4s, nodes: 50, layout: {kind: spread}, load: [{pps: 10}]"
-	ahead, plain := start(t, site, Options{Workers: 2, StandIn: true}), start(t, site, Options{Workers: 3, StandIn: true})
+	ahead, plain := start(t, site, Options{Workers: 2, StandIn: true}), start(t, site, Options{Workers: 1, StandIn: true})
+	plain.crew.fetchesAhead = false
 	if !reflect.DeepEqual(finish(t, ahead), finish(t, plain)) {
 		t.Error("the runs differ")
 	}

@@ -17,6 +17,8 @@ const (
 	nodesPerWorker = 16
 	// shardsPerWorker lets a worker that finishes early take some of a slower one's load.
 	shardsPerWorker = 12
+	// nodesPerShard is the fewest, on average, that pay for taking one.
+	nodesPerShard = 4
 )
 
 // crew steps the nodes through windows.
@@ -25,6 +27,8 @@ type crew struct {
 	workers []*worker
 	shards  []shard
 	shardOf []int32 // by node
+
+	fetchesAhead bool
 
 	// A round does one task to every shard. It waits for no worker that has not taken one, since that may have no core.
 	rounds, shardsDone *counter
@@ -63,7 +67,8 @@ func newCrew(sim *Sim) *crew {
 		count = min(runtime.GOMAXPROCS(0), len(sim.hosts)/nodesPerWorker)
 	}
 	count = min(max(count, 1), len(sim.hosts))
-	c := &crew{sim: sim, rounds: newCounter(), shardsDone: newCounter(), shards: make([]shard, count*min(shardsPerWorker, len(sim.hosts)/count))}
+	c := &crew{sim: sim, rounds: newCounter(), shardsDone: newCounter(), shards: make([]shard, count*min(shardsPerWorker, max(len(sim.hosts)/count/nodesPerShard, 1)))}
+	c.fetchesAhead = len(sim.hosts) > cachedNodes
 	for i := range count {
 		w := &worker{crew: c, home: i * len(c.shards) / count}
 		w.outboxes = [2][][]air.Message{make([][]air.Message, len(c.shards)), make([][]air.Message, len(c.shards))}
