@@ -64,6 +64,8 @@ type Publisher struct {
 	Labelled bool
 	// MayLoseLabel has an update published without its label where the state has no room for it. Otherwise it is refused.
 	MayLoseLabel bool
+	// Skips says that the publisher has given up any of its first Sent updates that the post lacks. The post then waits for none of them.
+	Skips bool
 }
 
 // PublishError is the outcome of the first update that was not accepted. It stands for all later

@@ -37,7 +37,7 @@ func (p *pipeline) Send(bodies [][]byte) {
 		if p.open == nil {
 			n.pipelines++
 			p.open = n.intake.Open(now, p.publisher, p.from.Sent, p.report)
-			p.open.Labelled, p.open.MayLoseLabel = p.from.Labelled, p.from.MayLoseLabel
+			p.open.Labelled, p.open.MayLoseLabel, p.open.Skips = p.from.Labelled, p.from.MayLoseLabel, p.from.Skips
 			if p.open.Urgent, p.open.New = p.from.Urgent, p.from.New; p.from.Named {
 				p.open.PublisherNamed = publisherID
 			}

@@ -89,6 +89,7 @@ paths:
       parameters:
         - {name: publisher, in: query, schema: {type: string}, description: The name under which updates are counted. The default is the key.}
         - {name: sent, in: query, schema: {type: integer, minimum: 0}, description: How many of its updates were accepted before.}
+        - {name: skips, in: query, schema: {type: boolean}, description: The publisher has given up any of those that the post lacks.}
         - {name: new, in: query, schema: {type: boolean}, description: These updates have never been sent before.}
         - {name: named, in: query, schema: {type: boolean}, description: Each update follows a name and a space. Each name is taken once.}
         - {name: may_lose_label, in: query, schema: {type: boolean}, description: Accept an update without its subject if the state is full.}

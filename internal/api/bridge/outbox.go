@@ -29,6 +29,8 @@ type Outbox struct {
 	spillFrom int
 	// Withholds says which of the messages that it takes or finds must wait for somebody's word.
 	Withholds func(*Message) bool
+	// DropsOffers says that this run or an earlier one may have called Drop, which leaves gaps in a series.
+	DropsOffers bool
 	// OnAdd and onAccept hear of each message that it takes and that the mesh accepts. These three are called under its lock.
 	OnAdd    func(*Message)
 	OnAccept func(*Message, tidecast.Cursor)

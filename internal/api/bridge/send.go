@@ -213,7 +213,7 @@ func (o *Outbox) OpenStream(kind laneKind) tidecast.Stream {
 	o.feedLane(kind)
 	Wake(o.work)
 	return tidecast.Stream{
-		Publisher: tidecast.Publisher{Name: before.Publisher, Sent: before.Counter, Urgent: kind&urgentLane != 0, New: isNew, MayLoseLabel: true},
+		Publisher: tidecast.Publisher{Name: before.Publisher, Sent: before.Counter, Urgent: kind&urgentLane != 0, New: isNew, MayLoseLabel: true, Skips: o.DropsOffers},
 		Bodies:    bodies,
 		Label:     o.labeller(o.feeds[kind]),
 		Heard:     func(counter uint64) tidecast.Cursor { return o.heardOf(kind, counter) },

@@ -135,6 +135,9 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) (setback tidecas
 	if from.MayLoseLabel {
 		path += "&may_lose_label=true"
 	}
+	if from.Skips {
+		path += "&skips=true"
+	}
 	if from.Named {
 		path += "&named=true"
 	}

@@ -21,7 +21,7 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	connection := http.NewResponseController(w)
 	w.Header().Set("Connection", "close") // the body may be left half read
 	from := tidecast.Publisher{Name: cmp.Or(r.URL.Query().Get("publisher"), givenKey(r)), Urgent: isUrgent(r), New: isSet(r, "new"), Named: isSet(r, "named")}
-	from.Labelled, from.MayLoseLabel = bodyFormat(r) == apiwire.Labelled, isSet(r, "may_lose_label")
+	from.Labelled, from.MayLoseLabel, from.Skips = bodyFormat(r) == apiwire.Labelled, isSet(r, "may_lose_label"), isSet(r, "skips")
 	label, labelErr := labelRule(r)
 	var err error
 	if from.Sent, err = number(r, "sent", 0); err == nil && from.Sent > 0 && from.Name == "" {

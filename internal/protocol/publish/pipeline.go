@@ -22,7 +22,7 @@ const (
 // Pipeline is the post's end of one connection from a publisher.
 type Pipeline struct {
 	// These are set before the first Send. See ledger.Offer.
-	Urgent, New, MayLoseLabel bool
+	Urgent, New, MayLoseLabel, Skips bool
 	// Labelled is set if each body begins with a label, as packet.Label.Prefix puts it. Any name follows that.
 	Labelled bool
 	// PublisherNamed is set if each body begins with the name of a publisher of its own, and a space.
@@ -114,7 +114,7 @@ func (p *Pipeline) offer(now time.Duration) {
 	counter, rewinds := p.settled+uint64(p.offered), s.rewinds
 	p.offering, s.offeredAt = s, now
 	p.submit(now, ledger.Offer{
-		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, New: p.New, Resumes: p.offered == 1, Streamed: p.Streams(now),
+		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, New: p.New, Resumes: p.offered == 1, Skips: p.Skips, Streamed: p.Streams(now),
 		Done: func(at time.Duration, o ledger.Outcome) {
 			// While earlier updates are open, a refusal could not even be reported, and the post would idle.
 			place, busy := int(counter-p.settled-1), o.Busy() && !p.halted

@@ -74,7 +74,7 @@ func watchGroups(o *bridge.Outbox, ports []*Port) *groupWatch {
 		}
 	}
 	named := newNamedSender(w)
-	o.SendWithheld = named.sendTo
+	o.SendWithheld, o.DropsOffers = named.sendTo, true
 	o.Withholds = func(m *bridge.Message) bool {
 		named.note(m)
 		return isNamed(m) || m.Group != "" && (o.IsAdopted(m) || !w.leased[m.Group] || w.unsure > 0 || bridge.HasPassed(w.lookedAt, groupGrace))

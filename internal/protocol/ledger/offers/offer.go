@@ -37,6 +37,8 @@ type Offer struct {
 	// Resumes says that the publisher has had the update before this one accepted. Without that word, an offer is taken only
 	// after the one before it.
 	Resumes bool
+	// Skips, with Resumes, says that the publisher may have given that update up instead. The post then does not wait for it.
+	Skips bool
 	// Done is called once on the node's loop, perhaps before Offer returns.
 	Done func(now time.Duration, outcome Outcome)
 }

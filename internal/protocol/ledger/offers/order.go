@@ -94,7 +94,7 @@ func (d *Desk) repaid(now time.Duration, t *ticket) {
 }
 
 // refuseOutOfOrder reports whether taking t would break its publisher's order, and if so answers it.
-func (d *Desk) refuseOutOfOrder(now time.Duration, t *ticket) bool {
+func (d *Desk) refuseOutOfOrder(now time.Duration, t *ticket, maySkip bool) bool {
 	before := t.Counter - 1
 	if before == 0 || d.byName.has(name{t.Publisher, before}) {
 		return false
@@ -105,6 +105,9 @@ func (d *Desk) refuseOutOfOrder(now time.Duration, t *ticket) bool {
 	case s == repeat.Unindexed:
 		d.turnAway(now, t, stillReading)
 	case s == repeat.Present:
+		return false
+	case maySkip && t.resumes:
+		t.skips = true
 		return false
 	case told && t.Counter > lowest:
 		d.turnAway(now, t, d.busy("an earlier update of this publisher has not been taken"))
