@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -26,6 +27,30 @@ type acknowledger struct {
 	lookAt time.Duration
 	// listed is the most that any post has said of each order.
 	listed map[packet.Origin]rollcall.State
+	// acknowledged has the orders by how their bodies begin.
+	acknowledged map[string]*acknowledgement
+}
+
+type acknowledgement struct {
+	term    packet.Term
+	at      time.Duration
+	savedAt time.Duration // zero until then
+}
+
+// beginningOf is no longer than what a post's list keeps of a body.
+func beginningOf(u *ledger.Update) string { return string(u.Body[:min(len(u.Body), 128)]) }
+
+// noteRetry has an acknowledgement count for the same order where another term has logged it too.
+// The post is held to listing that only if the body's tag proves that the two are one.
+func (a *acknowledger) noteRetry(h *host, u *ledger.Update) {
+	first, name := a.acknowledged[beginningOf(u)], u.FirstPlace()
+	if first == nil || first.term == name.Term {
+		return
+	}
+	h.recordReceipt(first.at, record.OrderAcknowledged, name, false)
+	if counter := scenario.PayloadCounter(h.sim.scenario.Seed, u.Body); first.savedAt > 0 && counter > 0 && counter <= math.MaxUint32 {
+		h.recordReceipt(first.savedAt, record.OrderSaved, name, false)
+	}
 }
 
 func (a *acknowledger) noteRead(h *host, u *ledger.Update) {
@@ -37,12 +62,13 @@ func (a *acknowledger) noteRead(h *host, u *ledger.Update) {
 	}
 	if _, again := a.readAt[u.FirstPlace()]; !again {
 		a.readAt[u.FirstPlace()] = h.now
+		a.noteRetry(h, u)
 	}
 	if a.unseen == nil {
 		a.lookAt = h.now + acknowledgeGap
 	}
 	if u.Label.Sender == "" {
-		a.unseen = &ledger.Update{Cursor: u.Cursor, Origin: u.Origin}
+		a.unseen = &ledger.Update{Cursor: u.Cursor, Origin: u.Origin, Body: []byte(beginningOf(u))}
 	}
 }
 
@@ -63,9 +89,15 @@ func (a *acknowledger) look(h *host) {
 }
 
 func (h *host) acknowledge(u *ledger.Update) {
+	a, made := &h.acknowledger, &acknowledgement{term: u.FirstPlace().Term, at: h.now}
+	if a.acknowledged == nil {
+		a.acknowledged = map[string]*acknowledgement{}
+	}
+	a.acknowledged[beginningOf(u)] = made
 	h.recordReceipt(h.now, record.OrderAcknowledged, u.FirstPlace(), false)
 	h.node.RollCall().Acknowledge(h.clock(), u.Cursor, func(err error) {
 		if err == nil {
+			made.savedAt = h.now
 			h.recordReceipt(h.now, record.OrderSaved, u.FirstPlace(), false)
 		}
 	})
@@ -106,6 +138,7 @@ func (s *Sim) noteListing(h *host, order *ledger.Update, state rollcall.State) {
 		s.noteHad(h, order)
 	}
 	a.listed[name] = state
+	a.noteRetry(h, order)
 	h.recordReceipt(s.now, listedAs[state], name, false)
 }
 

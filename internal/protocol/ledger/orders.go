@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 
 	"tidecast/internal/base/packet"
 )
@@ -13,6 +15,18 @@ type Order struct {
 	Update
 	// A node that holds the packets From up to To can read it.
 	From, To uint64
+	// Likeness is zero where the order has no Body.
+	Likeness Likeness
+}
+
+// Likeness is the same for an update and its retry. Each side of a split may log one of those, at a first place of its own.
+type Likeness [8]byte
+
+func likenessOf(r packet.Record) Likeness {
+	sum := sha256.New()
+	sum.Write(binary.BigEndian.AppendUint64(r.Publisher[:], r.Counter))
+	sum.Write(r.Body)
+	return Likeness(sum.Sum(nil))
 }
 
 // FirstPlace names an update for good, also after it is recovered under another number.
@@ -22,7 +36,7 @@ func (u *Update) FirstPlace() packet.Origin {
 }
 
 // OnUrgent has note hear of each urgent update that is read here.
-func (l *Ledger) OnUrgent(note func(Update)) { l.noteUrgent = note }
+func (l *Ledger) OnUrgent(note func(Update, Likeness)) { l.noteUrgent = note }
 
 // Holds reports that those packets are accepted, and that the node has them all.
 func (l *Ledger) Holds(from, to uint64) bool {
@@ -53,14 +67,17 @@ func (l *Ledger) OrdersIn(n uint64) (orders []Order, quiet uint64) {
 			continue
 		}
 		record, whole := l.history.urgent.Glimpse(n, p, end)
-		if !whole {
+		var likeness Likeness
+		if whole {
+			likeness = likenessOf(record)
+		} else {
 			record = end.Record
 		}
 		first := n
 		if end.Continued {
 			first -= min(n, p.Back)
 		}
-		orders = append(orders, Order{updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record), packet.BlockStart(first), n + 1})
+		orders = append(orders, Order{updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record), packet.BlockStart(first), n + 1, likeness})
 	}
 	if !p.HasSkip() {
 		return orders, 0

@@ -48,7 +48,7 @@ type replica struct {
 	keys      *authority.Keys
 	sightings sightings
 	// noteUrgent, unless nil, hears of each urgent update that is read.
-	noteUrgent func(Update)
+	noteUrgent func(Update, Likeness)
 	// rosterUntold and census are a call of TellRoster that waits.
 	rosterUntold bool
 	census       []byte

@@ -183,7 +183,7 @@ func (l *replica) Listens() bool { return l.Behind() || l.history.backlog.Pressi
 func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) Update {
 	u := updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record)
 	if u.Urgent && l.noteUrgent != nil {
-		l.noteUrgent(u)
+		l.noteUrgent(u, likenessOf(record))
 	}
 	return u
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger"
 )
 
 const (
@@ -49,14 +50,24 @@ func (a *answerer) news() (answers []byte, complete bool) {
 	for _, q := range a.call.questions {
 		state := max(a.book.state(q.name), a.told[q.number])
 		if state == Missing && a.Stream.Holds(q.from, q.to) {
-			state = Received
-			a.book.receive(q.name, q.name)
+			a.book.receive(q.name, q.name, a.likenessOf(q))
+			state = max(a.book.state(q.name), Received) // a full book may not keep an old order
 		}
 		if complete = complete && state != Missing; state > a.told[q.number] {
 			answers = appendAnswer(answers, q.number, state)
 		}
 	}
 	return answers, complete
+}
+
+func (a *answerer) likenessOf(q question) ledger.Likeness {
+	orders, _ := a.Stream.OrdersIn(q.to - 1)
+	for _, order := range orders {
+		if order.FirstPlace() == q.name {
+			return order.Likeness
+		}
+	}
+	return ledger.Likeness{}
 }
 
 func (a *answerer) answer(now time.Duration, via *relay) {

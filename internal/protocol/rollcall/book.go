@@ -16,7 +16,7 @@ import (
 
 const (
 	bookName   = "orders"
-	bookFormat = 1
+	bookFormat = 2
 	// A book has the newest mostKept orders that are acknowledged, and as many that are only received.
 	mostKept = 512
 	// saveGap is the least time between writes for orders that are only received.
@@ -32,6 +32,7 @@ var (
 // entry is an order that the node has had. Name is its first place, and Place where it was last read.
 type entry struct {
 	Name, Place packet.Origin
+	Likeness    ledger.Likeness
 	State       State
 }
 
@@ -82,12 +83,15 @@ func (b *book) state(name packet.Origin) State {
 
 func (b *book) add(e entry) (changed bool) {
 	at, found := b.find(e.Name)
-	if found {
-		e.State = max(e.State, b.entries[at].State)
-		changed, b.entries[at] = b.entries[at] != e, e
-		return changed
+	if !found {
+		b.entries = slices.Insert(b.entries, at, entry{})
 	}
-	if b.entries = slices.Insert(b.entries, at, e); len(b.entries) > 2*mostKept {
+	old := b.entries[at]
+	if e.State, e.Likeness = max(e.State, old.State), cmp.Or(e.Likeness, old.Likeness); e == old {
+		return false
+	}
+	b.entries[at] = e
+	if b.shareAcknowledgement(e.Likeness); len(b.entries) > 2*mostKept {
 		left := map[State]int{}
 		for _, e := range b.entries {
 			left[e.State]++
@@ -97,8 +101,23 @@ func (b *book) add(e entry) (changed bool) {
 	return true
 }
 
-func (b *book) receive(name, place packet.Origin) {
-	b.unsaved = b.add(entry{name, place, Received}) || b.unsaved
+// shareAcknowledgement has it count for each place at which one order was logged.
+func (b *book) shareAcknowledgement(likeness ledger.Likeness) {
+	isAcknowledged := func(e entry) bool { return e.Likeness == likeness && e.State == Acknowledged }
+	if likeness == (ledger.Likeness{}) || !slices.ContainsFunc(b.entries, isAcknowledged) {
+		return
+	}
+	for i := range b.entries {
+		if b.entries[i].Likeness == likeness {
+			b.entries[i].State = Acknowledged
+		}
+	}
+}
+
+func (b *book) receive(name, place packet.Origin, likeness ledger.Likeness) (changed bool) {
+	changed = b.add(entry{name, place, likeness, Received})
+	b.unsaved = b.unsaved || changed
+	return changed
 }
 
 func (b *book) deadline() time.Duration {
@@ -125,30 +144,30 @@ func (b *book) save(now time.Duration, done store.Done) {
 	b.value.Set(data, done)
 }
 
-// nameAt is the name of an order that the node has had at that place.
-func (b *book) nameAt(at ledger.Cursor) (name packet.Origin, found bool) {
+// orderAt has the name and likeness of an order that the node has had at that place.
+func (b *book) orderAt(at ledger.Cursor) (_ entry, found bool) {
 	if at.Site != b.Identity.Site {
-		return name, false
+		return entry{}, false
 	}
 	if i := slices.IndexFunc(b.entries, func(e entry) bool { return e.Place == placeOf(at) || e.Name == placeOf(at) }); i >= 0 {
-		return b.entries[i].Name, true
+		return b.entries[i], true
 	}
 	order, found := b.Stream.OrderAt(at.Seq)
-	return order.FirstPlace(), found && order.Cursor == at && b.Stream.Holds(order.From, order.To)
+	return entry{Name: order.FirstPlace(), Likeness: order.Likeness}, found && order.Cursor == at && b.Stream.Holds(order.From, order.To)
 }
 
 // Acknowledge takes an order's cursor or bare number. done hears once that is synced, which needs no link.
 func (r *RollCall) Acknowledge(now time.Duration, at ledger.Cursor, done func(error)) {
 	b, at := &r.book, r.config.Stream.Complete(at)
-	name, found := b.nameAt(at)
+	e, found := b.orderAt(at)
 	if !found {
 		done(ErrNoSuchOrder)
 		return
-	} else if b.state(name) == Acknowledged {
+	} else if b.state(e.Name) == Acknowledged {
 		done(nil)
 		return
 	}
-	e := entry{name, placeOf(at), Acknowledged}
+	e.Place, e.State = placeOf(at), Acknowledged
 	b.saving = append(b.saving, e)
 	b.save(now, func(now time.Duration, err error) {
 		i := slices.Index(b.saving, e)

@@ -52,7 +52,7 @@ type Stream interface {
 	Holds(from, to uint64) bool
 	OrdersIn(n uint64) (orders []ledger.Order, quiet uint64)
 	OrderAt(seq uint64) (ledger.Order, bool)
-	OnUrgent(note func(ledger.Update))
+	OnUrgent(note func(ledger.Update, ledger.Likeness))
 	Complete(at ledger.Cursor) ledger.Cursor
 	Shuns(member *site.Member) bool
 	PostKeys() (ed25519.PublicKey, ed25519.PrivateKey)
@@ -88,9 +88,16 @@ func New(config Config) *RollCall {
 	r.book = book{Config: &r.config}
 	r.relay = relay{Config: &r.config, due: control.Never}
 	_ = r.book.open() // it is tried again before any write
-	config.Stream.OnUrgent(func(u ledger.Update) { r.book.receive(u.FirstPlace(), placeOf(u.Cursor)) })
+	config.Stream.OnUrgent(r.noteRead)
 	r.forgetCall()
 	return r
+}
+
+func (r *RollCall) noteRead(u ledger.Update, likeness ledger.Likeness) {
+	name := u.FirstPlace()
+	if r.book.receive(name, placeOf(u.Cursor), likeness) && r.book.state(name) == Acknowledged {
+		r.answerer.stir(0)
+	}
 }
 
 func (r *RollCall) forgetCall() {

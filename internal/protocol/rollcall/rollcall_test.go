@@ -114,7 +114,7 @@ func TestManyOrdersDoNotPushAnAcknowledgementOutOfTheBook(t *testing.T) {
 	var b book
 	b.add(entry{Name: packet.Origin{Seq: 1}, State: Acknowledged})
 	for seq := range uint64(10 * mostKept) {
-		b.receive(packet.Origin{Seq: seq}, packet.Origin{})
+		b.receive(packet.Origin{Seq: seq}, packet.Origin{}, ledger.Likeness{})
 	}
 	if len(b.entries) > 2*mostKept || b.state(packet.Origin{Seq: 1}) != Acknowledged || b.state(packet.Origin{Seq: 9 * mostKept}) != Received {
 		t.Errorf("it has %d entries, from %+v", len(b.entries), b.entries[0])
