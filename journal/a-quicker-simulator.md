@@ -30,6 +30,9 @@ milliseconds. Others ran side by side, once, so take 3% as noise. No change alte
 | Fetch the next node's, 32 lines at a time, during this one's turn; two pointers deep | Busy: −21%. Quiet, 32 workers: +5% | No |
 | The same, one pointer deep | Busy: −19%. Quiet, 32 workers: −2% | Yes |
 | The same, three deep | Busy: −11%. Quiet, 32 workers: +8% | No |
+| The same, one deep, and three for objects of a few lines | Busy: a further −3%. Not tried on a quiet machine, where more lines have lost | No |
+| Fetch ahead however few nodes a worker has, in shards of about four | Busy, 200 nodes on 12 workers: −16% | Yes |
+| A port that has data does not work out when a bare frame is due, and a joined one skips its handshake's deadline | None | No |
 | Visit shards in alternate directions | None | No |
 | Profile-guided build | −1% | No |
 | Small runs remember 131,072 signatures, not 512 a node | Checking falls from 15% of a campaign to 7% | Yes |
