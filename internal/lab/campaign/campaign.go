@@ -66,6 +66,9 @@ func (c Campaign) try(ctx context.Context, seed uint64) (failure *Failure, err e
 	if result.Broken() == nil && isStaged(seed) {
 		return c.try(ctx, seed+unstaged)
 	}
+	if result.Broken() == nil && hasCrowd(seed) {
+		return c.try(ctx, seed&^unstaged+crowded)
+	}
 	if result.Broken() == nil {
 		return nil, nil
 	}
@@ -90,6 +93,9 @@ func (t Trial) judge(ctx context.Context, policy string) (*check.Result, error) 
 	// The checker cannot see most of a trial's own faults, which may well have silenced the post.
 	if err == nil && result.Posts.Needless > 0 && !slices.ContainsFunc(t.Faults, func(f Fault) bool { return f.Do != RetryOld }) {
 		result.Problems = append(result.Problems, "a spare took over from a post that could have accepted")
+	}
+	if err == nil && len(t.Scenario.Cells) > 0 && run.Convictions() > 0 {
+		result.Problems = append(result.Problems, "an honest node was named as a forger")
 	}
 	return result, err
 }

@@ -33,6 +33,9 @@ func TestTrialsSurviveTheirFilesAndCoverEveryFault(t *testing.T) {
 		if isAimed(seed) && seed > 50 {
 			seed += unstaged // an aimed trial is run as it is drawn
 		}
+		if seed%(2*crowdOneIn) == 2 {
+			seed |= crowded
+		}
 		trial := Draw(seed)
 		text, err := trial.Encode()
 		if err != nil {
@@ -55,7 +58,7 @@ func TestTrialsSurviveTheirFilesAndCoverEveryFault(t *testing.T) {
 			faults[fault.Do] = true
 		}
 	}
-	if len(events) != 13 || len(faults) != 22 {
+	if len(events) != 13 || len(faults) != 24 {
 		t.Errorf("only these occur: %v, %v", events, faults)
 	}
 }

@@ -57,6 +57,8 @@ const (
 	FrozenReader     FaultKind = "frozen_reader"
 	OneWay           FaultKind = "one_way" // the peer does not hear the node
 	Noise            FaultKind = "noise"   // one frame in five is damaged, replayed or replaced
+	Poser            FaultKind = "poser"   // a member forges one group frame in twenty
+	NoGroupFrames    FaultKind = "no_group_frames"
 	ReuseKey         FaultKind = "reuse_key"
 	ReuseKeyNextPost FaultKind = "reuse_key_at_next_post"
 	RetryOld         FaultKind = "retry_old"
@@ -142,6 +144,10 @@ func (s *staging) stage(f Fault) error {
 	case Noise:
 		s.options.StandIn = false // only the cipher can tell a forged frame
 		s.tampers = append(s.tampers, sim.Noise(s.Scenario, 0.2, f.At, cmp.Or(f.Until, scenario.Never)))
+	case Poser:
+		s.tampers = append(s.tampers, sim.Poser(0.05, f.At, cmp.Or(f.Until, scenario.Never)))
+	case NoGroupFrames:
+		s.tampers = append(s.tampers, sim.NoGroupFrames(f.At, cmp.Or(f.Until, scenario.Never)))
 	case ReuseKey, ReuseKeyNextPost:
 		once(func(run *sim.Sim) { run.ReuseKey(f.Do == ReuseKeyNextPost) })
 	case RetryOld:

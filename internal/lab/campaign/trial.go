@@ -42,7 +42,7 @@ const (
 const unstaged = 1 << 62
 
 func isStaged(seed uint64) bool {
-	return seed&unstaged == 0 && (isTakeover(seed) || isTheft(seed) || isAimed(seed) || hasSpares(seed))
+	return seed&(unstaged|crowded) == 0 && (isTakeover(seed) || isTheft(seed) || isAimed(seed) || hasSpares(seed))
 }
 
 // Draw makes the trial with that seed.
@@ -53,6 +53,8 @@ func Draw(seed uint64) Trial {
 	d.StandIn = !d.oneIn(3)
 	d.drawRadio()
 	switch {
+	case seed&crowded != 0:
+		d.drawCrowd()
 	case !isStaged(seed):
 		d.drawAnyTrouble()
 	case isTakeover(seed):
@@ -74,9 +76,15 @@ func Draw(seed uint64) Trial {
 
 // drawAnyTrouble draws the site, the faults and the load, each without regard to the others.
 func (d *drawing) drawAnyTrouble() {
-	s := d.Scenario
 	d.drawMesh()
+	d.drawTroubles(func() {})
+}
+
+// drawTroubles calls first once the time for faults is known.
+func (d *drawing) drawTroubles(first func()) {
+	s := d.Scenario
 	d.faultsEnd = d.between(8*time.Second, 30*time.Second)
+	first()
 	for range 1 + d.IntN(7) {
 		d.drawFault()
 	}

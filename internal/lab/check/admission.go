@@ -70,6 +70,7 @@ func (j *judge) checkBacklog(found *breaches) float64 {
 	for second := range cuts {
 		start := max(0, min(second, j.judgedSeconds-windowSeconds))
 		cuts[second], _ = j.mesh.mean(j.judgedAt(start), min(windowSeconds, j.judgedSeconds))
+		cuts[second] = j.cutInUse(cuts[second], j.judgedAt(start), j.judgedAt(start+min(windowSeconds, j.judgedSeconds)))
 	}
 	to, most := j.judgedAt(j.judgedSeconds), 0.0
 	for node, c := range j.curves(j.mesh.at(j.judgedFrom).tablet) {

@@ -181,7 +181,7 @@ func (j *judge) findCatchingUp() {
 		if excusing <= m.cut.Capacity {
 			continue
 		}
-		if maxFlow := graph.MaxFlow([]int{m.post}, node, excusing+1); maxFlow == 0 || maxFlow >= excusing {
+		if maxFlow := min(graph.MaxFlow([]int{m.post}, node, excusing+1), m.crowd(m.counted).Intake(node)); maxFlow == 0 || maxFlow >= excusing {
 			continue
 		}
 		at := settled

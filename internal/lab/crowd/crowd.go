@@ -72,6 +72,24 @@ func (s Site) Group() float64 {
 	return rate
 }
 
+// Intake is the most that a node's cells let it be sent: a cell's whole air, and what its other links carry.
+func (s Site) Intake(node int) float64 {
+	most := math.Inf(1)
+	for _, cell := range s.shared() {
+		if !cell.Has(node) {
+			continue
+		}
+		sum := max(s.air(cell), heard(cell))
+		for _, e := range s.Links {
+			if (e.A == node || e.B == node) && cell.Has(e.A) != cell.Has(e.B) {
+				sum += e.Capacity
+			}
+		}
+		most = min(most, sum)
+	}
+	return most
+}
+
 func nobody(int) bool { return false }
 
 func heard(cell scenario.Cell) float64 { return cell.Group.PPS * (1 - cell.Group.Loss) }

@@ -6,6 +6,7 @@ import (
 
 	"tidecast/internal/base/radio"
 	"tidecast/internal/lab/air"
+	"tidecast/internal/protocol/core"
 )
 
 // socketFrames is how many inputs wait for a paused node, about as many as in a socket's buffer. It
@@ -22,6 +23,19 @@ type antenna struct {
 func (a *antenna) SetBeacon(beacon []byte) {
 	a.End.SetBeacon(beacon)
 	a.host.markChanged()
+}
+
+func (a *antenna) GroupOf(peer radio.Addr) int {
+	if a.host.sim.options.NoGroups {
+		return 0
+	}
+	return a.End.GroupOf(peer)
+}
+
+func (a *antenna) Speak(peer radio.Addr, frame []byte) {
+	if !a.host.sim.options.CopiesOnly {
+		a.End.Speak(peer, frame)
+	}
 }
 
 func (a *antenna) Scan(_ time.Duration, inReach []radio.Sighting) {
@@ -41,13 +55,21 @@ func (a *antenna) Unlinked(_ time.Duration, peer radio.Addr) {
 }
 
 func (a *antenna) Receive(_ time.Duration, peer radio.Addr, frame []byte) {
+	a.hand((*core.Node).Receive, peer, frame)
+}
+
+func (a *antenna) Overhear(_ time.Duration, from radio.Addr, frame []byte) {
+	a.hand((*core.Node).Overhear, from, frame)
+}
+
+func (a *antenna) hand(take func(*core.Node, time.Duration, radio.Addr, []byte), peer radio.Addr, frame []byte) {
 	h := a.host
 	if !h.paused {
 		h.stirred = true
-		h.node.Receive(h.clock(), peer, frame)
+		take(h.node, h.clock(), peer, frame)
 	} else if len(h.backlog) < socketFrames {
 		kept := slices.Clone(frame)
-		a.tell(func() { h.node.Receive(h.clock(), peer, kept) })
+		a.tell(func() { take(h.node, h.clock(), peer, kept) })
 	}
 }
 

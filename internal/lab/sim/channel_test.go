@@ -8,9 +8,12 @@ import (
 	"tidecast/internal/testkit/longtest"
 )
 
+// byCopies keeps group frames from making up for links that share a channel badly.
+var byCopies = Options{StandIn: true, NoGroups: true}
+
 // onChannel starts a site whose nodes are all in reach, on links that charge by the byte as UDP does.
 func onChannel(t *testing.T, nodes int, linkPPS float64, channel, load string) *Sim {
-	return start(t, channelSite(nodes, linkPPS, channel, load), Options{StandIn: true})
+	return start(t, channelSite(nodes, linkPPS, channel, load), byCopies)
 }
 
 func channelSite(nodes int, linkPPS float64, channel, load string) string {
@@ -99,7 +102,7 @@ func TestASlowChannelWithAQueueForEachNodeKeepsRateAndDelay(t *testing.T) {
 			t.Parallel()
 			site := parse(t, channelSite(9, 20_000, "pps: 86, queue: 1000", "300"))
 			site.Seed, site.Radio.Channel.InTurns = seed, true
-			run, err := New(site, Options{StandIn: true})
+			run, err := New(site, byCopies)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -125,7 +128,7 @@ func onOwnRadios(t *testing.T, nodes, pps int) float64 {
 	for seed := range uint64(8) {
 		site := parse(t, channelSite(nodes, 20_000, fmt.Sprintf("pps: %d, queue: 64, uplinks: true", pps), "300"))
 		site.Seed, site.Radio.Channel.PostToo = seed, true
-		run, err := New(site, Options{StandIn: true})
+		run, err := New(site, byCopies)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -162,7 +165,7 @@ func TestASlowChannelThatLosesFramesKeepsItsRate(t *testing.T) {
 			t.Parallel()
 			site := parse(t, channelSite(c.nodes, 20_000, fmt.Sprint("pps: 86, queue: ", c.queue), "300"))
 			site.Radio.Loss = c.loss
-			run, err := New(site, Options{StandIn: true})
+			run, err := New(site, byCopies)
 			if err != nil {
 				t.Fatal(err)
 			}

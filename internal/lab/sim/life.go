@@ -195,6 +195,9 @@ func (h *host) counters() core.Counters {
 	total := h.past
 	if h.node != nil {
 		life := h.node.Counters()
+		total.Spoken += life.Spoken
+		total.Overheard += life.Overheard
+		total.Convictions += life.Convictions
 		total.DataReceived += life.DataReceived
 		total.DataWasted += life.DataWasted
 	}

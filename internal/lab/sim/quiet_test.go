@@ -10,7 +10,7 @@ func TestACrowdOfAHundredGetsWhatCopiesCouldCarry(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	run := start(t, `nodes: 101, duration: 2m, load: [{pps: max}], layout: {kind: even, width: 100, height: 100}, radio: {byte_share: 0.966, channel: {pps: 863}}`,
-		Options{StandIn: true, Workers: 1})
+		Options{StandIn: true, Workers: 1, CopiesOnly: true})
 	runUntil(t, run, 60)
 	before, air := run.leastRead(), run.ChannelTraffic()
 	if runUntil(t, run, 80); float64(run.leastRead()-before) < 0.85*20*863/100 {
@@ -24,7 +24,7 @@ func TestACrowdOfAHundredGetsWhatCopiesCouldCarry(t *testing.T) {
 func TestAQuietCrowdSoonGetsRoundDeadTablets(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	run := start(t, channelSite(49, 20_000, "pps: 863", "10")+", events: [{at: 80s, do: crash, nodes: [1, 2, 3, 4, 5, 6, 7, 8]}]", Options{StandIn: true})
+	run := start(t, channelSite(49, 20_000, "pps: 863", "10")+", events: [{at: 80s, do: crash, nodes: [1, 2, 3, 4, 5, 6, 7, 8]}]", Options{StandIn: true, CopiesOnly: true})
 	runUntil(t, run, 30)
 	air := run.ChannelTraffic()
 	runUntil(t, run, 80)
@@ -45,7 +45,7 @@ func TestAQuietCrowdSoonGetsRoundDeadTablets(t *testing.T) {
 func TestSlowLinksOfTheirOwnAreNotTakenForACrowdsChannel(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	run := onChannel(t, 17, 40, "pps: 20000, queue: 1000", "max")
+	run := start(t, channelSite(17, 40, "pps: 20000, queue: 1000", "max"), Options{StandIn: true, CopiesOnly: true})
 	runUntil(t, run, 20)
 	before := run.leastRead()
 	if runUntil(t, run, 40); run.leastRead()-before < 20*80 {

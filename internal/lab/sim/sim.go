@@ -43,6 +43,8 @@ type Options struct {
 	// Actions are done at their times, after the scenario's events.
 	Actions []Action
 	Tamper  Tamper
+	// NoGroups gives nodes a radio that knows nothing of groups, and CopiesOnly one that does but sends no group frame.
+	NoGroups, CopiesOnly bool
 	// Scrutiny checks each node's status every second, and adds readers that roam among the nodes. It is for small sites.
 	Scrutiny bool
 	Storage  Storage

@@ -60,3 +60,34 @@ func Noise(s *scenario.Scenario, share float64, from, to time.Duration) Tamper {
 		return true
 	}
 }
+
+// NoGroupFrames loses all of those for a time.
+func NoGroupFrames(from, to time.Duration) Tamper {
+	return func(m *air.Message) bool { return m.Kind != air.Group || m.At < from || m.At >= to }
+}
+
+// Poser changes a byte in a share of the group frames for a time, half of them in their headers. The stand-in cipher does not
+// cover a frame's body, so they are taken as a member's who has the group's key and poses as the speaker.
+func Poser(share float64, from, to time.Duration) Tamper {
+	const nonce, tag, headers = 12, 16, 6
+	return func(m *air.Message) bool {
+		if body := len(m.Frame) - nonce - tag; m.Kind == air.Group && m.At >= from && m.At < to && body > 0 {
+			random := rand.New(rand.NewPCG(uint64(m.From), scenario.Draw(0, scenario.ForFaults, uint64(m.At))))
+			if random.IntN(2) == 0 {
+				body = min(body, headers)
+			}
+			if random.Float64() < share {
+				m.Frame[nonce+random.IntN(body)] ^= 1 << random.IntN(8)
+			}
+		}
+		return true
+	}
+}
+
+// Convictions counts the times that a node has named a neighbour as a forger.
+func (s *Sim) Convictions() (count uint64) {
+	for _, h := range s.hosts {
+		count += h.counters().Convictions
+	}
+	return count
+}

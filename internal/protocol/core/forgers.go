@@ -17,6 +17,7 @@ type ban struct{ until, length time.Duration }
 func (n *Node) convict(port control.Port) {
 	id := n.ports[port].session.Peer().ID
 	n.Watch().Accuse(id)
+	n.counters.Convictions++
 	if old := n.bans[id]; n.now >= old.until {
 		length := min(max(2*old.length, firstBan), time.Hour)
 		n.bans[id] = ban{n.now + length, length}

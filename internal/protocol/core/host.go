@@ -19,7 +19,7 @@ func (o outbox) Tell(port control.Port, key uint64, message []byte, urgency cont
 		return
 	}
 	if urgency == control.Onward {
-		if urgency = control.Idle; p.peerDepth > o.node.gauge.Pulse.Depth && p.quiet.rest == p.quiet.gap {
+		if urgency = control.Idle; p.peerDepth > o.node.gauge.Pulse.Depth && p.quiet.rest == p.quiet.gap && (!p.overhears || o.party != ledgerParty) {
 			urgency = control.Soon
 		}
 	}
@@ -72,7 +72,7 @@ func (h host) Stream() peers.Stream {
 func (h host) Link(port control.Port) peers.Link {
 	p := h.ports[port]
 	measured := peers.Link{Addr: p.addr, Silence: max(h.now-p.heardAt-restsMissed*p.quiet.peerRest, 0)}
-	if !h.view.ChannelFull { // a part of a channel says nothing of the peer, and another would get the same
+	if !h.view.ChannelFull && !h.view.Links[port].Overhears { // a part of a channel says nothing of the peer, and another would get the same
 		measured.SendRate = h.sendRate(p)
 	}
 	return measured

@@ -15,6 +15,7 @@ import (
 	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/link"
+	"tidecast/internal/protocol/overhear"
 	"tidecast/internal/protocol/peers"
 	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/seal"
@@ -50,6 +51,8 @@ type Config struct {
 type Counters struct {
 	FramesSent, FramesReceived uint64
 	DataReceived, DataWasted   uint64 // data frames, and those that taught this node nothing
+	Spoken, Overheard          uint64 // group frames sent, and those that came with news
+	Convictions                uint64 // of neighbours, as forgers
 }
 
 // The parties' numbers on the wire.
@@ -59,6 +62,7 @@ const (
 	watchParty
 	uplinkParty
 	rollCallParty
+	airParty
 	partyCount
 )
 
@@ -76,6 +80,7 @@ type Node struct {
 	lookout *peers.Lookout
 	parties [partyCount]control.Party
 	policy  schedule.Policy
+	air     *overhear.Air
 	view    schedule.View
 	gauge   *admit.Gauge
 	pacer   *admit.Pacer
@@ -147,7 +152,10 @@ func New(now time.Duration, config Config) (*Node, error) {
 	n.succession.note(now, n.ledger.Status(now))
 	n.policy = config.Policy.NewScheduler(now, schedule.Config{
 		Store: n.ledger.Supply(), View: &n.view, Convict: n.convict, Random: random, MaxPacket: config.Ledger.Capacity + packet.MaxOverhead,
+		Gained: func(block uint64, rank, from int) { n.air.Gained(n.now, block, rank, from) },
 	})
+	n.air = n.newAir(config)
+	n.parties[airParty] = n.air
 	return n, nil
 }
 

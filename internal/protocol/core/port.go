@@ -16,16 +16,17 @@ const handshakeTimeout = 3 * time.Second
 
 // port is one held link.
 type port struct {
-	number  control.Port
-	addr    radio.Addr
-	session *seal.Session
-	stepAt  time.Duration // when it was linked, and then when it was keyed
-	keyed   bool
-	heardAt time.Duration // of the last authentic frame
-	leftAt  time.Duration // when the newest with a pulse left the peer, or earlier
-	joined  bool          // the peer is authenticated, and the parties know of it
-	trading bool          // both ends mean the same history, and the policy knows of the port
-	greet   bool          // a frame should leave at once, to show that this end is ready or in a new epoch
+	number    control.Port
+	addr      radio.Addr
+	session   *seal.Session
+	stepAt    time.Duration // when it was linked, and then when it was keyed
+	keyed     bool
+	heardAt   time.Duration // of the last authentic frame
+	leftAt    time.Duration // when the newest with a pulse left the peer, or earlier
+	joined    bool          // the peer is authenticated, and the parties know of it
+	trading   bool          // both ends mean the same history, and the policy knows of the port
+	overhears bool          // the peer takes the stream and its marks from group frames
+	greet     bool          // a frame should leave at once, to show that this end is ready or in a new epoch
 
 	got    link.Arrivals
 	sent   link.Departures
@@ -73,6 +74,7 @@ func (n *Node) Scan(now time.Duration, inReach []radio.Sighting) {
 	n.now = now
 	n.countCrowd(inReach)
 	n.gauge.Scanned(inReach)
+	n.air.Scan(inReach)
 	n.lookout.Scan(now, inReach)
 	n.chooser.Scan(now, inReach)
 }

@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/base/radio"
 	"tidecast/internal/protocol/link"
+	"tidecast/internal/protocol/overhear"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -13,6 +14,10 @@ func (n *Node) Receive(now time.Duration, peer radio.Addr, sealed []byte) {
 	n.now = now
 	p := n.portOf(peer)
 	if p == nil {
+		return
+	}
+	if overhear.IsCopy(sealed) {
+		n.Overhear(now, peer, sealed)
 		return
 	}
 	n.counters.FramesReceived++

@@ -84,6 +84,9 @@ func (d *Departures) Goodput() float64 {
 	return (1 - d.loss.share()) / d.air
 }
 
+// Shared reports that the link's frames queue with those of others.
+func (d *Departures) Shared() bool { return d.sharing.isShared }
+
 // PeerOnFullChannel has the link count as shared for a while, whatever it has seen itself.
 func (d *Departures) PeerOnFullChannel(now time.Duration) {
 	d.sharing.until = max(d.sharing.until, now+warningTime)

@@ -10,7 +10,7 @@ import (
 )
 
 // MaxParties is how many parts of a node may share an Outbox.
-const MaxParties = 5
+const MaxParties = 6
 
 var wantOf = [...]wire.Want{
 	control.Spare: wire.WantLater, control.Idle: wire.WantNothing, control.Soon: wire.WantLater, control.Now: wire.WantSoon,

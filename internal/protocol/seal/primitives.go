@@ -22,6 +22,9 @@ func (standard) Agreement(own noise.DHKey) (noise.DHFunc, noise.DHKey) { return 
 
 func (standard) Cipher(key [32]byte) cipher.AEAD { return must(chacha20poly1305.New(key[:])) }
 
+// Cipher is the one that links use, for frames under another key.
+func (c *Config) Cipher(key [32]byte) cipher.AEAD { return c.primitives().Cipher(key) }
+
 func (c *Config) primitives() Primitives {
 	if c.Primitives == nil {
 		return standard{}

@@ -47,6 +47,8 @@ type Keys struct {
 	void      map[packet.Term]bool
 	// revokedNumbers is what version 1 revoked.
 	revokedNumbers map[site.ID]bool
+	revokedSum     [32]byte // of both,
+	summed         int      // when there were this many
 	rulings        []ruling
 	closures       map[string][]closure // by the revoked key
 	declarations   map[packet.Term][]declaration

@@ -3,6 +3,8 @@ package authority
 import (
 	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -33,6 +35,15 @@ func (k *Keys) AnyRevoked() bool { return k.Revocations() > 0 }
 
 // Revocations counts the keys and numbers that are revoked.
 func (k *Keys) Revocations() int { return len(k.revoked) + len(k.revokedNumbers) }
+
+// RevokedSum is a hash of the keys and numbers that are revoked, in whatever order that was learnt.
+func (k *Keys) RevokedSum() [32]byte {
+	if count := k.Revocations(); count != k.summed {
+		all := fmt.Appendf(nil, "%x %d", slices.Sorted(maps.Keys(k.revoked)), slices.Sorted(maps.Keys(k.revokedNumbers)))
+		k.revokedSum, k.summed = sha256.Sum256(all), count
+	}
+	return k.revokedSum
+}
 
 // Shuns reports whether a member is revoked.
 func (k *Keys) Shuns(member *site.Member) bool {

@@ -56,7 +56,7 @@ func (s *Scheduler) ask(now time.Duration, win *window) {
 	for index := win.base; index < end; index++ {
 		entry, leads, behind := win.entry(index), byPort{}, false
 		for _, n := range s.neighbours {
-			if theirs := n.peer.rank(index); theirs > entry.rank {
+			if theirs := n.peer.rank(index); theirs > entry.rank && !n.leftToTheAir(index) {
 				leads[n.port], behind = theirs-entry.rank, true
 			}
 		}

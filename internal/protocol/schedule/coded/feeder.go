@@ -15,7 +15,7 @@ import (
 func (s *Scheduler) chooseFeeder() {
 	was := s.feeder
 	switch {
-	case !s.View.ChannelFull || !schedule.Trickles(s.View.Pace, was != nil) || s.wary.on || s.windows[1].open:
+	case !s.View.ChannelFull || !schedule.Trickles(s.View.Pace, was != nil) || s.wary.on || s.windows[1].open || s.overhears():
 		s.feeder = nil
 	case !slices.Contains(s.neighbours, was) || !was.link.Uphill:
 		s.feeder = nil

@@ -28,7 +28,7 @@ func (s *Scheduler) watchHoles(now time.Duration) {
 	var best *neighbour
 	var holders byPort
 	for _, n := range s.neighbours {
-		if n.link.Prefix <= win.next {
+		if n.link.Prefix <= win.next || n.link.Overhears {
 			continue
 		}
 		if holders[n.port] = 1; best == nil || n.link.GoodputIn-n.link.UsefulIn > best.link.GoodputIn-best.link.UsefulIn {

@@ -1,0 +1,142 @@
+package overhear
+
+import (
+	"encoding/binary"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/wire"
+)
+
+// A group frame is a voice of 8 bytes and a number of 4, which are its nonce, and then one of these, sealed:
+//
+//	news or spare   kind and flags | level | spares | symbol
+//	plea            kind | rank | spares | block
+//	mark            kind | the post's signed mark
+//	probe           kind | train | place | padding
+const (
+	nonceSize = 12
+	// copyMark begins every voice, and none of a link's own frames.
+	copyMark = 0
+)
+
+type frameKind uint8
+
+const (
+	newsFrame frameKind = iota
+	spareFrame
+	pleaFrame
+	markFrame
+	probeFrame
+
+	flagMore, flagPlain = 0x80, 0x40
+)
+
+// IsCopy reports that a frame on a link is for Overhear. A trial sends a few that way, to time them.
+func IsCopy(frame []byte) bool { return len(frame) > 0 && frame[0] == copyMark }
+
+type frame struct {
+	from voice
+	kind frameKind
+	// level and spares are as in the block's tally, with this frame. A plea has its sender's rank, and the spares that it wants in all.
+	level, spares int
+	more          bool // the speaker has more to say at once
+	plain         bool // all the block's news has been its first packets
+	block         uint64
+	train, place  uint8
+	content       []byte
+}
+
+func (f *frame) appendTo(b []byte) []byte {
+	first := byte(f.kind)
+	if f.more {
+		first |= flagMore
+	}
+	if f.plain {
+		first |= flagPlain
+	}
+	switch b = append(b, first); f.kind {
+	case newsFrame, spareFrame:
+		b = append(b, byte(f.level), byte(f.spares))
+	case pleaFrame:
+		b = binary.AppendUvarint(append(b, byte(f.level), byte(f.spares)), f.block)
+	case probeFrame:
+		b = append(b, f.train, f.place)
+	case markFrame:
+	}
+	return append(b, f.content...)
+}
+
+func parseFrame(body []byte) (f frame, ok bool) {
+	r := wire.NewReader(body)
+	first := r.Byte()
+	f.kind, f.more, f.plain = frameKind(first&^(flagMore|flagPlain)), first&flagMore != 0, first&flagPlain != 0
+	switch f.kind {
+	case newsFrame, spareFrame:
+		f.level, f.spares = int(r.Byte()), int(r.Byte())
+	case pleaFrame:
+		f.level, f.spares, f.block = int(r.Byte()), int(r.Byte()), r.Uvarint()
+	case probeFrame:
+		f.train, f.place = r.Byte(), r.Byte()
+	case markFrame:
+	}
+	f.content = r.Bytes(r.Len())
+	return f, r.OK() && f.kind <= probeFrame && f.level <= packet.BlockSize && f.place < trainFrames
+}
+
+// A message on a link is its kind, and then its fields.
+type message interface{ kind() byte }
+
+// keyOffer is a group's secret, and the revocations that were known where it was drawn. Serial orders those on one link, from 1.
+type keyOffer struct {
+	Serial          uint64
+	Revoked, Secret [32]byte
+}
+
+// hearing is a voice's highest number so far, when that came in the listener's microseconds, and how many have.
+type hearing struct {
+	Voice             uint64
+	Highest, At, Came uint32
+	Others            bool // it has lately heard another speaker too
+}
+
+// timing is how many frames of a train came, and how many microseconds apart.
+type timing struct {
+	Train, Came uint8
+	Gap         uint32
+}
+
+func (keyOffer) kind() byte { return 0 }
+func (hearing) kind() byte  { return 1 }
+func (timing) kind() byte   { return 2 }
+
+func appendMessage(b []byte, m message) []byte {
+	b, _ = binary.Append(append(b, m.kind()), binary.BigEndian, m) // its size is fixed
+	return b
+}
+
+func (a *Air) tell(n *neighbour, m message, urgency control.Urgency) {
+	a.buffer = appendMessage(a.buffer[:0], m)
+	a.Outbox.Tell(n.port, uint64(m.kind()), a.buffer, urgency)
+}
+
+// parseMessage returns nil for one that is malformed.
+func parseMessage(raw []byte) message {
+	for _, parse := range [...]func([]byte) message{parseAs[keyOffer], parseAs[hearing], parseAs[timing]} {
+		if m := parse(raw); m != nil {
+			return m
+		}
+	}
+	return nil
+}
+
+func parseAs[M message](raw []byte) message {
+	var m M
+	if len(raw) == 0 || raw[0] != m.kind() {
+		return nil
+	}
+	if size, err := binary.Decode(raw[1:], binary.BigEndian, &m); err != nil || size != len(raw)-1 {
+		return nil
+	}
+	return m
+}

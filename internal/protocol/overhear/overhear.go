@@ -1,0 +1,300 @@
+// Package overhear sends the stream to a crowd in group frames, which all its nodes hear at once.
+//
+// The air of a group is one more link under back-pressure. Its backlog for a block is what a node has gained from outside
+// the group, and the air has yet to carry. So nobody is elected: whoever has news speaks, and the links serve what is left.
+// docs/design/overhearing.md has the reasons.
+//
+//	key.go      the members of a group agree on a key over their links
+//	frame.go    group frames, and the messages on links
+//	tally.go    how much of each block the air has carried
+//	speaker.go  what to say next, and when to leave it to another
+//	pace.go     how fast, from the delays that linked listeners report
+//	trial.go    whether group frames arrive, and cost less than copies
+//	listener.go when to rely on the air, and asking for what was missed
+//	witness.go  what a listener reports to a speaker that it is linked with
+package overhear
+
+import (
+	"crypto/cipher"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/radio"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/schedule"
+)
+
+// Blocks is a scheduler that can use the air.
+type Blocks interface {
+	// Overheard takes a symbol that nobody answers for. It is not ok if this node is not receiving that block.
+	Overheard(now time.Duration, symbol []byte) (block uint64, grew, ok bool)
+	// AppendSymbol appends the packet in that place if it can, and otherwise a mixture of all that is held, if anything is.
+	AppendSymbol(now time.Duration, out []byte, block uint64, place int) (symbol []byte, plain bool)
+	Rank(block uint64) int
+	// PeerRank is what a neighbour is known to hold.
+	PeerRank(port control.Port, block uint64) int
+	// Wary reports that there has lately been a forgery.
+	Wary() bool
+}
+
+// Ledger is the node's copy of the stream.
+type Ledger interface {
+	Epoch() uint64
+	Missing(from uint64) uint64
+	// SignedMark is the post's newest mark, and OverheardMark takes one that may be false.
+	SignedMark() []byte
+	OverheardMark(now time.Duration, mark []byte)
+	// RevokedSum is equal at two nodes only if they know of the same revoked members.
+	RevokedSum() [32]byte
+}
+
+// Radio is one that has group frames.
+type Radio interface {
+	radio.Speaker
+	Send(peer radio.Addr, frame []byte)
+}
+
+// Config is what the Air is given.
+type Config struct {
+	Radio  Radio
+	Blocks Blocks
+	Ledger Ledger
+	View   *schedule.View
+	Outbox control.Outbox
+	Random *rand.ChaCha8
+	Cipher func(key [32]byte) cipher.AEAD
+}
+
+// neighbour is one joined link.
+type neighbour struct {
+	port     control.Port
+	addr     radio.Addr
+	joinedAt time.Duration
+	group    *group   // or nil
+	offered  keyOffer // its latest
+	witness  witness  // of its speech
+	path     path     // of this node's speech to it
+}
+
+// group is the nodes that one group frame can reach.
+type group struct {
+	*Air
+	number     int
+	neighbours []*neighbour
+	crowd      int // the others in reach
+	key        groupKey
+	tallies    tallies
+	speaker    speaker
+	pace       pace
+	trial      trial
+	listener   listener
+}
+
+// Air is a node's part in all its groups. It is a control.Party, which does nothing until a link is placed in a group.
+type Air struct {
+	Config
+	random *rand.Rand
+	ports  [control.MaxPorts]*neighbour
+	groups []*group
+	source *group // of the symbol that Blocks is taking in
+	buffer []byte
+}
+
+// New returns an Air with no groups.
+func New(config Config) *Air { return &Air{Config: config, random: rand.New(config.Random)} }
+
+// Joined implements control.Party.
+func (a *Air) Joined(now time.Duration, port control.Port, _ site.Member) {
+	a.ports[port] = &neighbour{port: port, joinedAt: now}
+}
+
+// Left implements control.Party.
+func (a *Air) Left(_ time.Duration, port control.Port) {
+	a.ports[port].leaveGroup()
+	a.ports[port] = nil
+}
+
+func (n *neighbour) leaveGroup() {
+	if g := n.group; g != nil {
+		g.View.Links[n.port].Overhears = false
+		g.neighbours, n.group = slices.DeleteFunc(g.neighbours, func(other *neighbour) bool { return other == n }), nil
+	}
+}
+
+// Deadline implements control.Party. The work is in Step, which must follow the scheduler's.
+func (*Air) Deadline() time.Duration { return control.Never }
+
+// Wake implements control.Party.
+func (*Air) Wake(time.Duration) {}
+
+func (a *Air) group(number int) *group {
+	for _, g := range a.groups {
+		if g.number == number {
+			return g
+		}
+	}
+	return nil
+}
+
+// Place is called often for each joined link, and says whether its frames wait behind others'. The caller has just made sure
+// that the peer is not revoked: keys pass to and from it only here.
+func (a *Air) Place(now time.Duration, port control.Port, peer radio.Addr, shared bool) {
+	n, number := a.ports[port], a.Radio.GroupOf(peer)
+	if number == 0 {
+		n.leaveGroup()
+		return
+	}
+	g := a.group(number)
+	if g == nil {
+		g = &group{Air: a, number: number}
+		a.groups = append(a.groups, g)
+	}
+	if n.group != g {
+		n.leaveGroup()
+		n.group, n.addr, g.neighbours, g.key.told[port] = g, peer, append(g.neighbours, n), false
+	}
+	g.tradeKeys(now, n, shared)
+}
+
+// Scan counts the crowd of each group.
+func (a *Air) Scan(inReach []radio.Sighting) {
+	for _, g := range a.groups {
+		g.crowd = 0
+		for _, seen := range inReach {
+			if a.Radio.GroupOf(seen.Peer) == g.number {
+				g.crowd++
+			}
+		}
+	}
+}
+
+// Heard implements control.Party.
+func (a *Air) Heard(now time.Duration, port control.Port, message []byte) {
+	n := a.ports[port]
+	switch m := parseMessage(message).(type) {
+	case keyOffer:
+		if m.Serial > n.offered.Serial {
+			n.offered = m
+		}
+	case hearing:
+		if g := n.group; g != nil && m.Voice == g.key.speech.voice {
+			g.heardOfSpeech(now, n, m)
+		}
+	case timing:
+		if g := n.group; g != nil {
+			g.trial.heardOfTrain(m)
+		}
+	}
+}
+
+// Overhear takes a group frame, or a frame on a link for which IsCopy holds. It reports whether that had a symbol, and whether it helped.
+func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbol, grew bool) {
+	g := a.group(a.Radio.GroupOf(from))
+	if g == nil || !g.usable(now) {
+		return false, false
+	}
+	f, ok := g.key.open(sealed)
+	if !ok {
+		return false, false
+	}
+	for _, n := range g.neighbours {
+		if n.addr == from {
+			g.witness(now, n, &f)
+		} else if f.kind == newsFrame {
+			n.witness.othersAt = now
+		}
+	}
+	switch f.kind {
+	case newsFrame, spareFrame:
+		return true, g.hearSymbol(now, &f)
+	case pleaFrame:
+		if t := g.tallies.find(f.block); t != nil {
+			g.leavePleaTo(now, t, f.spares)
+		}
+		g.answerPlea(now, f.block, f.level, f.spares)
+	case markFrame:
+		a.Ledger.OverheardMark(now, f.content)
+		g.speaker.heardMark(now, f.content)
+	case probeFrame:
+	}
+	return false, false
+}
+
+// Gained says that a block's rank has grown, by a port or, if that is no port, from the air or the store.
+func (a *Air) Gained(now time.Duration, block uint64, rank, from int) {
+	if len(a.groups) == 0 {
+		return
+	}
+	source, byLink := a.source, from < len(a.View.Links)
+	if byLink {
+		source = a.ports[from].group
+	}
+	// A link is placed soon after it joins. Until then, nobody knows which side of the group it is on.
+	news := a.View.Post || !a.View.CatchingUp && (source != nil || byLink && now-a.ports[from].joinedAt > placedWithin)
+	for _, g := range a.groups {
+		if g == source && byLink {
+			g.listener.gainedByLink()
+		} else if g != source && news && g.key.held {
+			g.learnt(now, block, rank)
+		}
+	}
+}
+
+// placedWithin is the longest between two calls of Place under a stream.
+const placedWithin = 200 * time.Millisecond
+
+// Step sends what is due, brings the view's links up to date, and returns when it is next due.
+func (a *Air) Step(now time.Duration) time.Duration {
+	due := control.Never
+	for _, g := range a.groups {
+		if !g.key.held {
+			continue
+		}
+		if g.usable(now) {
+			due = min(due, g.listen(now), g.try(now), g.speak(now))
+		} else {
+			g.listener.credit, g.listener.relies, g.tallies = 0, false, nil
+		}
+		for _, n := range g.neighbours {
+			link := &a.View.Links[n.port]
+			link.Overhears, link.AirFrom = g.listener.relies, g.listener.airFrom
+			due = min(due, g.testify(now, n))
+		}
+	}
+	return due
+}
+
+// Reset says that the scheduler has dropped its unfinished blocks.
+func (a *Air) Reset() {
+	for _, g := range a.groups {
+		g.tallies, g.listener.airedTo, g.listener.newest = nil, 0, 0
+	}
+}
+
+// Voice is the air of a group, as a link of the node that speaks there.
+type Voice struct {
+	Goodput  float64 // packets a second that it can bring the crowd
+	Pressure schedule.Pressure
+	Links    int // that it stands in for
+}
+
+// VoiceOn is the voice that reaches a neighbour, if this node has lately spoken there.
+func (a *Air) VoiceOn(now time.Duration, port control.Port) (voice Voice, speaking bool) {
+	g := a.ports[port].group
+	if g == nil || !g.trial.passed(now) || !g.speaker.hasFloor(now) || !g.listener.relies {
+		return voice, false
+	}
+	voice = Voice{Goodput: g.pace.goodput(), Links: len(g.neighbours)}
+	if voice.Pressure.Queue = float64(g.backlog(now)) / voice.Goodput; voice.Pressure.Queue > standingQueue {
+		voice.Pressure.Shortfall = max(1-voice.Goodput/max(a.View.Pace, 1), 0)
+	}
+	return voice, true
+}
+
+// say sends a group frame.
+func (g *group) say(from *voice, f *frame) {
+	g.buffer = g.key.seal(g.buffer, from, f)
+	g.Radio.Speak(g.neighbours[0].addr, g.buffer)
+}

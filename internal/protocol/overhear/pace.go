@@ -1,0 +1,122 @@
+package overhear
+
+import (
+	"time"
+
+	"tidecast/internal/base/packet"
+)
+
+// Times that are not durations are in seconds.
+const (
+	// A speaker aims for its frames to queue for aimedWait and the time of aimedFrames, and makes good an error in settleTime.
+	// That is less than links take for a full channel, so they get what they need first.
+	aimedWait, aimedFrames, settleTime = 0.02, 2, 0.3
+	// A short queue drops frames before that. So the aim is at most half the longest wait of deepestMemory, and the
+	// rate falls once a wait is nearlyFull of it. It falls then, and grows while there is no queue, by rise in each hearingGap.
+	deepestMemory, nearlyFull, rise = 60.0, 0.8, 0.07
+	// For drainTime in each drainEvery it aims for no queue, so as to see the least delay again. That may rise by mostDrift.
+	drainTime, drainEvery, mostDrift = 500 * time.Millisecond, 10 * time.Second, 300e-6
+	// It keeps between these shares of what a train measured. An access point that holds frames looks like a queue at any rate.
+	leastShare, mostShare = 0.25, 1.2
+	// blindRate is the frames a second to start with if no train came whole, and leastRate the least then.
+	blindRate, leastRate = 100.0, 10.0
+	// burstTime is how much unused air may be made up for at once.
+	burstTime = 5 * time.Millisecond
+	// Loss is averaged over lossMemory frames, from firstLoss, and counts as no more than mostLoss.
+	lossMemory, firstLoss, mostLoss = 2048.0, 0.05, 0.5
+)
+
+// pace is how fast this node speaks in one group.
+type pace struct {
+	rate, usual float64 // frames a second, now and over the last second
+	deepest     float64 // the longest wait of late
+	steeredAt   time.Duration
+	freeAt      time.Duration
+	loss        float64 // of linked listeners,
+	counted     float64 // over that many frames
+	sentAt      []time.Duration
+}
+
+// remembered is how many frames' times of sending are kept.
+const remembered = 2048
+
+// path is the way from this node's speech to one linked listener.
+type path struct {
+	last    hearing
+	heardAt time.Duration
+	delay   uint32  // of the last frame that it reported, by two clocks
+	queued  float64 // how much longer that was than the least
+}
+
+func (p *pace) start(rate float64) {
+	*p = pace{rate: rate, usual: rate, loss: firstLoss, counted: packet.BlockSize, sentAt: make([]time.Duration, remembered)}
+}
+
+func (p *pace) timeOf(frames float64) time.Duration {
+	return time.Duration(frames / p.rate * float64(time.Second))
+}
+
+// goodput is the packets a second that the usual rate brings.
+func (p *pace) goodput() float64 { return p.usual * newsShare(p.loss) }
+
+func newsShare(loss float64) float64 {
+	return packet.BlockSize / float64(packet.BlockSize+sparesFor(packet.BlockSize, loss)+1)
+}
+
+func (p *pace) spend(now time.Duration, number uint32) {
+	p.sentAt[number%remembered], p.freeAt = now, max(p.freeAt, now-burstTime)+p.timeOf(1)
+}
+
+func microseconds(t time.Duration) uint32 { return uint32(t.Microseconds()) }
+
+func secondsBetween(from, to uint32) float64 { return float64(int32(to-from)) / 1e6 }
+
+// heardOfSpeech takes in what a linked listener has heard.
+func (g *group) heardOfSpeech(now time.Duration, n *neighbour, h hearing) {
+	p, was := &g.pace, n.path
+	known := was.last.Voice == h.Voice
+	if p.sentAt == nil || g.key.speech.number-h.Highest >= remembered || p.sentAt[h.Highest%remembered] == 0 || known && h.Highest <= was.last.Highest {
+		return
+	}
+	g.trial.answered(h.Others && now-g.speaker.otherAt > speakerMemory)
+	n.path = path{last: h, heardAt: now, delay: h.At - microseconds(p.sentAt[h.Highest%remembered])}
+	if !known {
+		for _, other := range g.neighbours { // its first frame waited as long as theirs
+			n.path.queued = max(n.path.queued, other.path.queued)
+		}
+		return
+	}
+	n.path.queued = max(was.queued+secondsBetween(was.delay, n.path.delay)-mostDrift*(now-was.heardAt).Seconds(), 0)
+	sent, came := float64(h.Highest-was.last.Highest), float64(h.Came-was.last.Came)
+	p.counted = min(p.counted+sent, max(lossMemory, sent))
+	p.loss = min(max(p.loss+(sent-min(came, 2*sent)-p.loss*sent)/p.counted, 0), mostLoss)
+	if took := secondsBetween(was.last.At, h.At); took > 0 && now-p.steeredAt > hearingGap/2 {
+		p.steer(now, sent/took, n.path.queued, g.trial.groupRate())
+	}
+}
+
+// steer sets the rate from the one at which frames passed the channel, and how long they queued. measured is a train's rate, or 0.
+func (p *pace) steer(now time.Duration, passed, queued, measured float64) {
+	elapsed := min(now-p.steeredAt, 2*hearingGap).Seconds()
+	p.deepest = max(queued, p.deepest*(1-elapsed/deepestMemory))
+	aim := min(aimedWait, p.deepest/2) + aimedFrames/max(measured, p.usual)
+	change := (aim - queued) / settleTime
+	if queued > max(aim, nearlyFull*p.deepest) {
+		change = min(change, -rise)
+	}
+	if now%drainEvery < drainTime {
+		change -= aim / settleTime
+	}
+	switch {
+	case queued < aim/2 && change > 0: // what passed may be only what there was to say
+		p.rate *= 1 + rise*(1-queued/aim)*elapsed/hearingGap.Seconds()
+	case queued > aim || passed > p.rate/2:
+		p.rate = (p.rate + passed*max(1+change, 0.5)) / 2
+	}
+	if measured > 0 {
+		p.rate = min(max(p.rate, leastShare*measured), mostShare*measured)
+	} else {
+		p.rate = min(max(p.rate, leastRate), max(2*passed, blindRate))
+	}
+	p.steeredAt, p.usual = now, p.usual+(p.rate-p.usual)*elapsed/(elapsed+1)
+}

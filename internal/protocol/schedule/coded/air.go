@@ -1,0 +1,66 @@
+package coded
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/schedule/mix"
+)
+
+// These implement overhear.Blocks. To the other links, what the air brings is like what the store does.
+
+// Overheard takes a symbol that any member of a crowd may have sent, so its block can convict nobody.
+func (s *Scheduler) Overheard(now time.Duration, data []byte) (index uint64, grew, ok bool) {
+	symbol, ok := parseSymbol(data)
+	win := s.windowOf(symbol.index)
+	if !ok || s.wary.on || win == nil || s.premature(win, symbol.index) {
+		return symbol.index, false, false
+	}
+	entry := win.entry(symbol.index)
+	if entry.rank == mix.Size {
+		return symbol.index, false, true
+	}
+	grew, plain := s.addSymbol(now, entry, &symbol, unvouched)
+	if grew {
+		entry.movedAt = now
+		s.request(entry, byPort{})
+		s.grown(now, win, gain{index: symbol.index, rank: entry.rank, from: len(s.View.Links), place: plain})
+	}
+	return symbol.index, grew, true
+}
+
+// AppendSymbol uses no template, since a listener may lack it.
+func (s *Scheduler) AppendSymbol(now time.Duration, out []byte, index uint64, place int) (symbol []byte, plain bool) {
+	b := s.block(now, index)
+	switch {
+	case place >= 0 && b.Plain()>>place&1 != 0:
+		return append(appendHeader(out, index, byte(place)), b.Packet(place)...), true
+	case b.Rank() > 0:
+		return b.AppendMixture(appendHeader(out, index, mixtureMark), b.End(), nil, s.Random), false
+	}
+	return out, false
+}
+
+// Rank is what this node could send of a block.
+func (s *Scheduler) Rank(index uint64) int { return int(s.rank(index)) }
+
+// PeerRank is what a neighbour is known to hold of a block.
+func (s *Scheduler) PeerRank(port control.Port, index uint64) int {
+	if n := s.ports[port]; n != nil {
+		return int(n.peer.rank(index))
+	}
+	return 0
+}
+
+// Wary reports that this node takes only what a neighbour vouches for.
+func (s *Scheduler) Wary() bool { return s.wary.on }
+
+func (s *Scheduler) overhears() bool {
+	return slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.link.Overhears })
+}
+
+// leftToTheAir reports that a link is not to be asked for a block.
+func (n *neighbour) leftToTheAir(index uint64) bool {
+	return n.link.Overhears && index >= n.link.AirFrom
+}
