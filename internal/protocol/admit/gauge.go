@@ -177,7 +177,8 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 		if !own.CatchingUp {
 			held := min(own.Prefix+max(self.Partial, self.Ahead), own.Head)
 			standing(&g.standing, float64(own.Head-held), elapsed.Seconds())
-			g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: held, Standing: uint64(g.standing), Echo: own.Stamp, Narrowest: self.Narrowest, Inflow: self.Inflow}
+			g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: held, Echo: own.Stamp, Narrowest: self.Narrowest, Inflow: self.Inflow}
+			g.own.Standing, g.own.Gain = uint64(g.standing), own.Intake
 		}
 		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, reach
 		if g.own.Tablets = 1; own.CatchingUp || secondsBehind(lag, own) > currentLag/2 {
@@ -304,7 +305,10 @@ func merge(worst, other *wire.Worst) {
 	if other.Lag > worst.Lag {
 		worst.Laggard, worst.Lag = other.Laggard, other.Lag
 	}
-	worst.Deepest, worst.Standing = max(worst.Deepest, other.Deepest), max(worst.Standing, other.Standing)
+	if other.Standing > worst.Standing {
+		worst.Standing, worst.Gain = other.Standing, other.Gain
+	}
+	worst.Deepest = max(worst.Deepest, other.Deepest)
 	worst.Tablets, worst.Behind = worst.Tablets+other.Tablets, worst.Behind+other.Behind
 	worst.Queue, worst.Shortfall = max(worst.Queue, other.Queue), max(worst.Shortfall, other.Shortfall)
 	if Lower(other.Narrowest, worst.Narrowest) {

@@ -40,6 +40,7 @@ type reading struct {
 	standing    float64 // packets that one tablet has lacked for longer than a dip
 	tablets     float64 // how many are heard
 	fewBehind   bool    // nearly all tablets are current
+	depth       float64 // of the deepest tablet, in hops
 	trip        float64 // to the worst tablet and back
 	queue       float64 // the longest that stands along a path
 	busy        bool    // the queue is long just now, so the worst tablet gets all that the cut can carry
@@ -77,6 +78,7 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 	r.awaited, r.rejoined = pulse.Ceiling > 0, r.awaited && pulse.Ceiling == 0
 	r.pressed, r.shortfall, r.narrowest = pulse.HoldingBack, pulse.Shortfall, pulse.Narrowest
 	r.Post, r.tablets, r.fewBehind = post, pulse.Tablets, max(pulse.Behind, 1) <= few*pulse.Tablets
+	r.depth = float64(pulse.Deepest)
 	Smooth(&r.made, admitted, dt, quick)
 	if r.fitting += dt; r.pressed || r.made < r.fastest/2 {
 		r.fitting = 0
@@ -101,13 +103,17 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 	r.outstanding, r.standing = float64(pulse.Head-held), float64(pulse.Standing)
 	Smooth(&r.unread, float64(pulse.Lag), dt, 1)
 	if pulse.Echo > 0 {
-		r.followWorst(float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), SecondsBetween(pulse.Echo, pulse.Stamp))
+		gain := r.followWorst(float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), SecondsBetween(pulse.Echo, pulse.Stamp))
+		if r.trip > longTrip { // the far end only echoes what went in long ago, and the tablet with the backlog is often nearer
+			gain = max(gain, min(pulse.Gain, max(proven, firstGuess, guessedLinks*r.narrowest)))
+		}
+		Smooth(&r.carried, gain, dt, quick)
 		// When the worst tablet goes, the least rank leaps. That proves no more than was sent.
 		r.carried = min(r.carried, post.Goodput, max(gentle*r.fastest, proven))
 	}
 }
 
-func (r *reading) followWorst(held, echo, trip float64) {
+func (r *reading) followWorst(held, echo, trip float64) (gain float64) {
 	// An idle mesh answers slowly, so a much shorter trip counts at once.
 	Smooth(&r.trip, min(trip, 2*r.trip+1), r.dt, 1)
 	r.trip = min(r.trip, 2*trip+quietQueue)
@@ -116,5 +122,5 @@ func (r *reading) followWorst(held, echo, trip float64) {
 	}
 	r.held.follow(held, r.dt)
 	r.stamped.follow(echo, r.dt)
-	Smooth(&r.carried, max(r.held.growth(), 0)/max(r.stamped.growth(), quick/2), r.dt, quick)
+	return max(r.held.growth(), 0) / max(r.stamped.growth(), quick/2)
 }

@@ -30,7 +30,7 @@ func (d *ride) follow(r reading, fill float64) float64 {
 	if r.changed {
 		d.room = min(calmTime*d.lasting, loneDip)
 	}
-	rate, room := share*d.lasting, max(d.room, min(min(r.unrest-r.calm, calmTime)*d.lasting, 2*dipTime*r.carried))
+	rate, room := share*d.lasting, max(d.room, min(r.unrest-r.calm, calmTime)*d.lasting)
 	// At the start nothing has lasted yet. But one tablet with weak links must not hold up the many, and nor must
 	// the slow links on which the crews of a large site hang for their first seconds.
 	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream && r.Goodput > assume.Stream

@@ -13,8 +13,8 @@ type window struct {
 	usual float64 // the packets that are normally on their way
 }
 
-// measure returns the window's size in packets, and the share of it that is taken. It is in seconds of what the cut
-// carries, but never so many packets more than usual that the slowest link could not clear them in good time.
+// measure returns the window's size in packets, and how full it is. It holds what is on its way, and a backlog of windowTime.
+// On a fast site that would take a slow link too long, so there the backlog is no more than what is on its way.
 func (w *window) measure(r reading, c *cut) (size, fill float64) {
 	flow, least := c.flow(), 0.0
 	if !c.found {
@@ -28,20 +28,19 @@ func (w *window) measure(r reading, c *cut) (size, fill float64) {
 	if r.pressed || r.outstanding > w.usual {
 		Smooth(&w.usual, r.outstanding, r.dt, 2*calmTime)
 	}
-	size = flow*r.trip + max(least, packet.BlockSize+flow, windowTime*flow)
+	near := min(r.trip, longTrip)
+	size = flow*near + max(least, min(max(packet.BlockSize+flow, windowTime*flow), max(loneDip, flow*max(r.trip, quick))))
 	if c.found { // the peak leaps after each fade, and a reader waits a block's time on top of any backlog
-		size = min(size, c.rate*r.trip+max(blind, windowTime*c.rate-packet.BlockSize))
+		size = min(size, c.rate*near+max(blind, windowTime*c.rate-packet.BlockSize))
 	}
-	size = min(size, w.usual+surge(flow))
 	if !c.found && lanShare*c.guess > firstGuess && c.peak < firstGuess {
 		// Links that read as fast as a LAN and carry less than radios lose frames until their meters have learnt.
-		size = min(size, packet.BlockSize+flow/2)
+		size = min(size, packet.BlockSize+flow*max(1.0/2, 2*min(r.trip, r.depth*r.RoundTrip)))
 	}
-	return size, max(r.outstanding/size, r.unread/(packet.BlockSize+promisedDelay*flow))
+	// The rest of a long way holds what the post has been trying, and a backlog shows no sooner than its end.
+	far := (r.trip - near) * max(min(c.rate, 2*flow), flow)
+	return size, max((r.outstanding-far)/size, r.unread/(packet.BlockSize+promisedDelay*flow))
 }
-
-// surge is how many packets more than usual may be on their way.
-func surge(flow float64) float64 { return max(mostSurge, flow/4) }
 
 // afterChange is the share of a rate that may go in just after a change, when the cut may have fallen to the slowest link.
 // It is shut once the surge is in: that link needs most of its minute for what is usually on its way.
@@ -49,7 +48,7 @@ func (w *window) afterChange(r reading, flow float64) float64 {
 	if r.calm > calmTime || r.running < long {
 		return 1
 	}
-	return opening(closing + (r.outstanding-w.usual)/surge(flow))
+	return opening(closing + (r.outstanding-w.usual)/max(mostSurge, flow/4))
 }
 
 // opening is the share of a rate that a window lets through.
@@ -57,6 +56,6 @@ func opening(fill float64) float64 { return min(max(1-(fill-1)/closing, 0), 1) }
 
 // slowing is how much less is admitted than links plan for, so that queues clear.
 func slowing(r reading, flow float64) float64 {
-	late := r.unread/flow - max(mostDelay-r.trip/2, 0) // no slowing shortens the way itself
+	late := r.unread/flow - max(mostDelay-r.trip/2, 1) // no slowing shortens the way itself
 	return min((max(r.queue-quietQueue, 0)+2*max(late, 0))/queueTime, mostSlowing)
 }

@@ -69,8 +69,9 @@ type Worst struct {
 	Lag     uint64
 	// Held is the least rank that a current tablet holds in all, and Echo the Stamp that it had then.
 	Held, Echo uint64
-	// Standing is the most rank that one current tablet has lacked for several seconds on end.
+	// Standing is the most rank that one current tablet has lacked for several seconds on end, and Gain what that tablet is gaining.
 	Standing uint64
+	Gain     float64
 	// Queue is the seconds that the links of a path need for what they owe within their quotas, and Shortfall the share of a
 	// link that goes on making up for quotas that fell short.
 	Queue, Shortfall float64
@@ -120,7 +121,7 @@ func (p *Pulse) Append(b []byte) []byte {
 		b = appendNumbers(b, changeAge, before(p.Head/changeUnit, p.ChangedHead/changeUnit))
 	}
 	if p.HasWorst {
-		b = appendNumbers(b, uint64(p.Laggard), before(p.Head, p.Held), before(p.Stamp, p.Echo), p.Lag, p.Standing,
+		b = appendNumbers(b, uint64(p.Laggard), before(p.Head, p.Held), before(p.Stamp, p.Echo), p.Lag, p.Standing, fromRate(p.Gain),
 			uint64(p.Queue/queueUnit), uint64(p.Shortfall/shortfallUnit), fromRate(p.Narrowest), fromRate(p.Inflow),
 			uint64(math.Round(p.Tablets/countUnit)), uint64(math.Round(p.Behind/countUnit)), before(p.Deepest, p.Depth))
 	}
@@ -153,7 +154,7 @@ func (p *Pulse) read(r *Reader) {
 	}
 	if p.HasWorst {
 		p.Laggard, p.Held, p.Echo = site.ID(r.Uvarint()), before(p.Head, r.Uvarint()), before(p.Stamp, r.Uvarint())
-		p.Lag, p.Standing = r.Uvarint(), r.Uvarint()
+		p.Lag, p.Standing, p.Gain = r.Uvarint(), r.Uvarint(), toRate(r.Uvarint())
 		p.Queue, p.Shortfall = float64(r.Uvarint())*queueUnit, float64(r.Uvarint())*shortfallUnit
 		p.Narrowest, p.Inflow = toRate(r.Uvarint()), toRate(r.Uvarint())
 		p.Tablets, p.Behind = float64(r.Uvarint())*countUnit, float64(r.Uvarint())*countUnit
