@@ -23,8 +23,8 @@ func TestAPlanThatAFadeLeftLowRisesThoughQueuesStand(t *testing.T) {
 }
 
 func TestTheRushAfterAFadeDoesNotWidenTheWindow(t *testing.T) {
-	w, r := window{usual: 200}, reading{dt: Period.Seconds(), trip: 1}
-	if size, _ := w.measure(r, &cut{found: true, rate: 100, peak: 115}); size > 230 {
+	r := reading{dt: Period.Seconds(), trip: 1}
+	if size, _ := window(r, &cut{found: true, rate: 100, peak: 115}); size > 230 {
 		t.Errorf("a tablet behind a cut of 100 may lack %.0f packets", size)
 	}
 }

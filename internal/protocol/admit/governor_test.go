@@ -305,9 +305,11 @@ func TestABacklogThatComesInLumpsLeavesTheNarrowestLinkAsThePeak(t *testing.T) {
 }
 
 func TestNoMoreThanTheSurgeGoesInAfterAChange(t *testing.T) {
-	w := window{usual: 1200}
+	const usual, flow = 1200, 700
 	for extra, want := range map[float64]float64{mostSurge / 2: 1, mostSurge + 1: 0} {
-		if got := w.afterChange(reading{running: 100, outstanding: w.usual + extra}, 700); got != want {
+		d := ride{on: true, lasting: flow}
+		rate, got := d.follow(reading{running: 100, changed: true, trip: 1.0 * usual / flow, outstanding: usual + extra}, 0, flow)
+		if got != want || want == 0 && rate > 0 {
 			t.Errorf("with %g packets more than usual on their way, %.2f of the rate goes in", extra, got)
 		}
 	}

@@ -10,8 +10,9 @@ type ride struct {
 	room    float64 // the packets that a tablet may lack after the last change
 }
 
-// follow takes in a reading, and returns what may be admitted whatever the cut carries just now.
-func (d *ride) follow(r reading, fill float64) float64 {
+// follow takes in a reading, and returns the rate that may be admitted whatever the cut carries just now. Of any higher
+// rate only the share open may go in, which is none once the room is taken.
+func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	const slowest = 0.9 * assume.SlowestLink // after loss
 	share := max(stretch-(stretch-1)*r.standing/(windowTime*max(d.lasting, leastPace)), 1-payback)
 	switch {
@@ -30,21 +31,26 @@ func (d *ride) follow(r reading, fill float64) float64 {
 	if r.changed {
 		d.room = min(calmTime*d.lasting, loneDip)
 	}
-	rate, room := share*d.lasting, max(d.room, min(r.unrest-r.calm, calmTime)*d.lasting)
+	rate = share * d.lasting
+	room := max(d.room, d.lasting*r.trip+max(min(r.unrest-r.calm, calmTime)*d.lasting, min(d.lasting, mostSurge)))
 	// At the start nothing has lasted yet. But one tablet with weak links must not hold up the many, and nor must
 	// the slow links on which the crews of a large site hang for their first seconds.
 	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream && r.Goodput > assume.Stream
 	if weakTablet || r.forming() && r.Members >= largeSite {
 		rate, room = stretch*assume.Stream, slowest*aim
 	} else if !d.on {
-		return 0
+		return 0, 1
 	}
-	if room = min(room, max(slowest, payback*min(r.carried, d.lasting))*(aim-r.calm)); room <= 0 {
-		return 0
+	left := max(aim-r.calm, 0) // until the promises fall due
+	room = max(min(room, max(slowest*left, min(r.carried, d.lasting)*(payback*left+min(r.trip, left)))), 1)
+	if open = 1; r.calm < calmTime {
+		open = within(r.outstanding, max(room, flow*r.trip+max(mostSurge, flow/4)))
 	}
-	// It shuts sharply, so that nearly all of the room is of use.
-	return rate * opening(1+closing+2*(r.outstanding/room-1))
+	return rate * within(r.outstanding+1, room), open
 }
+
+// within is the share of a rate that may go in while that much of some room is taken. It shuts sharply, so that nearly all is of use.
+func within(taken, room float64) float64 { return opening(1 + closing + 2*(taken/room-1)) }
 
 // standing keeps the part of a backlog that has lasted. It rises slowly, and falls at once.
 func standing(part *float64, backlog, dt float64) {
