@@ -212,3 +212,17 @@ func TestABacklogThatTheLiveRunJumpsKeepsThePostSlow(t *testing.T) {
 		t.Errorf("with 52 s of its intake to fetch, it asked for a pace of %.0f", ceiling)
 	}
 }
+
+func TestAShortBacklogStaysShortThroughNoiseInItsLinksRates(t *testing.T) {
+	tablet := catchUp{active: true}
+	pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(100), Pace: 80}
+	for _, inflow := range []float64{80, 69} {
+		for range 5 * time.Second / Period {
+			tablet.gained = 72 * Period.Seconds()
+			tablet.update(Period.Seconds(), 3340, Own{Inflow: inflow}, pulse, nil)
+		}
+		if !tablet.short {
+			t.Errorf("it took 42 s of its links for a long backlog when they read %g", inflow)
+		}
+	}
+}

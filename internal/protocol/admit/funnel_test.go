@@ -24,6 +24,8 @@ type funnel struct {
 	metered bool
 	// tamper changes the news, for what a funnel cannot show.
 	tamper func(*wire.Worst)
+	// near adds news that is not late.
+	near func(*wire.Worst)
 
 	pile, backlog float64 // at the post, and before the cut
 	standing      float64
@@ -78,6 +80,9 @@ func (f *funnel) report(cut float64) {
 	}
 	f.news = append(f.news, worst)
 	f.pulse.Worst = f.news[max(len(f.news)-1-int(f.late/Period), 0)]
+	if f.near != nil {
+		f.near(&f.pulse.Worst)
+	}
 	if f.metered {
 		f.total = min(max(f.total, f.pulse.Pace), cut)
 	}

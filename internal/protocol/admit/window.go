@@ -23,7 +23,7 @@ func window(r reading, c *cut) (size, fill float64) {
 	near := min(r.trip, longTrip)
 	size = flow*near + max(least, min(max(packet.BlockSize+flow, windowTime*flow), max(loneDip, flow*max(r.trip, quick))))
 	if c.found { // the peak leaps after each fade, and a reader waits a block's time on top of any backlog
-		size = min(size, c.rate*near+max(blind, windowTime*c.rate-packet.BlockSize))
+		size = min(size, c.rate*near+max(blind, backlogTime(r)*c.rate-packet.BlockSize))
 	}
 	if !c.found && lanShare*c.guess > firstGuess && c.peak < firstGuess {
 		// Links that read as fast as a LAN and carry less than radios lose frames until their meters have learnt.
@@ -32,6 +32,11 @@ func window(r reading, c *cut) (size, fill float64) {
 	// The rest of a long way holds what the post has been trying, and a backlog shows no sooner than its end.
 	far := (r.trip - near) * max(min(c.rate, 2*flow), flow)
 	return size, max((r.outstanding-far)/size, r.unread/(packet.BlockSize+promisedDelay*flow))
+}
+
+// backlogTime is the seconds of a known cut that may wait. A long way leaves less time for that, and loses less of its rate by it.
+func backlogTime(r reading) float64 {
+	return min(windowTime, max(windowTime*2*longTrip/max(r.trip, longTrip), 1))
 }
 
 // opening is the share of a rate that a window lets through.
