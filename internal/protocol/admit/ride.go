@@ -5,7 +5,7 @@ import "tidecast/internal/base/assume"
 // ride keeps the stream going while the site changes. Another tablet is then the worst each second, and none of those
 // dips is the cut. So each tablet queues its own, and the post follows only a backlog that lasts.
 type ride struct {
-	on      bool    // from a change until the site is still and the window holds again
+	on      bool    // false while offers wait on a still site whose window holds
 	lasting float64 // the rate that has been getting through
 	room    float64 // the packets that a tablet may lack after the last change
 }
@@ -24,7 +24,7 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 		Smooth(&d.lasting, r.carried, r.dt, 2*dipTime)
 	}
 	measuring := r.calm > calmTime && r.pressed // the search is then the better guide
-	if d.on = r.changed || d.on && (!measuring || fill > 1); measuring {
+	if d.on = r.changed || r.fitting > slow || d.on && (!measuring || fill > 1); measuring {
 		share = min(share, 1)
 	}
 	// A lone change may be a collapse to the slowest link. Only a site that goes on changing is allowed more than that could clear.

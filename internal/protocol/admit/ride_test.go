@@ -31,3 +31,15 @@ func TestANewPostOpensAtTheRateThatItOverheard(t *testing.T) {
 		t.Errorf("with 600 a second offered and more waiting, it admitted %.0f", o.admitted)
 	}
 }
+
+func TestTheDipAsAShiftGoesOffIsNotTakenForItsCut(t *testing.T) {
+	f := newFunnel()
+	f.late = 300 * time.Millisecond
+	f.run(450, 900, 70*second)
+	f.run(450, 40, 2*second) // no scan has shown it yet
+	f.tamper = func(w *wire.Worst) { w.Tablets = 15 }
+	f.change().run(450, 900, 4*second)
+	if o := f.run(450, 900, 5*second); o.admitted < 0.99*450 {
+		t.Errorf("the post admitted %.0f of 450 a second", o.admitted)
+	}
+}
