@@ -27,9 +27,21 @@ A short meeting can leave the loser with any part of the winner's news, and the 
 
 We first held that such a side must wait. A second reader saw that it need not, since the branch's mark shows that three disks have held its updates.
 A spare that has called for witnesses in vain now opens its term alone, no further on than its mark. It refuses every offer, renumbers only what a mark covers, and marks that on its own disk's word.
-It confirms nothing, so no holder drops its copy and no publisher is answered. Once it has two witnesses it is an ordinary post.
+It confirms nothing, so no holder drops its copy and no publisher is answered. Once it has two witnesses it opens an ordinary term.
 
-The price is the same as for three nodes, but one spare can now incur it: at the heal, what the other side has accepted meanwhile becomes a branch and comes back as recovered.
+At first that term won at the heal like any other, so [one spare could strand the whole site's stream](bugs/lone-spare-strands-the-site.md).
+
+| option | verdict |
+| --- | --- |
+| Rank a lone term below the post's. | Its ballot is out before it knows that it is alone, and its readers would go back to an older term. |
+| The post outbids it, and nothing else changes. | Every tablet that the news passes has changed sides by then, and its readers get two notices. |
+| Nodes hold out while the post outbids it. | Chosen. The highest term still wins. In the test of nine nodes the post pauses for 95 ms. |
+
+The opening says that the term is lone, and such a term never accepts anything. A node whose mark is beyond its fork stays in its own history for 15 s.
+The post that it deposed bids in the next stride, and opens a sure term on its own panel. No other candidate may do that, since a voter that has entered the lone term no longer tells what it held before.
+A lone post that has restarted would open an ordinary term on the first two answers, so it too waits 15 s when a voter's history has gone on.
+
+If the news does not reach that post and come back in 15 s, the lone history wins, as any stand-in's does. A node that restarts within the wait enters it at once. Both cost a notice, and lose nothing.
 
 ## What is left
 

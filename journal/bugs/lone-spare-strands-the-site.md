@@ -1,13 +1,13 @@
 # A lone spare that renumbers a branch strands the whole site's stream
-- State: open
+- State: fixed
 - Kind: promise
 - Case: its test
 - Found by: a second reader
-- Test: `TestALoneSparesTermStrandsNothingThatThePostHasAccepted` in `internal/protocol/ledger`, which skips while this shows
+- Test: `TestALoneSparesTermStrandsNothingThatThePostHasAccepted` in `internal/protocol/ledger`
 
 **How it shows.** A spare or a fenced post is cut off with a branch that is not yet recovered, and [renumbers it](../a-post-for-every-branch.md#fewer-than-three-disks). When it is back, all that the working post has accepted meanwhile
 becomes a branch. Every reader gets a notice, and all of that crosses every link again. Nothing is lost.
 
 **Cause.** Its term accepts nothing, but outranks the working post's like any stand-in's.
 
-**Not built.** The opening could say that it was made alone. A post that hears of such a term could then outbid it on its own history, so that only the lone side gets a notice.
+**Fix.** Its opening says that it was made alone. A node that would lose accepted updates by it stays where it is, and the post outbids it on its own history. Only the lone side gets a notice.

@@ -32,7 +32,7 @@ func (l *Ledger) checkAcrossParts() error {
 		return errors.New("what is accepted is marked")
 	case len(p.chair.Counted().Among(l.clerk.Newest().Members)) < len(p.chair.Counted()) && !l.clerk.Newest().ID.Term.After(p.term):
 		return errors.New("the newest panel names every member whose receipts count")
-	case len(p.chair.Counted()) < panel.Least && l.mark.Term == p.term && l.mark.packets > p.renumbered:
+	case len(p.chair.Counted()) < panel.Least && l.mark.Term == p.term && l.mark.packets > 0 && !p.alone:
 		return errors.New("a term marks nothing new until its panel sits")
 	case p.press.HighWater > l.state.HighWater:
 		return errors.New("the high-water record never falls within a term")

@@ -73,6 +73,7 @@ type Ledger struct {
 	// lastMarked is yet to be signed. See noteLastMarked.
 	lastMarked debts.End
 	forced     int // see Status
+	holdout    holdout
 	// settledAt is the packets that were marked when the latest settlement came.
 	settledAt uint64
 
@@ -194,7 +195,7 @@ func (l *Ledger) chores(now time.Duration) {
 	}
 	l.tellLastMarked(now)
 	l.saveFacts()
-	if l.term == nil {
+	if l.term == nil || l.holdout.against.After(l.term.Term) {
 		l.align(now)
 	}
 	l.takeEarlyMarks(now)

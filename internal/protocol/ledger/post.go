@@ -28,8 +28,9 @@ const (
 
 // post wires together the parts of a node that numbers updates, for one term. It is a press.Post and a rescue.Post.
 type post struct {
-	l    *Ledger
-	term TermID
+	l     *Ledger
+	term  TermID
+	alone bool // see message.Opening
 	election.Opened
 	press   *press.Press
 	pager   *pager.Pager
@@ -39,8 +40,6 @@ type post struct {
 
 	blocked  bool // whether there was an obstacle at the last look
 	reviewAt time.Duration
-	// renumbered is how far it marked while it was Alone, which lasts until it first has witnesses.
-	renumbered uint64
 
 	witnessed, wasWitnessed bool   // at the last look, and ever in this term
 	searched                uint64 // see rescue.Load
@@ -52,7 +51,7 @@ type post struct {
 
 func (h host) Lead(now time.Duration, opened election.Opened) {
 	l := h.l
-	p := &post{l: l, term: l.term.Term, Opened: opened, tally: quorum.NewTally(now, l.term, l.keys, h.Marked), reviewAt: now}
+	p := &post{l: l, term: l.term.Term, alone: l.term.Alone, Opened: opened, tally: quorum.NewTally(now, l.term, l.keys, h.Marked), reviewAt: now}
 	p.chair = chairing{Chair: panel.NewChair(opened.Panel), hinderedAt: control.Never}
 	if !l.term.Sure && (l.term.Term.Count > 1 || !l.term.Parent.IsZero()) {
 		l.forced++
@@ -119,7 +118,7 @@ func (l *Ledger) Wanted() int {
 // packets a second, from which the ledger sizes its waiting room and its Retry-After.
 func (l *Ledger) Admit(now time.Duration, packets int, pace float64) int {
 	p := l.post
-	if l.desk.SetPace(max(pace, 1)); p == nil || p.blocked || !p.Alone && p.tally.TooFarAhead(now) {
+	if l.desk.SetPace(max(pace, 1)); p == nil || p.blocked || !p.alone && p.tally.TooFarAhead(now) {
 		return 0
 	}
 	if p.pager.Wanted() {
@@ -133,7 +132,7 @@ func (p *post) obstacle(now time.Duration) string {
 	switch err := p.l.diskTrouble(); {
 	case err != nil:
 		return "the post's disk is full or failing: " + err.Error()
-	case p.Alone || p.tally.Willing(now) < quorum.Size:
+	case p.alone || p.tally.Willing(now) < quorum.Size:
 		return "fewer than two other nodes are in reach and up to date"
 	case p.tally.Witnesses(now) < quorum.Size && now-seatPatience >= p.chair.hinderedAt:
 		return "the post cannot reach its panel, and waits in case a spare has taken over"
@@ -163,7 +162,10 @@ func (p *post) review(now time.Duration) {
 	if l.indexer.Blind() && (host{l}).HolesAreFinal(now) {
 		l.indexer.Waive(now)
 	}
-	p.tally.ForgetRevoked()
+	if p.tally.ForgetRevoked(); p.alone && p.tally.Willing(now) >= quorum.Size {
+		l.election.Force(now) // others count on a lone term's accepting nothing
+		return
+	}
 	if p.tendPanel(now); p.mustForce(now) {
 		l.election.Force(now)
 		return
@@ -172,12 +174,12 @@ func (p *post) review(now time.Duration) {
 		return // what it has just signed has ended its term
 	}
 	p.beat(now)
-	if p.Alone = p.Alone && p.tally.Willing(now) < quorum.Size; p.Alone {
+	if p.alone {
 		p.blocked = l.diskTrouble() != nil
 	} else {
 		p.blocked = p.obstacle(now) != ""
 	}
-	if p.press.Flush(now); p.Alone {
+	if p.press.Flush(now); p.alone {
 		p.press.Record(now)
 	}
 	if p.tally.AdjustReach(now, len(l.neighbours), l.diskTrouble() == nil) {
@@ -192,7 +194,7 @@ func (p *post) review(now time.Duration) {
 		p.ReviewBy(now + rollCallGap)
 	}
 	l.desk.Expire(now, p.tally.StalledFor(now), now-p.press.StartedAt)
-	if p.blocked || p.Alone || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.indexer.Blind() {
+	if p.blocked || p.alone || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.indexer.Blind() {
 		p.ReviewBy(now + reviewGap)
 	}
 }
@@ -220,8 +222,8 @@ func (p *post) noteWitnessed(now time.Duration) {
 // Count marks what a quorum holds, and accepts what a quorum holds with its mark.
 func (p *post) Count(now time.Duration) {
 	packets, urgency := p.tally.Markable(p.press.HighWater)
-	if p.Alone { // it has numbered only what earlier marks cover
-		packets, p.renumbered = p.press.HighWater, p.press.HighWater
+	if p.alone { // it has numbered only what earlier marks cover
+		packets = p.press.HighWater
 	}
 	if packets > p.Marked() {
 		m := message.Mark{Term: p.l.term.Term, Packets: packets}
@@ -266,7 +268,7 @@ func (p *post) Recover(now time.Duration, record packet.Record, share float64) r
 
 func (p *post) MayRenumber(s stretch.Stretch) bool {
 	terms := &p.l.facts.terms
-	return !p.Alone || len(p.l.outstanding(stretch.Set{s}).Minus(debts.ByMaker(terms, p.l.state.Marked()))) == 0
+	return !p.alone || len(p.l.outstanding(stretch.Set{s}).Minus(debts.ByMaker(terms, p.l.state.Marked()))) == 0
 }
 
 func (p *post) Knows(now time.Duration, publisher packet.Publisher, counter uint64, end []byte) bool {

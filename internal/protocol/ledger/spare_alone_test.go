@@ -91,17 +91,52 @@ func TestAPanelThatHoldsABranchStillConsentsToATakeover(t *testing.T) {
 	s.await("the takeover", 8*time.Second, func() bool { return s.accepting(0) })
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/lone-spare-strands-the-site.md.
-func TestALoneSparesTermStrandsNothingThatThePostHasAccepted(t *testing.T) {
+// loneTerm has the first of a side renumber the branch, while the post accepts ten more updates.
+func loneTerm(t *testing.T, side ...int) *story {
 	s := unfetchedBranch(t)
-	s.partition(0)
-	s.await("the branch", 45*time.Second, func() bool { return s.lacking(0) == 0 })
-	s.publishAt(5, 10)
+	s.partition(side...)
+	s.await("the branch", 45*time.Second, func() bool { return s.lacking(side[0]) == 0 })
+	s.await("the post's updates", time.Minute, func() bool { return s.publishAt(5, 10) })
 	s.run(time.Second)
-	last := s.nodes[4].ledger.history.delivered
+	return s
+}
+
+func TestALoneSparesTermStrandsNothingThatThePostHasAccepted(t *testing.T) {
+	for _, side := range [][]int{{0}, {0, 1}, {6, 1}} {
+		s := loneTerm(t, side...)
+		last, forced := s.nodes[4].ledger.history.delivered, s.nodes[5].ledger.Forced()
+		s.partition()
+		for range 600 {
+			s.run(50 * time.Millisecond)
+			for _, id := range []int{3, 4, 5} {
+				if _, err := s.nodes[id].ledger.readOn(new(Progress), last, 1, nil); err != nil {
+					t.Fatalf("with %v back, a reader at %d gets: %v", side, id, err)
+				}
+			}
+		}
+		if !s.accepting(5) || s.nodes[5].ledger.Forced() != forced || s.lacking(5)+s.lacking(side[0]) > 0 {
+			t.Errorf("with %v back, the post has stopped or forced a term, or updates are missing\n%s", side, s.mesh)
+		}
+	}
+}
+
+func TestALoneSpareLeadsASiteWhosePostHasDied(t *testing.T) {
+	s := loneTerm(t, 0)
+	s.crash(5, 6)
 	s.partition()
-	s.run(time.Minute)
-	if _, err := s.nodes[4].ledger.readOn(new(Progress), last, 1, nil); err != nil {
-		t.Skip("a known issue:", err)
+	s.await("every update, and a post", 40*time.Second, func() bool { return s.accepting(0) && s.lacking(0)+s.lacking(4) == 0 })
+}
+
+func TestALoneSpareThatHasRestartedGivesAFarPostTimeToOutbidIt(t *testing.T) {
+	s := loneTerm(t, 0)
+	last := s.nodes[1].ledger.history.delivered
+	s.restart(0)
+	s.run(40 * time.Second)
+	s.partition(3, 4, 5) // the news takes 8 s to reach the post
+	s.run(8 * time.Second)
+	s.partition()
+	s.await("every update", time.Minute, func() bool { return s.accepting(5) && s.lacking(0)+s.lacking(5) == 0 })
+	if _, err := s.nodes[1].ledger.readOn(new(Progress), last, 1, nil); err != nil {
+		t.Error(err)
 	}
 }

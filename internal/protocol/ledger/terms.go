@@ -55,6 +55,9 @@ func (l *Ledger) align(now time.Duration) {
 	if l.election.Opening().After(newest.ID()) {
 		return // the post has chosen its history, and a term that turns up now is stranded by it
 	}
+	if l.holdsOut(now, newest) {
+		return
+	}
 	// The log is of logTerm's history as far as known. What follows has failed to read, and may be of any.
 	logTerm, known := l.term.ID(), l.log.Extent()
 	if l.term == nil {

@@ -117,6 +117,8 @@ type Election struct {
 	// outbid counts the ballots of a running copy of this node, and outbidBy is the last that may be one. See twinBids.
 	outbid   int
 	outbidBy packet.Term
+	// deposedIn is the last term that this node was leading when another's ballot came.
+	deposedIn packet.Term
 
 	renewals  int // of its ballot
 	anchoring anchoring
@@ -194,7 +196,9 @@ func (e *Election) chooseRole(now time.Duration) {
 		e.doubt(doubtTakeover)
 		e.becomeCandidate(now, true)
 	default:
-		e.record.Promoted = false
+		if e.record.Promoted = false; e.won != nil || e.Resuming() {
+			e.deposedIn = e.node.Term().ID()
+		}
 		e.Resign(now)
 	}
 }
@@ -225,7 +229,7 @@ func (e *Election) bid(now time.Duration, term packet.Term) {
 	next := &poll{
 		term: term, answers: map[site.ID]vote{}, end: e.everHeld(), Wait: Wait{For: "its disk"},
 		callGap: leastCallGap, startedAt: now, answeredAt: now, refilledAt: now, reviewAt: now,
-		patientUntil: now + neighbourPatience, enoughAt: control.Never, panelAt: control.Never, panelOnlyUntil: now,
+		patientUntil: now + neighbourPatience, enoughAt: control.Never, panelAt: control.Never, overtakenAt: control.Never, panelOnlyUntil: now,
 	}
 	if e.poll != nil {
 		next.tries = e.poll.tries

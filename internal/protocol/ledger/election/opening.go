@@ -22,7 +22,6 @@ type opening struct {
 	polled     site.ID
 	panel      panel.Members
 	remembered bool
-	alone      bool
 }
 
 // Opened is what a poll hands to the term that it has opened.
@@ -35,8 +34,6 @@ type Opened struct {
 	Panel panel.Members
 	// Remembered says that those voters remember the post as a bidder, so that it needs no seats from them.
 	Remembered bool
-	// Alone says that it was opened for a branch, with too few nodes to accept anything. All of its history is marked.
-	Alone bool
 }
 
 // startOpening chooses the first packets of the log as the new term's history. They are complete if no voter has more.
@@ -44,10 +41,11 @@ func (e *Election) startOpening(now time.Duration, first uint64, complete bool) 
 	p, readable := e.poll, first
 	first = min(first, e.keys.SoundEnd(e.node.Term()))
 	o := &opening{digest: packet.NewDigest(e.me.Site), passedOver: e.goesWithout(p), polled: e.highestMember()}
-	if o.alone = p.rescuing && len(p.answers) < quorum.Size; o.alone {
+	alone := p.rescuing && len(p.answers) < quorum.Size
+	if alone {
 		first = min(first, e.node.Marked()) // three disks may never have held the rest
 	}
-	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first}
+	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first, Alone: alone}
 	if complete && first == readable {
 		o.panel, o.remembered = e.surePanel(p), e.isRemembered(p)
 	}
@@ -127,7 +125,7 @@ func (e *Election) finishOpening(now time.Duration, p *poll) {
 		p.reviewAt = now + reviewGap
 		return
 	}
-	opened := Opened{Alone: p.opening.alone, Panel: p.opening.panel, Remembered: p.opening.remembered, Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
+	opened := Opened{Panel: p.opening.panel, Remembered: p.opening.remembered, Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
 	e.poll, e.won, e.outbid, e.anchoring.set = nil, p, 0, false
 	p.damaged, p.reviewAt, p.callAt, p.openedAt = e.log.Stats().Damaged, now, now, now
 	e.node.Lead(now, opened)

@@ -53,6 +53,10 @@ type poll struct {
 	panelAt time.Duration
 	// rescuing says that it is a takeover for which a stranded branch waits.
 	rescuing bool
+	// resuming says that it outbids a lone term.
+	resuming bool
+	// overtakenAt is when a candidate in a lone term first heard from a voter whose history has gone on.
+	overtakenAt time.Duration
 	// bidder is this node's disk in a takeover from afar, and otherwise 0.
 	bidder message.Disk
 	// forerunner is a post that is still running, and so has the longest tail. It is asked with the panel.
@@ -187,6 +191,8 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 	switch {
 	case len(silent) > 0 && !e.heardEnough(now):
 		p.refilledAt = now
+	case e.awaitsWorkingPost(now, p):
+		p.For, p.refilledAt = "the post that has led meanwhile", now
 	case !known && (!e.makesDo() || now-p.answeredAt < refillPatience):
 		p.For = "the records of earlier terms"
 		p.NeedsPromote = now-p.startedAt >= refillPatience
@@ -203,7 +209,7 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 func (e *Election) heardEnough(now time.Duration) bool {
 	p := e.poll
 	p.Awaited = e.keys.Roster
-	switch members := e.clerk.Standing().IDs(); {
+	switch members := e.panelToAsk().IDs(); {
 	case e.surePanel(p) != nil:
 		return len(e.toCall(now, p)) == 0 || e.heardTheLast(now, p)
 	case e.isSucceeding() && e.panelHasAnswered(p):
@@ -243,7 +249,7 @@ func (e *Election) longestTail() (longest uint64, known bool) {
 	known = !logTerm.After(term) && !e.ownTerm().After(term)
 	longest = e.node.Marked()
 	for _, answer := range e.poll.answers {
-		known = known && !answer.Term.After(term)
+		known = known && (!answer.Term.After(term) || e.passesOver(answer.Term))
 		longest = max(longest, e.reach(answer.Term, answer.Packets))
 	}
 	return longest, known

@@ -56,7 +56,7 @@ func (e *Election) voters(p *poll, asked panel.Panel) (voters panel.Members) {
 
 // surePanel is the panel whose answers show all that has been marked, or nil.
 func (e *Election) surePanel(p *poll) panel.Members {
-	if asked := e.clerk.Standing(); asked.Quorate(e.voters(p, asked)) {
+	if asked := e.panelToAsk(); asked.Quorate(e.voters(p, asked)) {
 		return asked.Members
 	}
 	return nil
@@ -64,7 +64,7 @@ func (e *Election) surePanel(p *poll) panel.Members {
 
 // panelHasAnswered reports that only a silent bidder can be keeping the poll from being sure.
 func (e *Election) panelHasAnswered(p *poll) bool {
-	asked := e.clerk.Standing()
+	asked := e.panelToAsk()
 	return asked.Quorate(slices.DeleteFunc(slices.Clone(asked.Members), func(m panel.Member) bool {
 		answer := e.answerOf(p, m.ID)
 		return answer.Disk != m.Disk || answer.Panel.After(asked.ID)
@@ -73,7 +73,7 @@ func (e *Election) panelHasAnswered(p *poll) bool {
 
 // isRemembered reports that all but one of the panel would send a later candidate to this node.
 func (e *Election) isRemembered(p *poll) bool {
-	asked := e.clerk.Standing()
+	asked := e.panelToAsk()
 	return asked.Quorate(slices.DeleteFunc(e.voters(p, asked), func(m panel.Member) bool {
 		return m.ID != e.me.ID && p.answers[m.ID].Bidder.Term != p.term
 	}))
@@ -85,7 +85,7 @@ func (e *Election) toCall(now time.Duration, p *poll) []site.ID {
 	if now >= p.panelOnlyUntil {
 		asked = e.silent(p, e.keys.Roster)
 	}
-	for _, member := range e.clerk.Standing().IDs() {
+	for _, member := range e.panelToAsk().IDs() {
 		needed := []site.ID{member}
 		if b := e.answerOf(p, member).Bidder; b.Disk != 0 && b.ID < site.MaxMembers {
 			needed = append(needed, b.ID)

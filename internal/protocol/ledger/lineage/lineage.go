@@ -64,7 +64,7 @@ func (t *Tree) Add(opening message.Opening) {
 }
 
 func (t *Tree) consider(term *Term) {
-	if term.Term.After(t.newest.ID()) && (t.Void == nil || !t.Void(term.Term)) {
+	if term.Term.After(t.newest.ID()) && !t.isVoid(term) {
 		t.newest = term
 	}
 }
@@ -82,6 +82,18 @@ func (t *Tree) Find(id packet.Term) *Term { return t.terms[id] }
 
 // Newest returns the newest term that Find knows and is not void, or nil.
 func (t *Tree) Newest() *Term { return t.newest }
+
+// OnlyLoneAfter reports that every newer term is void or was opened alone.
+func (t *Tree) OnlyLoneAfter(id packet.Term) bool {
+	for _, term := range t.terms {
+		if term.Term.After(id) && !term.Alone && !t.isVoid(term) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *Tree) isVoid(term *Term) bool { return t.Void != nil && t.Void(term.Term) }
 
 // Inherited is the last update that any term has taken over from this one, or 0.
 func (t *Tree) Inherited(id packet.Term) (last uint64) {

@@ -16,6 +16,8 @@ type Opening struct {
 	Sure bool
 	// StandIn says that its holder took over by itself, and hands the role back.
 	StandIn bool
+	// Alone says that it was opened for a branch, with no witnesses. All that it takes over is marked, and it never accepts anything.
+	Alone bool
 }
 
 // plainOpening is what the first four releases signed.

@@ -1,0 +1,37 @@
+package ledger
+
+import (
+	"time"
+
+	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger/lineage"
+)
+
+// holdout is a node's wait for its post to outbid a lone term.
+type holdout struct {
+	against TermID
+	until   time.Duration
+}
+
+// holdsOut keeps a term that has accepted nothing from stranding what a working post has accepted. The node stays
+// in its history while that post outbids the term. A post that does not is gone, and the lone one is then the site's best.
+func (l *Ledger) holdsOut(now time.Duration, newest *lineage.Term) bool {
+	if newest == nil || !newest.Alone || l.outbox == nil || !l.wouldLoseAccepted(newest) { // a tool has no post to wait for
+		return false
+	}
+	if l.holdout.against != newest.Term {
+		l.holdout = holdout{newest.Term, now + election.RivalPatience}
+	}
+	if l.election.OutbidLone(now); now >= l.holdout.until {
+		return l.election.Resuming()
+	}
+	l.choresBy(l.holdout.until)
+	return true
+}
+
+// wouldLoseAccepted reports that the node's history would stand but for lone terms, and is marked beyond this one's fork.
+func (l *Ledger) wouldLoseAccepted(lone *lineage.Term) bool {
+	own := l.term
+	stands := own != nil && !own.Alone && !l.keys.Void(own.Term) && l.facts.terms.OnlyLoneAfter(own.Term)
+	return stands && l.mark.packets > lineage.Share(own, lone).Packets
+}
