@@ -19,6 +19,9 @@ type Digest struct {
 	shares  []byte // of signatures, since the last signed packet
 	spoilt  bool   // the block has a packet that no post would make
 	scratch []byte
+	sums    []byte // the packets' digests, since the last signed one
+	// Proved, if set, hears of each run that Verify finds good. They last only for the call.
+	Proved func(Digests)
 }
 
 // NewDigest returns a digest that stands at packet 0.
@@ -33,7 +36,7 @@ func (d *Digest) Rewind(n uint64) { d.Seek(BlockStart(n)) }
 // Seek goes to packet n, which starts a block or follows one that is SignedApart.
 func (d *Digest) Seek(n uint64) {
 	d.hash.Reset()
-	d.next, d.shares, d.spoilt = n, d.shares[:0], false
+	d.next, d.shares, d.sums, d.spoilt = n, d.shares[:0], d.sums[:0], false
 }
 
 // BlockStart is the first packet of the block that holds packet n.
@@ -86,6 +89,9 @@ func shareAt(i, packets int) int {
 func (d *Digest) Verify(raw []byte, key ed25519.PublicKey, verify func(key ed25519.PublicKey, message, signature []byte) bool) bool {
 	signature := d.open(raw)
 	good := signature != nil && !d.spoilt && verify(key, d.statement(), signature)
+	if count := len(d.sums) / sumSize; good && count > 0 && d.Proved != nil {
+		d.Proved(Digests{d.next + 1 - uint64(count), signature, d.sums})
+	}
 	d.close(raw, signature)
 	return good
 }
@@ -117,6 +123,7 @@ func (d *Digest) open(raw []byte) (signature []byte) {
 	if raw[0]>>flagBits >= versionWithSkip {
 		sum := sha256.Sum256(unsigned)
 		d.addSum(sum[:sumSize], len(share))
+		d.sums = append(d.sums, sum[:sumSize]...)
 	} else {
 		d.scratch = binary.BigEndian.AppendUint16(d.scratch[:0], uint16(len(unsigned)))
 		d.hash.Write(d.scratch)
@@ -145,7 +152,7 @@ func (d *Digest) addSum(sum []byte, share int) {
 func (d *Digest) close(raw, signature []byte) {
 	if signature != nil {
 		d.hash.Write(signature)
-		d.shares = d.shares[:0]
+		d.shares, d.sums = d.shares[:0], d.sums[:0]
 	}
 	if d.next++; d.next%BlockSize == 0 || SignedApart(raw) {
 		d.Seek(d.next)

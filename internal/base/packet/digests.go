@@ -37,6 +37,16 @@ func (d Digests) Lists(n uint64, raw []byte) bool {
 	return bytes.Equal(sum[:sumSize], d.sum(i)) && bytes.Equal(share, d.share(i))
 }
 
+// SignedAlike reports whether packets that have been verified carry this very signature, and so need no hashing to show that they are the run.
+func (d Digests) SignedAlike(verified Source) bool {
+	for i := range d.Len() {
+		if _, share, ok := split(verified(d.First + uint64(i))); !ok || !bytes.Equal(share, d.share(i)) {
+			return false
+		}
+	}
+	return true
+}
+
 // SignedBy reports whether the signature is that key's, for that site.
 func (d Digests) SignedBy(site [16]byte, key ed25519.PublicKey, verify func(key ed25519.PublicKey, message, signature []byte) bool) bool {
 	all := NewDigest(site)

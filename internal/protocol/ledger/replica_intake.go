@@ -169,6 +169,9 @@ func (l *replica) verify(now time.Duration, a *arrival) {
 	if a.digest.Next() > first || a.digest.Next() < a.start {
 		a.digest.Rewind(first)
 	}
+	if a.digest.Proved == nil {
+		a.digest.Proved = l.digests.Expect
+	}
 	for a.digest.Next() < end {
 		n := a.digest.Next()
 		raw := l.arrived(a, n)

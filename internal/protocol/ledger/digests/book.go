@@ -2,6 +2,7 @@
 // its run of packets, so each node keeps a copy of it, with the packets' digests, in files of their own.
 //
 //	book.go    keeps the digests of all that the node's logs store
+//	proved.go  spares it hashing packets that a check has just hashed
 //	seeker.go  fetches those of packets that have come without the rest of their run
 //
 // Nothing depends on those files but the packets beside a lost one. So nobody waits for them, and a failure to write them is no trouble of the disk's.
@@ -47,6 +48,8 @@ type Book struct {
 
 	mu    sync.Mutex       // is never held while the disk is used
 	sizes map[uint64]int64 // of the files, by their first packets
+
+	proved proved
 
 	// roomless says that the last sweep found no room at all, so that the next would only delete what is written now.
 	roomless atomic.Bool
@@ -148,7 +151,12 @@ var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // appendRun appends the record of the run that ends with packet last. A packet that is signed by itself needs none.
 func (b *Book) appendRun(records []byte, last uint64) []byte {
-	if d, whole := packet.DigestsOf(func(n uint64) []byte { return b.unsigned[n] }, last); whole && d.Len() > 1 {
+	run := func(n uint64) []byte { return b.unsigned[n] }
+	d, whole := b.proved.take(last)
+	if !whole || !d.SignedAlike(run) {
+		d, whole = packet.DigestsOf(run, last)
+	}
+	if whole && d.Len() > 1 {
 		records = appendRecord(records, d)
 	}
 	for n := last; b.unsigned[n] != nil; n-- {
