@@ -1,5 +1,5 @@
 # Refused reports can keep a post with a slow disk from accepting
-- State: open
+- State: fixed
 - Kind: promise
 - Case: none
 - Found by: a tester, on real nodes
@@ -11,4 +11,5 @@ Its status took over 2 s, it lost its witnesses, and it accepted almost nothing 
 **Likely cause.** The one dump of its stacks is in `gate.review`. Four times a second that searches the index for every refused report, and offers it again, all in one turn of the node's loop. Each search opens the index's files.
 Once a turn outlasts that gap, the post hardly hears its witnesses, so it goes on refusing. Thousands of waiting reports might do the same on a good disk, which was not measured.
 
-**What should fix it.** Bound a turn's searches, and rest after it. While the post cannot accept, one offer is enough to find that out.
+**Fix.** The index remembers up to 65,536 keys that its tables lack, where it kept 256. So a report reads the disk once, however often it is tried.
+A review also goes in turns of 256 reports, 10 ms apart. Each part has a test, and the stall itself has not been run again.

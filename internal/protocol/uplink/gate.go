@@ -19,6 +19,8 @@ const (
 	orphanPatience = 30 * time.Second
 	// reviewGap is the pause before a report that must wait is tried again.
 	reviewGap = 250 * time.Millisecond
+	// Each try searches the log, so a review goes in turns of about turnReports, and leaves turnGap between them for the links.
+	turnReports, turnGap = 256, 10 * time.Millisecond
 
 	notAllowed = "the site was made by an earlier release, and takes no reports until its post runs with --allow-reports"
 	gateIsFull = "the post holds as many reports as it has room for"
@@ -29,6 +31,7 @@ type gate struct {
 	*Config
 	lines    map[lane]*line
 	order    []*line // the same, oldest first
+	reviewed int     // how many of order the present review has been through
 	pieces   int     // that all arrivals have or will have
 	rations  rations
 	runs     runs
@@ -184,14 +187,24 @@ func (g *gate) review(now time.Duration) {
 	if now < g.due {
 		return
 	}
-	g.order = slices.DeleteFunc(g.order, func(l *line) bool {
+	from, to := g.reviewed, g.reviewed
+	for reports := 0; to < len(g.order) && reports < turnReports; to++ {
+		reports += len(g.order[to].arrivals)
+	}
+	kept := slices.DeleteFunc(g.order[from:to], func(l *line) bool {
 		if g.reviewLine(now, l); len(l.arrivals) == 0 {
 			delete(g.lines, l.lane)
 		}
 		return len(l.arrivals) == 0
 	})
-	if g.due = control.Never; len(g.order) > 0 {
-		g.due = now + reviewGap
+	g.reviewed = from + len(kept)
+	switch g.order = slices.Delete(g.order, g.reviewed, to); {
+	case g.reviewed < len(g.order):
+		g.due = now + turnGap
+	case len(g.order) > 0:
+		g.due, g.reviewed = now+reviewGap, 0
+	default:
+		g.due = control.Never
 	}
 }
 

@@ -33,6 +33,18 @@ func TestOneTurnOfTheGateDoesNotSearchForEveryRefusedReport(t *testing.T) {
 		t.Fatalf("only %d still wait", len(g.order))
 	}
 	if stream.searches > crews/10 {
-		t.Skipf("known issue: one turn made %d searches; see journal/bugs/refused-reports-hold-up-the-post.md", stream.searches)
+		t.Errorf("one turn made %d searches", stream.searches)
+	}
+	for i := crews / 10; i < crews; i += 2 {
+		g.order[i].arrivals[0].heardAt = -abandoned
+	}
+	for now := time.Second; g.reviewed > 0; g.review(now) {
+		if g.due <= now {
+			t.Fatal("it takes no rest")
+		}
+		now = g.due
+	}
+	if left := crews - crews*9/10/2; len(g.order) != left || stream.searches != left {
+		t.Errorf("a whole review made %d searches and left %d waiting, want %d of each", stream.searches, len(g.order), left)
 	}
 }

@@ -29,8 +29,9 @@ const (
 	brokenCounter = math.MaxUint64
 	// mostBroken is the highest counter that fits in the place of a block.
 	mostBroken = 1<<48 - 1
-	// maxCached bounds Index.cached.
-	maxCached = 256
+	// maxCached bounds Index.cached, and maxAbsent Index.absent. The second covers the reports of the largest site, which are offered
+	// again and again while the post cannot accept.
+	maxCached, maxAbsent = 256, 1 << 16
 )
 
 // ErrLost means that a table was damaged, and that the index has emptied itself.
@@ -57,8 +58,9 @@ type Index struct {
 
 	fresh      map[uint64][]entry
 	freshCount int
-	tables     []table            // oldest first
-	cached     map[uint64][]entry // what tables hold under keys that were lately asked for
+	tables     []table             // oldest first
+	cached     map[uint64][]entry  // what tables hold under keys that were lately asked for
+	absent     map[uint64]struct{} // such keys under which they hold nothing
 	lastID     uint64
 	saving     *save // nil unless Save has work left
 	busy       bool  // a job is running
@@ -110,7 +112,7 @@ func (x *Index) Blocks(publisher packet.Publisher, counter uint64, into []uint64
 
 func (x *Index) stored(key uint64) ([]entry, error) {
 	entries, ok := x.cached[key]
-	if ok || len(x.tables) == 0 {
+	if _, absent := x.absent[key]; ok || absent || len(x.tables) == 0 {
 		return entries, nil
 	}
 	for _, t := range x.tables {
@@ -119,11 +121,19 @@ func (x *Index) stored(key uint64) ([]entry, error) {
 			return nil, x.failed(err)
 		}
 	}
-	if len(x.cached) >= maxCached {
-		clear(x.cached)
+	if entries == nil {
+		putWithin(x.absent, maxAbsent, key, struct{}{})
+	} else {
+		putWithin(x.cached, maxCached, key, entries)
 	}
-	x.cached[key] = entries
 	return entries, nil
+}
+
+func putWithin[V any](cache map[uint64]V, most int, key uint64, value V) {
+	if len(cache) >= most {
+		clear(cache)
+	}
+	cache[key] = value
 }
 
 func (x *Index) failed(err error) error {
@@ -136,5 +146,5 @@ func (x *Index) failed(err error) error {
 // Reset forgets everything. The files go with the next Save.
 func (x *Index) Reset() {
 	x.fresh, x.freshCount, x.cached = map[uint64][]entry{}, 0, map[uint64][]entry{}
-	x.tables, x.saving = nil, nil
+	x.tables, x.saving, x.absent = nil, nil, map[uint64]struct{}{}
 }

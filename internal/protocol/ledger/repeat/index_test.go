@@ -126,6 +126,34 @@ func TestDamageIsNeverTakenForAbsence(t *testing.T) {
 	}
 }
 
+func TestThousandsOfRetriesReadTheDiskOnceEachAndAreFoundOnceTaken(t *testing.T) {
+	const crews = 6000
+	disk := vfs.NewSim(1)
+	x, _ := Open(disk, atOnce{})
+	if x.Add(update(0)); saveAll(x, 1) != nil {
+		t.Fatal("it cannot save")
+	}
+	for try := range 2 {
+		for crew := range uint64(crews) {
+			publisher, counter, _ := update(4*crew + 3)
+			if blocks, err := x.Blocks(publisher, counter, nil); err != nil || len(blocks) > 0 {
+				t.Fatalf("try %d got %v, %v", try, blocks, err)
+			}
+		}
+		disk.SetFault(func(vfs.Op, string) error { return syscall.EIO })
+	}
+	disk.SetFault(nil)
+	for crew := range uint64(crews) {
+		x.Add(update(4*crew + 3))
+	}
+	if err := saveAll(x, 4*crews); err != nil {
+		t.Fatal(err)
+	}
+	for crew := range uint64(crews) {
+		expect(t, x, 4*crew+3)
+	}
+}
+
 var keys = flag.Uint64("keys", 4_000_000, "how many keys BenchmarkKeys adds")
 
 // BenchmarkKeys times the look-up of a new key among many on a real disk, and reports what they cost.

@@ -140,6 +140,9 @@ func (x *Index) mergeStep(s *save, then func(next func()) store.Done) {
 	}, then(func() {
 		if s.merge = m; finished {
 			x.tables, x.lastID = append(x.tables[:s.kept], m.out), id
+			for key := range s.frozen {
+				delete(x.absent, key)
+			}
 			s.stage, s.frozen, s.merge = naming, nil, nil
 			clear(x.cached)
 		}
