@@ -1,6 +1,7 @@
 package packet
 
 import (
+	"cmp"
 	"slices"
 
 	"tidecast/internal/base/compress"
@@ -63,11 +64,17 @@ func (r *Reader) ownPiece(from Source, n uint64, p Packet, piece Piece) (body []
 			room -= s.Size() - before
 		}
 	}
-	own := slices.IndexFunc(s.sections, func(found section) bool { return found.n == n && found.at == piece.sectionAt })
-	if own < 0 {
-		return nil, n, false
+	for i, _ := s.firstIn(n); i < len(s.sections) && s.sections[i].n == n; i++ {
+		if own := s.sections[i]; own.at == piece.sectionAt {
+			return s.Piece(own.first + piece.index), 0, true
+		}
 	}
-	return s.Piece(s.sections[own].first + piece.index), 0, true
+	return nil, n, false
+}
+
+// firstIn finds the first of the stream's sections in packet n.
+func (s *stream) firstIn(n uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(s.sections, n, func(had section, n uint64) int { return cmp.Compare(had.n, n) })
 }
 
 // sectionsOf lists the first piece of each of a publisher's sections.
@@ -119,7 +126,11 @@ func (s *stream) restart(name streamName) {
 // streamThrough finds the stream that has had a publisher's sections of packet n, or returns nil.
 func (r *Reader) streamThrough(term Term, publisher Publisher, n uint64) *stream {
 	at := slices.IndexFunc(r.streams, func(s *stream) bool {
-		return s.term == term && s.publisher == publisher && slices.ContainsFunc(s.sections, func(had section) bool { return had.n == n })
+		if s.term != term || s.publisher != publisher {
+			return false
+		}
+		_, had := s.firstIn(n)
+		return had
 	})
 	if at < 0 {
 		return nil

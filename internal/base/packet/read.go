@@ -68,8 +68,12 @@ func (g *Gathering) Step(from Source) (lacking uint64, ok bool) {
 // Update returns the update that ends with that piece of p, which is packet n. Its body is the caller's to
 // keep. If it cannot be read, lacking is where a hole starts that it needs filled.
 func (r *Reader) Update(from Source, n uint64, p Packet, end Piece) (update Record, lacking uint64, ok bool) {
-	if !end.Continued && !end.compressed { // there is nothing to gather
-		end.Body = append([]byte{}, end.stored...)
+	if !end.Continued { // there is nothing to gather
+		body, lacking, ok := r.Piece(from, n, p, end)
+		if !ok {
+			return Record{}, lacking, false
+		}
+		end.Body = append([]byte{}, body...)
 		return end.Record, 0, true
 	}
 	g := Gather(n, p, end)
@@ -99,6 +103,9 @@ func (r *Reader) Finish(from Source, g *Gathering) (update Record, lacking uint6
 		}
 		if len(update.Body)+len(body) > MaxUpdate+MaxLabel*int(flagIf(update.Labelled, 1)) {
 			return Record{}, n, false
+		}
+		if cap(update.Body)-len(update.Body) < len(body) { // append would grow a long one by only a quarter
+			update.Body = append(make([]byte, 0, 2*len(update.Body)+len(body)), update.Body...)
 		}
 		update.Body = append(update.Body, body...)
 	}
