@@ -12,4 +12,4 @@ Its status took over 2 s, it lost its witnesses, and it accepted almost nothing 
 Once a turn outlasts that gap, the post hardly hears its witnesses, so it goes on refusing. Thousands of waiting reports might do the same on a good disk, which was not measured.
 
 **Fix.** The index remembers up to 65,536 keys that its tables lack, where it kept 256. So a report reads the disk once, however often it is tried.
-A review also goes in turns of 256 reports, 10 ms apart. Each part has a test, and the stall itself has not been run again.
+A review also goes in turns of at most 256 reports, 10 ms apart, even where one sender has more. Each part has a test, and the stall itself has not been run again.

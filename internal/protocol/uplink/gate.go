@@ -19,7 +19,7 @@ const (
 	orphanPatience = 30 * time.Second
 	// reviewGap is the pause before a report that must wait is tried again.
 	reviewGap = 250 * time.Millisecond
-	// Each try searches the log, so a review goes in turns of about turnReports, and leaves turnGap between them for the links.
+	// Each try searches the log, so a review goes in turns of at most turnReports, and leaves turnGap between them for the links.
 	turnReports, turnGap = 256, 10 * time.Millisecond
 
 	notAllowed = "the site was made by an earlier release, and takes no reports until its post runs with --allow-reports"
@@ -32,6 +32,8 @@ type gate struct {
 	lines    map[lane]*line
 	order    []*line // the same, oldest first
 	reviewed int     // how many of order the present review has been through
+	reviews  uint64  // that have ended
+	tries    int     // that this turn has left
 	pieces   int     // that all arrivals have or will have
 	rations  rations
 	runs     runs
@@ -57,6 +59,7 @@ type arrival struct {
 	mayRepeat bool
 	offered   bool // the ledger has it, and has yet to answer
 	why       string
+	review    uint64 // the last that came to it
 
 	heardAt, wholeAt, retryAt time.Duration
 }
@@ -96,7 +99,7 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		a.premise = p.premise
 	}
 	if a.add(p) {
-		a.wholeAt = now
+		a.wholeAt, g.tries = now, turnReports
 		a.label, a.body = g.subjects.read(p.sender, a.pieces)
 		g.advance(now, l, a)
 	}
@@ -139,15 +142,15 @@ func (g *gate) locate(now time.Duration, l *line, id ID) (ledger.Cursor, bool) {
 	return g.Stream.Locate(now, l.publisher(id))
 }
 
-// advance offers a report if its turn has come, and then those that waited for it.
+// advance offers a report if its turn has come, and then those that waited for it. A review comes to any that it has no tries for.
 func (g *gate) advance(now time.Duration, l *line, a *arrival) {
 	for a.lacking == 0 && !a.offered && a.retryAt <= now && g.isNext(now, l, a) {
 		g.offer(now, l, a)
 		next := slices.IndexFunc(l.arrivals, func(b *arrival) bool { return b.After == a.id })
-		if next < 0 {
+		if next < 0 || g.tries == 0 {
 			return
 		}
-		a = l.arrivals[next]
+		a, g.tries = l.arrivals[next], g.tries-1
 	}
 }
 
@@ -188,11 +191,11 @@ func (g *gate) review(now time.Duration) {
 		return
 	}
 	from, to := g.reviewed, g.reviewed
-	for reports := 0; to < len(g.order) && reports < turnReports; to++ {
-		reports += len(g.order[to].arrivals)
+	for g.tries = turnReports; to < len(g.order) && g.reviewLine(now, g.order[to]); {
+		to++
 	}
 	kept := slices.DeleteFunc(g.order[from:to], func(l *line) bool {
-		if g.reviewLine(now, l); len(l.arrivals) == 0 {
+		if len(l.arrivals) == 0 {
 			delete(g.lines, l.lane)
 		}
 		return len(l.arrivals) == 0
@@ -202,23 +205,30 @@ func (g *gate) review(now time.Duration) {
 	case g.reviewed < len(g.order):
 		g.due = now + turnGap
 	case len(g.order) > 0:
-		g.due, g.reviewed = now+reviewGap, 0
+		g.due, g.reviewed, g.reviews = now+reviewGap, 0, g.reviews+1
 	default:
 		g.due = control.Never
 	}
 }
 
-func (g *gate) reviewLine(now time.Duration, l *line) {
+// reviewLine goes on from where the last turn stopped, and reports whether it came to the end.
+func (g *gate) reviewLine(now time.Duration, l *line) bool {
 	closed := !g.Stream.Leads() || g.Stream.Shuns(l.sender)
 	for _, a := range slices.Clone(l.arrivals) {
-		switch {
-		case a.offered || l.byID[a.id] != a:
-		case closed || now-a.heardAt > abandoned || a.retryAt > 0 && g.has(now, l, a.id):
+		if a.offered || a.review > g.reviews || l.byID[a.id] != a {
+			continue
+		}
+		if g.tries == 0 {
+			return false
+		}
+		a.review, g.tries = g.reviews+1, g.tries-1
+		if closed || now-a.heardAt > abandoned || a.retryAt > 0 && g.has(now, l, a.id) {
 			g.drop(l, a)
-		default:
+		} else {
 			g.advance(now, l, a)
 		}
 	}
+	return true
 }
 
 func (g *gate) has(now time.Duration, l *line, id ID) bool {

@@ -48,3 +48,27 @@ func TestOneTurnOfTheGateDoesNotSearchForEveryRefusedReport(t *testing.T) {
 		t.Errorf("a whole review made %d searches and left %d waiting, want %d of each", stream.searches, len(g.order), left)
 	}
 }
+
+// takingStream counts an offer as a search, and leaves it open.
+type takingStream struct{ searchedStream }
+
+func (*takingStream) Epoch() uint64                       { return 0 }
+func (s *takingStream) Offer(time.Duration, ledger.Offer) { s.searches++ }
+
+func TestOneSendersBacklogIsOfferedInShortTurns(t *testing.T) {
+	stream, l := new(takingStream), &line{sender: new(site.Member), byID: map[ID]*arrival{}}
+	g := gate{Config: &Config{Stream: stream}, order: []*line{l}, runs: runs{byKey: map[string]*runNumbers{"": {}}}}
+	for id := range ID(windowReports) {
+		a := &arrival{id: id + 1, premise: premise{After: id}, retryAt: time.Second}
+		l.arrivals, l.byID[a.id] = append(l.arrivals, a), a
+	}
+	for now := time.Second; now < time.Second+reviewGap; now = g.due {
+		stream.searches = 0
+		if g.review(now); stream.searches > 2*turnReports {
+			t.Fatalf("one turn made %d searches", stream.searches)
+		}
+	}
+	if !l.byID[windowReports].offered {
+		t.Error("one review did not come to the last report")
+	}
+}
