@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 26
+## Open: 24
 
 | Kind | Bug |
 | --- | --- |
@@ -18,13 +18,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
-| promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
 | promise | [A far node that dies as it bids stops the site for 18 s](dead-bidder-stops-the-site.md) |
 | promise | [Many orders a second can make a tablet miss `admission` or `delay`](dense-orders-make-a-tablet-late.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
-| promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
 | promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
@@ -48,7 +46,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 650
+## Fixed: 655
 
 | Kind | Bug |
 | --- | --- |
@@ -131,6 +129,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A restart forgot damage, and the last good copy was shed](restart-forgets-damage-and-last-copy-is-shed.md) |
 | loss | [A restarted `cot-in` took its own earlier update for another bridge's copy of a new event](restarted-cot-in-drops-a-repeated-state.md) |
 | loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
+| loss | [An order that both sides of a split logged loses the losing side's acknowledgements](retried-order-loses-acknowledgements.md) |
 | loss | [A folder that came back with a long backlog misread another bridge's offers](returning-folder-misreads-anothers-offers.md) |
 | loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |
 | loss | [A revocation ended the debt of a branch that an earlier release had shelved](revocation-ends-the-debt-of-a-branch-shelved-before-the-upgrade.md) |
@@ -581,6 +580,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
 | promise | [The checker missed the death of a box that was back at once](checker-misses-a-box-that-is-back-at-once.md) |
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
+| promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
 | promise | [History that was out of reach hid the history that the node held](cut-off-map-ignores-own-node.md) |
@@ -589,6 +589,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A deleted log folder was never made again](deleted-log-folder-is-never-made-again.md) |
 | promise | [A thief's dismissed updates filled a tablet for good](dismissed-updates-fill-a-tablet-for-good.md) |
 | promise | [A `.local` name was never found](dot-local-name-is-never-found.md) |
+| promise | [After a hand-back, `cot-in` publishes one routine event in 40 s](dropped-offer-holds-up-cot-in.md) |
 | promise | [A greeting in a node's first moment made a path that was bound to no card](early-greeting-makes-a-path-with-no-card.md) |
 | promise | [Three kinds of event were served in a form that ATAK drops](events-that-atak-rejects.md) |
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
@@ -624,6 +625,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A reader of history froze the live reader on a link that had room for both](live-reader-freezes-on-a-link-with-room.md) |
 | promise | [A live reader was forgotten after three seconds of giving way](live-reader-is-forgotten-after-three-seconds.md) |
 | promise | [The test of the log wanted a seventh change of state, which the log holds back](log-test-outran-the-logs-limit.md) |
+| promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
 | promise | [One damaged packet kept a tablet in trouble until it restarted](mended-damage-is-trouble-for-good.md) |
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
 | promise | [The metrics lacked figures of the status](metrics-lack-figures-of-the-status.md) |
@@ -653,6 +655,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A reader of the whole history delays a new tablet's exact state](reader-of-history-holds-up-the-state.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
 | promise | [A batch that was refused part way could get a reset for its answer](refused-batch-resets-its-connection.md) |
+| promise | [Refused reports can keep a post with a slow disk from accepting](refused-reports-hold-up-the-post.md) |
 | promise | [After the package was removed and installed again, its services stayed stopped](reinstall-leaves-services-stopped.md) |
 | promise | [Removed features filled an empty map](removed-features-fill-empty-map.md) |
 | promise | [`republish` succeeded before its copy was on the disk](republish-ends-before-its-copy-is-saved.md) |
