@@ -44,12 +44,12 @@ type flaw struct {
 // Arrivals is the receiving half of a link.
 type Arrivals struct {
 	highest   uint64
-	at        time.Duration        // when highest arrived
-	times     [maxUnsettled]uint32 // the latest arrivals, in ticks, by number
-	flaws     []flaw               // after confirmed, in order
-	told      uint64               // the fates up to here have been sent
-	confirmed uint64               // and up to here the peer has them
-	wanted    uint64               // the highest frame that wanted an ack
+	at        time.Duration          // when highest arrived
+	times     [remembered / 2]uint32 // the latest arrivals, in ticks, by number
+	flaws     []flaw                 // after confirmed, in order
+	told      uint64                 // the fates up to here have been sent
+	confirmed uint64                 // and up to here the peer has them
+	wanted    uint64                 // the highest frame that wanted an ack
 	toldAt    time.Duration
 	doubtAt   time.Duration // when the first gap after told was noticed; valid while doubt
 	doubt     bool

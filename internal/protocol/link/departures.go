@@ -29,7 +29,11 @@ const (
 	// for fadeProbes of those, so that the end of one is seen at once.
 	fadeProbes = 3
 	// maxUnsettled keeps frame numbers unambiguous in an ack's 16 bits.
-	maxUnsettled = remembered / 2
+	maxUnsettled = 1 << 14
+	// The peer answers at once when surelyAcked frames wait for an ack.
+	surelyAcked = ackEvery + ackEvery/4
+	// Each ack walks a flight of up to shortFlight frames. A longer one is walked replansPerFlight times in a round trip.
+	shortFlight, replansPerFlight = 1024, 16
 )
 
 // Cargo is what a frame carried, in its sender's terms.
@@ -58,17 +62,18 @@ type departure struct {
 // Departures is the sending half of a link.
 type Departures struct {
 	pace
-	log      []departure // frames from number first on; the meter has taken in those before
-	first    uint64
-	highest  uint64        // the highest frame acknowledged
-	awaited  int           // unsettled frames that want an ack
-	ackBy    time.Duration // the earliest of theirs
-	heardAt  time.Duration // when an ack last settled a frame
-	lastSent time.Duration
-	probedAt time.Duration
-	probes   int // requests for an ack since heardAt
-	rtt      time.Duration
-	dating   dating
+	log       []departure // frames from number first on; the meter has taken in those before
+	first     uint64
+	highest   uint64        // the highest frame acknowledged
+	awaited   int           // unsettled frames that want an ack
+	ackBy     time.Duration // the earliest of theirs
+	heardAt   time.Duration // when an ack last settled a frame
+	lastSent  time.Duration
+	probedAt  time.Duration
+	probes    int // requests for an ack since heardAt
+	unplanned int // frames that the meter has taken in since the queue was last worked out
+	rtt       time.Duration
+	dating    dating
 }
 
 // NewDepartures returns a link whose rate is yet to be measured. All of a node's links have the same warning.
@@ -143,7 +148,7 @@ func (d *Departures) Troubled(now time.Duration) bool {
 
 // Stalled reports that no data may go: acks have stopped, so that it would probably be lost, or it waits for ResumeAt.
 func (d *Departures) Stalled(now time.Duration) bool {
-	return d.allowance.spent(now) || d.flightFull() || d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && len(d.log) >= mostQueued ||
+	return d.allowance.spent(now) || d.flightFull() || d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && d.awaited >= mostQueued ||
 		now-d.overdueAt() > d.rtt+patience+duration(d.loss.share()*lossPatience.Seconds()+float64(d.loss.fade)*d.air))
 }
 
@@ -164,7 +169,7 @@ func (d *Departures) Want(now time.Duration, cargo wire.Want) wire.Want {
 	switch {
 	case d.train == 1 || d.train == 0 && (d.highest == 0 || now >= d.overdueAt()):
 		return wire.WantNow
-	case cargo != wire.WantNothing && d.Next()-d.highest == uint64(d.mostInFlight()/2):
+	case cargo != wire.WantNothing && d.awaited+1 == int(d.mostInFlight()/2):
 		return wire.WantNow
 	case (d.vague || d.unchecked()) && cargo != wire.WantNothing && d.freeAt > now && !d.sharing.isShared:
 		return max(cargo, wire.WantSoon)
@@ -178,8 +183,7 @@ func (d *Departures) Send(now time.Duration, bytes int, want wire.Want, cargo Ca
 		d.probes, d.probedAt = d.probes+1, now
 	}
 	if len(d.log) >= 2*maxUnsettled { // only heartbeats get here, and only if the peer acknowledges nothing
-		d.log[1].ackBy, d.log = min(d.log[0].ackBy, d.log[1].ackBy), d.log[1:]
-		d.first++
+		d.dropOldest()
 	}
 	if cargo.Tag != 0 {
 		d.dataBytes += (float64(bytes) - d.dataBytes) / 64
@@ -202,11 +206,25 @@ func (d *Departures) Send(now time.Duration, bytes int, want wire.Want, cargo Ca
 	d.log, d.lastSent, d.train = append(d.log, frame), now, max(d.train-1, 0)
 }
 
+// dropOldest makes room in the log. The next frame takes over the oldest's wait for an ack.
+func (d *Departures) dropOldest() {
+	switch oldest, next := &d.log[0], &d.log[1]; {
+	case !oldest.awaited():
+	case next.awaited() || next.settled:
+		d.awaited--
+	default:
+		next.ackBy = oldest.ackBy
+	}
+	d.log, d.first = d.log[1:], d.first+1
+}
+
+func (f *departure) awaited() bool { return !f.settled && f.ackBy != control.Never }
+
 func (d *Departures) await(frame *departure) {
-	if frame.settled || frame.ackBy == control.Never {
+	if !frame.awaited() {
 		return
 	}
-	if d.awaited++; d.awaited == ackEvery+ackEvery/4 {
+	if d.awaited++; d.awaited == surelyAcked {
 		d.ackBy = min(d.ackBy, frame.at)
 	}
 	d.ackBy = min(d.ackBy, frame.ackBy)
@@ -228,7 +246,7 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 		d.dating.ackedLeft, d.dating.quickest = frames[len(frames)-1].at, min(d.dating.quickest, trip)
 		d.sharing.crowding.timeTrip(trip-d.dating.quickest, frames[len(frames)-1].behind)
 		d.highest, d.rtt = highest, d.rtt+(trip-d.rtt)/8
-		d.longTrip = 2 * max(trip, d.rtt).Seconds()
+		d.longTrip, d.far = 2*max(trip, d.rtt).Seconds(), d.dating.quickest >= cableTrip
 	}
 	d.heardAt, d.probes = now, 0
 	annotate(frames, ack)
@@ -244,6 +262,9 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 			d.flight.carry(now, frame, float64(frame.bytes)/d.dataBytes)
 		}
 		if !frame.settled && (i < closed || !frame.missing) {
+			if frame.awaited() {
+				d.awaited--
+			}
 			if frame.settled = true; frame.Cargo != (Cargo{}) {
 				settle(d.first+uint64(i), frame.Cargo, frame.fate())
 			}
@@ -252,14 +273,27 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 	if last := &frames[len(frames)-1]; last.timed {
 		d.compareClocks(now-time.Duration(surelyHeld*float64(ack.Held)), last)
 	}
-	d.log = d.log[:copy(d.log, d.log[closed:])]
-	d.first += uint64(closed)
+	d.close(closed)
+	if d.unplanned += closed; len(d.log) <= max(d.unplanned*replansPerFlight, shortFlight) {
+		d.unplanned = 0
+		d.replan(d.log)
+	}
+	d.considerTrain(now, d.first, d.Next())
+}
+
+// close forgets the oldest frames, and finds when the next ack is due.
+func (d *Departures) close(frames int) {
+	if d.first += uint64(frames); len(d.log) > shortFlight {
+		d.log = d.log[frames:]
+	} else {
+		d.log = d.log[:copy(d.log, d.log[frames:])]
+	}
+	awaited := d.awaited
 	d.awaited, d.ackBy = 0, control.Never
-	for i := range d.log {
+	for i := 0; i < len(d.log) && d.awaited < surelyAcked; i++ {
 		d.await(&d.log[i])
 	}
-	d.replan(d.log)
-	d.considerTrain(now, d.first, d.Next())
+	d.awaited = awaited
 }
 
 // boundAir finds a cable at once, whose frames are read in batches and so tell the filter little.

@@ -47,9 +47,9 @@ func (f *flight) carry(now time.Duration, frame *departure, size float64) {
 	}
 }
 
-// flightFull reports that no more data may go until an ack comes.
+// flightFull reports that no more data may go until an ack comes. Its own acks do not count: on a long link they alone would fill it.
 func (d *Departures) flightFull() bool {
-	return d.flight.lastFull > d.highest && (d.flight.wait > jamWait || float64(d.Next()-1-d.highest) >= d.mostInFlight())
+	return d.flight.lastFull > d.highest && (d.flight.wait > jamWait || float64(d.awaited) >= d.mostInFlight())
 }
 
 func (d *Departures) mostInFlight() float64 {

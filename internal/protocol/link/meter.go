@@ -42,6 +42,7 @@ type meter struct {
 	later     float64       // the evidence that frames have come to arrive later than expected
 	sooner    float64       // and sooner
 	leapt     float64       // how late the last frame was, if it was the first to be surely so
+	far       bool          // even its quickest round trip takes cableTrip
 	swamped   bool          // the radio has been full since the last timed arrival
 	staleBase bool          // no frame since the last change has found the radio idle
 
@@ -193,7 +194,9 @@ func (m *meter) crossed(frames int, took float64) {
 func (m *meter) conclude() {
 	air, deviation := m.dataAir()
 	if m.vague = deviation > max(precise*air, negligible); deviation <= max(m.airDeviation, precise*air/4) && deviation <= max(rough*air, negligible) {
-		m.air, m.airDeviation, m.measured = air, deviation, true
+		if m.air, m.airDeviation, m.measured = air, deviation, true; m.far && deviation > precise*air {
+			m.air += sure * deviation // frames that overflow would teach the filter that the link is faster still
+		}
 	} else if math.Abs(m.air-air) > sure*deviation {
 		m.air, m.airDeviation = min(max(m.air, air-2*deviation), air+2*deviation), deviation
 	}

@@ -12,6 +12,8 @@ const (
 	burstFrames, lastDropped = 8, 0.1
 	// A burst moves the air time by firstNudge of itself. That haste halves in nudgeHalves bursts, and ends at leastNudge.
 	firstNudge, nudgeHalves, leastNudge = 0.03, 120, 0.003
+	// On a far link, a long round trip's bursts count as tripBursts in all, since none of them shows what the others did.
+	tripBursts = 24
 	// A queue of deepFrames is no radio's, and shows through any jitter if it is kept long.
 	deepFrames = 2 * radioFrames
 )
@@ -40,7 +42,7 @@ func (m *meter) hiddenQueue() bool {
 		hysteresis, leastLoss = 2, noLoss
 	}
 	lossy := m.missing > heavyLoss
-	cable := m.missing < leastLoss || hysteresis*m.air < negligible && !lossy
+	cable := m.missing < leastLoss || hysteresis*m.air < negligible && !lossy && !m.far
 	if cable || hysteresis*math.Sqrt(m.jitter) < hidingFrames*m.air || m.timed < jitterMemory {
 		if o.hidden { // what was taken for the radio's loss may have been drops
 			m.loss = lossMeter{}
@@ -72,12 +74,16 @@ func (m *meter) followDrops(frame *departure, gap float64) {
 		if frame.missing {
 			drops--
 		}
-		o.bursts++
+		weight := 1.0
+		if m.far {
+			weight = min(tripBursts*burstFrames*m.air/m.longTrip, 1)
+		}
+		o.bursts += weight
 		haste := 1 / (1 + o.bursts/nudgeHalves)
 		if frame.planned.Seconds() > 2*m.air { // only a link that is kept busy can find that it is faster
 			drops -= lastDropped * (1 + 2*haste)
 		}
-		m.air = min(max(m.air*(1+drops*max(haste*firstNudge, leastNudge)), minAir), maxAir)
+		m.air = min(max(m.air*(1+weight*drops*max(haste*firstNudge, leastNudge)), minAir), maxAir)
 	}
 	o.inBurst, o.lastLost = !first, frame.missing
 }

@@ -11,6 +11,8 @@ const (
 	// On top comes the doubt about the queue's length, and the node's cushion, up to mostQueued frames or cableQueue in all.
 	doubts, mostQueued = 2.5, 26
 	cableQueue         = 20 * time.Millisecond
+	// A link with a round trip of cableTrip is not taken for a cable. If it were none, thousands of frames would be dropped before it heard.
+	cableTrip = 80 * time.Millisecond
 	// headroom is how much further a node that is awake anyway fills a link, to save being woken for it.
 	headroom = 2500 * time.Microsecond
 	// restEvery is how often a busy radio's queue must empty, or drifting clocks would hide one.
@@ -87,7 +89,7 @@ func (p *pace) replan(flying []departure) {
 	p.most = max(duration(mostQueued*p.air-2*math.Sqrt(p.jitter))-restMargin, duration(mostQueued/3*p.air))
 	if p.ceiling.wait > 0 && !p.unchecked() {
 		p.most = min(p.most, duration(max(p.ceiling.wait-p.air/2, p.air/2)))
-	} else if p.air < negligible { // no radio, but a cable with deep buffers
+	} else if p.air < negligible && !p.far { // no radio, but a cable with deep buffers
 		p.most = cableQueue
 	} else if p.overflow.deep() {
 		p.most = duration(deepFrames * p.air)
