@@ -53,6 +53,7 @@ func (s *Scheduler) ask(now time.Duration, win *window) {
 	}
 	end := min(top, win.base+s.width(win))
 	flowedAt := win.flowedAt
+	win.askedTo = max(win.askedTo, end)
 	for index := win.base; index < end; index++ {
 		entry, leads, behind := win.entry(index), byPort{}, false
 		for _, n := range s.neighbours {

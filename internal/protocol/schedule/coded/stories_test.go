@@ -110,6 +110,7 @@ func FuzzPeer(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 3 | askFollows, 9, 0}, []byte{1, mixtureMark, 1, 7, 2, 0, 'h', 'i'})
 	f.Add([]byte{flagTwoWindows | flagWary, 0, 0, 1, 0xff, 0xff, 90, 200, 40}, []byte{1, 63, 'x'})
 	f.Add([]byte{0, 1, 0, 1, askFollows, 9}, []byte{1, 35, 'x'})
+	f.Add([]byte{0, 0, 0, wideFollows | 2, 8, 100, 1, askFollows, 9, 7}, []byte{1, 35, 'x'})
 	f.Add([]byte{0, 1, 0, 1, askFollows, 9}, []byte{1, mixtureMark, 1, 7, 2, 'h', 'i'})
 	f.Fuzz(func(t *testing.T, report, data []byte) {
 		view := &schedule.View{Pace: 300, Links: []schedule.LinkView{{Goodput: 100, GoodputIn: 100}}}

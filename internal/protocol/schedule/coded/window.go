@@ -38,25 +38,29 @@ type window struct {
 	start    uint64 // every block from start to base is whole
 	base     uint64 // the oldest unfinished block
 	top      uint64 // one past the newest block with any rank
+	askedTo  uint64 // no block from here on has been asked for
 	next     uint64 // the next packet for the store, in block base
 	gainedAt time.Duration
 	flowedAt time.Duration // the latest of the blocks before base
-	entries  [windowBlocks]entry
+	width    uint64        // in blocks
+	needed   float64       // the most that it has needed of late
+	entries  ring[entry]
 }
 
-func (win *window) entry(index uint64) *entry { return &win.entries[index%windowBlocks] }
+func (win *window) entry(index uint64) *entry { return win.entries.at(index) }
 
+// width is how much of a window its neighbours are to fill.
 func (s *Scheduler) width(win *window) uint64 {
 	if win == &s.windows[0] && s.windows[1].open {
 		return narrowBlocks
 	}
-	return windowBlocks
+	return win.width
 }
 
 // windowOf finds the window that has a block, or nil.
 func (s *Scheduler) windowOf(index uint64) *window {
 	for i := range s.windows {
-		if win := &s.windows[i]; win.open && index-win.base < windowBlocks {
+		if win := &s.windows[i]; win.open && index-win.base < win.width {
 			return win
 		}
 	}
@@ -88,13 +92,14 @@ func (s *Scheduler) verified(index uint64) uint8 {
 
 func (s *Scheduler) openWindow(now time.Duration, win *window, next uint64) {
 	base := next / mix.Size
-	*win = window{open: true, start: base, base: base, top: base, next: next, gainedAt: now}
+	*win = window{open: true, start: base, base: base, top: base, next: next, gainedAt: now, width: windowBlocks}
+	win.entries = win.entries.fitted(win.width, base, base)
 	s.fillEntries(win, base)
 }
 
 // fillEntries sets up the window's entries from a block on.
 func (s *Scheduler) fillEntries(win *window, from uint64) {
-	for index := from; index < win.base+windowBlocks; index++ {
+	for index := from; index < win.base+win.width; index++ {
 		fresh := entry{rank: s.stored(index), block: s.blocks[index]}
 		if b := fresh.block; b != nil {
 			s.load(b, int(fresh.rank))
@@ -127,7 +132,7 @@ func (s *Scheduler) advance(now time.Duration, win *window) {
 }
 
 func (s *Scheduler) moveTo(win *window, next uint64) {
-	end := win.base + windowBlocks
+	end := win.base + win.width
 	if win.next = next; next/mix.Size > win.base {
 		win.base, win.flowedAt = next/mix.Size, max(win.flowedAt, win.entry(win.base).flowedAt)
 		win.top = max(win.top, win.base)
@@ -155,7 +160,7 @@ func (s *Scheduler) adopt(now time.Duration, win *window, to uint64) {
 	}
 	win.top, win.gainedAt = max(win.top, (to+mix.Size-1)/mix.Size), now
 	s.top = max(s.top, win.top)
-	if to-from > windowBlocks*mix.Size { // too many to pass on one by one: neighbours start afresh, and ask
+	if to-from > win.width*mix.Size { // too many to pass on one by one: neighbours start afresh, and ask
 		for _, n := range s.neighbours {
 			n.peer, n.told.urgent = peerState{}, true
 		}
@@ -207,7 +212,7 @@ func (s *Scheduler) load(b *block, count int) {
 func (s *Scheduler) evictUnused(now time.Duration) {
 	s.spare = slices.DeleteFunc(s.spare, func(b *block) bool { return now-b.usedAt > spareFor })
 	s.cached = slices.DeleteFunc(s.cached, func(b *block) bool {
-		wanted := func(n *neighbour) bool { return n.peer.queue(b.index) != nil }
+		wanted := func(n *neighbour) bool { return n.peer.windowOf(b.index) != nil && n.peer.rank(b.index) < mix.Size }
 		if s.windowOf(b.index) != nil || now-b.usedAt <= cacheFor && slices.ContainsFunc(s.neighbours, wanted) {
 			return false
 		}
