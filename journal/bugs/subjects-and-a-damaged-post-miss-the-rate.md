@@ -7,3 +7,6 @@
 - Test: `test/open/links/subjects-and-a-damaged-post-miss-the-rate.py`
 
 The load is flat out with 600 subjects, and files at the post have been cut. The trial passes without subjects. It has not been traced.
+
+Seed 4611686018436525067 looks alike: subjects, small disks, and 69 to 78% at one tablet, on a tree of links of 80 packets/s. Loss plays no part. From 88 to 107 s, fetched parcels take up to 78 frames a second of that
+tablet's only link, while the live stream waits. Which want fetches them has not been traced.

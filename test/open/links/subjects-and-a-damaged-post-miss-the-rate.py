@@ -3,4 +3,5 @@ import pathlib
 
 from simulated import judge
 
-judge((pathlib.Path(__file__).parent / "trials/4611686018527392676.yaml").read_text())
+trials = pathlib.Path(__file__).parent / "trials"
+judge(*((trials / f"{seed}.yaml").read_text() for seed in (4611686018527392676, 4611686018436525067)))

@@ -1,0 +1,55 @@
+# Fast links with long round trips
+
+## The problem
+
+Four crossings of 400 to 1,400 packets/s with 100 ms of latency got 0.44 of their cut. With links five times faster they got 0.63 at 20 ms, and 0.003 at 300 ms.
+
+The governor held each of them back first, so I replaced it with a fixed ramp, and looked at what was left. There were five things.
+
+| limit | why it binds | now |
+| --- | --- | --- |
+| A window of 48 blocks | A lost frame holds the oldest block for a round trip, a missing symbol for over two, and the sender hears of the new window half a trip later. 3,072 packets are a quarter of one round trip at 20,000 a second and 600 ms. | It follows the rate and the round trip. |
+| 1,024 frames on their way | That is 1,700 a second at 600 ms. It was tied to what a receiver remembers, which need only cover a few lost acks. | 16,384 |
+| A link's own acks counted as frames on their way | At 200 acks a second and 600 ms they alone passed the limit. Links that had to carry data both ways were stalled for 80% of the time. | Only frames that await an ack count. Such a link sends 5,075 frames of data in its first 3 s, against 1,858. |
+| Any link of over 10,000 frames a second was taken for a cable | It was given 100 frames at once, and the radio held 32. The meter took the dropped ones for sent, and so the link for faster still. | See below. |
+| A publisher's 16 MiB | See the last section. | As it was |
+
+## How wide
+
+| rule | verdict |
+| --- | --- |
+| A larger constant | A tablet that catches up would spread over all of it, on any site. Not run. |
+| Round trips of the node's own links | A node on a LAN behind a satellite waits as long for a hole as the node at the dish, and cannot tell. Not run. |
+| **Four round trips of what each link brings, plus twice what the node lacks, and at most 5 s of its own intake** | Kept. Up to 614 packets/s that is always 48, so the reports of ordinary sites are as they were. |
+
+A report has 64 bytes, and a rank takes one. Most blocks of a full cut are partly held, so runs would not shorten it. But a neighbour hears a report for each block that passes,
+so slices of 40 go round the window in a fortieth of its time, whatever its width. A lost slice needs no repair.
+
+A free link used to look at every block of the window. It now keeps a bit for each queue that has changed.
+
+## The meter on a far, fast link
+
+Each row adds to those above it. The link has 20,000 frames a second, a queue of 32, 2 ms of jitter, and 50 or 300 ms of latency. There are four seeds of each.
+
+| change | of 8, kept 98% busy with under 4% dropped |
+| --- | --- |
+| A round trip of 80 ms is no cable | 1 |
+| So its queue may hide in the jitter, and one round trip's bursts move its rate only so far | 4 |
+| Until the measure is precise, take the slowest rate that it allows | 8 |
+
+Before these I tried leaving the jitter out of the queue's measured depth. One seed in five was then right.
+
+## Result
+
+The pace is fixed here, at 0.95 to 0.97 of the cut, and each is one run.
+
+| links, latency | cut | carried | the worst tablet lacks |
+| --- | --- | --- | --- |
+| 4,000, 100 ms | 3,564 | 3,450 | 1.0 to 1.6 s |
+| 20,000, 20 ms | 17,820 | 17,000 | 0.2 s |
+| 20,000, 300 ms | 17,820 | About 6,500 | 4 to 8 s |
+
+## What is left
+
+In the last row the post runs out of offers. One stream may have 13,107 updates of 1 KiB unanswered. An answer needs a round trip to the witnesses, another for a lost frame, and one for the mark, which is about 2 s.
+Filling that cut needs a window of about 48 MiB, or three publishers. Neither was tried.
