@@ -21,6 +21,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Lumpy delivery](lumpy-delivery.md) | Accept about 96% of the cut in the worst 20 s, learn more slowly on long links, and keep the AVX-512 loop. | A tenth less delay behind slow shortcuts; four rules fewer |
 | [The far side of a loop](the-far-side.md) | Keep a quota for the gains that come last, and deal a ring its packets plain. | The worst rings in a row get 0.94 of the cut, from 0.87; slow rings are up to 0.9 s sooner |
 | [Long round trips](long-round-trips.md) | Size the window by the rate and the round trip, and report it in slices. | At a fixed pace, fast links with 20 and 100 ms carry 0.95 of their cut |
+| [The first block of a storm](the-first-block-of-a-storm.md) | When a quota falls far, unfinished blocks get a new one. | p99 on a far, tight site is 3.6 s, from 4.7 |
+| [One report a block](one-report-a-block.md) | Where the load fits, tell a supplier only that a block is whole. | 1.24 frames a delivery, from 1.29 |
 | [The bytes of a frame](bytes-of-a-frame.md) | Send a seed in place of coefficients, spread signatures, and leave out known header bytes. | 13% more updates where air is paid by the byte |
 | [Finding a forger](finding-a-forger.md) | After a block fails, take each from one neighbour that vouches for it. | No honest node accused in 900 runs; the worst lag fell from 53 s to under 7 |
 

@@ -23,6 +23,7 @@ type plan struct {
 	sources []source // by port, and last the store
 	gains   float64  // the node's recent gains
 	quota   float64  // symbols a block
+	former  float64  // the most that it has been since it last fell, up to a whole block
 	full    bool     // there are more useful gains than quota
 	phase   float64  // of its dither, so that the links of a cut do not all round down together
 }
@@ -118,6 +119,7 @@ func (s *Scheduler) replan(n *neighbour) {
 		part = max(part, supplierSlack*min(slowest/pace, fadeError*part)) + 1.0/mix.Size
 	}
 	p.quota, p.full = part*mix.Size, narrow+wide > part
+	s.followFall(n)
 	// Gains from a wider link come last: the node that they came from has had them for longer, and has its own
 	// links over the cut. So side-by-side paths each pass on their own symbols, and wait for no other.
 	for i := range p.sources {
@@ -129,4 +131,20 @@ func (s *Scheduler) replan(n *neighbour) {
 			p.sources[i].weight = room / supply
 		}
 	}
+}
+
+// followFall gives unfinished blocks a new quota when a link's has fallen far. Under a light load all the links of a cut
+// carry the same packets. Those would count as the whole quota of each, and none would bring the rest of the block.
+func (s *Scheduler) followFall(n *neighbour) {
+	p, w := &n.plan, n.peer.foremost()
+	quota := min(p.quota, mix.Size)
+	if p.former = max(p.former, quota); p.former <= leap*quota {
+		return
+	}
+	for index := w.base; index < min(w.base+w.width, s.top); index++ {
+		if q := n.peer.queue(index); q.mine < mix.Size {
+			q.sent, q.due, q.fresh = -int16(overlap*quota), int16(float64(q.due)*quota/p.former), 0
+		}
+	}
+	p.former = quota
 }
