@@ -1,9 +1,12 @@
 package coded
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"tidecast/internal/protocol/schedule"
+	"tidecast/internal/protocol/schedule/mix"
 	"tidecast/internal/testkit/scheduletest"
 )
 
@@ -47,5 +50,26 @@ func TestWordOfAHugeBacklogDoesNotWidenAWindow(t *testing.T) {
 	m.Restart(0, 1<<30)
 	if m.Run(3*time.Second, 0); widthAt(m.Nodes[1]) != windowBlocks {
 		t.Errorf("behind a link of 400, it takes %d blocks", widthAt(m.Nodes[1]))
+	}
+}
+
+func TestAWideWindowDoesNotFloodTheStoreOnceItsHoleIsFilled(t *testing.T) {
+	const packets = 400 * mix.Size
+	store := &scheduletest.Store{T: t}
+	view := &schedule.View{Head: packets, Links: []schedule.LinkView{{Goodput: 20_000, GoodputIn: 20_000, UsefulIn: 20_000}}}
+	s := New(0, schedule.Config{Store: store, View: view, Random: rand.New(rand.NewPCG(1, 1)), MaxPacket: 32})
+	s.Joined(0, 0)
+	s.Step(tick)
+	for i := range uint64(packets) {
+		n := (i + 1) % packets
+		s.Received(tick, 0, append(appendHeader(nil, n/mix.Size, byte(n%mix.Size)), scheduletest.Content(n)...))
+	}
+	for now := tick; now < time.Second; now += tick {
+		if s.Step(now); now < 200*time.Millisecond && store.Prefix > packets/2 {
+			t.Fatalf("the store was given %d packets in %v", store.Prefix, now-tick)
+		}
+	}
+	if store.Prefix != packets {
+		t.Errorf("after a second the store has %d packets", store.Prefix)
 	}
 }

@@ -44,6 +44,7 @@ type window struct {
 	flowedAt time.Duration // the latest of the blocks before base
 	width    uint64        // in blocks
 	needed   float64       // the most that it has needed of late
+	rush     int           // packets lately given to the store beyond those gained
 	entries  ring[entry]
 }
 
@@ -121,7 +122,8 @@ func (s *Scheduler) advance(now time.Duration, win *window) {
 		switch i := int(win.next % mix.Size); {
 		case missing > win.next:
 			s.adopt(now, win, missing)
-		case missing == win.next && b != nil && b.Plain()>>i&1 != 0:
+		case missing == win.next && b != nil && b.Plain()>>i&1 != 0 && win.rush < mostRush:
+			win.rush++
 			s.handingOver(b, win.next)
 			s.Store.Put(now, win.next, b.Packet(i))
 			s.moveTo(win, win.next+1)
