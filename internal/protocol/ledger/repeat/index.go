@@ -116,6 +116,9 @@ func (x *Index) stored(key uint64) ([]entry, error) {
 		return entries, nil
 	}
 	for _, t := range x.tables {
+		if t.keys.rulesOut(key) {
+			continue
+		}
 		var err error
 		if entries, err = t.find(x.folder, key, key, entries); err != nil {
 			return nil, x.failed(err)

@@ -133,6 +133,7 @@ func TestThousandsOfRetriesReadTheDiskOnceEachAndAreFoundOnceTaken(t *testing.T)
 	if x.Add(update(0)); saveAll(x, 1) != nil {
 		t.Fatal("it cannot save")
 	}
+	x, _ = Open(disk, atOnce{}) // so that it has no filters
 	for try := range 2 {
 		for crew := range uint64(crews) {
 			publisher, counter, _ := update(4*crew + 3)
@@ -151,6 +152,29 @@ func TestThousandsOfRetriesReadTheDiskOnceEachAndAreFoundOnceTaken(t *testing.T)
 	}
 	for crew := range uint64(crews) {
 		expect(t, x, 4*crew+3)
+	}
+}
+
+func TestFewNewKeysAreLookedForOnTheDisk(t *testing.T) {
+	const count = 10_000
+	disk := vfs.NewSim(1)
+	x, _ := Open(disk, atOnce{})
+	for i := range uint64(count) {
+		x.Add(update(4*i + 3))
+	}
+	err, reads := saveAll(x, 4*count), 0
+	disk.SetFault(func(op vfs.Op, _ string) error {
+		if op == vfs.OpRead {
+			reads++
+		}
+		return nil
+	})
+	for i := uint64(count); i < 2*count && err == nil; i++ {
+		publisher, counter, _ := update(4*i + 3)
+		_, err = x.Blocks(publisher, counter, nil)
+	}
+	if err != nil || reads > count/20 {
+		t.Errorf("it made %d reads, %v", reads, err)
 	}
 }
 

@@ -21,6 +21,14 @@ type merge struct {
 	spare  []entry // what did not fill the last step's last page
 }
 
+func newMerge(id uint64, fresh map[uint64][]entry, tables []table) *merge {
+	mostKeys := uint64(len(fresh))
+	for _, t := range tables {
+		mostKeys += t.Entries
+	}
+	return &merge{out: table{ID: id, keys: newFilter(mostKeys)}, fresh: fresh, tables: tables}
+}
+
 // step writes and syncs the next pages, and reports whether they were the last. After an error the merge is spoilt.
 func (m *merge) step(folder vfs.FS) (finished bool, err error) {
 	steps := uint64(1)
@@ -40,6 +48,7 @@ func (m *merge) step(folder vfs.FS) (finished bool, err error) {
 	}
 	slices.SortFunc(entries, entry.compare)
 	entries = slices.Compact(entries) // repeats come of reading part of the log twice
+	m.out.keys.add(entries)
 	finished, m.from = to == math.MaxUint64, to+1
 
 	var raw []byte

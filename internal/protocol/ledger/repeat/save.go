@@ -131,7 +131,7 @@ func (x *Index) mergeStep(s *save, then func(next func()) store.Done) {
 	x.disk.Run(func() (err error) {
 		if m == nil {
 			sweep(x.folder, tables)
-			m = &merge{out: table{ID: id}, fresh: s.frozen, tables: tables[s.kept:]}
+			m = newMerge(id, s.frozen, tables[s.kept:])
 		}
 		if finished, err = m.step(x.folder); err != nil {
 			_ = x.folder.Remove(m.out.name()) // a full disk needs the room; failing that, the next sweep takes it

@@ -26,7 +26,10 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // table is a file that never changes.
-type table struct{ ID, Entries uint64 }
+type table struct {
+	ID, Entries uint64
+	keys        filter // if it was written since the node started
+}
 
 func (t table) name() string { return fmt.Sprintf("%s%06d", tablePrefix, t.ID) }
 
