@@ -37,8 +37,7 @@ type Encoder struct {
 // Reset starts a stream and its first section, and must come before any other call.
 func (e *Encoder) Reset() {
 	e.stream.Reset()
-	clear(e.parser.newest[:])
-	e.parser.older = e.parser.older[:0]
+	e.parser.restart()
 	e.StartSection()
 }
 

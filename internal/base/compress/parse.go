@@ -23,6 +23,8 @@ const (
 
 // parser finds the cheapest tokens for some bytes, at the model's present prices.
 type parser struct {
+	// origin is added to each place in newest, so that those of earlier streams lie before this one, and need no clearing.
+	origin int32
 	// newest has the last place in the history with each hash, and older the one before each place.
 	newest [1 << hashBits]int32
 	older  []int32
@@ -43,18 +45,26 @@ func hashAt(history []byte, at int) uint32 {
 	return binary.LittleEndian.Uint32(history[at:]) * 0x9E3779B1 >> (32 - hashBits)
 }
 
+// restart forgets the whole history.
+func (p *parser) restart() {
+	if p.origin, p.older = p.origin+int32(len(p.older)), p.older[:0]; p.origin > math.MaxInt32/2 {
+		p.origin = 0
+		clear(p.newest[:])
+	}
+}
+
 // index makes the places before end known.
 func (p *parser) index(history []byte, end int) {
 	for at := len(p.older); at < min(end, len(history)-hashBytes+1); at++ {
 		newest := &p.newest[hashAt(history, at)]
-		p.older, *newest = append(p.older, *newest), int32(at)
+		p.older, *newest = append(p.older, *newest-p.origin), p.origin+int32(at)
 	}
 }
 
 // forget undoes index for a history that is about to be cut to that length.
 func (p *parser) forget(history []byte, length int) {
 	for at := len(p.older) - 1; at > length-hashBytes; at-- {
-		p.newest[hashAt(history, at)], p.older = p.older[at], p.older[:at]
+		p.newest[hashAt(history, at)], p.older = p.origin+p.older[at], p.older[:at]
 	}
 }
 
@@ -100,7 +110,7 @@ func (p *parser) extend(c *coder, routes []route, history []byte, at int) (longe
 		tryCopy(recentCopy+kind(k), at-int(distance), leastRecent)
 	}
 	if p.index(history, at); at+hashBytes <= len(history) {
-		for source, left := p.newest[hashAt(history, at)], tries; source > 0 && left > 0; source, left = p.older[source], left-1 {
+		for source, left := p.newest[hashAt(history, at)]-p.origin, tries; source > 0 && left > 0; source, left = p.older[source], left-1 {
 			tryCopy(farCopy, int(source), hashBytes)
 		}
 	}
