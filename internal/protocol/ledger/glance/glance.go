@@ -202,9 +202,9 @@ func (g *Glances) Wants(yield func(fetch.Want) bool) {
 	}
 }
 
-// needsDigests is false while those of a packet nearby may do.
+// needsDigests is false while those of a packet nearby may do. One that has come has already tried those that were held.
 func (g *Glances) needsDigests(s *sought) bool {
-	return s.digests == nil && g.heldDigests(s.n) == nil &&
+	return s.digests == nil && (s.raw != nil || g.heldDigests(s.n) == nil) &&
 		!slices.ContainsFunc(g.sought, func(next *sought) bool {
 			return next.n == s.n+1 && next.due && !packet.IsSigned(s.raw) && !g.isAbsent(next.n)
 		})
@@ -269,13 +269,18 @@ func (g *Glances) soughtIn(start uint64) []*sought {
 	return slices.DeleteFunc(slices.Clone(g.sought), func(s *sought) bool { return !s.due || packet.BlockStart(s.n) != start })
 }
 
-// proveAll goes through a block from its end, since a packet may wait for the digests of the next.
+// proveAll goes through a block until no more can be proved. A packet may wait for the digests of one on either side,
+// and nothing more is fetched for it once those are held.
 func (g *Glances) proveAll(start uint64) {
-	for _, s := range slices.SortedFunc(slices.Values(g.soughtIn(start)), func(a, b *sought) int { return cmp.Compare(b.n, a.n) }) {
-		if s.digests == nil {
-			s.digests = g.heldDigests(s.n)
+	for again := true; again; {
+		before := len(g.sought)
+		for _, s := range slices.SortedFunc(slices.Values(g.soughtIn(start)), func(a, b *sought) int { return cmp.Compare(b.n, a.n) }) {
+			if s.digests == nil {
+				s.digests = g.heldDigests(s.n)
+			}
+			g.prove(s)
 		}
-		g.prove(s)
+		again = len(g.sought) < before
 	}
 }
 
