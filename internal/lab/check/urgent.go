@@ -62,7 +62,18 @@ func lastOrder(held []record.Order) record.Order {
 	return held[len(held)-1]
 }
 
-func isUrgent(u *update) bool { return u != nil && u.Urgent }
+// isOrder is false of an urgent report's marked copy, which is routine: a call for help is not to be heard twice.
+func (c claim) isOrder() bool { return c.update != nil && c.update.Urgent && !c.restates() }
+
+// nextOrder is the number of the first order after that number and up to through, or 0.
+func (l *line) nextOrder(after, through uint64) uint64 {
+	for seq := after + 1; seq <= through; seq++ {
+		if u := l.updates[seq-1]; u != nil && u.Urgent && l.seqOf[u.index] == seq {
+			return seq
+		}
+	}
+	return 0
+}
 
 // hasOrder reports whether some updates have those bytes under that number, which is true of number 0 and of a hole's end.
 func hasOrder(updates []*update, o record.Order) bool {
@@ -76,12 +87,12 @@ func (j *judge) isNextOrder(last, got record.Order) bool {
 	}
 	// A line may stand for two histories that start and end alike, so a term's own deliveries come first.
 	if own := j.deliveredIn(got.Term, last.Seq+1, got.Seq); own != nil && (last.Term == got.Term || last.Seq == 0) {
-		return slices.IndexFunc(own, isUrgent) == len(own)-1 && own[len(own)-1].Hash == got.Hash
+		return slices.IndexFunc(own, claim.isOrder) == len(own)-1 && own[len(own)-1].update.Hash == got.Hash
 	}
 	lines := slices.DeleteFunc(slices.Clone(j.lines), func(l *line) bool { return !hasOrder(l.updates, got) })
 	if _, delivered := j.stream.delivery(got.Term, got.Seq); delivered && len(lines) > 0 {
 		return slices.ContainsFunc(lines, func(l *line) bool {
-			return hasOrder(l.updates, last) && !slices.ContainsFunc(l.updates[last.Seq:got.Seq-1], isUrgent)
+			return hasOrder(l.updates, last) && l.nextOrder(last.Seq, got.Seq) == got.Seq
 		})
 	}
 	return !slices.ContainsFunc(j.stream.accepted, func(u *update) bool {
@@ -89,16 +100,16 @@ func (j *judge) isNextOrder(last, got record.Order) bool {
 	})
 }
 
-// deliveredIn returns the updates with those numbers, if readers of everything have had them all under that term.
-func (j *judge) deliveredIn(term record.Term, first, last uint64) (updates []*update) {
+// deliveredIn returns what those numbers hold, if readers of everything have had them all under that term.
+func (j *judge) deliveredIn(term record.Term, first, last uint64) (claims []claim) {
 	for seq := first; seq <= last; seq++ {
 		c, delivered := j.stream.delivery(term, seq)
 		if !delivered {
 			return nil
 		}
-		updates = append(updates, c.update)
+		claims = append(claims, c)
 	}
-	return updates
+	return claims
 }
 
 // checkUrgentEnds finds the readers that lack an urgent update which their node's other reader has.
@@ -106,7 +117,7 @@ func (j *judge) checkUrgentEnds(found *breaches) {
 	running := j.mesh.at(j.end + time.Second).running
 	for _, node := range slices.Sorted(maps.Keys(j.urgent)) {
 		whole, last := j.readers[node], lastOrder(j.urgent[node])
-		if all := whole.line.updates[:whole.length]; running[node] && last.Seq <= whole.length && (!hasOrder(all, last) || slices.ContainsFunc(all[last.Seq:], isUrgent)) {
+		if all := whole.line.updates[:whole.length]; running[node] && last.Seq <= whole.length && (!hasOrder(all, last) || whole.line.nextOrder(last.Seq, whole.length) > 0) {
 			found.add("%v's reader of urgent updates ends at number %d, which is not the last that its other reader has", oneNode(node), last.Seq)
 		}
 	}
