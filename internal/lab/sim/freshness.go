@@ -2,17 +2,45 @@ package sim
 
 import (
 	"fmt"
+	"sort"
 	"time"
 
 	"tidecast/internal/lab/record"
-	"tidecast/internal/protocol/ledger"
 )
 
 // freshness fails a node that claims to be fresher than it is, in every run: one that says that it was current at
 // some time must have each update that the post of its term had accepted by then.
 type freshness struct {
-	accepted []ledger.Cursor // the publisher's last answer at each sample
-	stays    []stay          // by node
+	samples  int
+	accepted map[uint64][]acceptance // by epoch, in order
+	stays    []stay                  // by node
+}
+
+// acceptance is the highest number that a post had accepted by a sample.
+type acceptance struct {
+	sample int
+	seq    uint64
+}
+
+// note takes in the next sample's highest number in each epoch.
+func (f *freshness) note(highest map[uint64]uint64) {
+	if f.accepted == nil {
+		f.accepted = map[uint64][]acceptance{}
+	}
+	for epoch, seq := range highest {
+		if seq > f.acceptedBy(epoch, f.samples) {
+			f.accepted[epoch] = append(f.accepted[epoch], acceptance{f.samples, seq})
+		}
+	}
+	f.samples++
+}
+
+func (f *freshness) acceptedBy(epoch uint64, sample int) uint64 {
+	all := f.accepted[epoch]
+	if later := sort.Search(len(all), func(i int) bool { return all[i].sample > sample }); later > 0 {
+		return all[later-1].seq
+	}
+	return 0
 }
 
 // stay is a node's time in one term and one life. Its claims from before that were of another history.
@@ -23,7 +51,7 @@ type stay struct {
 
 // sample is due at each of the run's samples.
 func (f *freshness) sample(s *Sim) {
-	if f.accepted = append(f.accepted, s.publisher.lastAccepted); s.now%time.Second != 0 {
+	if f.note(s.publisher.acceptedIn); s.now%time.Second != 0 {
 		return
 	}
 	if f.stays == nil {
@@ -51,8 +79,8 @@ func (f *freshness) judge(s *Sim, h *host) error {
 	if !live.Known || currentAt <= at.since {
 		return nil
 	}
-	if last := f.accepted[currentAt/record.SampleEvery]; last.Term.Nonce == at.epoch && last.Seq > log.Delivered() {
-		return fmt.Errorf("it says that it was current at %v, and lacks update %d, which was accepted by then", currentAt, last.Seq)
+	if last := f.acceptedBy(at.epoch, int(currentAt/record.SampleEvery)); last > log.Delivered() {
+		return fmt.Errorf("it says that it was current at %v, and lacks update %d, which was accepted by then", currentAt, last)
 	}
 	return nil
 }

@@ -28,10 +28,13 @@ type publisher struct {
 	refused      uint64 // offers
 	lastAccepted ledger.Cursor
 	lastReason   string
+	// acceptedIn is the highest number accepted in each epoch. A post also accepts what its forerunner numbered, under that one's term.
+	acceptedIn map[uint64]uint64
 }
 
 func newPublisher(sim *Sim) *publisher {
 	p := &publisher{sim: sim, post: sim.hosts[0], posts: sim.scenario.Posts(), pile: sim.scenario.NewPile(), labelled: sim.scenario.UsesSubjects()}
+	p.acceptedIn = map[uint64]uint64{}
 	p.usual, p.urgent = newSender(p, usualKey), newSender(p, urgentKey)
 	return p
 }

@@ -109,7 +109,8 @@ func (s *sender) answered(outcome ledger.Outcome) {
 		})
 		s.noteAccepted(attempt.Counter-o.bases[len(o.bases)-1], o.bodies[0])
 		o.dropFirst()
-		p.lastAccepted = outcome.Cursor
+		epoch := p.post.node.Ledger().Epoch()
+		p.lastAccepted, p.acceptedIn[epoch] = outcome.Cursor, max(p.acceptedIn[epoch], outcome.Cursor.Seq)
 		return
 	}
 	neverTaken := outcome.Verdict == ledger.Refused || s.window.Untried()
