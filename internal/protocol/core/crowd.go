@@ -99,7 +99,7 @@ func (n *Node) reviewCrowd() {
 			tablets = 1
 		}
 		p.sent.JoinCrowd(2 * c.Share())
-		p.quiet.gap, p.quiet.rest = c.Spacing(tablets)
+		p.quiet.gap, p.quiet.rest = c.Spacing(tablets, p.overhears && n.view.Links[p.number].Overhears)
 	}
 }
 

@@ -39,6 +39,7 @@ func (n *Node) newAir(config Config) *overhear.Air {
 func (n *Node) Overhear(now time.Duration, from radio.Addr, frame []byte) {
 	n.now = now
 	n.counters.FramesReceived++
+	n.followLedger()
 	symbol, grew := n.air.Overhear(now, from, frame)
 	if !symbol {
 		return

@@ -23,6 +23,8 @@ const (
 	budget = 0.08
 	// A frame without data takes about bareCost of a full one's air, headers included. The links of a node weigh usualWeight in all, on average.
 	bareCost, usualWeight = 140.0 / radio.MaxFrame, 3
+	// A link whose ends both overhear the stream carries no acks or marks, and has overheardWeight of its usual part.
+	overheardWeight = 0.25
 	// A link that has nothing to tell rests for lazyGaps.
 	lazyGaps = 4
 	// MostGap keeps the post's word well within what takeovers and freshness allow.
@@ -77,8 +79,11 @@ func (c *Crowd) Share() float64 { return c.share }
 
 // Spacing is the least time before a frame without data, and the longest that the link may rest. It is for a link that
 // carries the word of that many tablets to the post, or of none. The square root makes the whole way shortest for the air that it takes.
-func (c *Crowd) Spacing(tablets float64) (gap, rest time.Duration) {
+func (c *Crowd) Spacing(tablets float64, overheard bool) (gap, rest time.Duration) {
 	weight := math.Sqrt(min(max(tablets, 1), float64(c.peers)))
+	if overheard {
+		weight *= overheardWeight
+	}
 	seconds := min(bareCost*usualWeight/(budget*c.share*weight), MostRest.Seconds())
 	spaced := time.Duration(seconds * float64(time.Second))
 	if gap = min(spaced, MostGap); tablets > 0 {

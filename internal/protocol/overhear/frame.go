@@ -13,6 +13,7 @@ import (
 //	news or spare   kind and flags | level | spares | symbol
 //	plea            kind | rank | spares | block
 //	mark            kind | the post's signed mark
+//	farewell        kind
 //	probe           kind | train | place | padding
 const (
 	nonceSize = 12
@@ -27,6 +28,7 @@ const (
 	spareFrame
 	pleaFrame
 	markFrame
+	farewellFrame
 	probeFrame
 
 	flagMore, flagPlain = 0x80, 0x40
@@ -62,7 +64,7 @@ func (f *frame) appendTo(b []byte) []byte {
 		b = binary.AppendUvarint(append(b, byte(f.level), byte(f.spares)), f.block)
 	case probeFrame:
 		b = append(b, f.train, f.place)
-	case markFrame:
+	case markFrame, farewellFrame:
 	}
 	return append(b, f.content...)
 }
@@ -78,7 +80,7 @@ func parseFrame(body []byte) (f frame, ok bool) {
 		f.level, f.spares, f.block = int(r.Byte()), int(r.Byte()), r.Uvarint()
 	case probeFrame:
 		f.train, f.place = r.Byte(), r.Byte()
-	case markFrame:
+	case markFrame, farewellFrame:
 	}
 	f.content = r.Bytes(r.Len())
 	return f, r.OK() && f.kind <= probeFrame && f.level <= packet.BlockSize && f.place < trainFrames
@@ -97,8 +99,12 @@ type keyOffer struct {
 type hearing struct {
 	Voice             uint64
 	Highest, At, Came uint32
+	Lull              lull // the longest since the last report
 	Others            bool // it has lately heard another speaker too
 }
+
+// lull is the microseconds between the arrivals of two frames, with none between.
+type lull struct{ Before, After, Length uint32 }
 
 // timing is how many frames of a train came, and how many microseconds apart.
 type timing struct {

@@ -217,6 +217,8 @@ func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbo
 	case markFrame:
 		a.Ledger.OverheardMark(now, f.content)
 		g.speaker.heardMark(now, f.content)
+	case farewellFrame:
+		g.listener.credit, g.listener.relies = 0, false
 	case probeFrame:
 	}
 	return false, false

@@ -14,9 +14,12 @@ const (
 	// A short queue drops frames before that. So the aim is at most half the longest wait of deepestMemory, and the
 	// rate falls once a wait is nearlyFull of it. It falls then, and grows while there is no queue, by rise in each hearingGap.
 	deepestMemory, nearlyFull, rise = 60.0, 0.8, 0.07
+	// An access point that holds frames lets them go in batches, whose length looks like a queue. So the aim grows by idleWeight times
+	// the lull between them, averaged over idleMemory reports, up to the time of the mostHeld frames that its buffer is sure to take.
+	idleWeight, idleMemory, mostHeld = 4, 8, 64
 	// For drainTime in each drainEvery it aims for no queue, so as to see the least delay again. That may rise by mostDrift.
 	drainTime, drainEvery, mostDrift = 500 * time.Millisecond, 10 * time.Second, 300e-6
-	// It keeps between these shares of what a train measured. An access point that holds frames looks like a queue at any rate.
+	// It keeps between these shares of what a train measured.
 	leastShare, mostShare = 0.25, 1.2
 	// blindRate is the frames a second to start with if no train came whole, and leastRate the least then.
 	blindRate, leastRate = 100.0, 10.0
@@ -29,6 +32,7 @@ const (
 // pace is how fast this node speaks in one group.
 type pace struct {
 	rate, usual float64 // frames a second, now and over the last second
+	idle        float64 // the seconds between two batches of an access point that holds frames
 	deepest     float64 // the longest wait of late
 	steeredAt   time.Duration
 	freeAt      time.Duration
@@ -90,6 +94,10 @@ func (g *group) heardOfSpeech(now time.Duration, n *neighbour, h hearing) {
 	sent, came := float64(h.Highest-was.last.Highest), float64(h.Came-was.last.Came)
 	p.counted = min(p.counted+sent, max(lossMemory, sent))
 	p.loss = min(max(p.loss+(sent-min(came, 2*sent)-p.loss*sent)/p.counted, 0), mostLoss)
+	if l := h.Lull; g.key.speech.number-l.Before < remembered && l.After-l.Before <= h.Highest-l.Before {
+		held := float64(l.Length)/1e6 - (p.sentAt[l.After%remembered] - p.sentAt[l.Before%remembered]).Seconds()
+		p.idle += (min(max(held, 0), 2*p.idle+aimedWait) - p.idle) / idleMemory
+	}
 	if took := secondsBetween(was.last.At, h.At); took > 0 && now-p.steeredAt > hearingGap/2 {
 		p.steer(now, sent/took, n.path.queued, g.trial.groupRate())
 	}
@@ -100,6 +108,9 @@ func (p *pace) steer(now time.Duration, passed, queued, measured float64) {
 	elapsed := min(now-p.steeredAt, 2*hearingGap).Seconds()
 	p.deepest = max(queued, p.deepest*(1-elapsed/deepestMemory))
 	aim := min(aimedWait, p.deepest/2) + aimedFrames/max(measured, p.usual)
+	if measured > 0 {
+		aim += min(idleWeight*max(p.idle-aimedWait/2-aimedFrames/measured, 0), mostHeld/measured)
+	}
 	change := (aim - queued) / settleTime
 	if queued > max(aim, nearlyFull*p.deepest) {
 		change = min(change, -rise)

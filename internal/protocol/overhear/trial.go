@@ -30,6 +30,8 @@ const (
 	payMargin = 1.25
 	// A speaker stops once unheardFrames and unheardTime have passed with no word from a listener.
 	unheardFrames, unheardTime = 8, 2 * time.Second
+	// When it stops it says so farewells times, so that the links take over at once.
+	farewells = 3
 	// It rests once it has kept packets waiting for poorTime at a rate that does not pay. Each rest is twice the last.
 	poorTime, firstRest, longestRest = 3 * time.Second, 2 * time.Minute, time.Hour
 	// A deaf speaker cannot give way to another, so once mostTalkedOver reports have told of one, it rests for about deafRest.
@@ -172,6 +174,12 @@ func (g *group) toBeat() float64 {
 func (g *group) startAfresh() {
 	for _, t := range g.tallies {
 		t.unsaid, t.run, t.owed, t.answers = 0, 0, 0, false
+	}
+	if g.speaker.spokeAt > g.speaker.otherAt {
+		for range farewells {
+			g.say(&g.key.asides, &frame{kind: farewellFrame})
+		}
+		g.listener.credit, g.listener.relies = 0, false
 	}
 	g.trial.unheard, g.trial.talkedOver, g.trial.poor, g.speaker.spokeAt = 0, 0, 0, 0
 	g.pace.start(cmp.Or(g.trial.groupRate(), blindRate))

@@ -37,12 +37,15 @@ func (g *group) witness(now time.Duration, n *neighbour, f *frame) {
 			w.hearing = hearing{Voice: f.from.voice}
 		}
 		if w.hearing.Came++; f.from.number > w.Highest {
+			if length := microseconds(now) - w.At; w.Highest > 0 && length > w.Lull.Length {
+				w.Lull = lull{w.Highest, f.from.number, length}
+			}
 			w.Highest, w.At = f.from.number, microseconds(now)
 		}
 		if w.untold++; w.untold == 1 {
 			w.untoldFrom = now
 		}
-	case pleaFrame:
+	case pleaFrame, farewellFrame:
 	}
 }
 
@@ -61,5 +64,6 @@ func (g *group) testify(now time.Duration, n *neighbour) time.Duration {
 	}
 	w.untold, w.Others = 0, w.othersAt > w.untoldFrom
 	g.tell(n, w.hearing, control.Now)
+	w.Lull = lull{}
 	return control.Never
 }
