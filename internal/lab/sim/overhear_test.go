@@ -60,7 +60,7 @@ func TestAFarShelterGetsEachPacketOnceWhoeverBringsIt(t *testing.T) {
 	t.Parallel()
 	for name, doors := range map[string]string{
 		"one way in":                       "[3,4,400]",
-		"three that each have it all":      "[3,4,400], [3,5,400], [2,6,400]",
+		"three that each have it all":      "[1,4,400], [1,5,400], [2,6,400]",
 		"three that each have only a part": "[1,4,80], [2,5,80], [3,6,80]",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -180,5 +180,18 @@ func TestARevokedTabletOverhearsNoMoreAndTheCrowdGoesOn(t *testing.T) {
 	before := run.hosts[thief].counters().Overheard
 	if read, _ := crowdRates(t, run, thief+1, 25.5, 32); read < 180 || before == 0 || run.hosts[thief].counters().Overheard > before {
 		t.Errorf("the others read %.0f updates a second; the thief overheard %d, and then %d", read, before, run.hosts[thief].counters().Overheard)
+	}
+}
+
+// Copies of what all have missed would take two minutes.
+func TestACrowdMakesGoodAnOutageByGroupFrames(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := startCells(t, oneCell(48, "loss: 0.05", "600"), NoGroupFrames(20*time.Second, 23*time.Second))
+	runUntil(t, run, 23)
+	post, now := run.Node(0)
+	made := post.Status(now).Head
+	if runUntil(t, run, 38); run.leastRead() < made || made < 3000 {
+		t.Errorf("the slowest has %d of the %d updates that were made by the end of the outage", run.leastRead(), made)
 	}
 }

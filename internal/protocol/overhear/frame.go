@@ -12,7 +12,7 @@ import (
 //
 //	news or spare   kind and flags | level | spares | symbol
 //	plea            kind | rank | spares | block
-//	mark            kind | the post's signed mark
+//	mark            kind | the first block of which the speaker may have news | the post's signed mark
 //	farewell        kind
 //	probe           kind | train | place | padding
 const (
@@ -64,7 +64,9 @@ func (f *frame) appendTo(b []byte) []byte {
 		b = binary.AppendUvarint(append(b, byte(f.level), byte(f.spares)), f.block)
 	case probeFrame:
 		b = append(b, f.train, f.place)
-	case markFrame, farewellFrame:
+	case markFrame:
+		b = binary.AppendUvarint(b, f.block)
+	case farewellFrame:
 	}
 	return append(b, f.content...)
 }
@@ -80,7 +82,9 @@ func parseFrame(body []byte) (f frame, ok bool) {
 		f.level, f.spares, f.block = int(r.Byte()), int(r.Byte()), r.Uvarint()
 	case probeFrame:
 		f.train, f.place = r.Byte(), r.Byte()
-	case markFrame, farewellFrame:
+	case markFrame:
+		f.block = r.Uvarint()
+	case farewellFrame:
 	}
 	f.content = r.Bytes(r.Len())
 	return f, r.OK() && f.kind <= probeFrame && f.level <= packet.BlockSize && f.place < trainFrames

@@ -17,9 +17,11 @@ const (
 	// Pleas are spread over pleaSpread, so that the first can stand for the rest. One is repeated after pleaRetry, up to mostPleas.
 	pleaSpread, pleaRetry, mostPleas = 100 * time.Millisecond, 150 * time.Millisecond, 4
 	// A node that misses over hardOfHearing of the last missMemory symbols asks its links, and does not hold up the crowd.
-	hardOfHearing, missMemory = 0.35, 1024
-	// gapBlocks is how far behind the air a node may be, and still plead.
-	gapBlocks = 8
+	// More than longestMiss in a row were most likely lost to all.
+	hardOfHearing, missMemory, longestMiss = 0.35, 1024, 8
+	// gapBlocks is how many blocks that the air has passed by are pleaded for at once.
+	// They are within gapReach of the prefix, so that the scheduler can take them.
+	gapBlocks, gapReach = 6, 32
 	// listenGap is how often a node that lacks something looks at what it leaves to the air.
 	listenGap = 50 * time.Millisecond
 	// After a forgery that may have come by air, that is shunned for firstDistrust. The spell doubles while forgeries go on.
@@ -34,18 +36,23 @@ type listener struct {
 	missed  float64
 	dueAt   time.Duration
 
-	airedTo  uint64        // the packets that the air's news has covered
-	keptUpAt time.Duration // when it last carried news, or had none to carry
-	helpedAt time.Duration // when it last raised a rank here,
-	newest   uint64        // and of which block
+	airedTo   uint64        // the packets that the air's news has covered
+	keptUpAt  time.Duration // when it last carried news, or had none to carry
+	offeredAt time.Duration // when a speaker last said that it had passed blocks which this node lacks
+	helpedAt  time.Duration // when it last raised a rank here,
+	newest    uint64        // and of which block
 
 	wary                    bool
 	distrust, distrustUntil time.Duration
 }
 
 func (l *listener) aired(now time.Duration, t *tally) {
-	l.keptUpAt, l.credit = now, min(l.credit+1, mostCredit)
 	l.airedTo = max(l.airedTo, t.block*packet.BlockSize+uint64(t.level))
+	l.earn(now)
+}
+
+func (l *listener) earn(now time.Duration) {
+	l.keptUpAt, l.credit = now, min(l.credit+1, mostCredit)
 	l.relies = l.relies || l.credit >= enoughCredit
 }
 
@@ -68,17 +75,25 @@ func (g *group) distrusts(now time.Duration) bool {
 	return wary || now < l.distrustUntil
 }
 
+// hearFrontier takes a speaker's word that it has no more news before a block. There may be none to come until the crowd has caught up.
+func (g *group) hearFrontier(now time.Duration, block uint64) {
+	if l := &g.listener; g.Ledger.Missing(0)/packet.BlockSize < block && block <= g.View.Head/packet.BlockSize && !g.View.Post {
+		l.newest, l.offeredAt = max(l.newest, block), now
+		l.earn(now)
+	}
+}
+
 func (g *group) hearSymbol(now time.Duration, f *frame) bool {
 	g.source = g
 	block, grew, ok := g.Blocks.Overheard(now, f.content)
-	if g.source = nil; !ok && g.tallies.find(block) == nil {
+	if g.source = nil; !ok && (block >= g.Ledger.Missing(0)/packet.BlockSize || g.tallies.find(block) == nil) {
 		return false
 	}
 	l, t := &g.listener, g.tallies.touch(now, block)
 	if f.kind == newsFrame {
 		g.heardOther(now, t, f, grew)
 		if step := float64(f.level - t.level); l.relies { // a frame that was overtaken takes its miss back
-			l.missed += (max(step, 0)*(1-l.missed) - 1) / missMemory
+			l.missed += (min(max(step, 0), longestMiss)*(1-l.missed) - 1) / missMemory
 			l.missed = max(l.missed, 0)
 		}
 	}
@@ -90,6 +105,8 @@ func (g *group) hearSymbol(now time.Duration, f *frame) bool {
 		t.helpedAt, t.pleas, l.helpedAt = now, 0, now
 		if f.kind == newsFrame {
 			l.newest = block
+		} else {
+			l.earn(now)
 		}
 		if t.unsaid > 0 {
 			g.speaker.dueAt = min(g.speaker.dueAt, now)
@@ -101,7 +118,7 @@ func (g *group) hearSymbol(now time.Duration, f *frame) bool {
 
 // planPlea waits for the end of a run, since its spares will most likely do.
 func (g *group) planPlea(now time.Duration, t *tally, ending bool) {
-	lack := t.level - g.Blocks.Rank(t.block)
+	lack := g.lack(now, t)
 	switch {
 	case lack <= 0 || g.listener.missed > hardOfHearing:
 		t.pleadAt = 0
@@ -120,31 +137,49 @@ func (g *group) pleadAfter(from time.Duration, t *tally, lack int) {
 
 // leavePleaTo puts off this node's plea if another has asked for as much.
 func (g *group) leavePleaTo(now time.Duration, t *tally, spares int) {
-	if lack := t.level - g.Blocks.Rank(t.block); t.pleadAt > 0 && lack > 0 && spares >= t.spares+lack {
+	if lack := g.lack(now, t); t.pleadAt > 0 && lack > 0 && spares >= t.spares+lack {
 		g.pleadAfter(now+pleaRetry, t, lack)
 	}
 }
 
 func (g *group) plead(now time.Duration, t *tally) {
-	lack := t.level - g.Blocks.Rank(t.block)
+	lack := g.lack(now, t)
 	if t.pleadAt = 0; lack > 0 && t.pleas < mostPleas && g.listener.relies {
 		t.pleas++
-		g.say(&g.key.asides, &frame{kind: pleaFrame, block: t.block, level: t.level - lack, spares: min(t.spares+lack, mostSpares)})
+		g.say(&g.key.asides, &frame{kind: pleaFrame, block: t.block, level: g.Blocks.Rank(t.block), spares: min(t.spares+lack, mostSpares)})
 		g.pleadAfter(now+pleaRetry, t, lack)
 	}
 }
 
-// noteGaps pleads for the few blocks before the newest that this node heard nothing of. When a speaker has just begun, or a key
-// has changed, the whole crowd lacks them.
-func (g *group) noteGaps(now time.Duration, from uint64) {
-	newest := g.listener.newest
-	for block := max(from, newest-min(newest, gapBlocks)); block < newest; block++ {
-		if g.tallies.find(block) == nil && g.Blocks.Rank(block) < packet.BlockSize {
-			t := g.tallies.touch(now, block)
-			t.level, t.mixed, t.helpedAt = packet.BlockSize, true, now
-			g.planPlea(now, t, true)
+// pleadForGaps has the oldest few blocks that the air has passed by pleaded for, and returns the first that is not given up. When a speaker has just
+// begun, or the channel was jammed, the whole crowd lacks the same blocks. Copies of those would jam it again.
+func (g *group) pleadForGaps(now time.Duration, from uint64) (first uint64) {
+	l, pleaded := &g.listener, 0
+	if first = l.newest; l.missed > hardOfHearing || from+answeredBlocks < l.newest {
+		return first
+	}
+	for block := from; block < min(l.newest, from+gapReach) && pleaded < gapBlocks; block++ {
+		if g.Blocks.Rank(block) == packet.BlockSize {
+			continue
+		}
+		t := g.tallies.touch(now, block)
+		if now-t.otherAt > airPatience && t.pleadAt == 0 && t.pleas < mostPleas {
+			g.pleadAfter(now, t, g.lack(now, t))
+		}
+		if t.pleadAt > 0 || now-t.otherAt <= airPatience {
+			first, pleaded = min(first, block), pleaded+1
 		}
 	}
+	return first
+}
+
+// lack is what this node has missed of a block. Once the air has long passed it by, that is all that it does not hold.
+func (g *group) lack(now time.Duration, t *tally) int {
+	if t.block < g.listener.newest && (t.passedBy || now-t.otherAt > airPatience) {
+		t.passedBy = true
+		return packet.BlockSize - g.Blocks.Rank(t.block)
+	}
+	return t.level - g.Blocks.Rank(t.block)
 }
 
 // listen pleads for what is missing, decides what is left to the air, and returns when to go on.
@@ -162,9 +197,8 @@ func (g *group) listen(now time.Duration) time.Duration {
 	} else if now-l.keptUpAt > silence {
 		l.credit, l.relies = 0, false
 	}
-	if l.dueAt, l.airFrom = now+listenGap, math.MaxUint64; now-l.helpedAt < airPatience {
-		l.airFrom = l.newest
-		g.noteGaps(now, prefix/packet.BlockSize)
+	if l.dueAt, l.airFrom = now+listenGap, math.MaxUint64; now-max(l.helpedAt, l.offeredAt) < airPatience {
+		l.airFrom = g.pleadForGaps(now, prefix/packet.BlockSize)
 	} else if prefix == l.airedTo && now-l.keptUpAt < airPatience { // a slow stream, of which links may tell first
 		l.airFrom = prefix / packet.BlockSize
 	}

@@ -95,11 +95,12 @@ type group struct {
 // Air is a node's part in all its groups. It is a control.Party, which does nothing until a link is placed in a group.
 type Air struct {
 	Config
-	random *rand.Rand
-	ports  [control.MaxPorts]*neighbour
-	groups []*group
-	source *group // of the symbol that Blocks is taking in
-	buffer []byte
+	random  *rand.Rand
+	ports   [control.MaxPorts]*neighbour
+	groups  []*group
+	inReach int
+	source  *group // of the symbol that Blocks is taking in
+	buffer  []byte
 }
 
 // New returns an Air with no groups.
@@ -160,6 +161,7 @@ func (a *Air) Place(now time.Duration, port control.Port, peer radio.Addr, share
 
 // Scan counts the crowd of each group.
 func (a *Air) Scan(inReach []radio.Sighting) {
+	a.inReach = len(inReach)
 	for _, g := range a.groups {
 		g.crowd = 0
 		for _, seen := range inReach {
@@ -168,6 +170,11 @@ func (a *Air) Scan(inReach []radio.Sighting) {
 			}
 		}
 	}
+}
+
+// Enclosed reports that this node overhears the stream, and has nobody in reach outside that group. No other link would bring it more.
+func (a *Air) Enclosed() bool {
+	return slices.ContainsFunc(a.groups, func(g *group) bool { return g.listener.relies && g.crowd == a.inReach })
 }
 
 // Heard implements control.Party.
@@ -217,6 +224,7 @@ func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbo
 	case markFrame:
 		a.Ledger.OverheardMark(now, f.content)
 		g.speaker.heardMark(now, f.content)
+		g.hearFrontier(now, f.block)
 	case farewellFrame:
 		g.listener.credit, g.listener.relies = 0, false
 	case probeFrame:

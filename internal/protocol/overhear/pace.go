@@ -10,7 +10,7 @@ import (
 const (
 	// A speaker aims for its frames to queue for aimedWait and the time of aimedFrames, and makes good an error in settleTime.
 	// That is less than links take for a full channel, so they get what they need first.
-	aimedWait, aimedFrames, settleTime = 0.02, 2, 0.3
+	aimedWait, aimedFrames, settleTime = 0.025, 2, 0.5
 	// A short queue drops frames before that. So the aim is at most half the longest wait of deepestMemory, and the
 	// rate falls once a wait is nearlyFull of it. It falls then, and grows while there is no queue, by rise in each hearingGap.
 	deepestMemory, nearlyFull, rise = 60.0, 0.8, 0.07
@@ -31,14 +31,15 @@ const (
 
 // pace is how fast this node speaks in one group.
 type pace struct {
-	rate, usual float64 // frames a second, now and over the last second
-	idle        float64 // the seconds between two batches of an access point that holds frames
-	deepest     float64 // the longest wait of late
-	steeredAt   time.Duration
-	freeAt      time.Duration
-	loss        float64 // of linked listeners,
-	counted     float64 // over that many frames
-	sentAt      []time.Duration
+	rate, usual          float64 // frames a second, now and over the last second
+	carried, mostCarried float64 // frames a second that came to a listener
+	idle                 float64 // the seconds between two batches of an access point that holds frames
+	deepest              float64 // the longest wait of late
+	steeredAt            time.Duration
+	freeAt               time.Duration
+	loss                 float64 // of linked listeners,
+	counted              float64 // over that many frames
+	sentAt               []time.Duration
 }
 
 // remembered is how many frames' times of sending are kept.
@@ -99,8 +100,21 @@ func (g *group) heardOfSpeech(now time.Duration, n *neighbour, h hearing) {
 		p.idle += (min(max(held, 0), 2*p.idle+aimedWait) - p.idle) / idleMemory
 	}
 	if took := secondsBetween(was.last.At, h.At); took > 0 && now-p.steeredAt > hearingGap/2 {
-		p.steer(now, sent/took, n.path.queued, g.trial.groupRate())
+		p.carried += (min(came, sent)/took - p.carried) * took / (took + 1)
+		p.mostCarried = max(p.carried, p.mostCarried*max(1-took/deepestMemory, 0))
+		p.steer(now, sent/took, n.path.queued, p.believe(g.trial.groupRate()))
+		if sent >= hearingFrames && came < (1-mostLoss)*sent { // a queue that was full from the first shows no wait
+			p.rate = max(min(p.rate, came/(1-mostLoss)/took), leastShare*p.believe(g.trial.groupRate()), leastRate)
+		}
 	}
+}
+
+// believe holds a train's rate against what listeners have really got. One that was held up reads a train's frames all at once, or far apart.
+func (p *pace) believe(measured float64) float64 {
+	if measured == 0 {
+		return 0
+	}
+	return max(min(measured, max(2*p.mostCarried, usualCopies)), p.carried)
 }
 
 // steer sets the rate from the one at which frames passed the channel, and how long they queued. measured is a train's rate, or 0.

@@ -3,6 +3,7 @@ package overhear
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -43,10 +44,11 @@ type speaker struct {
 	yieldUntil time.Duration
 	yieldFrom  uint64
 
-	mark      []byte // the last on the air
-	markAt    time.Duration
-	marksOwed int
-	symbol    []byte
+	mark        []byte // the last on the air
+	markAt      time.Duration
+	otherMarkAt time.Duration
+	marksOwed   int
+	symbol      []byte
 }
 
 func (s *speaker) hasFloor(now time.Duration) bool {
@@ -179,6 +181,7 @@ func (g *group) compose(now time.Duration, t *tally) frame {
 	s.symbol, plain = g.Blocks.AppendSymbol(now, s.symbol[:0], t.block, place)
 	if t.touched = now; kind == spareFrame {
 		t.owed, t.spares, t.sparedAt = t.owed-1, t.spares+1, now
+		g.listener.earn(now)
 	} else {
 		if t.run++; t.run == 1 {
 			t.runFrom = now
@@ -231,9 +234,17 @@ func (g *group) answerPlea(now time.Duration, block uint64, rank, spares int) {
 	t.owed, g.speaker.dueAt = max(t.owed, min(spares-t.spares, lead)), now
 }
 
-// speakMark saves the links from carrying every mark to every listener.
+// speakMark saves the links from carrying every mark to every listener. While neighbours lag it is repeated, to say that pleas will be answered.
 func (g *group) speakMark(now time.Duration) (due time.Duration) {
 	s := &g.speaker
+	prefix := g.Ledger.Missing(0)
+	lags := func(n *neighbour) bool {
+		behind := prefix - min(prefix, g.View.Links[n.port].Prefix)
+		return behind > packet.BlockSize && behind < answeredBlocks*packet.BlockSize
+	}
+	if now-max(s.otherAt, s.otherMarkAt) > speakerMemory+s.wait && now-s.spokeAt > runTime && slices.ContainsFunc(g.neighbours, lags) {
+		s.spokeAt, s.marksOwed = now, markRepeats
+	}
 	if !s.hasFloor(now) {
 		return control.Never
 	}
@@ -247,11 +258,16 @@ func (g *group) speakMark(now time.Duration) (due time.Duration) {
 	gap := max(markGap, g.pace.timeOf(markFrames))
 	if now >= s.markAt+gap {
 		s.mark, s.markAt, s.marksOwed = append(s.mark[:0], mark...), now, s.marksOwed-1
-		g.sayPaced(now, &frame{kind: markFrame, content: mark})
+		f := frame{kind: markFrame, block: prefix / packet.BlockSize, content: mark}
+		if i := slices.IndexFunc(g.tallies, func(t *tally) bool { return g.news(t) > 0 }); i >= 0 {
+			f.block = min(f.block, g.tallies[i].block)
+		}
+		g.sayPaced(now, &f)
 	}
 	return s.markAt + gap
 }
 
 func (s *speaker) heardMark(now time.Duration, mark []byte) {
+	s.otherMarkAt = now
 	s.mark, s.markAt, s.marksOwed = append(s.mark[:0], mark...), now+markGap/2, 0 // so that the other's next comes first
 }

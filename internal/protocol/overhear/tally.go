@@ -38,6 +38,7 @@ type tally struct {
 	// As a listener.
 	helpedAt time.Duration // when the air last raised its rank
 	pleadAt  time.Duration // or 0
+	passedBy bool          // the air went on to later blocks, and said no more of it
 	pleas    int           // since helpedAt
 }
 

@@ -24,6 +24,8 @@ const (
 	trialShare = 0.02
 	// Until copies have been timed, or trials are lastingJam apart, a channel is taken to carry usualCopies a second.
 	usualCopies, lastingJam = 1000, 2 * time.Second
+	// None begins once the node has had nothing to say for longLull. A post may pause that long for a crowd that is behind.
+	longLull = 15 * time.Second
 	// samples is how many trains the median is taken of.
 	samples = 5
 	// Group frames pay if they bring payMargin times what copies would.
@@ -85,7 +87,7 @@ func (t *trial) heardOfTrain(m timing) {
 	}
 }
 
-// try sends the next train, if this node has had anything to say since the last, and returns when to go on.
+// try sends the next train, if this node has had anything to say lately, and returns when to go on.
 func (g *group) try(now time.Duration) time.Duration {
 	t := &g.trial
 	if g.speaker.learntAt == 0 {
@@ -95,7 +97,7 @@ func (g *group) try(now time.Duration) time.Duration {
 		return t.dueAt
 	}
 	switch {
-	case !t.awaited && now-g.speaker.learntAt > trainTime:
+	case !t.awaited && now-g.speaker.learntAt > longLull:
 		return control.Never
 	case !t.awaited && now < g.key.changedAt+keySpread:
 		t.dueAt = g.key.changedAt + keySpread + g.within(keySpread)
@@ -182,7 +184,7 @@ func (g *group) startAfresh() {
 		g.listener.credit, g.listener.relies = 0, false
 	}
 	g.trial.unheard, g.trial.talkedOver, g.trial.poor, g.speaker.spokeAt = 0, 0, 0, 0
-	g.pace.start(cmp.Or(g.trial.groupRate(), blindRate))
+	g.pace.start(cmp.Or(g.pace.believe(g.trial.groupRate()), blindRate))
 }
 
 // checkSpeech stops a speaker that nobody hears any more, or that does worse than its trains foretold.
