@@ -68,7 +68,7 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	if c.found && r.changed || c.empty > turn || c.tight && r.bound > stretch*surprise*max(c.rate, c.peak) {
 		c.restart()
 	}
-	if (r.calm < calmTime || r.forming()) && fill < roomy && !c.found {
+	if (r.calm < calmTime || r.forming()) && roomy(r, fill) && !c.found {
 		c.guess = c.former
 	}
 	c.leap(r)
@@ -93,7 +93,7 @@ func (c *cut) followPeak(r reading, fill, turn float64) {
 		c.peak, c.doubted = r.carried, false
 	case r.busy && c.peak > stretch*r.carried: // the window is sized by the peak, and must shut even if no offer waits
 		Smooth(&c.peak, r.carried, r.dt, quick)
-	case collapsed || overloaded:
+	case (collapsed || overloaded) && !r.travelling(c.peak):
 		Smooth(&c.peak, r.carried, r.dt, slow)
 	}
 	if c.peak = max(c.peak, least); r.bound > 0 {
@@ -141,7 +141,7 @@ func (c *cut) search(r reading, fill float64) {
 		return
 	}
 	planned := c.rate
-	if fill < roomy {
+	if roomy(r, fill) {
 		c.guess = max(c.guess, r.narrowest)
 		if !c.tested && r.onRadios() { // few cuts are of one link
 			c.guess = max(c.guess, min(guessedLinks*r.narrowest, r.bound))

@@ -24,3 +24,22 @@ func TestADeepSiteIsFilledByWhatItsNearestCutTells(t *testing.T) {
 		}
 	}
 }
+
+func TestADeepSiteRidesOutAStallAndRegainsItsRateAfterALongDip(t *testing.T) {
+	for lasts, mostWaiting := range map[int]float64{2: 100, 12: 15 * 600} {
+		f, waiting := newFunnel(), 0.0
+		f.late = 3500 * time.Millisecond
+		f.run(600, 1000, 2*time.Minute)
+		for at := range 80 {
+			cut := 1000.0
+			if at >= 10 && at < 10+lasts {
+				cut = 100
+			}
+			f.change().run(600, cut, second)
+			waiting = max(waiting, f.pile)
+		}
+		if waiting > mostWaiting || f.pile > 100 {
+			t.Errorf("a dip of %d s left up to %.0f packets at the post, and %.0f a minute later", lasts, waiting, f.pile)
+		}
+	}
+}

@@ -62,6 +62,11 @@ func (r *reading) still() bool { return r.calm > calmTime || r.calm >= r.running
 // draining reports a backlog that clears while little goes in, which shows no limit.
 func (r *reading) draining() bool { return r.made < drainShare*r.carried }
 
+// travelling reports a long way on which no tablet has a backlog of a stream at that rate. What arrives then only repeats what went in.
+func (r *reading) travelling(rate float64) bool {
+	return r.trip > patientTrip && r.standing < quick*rate
+}
+
 // onRadios reports that the narrowest link's rate can be trusted. A cable's cannot: behind a shaper it reads fast until it is loaded.
 func (r *reading) onRadios() bool { return r.narrowest < surprise*assume.FastestLink }
 

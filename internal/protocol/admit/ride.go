@@ -20,7 +20,7 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 		Smooth(&d.lasting, r.made, r.dt, slow)
 	case share < 1:
 		Smooth(&d.lasting, r.carried, r.dt, slow)
-	default:
+	case r.carried > d.lasting || !r.travelling(d.lasting):
 		Smooth(&d.lasting, r.carried, r.dt, 2*dipTime)
 	}
 	measuring := r.calm > calmTime && r.pressed // the search is then the better guide
@@ -42,7 +42,8 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 		return 0, 1
 	}
 	left := max(aim-r.calm, 0) // until the promises fall due
-	room = max(min(room, max(slowest*left, min(r.carried, d.lasting)*(payback*left+min(r.trip, left)))), 1)
+	clearable := max(slowest*left, d.lasting*min(r.trip, left)+left*max(payback*min(r.carried, d.lasting), loneDip/aim))
+	room = max(min(room, clearable), 1)
 	if open = 1; r.calm < calmTime {
 		open = within(r.outstanding, max(room, flow*r.trip+max(mostSurge, flow/4)))
 	}

@@ -4,8 +4,10 @@ import (
 	"tidecast/internal/base/packet"
 )
 
-// roomy is the fill of the window under which no backlog stands.
-const roomy = 0.5
+// roomy reports that no backlog stands. On a long way, what is only travelling takes over half of the window.
+func roomy(r reading, fill float64) bool {
+	return fill < 0.5 || r.travelling(r.made) && r.outstanding < (r.trip+quick)*r.made
+}
 
 // window is how many packets a tablet on a still site may lack, and fill is the share of that which the worst one does.
 // It holds what is on its way, and a backlog of windowTime. A slow link could not clear that much of a fast stream, so
