@@ -60,7 +60,7 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	}
 
 	// Links with nothing waiting have room, though no scan may show why. A shortfall shows sooner than a queue that they have none.
-	if c.empty += r.dt; !r.pressed || r.shortfall > aimedShortfall || r.queue > noQueue || !c.found {
+	if c.empty += r.dt; !r.pressed || r.shortfall > aimedShortfall || r.queue > noQueue || !c.found || r.veryDeep() {
 		c.empty = 0
 	}
 	// A tablet whose own links were the cut may have won a better one, which is no change of the site.
@@ -190,6 +190,9 @@ func (c *cut) overshot(r reading) bool {
 func (c *cut) conclude(r reading, planned float64) {
 	met := max(aboveMet*planned*(1-r.shortfall), c.peak/gentle)
 	c.rate = min(above*c.peak, max(r.bound, c.peak), met)
+	if r.veryDeep() {
+		c.rate = min(c.rate, c.peak/aboveMet)
+	}
 	c.found, c.since, c.mark, c.climb, c.guess = true, 0, c.rate, slowClimb, 0
 }
 
@@ -213,7 +216,7 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 		c.mark, c.climb = c.rate, slowClimb
 		c.rate *= math.Exp(-gain * min(r.shortfall-aimedShortfall, 2*grossShortfall) * r.dt / turn)
 	// Queues with no shortfall mean that quotas add up to more than a block. Fades can end a search that far under the cut.
-	case r.shortfall == 0 && r.queue > fullQueue && c.rate < likely:
+	case r.shortfall == 0 && r.queue > fullQueue && c.rate < likely && !r.veryDeep():
 		Smooth(&c.rate, likely, r.dt, slow)
 		c.mark = c.rate
 	case room > 0 && fill < 1 && slowing < mostSlowing && !bounded:

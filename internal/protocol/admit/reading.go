@@ -67,6 +67,9 @@ func (r *reading) travelling(rate float64) bool {
 	return r.trip > patientTrip && r.standing < quick*rate
 }
 
+// veryDeep reports a site on which a plan past the cut leaves a queue at every hop for a minute.
+func (r *reading) veryDeep() bool { return r.trip > 2*longTrip }
+
 // onRadios reports that the narrowest link's rate can be trusted. A cable's cannot: behind a shaper it reads fast until it is loaded.
 func (r *reading) onRadios() bool { return r.narrowest < surprise*assume.FastestLink }
 
