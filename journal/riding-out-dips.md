@@ -46,11 +46,11 @@ On a levee of 300 hops the round trip is 11 s. The least rank is always that of 
 
 | flat out | before | after |
 | --- | --- | --- |
-| The levee: share, and p99 over its floor | 0.35, 8.4 s | LEVEE |
+| The levee: share, and p99 over its floor | 0.35, 8.4 s | 0.92, 3.1 s |
 | Links of 4,000 with 100 ms, given the scheduler's wider window too | 0.44 | 0.97 |
 | Links of 20,000 with 300 ms, likewise | 0.003 | 0.25 |
 
-I measured those three changes only together. The last site is still climbing after a minute, at 30% a trip.
+Over 6 s, a search also ends 2% under its peak and not 3% over. That took the levee from 0.88 and 3.4 s. I measured the other changes only together. The last site is still climbing after a minute, at 30% a trip.
 
 ## A backlog that was short by turns
 

@@ -219,6 +219,7 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 	case r.shortfall == 0 && r.queue > fullQueue && c.rate < likely && !r.veryDeep():
 		Smooth(&c.rate, likely, r.dt, slow)
 		c.mark = c.rate
+	case r.veryDeep() && slowing > 0:
 	case room > 0 && fill < 1 && slowing < mostSlowing && !bounded:
 		c.climb = min(max(c.climb*math.Exp((2*room-1)*r.dt/turn), slowClimb), fastClimb)
 		c.rate *= math.Exp(c.climb * room * r.dt / turn)

@@ -1,5 +1,6 @@
+# A third of the updates are orders, and a tablet behind slow links was still far behind after its minute.
 name: "campaign-930043"
-seed: 807
+seed: 809
 duration: 1m46.5717s
 nodes: 4
 radio: {max_links: 4, latency: 0s, jitter: 2ms, loss: 0, byte_share: 0, connect_time: 50ms, rate_by_range: [[300, 400], [1500, 40]],
