@@ -20,7 +20,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Missing rows](missing-rows.md) | Name the packets that keep a growing block from being read, and let a sole supplier mix only what is needed. | p99 on slow sites fell by a sixth, and on 800 tablets from 0.53 to 0.47 s |
 | [Lumpy delivery](lumpy-delivery.md) | Accept about 96% of the cut in the worst 20 s, learn more slowly on long links, and keep the AVX-512 loop. | A tenth less delay behind slow shortcuts; four rules fewer |
 | [The far side of a loop](the-far-side.md) | Keep a quota for the gains that come last, and deal a ring its packets plain. | The worst rings in a row get 0.94 of the cut, from 0.87; slow rings are up to 0.9 s sooner |
-| [Long round trips](long-round-trips.md) | Size the window by the rate and the round trip, and report it in slices. | At a fixed pace, fast links with 20 and 100 ms carry 0.95 of their cut |
+| [Long round trips](long-round-trips.md) | Size the window by the rate and the round trip, and report it in slices. | Fast links with 100 ms get 0.98 of their cut, from 0.44 |
 | [The first block of a storm](the-first-block-of-a-storm.md) | When a quota falls far, unfinished blocks get a new one. | p99 on a far, tight site is 3.6 s, from 4.7 |
 | [One report a block](one-report-a-block.md) | Where the load fits, tell a supplier only that a block is whole. | 1.24 frames a delivery, from 1.29 |
 | [The bytes of a frame](bytes-of-a-frame.md) | Send a seed in place of coefficients, spread signatures, and leave out known header bytes. | 13% more updates where air is paid by the byte |

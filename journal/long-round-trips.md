@@ -49,7 +49,28 @@ The pace is fixed here, at 0.95 to 0.97 of the cut, and each is one run.
 | 20,000, 20 ms | 17,820 | 17,000 | 0.2 s |
 | 20,000, 300 ms | 17,820 | About 6,500 | 4 to 8 s |
 
+In the last row the post runs out of offers, as the last section explains.
+
+With the governor, whose start on fast links changed at the same time, one run each:
+
+| links, latency | share before | after |
+| --- | --- | --- |
+| 4,000, 100 ms | 0.44 | 0.979 |
+| 20,000, 20 ms | 0.63 | 0.991 |
+| 20,000, 300 ms | 0.003 | **0.267**, which is 4,752 packets/s, where links 50 times slower had got 222 |
+| `satellite-6`, one link of 400 with 280 ms | 0.961 and 0.987 | 0.968 |
+
+## A window wider than the store
+
+With a larger window for the publisher, far tablets dropped all their unfinished blocks every few seconds. I blamed readers that make the live run jump, and a guard against that changed nothing.
+When a hole was mended, 25,000 packets went to the store at once, and that keeps only 16,384 unsynced. It dropped the oldest, and neighbours then jumped the gap.
+
+A window now hands over 6,144 at once, and then 30,000 a second more than come in. The farthest tablet then kept pace with 17,000 a second, 1 to 2.3 s behind, for the 8 s that I ran at that pace.
+
 ## What is left
 
-In the last row the post runs out of offers. One stream may have 13,107 updates of 1 KiB unanswered. An answer needs a round trip to the witnesses, another for a lost frame, and one for the mark, which is about 2 s.
-Filling that cut needs a window of about 48 MiB, or three publishers. Neither was tried.
+[The site with 300 ms](bugs/fast-far-links-miss-their-rate.md) has two more limits.
+
+- The search grows by 30% in each trip of 3.7 s, so it is still climbing after 80 s.
+- One stream may have 13,107 updates of 1 KiB unanswered. An answer needs a round trip to the witnesses, another for a lost frame, and one for the mark, which is about 2 s. With 64 MiB the offers did not run out.
+  That is four times the memory for every publisher that is held back, and gains little until the search is quicker: the share was 0.296.

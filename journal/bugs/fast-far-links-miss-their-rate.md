@@ -1,0 +1,10 @@
+# Very fast links with 300 ms of latency get a quarter of their cut
+
+- State: open
+- Kind: promise
+- Case: none
+- Found by: a scenario with links of 20,000 packets/s
+- Test: `test/open/links/fast-far-links-miss-their-rate.py`
+
+The worst tablet gets 4,752 packets/s of a cut of 17,820. The governor's search is still climbing when `rate` falls due, and one publisher's window of 16 MiB would hold it to about 6,500.
+[The journal](../long-round-trips.md#what-is-left) has the figures.
