@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/rollcall"
@@ -57,5 +59,31 @@ func TestATabletThatIsBehindGivesNoReceiptUntilItHasTheOrder(t *testing.T) {
 	run := start(t, receiptsSite+`duration: 6s, load: [{at: 0s, pps: 250}]`, Options{StandIn: true, UrgentEvery: 200, MinRate: 250})
 	if got := keepsPromises(t, run, 1000).Receipts; got.Received < 25 {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestATabletAnswersForOrdersThatItShedAndForgotInAPowerCut(t *testing.T) {
+	t.Parallel()
+	options := withQuotas(map[int]int64{4: 2})
+	options.UrgentEvery, options.Storage.SegmentPackets = 30, 128
+	// The book is saved at the first order, and not again before the cut. The post loses its lists too.
+	run := start(t, `nodes: 5, links: [[0,1,400], [0,2,400], [1,2,400], [2,3,400], [3,4,400]], duration: 20s, load: [{at: 0s, pps: 40, bytes: 3000}, {at: 8s, pps: 0}, {at: 15s, pps: 1}],
+		events: [{at: 9s, do: power_loss, nodes: [0, 4]}, {at: 10s, do: restart, nodes: [0, 4]}]`, options)
+	run.hosts[4].acknowledger = acknowledger{unseen: new(ledger.Update), lookAt: time.Hour} // an acknowledgement would save the book
+	runUntil(t, run, 8.9)
+	orders := run.hosts[0].node.RollCall().Newest()
+	runUntil(t, run, 10.01)
+	tablet := run.hosts[4].node
+	if !slices.ContainsFunc(orders, func(roll rollcall.Roll) bool {
+		_, held := tablet.Ledger().OrderAt(roll.Cursor.Seq)
+		return !held && tablet.RollCall().State(roll.FirstPlace()) == rollcall.Missing
+	}) {
+		t.Fatalf("the tablet has lost none of %d orders", len(orders))
+	}
+	keepsPromises(t, run, 250)
+	for _, roll := range orders {
+		if tablet.RollCall().State(roll.FirstPlace()) == rollcall.Missing {
+			t.Errorf("the tablet does not answer for order %d", roll.Cursor.Seq)
+		}
 	}
 }

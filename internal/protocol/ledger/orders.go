@@ -53,6 +53,55 @@ func (l *Ledger) Holds(from, to uint64) bool {
 	return true
 }
 
+// regainAtOnce is how many packets of one order Regain has fetched at a time.
+const regainAtOnce = 8
+
+// Regain is Holds for orders in packets that the node has shed. It has just those fetched which they need, and
+// must be repeated while it says that some are coming.
+func (l *Ledger) Regain(from, to uint64) (held, coming bool) {
+	if l.term == nil || from >= min(to, l.log.Trimmed()) || to > l.reading.Packets {
+		return false, false
+	}
+	g := l.history.glances
+	lacking, held := l.lackOfOrdersIn(to - 1)
+	if held || g.Has(lacking) {
+		return held, false
+	}
+	g.Seek(lacking)
+	for n := max(from, lacking-min(lacking, regainAtOnce-1)); n < lacking && lacking < to-1; n++ {
+		if !g.Has(n) {
+			g.Seek(n)
+		}
+	}
+	first, end := g.Absent(lacking)
+	return false, first == end
+}
+
+// lackOfOrdersIn is the next packet that the orders which end in packet n need, unless they are whole.
+func (l *Ledger) lackOfOrdersIn(n uint64) (lacking uint64, whole bool) {
+	lacking = n
+	source := func(at uint64) []byte {
+		raw := l.history.glances.Packet(at, nil)
+		if raw == nil && lacking == n {
+			lacking = at
+		}
+		return raw
+	}
+	p, err := packet.Parse(source(n))
+	if err != nil {
+		return n, false
+	}
+	for _, end := range p.Ends() {
+		if !end.Urgent {
+			continue
+		}
+		if _, _, whole := l.reading.Bodies.Update(source, n, p, end); !whole {
+			return lacking, false
+		}
+	}
+	return 0, true
+}
+
 // OrdersIn lists those that end in accepted packet n. No other ends from packet quiet on, which is 0 where the node cannot tell.
 func (l *Ledger) OrdersIn(n uint64) (orders []Order, quiet uint64) {
 	if l.term == nil || n >= l.history.urgent.Packets() {

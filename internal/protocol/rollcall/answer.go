@@ -13,6 +13,8 @@ const (
 	firstLook, lastLook = 100 * time.Millisecond, 2 * time.Second
 	// A receipt is sent again after firstPatience, which allows for 100 hops each way, and then backs off to lastPatience.
 	firstPatience, lastPatience = 10 * time.Second, 20 * time.Second
+	// mostRegained is how many shed orders are fetched at a time, which leaves room for new ones.
+	mostRegained = 4
 )
 
 // answerer tells the post what that has asked and has yet to confirm.
@@ -47,9 +49,21 @@ func (a *answerer) stir(now time.Duration) { a.due, a.lookGap = now, firstLook }
 // news is the answers that the post lacks. complete says that the node has every order in the call.
 func (a *answerer) news() (answers []byte, complete bool) {
 	complete = true
+	// The book may have lost an order in a crash, after the log had shed it.
+	regaining := 0
+	regained := func(q question) bool {
+		if regaining == mostRegained {
+			return false
+		}
+		held, coming := a.Stream.Regain(q.from, q.to)
+		if coming {
+			regaining++
+		}
+		return held
+	}
 	for _, q := range a.call.questions {
 		state := max(a.book.state(q.name), a.told[q.number])
-		if state == Missing && a.Stream.Holds(q.from, q.to) {
+		if state == Missing && (a.Stream.Holds(q.from, q.to) || regained(q)) {
 			a.book.receive(q.name, q.name, a.likenessOf(q))
 			state = max(a.book.state(q.name), Received) // a full book may not keep an old order
 		}

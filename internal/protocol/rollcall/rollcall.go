@@ -50,6 +50,7 @@ type Stream interface {
 	Epoch() uint64
 	Quiet() (from, to uint64)
 	Holds(from, to uint64) bool
+	Regain(from, to uint64) (held, coming bool)
 	OrdersIn(n uint64) (orders []ledger.Order, quiet uint64)
 	OrderAt(seq uint64) (ledger.Order, bool)
 	OnUrgent(note func(ledger.Update, ledger.Likeness))
