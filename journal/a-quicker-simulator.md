@@ -12,8 +12,8 @@ One frame is one step of a node, 3,200 statements and about 28,000 instructions,
 first-level cache holds, and misses a 512 KB cache 260 times. Only mixing has over 3% of those instructions.
 
 The 32 cores of the test machines behave as 16 with two threads each. At 3 GHz and a generous 1.5 instructions a cycle, that is 0.39 µs a frame
-with no wait at all. cc24e33 takes 0.72 µs a frame on a steady valley of 6,000. So no engine can make a steady stream even twice as quick: only
-fewer instructions in the node can, and those are spread over hundreds of functions. Everything around the steady stream had much more to give.
+with no wait at all. cc24e33 takes 0.72 µs a frame on a steady valley of 6,000. If that guess of the cycles is right, no engine can make a steady stream even twice as quick: only
+fewer instructions in the node can, and those are spread over hundreds of functions.
 
 ## What each change gained
 
@@ -41,6 +41,19 @@ milliseconds. Others ran side by side, once, so take 3% as noise. No change alte
 | No list, struct key or map of frames in a link's outbox; no gathering of a whole update; no tag checked twice in a scan | With all above but the shards, one worker, busy: −20% at 200 nodes, and −17% on 30 campaign seeds | Yes |
 | Short cuts for one-byte numbers, marks and single spans | −1.5% | Yes |
 | The checker measures moments and delays on all cores, and the world shows churn on all | After 66 s of 6,000 nodes, 4.7 s against cc24e33's 14.7 | Yes |
+
+## The outcome
+
+Each is one run on a quiet machine of 32 cores. The machines were not all of one kind, but the two runs of a row shared one.
+
+| run | cc24e33 | now |
+| --- | --- | --- |
+| The valley of 6,000 with its stories squeezed into 48 s, before the shards and AVX2 | 124 s, 13.0 GB | 86 s, 11.2 GB, for about a quarter more frames |
+| The whole valley of 6,000: 955 million frames | Not run. At 0.72 µs a frame it would take about 700 s | 474 s, 12.5 GB |
+| 2,000 tablets, with 1,162 cut off for 35 s | Not run. It may not be the site that took 57 GB | 46 s, 6.0 GB |
+
+So a large run is about one and a half times sooner, and the aim of three is missed. On a quiet machine it takes more processor time than before, 2,500 s against
+1,800 in the first row, since workers spin and both threads of each core are now always in use.
 
 ## Wrong guesses
 
