@@ -19,8 +19,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
 | promise | [A far node that dies as it bids stops the site for 18 s](dead-bidder-stops-the-site.md) |
-| promise | [Many orders a second can make a tablet miss `admission` or `delay`](dense-orders-make-a-tablet-late.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
+| promise | [Very fast links with 300 ms of latency get a quarter of their cut](fast-far-links-miss-their-rate.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
 | promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
@@ -46,7 +46,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 655
+## Fixed: 660
 
 | Kind | Bug |
 | --- | --- |
@@ -246,6 +246,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`check` passed a run whose records were cut short](check-passes-records-that-are-cut-short.md) |
 | wrong | [The checker blamed a notice to a reader from the latest that had read nothing yet](checker-blames-a-notice-before-the-first-update.md) |
 | wrong | [The checker blamed a post that rightly waited with a shortened log](checker-overlooks-a-shortened-log.md) |
+| wrong | [The checker took an urgent report's routine copy for an order](checker-took-a-reports-copy-for-an-order.md) |
 | wrong | [A promotion of a node that was down was never given](cluster-drops-a-promotion.md) |
 | wrong | [A confirmed plan failed with other seeds](confirmed-plan-fails-on-other-days.md) |
 | wrong | [Events that were sent over one connection each changed places](connection-per-event-loses-order.md) |
@@ -422,9 +423,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A `republish` after an earlier release's made every export fail](second-republish-after-an-upgrade-owes-for-ever.md) |
 | wrong | [A second tap on Dismiss removed the next order too](second-tap-dismisses-the-next-order.md) |
 | wrong | [A branch that had come back was counted again at each restart of the post](settled-branch-is-stranded-again-at-each-restart.md) |
+| wrong | [A tablet that had received an order stayed on the list of the missing](shed-order-forgotten-in-a-crash.md) |
 | wrong | [A short fade of the post's links doubled a group's backlog](short-cut-doubles-a-groups-backlog.md) |
 | wrong | [An ATAK that froze for under 25 s was sent stale positions](short-freeze-gives-atak-stale-positions.md) |
 | wrong | [A short pause of one `cot-in` doubled a group's backlog](short-pause-doubles-a-groups-backlog.md) |
+| wrong | [The simulator held a replaced post to an update that its successor had accepted](simulator-charged-an-update-to-the-wrong-post.md) |
 | wrong | [The simulator called a true status false, after a post had led for under a quarter of a second](simulator-misses-a-short-reign.md) |
 | wrong | [`site add` gave out a number that the post knew to be used](site-add-gives-a-number-the-post-knows-is-used.md) |
 | wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
@@ -505,6 +508,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A read of old updates on a dead card froze the node](dead-card-freezes-the-node.md) |
 | hang | [An empty term kept dismissed updates from being republished](empty-term-keeps-dismissed-updates-out.md) |
 | hang | [A post whose reads had failed for a while doubted its log for good](failed-reads-leave-a-post-in-doubt.md) |
+| hang | [A reader of the state waited for ever for packets that had come](fetched-packets-never-proved.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
 | hang | [A tablet whose disk had hung stood still when a split healed](hung-disk-freezes-a-holder.md) |
@@ -587,6 +591,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import from a stick with holes filled a small tablet's disk](damaged-stick-fills-a-small-tablet.md) |
 | promise | [A tablet with a dead card slowed the post past the minute](dead-card-dates-the-change-late.md) |
 | promise | [A deleted log folder was never made again](deleted-log-folder-is-never-made-again.md) |
+| promise | [Many orders a second can make a tablet miss `admission` or `delay`](dense-orders-make-a-tablet-late.md) |
 | promise | [A thief's dismissed updates filled a tablet for good](dismissed-updates-fill-a-tablet-for-good.md) |
 | promise | [A `.local` name was never found](dot-local-name-is-never-found.md) |
 | promise | [After a hand-back, `cot-in` publishes one routine event in 40 s](dropped-offer-holds-up-cot-in.md) |
