@@ -1,9 +1,9 @@
 # A shared channel that is slow and lossy just misses its rate in about one run in ten
-- State: open
+- State: fixed
 - Kind: promise
 - Case: `links/lossy-channel-misses-its-rate`
 - Found by: review
-- Test: `test/open/links/lossy-channel-misses-its-rate.py`; `TestASlowChannelThatLosesFramesKeepsItsRate` in `internal/lab/sim` for what is fixed
+- Test: `TestLossyAndDeepChannelsKeepEveryPromise` in `internal/lab/sim`
 
 **How it showed.** Nine simulated nodes share 1 Mbit/s, and lose a tenth of their frames. The worst 20 s got 0.63 to 0.83 of the cut. Before [the trickle](slow-wifi-jams-the-site.md) it was 0.38 to 0.50, and 12 to 15 s late.
 
@@ -30,5 +30,7 @@ Nine real nodes with 10% loss got 9 updates a second of 9.7, at most 4.3 s behin
 **Wrong guesses.** I blamed the allowance alone, and then requests. Ignoring waste, or a floor under the allowance, raised the rate but made tablets late. Waiting twice as long before a request changed nothing.
 Counting wasted frames by why they were sent showed the cause at once. Always spacing frames without data by 0.45 s made links look silent, and some were swapped.
 
-**What is left.** The mean share is 0.97 or more, but a tablet's lag moves by about 2 s, which is a tenth of a window. The misses are mostly at 0.83 or 0.84 of the cut, or at 5.0 to 5.8 s. On channels of 2 to 5 Mbit/s,
+**What was left.** The mean share is 0.97 or more, but a tablet's lag moves by about 2 s, which is a tenth of a window. The misses are mostly at 0.83 or 0.84 of the cut, or at 5.0 to 5.8 s. On channels of 2 to 5 Mbit/s,
 in the runs that were traced, a link was made in the judged time, or the post let in 50 s of the channel before it knew that it was shared.
+
+**Fix.** A loss is told three times sooner than other news, the post keeps less waiting, and channels of up to 75 a second for each tablet use feeders. [The entry on slow radios](../one-queue-for-all-links.md) has the figures.

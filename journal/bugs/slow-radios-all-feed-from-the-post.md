@@ -1,9 +1,9 @@
 # Tablets with a slow radio each all take the stream from the post
-- State: open
+- State: fixed
 - Kind: promise
 - Case: `mesh/slow-radios-all-feed-from-the-post`
 - Found by: an independent tester (a model)
-- Test: `TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn` in `internal/lab/sim` (skips while it shows)
+- Test: `TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn` in `internal/lab/sim`
 
 **How it shows.** Five nodes each have a radio of 500 kbit/s, and share no air. They get 14 to 16 updates a second of about 45. The third release got 26 to 35, and the code without the trickle got 40 in one run.
 
@@ -31,9 +31,9 @@ Starting the search again with no leap left 12 under 30, and a leap to the sum o
 
 A chain of feeders was not built. It would cost a shared channel a queue's wait at every hop.
 
-**Why it is open.** The rule that compared the two ways [made a real Wi-Fi late](wifi-with-a-queue-per-station-is-late.md), where each station has its own queue, and was undone. The leap is kept, but alone it is not enough: the worst of eight simulated runs
+**Why it stayed open.** The rule that compared the two ways [made a real Wi-Fi late](wifi-with-a-queue-per-station-is-late.md), where each station has its own queue, and was undone. The leap is kept, but alone it is not enough: the worst of eight simulated runs
 gets 13 a second, and five real ones got 12, 19, 20, 27 and 45. Even with the rule, four nodes with radios of 350 kbit/s had a window under 85% in about half of their runs, since each node had to find out for itself.
 
 The undoing made the test's site of five nodes skip, where it had passed, and took its site of four from 20.0 a second to 13.7. The test still fails under what the post alone could send.
 
-**Left to try.** Judge by outcome: leave the trickle for a few seconds, and go back unless more is carried. The pulse could tell all nodes at once. Any finding must lapse within a minute of a change.
+**Fix.** The post sees that acks never wait behind a frame, has all tablets give up their feeders, and takes them back unless that pays. [The entry on slow radios](../one-queue-for-all-links.md) has the figures.

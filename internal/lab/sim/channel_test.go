@@ -146,10 +146,8 @@ func TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn(t *testing.T) {
 	for _, c := range []struct{ nodes, pps int }{{5, 43}, {4, 30}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			if rate := onOwnRadios(t, c.nodes, c.pps); rate < 0.85*float64(c.pps)/float64(c.nodes-1) {
-				t.Errorf("the slowest tablet read %.1f updates a second, which is less than the post alone could send it", rate)
-			} else if rate < 0.85*float64(c.pps) {
-				t.Skipf("open bug, journal/bugs/slow-radios-all-feed-from-the-post.md: the slowest tablet read %.1f updates a second", rate)
+			if rate := onOwnRadios(t, c.nodes, c.pps); rate < 0.85*float64(c.pps) {
+				t.Errorf("the slowest tablet read %.1f updates a second", rate)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"tidecast/internal/testkit/longtest"
@@ -45,10 +46,24 @@ func TestAQuietCrowdSoonGetsRoundDeadTablets(t *testing.T) {
 func TestSlowLinksOfTheirOwnAreNotTakenForACrowdsChannel(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	run := start(t, channelSite(17, 40, "pps: 20000, queue: 1000", "max"), Options{StandIn: true, CopiesOnly: true})
-	runUntil(t, run, 20)
-	before := run.leastRead()
-	if runUntil(t, run, 40); run.leastRead()-before < 20*80 {
-		t.Errorf("the slowest tablet got %d updates in 20 s", run.leastRead()-before)
+	for seed := range 4 {
+		run := start(t, fmt.Sprint(channelSite(17, 40, "pps: 20000, queue: 1000", "max"), ", seed: ", seed), Options{StandIn: true, CopiesOnly: true})
+		runUntil(t, run, 20)
+		before := run.leastRead()
+		if runUntil(t, run, 40); run.leastRead()-before < 20*80 {
+			t.Errorf("with seed %d, the slowest tablet got %d updates in 20 s", seed, run.leastRead()-before)
+		}
 	}
+}
+
+func TestThePostKeepsToThePaceOfACrowdThatIsFarFromIt(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	crowd := "4"
+	for node := 5; node < 44; node++ {
+		crowd += fmt.Sprint(", ", node)
+	}
+	keepsPromises(t, start(t, `nodes: 44, duration: 100s, load: [{pps: 300}], radio: {byte_share: 0.966},
+		links: [[0, 1, 400], [0, 2, 400], [1, 2, 400], [2, 3, 400], [3, 4, 400]], cells: [{pps: 600, nodes: [`+crowd+`]}]`,
+		Options{StandIn: true, CopiesOnly: true}), 1000)
 }

@@ -59,12 +59,16 @@ type Own struct {
 	Post                    bool
 	// Yielding says that its links bring history before the live stream, so its lag says nothing of the cut.
 	Yielding bool
+	// Sharers is the other tablets that take copies on its channel, whose air a slower post would free.
+	Sharers float64
 }
 
 // Gauge is one node's running values.
 type Gauge struct {
 	// Pulse is what this node tells its neighbours.
 	Pulse wire.Pulse
+	// Crowded is this node's own part in Pulse.Crowded.
+	Crowded bool
 
 	id        site.ID
 	ports     []neighbour
@@ -181,6 +185,7 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 			g.own.Standing, g.own.Gain = uint64(g.standing), own.Intake
 		}
 		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, reach
+		g.own.Crowded = g.Crowded
 		if g.own.Tablets = 1; own.CatchingUp || secondsBehind(lag, own) > currentLag/2 {
 			g.own.Behind = 1
 		}
@@ -290,6 +295,7 @@ func (g *Gauge) follow(now time.Duration) {
 		own.Stamp, own.Head, own.PostWait = nearest.Stamp, max(nearest.Head, own.Prefix), nearest.PostWait
 		own.Pace, own.Patience, own.MinRate = nearest.Pace, nearest.Patience, nearest.MinRate
 		own.HoldingBack, own.Lenient, own.Confirmed, own.Young = nearest.HoldingBack, nearest.Lenient, nearest.Confirmed, nearest.Young
+		own.OwnRadios = nearest.OwnRadios
 		own.Failing = nearest.Failing
 		own.Changed, own.ChangedHead = min(own.Changed, own.Stamp), min(own.ChangedHead, own.Head)
 	}
@@ -308,7 +314,7 @@ func merge(worst, other *wire.Worst) {
 	if other.Standing > worst.Standing {
 		worst.Standing, worst.Gain = other.Standing, other.Gain
 	}
-	worst.Deepest = max(worst.Deepest, other.Deepest)
+	worst.Deepest, worst.Crowded = max(worst.Deepest, other.Deepest), worst.Crowded || other.Crowded
 	worst.Tablets, worst.Behind = worst.Tablets+other.Tablets, worst.Behind+other.Behind
 	worst.Queue, worst.Shortfall = max(worst.Queue, other.Queue), max(worst.Shortfall, other.Shortfall)
 	if Lower(other.Narrowest, worst.Narrowest) {

@@ -1,9 +1,15 @@
 package admit
 
-import "tidecast/internal/protocol/schedule"
+import (
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/schedule"
+)
+
+// Acks that spread over less than ownSpread of a frame have not waited for others' frames.
+const ownSpread = 1.0 / 6
 
 // trickleLag is the seconds of stream that may wait at links. An error in that is made good in slow.
-const trickleLag = 1.1
+const trickleLag = 0.7
 
 // jammedTrip is a round trip of one link that is longer than any radio's.
 const jammedTrip = 0.75
@@ -14,29 +20,75 @@ const jammedTrip = 0.75
 type trickle struct {
 	on         bool
 	flow, trip float64
+	former     float64 // the flow before a tablet began to catch up
+	// toBeat is what the mesh must carry without feeders, once they have been given up for wasting tablets' radios. It is 0 otherwise.
+	toBeat float64
+	// judged is the time since they were given up or taken back, and rest how long that must be before another try.
+	judged, rest float64
 }
 
 // follow takes in a reading, and returns the rate to admit while the trickle is on.
-func (t *trickle) follow(r reading, c *cut) float64 {
+func (t *trickle) follow(r reading, c *cut, crowded bool) float64 {
 	if !t.on || r.trip < t.trip {
 		Smooth(&t.trip, r.trip, r.dt, slow)
 	} else { // a trip that grows is most likely a queue on the channel, which is backlog too
 		Smooth(&t.trip, r.trip, r.dt, 2*long)
 	}
 	lag, backlog := t.trip+trickleLag, max(r.outstanding, r.unread)
-	if r.carried > t.flow {
+	if t.on && r.pressed && backlog < (lag-trickleLag/2)*t.flow && r.made > max(t.flow, r.carried) { // what is carried is known a trip late
+		Smooth(&t.flow, r.made, r.dt, slow/2)
+	} else if r.carried > t.flow {
 		Smooth(&t.flow, r.carried, r.dt, slow/2)
 	} else if r.pressed || backlog > lag*t.flow { // a light load is no evidence
 		Smooth(&t.flow, r.carried, r.dt, slow)
 	}
+	if r.rejoined && t.on { // the air that its backlog took is free again
+		t.flow = max(t.flow, t.former)
+	} else if !r.awaited {
+		Smooth(&t.former, t.flow, r.dt, slow)
+	}
 	// Links that measure themselves all at once can jam a channel before any of them knows that it is shared.
 	jammed := r.running < linking && r.Goodput > 0 && r.RoundTrip > jammedTrip
-	was := t.on
-	if t.on = (r.ChannelFull || jammed) && schedule.Trickles(t.flow, r.Feeding); was && !t.on {
-		// What one feeder each has carried says little of the cut.
-		c.restart()
-		c.guess, c.leaping = min(2*c.peak, r.bound), plateauTrips*r.trip+leapTime
+	was, own := t.on, t.toBeat > 0
+	t.judgeRadios(r)
+	t.on = (r.ChannelFull || jammed || crowded) && schedule.Trickles(t.flow, r.Feeding || was && crowded) && t.toBeat == 0
+	if was && !t.on || own != (t.toBeat > 0) {
+		t.handOver(r, c)
 	}
 	flow := max(t.flow, leastPace)
+	if t.toBeat > 0 { // mixtures are read by the block
+		backlog -= packet.BlockSize / 4
+	}
 	return max(flow+(lag*flow-backlog)/slow, 1)
+}
+
+// handOver starts the search for the cut, of which one feeder each says little unless they filled a channel.
+func (t *trickle) handOver(r reading, c *cut) {
+	c.restart()
+	switch leap := plateauTrips*r.trip + leapTime; {
+	case t.toBeat > 0:
+		c.guess, c.leaping = r.Goodput, leap
+	case r.ChannelFull:
+		c.guess = 0
+	default:
+		c.guess, c.leaping = min(2*c.peak, r.bound), leap
+	}
+}
+
+// judgeRadios does without feeders if the queue is in the post's own radio, which would send every packet to each neighbour.
+// That stands only for as long as it pays, so a mistake or a change of the site mends itself.
+func (t *trickle) judgeRadios(r reading) {
+	frameAir := 1 / (max(t.flow, leastPace) * max(r.tablets-1, 1)) // if all the copies did fill one channel
+	switch t.judged += r.dt; {
+	case t.toBeat == 0 && r.pressed && t.judged > t.rest && Lower(r.AckSpread, ownSpread*frameAir):
+		fed := min(t.flow/2, r.carried) // if only some tablets had feeders
+		if t.on {
+			fed = stretch * min(t.flow, r.carried, r.Goodput/2)
+		}
+		t.toBeat, t.judged, t.rest = max(fed, stretch*packet.BlockSize/promisedDelay), 0, 2*t.rest+long
+	case t.toBeat > 0 && t.judged > leapTime && t.flow < t.toBeat:
+		t.toBeat, t.judged = 0, 0
+	case t.toBeat > 0:
+		t.toBeat = max(t.toBeat, t.flow/3)
+	}
 }

@@ -1,12 +1,14 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/hush"
+	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -16,10 +18,18 @@ const restsMissed = 2
 // warningLife is how long it counts as a sign that a neighbour has become crowded. A lasting sign would go round in circles.
 const warningLife = 10 * time.Second
 
+// lossHaste is how many times sooner than other news a loss is told.
+const lossHaste = 3
+
+// enoughSigns keeps one node's mistake from spreading.
+const enoughSigns = 2
+
 // crowd is the node's place among the peers that its radio has on one network.
 type crowd struct {
 	hush.Crowd
 	group, peers int
+	inReach      int
+	only         bool // it has no link out of the crowd
 	// way is the one link that takes the worst values towards the post, so that the others can rest. It is nil outside a crowd.
 	way *port
 }
@@ -36,7 +46,7 @@ type quiet struct {
 
 // countCrowd finds the network that has most of those in reach.
 func (n *Node) countCrowd(inReach []radio.Sighting) {
-	if n.crowd.peers = 0; len(inReach) < hush.LeastCrowd {
+	if n.crowd.inReach, n.crowd.peers = len(inReach), 0; len(inReach) < hush.LeastCrowd {
 		return
 	}
 	counts := map[int]int{}
@@ -49,39 +59,72 @@ func (n *Node) countCrowd(inReach []radio.Sighting) {
 	}
 }
 
+// inCrowd goes by the radio's word if that has a crowd, and otherwise by what the link has found for itself.
 func (n *Node) inCrowd(p *port) bool {
-	return p != nil && p.joined && n.crowd.peers >= hush.LeastCrowd && radio.SpeakerOf(n.radio).GroupOf(p.addr) == n.crowd.group
+	if p == nil || !p.joined {
+		return false
+	}
+	if n.crowd.peers < hush.LeastCrowd {
+		return p.sent.Shared()
+	}
+	return radio.SpeakerOf(n.radio).GroupOf(p.addr) == n.crowd.group
 }
 
-func (n *Node) readCrowd() hush.Reading {
-	r := hush.Reading{Peers: n.crowd.peers, Intake: n.gauge.Pulse.Intake, Pressed: n.gauge.Pulse.HoldingBack}
-	links, signs, waiting, supplied := 0, 0, 0, 0.0
-	if n.warning.Full(n.now) {
-		signs++
+// tally counts the node's links in the crowd, and those that show each sign of a full channel.
+type tally struct{ links, jammed, waiting, warned, resting int }
+
+func (t *tally) add(now time.Duration, p *port) {
+	t.links++
+	warned := now < p.quiet.warnsUntil
+	if warned {
+		t.warned++
 	}
+	if warned || p.sent.Jammed() {
+		t.jammed++
+	}
+	if p.sent.Jammed() || p.sent.Waits() {
+		t.waiting++
+	}
+	if p.quiet.peerRest > 0 {
+		t.resting++
+	}
+}
+
+func (n *Node) readCrowd() (r hush.Reading, t tally) {
+	r = hush.Reading{Peers: n.crowd.peers, Intake: n.gauge.Pulse.Intake}
+	supplied := 0.0
 	for _, p := range n.ports {
 		if !n.inCrowd(p) {
 			continue
 		}
-		if links++; p.sent.Jammed() || p.sent.Waits() {
-			waiting++
-		}
-		if p.sent.Jammed() || n.now < p.quiet.warnsUntil {
-			signs++
-		}
-		view := &n.view.Links[p.number]
-		r.Copies, r.Intake = r.Copies+view.UsefulIn, max(r.Intake, view.Intake)
-		supplied = max(supplied, p.quiet.supplied.Update(n.now-n.reviewedAt))
+		t.add(n.now, p)
+		view, sends := &n.view.Links[p.number], p.quiet.supplied.Update(n.now-n.reviewedAt)
+		r.Copies, r.Intake, supplied = r.Copies+view.UsefulIn, max(r.Intake, view.Intake), max(supplied, sends)
+		r.Doubted = r.Doubted || p.sent.MayBeFilledBy(sends) || p == n.crowd.way && p.quiet.peerRest == 0
 	}
-	r.Copies = max(r.Copies, supplied)               // the post, and a tablet that brings the stream in, only send them
-	r.Jammed, r.Full = signs >= 2, 2*waiting > links // so that one node's mistake does not spread
-	return r
+	r.Copies = max(r.Copies, supplied) // the post, and a tablet that brings the stream in, only send them
+	r.Jammed, r.Full = t.jammed >= enoughSigns || t.jammed > 0 && n.warning.Full(n.now), 2*t.waiting > t.links
+	r.Doubted = r.Doubted || t.resting == 0
+	if r.Peers < hush.LeastCrowd {
+		r.Peers, r.Unsure = max(n.crowd.inReach, 1), true
+		r.Jammed = t.links > 0 && n.view.ChannelFull && !n.view.OwnRadios && schedule.Trickles(n.view.Pace, true)
+	}
+	return r, t
 }
+
+// crowded reports a crowd that the radio vouches for. A smaller one only follows from a full channel.
+func (n *Node) crowded() bool { return n.crowd.peers >= hush.LeastCrowd && n.crowd.On(n.now) }
 
 // reviewCrowd gives each link its spacing.
 func (n *Node) reviewCrowd() {
 	c := &n.crowd
-	c.Update(n.now, n.now-n.reviewedAt, n.readCrowd())
+	reading, signs := n.readCrowd()
+	if c.Update(n.now, n.now-n.reviewedAt, reading); reading.Unsure && signs.warned >= enoughSigns {
+		n.warning.FoundFull(n.now)
+	}
+	c.only = !slices.ContainsFunc(n.ports, func(p *port) bool { return p != nil && p.joined && !n.inCrowd(p) })
+	n.view.SurelyFull = c.On(n.now) && signs.resting >= enoughSigns
+	n.gauge.Crowded = n.crowded() && n.view.SurelyFull && n.view.ChannelFull
 	n.chooseWay()
 	for _, p := range n.ports {
 		if p == nil {
@@ -92,13 +135,19 @@ func (n *Node) reviewCrowd() {
 			p.quiet.gap, p.quiet.rest = 0, 0
 			continue
 		}
+		// A link that rests takes seconds to be let go, and a dead feeder must be passed over sooner.
+		n.view.Links[p.number].Uphill = n.gauge.Uphill(n.now, p.number)
 		tablets := p.quiet.beyond
 		if p == c.way {
 			tablets = max(n.gauge.Pulse.Tablets, 1)
 		} else if p.peerDepth > n.gauge.Pulse.Depth+1 { // it has yet to hear of this way
 			tablets = 1
 		}
-		p.sent.JoinCrowd(2 * c.Share())
+		if c.peers >= hush.LeastCrowd {
+			p.sent.JoinCrowd(2 * c.Share())
+		} else {
+			p.sent.LeaveCrowd()
+		}
 		p.quiet.gap, p.quiet.rest = c.Spacing(tablets, p.overhears && n.view.Links[p.number].Overhears)
 	}
 }
@@ -147,10 +196,25 @@ func (n *Node) hearRest(p *port, f *wire.Frame) {
 func (n *Node) restsUntil(p *port) time.Duration {
 	q, last := &p.quiet, p.sent.LastSent()
 	switch {
-	case q.rest == 0 || p.greet || p.outbox.Has(control.Now) || p.outbox.Has(control.Spare) && !p.sent.Stalled(n.now):
+	case q.rest == 0 || p.greet || p.outbox.Has(control.Now) || p.got.Doubtful() || p.outbox.Has(control.Spare) && !p.sent.Stalled(n.now):
 		return 0
 	case p.outbox.Has(control.Soon) || p.trading && n.policy.ReportGap(p.number) == 0:
 		return last + min(q.gap, q.toldRest)
 	}
 	return min(max(last+q.gap, min(p.got.AckDue(), p.sent.ProbeDue())), last+min(q.rest, q.toldRest))
+}
+
+// bareGap is the least time between frames without data on a full channel. History is not spaced: its lanes have windows of
+// their own, and the stream may have been slowed just to make room for it.
+func (n *Node) bareGap(p *port) time.Duration {
+	switch gap := min(p.quiet.gap, p.quiet.toldRest); {
+	case gap == 0 || p.outbox.Has(control.Spare):
+		return 0
+	case p.got.Doubtful(): // every tablet beyond waits for what was lost
+		return gap / lossHaste
+	case p.outbox.Has(control.Now):
+		return n.crowd.Urgent(gap)
+	default:
+		return gap
+	}
 }

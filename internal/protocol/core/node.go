@@ -96,6 +96,7 @@ type Node struct {
 	epoch, revision uint64        // the ledger's, as the policy last knew them
 	fetched         uint64        // of the ledger's Backlog, as the gauge knows it
 	epochAt         time.Duration // when the epoch began here
+	queuedFor       time.Duration // how much more of late its links have seemed to be in one queue than not
 	reviewedAt      time.Duration
 	heldUntil       time.Duration // the post counts as having held back lately
 	restUntil       [partyCount]time.Duration

@@ -5,7 +5,6 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/link"
-	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/seal"
 	"tidecast/internal/protocol/wire"
 )
@@ -97,20 +96,6 @@ func (n *Node) messagesOverdue(p *port) bool {
 		}
 	}
 	return false
-}
-
-// bareGap spaces frames without data under a slow stream. At their usual pace they would take a third of a slow channel.
-// History is not spaced: its lanes have windows of their own, and the stream may have been slowed just to make room for it.
-func (n *Node) bareGap(p *port) time.Duration {
-	switch {
-	case p.outbox.Has(control.Spare):
-		return 0
-	case p.quiet.rest > 0 && !p.outbox.Has(control.Now):
-		return min(p.quiet.gap, p.quiet.toldRest)
-	case p.quiet.rest > 0 || !schedule.Trickles(n.view.Pace, false):
-		return 0
-	}
-	return p.sent.SparingGap()
 }
 
 // rideUntil is how long a link that the stream keeps busy waits for data to ride with. A frame sent into a short

@@ -13,8 +13,8 @@ import (
 
 const (
 	// LeastCrowd is the fewest peers on one network that make a crowd. Fewer find out link by link that they share it.
-	LeastCrowd = 12
-	// A node leaves its crowd once copies have been pressed for so long, and have not filled the channel. A light load shows nothing.
+	LeastCrowd = 4
+	// A node leaves its crowd once that has been in doubt for so long, with no full channel. A light load shows nothing.
 	memory = 40 * time.Second
 	// shareMemory is the seconds in which a share follows what a full channel brings.
 	shareMemory = 10.0
@@ -36,9 +36,10 @@ const (
 // Reading is what a node has measured lately. Rates are in packets a second.
 type Reading struct {
 	Peers   int     // that its radio has on one network with it
+	Unsure  bool    // the radio names no crowd, so Peers is all in reach, and the state lasts only while Jammed
 	Jammed  bool    // its links to those show a jammed channel, or their far ends have just found one
 	Full    bool    // their frames wait behind others'
-	Pressed bool    // the post would send more
+	Doubted bool    // one of its own links may be what limits the stream, or the neighbour nearer the post is not crowded
 	Copies  float64 // that come to this node alone, or that the post sends each neighbour
 	Intake  float64 // those, and what it overhears
 }
@@ -52,13 +53,13 @@ type Crowd struct {
 
 // Update takes in a reading that covers the time elapsed.
 func (c *Crowd) Update(now, elapsed time.Duration, r Reading) {
-	if c.peers = r.Peers; r.Peers < LeastCrowd {
-		c.until = 0
-		return
-	}
+	c.peers = r.Peers
 	guess, was := assume.Channel/float64(r.Peers), c.On(now)
-	if tested := r.Pressed && r.Copies > r.Intake/2; r.Jammed || was && (r.Full || !tested) {
+	if r.Jammed || was && (r.Full || !r.Doubted) {
 		c.until = now + memory
+	}
+	if r.Unsure && !r.Jammed {
+		c.until = 0
 	}
 	if !was {
 		c.share = guess
@@ -66,7 +67,7 @@ func (c *Crowd) Update(now, elapsed time.Duration, r Reading) {
 	// An overheard frame is paid for once by the whole crowd.
 	seen := r.Copies + max(r.Intake-r.Copies, 0)/float64(r.Peers)
 	if !r.Full {
-		seen = max(seen, c.share, guess)
+		seen = max(seen, c.share, min(guess, 1.25*c.share))
 	}
 	c.share += (seen - c.share) * elapsed.Seconds() / (shareMemory + elapsed.Seconds())
 }
@@ -90,4 +91,10 @@ func (c *Crowd) Spacing(tablets float64, overheard bool) (gap, rest time.Duratio
 		return gap, gap
 	}
 	return gap, min(lazyGaps*spaced, MostRest)
+}
+
+// Urgent is what is left of a gap for a message that cannot wait. Only the post and its witnesses send many of those, however large the crowd.
+func (c *Crowd) Urgent(gap time.Duration) time.Duration {
+	const linkEnds = 8
+	return min(gap*linkEnds/time.Duration(max(c.peers, linkEnds)), MostGap/2)
 }

@@ -14,10 +14,12 @@ const lostMemory, tripMemory = 16, 4
 
 // crowding is a link's place in a crowd.
 type crowding struct {
-	on      bool
-	lost    float64       // the share of frames of late, for whatever reason
-	held    float64       // the share of trips that the link's own frames cannot explain
-	ackHold time.Duration // how much longer than usual the peer may take to answer
+	on       bool
+	lost     float64       // the share of frames of late, for whatever reason
+	run      int           // lost in a row
+	held     float64       // the share of trips that the link's own frames cannot explain
+	dataTrip time.Duration // the quickest round trip of a frame with data
+	ackHold  time.Duration // how much longer than usual the peer may take to answer
 }
 
 // blend moves a share towards one more sample.
@@ -27,15 +29,31 @@ func blend(share *float64, sample bool, memory float64) {
 	}
 }
 
-// timeTrip takes in how much longer than the quickest a round trip was, for a frame with that many of the link's own before it.
-func (c *crowding) timeTrip(extra time.Duration, behind int) {
-	blend(&c.held, extra.Seconds() > deepWait+float64(behind)/assume.SlowestLink, tripMemory)
+// count takes in a frame's fate. Of a run of losses only the first few count, since a fade or an outage is no jam.
+func (c *crowding) count(missing bool) {
+	if c.run++; !missing {
+		c.run = 0
+	}
+	if c.run <= lostMemory/3 {
+		blend(&c.lost, missing, lostMemory)
+	}
+}
+
+// timeTrip takes in a frame's round trip, and its wait on the way out. The way back may be full of the peer's own frames.
+func (c *crowding) timeTrip(frame *departure, trip, waitOut time.Duration) {
+	blend(&c.held, waitOut.Seconds() > deepWait+float64(frame.behind)/assume.SlowestLink, tripMemory)
+	if frame.Tag != 0 && (c.dataTrip == 0 || trip < c.dataTrip) {
+		c.dataTrip = trip
+	}
 }
 
 // Jammed reports that the link's frames are lost or held up as on a channel that is offered too much.
 func (d *Departures) Jammed() bool {
 	return max(d.sharing.crowding.lost, d.sharing.crowding.held) > 0.5
 }
+
+// Wait is how long the last frame to arrive had queued.
+func (d *Departures) Wait() time.Duration { return duration(d.sharing.wait) }
 
 // Waits reports that frames queue even with none of the link's data before them.
 func (d *Departures) Waits() bool { return d.sharing.idleWait > fullWait/2 }
@@ -53,3 +71,11 @@ func (d *Departures) LeaveCrowd() { d.sharing.crowding.on = false }
 
 // PeerHoldsAcks says how much later than usual the peer may answer.
 func (d *Departures) PeerHoldsAcks(by time.Duration) { d.sharing.crowding.ackHold = by }
+
+// Doubtful reports a loss that the peer has yet to be told of.
+func (a *Arrivals) Doubtful() bool { return a.doubt }
+
+// MayBeFilledBy reports that so many frames of data a second might fill the link alone. None takes longer on the air than its round trip.
+func (d *Departures) MayBeFilledBy(rate float64) bool {
+	return rate*d.sharing.crowding.dataTrip.Seconds() > nearlyFull
+}

@@ -74,6 +74,7 @@ type Departures struct {
 	unplanned int // frames that the meter has taken in since the queue was last worked out
 	rtt       time.Duration
 	dating    dating
+	wayBack   wayBack
 }
 
 // NewDepartures returns a link whose rate is yet to be measured. All of a node's links have the same warning.
@@ -244,7 +245,6 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 			d.rtt, d.dating.quickest = trip, trip
 		}
 		d.dating.ackedLeft, d.dating.quickest = frames[len(frames)-1].at, min(d.dating.quickest, trip)
-		d.sharing.crowding.timeTrip(trip-d.dating.quickest, frames[len(frames)-1].behind)
 		d.highest, d.rtt = highest, d.rtt+(trip-d.rtt)/8
 		d.longTrip, d.far = 2*max(trip, d.rtt).Seconds(), d.dating.quickest >= cableTrip
 	}
@@ -271,6 +271,9 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 		}
 	}
 	if last := &frames[len(frames)-1]; last.timed {
+		trip := now - last.at - ack.Held
+		d.wayBack.timeTrip(trip, d.Wait())
+		d.sharing.crowding.timeTrip(last, trip, d.Wait())
 		d.compareClocks(now-time.Duration(surelyHeld*float64(ack.Held)), last)
 	}
 	d.close(closed)

@@ -7,8 +7,6 @@ const (
 	jamWait = 0.5
 	// A frame without data leaves no sooner after the last than bareShare of its wait.
 	bareShare = 0.5
-	// Under a slow stream they are sparingWaits of the longest wait apart. mostSparing keeps that well short of what a neighbour takes for silence.
-	sparingWaits, mostSparing = 4, 450 * time.Millisecond
 	// A link may have firstFlight frames of data on their way, and flightGrowth times what it has been seen to carry
 	// in a round trip and flightTime.
 	firstFlight, flightGrowth, flightTime = 26, 2, 500 * time.Millisecond
@@ -66,12 +64,4 @@ func (d *Departures) BareAt() time.Duration {
 		return 0
 	}
 	return d.lastSent + min(duration(bareShare*wait), IdleHeartbeat)
-}
-
-// SparingGap is the least time between frames without data, where those would take much of a shared channel from a slow stream.
-func (d *Departures) SparingGap() time.Duration {
-	if !d.sharing.isShared {
-		return 0
-	}
-	return min(duration(sparingWaits*d.sharing.longest), mostSparing)
 }

@@ -40,6 +40,9 @@ type Warning struct{ until, fullUntil time.Duration }
 // Full reports that even the node's idle links have lately had to wait for their channel.
 func (w *Warning) Full(now time.Duration) bool { return now < w.fullUntil }
 
+// FoundFull is for a node that has seen for itself that its links are in one queue.
+func (w *Warning) FoundFull(now time.Duration) { w.fullUntil = now + fullMemory }
+
 // round is what became of some frames in a row.
 type round struct {
 	from                 time.Duration
@@ -83,7 +86,7 @@ func newSharing(now time.Duration, warning *Warning) sharing {
 
 // count takes in the fate of a frame of that size.
 func (s *sharing) count(frame *departure, size float64) {
-	blend(&s.crowding.lost, frame.missing, lostMemory)
+	s.crowding.count(frame.missing)
 	if s.frames, s.size = s.frames+1, s.size+size; frame.missing {
 		s.lost++
 	} else if frame.wasted {

@@ -26,6 +26,13 @@ const (
 	patienceBits = pulseYoung - 1
 )
 
+// Two flags travel above the depth, so that they cost nothing on other sites.
+const (
+	pulseOwnRadios = 1 << (14 + iota)
+	pulseCrowded
+	depthBits = pulseOwnRadios - 1
+)
+
 // Pulse.Changed travels as its age in units of changeUnit, with its head. From oldestChange on, it arrives as 0.
 const changeUnit, oldestChange = 32, 127
 
@@ -46,6 +53,8 @@ type Pulse struct {
 	Confirmed, Young bool
 	// Failing says that the post's disk takes no writes. It travels as the lowest bit of PostWait, so as to cost nothing otherwise.
 	Failing bool
+	// OwnRadios says that nodes do not share the air, so that tablets are to take no feeders.
+	OwnRadios bool
 
 	// Changed is the newest Stamp at which any node saw the site change, and ChangedHead the Head then.
 	// They spread in every direction.
@@ -82,6 +91,8 @@ type Worst struct {
 	Tablets, Behind float64
 	// Deepest is the most hops that any of them is from the post.
 	Deepest uint64
+	// Crowded says that one of them takes the stream as copies on a crowd's channel.
+	Crowded bool
 	// Ceiling is the lowest pace that a tablet in catch-up asks for, or 0. That Straggler can take in Reach,
 	// which it tells only when it is about to be current.
 	Ceiling   float64
@@ -110,7 +121,8 @@ func (p *Pulse) Append(b []byte) []byte {
 	b = append(b, min(byte(p.Patience/patienceUnit), patienceBits)|flagIf(p.Confirmed, pulseConfirmed)|flagIf(p.Young, pulseYoung))
 	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|
 		flagIf(changed, pulseChanged)|flagIf(p.HasWorst, pulseWorst)|flagIf(wait > 0, pulsePostWait)|flagIf(p.Lenient, pulseLenient)|flagIf(p.MinRate > 0, pulseMinRate)|flagIf(ceiling, pulseCeiling))
-	b = appendNumbers(b, p.Stamp, uint64((p.Age+ageUnit-1)/ageUnit), p.Head, fromRate(p.Pace), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
+	depth := min(p.Depth, depthBits) | uint64(flagIf(p.OwnRadios, 1))*pulseOwnRadios | uint64(flagIf(p.HasWorst && p.Crowded, 1))*pulseCrowded
+	b = appendNumbers(b, p.Stamp, uint64((p.Age+ageUnit-1)/ageUnit), p.Head, fromRate(p.Pace), depth, before(p.Head, p.Prefix), fromRate(p.Intake))
 	if p.MinRate > 0 {
 		b = appendNumbers(b, fromRate(p.MinRate))
 	}
@@ -140,6 +152,7 @@ func (p *Pulse) read(r *Reader) {
 		Stamp: r.Uvarint(), Age: time.Duration(min(r.Uvarint(), uint64(mostAge/ageUnit))) * ageUnit,
 		Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(patience&patienceBits)*patienceUnit, 2), Depth: r.Uvarint(),
 	}
+	p.Depth, p.OwnRadios, p.Crowded = p.Depth&depthBits, p.Depth&pulseOwnRadios != 0, p.Depth&pulseCrowded != 0 && p.HasWorst
 	p.Prefix, p.Intake = before(p.Head, r.Uvarint()), toRate(r.Uvarint())
 	if flags&pulseMinRate != 0 {
 		p.MinRate = toRate(r.Uvarint())

@@ -1,10 +1,6 @@
 package coded
 
-import (
-	"slices"
-
-	"tidecast/internal/protocol/schedule"
-)
+import "slices"
 
 // A block that comes by several links is read only when it is whole, and some of their symbols repeat each other. On a
 // slow shared channel a block takes longer than a reader may wait, and a second link adds no air. So there a tablet
@@ -15,7 +11,7 @@ import (
 func (s *Scheduler) chooseFeeder() {
 	was := s.feeder
 	switch {
-	case !s.View.ChannelFull || !schedule.Trickles(s.View.Pace, was != nil) || s.wary.on || s.windows[1].open || s.overhears():
+	case !s.View.Trickles(was != nil) || s.wary.on || s.windows[1].open || s.overhears():
 		s.feeder = nil
 	case !slices.Contains(s.neighbours, was) || !was.link.Uphill:
 		s.feeder = nil

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidecast/internal/testkit/longtest"
+)
+
+// Each radio is of 2 Mbit/s, and its queue holds six seconds.
+func TestOwnRadiosWithADeepQueueAreNotLate(t *testing.T) {
+	longtest.Only(t)
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			site := parse(t, channelSite(5, 20_000, "pps: 172, queue: 1000, uplinks: true", "500"))
+			site.Seed, site.Radio.Channel.PostToo = seed, true
+			run, err := New(site, Options{StandIn: true, CopiesOnly: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			runUntil(t, run, 60)
+			read := run.leastRead()
+			for second := 64.0; second <= 120; second += 4 {
+				accepted := run.Accepted()
+				if runUntil(t, run, second); run.leastRead() < accepted {
+					t.Errorf("at %v a tablet is over 4 s behind", run.Now())
+				}
+			}
+			if rate := float64(run.leastRead()-read) / 60; rate < 0.85*172 {
+				t.Errorf("the slowest tablet read %.0f updates a second", rate)
+			}
+		})
+	}
+}
+
+func TestLossyAndDeepChannelsKeepEveryPromise(t *testing.T) {
+	longtest.Only(t)
+	for _, site := range []string{
+		`nodes: 9, positions: [[0, 0], [1, 0], [2, 0], [3, 0], [4, 0], [5, 0], [6, 0], [7, 0], [8, 0]], radio: {loss: 0.1, jitter: 5ms, channel: {pps: 86, queue: 1000}`,
+		`nodes: 6, positions: [[0, 0], [1, 0], [2, 0], [3, 0], [4, 0], [5, 0]], radio: {loss: 0, jitter: 1ms, channel: {pps: 430, queue: 500}`,
+	} {
+		for seed := 201; seed < 213; seed++ {
+			t.Run(fmt.Sprint(site[:9], seed), func(t *testing.T) {
+				t.Parallel()
+				keepsPromises(t, start(t, fmt.Sprintf(`seed: %d, duration: 100s, load: [{pps: 300}],
+					%s, latency: 300us, signal: false, byte_share: 0.966, rate_by_range: [[900, 20000]]}`, seed, site), Options{StandIn: true, CopiesOnly: true}), 500)
+			})
+		}
+	}
+}
+
+// The tablet returns lacking 3,100 packets, which is 36 s of the whole channel.
+func TestThePostMakesRoomOnASlowChannelForATabletThatCatchesUp(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	site := strings.Replace(channelSite(9, 20_000, "pps: 86, queue: 100", "8"), "duration: 2m", "seed: 1, duration: 520s", 1)
+	keepsPromises(t, start(t, site+", events: [{at: 10s, do: crash, nodes: [3]}, {at: 400s, do: restart, nodes: [3], disk: kept}]", Options{StandIn: true, CopiesOnly: true}), 3500)
+}
