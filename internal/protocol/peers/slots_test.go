@@ -1,6 +1,9 @@
 package peers
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // ring has a slot for every pair in reach.
 func ring(nodes, pps int) *plan {
@@ -119,4 +122,22 @@ func TestLateNewsOfAnOldLinkDoesNotCostTheNewOne(t *testing.T) {
 	c().Unlinked(m.now, 5)
 	m.expectHeld(5, 24)
 	m.expectCalm(5 + 2*joinLimit.Seconds())
+}
+
+// Every other tablet is full, so nobody has a slot to offer.
+func TestALostLinkThatTheStreamNeedsIsSoonReplaced(t *testing.T) {
+	p := &plan{load: "700"}
+	p.clique(20)
+	for seed := range 4 {
+		m := p.start(t, seed)
+		m.runTo(60)
+		lost := *p
+		for _, s := range m.nodes[5].chooser.slots[:2] {
+			lost.event(60, fmt.Sprintf("link, a: 5, b: %d, pps: 0", s.id))
+		}
+		m = lost.start(t, seed)
+		if m.runTo(62.5); m.nodes[5].chooser.inflow() < 1200 {
+			t.Errorf("seed %d: its links bring %.0f", seed, m.nodes[5].chooser.inflow())
+		}
+	}
 }
