@@ -62,8 +62,8 @@ type host struct{ *Node }
 
 func (h host) Stream() peers.Stream {
 	pulse := &h.gauge.Pulse
-	stream := peers.Stream{Post: h.leads(), Intake: pulse.Intake, Pace: pulse.Pace}
-	if !h.view.ChannelFull && !h.air.Enclosed() { // where other links would bring no more, and each swap costs air
+	stream := peers.Stream{Post: h.leads(), Intake: pulse.Intake, Pace: pulse.Pace, ChannelFull: h.view.ChannelFull || h.air.Enclosed()}
+	if !stream.ChannelFull { // where other links would bring no more, and each swap costs air
 		stream.Lag, stream.HoldingBack = h.gauge.Behind(), pulse.HoldingBack
 	}
 	return stream

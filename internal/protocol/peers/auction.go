@@ -2,18 +2,13 @@ package peers
 
 import (
 	"maps"
+	"math"
 	"time"
 
-	"tidecast/internal/base/radio"
 	"tidecast/internal/base/site"
 )
 
 const (
-	// hysteresis is the least net weight that pays for connecting.
-	hysteresis = 4
-	// A bidder asks for settledHysteresis more once its links have stood for settleTime. Any small gain that
-	// is real has been taken by then, and the rest come and go with the post's pace.
-	settledHysteresis, settleTime = 12, 20 * time.Second
 	// A bidder waits while maxRivals in reach bid more, or a whole crew would swap for one cut at once.
 	maxRivals = 2
 	// jitter spreads the bids of a crowd over its equally good peers.
@@ -25,6 +20,8 @@ const (
 	ownDoublings, memberDoublings = 2, 6
 	// After hopelessDials failures in a row, a dial is no reason to put off a bid.
 	hopelessDials = 3
+	// The toll starts too small to stop a real gain. It grows more slowly for trials of peers with no signal, which are no tug of war.
+	firstToll, tollGrowth, trialTollGrowth, mostToll = 0.004, 2.0, 1.3, 100
 	// tollKept is the share of the toll that is left after each scan.
 	tollKept = 0.998
 )
@@ -38,16 +35,26 @@ type auction struct {
 	want, wanted name    // named now, and in the beacon before, which some have yet to see replaced
 	limit        float64 // the most that this node would give up for them
 
-	// toll is the worth of the links lately given up, and is added to the price. It ends a tug of war
+	// toll is the share by which links lately given up have raised the price. Views differ, so it is needed to end a tug of war
 	// over this node's slots. A link that is lost or changes rate clears it, since the site has changed.
 	toll        float64
-	stirredAt   time.Duration // when a link last ended, or was measured anew
+	stirredAt   time.Duration // when a link last failed or changed rate, or the stream surged
+	demand      float64       // of the last few scans
 	restTo      time.Duration
 	letDowns    int
 	failedDials int // since a link last joined
 	culprits    map[site.ID]culprit
-	turnedAway  int  // scans in a row
-	squeezing   bool // it asks its branches to find other ways
+}
+
+func (a *auction) settled(now time.Duration) bool { return now-a.stirredAt > settleTime }
+
+// age is called once a scan.
+func (a *auction) age(now time.Duration, demand float64) {
+	a.toll *= tollKept
+	if demand > surge*a.demand {
+		a.stirredAt = now
+	}
+	a.demand += (demand - a.demand) / surgeScans
 }
 
 func (a *auction) awaits(id site.ID) bool { return nameOf(id) == a.want || nameOf(id) == a.wanted }
@@ -81,15 +88,14 @@ func (a *auction) hopeful() bool { return a.failedDials < hopelessDials }
 
 // choose makes one move: it answers a bid, or fills a slot, or bids.
 func (c *Chooser) choose(now time.Duration) {
-	c.auction.toll *= tollKept
-	c.noteIslands()
-	supply := c.view.supply(c.island.root.id(), c.backlog.reserve())
-	c.hopeFor(supply)
+	c.auction.age(now, c.backlog.demand)
+	c.noteIslands(now)
+	c.hope()
 	if c.answerBid(now) || c.fill(now) && c.auction.hopeful() || now < c.auction.restTo {
 		c.auction.withdraw()
 		return
 	}
-	c.placeBid(now, supply)
+	c.placeBid(now)
 }
 
 func (c *Chooser) available(now time.Duration, p *peer) bool {
@@ -100,60 +106,68 @@ func (c *Chooser) available(now time.Duration, p *peer) bool {
 // peer has just gone unanswered, or two that want each other could miss each other for ever.
 func (c *Chooser) answerBid(now time.Duration) bool {
 	var best *peer
-	top := float64(hysteresis)
+	var given *slot
 	for i := range c.crowd.peers {
-		if p := &c.crowd.peers[i]; p.want == nameOf(c.config.Identity.ID) &&
+		if p := &c.crowd.peers[i]; p.want == nameOf(c.config.Identity.ID) && (best == nil || p.bid > best.bid) &&
 			c.slotOf(p.addr) == nil && p.missed == 0 && !c.crowd.distrusts(now, p.addr) && !c.auction.restsFrom(now, p.id) {
-			if _, cost := c.offerFor(now, p); p.bid-cost > top {
-				best, top = p, p.bid-cost
+			if s, found := c.offerFor(now, p, p.bid); found {
+				best, given = p, s
 			}
 		}
 	}
 	if best != nil {
-		c.swapFor(now, best.addr)
+		c.swap(now, given, best)
 		c.config.Radio.Dial(best.addr)
 	}
 	return best != nil
 }
 
-// affordsCall reports whether the price is still within what this node's bid allowed for.
-func (c *Chooser) affordsCall(now time.Duration, caller *peer) bool {
+// admit finds a caller a slot at a cost under the limit, as things stand now, or returns nil.
+func (c *Chooser) admit(now time.Duration, caller *peer, limit float64) *slot {
 	c.survey(now)
 	c.appraise(now)
-	_, cost := c.offerFor(now, caller)
-	return cost < c.auction.limit
+	given, found := c.offerFor(now, caller, limit)
+	if c.auction.awaits(caller.id) {
+		given, found = c.payFor(now, caller, limit)
+	}
+	if !found {
+		return nil
+	}
+	return c.swap(now, given, caller)
 }
 
-// swapFor gives a peer a slot, at the cost of the cheapest link if none is free. The price must be finite.
-func (c *Chooser) swapFor(now time.Duration, addr radio.Addr) *slot {
-	a, p := &c.auction, c.crowd.find(addr)
-	given, _ := c.offerFor(now, p)
-	if parent := c.handsOver(now, p); parent != nil && a.awaits(p.id) {
-		given = parent
+// payFor is offerFor, for a peer that this node wants.
+func (c *Chooser) payFor(now time.Duration, p *peer, limit float64) (given *slot, found bool) {
+	if parent := c.handsOver(now, p); parent != nil && !math.IsInf(c.price(now), 1) {
+		return parent, true
 	}
+	return c.offerFor(now, p, limit)
+}
+
+// swap gives a peer a free slot, or that of the link given.
+func (c *Chooser) swap(now time.Duration, given *slot, p *peer) *slot {
+	a := &c.auction
 	if given != nil {
 		c.drop(now, given, false)
-		// A link given up to try out a peer is no tug of war.
-		if !a.awaits(p.id) || !p.blind || p.tried {
-			a.toll += min(given.worth, given.rate)
+		growth := tollGrowth
+		if p.blind && !p.tried {
+			growth = trialTollGrowth
 		}
+		a.toll = min(growth*a.toll+firstToll, mostToll)
 	}
 	a.withdraw()
 	a.restTo = max(a.restTo, now+restTime)
-	s := c.take(now, addr)
-	s.displaced = given != nil
+	s := c.take(now, p.addr)
+	s.displaced, s.relief = given != nil, c.isOnAnotherBranch(p)
 	return s
 }
 
-// placeBid is the max-weight step: it finds the peer whose link would gain most over what both would give up.
-func (c *Chooser) placeBid(now time.Duration, supply float64) {
+// placeBid finds a fast and cheap peer across the narrowest cut that this node could widen.
+func (c *Chooser) placeBid(now time.Duration) {
 	a, price := &c.auction, c.price(now)
-	margin := float64(hysteresis)
-	if now-a.stirredAt > settleTime {
-		margin += settledHysteresis
-	}
 	var best *peer
-	var bestBid, bestLimit, bestRank float64
+	var bestGain, bestRank float64
+	var bestShared bool
 	rivals, choices, shownBid := 0, 0, unpackWeight(packWeight(a.bid))
 	for i := range c.crowd.peers {
 		p := &c.crowd.peers[i]
@@ -162,32 +176,22 @@ func (c *Chooser) placeBid(now time.Duration, supply float64) {
 		}
 		if nameOf(p.id) == a.want {
 			c.crowd.skip(now, p.addr) // it has not called
-			if a.bid > tabletWeight/2 {
-				c.crowd.about(now, p.addr).unanswered++
-			}
+			c.crowd.about(now, p.addr).unanswered++
 		}
-		gain := c.gain(now, p, supply)
-		if gain <= margin || !c.available(now, p) || a.restsFrom(now, p.id) {
+		if !c.available(now, p) || a.restsFrom(now, p.id) {
 			continue
 		}
-		own, theirs := c.costs(now, p, supply)
-		cost := own + theirs
-		if gain-cost <= margin {
+		gain, shared := c.gain(now, p)
+		if gain <= p.price {
 			continue
 		}
 		choices++
-		// Chance acts on the rate alone, or it would decide between the peers on another island.
-		chance := jitter * c.config.Random.Float64()
-		odds := 1.0
-		if gain >= tabletWeight {
-			odds = c.crowd.odds(p.addr)
-		}
-		rank := func() float64 { return odds * (gain - cost + price - chance*min(gain, p.rate)) }
-		if best != nil && rank() <= bestRank {
+		rank := c.crowd.odds(p.addr) * (gain - p.price + p.rate*(1-jitter*c.config.Random.Float64()))
+		if rank <= bestRank {
 			continue // which spares most peers a max-flow
 		}
-		if gain = min(gain, c.mostGain(p)); gain-cost > margin && (best == nil || rank() > bestRank) {
-			best, bestBid, bestLimit, bestRank = p, gain-own, gain-theirs, rank()
+		if _, found := c.payFor(now, p, gain-tabletsIn(p.price)); found {
+			best, bestGain, bestRank, bestShared = p, gain, rank, shared
 		}
 	}
 	shown := a.bid > 0
@@ -195,9 +199,11 @@ func (c *Chooser) placeBid(now time.Duration, supply float64) {
 	if best == nil {
 		return
 	}
-	a.bid = bestBid
+	if a.bid = bestGain; c.handsOver(now, best) == nil {
+		a.bid -= tabletsIn(price)
+	}
 	// With so few to choose from there can be no stampede, and a rare pair must not wait behind a crowd.
-	if shown && rivals < maxRivals || choices <= maxRivals {
-		a.want, a.limit = nameOf(best.id), bestLimit
+	if !bestShared || shown && rivals < maxRivals || choices <= maxRivals {
+		a.want, a.limit = nameOf(best.id), bestGain-tabletsIn(best.price)
 	}
 }

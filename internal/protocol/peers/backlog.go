@@ -13,6 +13,10 @@ const (
 	// A difference in lag counts once it passes lagNoise seconds and lagDoubt of the larger lag, since
 	// hops and decoding delay a healthy tablet too. It is at full pressure lagFull seconds later.
 	lagNoise, lagDoubt, lagFull = 0.2, 0.2, 0.5
+	// This much pressure is a sign of a narrow cut, and this much a reason to hasten a tablet that is well fed.
+	starvedPressure, hastePressure = 0.2, 0.6
+	// The post can run paceDoubt over the cut for a while.
+	paceDoubt = 0.05
 )
 
 // backlog is the host's Stream, smoothed, since peers compare values that are up to a second old.
@@ -31,7 +35,7 @@ func smooth(value *float64, sample float64, over time.Duration) {
 
 // sample is called once a tick.
 func (b *backlog) sample(s Stream) {
-	b.Post, b.HoldingBack = s.Post, s.HoldingBack
+	b.Post, b.HoldingBack, b.ChannelFull = s.Post, s.HoldingBack, s.ChannelFull
 	smooth(&b.Intake, s.Intake, time.Second)
 	smooth(&b.Pace, s.Pace, 2*time.Second)
 	smooth(&b.Lag, s.Lag, time.Second)
@@ -42,6 +46,9 @@ func (b *backlog) sample(s Stream) {
 
 // limited reports that the post has run into a cut.
 func (b *backlog) limited() bool { return b.heldBack >= 0.5 }
+
+// carried is the least that any cut must be, to pass the stream.
+func (b *backlog) carried() float64 { return (1 - paceDoubt) * b.Pace }
 
 // wellFed reports that the links bring more than the stream needs, and so are not the cause of a lag.
 // Outrunning a post that has slowed down to let a backlog drain proves nothing.

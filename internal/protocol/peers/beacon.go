@@ -12,14 +12,15 @@ import (
 
 // A beacon is 32 bytes, little-endian:
 //
-//	version 1 | flags 1 | id 4 | root 4 | lag 2 | price 2 | bid 2 | want 2 | hears 3 × 2 | tag 8
+//	version 1 | flags 1 | id 4 | root 4 | lag 1 | squeeze's steps 1 | price 2 | bid 2 | want 2 | hears 3 × 2 | tag 8
 //
 // The length, version, id and tag are the same in every wire version, so that any two can name each other.
 const (
 	beaconVersion = seal.Version
 	beaconBody    = 24
 	beaconTag     = 8
-	lagUnit       = 0.01 // seconds
+	// A lag is shown in lagSteps for each doubling of its count of lagUnit seconds, so that one byte spans ten minutes.
+	lagUnit, lagSteps = 0.1, 20
 
 	nobody = site.ID(math.MaxUint32)
 )
@@ -95,11 +96,11 @@ func flag(set bool, bit byte) byte {
 func (b *beacon) appendTo(out []byte, key *beaconKey) []byte {
 	le := binary.LittleEndian
 	flags := flag(b.open, flagOpen) | flag(b.rootAlive, flagRootAlive) | flag(b.root.isPost(), flagRootIsPost) |
-		flag(b.hungry, flagHungry) | byte(b.squeeze)*flagSqueeze
+		flag(b.hungry, flagHungry) | b.squeeze.branch*flagSqueeze
 	out = append(out, beaconVersion, flags)
 	out = le.AppendUint32(out, uint32(b.id))
 	out = le.AppendUint32(out, uint32(b.root.id()))
-	out = le.AppendUint16(out, uint16(min(b.lag/lagUnit, math.MaxUint16)))
+	out = append(out, byte(min(math.Round(lagSteps*math.Log2(1+b.lag/lagUnit)), math.MaxUint8)), b.squeeze.steps)
 	out = le.AppendUint16(out, packWeight(b.price))
 	out = le.AppendUint16(out, packWeight(b.bid))
 	out = le.AppendUint16(out, uint16(b.want))
@@ -120,8 +121,8 @@ func parseBeacon(in []byte, key *beaconKey) (beacon, bool) {
 		id:        site.ID(le.Uint32(in[2:])),
 		root:      rankOf(site.ID(le.Uint32(in[6:])), in[1]&flagRootIsPost != 0),
 		hungry:    in[1]&flagHungry != 0,
-		squeeze:   squeeze(in[1]/flagSqueeze) & mostSqueeze,
-		lag:       float64(le.Uint16(in[10:])) * lagUnit,
+		squeeze:   squeeze{in[1] / flagSqueeze & mostBranch, in[11]},
+		lag:       (math.Exp2(float64(in[10])/lagSteps) - 1) * lagUnit,
 		price:     unpackWeight(le.Uint16(in[12:])),
 		bid:       unpackWeight(le.Uint16(in[14:])),
 		want:      name(le.Uint16(in[16:])),

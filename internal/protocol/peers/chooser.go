@@ -18,14 +18,15 @@ type Chooser struct {
 	outbox control.Outbox
 	key    beaconKey
 
-	slots   []*slot
-	crowd   crowd
-	island  island
-	branch  branch
-	view    view
-	names   [namesShown]name // that the beacon shows
-	backlog backlog
-	auction auction
+	slots    []*slot
+	crowd    crowd
+	island   island
+	branch   branch
+	view     view
+	names    [namesShown]name // that the beacon shows
+	backlog  backlog
+	auction  auction
+	squeezer squeezer
 
 	told         uint64 // numbers the messages sent, so that a neighbour can tell the newest
 	nextTick     time.Duration
@@ -62,8 +63,8 @@ func (c *Chooser) Scan(now time.Duration, inReach []radio.Sighting) {
 	for _, s := range c.slots {
 		if p := c.crowd.find(s.addr); p == nil || p.missed > 0 {
 			s.miss(now)
-		} else if p.rare() {
-			s.rare = true
+		} else if p.rare() || p.common() {
+			s.rare = p.rare()
 		}
 	}
 	c.tend(now)
@@ -84,13 +85,13 @@ func (c *Chooser) Asked(now time.Duration, peer radio.Addr) {
 			s.enter(now, opening)
 		}
 	case c.crowd.distrusts(now, peer):
-	case caller != nil && c.auction.awaits(caller.id) && c.affordsCall(now, caller):
-		s = c.swapFor(now, peer)
+	case caller != nil && c.auction.awaits(caller.id):
+		s = c.admit(now, caller, c.auction.limit)
 	case c.free() > 0:
 		s = c.take(now, peer)
 		s.filler = true
-	case caller != nil && caller.hungry && c.affordsSeat(now, caller):
-		s = c.swapFor(now, peer)
+	case caller != nil && caller.hungry && !c.auction.restsFrom(now, caller.id):
+		s = c.admit(now, caller, c.backlog.seat())
 	}
 	c.config.Radio.Answer(peer, s != nil)
 	c.announce(now)

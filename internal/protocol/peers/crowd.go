@@ -43,7 +43,7 @@ type history struct {
 	rate       float64 // as last measured, or 0
 	signal     float64 // when it was measured
 	strikes    int     // failed handshakes in a row
-	unanswered int     // dials, and bids to join its island, since it last joined
+	unanswered int     // dials and bids, since it last joined
 	skipTo     time.Duration
 	distrustTo time.Duration
 	touched    time.Duration
@@ -105,6 +105,16 @@ func (c *crowd) expectRates(now time.Duration) {
 	}
 }
 
+// mates counts the peers that may be at the top rate.
+func (c *crowd) mates() (count int) {
+	for i := range c.peers {
+		if p := &c.peers[i]; p.blind || math.Round(p.signal) == topSignal {
+			count++
+		}
+	}
+	return count
+}
+
 // find returns the peer at that address, or nil. It is valid until the next scan.
 func (c *crowd) find(addr radio.Addr) *peer {
 	i := sort.Search(len(c.peers), func(i int) bool { return c.peers[i].addr >= addr })
@@ -152,6 +162,12 @@ func (c *crowd) strike(now time.Duration, addr radio.Addr) {
 func (c *crowd) skips(now time.Duration, addr radio.Addr) bool {
 	h := c.history[addr]
 	return h != nil && now < max(h.skipTo, h.distrustTo)
+}
+
+// refusedLately reports that a peer's price has proved too hopeful, so that only a bid is worth its while.
+func (c *crowd) refusedLately(now time.Duration, addr radio.Addr) bool {
+	h := c.history[addr]
+	return h != nil && h.unanswered > 0 && now < h.skipTo+restTime
 }
 
 func (c *crowd) distrusts(now time.Duration, addr radio.Addr) bool {

@@ -12,7 +12,7 @@ import (
 
 // A message is its kind, a number that grows with each, and a body, all in unsigned varints:
 //
-//	beat: root | life | count | island's size | depth | parent | branch's size | checksum | squeeze
+//	beat: root | life | count | island's size | depth | parent | branch's size | checksum | squeeze's branch | its steps | recovery
 //	map:  for each node near the sender: id | hops from the sender | n | n × (peer | rate)
 const (
 	beatMessage = iota
@@ -22,11 +22,12 @@ const (
 
 // neighbour is what has passed over a joined link.
 type neighbour struct {
-	newest  [messageKinds]uint64
-	records []record // its map
-	hasMap  bool     // it has been told this node's present map
-	root    rank
-	branch  branch // its size is 0 until the neighbour has told it
+	newest   [messageKinds]uint64
+	records  []record // its map
+	hasMap   bool     // it has been told this node's present map
+	root     rank
+	recovery float64 // what its links could soon bring again, without this one
+	branch   branch  // its size is 0 until the neighbour has told it
 }
 
 func appendNumbers(out []byte, numbers ...uint64) []byte {
@@ -47,9 +48,9 @@ func (c *Chooser) tell(s *slot, kind uint64, body []byte, urgency control.Urgenc
 }
 
 func (c *Chooser) tellBeat(s *slot, urgency control.Urgency) {
-	b, p := c.island.beat, c.branch.place
+	b, p, q := c.island.beat, c.branch.place, c.squeezeFor(s)
 	c.tell(s, beatMessage, appendNumbers(nil, uint64(b.root), uint64(b.life), uint64(b.count), uint64(b.size),
-		uint64(p.depth), uint64(p.parent+1), uint64(p.size), uint64(p.checksum), uint64(c.squeezeFor(s))), urgency)
+		uint64(p.depth), uint64(p.parent+1), uint64(p.size), uint64(p.checksum), uint64(q.branch), uint64(q.steps), uint64(c.recovery(s))), urgency)
 }
 
 // spreadBeat passes on a new beat, or this node's new place. Only a change of root is worth a frame of its own.
@@ -87,11 +88,13 @@ func (c *Chooser) Heard(now time.Duration, port control.Port, message []byte) {
 func (c *Chooser) heardBeat(now time.Duration, s *slot, in *wire.Reader) {
 	word, tablets := func() uint32 { return uint32(upTo(in, math.MaxUint32)) }, func() int { return int(upTo(in, mostTablets)) }
 	b := beat{label{rank(upTo(in, uint64(2*notPost-1))), word()}, word(), tablets()}
-	theirs := place{int(upTo(in, mostDepth)), site.ID(word()) - 1, tablets(), word(), squeeze(upTo(in, mostSqueeze))}
+	theirs := place{int(upTo(in, mostDepth)), site.ID(word()) - 1, tablets(), word(),
+		squeeze{uint8(upTo(in, mostBranch)), uint8(upTo(in, math.MaxUint8))}}
+	recovery := in.Uvarint()
 	if !in.OK() {
 		return
 	}
-	s.root = b.root
+	s.root, s.recovery = b.root, float64(recovery)
 	s.branch.update(now, theirs)
 	if root := c.island.root; c.island.hear(now, b) {
 		c.climb(now)

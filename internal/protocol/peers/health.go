@@ -97,8 +97,8 @@ func (c *Chooser) measure(now time.Duration, s *slot, rate float64) {
 		return
 	}
 	if now-s.since > 2*measureTime {
-		c.auction.toll = 0
+		c.auction.toll, c.auction.stirredAt = 0, now
 	}
-	s.rate, s.measured, c.view.stale, c.auction.stirredAt = rate, true, true, now
+	s.rate, s.measured, c.view.stale = rate, true, true
 	c.crowd.remember(now, s.addr, rate)
 }

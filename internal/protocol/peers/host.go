@@ -24,6 +24,7 @@ type Stream struct {
 	Intake      float64 // packets a second that it is gaining
 	Pace        float64 // packets a second that the post is making, as last heard
 	HoldingBack bool    // the post is offered more than it takes
+	ChannelFull bool    // links share a channel that is full, so others would bring no more
 }
 
 // Host is the node around a Chooser.

@@ -26,6 +26,9 @@ type overlap struct {
 
 func (o overlap) rare() bool { return o.scans > leastScans-1 && o.signs < rareBelow*o.scans }
 
+// common reports that a pair is surely not rare, though it may have seemed so by chance.
+func (o overlap) common() bool { return o.signs > 2*rareBelow*o.scans+namesShown }
+
 // nearness falls from 1, where this node hears all that the peer does, towards 0 at the edge of reach.
 func (o overlap) nearness() float64 {
 	const firstGuess = 0.2 // as if of one name more

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -8,46 +9,74 @@ import (
 // A node whose every link is a bridge has no slot for an island. It then squeezes its branches: each looks
 // for another way to the root, which makes its bridge one that can be spared.
 
-// squeeze is 0, or names such a branch. Each node takes its parent's, and shows it in its beacon.
-type squeeze uint8
+// squeeze is such a request, or zero. Each node takes its parent's, and shows it in its beacon.
+type squeeze struct {
+	branch uint8 // tells neighbouring branches apart
+	steps  uint8 // how many full nodes it has passed, by the shortest way from the island that waits
+}
 
 const (
-	mostSqueeze = 7
+	mostBranch = 7
 	// squeezeAfter is how many scans in a row must show the island.
 	squeezeAfter = 5
-	// A squeeze for another branch's sake ends after longestPassedOn scans, since two nodes could keep each other at it.
-	longestPassedOn = 300
+	// echoTime outlasts the return of a request that this node has stopped making.
+	echoTime = 15 * time.Second
 	// squeezeSpread is time enough for a whole branch to show its squeeze.
 	squeezeSpread = 4 * time.Second
-	// reliefWeight outbids every link that can be spared, and none that has dependants.
-	reliefWeight = tabletWeight / 4
 )
 
-// noteIslands counts for how long a peer has waited for a slot while every link here has dependants. That is another
-// island, or a squeezed branch that could move here, so that a whole row of tablets may each move up by one.
-func (c *Chooser) noteIslands() {
-	a := &c.auction
-	island := slices.ContainsFunc(c.crowd.peers, func(p peer) bool { return p.root > c.island.root && p.rootAlive })
-	branch := slices.ContainsFunc(c.crowd.peers, func(p peer) bool {
-		return p.squeeze != 0 && p.squeeze != c.branch.squeeze && p.root == c.island.root && c.slotOf(p.addr) == nil
-	})
-	if a.turnedAway++; !c.isTight() || !island && !branch {
-		a.turnedAway = 0
+// squeezer is this node's own part in that.
+type squeezer struct {
+	on         bool
+	steps      uint8 // of its latest request
+	echoTo     time.Duration
+	turnedAway int // scans in a row that showed an island
+}
+
+// noteIslands squeezes while a peer waits for a slot and every link here has dependants. That is another island, or a squeezed
+// branch that could move here, so that a whole row of tablets may each move up by one. A request is kept up only for one
+// that has come fewer steps, so none can outlive the island's wait by going in a circle.
+func (c *Chooser) noteIslands(now time.Duration) {
+	q, tight := &c.squeezer, c.isTight()
+	island, nearest := false, uint8(math.MaxUint8)
+	for i := range c.crowd.peers {
+		p := &c.crowd.peers[i]
+		island = island || p.root > c.island.root && p.rootAlive
+		if p.squeeze.branch != 0 && c.isOnAnotherBranch(p) && p.root == c.island.root && c.slotOf(p.addr) == nil {
+			nearest = min(nearest, p.squeeze.steps)
+		}
 	}
-	a.squeezing = a.turnedAway >= squeezeAfter && (island || a.turnedAway < longestPassedOn)
+	if q.turnedAway++; !tight || !island {
+		q.turnedAway = 0
+	} else if q.turnedAway >= squeezeAfter {
+		nearest = 0
+	}
+	was := q.on
+	if q.on = tight && nearest < math.MaxUint8 && (nearest < q.steps || now >= q.echoTo); q.on {
+		q.steps, q.echoTo = nearest+1, now+echoTime
+	}
+	if q.on != was {
+		c.spreadBeat(now, c.island.root)
+	}
 }
 
 // squeezeFor is what a neighbour is to take as its squeeze, if this node is its parent.
 func (c *Chooser) squeezeFor(s *slot) squeeze {
-	if c.auction.squeezing && s.branch.checksum == mark(c.config.Identity.ID, s.id) {
-		return (c.branch.squeeze+squeeze(s.port))%mostSqueeze + 1
+	own := c.branch.squeeze
+	if !c.squeezer.on || s.branch.checksum != mark(c.config.Identity.ID, s.id) {
+		return own
 	}
-	return c.branch.squeeze
+	if own.steps != c.squeezer.steps { // so no name can be the parent's, and they need not change when that does
+		own.branch = uint8(c.config.Identity.ID % mostBranch)
+	}
+	return squeeze{(own.branch+uint8(s.port))%mostBranch + 1, c.squeezer.steps}
 }
+
+func (c *Chooser) isOnAnotherBranch(p *peer) bool { return p.squeeze != c.branch.squeeze }
 
 // relieves reports whether a link to a peer would give this node's branch the other way that it is asked to find.
 func (c *Chooser) relieves(p *peer) bool {
-	return c.branch.squeeze != 0 && p.squeeze != c.branch.squeeze && p.root == c.island.root
+	return c.branch.squeeze.branch != 0 && c.isOnAnotherBranch(p) && p.root == c.island.root
 }
 
 // handsOver returns the link to this node's parent, if it has no other to spare and may give that one up for
@@ -60,8 +89,8 @@ func (c *Chooser) handsOver(now time.Duration, p *peer) *slot {
 	}
 	link := c.slots[i]
 	parent := c.crowd.find(link.addr)
-	squeezed := c.relieves(p) && p.squeeze == 0 && now-c.branch.squeezeSince >= squeezeSpread &&
-		parent != nil && parent.squeeze != c.branch.squeeze
+	squeezed := c.relieves(p) && p.squeeze.branch == 0 && now-c.branch.squeezeSince >= squeezeSpread &&
+		parent != nil && c.isOnAnotherBranch(parent)
 	starved := pressure(c.backlog.Lag, p.lag) > 0 && p.lag < lagFull && !c.backlog.wellFed() && p.rate > ample*link.rate
 	if squeezed || starved {
 		return link

@@ -70,7 +70,12 @@ func (c *Chooser) climb(now time.Duration) bool {
 			own.depth, own.parent, own.squeeze = theirs.depth+1, s.id, theirs.squeeze
 		}
 	}
-	return c.branch.update(now, own)
+	before := c.branch.squeeze
+	moved := c.branch.update(now, own)
+	if own.squeeze != before {
+		c.announce(now)
+	}
+	return moved
 }
 
 // dependants is how many tablets the root would lose with a link, or mostTablets if that cannot be told

@@ -102,3 +102,29 @@ func TestLeavesMoveAlongARoadSoThatALoneTabletGetsASlot(t *testing.T) {
 	p.event(10, fmt.Sprintf("link, a: 1, b: %d, pps: 400", lone))
 	p.eachRadio(t, func(m *mesh) { m.expectServed(70, lone) })
 }
+
+// The same towards the post, where the request must go a hub at a time.
+func TestALongRowMovesUpWithinAMinuteAndThenRests(t *testing.T) {
+	for _, hubs := range []int{5, 9, 12, 15} {
+		p := &plan{load: "20"}
+		p.road(0, hubs)
+		for hub := 1; hub < hubs; hub++ {
+			p.road(hub, 1)
+			p.event(5, fmt.Sprintf("link, a: %d, b: %d, pps: 100", hub-1, p.road(hub, 1)))
+		}
+		lone := p.nodes
+		p.nodes++
+		p.event(10, fmt.Sprintf("link, a: %d, b: %d, pps: 400", hubs-1, lone))
+		t.Run(fmt.Sprint(hubs, " hubs"), func(t *testing.T) {
+			p.eachRadio(t, func(m *mesh) {
+				m.expect(70, 100)
+				m.expectServed(100, lone)
+				for _, n := range m.nodes {
+					if n.chooser.squeezer.on {
+						m.t.Errorf("node %d still asks its branches to move", n.id)
+					}
+				}
+			})
+		})
+	}
+}

@@ -12,11 +12,14 @@ import (
 )
 
 const (
-	radius      = 3  // a node knows the links of those this many hops away
-	maxRecords  = 96 // bounds the work where nodes hold many links
-	maxMap      = control.MaxMessage - 16
-	surveyEvery = 500 * time.Millisecond
-	rateUnit    = 4 // packets a second, so that a radio's rate takes one byte
+	// A node knows the links of those radius hops away. That is one less where fewPeers or more are in reach,
+	// since no view would show them all.
+	radius, fewPeers = 4, 64
+	maxRecords       = 96 // bounds the work where nodes hold many links
+	maxMap           = control.MaxMessage - 16
+	surveyEvery      = 500 * time.Millisecond
+	rateUnit         = 4 // packets a second, so that a radio's rate takes one byte
+	fewHidden        = 4 // peers in reach that a view may lack, and still be taken for the whole
 )
 
 type heldLink struct {
@@ -36,19 +39,18 @@ type view struct {
 	stale bool // a link or a neighbour's map has changed since the last survey
 	due   time.Duration
 
-	nodes   []viewNode // nearest first, so this node is 0
-	index   map[site.ID]int
-	known   map[site.ID]record
-	edges   []flow.Edge
-	graph   *flow.Graph
-	sources []int
-	told    []byte // the map that the neighbours have
+	nodes []viewNode // nearest first, so this node is 0
+	index map[site.ID]int
+	known map[site.ID]record
+	edges []flow.Edge
+	// sure has the links in view, and joined also joins up the rim outside. The truth lies between, and likely is the nearer.
+	sure, joined, likely *cuts
+	told                 []byte // the map that the neighbours have
 }
 
 type viewNode struct {
 	record
 	charted bool // its links are known; the others are the view's rim
-	nearby  bool // it is on this node's side of the cut that supply last found
 }
 
 // survey redraws the view if it is stale, and tells the neighbours their part of it.
@@ -67,7 +69,8 @@ func (c *Chooser) survey(now time.Duration) {
 		}
 	}
 	v.draw(own, maps)
-	body := v.encode()
+	v.joinRim(c.crowd.peers)
+	body := v.encode(c.reach())
 	changed := !bytes.Equal(body, v.told)
 	v.told = body
 	for _, s := range c.slots {
@@ -100,7 +103,26 @@ func (v *view) draw(own record, maps [][]record) {
 			v.addLink(from, l)
 		}
 	}
-	v.graph = flow.New(len(v.nodes), v.edges)
+	v.sure = newCuts(v.outside()+1, v.edges)
+}
+
+// joinRim makes the other two graphs. A view that shows nearly all in reach, as in a narrow valley, hides no way round and is taken as it is.
+func (v *view) joinRim(inReach []peer) {
+	edges, hidden := slices.Grow(v.edges, len(v.nodes)), 0
+	for i := range v.nodes {
+		if !v.nodes[i].charted {
+			edges = append(edges, flow.Edge{A: i, B: v.outside(), Capacity: math.MaxUint32})
+		}
+	}
+	for i := range inReach {
+		if !v.shows(inReach[i].id) {
+			hidden++
+		}
+	}
+	v.joined, v.likely = newCuts(v.outside()+1, edges), v.sure
+	if hidden >= fewHidden {
+		v.likely = v.joined
+	}
 }
 
 // addLink adds a link from its nearer end, unless the other end's record denies it.
@@ -132,9 +154,17 @@ func (v *view) addLink(from int, l heldLink) {
 	v.edges = append(v.edges, flow.Edge{A: from, B: to, Capacity: float64(l.rate) * rateUnit})
 }
 
-func (v *view) encode() (body []byte) {
+// reach is how far the neighbours are to see. The last hop triples a map, so it is told only where it helps them choose.
+func (c *Chooser) reach() int {
+	if c.sparse() || len(c.crowd.peers) >= fewPeers || c.backlog.ChannelFull {
+		return radius - 1
+	}
+	return radius
+}
+
+func (v *view) encode(reach int) (body []byte) {
 	for _, n := range v.nodes {
-		if n.charted && n.hops < radius {
+		if n.charted && n.hops < reach {
 			longer := appendRecord(body, n.record)
 			if len(longer) > maxMap {
 				break
@@ -151,46 +181,18 @@ func (v *view) shows(id site.ID) bool {
 	return ok
 }
 
-// bypass is the flow, up to limit, that could reach a peer over links in view other than its own.
-func (v *view) bypass(id site.ID, limit float64) float64 {
-	to, ok := v.index[id]
-	if !ok {
-		return 0
+// outside is the place that stands for all the mesh beyond the view.
+func (v *view) outside() int { return len(v.nodes) }
+
+func (v *view) placeOf(id site.ID) int {
+	if at, shown := v.index[id]; shown {
+		return at
 	}
-	return bypass(v.graph, 0, to, limit)
+	return v.outside()
 }
 
-// bypass is the flow, up to limit, between two nodes of a graph over links other than their own.
-func bypass(graph *flow.Graph, from, to int, limit float64) float64 {
-	direct := 0.0
-	for node, rate := range graph.Neighbours(from) {
-		if node == to {
-			direct += rate
-		}
-	}
-	return graph.MaxFlow([]int{to}, from, math.Ceil(limit)+direct) - direct
-}
-
-// supply is the flow, up to limit, that could reach this node from the root and the rim. If that is
-// less than limit, beyond then tells the two sides of the cut apart.
-func (v *view) supply(root site.ID, limit float64) float64 {
-	v.sources = v.sources[:0]
-	for i := 1; i < len(v.nodes); i++ {
-		if !v.nodes[i].charted || v.nodes[i].id == root {
-			v.sources = append(v.sources, i)
-		}
-	}
-	if len(v.sources) == 0 {
-		return limit
-	}
-	supply := v.graph.MaxFlow(v.sources, 0, limit)
-	for i := range v.nodes { // the graph forgets at its next max-flow
-		v.nodes[i].nearby = v.graph.OnSinkSide(i)
-	}
-	return supply
-}
-
-func (v *view) beyond(id site.ID) bool {
-	i, ok := v.index[id]
-	return !ok || !v.nodes[i].nearby
+// bypass is the flow that could reach a peer over links in view other than its own.
+func (v *view) bypass(id site.ID) float64 {
+	at := v.placeOf(id)
+	return v.sure.to(at) - v.sure.link(0, at)
 }

@@ -16,17 +16,6 @@ func (p *plan) eachSeed(t *testing.T, test func(*mesh)) {
 	}
 }
 
-// A tenth more of a slow stream is less than the twentieth that a fast link in reserve counts for.
-func TestAnyCutOutbidsAReserve(t *testing.T) {
-	for _, cut := range []float64{40, 80, 176, 1000} {
-		b := backlog{demand: cut, heldBack: 1}
-		gain, reserve := foresight*b.value(cut/2, cut, false), b.value(assume.FastestLink, 1.5*cut, false)
-		if gain <= 2*reserve+hysteresis+settledHysteresis {
-			t.Errorf("widening a cut of %g by half gains %.0f, and a link in reserve costs %.0f at each end", cut, gain, reserve)
-		}
-	}
-}
-
 // Every link of the post is part of the cut, and so costs its whole rate.
 func TestASlowLinkOfACutGivesWayToAFasterOne(t *testing.T) {
 	p := &plan{nodes: 1}
@@ -53,23 +42,6 @@ func TestANearPeerIsTriedWithNoSignal(t *testing.T) {
 	p.eachSeed(t, func(m *mesh) { m.expect(45, 600) })
 }
 
-func TestTheSidesOfACutOutlastOtherFlows(t *testing.T) {
-	var v view
-	links := func(ends ...heldLink) []heldLink { return ends }
-	v.draw(record{id: 2, links: links(heldLink{1, 10}, heldLink{3, 100})}, [][]record{{
-		{id: 1, links: links(heldLink{0, 100}, heldLink{2, 10})},
-		{id: 0, links: links(heldLink{1, 100})},
-		{id: 3, links: links(heldLink{2, 100})},
-	}})
-	v.supply(0, 1000)
-	v.bypass(3, 1000)
-	for id, want := range map[site.ID]bool{0: true, 1: true, 3: false} {
-		if v.beyond(id) != want {
-			t.Errorf("node %d is beyond the cut: %v, want %v", id, !want, want)
-		}
-	}
-}
-
 // Tablets 1 and 2 stand together, and nothing shows where 3 stands.
 func TestAPeerBesideAFarOneIsExpectedToBeAsFar(t *testing.T) {
 	c := Chooser{backlog: backlog{demand: 100, heldBack: 1}}
@@ -82,7 +54,8 @@ func TestAPeerBesideAFarOneIsExpectedToBeAsFar(t *testing.T) {
 		c.crowd.peers = append(c.crowd.peers, peer{beacon: beacon{id: id}, blind: true, signal: topSignal})
 	}
 	c.config.Identity = &site.Identity{}
-	c.hopeFor(c.view.supply(3, 1000))
+	c.view.joinRim(nil)
+	c.hope()
 	if far, unknown := c.crowd.peers[0].rate, c.crowd.peers[1].rate; far != 100 || unknown != assume.FastestLink {
 		t.Errorf("it expects %.0f of tablet 2, and %.0f of tablet 3", far, unknown)
 	}
