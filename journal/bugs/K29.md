@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: K29, K33
 - Found by: the campaign
-- Test: `TestASlowLinkOfACutGivesWayToAFasterOne`, `TestANearPeerIsTriedWithNoSignal`, `TestAnyCutOutbidsAReserve` and `TestTheSidesOfACutOutlastOtherFlows` in `internal/protocol/peers`
+- Test: `TestASlowLinkOfACutGivesWayToAFasterOne`, `TestANearPeerIsTriedWithNoSignal` and `TestRememberedCutsAreThoseOfAFreshSearch` in `internal/protocol/peers`
 
 **How it showed.** Trial 60012061 got 68% of what better links give. A site of 14 with no signal strength, whose post stood with one tablet far from the rest, got 47%.
 Both are kept trials now, and get 97% and 92%.

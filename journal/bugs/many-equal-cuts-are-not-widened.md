@@ -1,9 +1,9 @@
 # With no signal strength, a site with many equal cuts keeps poor links
-- State: open
+- State: fixed
 - Kind: promise
 - Case: K33
 - Found by: review
-- Test: `test/open/links/poor-links-are-kept.py`
+- Test: `internal/lab/campaign/testdata/long/many-equal-cuts.yaml`
 
 It is the one site of 62 that [K29's fix](K29.md) leaves short. Sixteen nodes stand apart, with no signal strength, and are offered all that they can take. They get 83% of the 1,002 packets/s that better links give.
 
@@ -18,3 +18,6 @@ A fix would have to agree on two swaps at once.
 
 **Two more sites.** The [performance page's](../../docs/performance.md#where-tablets-choose-their-links) `corridor` on seed 1019 and `shelter` on seed 1024 get 82% of what better links would carry, flat out. Both have 100 nodes and
 lose no frames. The corridor uses 98% of the links that it holds. I have not traced whether the cause is the same.
+
+**Fix.** [Links are priced by the cut that they would leave](../raising-the-weakest-cut.md), and a far end is credited with the swap that it could make next. A second cause was that any chain of fairly fast links
+made two tablets "stand together", so a peer at 400 was expected at 108 and never tried. The trial now holds 1,002. With a fluid stream, twelve seeds hold 87% or more, and 94% on average.

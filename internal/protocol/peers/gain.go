@@ -41,7 +41,8 @@ func (c *Chooser) cutTo(now time.Duration, p *peer) float64 {
 	switch {
 	case !math.IsInf(hinted, 1):
 		widest = ample * hinted // a cut in view that is about as narrow explains the hint
-	case c.free() == 0 && (c.auction.settled(now) || p.blind && !p.tried && !b.limited()):
+	case c.free() > 0, b.limited() && c.view.sure.own < headroom*b.demand:
+	case c.auction.settled(now), p.blind && !p.tried && !b.limited():
 		return hinted
 	}
 	if seen := c.view.cutTo(c.view.placeOf(p.id), p.rate, b.carried()); seen < widest {

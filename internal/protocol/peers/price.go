@@ -77,7 +77,8 @@ func (c *Chooser) worth(now time.Duration, s *slot, p *peer) float64 {
 func (c *Chooser) left(s *slot, p *peer) float64 {
 	if s.state == opening {
 		return c.inflow() - s.rate
-	} else if s.state == away {
+	}
+	if s.state == away {
 		return c.backlog.expected() - s.rate
 	}
 	left := c.leftInView(s, p)

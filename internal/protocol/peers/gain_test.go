@@ -6,6 +6,7 @@ import (
 
 	"tidecast/internal/base/assume"
 	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/longtest"
 )
 
 // eachSeed runs a test on a site that is offered all that it can take.
@@ -58,5 +59,22 @@ func TestAPeerBesideAFarOneIsExpectedToBeAsFar(t *testing.T) {
 	c.hope()
 	if far, unknown := c.crowd.peers[0].rate, c.crowd.peers[1].rate; far != 100 || unknown != assume.FastestLink {
 		t.Errorf("it expects %.0f of tablet 2, and %.0f of tablet 3", far, unknown)
+	}
+}
+
+// Each figure is nine tenths of what the checker's search finds, knowing the whole site.
+func TestLargeSitesFindGoodLinksAndKeepThem(t *testing.T) {
+	longtest.Only(t)
+	for text, cut := range map[string]float64{
+		"seed: 1, nodes: 300, layout: {kind: even}, radio: {loss: 0.01}":                                                                        1030,
+		"seed: 2, nodes: 300, layout: {kind: corridor, width: 12000, height: 300}, radio: {loss: 0.01, rate_by_range: [[120, 400], [600, 40]]}": 940,
+	} {
+		m := newMesh(t, "{"+text+", duration: 1h, load: [{pps: max}]}")
+		m.expect(60, cut)
+		before := m.changes
+		m.expect(90, cut)
+		if each := float64(m.changes-before) / float64(len(m.nodes)); each >= 0.1 {
+			t.Errorf("%s: %.2f link changes a node and minute", text, each)
+		}
 	}
 }

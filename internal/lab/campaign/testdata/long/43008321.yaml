@@ -1,3 +1,4 @@
+# After several promotions, eight nodes kept links with a cut of 983, where others give 1,173.
 name: "campaign-43008321"
 seed: 43008321
 duration: 1m55.3094s
