@@ -69,3 +69,16 @@ A beacon's price is the least for any caller, so a call on the strength of it ca
 
 Where two or three tablets are the only way between two crews, they must part from each other and split their slots evenly between the sides. That takes several swaps at once, and they tug until the toll stops them.
 Two such sites hold 0.71 and 0.77, against 0.63 and 0.78 before. A slower toll, no charge for lost rate, and trusting only the view after a few swaps gave 0.62 to 0.93 in six mixes, and none helped both.
+
+## Kept trials that are marginal
+
+A node with a slot for everyone dials them all at once, so its lots decide only how its ports are numbered. Without those lots, four kept trials each failed in some build, though none has any choice of links.
+
+| Trial | What went wrong |
+| --- | --- |
+| `7541277` | A tablet that fetched shed history gained nothing for 20 s. It was not traced. |
+| `930043-seed-801` | The post did not slow for a backlog in time. That is mended. |
+| `7742949` | The post leapt twice to 400 over a cut of 40, and a backlog then did not shrink. It also leaps when the trial passes. |
+| `storms-on-a-far-tight-site` | A storm's first block took 4 to 5 s, as in [the known issue](bugs/K31.md). |
+
+Such nodes therefore still draw lots. That mends nothing: it leaves those trials the order in which they happen to pass.
