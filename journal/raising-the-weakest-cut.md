@@ -26,8 +26,6 @@ The package is no shorter: it grew by about 150 lines.
 | Even, 100 | 0.97, 0.91 | 0 |
 | Crews, 100 | 0.98, 0.95 | 0 |
 
-REAL
-
 ## What each part gains
 
 | Part | Without | With |
@@ -76,7 +74,7 @@ A node with a slot for everyone dials them all at once, so its lots decide only 
 
 | Trial | What went wrong |
 | --- | --- |
-| `7541277` | A tablet that fetched shed history gained nothing for 20 s. It was not traced. |
+| `7541277` | A tablet that fetched shed history gained nothing for 20 s. It was not traced, and four other seeds pass. |
 | `930043-seed-801` | The post did not slow for a backlog in time. That is mended. |
 | `7742949` | The post leapt twice to 400 over a cut of 40, and a backlog then did not shrink. It also leaps when the trial passes. |
 | `storms-on-a-far-tight-site` | A storm's first block took 4 to 5 s, as in [the known issue](bugs/K31.md). |
