@@ -26,6 +26,8 @@ The package is no shorter: it grew by about 150 lines.
 | Even, 100 | 0.97, 0.91 | 0 |
 | Crews, 100 | 0.98, 0.95 | 0 |
 
+With real packets, on a new even site of 800, the worst tablet got 1,072 packets/s. That is 0.98 of the 1,089 found, with no change of link after 60 s.
+
 ## What each part gains
 
 | Part | Without | With |
