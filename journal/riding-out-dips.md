@@ -59,7 +59,7 @@ A backlog that has been judged short now stays so within 15%.
 
 ## What failed
 
-None of these moved uneven days enough to be worth a rule. They are 30 days of storms, photos and shifts, on one seed.
+None of these moved uneven days enough to be worth a rule. They are 30 days of storms, photos and shifts, on one seed. [One patch](lost/plans-for-uneven-days.patch) has their switches.
 
 | change | late: median, p90 |
 | --- | --- |
