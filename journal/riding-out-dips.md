@@ -34,7 +34,7 @@ Each row changes one thing in the first prototype, which also replaced lost link
 So relaying costs returning tablets about half a minute. And I was wrong to think that admitting more can only help. In the last row the post held little back, and some tablet was half a minute behind. I did not trace that.
 
 A later build gave 2.2 s with 450 tablets on 10 km, and 8.8 s with 600 on 4 km. There a tablet stalled for a second as the shift went off, before any scan had shown a change. The post took that for a full cut of 60 whose tablet had then gone,
-and held itself to three times that for 17 s. That limit now starts from the rate that has lasted.
+and held itself to three times that for 17 s. That limit now starts from the rate that has lasted. I did not run that hour again. On a new seed with 200 tablets, and the new choice of links, p95 is 4.2 s, the worst 6.3 s, and catching up takes 83 s.
 
 ## Deep sites
 
@@ -46,11 +46,12 @@ On a levee of 300 hops the round trip is 11 s. The least rank is always that of 
 
 | flat out | before | after |
 | --- | --- | --- |
-| The levee: share, and p99 over its floor | 0.35, 8.4 s | 0.92, 3.1 s |
+| The levee: share, and p99 over its floor | 0.35, 8.4 s | 0.93, 2.9 s |
 | Links of 4,000 with 100 ms, given the scheduler's wider window too | 0.44 | 0.97 |
 | Links of 20,000 with 300 ms, likewise | 0.003 | 0.25 |
 
-Over 6 s, a search also ends 2% under its peak and not 3% over. That took the levee from 0.88 and 3.4 s. I measured the other changes only together. The last site is still climbing after a minute, at 30% a trip.
+Over 6 s, a search also ends 2% under its peak and not 3% over. That took the levee from 0.88 and 3.4 s to 0.92 and 3.1 s, and raising the plan only while no queue stands gave the rest. Its far third still lacks over 5 s of the cut, which breaks `admission`.
+I measured the other changes only together. The last site is still climbing after a minute, at 30% a trip.
 
 ## A backlog that was short by turns
 
