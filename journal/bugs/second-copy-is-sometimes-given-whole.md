@@ -1,9 +1,9 @@
 # An event that both sides heard comes twice if its cursor is late, or it has no subject
-- State: fixed
+- State: open
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestACursorIsAskedForAtAnArrivalAndNotAtTheNextSurvey` in `internal/api/bridge`, and `TestAnEventThatBothSidesOfASplitHeardIsReadOnce` in `internal/protocol/ledger`
+- Test: `TestACursorIsAskedForWhileAnEarlierAnswerIsOnItsWay` (skips while it shows) and `TestACursorIsAskedForAtAnArrivalAndNotAtTheNextSurvey` in `internal/api/bridge`, and `TestAnEventThatBothSidesOfASplitHeardIsReadOnce` in `internal/protocol/ledger`
 
 [Echoes](split-repeats-an-event-that-both-sides-heard.md) left two repeats beyond [those that no system could avoid](second-copy-may-be-a-new-sending.md). Nothing was lost.
 
@@ -16,7 +16,11 @@ The second also hid a wrong blank: a copy was empty though an event of its uid o
 A publisher that gives neither a subject nor a hash has not said what its events replace, so they still count as one uid.
 
 **What asking takes.** One round trip, or two if a request is already on its way. While no post answers, the bridge asks again after 50 ms, and a survey that waits for a silent node asks the others each 200 ms.
-A post that has just gone silent holds a request until the next survey. A rescue within those times still repeats the event. No second reader has checked this remainder.
+A post that has just gone silent holds a request until the next survey. A rescue within those times still repeats the event.
+
+**A second reader's verdict: part of that is open.** A request's trip to the post is a limit, as is any time in which no post could answer. The other waits are the bridge's own choice.
+It could ask at each arrival without waiting for an earlier answer, ask the spares at the same moment, and leave a request with each until it leads. The price is more requests. It is not built.
+The case with no subject is fixed, and events that name no uid must count as one.
 
 The window was once wider still: an update that was first offered with no cursor had none at any retry, however long the post refused it.
 A retry now takes the cursor that has come since (`TestARetryHasTheCursorThatCameAfterItsFirstAttempt`).

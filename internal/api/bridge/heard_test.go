@@ -135,3 +135,26 @@ func TestACursorIsAskedForAtAnArrivalAndNotAtTheNextSurvey(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/second-copy-is-sometimes-given-whole.md.
+func TestACursorIsAskedForWhileAnEarlierAnswerIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	asked, over := make(chan struct{}, 1), make(chan struct{})
+	post := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		Wake(asked)
+		<-over
+	}))
+	defer post.Close()
+	defer close(over)
+	o := newShed(t).start()
+	o.SavesHeard, o.Node = true, client.New(post.Listener.Addr().String(), "")
+	defer o.startAsking(t.Context(), o.Node)()
+	o.addAll("before")
+	receive(t, "the first request", asked)
+	o.addAll("during")
+	select {
+	case <-asked:
+	case <-time.After(surveyTime / 4):
+		t.Skip("a known issue: the second event's request waits for that answer")
+	}
+}

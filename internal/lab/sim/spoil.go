@@ -26,7 +26,7 @@ func (s *Sim) CutFile(node int, place, share float64) (err error) {
 	defer h.disk.suspendFaults()()
 	files := h.disk.files
 	names, _ := files.List() // that never fails
-	// Reports' receipts and the files of runs are empty, and would draw half of the faults away from the reports.
+	// Reports' receipts, which are empty, and the list of runs would draw half of the faults away from the reports.
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "receipt-") || strings.HasPrefix(name, "run-") })
 	if names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") != (place < 1) }); len(names) == 0 {
 		return nil

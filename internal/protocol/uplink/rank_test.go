@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"errors"
 	"testing"
 
 	"tidecast/internal/base/packet"
@@ -78,5 +79,45 @@ func TestRanksGoOnFromAReportInTheArchive(t *testing.T) {
 	r.acceptAll(t, []Report{{Subject: "at"}, photo, photo, photo, photo})
 	if first, next := r.custody.ranks.last, New(0, r.config).custody.ranks.next(r.config.Random, r.heard); next.Tick.Compare(first) <= 0 {
 		t.Errorf("%v does not follow %v", next, first)
+	}
+}
+
+// nextTick is that of a report which the node sends once it has heard of so many packets.
+func (r *rig) nextTick(t *testing.T, heard uint64) packet.Tick {
+	t.Helper()
+	r.heard = packet.Origin{Seq: heard}
+	if err := r.send(Report{Subject: "at"}); err != nil {
+		t.Fatal(err)
+	}
+	return r.custody.ranks.last
+}
+
+func TestRanksOutlastADamagedListOfRuns(t *testing.T) {
+	for _, length := range []int64{0, 10, 60} {
+		r := newRig(t, 1)
+		r.nextTick(t, 100)
+		older := r.nextTick(t, 900)
+		file, err := r.config.FS.Open(runsName, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(file.Truncate(length), file.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if r.Uplink = New(0, r.config); r.nextTick(t, 0).Compare(older) <= 0 {
+			t.Errorf("with %d bytes of the list left, the older report ranks higher", length)
+		}
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/order-of-two-runs-is-not-always-kept.md.
+func TestARunOnACopyOfADiskFollowsTheRunThatItWasCopiedIn(t *testing.T) {
+	r := newRig(t, 1)
+	r.nextTick(t, 100)
+	copied := r.config.FS.(*vfs.Sim).Snapshot()
+	older := r.nextTick(t, 900)
+	r.config.FS = copied
+	if r.Uplink = New(0, r.config); r.nextTick(t, 100).Compare(older) <= 0 {
+		t.Skip("a known issue: the older report ranks higher")
 	}
 }
