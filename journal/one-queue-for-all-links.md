@@ -41,3 +41,4 @@ Counting the ceiling, and not the pace, as what the others take made a catch-up 
 ## What is left
 
 Four nodes with radios of 30 a second are up to 5.2 s behind, since a block takes two of those. Nine with radios of 43 get 0.82 to 0.89 in their worst 20 s, where one block is 0.07.
+Two of the four bugs are only narrowed: [lossy channels](bugs/lossy-channel-misses-its-rate.md) and [long backlogs](bugs/catching-up-crowds-a-slow-channel.md).

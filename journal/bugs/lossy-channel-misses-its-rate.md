@@ -1,9 +1,9 @@
-# A shared channel that is slow and lossy just misses its rate in about one run in ten
-- State: fixed
+# A shared channel that is slow and lossy misses its rate in about one run in fifty
+- State: open
 - Kind: promise
 - Case: `links/lossy-channel-misses-its-rate`
 - Found by: review
-- Test: `TestLossyAndDeepChannelsKeepEveryPromise` in `internal/lab/sim`
+- Test: `TestLossyAndDeepChannelsKeepEveryPromise` in `internal/lab/sim` (one of its 50 runs skips while it shows)
 
 **How it showed.** Nine simulated nodes share 1 Mbit/s, and lose a tenth of their frames. The worst 20 s got 0.63 to 0.83 of the cut. Before [the trickle](slow-wifi-jams-the-site.md) it was 0.38 to 0.50, and 12 to 15 s late.
 
@@ -33,4 +33,6 @@ Counting wasted frames by why they were sent showed the cause at once. Always sp
 **What was left.** The mean share is 0.97 or more, but a tablet's lag moves by about 2 s, which is a tenth of a window. The misses are mostly at 0.83 or 0.84 of the cut, or at 5.0 to 5.8 s. On channels of 2 to 5 Mbit/s,
 in the runs that were traced, a link was made in the judged time, or the post let in 50 s of the channel before it knew that it was shared.
 
-**Fix.** A loss is told three times sooner than other news, the post keeps less waiting, and channels of up to 75 a second for each tablet use feeders. [The entry on slow radios](../one-queue-for-all-links.md) has the figures.
+**A second fix.** A loss is told three times sooner than other news, the post keeps less waiting, and channels of up to 75 a second for each tablet use feeders. [The entry on slow radios](../one-queue-for-all-links.md) has the figures.
+
+**What is left.** By copies alone, one of the test's 50 runs gets 78% of its cut. It has not been traced. One of 50 runs on new seeds got 73%: six nodes with 20% loss spent a third of the air on frames without data, for a reason that is not known.

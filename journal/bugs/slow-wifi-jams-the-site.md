@@ -35,4 +35,4 @@ Three small rules were measured later, on 32 runs of 9 and 16 nodes. Holding the
 - Swapping links because the post holds back failed about half of the runs.
 
 **Cost.** In a trickle an update is accepted up to about a second later. For 40 s after a channel was last full, a burst on a slow stream rises by about a tenth each second until it passes 100 a second, and poor links are not swapped.
-[A lossy channel](lossy-channel-misses-its-rate.md) was mended later.
+[A lossy channel](lossy-channel-misses-its-rate.md) can still miss its rate.

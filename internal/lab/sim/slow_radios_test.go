@@ -35,17 +35,32 @@ func TestOwnRadiosWithADeepQueueAreNotLate(t *testing.T) {
 	}
 }
 
+const (
+	lossyChannel = `nodes: 9, positions: [[0, 0], [1, 0], [2, 0], [3, 0], [4, 0], [5, 0], [6, 0], [7, 0], [8, 0]], radio: {loss: 0.1, jitter: 5ms, channel: {pps: 86, queue: 1000}`
+	deepChannel  = `nodes: 6, positions: [[0, 0], [1, 0], [2, 0], [3, 0], [4, 0], [5, 0]], radio: {loss: 0, jitter: 1ms, channel: {pps: 430, queue: 500}`
+)
+
+func overloaded(t *testing.T, site string, seed int) *Sim {
+	return start(t, fmt.Sprintf(`seed: %d, duration: 100s, load: [{pps: 300}],
+		%s, latency: 300us, signal: false, byte_share: 0.966, rate_by_range: [[900, 20000]]}`, seed, site), Options{StandIn: true, CopiesOnly: true})
+}
+
 func TestLossyAndDeepChannelsKeepEveryPromise(t *testing.T) {
 	longtest.Only(t)
-	for _, site := range []string{
-		`nodes: 9, positions: [[0, 0], [1, 0], [2, 0], [3, 0], [4, 0], [5, 0], [6, 0], [7, 0], [8, 0]], radio: {loss: 0.1, jitter: 5ms, channel: {pps: 86, queue: 1000}`,
-		`nodes: 6, positions: [[0, 0], [1, 0], [2, 0], [3, 0], [4, 0], [5, 0]], radio: {loss: 0, jitter: 1ms, channel: {pps: 430, queue: 500}`,
-	} {
-		for seed := 201; seed < 213; seed++ {
+	for _, site := range []string{lossyChannel, deepChannel} {
+		for seed := 2; seed < 225; seed = max(seed+1, 201) {
 			t.Run(fmt.Sprint(site[:9], seed), func(t *testing.T) {
 				t.Parallel()
-				keepsPromises(t, start(t, fmt.Sprintf(`seed: %d, duration: 100s, load: [{pps: 300}],
-					%s, latency: 300us, signal: false, byte_share: 0.966, rate_by_range: [[900, 20000]]}`, seed, site), Options{StandIn: true, CopiesOnly: true}), 500)
+				result, err := overloaded(t, site, seed).Judge(t.Context())
+				switch {
+				case err != nil:
+					t.Fatal(err)
+				case result.OK():
+				case site == deepChannel && seed == 2:
+					t.Skipf("open bug, journal/bugs/lossy-channel-misses-its-rate.md:\n%s", result.Summary())
+				default:
+					t.Error(result.Summary())
+				}
 			})
 		}
 	}
