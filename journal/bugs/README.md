@@ -3,18 +3,19 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 24
+## Open: 22
 
 | Kind | Bug |
 | --- | --- |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
+| wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
+| wrong | [An event that both sides heard comes twice if its cursor is late, or it has no subject](second-copy-is-sometimes-given-whole.md) |
 | wrong | [A takeover in a split repeats readings at a broker that allows only subscriptions](takeover-in-a-split-with-only-witnesses.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Three tablets still had a backlog a minute after a promotion](backlog-outlasts-a-minute.md) |
-| promise | [A fast site keeps links that carry 84% of what others would](better-links-are-not-found-after-promotions.md) |
 | promise | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
@@ -23,14 +24,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Very fast links with 300 ms of latency get a quarter of their cut](fast-far-links-miss-their-rate.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
-| promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
-| promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
+| promise | [A shared channel that is slow and lossy misses its rate in about one run in fifty](lossy-channel-misses-its-rate.md) |
+| promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
-| promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
-| promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |
-| promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
 ## No fix possible: 9
 
@@ -46,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 660
+## Fixed: 663
 
 | Kind | Bug |
 | --- | --- |
@@ -345,7 +343,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
 | wrong | [An old urgent report took its subject back from a newer one](old-urgent-report-retakes-its-subject.md) |
 | wrong | [A change of topics repeated the saved readings at a broker that names its clients](one-session-broker-repeats-at-a-change-of-topics.md) |
-| wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
 | wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |
@@ -416,7 +413,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |
 | wrong | [The simulator judged the record before a node was due to mend a state file](run-ends-before-a-cut-file-is-mended.md) |
 | wrong | [An alarm with a long life hid the next one for up to 70 minutes](second-alarm-after-silence-is-not-shown.md) |
-| wrong | [An event that both sides heard comes twice if its cursor is late, or it has no subject](second-copy-is-sometimes-given-whole.md) |
 | wrong | [After a second fork, a bare number was not sent back far enough](second-fork-sends-a-bare-number-back-too-little.md) |
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
 | wrong | [A second branch made `subscribe` forget a notice that it had printed](second-notice-cancels-the-owed-one.md) |
@@ -578,6 +574,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Three backlogs of short lines shut out every photo](backlogs-shut-out-photos.md) |
 | promise | [A post that was restored from an earlier release's backup used numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |
 | promise | [Empty, repeated and unknown parameters were ignored](bad-parameters-are-ignored.md) |
+| promise | [A fast site keeps links that carry 84% of what others would](better-links-are-not-found-after-promotions.md) |
 | promise | [A tablet that crossed a split made the earlier promotion stand](boat-makes-the-earlier-promotion-stand.md) |
 | promise | [A bridge stayed away from its broker while its post was cut off](bridge-stays-away-while-the-mesh-is-down.md) |
 | promise | [A browser was allowed to keep the map's answers](changes-may-be-cached.md) |
@@ -631,6 +628,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A live reader was forgotten after three seconds of giving way](live-reader-is-forgotten-after-three-seconds.md) |
 | promise | [The test of the log wanted a seventh change of state, which the log holds back](log-test-outran-the-logs-limit.md) |
 | promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
+| promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [One damaged packet kept a tablet in trouble until it restarted](mended-damage-is-trouble-for-good.md) |
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
 | promise | [The metrics lacked figures of the status](metrics-lack-figures-of-the-status.md) |
@@ -646,6 +644,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The one spare could not be revoked once the post's folder had been moved](only-spare-cannot-be-revoked.md) |
 | promise | [Orders waited up to 17 s behind a photo on a shaped link](order-waits-behind-a-photo.md) |
 | promise | [Overlapping topics were widened into one that the broker refused](overlapping-topics-refused-by-broker.md) |
+| promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
 | promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
 | promise | [Six ordinary exports were refused whole](plan-refuses-ordinary-exports.md) |
 | promise | [The plan's own metres were refused as degrees](plan-saves-a-scenario-that-is-refused.md) |
@@ -680,6 +679,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a slow machine `cot-out` sent an old position before the latest](slow-cot-out-sends-an-old-position-first.md) |
 | promise | [Slow, lossy links behind a shaper were taken for a shared channel](slow-lossy-links-halve-the-site.md) |
 | promise | [On a slow machine, a late map read older history before it had finished the newest](slow-map-reads-older-history-first.md) |
+| promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
 | promise | [A backlog behind a slow uplink was never confirmed](slow-uplink-never-confirms-a-backlog.md) |
 | promise | [A small state is slow to become exact on a slow link](small-state-is-slow-to-be-exact.md) |
 | promise | [`rp_filter` kept nodes of different subnets apart, and the status said nothing](source-filter-hides-another-subnet.md) |
@@ -695,6 +695,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`subscribe` exited at a node that had too many readers](subscribe-exits-at-a-busy-node.md) |
 | promise | [`subscribe` ended when its node restarted behind a proxy](subscribe-exits-behind-nginx.md) |
 | promise | [One step of a sweep held a node up for seconds](sweep-holds-the-loop-on-a-slow-disk.md) |
+| promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 | promise | [A test allowed for less than the spoilt clock can jump](test-misjudged-the-spoilt-clocks-jumps.md) |
 | promise | [A thief's flood kept the post from copying another member's withheld updates](thiefs-flood-crowds-out-another-members-copy.md) |
