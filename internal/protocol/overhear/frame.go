@@ -107,8 +107,8 @@ type hearing struct {
 	Others            bool // it has lately heard another speaker too
 }
 
-// lull is the microseconds between the arrivals of two frames, with none between.
-type lull struct{ Before, After, Length uint32 }
+// lull is the microseconds from the arrival of one frame to that of the next.
+type lull struct{ Before, After, From, Length uint32 }
 
 // timing is how many frames of a train came, and how many microseconds apart.
 type timing struct {

@@ -91,14 +91,18 @@ func (g *group) heardOfSpeech(now time.Duration, n *neighbour, h hearing) {
 		}
 		return
 	}
-	n.path.queued = max(was.queued+secondsBetween(was.delay, n.path.delay)-mostDrift*(now-was.heardAt).Seconds(), 0)
 	sent, came := float64(h.Highest-was.last.Highest), float64(h.Came-was.last.Came)
 	p.counted = min(p.counted+sent, max(lossMemory, sent))
 	p.loss = min(max(p.loss+(sent-min(came, 2*sent)-p.loss*sent)/p.counted, 0), mostLoss)
 	if l := h.Lull; g.key.speech.number-l.Before < remembered && l.After-l.Before <= h.Highest-l.Before {
 		held := float64(l.Length)/1e6 - (p.sentAt[l.After%remembered] - p.sentAt[l.Before%remembered]).Seconds()
 		p.idle += (min(max(held, 0), 2*p.idle+aimedWait) - p.idle) / idleMemory
+		// Of a batch, only the last frame was not held.
+		if last := l.From - microseconds(p.sentAt[l.Before%remembered]); held > aimedWait/2 && secondsBetween(last, n.path.delay) > 0 {
+			n.path.delay = last
+		}
 	}
+	n.path.queued = max(was.queued+secondsBetween(was.delay, n.path.delay)-mostDrift*(now-was.heardAt).Seconds(), 0)
 	if took := secondsBetween(was.last.At, h.At); took > 0 && now-p.steeredAt > hearingGap/2 {
 		p.carried += (min(came, sent)/took - p.carried) * took / (took + 1)
 		p.mostCarried = max(p.carried, p.mostCarried*max(1-took/deepestMemory, 0))
@@ -137,6 +141,9 @@ func (p *pace) steer(now time.Duration, passed, queued, measured float64) {
 		p.rate *= 1 + rise*(1-queued/aim)*elapsed/hearingGap.Seconds()
 	case queued > aim || passed > p.rate/2:
 		p.rate = (p.rate + passed*max(1+change, 0.5)) / 2
+	}
+	if measured > 0 && p.idle > hearingGap.Seconds() { // a buffer that overflows shows no longer wait
+		p.rate = min(p.rate, mostHeld/p.idle)
 	}
 	if measured > 0 {
 		p.rate = min(max(p.rate, leastShare*measured), mostShare*measured)

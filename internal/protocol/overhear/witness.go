@@ -38,7 +38,7 @@ func (g *group) witness(now time.Duration, n *neighbour, f *frame) {
 		}
 		if w.hearing.Came++; f.from.number > w.Highest {
 			if length := microseconds(now) - w.At; w.Highest > 0 && length > w.Lull.Length {
-				w.Lull = lull{w.Highest, f.from.number, length}
+				w.Lull = lull{w.Highest, f.from.number, w.At, length}
 			}
 			w.Highest, w.At = f.from.number, microseconds(now)
 		}
