@@ -142,9 +142,6 @@ func (p *pace) steer(now time.Duration, passed, queued, measured float64) {
 	case queued > aim || passed > p.rate/2:
 		p.rate = (p.rate + passed*max(1+change, 0.5)) / 2
 	}
-	if measured > 0 && p.idle > hearingGap.Seconds() { // a buffer that overflows shows no longer wait
-		p.rate = min(p.rate, mostHeld/p.idle)
-	}
 	if measured > 0 {
 		p.rate = min(max(p.rate, leastShare*measured), mostShare*measured)
 	} else {
