@@ -67,6 +67,12 @@ A short update paid for encoding a label that it did not have, and each look int
 | The same, kept to one thread | | 4,388; 5,469; 4,856 |
 | 100 bytes flat out, in thousands | 160, 161, 171 | 147, 153, 152 |
 
+With every change in, the machine was no longer idle: its host held back its cores in all runs but the first of cc24e33. The 64 publishers got 6,806, 5,590 and 5,534, against 4,808, 2,925 and 3,020. So the target of 6,200 was seen once in three.
+The post took 0.48 of its earlier time there, and a relay 0.59.
+
+Short updates are not won back: they came to 122, 122 and 132 thousand, against 170, 146 and 119. I had guessed that the post's loop was their limit, but less work there made them no faster. The cause is not known.
+In one trace on a busy machine, the governor kept the pace at its first plateau for ten seconds, which is the next thing to look at.
+
 ## Costs that I had suspected
 
 These are shares of a tablet's time in `Cost`, on a busy machine. None was worth a change.
@@ -76,6 +82,9 @@ These are shares of a tablet's time in `Cost`, on a busy machine. None was worth
 | Saving the number that readers may be told | 0.5 to 0.8% |
 | Looking through every packet, at a tablet that has sent a report with a subject | 2% |
 | The roll call, with no order to call | 0.3 to 0.4% |
+
+In the bridges' test flat out, asking for cursors is 8% of `cot-in`'s time, and answering requests for its status 4% of the post's.
+One step of the press was not timed. By arithmetic, the limits on compression and on a burst hold it to about 60 ms.
 
 Reading short compressed updates spent a fifth of its time searching a block's sections from their start, where it now bisects. The worst gap that is left between the three ways to read is JSON:
 events of 100 bytes come at 232,000 a second, against 628,000 by the command and 663,000 in Go. `encoding/json` is about a fifth of that reader's cost at the node.
