@@ -206,6 +206,8 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 		Smooth(&c.rate, r.bound, r.dt, slow)
 	}
 	room, likely := 1-r.shortfall/aimedShortfall, min(r.bound/headroom, stretch*c.peak)
+	// A search leaves queues of its own. Until they have had time to clear, only a bound within reach speaks for a larger cut.
+	leftOver := c.since < queueTime && c.peak < collapse*r.bound
 	switch {
 	case fill > 1 && c.peak < collapse*c.rate, c.rate > surprise*c.mark:
 		c.restart()
@@ -216,7 +218,7 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 		c.mark, c.climb = c.rate, slowClimb
 		c.rate *= math.Exp(-gain * min(r.shortfall-aimedShortfall, 2*grossShortfall) * r.dt / turn)
 	// Queues with no shortfall mean that quotas add up to more than a block. Fades can end a search that far under the cut.
-	case r.shortfall == 0 && r.queue > fullQueue && c.rate < likely && !r.veryDeep():
+	case r.shortfall == 0 && r.queue > fullQueue && c.rate < likely && !leftOver && !r.veryDeep():
 		Smooth(&c.rate, likely, r.dt, slow)
 		c.mark = c.rate
 	case r.veryDeep() && slowing > 0:
