@@ -8,6 +8,7 @@ type ride struct {
 	on      bool    // false while offers wait on a still site whose window holds
 	lasting float64 // the rate that has been getting through
 	room    float64 // the packets that a tablet may lack after the last change
+	trip    float64 // the seconds of stream that count as on their way
 }
 
 // follow takes in a reading, and returns the rate that may be admitted whatever the cut carries just now. Of any higher
@@ -31,8 +32,14 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	if r.changed {
 		d.room = min(calmTime*d.lasting, loneDip)
 	}
+	// A tablet whose link has collapsed answers ever later. At a LAN's rates, room for that would swamp it within a second.
+	if r.onLAN() && r.calm < calmTime && !r.forming() {
+		standing(&d.trip, r.trip, r.dt)
+	} else {
+		d.trip = r.trip
+	}
 	rate = share * d.lasting
-	room := max(d.room, d.lasting*r.trip+max(min(r.unrest-r.calm, calmTime)*d.lasting, min(d.lasting, mostSurge)))
+	room := max(d.room, d.lasting*d.trip+max(min(r.unrest-r.calm, calmTime)*d.lasting, min(d.lasting, mostSurge)))
 	// At the start nothing has lasted yet. But one tablet with weak links must not hold up the many, and nor must
 	// the slow links on which the crews of a large site hang for their first seconds.
 	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream && r.Goodput > assume.Stream
@@ -42,10 +49,10 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 		return 0, 1
 	}
 	left := max(aim-r.calm, 0) // until the promises fall due
-	clearable := max(slowest*left, d.lasting*min(r.trip, left)+left*max(payback*min(r.carried, d.lasting), loneDip/aim))
+	clearable := max(slowest*left, d.lasting*min(d.trip, left)+left*max(payback*min(r.carried, d.lasting), loneDip/aim))
 	room = max(min(room, clearable), 1)
 	if open = 1; r.calm < calmTime {
-		open = within(r.outstanding, max(room, flow*r.trip+max(mostSurge, flow/4)))
+		open = within(r.outstanding, max(room, flow*d.trip+max(mostSurge, flow/4)))
 	}
 	return rate * within(r.outstanding+1, room), open
 }
