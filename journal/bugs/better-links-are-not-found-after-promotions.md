@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: seed 43008321
 - Found by: the campaign
-- Test: `internal/lab/campaign/testdata/long/43008321.yaml`
+- Test: `TestTrialsThatOnceBrokeAPromise` in `internal/lab/campaign`, with `long/43008321.yaml`
 
 **How it shows.** The links that are held have a cut of 983, and the checker finds a choice that gives 1,173. Tablets get 82% of that, where 85% is promised. The seed passes at 84a17ed.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: K33
 - Found by: review
-- Test: `internal/lab/campaign/testdata/long/many-equal-cuts.yaml`
+- Test: `TestTrialsThatOnceBrokeAPromise` in `internal/lab/campaign`, with `long/many-equal-cuts.yaml`
 
 It is the one site of 62 that [K29's fix](K29.md) leaves short. Sixteen nodes stand apart, with no signal strength, and are offered all that they can take. They get 83% of the 1,002 packets/s that better links give.
 
