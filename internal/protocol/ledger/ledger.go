@@ -76,6 +76,7 @@ type Ledger struct {
 	holdout    holdout
 	// settledAt is the packets that were marked when the latest settlement came.
 	settledAt uint64
+	postTime  dated
 
 	noCompression bool
 	wallClock     func() time.Time

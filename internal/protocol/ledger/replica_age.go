@@ -11,13 +11,23 @@ func (l *replica) FirstLacking() uint64 {
 	return min(l.history.backlog.FirstLacking(), l.frontier())
 }
 
-// PostTime is that of the last packet that readers can have, or zero.
-func (l *replica) PostTime() time.Time {
+// dated is the time of the last of so many packets, in a term's history.
+type dated struct {
+	term    packet.Term
+	packets uint64
+	time    time.Time
+}
+
+// PostTime is that of the last packet that readers can have, or zero. Asking again reads no disk, since programs poll the status.
+func (l *Ledger) PostTime() time.Time {
 	if l.reading.Packets == 0 {
 		return time.Time{}
 	}
-	p, _ := packet.Parse(l.reading.Packet(l.reading.Packets - 1))
-	return p.Time()
+	if known := l.postTime; known.term != l.term.ID() || known.packets != l.reading.Packets || known.time.IsZero() {
+		p, _ := packet.Parse(l.reading.Packet(l.reading.Packets - 1))
+		l.postTime = dated{l.term.ID(), l.reading.Packets, p.Time()}
+	}
+	return l.postTime.time
 }
 
 // SentBetween is the time from the sending of one packet to that of a later one, or 0 where the log does not tell.
