@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 22
+## Open: 23
 
 | Kind | Bug |
 | --- | --- |
@@ -15,6 +15,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
+| promise | [A tablet that was off for seconds stalls its whole crowd](a-returning-tablet-stalls-its-crowd.md) |
 | promise | [Three tablets still had a backlog a minute after a promotion](backlog-outlasts-a-minute.md) |
 | promise | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
@@ -44,7 +45,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 663
+## Fixed: 664
 
 | Kind | Bug |
 | --- | --- |
@@ -688,6 +689,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A thin line was measured as a cable, and filled with a minute of frames](spare-slow-line-stalls-the-site.md) |
 | promise | [A node at its limit of connections closes requests that it has not read yet](stalled-node-closes-unread-requests.md) |
 | promise | [The post did not warn of tablets on another version with the same wire](status-hides-tablets-not-upgraded.md) |
+| promise | [Every call for the status read the disk](status-reads-the-disk.md) |
 | promise | [An import into a small tablet passed over history in silence](stick-on-a-small-tablet-fills-no-hole.md) |
 | promise | [A stolen post could not be revoked once the spare's folder had been moved](stolen-post-cannot-be-revoked-if-the-spares-folder-was-moved.md) |
 | promise | [A reader of history that had stopped kept the live stream out for 10 s](stopped-reader-holds-the-link.md) |
