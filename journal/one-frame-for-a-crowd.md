@@ -62,6 +62,7 @@ These are simulated, on one seed unless stated.
   A train's rate now counts only up to twice what listeners have really got, or 1,000.
 - **Leaving old blocks to the links.** After an outage of 3 s all 48 asked their neighbours for the same 2,000 packets. Those copies jammed the channel, and the post's window was full, so no news came to show that the air was back.
   Listeners now plead for such blocks, and a speaker says how far it has got even with no news. The crowd is current 9 s after the outage.
+- **Doubling the gap between trials through an outage.** Speech could resume as long after the outage as that had lasted, and the pile at the post then broke `admission`. Trials now stay a few seconds apart.
 - **Answering every plea.** Speakers that held no more than the pleader sent useless spares for seconds. A plea now carries its sender's rank.
 - **Capping the rate by the lull between batches.** Frames that are held for 300 ms overflow a queue of 100, and over a quarter are dropped. The cap changed nothing, and was taken out.
 - **A gentler pace** (25 ms and 0.6 s, for 20 ms and 0.3 s) changed nothing measurable. The dips that it was meant for came with new links, which the chooser sought for a lag that no link in the cell could mend.

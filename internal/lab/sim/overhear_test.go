@@ -142,8 +142,7 @@ func TestASlowStreamReachesACrowdWithinASecond(t *testing.T) {
 func TestASpeakerStopsWhileNobodyHearsIt(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	// The checker cannot see a tamper, so the heal tells it when the fault ends.
-	run := farShelter(t, 121, "[3,4,400]", "{at: 40s, do: heal}", NoGroupFrames(20*time.Second, 40*time.Second))
+	run := farShelter(t, 90, "[3,4,400]", "", NoGroupFrames(20*time.Second, 40*time.Second))
 	if read, spoken := crowdRates(t, run, 4, 25, 40); read < 30 || spoken > 5 {
 		t.Errorf("with none arriving, the slowest read %.0f updates a second, and %.0f group frames were sent", read, spoken)
 	}

@@ -20,6 +20,8 @@ const (
 	firstTrialGap, longestTrialGap = 500 * time.Millisecond, 4 * time.Minute
 	// Where group frames are farDearer than copies and do not pay, each train holds up the links, so trials are at least dearTrialGap apart.
 	farDearer, dearTrialGap = 8, time.Minute
+	// Trials stay within retryGap once group frames that paid have ceased to arrive, since the whole site waits for their return.
+	retryGap = 2 * time.Second
 	// trialShare is the most of the air that trains of group frames take.
 	trialShare = 0.02
 	// Until copies have been timed, or trials are lastingJam apart, a channel is taken to carry usualCopies a second.
@@ -50,6 +52,7 @@ type trial struct {
 	spacings [2][]float64 // the latest in seconds, of copies and of group frames
 	rates    [2]float64   // frames a second by their medians, or 0
 
+	interrupted   bool // they paid, and then ceased to arrive
 	arrives, pays bool
 	talkedOver    int
 	unheard       int
@@ -149,6 +152,9 @@ func (g *group) judge(now time.Duration) {
 		t.gap = firstTrialGap
 		g.startAfresh()
 	}
+	if t.interrupted = !t.arrives && t.interrupted; t.interrupted {
+		t.gap = min(t.gap, retryGap)
+	}
 	if t.groupRate() > 0 {
 		t.gap = max(t.gap, min(time.Duration(trainFrames/t.groupRate()/trialShare*float64(time.Second)), longestTrialGap))
 	}
@@ -201,6 +207,7 @@ func (g *group) checkSpeech(now time.Duration) {
 	switch {
 	case t.unheard >= unheardFrames && now-t.unheardFrom > unheardTime:
 		t.arrives, t.pays, t.awaited, t.gap, t.dueAt = false, false, false, 0, now
+		t.interrupted = true
 		g.startAfresh()
 	case t.talkedOver > mostTalkedOver+int(g.key.speech.voice>>1%(4*mostTalkedOver)): // two that are deaf should not both stop
 		t.deafRest = min(max(2*t.deafRest, deafRest), firstRest)
