@@ -3,7 +3,7 @@
 
 Every one is expected to fail, so none of their results changes the exit status. They need root, since each makes
 network, mount and process namespaces of its own. Some need strace, mosquitto, e2fsprogs or FUSE.
-Name some to run only those: test/open/run.py links/long-row-moves-up-too-slowly
+Name some to run only those: test/open/run.py links/lossy-ring-misses-its-rate
 """
 import argparse
 import concurrent.futures
