@@ -23,6 +23,8 @@ const (
 	answerTime = 100 * time.Millisecond
 	// answeredBlocks is how far behind the head pleas are answered.
 	answeredBlocks = 128
+	// A replay takes the air that the stream leaves, and at least one frame in replayEvery, so that its listeners do not turn to copies.
+	replayEvery = 8
 	// A mark is spoken every markGap or markFrames, and the last one markRepeats times.
 	markGap, markFrames, markRepeats = 100 * time.Millisecond, 16, 3
 	// speakerMemory is how long a node counts as a speaker once another has spoken since.
@@ -38,8 +40,9 @@ type speaker struct {
 	spokeAt  time.Duration // when it last spoke news
 	otherAt  time.Duration // and when another did
 
-	wait      time.Duration // before a gain is news
-	clashedAt time.Duration
+	wait        time.Duration // before a gain is news
+	clashedAt   time.Duration
+	sinceReplay int // symbols spoken
 	// Until yieldUntil, blocks from yieldFrom on are left to another.
 	yieldUntil time.Duration
 	yieldFrom  uint64
@@ -97,18 +100,22 @@ func (g *group) newsAt(t *tally) time.Duration {
 	return at
 }
 
-// backlog is the symbols that wait only for the air.
+// backlog is the symbols of the stream that wait only for the air.
 func (g *group) backlog(now time.Duration) (symbols int) {
 	for _, t := range g.tallies {
-		if symbols += t.owed; g.newsAt(t) <= now {
+		if !t.replay {
+			symbols += t.owed
+		}
+		if g.newsAt(t) <= now {
 			symbols += g.news(t)
 		}
 	}
 	return symbols
 }
 
-// next is the oldest block with something to say now. If there is none, it says when there may be.
+// next is the oldest block with something to say now, though replays give way. If there is none, it says when there may be.
 func (g *group) next(now time.Duration) (_ *tally, due time.Duration) {
+	var replay *tally
 	due = control.Never
 	for _, t := range g.tallies {
 		at := g.newsAt(t)
@@ -119,10 +126,16 @@ func (g *group) next(now time.Duration) (_ *tally, due time.Duration) {
 				at = min(at, end)
 			}
 		}
-		if t.owed = min(t.owed, mostSpares-t.spares); t.owed > 0 || at <= now {
+		t.owed = min(t.owed, mostSpares-t.spares)
+		if at <= now || t.owed > 0 && (!t.replay || g.speaker.sinceReplay >= replayEvery-1) {
 			return t, now
 		}
-		due = min(due, at)
+		if due = min(due, at); replay == nil && t.owed > 0 {
+			replay = t
+		}
+	}
+	if replay != nil {
+		return replay, now
 	}
 	return nil, due
 }
@@ -173,6 +186,9 @@ func (g *group) compose(now time.Duration, t *tally) frame {
 	s, kind, place := &g.speaker, newsFrame, t.level
 	if t.owed > 0 {
 		kind = spareFrame
+	}
+	if s.sinceReplay++; t.replay {
+		s.sinceReplay = 0
 	}
 	if kind == spareFrame || t.mixed {
 		place = -1
@@ -232,6 +248,18 @@ func (g *group) answerPlea(now time.Duration, block uint64, rank, spares int) {
 		spares = max(spares, t.spares+1)
 	}
 	t.owed, g.speaker.dueAt = max(t.owed, min(spares-t.spares, lead)), now
+	t.replay = (t.replay || lead > packet.BlockSize/2) && g.mostHold(block)
+}
+
+// mostHold reports that at least half of this node's neighbours in the group have got past a block.
+func (g *group) mostHold(block uint64) bool {
+	past := 0
+	for _, n := range g.neighbours {
+		if g.View.Links[n.port].Prefix/packet.BlockSize > block {
+			past++
+		}
+	}
+	return 2*past >= len(g.neighbours)
 }
 
 // speakMark saves the links from carrying every mark to every listener. While neighbours lag it is repeated, to say that pleas will be answered.
