@@ -26,7 +26,20 @@ The package is no shorter: it grew by about 150 lines.
 | Even, 100 | 0.97, 0.91 | 0 |
 | Crews, 100 | 0.98, 0.95 | 0 |
 
-With real packets, on a new even site of 800, the worst tablet got 1,072 packets/s. That is 0.98 of the 1,089 found, with no change of link after 60 s.
+These are single runs with real packets, flat out. Here the share is the worst tablet's rate over the cut found. The first row is from a build with an older governor and scheduler.
+
+| Site, and seed | Share | Cut held, of that found | Changes |
+| --- | --- | --- | --- |
+| Even, 800; 31 | 0.98 | 1,088 of 1,089 | 0 |
+| River, 800; 41 | 0.97 | 391 of 391 | 0 |
+| Shelter, 800; 41 | 0.94 | 1,126 of 1,166 | 0 |
+| Crews, 800; 41 | 0.91 | 483 of 522 | 0 |
+| Corridor, 800; 41 | **0.87** | 1,111 of 1,111 | 0 |
+| Even, 3,000; 1 | 0.89, from 0.65 | 1,138 of 1,170 | 0 |
+| Corridor of 24 km, 600; 1 | 0.88, from 0.65 | 649 of 720, from 656 of 773 | 0 |
+| The same; 41 | **0.65**, with [promises broken](bugs/long-corridor-misses-its-rate.md) | 825 of 913 | **0.28** |
+
+On the long corridor's first seed the links are no better than before. The gain is in their use, and the checker found less: against 773 the share is 0.82.
 
 ## What each part gains
 

@@ -1,0 +1,12 @@
+# Flat out, a long corridor can miss its rate
+- State: open
+- Kind: promise
+- Case: seed 41
+- Found by: a run on a new seed
+- Test: `test/open/links/long-corridor-misses-its-rate.py`
+
+**How it shows.** The links held have a cut of 825, and the checker finds 913. The worst tablet gets 595, and `admission` breaks too. Links still change 0.28 times a node and minute.
+
+**Cause.** Not traced. Late swaps may dent the cut, and the post may be slow to climb again on so deep a site.
+
+**Why it is open.** No fix has been tried.
