@@ -28,3 +28,19 @@ func TestTheRushAfterAFadeDoesNotWidenTheWindow(t *testing.T) {
 		t.Errorf("a tablet behind a cut of 100 may lack %.0f packets", size)
 	}
 }
+
+func TestLinksThatFadePlanForTwiceALoadThatFits(t *testing.T) {
+	for fading, want := range map[float64]float64{0: 42, 0.2: 42, 1.5: 82} {
+		const load = 40
+		g, dt := NewGovernor(), Period.Seconds()
+		var pulse wire.Pulse
+		for now := Period; now < time.Minute; now += Period {
+			pulse.Stamp, pulse.Head = uint64(now/StampUnit), uint64(load*now.Seconds())
+			pulse.Echo, pulse.Held = pulse.Stamp, pulse.Head
+			g.Steer(dt, load, Post{Goodput: 100, Fading: fading}, &pulse)
+		}
+		if pulse.Pace < want-2 || pulse.Pace > want+2 {
+			t.Errorf("with a fading of %v links plan for %.0f a second, want %v", fading, pulse.Pace, want)
+		}
+	}
+}

@@ -73,6 +73,11 @@ func (r *reading) veryDeep() bool { return r.trip > 2*longTrip }
 // onRadios reports that the narrowest link's rate can be trusted. A cable's cannot: behind a shaper it reads fast until it is loaded.
 func (r *reading) onRadios() bool { return r.narrowest < surprise*assume.FastestLink }
 
+// fades reports a still site on which all the post's links lose frames in long runs, so that others are likely to.
+func (r *reading) fades() bool {
+	return r.Fading > heavyFading && r.Goodput > 0 && !r.ChannelFull && r.still()
+}
+
 // onLAN reports links far faster than radios.
 func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
 
