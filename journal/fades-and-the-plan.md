@@ -35,6 +35,32 @@ So the order of service had nothing to give, and the window had. No row passed m
 
 Delay gained half a second, and the three that fail now miss `rate`. On 15 other seeds a narrower window alone left one run 13 s late, and with the rising plan the worst was 5.4 s.
 
+## Slack while the load rises
+
+The worst 20 s are mostly those in which the load rises to the cut. The post accepts 98% or more of what is due then, and the share is lost to the backlog that grows. Links planned for little more than the load, so queues
+stood from 60% of the cut. **Where all the post's links fade, links now plan for twice a load that fits,** up to the cut. Other sites run as before, also those that fade only far from the post.
+
+| seeds | | pass | share: mean, worst | p99: mean, worst |
+| --- | --- | --- | --- | --- |
+| 101 to 112 and 201 to 212, on which it was chosen | before | 20 of 24 | 0.877, 0.822 | 4.49 s, 4.90 s |
+| | after | 22 of 24 | 0.898, 0.838 | 4.42 s, 5.11 s |
+
+It costs no frames: 1.688 a delivery, before and after. The trial's own seed went from 0.863 and 5.04 s to 0.891 and 4.81 s. **The trial is still marginal.** One block is 4% of the worst 20 s, and the mean of 12 seeds is good to about 0.01.
+
+These were tried on seeds 101 to 112, and not kept.
+
+| change | pass, of 12 | share | p99 |
+| --- | --- | --- | --- |
+| None | 10 | 0.879 | 4.54 s |
+| Plan for 1.35 times the load | 11 | 0.880 | 4.52 s |
+| No slowing for the first second of queues, and a window of 12 packets less | 10 | 0.881 | 4.48 s |
+| No such slowing, and a window sized by the mean round trip | 9 | 0.876 | 4.71 s |
+| Plan for 6% more at every load, or 4% less | 9, 8 | 0.868, 0.871 | 4.76 s, 4.59 s |
+| Links have 0.3 of their patience, or twice it | 0, 9 | 0.768, 0.870 | some never arrive, 4.64 s |
+| A wasted symbol lowers usefulness by 0.3 as much | 8 | 0.874 | 4.66 s |
+| Twice the load, with no such slowing, on 23 seeds of both sets | 18 of 23 | 0.896 | 4.53 s |
+| And with that smaller fall, on all 24 | 22 of 24 | 0.903 | 4.50 s |
+
 ## What lost
 
 The first five rows are six seeds of the steady load, with the plan fixed at 100. They are in [one patch](lost/order-of-service-in-fades.patch), with its switches.
