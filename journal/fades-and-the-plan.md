@@ -46,8 +46,10 @@ stood from 60% of the cut. **Where all the post's links fade, links now plan for
 | | after | 22 of 24 | 0.898, 0.838 | 4.42 s, 5.11 s |
 | 301 to 312, run afterwards | before | 12 of 12 | 0.893, 0.855 | 4.39 s, 4.60 s |
 | | after | 9 of 12 | 0.880, 0.778 | 4.63 s, 5.68 s |
+| 401 to 424, run afterwards | before | 20 of 24 | 0.886, 0.822 | 4.60 s, 5.37 s |
+| | after | 23 of 24 | 0.901, 0.857 | 4.50 s, 5.05 s |
 
-**The gain is not established:** the later seeds went the other way. Over all 36 the mean share rose from 0.882 to 0.892, which chance could explain, and 31 pass where 32 did.
+**The gain is small, and not established.** Over all 60 seeds the mean share rose from 0.884 to 0.896, and 54 pass where 52 did. On the 36 later ones it rose from 0.888 to 0.894, which chance could explain, and 32 pass either way.
 
 It costs no frames: 1.688 a delivery, before and after. The trial's own seed went from 0.863 and 5.04 s to 0.891 and 4.81 s. **The trial is still marginal.** One block is 4% of the worst 20 s, and the mean of 12 seeds is good to about 0.01.
 

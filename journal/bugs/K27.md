@@ -20,7 +20,7 @@ Every link of these sites loses a fifth of its frames. Each figure is from one r
 
 `ring-lossy-440002-photos-fades` misses `delay` too, and is 10 s stale.
 
-`three-ways-that-fade` is a kept trial, but it is on the line. It keeps every promise under 31 other seeds of 36. [One journal entry](../trials-that-passed-by-luck.md#three-ways-that-fade) has what was tried, and [another](../fades-and-the-plan.md) how little room a model leaves.
+`three-ways-that-fade` is a kept trial, but it is on the line. It keeps every promise under 54 other seeds of 60. [One journal entry](../trials-that-passed-by-luck.md#three-ways-that-fade) has what was tried, and [another](../fades-and-the-plan.md) how little room a model leaves.
 
 **Where the travel time leaves no room.** The post's neighbour on a ring of 26 can get 32 packets/s from the post. For 85% of 64 it needs 22.4 more, which must cross 25 links. I simulated only that: 25 queues in a row, with
 the radio's losses and latency, in which a lost frame is known at once and sent again in the next slot, and no frame is spent on anything else.
