@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -145,5 +146,37 @@ func TestASenderThatNeverReadsLosesNothingByAPing(t *testing.T) {
 	})
 	if sent := (written - len(ping)) / len(event); taken != sent {
 		t.Errorf("%d of %d events were taken", taken, sent)
+	}
+}
+
+func TestASenderThatCallsAgainDuringAStopDoesNotPassItsOwnBacklog(t *testing.T) {
+	listener := listenAndCall(t)
+	for _, text := range []string{strings.Repeat("a", 32<<20), "b"} { // the first does not fit, so its hang-up cannot come
+		sender, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for written := 0; written == 0; {
+			_ = sender.SetWriteDeadline(time.Now().Add(cotnet.LastCall))
+			if written, err = io.WriteString(sender, text); err != nil && !os.IsTimeout(err) {
+				t.Fatal(err)
+			}
+		}
+		_ = sender.Close()
+	}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	read := make(chan string, 2)
+	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listener, func(c *net.TCPConn) {
+		first, _ := io.ReadAll(io.LimitReader(c, 1))
+		if string(first) == "a" {
+			time.Sleep(cotnet.LastCall) // to let the other pass, if it can
+		}
+		_, _ = io.Copy(io.Discard, c)
+		read <- string(first)
+	})
+	close(read)
+	if got := <-read + <-read; got != "ab" {
+		t.Errorf("they came as %s", got)
 	}
 }

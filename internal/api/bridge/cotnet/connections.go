@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidecast/internal/api/bridge"
@@ -29,7 +30,8 @@ const (
 type caller struct {
 	*net.TCPConn
 	host   netip.Addr
-	hungUp bool // so its handler will end
+	hungUp bool        // so its handler will end
+	queued atomic.Bool // behind earlier connections, so its handler has not begun
 	done   chan struct{}
 }
 
@@ -40,8 +42,14 @@ func (c *caller) hasHungUp() bool {
 	return c.hungUp
 }
 
+// isEnding reports that its host's next connection may carry on from it. A hang-up shows only once all that was sent before
+// it has come. But a bridge that is stopping ends each connection that it handles, and so need not see one.
+func (c *caller) isEnding(stopping bool) bool {
+	return stopping && !c.queued.Load() || c.hasHungUp()
+}
+
 // Serve handles connections until ctx ends, and then waits for the handlers. It closes the listener.
-// What a host sent over a connection that it had closed is handled before its next connection.
+// What a host sent over a connection that it had closed, or that the stop is ending, is handled before its next connection.
 func Serve(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, handle func(*net.TCPConn)) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
@@ -68,12 +76,14 @@ func Serve(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, han
 			continue
 		}
 		c.host = c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-		earlier := slices.DeleteFunc(slices.Clone(open), func(other *caller) bool { return other.host != c.host || !other.hasHungUp() })
+		earlier := slices.DeleteFunc(slices.Clone(open), func(other *caller) bool { return other.host != c.host || !other.isEnding(ctx.Err() != nil) })
+		c.queued.Store(len(earlier) > 0)
 		open = append(open, c)
 		handlers.Go(func() {
 			for _, other := range earlier {
 				<-other.done
 			}
+			c.queued.Store(false)
 			handle(c.TCPConn)
 			_ = c.Close()
 			close(c.done)
