@@ -87,7 +87,7 @@ func (n *ScriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.1}`, last.Seq)
 	case busy > 0:
 		refuse(http.StatusTooManyRequests, apiwire.ErrTooManyReaders)
-	case r.URL.Path == "/v1/state": // no two have one subject
+	case r.URL.Path == "/v1/state": // each update in turn, as from a node that is still working it out
 		for _, u := range stream {
 			if u.Subject != "" {
 				data, _ := json.Marshal(apiwire.NewUpdate(u))

@@ -99,21 +99,33 @@ func (h *history) addFound() {
 	h.found = nil
 }
 
-// Watch reads the node's state. The other readers tell of any trouble.
+// Watch reads the node's state. The other readers tell of any trouble. It hands over only exact values,
+// since those on the way may be older than what a client has kept from before the bridge started.
 func (h *history) Watch(ctx context.Context, take func(backfill.Value)) (exact uint64) {
+	values := map[string]tidecast.Update{}
 	_ = h.Node.Watch(ctx, "", func(e tidecast.Event) error {
 		switch u := e.Update; {
-		case e.Kind == tidecast.Exact, e.Kind == tidecast.Reset:
+		case e.Kind == tidecast.Reset:
+			return errEnough
+		case e.Kind == tidecast.Exact:
 			exact = e.Cursor.Seq
 			return errEnough
-		case u.Subject != "" && !u.Removes && !u.Urgent:
-			take(backfill.Value{Subject: u.Subject, Seq: u.Cursor.Seq, Add: func() {
-				if w := h.wordIn(u); w != nil {
-					h.picture.add(w, false)
-				}
-			}})
+		case u.Removes || u.Urgent:
+			delete(values, u.Subject)
+		case u.Subject != "":
+			values[u.Subject] = u
 		}
 		return nil
 	})
+	if exact == 0 {
+		return 0
+	}
+	for _, u := range values {
+		take(backfill.Value{Subject: u.Subject, Seq: u.Cursor.Seq, Add: func() {
+			if w := h.wordIn(u); w != nil {
+				h.picture.add(w, false)
+			}
+		}})
+	}
 	return exact
 }

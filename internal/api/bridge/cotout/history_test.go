@@ -48,3 +48,19 @@ func TestAMarkerIsServedFromTheStateBeforeItsHistoryComes(t *testing.T) {
 	n.Stream[0].Subject = "cot/ford"
 	connect(t, n.Start(t))("of the first day")
 }
+
+func TestNoValueIsServedThatTheStateReplacesOnItsWayToBeingExact(t *testing.T) {
+	t.Parallel()
+	n, p := &bridgetest.ScriptedNode{}, newPicture(func() {})
+	n.Keep(0, 1, bridgetest.EventText("boat", "old", time.Hour), bridgetest.EventText("ford", "removed", time.Hour), bridgetest.EventText("boat", "latest", time.Hour), "")
+	for i, subject := range []string{"cot/boat", "cot/ford", "cot/boat", "cot/ford"} {
+		n.Stream[i].Subject = subject
+	}
+	n.Stream[3].Removes = true
+	b := &bridge.Bridge{Node: client.New(n.Start(t).HTTP, ""), Notice: func(string) {}}
+	h, w := &history{follower: &follower{Bridge: b, picture: p, served: newServed(b)}}, p.watch(func() {})
+	exact := h.Watch(t.Context(), func(v backfill.Value) { v.Add() })
+	if got := remarksOf(t, p.take(w)...); exact != 4 || !slices.Equal(got, []string{"latest"}) {
+		t.Errorf("the client got %q, as of update %d", got, exact)
+	}
+}
