@@ -58,6 +58,15 @@ I measured the other changes only together. The last site is still climbing afte
 A kept trial broke with two unrelated changes of timing. Its tablet lacked 42 s of its links' rates, where 45 s is the line. Both rates are noisy, so it asked for a ceiling of 3 packets/s and for none by turns, until it was too late.
 A backlog that has been judged short now stays so within 15%.
 
+## Two rules that misfired
+
+| what went wrong | mend | before | after |
+| --- | --- | --- | --- |
+| The rule that raises a low plan took the queues that a search leaves for spare room. It planned 236 on a cut of 198. | It waits 16 s after a search, where the peak is under 0.55 of the bound. | 0.78 to 0.84 of the cut, on 8 seeds | 0.91 to 0.94 |
+| A tablet whose cable had collapsed answered ever later, and the room for a backlog grew with that trip. | On a LAN, just after a change, a longer trip counts only slowly. | 12,463 behind | 4,622 to 5,770, on 4 seeds |
+
+The window still widens with the trip, so the second does not cover a collapse that no scan shows.
+
 ## What failed
 
 None of these moved uneven days enough to be worth a rule. They are 30 days of storms, photos and shifts, on one seed. [One patch](lost/plans-for-uneven-days.patch) has their switches.

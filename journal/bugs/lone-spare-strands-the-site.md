@@ -11,3 +11,5 @@ becomes a branch. Every reader gets a notice, and all of that crosses every link
 **Cause.** Its term accepts nothing, but outranks the working post's like any stand-in's.
 
 **Fix.** Its opening says that it was made alone. A node that would lose accepted updates by it stays where it is, and the post outbids it on its own history. Only the lone side gets a notice.
+
+**What is left.** A spare that finds two witnesses opens an ordinary forced term, which can still make a branch of what the other post has accepted. A second reader saw that two tablets with no mark past the fork are enough for that.
