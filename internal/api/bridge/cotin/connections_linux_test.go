@@ -150,6 +150,20 @@ func TestASenderThatNeverReadsLosesNothingByAPing(t *testing.T) {
 }
 
 func TestASenderThatCallsAgainDuringAStopDoesNotPassItsOwnBacklog(t *testing.T) {
+	if got := orderOfTwoCalls(t, true); got != "ab" {
+		t.Errorf("they came as %s", got)
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/sender-passes-its-own-backlog.md.
+func TestASenderThatCallsAgainDoesNotPassItsOwnBacklog(t *testing.T) {
+	if got := orderOfTwoCalls(t, false); got != "ab" {
+		t.Skip("a known issue: they came as", got)
+	}
+}
+
+// orderOfTwoCalls has a sender close behind a backlog of a, and call again with b.
+func orderOfTwoCalls(t *testing.T, stopping bool) string {
 	listener := listenAndCall(t)
 	for _, text := range []string{strings.Repeat("a", 32<<20), "b"} { // the first does not fit, so its hang-up cannot come
 		sender, err := net.Dial("tcp", listener.Addr().String())
@@ -165,7 +179,10 @@ func TestASenderThatCallsAgainDuringAStopDoesNotPassItsOwnBacklog(t *testing.T) 
 		_ = sender.Close()
 	}
 	stopped, stop := context.WithCancel(t.Context())
-	stop()
+	defer stop()
+	if stopping {
+		stop()
+	}
 	read := make(chan string, 2)
 	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listener, func(c *net.TCPConn) {
 		first, _ := io.ReadAll(io.LimitReader(c, 1))
@@ -174,9 +191,8 @@ func TestASenderThatCallsAgainDuringAStopDoesNotPassItsOwnBacklog(t *testing.T) 
 		}
 		_, _ = io.Copy(io.Discard, c)
 		read <- string(first)
+		stop()
 	})
 	close(read)
-	if got := <-read + <-read; got != "ab" {
-		t.Errorf("they came as %s", got)
-	}
+	return <-read + <-read
 }
