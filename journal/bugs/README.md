@@ -3,13 +3,14 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 23
+## Open: 25
 
 | Kind | Bug |
 | --- | --- |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
 | wrong | [An event that both sides heard comes twice if its cursor is late, or it has no subject](second-copy-is-sometimes-given-whole.md) |
+| wrong | [A sender that closes behind a backlog and calls again can pass it](sender-passes-its-own-backlog.md) |
 | wrong | [A takeover in a split repeats readings at a broker that allows only subscriptions](takeover-in-a-split-with-only-witnesses.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
@@ -25,6 +26,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Very fast links with 300 ms of latency get a quarter of their cut](fast-far-links-miss-their-rate.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
+| promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in fifty](lossy-channel-misses-its-rate.md) |
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
@@ -45,7 +47,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 664
+## Fixed: 666
 
 | Kind | Bug |
 | --- | --- |
@@ -396,6 +398,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a restart, the earlier of two promotions stood](restart-makes-the-earlier-promotion-stand.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [A restart just after a topic is made urgent swaps its messages](restart-swaps-a-moved-topic.md) |
+| wrong | [A cot-out that started again served old positions from the state](restarted-cot-out-serves-old-values.md) |
 | wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
 | wrong | [A post that was restored from a backup gave out used numbers](restored-post-uses-numbers-again.md) |
@@ -419,6 +422,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second branch made `subscribe` forget a notice that it had printed](second-notice-cancels-the-owed-one.md) |
 | wrong | [A `republish` after an earlier release's made every export fail](second-republish-after-an-upgrade-owes-for-ever.md) |
 | wrong | [A second tap on Dismiss removed the next order too](second-tap-dismisses-the-next-order.md) |
+| wrong | [A sender that called again while cot-in stopped passed its own backlog](sender-passes-its-own-backlog-during-a-stop.md) |
 | wrong | [A branch that had come back was counted again at each restart of the post](settled-branch-is-stranded-again-at-each-restart.md) |
 | wrong | [A tablet that had received an order stayed on the list of the missing](shed-order-forgotten-in-a-crash.md) |
 | wrong | [A short fade of the post's links doubled a group's backlog](short-cut-doubles-a-groups-backlog.md) |
