@@ -1,4 +1,4 @@
-package tidecast_test
+package backfill_test
 
 import (
 	"testing"
@@ -8,6 +8,7 @@ import (
 	"tidecast/internal/testkit/meshtest"
 )
 
+// Expiry follows the wall clock, so this does not belong with the tests that also run on a spoilt one.
 func TestTheStatusTellsThePostsTimeWhenASubjectExpiresOnAnIdleSite(t *testing.T) {
 	t.Parallel()
 	const life = time.Second
