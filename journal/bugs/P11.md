@@ -3,6 +3,6 @@
 - Kind: promise
 - Case: P11
 - Found by: an independent tester (a model)
-- Test: `TestASiteOnBothSidesOf180DegreesIsFramed` in `examples/map`
+- Test: `TestASiteOnBothSidesOf180DegreesIsFramed` in `internal/api/livemap`
 
 Two points 1 km apart were drawn at opposite edges of the world. When half of the features are within 20 degrees of that line, the page now draws western longitudes east of it. Other sites are drawn as before.

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `map/branch-brings-back-all-dismissed-orders`
 - Found by: an independent tester (a model)
-- Test: `TestABranchBringsBackNoDismissedOrderAndEachThatItCrowdedOut` in `examples/map`, `TestTheMapIsTheSameInAnyOrderOfReading` in `examples/map`
+- Test: `TestABranchBringsBackNoDismissedOrderAndEachThatItCrowdedOut` in `internal/api/livemap`, `TestTheMapIsTheSameInAnyOrderOfReading` in `internal/api/livemap`
 
 Dismissed and standing alerts shared 200 places. When the history was read again, the first forgotten order pushed out a dismissed one, which was read next, and so on through them all.
 

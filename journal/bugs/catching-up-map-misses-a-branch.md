@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: a tester's script; its tests replace it
 - Found by: an independent tester (a model)
-- Test: `TestABranchThatWasReadOnlyAsHistoryIsNoticed` in `examples/map`, `TestABranchIsNoticedUnderWhatWasReadOfTheStreamSince` in `examples/map`
+- Test: `TestABranchThatWasReadOnlyAsHistoryIsNoticed` in `internal/api/livemap`, `TestABranchIsNoticedUnderWhatWasReadOfTheStreamSince` in `internal/api/livemap`
 
 A tablet was catching up on the losing side of a split when it healed. Its map then said "Live", with no gap, and lacked the new post's 50 roads and its urgent order for good.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `map/changes-may-be-cached`
 - Found by: an independent tester (a model)
-- Test: `TestADismissalIsSavedBeforeItIsAnswered` in `examples/map`
+- Test: `TestADismissalIsSavedBeforeItIsAnswered` in `internal/api/livemap`
 
 `/changes` had no `Cache-Control`, so a kept answer could show an old picture as live. Every answer now says `no-store`.
 

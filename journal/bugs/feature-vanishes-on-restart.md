@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `map/feature-vanishes-on-restart`
 - Found by: an independent tester (a model)
-- Test: `TestAPointAt00AmongThePropertiesTakesNothingOff` in `examples/map`
+- Test: `TestAPointAt00AmongThePropertiesTakesNothingOff` in `internal/api/livemap`
 
 To clean up after an earlier release, the map searched each saved feature's whole text for such a point, in files of every format.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `map/flipped-bit-in-state-moves-feature`
 - Found by: an independent tester (a model)
-- Test: `TestAFlippedBitOrAZeroedFileIsNoticed` in `examples/map`, `TestDamageToEitherFileCostsOnlyReadingAgain` in `examples/map`
+- Test: `TestAFlippedBitOrAZeroedFileIsNoticed` in `internal/api/livemap`, `TestDamageToEitherFileCostsOnlyReadingAgain` in `internal/api/livemap`
 
 A record only had to be JSON. Each now has a checksum, and the map reads the stream again from the last sound one. Damage to the alerts' file, or its loss, has all of it read again.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `map/half-full-map-refuses-feature-without-id`
 - Found by: an independent tester (a model)
-- Test: `TestFeaturesWithIDsLeaveRoomForThoseWithout` in `examples/map`, `TestAnEarlierUpdateDoesNotStandInForOneThatWasLeftOut` in `examples/map`
+- Test: `TestFeaturesWithIDsLeaveRoomForThoseWithout` in `internal/api/livemap`, `TestAnEarlierUpdateDoesNotStandInForOneThatWasLeftOut` in `internal/api/livemap`
 
 The half that is meant for features with no id was compared with the count of all features. They are now counted apart.
 

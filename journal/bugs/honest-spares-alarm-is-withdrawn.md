@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: a tester's script; its tests replace it
 - Found by: an independent tester (a model)
-- Test: `TestANoticeTellsAThiefsTermFromAnHonestOneThatBuiltOnIt` in `internal/protocol/ledger`, `TestOnlyTheThiefsPartOfAVoidBranchIsTakenBack` in `internal/api/bridge/cotout`, `TestEachOrderOfABranchIsJudgedByItsOwnTerm` in `examples/map`
+- Test: `TestANoticeTellsAThiefsTermFromAnHonestOneThatBuiltOnIt` in `internal/protocol/ledger`, `TestOnlyTheThiefsPartOfAVoidBranchIsTakenBack` in `internal/api/bridge/cotout`, `TestEachOrderOfABranchIsJudgedByItsOwnTerm` in `internal/api/livemap`
 
 A cut-off crew followed a stolen spare, and then promoted its own. At the heal the map said of that spare's order "Do not act on it", and ATAK had its true emergency cancelled, until recovery got there 14 s later.
 

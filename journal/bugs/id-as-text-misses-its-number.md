@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAnIDIsTheSameHoweverItIsWritten` and `TestTheFourthReleasesNumberedIDsBecomeText` in `examples/map`
+- Test: `TestAnIDIsTheSameHoweverItIsWritten` and `TestTheFourthReleasesNumberedIDsBecomeText` in `internal/api/livemap`
 
 **Cause.** Numbers and text had separate keys, though one program's export and another's script readily give the same id in the two ways.
 

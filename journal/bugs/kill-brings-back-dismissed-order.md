@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `map/kill-brings-back-dismissed-order`
 - Found by: an independent tester (a model)
-- Test: `TestADismissalIsSavedBeforeItIsAnswered` in `examples/map`, `TestTheMapIsTheSameInAnyOrderOfReading` in `examples/map`
+- Test: `TestADismissalIsSavedBeforeItIsAnswered` in `internal/api/livemap`, `TestTheMapIsTheSameInAnyOrderOfReading` in `internal/api/livemap`
 
 Saves are paced to 50 KB a second, so a large map went minutes without one. That loses nothing that the node can give again, but it cannot give a dismissal.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `map/late-map-behind-photos-shows-old-picture`
 - Found by: an independent tester (a model)
-- Test: `TestAGapThatFillsSteadilyHoldsUpNothing` in `examples/map`
+- Test: `TestAGapThatFillsSteadilyHoldsUpNothing` in `internal/api/livemap`
 
 Behind 300 photos on a slow link it was at update 100 of 342 after 40 s. It jumped ahead only if it was thousands of updates behind, or had got nothing for 2 s, and each photo began that wait again.
 

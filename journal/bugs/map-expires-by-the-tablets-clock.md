@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestExpiryGoesByThePostsClockWhateverTheTabletsSays` in `examples/map`, and `TestTheStatusTellsThePostsTimeWhenASubjectExpiresOnAnIdleSite`
+- Test: `TestExpiryGoesByThePostsClockWhateverTheTabletsSays` in `internal/api/livemap`, and `TestTheStatusTellsThePostsTimeWhenASubjectExpiresOnAnIdleSite`
 
 **How it showed.** On a tablet whose clock was an hour fast, a map that had just started hid a standing order of ten minutes, under "Live". On a slow one it showed an order that had expired. That lasted until the next live update, so on an idle site for good. `cot-out` did the same.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestWhatASubjectShowedGoesWithItInAnyOrderAndAcrossRestarts` in `examples/map`, and `TestWhatASubjectShowedGoesWithIt` in `internal/api/bridge/cotout`
+- Test: `TestWhatASubjectShowedGoesWithItInAnyOrderAndAcrossRestarts` in `internal/api/livemap`, and `TestWhatASubjectShowedGoesWithIt` in `internal/api/bridge/cotout`
 
 **How it showed.** A feature stayed on the map, under "Live", after its subject was removed, replaced or had expired. `cot-out` kept such markers and alarms too. An urgent removal left its order up, and raised an alert about a photo.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAShortBacklogThatIsSlowToComeIsLeftForLater` and `TestThePageSaysThatItShowsThePast` in `examples/map`
+- Test: `TestAShortBacklogThatIsSlowToComeIsLeftForLater` and `TestThePageSaysThatItShowsThePast` in `internal/api/livemap`
 
 **Cause.** The map judged a backlog by its length, and not by its time. Asking sooner would not have been enough: it hung up after 0.5 s, and a node waits 3 s before it jumps a short backlog.
 

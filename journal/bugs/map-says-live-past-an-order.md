@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAMapThatIsFarBehindShowsEveryOrderOnceAndIsNotLiveBefore` in `examples/map`, `TestATabletThatIsFarBehindShowsEveryOrderOnce` in `internal/api/bridge/cotout`
+- Test: `TestAMapThatIsFarBehindShowsEveryOrderOnceAndIsNotLiveBefore` in `internal/api/livemap`, `TestATabletThatIsFarBehindShowsEveryOrderOnce` in `internal/api/bridge/cotout`
 
 **Cause.** "Live" meant that the map had the newest update. After a jump that was true, whatever lay in the gap.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestWhatAThiefRecoveredIsNotWithdrawnWhileItsBranchIsOwed` in `examples/map`
+- Test: `TestWhatAThiefRecoveredIsNotWithdrawnWhileItsBranchIsOwed` in `internal/api/livemap`
 
 A stolen post recovered an honest branch, and was revoked. The map said WITHDRAWN of that branch's orders until a tablet that held them was back.
 

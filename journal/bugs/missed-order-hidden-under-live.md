@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `map/missed-order-hidden-under-live`
 - Found by: an independent tester (a model)
-- Test: `TestWhatAHoleMayChangeIsFaded` in `examples/map`
+- Test: `TestWhatAHoleMayChangeIsFaded` in `internal/api/livemap`
 
 A tablet came back behind 36,000 positions, on a link of 100 packets a second. An order from before them was not shown after 60 s. The bar said "Live", and the notice spoke only of features, so a crew would think that it had every order.
 

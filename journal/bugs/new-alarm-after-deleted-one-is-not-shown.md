@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `map/new-alarm-after-deleted-one-is-not-shown`, `leads/second-alarm-of-a-boat-is-not-shown`
 - Found by: an independent tester (a model)
-- Test: `TestADismissedAlarmHidesOnlyItsRepeatsInAnyOrderOfReading` in `examples/map`
+- Test: `TestADismissedAlarmHidesOnlyItsRepeatsInAnyOrderOfReading` in `internal/api/livemap`
 
 If the first alarm was deleted, or never cancelled, the next one never reached the panel, even two days later and 10 km away. The same uid and text counted as a repeat at any age.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `map/removed-features-fill-empty-map`
 - Found by: an independent tester (a model)
-- Test: `TestWhatHasComeAndGoneKeepsNothingOut` in `examples/map`, `TestTheMapIsTheSameInAnyOrderOfReading` in `examples/map`
+- Test: `TestWhatHasComeAndGoneKeepsNothingOut` in `internal/api/livemap`, `TestTheMapIsTheSameInAnyOrderOfReading` in `internal/api/livemap`
 
 Each removal counted against the 64 MiB for good, so after about 310,000 no new feature was drawn.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `clients/resent-order-stays-not-confirmed`
 - Found by: an independent tester (a model)
-- Test: `TestAnOrderThatIsSentAgainSettlesItsUnconfirmedCopy` in `examples/map`
+- Test: `TestAnOrderThatIsSentAgainSettlesItsUnconfirmedCopy` in `internal/api/livemap`
 
 **How it showed.** In a split, an order was sent under one key at both posts. The stream had it once. The losing side's panel had it twice, and one copy kept its warning.
 

@@ -3,7 +3,7 @@
 - Kind: security
 - Case: `leads/revoked-thiefs-order-stays-on-the-map`
 - Found by: an independent tester (a model)
-- Test: `TestABranchBringsBackNoDismissedOrderAndEachThatItCrowdedOut` in `examples/map`, `TestNeitherABranchsWordOnAnAlarmNorTheStreamsHidesTheOther` in `examples/map`, `TestTheMapIsTheSameInAnyOrderOfReading` in `examples/map`
+- Test: `TestABranchBringsBackNoDismissedOrderAndEachThatItCrowdedOut` in `internal/api/livemap`, `TestNeitherABranchsWordOnAnAlarmNorTheStreamsHidesTheOther` in `internal/api/livemap`, `TestTheMapIsTheSameInAnyOrderOfReading` in `internal/api/livemap`
 
 The thief's "Cross at the east bridge" stood under "Live", above the true post's order to keep off it. `rewind` dropped a branch's features but kept all alerts, and a void term sorts first.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `clients/second-alarm-after-silence-is-not-shown`
 - Found by: an independent tester (a model)
-- Test: `TestSilenceEndsAnAlarmHoweverLongItsLife` in `examples/map`
+- Test: `TestSilenceEndsAnAlarmHoweverLongItsLife` in `internal/api/livemap`
 
 **How it showed.** A beacon's alarms had a life of an hour. One was dismissed. The next, 30 minutes later and 11 km away, never reached the panel.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestNothingThatComesUnderAFingerCanBeDismissedAtOnce` in `examples/map`
+- Test: `TestNothingThatComesUnderAFingerCanBeDismissedAtOnce` in `internal/api/livemap`
 
 **Cause.** Only a new order's button was held back for a second. An old order that slid under the finger was not, nor was an alarm whose words changed in place.
 

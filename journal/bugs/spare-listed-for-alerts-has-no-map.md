@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `runbook/spare-listed-for-alerts-has-no-map`
 - Found by: an independent tester (a model)
-- Test: `TestTheMapGivesItsTokenAndOutlastsABusyNode` in `examples/map`
+- Test: `TestTheMapGivesItsTokenAndOutlastsABusyNode` in `internal/api/livemap`
 
 A spare needs a token for Prometheus to read it, and then asks for it on loopback too. The map could not give one, and exited with 401.
 

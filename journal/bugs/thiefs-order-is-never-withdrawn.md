@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: a tester's script; its tests replace it
 - Found by: an independent tester (a model)
-- Test: `TestAnOrderIsWithdrawnWhenItsPostIsRevokedAfterItsBranchWasLeft` in `examples/map`, `TestEachOrderOfABranchIsJudgedByItsOwnTerm` in `examples/map`
+- Test: `TestAnOrderIsWithdrawnWhenItsPostIsRevokedAfterItsBranchWasLeft` in `internal/api/livemap`, `TestEachOrderOfABranchIsJudgedByItsOwnTerm` in `internal/api/livemap`
 
 A crew had followed a thief, and heard of a later promotion before it heard of the revocation. ATAK was told to drop the thief's alarm, but the map never said "Do not act on it", even after a restart.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `leads/two-maps-with-one-file-lose-features`
 - Found by: an independent tester (a model)
-- Test: `TestASecondProgramSavesNothingUntilTheFirstHasGone` in `examples/map`
+- Test: `TestASecondProgramSavesNothingUntilTheFirstHasGone` in `internal/api/livemap`
 
 One replaced the file, and the other added its changes and its cursor to that. After a restart 2 of 52 features were left, under "Live".
 

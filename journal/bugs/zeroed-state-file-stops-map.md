@@ -3,7 +3,7 @@
 - Kind: crash
 - Case: `map/zeroed-state-file-stops-map`
 - Found by: an independent tester (a model)
-- Test: `TestAFlippedBitOrAZeroedFileIsNoticed` in `examples/map`, `TestDamageToEitherFileCostsOnlyReadingAgain` in `examples/map`
+- Test: `TestAFlippedBitOrAZeroedFileIsNoticed` in `internal/api/livemap`, `TestDamageToEitherFileCostsOnlyReadingAgain` in `internal/api/livemap`
 
 The map will not overwrite a file that was named by mistake, and knew its own only by the first ten bytes.
 

@@ -122,7 +122,7 @@ func TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient(t *testing.T) {
 		t.Fatal(err)
 	}
 	events, mapProgram := slices.Collect(strings.Lines(string(made))), filepath.Join(t.TempDir(), "map")
-	if printed, err := exec.Command("go", "build", "-o", mapProgram, "tidecast/examples/map").CombinedOutput(); err != nil {
+	if printed, err := exec.Command("go", "build", "-o", mapProgram, "tidecast/cmd/tidecast-map").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, printed)
 	}
 	r, inAddress, outPort := startRow(t), newAddress(), portOf(newAddress())

@@ -59,7 +59,7 @@ def main():
         sys.exit("no such case: " + ", ".join(sorted(unknown)))
     with tempfile.TemporaryDirectory() as folder, concurrent.futures.ThreadPoolExecutor(os.cpu_count()) as pool:
         program = f"{folder}/tidecast"
-        for built, source in ((program, "./cmd/tidecast"), (program + "-map", "./examples/map")):
+        for built, source in ((program, "./cmd/tidecast"), (program + "-map", "./cmd/tidecast-map")):
             subprocess.run(["go", "build", "-o", built, source], cwd=HERE.parent.parent, check=True)
         chosen = args.cases or list(every)
         build_releases([every[case] for case in chosen], folder)

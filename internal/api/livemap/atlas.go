@@ -1,0 +1,276 @@
+package livemap
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tidecast/internal/api/cot"
+)
+
+// atlas is the map: for each id, the feature that was accepted last. That does not depend on the order
+// in which updates come, so old history can be read behind the live stream.
+type atlas struct {
+	mu    sync.Mutex
+	state state
+	board board
+	room
+	// bySubject has the keys of the features that each subject has given.
+	bySubject map[string]map[string]bool
+	// owedAt has when the node last awaited each term's stranded updates.
+	owedAt map[[2]uint64]time.Time
+	// revision counts changes. Those up to forgottenAt cannot be told one by one, since features have been forgotten.
+	revision, forgottenAt uint64
+	// edition tells these revisions from another run's, or those before a branch.
+	edition string
+	// alertsRevision is that of the last change to the board.
+	alertsRevision uint64
+}
+
+// state is saved with the changes that led to it, so the features and the cursors cannot disagree.
+type state struct {
+	Cursor string `json:"cursor"`
+	Seq    uint64 `json:"seq"`
+	Gaps   []gap  `json:"gaps,omitzero"`
+	Tips   tips   `json:"tips,omitzero"`
+	Orders orders `json:"orders,omitzero"`
+
+	Clock cot.PostClock `json:"clock,omitzero"`
+
+	Skipped uint64 `json:"skipped"`           // updates that were not GeoJSON features
+	Bad     uint64 `json:"bad,omitzero"`      // features that could not be drawn
+	LastBad string `json:"last_bad,omitzero"` // why the last could not
+	LeftOut uint64 `json:"left_out,omitzero"` // features that there was no room for
+
+	Forgotten forgotten `json:"forgotten,omitzero"`
+
+	Features map[string]entry `json:"features"`
+}
+
+// entry is a feature, and the update that last changed it. A removal is kept too, or an older update
+// that came later would bring its feature back.
+type entry struct {
+	mark
+	tenure
+	Recovered bool `json:"recovered,omitzero"`
+	Removed   bool `json:"removed,omitzero"`
+	// Feature is nil if there was no room for it, or only a doubt is known.
+	Feature json.RawMessage `json:"feature,omitzero"`
+	Doubt   *doubt          `json:"doubt,omitzero"`
+
+	revision uint64
+}
+
+func newAtlas() *atlas {
+	return &atlas{
+		edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), room: newRoom(),
+		bySubject: map[string]map[string]bool{}, owedAt: map[[2]uint64]time.Time{},
+	}
+}
+
+// position is the last update of the live stream that the map has.
+func (a *atlas) position() (cursor string, seq uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return cmp.Or(a.state.Cursor, "0"), a.state.Seq
+}
+
+// apply adds the next update of the live stream.
+func (a *atlas) apply(u update) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.state.Cursor, a.state.Seq = u.Cursor, u.Seq
+	a.merge(u)
+}
+
+func (a *atlas) merge(u update) {
+	a.revision++
+	if a.state.Tips.note(u.Cursor); !u.Recovered {
+		a.state.Clock.Note(u.Seq, u.Time)
+	}
+	c, drawn := u.content()
+	lasts, replaces := tenureOf(u, c)
+	m := markOf(u, c)
+	// The end of an alarm may have been read before anything showed that its id was an alarm's.
+	if e := a.state.Features[textKey(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && e.Removed && e.Feature != nil {
+		a.board.hear(c.alarm, alert{mark: e.mark, Text: c.alarm + takenOff})
+	}
+	before, first := a.board.version, ""
+	for i, raw := range c.features {
+		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), entry{mark: m, tenure: lasts, Recovered: u.Recovered})
+		if id, named := strings.CutPrefix(f.key, textKey("")); named && f.removes && id != c.alarm && a.board.knows(id) {
+			a.board.hear(id, alert{mark: m, Text: id + takenOff, Carrier: u.carrier(), Time: u.Time})
+		}
+		first = cmp.Or(first, f.key)
+	}
+	if c.doubted != "" {
+		a.addDoubt(textKey(c.doubted), doubt{c.why, m})
+	}
+	if replaces {
+		a.endEarlier(u)
+	}
+	order := func() alert {
+		return alert{
+			mark: m, Text: wordsOf(u.text(), c), Carrier: u.carrier(), Time: u.Time, Feature: first,
+			tenure: lasts, Replaced: a.isReplaced(lasts.Subject, m), Expired: a.state.Clock.HasPassed(lasts.Until),
+		}
+	}
+	switch {
+	case c.alarm != "":
+		a.board.hear(c.alarm, order())
+	case u.Urgent:
+		a.board.raise(order())
+	case !drawn:
+		a.state.Skipped++
+	}
+	if a.board.version != before {
+		a.board.reach(u.Cursor)
+		a.alertsRevision = a.revision
+	}
+	a.forgetRemovals()
+}
+
+// add puts a feature on the map under its id, or under key if it has none. It returns it with the key that it used.
+func (a *atlas) add(raw json.RawMessage, key string, e entry) feature {
+	f, err := parseFeature(raw)
+	if err == nil && f.unfixed && f.key == "" {
+		err = errors.New("it is at 0, 0, as from a device with no GPS fix")
+	}
+	if err != nil {
+		a.state.Bad++
+		a.state.LastBad = fmt.Sprintf("in update %d: %v", e.Seq, err)
+		return feature{}
+	}
+	key, e.Feature, e.Removed = cmp.Or(f.key, key), f.json, f.removes
+	old, known := a.state.Features[key]
+	isDrawn := known && !old.Removed
+	if e.Doubt = old.Doubt.outlasting(e.mark); a.isReplaced(e.Subject, e.lastWord()) {
+		e.Feature, e.Removed = nil, true
+	}
+	if e.Removed {
+		e.tenure = tenure{}
+	}
+	ended := e.Removed
+	switch e.Removed = ended || a.state.Clock.HasPassed(e.Until); {
+	case f.unfixed:
+		a.addDoubt(key, doubt{noFix, e.mark})
+	case known && e.before(old.mark) || ended && f.key == "":
+	case e.Removed || a.hasRoom(f, isDrawn):
+		if a.put(key, e); (f.key != "" || e.Subject != "") && !ended && !isDrawn {
+			a.state.Forgotten.drawn(e.mark)
+		}
+	default:
+		// An earlier one must not be drawn in its place once there is room.
+		if a.state.LeftOut++; f.key != "" && !isDrawn {
+			e.Feature, e.Removed = nil, true
+			a.put(key, e)
+		}
+	}
+	f.key = key
+	return f
+}
+
+func (a *atlas) put(key string, e entry) {
+	a.forget(key)
+	e.revision = a.revision
+	a.state.Features[key] = e
+	if a.count(key, e, 1); a.bySubject[e.Subject] != nil {
+		a.bySubject[e.Subject][key] = true
+	} else if e.Subject != "" {
+		a.bySubject[e.Subject] = map[string]bool{key: true}
+	}
+}
+
+func (a *atlas) forget(key string) {
+	if old, known := a.state.Features[key]; known {
+		delete(a.state.Features, key)
+		a.count(key, old, -1)
+		if delete(a.bySubject[old.Subject], key); len(a.bySubject[old.Subject]) == 0 {
+			delete(a.bySubject, old.Subject)
+		}
+	}
+}
+
+// rewind leaves a stranded branch for the last update that it shares with the stream. What the branch
+// had replaced is not kept, so the shared history is read again.
+func (a *atlas) rewind(shared string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.state.Tips.cut(seqOf(shared))
+	a.readAgain(shared)
+	for key, e := range a.state.Features {
+		if e.Seq > a.state.Seq {
+			a.forget(key)
+		} else if e.Doubt != nil && e.Doubt.Seq > a.state.Seq {
+			e.Doubt = nil
+			a.put(key, e)
+		}
+	}
+	a.board.strand(shared)
+	a.edition = rand.Text()
+}
+
+// readAgain makes a gap of all the stream up to a cursor.
+func (a *atlas) readAgain(cursor string) {
+	a.state = state{Features: a.state.Features, Tips: a.state.Tips}
+	a.skipTo(cursor, false)
+}
+
+// dismiss takes the texts that the user saw, by key.
+func (a *atlas) dismiss(seen map[string]string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.board.dismiss(seen)
+	a.revision++
+	a.alertsRevision = a.revision
+}
+
+// changes is what a page or the file lacks.
+type changes struct {
+	state
+	Edition  string `json:"edition"`
+	Revision uint64 `json:"revision"`
+	// Whole says that these are all the features, and not only those that have changed.
+	Whole bool `json:"whole,omitzero"`
+	// Alerts is those that stand. It is left out of changes that have not touched them.
+	Alerts        []alert `json:"alerts,omitzero"`
+	AlertsDropped int     `json:"alerts_dropped,omitzero"` // that there was no room for, and nobody had dismissed
+
+	board boardVersion
+}
+
+// changes returns the features that changed after a revision, or all of them for another edition.
+func (a *atlas) changes(edition string, after uint64) changes {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.expire()
+	c := changes{state: a.state, Edition: a.edition, Revision: a.revision, AlertsDropped: a.board.dropped, board: a.board.version}
+	c.Gaps, c.Tips, c.Whole = slices.Clone(c.Gaps), maps.Clone(c.Tips), edition != a.edition || after < a.forgottenAt
+	if c.Whole || a.alertsRevision > after {
+		c.Alerts = a.board.panel()
+	}
+	if c.Whole {
+		c.Features = maps.Clone(c.Features)
+		return c
+	}
+	c.Features = map[string]entry{}
+	for key, e := range a.state.Features {
+		if e.revision > after {
+			c.Features[key] = e
+		}
+	}
+	return c
+}
+
+func (a *atlas) size() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.bytes
+}

@@ -1,0 +1,103 @@
+package livemap
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	here, nowhere = `lat="51.5" lon="-2.6"`, `lat="0.0" lon="0.0"`
+	boat          = `<contact callsign="Boat 7"/>`
+	boatLink      = `<link uid="b7" type="a-f-G" relation="none"/>`
+)
+
+func event(uid, kind, point, detail string) string {
+	return fmt.Sprintf(`<event version="2.0" how="m-g" uid="%s" type="%s" time="2030-01-31T08:59:00Z" start="2030-01-31T08:59:00Z" stale="2030-01-31T09:00:00Z">`+
+		`<point %s hae="0" ce="9" le="9"/><detail>%s</detail></event>`, uid, kind, point, detail)
+}
+
+func TestWhatTheBridgesPublishIsDrawn(t *testing.T) {
+	const point = `"geometry":{"coordinates":[-2.6,51.5],"type":"Point"}`
+	const corners = `<link point="51.5,-2.6"/><link point="51.6, -2.7,12"/><link point="junk"/><link point="51.7,-2.6"/>`
+	const path = `[[-2.6,51.5],[-2.7,51.6],[-2.6,51.7]]`
+	for update, want := range map[string]string{
+		event("b7", "a-f-G", here, boat):                                   `"id":"b7","properties":{"name":"Boat 7","stale":"2030-01-31T09:00:00Z","type":"a-f-G"},` + point,
+		event("d1", "t-x-d-d", nowhere, boatLink+"<__forcedelete/>"):       `"id":"b7","geometry":null`,
+		event("r", "b-m-r", nowhere, corners):                              `{"coordinates":` + path + `,"type":"LineString"}`,
+		event("r", "u-d-r", here, corners):                                 `{"coordinates":[` + path + `],"type":"Polygon"}`,
+		event("r", "u-d-f", here, corners+`<link point="51.5,-2.6"/>`):     `"type":"Polygon"}`,
+		event("b7-9-1-1", "b-a-o-can", here, `<emergency cancel="true"/>`): `"id":"b7-9-1-1","geometry":null`,
+		`{"topic":"g/4","json":{"lat":51.5,"lon":-2.6}}`:                   `"id":"g/4","properties":{"lat":51.5,"lon":-2.6,"name":"g/4"},` + point,
+		`{"topic":"g/4","json":{"type":"Feature","id":1,` + point + `}}`:   `"id":1,` + point,
+	} {
+		c, ok := contentOf(update)
+		if !ok || len(c.features) != 1 {
+			t.Fatalf("%s drew %s", update, c.features)
+		}
+		if f, err := parseFeature(c.features[0]); err != nil || !strings.Contains(string(f.json), want) {
+			t.Errorf("%s drew %s, %v", update, f.json, err)
+		}
+	}
+}
+
+func TestWhatHasNoPlaceIsNotDrawn(t *testing.T) {
+	for _, update := range []string{
+		event("GeoChat.b7.1", "b-t-f", here, `<__chat senderCallsign="Boat 7"/><remarks>Hello</remarks>`), event("1", "b-t-f-d", nowhere, ""),
+		event("f", "b-f-t-r", here, ""), event("task", "t-s-v", here, ""), event("r", "b-m-r", here, ""), event("b7", "a-f-G", nowhere, boat),
+		event("d", "t-x-d-d", nowhere, ""), `{"topic":"g/4","json":{"lat":0,"lon":0}}`, `{"type":"Feature","geometry":{"type":"Point","coordinates":[0,-0.0,5]}}`,
+	} {
+		if a := add(newAtlas(), update); a.drawn != 0 {
+			t.Errorf("%s drew %+v", update, a.state.Features)
+		}
+	}
+}
+
+func TestACrewThatDropsOutStaysAtItsLastPlaceInAnyOrder(t *testing.T) {
+	fix, lost, gone := event("b7", "a-f-G", here, boat), event("b7", "a-f-G", nowhere, boat), event("d", "t-x-d-d", nowhere, boatLink)
+	for why, texts := range map[string][]string{disconnected: {lost, fix, lost, gone}, noFix: {gone, fix, lost}, "": {fix, lost, gone, fix}} {
+		for seed := range uint64(30) {
+			a := newAtlas()
+			for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(texts)) {
+				a.apply(update{Seq: uint64(i + 1), Cursor: cursorAt(uint64(i+1), 1), Text: texts[i]})
+			}
+			if e := a.state.Features["id b7"]; a.drawn != 1 || !strings.Contains(shown(a, "b7"), "51.5") || (e.Doubt == nil) != (why == "") || why != "" && e.Doubt.Why != why {
+				t.Fatalf("with %q wanted, it is %s, %+v", why, e.Feature, e.Doubt)
+			}
+		}
+	}
+}
+
+func TestWhatAnEarlierReleaseDrewWronglyIsGoneFromItsFile(t *testing.T) {
+	a := open(t, holding(t, `{"cursor":"3","seq":3,"format":2,"features":{"id b":{"feature":`+unit("b", "Boat", 5, 51)+`},`+
+		`"id chat":{"feature":{"type":"Feature","id":"chat","geometry":{"coordinates":[0,0],"type":"Point"}}},`+
+		`"id sos":{"feature":{"type":"Feature","id":"sos","properties":{"type":"b-a-o-can"},"geometry":{"coordinates":[5,51],"type":"Point"}}}}}`)).atlas
+	if a.drawn != 1 || a.state.Features["id b"].Removed {
+		t.Errorf("the map is %+v", a.state)
+	}
+}
+
+func TestAReadingThatWaitedInItsBridgeMovesNoBoatBack(t *testing.T) {
+	report := func(seq uint64, published, arrived int) update {
+		stamp := ""
+		if arrived > 0 {
+			stamp = fmt.Sprintf(`,"arrived":%q`, dawn.Add(time.Duration(arrived)*time.Second).Format(time.RFC3339))
+		}
+		return update{Seq: seq, Cursor: cursorAt(seq, 1), Time: dawn.Add(time.Duration(published) * time.Second),
+			Text: fmt.Sprintf(`{"topic":"boat","text":"{\"lat\":51,\"lon\":5}"%s}`, stamp)}
+	}
+	for name, c := range map[string]struct {
+		second update
+		want   uint64
+	}{"older": {report(2, 60, 10), 1}, "newer": {report(2, 60, 30), 2}, "unstamped": {report(2, 5, 0), 2}, "by a slow clock": {report(2, 5, 5), 2}} {
+		for _, order := range [][]update{{report(1, 20, 0), c.second}, {c.second, report(1, 20, 0)}} {
+			a := newAtlas()
+			a.merge(order[0])
+			if a.merge(order[1]); a.state.Features[textKey("boat")].Seq != c.want || a.state.Skipped > 0 {
+				t.Errorf("with one that is %s, the map has %+v", name, a.state)
+			}
+		}
+	}
+}

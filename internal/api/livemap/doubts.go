@@ -1,0 +1,32 @@
+package livemap
+
+// Why a unit may no longer be where it is drawn. The page puts these after its name.
+const (
+	disconnected = "disconnected"
+	noFix        = "no GPS fix"
+)
+
+// doubt is word, later than a feature, that it may have moved. A crew that has dropped out is the one
+// that others must be able to find, so it stays at its last place.
+type doubt struct {
+	Why string `json:"why"`
+	mark
+}
+
+// addDoubt notes it even of a feature that is not known, since that may come later with the history.
+func (a *atlas) addDoubt(key string, d doubt) {
+	e, known := a.state.Features[key]
+	if d.before(e.mark) || e.Doubt != nil && d.before(e.Doubt.mark) {
+		return
+	}
+	e.Doubt, e.Removed = &d, e.Removed || !known
+	a.put(key, e)
+}
+
+// outlasting returns the doubt if it is later than an update, and otherwise nil.
+func (d *doubt) outlasting(m mark) *doubt {
+	if d == nil || !m.before(d.mark) {
+		return nil
+	}
+	return d
+}

@@ -1,0 +1,99 @@
+package livemap
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidecast/internal/api/cot"
+)
+
+const (
+	rectangleType = "u-d-r"
+	routeType     = "b-m-r"
+	alarmColour   = "#c9261c"
+)
+
+// detail is what the map needs of an event, beyond what the bridges do.
+type detail struct {
+	Links []struct {
+		Point string `xml:"point,attr"`
+	} `xml:"detail>link"`
+	Emergency struct {
+		Type     string `xml:"type,attr"`
+		Callsign string `xml:",chardata"`
+	} `xml:"detail>emergency"`
+	Chat struct {
+		Sender string `xml:"senderCallsign,attr"`
+		Room   string `xml:"chatroom,attr"`
+	} `xml:"detail>__chat"`
+}
+
+// eventContent draws a Cursor on Target event as ATAK would. Every event has a point, but that of a
+// route, a message or a task is only a filler, or where its sender stood.
+func eventContent(text string) (c content, isEvent bool) {
+	e, err := cot.Parse([]byte(text))
+	if err != nil {
+		return c, false
+	}
+	c.event = &e
+	var d detail
+	_ = xml.Unmarshal(e.XML, &d) // Parse has read the same bytes
+	name, remarks := cmp.Or(e.Callsign, e.UID), strings.TrimSpace(e.Remarks)
+	properties := map[string]string{"name": name, "type": e.Type, "stale": e.Stale.Format(time.RFC3339)}
+	if c.words = name; remarks != "" {
+		properties["remarks"], c.words = remarks, name+": "+remarks
+	}
+	if e.IsEmergency() {
+		c.alarm, properties["color"] = e.UID, alarmColour
+		name = cmp.Or(strings.TrimSpace(d.Emergency.Callsign), name)
+		c.words = strings.TrimSpace(fmt.Sprintf("%s from %s. %s", cmp.Or(d.Emergency.Type, "Alarm"), name, remarks))
+	}
+	switch path := d.path(); {
+	case e.Deletes != "":
+		c.features, c.words = newFeature(e.Deletes, nil, nil), e.Deletes+takenOff
+	case e.Disconnects != "":
+		c.doubted, c.why, c.words = e.Disconnects, disconnected, e.Disconnects+" has disconnected."
+	case e.IsCancel():
+		c.features, c.words = newFeature(e.UID, nil, nil), fmt.Sprintf("The alarm from %s is cancelled.", name)
+	case e.IsChat():
+		c.words = fmt.Sprintf("%s to %s: %s", cmp.Or(d.Chat.Sender, name), cmp.Or(d.Chat.Room, "all"), remarks)
+	case !isOnTheGround(e.Type):
+	case len(path) < 2 || e.IsPosition():
+		if e.Type != routeType {
+			c.features = newFeature(e.UID, properties, geometryOf("Point", [2]float64{e.Lon, e.Lat}))
+		}
+	case e.Type != routeType && len(path) > 2 && (e.Type == rectangleType || path[0] == path[len(path)-1]):
+		c.features = newFeature(e.UID, properties, geometryOf("Polygon", [][][2]float64{path}))
+	default:
+		c.features = newFeature(e.UID, properties, geometryOf("LineString", path))
+	}
+	return c, true
+}
+
+// isOnTheGround is false for tasks, replies, capabilities, text messages and offers of files.
+func isOnTheGround(kind string) bool {
+	for _, prefix := range []string{"t-", "y-", "c-", "b-t-", "b-f-t-"} {
+		if strings.HasPrefix(kind+"-", prefix) {
+			return false
+		}
+	}
+	return true
+}
+
+// path lists the corners of a route or a shape, longitude first. Like ATAK, it drops one that cannot be read.
+func (d detail) path() (corners [][2]float64) {
+	for _, link := range d.Links {
+		numbers := append(strings.Split(link.Point, ","), "")
+		lat, latErr := strconv.ParseFloat(strings.TrimSpace(numbers[0]), 64)
+		lon, lonErr := strconv.ParseFloat(strings.TrimSpace(numbers[1]), 64)
+		if latErr == nil && lonErr == nil && math.Abs(lat) <= 90 && math.Abs(lon) <= 180 && (lat != 0 || lon != 0) {
+			corners = append(corners, [2]float64{lon, lat})
+		}
+	}
+	return corners
+}

@@ -1,0 +1,80 @@
+package livemap
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strings"
+)
+
+// savedRecord is a record of any format.
+type savedRecord struct {
+	record
+	// Format 2 left Alerts out of a record that had not changed them.
+	Alerts []struct {
+		alert
+		Seen place `json:"seen"`
+	} `json:"alerts"`
+	AlertsDropped int `json:"alerts_dropped"`
+}
+
+func (a *atlas) restore(r savedRecord) {
+	saved := r.Features
+	r.Features = a.state.Features
+	a.state = r.state
+	a.state.Clock.Advance()
+	for key, e := range saved {
+		if r.Format == 0 {
+			f, err := parseFeature(e.Feature)
+			if err != nil {
+				a.state.Bad++
+				continue
+			}
+			// It is taken for as new as it can be, so that no recovered update replaces it wrongly.
+			key, e.Feature, e.Place = cmp.Or(f.key, key), f.json, placeOf(r.Cursor)
+			e.Place[2] = e.Seq
+		}
+		if r.Format < firstSummedFormat {
+			e = redrawn(e)
+		}
+		if !strings.HasPrefix(key, textKey("")) && !strings.HasPrefix(key, namelessKey) && !strings.HasPrefix(key, subjectKey) {
+			key = textKey(key)
+		}
+		if held, known := a.state.Features[key]; r.Format >= firstTextIDFormat || !known || !e.before(held.mark) {
+			a.put(key, e)
+		}
+	}
+	if r.Alerts != nil {
+		a.board = r.board()
+	}
+}
+
+// redrawn decides afresh whether an earlier release's entry is on the map. Those drew points at 0, 0 and
+// the ends of alarms, and took off features that only had such things among their properties.
+func redrawn(e entry) entry {
+	var saved, properties object
+	_, _ = json.Unmarshal(e.Feature, &saved), json.Unmarshal(saved["properties"], &properties) // what is missing ends no alarm
+	f, err := parseFeature(e.Feature)
+	e.Feature, e.Removed = f.json, err != nil || f.removes || f.unfixed || properties.kind() == "b-a-o-can"
+	return e
+}
+
+func (r savedRecord) board() board {
+	b := newBoard()
+	b.cursor = r.Cursor
+	for _, old := range r.Alerts {
+		if strings.HasPrefix(old.Key, alarmKey) {
+			if old.Alarm = new(alarm); !old.Time.IsZero() {
+				old.Timing.Arrived = old.Time.UnixMilli()
+			}
+			if old.Alarm.note(old.mark, old.mark); old.Dismissed {
+				old.Alarm.Seen, old.Alarm.SeenText = mark{Place: old.Seen, Timing: old.Timing}, old.Text
+			}
+		}
+		b.put(old.alert)
+	}
+	for n := range min(r.AlertsDropped, mostBoardBytes/alertBytes/2) { // it kept only their count
+		b.put(alert{Key: fmt.Sprint("dropped ", n), Dropped: true})
+	}
+	return b
+}

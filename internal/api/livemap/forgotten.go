@@ -1,0 +1,102 @@
+package livemap
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tidecast/internal/api/backfill"
+)
+
+// forgotten bounds the removals that the map had no room for. The stream still has them, so when an update
+// that may be older than one of them draws something, they are looked up there.
+type forgotten struct {
+	// Seq, Place and Arrived are each the highest of any.
+	Seq     uint64 `json:"seq"`
+	Place   place  `json:"place"`
+	Arrived int64  `json:"arrived,omitzero"`
+	// Stranded says that one was first accepted on a branch.
+	Stranded bool `json:"stranded,omitzero"`
+	// LookAfter is the cursor that the look has reached, or empty if none is due.
+	LookAfter string `json:"look_after,omitzero"`
+}
+
+func (f *forgotten) add(removal mark) {
+	if f.Place.compare(removal.Place) < 0 {
+		f.Place = removal.Place
+	}
+	f.Seq, f.Arrived, f.Stranded = max(f.Seq, removal.Seq), max(f.Arrived, removal.Timing.Arrived), f.Stranded || removal.Timing.Stranded
+}
+
+// drawn takes the mark of a feature that was not on the map.
+func (f *forgotten) drawn(m mark) {
+	goesByTime := m.Timing.Arrived != 0 && (m.Timing.Held || m.Timing.Stranded || f.Stranded)
+	if m.Place.compare(f.Place) < 0 || goesByTime && m.Timing.Arrived < f.Arrived || m.Timing.Arrived != 0 && m.Seq < f.Seq {
+		f.LookAfter = "0"
+	}
+}
+
+// lookAfter is empty while history is being read, any update of which might start the look again.
+func (a *atlas) lookAfter() string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if slices.ContainsFunc(a.state.Gaps, func(g gap) bool { return !g.Gone }) {
+		return ""
+	}
+	return a.state.Forgotten.LookAfter
+}
+
+// lookAt applies only an update's removals, and only to what is drawn. It reports whether the look goes on from there.
+func (a *atlas) lookAt(after string, u update) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	look := &a.state.Forgotten
+	if look.LookAfter != after {
+		return false
+	}
+	a.revision++
+	a.state.Tips.note(u.Cursor)
+	c, _ := u.content()
+	if _, replaces := tenureOf(u, c); replaces && a.bySubject[u.Subject] != nil {
+		a.endEarlier(u)
+		a.alertsRevision = a.revision
+	}
+	for _, raw := range c.features {
+		f, err := parseFeature(raw)
+		if e, known := a.state.Features[f.key]; err == nil && f.removes && known && !e.Removed {
+			a.add(raw, f.key, entry{mark: markOf(u, c), Recovered: u.Recovered})
+		}
+	}
+	if look.LookAfter = u.Cursor; u.Seq >= look.Seq {
+		look.LookAfter = ""
+	}
+	a.forgetRemovals()
+	return look.LookAfter != ""
+}
+
+// lookForRemovals has one turn, if a look is due. Its only error is a *refusal.
+func (f follower) lookForRemovals(ctx context.Context) error {
+	after := f.atlas.lookAfter()
+	if after == "" {
+		return nil
+	}
+	turn, cancel := context.WithTimeout(ctx, gapTurn)
+	defer cancel()
+	events, err := f.node.subscribe(turn, after)
+	if err == nil {
+		err = eachUpdate(events, func(u update) bool {
+			goesOn := f.atlas.lookAt(after, u)
+			after = u.Cursor
+			return goesOn
+		})
+	}
+	switch r, refused := errors.AsType[*refusal](err); {
+	case refused && !r.isGap():
+		return r
+	case refused && seqOf(r.Resume) > seqOf(after):
+		f.atlas.lookAt(after, update{Seq: seqOf(r.Resume), Cursor: r.Resume})
+	default:
+		pause(ctx, backfill.Rest)
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package livemap
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestADismissedOrderIsAcknowledgedThoughTheMapRestartsAndTheNodeIsAway(t *testing.T) {
+	t.Parallel()
+	name, cursor := holding(t, ""), cursorAt(7, 1)
+	file := open(t, name)
+	file.atlas.apply(update{Seq: 7, Cursor: cursor, Text: "Go", Urgent: true})
+	dismissAll(file.atlas)
+	if err := file.saveAlerts(); err != nil {
+		t.Fatal(err)
+	}
+	file.close()
+
+	var asked atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost || r.URL.Path != "/v1/orders/"+cursor+"/ack" {
+			t.Errorf("for %s, the map sent %s %s", cursor, r.Method, r.URL)
+		} else if asked.Add(1) == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	f := follower{node{address: server.Listener.Addr().String()}, open(t, name).atlas, &health{}}
+	go f.acknowledge(ctx, nil)
+	for asked.Load() < 2 || len(f.atlas.owed()) > 0 {
+		if !pause(ctx, 10*time.Millisecond) {
+			t.Fatalf("after %d requests, it owes %v", asked.Load(), f.atlas.owed())
+		}
+	}
+}
