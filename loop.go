@@ -119,6 +119,7 @@ func (n *Node) step(now time.Duration) {
 		n.reportsEnded = ended
 		n.reportEnded.fire()
 	}
+	n.giveCursor()
 	log := n.core.Ledger()
 	if seen := (progress{log.Delivered(), log.MarkedPackets(), log.UrgentNews(), log.Epoch(), log.Revision(), log.Informed(), log.Listens()}); seen != n.seen {
 		n.seen = seen

@@ -64,8 +64,9 @@ type Node struct {
 	bytesRead    uint64
 	pipelines    uint64 // opened so far
 	seen         progress
-	changed      signal // fires when seen does
-	reportEnded  signal // fires when reportsEnded changes
+	changed      signal         // fires when seen does
+	reportEnded  signal         // fires when reportsEnded changes
+	askedCursor  *PendingCursor // until this node is the post
 	reportsEnded uint64
 	toldSaved    signal // see awaitTold
 	second       signal // fires at secondAt

@@ -336,6 +336,15 @@ paths:
         "200": {description: Whether this holder has it., content: {application/json: {schema: {$ref: "#/components/schemas/Lease"}}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cursors:
+    post:
+      operationId: cursors
+      summary: Ask for the post's cursor with each byte of the body. Any other node answers when it becomes the post.
+      requestBody: {content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+      responses:
+        "200": {description: One answer to a line until the body ends. An empty line comes each second., content: {application/jsonl: {schema: {$ref: "#/components/schemas/GivenCursor"}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
       operationId: metrics
@@ -492,6 +501,13 @@ components:
       properties:
         challenge: {type: string}
         folder: {type: string}
+    GivenCursor:
+      description: Where the post stood once it had read that many bytes of the request.
+      type: object
+      required: [asked, cursor]
+      properties:
+        asked: {type: integer}
+        cursor: {type: string}
     Lease:
       description: Only one holder has a lease at a time.
       type: object

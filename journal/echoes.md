@@ -33,4 +33,4 @@ The price is that the rescue waits for that reading, at about 60,000 updates a s
   The log's own order says which copies came since, so the index is only a cache, which any later post builds again.
 - **A second copy tells nothing.** It may have the later place. If only the winner has had an older position of that unit, a reader who goes by places would keep that one for good. Such a copy is given whole.
 - **The bridge's survey comes often enough for cursors, and events with no subject can count as one.** [Both repeated events](bugs/second-copy-is-sometimes-given-whole.md). Only an event that loses its subject pays for a hash, with 10 bytes.
-  A busy bridge now asks for the post's status once a round trip. What that costs the post was not measured.
+  The bridge now writes a byte to each of its nodes at each arrival, and a spare answers as it takes over.

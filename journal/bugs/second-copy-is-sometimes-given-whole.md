@@ -1,25 +1,30 @@
 # An event that both sides heard comes twice if its cursor is late, or it has no subject
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestACursorIsAskedForWhileAnEarlierAnswerIsOnItsWay` (skips while it shows) and `TestACursorIsAskedForAtAnArrivalAndNotAtTheNextSurvey` in `internal/api/bridge`, and `TestAnEventThatBothSidesOfASplitHeardIsReadOnce` in `internal/protocol/ledger`
+- Test: `TestACursorIsAskedForWhileAnEarlierAnswerIsOnItsWay` and `TestACursorIsAskedForAtAnArrivalAndNotAtTheNextSurvey` in `internal/api/bridge`, `TestASpareAnswersForItsCursorAsItTakesOver` in `internal/api/client`, and `TestAnEventThatBothSidesOfASplitHeardIsReadOnce` in `internal/protocol/ledger`
 
 [Echoes](split-repeats-an-event-that-both-sides-heard.md) left two repeats beyond [those that no system could avoid](second-copy-may-be-a-new-sending.md). Nothing was lost.
 
 | case | fix |
 | --- | --- |
-| The rescue fell between the event and the bridge's next survey, up to half a second later. | The bridge asks as soon as an event lacks a cursor, with one request at a time. A routine offer waits for that attempt, since it may then queue at the post. An alert does not wait. |
+| The rescue fell between the event and the bridge's next survey, up to half a second later. | The bridge asks as each event comes. A routine offer waits for its cursor, since it may then queue at the post. An alert does not wait, since its name shows a second copy. |
 | It had no subject, and followed another event with none. The post took all those for one uid, so it thought that the first copy was outranked. | A label that loses its subject, at the bridge or at the post, keeps a hash of it: `Label.About`. Events rank by that hash, whether or not they have the subject. |
 
 The second also hid a wrong blank: a copy was empty though an event of its uid outranked the first, if just one of those had lost its subject.
 A publisher that gives neither a subject nor a hash has not said what its events replace, so they still count as one uid.
 
-**What asking takes.** One round trip, or two if a request is already on its way. While no post answers, the bridge asks again after 50 ms, and a survey that waits for a silent node asks the others each 200 ms.
-A post that has just gone silent holds a request until the next survey. A rescue within those times still repeats the event.
+**The first fix only narrowed that.** It made one request at a time, of one node, and rested while no post answered. A second reader found that only a request's trip is a limit, and any time in which no post could answer.
 
-**A second reader's verdict: part of that is open.** A request's trip to the post is a limit, as is any time in which no post could answer. The other waits are the bridge's own choice.
-It could ask at each arrival without waiting for an earlier answer, ask the spares at the same moment, and leave a request with each until it leads. The price is more requests. It is not built.
+| The bridge's own wait | What replaced it |
+| --- | --- |
+| For an earlier answer, and for a new connection | One connection stays open, `POST /v1/cursors`, and each arrival writes a byte to it. |
+| For a post that has just gone silent | Every node that the bridge knows gets each request. A replaced post's answer is passed over while a later post answers surveys. |
+| Between requests while there is no post | A spare keeps the request, and answers it in the step that opens its term. So does a post that refuses updates. |
+
+A new post's cursor is after all that its term took over, though it may not have delivered that yet. A lower one could blank an event that was sent again.
+What is left is [the limit](second-copy-may-be-a-new-sending.md): no request could reach a post between the event and the rescue. A node that is down is called again each 50 ms.
 The case with no subject is fixed, and events that name no uid must count as one.
 
 The window was once wider still: an update that was first offered with no cursor had none at any retry, however long the post refused it.

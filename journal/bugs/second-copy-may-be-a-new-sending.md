@@ -23,4 +23,4 @@ The node cannot tell it from a reader that resumes at the same cursor.
 **No post could answer the bridge between its hearing the event and the rescue.** In one run the bridge hears the only sending, just before the rescue. In another it misses that, and hears a second sending just after.
 Its offers are the same, and only trusted clocks could tell the runs apart. The second run needs the update whole. A cursor from before the event, or from a tablet that may be behind, would make it empty.
 
-A second reader upholds this, having checked the rule of places in the fourth release's manual, `needsPlace`, and how a bridge gets its cursors. Of [two wider cases](second-copy-is-sometimes-given-whole.md), one is fixed and one is narrowed.
+A second reader upholds this, having checked the rule of places in the fourth release's manual, `needsPlace`, and how a bridge gets its cursors. [Two wider cases](second-copy-is-sometimes-given-whole.md) are fixed.

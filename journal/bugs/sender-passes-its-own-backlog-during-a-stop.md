@@ -15,4 +15,4 @@
 
 **Cost.** A stop can take a few seconds longer when a host calls during it.
 
-**Not covered.** [A bridge that is not stopping](sender-passes-its-own-backlog.md) still takes a new connection for another sender's, until the old one's hang-up has come.
+[A bridge that is not stopping](sender-passes-its-own-backlog.md) had the same fault.

@@ -20,7 +20,7 @@ A timed event also comes twice if the post cannot read the first copy. It then c
 **A backlog, or sent again?** An offer has a cursor from when it was heard, and no update is an echo of a copy that the history had before it was heard (`TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`).
 Until the first copy is recovered, equal timed bytes on the two sides count as one event: the two runs above are again alike, unless the sides' clocks are trusted.
 
-**Where the second copy is still given whole.** A second reader upholds the second, and the rule above. The others are [limits](second-copy-may-be-a-new-sending.md). Of [two wider cases](second-copy-is-sometimes-given-whole.md), one is fixed and one is narrowed.
+**Where the second copy is still given whole.** A second reader upholds the second, and the rule above. The others are [limits](second-copy-may-be-a-new-sending.md). [Two wider cases](second-copy-is-sometimes-given-whole.md) are fixed.
 
 - It tells readers something. The first ranks below an older event of its uid, and a place cannot change once it is delivered. Or only the second has a subject, which the state needs.
 - It is an alert in a backlog, and a later event of its uid has been recovered. It may have been raised again during the split, and silence would be worse.

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/testkit/bridgetest"
 )
 
 func TestAMessageKeepsTheFirstCursorThatWasAskedForAfterItCame(t *testing.T) {
@@ -21,9 +23,9 @@ func TestAMessageKeepsTheFirstCursorThatWasAskedForAfterItCame(t *testing.T) {
 	}
 	s := newShed(t)
 	old := s.start()
-	old.SavesHeard = true
+	old.SavesHeard, old.arrivals.asking = true, true
 	old.addAll("before")
-	lacking := old.lackingHeard()
+	lacking := old.arrivals.count
 	old.addAll("during")
 	_ = old.Save()
 	old.setHeard(lacking, at(3))
@@ -31,7 +33,11 @@ func TestAMessageKeepsTheFirstCursorThatWasAskedForAfterItCame(t *testing.T) {
 
 	o := s.start()
 	o.SavesHeard = true
-	o.setHeard(o.lackingHeard(), at(9))
+	o.arrivals.asking = true
+	for _, m := range o.AllHeld() {
+		o.arrivals.add(m, o.held)
+	}
+	o.setHeard(o.arrivals.count, at(9))
 	stream := o.OpenStream(0)
 	if err := o.Save(); err != nil || len(stream.Bodies) != 2 {
 		t.Fatalf("%d are offered: %v", len(stream.Bodies), err)
@@ -80,7 +86,7 @@ func TestARetryHasTheCursorThatCameAfterItsFirstAttempt(t *testing.T) {
 			return nil
 		}
 		for i := range uint64(3) {
-			o.setHeard(o.queue.lanes[0].offered[i:i+1], tidecast.Cursor{Term: packet.Term{Count: 1, Nonce: 7}, Seq: 11 + i})
+			o.queue.lanes[0].offered[i].Heard = bridgetest.Place(1, 11+i)
 		}
 		return []tidecast.Outcome{{Verdict: tidecast.Accepted}, {Verdict: tidecast.Refused, RetryAfter: 1}}
 	}
@@ -105,16 +111,13 @@ func receive[T any](t *testing.T, what string, from <-chan T) (value T) {
 func TestACursorIsAskedForAtAnArrivalAndNotAtTheNextSurvey(t *testing.T) {
 	o := newShed(t).start()
 	var delivered atomic.Uint64
-	post := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		at := tidecast.Cursor{Term: packet.Term{Count: 1, Nonce: 7}, Seq: delivered.Load()}
-		if at.Seq == 3 { // an event comes while this answer is on its way
-			o.addAll("during")
+	o.SavesHeard, o.Node = true, scriptedNode(t, func(uint64) (at tidecast.Cursor) {
+		if at = bridgetest.Place(1, delivered.Load()); at.Seq == 3 { // an event comes while this answer is on its way
 			delivered.Store(9)
+			o.addAll("during")
 		}
-		_ = json.NewEncoder(w).Encode(tidecast.Status{Role: "post", Accepting: true, Term: 1, Cursor: at})
-	}))
-	defer post.Close()
-	o.SavesHeard, o.Node = true, client.New(post.Listener.Addr().String(), "")
+		return at
+	})
 	surveyed := make(chan struct{})
 	defer InBackground(t.Context(), o.KeepSaving)()
 	defer InBackground(t.Context(), func(ctx context.Context) {
@@ -136,25 +139,63 @@ func TestACursorIsAskedForAtAnArrivalAndNotAtTheNextSurvey(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/second-copy-is-sometimes-given-whole.md.
+// scriptedNode answers each request for a cursor with what give returns, unless that is zero.
+func scriptedNode(t *testing.T, give func(asked uint64) tidecast.Cursor) *client.Client {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			_ = json.NewEncoder(w).Encode(tidecast.Status{Role: "post", Accepting: true, Term: 1})
+			return
+		}
+		_ = http.NewResponseController(w).EnableFullDuplex()
+		for asked := uint64(1); ; asked++ {
+			if size, _ := r.Body.Read(make([]byte, 1)); size == 0 {
+				return
+			}
+			if at := give(asked); at.Seq > 0 {
+				_ = json.NewEncoder(w).Encode(apiwire.GivenCursor{Asked: asked, Cursor: at})
+				_ = http.NewResponseController(w).Flush()
+			}
+		}
+	}))
+	t.Cleanup(node.Close)
+	return client.New(node.Listener.Addr().String(), "")
+}
+
 func TestACursorIsAskedForWhileAnEarlierAnswerIsOnItsWay(t *testing.T) {
 	t.Parallel()
-	asked, over := make(chan struct{}, 1), make(chan struct{})
-	post := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-		Wake(asked)
-		<-over
-	}))
-	defer post.Close()
-	defer close(over)
 	o := newShed(t).start()
-	o.SavesHeard, o.Node = true, client.New(post.Listener.Addr().String(), "")
-	defer o.startAsking(t.Context(), o.Node)()
+	silentPost := scriptedNode(t, func(uint64) tidecast.Cursor { return tidecast.Cursor{} })
+	spare := scriptedNode(t, func(asked uint64) (at tidecast.Cursor) {
+		if asked < 3 {
+			o.addAll("during")
+			return at
+		}
+		return bridgetest.Place(2, 5)
+	})
+	o.SavesHeard, o.Node, o.Spares = true, silentPost, []*client.Client{spare}
+	defer InBackground(t.Context(), o.KeepSaving)()
+	defer o.startAsking(t.Context())()
+	stream := o.OpenStream(0)
 	o.addAll("before")
-	receive(t, "the first request", asked)
-	o.addAll("during")
-	select {
-	case <-asked:
-	case <-time.After(surveyTime / 4):
-		t.Skip("a known issue: the second event's request waits for that answer")
+	for range 3 {
+		body := receive(t, "an offer", stream.Bodies)
+		if label, _ := stream.Label(body); label.Heard.Seq != 5 {
+			t.Errorf("%s was heard at %v", body, label.Heard)
+		}
+	}
+}
+
+func TestAReplacedPostsCursorCountsOnlyWhenNoLaterPostAnswers(t *testing.T) {
+	o, a := newShed(t).start(), new(asker)
+	o.SavesHeard, o.arrivals.asking = true, true
+	o.addAll("event")
+	for _, surveyed := range []uint32{2, 1} {
+		if o.preferPost(Survey{Status: tidecast.Status{Term: surveyed}}); !o.beginRequest(a) {
+			t.Fatalf("nothing is asked in term %d", surveyed)
+		}
+		o.takeCursor(a, apiwire.GivenCursor{Asked: a.sent, Cursor: bridgetest.Place(1, 5)})
+		if heard := o.AllHeld()[0].Heard; heard.Term.IsZero() != (surveyed == 2) {
+			t.Errorf("in term %d it was heard at %v", surveyed, heard)
+		}
 	}
 }

@@ -42,8 +42,6 @@ type Message struct {
 	place   extent // of its record, once that is saved
 	size    int    // of its body
 	changed bool   // since it was last saved
-	// awaitsHeard holds its offer back while its cursor is first asked for, since an offer may wait long at the post.
-	awaitsHeard bool
 	// released says that its offer may be sent, and tried that a post may have had it.
 	released, tried bool
 	Withheld        bool `json:"-"` // from being offered, while it is found out whether another bridge has published it

@@ -116,7 +116,7 @@ func (o *Outbox) AddLocked(m *Message) {
 
 func (o *Outbox) hold(m *Message) {
 	o.held, o.memory, m.Withheld = o.held+1, o.memory+indexCost+len(m.Body), o.Withholds(m)
-	o.arrivals.add(m)
+	o.arrivals.add(m, o.held)
 }
 
 func (o *Outbox) setBody(m *Message, body []byte) {
@@ -179,10 +179,14 @@ func (o *Outbox) Unaccepted() int {
 
 const NoRoom = "the mesh is behind, and the bridge has no room for more in memory or on its disk"
 
-// AddWhenThereIsRoom waits no longer once ctx has ended, since a socket holds only so much.
-func (o *Outbox) AddWhenThereIsRoom(ctx context.Context, m *Message) {
-	for !o.HasRoom(m.Urgent) && Pause(ctx, SaveGap) {
+// AwaitRoom waits no longer once ctx has ended, since a socket holds only so much.
+func (o *Outbox) AwaitRoom(ctx context.Context, isUrgent func() bool) {
+	for !o.HasRoom(isUrgent()) && Pause(ctx, SaveGap) {
 		o.Say(NoRoom + ": senders must wait")
 	}
+}
+
+func (o *Outbox) AddWhenThereIsRoom(ctx context.Context, m *Message) {
+	o.AwaitRoom(ctx, func() bool { return m.Urgent })
 	o.Add(m)
 }

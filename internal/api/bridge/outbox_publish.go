@@ -20,18 +20,13 @@ func (o *Outbox) Publish(ctx context.Context, allowed func(Survey) (bool, error)
 		}
 	}
 	defer halt()
-	var asked *client.Client
-	stopAsking := o.startAsking(ctx, nil)
-	defer func() { stopAsking() }()
+	defer o.startAsking(ctx)()
 	var refusal error
 	_, err := o.SurveyUntil(ctx, func(s Survey) bool {
 		if refusal = o.Learn(s); refusal != nil {
 			return true
 		}
-		if s.Post != asked {
-			stopAsking()
-			asked, stopAsking = s.Post, o.startAsking(ctx, s.Post)
-		}
+		o.preferPost(s)
 		var may bool
 		if may, refusal = allowed(s); !may || refusal != nil {
 			halt()

@@ -182,7 +182,7 @@ func (o *Outbox) feedLane(kind laneKind) {
 	f, offered := o.feeds[kind], o.queue.lanes[kind].offered
 	for ; f != nil && f.bodies != nil && f.given < len(offered) && offered[f.given].released && !offered[f.given].Withheld; f.given++ {
 		m := offered[f.given]
-		if m.awaitsHeard {
+		if o.arrivals.holdsBack(m) {
 			return
 		} else if len(f.bodies) == feedSize {
 			Wake(o.work)

@@ -82,7 +82,7 @@ func (c *Client) listen(ctx context.Context, path string, read func(http.Header,
 	defer func() { _ = answer.Body.Close() }()
 	silent := time.AfterFunc(longestSilence, func() { stop(silentFor(longestSilence)) })
 	defer silent.Stop()
-	if err := read(answer.Header, watched{answer.Body, silent}); err != nil {
+	if err := read(answer.Header, watched{answer.Body, silent, longestSilence}); err != nil {
 		return c.unreachable(ctx, err)
 	}
 	return nil
@@ -114,11 +114,12 @@ const longestSilence = 35 * time.Second
 // watched runs a timer only during a read, since a caller may take any time over its updates.
 type watched struct {
 	io.Reader
-	silent *time.Timer
+	silent   *time.Timer
+	patience time.Duration
 }
 
 func (w watched) Read(into []byte) (int, error) {
-	w.silent.Reset(longestSilence)
+	w.silent.Reset(w.patience)
 	defer w.silent.Stop()
 	return w.Reader.Read(into)
 }

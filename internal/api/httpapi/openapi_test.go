@@ -26,7 +26,7 @@ import (
 var schemaTypes = map[string]any{
 	"Holder":  tidecast.Holder{},
 	"Outcome": apiwire.Outcome{}, "Problem": apiwire.Problem{}, "Update": apiwire.Update{}, "StateEvent": apiwire.StateEvent{},
-	"Published": apiwire.Published{}, "Challenge": apiwire.Challenge{}, "Lease": apiwire.Lease{},
+	"Published": apiwire.Published{}, "Challenge": apiwire.Challenge{}, "Lease": apiwire.Lease{}, "GivenCursor": apiwire.GivenCursor{},
 	"Status": tidecast.Status{}, "Overview": tidecast.Overview{}, "Tenure": tidecast.Tenure{}, "Member": tidecast.Member{},
 	"Outbox": tidecast.Outbox{}, "ReportStatus": tidecast.ReportStatus{},
 	"Order": tidecast.Order{}, "OrderCounts": tidecast.OrderCounts{}, "Receipts": tidecast.Receipts{},

@@ -88,6 +88,7 @@ func Listen(node *tidecast.Node, address, token string, origins ...Origin) (*Ser
 	s.routes.Handle("POST /v1/republish", strictly(s.republish, 0, "post", "dismiss"))
 	s.routes.Handle("POST /v1/roster", strictly(s.signed(node.SetRoster), maxRoster))
 	s.routes.Handle("POST /v1/lease", strictly(leaseHandler(), 0, "name", "holder"))
+	s.routes.Handle("POST /v1/cursors", strictly(s.giveCursors, math.MaxInt64))
 	s.routes.Handle("GET /metrics", metricsHandler(node))
 	addPage(s.routes)
 	return s, nil

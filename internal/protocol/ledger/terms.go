@@ -16,6 +16,11 @@ var ErrNoPostKey = election.ErrNoPostKey
 // Leads reports whether this node is the post of the term that it is in.
 func (l *Ledger) Leads() bool { return l.post != nil }
 
+// PostCursor is for a node that leads. It is after all that any reader of this history may have had.
+func (l *Ledger) PostCursor() Cursor {
+	return Cursor{Site: l.me.Site, Term: l.term.ID(), Seq: max(l.Delivered(), l.term.Before)}
+}
+
 // Promote is the operator's word that a post which lost its log may resume, or that a spare is to take over.
 func (l *Ledger) Promote(now time.Duration) error { return l.election.Promote(now) }
 

@@ -2,6 +2,7 @@ package cotin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -44,7 +45,7 @@ func TestWhatAHostSendsOverOneConnectionAfterAnotherKeepsItsOrder(t *testing.T) 
 	stop()
 	var mu sync.Mutex
 	var got string
-	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listenAndCall(t, strings.Split(letters, "")...), func(c *net.TCPConn) {
+	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listenAndCall(t, strings.Split(letters, "")...), func(c *cotnet.Caller) {
 		text, _ := io.ReadAll(c)
 		if string(text) == "a" {
 			time.Sleep(cotnet.LastCall) // to let the others pass, if they can
@@ -103,7 +104,7 @@ func TestAPingIsNotAnsweredPartWayThroughAnEvent(t *testing.T) {
 	cut := strings.Index(event, "/>") + 2 // after its point
 	_, _ = io.WriteString(sender, strings.Replace(event, "a-f-G", "t-x-c-t", 1)+event[:cut])
 	defer bridge.InBackground(t.Context(), func(ctx context.Context) {
-		serveSender(ctx, &bridge.Bridge{Notice: func(string) {}}, connection, func(cot.Event) {})
+		serveSender(ctx, &bridge.Bridge{Notice: func(string) {}}, cotnet.NewCaller(connection), func(cot.Event) {})
 	})()
 	defer func() { _ = sender.Close() }()
 	for _, wait := range []time.Duration{4 * bridge.RetryGap, time.Minute} {
@@ -138,7 +139,7 @@ func TestASenderThatNeverReadsLosesNothingByAPing(t *testing.T) {
 		}
 	}
 	taken := 0
-	serveSender(t.Context(), &bridge.Bridge{Notice: func(string) {}}, connection, func(cot.Event) {
+	serveSender(t.Context(), &bridge.Bridge{Notice: func(string) {}}, cotnet.NewCaller(connection), func(cot.Event) {
 		if taken++; taken == 1 {
 			time.Sleep(2 * bridge.RetryGap) // for an answer to come, if it does
 			_ = sender.Close()
@@ -155,10 +156,9 @@ func TestASenderThatCallsAgainDuringAStopDoesNotPassItsOwnBacklog(t *testing.T) 
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/sender-passes-its-own-backlog.md.
 func TestASenderThatCallsAgainDoesNotPassItsOwnBacklog(t *testing.T) {
 	if got := orderOfTwoCalls(t, false); got != "ab" {
-		t.Skip("a known issue: they came as", got)
+		t.Errorf("they came as %s", got)
 	}
 }
 
@@ -184,7 +184,7 @@ func orderOfTwoCalls(t *testing.T, stopping bool) string {
 		stop()
 	}
 	read := make(chan string, 2)
-	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listener, func(c *net.TCPConn) {
+	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listener, func(c *cotnet.Caller) {
 		first, _ := io.ReadAll(io.LimitReader(c, 1))
 		if string(first) == "a" {
 			time.Sleep(cotnet.LastCall) // to let the other pass, if it can
@@ -195,4 +195,38 @@ func orderOfTwoCalls(t *testing.T, stopping bool) string {
 	})
 	close(read)
 	return <-read + <-read
+}
+
+func TestABusyOrIdleSenderDoesNotHoldUpItsHostsNextConnection(t *testing.T) {
+	for name, text := range map[string]string{"busy": strings.Repeat("a", 1<<16), "idle": ""} {
+		listener := listenAndCall(t)
+		var senders sync.WaitGroup
+		var calls []net.Conn
+		for _, first := range []string{"a", "b"} {
+			sender, err := net.Dial("tcp", listener.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, _ = io.WriteString(sender, first)
+			calls = append(calls, sender)
+		}
+		senders.Go(func() {
+			for err := error(nil); err == nil && text != ""; {
+				_, err = io.WriteString(calls[0], text)
+			}
+		})
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		context.AfterFunc(ctx, func() { _, _ = calls[0].Close(), calls[1].Close() })
+		cotnet.Serve(ctx, &bridge.Bridge{Notice: func(string) {}}, listener, func(c *cotnet.Caller) {
+			for read, err := make([]byte, 1024), error(nil); err == nil; {
+				if _, err = c.Read(read); read[0] == 'b' {
+					stop()
+				}
+			}
+		})
+		if senders.Wait(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			t.Errorf("a sender that is %s held up the next", name)
+		}
+		stop()
+	}
 }

@@ -2,11 +2,8 @@
 package cotin
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"net"
-	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,9 +25,6 @@ const (
 	// leastWholeReads shows a sender that writes one event at a time.
 	leastWholeReads = 4
 )
-
-// eventEnd also allows for UTF-16, and for a ping with no end tag.
-var eventEnd = regexp.MustCompile(`(e\x00?v\x00?e\x00?n\x00?t\s*\x00?|<event\s[^<]*/)>$`)
 
 // Run publishes each event that comes to the ports as one update, until ctx ends.
 // CoT has no acknowledgement, so it takes events whatever the mesh is doing, and keeps them in spools.
@@ -56,8 +50,8 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 			b.Notice("taking events " + port.String())
 			readers.Go(func() { readDatagrams(ctx, b, port, func(e cot.Event) { addDatagram(o, port, e) }) })
 			if port.streams != nil {
-				take := func(e cot.Event) { o.AddWhenThereIsRoom(ctx, messageOf(o, e)) }
-				readers.Go(func() { cotnet.Serve(ctx, b, port.streams, func(c *net.TCPConn) { serveSender(ctx, b, c, take) }) })
+				serve := func(c *cotnet.Caller) { serveSender(ctx, b, c, func(e cot.Event) { addFrom(ctx, o, c, e) }) }
+				readers.Go(func() { cotnet.Serve(ctx, b, port.streams, serve) })
 			}
 		}
 		readers.Wait()
@@ -76,6 +70,13 @@ func messageOf(o *bridge.Outbox, e cot.Event) *bridge.Message {
 	return m
 }
 
+// addFrom gives a backlog the room of alerts while another connection waits for it, since that one may bring an alert.
+func addFrom(ctx context.Context, o *bridge.Outbox, c *cotnet.Caller, e cot.Event) {
+	m := messageOf(o, e)
+	o.AwaitRoom(ctx, func() bool { return m.Urgent || c.HoldsUpAnother() })
+	o.Add(m)
+}
+
 // addDatagram cannot make its sender wait.
 func addDatagram(o *bridge.Outbox, port *Port, e cot.Event) {
 	m := messageOf(o, e)
@@ -89,15 +90,13 @@ func addDatagram(o *bridge.Outbox, port *Port, e cot.Event) {
 	}
 }
 
-func serveSender(ctx context.Context, b *bridge.Bridge, connection *net.TCPConn, take func(cot.Event)) {
+func serveSender(ctx context.Context, b *bridge.Bridge, connection *cotnet.Caller, take func(cot.Event)) {
 	// A sender that sees the stream end and stops writing loses nothing. Its time for that runs from when it is told.
 	told, tell := context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, func() { _ = connection.CloseWrite(); tell() })()
-	w := cotnet.NewWindDown(told, b, connection.SetReadDeadline, lingerTime, func() int { return socket.UnreadBytes(connection) })
+	w := cotnet.NewWindDown(told, b, connection.SetReadDeadline, lingerTime, func() int { return socket.UnreadBytes(connection.TCPConn) })
 	defer w.End()
 	var lastRead atomic.Pointer[time.Time]
-	var wholeReads atomic.Int64 // in a row, that have ended with an event
-	wholeReads.Store(1)         // for the start of the stream
 	ended, end := context.WithCancel(context.Background())
 	tellOfReset := func(err error) {
 		if ended.Err() == nil && (errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)) {
@@ -107,11 +106,6 @@ func serveSender(ctx context.Context, b *bridge.Bridge, connection *net.TCPConn,
 	input := bridge.ReaderFunc(func(into []byte) (int, error) {
 		n, err := w.Read(func() (int, error) { return connection.Read(into) })
 		lastRead.Store(new(time.Now()))
-		if text := bytes.TrimRight(into[:n], "\x00\t\r\n "); eventEnd.Match(text[max(len(text)-512, 0):]) {
-			wholeReads.Add(1)
-		} else if len(text) > 0 {
-			wholeReads.Store(0)
-		}
 		tellOfReset(err)
 		return n, err
 	})
@@ -119,9 +113,9 @@ func serveSender(ctx context.Context, b *bridge.Bridge, connection *net.TCPConn,
 	// with an answer unread throws away what it has yet to send. So an answer waits until the sender seems to have sent all.
 	// One that is held up by its link is part way through an event, nearly always.
 	mayAnswer := func(asked time.Time) bool {
-		whole, lull := wholeReads.Load(), time.Since(*lastRead.Load())
+		whole, lull := connection.WholeReads(), time.Since(*lastRead.Load())
 		isDone := whole > 1 && lull >= bridge.RetryGap || whole > 0 && lull >= longLull
-		return socket.UnreadBytes(connection) == 0 && (isDone || time.Since(asked) >= pongPatience && whole >= leastWholeReads)
+		return socket.UnreadBytes(connection.TCPConn) == 0 && (isDone || time.Since(asked) >= pongPatience && whole >= leastWholeReads)
 	}
 	pings := make(chan time.Time, 64)
 	var answerer sync.WaitGroup

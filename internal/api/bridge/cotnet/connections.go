@@ -6,11 +6,9 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidecast/internal/api/bridge"
@@ -26,41 +24,19 @@ const (
 	LastCall = 100 * time.Millisecond
 )
 
-// caller is a connection that is being handled.
-type caller struct {
-	*net.TCPConn
-	host   netip.Addr
-	hungUp bool        // so its handler will end
-	queued atomic.Bool // behind earlier connections, so its handler has not begun
-	done   chan struct{}
-}
-
-func (c *caller) isDone() bool { return bridge.IsClosed(c.done) }
-
-func (c *caller) hasHungUp() bool {
-	c.hungUp = c.hungUp || socket.PeerHasHungUp(c.TCPConn)
-	return c.hungUp
-}
-
-// isEnding reports that its host's next connection may carry on from it. A hang-up shows only once all that was sent before
-// it has come. But a bridge that is stopping ends each connection that it handles, and so need not see one.
-func (c *caller) isEnding(stopping bool) bool {
-	return stopping && !c.queued.Load() || c.hasHungUp()
-}
-
 // Serve handles connections until ctx ends, and then waits for the handlers. It closes the listener.
-// What a host sent over a connection that it had closed, or that the stop is ending, is handled before its next connection.
-func Serve(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, handle func(*net.TCPConn)) {
+// What a host had sent before it called again is handled before its new connection is.
+func Serve(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, handle func(*Caller)) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	defer func() { _ = listener.Close() }()
 	// A connection that the system has answered looks taken to its sender, who may have written and gone.
 	w := NewWindDown(ctx, b, listener.SetDeadline, LastCall, func() int { return socket.UnacceptedConnections(listener) })
 	defer w.End()
-	for open := []*caller(nil); ; {
-		c := &caller{done: make(chan struct{})}
+	for open := []*Caller(nil); ; {
+		var connection *net.TCPConn
 		_, err := w.Read(func() (_ int, err error) {
-			c.TCPConn, err = listener.AcceptTCP()
+			connection, err = listener.AcceptTCP()
 			return 0, err
 		})
 		if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -70,21 +46,26 @@ func Serve(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, han
 			time.Sleep(LastCall)
 			continue
 		}
+		c := NewCaller(connection)
 		if open = awaitPlace(open); len(open) >= maxConnections {
 			b.Count(1, "refused a connection from %v: the limit is %d at once", c.RemoteAddr(), maxConnections)
 			_, _ = c.SetLinger(0), c.Close()
 			continue
 		}
-		c.host = c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-		earlier := slices.DeleteFunc(slices.Clone(open), func(other *caller) bool { return other.host != c.host || !other.isEnding(ctx.Err() != nil) })
+		var earlier []backlog
+		for _, other := range open {
+			if other.host == c.host {
+				earlier = append(earlier, other.backlog(ctx.Err() != nil))
+			}
+		}
 		c.queued.Store(len(earlier) > 0)
 		open = append(open, c)
 		handlers.Go(func() {
 			for _, other := range earlier {
-				<-other.done
+				other.await()
 			}
 			c.queued.Store(false)
-			handle(c.TCPConn)
+			handle(c)
 			_ = c.Close()
 			close(c.done)
 		})
@@ -92,11 +73,11 @@ func Serve(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, han
 }
 
 // awaitPlace returns the connections that are still open. If those are too many it waits a little, or for as long as one is sure to end.
-func awaitPlace(open []*caller) []*caller {
+func awaitPlace(open []*Caller) []*Caller {
 	for began := time.Now(); ; time.Sleep(time.Millisecond) {
-		open = slices.DeleteFunc(open, (*caller).isDone)
-		if len(open) < maxConnections || time.Since(began) > bridge.RetryGap && !slices.ContainsFunc(open, (*caller).hasHungUp) {
-			return slices.DeleteFunc(open, (*caller).isDone)
+		open = slices.DeleteFunc(open, (*Caller).isDone)
+		if len(open) < maxConnections || time.Since(began) > bridge.RetryGap && !slices.ContainsFunc(open, (*Caller).hasHungUp) {
+			return slices.DeleteFunc(open, (*Caller).isDone)
 		}
 	}
 }

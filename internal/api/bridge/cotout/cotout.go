@@ -33,14 +33,14 @@ func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener) error
 	defer served.close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		cotnet.Serve(ctx, b, listener, func(connection *net.TCPConn) { serveClient(ctx, b, connection, p) })
+		cotnet.Serve(ctx, b, listener, func(connection *cotnet.Caller) { serveClient(ctx, b, connection, p) })
 		return nil
 	})
 	group.Go(func() error { return follow(ctx, b, p, served) })
 	return group.Wait()
 }
 
-func serveClient(ctx context.Context, b *bridge.Bridge, connection *net.TCPConn, p *picture) {
+func serveClient(ctx context.Context, b *bridge.Bridge, connection *cotnet.Caller, p *picture) {
 	ctx, hangUp := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	c := takClient{Bridge: b, picture: p, watcher: p.watch(hangUp)}
@@ -51,7 +51,7 @@ func serveClient(ctx context.Context, b *bridge.Bridge, connection *net.TCPConn,
 		defer hangUp()
 		cotnet.ReadStream(b, connection, connection.RemoteAddr(), c.hear, func(cot.Event) { p.tell(c.watcher, cot.Pong(time.Now())) })
 	})
-	c.feed(ctx, connection, cotnet.HangUpTime)
+	c.feed(ctx, connection.TCPConn, cotnet.HangUpTime)
 	hangUp()
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -67,7 +68,7 @@ func UnreadDatagramBytes(socket *net.UDPConn) int {
 	return int(memoryOf(socket)[unix.SK_MEMINFO_RMEM_ALLOC])
 }
 
-func memoryOf(socket *net.UDPConn) (counters [unix.SK_MEMINFO_VARS]uint32) {
+func memoryOf(socket syscall.Conn) (counters [unix.SK_MEMINFO_VARS]uint32) {
 	size := uint32(unsafe.Sizeof(counters))
 	_ = control(socket, func(fd int) error { // a kernel from before 2017 cannot tell
 		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&counters)), uintptr(unsafe.Pointer(&size)), 0)
@@ -90,6 +91,12 @@ func UnacceptedConnections(listener *net.TCPListener) int { return int(TCPInfo(l
 func PeerHasHungUp(connection *net.TCPConn) bool {
 	state := TCPInfo(connection).State
 	return state == unix.BPF_TCP_CLOSE_WAIT || state == unix.BPF_TCP_LAST_ACK || state == unix.BPF_TCP_CLOSE
+}
+
+func InflowOf(connection *net.TCPConn) Inflow {
+	holds := memoryOf(connection)[unix.SK_MEMINFO_RMEM_ALLOC] > 0
+	info := TCPInfo(connection)
+	return Inflow{Received: info.Bytes_received, Segment: int(info.Rcv_mss), RoundTrip: time.Duration(info.Rtt) * time.Microsecond, HasGap: holds}
 }
 
 func AcknowledgeAtOnce(connection *net.TCPConn) {

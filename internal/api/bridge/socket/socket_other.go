@@ -27,3 +27,5 @@ func UnacceptedConnections(*net.TCPListener) int { return 0 }
 func PeerHasHungUp(*net.TCPConn) bool { return false }
 
 func AcknowledgeAtOnce(*net.TCPConn) {}
+
+func InflowOf(*net.TCPConn) Inflow { return Inflow{} }
