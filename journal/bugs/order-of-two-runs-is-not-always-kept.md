@@ -1,9 +1,9 @@
 # An old report can keep its subject though the order of the two runs could be known
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestARunOnACopyOfADiskFollowsTheRunThatItWasCopiedIn` in `internal/protocol/uplink` (skips while it shows)
+- Test: `TestAReportThatIsProvedOlderNeverKeepsItsSubject` in `internal/protocol/uplink`
 
 Both reports were in the stream, but the state kept the older. A rank is now [a logical clock](../../docs/design/reports.md#order), which mends three cases.
 
@@ -11,17 +11,20 @@ Both reports were in the stream, but the state kept the older. A rank is now [a 
 - The disk was lost, but the later run had heard news from the post. What it has heard now leads its ranks (`TestWhatARunHasHeardOrdersItAfterALostDisk`).
 - A run had seen another's report, and did not write that down. It now saves its clock and the other's name (`TestARankFollowsOneThatItsSenderHasSeen`, `TestASenderRestatesJustWhatItKnowsToBeLater`).
 
-What is left needs a lost disk, and a newer report from a run that had heard no news. A neighbour that is behind proves no order. The sender restates it if it can tell, and otherwise [no system could](report-of-a-forgotten-run-takes-its-subject.md).
-Two corners of that are worse than under the list of runs:
+The clock left two cases, in each of which the sender is gone when the two reports meet. [Proofs now come before ranks](../../docs/design/reports.md#after-a-lost-disk), as a second reader proposed.
 
-- The disk is a copy from the middle of the older report's run, and the sender never comes back to restate. The list named that run, so the argument that no system could tell does not cover this.
-- An emptied tablet reports before it has heard anybody, and restarts before it meets the stream. Nothing proves the order. Places used to guess for the report that came last, and the clock guesses for the one that had heard more.
+- The disk is a copy from the middle of the older report's run, which went on to hear more. Each run now puts its name on the disk when it starts, and the next names it (`TestAReportFromARestoredDiskTakesItsSubject`).
+- An emptied tablet reports, and only then finds its lost run in the stream, on another subject. It now says so in a statement (`TestASenderPassesOnAnOrderThatItLearnsLate`).
 
-**Why the first corner stays.** Tablets merge pages and packets in any order and must end with one value, so ranks must be a total order. Take three reports: A had heard 900 packets, D had heard 500 on an emptied disk,
-and B had heard 100 on an old copy of A's disk. If the later run is the one that has heard more, A must beat D, and D must beat B. Then B cannot beat A. The list of runs was not a total order.
+**Why one value was not enough.** A had heard 900 packets, D had heard 500 on an emptied disk, and B had heard 100 on an old copy of A's disk.
+By what they heard, A beats D and D beats B. But B is proved to follow A. So the state keeps rivals.
 
-**A second reader's verdict: the first corner is open.** The cycle is real, but it binds only a state that keeps one report for each subject. Tablets need a merge that gives one result in any order, and a total order is just one such merge.
-Another keeps each report that no other is proved to follow, and shows the one of those that has heard most. B names A's run, so B removes A. A still beats D, and D still beats B.
-The price is several values for a subject after a lost disk, in the table and its pages. It is not built.
+**What no system can do.**
 
-The second corner is a limit. Let D run first, then A on an emptied disk, and then restore D's disk. Every disk and message is as if A had run first, and the right answer is the opposite.
+- An emptied tablet reports before it has heard anybody, and restarts before it meets the stream. Let D run first, then A on an emptied disk, and then restore D's disk.
+  Every disk and message is as if A had run first, and the right answer is the opposite. A second reader upholds this.
+- Reports and entries of bounded size cannot order any number of runs. Let a disk go through k runs, and let one report of the last be all that reaches the surviving history.
+  A late report of the i-th run must lose to it. One of a run that began later, from a copy made just before the i-th, and heard news, must win. Those two differ only in a random name, for any i.
+  So the one report needs bits for each of the k runs. A sender cannot tell that its post is on the losing side of a split, so this holds for runs that it believes it has passed too.
+  Likewise each of k unordered reports may be proved the last by what comes later, so an entry would need all k values.
+  Our bounds are 64 runs with no report seen in the stream, 3 across a split, and 15 rivals in 56 KiB. Past them a living sender still restates.

@@ -86,10 +86,7 @@ func (w *PageWriter) advance() {
 	}
 	body := append(w.body.Body[:0], pageEnd)
 	if e, more := w.next(); more {
-		if body = appendTime(appendOrigin(append(body[:0], pageEntry, e.flags()), e.Origin), e.Time); e.Recovered {
-			body = binary.AppendUvarint(body, e.Counter)
-		}
-		body = append(body, e.Body...)
+		body = AppendEntry(append(body[:0], pageEntry), e)
 	}
 	w.body.Counter, w.body.Body, w.packed = w.body.Counter+1, body, 0
 }
@@ -134,13 +131,8 @@ func (page *Page) read(body []byte, first bool) bool {
 		next.Partial, next.Through = in.fixed(1)&1 != 0, in.number()
 		next.After = string(in.rest)
 	case kind == pageEntry:
-		var e Record
-		e.setFlags(byte(in.fixed(1)))
-		if e.Origin, e.Time = in.origin(), timeOf(in.fixed(timeSize)); e.Recovered {
-			e.Counter = in.number()
-		}
-		e.Body = in.rest
-		next.Entries = append(next.Entries, e)
+		e, sound := ParseEntry(in.rest)
+		next.Entries, in.short = append(next.Entries, e), !sound
 	default:
 		next.Last = true
 	}
@@ -148,4 +140,23 @@ func (page *Page) read(body []byte, first bool) bool {
 		*page = next
 	}
 	return !in.short
+}
+
+// AppendEntry writes one of a page's Entries.
+func AppendEntry(to []byte, e Record) []byte {
+	if to = appendTime(appendOrigin(append(to, e.flags()), e.Origin), e.Time); e.Recovered {
+		to = binary.AppendUvarint(to, e.Counter)
+	}
+	return append(to, e.Body...)
+}
+
+// ParseEntry undoes AppendEntry. The body shares raw's memory.
+func ParseEntry(raw []byte) (e Record, sound bool) {
+	in := fields{rest: raw}
+	e.setFlags(byte(in.fixed(1)))
+	if e.Origin, e.Time = in.origin(), timeOf(in.fixed(timeSize)); e.Recovered {
+		e.Counter = in.number()
+	}
+	e.Body = in.rest
+	return e, !in.short
 }

@@ -3,6 +3,14 @@ package packet
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
+	"strings"
+)
+
+const (
+	// MaxEarlier is how many runs a rank can name.
+	MaxEarlier, runSize = 64, 4
+	longestTick         = 3*binary.MaxVarintLen32 + nonceSize + binary.MaxVarintLen64 + runSize
 )
 
 // Tick is a reading of a sender's logical clock. It is above every one that the sender knew of.
@@ -24,6 +32,8 @@ func (t Tick) Compare(other Tick) int {
 // Rank is a report's place in its sender's own order, across both lanes. The zero value gives none.
 type Rank struct {
 	Tick
+	// Earlier are runs that had ended when the report's began. A disk that was lost may have taken them to higher ticks.
+	Earlier Runs
 	// Lift, unless zero, makes the report a copy. That stands so many steps above Over, and below any higher tick.
 	Lift uint32
 	Over Tick
@@ -32,13 +42,46 @@ type Rank struct {
 // IsCopy is true of a report that its sender has restated.
 func (r Rank) IsCopy() bool { return r.Lift != 0 }
 
+// Statement is the rank of a report that has no value. It says only that all of a run's reports follow those other runs.
+func Statement(run uint32, earlier Runs) Rank {
+	return Rank{Tick: Tick{Run: run}, Earlier: earlier, Lift: 1}
+}
+
+// IsStatement is true of those. They travel as copies do, and readers get them empty.
+func (r Rank) IsStatement() bool { return r.IsCopy() && r.Run != 0 && r.Number == 0 }
+
 // Level is the tick at which r stands.
 func (r Rank) Level() Tick { return cmp.Or(r.Over, r.Tick) }
 
 // Above is the rank of a copy of r that just beats other.
-func (r Rank) Above(other Rank) Rank { return Rank{r.Tick, other.Lift + 1, other.Level()} }
+func (r Rank) Above(other Rank) Rank {
+	if r.Lift, r.Over = other.Lift+1, other.Level(); other.Run != r.Run {
+		r.Earlier = r.Earlier.With(other.Run)
+	}
+	return r
+}
 
-// Compare is positive if r replaces other, and 0 if they are the same or either gives no place.
+// Follows reports that r proves its report to be later than the one with that tick, whichever is the higher.
+func (r Rank) Follows(t Tick) bool {
+	if r.Run == t.Run {
+		return r.Number > t.Number
+	}
+	return r.Earlier.Has(t.Run)
+}
+
+// Covers reports that r is no older than other, and proves all that other does. A run names another until its ticks have passed that one's.
+func (r Rank) Covers(other Rank) bool {
+	if r.Run != other.Run || other.IsCopy() {
+		for run := range other.Earlier.All() {
+			if !r.Earlier.Has(run) {
+				return false
+			}
+		}
+	}
+	return r.Tick == other.Tick || r.Follows(other.Tick)
+}
+
+// Compare is positive if r is the higher, and 0 if they are the same or either gives no place.
 func (r Rank) Compare(other Rank) int {
 	if r.Run == 0 || other.Run == 0 {
 		return 0
@@ -46,12 +89,58 @@ func (r Rank) Compare(other Rank) int {
 	return cmp.Or(r.Level().Compare(other.Level()), cmp.Compare(r.Lift, other.Lift), r.Tick.Compare(other.Tick))
 }
 
-// encode has one length. A retry under a key is then cut at the same places, so its pieces can mix with the first try's.
+// Padded is r with the greatest length in a label. It reads back as r.
+func (r Rank) Padded() Rank {
+	r.Earlier += Runs(strings.Repeat("\x00", longestTick+MaxEarlier*runSize-len(r.encode())))
+	return r
+}
+
+func (r Rank) encode() []byte { return append(r.Tick.encode(), r.Earlier...) }
+
 func (t Tick) encode() []byte {
-	raw, _ := binary.Append(nil, binary.BigEndian, t) // it has a fixed size
-	return raw
+	raw := binary.AppendUvarint(appendOrigin(nil, t.Heard), uint64(t.Generation))
+	return binary.BigEndian.AppendUint32(binary.AppendUvarint(raw, uint64(t.Number)), t.Run)
 }
 
 func (f *fields) tick() Tick {
-	return Tick{Origin{f.oldTerm(), f.fixed(8)}, uint32(f.fixed(4)), uint32(f.fixed(4)), uint32(f.fixed(4))}
+	return Tick{f.origin(), uint32(f.number()), uint32(f.number()), uint32(f.fixed(runSize))}
+}
+
+// Runs is a list of runs' names. It is a string so that labels can be compared.
+type Runs string
+
+// All yields them.
+func (r Runs) All() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for rest := r; len(rest) >= runSize && yield(binary.BigEndian.Uint32([]byte(rest[:runSize]))); {
+			rest = rest[runSize:]
+		}
+	}
+}
+
+// Has reports whether it lists that one.
+func (r Runs) Has(run uint32) bool {
+	for listed := range r.All() {
+		if listed == run {
+			return true
+		}
+	}
+	return false
+}
+
+// With adds one, unless it has MaxEarlier.
+func (r Runs) With(run uint32) Runs {
+	if len(r) >= MaxEarlier*runSize || r.Has(run) {
+		return r
+	}
+	return Runs(binary.BigEndian.AppendUint32([]byte(r), run))
+}
+
+// runs stops at any padding.
+func (f *fields) runs() Runs {
+	size := 0
+	for size+runSize <= min(len(f.rest), MaxEarlier*runSize) && binary.BigEndian.Uint32(f.rest[size:]) != 0 {
+		size += runSize
+	}
+	return Runs(f.bytes(uint64(size)))
 }

@@ -36,6 +36,7 @@ func (j *judge) checkNumber(seq uint64, found *breaches) {
 		switch {
 		case seq == 0:
 			found.add("an update was given the number 0")
+		case c.statement && j.runMayBeForgotten(c.at):
 		case c.update == nil:
 			found.add("number %d was delivered with bytes that nobody published", seq)
 		case slices.ContainsFunc(claims[:i], differs):

@@ -206,6 +206,20 @@ func (c claim) restates() bool {
 	return c.recovered && c.origin.seq == 0 && c.update != nil && c.update.ID >= firstReportID
 }
 
+// runMayBeForgotten is true if by then a node whose disk was lost or damaged has reported on subjects in two runs.
+func (j *judge) runMayBeForgotten(at time.Duration) bool {
+	first := map[int]*report{}
+	return slices.ContainsFunc(j.stream.reports, func(r *report) bool {
+		node := r.sent.Node
+		if r.sent.Subject == "" || r.Offered > at {
+			return false
+		}
+		first[node] = cmp.Or(first[node], r)
+		disk, since := j.mesh.disks[node], first[node].Offered
+		return max(disk.wiped, disk.corrupted) >= since && j.stoppedIn(r, since, r.Offered)
+	})
+}
+
 // ranksMayMislead is true if a disk was lost between two reports, and the newer one's run had heard nothing to show that it is the later.
 func (j *judge) ranksMayMislead(older, newer *report) bool {
 	return j.forgotBy(older, newer.Offered) && !j.heardNewsSince(older.Offered, newer)

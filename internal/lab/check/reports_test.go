@@ -29,6 +29,7 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 		"swapped":              {stream: []uint64{2, 1}, broken: "reports", phrase: "after its report 2"},
 		"on two disks":         {stream: []uint64{1, 2}, lateDisks: []int{2, 3}, broken: "durable", phrase: "before three disks"},
 		"not at the post":      {stream: []uint64{1, 2}, lateDisks: []int{0}, broken: "durable", phrase: "before the post's disk"},
+		"a needless statement": {stream: []uint64{1, 2, record.Hash(nil)}, broken: "prefix", phrase: "nobody published"},
 		"twice":                {stream: []uint64{1, 2, 2}, broken: "prefix reports", phrase: "in the stream twice"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -42,6 +43,9 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 				st.got[node] = got
 			}
 			run := st.record(record.Meta{SeesDisks: true}, func(time.Duration) bool { return true })
+			for i, content := range run.Contents {
+				run.Contents[i].Recovered = content.Hash == record.Hash(nil)
+			}
 			for id := uint64(1); id <= 2; id++ {
 				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: id, Step: record.ReportSent, Hash: id, Subject: c.subject},
 					record.Report{At: time.Second, Node: 4, ID: id, Step: record.ReportQueued})

@@ -51,6 +51,8 @@ type claim struct {
 	// fromTail says that it was recovered from a place of which nobody had been told: a post had left its offer in doubt.
 	fromTail bool
 	origin   place // of a recovered one
+	// statement says that it is a tablet's word on the order of its runs, which readers get empty.
+	statement bool
 }
 
 // size counts an empty update as a byte, so that a reader that lacks it is seen to be behind.

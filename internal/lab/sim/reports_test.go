@@ -177,3 +177,39 @@ func TestALostDiskNeedsEitherNewsOrALivingSender(t *testing.T) {
 		})
 	}
 }
+
+// Node 3's disk goes back to the middle of its run. It then hears no news, leaves its last report with node 4, and stops for good.
+func TestAReportFromARestoredDiskTakesItsSubject(t *testing.T) {
+	t.Parallel()
+	for _, copied := range []string{"1s", "2500ms"} { // before and after its first report
+		run := start(t, `nodes: 5, links: [`+fastCore+`, [2,3,200], [3,4,200], [2,4,200]], duration: 25s, load: [{at: 0s, pps: 2, subjects: 3}],
+			reports: [{at: 2s, subject: at, nodes: [3]}, {at: 7s, subject: at, nodes: [3]}, {at: 12s, urgent: true, subject: at, nodes: [3]}],
+			events: [{at: `+copied+`, do: snapshot, nodes: [3]}, {at: 3s, do: crash, nodes: [4]}, {at: 9s, do: partition, nodes: [3, 4]},
+				{at: 10s, do: restart, nodes: [3], disk: old}, {at: 10s, do: restart, nodes: [4]}, {at: 15s, do: crash, nodes: [3]}, {at: 16s, do: heal}]`, Options{StandIn: true})
+		if !endsWithReportFrom(t, run, 12) {
+			t.Errorf("with a copy from %s, the state lacks the last report", copied)
+		}
+	}
+}
+
+// endsWithReportFrom reports whether the subject "at" ends with the report that was sent in that second.
+func endsWithReportFrom(t *testing.T, run *Sim, second int) bool {
+	t.Helper()
+	run.ReadState(1)
+	keepsPromises(t, run, 3)
+	news := run.hosts[1].node.Ledger().ReadTable(&ledger.Watch{Prefix: "crews/tablet 3/at"}, ledger.Touch{}, nil)
+	values := slices.Collect(news.Updates())
+	return len(values) == 1 && values[0].Label.Sent.Second() == second && len(reportsAt(t, run, 1)) == 3
+}
+
+// Node 3 is emptied, reports, and only then finds its lost run in the stream, on another subject. It has gone when node 4 brings the older report.
+func TestASenderPassesOnAnOrderThatItLearnsLate(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 5, links: [`+fastCore+`, [2,3,200], [3,4,200], [2,4,200]], duration: 30s, load: [{at: 0s, pps: 2, subjects: 3}],
+		reports: [{at: 2s, subject: other, nodes: [3]}, {at: 7s, urgent: true, subject: at, nodes: [3]}, {at: 11s, subject: at, nodes: [3]}],
+		events: [{at: 6s, do: partition, nodes: [3, 4]}, {at: 9s, do: crash, nodes: [4]}, {at: 10s, do: restart, nodes: [3], disk: empty},
+			{at: 12s, do: heal}, {at: 20s, do: crash, nodes: [3]}, {at: 21s, do: restart, nodes: [4]}]`, Options{StandIn: true})
+	if !endsWithReportFrom(t, run, 11) {
+		t.Error("the state lacks the last report, or the stream does not have each once")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/protocol/store"
 )
@@ -21,6 +22,7 @@ func (s *Sim) FailOpens(node int, fault func() error) { s.hosts[node].disk.openF
 
 // CutFile leaves one of a node's files that share of its length, or with 0 deletes it. place, from 0 up to 1, picks among
 // the segments, and from 1 up to 2 among the other files. -1 is the newest segment, -2 the one before, and so on.
+// Any file but a segment takes the list of runs with it.
 func (s *Sim) CutFile(node int, place, share float64) (err error) {
 	h := s.hosts[node]
 	defer h.disk.suspendFaults()()
@@ -44,13 +46,21 @@ func (s *Sim) CutFile(node int, place, share float64) (err error) {
 	}
 	h.noteReportCut(name, share)
 	h.damage(func() {
-		if share == 0 {
-			err = errors.Join(files.Remove(name), files.SyncDir())
-			return
+		if err = shorten(files, name, share); place >= 1 {
+			_ = shorten(files, "run-order", share) // an earlier fault may have deleted it
 		}
-		file, _ := files.Open(name, false) // it was just listed
-		size, _ := file.Size()
-		err = errors.Join(file.Truncate(int64(share*float64(size))), file.Sync(), file.Close())
 	})
 	return err
+}
+
+func shorten(files *vfs.Sim, name string, share float64) error {
+	if share == 0 {
+		return errors.Join(files.Remove(name), files.SyncDir())
+	}
+	file, err := files.Open(name, false)
+	if err != nil {
+		return err
+	}
+	size, _ := file.Size()
+	return errors.Join(file.Truncate(int64(share*float64(size))), file.Sync(), file.Close())
 }

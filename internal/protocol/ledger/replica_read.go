@@ -194,6 +194,9 @@ func updateAt(at Cursor, record packet.Record) Update {
 	}
 	u := Update{Cursor: at, Recovered: record.Recovered, Urgent: record.Urgent, Time: record.Time}
 	u.Label, u.Body, _ = record.CutLabel() // no honest post signs a malformed one, so that update is left empty
+	if u.Label.Rank.IsStatement() {
+		u.Label, u.Body, u.Urgent = packet.Label{}, []byte{}, false
+	}
 	if record.Recovered && record.Origin.Seq > 0 {
 		u.Origin = Cursor{Site: at.Site, Term: record.Origin.Term, Seq: record.Origin.Seq}
 	}

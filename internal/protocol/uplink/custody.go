@@ -148,6 +148,8 @@ func (c *custody) load(now time.Duration) {
 		r.left, r.mayRepeat, c.due = !r.marked, true, now
 		r.saved = true
 		c.ranks.raise(r.clock)
+		label, _, _ := packet.CutPrefix(r.data) // a neighbour's has none
+		c.ranks.see(label.Rank)
 		if at, accepted := c.placeOf(r.file); accepted {
 			r.Fate, r.Cursor = Accepted, at
 			c.remember(r)
@@ -155,7 +157,8 @@ func (c *custody) load(now time.Duration) {
 			c.add(r)
 		}
 	}
-	if len(c.ranks.runs) > 0 {
+	c.ranks.begin(c.Random)
+	if c.saveRuns(); slices.ContainsFunc(c.ranks.runs, knownRun.hasReported) {
 		c.watchSubjectsFrom(max(c.storedPackets(), lookBack) - lookBack)
 	}
 }

@@ -16,32 +16,87 @@ const (
 	runsName, mostRuns = "run-order", 4096
 	// lastGeneration is beyond any honest one. It keeps a stolen post from making a sender's clock wrap round.
 	lastGeneration = math.MaxInt32
+	// alwaysNamed runs are named though they are passed, since in a split they may have heard a higher term than this one has.
+	alwaysNamed = 3
 )
 
 // ranks is the logical clock that gives each of the node's reports with a subject its place in the node's order.
 type ranks struct {
-	last  packet.Tick
-	begun bool // last is of this run
-	// runs is for restating. A run whose disk was lost may have gone on to higher ticks than those that this disk knows.
+	last packet.Tick
+	// runs ends with the present one. A run whose disk was lost may have gone on to higher ticks than those that this disk knows.
 	runs    []knownRun
 	unsaved bool
+	learned bool // of a run that reports of the present one do not name
 }
 
 // knownRun, if it is of this disk, began after all that are listed before it had ended.
 type knownRun struct {
+	// First has only the name, until a report of the run is known.
 	First      packet.Tick
 	OfThisDisk bool
+	// Passed says that the clock has heard of a packet that was made after the run had ended.
+	Passed bool
+	// Unaware counts the reports that it had made when it last learned of another run.
+	Unaware uint32
 }
 
-func (r *ranks) next(random io.Reader, heard packet.Origin) packet.Rank {
+func (r knownRun) hasReported() bool { return r.First.Number > 0 }
+
+// begin names the run before it has anything to report, so that any copy of the disk from now on knows of it.
+func (r *ranks) begin(random io.Reader) {
+	_ = binary.Read(random, binary.BigEndian, &r.last.Run) // the node's source never fails
+	r.last.Run = max(r.last.Run, 1)
+	r.list(len(r.runs), knownRun{First: packet.Tick{Run: r.last.Run}, OfThisDisk: true})
+}
+
+func (r *ranks) present() *knownRun { return &r.runs[len(r.runs)-1] }
+
+func (r *ranks) next(heard packet.Origin) packet.Rank {
 	r.raise(packet.Tick{Heard: heard})
-	if r.last.Number++; !r.begun {
-		_ = binary.Read(random, binary.BigEndian, &r.last.Run) // the node's source never fails
-		r.last.Run, r.last.Generation = max(r.last.Run, 1), r.last.Generation+1
-		r.list(knownRun{r.last, true})
-		r.begun = true
+	if r.last.Number++; r.last.Number == 1 {
+		r.last.Generation++
+		r.present().First, r.unsaved = r.last, true
 	}
-	return packet.Rank{Tick: r.last}
+	return packet.Rank{Tick: r.last, Earlier: r.earlier()}
+}
+
+// earlier names the runs that the clock may not have passed. If there are too many, it prefers those that have reported, and then the latest.
+func (r *ranks) earlier() (names packet.Runs) {
+	before := r.runs[:len(r.runs)-1]
+	for _, reported := range []bool{true, false} {
+		for i, run := range slices.Backward(before) {
+			if run.hasReported() == reported && (!run.Passed || i >= len(before)-alwaysNamed) {
+				names = names.With(run.First.Run)
+			}
+		}
+	}
+	return names
+}
+
+// learnedSince names the runs that a report's own run has learned of, if that was too late for its rank.
+func (r *ranks) learnedSince(rank packet.Rank) (names packet.Runs) {
+	at := r.find(rank.Tick)
+	if at < 0 || rank.Number > r.runs[at].Unaware {
+		return ""
+	}
+	for at--; at >= 0 && !r.runs[at].OfThisDisk; at-- {
+		if !rank.Earlier.Has(r.runs[at].First.Run) {
+			names = names.With(r.runs[at].First.Run)
+		}
+	}
+	return names
+}
+
+// pass takes a tick of the node's own from the stream, and a mark that covers it.
+func (r *ranks) pass(t packet.Tick, mark packet.Origin) {
+	if at := r.find(t); at >= 0 && r.runs[at].OfThisDisk {
+		for i := range at {
+			if !r.runs[i].Passed {
+				r.raise(packet.Tick{Heard: mark})
+				r.runs[i].Passed, r.unsaved = true, true
+			}
+		}
+	}
 }
 
 func (r *ranks) raise(to packet.Tick) {
@@ -51,23 +106,35 @@ func (r *ranks) raise(to packet.Tick) {
 	r.last.Generation = max(r.last.Generation, to.Generation)
 }
 
-// see takes a tick of the node's own from the stream.
-func (r *ranks) see(t packet.Tick) {
-	if t.Run == 0 || t.Run == r.last.Run {
-		return
+// see takes a rank of the node's own, from the stream or from a report's file.
+func (r *ranks) see(rank packet.Rank) {
+	for run := range rank.Earlier.All() {
+		r.learn(packet.Tick{Run: run})
 	}
-	if r.raise(packet.Tick{Heard: t.Heard, Generation: min(t.Generation, lastGeneration) + 1}); r.find(t) < 0 {
-		r.list(knownRun{First: t})
+	for _, t := range []packet.Tick{rank.Over, rank.Tick} {
+		if t.Run != 0 && t.Run != r.last.Run {
+			r.raise(packet.Tick{Heard: t.Heard, Generation: min(t.Generation, lastGeneration) + 1})
+			r.learn(t)
+		}
 	}
 }
 
-// list keeps the present run last. It makes a new slice, since the disk's jobs read the old.
-func (r *ranks) list(run knownRun) {
-	at := len(r.runs)
-	if r.begun {
-		at--
+// learn keeps the present run last, once that has begun.
+func (r *ranks) learn(t packet.Tick) {
+	switch at := r.find(t); {
+	case at < 0 && r.last.Run == 0:
+		r.list(len(r.runs), knownRun{First: t})
+	case at < 0:
+		r.list(len(r.runs)-1, knownRun{First: t})
+		r.present().Unaware, r.learned = r.last.Number, r.last.Number > 0
+	case t.Number > 0 && !r.runs[at].hasReported():
+		r.runs[at].First, r.unsaved = t, true
 	}
-	r.runs, r.unsaved = slices.Concat(r.runs[max(len(r.runs)+1-mostRuns, 0):at], []knownRun{run}, r.runs[at:]), true
+}
+
+func (r *ranks) list(at int, run knownRun) {
+	r.runs = slices.Insert(r.runs, at, run)
+	r.runs, r.unsaved = r.runs[max(len(r.runs)-mostRuns, 0):], true
 }
 
 func (r *ranks) find(t packet.Tick) int {
@@ -89,11 +156,11 @@ func (r *ranks) isLater(a, b packet.Tick) bool {
 // mayBeatALaterOne is false if no report of this disk can be both later and lower.
 func (r *ranks) mayBeatALaterOne(rank packet.Rank) bool {
 	return slices.ContainsFunc(r.runs[max(r.find(rank.Tick), 0):], func(run knownRun) bool {
-		return run.OfThisDisk && (run.First.Run != rank.Run || rank.IsCopy()) && run.First.Compare(rank.Level()) < 0
+		return run.OfThisDisk && run.hasReported() && (run.First.Run != rank.Run || rank.IsCopy()) && run.First.Compare(rank.Level()) < 0
 	})
 }
 
-// readRuns does without a file that is spoilt, since each report's has the clock too.
+// readRuns does without a file that is spoilt, since each report's has the clock and its own rank.
 func (c *custody) readRuns(names []string) error {
 	if !slices.Contains(names, runsName) {
 		return nil

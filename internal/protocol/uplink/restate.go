@@ -17,6 +17,7 @@ const lookBack = 16 * lookPackets
 
 // restater folds the node's own subjects as the state does. After a lost disk, a report may have the higher rank which the node
 // knows to be the older. It then restates the newer: it sends a copy, whose rank is just above the other's. The post marks that as recovered.
+// An older report may also come when the node has gone for good. So if it learns of a run that a value of its own does not name, it sends a statement.
 type restater struct {
 	held        map[string]ledger.Update // nil until the node has used a subject
 	next, epoch uint64                   // as the lookout's
@@ -57,6 +58,12 @@ func (c *custody) watchSubjects(now time.Duration) {
 			s.state = &ledger.Watch{Prefix: subjectsOf(c.Identity.Name), OnlyExact: true}
 		}
 	}
+	if c.ranks.learned {
+		c.ranks.learned = false
+		for _, subject := range slices.Sorted(maps.Keys(s.held)) {
+			c.stateOrder(now, s.held[subject].Label)
+		}
+	}
 }
 
 func (c *custody) storedPackets() uint64 { return min(c.Stream.Missing(0), c.Stream.MarkedPackets()) }
@@ -83,13 +90,13 @@ func entryOf(u ledger.Update) table.Entry {
 		place = u.Origin
 	}
 	record, _ := packet.Record{Origin: packet.Origin{Term: place.Term, Seq: place.Seq}, Body: u.Body}.WithLabel(u.Label) // it was in a record
-	e, _ := table.NewEntry(record)
+	e, _ := table.NewEntry(record, 0)
 	return e
 }
 
 func (c *custody) seeRank(rank packet.Rank) {
-	c.ranks.see(rank.Over)
-	c.ranks.see(rank.Tick)
+	c.ranks.see(rank)
+	c.ranks.pass(rank.Tick, c.Stream.LastMark())
 	c.saveRuns()
 }
 
@@ -100,6 +107,9 @@ func (c *custody) foldOwn(now time.Duration, u ledger.Update) {
 	loser, contested := c.restater.held[u.Label.Subject]
 	if contested && entryOf(loser).After(entryOf(winner)) {
 		winner, loser = loser, winner
+	}
+	if winner.Cursor == u.Cursor {
+		c.stateOrder(now, u.Label)
 	}
 	if c.restater.held[u.Label.Subject] = winner; contested {
 		c.restate(now, loser.Label, loser.Body, winner.Label.Rank, c.restater.next)
@@ -123,6 +133,7 @@ func (c *custody) consultState(now time.Duration) {
 	values := slices.Collect(news.Updates())
 	for _, u := range values {
 		c.seeRank(u.Label.Rank)
+		c.stateOrder(now, u.Label)
 		s.held[u.Label.Subject] = u
 	}
 	c.compareWithFiles(news.Through, values...)
@@ -135,12 +146,13 @@ func (c *custody) compareWithFiles(through uint64, values ...ledger.Update) {
 		return
 	}
 	latest, since, known := map[string]ledger.Update{}, c.restater.next, c.ranks
+	known.runs = slices.Clone(known.runs) // the disk's job reads them
 	for _, u := range values {
 		latest[u.Label.Subject] = u
 	}
 	consider := func(data []byte) {
 		label, body, _ := packet.CutPrefix(data) // this node wrote it
-		if label.Subject = subjectsOf(c.Identity.Name) + label.Subject; known.isLater(label.Rank.Tick, latest[label.Subject].Label.Rank.Tick) {
+		if label.Subject = subjectsOf(c.Identity.Name) + label.Subject; !label.Rank.IsStatement() && known.isLater(label.Rank.Tick, latest[label.Subject].Label.Rank.Tick) {
 			latest[label.Subject] = ledger.Update{Label: label, Body: body}
 		}
 	}
@@ -169,9 +181,22 @@ func (c *custody) restate(now time.Duration, label packet.Label, body []byte, ot
 	if label.Rank.Compare(other) >= 0 || !c.ranks.isLater(label.Rank.Tick, other.Tick) {
 		return
 	}
-	label = packet.Label{Subject: label.Subject[len(subjectsOf(c.Identity.Name)):], Sent: label.Sent, Rank: label.Rank.Above(other)}
+	label.Rank = label.Rank.Above(other)
+	c.queueCopy(now, label, body, other.Tick, since)
+}
+
+// stateOrder queues a statement for a value in the stream, if its run has since learned that it follows others.
+func (c *custody) stateOrder(now time.Duration, label packet.Label) {
+	if earlier := c.ranks.learnedSince(label.Rank); earlier != "" {
+		label.Rank = packet.Statement(label.Rank.Run, earlier)
+		c.queueCopy(now, label, nil, packet.Tick{}, c.restater.next)
+	}
+}
+
+func (c *custody) queueCopy(now time.Duration, label packet.Label, body []byte, answers packet.Tick, since uint64) {
+	label = packet.Label{Subject: label.Subject[len(subjectsOf(c.Identity.Name)):], Sent: label.Sent, Rank: label.Rank}
 	data, _ := label.Prefix(body) // a subject leaves room for the rest
-	r := c.own(Report{Key: string(encode(other)), Body: data}.keyedID(), since, false, data)
+	r := c.own(Report{Key: string(encode(answers)), Body: data}.keyedID(), since, false, data)
 	r.mayRepeat = true
 	c.restater.unsaved, c.due = append(c.restater.unsaved, r), now
 }

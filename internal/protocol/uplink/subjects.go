@@ -67,7 +67,7 @@ func (s *subjectShares) read(sender *site.Member, pieces []*piece) (packet.Label
 	if year := claimed.Sent.UTC().Year(); year > 0 && year <= lastYear {
 		label.Sent = claimed.Sent
 	}
-	if subject, _ := placeSubject(sender.Name, claimed.Subject, len(body)); subject != "" && s.reserve(sender.ID, subject, len(body)) {
+	if subject, _ := placeSubject(sender.Name, claimed.Subject, len(body)); subject != "" && (claimed.Rank.IsStatement() && len(body) == 0 || s.reserve(sender.ID, subject, len(body))) {
 		label.Subject, label.Rank = subject, claimed.Rank
 	}
 	return label, body

@@ -201,7 +201,7 @@ func TestASenderTellsOfWithheldReportsThatItHadNoRoomToKeep(t *testing.T) {
 	for _, u := range []*Uplink{r.Uplink, restarted} {
 		u.Wake(0)
 		files, _ := r.config.FS.List()
-		if waiting, _ := u.Waiting(); len(waiting) != 4 || len(u.Withheld()) != 1 || u.Withheld()[0].Seq != 3 || len(files) != 2*4+1 {
+		if waiting, _ := u.Waiting(); len(waiting) != 4 || len(u.Withheld()) != 1 || u.Withheld()[0].Seq != 3 || len(files) != 2*4+2 {
 			t.Errorf("%d wait, %v are withheld, and it keeps %q", len(waiting), u.Withheld(), files)
 		}
 	}

@@ -150,7 +150,7 @@ func (k *Keeper) readPage(start uint64) (packet.Page, bool) {
 func (k *Keeper) take(page packet.Page, start uint64) {
 	entries, last := make([]table.Entry, 0, len(page.Entries)), page.After
 	for _, r := range page.Entries {
-		e, ok := table.NewEntry(r)
+		e, ok := table.FromPage(r)
 		if !ok || e.Subject() <= last {
 			return // no honest post wrote it
 		}

@@ -63,7 +63,7 @@ func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, re
 		if r.Counter = seq; !r.Recovered {
 			r.Origin = packet.Origin{Term: p.Term, Seq: seq}
 		}
-		if e, ok := table.NewEntry(r); ok {
+		if e, ok := table.NewEntry(r, n); ok {
 			entries = append(entries, e)
 		}
 		k.work -= len(r.Body)
@@ -88,7 +88,9 @@ func (k *Keeper) apply(e table.Entry) {
 	subject := e.Subject()
 	held, doubted := k.Table.Get(subject), k.doubts.Get(subject)
 	switch {
-	case held != "" && held.After(e), doubted != "" && doubted.After(e):
+	case e.IsReport() && held != "" && held.IsReport():
+		k.Table.Put(table.Merge(held, e))
+	case e.Rank().IsStatement(), held != "" && held.After(e), doubted != "" && doubted.After(e):
 	case e.Removes():
 		k.Table.Delete(subject)
 		k.doubts.Delete(subject)

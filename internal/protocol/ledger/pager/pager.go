@@ -162,7 +162,7 @@ func (page *page) next(view table.View) (packet.Record, bool) {
 	page.whole = page.open
 	for e := range view.After(page.whole) {
 		page.open, page.weight = e.Subject(), page.weight+e.Weight()
-		return e.Record(), true
+		return e.Paged(), true
 	}
 	page.open = ""
 	return packet.Record{}, false

@@ -10,7 +10,7 @@ import (
 )
 
 // Entry is an update that has a subject. It is one string, so that it costs one allocation and views can share it:
-// the fields below, and then the update's label and bytes.
+// the fields below, and then the update's label and bytes, and a report's rivals.
 type Entry string
 
 // Where each field starts.
@@ -23,6 +23,7 @@ const (
 	numberAt   = placeAt + 8
 	timeAt     = numberAt + 8
 	deadlineAt = timeAt + 8
+	standingAt = deadlineAt // a report has this instead
 	bodyAt     = deadlineAt + 8
 )
 
@@ -33,8 +34,8 @@ const (
 	report
 )
 
-// NewEntry takes a record in the form that a page has it. It reports false for one with no subject.
-func NewEntry(r packet.Record) (Entry, bool) {
+// NewEntry takes a record that ends in packet n, with its place and number as a page has them. It reports false for one with no subject.
+func NewEntry(r packet.Record, n uint64) (Entry, bool) {
 	label, _, _ := r.CutLabel()
 	if label.Subject == "" {
 		return "", false
@@ -47,14 +48,14 @@ func NewEntry(r packet.Record) (Entry, bool) {
 	if r.Urgent {
 		flags |= urgent
 	}
-	if label.Sender != "" {
-		flags |= report
-	}
 	if label.Removes {
 		flags |= removes
 	}
 	if label.Expires > 0 {
 		deadline = at + uint64(label.Expires.Milliseconds())
+	}
+	if label.Sender != "" {
+		flags, deadline = flags&^removes|report, n<<rivalsBits
 	}
 	from := bodyAt + bytes.Index(r.Body, []byte(label.Subject))
 	head := binary.BigEndian.AppendUint32(append(appendSubject(make([]byte, 0, bodyAt), from, label.Subject), flags), r.Origin.Term.Count)
@@ -83,10 +84,12 @@ func (e Entry) Place() packet.Origin {
 	return packet.Origin{Term: packet.Term{Count: uint32(e.field(termAt) >> 32), Nonce: e.field(nonceAt)}, Seq: e.field(placeAt)}
 }
 
-// After reports that e replaces other: by their sender's order if they are reports whose ranks give it, and otherwise by their places.
-func (e Entry) After(other Entry) bool {
+// After goes by ranks if both have one, and otherwise by places.
+func (e Entry) After(other Entry) bool { return e.compare(other) > 0 }
+
+func (e Entry) compare(other Entry) int {
 	a, b := e.Place(), other.Place()
-	return cmp.Or(e.Rank().Compare(other.Rank()), a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq)) > 0
+	return cmp.Or(e.Rank().Compare(other.Rank()), a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq))
 }
 
 // IsReport is true of a crew's entry. Its subject is never removed, and never expires.
@@ -111,11 +114,16 @@ func (e Entry) Recovered() bool { return e[flagsAt]&recovered != 0 }
 func (e Entry) Removes() bool { return e[flagsAt]&removes != 0 }
 
 // deadline is in milliseconds since 1970, or 0 for none.
-func (e Entry) deadline() int64 { return int64(e.field(deadlineAt)) }
+func (e Entry) deadline() int64 {
+	if e.IsReport() {
+		return 0
+	}
+	return int64(e.field(deadlineAt))
+}
 
 // Record undoes NewEntry. Its body is the caller's to keep.
 func (e Entry) Record() packet.Record {
-	r := packet.Record{Labelled: true, Body: []byte(e[bodyAt:]), Origin: e.Place(), Counter: e.Number(), Recovered: e.Recovered(), Urgent: e[flagsAt]&urgent != 0}
+	r := packet.Record{Labelled: true, Body: []byte(e[bodyAt:e.rivalsAt()]), Origin: e.Place(), Counter: e.Number(), Recovered: e.Recovered(), Urgent: e[flagsAt]&urgent != 0}
 	if at := e.field(timeAt); at > 0 {
 		r.Time = time.UnixMilli(int64(at)).UTC()
 	}

@@ -129,7 +129,7 @@ func (t *Table) Since(old View, changes uint64, prefix string) (View, iter.Seq2[
 		}
 		slices.Sort(subjects)
 		for _, subject := range slices.Compact(subjects) {
-			if e := now.Get(subject); strings.HasPrefix(subject, prefix) && e != old.Get(subject) && !yield(subject, e) {
+			if e := now.Get(subject); strings.HasPrefix(subject, prefix) && e.alone() != old.Get(subject).alone() && !yield(subject, e) {
 				return
 			}
 		}

@@ -1,0 +1,130 @@
+package table
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tidecast/internal/base/packet"
+)
+
+// After a lost disk, a report can be proved to follow one that has a higher rank, and no single order fits both proofs and ranks.
+// So a crew's entry keeps its rivals: the other reports that may yet take the subject, or prove that a late one must not.
+// Without a lost disk each report makes the one before it needless, and there are none.
+
+const (
+	// mostRivals and longestEntry keep an entry within a page.
+	mostRivals, longestEntry = 15, 56 << 10
+	// A report's standing is the packet in which it ends, and then the length of its rivals.
+	standingSize, rivalsBits = 8, 16
+)
+
+// Merge returns the entry of a crew's subject, when e follows held in the log. Both are reports.
+// Its value is not proved to be older than any report that has been merged.
+func Merge(held, e Entry) Entry {
+	all := []contender{{e, e.Rank()}}
+	for _, other := range append(held.rivals(), held.alone()) {
+		all = append(all, contender{other, other.Rank()})
+	}
+	slices.SortStableFunc(all, func(a, b contender) int { return b.compare(a.Entry) })
+	value := choose(all)
+	var rivals []byte
+	for i, c := range all[:min(len(all), mostRivals+1)] {
+		if i == value || slices.ContainsFunc(all[:i], c.isCoveredBy) {
+			continue
+		}
+		paged := packet.AppendEntry(nil, c.Paged())
+		if with := append(binary.BigEndian.AppendUint16(rivals, uint16(len(paged))), paged...); len(all[value].Entry)+len(with) <= longestEntry {
+			rivals = with
+		}
+	}
+	return all[value].with(rivals)
+}
+
+type contender struct {
+	Entry
+	rank packet.Rank
+}
+
+// choose starts from the highest rank, and moves on while any report is proved to be later. Only false proofs go round in a circle.
+func choose(all []contender) (value int) {
+	value = max(slices.IndexFunc(all, func(c contender) bool { return !c.rank.IsStatement() }), 0)
+	at := value
+	for range all {
+		if at = slices.IndexFunc(all, all[at].precedes); at < 0 {
+			break
+		} else if !all[at].rank.IsStatement() {
+			value = at
+		}
+	}
+	return value
+}
+
+func (c contender) precedes(other contender) bool {
+	return other.rank.Follows(c.rank.Tick) || c.wasHeardBy(other)
+}
+
+// wasHeardBy reports that c was in this very history before the other was sent.
+func (c contender) wasHeardBy(other contender) bool {
+	heard := other.rank.Heard
+	return !other.Recovered() && heard.Term == other.Place().Term && c.field(standingAt)>>rivalsBits < heard.Seq
+}
+
+// isCoveredBy reports that one with a higher rank keeps out c, and all that c would.
+func (c contender) isCoveredBy(higher contender) bool {
+	return c.rank.Run == 0 || c.wasHeardBy(higher) || higher.rank.Covers(c.rank)
+}
+
+// rivalsAt is where the update's own bytes end.
+func (e Entry) rivalsAt() int {
+	if e == "" || !e.IsReport() {
+		return len(e)
+	}
+	return len(e) - int(uint16(e.field(standingAt)))
+}
+
+func (e Entry) alone() Entry { return e.with(nil) }
+
+// with replaces e's rivals. Each is as a page has it, after its length.
+func (e Entry) with(rivals []byte) Entry {
+	if len(rivals) == 0 && e.rivalsAt() == len(e) {
+		return e
+	}
+	length := binary.BigEndian.AppendUint16(nil, uint16(len(rivals)))
+	return e[:bodyAt-len(length)] + Entry(length) + e[bodyAt:e.rivalsAt()] + Entry(rivals)
+}
+
+// rivals passes over any that no honest post wrote.
+func (e Entry) rivals() (rivals []Entry) {
+	for rest := []byte(e[e.rivalsAt():]); len(rest) > 2; {
+		end := min(2+int(binary.BigEndian.Uint16(rest)), len(rest))
+		r, _ := packet.ParseEntry(rest[2:end])
+		if rival, ok := FromPage(r); ok && rival.IsReport() && rival.Subject() == e.Subject() {
+			rivals = append(rivals, rival.alone())
+		}
+		rest = rest[end:]
+	}
+	return rivals
+}
+
+// Paged is the entry as a page has it. A report's rivals and standing follow its bytes.
+func (e Entry) Paged() packet.Record {
+	r := e.Record()
+	if e.IsReport() {
+		r.Body = append(append(r.Body, e[e.rivalsAt():]...), e[standingAt:bodyAt]...)
+	}
+	return r
+}
+
+// FromPage undoes Paged. It reports false for a record that is not an entry.
+func FromPage(r packet.Record) (Entry, bool) {
+	e, ok := NewEntry(r, 0)
+	if !ok || !e.IsReport() {
+		return e, ok
+	}
+	_, value, _ := r.CutLabel() // NewEntry has read it
+	end := len(e) - standingSize
+	if len(value) < standingSize+int(uint16(e.field(end))) {
+		return "", false
+	}
+	return e[:standingAt] + e[end:] + e[bodyAt:end], true
+}
