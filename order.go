@@ -66,6 +66,16 @@ func (n *Node) Acknowledge(ctx context.Context, order Cursor) error {
 	}
 }
 
+// AcknowledgementConfirmed reports that the present post has confirmed this node's acknowledgement of an order.
+// It is false for one that the post does not ask about, or no longer does.
+func (n *Node) AcknowledgementConfirmed(order Cursor) (confirmed bool) {
+	_ = n.look(func(time.Duration) error { // a closed node knows of none
+		confirmed = n.core.RollCall().IsConfirmed(ledger.Cursor(order))
+		return nil
+	})
+	return confirmed
+}
+
 // Receipts says who has the urgent update with that cursor, which may be a bare number. Only the post knows.
 // It asks the tablets about its latest orders by itself, and about any other from the first such call on.
 func (n *Node) Receipts(order Cursor) (Receipts, error) {

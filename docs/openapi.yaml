@@ -195,8 +195,8 @@ paths:
         - {name: order, in: path, required: true, schema: {type: string}, description: The urgent update's number or cursor.}
       responses:
         "200":
-          description: It is synced on this node.
-          content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [acknowledged]}}}}}
+          description: It is synced on this node. It is confirmed once the present post has it.
+          content: {application/json: {schema: {type: object, required: [status, confirmed], properties: {status: {type: string, enum: [acknowledged]}, confirmed: {type: boolean}}}}}
         "404": {$ref: "#/components/responses/Problem"}
         "503": {$ref: "#/components/responses/Problem"}
         "400": {$ref: "#/components/responses/BadRequest"}

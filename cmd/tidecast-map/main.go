@@ -26,6 +26,7 @@ func main() {
 	var config livemap.Config
 	flag.StringVar(&config.Node, "node", cmp.Or(os.Getenv("TIDECAST_NODE"), "127.0.0.1:7380"), "the node's HTTP `host:port`")
 	flag.StringVar(&config.State, "state", "map.json", "the `file` that keeps the map and its cursor")
+	flag.StringVar(&config.BaseMap, "base-map", "", "draw this PMTiles `file` under the site, in place of any that the post has sent")
 	flag.BoolVar(&config.Lock, "lock", livemap.OnAndroid(), "keep other programs out: open the page only by the link that is printed; needs the node's token")
 	port := flag.Int("port", 7390, "the loopback `port` of the page")
 	tokenFile := flag.String("token-file", "", "read the node's token from this `file`, or set $TIDECAST_TOKEN")

@@ -33,5 +33,6 @@ func (s *Server) receipts(_ *http.Request, order tidecast.Cursor) (any, error) {
 }
 
 func (s *Server) acknowledge(r *http.Request, order tidecast.Cursor) (any, error) {
-	return map[string]string{"status": "acknowledged"}, s.node.Acknowledge(r.Context(), order)
+	err := s.node.Acknowledge(r.Context(), order)
+	return map[string]any{"status": "acknowledged", "confirmed": s.node.AcknowledgementConfirmed(order)}, err
 }

@@ -35,7 +35,12 @@ type alert struct {
 	Astray    string    `json:"astray,omitzero"`
 	Dismissed bool      `json:"dismissed,omitzero"`
 	// Owed is the cursor of one that the user has dismissed, until the node has acknowledged that.
-	Owed string `json:"owed,omitzero"`
+	Owed    string  `json:"owed,omitzero"`
+	Receipt receipt `json:"receipt,omitzero"`
+	// Sender is empty for the post's own.
+	Sender string `json:"sender,omitzero"`
+	// Removal says that it cancels the order on its subject.
+	Removal bool `json:"removal,omitzero"`
 	// Dropped says that the panel had no room for it.
 	Dropped bool   `json:"dropped,omitzero"`
 	Alarm   *alarm `json:"alarm,omitzero"`
@@ -93,7 +98,8 @@ func (b *board) raise(fresh alert) {
 		if old.Seq == fresh.Seq && old.Astray == "" {
 			return
 		}
-		fresh.Dismissed, fresh.Owed = old.Dismissed && old.Astray != withdrawn && old.Astray != superseded, old.Owed
+		fresh.Dismissed, fresh.Owed = fresh.Dismissed || old.Dismissed && old.Astray != withdrawn && old.Astray != superseded, old.Owed
+		fresh.Receipt = old.Receipt
 	}
 	b.show(fresh)
 }
@@ -127,9 +133,6 @@ func (b *board) show(a alert) {
 }
 
 func (b *board) put(a alert) {
-	if (a.Dismissed || a.Dropped || a.Replaced) && a.Alarm == nil {
-		a.Text, a.Feature = "", ""
-	}
 	b.forget(a.Key)
 	b.alerts[a.Key], b.bytes = a, b.bytes+a.size()
 	if a.stands() {
@@ -153,9 +156,16 @@ func (b *board) forget(key string) {
 	}
 }
 
-// forgetOldest errs towards showing an old alert again.
+// forgetOldest first gives up the words that are kept only to be looked up. It errs towards showing an old alert again.
 func (b *board) forgetOldest() {
-	for _, a := range slices.SortedFunc(maps.Values(b.alerts), func(a, b alert) int { return cmp.Compare(a.Seq, b.Seq) }) {
+	oldest := slices.SortedFunc(maps.Values(b.alerts), func(a, b alert) int { return cmp.Compare(a.Seq, b.Seq) })
+	for _, a := range oldest {
+		if b.bytes > mostBoardBytes*3/4 && (a.Dismissed || a.Dropped || a.Replaced) && a.Alarm == nil {
+			a.Text, a.Feature = "", ""
+			b.put(a)
+		}
+	}
+	for _, a := range oldest {
 		if b.bytes > mostBoardBytes*3/4 && !a.stands() {
 			b.forget(a.Key)
 		}
@@ -199,7 +209,7 @@ func (b *board) strand(shared string) {
 			b.forget(a.Key)
 		case a.Alarm != nil:
 			b.strandAlarm(a, seq)
-		case a.Seq > seq && a.stands():
+		case a.Seq > seq && a.Astray != superseded: // a dismissed one can still be looked up
 			a.Astray = max(a.Astray, unconfirmed)
 			b.put(a)
 		}

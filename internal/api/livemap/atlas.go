@@ -21,6 +21,9 @@ type atlas struct {
 	mu    sync.Mutex
 	state state
 	board board
+	crews crews
+	// name is that of this tablet, once its node has said.
+	name string
 	room
 	// bySubject has the keys of the features that each subject has given.
 	bySubject map[string]map[string]bool
@@ -49,6 +52,9 @@ type state struct {
 	LastBad string `json:"last_bad,omitzero"` // why the last could not
 	LeftOut uint64 `json:"left_out,omitzero"` // features that there was no room for
 
+	// OldReportsGone says that crews' oldest reports have made room for others.
+	OldReportsGone bool `json:"old_reports_gone,omitzero"`
+
 	Forgotten forgotten `json:"forgotten,omitzero"`
 
 	Features map[string]entry `json:"features"`
@@ -64,13 +70,18 @@ type entry struct {
 	// Feature is nil if there was no room for it, or only a doubt is known.
 	Feature json.RawMessage `json:"feature,omitzero"`
 	Doubt   *doubt          `json:"doubt,omitzero"`
+	// Urgent has it drawn above all else.
+	Urgent bool `json:"urgent,omitzero"`
+	// Report is set for what a crew has sent, which has no Feature if it has no place. Unsure says that the state is being read again.
+	Report *report `json:"report,omitzero"`
+	Unsure bool    `json:"unsure,omitzero"`
 
 	revision uint64
 }
 
 func newAtlas() *atlas {
 	return &atlas{
-		edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), room: newRoom(),
+		edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), crews: newCrews(), room: newRoom(),
 		bySubject: map[string]map[string]bool{}, owedAt: map[[2]uint64]time.Time{},
 	}
 }
@@ -104,11 +115,14 @@ func (a *atlas) merge(u update) {
 	}
 	before, first := a.board.version, ""
 	for i, raw := range c.features {
-		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), entry{mark: m, tenure: lasts, Recovered: u.Recovered})
+		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), entry{mark: m, tenure: lasts, Recovered: u.Recovered, Urgent: u.Urgent || c.alarm != ""})
 		if id, named := strings.CutPrefix(f.key, textKey("")); named && f.removes && id != c.alarm && a.board.knows(id) {
 			a.board.hear(id, alert{mark: m, Text: id + takenOff, Carrier: u.carrier(), Time: u.Time})
 		}
 		first = cmp.Or(first, f.key)
+	}
+	if u.Sender != "" {
+		first = a.addReport(u)
 	}
 	if c.doubted != "" {
 		a.addDoubt(textKey(c.doubted), doubt{c.why, m})
@@ -118,7 +132,7 @@ func (a *atlas) merge(u update) {
 	}
 	order := func() alert {
 		return alert{
-			mark: m, Text: wordsOf(u.text(), c), Carrier: u.carrier(), Time: u.Time, Feature: first,
+			mark: m, Text: wordsOf(u.text(), c), Carrier: u.carrier(), Time: u.Time, Feature: first, Sender: u.Sender, Removal: u.Removed, Dismissed: u.Sender != "" && u.Sender == a.name,
 			tenure: lasts, Replaced: a.isReplaced(lasts.Subject, m), Expired: a.state.Clock.HasPassed(lasts.Until),
 		}
 	}
@@ -214,6 +228,7 @@ func (a *atlas) rewind(shared string) {
 		}
 	}
 	a.board.strand(shared)
+	a.crews.dropEarly(a.revision, func(seq uint64) bool { return seq > a.state.Seq })
 	a.edition = rand.Text()
 }
 
@@ -232,6 +247,12 @@ func (a *atlas) dismiss(seen map[string]string) {
 	a.alertsRevision = a.revision
 }
 
+func (a *atlas) changeAlert(changed alert) {
+	a.board.put(changed)
+	a.revision++
+	a.alertsRevision = a.revision
+}
+
 // changes is what a page or the file lacks.
 type changes struct {
 	state
@@ -242,6 +263,8 @@ type changes struct {
 	// Alerts is those that stand. It is left out of changes that have not touched them.
 	Alerts        []alert `json:"alerts,omitzero"`
 	AlertsDropped int     `json:"alerts_dropped,omitzero"` // that there was no room for, and nobody had dismissed
+	// Receipts comes with Alerts.
+	Receipts map[receipt]int `json:"receipts,omitzero"`
 
 	board boardVersion
 }
@@ -254,7 +277,7 @@ func (a *atlas) changes(edition string, after uint64) changes {
 	c := changes{state: a.state, Edition: a.edition, Revision: a.revision, AlertsDropped: a.board.dropped, board: a.board.version}
 	c.Gaps, c.Tips, c.Whole = slices.Clone(c.Gaps), maps.Clone(c.Tips), edition != a.edition || after < a.forgottenAt
 	if c.Whole || a.alertsRevision > after {
-		c.Alerts = a.board.panel()
+		c.Alerts, c.Receipts = a.board.panel(), a.board.receipts()
 	}
 	if c.Whole {
 		c.Features = maps.Clone(c.Features)
@@ -272,5 +295,5 @@ func (a *atlas) changes(edition string, after uint64) changes {
 func (a *atlas) size() int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.bytes
+	return a.bytes + a.reportBytes
 }

@@ -60,6 +60,7 @@ type update struct {
 	Urgent bool      `json:"urgent"`
 	Sender string    `json:"sender,omitzero"`
 	Time   time.Time `json:"time,omitzero"`
+	Sent   time.Time `json:"sent,omitzero"`
 	// Subject, Removed and Expires are its part in the state.
 	Subject string  `json:"subject,omitzero"`
 	Removed bool    `json:"removed,omitzero"`
@@ -89,8 +90,10 @@ func (u update) text() string { return u.Text + legible(u.Bytes) }
 // content has only words for a crew's report, which can then neither pass for an order nor move the post's markers.
 func (u update) content() (c content, drawn bool) {
 	switch {
+	case u.Sender != "" && u.Urgent:
+		return content{words: reportOf(u).words()}, true
 	case u.Sender != "":
-		return content{words: "From the crew " + strconv.Quote(u.Sender) + ": " + strconv.Quote(u.text())}, false
+		return c, true
 	case u.Removed:
 		return content{words: "CANCELLED: " + strconv.Quote(u.Subject) + " no longer stands."}, true
 	}

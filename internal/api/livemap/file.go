@@ -50,6 +50,11 @@ type stateFile struct {
 	edition  string
 	revision uint64
 
+	// sent belongs to the outbox, which starts with the messages that it had.
+	sent        journal
+	messages    []message
+	sentDamaged bool
+
 	mu     sync.Mutex // for what follows
 	alerts journal
 	// lock is nil while another program has the files. This one then shows its map, and saves nothing.
@@ -57,7 +62,7 @@ type stateFile struct {
 }
 
 func openState(name string) (*stateFile, error) {
-	f := &stateFile{journal: journal{name: name}, alerts: journal{name: name + alertsSuffix}, atlas: newAtlas()}
+	f := &stateFile{journal: journal{name: name}, alerts: journal{name: name + alertsSuffix}, sent: journal{name: name + sentSuffix}, atlas: newAtlas()}
 	f.lock, _ = vfs.Lock(name + ".lock") // the first save tries again, and tells why it cannot
 	last, err := f.load()
 	if errors.Is(err, errDamaged) {
@@ -75,6 +80,7 @@ func openState(name string) (*stateFile, error) {
 	if last.Format >= firstSummedFormat || f.atlas.state.Seq == 0 {
 		f.loadAlerts(last.Board)
 	}
+	f.messages, f.sentDamaged = f.loadMessages()
 	return f, nil
 }
 

@@ -37,7 +37,7 @@ func (a *atlas) restore(r savedRecord) {
 		if r.Format < firstSummedFormat {
 			e = redrawn(e)
 		}
-		if !strings.HasPrefix(key, textKey("")) && !strings.HasPrefix(key, namelessKey) && !strings.HasPrefix(key, subjectKey) {
+		if !strings.HasPrefix(key, textKey("")) && !strings.HasPrefix(key, namelessKey) && !strings.HasPrefix(key, subjectKey) && e.Report == nil {
 			key = textKey(key)
 		}
 		if held, known := a.state.Features[key]; r.Format >= firstTextIDFormat || !known || !e.before(held.mark) {

@@ -27,6 +27,8 @@ type health struct {
 	owed              uint64
 	// unsaved has the last error in saving each file.
 	unsaved map[string]error
+	// sentDamaged says that some of the crew's saved messages could not be read.
+	sentDamaged bool
 }
 
 // condition is what the page says of the map's health.
@@ -40,8 +42,9 @@ type condition struct {
 	Backlog   uint64 `json:"backlog,omitzero"`
 	HasOrders bool   `json:"has_orders"`
 	// HeldUp says that the node gives its links to another program, which reads a long history.
-	HeldUp  bool   `json:"held_up,omitzero"`
-	Unsaved string `json:"unsaved,omitzero"` // why the last save failed
+	HeldUp      bool   `json:"held_up,omitzero"`
+	Unsaved     string `json:"unsaved,omitzero"` // why the last save failed
+	SentDamaged bool   `json:"sent_damaged,omitzero"`
 	postNews
 }
 
@@ -99,13 +102,12 @@ func (h *health) condition(seq uint64) condition {
 	defer h.mu.Unlock()
 	h.settle(seq)
 	s := h.status
-	c := condition{Connected: h.answering, PostWait: s.PostWait, Backlog: s.backlog(), HasOrders: h.hasOrders, HeldUp: s.WaitingFor.HoldsUpLive, postNews: s.postNews}
+	c := condition{Connected: h.answering, PostWait: s.PostWait, Backlog: s.backlog(), HasOrders: h.hasOrders, HeldUp: s.WaitingFor.HoldsUpLive, SentDamaged: h.sentDamaged, postNews: s.postNews}
 	for _, name := range slices.Sorted(maps.Keys(h.unsaved)) {
 		c.Unsaved = h.unsaved[name].Error()
 	}
 	if !h.currentAt.IsZero() {
-		// The steady clock stops while a tablet sleeps, and the wall clock may be put back.
-		c.Stale = new(max(time.Since(h.currentAt), time.Since(h.currentAt.Round(0))).Seconds())
+		c.Stale = new(since(h.currentAt).Seconds())
 	}
 	return c
 }

@@ -2,64 +2,103 @@ package livemap
 
 import (
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"log"
 	"net/http"
 	"os"
 	"path"
 	"runtime"
+	"slices"
 	"strings"
 )
+
+// secretSuffix names the file from which the dispatcher's key is made, where the node has no token.
+const secretSuffix = ".secret"
 
 // OnAndroid also knows the build for Linux when it runs there. Loopback is then open to apps that nobody has vetted.
 func OnAndroid() bool { return runtime.GOOS == "android" || os.Getenv("ANDROID_DATA") != "" }
 
-// tokenForPage is empty for a page that is open to all.
-func tokenForPage(lock bool, token string) (string, error) {
-	switch {
-	case !lock:
-		return "", nil
-	case token == "":
-		return "", errors.New("any app on this tablet could read the map and dismiss orders: give the node and the map a token with --token-file, or accept that with --lock=false")
-	}
-	return token, nil
+// keys open the map and nothing else, so that no browser need hold the node's token. The crew's does not open the
+// dispatcher's screen, since a crew's tablet may be a spare that takes over.
+type keys struct {
+	// crew is empty for a map that is open to all.
+	token, crew, dispatcher string
 }
 
-// pageKey opens the map and nothing else, so that a crew's browser need not hold the node's token.
-func pageKey(token string) string {
-	mac := hmac.New(sha256.New, []byte(token))
-	mac.Write([]byte("tidecast map page"))
+func newKeys(config Config) (k keys, err error) {
+	secret := config.Token
+	if config.Lock && secret == "" {
+		return k, errors.New("any app on this tablet could read the map and dismiss orders: give the node and the map a token with --token-file, or accept that with --lock=false")
+	} else if config.Lock {
+		k.crew = keyFor("page", secret)
+	} else if secret == "" {
+		secret = ownSecret(config.State + secretSuffix)
+	}
+	k.token, k.dispatcher = config.Token, keyFor("dispatcher", secret)
+	return k, nil
+}
+
+func keyFor(use, secret string) string {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write([]byte("tidecast map " + use))
 	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
-// pageLink has the key in its fragment, which a browser sends to nobody.
-func pageLink(address, token string) string {
-	if token == "" {
-		return "http://" + address + "/"
+func ownSecret(name string) string {
+	fresh := rand.Text()
+	if saved, err := os.ReadFile(name); err == nil && len(saved) == len(fresh) && isKey(string(saved)) {
+		return string(saved)
 	}
-	return "http://" + address + "/#key=" + pageKey(token)
+	if err := os.WriteFile(name, []byte(fresh), 0o600); err != nil {
+		log.Printf("the dispatcher's link will change at the next start: %v", err)
+	}
+	return fresh
 }
 
-// locked asks for the token or its key. Only the page's own files, which say nothing of the site, are open to all.
-func locked(token string, next http.Handler) http.Handler {
-	if token == "" {
-		return next
+// link has any key in its fragment, which a browser sends to nobody.
+func link(address, query, key string) string {
+	if key != "" {
+		query += "#key=" + key
 	}
-	key := []byte(pageKey(token))
+	return "http://" + address + "/" + query
+}
+
+func (k keys) crewsLink(address string) string       { return link(address, "", k.crew) }
+func (k keys) dispatchersLink(address string) string { return link(address, "?dispatch", k.dispatcher) }
+
+func bears(r *http.Request, keys ...string) bool {
+	given := []byte(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	return slices.ContainsFunc(keys, func(key string) bool { return key != "" && hmac.Equal(given, []byte(key)) })
+}
+
+// forCrew leaves open only the page's own files, which say nothing of the site.
+func (k keys) forCrew(next http.Handler) http.Handler {
+	return guard("the map", next, func(r *http.Request) bool {
+		return k.crew == "" || bears(r, k.crew, k.dispatcher, k.token) || isPageFile(r.URL.Path)
+	})
+}
+
+func (k keys) forDispatcher(next http.Handler) http.Handler {
+	return guard("the dispatcher's screen", next, func(r *http.Request) bool { return bears(r, k.dispatcher, k.token) })
+}
+
+func guard(what string, next http.Handler, admits func(*http.Request) bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		given := []byte(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
-		if !hmac.Equal(given, key) && !hmac.Equal(given, []byte(token)) && !isPageFile(r.URL.Path) {
+		if !admits(r) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(w, "the map is locked: open the link that it printed when it started, or send the node's token", http.StatusUnauthorized)
+			http.Error(w, what+" is locked: open the link that its program printed when it started, or send the node's token", http.StatusUnauthorized)
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
 }
 
+// isPageFile takes no name with dots for steps, which a route could read in another way.
 func isPageFile(name string) bool {
-	_, err := fs.Stat(page, path.Join("page", path.Clean(name)))
-	return err == nil || name == "/names.js"
+	_, err := fs.Stat(page, path.Join("page", name))
+	return err == nil && name == path.Clean(name) || name == "/names.js"
 }

@@ -1,8 +1,6 @@
 package livemap
 
 import (
-	"context"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -16,34 +14,22 @@ import (
 const lockToken = "sixteen-letters-"
 
 func startLocked(t *testing.T) (address string) {
-	fake := newFakeNode(t)
-	fake.change(func() { fake.texts, fake.token = []string{point("a")}, lockToken })
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	file, ended := holding(t, ""), make(chan error)
-	go func() { ended <- run(ctx, node{fake.address, lockToken}, file, listener, lockToken) }()
-	t.Cleanup(func() {
-		stop()
-		if err := <-ended; err != nil {
-			t.Error(err)
-		}
-	})
-	return listener.Addr().String()
+	address, _ = startWith(t, Config{Node: newFakeNodeWith(t, lockToken), Token: lockToken, State: holding(t, ""), Lock: true}, "127.0.0.1:0")
+	return address
 }
+
+func pageKey(token string) string { return keyFor("page", token) }
 
 func TestOnAndroidTheMapIsLockedOrDoesNotStart(t *testing.T) {
 	t.Setenv("ANDROID_DATA", "/data")
-	if got, err := tokenForPage(OnAndroid(), lockToken); got != lockToken {
-		t.Errorf("the page's token is %q, %v", got, err)
+	if got, err := newKeys(Config{Lock: OnAndroid(), Token: lockToken}); got.crew != pageKey(lockToken) {
+		t.Errorf("the page's key is %q, %v", got.crew, err)
 	}
-	if _, err := tokenForPage(OnAndroid(), ""); err == nil {
+	if _, err := newKeys(Config{Lock: OnAndroid()}); err == nil {
 		t.Error("it starts with no token")
 	}
 	t.Setenv("ANDROID_DATA", "")
-	if got, err := tokenForPage(OnAndroid(), lockToken); got != "" || err != nil {
+	if got, err := newKeys(Config{Lock: OnAndroid(), Token: lockToken}); got.crew != "" || err != nil {
 		t.Errorf("a spare's token, which is for the network, locks its crew out: %v", err)
 	}
 }
@@ -71,10 +57,10 @@ func TestALockedPageSaysSoAndRemembersItsLink(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	address := startLocked(t)
-	tab := browsertest.Open(t, pageLink(address, ""))
+	tab := browsertest.Open(t, link(address, "", ""))
 	tab.Await("The map is locked.")
-	for _, step := range [][2]string{{lockToken, "Features: 1."}, {"a wrong one", "The map is locked."}, {"", "Features: 1."}} {
-		tab.Do(chromedp.Navigate("about:blank"), chromedp.Navigate(pageLink(address, step[0])))
+	for _, step := range [][2]string{{pageKey(lockToken), "Features: 1."}, {pageKey("a wrong one"), "The map is locked."}, {"", "Features: 1."}} {
+		tab.Do(chromedp.Navigate("about:blank"), chromedp.Navigate(link(address, "", step[0])))
 		tab.Await(step[1])
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,7 +22,12 @@ import (
 )
 
 // start runs the program on an address until stop is called.
-func start(t *testing.T, source, file, address string) (bound string, stop func()) {
+func start(t testing.TB, source, file, address string) (bound string, stop func()) {
+	t.Helper()
+	return startWith(t, Config{Node: source, State: file}, address)
+}
+
+func startWith(t testing.TB, config Config, address string) (bound string, stop func()) {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -29,7 +35,7 @@ func start(t *testing.T, source, file, address string) (bound string, stop func(
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
-	go func() { ended <- run(ctx, node{address: source}, file, listener, "") }()
+	go func() { ended <- Run(ctx, config, listener) }()
 	stop = sync.OnceFunc(func() {
 		if cancel(); <-ended != nil {
 			t.Error("the program failed")
@@ -39,7 +45,12 @@ func start(t *testing.T, source, file, address string) (bound string, stop func(
 	return listener.Addr().String(), stop
 }
 
-func publish(t *testing.T, mesh *meshtest.Mesh, lines string) {
+// routes serves an atlas that follows no node.
+func routes(a *atlas, h *health, afterDismissal func()) http.Handler {
+	return server{follower: follower{atlas: a, health: h}, outbox: newOutbox(nil, nil), locator: &locator{}, baseMaps: &baseMaps{}, afterDismissal: afterDismissal}.routes()
+}
+
+func publish(t testing.TB, mesh *meshtest.Mesh, lines string) {
 	t.Helper()
 	if _, err := mesh.Nodes[0].PublishMany(meshtest.Context(t), "", bytes.Split(bytes.TrimSpace([]byte(lines)), []byte("\n"))); err != nil {
 		t.Fatal(err)
@@ -56,12 +67,9 @@ func TestThePageFollowsTheStreamThroughRestarts(t *testing.T) {
 	mesh, file := meshtest.Start(t, 3), filepath.Join(t.TempDir(), "map.json")
 	address, stop := start(t, mesh.Nodes[2].HTTP, file, porttest.Reserve(t))
 	tab := browsertest.Open(t, "http://"+address)
-	drill, err := os.ReadFile("../../../examples/map/drill.ndjson")
-	if err != nil {
-		t.Fatal(err)
-	}
+	publishDrill(t, mesh)
 	const markup = `<img src=x onerror="document.title='run'">`
-	publish(t, mesh, string(drill)+point(markup)+"\nbridge 4 is out\n"+`{"type":"Feature","geometry":{"type":"Polygon","coordinates":7}}`)
+	publish(t, mesh, point(markup)+"\nbridge 4 is out\n"+`{"type":"Feature","geometry":{"type":"Polygon","coordinates":7}}`)
 	tab.Await("Update 11. Features: 6. Other updates: 1. Bad geometry: 1. Live.", "Shelter 1", "Boat 7", markup[:30])
 	tab.Picture("map")
 	tab.Do(chromedp.Click("#status"))
@@ -95,7 +103,7 @@ func TestSlipsEndTheProgramWithTheCause(t *testing.T) {
 		if err := errors.Join(err, os.WriteFile(file, []byte(c.saved), 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if err := run(meshtest.Context(t), node{address: c.node}, file, listener, ""); err == nil || !strings.Contains(err.Error(), c.want) {
+		if err := Run(meshtest.Context(t), Config{Node: c.node, State: file}, listener); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%+v gave %v", c, err)
 		}
 	}

@@ -49,19 +49,13 @@ func (r *refusal) Error() string { return fmt.Sprintf("the node answered %s: %s"
 // isGap reports that the node lacks the updates up to Resume.
 func (r *refusal) isGap() bool { return r.Kind == "hole" }
 
+// get returns the body of an answer. Any error but a *refusal may pass by itself.
 func (n node) get(ctx context.Context, path string) (io.ReadCloser, error) {
-	return n.call(ctx, http.MethodGet, path)
-}
-
-// call returns the body of an answer. Any error but a *refusal may pass by itself.
-func (n node) call(ctx context.Context, method, path string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+n.address+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.address+path, nil)
 	if err != nil {
 		return nil, &refusal{status: "nothing", Reason: err.Error()}
 	}
-	if n.token != "" {
-		request.Header.Set("Authorization", "Bearer "+n.token)
-	}
+	n.authorize(request.Header)
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
@@ -160,8 +154,9 @@ type nodeStatus struct {
 	postNews
 }
 
-// postNews is what a node knows of the post. The page is given it as it is.
+// postNews is who a node is, and what it knows of the post. The page is given it as it is.
 type postNews struct {
+	Name         string  `json:"name,omitzero"`
 	Contact      string  `json:"post_contact,omitzero"`
 	Post         string  `json:"post,omitzero"`
 	PreviousPost string  `json:"previous_post,omitzero"`

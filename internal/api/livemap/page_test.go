@@ -12,13 +12,13 @@ import (
 
 // withModules lets a test's expressions use the page's map and features.
 func withModules(tab browsertest.Tab) {
-	tab.Value(`import("./features.js").then(module => window.page = module)`)
+	tab.Value(`Promise.all(["./chart.js", "./features.js", "./sheets.js", "./sound.js"].map(name => import(name))).then(modules => window.page = Object.assign({}, ...modules))`)
 	tab.Until("window.page")
 }
 
 // screenPlace is an expression for where a feature is on the screen.
 func screenPlace(id string) string {
-	return fmt.Sprintf(`(p => [p.x, p.y + page.map.getContainer().offsetTop])(page.map.latLngToContainerPoint(page.features.get("id %s").anchor))`, id)
+	return fmt.Sprintf(`(p => [p.x, p.y + page.map.getContainer().getBoundingClientRect().top])(page.map.latLngToContainerPoint(page.features.get("id %s").anchor))`, id)
 }
 
 func fleet(node *fakeNode, step float64) {
@@ -181,7 +181,7 @@ func TestAFeatureHasItsOwnColourOrTheDefault(t *testing.T) {
 	tab.Await("Features: 6. Live.")
 	withModules(tab)
 	for i, c := range colours {
-		if got := tab.Value(fmt.Sprintf(`page.features.get("id %d").layers[0].options.fillColor`, i)); got != c[1] {
+		if got := tab.Value(fmt.Sprintf(`page.features.get("id %d").colour`, i)); got != c[1] {
 			t.Errorf("the colour %s is drawn as %s", c[0], got)
 		}
 	}

@@ -12,29 +12,39 @@ import (
 )
 
 const (
-	acknowledgeGap = 2 * time.Second
+	acknowledgeGap = time.Second
 	// mostRefusals gives a node that has lost an order ten minutes to get it again.
-	mostRefusals = 300
+	mostRefusals = 600
+	// calledOrders is how many of its latest orders a post asks about by itself.
+	calledOrders = 16
 )
 
-// acknowledge tells the node of each order that the user dismisses, until ctx ends.
+// receipt is how far an acknowledgement has got, once the node has answered.
+type receipt string
+
+const onNode, atPost, notTaken receipt = "saved", "confirmed", "refused"
+
+// acknowledge tells the node of each order that the user dismisses, and asks until the post has heard of it.
 func (f follower) acknowledge(ctx context.Context, dismissed <-chan struct{}) {
 	refusals := map[string]int{}
 	for ctx.Err() == nil {
 		var again <-chan time.Time
 		for key, cursor := range f.atlas.owed() {
-			err := f.node.acknowledge(ctx, cursor)
-			if _, refused := errors.AsType[*refusal](err); refused {
-				refusals[key]++
+			again = time.After(acknowledgeGap)
+			var answer struct{ Confirmed bool }
+			err := f.node.briefly(ctx, http.MethodPost, "/v1/orders/"+cursor+"/ack", &answer)
+			switch failed, answered := errors.AsType[*failure](err); {
+			case err == nil && answer.Confirmed:
+				f.atlas.settle(key, atPost)
+			case err == nil:
+				f.atlas.settle(key, onNode)
+			case answered && failed.code < http.StatusInternalServerError:
+				if refusals[key]++; refusals[key] >= mostRefusals {
+					log.Printf("update %d is dismissed, and could not be acknowledged: %v", seqOf(cursor), err)
+					delete(refusals, key)
+					f.atlas.settle(key, notTaken)
+				}
 			}
-			if err != nil && refusals[key] < mostRefusals {
-				again = time.After(acknowledgeGap)
-				continue
-			} else if err != nil {
-				log.Printf("update %d is dismissed, and could not be acknowledged: %v", seqOf(cursor), err)
-			}
-			delete(refusals, key)
-			f.atlas.settle(key)
 		}
 		select {
 		case <-ctx.Done():
@@ -44,21 +54,18 @@ func (f follower) acknowledge(ctx context.Context, dismissed <-chan struct{}) {
 	}
 }
 
-func (n node) acknowledge(ctx context.Context, cursor string) error {
-	ctx, cancel := context.WithTimeout(ctx, frozenAfter)
-	defer cancel()
-	body, err := n.call(ctx, http.MethodPost, "/v1/orders/"+cursor+"/ack")
-	if err != nil {
-		return err
-	}
-	return body.Close()
-}
+func (a alert) isOrder() bool { return a.Sender == "" && a.Seq > 0 }
 
 // owed has, by key, the cursors at which those alerts were first accepted.
 func (a *atlas) owed() map[string]string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	cursors := map[string]string{}
+	for _, order := range a.board.newest(calledOrders, alert.isOrder) {
+		if order.Receipt == onNode {
+			cursors[order.Key] = order.Place.cursor(a.board.cursor)
+		}
+	}
 	for key, alert := range a.board.alerts {
 		if alert.Owed != "" {
 			cursors[key] = alert.Owed
@@ -67,13 +74,26 @@ func (a *atlas) owed() map[string]string {
 	return cursors
 }
 
-func (a *atlas) settle(key string) {
+func (a *atlas) settle(key string, reached receipt) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if alert, known := a.board.alerts[key]; known {
-		alert.Owed = ""
-		a.board.put(alert)
+	if alert, known := a.board.alerts[key]; known && (alert.Owed != "" || alert.Receipt != reached) {
+		alert.Owed, alert.Receipt = "", reached
+		a.changeAlert(alert)
 	}
+}
+
+// receipts counts the acknowledgements of the orders that the post asks about.
+func (b *board) receipts() map[receipt]int {
+	counts := map[receipt]int{}
+	for _, order := range b.newest(calledOrders, alert.isOrder) {
+		if order.Owed != "" {
+			counts[onNode]++
+		} else if order.Receipt != "" {
+			counts[order.Receipt]++
+		}
+	}
+	return counts
 }
 
 // cursor undoes placeOf, with the site from another cursor.

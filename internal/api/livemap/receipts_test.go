@@ -26,6 +26,8 @@ func TestADismissedOrderIsAcknowledgedThoughTheMapRestartsAndTheNodeIsAway(t *te
 			t.Errorf("for %s, the map sent %s %s", cursor, r.Method, r.URL)
 		} else if asked.Add(1) == 1 {
 			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			reply(w, map[string]bool{"confirmed": asked.Load() > 2})
 		}
 	}))
 	defer server.Close()
@@ -33,7 +35,7 @@ func TestADismissedOrderIsAcknowledgedThoughTheMapRestartsAndTheNodeIsAway(t *te
 	defer cancel()
 	f := follower{node{address: server.Listener.Addr().String()}, open(t, name).atlas, &health{}}
 	go f.acknowledge(ctx, nil)
-	for asked.Load() < 2 || len(f.atlas.owed()) > 0 {
+	for asked.Load() < 3 || len(f.atlas.owed()) > 0 {
 		if !pause(ctx, 10*time.Millisecond) {
 			t.Fatalf("after %d requests, it owes %v", asked.Load(), f.atlas.owed())
 		}

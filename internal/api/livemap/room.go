@@ -18,7 +18,9 @@ const (
 // room counts what an atlas holds.
 type room struct {
 	bytes, removedBytes, namelessBytes int
-	drawn, nameless                    int
+	drawn, nameless, reports           int
+	// reportBytes are apart from the others, so that no crew can keep out the post's features.
+	reportBytes int
 	// Removals have room of their own, so that what has come and gone never keeps out what is new.
 	mostDrawn, mostRemovedBytes int
 }
@@ -27,6 +29,10 @@ func newRoom() room { return room{mostDrawn: mostFeatures, mostRemovedBytes: mos
 
 func (r *room) count(key string, e entry, sign int) {
 	bytes := sign * (len(key) + len(e.Subject) + len(e.Feature) + entryBytes)
+	if e.Report != nil {
+		r.reports, r.reportBytes = r.reports+sign, r.reportBytes+bytes+sign*len(e.Report.Text)
+		return
+	}
 	if r.bytes += bytes; e.Removed {
 		r.removedBytes += bytes
 		return

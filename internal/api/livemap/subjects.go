@@ -61,6 +61,7 @@ func (a *atlas) noteTime(s nodeStatus) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.state.Clock.Note(s.Delivered, s.PostTime)
+	a.learnName(s.Name)
 }
 
 // expire also brings back what a post's wrong clock took away.
@@ -72,6 +73,11 @@ func (a *atlas) expire() {
 			a.put(key, e)
 		}
 	}
+	a.expireAlerts()
+	a.forgetRemovals()
+}
+
+func (a *atlas) expireAlerts() {
 	for _, order := range a.board.alerts {
 		if order.Expired != a.state.Clock.HasPassed(order.Until) {
 			a.revision++
@@ -80,7 +86,6 @@ func (a *atlas) expire() {
 			a.board.show(order)
 		}
 	}
-	a.forgetRemovals()
 }
 
 // forPage leaves out what only the file needs.

@@ -70,9 +70,7 @@ func (a *atlas) withdraw(cursor string, shared uint64) {
 		left := a.board.alerts[key]
 		if left.Astray == unconfirmed && (isRevoked(left.Place) || isRevoked(left.Carrier) && time.Since(a.owedAt[left.Place.term()]) >= owedGrace) {
 			left.Astray = withdrawn
-			a.board.put(left)
-			a.revision++
-			a.alertsRevision = a.revision
+			a.changeAlert(left)
 		}
 	}
 }

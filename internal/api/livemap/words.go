@@ -22,6 +22,10 @@ func wordsOf(text string, c content) string {
 	if words == "" {
 		words = cmp.Or(describe(c.features), strings.TrimSpace(text), notText)
 	}
+	return shortened(words)
+}
+
+func shortened(words string) string {
 	if short := fmt.Sprintf("%.*s", longestAlert, words); len(short) < len(words) {
 		return short + "… (cut short)"
 	}

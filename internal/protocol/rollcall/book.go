@@ -181,5 +181,13 @@ func (r *RollCall) Acknowledge(now time.Duration, at ledger.Cursor, done func(er
 	})
 }
 
+// IsConfirmed reports that the post which now calls the roll has confirmed this node's acknowledgement of an order.
+func (r *RollCall) IsConfirmed(at ledger.Cursor) bool {
+	e, found := r.book.orderAt(r.config.Stream.Complete(at))
+	return found && slices.ContainsFunc(r.answerer.call.questions, func(q question) bool {
+		return q.name == e.Name && r.answerer.told[q.number] == Acknowledged
+	})
+}
+
 // State is how far the order of that name has got with this node.
 func (r *RollCall) State(name packet.Origin) State { return r.book.state(name) }

@@ -1,70 +1,88 @@
-// Urgent updates, which stay up until somebody dismisses them. The program keeps which have been.
+// Urgent updates, which stay up and sound until somebody acknowledges them. The program keeps which have been.
 import {ask} from "./ask.js";
+import {placeOfCrew} from "./crews.js";
 import {goTo} from "./details.js";
 import {features} from "./features.js";
-import {fill, make, write} from "./lists.js";
+import {fill, find, make, write} from "./lists.js";
+import {sound} from "./sound.js";
+import {when} from "./words.js";
 
-const [panel, list, summary, all] = ["alerts", "alert-list", "alert-count", "dismiss-all"].map(id => document.getElementById(id));
+const panel = find("section", "#alerts"), list = find("ul", "#alert-list"), all = find("button", "#dismiss-all");
 // A finger may be on its way to what was there before. So a button rests for lookMs after it has come or moved,
 // after its words have changed, and after any dismissal.
 const lookMs = 1000;
-const warnings = {
+export const warnings = {
+  "": "",
   unconfirmed: "NOT CONFIRMED: this has yet to be found among the present post's updates.",
   withdrawn: "WITHDRAWN: this was sent under a key that is revoked. Do not act on it.",
 };
+/** @type {Alert[]} */
 let standing = [];
+/** @type {WeakMap<Element, number>} */
+const timers = new WeakMap(), shownAt = new WeakMap();
 
-const buttons = () => [all, ...list.querySelectorAll(".dismiss")];
+const buttons = () => [all, ...[...list.children].map(item => find("button", ".dismiss", item))];
 
+/** @param {HTMLButtonElement} button */
 function rest(button) {
-  clearTimeout(button.timer);
-  Object.assign(button, {disabled: true, timer: setTimeout(() => button.disabled = false, lookMs)});
+  clearTimeout(timers.get(button));
+  button.disabled = true;
+  timers.set(button, setTimeout(() => button.disabled = false, lookMs));
 }
 
-// restingWhatMoves makes a change to the panel, or to anything above it.
+/** restingWhatMoves makes a change to the panel, or to anything above it. @param {() => void} change */
 export function restingWhatMoves(change) {
+  /** @param {Element} button */
   const placeOf = button => Math.round(button.getBoundingClientRect().top), before = new Map(buttons().map(button => [button, placeOf(button)]));
   change();
   buttons().filter(button => placeOf(button) !== before.get(button)).forEach(rest);
 }
 
-// If the program is not answering they stay up, and the bar says why.
+/** If the program is not answering they stay up, and the bar says why. @param {Alert[]} alerts */
 function dismiss(alerts) {
   buttons().forEach(rest);
   ask("dismiss", {method: "POST", body: JSON.stringify(Object.fromEntries(alerts.map(a => [a.key, a.text])))}).catch(() => {});
 }
-all.onclick = () => dismiss(standing.filter((_, i) => performance.now() - list.children[i].shownAt >= lookMs));
+all.onclick = () => dismiss(standing.filter((_, i) => performance.now() - shownAt.get(list.children[i]) >= lookMs));
 
-function newItem() {
-  const item = make("li"), words = make("div"), away = make("button", {textContent: "Dismiss", className: "dismiss"});
-  words.append(make("strong"), make("p", {dir: "auto"}), make("small"));
-  item.append(words, make("button", {textContent: "Show", className: "show"}), away);
-  return item;
+/** @param {Alert} alert */
+export const wordsOf = alert => alert.cancels ? `CANCELLED: ${alert.cancels}` : alert.text;
+
+/** @param {Alert} alert */
+export const originOf = ({seq, time, until}) => `Update ${seq}${time ? `, sent ${when(time)}` : ""}${until ? `, valid until ${when(until)}` : ""}`;
+
+/** offerPlace has a button go to an alert's place, or else to its sender. @param {HTMLButtonElement} button @param {Alert} alert */
+export function offerPlace(button, {feature = "", sender = "", astray}) {
+  const key = features.has(feature) ? feature : placeOfCrew(sender);
+  button.hidden = !!astray || !features.has(key);
+  button.onclick = () => goTo(key);
 }
 
+const newItem = () => make("li", {}, make("div", {}, make("strong"), make("p", {dir: "auto"}), make("small")),
+  make("button", {textContent: "Show", className: "show"}), make("button", {textContent: "Acknowledge", className: "dismiss danger"}));
+
+/** @param {HTMLElement} item @param {Alert} alert */
 function drawItem(item, alert) {
-  const [words, show, away] = item.children;
-  const when = alert.time ? `, sent ${new Date(alert.time).toLocaleString([], {dateStyle: "medium", timeStyle: "medium"})}` : "";
-  if (words.children[1].textContent !== alert.text || item.className !== (alert.astray ?? "")) {
-    item.shownAt = performance.now();
+  const [warning, words, origin] = item.children[0].children, away = find("button", ".dismiss", item), astray = alert.astray || "";
+  if (words.textContent !== wordsOf(alert) || item.className !== astray) {
+    shownAt.set(item, performance.now());
     rest(away);
   }
-  write(words.firstChild, warnings[alert.astray] ?? "");
-  write(words.children[1], alert.text);
-  item.className = alert.astray ?? "";
-  write(words.lastChild, `Update ${alert.seq}${when}`);
-  show.hidden = !!alert.astray || !features.has(alert.feature);
-  show.onclick = () => goTo(alert.feature);
+  write(warning, warnings[astray]);
+  write(words, wordsOf(alert));
+  write(origin, originOf(alert));
+  item.className = astray;
+  offerPlace(find("button", ".show", item), alert);
   away.onclick = () => dismiss([alert]);
 }
 
-// refreshAlerts is given the alerts only when they have changed.
-export function refreshAlerts(alerts, dropped) {
-  const newest = standing[0]?.seq;
-  standing = alerts ?? standing;
-  fill(list, standing, newItem, drawItem);
-  if (standing[0]?.seq > newest) list.scrollTop = 0;
-  write(summary, (standing.length === 1 ? "Urgent" : `${standing.length} urgent, the newest first`) + (dropped ? `. ${dropped} older ones did not fit` : ""));
+/** @param {Changes} changes has the alerts only when they have changed. */
+export function refreshAlerts({alerts = standing, alerts_dropped: dropped}) {
+  const hasNewer = alerts.length > 0 && standing.length > 0 && alerts[0].seq > standing[0].seq;
+  fill(list, standing = alerts, newItem, drawItem);
+  if (hasNewer) list.scrollTop = 0;
+  write(find("span", "#alert-count"), (standing.length === 1 ? "Urgent" : `${standing.length} urgent, the newest first`) + (dropped ? `. ${dropped} older ones did not fit` : ""));
   all.hidden = standing.length < 2;
   panel.hidden = standing.length === 0;
+  sound(standing.length > 0);
 }

@@ -1,11 +1,14 @@
 // Asks the map's program, with the key from the link that opened the page.
 // A cookie would not do: a browser sends that to every port of the tablet, and so to any app that listens.
 
+export const isDispatcher = new URLSearchParams(location.search).has("dispatch");
+const keyName = isDispatcher ? "dispatcher's key" : "key", patienceMs = 60000;
+
 /** @returns {string} */
 function key() {
   const given = new URLSearchParams(location.hash.slice(1)).get("key");
   try {
-    return given ?? localStorage.getItem("key") ?? "";
+    return given || localStorage.getItem(keyName) || "";
   } catch {
     return ""; // a WebView may have no storage
   }
@@ -17,21 +20,48 @@ function key() {
  */
 function remember(working) {
   try {
-    localStorage.setItem("key", working);
-    history.replaceState(null, "", location.pathname);
+    localStorage.setItem(keyName, working);
+    history.replaceState(null, "", location.pathname + location.search);
   } catch {
     // The key stays in the address.
   }
 }
 
-/**
- * @param {string} path
- * @param {RequestInit} options
- * @returns {Promise<Response>}
- */
-export async function ask(path, options) {
+/** A Refusal is any answer of the program's but a good one. */
+export class Refusal extends Error {
+  /** @param {number} status @param {string} reason */
+  constructor(status, reason) {
+    super(reason.startsWith("{") ? JSON.parse(reason).reason : reason.trim() || `the answer was ${status}`);
+    this.status = status;
+  }
+}
+
+/** @param {string} path @param {RequestInit} [options] */
+export async function ask(path, options = {}) {
   const hash = location.hash, tried = key();
-  const answer = await fetch(path, {...options, headers: {Authorization: `Bearer ${encodeURIComponent(tried)}`}});
-  if (answer.ok && hash && tried) remember(tried);
+  const answer = await fetch(path, {...options, headers: {...options.headers, Authorization: `Bearer ${encodeURIComponent(tried)}`}});
+  if (!answer.ok) throw new Refusal(answer.status, await answer.text());
+  if (hash && tried && isDispatcher === path.startsWith("dispatch/")) remember(tried);
   return answer;
 }
+
+/** @param {string} path @returns {Promise<any>} */
+export async function read(path) {
+  const request = new AbortController(), timer = setTimeout(() => request.abort(), patienceMs);
+  return ask(path, {signal: request.signal}).then(answer => answer.json()).finally(() => clearTimeout(timer));
+}
+
+/** @type {Map<string, string>} The keys of the requests that may have been carried out, though no answer said so. */
+const unsettled = new Map();
+
+/** sendOnce is safe to call again after an error. @param {string} path @param {object} request */
+export async function sendOnce(path, request) {
+  const same = path + JSON.stringify(request);
+  const key = unsettled.get(same) || Array.from(crypto.getRandomValues(new Uint32Array(2)), n => n.toString(36)).join("");
+  unsettled.set(same, key);
+  await ask(path, {method: "POST", body: JSON.stringify({...request, key})});
+  unsettled.clear(); // the same words after others are a new message
+}
+
+/** @param {unknown} error */
+export const reasonOf = error => error instanceof TypeError || !(error instanceof Error) ? "the map's program is not answering" : error.message;

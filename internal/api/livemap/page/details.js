@@ -1,56 +1,88 @@
-// The details of one feature, in a popup that follows it. Leaflet takes a string as HTML, so a payload's
-// words only ever go in as an element's text.
-import {asText, byName, features, map, titleOf, under} from "./features.js";
+// The details of one feature, in a popup that follows it. Leaflet takes a string as HTML, so it is only given elements.
+import {isDispatcher, sendOnce} from "./ask.js";
+import {map} from "./chart.js";
+import {byName, features, precedence, titleOf, under} from "./features.js";
 import {labelledAt} from "./labels.js";
-import {Choices, write} from "./lists.js";
+import {Choices, make, write} from "./lists.js";
 import {isolate} from "./names.js";
+import {onSecondTap, opened} from "./panel.js";
+import {showPhoto} from "./photos.js";
+import {point} from "./shapes.js";
+import {asText, span, when} from "./words.js";
 
-const longestText = 20_000, closeZoom = 16;
-const content = L.DomUtil.create("div", "details"), about = L.DomUtil.create("div", "about", content);
-const [title, lines, note] = [["h2"], ["div", "lines"], ["p"]].map(([tag, name]) => L.DomUtil.create(tag, name, about));
-const count = L.DomUtil.create("p", "", content), others = new Choices(L.DomUtil.create("div", "choices", content), choose);
+/** @typedef {import("./features.js").Feature} Feature */
+
+const longestText = 20000, closeZoom = 16, lateSeconds = 60;
+const title = make("h2"), lines = make("div", {className: "lines"}), photo = make("div", {className: "photo"}), note = make("p", {className: "help"});
+const count = make("p", {className: "help"}), others = new Choices(make("div", {className: "choices"}), choose), outcome = make("p", {className: "outcome"});
+const remove = onSecondTap(make("button", {className: "remove", textContent: "Remove"}), "Tap again to take it off every map", () => sendOnce("dispatch/remove", {target: chosen}));
+const about = make("div", {className: "about"}, title, lines, photo, note), content = make("div", {className: "details"}, about, remove, outcome, count, others.list);
 const popup = L.popup({maxWidth: 400, offset: [0, -2], autoPanPadding: [12, 12]}).setContent(content);
-content.onclick = event => event.stopPropagation(); // or two quick taps on its buttons would zoom the map
+content.addEventListener("click", event => event.stopPropagation()); // or two quick taps on its buttons would zoom the map
+/** @type {string | null} */
+let chosen = null;
 // The spot is where the user tapped, until the chosen unit leaves it. A line's or an area's popup stays there.
-let chosen = null, spot = null;
+let spot = L.latLng(0, 0);
 
-const isUnit = feature => feature?.rank === 0 && feature.layers.length === 1;
+/** @param {Feature} feature */
+const isUnit = feature => feature.rank === point && feature.parts.length === 1;
 
-// refreshOthers lists what is at the spot now. Those that were listed keep their order, so that no button moves under a finger.
+/** refreshOthers lists what is at the spot now. Those that were listed keep their order, so that no button moves under a finger. @param {Feature} [feature] */
 function refreshOthers(feature) {
-  let here = under(map.latLngToLayerPoint(spot));
-  if (isUnit(feature) && !here.includes(feature)) here = under(map.latLngToLayerPoint(spot = feature.anchor));
-  const order = new Map(others.items.map(({key}, i) => [key, i])), rank = f => order.get(f.key) ?? order.size;
-  here = [...new Set([...feature ? [feature] : [], ...here])].sort((a, b) => rank(a) - rank(b) || a.rank - b.rank || byName(a, b));
+  let here = under(spot);
+  if (feature && isUnit(feature) && !here.includes(feature)) here = under(spot = feature.anchor);
+  const order = new Map(others.items.map(({key}, i) => [key, i + 1]));
+  /** @param {Feature} f */
+  const rank = f => order.get(f.key) || order.size + 1;
+  here = [...new Set([...feature ? [feature] : [], ...here])].sort((a, b) => rank(a) - rank(b) || precedence(a) - precedence(b) || byName(a, b));
   const listed = here.some(f => f !== feature) ? here : [];
   write(count, listed.length === 0 ? "" : listed.length === 1 ? "1 is here:" : `${listed.length} are here:`);
+  content.classList.toggle("crowded", listed.length > 0);
   others.show(listed.map(f => ({key: f.key, title: titleOf(f)})), chosen);
+}
+
+/** timesOf says when a report came, and whether it was old by then. @param {CrewReport} report */
+export function timesOf({time = "", sent = "", fix_age_s: fixAge}) {
+  return (time && `At the post ${when(time)}.`) + (Date.parse(time) - Date.parse(sent) > 1000 * lateSeconds ? ` Sent ${when(sent)}, by its own clock.` : "") +
+    (fixAge ? ` Its GPS fix was ${span(fixAge)} old.` : "");
+}
+
+/** @param {Feature} feature */
+function linesOf({entry, source, name, anchor}) {
+  if (entry.report) return `${isolate(entry.report.text || "")}\n${anchor.lat.toFixed(5)}, ${anchor.wrap().lng.toFixed(5)}`.trim();
+  return Object.entries(source.properties || {}).filter(([key]) => key !== "color" && (key !== "name" || name.length > 200))
+    .map(([key, value]) => `${isolate(key)}: ${isolate(asText(value))}`).join("\n");
 }
 
 export function refreshDetails() {
   if (chosen === null) return;
   const feature = features.get(chosen);
   refreshOthers(feature);
+  remove.hidden = !isDispatcher || !feature || !!feature.entry.report;
   if (!feature) return write(note, "This has been taken off the map.");
-  const {entry} = feature, text = Object.entries(entry.feature.properties ?? {}).filter(([key]) => key !== "name" || feature.name.length > 200)
-    .map(([key, value]) => `${isolate(key)}: ${isolate(asText(value))}`).join("\n");
-  write(title, isolate(titleOf(feature)));
+  const {entry} = feature, {report} = entry, text = linesOf(feature);
+  write(title, report && feature.symbol === "square" ? `From the crew ${isolate(report.sender)}` : isolate(titleOf(feature)));
   write(lines, text.length > longestText ? `${text.slice(0, longestText)}…` : text);
-  write(note, `From update ${entry.seq}.` + (entry.recovered ? " It was recovered, so it is older than its number says." : "") +
-    (entry.doubt ? " This is its last known place." : feature.unsure ? " The map lacks some later updates, so it may have changed." : ""));
+  showPhoto(photo, report);
+  write(note, `From update ${entry.seq}.` + (report ? ` ${timesOf(report)}` : "") + (entry.recovered ? " It was recovered, so it is older than its number says." : "") +
+    (feature.doubt ? " This is its last known place." : feature.unsure ? " The map lacks some later updates, so it may have changed." : ""));
   popup.setLatLng(isUnit(feature) ? feature.anchor : spot);
 }
 
+/** @param {string} key */
 function choose(key) {
+  const feature = features.get(key);
   chosen = key;
   about.scrollTop = 0;
+  write(outcome, "");
   popup.options.autoPan = true;
   refreshDetails();
-  if (!popup.isOpen() && features.has(key)) popup.openOn(map);
+  if (!popup.isOpen() && feature) popup.openOn(map);
   // The view keeps up with a unit, but nothing holds it to a road.
-  popup.options.autoPan = features.get(key)?.rank === 0;
+  popup.options.autoPan = !!feature && feature.rank === point;
 }
 
+/** @param {Feature} feature @param {L.LatLng} at */
 function showDetails(feature, at) {
   spot = at;
   others.show([]);
@@ -58,7 +90,7 @@ function showDetails(feature, at) {
   choose(feature.key);
 }
 
-// goTo brings a feature into view, and opens its details.
+/** goTo brings a feature into view, and opens its details. @param {string} key */
 export function goTo(key) {
   const feature = features.get(key);
   if (!feature) return;
@@ -66,13 +98,10 @@ export function goTo(key) {
   showDetails(feature, feature.anchor);
 }
 
-export const closeDetails = () => map.closePopup();
-
-map.on("click", ({layerPoint, latlng}) => {
-  const feature = labelledAt(layerPoint) ?? under(layerPoint)[0];
+map.on("click", ({originalEvent, latlng}) => {
+  const feature = opened !== "marker" && (labelledAt(originalEvent) || under(latlng)[0]);
   if (feature) showDetails(feature, latlng);
-  else closeDetails();
+  else map.closePopup();
 });
 map.on("popupclose", () => chosen = null);
 map.on("dragstart", () => popup.options.autoPan = false);
-map.on("zoomend", () => chosen !== null && refreshOthers(features.get(chosen)));

@@ -1,96 +1,135 @@
-// The map, and the features that are drawn on it.
+// The features that are on the map.
+import {boundsOf, map, meet, pixelsPerUnit, placeAt, widened} from "./chart.js";
+import {make} from "./lists.js";
+import {isolate} from "./names.js";
+import {boxOf, middleOf, partsOf, point, touches} from "./shapes.js";
+import {penOf, sheets} from "./sheets.js";
+import {asText} from "./words.js";
 
-// touchReach is how many pixels from a feature a tap still means it.
-export const touchReach = 14, dotRadius = 7;
-export const map = L.map("map", {
-  renderer: L.canvas({tolerance: touchReach}), attributionControl: false, zoomControl: false, maxZoom: 20, zoomSnap: 0.25, closePopupOnClick: false,
-}).setView([0, 0], 2);
-L.control.zoom({position: "bottomright"}).addTo(map); // at the top it would cover a popup's title
-L.control.scale({imperial: false}).addTo(map);
+// touchReach is how many pixels from a feature a tap still means it. A crew that stands still reports every two minutes.
+const touchReach = 20, silentMs = 5 * 60000;
+const colours = {plain: "#1f6fd0", doubted: "#8a94a3", crew: "#6b3fc4", note: "#0c7f86", sos: "#c1271d"};
 
-// By key: {key, entry, name, layers, bounds, anchor, rank}. Points have rank 0, lines 1 and areas 2.
+/** @type {Map<string, Feature>} */
 export const features = new Map();
-
-export const asText = value => typeof value === "string" ? value : JSON.stringify(value);
-
-export const nameOf = ({name, entry}) => name.trim().slice(0, 200) || asText(entry.feature.id ?? `Update ${entry.seq}`);
-export const doubtOf = ({entry}) => entry.doubt ? ` (${entry.doubt.why})` : "";
-export const titleOf = feature => nameOf(feature) + doubtOf(feature);
-
-const collator = new Intl.Collator(undefined, {numeric: true});
-export const byName = (a, b) => collator.compare(nameOf(a), nameOf(b));
+// On a site beside 180 degrees, the west is drawn east of that line.
+let dateLine = false;
 
 // A canvas ignores a colour that it cannot read, and would go on with that of another feature.
-const probe = document.createElement("canvas").getContext("2d");
+const probe = penOf(make("canvas"));
+/** @param {unknown} wanted */
 function colourOf(wanted) {
-  probe.fillStyle = "#1f6fd0";
-  if (typeof wanted === "string") probe.fillStyle = wanted.trim().replace(/^(?=[0-9a-f]+$)/i, "#");
+  if (typeof wanted !== "string") return colours.plain;
+  if (/^#[0-9a-f]{6}$/.test(wanted)) return wanted;
+  probe.fillStyle = colours.plain;
+  probe.fillStyle = wanted.trim().replace(/^(?=[0-9a-f]+$)/i, "#");
   return probe.fillStyle;
 }
 
-const parts = geometry => geometry.type === "GeometryCollection" ? geometry.geometries.flatMap(parts)
-  : geometry.type === "MultiPoint" ? geometry.coordinates.map(coordinates => ({type: "Point", coordinates})) : [geometry];
-const rankOf = layer => layer instanceof L.Polygon ? 2 : layer instanceof L.Polyline ? 1 : 0;
-// On a site beside 180 degrees, the west is drawn east of that line.
-let dateLine = false;
-const toPlace = ([longitude, latitude]) => L.latLng(latitude, dateLine && longitude < 0 ? longitude + 360 : longitude);
-
-function layerOf(geometry, color) {
-  const layer = geometry.type === "Point"
-    ? L.circleMarker(toPlace(geometry.coordinates), {radius: dotRadius, color: "#fff", weight: 1.5, fillColor: color, fillOpacity: 0.95, interactive: false})
-    : L.GeoJSON.geometryToLayer(geometry, {color, weight: 2, fillOpacity: 0.25, interactive: false, coordsToLatLng: toPlace});
-  layer.addTo(map);
-  if (rankOf(layer) > 0) layer.bringToBack(); // or it would hide points
-  return layer;
+/** A crew's name always comes before its words, so that they cannot pass for the post's. @param {CrewReport} report */
+export function nameOfReport({kind, sender, text}) {
+  if (kind === "position") return sender;
+  return kind === "sos" ? `SOS: ${isolate(sender)}` : `${isolate(sender)}: ${text ? `“${isolate(text)}”` : "a photo"}`;
 }
 
-export function erase(key) {
-  features.get(key)?.layers.forEach(layer => layer.remove());
-  features.delete(key);
-}
+export class Feature {
+  /** @param {string} key @param {Entry} entry @param {GeoJSON.Feature} source @param {Feature} [before] */
+  constructor(key, entry, source, before) {
+    const {report} = entry, properties = source.properties || {};
+    this.key = key;
+    /** @type {Entry} */
+    this.entry = entry;
+    this.source = source;
+    this.name = report ? nameOfReport(report) : properties.name === undefined || properties.name === null ? "" : asText(properties.name);
+    this.parts = partsOf(source.geometry, dateLine);
+    this.rank = this.parts[0].rank;
+    this.box = boxOf(this.parts);
+    this.middle = middleOf(this.parts[0]);
+    const isCrew = !!report && report.kind === "position";
+    const isCall = report ? report.kind === "sos" : this.rank === point && (!!entry.urgent || properties.kind === "call");
+    this.symbol = isCall ? "call" : report && !isCrew ? "square" : "dot";
+    this.colour = entry.doubt ? colours.doubted : !report ? colourOf(properties.color) : isCall ? colours.sos : isCrew ? colours.crew : colours.note;
+    /** @type {keyof typeof sheets} A point that has changed once is likely to change again. */
+    this.sheet = isCall ? "calls" : this.rank !== point ? "shapes" : isCrew || before && (before.sheet === "units" || before.entry.seq !== entry.seq) ? "units" : "places";
+    this.unsure = false;
+    this.doubt = entry.doubt ? ` (${entry.doubt.why})` : "";
+    /** @type {{text: string, width: number} | undefined} */
+    this.label = before && before.name === this.name && before.doubt === this.doubt ? before.label : undefined;
+    /** @type {string[] | undefined} What a search looks in. */
+    this.plain = undefined;
+  }
 
-// draw takes an entry whose geometry the program has checked.
-export function draw(key, entry) {
-  erase(key);
-  if (entry.removed) return;
-  const {geometry, properties = {}} = entry.feature, colour = colourOf(entry.doubt ? "#8a94a3" : properties.color);
-  const layers = parts(geometry).map(part => layerOf(part, colour)), bounds = L.latLngBounds([]);
-  for (const layer of layers) bounds.extend(layer.getBounds?.() ?? layer.getLatLng());
-  const name = properties.name == null ? "" : asText(properties.name);
-  const anchor = layers[0].getLatLng?.() ?? (rankOf(layers[0]) === 1 ? middleOf(layers[0]) : layers[0].getBounds().getCenter());
-  features.set(key, {key, entry, name, layers, bounds, anchor, rank: rankOf(layers[0])});
-}
+  get anchor() {
+    return placeAt(this.middle.x, this.middle.y);
+  }
 
-// reframe draws everything again if the site has turned out to lie beside 180 degrees, or not to.
-export function reframe() {
-  const all = [...features.values()], isNear = longitude => Math.abs(Math.abs(longitude) - 180) < 20;
-  const near = all.filter(({bounds}) => isNear(bounds.getWest()) && isNear(bounds.getEast())).length;
-  if (all.length === 0 || dateLine === (2 * near >= all.length)) return;
-  dateLine = !dateLine;
-  for (const {key, entry} of all) draw(key, entry);
-  const {lat, lng} = map.getCenter().wrap();
-  map.panTo(toPlace([lng, lat]), {animate: false});
-}
-
-// fadeUpTo fades the features that an update which is unread or lost, up to that one, may have changed.
-export function fadeUpTo(seq) {
-  for (const feature of features.values()) {
-    const unsure = feature.entry.seq < seq, strength = unsure ? 0.35 : 1;
-    if (unsure === !!feature.unsure) continue;
-    feature.unsure = unsure;
-    for (const layer of feature.layers) layer.setStyle({opacity: strength, fillOpacity: strength * (rankOf(layer) === 0 ? 0.95 : 0.25)});
+  get bounds() {
+    return boundsOf(this.box);
   }
 }
 
-function middleOf(line) {
-  const places = line.getLatLngs().flat(), at = (places.length - 1) / 2;
-  return L.latLngBounds(places[Math.floor(at)], places[Math.ceil(at)]).getCenter();
+/** @param {Feature} feature */
+export const nameOf = ({name, source, entry}) => name.trim().slice(0, 200) || (source.id === undefined ? `Update ${entry.seq}` : asText(source.id));
+/** @param {Feature} feature */
+export const titleOf = feature => nameOf(feature) + feature.doubt;
+
+const collator = new Intl.Collator(undefined, {numeric: true});
+/** @param {Feature} a @param {Feature} b */
+export const byName = (a, b) => collator.compare(nameOf(a), nameOf(b));
+
+/** @param {string} key */
+export function erase(key) {
+  const feature = features.get(key);
+  if (feature) sheets[feature.sheet].remove(feature);
+  features.delete(key);
 }
 
-// under lists the features at a point of the map's pane, the nearest point first and areas last.
-export function under(point) {
-  const distance = f => map.latLngToLayerPoint(f.anchor).distanceTo(point);
-  // Leaflet's own test is the only one that knows the drawn shape, and it reports only the top feature.
-  return [...features.values()].filter(f => f.layers.some(layer => layer._containsPoint(point)))
-    .sort((a, b) => a.rank - b.rank || distance(a) - distance(b));
+/** @param {string} key @param {Entry} entry */
+export function draw(key, entry) {
+  if (entry.removed || !entry.feature || entry.report && entry.report.kind === "safe") return erase(key);
+  const before = features.get(key), feature = new Feature(key, entry, entry.feature, before);
+  if (before) sheets[before.sheet].remove(before);
+  sheets[feature.sheet].add(feature);
+  features.set(key, feature);
+}
+
+/** reframe draws everything again if the site has turned out to lie beside 180 degrees, or not to. */
+export function reframe() {
+  /** @param {number} x */
+  const isNear = x => Math.min(x, Math.abs(x - 256)) < 256 * 20 / 360;
+  let near = 0;
+  for (const {box} of features.values()) if (isNear(box[0]) && isNear(box[2])) near++;
+  if (features.size === 0 || dateLine === (2 * near >= features.size)) return;
+  dateLine = !dateLine;
+  for (const {key, entry} of [...features.values()]) draw(key, entry);
+  const {lat, lng} = map.getCenter().wrap();
+  map.panTo([lat, dateLine && lng < 0 ? lng + 360 : lng], {animate: false});
+}
+
+/**
+ * fade marks the features that an update which is unread or lost may have changed, and the crews that have fallen silent.
+ * @param {number} seq the last such update, or Infinity while the tablet is behind @param {number} postTime in milliseconds
+ */
+export function fade(seq, postTime) {
+  let changed = false;
+  for (const feature of features.values()) {
+    const {entry} = feature, {report} = entry, isSilent = !!report && report.kind === "position" && postTime - Date.parse(report.time || "") > silentMs;
+    const unsure = !report ? entry.seq < seq : isSilent || !!entry.unsure || seq === Infinity && report.kind === "position";
+    const doubt = !report ? feature.doubt : isSilent ? " (silent)" : "";
+    if (unsure === feature.unsure && doubt === feature.doubt) continue;
+    Object.assign(feature, {unsure, doubt, label: doubt === feature.doubt ? feature.label : undefined});
+    sheets[feature.sheet].add(feature);
+    changed = true;
+  }
+  return changed;
+}
+
+/** Calls for help come first, and areas last. @param {Feature} feature */
+export const precedence = feature => feature.sheet === "calls" ? -1 : feature.rank;
+
+/** under lists the features at a place, by their precedence and then their distance. @param {L.LatLng} place */
+export function under(place) {
+  const at = map.project(place, 0), reach = touchReach / pixelsPerUnit(), near = widened([at.x, at.y, at.x, at.y], reach);
+  return [...features.values()].filter(f => meet(f.box, near) && f.parts.some(part => touches(part, at, reach)))
+    .sort((a, b) => precedence(a) - precedence(b) || a.middle.distanceTo(at) - b.middle.distanceTo(at));
 }

@@ -1,80 +1,103 @@
-// Labels go where they cover no other label and no point.
-import {dotRadius, doubtOf, features, map} from "./features.js";
+// Labels go where they cover no other label and no point. That of a call for help may cover points.
+import {map, pixelsPerUnit} from "./chart.js";
+import {features} from "./features.js";
+import {make, write} from "./lists.js";
+import {point} from "./shapes.js";
+import {penOf, sheets} from "./sheets.js";
 
-const mostLabels = 400, longestLabel = 40, height = 18, cell = 64, gap = dotRadius + 2;
-const pane = map.createPane("labels");
-pane.style.zIndex = 450;
+/** @typedef {import("./chart.js").Box} Box @typedef {import("./features.js").Feature} Feature */
+
+const mostLabels = 300, longestLabel = 40, height = 18, narrowest = 16, cell = 2;
+const pane = /** @type {HTMLElement} */ (map.getPane("labels"));
 pane.classList.add("leaflet-zoom-hide");
-const ruler = Object.assign(document.createElement("canvas").getContext("2d"), {font: "13px system-ui, sans-serif"});
-let shown = new Map(); // by key: {element, side, box}
+const ruler = Object.assign(penOf(make("canvas")), {font: "600 13px system-ui, sans-serif"});
+/** @type {Map<string, {element: HTMLElement, side: number}>} */
+let shown = new Map();
 
-// Boxes finds overlaps among boxes, which are [left, top, right, bottom].
-class Boxes {
-  cells = new Map();
+/** Room knows which parts of the view are taken. */
+class Room {
+  /** @param {L.Point} size */
+  constructor(size) {
+    this.size = size;
+    this.columns = Math.ceil(size.x / cell) + 1;
+    this.taken = new Uint8Array(this.columns * (Math.ceil(size.y / cell) + 1));
+  }
 
-  * cellsOf([left, top, right, bottom]) {
-    for (let x = Math.floor(left / cell); x * cell <= right; x++) {
-      for (let y = Math.floor(top / cell); y * cell <= bottom; y++) {
-        const key = `${x} ${y}`;
-        yield this.cells.get(key) ?? this.cells.set(key, []).get(key);
-      }
+  /** @param {Box} box */
+  take(box) {
+    const first = Math.max(box[0] / cell | 0, 0), last = Math.min(box[2] / cell | 0, this.columns - 1);
+    for (let row = Math.max(box[1] / cell | 0, 0); row * cell < Math.min(box[3], this.size.y); row++) {
+      for (let column = first; column <= last; column++) this.taken[row * this.columns + column] = 1;
     }
   }
 
-  add(box) {
-    for (const boxes of this.cellsOf(box)) boxes.push(box);
-  }
-
-  overlaps(a) {
-    for (const boxes of this.cellsOf(a)) {
-      if (boxes.some(b => a[0] < b[2] && b[0] < a[2] && a[1] < b[3] && b[1] < a[3])) return true;
+  /** @param {Box} box */
+  has(box) {
+    if (box[0] < 0 || box[1] < 0 || box[2] > this.size.x || box[3] > this.size.y) return false;
+    for (let row = box[1] / cell | 0; row * cell < box[3]; row++) {
+      for (let column = box[0] / cell | 0; column * cell < box[2]; column++) if (this.taken[row * this.columns + column]) return false;
     }
-    return false;
+    return true;
   }
 }
 
-// sides are the boxes above a point, to its right, to its left and below it.
-const sides = ({x, y}, width) => [[x - width / 2, y - gap - height], [x + gap, y - height / 2], [x - gap - width, y - height / 2], [x - width / 2, y + gap]]
-  .map(([left, top]) => [left, top, left + width, top + height]);
+/** The sides of a point are above it, right, left and below. @param {number} side @param {number} x @param {number} y @param {number} gap @param {number} width */
+function boxAt(side, x, y, gap, width) {
+  const left = side === 1 ? x + gap : side === 2 ? x - gap - width : x - width / 2, top = side === 0 ? y - gap - height : side === 3 ? y + gap : y - height / 2;
+  return [left, top, left + width, top + height];
+}
 
-function wordsOf(name) {
-  const letters = [...name.slice(0, 4 * longestLabel).replace(/\s+/g, " ")];
-  return letters.length > longestLabel ? `${letters.slice(0, longestLabel - 1).join("")}…` : letters.join("");
+/** @param {Feature} feature */
+function labelOf(feature) {
+  if (feature.label) return feature.label;
+  const letters = [...feature.name.slice(0, 4 * longestLabel).replace(/\s+/g, " ")];
+  const text = (letters.length > longestLabel ? `${letters.slice(0, longestLabel - 1).join("")}…` : letters.join("")) + feature.doubt;
+  return feature.label = {text, width: ruler.measureText(text).width + 8};
 }
 
 export function placeLabels() {
-  const view = L.bounds(map.containerPointToLayerPoint([0, 0]), map.containerPointToLayerPoint(map.getSize()));
-  const taken = new Boxes(), named = [], placed = new Map();
-  for (const feature of features.values()) {
-    const at = map.latLngToLayerPoint(feature.anchor);
-    if (!view.contains(at)) continue;
-    if (feature.rank === 0) taken.add([at.x - dotRadius, at.y - dotRadius, at.x + dotRadius, at.y + dotRadius]);
-    if (feature.name.trim()) named.push({feature, at, last: shown.get(feature.key)});
+  const size = map.getSize(), corner = map.getPixelBounds().getTopLeft(), inPane = map.containerPointToLayerPoint([0, 0]), scale = pixelsPerUnit();
+  const room = new Room(size), before = shown;
+  shown = new Map();
+
+  /** @param {Feature} feature */
+  function place(feature) {
+    if (shown.size >= mostLabels) return;
+    const x = feature.middle.x * scale - corner.x, y = feature.middle.y * scale - corner.y, gap = sheets[feature.sheet].radius + 2 * cell;
+    const last = before.get(feature.key);
+    // Measuring is slow, and on a crowded map hardly any label has room.
+    const side = (last ? [last.side, 0, 1, 2, 3] : [0, 1, 2, 3]).find(s => room.has(boxAt(s, x, y, gap, narrowest)) && room.has(boxAt(s, x, y, gap, labelOf(feature).width)));
+    if (side === undefined) return;
+    const {text, width} = labelOf(feature), box = boxAt(side, x, y, gap, width), element = last ? last.element : pane.appendChild(make("div", {dir: "auto"}));
+    write(element, text);
+    element.className = `label${feature.unsure || feature.doubt ? " unsure" : ""}${feature.sheet === "calls" ? " call" : ""}`;
+    L.DomUtil.setPosition(element, L.point(box[0], box[1], true).add(inPane));
+    room.take(box);
+    shown.set(feature.key, {element, side});
   }
-  // Points come first, and then those that had a label, so that labels do not flicker as units move.
-  named.sort((a, b) => a.feature.rank - b.feature.rank || !a.last - !b.last);
-  const fits = box => view.contains([box.slice(0, 2), box.slice(2)]) && !taken.overlaps(box);
-  for (const {feature, at, last} of named) {
-    if (placed.size === mostLabels) break;
-    feature.label ??= wordsOf(feature.name) + doubtOf(feature);
-    feature.labelWidth ??= ruler.measureText(feature.label).width + 6;
-    const boxes = sides(at, feature.labelWidth), side = last && fits(boxes[last.side]) ? last.side : boxes.findIndex(fits);
-    if (side < 0) continue;
-    const element = last?.element ?? L.DomUtil.create("div", "label", pane), box = boxes[side];
-    if (element.textContent !== feature.label) element.textContent = feature.label;
-    element.dir = "auto";
-    element.classList.toggle("unsure", !!(feature.unsure || feature.entry.doubt));
-    L.DomUtil.setPosition(element, L.point(box[0], box[1], true));
-    taken.add(box);
-    placed.set(feature.key, {element, side, box});
+
+  for (const group of [[sheets.calls], [sheets.units, sheets.places, sheets.shapes]]) {
+    /** @type {Feature[][]} Points come first, and then those that had a label, so that labels do not flicker as units move. */
+    const queues = [[], [], [], [], [], []];
+    for (const {features, radius} of group) {
+      for (const feature of features) {
+        const x = feature.middle.x * scale - corner.x, y = feature.middle.y * scale - corner.y;
+        if (x < 0 || y < 0 || x > size.x || y > size.y) continue;
+        if (feature.rank === point) room.take([x - radius, y - radius, x + radius, y + radius]);
+        if (feature.name.trim()) queues[2 * feature.rank + (before.has(feature.key) ? 0 : 1)].push(feature);
+      }
+    }
+    for (const queue of queues) queue.forEach(place);
   }
-  for (const [key, {element}] of shown) if (!placed.has(key)) element.remove();
-  shown = placed;
+  for (const [key, {element}] of before) if (!shown.has(key)) element.remove();
 }
 
-// labelledAt is the feature whose label is at a point of the map's pane, if any.
-export function labelledAt({x, y}) {
-  for (const [key, {box}] of shown) if (x >= box[0] && x <= box[2] && y >= box[1] && y <= box[3]) return features.get(key);
+/** labelledAt is the feature whose label was tapped, if any. @param {MouseEvent} tap */
+export function labelledAt({clientX: x, clientY: y}) {
+  for (const [key, {element}] of shown) {
+    const box = element.getBoundingClientRect();
+    if (x >= box.left && x <= box.right && y >= box.top && y <= box.bottom) return features.get(key);
+  }
 }
 
-map.on("moveend resize", placeLabels);
+map.on("moveend", placeLabels);

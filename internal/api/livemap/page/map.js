@@ -1,104 +1,128 @@
 // Keeps the page up with the program, and says how far it can be trusted.
 import {refreshAlerts, restingWhatMoves} from "./alerts.js";
-import {ask} from "./ask.js";
+import {isDispatcher, read, Refusal} from "./ask.js";
+import "./base.js";
+import {refreshCrews} from "./crews.js";
 import {refreshDetails} from "./details.js";
-import {draw, erase, fadeUpTo, features, nameOf, reframe} from "./features.js";
+import {obstacle} from "./dispatch.js";
+import {draw, erase, fade, features, nameOf, reframe} from "./features.js";
+import {refreshHere} from "./here.js";
 import {placeLabels} from "./labels.js";
-import {write} from "./lists.js";
+import {find, tell, write} from "./lists.js";
 import {isolate} from "./names.js";
+import {refreshReceipts} from "./orders.js";
 import {refreshSearch} from "./search.js";
+import {refreshSent} from "./send.js";
+import {paint} from "./sheets.js";
 import {follow, strays} from "./view.js";
+import {span, whole} from "./words.js";
 
-const refreshMs = 500, freshSeconds = 5, silentMs = 3000, newPostSeconds = 600;
-const [status, notice] = ["status", "notice"].map(id => document.getElementById(id));
-let last = {edition: "", revision: 0, seq: 0}, answeredAt = null, failed = false, locked = false, explained = false, drawingMs = 0, fadedTo = 0;
+const refreshMs = 250, freshSeconds = 5, silentMs = 3000, newPostSeconds = 600;
+/** @type {Changes} */
+let last = {edition: "", revision: 0, seq: 0, features: {}, stale_s: null, post_wait_s: 0, post_changed_s: 0};
+let answeredAt = [-Infinity, -Infinity], failed = false, locked = false, explained = false;
 
 // The steady clock stops while a tablet sleeps, and the wall clock may be put back.
 const clocks = () => [Date.now(), performance.now()];
-const silenceMs = () => answeredAt === null ? Infinity : Math.max(...clocks().map((now, i) => now - answeredAt[i]));
+const silenceMs = () => Math.max(...clocks().map((now, i) => now - answeredAt[i]));
 
-const whole = n => Math.round(n).toLocaleString("en");
-const span = s => s < 90 ? `${whole(s)} s` : s < 5400 ? `${whole(s / 60)} min` : `${whole(s / 3600)} h`;
-
-const lostContact = {
+/** @type {Record<string, string>} */
+const lostContacts = {
   "silent": "The command post is silent. This tablet is not cut off, so moving will not help.",
   "cut off": "This tablet is cut off from the command post. Move towards a crew that is not.",
 };
-const isCatchingUp = () => last.backlog > 0 && !lostContact[last.post_contact] && (last.stale_s ?? Infinity) >= freshSeconds;
+const lostContact = () => lostContacts[last.post_contact || ""];
+const isStale = () => last.stale_s === null || last.stale_s >= freshSeconds;
+const isCatchingUp = () => !!last.backlog && !lostContact() && isStale();
 
+/** @returns {[stale: boolean, words: string]} */
 function freshness() {
   if (locked) return [true, "The map is locked. Open the link that its program printed when it started."];
-  if (answeredAt === null) return [true, "The map's program is not answering."];
+  if (silenceMs() === Infinity) return [true, "The map's program is not answering."];
   const stale = last.stale_s === null ? null : last.stale_s + silenceMs() / 1000;
   const age = stale === null ? "Not known to be up to date." : `Out of date: last up to date ${span(stale)} ago.`;
   if (failed || silenceMs() > silentMs) return [true, `The map's program is not answering. ${age}`];
   if (!last.connected) return [true, `The node is not answering. ${age}`];
-  if (lostContact[last.post_contact]) return [true, `${lostContact[last.post_contact]} ${age}`];
+  if (lostContact()) return [true, `${lostContact()} ${age}`];
   const delay = last.post_wait_s > freshSeconds ? `Delayed: updates wait at least ${span(last.post_wait_s)} before the post sends them.` : "";
-  if (isCatchingUp()) return [true, `Catching up: what you see is the past. ${age} Packets still to come: ${whole(last.backlog)}. ${delay}`];
+  if (isCatchingUp()) return [true, `Catching up: what you see is the past. ${age} Packets still to come: ${whole(last.backlog || 0)}. ${delay}`];
   if (stale === null || stale >= freshSeconds) return [true, `${age} ${delay}`];
-  return [!!delay, delay || (last.gaps?.length ? "Live. The picture is partial." : "Live.")];
+  return [!!delay, delay || (last.gaps && last.gaps.length > 0 ? "Live. The picture is partial." : "Live.")];
 }
 
 function notices() {
-  const missing = gone => (last.gaps ?? []).filter(gap => !!gap.gone === gone).reduce((sum, gap) => sum + gap.through - parseInt(gap.after), 0);
+  /** @param {boolean} gone */
+  const missing = gone => (last.gaps || []).filter(gap => !!gap.gone === gone).reduce((sum, gap) => sum + gap.through - parseInt(gap.after), 0);
   const unread = missing(false), gone = missing(true);
-  const lacksOrders = gone > 0 || last.orders?.lost || !last.has_orders && (last.stale_s ?? Infinity) >= freshSeconds;
+  const lacksOrders = gone > 0 || last.orders && last.orders.lost || !last.has_orders && isStale();
   return [
+    obstacle(last),
     unread + gone > 0 && `This picture is partial: features ${lacksOrders ? "and urgent updates " : ""}may be missing or out of date.` +
       (unread ? ` Earlier updates still to read: ${whole(unread)}.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : "") +
       " They may change what is faded.",
-    last.previous_post && last.post_changed_s < newPostSeconds && `The command post is now ${isolate(last.post)}, in place of ${isolate(last.previous_post)}.`,
+    last.previous_post && last.post_changed_s < newPostSeconds && `The command post is now ${isolate(last.post || "")}, in place of ${isolate(last.previous_post)}.`,
     last.held_up && "Another program on this tablet is reading old updates, and the radio cannot bring new ones too. Stop it to get them now.",
     last.left_out && `This picture is partial: the map was full. Features left out: ${whole(last.left_out)}.`,
     strays.length > 0 && `Far from the rest: ${strays.slice(0, 3).map(f => isolate(nameOf(f).slice(0, 40))).join(", ")}` +
       `${strays.length > 3 ? ` and ${whole(strays.length - 3)} more` : ""}. Find it by name to go there.`,
     explained && last.last_bad && `The last bad geometry was ${last.last_bad}.`,
     last.unsaved && `The map cannot be saved: ${last.unsaved}`,
+    last.sent_damaged && "The list of what this tablet has sent is damaged. Send again whatever is missing from it.",
   ].filter(Boolean).join("\n");
 }
 
 function say() {
-  const [stale, words] = freshness(), noticed = notices();
-  write(status, `Update ${last.seq}. Features: ${features.size}.` + (last.skipped ? ` Other updates: ${last.skipped}.` : "") +
-    (last.bad ? ` Bad geometry: ${last.bad}.` : "") + ` ${words}`);
-  status.parentNode.className = stale ? "stale" : "";
-  write(notice, noticed);
-  notice.hidden = !noticed;
+  const [stale, words] = freshness();
+  if (isDispatcher || last.name) write(find("strong", "#name"), isDispatcher ? "Dispatcher" : last.name || "");
+  write(find("span", "#counts"), `Update ${last.seq}. Features: ${features.size}.` + (last.skipped ? ` Other updates: ${last.skipped}.` : "") + (last.bad ? ` Bad geometry: ${last.bad}.` : ""));
+  write(find("b", "#verdict"), words);
+  find("header", "").className = stale ? "stale" : "";
+  tell(find("p", "#notice"), notices());
 }
 
-const newestUnread = () => isCatchingUp() ? Infinity : last.gaps?.at(-1)?.through ?? 0;
+const newestUnread = () => isCatchingUp() ? Infinity : (last.gaps || []).reduce((newest, gap) => Math.max(newest, gap.through), 0);
+
+function redraw() {
+  const {features: entries, whole: anew = false, clock, name, here} = last;
+  let changed = anew;
+  if (anew) for (const key of features.keys()) if (!(key in entries)) erase(key);
+  for (const key in entries) {
+    const {report} = entries[key];
+    // "You are here" is fresher than what this tablet last told the others.
+    if (here && report && report.kind === "position" && report.sender === name) erase(key);
+    else draw(key, entries[key]);
+    changed = true;
+  }
+  if (changed) reframe();
+  if (!fade(newestUnread(), clock ? Date.parse(clock.reached) : NaN) && !changed) return;
+  follow(anew);
+  paint();
+  placeLabels();
+  refreshSearch();
+}
 
 async function refresh() {
-  const answer = await ask(`changes?edition=${last.edition}&after=${last.revision}`, {signal: AbortSignal.timeout(60_000)}), arrived = clocks();
-  locked = answer.status === 401;
-  const {features: entries, ...changes} = await answer.json(), changed = Object.entries(entries), anew = !!changes.whole;
-  const began = performance.now();
-  if (anew) [...features.keys()].forEach(erase);
-  for (const [key, entry] of changed) draw(key, entry);
-  [last, answeredAt] = [changes, arrived];
-  restingWhatMoves(() => refreshAlerts(changes.alerts, changes.alerts_dropped));
-  if (!anew && changed.length === 0 && newestUnread() === fadedTo) return;
-  reframe();
-  fadeUpTo(fadedTo = newestUnread());
-  follow(anew);
-  placeLabels();
-  refreshDetails();
-  refreshSearch();
-  drawingMs = performance.now() - began;
+  last = await read(`changes?edition=${last.edition}&after=${last.revision}`);
+  answeredAt = clocks();
+  redraw();
+  for (const show of [refreshCrews, refreshDetails, refreshHere, refreshSent, refreshReceipts]) show(last);
+  restingWhatMoves(() => refreshAlerts(last));
 }
 
-status.onclick = () => explained = !explained;
+find("span", "#status").onclick = () => explained = !explained;
 
 // What the page shows grows old between answers too, as when the program is frozen or the tablet sleeps.
 const sayAgain = () => restingWhatMoves(say);
-setInterval(sayAgain, refreshMs);
+setInterval(sayAgain, 2 * refreshMs);
 document.addEventListener("visibilitychange", sayAgain);
 (async () => {
   for (;;) {
-    failed = await refresh().then(() => false, () => true);
+    const began = performance.now(), error = await refresh().catch(error => error);
+    [failed, locked] = [!!error, error instanceof Refusal && error.status === 401];
+    if (failed) last.edition = ""; // it may have shown only a part of the last changes
     sayAgain();
-    // A crowded map is drawn less often, which leaves time for the user's fingers.
-    await new Promise(resolve => setTimeout(resolve, Math.min(Math.max(refreshMs, 4 * drawingMs), silentMs / 2)));
+    // However crowded the map is, a quarter of the time is left for the user's fingers.
+    const tookMs = performance.now() - began;
+    await new Promise(resolve => setTimeout(resolve, Math.min(Math.max(refreshMs - tookMs, tookMs / 3), silentMs / 3)));
   }
 })();

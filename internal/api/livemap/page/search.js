@@ -1,22 +1,24 @@
 // Finds a feature by its name or its id.
+import {map} from "./chart.js";
 import {goTo} from "./details.js";
-import {asText, byName, features, map, nameOf, titleOf} from "./features.js";
-import {Choices} from "./lists.js";
+import {byName, features, nameOf, titleOf} from "./features.js";
+import {Choices, find} from "./lists.js";
 import {plain} from "./names.js";
+import {asText} from "./words.js";
 
-const [finder, search, found, nothing] = ["finder", "search", "found", "nothing"].map(id => document.getElementById(id));
-const choices = new Choices(found.firstElementChild, choose);
+const search = find("input", "#search"), found = find("div", "#found"), choices = new Choices(find("div", "#matches"), choose);
 
 function matches() {
-  const sought = plain(search.value), matching = [];
+  const sought = plain(search.value), exact = [], others = [];
   for (const feature of sought ? features.values() : []) {
-    feature.plain ??= [nameOf(feature), asText(feature.entry.feature.id ?? "")].map(plain);
-    if (feature.plain.some(text => text.includes(sought))) matching.push(feature);
+    const {id = ""} = feature.source, texts = feature.plain = feature.plain || [nameOf(feature), asText(id)].map(plain);
+    if (texts.includes(sought)) exact.push(feature);
+    else if (texts.some(text => text.includes(sought))) others.push(feature);
   }
-  const exact = feature => feature.plain.includes(sought);
-  return matching.sort((a, b) => exact(b) - exact(a) || byName(a, b));
+  return exact.sort(byName).concat(others.sort(byName));
 }
 
+/** @param {string} key */
 function choose(key) {
   found.hidden = true;
   search.blur(); // puts a touch keyboard away
@@ -26,7 +28,7 @@ function choose(key) {
 export function refreshSearch() {
   if (found.hidden) return;
   choices.show(matches().map(feature => ({key: feature.key, title: titleOf(feature)})));
-  nothing.hidden = choices.items.length > 0;
+  find("span", "#nothing").hidden = choices.items.length > 0;
 }
 
 search.oninput = search.onfocus = () => {
@@ -35,7 +37,7 @@ search.oninput = search.onfocus = () => {
   choices.rewind();
   refreshSearch();
 };
-finder.onsubmit = event => {
+find("form", "#finder").onsubmit = event => {
   event.preventDefault();
   const [first] = matches();
   if (first) choose(first.key);

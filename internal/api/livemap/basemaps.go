@@ -1,0 +1,143 @@
+package livemap
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+
+	"tidecast/internal/base/vfs"
+)
+
+const (
+	baseMapSuffix  = ".pmtiles"
+	baseMapOpening = "PMTiles\x03"
+	// spareBytes of the disk are left to the node.
+	spareBytes = 256 << 20
+)
+
+// baseMaps serves PMTiles files by ranges. The page reads their tiles.
+type baseMaps struct {
+	node node
+	// named is the operator's file, which may be on a stick that comes and goes. copied is where the page may put one.
+	named, copied string
+	copying       sync.Mutex
+}
+
+// baseMap is one that the page may choose.
+type baseMap struct {
+	Name string `json:"name"`
+	Path string `json:"path"`
+	Size int64  `json:"size"`
+	// Version is its ETag, without the quotes.
+	Version string `json:"version"`
+}
+
+func (b *baseMaps) mount(mux *http.ServeMux) {
+	mux.HandleFunc("GET /base", b.list)
+	mux.HandleFunc("PUT /base/copied", b.copy)
+	mux.HandleFunc("GET /base/copied", func(w http.ResponseWriter, r *http.Request) { serveRanges(w, r, b.copied) })
+	mux.HandleFunc("GET /base/named", func(w http.ResponseWriter, r *http.Request) { serveRanges(w, r, b.named) })
+	mux.HandleFunc("GET /base/files/{name}", func(w http.ResponseWriter, r *http.Request) {
+		if name := r.PathValue("name"); isBaseMap(name) {
+			b.node.relay(w, r, "/v1/files/"+name)
+		} else {
+			http.NotFound(w, r) // the page's key opens no other file
+		}
+	})
+}
+
+func isBaseMap(name string) bool { return strings.EqualFold(filepath.Ext(name), baseMapSuffix) }
+
+func versionOf(file os.FileInfo) string {
+	return fmt.Sprint(file.Size(), "-", file.ModTime().UnixNano())
+}
+
+// list has those on this tablet first, since they cost the radio nothing, and then the post's, the newest first.
+func (b *baseMaps) list(w http.ResponseWriter, r *http.Request) {
+	answer := struct {
+		Maps    []baseMap `json:"maps"`
+		Trouble string    `json:"trouble,omitzero"`
+		// Partial says that the node did not list its files.
+		Partial bool `json:"partial,omitzero"`
+	}{Maps: []baseMap{}}
+	if file, err := os.Stat(b.named); err == nil && file.Mode().IsRegular() {
+		answer.Maps = append(answer.Maps, baseMap{file.Name(), "named", file.Size(), versionOf(file)})
+	} else if b.named != "" {
+		answer.Trouble = cmp.Or(err, fmt.Errorf("%s is not a file", b.named)).Error()
+	}
+	if file, err := os.Stat(b.copied); err == nil {
+		answer.Maps = append(answer.Maps, baseMap{"The copy on this tablet", "copied", file.Size(), versionOf(file)})
+	}
+	type file struct {
+		Name, SHA256, Cursor string
+		Size                 int64
+	}
+	var listed struct{ Files []file }
+	answer.Partial = b.node.briefly(r.Context(), http.MethodGet, "/v1/files", &listed) != nil
+	slices.SortFunc(listed.Files, func(x, y file) int { return placeOf(y.Cursor).compare(placeOf(x.Cursor)) })
+	for _, f := range listed.Files {
+		if isBaseMap(f.Name) {
+			answer.Maps = append(answer.Maps, baseMap{f.Name, "files/" + f.Name, f.Size, f.SHA256})
+		}
+	}
+	reply(w, answer)
+}
+
+func serveRanges(w http.ResponseWriter, r *http.Request, name string) {
+	file, err := os.Open(name)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusNotFound)
+		return
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusNotFound)
+		return
+	}
+	w.Header().Set("ETag", strconv.Quote(versionOf(info)))
+	w.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeContent(w, r, "", info.ModTime(), file)
+}
+
+// copy takes a file that the crew has picked, as from a stick, which the browser can read though this program may not.
+func (b *baseMaps) copy(w http.ResponseWriter, r *http.Request) {
+	b.copying.Lock()
+	defer b.copying.Unlock()
+	body := bufio.NewReader(r.Body)
+	opening, _ := body.Peek(len(baseMapOpening)) // a short one does not match
+	free, size := vfs.Space(filepath.Dir(b.copied))
+	switch {
+	case string(opening) != baseMapOpening || r.ContentLength < 0:
+		http.Error(w, "it is not a PMTiles file of version 3, with a known length", http.StatusBadRequest)
+	case size > 0 && r.ContentLength > free-spareBytes:
+		http.Error(w, fmt.Sprintf("it has %s, and this tablet has room for %s", humanize.Bytes(uint64(r.ContentLength)), humanize.Bytes(uint64(max(free-spareBytes, 0)))), http.StatusInsufficientStorage)
+	default:
+		if err := replaceFile(b.copied, body); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
+	}
+}
+
+func replaceFile(name string, content io.Reader) error {
+	file, err := os.Create(name + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return os.Rename(file.Name(), name)
+}

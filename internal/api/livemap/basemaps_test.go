@@ -1,0 +1,48 @@
+package livemap
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/longtest"
+)
+
+func TestALockedMapDrawsAStickThatComesLateAndNamesBadFiles(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	stick := filepath.Join(t.TempDir(), "photos.pmtiles")
+	address, _ := startWith(t, Config{Node: newFakeNodeWith(t, lockToken), Token: lockToken, Lock: true, State: holding(t, ""), BaseMap: stick}, "127.0.0.1:0")
+	tab := browsertest.Open(t, link(address, "", pageKey(lockToken)))
+	tab.Await("Features: 1. Live.", "The base map cannot be read", "photos.pmtiles")
+	if err := os.Rename(fileWith(t, "new", rasterArchive(`<a href="/x">© Pilots</a>`+markup+"&lt;b&gt;")), stick); err != nil {
+		t.Fatal(err)
+	}
+	tab.Await("© Pilots<b>")
+	tab.Until(`document.querySelector("img.leaflet-tile-loaded")?.naturalWidth === 256 && !document.querySelector("#run, .leaflet-control-attribution *")`)
+	tab.Value(`document.querySelector("[data-opens=base]").click()`)
+	country := vectorArchive("")
+	for _, c := range [][2]string{{"SQLite format 3\x00" + string(country), "is an MBTiles file"}, {"PMT", "not a PMTiles file"}, {string(country[:20_000]), "is cut short"}} {
+		tab.Pick("#base-file", fileWith(t, "bad.pmtiles", []byte(c[0])))
+		tab.Await(c[1])
+	}
+	tab.Pick("#base-file", fileWith(t, "country.pmtiles", country))
+	tab.Until(hasRiver + ` && !document.querySelector("img.leaflet-tile")`)
+}
+
+func TestACallForHelpStaysAboveUnitsThatMoveOverIt(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	node := newFakeNode(t)
+	node.publish(urgently+unit("call", "Three on a roof", 5, 51), unit("boat", "Boat", 5.001, 51))
+	tab := showMap(t, node.address)
+	tab.Await("Features: 2.")
+	withModules(tab)
+	node.publish(unit("boat", "Boat", 5, 51), unit("buoy", "Buoy", 5, 51))
+	tab.Until(`(([x, y]) => [...document.querySelectorAll(".leaflet-pane > canvas")]
+		.filter(c => (box => c.getContext("2d").getImageData(x - box.x, y - box.y, 1, 1).data[3] === 255)(c.getBoundingClientRect()))
+		.sort((a, b) => b.parentNode.style.zIndex - a.parentNode.style.zIndex).map(c => c.parentNode.className.split("-")[2]).join())
+		(` + screenPlace("call") + `) === "calls,units,places"`)
+	tab.Until(`document.querySelector(".label.call")?.innerText === "Three on a roof"`)
+}

@@ -1,0 +1,115 @@
+package livemap
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidecast/internal/api/crew"
+)
+
+func reported(seq uint64, sender, subject, text string) update {
+	u := update{Seq: seq, Cursor: cursorAt(seq, 1), Sender: sender, Text: text, Sent: time.Unix(int64(seq), 0)}
+	if subject != "" {
+		u.Subject, u.Urgent = crew.Prefix+sender+"/"+subject, subject == "sos"
+	}
+	return u
+}
+
+func expectCrews(t *testing.T, a *atlas, when string, want ...string) {
+	t.Helper()
+	c := a.changes("", 0)
+	a.addCrews(c, 0)
+	var got []string
+	for _, key := range slices.Sorted(maps.Keys(c.Features)) {
+		if e := c.Features[key]; !e.Removed {
+			_, place, _ := strings.Cut(string(e.Feature), "[")
+			place, _, _ = strings.Cut(place, "]")
+			got = append(got, fmt.Sprint(e.Report.Sender, " ", e.Report.Kind, " ", place, map[bool]string{true: "?"}[e.Unsure]))
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("%s the page gets %q, not %q", when, got, want)
+	}
+}
+
+func TestCrewsAreWhereTheStateSaysAndACallDoesNotWaitForIt(t *testing.T) {
+	a := newAtlas()
+	value := func(u update) { a.takeCrews(nodeEvent{update: u}) }
+	event := func(kind string, seq uint64) {
+		a.takeCrews(nodeEvent{refusal: refusal{Kind: kind}, update: update{Cursor: cursorAt(seq, 1)}})
+	}
+	call := reported(3, "Boat", "sos", string(crew.Report{Kind: crew.SOS}.Encode()))
+	value(reported(1, "Boat", "position", "51,5"))
+	a.apply(reported(2, "Boat", "position", "50,4"))
+	event(exact, 2)
+	expectCrews(t, a, "after an older position has come late,", "Boat position 5,51")
+	a.apply(call)
+	expectCrews(t, a, "after a call with no fix,", "Boat position 5,51", "Boat sos 5,51")
+	expectPanel(t, a, `SOS from the crew "Boat":`)
+	value(call)
+	event(exact, 3)
+	before := a.changes("", 0)
+	value(reported(4, "Boat", "position", "52,6"))
+	since := a.changes(before.Edition, before.Revision)
+	if a.addCrews(since, before.Revision); len(since.Features) != 2 {
+		t.Errorf("a page that is open is told only of %v", since.Features)
+	}
+	event(reset, 0)
+	expectCrews(t, a, "once it has drifted, and the state is reset,", "Boat position 6,52?", "Boat sos 6,52?")
+	value(reported(1, "Boat", "position", "51,5"))
+	event(exact, 2)
+	expectCrews(t, a, "when the state is exact again,", "Boat position 5,51")
+	a.apply(call)
+	event(exact, 3)
+	expectCrews(t, a, "after a call that the state finds outdated,", "Boat position 5,51")
+}
+
+func TestWhatCrewsSendIsQuotedWhateverItsForm(t *testing.T) {
+	for text, want := range map[string]string{
+		"Evacuate\nnow": `note: From the crew "Boat": "Evacuate\nnow"`,
+		string(crew.Report{Kind: crew.Safe}.Encode()):                                  `safe: The crew "Boat" has ended its SOS`,
+		event("b7", "b-a-o-tbl", here, `<emergency type="911 Alert">Post</emergency>`): `sos: SOS from the crew "Boat": "911 Alert from Post."`,
+		unit("shelter", "Closed", 5, 51):                                               `marker: From the crew "Boat": "Closed"`,
+	} {
+		if r := reportOf(reported(1, "Boat", "x", text)); fmt.Sprint(r.Kind, ": ", r.words()) != want {
+			t.Errorf("%s gave %s: %s", text, r.Kind, r.words())
+		}
+	}
+}
+
+func TestATalkativeCrewCrowdsOutNeitherOthersNorThePost(t *testing.T) {
+	t.Parallel()
+	name := holding(t, "")
+	f := open(t, name)
+	f.atlas.mostDrawn = 2
+	f.atlas.apply(reported(1, "Quiet", "", "The levee is giving way"))
+	for seq := range uint64(2 * mostReports) {
+		f.atlas.apply(reported(seq+2, "Loud", "", unit("shelter", "Closed", 5, 51)))
+	}
+	f.atlas.apply(update{Seq: 9000, Cursor: cursorAt(9000, 1), Text: unit("shelter", "Open", 5, 51)})
+	saved(t, f)
+	f.close()
+	a := open(t, name).atlas
+	if a.state.Features[reportKey+fmt.Sprint(placeOf(cursorAt(1, 1)))].Report == nil || a.reports > mostReports || a.drawn != 1 || !a.state.OldReportsGone {
+		t.Errorf("it has %d reports and %d features, or lacks the quiet crew's", a.reports, a.drawn)
+	}
+}
+
+func FuzzReports(f *testing.F) {
+	f.Add(unit("a", "A", 5, 51))
+	f.Add(event("b7", "a-f-G", here, ""))
+	f.Fuzz(func(t *testing.T, text string) {
+		a := newAtlas()
+		a.apply(reported(1, "Boat", "", text))
+		a.apply(reported(2, "Boat", "sos", text))
+		c := a.changes("", 0)
+		a.addCrews(c, 0)
+		if _, err := appendLine(nil, c); err != nil || a.drawn > 0 || !strings.Contains(c.Alerts[0].Text, `crew "Boat"`) {
+			t.Errorf("%v, with %d of the post's features and the alerts %v", err, a.drawn, c.Alerts)
+		}
+	})
+}

@@ -1,0 +1,131 @@
+package livemap
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidecast/internal/testkit/meshtest"
+)
+
+func call(t *testing.T, method, address, key, body string) (code int, answer string) {
+	t.Helper()
+	request, _ := http.NewRequestWithContext(t.Context(), method, "http://"+address, strings.NewReader(body))
+	request.Header.Set("Authorization", "Bearer "+key)
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	text, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(text)
+}
+
+func TestOnlyThePostsOperatorCanDispatch(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	const order = `{"key":"a","text":"Go"}`
+	mapOf := func(config Config) (string, keys) {
+		config.State = holding(t, "")
+		k, _ := newKeys(config) // as an earlier run made them
+		address, _ := startWith(t, config, "127.0.0.1:0")
+		return address + "/dispatch/order", k
+	}
+	post, posts := mapOf(Config{Node: mesh.Nodes[0].HTTP})
+	locked, lockeds := mapOf(Config{Node: newFakeNodeWith(t, lockToken), Token: lockToken, Lock: true})
+	tablet, tablets := mapOf(Config{Node: mesh.Nodes[1].HTTP})
+	for _, c := range []struct{ address, key, body, want string }{
+		{post, "", order, "401"}, {post, tablets.dispatcher, order, "401"}, {locked, lockeds.crew, order, "401"},
+		{tablet, tablets.dispatcher, order, "400 this node is not"},
+		{post, posts.dispatcher, `{"key":"a","text":" "}`, "400 an order has 1 to 4000 letters"},
+		{post, posts.dispatcher, `{"key":"../a","text":"Go"}`, "400 it needs a key"},
+	} {
+		if code, answer := call(t, http.MethodPost, c.address, c.key, c.body); !strings.HasPrefix(fmt.Sprint(code, " ", answer), c.want) {
+			t.Errorf("%+v got %d %s", c, code, answer)
+		}
+	}
+	for accepted, ctx := 0, meshtest.Context(t); accepted < 2 && pause(ctx, 10*time.Millisecond); {
+		if code, _ := call(t, http.MethodPost, post, posts.dispatcher, order); code == http.StatusOK {
+			accepted++
+		}
+	}
+	if state, err := mesh.Nodes[0].State(meshtest.Context(t), ""); err != nil || state.Cursor.Seq != 1 {
+		t.Errorf("an order that was sent twice left the state %+v, %v", state, err)
+	}
+}
+
+func newFakeNodeWith(t *testing.T, token string) (address string) {
+	fake := newFakeNode(t)
+	fake.change(func() { fake.texts, fake.token = []string{point("a")}, token })
+	return fake.address
+}
+
+func TestTheDispatcherRemovesOnlyWhatWasChosen(t *testing.T) {
+	a := newAtlas()
+	pair := `{"type":"FeatureCollection","features":[` + unit("b", "B", 5, 51) + "," + point("C") + `]}`
+	a.apply(labelled(t, 1, `"subject":"one"`, unit("a", "A", 5, 51)))
+	a.apply(labelled(t, 2, `"subject":"two"`, pair))
+	for target, want := range map[string]string{"id a": "remove=true&subject=one", "id b": `"geometry":null,"id":"b"`, "update 2.1": "nothing can take it off"} {
+		var got string
+		ctx := servedBy(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			got = r.URL.RawQuery + string(body)
+			reply(w, struct{}{})
+		}))
+		if err := (dispatcher{follower{node: sourceAt("127.0.0.1:0"), atlas: a}}).remove(ctx, removal{"k", target}); !strings.Contains(fmt.Sprint(got, err), want) {
+			t.Errorf("for %s it sent %q, %v", target, got, err)
+		}
+	}
+}
+
+func TestTheAppIsToldOfOrdersUntilTheyAreAcknowledgedOrExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, tag := newAtlas(), ""
+		for _, step := range []struct {
+			change func()
+			want   string
+		}{
+			{func() {}, "200 0 "},
+			{func() { a.own(placeOf(cursorAt(1, 1))); a.apply(labelled(t, 1, `"urgent":true`, "Mine")) }, "304  "},
+			{func() { a.apply(labelled(t, 2, `"urgent":true,"subject":"s"`, "<b>Go</b>")) }, "200 1 <b>Go</b>"},
+			{func() { a.apply(labelled(t, 3, `"urgent":true,"subject":"s","removed":true`, "")) }, "200 1 CANCELLED: <b>Go</b>"},
+			{func() { dismissAll(a) }, "200 0 "},
+			{func() { a.apply(labelled(t, 4, `"urgent":true,"subject":"t","expires_s":10`, "Stay")) }, "200 1 Stay"},
+			{func() {}, "200 0 "},
+		} {
+			answer, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/ringing", nil)
+			request.Header.Set("If-None-Match", tag)
+			time.AfterFunc(time.Second, step.change)
+			routes(a, &health{}, nil).ServeHTTP(answer, request)
+			if got := fmt.Sprint(answer.Code, " ", answer.Header().Get("Tidecast-Count"), " ", answer.Body); got != step.want {
+				t.Errorf("the app got %q, not %q", got, step.want)
+			}
+			tag = answer.Header().Get("ETag")
+		}
+	})
+}
+
+func TestWordsThatAreKeptToBeLookedUpBringBackNoOrder(t *testing.T) {
+	t.Parallel()
+	a := newAtlas()
+	order := func(seq uint64) alert {
+		return alert{mark: mark{Seq: seq, Place: place{1, 1, seq}}, Text: fmt.Sprint("Order ", seq, strings.Repeat(".", longestAlert))}
+	}
+	const count = 2 * mostBoardBytes / longestAlert
+	for seq := range uint64(count) {
+		a.board.raise(order(seq + 1))
+		dismissAll(a)
+	}
+	a.board.raise(order(1))
+	if found := a.earlier(fmt.Sprint("ORDER ", count-500, ".")); len(found) != 1 || len(a.board.panel()) > 0 || a.board.bytes > mostBoardBytes {
+		shown, _ := json.Marshal(a.board.panel())
+		t.Errorf("it finds %d, takes %d bytes, and shows %.100s", len(found), a.board.bytes, shown)
+	}
+}

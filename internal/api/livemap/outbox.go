@@ -1,0 +1,254 @@
+package livemap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"tidecast"
+	"tidecast/internal/api/crew"
+)
+
+const (
+	longestNote = 1000 // letters
+	// Notes are refused while mostWaiting messages wait. An SOS never is.
+	mostWaiting, mostEnded = 50, 100
+	outboxGap              = 500 * time.Millisecond
+
+	// unsent is the fate of a part until the node has it.
+	unsent tidecast.Fate = "unsent"
+)
+
+// message is an SOS, its end or a note, which this crew has sent.
+type message struct {
+	Key  string    `json:"key"`
+	Kind crew.Kind `json:"kind"`
+	Text string    `json:"text,omitzero"`
+	Time time.Time `json:"time"`
+	// Placed says that it tells where the crew is.
+	Placed bool `json:"placed"`
+	// Parts are its words, and then any photo.
+	Parts []part `json:"parts"`
+}
+
+// part is one report. It keeps its Body until it has ended, in case the node loses it.
+type part struct {
+	Subject string `json:"subject,omitzero"`
+	Urgent  bool   `json:"urgent,omitzero"`
+	Body    []byte `json:"body,omitzero"`
+	progress
+}
+
+// progress is the part of a report's status that the map uses.
+type progress struct {
+	ID     string        `json:"id,omitzero"`
+	Fate   tidecast.Fate `json:"status"`
+	Reason string        `json:"reason,omitzero"`
+}
+
+func (p part) waits() bool {
+	return p.Fate != tidecast.ReportAccepted && p.Fate != tidecast.ReportReplaced
+}
+
+func (m message) waits() bool { return slices.ContainsFunc(m.Parts, part.waits) }
+
+// outbox sees this crew's messages into the stream, also while the node is down.
+type outbox struct {
+	mu       sync.Mutex
+	messages []message // the oldest first
+	// save is given them all, and the one that has changed.
+	save  func(all []message, changed message)
+	added chan struct{}
+}
+
+func newOutbox(saved []message, save func([]message, message)) *outbox {
+	return &outbox{messages: saved, save: save, added: make(chan struct{}, 1)}
+}
+
+// draft is a message as the page gives it.
+type draft struct {
+	Key   string    `json:"key"`
+	Kind  crew.Kind `json:"kind"`
+	Text  string    `json:"text"`
+	Photo []byte    `json:"photo"`
+}
+
+func (d draft) message(here fix) (message, error) {
+	r := here.report(d.Kind)
+	r.Text = strings.TrimSpace(d.Text)
+	hasPhoto := len(d.Photo) > 0
+	switch {
+	case !isKey(d.Key), !slices.Contains([]crew.Kind{crew.SOS, crew.Safe, crew.Note}, d.Kind):
+		return message{}, errors.New("it needs a key, and the kind sos, safe or note")
+	case utf8.RuneCountInString(r.Text) > longestNote:
+		return message{}, fmt.Errorf("it has over %d letters", longestNote)
+	case hasPhoto && (!isPhoto(d.Photo) || len(d.Photo) > tidecast.MaxUpdate):
+		return message{}, errors.New("its photo must be a picture of at most 1 MiB")
+	case d.Kind == crew.Note && r.Text == "" && !hasPhoto:
+		return message{}, errors.New("a note needs some words or a photo")
+	}
+	m := message{Key: d.Key, Kind: d.Kind, Text: r.Text, Time: time.Now(), Placed: r.At.IsValid(), Parts: []part{{progress: progress{Fate: unsent}}}}
+	if hasPhoto {
+		r.Photo, m.Parts = digest(d.Photo), append(m.Parts, part{Body: d.Photo, progress: progress{Fate: unsent}})
+	}
+	if m.Parts[0].Body = r.Encode(); d.Kind != crew.Note {
+		m.Parts[0].Subject, m.Parts[0].Urgent = string(crew.SOS), true
+	}
+	return m, nil
+}
+
+// add is safe to repeat.
+func (o *outbox) add(m message) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	waiting := 0
+	for _, old := range o.messages {
+		if old.Key == m.Key {
+			return nil
+		} else if old.waits() {
+			waiting++
+		}
+	}
+	if m.Kind == crew.Note && waiting >= mostWaiting {
+		return fmt.Errorf("%d messages are still waiting to leave this tablet", waiting)
+	}
+	o.messages = withoutOldest(append(o.messages, m))
+	o.save(o.messages, m)
+	nudge(o.added)
+	return nil
+}
+
+// withoutOldest keeps all that wait, and the last word on an SOS.
+func withoutOldest(messages []message) (kept []message) {
+	hasCall := false
+	for _, m := range slices.Backward(messages) {
+		if isCall := m.Kind != crew.Note; len(kept) < mostEnded || m.waits() || isCall && !hasCall {
+			kept, hasCall = append(kept, m), hasCall || isCall
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+func (o *outbox) copy() []message {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	all := slices.Clone(o.messages)
+	for i := range all {
+		all[i].Parts = slices.Clone(all[i].Parts)
+	}
+	return all
+}
+
+func (o *outbox) forPage() []message {
+	all := o.copy()
+	for _, m := range all {
+		for i := range m.Parts {
+			m.Parts[i].Body = nil
+		}
+	}
+	return all
+}
+
+func (o *outbox) note(key string, index int, now progress) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, m := range o.messages {
+		if m.Key != key {
+			continue
+		}
+		p := &m.Parts[index]
+		before := p.progress
+		if p.progress = now; !p.waits() {
+			p.Body = nil
+		}
+		if before.ID != now.ID || before.Fate != now.Fate {
+			o.save(o.messages, m)
+		}
+	}
+}
+
+// deliver goes on until ctx ends.
+func (o *outbox) deliver(ctx context.Context, n node) {
+	for ctx.Err() == nil {
+		var again <-chan time.Time
+		if all := o.copy(); slices.ContainsFunc(all, message.waits) {
+			queued, err := n.queued(ctx)
+			o.advance(ctx, n, all, true, queued, err)
+			o.advance(ctx, n, all, false, queued, err)
+			again = time.After(outboxGap)
+		}
+		select {
+		case <-ctx.Done():
+		case <-o.added:
+		case <-again:
+		}
+	}
+}
+
+// advance takes the urgent parts, or the others, a step further. After any trouble the rest wait, and so keep their order.
+func (o *outbox) advance(ctx context.Context, n node, all []message, urgent bool, queued map[string]progress, trouble error) {
+	for at, m := range all {
+		for index, p := range m.Parts {
+			if p.Urgent != urgent || !p.waits() {
+				continue
+			}
+			now, isQueued := queued[p.ID]
+			if !isQueued && trouble == nil {
+				overtaken := p.Subject != "" && slices.ContainsFunc(all[at+1:], func(m message) bool {
+					later := m.Parts[0]
+					return later.Subject == p.Subject && (!later.waits() || queued[later.ID].ID != "")
+				})
+				now, trouble = n.settle(ctx, fmt.Sprint("map ", m.Key, " ", index), p, overtaken)
+			}
+			if !isQueued && trouble != nil {
+				now = progress{p.ID, p.Fate, trouble.Error()}
+			}
+			o.note(m.Key, index, now)
+		}
+	}
+}
+
+// settle is for a part that is not in the node's outbox. One that the node has lost or forgotten is sent again under
+// its key, and so is published once, unless a later one has overtaken it, whose place it would take.
+func (n node) settle(ctx context.Context, key string, p part, overtaken bool) (now progress, err error) {
+	if p.ID != "" {
+		err = n.briefly(ctx, http.MethodGet, "/v1/outbox/"+url.PathEscape(p.ID), &now)
+		if !hasCode(err, http.StatusNotFound) && now.Fate != tidecast.ReportLost {
+			return now, err
+		}
+	}
+	if overtaken {
+		return progress{ID: p.ID, Fate: tidecast.ReportReplaced}, nil
+	}
+	return n.send(ctx, key, p)
+}
+
+func (n node) send(ctx context.Context, key string, p part) (now progress, err error) {
+	ctx, cancel := context.WithTimeout(ctx, sendPatience)
+	defer cancel()
+	query := url.Values{"urgent": {fmt.Sprint(p.Urgent)}}
+	if p.Subject != "" {
+		query.Set("subject", p.Subject)
+	}
+	err = n.exchange(ctx, http.MethodPost, "/v1/outbox?"+query.Encode(), key, p.Body, &now)
+	return now, err
+}
+
+// queued has the reports in the node's outbox, by ID.
+func (n node) queued(ctx context.Context) (map[string]progress, error) {
+	var listed struct{ Waiting []progress }
+	err := n.briefly(ctx, http.MethodGet, "/v1/outbox", &listed)
+	byID := map[string]progress{}
+	for _, p := range listed.Waiting {
+		byID[p.ID] = p
+	}
+	return byID, err
+}

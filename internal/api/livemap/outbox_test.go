@@ -1,0 +1,157 @@
+package livemap
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/crew"
+)
+
+// fakeOutbox is a node that takes reports, and gives each the fate that the test sets.
+type fakeOutbox struct {
+	sync.Mutex
+	sent        []string // the key and the words of each
+	fates       map[string]tidecast.Fate
+	routineFull bool
+}
+
+func (n *fakeOutbox) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	n.Lock()
+	defer n.Unlock()
+	switch id := path.Base(r.URL.Path); {
+	case r.Method == http.MethodPost && n.routineFull && r.FormValue("urgent") != "true":
+		http.Error(w, `{"reason":"the outbox is full"}`, http.StatusInsufficientStorage)
+	case r.Method == http.MethodPost:
+		body, _ := io.ReadAll(r.Body)
+		report, _ := crew.Parse("", body)
+		n.sent = append(n.sent, strings.TrimSpace(fmt.Sprint(r.Header.Get("Idempotency-Key"), " ", report.Kind)))
+		id = fmt.Sprint(len(n.sent))
+		n.fates[id] = tidecast.ReportQueued
+		fallthrough
+	case n.fates[id] != "":
+		reply(w, progress{ID: id, Fate: n.fates[id]})
+	case id == "outbox":
+		var waiting []progress
+		for id, fate := range n.fates {
+			if fate == tidecast.ReportQueued {
+				waiting = append(waiting, progress{ID: id, Fate: fate})
+			}
+		}
+		reply(w, map[string]any{"waiting": waiting})
+	default:
+		w.WriteHeader(http.StatusNotFound)
+	}
+}
+
+// after makes a change, waits, and returns what has been sent in all.
+func (n *fakeOutbox) after(wait time.Duration, change func()) []string {
+	n.Lock()
+	change()
+	n.Unlock()
+	time.Sleep(wait)
+	n.Lock()
+	defer n.Unlock()
+	return slices.Clone(n.sent)
+}
+
+func TestAMessageHasGotThroughOnlyWhenTheNodeSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fake, o := &fakeOutbox{fates: map[string]tidecast.Fate{}, routineFull: true}, newOutbox(nil, func([]message, message) {})
+		go o.deliver(servedBy(t.Context(), fake), sourceAt("127.0.0.1:0"))
+		add := func(key string, kind crew.Kind) {
+			if err := (server{outbox: o, locator: &locator{}}).send(t.Context(), draft{Key: key, Kind: kind, Text: "x"}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		seen := 0
+		for i, step := range []struct {
+			change      func()
+			sent, fates string
+		}{
+			{func() { add("n", crew.Note); add("s", crew.SOS); add("s", crew.SOS) }, "[map s 0 sos]", "[unsent: the outbox is full queued: ]"},
+			{func() { fake.routineFull = false }, "[map n 0 note]", "[queued:  queued: ]"},
+			{func() { fake.fates["1"] = tidecast.ReportLost }, "[map s 0 sos]", "[queued:  queued: ]"},
+			{func() { add("e", crew.Safe) }, "[map e 0 safe]", "[queued:  queued:  queued: ]"},
+			{func() { clear(fake.fates) }, "[map s 0 sos map e 0 safe map n 0 note]", "[queued:  queued:  queued: ]"},
+			// The SOS would take the place of its own end.
+			{func() { delete(fake.fates, "5"); fake.fates["7"] = tidecast.ReportAccepted }, "[]", "[accepted:  replaced:  queued: ]"},
+		} {
+			sent := fake.after(time.Minute, step.change)
+			var fates []string
+			for _, m := range o.forPage() {
+				fates = append(fates, fmt.Sprint(m.Parts[0].Fate, ": ", m.Parts[0].Reason))
+			}
+			if fmt.Sprint(sent[seen:]) != step.sent || fmt.Sprint(fates) != step.fates {
+				t.Errorf("step %d sent %v, and the page has %v", i, sent[seen:], fates)
+			}
+			seen = len(sent)
+		}
+	})
+}
+
+func TestMessagesOutlastARestartAndDamageIsToldOf(t *testing.T) {
+	name := holding(t, "")
+	f := open(t, name)
+	o := newOutbox(nil, func(all []message, changed message) {
+		if err := f.saveMessages(all, changed); err != nil {
+			t.Fatal(err)
+		}
+	})
+	for _, key := range []string{"a", "b"} {
+		if m, err := (draft{Key: key, Kind: crew.SOS, Text: "Help " + key}).message(fix{}); err != nil || o.add(m) != nil {
+			t.Fatal(err)
+		}
+	}
+	o.note("a", 0, progress{ID: "1", Fate: tidecast.ReportAccepted})
+	if got, damaged := f.loadMessages(); damaged || len(got) != 2 || got[0].waits() || !strings.Contains(string(got[1].Parts[0].Body), "Help b") {
+		t.Errorf("it loads %+v", got)
+	}
+	f.sent.name = holding(t, strings.Replace(string(contentsOf(t, f.sent.name)), "Help b", "Help c", 1))
+	if got, damaged := f.loadMessages(); !damaged || len(got) != 1 {
+		t.Errorf("after damage it loads %+v", got)
+	}
+}
+
+func TestAPositionIsReportedOftenWhileItMovesAndNeverOnceItIsOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fake, l := &fakeOutbox{fates: map[string]tidecast.Fate{}}, &locator{}
+		go l.tell(servedBy(t.Context(), fake), sourceAt("127.0.0.1:0"))
+		feed := func(query string) int {
+			answer := httptest.NewRecorder()
+			l.take(answer, httptest.NewRequestWithContext(context.Background(), http.MethodPost, "/position?"+query, nil))
+			return answer.Code
+		}
+		seen := 0
+		for _, c := range []struct {
+			query      string
+			code, want int
+		}{{"lat=51.%03d&lon=5", 204, 30}, {"lat=51.599&lon=5&accuracy_m=%d", 204, 5}, {"lat=51,%d&lon=5", 400, 1}, {"lat=0&lon=0&accuracy_m=%d", 400, 0}} {
+			var sent []string
+			for second := range 600 {
+				sent = fake.after(time.Second, func() {
+					if code := feed(fmt.Sprintf(c.query, second)); code != c.code {
+						t.Errorf("%s got %d", c.query, code)
+					}
+				})
+			}
+			if got := len(sent) - seen; got < c.want-1 || got > c.want+min(c.want, 1) {
+				t.Errorf("ten minutes of %s made %d reports", c.query, got)
+			}
+			seen = len(sent)
+		}
+		if r := l.last().report(crew.SOS); r.FixAge < 1200 || !r.At.IsValid() {
+			t.Errorf("an SOS would say %+v", r)
+		}
+	})
+}

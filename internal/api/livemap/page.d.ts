@@ -1,0 +1,114 @@
+// What the program tells the page. The Go types of the same names say what the fields mean.
+import type * as GeoJSON from "geojson";
+
+declare global {
+  const pmtiles: typeof import("pmtiles");
+  const protomapsL: typeof import("protomaps-leaflet");
+
+  interface CrewReport {
+    kind: "position" | "sos" | "safe" | "note" | "marker" | "photo";
+    sender: string;
+    text?: string;
+    photo?: string;
+    cursor?: string;
+    fix_age_s?: number;
+    time?: string;
+    sent?: string;
+  }
+
+  interface Entry {
+    seq: number;
+    feature?: GeoJSON.Feature;
+    removed?: boolean;
+    recovered?: boolean;
+    urgent?: boolean;
+    unsure?: boolean;
+    doubt?: {why: string};
+    report?: CrewReport;
+  }
+
+  interface Alert {
+    key: string;
+    text: string;
+    seq: number;
+    cursor: string;
+    time?: string;
+    until?: string;
+    feature?: string;
+    sender?: string;
+    cancels?: string;
+    removal?: boolean;
+    astray?: "unconfirmed" | "withdrawn";
+    dismissed?: boolean;
+    replaced?: boolean;
+    expired?: boolean;
+    owed?: string;
+    receipt?: "saved" | "confirmed" | "refused";
+  }
+
+  interface Message {
+    key: string;
+    kind: "sos" | "safe" | "note";
+    text?: string;
+    time: string;
+    placed: boolean;
+    parts: {status: "unsent" | "queued" | "accepted" | "replaced", reason?: string}[];
+  }
+
+  interface Fix {
+    lat: number;
+    lon: number;
+    accuracy_m?: number;
+    age_s: number;
+    trouble?: string;
+  }
+
+  interface Changes {
+    edition: string;
+    revision: number;
+    seq: number;
+    features: Record<string, Entry>;
+    whole?: boolean;
+    alerts?: Alert[];
+    alerts_dropped?: number;
+    receipts?: {saved?: number, confirmed?: number, refused?: number};
+    sent?: Message[];
+    here?: Fix;
+    clock?: {reached: string};
+    gaps?: {after: string, through: number, gone?: boolean}[];
+    orders?: {lost?: boolean};
+    skipped?: number;
+    bad?: number;
+    last_bad?: string;
+    left_out?: number;
+    old_reports_gone?: boolean;
+    connected?: boolean;
+    stale_s: number | null;
+    post_wait_s: number;
+    backlog?: number;
+    has_orders?: boolean;
+    held_up?: boolean;
+    unsaved?: string;
+    sent_damaged?: boolean;
+    name?: string;
+    post?: string;
+    post_contact?: string;
+    previous_post?: string;
+    post_changed_s: number;
+  }
+
+  interface BaseMap {
+    name: string;
+    path: string;
+    size: number;
+    version: string;
+  }
+
+  /** Receipts is the node's own answer. A list of orders has only their counts. */
+  interface Receipts {
+    seq: number;
+    counts: {acknowledged: number, received: number, missing: number};
+    received?: string[];
+    missing?: string[];
+  }
+}

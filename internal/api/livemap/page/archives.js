@@ -1,0 +1,45 @@
+// Reads PMTiles files, from the program or from a file that the user has picked.
+import {ask} from "./ask.js";
+
+export const vector = 1;
+const lastKnownType = 5, gzip = 2;
+// A browser has six connections to the program, and a part that the radio has yet to bring holds one. An SOS must find one free.
+const mostAtOnce = 2;
+/** @type {((value?: unknown) => void)[]} */
+const queue = [];
+let reading = 0;
+
+/** @template T @param {() => Promise<T>} work */
+async function inTurn(work) {
+  if (reading < mostAtOnce) reading++;
+  else await new Promise(resolve => queue.push(resolve));
+  return work().finally(() => (queue.shift() || (() => reading--))());
+}
+
+/**
+ * sourceOf reads one version of a base map, until a signal says that another is shown.
+ * @param {BaseMap} baseMap @param {AbortSignal} dropped @returns {import("pmtiles").Source}
+ */
+export const sourceOf = ({path, version}, dropped) => ({
+  getKey: () => path + version,
+  getBytes: (offset, length, unwanted) => inTurn(async () => {
+    if (unwanted && unwanted.aborted) throw new DOMException("the tile has left the view", "AbortError");
+    const headers = {"Range": `bytes=${offset}-${offset + length - 1}`, "If-Match": `"${version}"`};
+    const answer = await ask(`base/${encodeURIComponent(path).replace("%2F", "/")}`, {headers, signal: dropped});
+    return {data: await answer.arrayBuffer()};
+  }),
+});
+
+/** openArchive refuses one that cannot be drawn, and says why. @param {import("pmtiles").Source} source @param {number} size */
+export async function openArchive(source, size) {
+  const opening = size < 127 ? "" : new TextDecoder().decode((await source.getBytes(0, 8)).data);
+  if (opening.startsWith("SQLite")) throw new Error("it is an MBTiles file, which `pmtiles convert` turns into PMTiles");
+  if (opening !== "PMTiles\x03") throw new Error("it is not a PMTiles file of version 3");
+  const archive = new pmtiles.PMTiles(source), header = await archive.getHeader();
+  if (header.tileDataOffset + (header.tileDataLength || 0) > size) throw new Error("it is cut short, so copy it again");
+  if (header.tileType < vector || header.tileType > lastKnownType) throw new Error("its tiles are not MVT, PNG, JPEG, WebP or AVIF");
+  if (header.tileCompression > gzip) throw new Error("its tiles are compressed with something other than gzip");
+  /** @type {{attribution?: unknown, vector_layers?: {id: string}[]}} */
+  const metadata = header.jsonMetadataLength > 0 && await archive.getMetadata() || {};
+  return {archive, header, metadata};
+}

@@ -1,0 +1,113 @@
+// The base map: which one is shown, and copying one from a stick.
+import {openArchive, sourceOf, vector} from "./archives.js";
+import {ask, read, reasonOf} from "./ask.js";
+import {map} from "./chart.js";
+import {Choices, find, make, tell, write} from "./lists.js";
+import {isolate} from "./names.js";
+import {styleFor} from "./style.js";
+import {suggest} from "./view.js";
+
+const lookGapMs = 3000, longestCredit = 200, choiceName = "base map", none = "none";
+const hint = find("p", "#no-base"), picker = find("input", "#base-file"), outcome = find("p", "#base-outcome"), choices = new Choices(find("div", "#base-list"), choose);
+/** @type {BaseMap[]} */
+let offered = [];
+/** @typedef {{version: string, dropped: AbortController, layer?: L.Layer, failed?: boolean}} Showing */
+/** @type {Showing} */
+let shown = {version: "", dropped: new AbortController()};
+let wanted = "", missing = "", broken = "";
+try {
+  wanted = localStorage.getItem(choiceName) || "";
+} catch {
+  // A WebView may have no storage.
+}
+
+const explain = () => tell(hint, broken || missing);
+
+/** Leaflet takes HTML, which the file's author must not be able to write. @param {unknown} credit */
+function asPlainCredit(credit) {
+  const words = typeof credit === "string" && new DOMParser().parseFromString(credit, "text/html").body.textContent || "";
+  return make("span", {textContent: words.slice(0, longestCredit)}).innerHTML;
+}
+
+/** @param {BaseMap} baseMap @param {Showing} showing */
+async function addLayer(baseMap, showing) {
+  /** @param {any} error */
+  function fail(error) {
+    if (showing !== shown || error.name === "AbortError") return;
+    [showing.failed, broken] = [true, `The base map ${isolate(baseMap.name)} cannot be drawn: ${reasonOf(error)}.`];
+    explain();
+  }
+  try {
+    const {archive, header, metadata} = await openArchive(sourceOf(baseMap, showing.dropped.signal), baseMap.size);
+    if (showing !== shown) return;
+    const getTile = archive.getZxy.bind(archive), options = {attribution: asPlainCredit(metadata.attribution), maxZoom: map.getMaxZoom()};
+    archive.getZxy = (...tile) => getTile(...tile).catch(error => Promise.reject((fail(error), error))); // the libraries would only log it
+    const bounds = L.latLngBounds([header.minLat, header.minLon], [header.maxLat, header.maxLon]);
+    // Far below a picture's own zooms, the view would hold thousands of its tiles.
+    showing.layer = /** @type {L.Layer} */ (header.tileType === vector
+      ? protomapsL.leafletLayer({...options, ...styleFor((metadata.vector_layers || []).map(layer => layer.id)), url: /** @type {any} */ (archive), maxDataZoom: header.maxZoom})
+      : pmtiles.leafletRasterLayer(archive, {...options, maxNativeZoom: header.maxZoom, minNativeZoom: header.minZoom, minZoom: header.minZoom - 2}));
+    suggest(bounds);
+    showing.layer.addTo(map);
+    broken = "";
+    explain();
+  } catch (error) {
+    fail(error);
+  }
+}
+
+/** showChosen also tries again one that has failed. */
+function showChosen() {
+  const chosen = wanted === none ? undefined : offered.find(one => one.path === wanted) || offered[0], version = chosen ? chosen.path + chosen.version : "";
+  choices.show([...offered.map(({path, name}) => ({key: path, title: name})), {key: none, title: "None"}], chosen ? chosen.path : none);
+  if (version === shown.version && !shown.failed) return;
+  shown.dropped.abort();
+  if (shown.layer) shown.layer.remove();
+  shown = {version, dropped: new AbortController()};
+  if (chosen) addLayer(chosen, shown);
+  else broken = "";
+}
+
+/** @param {string} path */
+function choose(path) {
+  wanted = path;
+  showChosen();
+  try {
+    localStorage.setItem(choiceName, path);
+  } catch {
+    // The choice lasts until the page is closed.
+  }
+}
+
+async function look() {
+  /** @type {{maps: BaseMap[], trouble?: string, partial?: boolean}} */
+  const {maps, trouble, partial} = await read("base");
+  offered = partial ? [...maps, ...offered.filter(one => one.path.startsWith("files/"))] : maps;
+  missing = trouble ? `The base map cannot be read: ${trouble}.` : "";
+  showChosen();
+  explain();
+}
+
+picker.onchange = async () => {
+  const [file] = picker.files || [];
+  if (!file) return;
+  picker.disabled = true;
+  write(outcome, "Copying. Leave the stick in.");
+  try {
+    await openArchive(new pmtiles.FileSource(file), file.size);
+    await ask("base/copied", {method: "PUT", body: file});
+    await look();
+    choose("copied");
+    write(outcome, "");
+  } catch (error) {
+    write(outcome, `${isolate(file.name)} was not copied: ${reasonOf(error)}.`);
+  }
+  [picker.disabled, picker.value] = [false, ""];
+};
+
+(async () => {
+  for (;;) {
+    await look().catch(() => {}); // the bar says why
+    await new Promise(resolve => setTimeout(resolve, shown.failed ? 5 * lookGapMs : lookGapMs));
+  }
+})();

@@ -1,0 +1,48 @@
+// The dispatcher's forms.
+import {isDispatcher, read, Refusal, sendOnce} from "./ask.js";
+import {map} from "./chart.js";
+import {find} from "./lists.js";
+import {isolate} from "./names.js";
+import {onOpen, onSubmit, open, opened} from "./panel.js";
+
+const place = find("input", "#marker-place");
+const pin = L.circleMarker([0, 0], {radius: 12, color: "#17212e", weight: 3, dashArray: "4 5", fillOpacity: 0.15, interactive: false, pane: "calls"});
+let locked = false;
+
+/** obstacle is why this screen can send nothing, if it cannot. @param {Changes} changes */
+export function obstacle({name, post}) {
+  if (locked) return "The dispatcher's screen is locked. Open the link that the map's program printed when it started.";
+  return isDispatcher && name && name !== post ? `This node is not the command post, so it can send no order or marker.${post ? ` The post is ${isolate(post)}.` : ""}` : "";
+}
+
+function typedPlace() {
+  const numbers = /^\s*(-?\d+(?:\.\d+)?)[\s,;]+(-?\d+(?:\.\d+)?)\s*$/.exec(place.value);
+  return numbers && L.latLng(Number(numbers[1]), Number(numbers[2]));
+}
+
+function showPin() {
+  const at = opened === "marker" && typedPlace();
+  if (at) pin.setLatLng(at).addTo(map);
+  else pin.remove();
+}
+place.oninput = showPin;
+onOpen(showPin);
+map.on("click", ({latlng}) => {
+  if (opened !== "marker") return;
+  place.value = `${latlng.lat.toFixed(6)}, ${latlng.wrap().lng.toFixed(6)}`;
+  pin.setLatLng(latlng).addTo(map);
+});
+
+onSubmit("marker", async () => {
+  const at = typedPlace();
+  if (!at) throw new Error("tap the map first, or type a place in degrees, such as 51.82, 5.06");
+  await sendOnce("dispatch/marker", {name: find("input", "#marker-name").value, kind: find("select", "#marker-kind").value, lat: at.lat, lon: at.lng});
+  open("");
+});
+onSubmit("order", async () => {
+  await sendOnce("dispatch/order", {text: find("textarea", "#order-text").value, expires_s: Number(find("select", "#expiry").value)});
+  open("orders");
+});
+
+document.body.classList.toggle("dispatcher", isDispatcher);
+if (isDispatcher) read("dispatch/receipts").catch(error => locked = error instanceof Refusal && error.status === 401);

@@ -1,0 +1,96 @@
+// Earlier orders: for a crew, whether the post has its acknowledgement, and for the dispatcher, whose it lacks.
+import {offerPlace, originOf, warnings, wordsOf} from "./alerts.js";
+import {isDispatcher, read, reasonOf, sendOnce} from "./ask.js";
+import {drawCard, fill, find, make, newCard, showFate, write} from "./lists.js";
+import {isolate} from "./names.js";
+import {onOpen, onSecondTap, opened} from "./panel.js";
+import {whole} from "./words.js";
+
+/** @typedef {import("./lists.js").Fate} Fate */
+
+const refreshMs = 1000, mostListed = 200, sought = find("input", "#order-words"), note = find("p", "#order-note");
+/** @type {Record<"saved" | "confirmed" | "refused", Fate>} */
+const receiptFates = {
+  saved: ["waiting", "Acknowledged here. The post has not confirmed that."],
+  confirmed: ["through", "The post has your acknowledgement."],
+  refused: ["failed", "Your acknowledgement could not be sent. Use the voice radio."],
+};
+/** @type {Map<number, Receipts>} By the order's number. */
+let receipts = new Map();
+// The key of the order whose crews are listed, and the count of refreshes begun and under way.
+let unfolded = "", begun = 0, underWay = 0;
+
+/** @param {Changes} changes has the receipts only with the alerts. */
+export function refreshReceipts({alerts, receipts: {saved, confirmed, refused} = {}}) {
+  if (!alerts) return;
+  showFate(find("small", "#order-fate"), isDispatcher ? ["", "Who has acknowledged"]
+    : alerts.some(alert => !alert.sender) ? ["waiting", "Not acknowledged"] : refused ? ["failed", "Answer not sent"]
+    : saved ? ["waiting", "Answer not through yet"] : confirmed ? ["through", "Answer got through"] : ["", "Look up earlier ones"]);
+}
+
+/** @param {Alert} order @returns {Fate} */
+function fateOf(order) {
+  const known = receipts.get(order.seq), receipt = order.owed ? "saved" : order.receipt;
+  if (known) {
+    const {acknowledged, received, missing} = known.counts;
+    return [received + missing > 0 ? "waiting" : "through", `${whole(acknowledged)} of ${whole(acknowledged + received + missing)} have acknowledged.`];
+  }
+  return isDispatcher || order.sender ? ["", ""] : receipt ? receiptFates[receipt] : ["waiting", order.dismissed ? "" : "Not acknowledged."];
+}
+
+/** @param {Receipts} [known] */
+function namesOf(known) {
+  if (!known || !known.missing || !known.received) return "";
+  /** @param {string[]} names */
+  const listed = names => names.map(isolate).join(", ") || "none";
+  return `No receipt, so use the voice radio: ${listed(known.missing)}\nReceived, not acknowledged: ${listed(known.received)}`;
+}
+
+/** @param {Alert} order */
+function newOrder({key}) {
+  const unfold = () => {
+    unfolded = unfolded === key ? "" : key;
+    refresh();
+  };
+  return newCard(make("p", {className: "names"}), make("button", {className: "show", textContent: "Show"}), make("button", {className: "who", textContent: "Who has not?", onclick: unfold}),
+    onSecondTap(make("button", {className: "cancel", textContent: "Cancel it"}), "Tap again to cancel", () => sendOnce("dispatch/cancel", {target: key}).then(refresh)),
+    make("p", {className: "outcome"}));
+}
+
+/** @param {HTMLElement} card @param {Alert} order */
+function drawOrder(card, order) {
+  const ending = order.replaced ? "CANCELLED OR REPLACED" : order.expired ? "EXPIRED" : "", isOwn = isDispatcher && !order.sender && !order.astray;
+  drawCard(card, {title: warnings[order.astray || ""] || ending, words: wordsOf(order), small: originOf(order), fate: fateOf(order)});
+  card.className = ending ? "ended" : "";
+  write(find("p", ".names", card), namesOf(receipts.get(order.seq)));
+  offerPlace(find("button", ".show", card), order);
+  find("button", ".who", card).hidden = !isOwn;
+  find("button", ".cancel", card).hidden = !isOwn || !!ending || !!order.removal;
+}
+
+/** @param {Alert[]} orders @returns {Promise<Receipts[]>} */
+async function readReceipts(orders) {
+  const chosen = orders.find(order => order.key === unfolded), latest = await read("dispatch/receipts");
+  return chosen ? [...latest, await read(`dispatch/receipts/${chosen.seq}`)] : latest;
+}
+
+async function refresh() {
+  if (opened !== "orders") return;
+  const turn = ++begun;
+  let trouble = "";
+  /** @param {unknown} error */
+  const failed = error => void (trouble = `This is not up to date: ${reasonOf(error)}.`);
+  underWay++;
+  /** @type {Alert[] | undefined} */
+  const orders = await read(`orders?words=${encodeURIComponent(sought.value)}`).catch(failed);
+  const known = orders && isDispatcher && await readReceipts(orders).catch(failed) || [];
+  underWay--;
+  if (turn !== begun) return;
+  receipts = new Map(known.map(one => [one.seq, one]));
+  if (orders) fill(find("ul", "#order-list"), orders, newOrder, drawOrder);
+  write(note, trouble || (!orders || orders.length === 0 ? "There are none." : orders.length < mostListed ? "" : "Search to find older ones."));
+}
+
+onOpen(refresh);
+sought.oninput = refresh;
+setInterval(() => underWay === 0 && refresh(), refreshMs);

@@ -1,0 +1,62 @@
+// This crew's SOS and notes, and whether each has got through.
+import {reasonOf, sendOnce} from "./ask.js";
+import {drawCard, fill, find, make, newCard, showFate, write} from "./lists.js";
+import {attempt, onSubmit} from "./panel.js";
+import {shrunk} from "./photos.js";
+import {when} from "./words.js";
+
+/** @typedef {import("./lists.js").Fate} Fate */
+
+const picker = find("input", "#photo"), preview = find("div", "#preview"), dropPhoto = find("button", "#drop-photo"), endCall = find("button", "#end-sos");
+const titles = {sos: "SOS", safe: "End of SOS", note: "Note"};
+/** The photo to send, as a data: address, or nothing. */
+let photo = Promise.resolve("");
+
+/** @param {Message} message @param {boolean} withReason @returns {Fate} */
+function fateOf({parts}, withReason) {
+  const waiting = parts.find(part => part.status !== "accepted");
+  if (!waiting) return ["through", "Got through"];
+  if (waiting.status === "replaced") return ["", "Overtaken by a later one"];
+  const reason = withReason ? `${waiting.reason ? `: ${waiting.reason}` : ""}. The tablet keeps trying` : "";
+  return ["waiting", `${waiting === parts[0] ? "Not through yet" : "Photo not through yet"}${reason}`];
+}
+
+/** @param {Message} [call] the last word on an SOS */
+function showCall(call) {
+  endCall.hidden = !call || call.kind !== "sos";
+  for (const inFull of [false, true]) {
+    const element = inFull ? find("p", "#sos-state") : find("small", "#sos-fate"), [kind, words] = call ? fateOf(call, inFull) : ["", ""];
+    if (!call || call.kind === "safe" && kind === "through" && !inFull) showFate(element, ["", inFull ? "" : "Call for help"]);
+    else if (!inFull) showFate(element, /** @type {Fate} */ ([kind, call.kind === "sos" ? words : "End not through yet"]));
+    else showFate(element, /** @type {Fate} */ ([kind, `${titles[call.kind]}, ${when(call.time)}. ${words}.${call.placed || call.kind === "safe" ? "" : " It has no position: say where you are."}`]));
+  }
+}
+
+/** @param {Changes} changes */
+export function refreshSent({sent = []}) {
+  const newest = [...sent].reverse(), notes = newest.filter(message => message.kind === "note").map(message => fateOf(message, false));
+  showCall(newest.find(message => message.kind !== "note"));
+  showFate(find("small", "#note-fate"), notes.find(([kind]) => kind === "waiting") || notes[0] || ["", "Say what you see"]);
+  fill(find("ul", "#sent"), newest, () => newCard(), (card, message) => drawCard(card, {
+    title: titles[message.kind] + (message.parts.length > 1 ? " with a photo" : ""), words: message.text || "", small: when(message.time), fate: fateOf(message, true),
+  }));
+}
+
+/** @param {Blob} [file] */
+function choosePhoto(file) {
+  const outcome = find("p", ".outcome", find("form", "#note"));
+  const chosen = photo = file ? shrunk(file) : Promise.resolve("");
+  [preview.textContent, dropPhoto.hidden, picker.value] = ["", !file, ""];
+  write(outcome, "");
+  chosen.then(src => src && chosen === photo && preview.append(make("img", {src, alt: "The photo to send"})),
+    error => write(outcome, `Choose another photo: ${reasonOf(error)}.`));
+}
+picker.onchange = () => picker.files && picker.files[0] && choosePhoto(picker.files[0]);
+dropPhoto.onclick = () => choosePhoto();
+
+onSubmit("sos", () => sendOnce("send", {kind: "sos", text: find("textarea", "#sos-text").value}));
+endCall.onclick = () => attempt(endCall, () => sendOnce("send", {kind: "safe"}));
+onSubmit("note", async () => {
+  await sendOnce("send", {kind: "note", text: find("textarea", "#note-text").value, photo: (await photo).split(",")[1]});
+  choosePhoto();
+});

@@ -1,0 +1,18 @@
+// Numbers and times, as the page says them.
+
+/** @param {number} n */
+export const whole = n => Math.round(n).toLocaleString("en");
+
+/** @param {number} s seconds */
+export const span = s => s < 90 ? `${whole(s)} s` : s < 5400 ? `${whole(s / 60)} min` : `${whole(s / 3600)} h`;
+
+const dayAndTime = new Intl.DateTimeFormat([], {day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", second: "2-digit"});
+
+/** @param {string} time */
+export const when = time => dayAndTime.format(new Date(time));
+
+/** @param {unknown} value @returns {string} */
+export const asText = value => typeof value === "string" ? value : JSON.stringify(value);
+
+/** @param {number} n @param {string} thing */
+export const counted = (n, thing) => `${whole(n)} ${thing}${n === 1 ? "" : "s"}`;

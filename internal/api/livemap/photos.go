@@ -1,0 +1,27 @@
+package livemap
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// photoPatience lets a tablet fetch a photo that it has shed.
+const photoPatience = 30 * time.Second
+
+// servePhoto reads a photo from the node's log, so that the map keeps no copy. The digest shows that the number is still that photo's.
+func (n node) servePhoto(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), photoPatience)
+	defer cancel()
+	var found []byte
+	if events, err := n.get(ctx, "/v1/updates?count=1&from="+strconv.FormatUint(seqOf(r.FormValue("cursor")), 10)); err == nil {
+		_ = eachUpdate(events, func(u update) bool { found = u.Bytes; return false }) // any refusal leaves it empty
+	}
+	if !isPhoto(found) || digest(found) != r.PathValue("digest") {
+		http.Error(w, "this tablet cannot get that photo just now", http.StatusNotFound)
+		return
+	}
+	w.Header().Set("Content-Type", http.DetectContentType(found))
+	_, _ = w.Write(found) // fails only if the page has gone
+}

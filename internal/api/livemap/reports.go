@@ -1,0 +1,176 @@
+package livemap
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidecast/internal/api/crew"
+)
+
+const (
+	// reportKey begins the key of a crew's report that has no subject. No id can give such a key, so no crew can move the post's features.
+	reportKey   = "report "
+	mostReports = 4000
+	// largestShape is in bytes. A larger one is listed, and not drawn.
+	largestShape = 16 << 10
+
+	marker, photo crew.Kind = "marker", "photo"
+)
+
+// report is what the page is told of a crew's report, beside its place.
+type report struct {
+	crew.Report
+	Sender string `json:"sender"`
+	// Time is by the post's clock, and Sent by the crew's.
+	Time time.Time `json:"time,omitzero"`
+	Sent time.Time `json:"sent,omitzero"`
+	// Cursor is where the node has a photo.
+	Cursor string `json:"cursor,omitzero"`
+
+	geometry any
+}
+
+// reportOf reads the map's own reports, ATAK's events, GeoJSON, photos and text. One that says nothing has no Kind.
+func reportOf(u update) report {
+	r := report{Sender: u.Sender, Time: u.Time, Sent: u.Sent}
+	if own, ok := crew.Parse(u.Subject, []byte(u.Text)); ok {
+		if r.Report = own; own.At.IsValid() {
+			r.geometry = geometryOf("Point", [2]float64{own.At.Lon, own.At.Lat})
+		}
+		r.Photo = fmt.Sprintf("%.*s", 2*sha256.Size, r.Photo)
+	} else if isPhoto(u.Bytes) {
+		r.Kind, r.Photo, r.Cursor = photo, digest(u.Bytes), u.Cursor
+	} else if u.Text != "" || len(u.Bytes) > 0 {
+		c, _ := contentOf(u.text())
+		r.geometry = onlyGeometry(c.features)
+		r.Kind, r.Text = kindOf(c, r.geometry != nil), wordsOf(u.text(), c)
+	}
+	r.Text = shortened(r.Text)
+	return r
+}
+
+func kindOf(c content, drawn bool) crew.Kind {
+	switch e := c.event; {
+	case e != nil && e.IsCancel():
+		return crew.Safe
+	case e != nil && e.IsEmergency():
+		return crew.SOS
+	case e != nil && e.IsPosition() && e.IsDevice():
+		return crew.Position
+	case drawn:
+		return marker
+	case e == nil || e.IsChat():
+		return crew.Note
+	}
+	return ""
+}
+
+// onlyGeometry is nil unless there is just one feature, which can be drawn.
+func onlyGeometry(features []json.RawMessage) any {
+	if len(features) != 1 {
+		return nil
+	}
+	var checked object
+	if f, err := parseFeature(features[0]); err != nil || f.removes || f.unfixed || json.Unmarshal(f.json, &checked) != nil || len(checked["geometry"]) > largestShape {
+		return nil
+	}
+	return checked["geometry"]
+}
+
+func isPhoto(data []byte) bool { return strings.HasPrefix(http.DetectContentType(data), "image/") }
+
+func digest(data []byte) string {
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:])
+}
+
+// words quote the crew's own, which can then not pass for an order.
+func (r report) words() string {
+	who := strconv.Quote(r.Sender)
+	words := "From the crew " + who
+	switch r.Kind {
+	case crew.SOS:
+		words = "SOS from the crew " + who
+	case crew.Safe:
+		words = "The crew " + who + " has ended its SOS"
+	case photo:
+		words = "A photo from the crew " + who
+	}
+	if r.Text != "" {
+		return words + ": " + strconv.Quote(r.Text)
+	}
+	return words
+}
+
+// entry has none of the crew's own properties: the page names and colours it by its sender and its kind.
+func (r report) entry(u update) entry {
+	e := entry{mark: mark{Seq: u.Seq, Place: u.place()}, Recovered: u.Recovered, Report: &r}
+	if r.geometry != nil {
+		e.Feature = newFeature(r.Sender, object{}, r.geometry)[0]
+	}
+	return e
+}
+
+// addReport returns the key under which the page has it.
+func (a *atlas) addReport(u update) (key string) {
+	if u.Subject != "" {
+		if u.Urgent {
+			a.crews.takeEarly(u, a.revision)
+		}
+		return u.Subject
+	}
+	key = reportKey + fmt.Sprint(u.place())
+	if r := reportOf(u); r.Kind != "" {
+		if r.Kind == crew.Position || r.Kind == crew.SOS { // nothing could ever replace it
+			r.Kind, r.Text = crew.Note, strings.TrimSpace(strings.ToUpper(string(r.Kind))+" "+r.Text)
+		}
+		a.put(key, r.entry(u))
+	}
+	if a.reports > mostReports {
+		a.forgetReports()
+	}
+	return key
+}
+
+// learnName silences this crew's own calls.
+func (a *atlas) learnName(name string) {
+	if name == "" || name == a.name {
+		return
+	}
+	a.name = name
+	for _, call := range a.board.panel() {
+		if call.Sender == name {
+			a.changeAlert(call.dismissed())
+		}
+	}
+}
+
+// forgetReports keeps each crew's newest, so that no crew can crowd out the others'.
+func (a *atlas) forgetReports() {
+	var keys []string
+	for key, e := range a.state.Features {
+		if e.Report != nil {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, func(x, y string) int { return a.state.Features[y].Place.compare(a.state.Features[x].Place) })
+	sent, newer := map[string]int{}, map[string]int{}
+	for _, key := range keys {
+		sender := a.state.Features[key].Report.Sender
+		newer[key] = sent[sender]
+		sent[sender]++
+	}
+	slices.SortStableFunc(keys, func(x, y string) int { return cmp.Compare(newer[x], newer[y]) })
+	for _, key := range keys[mostReports*3/4:] {
+		a.forget(key)
+	}
+	a.state.OldReportsGone, a.forgottenAt = true, a.revision
+}

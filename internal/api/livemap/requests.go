@@ -1,0 +1,89 @@
+package livemap
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"time"
+)
+
+// sendPatience outlasts the 10 s for which a post waits for its witnesses.
+const sendPatience = 20 * time.Second
+
+var errNoAnswer = errors.New("the node is not answering")
+
+// failure is any answer of the node's but 200.
+type failure struct {
+	code    int
+	Reason  string `json:"reason"`
+	Verdict string `json:"verdict"`
+}
+
+func (f *failure) Error() string { return cmp.Or(f.Reason, http.StatusText(f.code)) }
+
+// hasCode reports that an error is a failure with that code.
+func hasCode(err error, code int) bool {
+	f, answered := errors.AsType[*failure](err)
+	return answered && f.code == code
+}
+
+func (n node) authorize(header http.Header) {
+	if n.token != "" {
+		header.Set("Authorization", "Bearer "+n.token)
+	}
+}
+
+// exchange makes one request, which a key makes safe to repeat. Its error is errNoAnswer or a *failure.
+func (n node) exchange(ctx context.Context, method, path, key string, body []byte, answer any) error {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+n.address+path, bytes.NewReader(body))
+	if err != nil {
+		return errNoAnswer
+	}
+	if n.authorize(request.Header); key != "" {
+		request.Header.Set("Idempotency-Key", key)
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return errNoAnswer
+	}
+	defer func() { _ = response.Body.Close() }()
+	decoder := json.NewDecoder(io.LimitReader(response.Body, longestAnswer))
+	if response.StatusCode != http.StatusOK {
+		f := &failure{code: response.StatusCode}
+		_ = decoder.Decode(f) // without a reason, the code says enough
+		return f
+	}
+	if decoder.Decode(answer) != nil {
+		return errNoAnswer
+	}
+	return nil
+}
+
+// relay answers a page's GET with the node's answer for a path.
+func (n node) relay(w http.ResponseWriter, r *http.Request, path string) {
+	proxy := httputil.ReverseProxy{
+		Transport: transport,
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL, p.Out.Host = &url.URL{Scheme: "http", Host: n.address, Path: path}, ""
+			p.Out.Header = http.Header{"Range": r.Header["Range"], "If-Match": r.Header["If-Match"]}
+			n.authorize(p.Out.Header)
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
+			http.Error(w, errNoAnswer.Error(), http.StatusBadGateway)
+		},
+	}
+	proxy.ServeHTTP(w, r)
+}
+
+// briefly is exchange for a request with no body, which a node answers at once.
+func (n node) briefly(ctx context.Context, method, path string, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, frozenAfter)
+	defer cancel()
+	return n.exchange(ctx, method, path, "", nil, answer)
+}

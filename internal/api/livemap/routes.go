@@ -1,0 +1,111 @@
+package livemap
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"tidecast/internal/api/names"
+)
+
+//go:embed page
+var page embed.FS
+
+var errUnsettled = errors.New("it may have been sent, and trying again will not send it twice")
+
+// server answers the page, and the Android app.
+type server struct {
+	follower
+	outbox         *outbox
+	locator        *locator
+	baseMaps       *baseMaps
+	keys           keys
+	afterDismissal func()
+}
+
+func (s server) routes() http.Handler {
+	files, _ := fs.Sub(page, "page") // the name is valid
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(files))
+	mux.Handle("GET /names.js", names.Script)
+	mux.HandleFunc("GET /changes", s.changes)
+	mux.HandleFunc("GET /orders", func(w http.ResponseWriter, r *http.Request) {
+		reply(w, s.atlas.list(s.atlas.earlier(r.FormValue("words"))))
+	})
+	mux.HandleFunc("GET /ringing", s.atlas.serveRinging)
+	mux.HandleFunc("GET /photos/{digest}", s.node.servePhoto)
+	mux.HandleFunc("POST /position", s.locator.take)
+	mux.Handle("POST /dismiss", action(s.dismiss))
+	mux.Handle("POST /send", action(s.send))
+	s.baseMaps.mount(mux)
+
+	doors := http.NewServeMux()
+	doors.Handle("/", s.keys.forCrew(mux))
+	doors.Handle("/dispatch/", s.keys.forDispatcher(dispatcher{s.follower}.routes()))
+	guarded := http.NewCrossOriginProtection().Handler(doors) // or any web page could dismiss an order
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A web page that has pointed its own name at 127.0.0.1 still sends that name.
+		if host := (&url.URL{Host: r.Host}).Hostname(); host != "127.0.0.1" && host != "localhost" {
+			http.Error(w, "the host must be localhost", http.StatusForbidden)
+			return
+		}
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data: blob:; frame-ancestors 'none'")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store") // or Back could show an old picture as live
+		guarded.ServeHTTP(w, r)
+	})
+}
+
+func (s server) changes(w http.ResponseWriter, r *http.Request) {
+	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64) // 0 asks for everything
+	c := s.atlas.changes(r.FormValue("edition"), after).forPage()
+	s.atlas.addCrews(c, after)
+	reply(w, struct {
+		changes
+		condition
+		Alerts []listed  `json:"alerts,omitzero"`
+		Here   fix       `json:"here,omitzero"`
+		Sent   []message `json:"sent,omitzero"`
+	}{c, s.health.condition(c.Seq), s.atlas.list(c.Alerts), s.locator.last(), s.outbox.forPage()})
+}
+
+// dismiss takes the texts that the user saw, by key.
+func (s server) dismiss(_ context.Context, seen map[string]string) error {
+	s.atlas.dismiss(seen)
+	s.afterDismissal()
+	return nil
+}
+
+func (s server) send(_ context.Context, d draft) error {
+	m, err := d.message(s.locator.last())
+	if err != nil {
+		return err
+	}
+	return s.outbox.add(m)
+}
+
+// action serves a request in JSON. The page shows any error as it is.
+func action[T any](do func(context.Context, T) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var request T
+		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, longestEvent)).Decode(&request)
+		if err == nil {
+			err = do(r.Context(), request)
+		}
+		if errors.Is(err, errUnsettled) {
+			http.Error(w, err.Error(), http.StatusGatewayTimeout)
+		} else if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		}
+	}
+}
+
+func reply(w http.ResponseWriter, answer any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = encode(w, answer) // fails only if the page has gone
+}
