@@ -193,6 +193,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [What a takeover may show a reader](what-a-takeover-may-show.md) | Say which notices and pauses are faults, and which are limits. | Two failures of a tester's script are the script's |
 | [Auditing from outside](auditing-from-outside.md) | Test the built program with code that shares nothing with it. | It sees an early acknowledgement even when nothing is lost |
 | [Quick tests](quick-tests.md) | Run long cases only in CI or by name, and reserve the ports that tests use twice. | `go test ./...` takes about a third of the CPU |
+| [What runs under the race detector](what-is-raced.md) | In virtual time, race only what has several goroutines. | Raced runs in virtual time take about a fifth of the processor time |
 
 ## Measurements
 
