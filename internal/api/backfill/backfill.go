@@ -1,4 +1,4 @@
-// Package backfill chooses the order in which a picture of the stream reads the history that it has passed over.
+// Package backfill keeps a picture of the stream, such as the map or ATAK's, up to date: see Follower.
 //
 // The state comes first, if the stream has subjects. Of the rest the newest comes first, since it says where things are now. But a node serves at once only what it holds, and
 // reads only forwards. So a Reader first goes over all that is unread and takes what is there, and only then waits
@@ -156,11 +156,4 @@ func (r *Reader) leftOf(step Span) Span {
 }
 
 // rest reports false if ctx ended first.
-func rest(ctx context.Context, ticks int) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Duration(ticks) * tick):
-		return true
-	}
-}
+func rest(ctx context.Context, ticks int) bool { return pause(ctx, time.Duration(ticks)*tick) }

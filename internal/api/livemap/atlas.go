@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/cot"
 )
 
@@ -39,11 +40,8 @@ type atlas struct {
 
 // state is saved with the changes that led to it, so the features and the cursors cannot disagree.
 type state struct {
-	Cursor string `json:"cursor"`
-	Seq    uint64 `json:"seq"`
-	Gaps   []gap  `json:"gaps,omitzero"`
-	Tips   tips   `json:"tips,omitzero"`
-	Orders orders `json:"orders,omitzero"`
+	backfill.Place
+	Tips tips `json:"tips,omitzero"`
 
 	Clock cot.PostClock `json:"clock,omitzero"`
 

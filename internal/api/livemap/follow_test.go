@@ -364,3 +364,10 @@ func TestThePageNoticesAFrozenNode(t *testing.T) {
 	node.change(func() { tab.Await("The node is not answering. Out of date: last up to date") })
 	tab.Await("Live.")
 }
+
+const longHistory, longBacklog = backfill.LongHistory, backfill.LongBacklog
+
+func (a *atlas) gaps() (gaps []gap) {
+	a.withPlace(func(p *backfill.Place) { gaps = append(gaps, p.Gaps...) })
+	return gaps
+}

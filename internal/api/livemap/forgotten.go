@@ -80,7 +80,7 @@ func (f follower) lookForRemovals(ctx context.Context) error {
 	if after == "" {
 		return nil
 	}
-	turn, cancel := context.WithTimeout(ctx, gapTurn)
+	turn, cancel := context.WithTimeout(ctx, backfill.Turn)
 	defer cancel()
 	events, err := f.node.subscribe(turn, after)
 	if err == nil {

@@ -120,7 +120,7 @@ func (r *trial) step() bool {
 		if !g.InOrder {
 			after += r.Uint64N(g.Through - after)
 		}
-		if r.strays(a.cursorAfter(after)) {
+		if r.strays(a.state.CursorAfter(after)) {
 			leaveThief(a)
 		} else if after < end {
 			a.fill(r.stream[after].update)

@@ -80,6 +80,6 @@ func (a *atlas) forgetRemovals() {
 			last = r.seq
 		}
 	}
-	a.readInOrder(last)
+	a.state.ReadInOrder(last)
 	a.forgottenAt = a.revision
 }

@@ -3,29 +3,23 @@ package cotout
 import (
 	"context"
 	"errors"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidecast"
-	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/bridge"
 )
 
-const (
-	lookGap = time.Second
-	// skipAfter is how stale a node must be before a backlog is left for later. A short one is sooner read in order.
-	skipAfter = 15 * time.Second
-)
+const lookGap = time.Second
 
-var (
-	errEnough    = errors.New("read far enough")
-	errReadAgain = errors.New("the picture has lost what it had from a branch")
-)
+var errReadAgain = errors.New("the picture has lost what it had from a branch")
 
-// follower reads a node's stream into a picture: what is new first, and the rest from the newest back.
+// follower reads a node's stream into a picture, until the stream leaves a branch. It is the Picture of its backfill.Follower.
 type follower struct {
 	*bridge.Bridge
 	picture *picture
@@ -33,7 +27,8 @@ type follower struct {
 	contact *contact
 	readers *errgroup.Group
 	present present
-	history history
+	mu      sync.Mutex
+	place   backfill.Place
 	// newestTerm is that of the last update that has been read onward, or nil.
 	newestTerm atomic.Pointer[tidecast.Cursor]
 	// toldOfReports says that the log has had its notice of routine reports.
@@ -42,12 +37,6 @@ type follower struct {
 
 // follow runs until ctx ends, or the node turns out to be another site's.
 func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error {
-	b.Node.StopAtUnknownTerm = true
-	b.Node.Trouble = func(err error) {
-		if err != nil {
-			b.Say("%v; retrying", err)
-		}
-	}
 	for told := new(contact); ; bridge.Pause(ctx, bridge.RetryGap) {
 		status, err := b.Status(ctx)
 		if err != nil {
@@ -58,11 +47,8 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 		readers, reading := errgroup.WithContext(ctx)
 		f := &follower{Bridge: b, picture: p, served: s, contact: told, readers: readers}
 		f.present.start(time.Now(), status)
-		f.history.follower = f
-		f.history.add(backfill.Span{Through: status.Delivered})
+		f.place = placeAt(status.Delivered)
 		readers.Go(func() error { return f.judgeTerms(reading) })
-		readers.Go(func() error { return f.readOrders(reading, tidecast.Cursor{}) })
-		readers.Go(func() error { return f.readOrders(reading, tidecast.Latest) }) // or a new one would wait behind days of old ones
 		readers.Go(func() error {
 			for bridge.Pause(reading, bridge.RetryGap) {
 				s.save()
@@ -70,9 +56,10 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 			return nil
 		})
 		readers.Go(func() error { return f.keepSearching(reading) })
-		readers.Go(func() error { backfill.Survey(reading, &f.history); return nil })
-		readers.Go(func() error { return f.history.run(reading) })
-		readers.Go(func() error { return f.stayLive(reading, status.Delivered) })
+		readers.Go(func() error {
+			return backfill.Follower[tidecast.Update]{Node: f, Picture: f, PassesOn: true}.Run(reading)
+		})
+		readers.Go(func() error { return f.keepLooking(reading) })
 		err = readers.Wait()
 		if branch, ok := errors.AsType[*leftAt](err); ok {
 			// An honest branch's events were real, and nothing can show that they will not come again, so clients keep them.
@@ -100,94 +87,68 @@ func (f *follower) wordIn(u tidecast.Update) *word {
 	return w
 }
 
-// onward is a reader that goes forward until another overtakes it.
-type onward struct {
-	stop  func() (last tidecast.Cursor)
-	began atomic.Bool // it has had an update
+// placeAt has the last update read twice. The live reader gets a whole cursor by it, which notices a branch while nothing is new.
+func placeAt(delivered uint64) (p backfill.Place) {
+	if delivered > 0 {
+		p = backfill.Place{Cursor: strconv.FormatUint(delivered-1, 10), Seq: delivered - 1, Gaps: []backfill.Gap{{After: "0", Through: delivered}}}
+	}
+	return p
 }
 
-// stayLive starts a reader of the latest, and another whenever the node has fallen behind, so that
-// clients do not sit through a backlog. Until that has its first update, the one before goes on in order.
-func (f *follower) stayLive(ctx context.Context, delivered uint64) error {
-	// Reading the last update again gives a whole cursor, which notices a branch while nothing is new.
-	newest := f.readOnward(ctx, tidecast.Cursor{Seq: max(delivered, 1) - 1}, nil)
-	newest = f.readOnward(ctx, tidecast.Latest, newest)
+func (f *follower) WithPlace(use func(*backfill.Place)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	use(&f.place)
+}
+
+func (f *follower) Skip(cursor string, gone bool) {
+	f.WithPlace(func(p *backfill.Place) { p.Skip(cursor, gone) })
+}
+
+func (f *follower) Live(u tidecast.Update) {
+	if newest := f.newestTerm.Load(); newest == nil || *newest != termOf(u.Cursor) {
+		f.newestTerm.Store(new(termOf(u.Cursor)))
+	}
+	f.add(u, true)
+	f.WithPlace(func(p *backfill.Place) { p.Cursor, p.Seq = u.Cursor.String(), u.Cursor.Seq })
+}
+
+func (f *follower) Fill(u tidecast.Update) (isNext bool) {
+	f.WithPlace(func(p *backfill.Place) { isNext = p.Fill(u.Cursor.Seq, u.Cursor.String()) })
+	return isNext
+}
+
+func (f *follower) Early(u tidecast.Update) { f.add(u, u.Urgent) }
+
+func (f *follower) HasOrders(bool) {}
+
+func (f *follower) add(u tidecast.Update, mayBeLive bool) {
+	if w := f.wordIn(u); w != nil {
+		f.picture.add(w, mayBeLive && f.present.has(time.Now(), u, w.Event))
+	}
+}
+
+func (f *follower) hasReadAll() (all bool) {
+	f.WithPlace(func(p *backfill.Place) { all = p.Unread().IsEmpty() })
+	return all
+}
+
+// keepLooking asks the node how it is, until ctx ends.
+func (f *follower) keepLooking(ctx context.Context) error {
 	for bridge.Pause(ctx, lookGap) {
 		status, err := f.Node.Status(ctx)
 		if err != nil {
 			status = tidecast.Status{}
 		}
+		f.present.note(time.Now(), status)
 		f.picture.noteTime(status)
 		f.picture.expire()
 		if news, stands := f.contact.note(status); news != "" {
 			f.picture.announce(news, stands)
 		}
-		if f.present.note(time.Now(), status); isStale(status, skipAfter) && newest.began.Load() {
-			newest = f.readOnward(ctx, tidecast.Latest, newest)
+		if w := status.WaitingFor; w != nil && w.OutOfReach && !f.hasReadAll() {
+			f.Say("updates %d to %d are out of this node's reach; their events are missing until it has them", w.First, w.Last)
 		}
 	}
 	return ctx.Err()
-}
-
-// readOnward, at its first update, leaves what lies between that and the reader before to the history.
-func (f *follower) readOnward(ctx context.Context, after tidecast.Cursor, before *onward) *onward {
-	reading, cancel := context.WithCancel(ctx)
-	last := make(chan tidecast.Cursor, 1)
-	o := &onward{stop: func() tidecast.Cursor { cancel(); return <-last }}
-	f.readers.Go(func() error {
-		defer func() { last <- after }()
-		return f.read(reading, f.Node.Subscribe, after, func(u tidecast.Update) bool {
-			if before != nil {
-				f.history.add(backfill.Span{After: before.stop().Seq, Through: u.Cursor.Seq})
-				before = nil
-			}
-			if o.began.Store(true); u.Cursor.Term != after.Term {
-				f.newestTerm.Store(new(termOf(u.Cursor)))
-			}
-			if w := f.wordIn(u); w != nil {
-				f.picture.add(w, f.present.has(time.Now(), u, w.Event))
-			}
-			after = u.Cursor
-			return true
-		}, f.history.add)
-	})
-	return o
-}
-
-type subscribeFunc func(context.Context, tidecast.Cursor, func([]tidecast.Update) error) error
-
-// read goes on until take returns false or ctx ends. It passes over a hole, which take gets as an empty update at its end.
-func (f *follower) read(ctx context.Context, subscribe subscribeFunc, after tidecast.Cursor, take func(tidecast.Update) bool, hole func(backfill.Span)) error {
-	for {
-		err := subscribe(ctx, after, func(updates []tidecast.Update) error {
-			for _, u := range updates {
-				if after = u.Cursor; !take(u) {
-					return errEnough
-				}
-			}
-			return nil
-		})
-		branch, isBranch := errors.AsType[*tidecast.BranchError](err)
-		switch problem := apiwire.NewProblem(err); {
-		case isBranch:
-			return &leftAt{BranchError: branch, cursor: after}
-		case problem.Kind == apiwire.UnknownTerm:
-			return &leftAt{BranchError: &tidecast.BranchError{}, cursor: after}
-		case problem.Kind == apiwire.OtherSite:
-			return err
-		case errors.Is(err, errEnough), ctx.Err() != nil:
-			return nil
-		case problem.Kind == apiwire.Hole:
-			f.Say("%v; events from the updates between are missing", err)
-			if after != tidecast.Latest {
-				hole(backfill.Span{After: after.Seq, Through: problem.Resume.Seq})
-			}
-			if after = *problem.Resume; !take(tidecast.Update{Cursor: after}) {
-				return nil
-			}
-		default:
-			f.Say("%v; retrying", err)
-			bridge.Pause(ctx, bridge.RetryGap)
-		}
-	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/cot"
 )
 
@@ -84,11 +83,8 @@ func (p *present) has(now time.Time, u tidecast.Update, e cot.Event) bool {
 	return u.Cursor.Seq > p.since && !u.Recovered && !p.hasLapsed(now) && !overdue && e.Waited(u.Time) <= max(life, lookGap)
 }
 
-func (p *present) awaited() (span backfill.Span, outOfReach bool) {
+func (p *present) lastStatus() tidecast.Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if w := p.status.WaitingFor; w != nil {
-		return backfill.Span{After: w.First - 1, Through: w.Last}, w.OutOfReach
-	}
-	return span, false
+	return p.status
 }

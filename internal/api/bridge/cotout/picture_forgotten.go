@@ -84,6 +84,9 @@ func (p *picture) endSearch(reachedEnd bool) {
 	}
 }
 
+// holeRetry is the rest after a search that could not read all of the stream.
+const holeRetry = 15 * time.Second
+
 // keepSearching runs until ctx ends.
 func (f *follower) keepSearching(ctx context.Context) error {
 	for bridge.Pause(ctx, lookGap) {

@@ -89,7 +89,7 @@ func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
 			return errReadAgain
 		}
 		// The history comes first, so that a client's true markers are put right and not removed.
-		if left.Void && (left.overdue || f.history.Unread().IsEmpty()) {
+		if left.Void && (left.overdue || f.hasReadAll()) {
 			f.picture.takeBack(f.served.voidedBy(left))
 		}
 		if isThiefs := left.Void && !left.Honest; left.overdue {
@@ -130,7 +130,7 @@ func (f *follower) askHolder(ctx context.Context, term tidecast.Cursor) tidecast
 func (f *follower) ask(ctx context.Context, last tidecast.Cursor) (sound bool, left *leftAt) {
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
-	err := f.read(ctx, f.Node.Subscribe, last, func(tidecast.Update) bool { sound = true; return false }, func(backfill.Span) {})
+	err := f.Read(ctx, last.String(), false, func(e nodeEvent) bool { sound = e.Kind == backfill.Update; return !sound })
 	left, _ = errors.AsType[*leftAt](err)
-	return sound, left
+	return sound || errors.As(err, new(*backfill.HoleError)), left
 }

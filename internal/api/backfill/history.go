@@ -1,0 +1,127 @@
+package backfill
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// The node is asked again each goneRetry for history that it lacked.
+	goneRetry = 15 * time.Second
+	// Turn is how long a reader of history may keep the node waiting.
+	Turn = turnTicks * tick
+)
+
+// history reads a picture's gaps. It is the Source of a Reader, and is Watched by a Survey.
+type history[U any] struct {
+	Follower[U]
+	// found is the updates of a step that has been read up to foundTo, and are yet to be passed on.
+	found      []U
+	foundTo    uint64
+	foundBytes int
+}
+
+// mostFound bounds their bodies, since a step may be all photos.
+const mostFound = 64 << 20
+
+func (h *history[U]) run(ctx context.Context) (err error) {
+	defer h.passOn()
+	for reader, askedAt := New(h), (time.Time{}); err == nil && ctx.Err() == nil; {
+		if err = reader.Step(ctx); err == nil && time.Since(askedAt) >= goneRetry {
+			err = h.takeTurns(ctx, func(g Gap) bool { return g.Gone })
+			askedAt = time.Now()
+		}
+		if err == nil {
+			err = h.takeTurns(ctx, func(g Gap) bool { return g.InOrder && !g.Gone })
+		}
+		if err == nil && h.Chore != nil {
+			err = h.Chore(ctx)
+		}
+	}
+	return err
+}
+
+// takeTurns reads each of some gaps from its start, for a while.
+func (h *history[U]) takeTurns(ctx context.Context, chosen func(Gap) bool) error {
+	for _, g := range slices.Backward(h.place().Gaps) {
+		if !chosen(g) {
+			continue
+		}
+		turn, cancel := context.WithTimeout(ctx, Turn)
+		err := h.Read(turn, g.span())
+		if h.passOn(); turn.Err() != nil {
+			pause(ctx, Rest)
+		}
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *history[U]) Unread() (unread Set) {
+	h.Picture.WithPlace(func(p *Place) { unread = p.Unread() })
+	return unread
+}
+
+func (h *history[U]) Awaited() Span { return h.Node.LastStatus().Awaited }
+
+func (h *history[U]) Read(ctx context.Context, step Span) error {
+	if step.After != h.foundTo {
+		h.passOn()
+	}
+	place := h.place()
+	h.foundTo = step.After
+	hole, err := h.read(ctx, place.CursorAfter(step.After), false, func(e Event[U]) bool {
+		if e.Kind != Update {
+			return true
+		}
+		if h.foundTo = e.Seq; h.PassesOn {
+			h.found, h.foundBytes = append(h.found, e.Update), h.foundBytes+e.Bytes
+		}
+		return h.Picture.Fill(e.Update) && e.Seq < step.Through && len(h.found) < StepUpdates && h.foundBytes < mostFound
+	})
+	if hole != nil {
+		h.Picture.WithPlace(func(p *Place) { p.giveUp(h.foundTo, hole.Resume) })
+	}
+	// A slow machine takes several turns over a step, and the rest of it may outdate what has been found.
+	if goesOn := ctx.Err() != nil && step.After < h.foundTo && h.foundTo < step.Through && h.Awaited() == (Span{}); !goesOn {
+		h.passOn()
+	}
+	return err
+}
+
+func (h *history[U]) passOn() {
+	h.addBackward(h.found)
+	h.found, h.foundBytes = nil, 0
+}
+
+func (h *history[U]) Watch(ctx context.Context, take func(Value)) (exact uint64) {
+	held, begun := map[string]Value{}, false
+	h.Node.Watch(ctx, func(e Event[U]) bool {
+		value := Value{Subject: e.Subject, Seq: e.Seq, Add: func() { h.Picture.Early(e.Update) }}
+		switch {
+		case e.Kind == Exact:
+			exact = e.Seq
+			return false
+		case e.Kind == Reset && begun: // an answer may start with one
+			return false
+		case e.Subject == "":
+		case e.Removes || e.Urgent:
+			delete(held, e.Subject)
+		case h.PassesOn:
+			held[e.Subject] = value
+		default:
+			take(value)
+		}
+		begun = true
+		return true
+	})
+	if exact > 0 {
+		for _, value := range held {
+			take(value)
+		}
+	}
+	return exact
+}

@@ -1,0 +1,74 @@
+package backfill
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tidecast/internal/base/mailbox"
+)
+
+// ordersGap gathers the orders that come together, and lets a current node's live reader have each first.
+const ordersGap = 500 * time.Millisecond
+
+func (f Follower[U]) readOrders(ctx context.Context) error {
+	reached := func(at Orders) { f.Picture.WithPlace(func(p *Place) { p.Orders = at }) }
+	return f.readUrgent(ctx, f.place().Orders, reached, f.Picture.HasOrders)
+}
+
+// readNewOrders keeps a new order from waiting behind three days of old ones.
+func (f Follower[U]) readNewOrders(ctx context.Context) error {
+	return f.readUrgent(ctx, Orders{Cursor: latest}, func(Orders) {}, func(bool) {})
+}
+
+func (f Follower[U]) readUrgent(ctx context.Context, at Orders, reached func(Orders), caughtUp func(bool)) error {
+	var gatherer sync.WaitGroup
+	defer gatherer.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	add := f.Picture.Early
+	if f.PassesOn {
+		found := mailbox.New[U]()
+		add = func(u U) { found.Put(u) }
+		gatherer.Go(func() { f.gather(ctx, found) })
+	}
+	for ; ctx.Err() == nil; rest(ctx, 1) {
+		hole, err := f.read(ctx, cmp.Or(at.Cursor, "0"), true, func(e Event[U]) bool {
+			if e.Urgent {
+				add(e.Update)
+			} else if e.Kind == CaughtUp || e.Kind == Behind {
+				caughtUp(e.Kind == CaughtUp)
+			}
+			at.Cursor = cmp.Or(e.Cursor, at.Cursor)
+			reached(at)
+			return true
+		})
+		if caughtUp(false); err != nil {
+			return err
+		} else if hole != nil {
+			at = Orders{Cursor: hole.Resume, Lost: true}
+		}
+	}
+	return nil
+}
+
+func (f Follower[U]) gather(ctx context.Context, found *mailbox.Box[U]) {
+	for {
+		select {
+		case <-ctx.Done():
+		case <-found.Ready():
+		}
+		if !pause(ctx, ordersGap) {
+			return
+		}
+		f.addBackward(found.Take(nil))
+	}
+}
+
+func (f Follower[U]) addBackward(updates []U) {
+	for _, u := range slices.Backward(updates) {
+		f.Picture.Early(u)
+	}
+}
