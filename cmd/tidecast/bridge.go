@@ -126,13 +126,13 @@ CoT has no password: whoever can reach the address can publish.`,
 func newCoTOutCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cot-out",
-		Short: "On a tablet, serve the stream's Cursor on Target events to a TAK client",
+		Short: "On a tablet, connect a TAK client to the mesh, both ways",
 		Long: `Act as a TAK streaming server on loopback, over plain TCP. A client that connects gets the latest
-event for each uid, and then every new one. The mesh is one way: an alert or a message that a client sends is
-answered with a chat message that says so.`,
+event for each uid, and then every new one. Orders come as chat, and GeoJSON as markers. The client's own position, chat,
+markers and alerts are sent as this tablet's reports.`,
 	}
 	port := cmd.Flags().Uint16("port", 8088, "the loopback `port`")
-	state := cmd.Flags().String("state", "", "note what has been served in this `folder` (default ~/.local/state/tidecast)")
+	state := cmd.Flags().String("state", "", "note what has been served, and what waits for the node, in this `folder` (default ~/.local/state/tidecast)")
 	return asBridge(cmd, func(ctx context.Context, b *bridge.Bridge) (err error) {
 		if b.StateDir, err = stateDir(*state); err != nil {
 			notice(cmd, "%v", err) // it serves without one
@@ -141,7 +141,6 @@ answered with a chat message that says so.`,
 		if err != nil {
 			return fmt.Errorf("--port: %w", err)
 		}
-		b.Node = append(client.Nodes{b.Node}, b.Spares...).Any()
 		notice(cmd, "serving TAK clients at %v", listener.Addr())
 		return cotout.Run(ctx, b, listener)
 	})

@@ -350,18 +350,26 @@ func TestAfterAHealAClientGetsWhatStandsAndNoOldPositionAsLive(t *testing.T) {
 	}
 }
 
-func TestAnSOSIsAnsweredAndLogged(t *testing.T) {
+func TestAnSOSOutlastsADeadNodeAndAKilledBridgeAndItsCrewIsTold(t *testing.T) {
 	begin(t)
-	r := newRow(t)
-	r.far = newAddress() // it needs no node for this
+	r := startRow(t)
 	bridge, out := r.cotOut()
+	back := r.without(3)
 	connection, got := r.takClient(out)
-	write(t, connection, event("me", "a-f-G-U-C", time.Minute, `<contact callsign="Boat 7" endpoint="*:-1:stcp"/>`),
+	write(t, connection, event("me", "a-f-G-U-C", time.Minute, `<contact callsign="Boat 7" endpoint="*:-1:stcp"/>`), marker(1), marker(2),
 		event("me-9-1-1", "b-a-o-tbl", 10*time.Second, `<contact callsign="Boat 7-Alert"/><emergency type="911 Alert">Boat 7</emergency>`),
-		event("GeoChat.me.1", "b-t-f", time.Hour, `<__chat id="All Chat Rooms"/><remarks>help</remarks>`), marker(1), marker(2))
-	awaitText(t, got, "Your emergency alert was NOT SENT. This link is one way", "Your message was NOT SENT", "What you shared was NOT SENT")
-	bridge.await(`emergency was NOT SENT.*Boat 7.*51\.5`)
-	if answers := strings.Count(got.String(), `type="b-t-f"`); answers != 3 {
-		t.Errorf("%d answers", answers)
+		event("GeoChat.me.1", "b-t-f", time.Hour, `<__chat id="All Chat Rooms"/><remarks>help</remarks>`))
+	awaitText(t, got, "Your emergency alert has NOT YET left", "Your message has NOT YET left", "What you shared has NOT YET left")
+	bridge.stop(syscall.SIGKILL)
+	bridge.again().await("serving")
+	connection, got = r.takClient(out)
+	write(t, connection, marker(3), event("ping", "t-x-c-t", time.Minute, ""))
+	awaitText(t, got, "t-x-c-t-r")
+	back()
+	stream := r.follow()
+	awaitText(t, got, "Your emergency alert has reached the command post")
+	awaitText(t, stream, ">help<")
+	if expectMarkersOnce(t, stream, 3); strings.Count(stream.String(), "me-9-1-1") != 1 {
+		t.Errorf("the stream has %s", stream)
 	}
 }

@@ -59,6 +59,7 @@ type Client struct {
 	addresses []string // see Nodes.Any
 	token     string
 	proof     []byte // for a promotion
+	key       string // for a report
 	contact   *contact
 }
 
@@ -96,6 +97,9 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	request.Header.Set(apiwire.LabelsHeader, "true")
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	if c.key != "" {
+		request.Header.Set("Idempotency-Key", c.key)
 	}
 	if c.proof != nil {
 		request.Header.Set(apiwire.ProofHeader, hex.EncodeToString(c.proof))

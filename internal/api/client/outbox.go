@@ -15,7 +15,7 @@ import (
 // savePatience is how long a slow card may take over a report.
 const savePatience = 30 * time.Second
 
-// Send returns once the node has synced a report. It sends no Key, so it is never tried twice.
+// Send returns once the node has synced a report. It tries only once, but a report with a Key is safe to send again.
 func (c *Client) Send(ctx context.Context, report tidecast.Report) (status tidecast.ReportStatus, err error) {
 	query := url.Values{"urgent": {strconv.FormatBool(report.Urgent)}}
 	if report.Subject != "" {
@@ -23,7 +23,9 @@ func (c *Client) Send(ctx context.Context, report tidecast.Report) (status tidec
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, savePatience, silentFor(savePatience))
 	defer cancel()
-	err = c.await(ctx, http.MethodPost, "/v1/outbox?"+query.Encode(), report.Body, &status)
+	keyed := *c
+	keyed.key = report.Key
+	err = keyed.await(ctx, http.MethodPost, "/v1/outbox?"+query.Encode(), report.Body, &status)
 	if errors.Is(err, ErrUnreachable) && !errors.Is(err, errNoConnection) && !errors.Is(err, ErrBusy) {
 		err = fmt.Errorf("not known whether queued: %w", err)
 	}

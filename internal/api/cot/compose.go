@@ -11,15 +11,19 @@ import (
 	"time"
 )
 
-// sender is the uid and callsign under which a bridge speaks for itself.
-const sender = "tidecast"
-
 // compose makes an event that is at no place.
 func compose(uid, kind string, now time.Time, life time.Duration, detail func(*bytes.Buffer)) []byte {
+	return composeAt(Point{}, uid, kind, now, life, detail)
+}
+
+func eventTag(uid, kind, how string, now time.Time, life time.Duration) *tag {
+	return newTag("event", "version", "2.0", "uid", uid, "type", kind, "how", how, "time", formatTime(now), "start", formatTime(now), "stale", formatTime(now.Add(life)))
+}
+
+func composeAt(at Point, uid, kind string, now time.Time, life time.Duration, detail func(*bytes.Buffer)) []byte {
 	var out bytes.Buffer
-	newTag("event", "version", "2.0", "uid", uid, "type", kind, "how", "h-g-i-g-o",
-		"time", formatTime(now), "start", formatTime(now), "stale", formatTime(now.Add(life))).write(&out, ">")
-	newTag("point", "lat", "0", "lon", "0", "hae", "0", "ce", unknown, "le", unknown).write(&out, "/>")
+	eventTag(uid, kind, "h-g-i-g-o", now, life).write(&out, ">")
+	newTag("point", "lat", degrees(at.Lat), "lon", degrees(at.Lon), "hae", unknown, "ce", unknown, "le", unknown).write(&out, "/>")
 	if detail != nil {
 		out.WriteString("<detail>")
 		detail(&out)
@@ -30,20 +34,6 @@ func compose(uid, kind string, now time.Time, life time.Duration, detail func(*b
 
 // Pong is the event that answers a ping.
 func Pong(now time.Time) []byte { return compose("takPong", pongType, now, 20*time.Second, nil) }
-
-// Chat is a message that a client shows in its room for everybody.
-func Chat(now time.Time, text string) []byte {
-	id := rand.Text()
-	return compose("GeoChat."+sender+"."+allChat+"."+id, chatType, now, 24*time.Hour, func(out *bytes.Buffer) {
-		newTag("__chat", "parent", "RootContactGroup", "groupOwner", "false", "messageId", id,
-			"chatroom", allChat, "id", allChat, "senderCallsign", sender).write(out, ">")
-		newTag("chatgrp", "uid0", sender, "uid1", allChat, "id", allChat).write(out, "/></__chat>")
-		newTag("link", "uid", sender, "type", "a-f-G", "relation", "p-p").write(out, "/>")
-		newTag("remarks", "source", "BAO.F.ATAK."+sender, "to", allChat, "time", formatTime(now)).write(out, ">")
-		_ = xml.EscapeText(out, []byte(text)) // a buffer takes everything
-		out.WriteString("</remarks>")
-	})
-}
 
 // Withdrawal tells a client that what it holds under an event's uid has expired. A unit is greyed out,
 // and anything else is removed, as ATAK itself does when their time is up.
@@ -62,7 +52,7 @@ func Retraction(now time.Time, e Event) []byte {
 	case e.IsChat():
 		return Chat(now, fmt.Sprintf("WITHDRAWN: the command post does not confirm the message \"%.500s\"", e.Remarks))
 	case e.IsAlarm():
-		return compose(e.UID, cancelType, now, time.Minute, func(out *bytes.Buffer) { newTag("emergency", "cancel", "true").write(out, "/>") })
+		return Cancellation(e.UID, now)
 	}
 	return deletion(now, e, true)
 }
@@ -128,7 +118,7 @@ func findTag(text []byte, path string) (_ *tag, from, to int) {
 }
 
 func deletion(now time.Time, e Event, forced bool) []byte {
-	return compose(rand.Text(), deleteType, now, time.Minute, func(out *bytes.Buffer) {
+	return compose(MadeUp(rand.Text()), deleteType, now, time.Minute, func(out *bytes.Buffer) {
 		newTag("link", "uid", e.UID, "relation", "none", "type", e.Type).write(out, "/>")
 		if forced {
 			out.WriteString("<__forcedelete/>")

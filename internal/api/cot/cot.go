@@ -36,9 +36,12 @@ type Event struct {
 	Deletes, Disconnects string
 	// To has the uids and callsigns that the event is addressed to, sorted. It is empty if it is for all.
 	To []string
+	// Partner is the uid of the one person that a chat message is for, or empty.
+	Partner string
 	// Archived says that ATAK keeps the marker or drawing past its stale time.
 	Archived bool
 
+	room                            struct{ id, name, sender string } // of a chat message
 	emergency, cancel, chat, device bool
 	timeless                        bool // its Time is made up
 }
@@ -81,6 +84,9 @@ func (e Event) HasTime() bool { return !e.timeless }
 
 // IsReceipt reports that the event only says that a chat message arrived, or was read.
 func (e Event) IsReceipt() bool { return strings.HasPrefix(e.Type, chatType+"-") && !e.chat }
+
+// IsReadReceipt reports that somebody has read the chat message whose id is this event's uid.
+func (e Event) IsReadReceipt() bool { return e.Type == chatType+"-r" }
 
 // IsPosition reports that the event says where a unit is, and nothing that a later one would not.
 func (e Event) IsPosition() bool {

@@ -105,8 +105,7 @@ type reading struct {
 	placed bool
 	linked string
 	forced bool
-	room   struct{ id, name string } // of a chat message
-	all    bool                      // it is addressed to everybody, whoever else is named
+	all    bool // it is addressed to everybody, whoever else is named
 }
 
 func decode(text []byte) (Event, error) {
@@ -197,11 +196,13 @@ func (r *reading) start(t *tag) {
 	case "event/detail/emergency":
 		r.emergency, r.cancel = true, strings.EqualFold(t.get("cancel"), "true")
 	case "event/detail/__chat":
-		r.chat, r.room.id, r.room.name = true, t.get("id"), t.get("chatroom")
+		r.chat, r.room.id, r.room.name, r.room.sender = true, t.get("id"), t.get("chatroom"), t.get("senderCallsign")
 	case "event/detail/__chat/chatgrp":
 		// A message to one person has their uid as its room's id, and their callsign as its name.
 		if r.room.id == t.get("uid1") && r.room.id != r.room.name {
-			r.address(r.room.id)
+			if r.address(r.room.id); !isEverybody(r.room.id) {
+				r.Partner = r.room.id
+			}
 		}
 	case "event/detail/marti/dest":
 		r.address(t.get("uid"))
@@ -209,8 +210,10 @@ func (r *reading) start(t *tag) {
 	}
 }
 
+func isEverybody(name string) bool { return name == allChat || name == "All Streaming" }
+
 func (r *reading) address(name string) {
-	if name == allChat || name == "All Streaming" {
+	if isEverybody(name) {
 		r.all = true
 	} else if name != "" {
 		r.To = append(r.To, name)

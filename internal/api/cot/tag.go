@@ -67,6 +67,13 @@ func (t *tag) write(out *bytes.Buffer, ending string) {
 	out.WriteString(ending)
 }
 
+// writeAround writes a whole element.
+func (t *tag) writeAround(out *bytes.Buffer, text string) {
+	t.write(out, ">")
+	_ = xml.EscapeText(out, []byte(text)) // a buffer takes everything
+	out.WriteString("</" + qualified(t.Name) + ">")
+}
+
 func qualified(name xml.Name) string {
 	if name.Space == "" {
 		return name.Local

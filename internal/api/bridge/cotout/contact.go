@@ -2,10 +2,8 @@ package cotout
 
 import (
 	"fmt"
-	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
 )
 
 // contactLooks is how many looks in a row must agree, so that a link which flaps does not fill a crew's chat.
@@ -54,12 +52,9 @@ func (c *contact) note(s tidecast.Status) (news string, isTrouble bool) {
 
 // announce sends the clients a chat message. One that stands also goes to those that connect before the next.
 func (p *picture) announce(news string, stands bool) {
+	chat := p.tellAll(news)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	chat := cot.Chat(time.Now(), news)
-	for w := range p.watchers {
-		w.put(chat)
-	}
 	if p.trouble = nil; stands {
 		p.trouble = chat
 	}

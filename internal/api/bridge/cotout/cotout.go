@@ -1,4 +1,4 @@
-// Package cotout is the bridge that serves the stream's Cursor on Target events to ATAK.
+// Package cotout is the bridge that shows ATAK the stream, and sends what ATAK says as the tablet's reports.
 package cotout
 
 import (
@@ -13,11 +13,13 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
+	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
 )
 
 // Run serves the stream's events as a TAK streaming server, until ctx ends. It closes the listener.
-// The node's log is its state. Its folder, if it has one, only says what it has served.
+// The node's log is its state. Its folder, if it has one, says what it has served, and has what the node has yet to take.
+// It reads from whichever node answers, and sends only through the first.
 func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener) error {
 	defer b.LastNotices()
 	p := newPicture(func() {
@@ -31,25 +33,50 @@ func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener) error
 	}
 	served := newServed(b)
 	defer served.close()
+	c := newCourier(b, b.Node, func(text string) { p.tellAll(text) })
+	b.Node = append(client.Nodes{b.Node}, b.Spares...).Any()
+	unsent := fmt.Sprint("cot-out-", listener.Addr().(*net.TCPAddr).Port, unsentSuffix)
+	c.load(unsent)
+	lasting := context.WithoutCancel(ctx) // until the clients have been read
+	defer bridge.InBackground(lasting, func(ctx context.Context) { c.keepSaving(ctx, unsent) })()
+	defer bridge.InBackground(lasting, c.run)()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		cotnet.Serve(ctx, b, listener, func(connection *cotnet.Caller) { serveClient(ctx, b, connection, p) })
+		cotnet.Serve(ctx, b, listener, func(connection *cotnet.Caller) { serveClient(ctx, connection, p, c) })
 		return nil
 	})
-	group.Go(func() error { return follow(ctx, b, p, served) })
+	group.Go(func() error { return follow(ctx, b, p, served, c) })
 	return group.Wait()
 }
 
-func serveClient(ctx context.Context, b *bridge.Bridge, connection *cotnet.Caller, p *picture) {
+// namePatience is how long orders wait for a client to say who it is, as ATAK does at once.
+const namePatience = time.Second
+
+// serveClient reads all that a client has sent, even if that has gone since.
+func serveClient(ctx context.Context, connection *cotnet.Caller, p *picture, courier *courier) {
 	ctx, hangUp := context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	c := takClient{Bridge: b, picture: p, watcher: p.watch(hangUp)}
+	context.AfterFunc(ctx, func() {
+		_, _ = connection.CloseWrite(), connection.CloseRead()
+		time.AfterFunc(lastTry, func() { _ = connection.Close() })
+	})
+	c := &takClient{Bridge: courier.Bridge, picture: p, watcher: p.watch(hangUp), courier: courier}
 	defer p.leave(c.watcher)
+	defer courier.leave(c)
+	defer time.AfterFunc(namePatience, func() { p.greet(c.watcher, "") }).Stop()
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	reader.Go(func() {
 		defer hangUp()
-		cotnet.ReadStream(b, connection, connection.RemoteAddr(), c.hear, func(cot.Event) { p.tell(c.watcher, cot.Pong(time.Now())) })
+		for event, err := range cot.Read(connection) {
+			switch {
+			case err != nil:
+				courier.refuse("Something from ATAK", err.Error())
+			case event.IsPing():
+				p.tell(c.watcher, cot.Pong(time.Now()))
+			case !event.IsControl():
+				c.hear(event)
+			}
+		}
 	})
 	c.feed(ctx, connection.TCPConn, cotnet.HangUpTime)
 	hangUp()
@@ -84,44 +111,4 @@ func (c *takClient) feed(ctx context.Context, connection *net.TCPConn, patience 
 			}
 		}
 	}
-}
-
-// takClient hears what a client sends. The mesh carries nothing back, so its crew must be told that it went nowhere.
-type takClient struct {
-	*bridge.Bridge
-	picture *picture
-	watcher *watcher
-	self    cot.Event // the last that it sent of its own position
-	// lastTold is when it last heard that its markers stay here. ATAK resends some of those by itself.
-	lastTold time.Time
-}
-
-// markerNoticeGap is the least time between two answers to a client's markers and drawings.
-const markerNoticeGap = 10 * time.Minute
-
-func (c *takClient) hear(e cot.Event) {
-	switch {
-	case e.IsEmergency():
-		c.Notice(fmt.Sprintf("a TAK client's emergency was NOT SENT, since the mesh is one way: %.40q from %.80q (%q) at %.5f, %.5f", e.Type, e.Callsign, e.UID, e.Lat, e.Lon))
-		if e.IsCancel() {
-			c.answer("Your cancellation")
-		} else {
-			c.answer("Your emergency alert")
-		}
-	case e.IsChat():
-		c.Notice(fmt.Sprintf("a TAK client's chat message was NOT SENT, since the mesh is one way: %.200q", e.Remarks))
-		c.answer("Your message")
-	case e.IsReceipt():
-	case e.UID == c.self.UID || e.IsDevice() && !c.self.IsDevice() || e.IsPosition() && c.self.UID == "":
-		c.self = e
-		c.picture.name(c.watcher, e.UID, e.Callsign)
-	case time.Since(c.lastTold) > markerNoticeGap:
-		c.lastTold = time.Now()
-		c.answer("What you shared")
-	}
-}
-
-func (c *takClient) answer(what string) {
-	text := what + " was NOT SENT. This link is one way: it only brings updates from the command post. Use your voice radio or another way."
-	c.picture.tell(c.watcher, cot.Chat(time.Now(), text))
 }

@@ -13,11 +13,12 @@ import (
 	"tidecast"
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/cot"
 )
 
 const lookGap = time.Second
 
-var errReadAgain = errors.New("the picture has lost what it had from a branch")
+var errReadAgain = errors.New("the picture may lack a part of what has been read")
 
 // follower reads a node's stream into a picture, until the stream leaves a branch. It is the Picture of its backfill.Follower.
 type follower struct {
@@ -31,12 +32,13 @@ type follower struct {
 	place   backfill.Place
 	// newestTerm is that of the last update that has been read onward, or nil.
 	newestTerm atomic.Pointer[tidecast.Cursor]
-	// toldOfReports says that the log has had its notice of routine reports.
-	toldOfReports atomic.Bool
+	translator *translator
+	crews      *latestReports
+	courier    *courier
 }
 
 // follow runs until ctx ends, or the node turns out to be another site's.
-func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error {
+func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *courier) error {
 	for told := new(contact); ; bridge.Pause(ctx, bridge.RetryGap) {
 		status, err := b.Status(ctx)
 		if err != nil {
@@ -45,7 +47,12 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 		s.load(status.Site)
 		p.noteTime(status)
 		readers, reading := errgroup.WithContext(ctx)
-		f := &follower{Bridge: b, picture: p, served: s, contact: told, readers: readers}
+		f := &follower{Bridge: b, picture: p, served: s, contact: told, readers: readers, courier: c}
+		var isNamed bool
+		if f.translator, isNamed = c.identify(ctx); !isNamed {
+			readers.Go(func() error { return c.awaitName(reading) })
+		}
+		f.crews = newLatestReports(f.addReport)
 		f.present.start(time.Now(), status)
 		f.place = placeAt(status.Delivered)
 		readers.Go(func() error { return f.judgeTerms(reading) })
@@ -55,6 +62,8 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 			}
 			return nil
 		})
+		readers.Go(func() error { return f.watchCrews(reading) })
+		readers.Go(func() error { return f.reviewCrews(reading) })
 		readers.Go(func() error { return f.keepSearching(reading) })
 		readers.Go(func() error {
 			return backfill.Follower[tidecast.Update]{Node: f, Picture: f, PassesOn: true}.Run(reading)
@@ -73,18 +82,19 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 	}
 }
 
-// wordIn is for an update that clients may be sent.
-func (f *follower) wordIn(u tidecast.Update) *word {
-	if u.Sender != "" && u.Urgent { // a kind of its own, which no stream of positions can hush
-		f.Say("update %d is an URGENT report from the crew %q, and ATAK is not shown crews' reports: read it on the map, or with `tidecast subscribe`", u.Cursor.Seq, u.Sender)
-	} else if u.Sender != "" && !f.toldOfReports.Swap(true) {
-		f.Say("the stream has crews' reports, such as update %d from %q, and ATAK is shown none of them: read them with `tidecast subscribe`", u.Cursor.Seq, u.Sender)
+// identify asks this tablet's own node, which may be down while another is read.
+func (c *courier) identify(ctx context.Context) (_ *translator, isNamed bool) {
+	status, err := c.node.Status(ctx)
+	return &translator{Bridge: c.Bridge, own: cot.Crew(status.Name), atPost: status.Role == "post" || status.Role == "spare"}, err == nil
+}
+
+func (c *courier) awaitName(ctx context.Context) error {
+	for bridge.Pause(ctx, lookGap) {
+		if _, isNamed := c.identify(ctx); isNamed {
+			return errReadAgain
+		}
 	}
-	w := wordIn(u)
-	if w != nil {
-		f.served.note(u, w.Event)
-	}
-	return w
+	return nil
 }
 
 // placeAt has the last update read twice. The live reader gets a whole cursor by it, which notices a branch while nothing is new.
@@ -122,9 +132,40 @@ func (f *follower) Early(u tidecast.Update) { f.add(u, u.Urgent) }
 
 func (f *follower) HasOrders(bool) {}
 
+// add leaves to the state what a report on a subject puts on the map, but not what it says in chat.
 func (f *follower) add(u tidecast.Update, mayBeLive bool) {
-	if w := f.wordIn(u); w != nil {
-		f.picture.add(w, mayBeLive && f.present.has(time.Now(), u, w.Event))
+	isValue := u.Sender != "" && u.Subject != ""
+	if isValue && !u.Urgent {
+		return
+	} else if isValue {
+		f.crews.takeEarly(u)
+	}
+	for _, w := range f.translator.wordsIn(u) {
+		if !isValue || w.IsChat() {
+			f.served.note(u, w.Event)
+			f.picture.add(w, mayBeLive && f.present.has(time.Now(), u, w.Event))
+		}
+	}
+}
+
+// addReport takes the latest on a crew's subject.
+func (f *follower) addReport(u tidecast.Update) {
+	isLive := func(w *word) bool { return f.present.has(time.Now(), u, w.Event) }
+	var words []*word
+	if !u.Removes {
+		words = f.translator.reportWords(u)
+	}
+	var things, messages []*word
+	for _, w := range words {
+		if f.served.note(u, w.Event); w.IsChat() {
+			messages = append(messages, w)
+		} else {
+			things = append(things, w)
+		}
+	}
+	f.picture.addReport(u.Subject, things, isLive)
+	for _, w := range messages {
+		f.picture.add(w, isLive(w))
 	}
 }
 
@@ -143,6 +184,7 @@ func (f *follower) keepLooking(ctx context.Context) error {
 		f.present.note(time.Now(), status)
 		f.picture.noteTime(status)
 		f.picture.expire()
+		f.courier.members.Store(status.HighestMember)
 		if news, stands := f.contact.note(status); news != "" {
 			f.picture.announce(news, stands)
 		}

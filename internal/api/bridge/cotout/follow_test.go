@@ -93,7 +93,7 @@ func TestABranchThatIsLeftAsTheBridgeStartsIsTakenBack(t *testing.T) {
 	n.Keep(1, 1_000_000, bridgetest.EventText("hazard", "false hazard", time.Hour))
 	var leave sync.Once
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if after, _ := tidecast.ParseCursor(r.FormValue("after")); r.URL.Path == "/v1/status" || r.FormValue("urgent") == "true" {
+		if after, _ := tidecast.ParseCursor(r.FormValue("after")); r.URL.Path != "/v1/updates" || r.FormValue("urgent") == "true" {
 			n.ServeHTTP(w, r)
 		} else if from := r.FormValue("from"); from == "1" || from == "" && after == (tidecast.Cursor{}) { // the reader of history is served first
 			n.ServeHTTP(w, r)
@@ -104,7 +104,7 @@ func TestABranchThatIsLeftAsTheBridgeStartsIsTakenBack(t *testing.T) {
 	}))
 	defer server.Close()
 	b, atak := &bridge.Bridge{Node: client.New(server.Listener.Addr().String(), ""), Notice: func(string) {}}, p.watch(func() {})
-	defer bridge.InBackground(t.Context(), func(ctx context.Context) { _ = follow(ctx, b, p, newServed(b)) })()
+	defer bridge.InBackground(t.Context(), func(ctx context.Context) { _ = follow(ctx, b, p, newServed(b), newCourier(b, b.Node, nil)) })()
 	for ctx := meshtest.Context(t); !slices.Contains(remarksOf(t, p.take(atak)...), "deletes hazard"); {
 		if !bridge.Pause(ctx, bridge.SaveGap) {
 			t.Fatal("the thief's event is never taken back")

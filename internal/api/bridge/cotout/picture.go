@@ -28,9 +28,9 @@ type picture struct {
 	tombstones                   map[uint64]tombstone
 	seed                         maphash.Seed
 	forgotten, forgottenRemovals forgotten
-	// labelled has the uid that each label last showed.
-	labelled map[string]string
-	clock    cot.PostClock
+	// labelled has the uids that each label shows, and reported those of each crew's subject.
+	labelled, reported map[string][]string
+	clock              cot.PostClock
 	// searches counts those that have begun, and hasDoubts says that another is due.
 	searches  int
 	hasDoubts bool
@@ -52,7 +52,7 @@ type tombstone struct {
 func newPicture(onFull func()) *picture {
 	return &picture{
 		things: map[string]*thing{}, tombstones: map[uint64]tombstone{}, seed: maphash.MakeSeed(), watchers: map[*watcher]bool{},
-		labelled: map[string]string{}, onFull: onFull, mostUIDs: maxUIDs, mostTombstones: maxTombstones,
+		labelled: map[string][]string{}, reported: map[string][]string{}, onFull: onFull, mostUIDs: maxUIDs, mostTombstones: maxTombstones,
 	}
 }
 
@@ -69,7 +69,7 @@ func (p *picture) key(w *word) uint64 {
 // addEvent brings the clients up to date with an event. One that is live goes to them whatever the tablet's
 // clock says. Others go only if they stand, since ATAK times an event's life from its arrival.
 func (p *picture) addEvent(added *word, live bool) {
-	if later, found := p.tombstones[p.key(added)]; found && added.compare(later.rank) <= 0 {
+	if later, found := p.tombstones[p.key(added)]; found && added.report == "" && added.compare(later.rank) <= 0 {
 		return
 	}
 	now, t := time.Now(), p.things[added.Subject()]
@@ -122,8 +122,8 @@ func (p *picture) undoBelied(now time.Time, t *thing, truth *word) {
 
 // makeRoom forgets a quarter of the picture: what has expired, then the oldest, and alarms last.
 func (p *picture) makeRoom(now time.Time) {
-	inOrder := p.inOrder()
-	slices.SortStableFunc(inOrder, func(a, b *thing) int { return cmp.Compare(a.worth(now), b.worth(now)) })
+	inOrder, greedy := p.inOrder(), p.greedyCrews()
+	slices.SortStableFunc(inOrder, func(a, b *thing) int { return cmp.Compare(a.worth(now, greedy), b.worth(now, greedy)) })
 	for _, t := range inOrder {
 		if len(p.things) <= p.mostUIDs*3/4 && p.bytes <= maxPictureBytes*3/4 {
 			break
@@ -154,6 +154,16 @@ func (p *picture) thinTombstones() {
 
 func (p *picture) inOrder() []*thing {
 	return slices.SortedFunc(maps.Values(p.things), func(a, b *thing) int { return a.place().Compare(b.place()) })
+}
+
+// thingsOf leaves out those that have been forgotten.
+func (p *picture) thingsOf(uids []string) (things []*thing) {
+	for _, uid := range uids {
+		if t := p.things[uid]; t != nil {
+			things = append(things, t)
+		}
+	}
+	return things
 }
 
 // strand notes that the stream has left the updates after a number. All of the stream must then be added again.

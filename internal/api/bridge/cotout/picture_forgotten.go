@@ -30,7 +30,7 @@ func (f *forgotten) mayOutrank(r rank) bool {
 
 // doubt judges a word before it is kept. One that replaces another is as sure as that was.
 func (p *picture) doubt(t *thing, w *word) {
-	if w.search, w.hidden = 0, false; !p.forgotten.mayOutrank(w.rank) {
+	if w.search, w.hidden = 0, false; w.sender != "" || !p.forgotten.mayOutrank(w.rank) {
 		return
 	}
 	if i := t.indexOfKind(w); i >= 0 {
@@ -54,7 +54,7 @@ func (p *picture) beginSearch() (isDue bool) {
 func (p *picture) isInDoubtOf(w *word) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.ContainsFunc([]*thing{p.things[w.Subject()], p.things[p.labelled[w.label]]}, func(t *thing) bool {
+	return slices.ContainsFunc(append(p.thingsOf(p.labelled[w.label]), p.things[w.Subject()]), func(t *thing) bool {
 		return t != nil && slices.ContainsFunc(t.words, func(held *word) bool { return held.search > 0 })
 	})
 }
@@ -99,9 +99,8 @@ func (f *follower) keepSearching(ctx context.Context) error {
 			continue
 		}
 		reached, _ := bridge.ReadBack(ctx, f.Node, tidecast.Cursor{}, status.Delivered, func(u tidecast.Update) bool {
-			if w := wordIn(u); w != nil && f.picture.isInDoubtOf(w) {
-				f.served.note(u, w.Event)
-				f.picture.add(w, false)
+			if slices.ContainsFunc(f.translator.wordsIn(u), f.picture.isInDoubtOf) {
+				f.add(u, false)
 			}
 			return true
 		})

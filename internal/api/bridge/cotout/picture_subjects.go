@@ -23,15 +23,14 @@ func (p *picture) add(added *word, live bool) {
 	if key := p.labelKey(added.label); added.replaces && added.place.Compare(p.tombstones[key].place) >= 0 {
 		p.tombstones[key] = tombstone{rank: rank{place: added.place}, seq: added.cursor.Seq, removal: added.removes}
 	}
-	earlier := p.things[p.labelled[added.label]]
 	if added.isEvent() {
-		if p.review(added); added.label != "" && added.replacedBy == 0 {
-			p.labelled[added.label] = added.Subject()
+		if p.review(added); added.label != "" && added.replacedBy == 0 && !slices.Contains(p.labelled[added.label], added.Subject()) {
+			p.labelled[added.label] = append(p.labelled[added.label], added.Subject())
 		}
 		p.addEvent(added, live && !added.hasEnded())
 	}
-	if earlier != nil && added.replaces {
-		p.settle(earlier)
+	if added.replaces {
+		p.settle(added.label)
 	}
 	if len(p.tombstones) > p.mostTombstones {
 		p.thinTombstones()
@@ -54,11 +53,22 @@ func (p *picture) review(w *word) (changed bool) {
 	return w.hasEnded() != hadEnded
 }
 
-func (p *picture) settle(t *thing) {
-	for _, w := range t.words {
-		if p.review(w) {
-			p.showAgain(t, w)
+// settle takes back what a label no longer shows, and forgets the uids that it cannot show again.
+func (p *picture) settle(label string) {
+	uids := slices.DeleteFunc(p.labelled[label], func(uid string) bool {
+		t := p.things[uid]
+		if t == nil {
+			return true
 		}
+		for _, w := range t.words {
+			if p.review(w) {
+				p.showAgain(t, w)
+			}
+		}
+		return !slices.ContainsFunc(t.words, func(w *word) bool { return w.label == label && w.replacedBy == 0 })
+	})
+	if p.labelled[label] = uids; len(uids) == 0 {
+		delete(p.labelled, label)
 	}
 }
 
@@ -74,11 +84,13 @@ func (p *picture) showAgain(t *thing, changed *word) {
 func (p *picture) expire() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for label, uid := range p.labelled {
-		if t := p.things[uid]; t == nil || !slices.ContainsFunc(t.words, func(w *word) bool { return w.label == label }) {
-			delete(p.labelled, label)
-		} else if slices.ContainsFunc(t.words, func(w *word) bool { return !w.expires.IsZero() }) {
-			p.settle(t)
+	for label, uids := range p.labelled {
+		mayEnd := func(uid string) bool {
+			t := p.things[uid]
+			return t == nil || slices.ContainsFunc(t.words, func(w *word) bool { return w.label != label || !w.expires.IsZero() })
+		}
+		if slices.ContainsFunc(uids, mayEnd) {
+			p.settle(label)
 		}
 	}
 }

@@ -47,6 +47,14 @@ type word struct {
 	published, expires time.Time
 	replacedBy         uint64 // the number of an update, or zero
 	expired            bool
+
+	// private is a chat message that each device gets in its own conversation with the sender. read says that one has been shown it.
+	private      *cot.Message
+	read, urgent bool
+	// sender and sent are those of a crew's report, and report its subject. dropped says that this has since shown something else.
+	sender, report       string
+	sent                 time.Time
+	dropped, mayBeAstray bool
 }
 
 func (w *word) isEvent() bool { return w.XML != nil }
@@ -56,23 +64,29 @@ func (w *word) belies(held *word) bool {
 	return held.astray && held.place == w.place && held.sum != w.sum && !w.place.Term.IsZero()
 }
 
-func (w *word) hasEnded() bool { return w.replacedBy != 0 || w.expired }
+func (w *word) hasEnded() bool { return w.replacedBy != 0 || w.expired || w.dropped }
 
 var sumSeed = maphash.MakeSeed()
 
-// wordIn returns nil for an update that is no event, and can end none.
+func sumOf(u tidecast.Update) uint64 { return maphash.Bytes(sumSeed, u.Body) }
+
+func newWord(u tidecast.Update, event cot.Event, sum uint64) *word {
+	// Updates that were recovered with no origin are before all others, and in order among themselves.
+	place := cmp.Or(u.Place(), tidecast.Cursor{Seq: u.Cursor.Seq})
+	return &word{Event: event, rank: rank{place, event.Timing(u.Time, u.Recovered)}, cursor: u.Cursor, sum: sum, published: u.Time, urgent: u.Urgent, sender: u.Sender, sent: u.Sent}
+}
+
+// wordIn takes one of the post's own updates as it is. It returns nil if that is no event, and can end none.
 func wordIn(u tidecast.Update) *word {
 	event, err := cot.Parse(u.Body)
 	if err != nil || event.IsControl() {
 		event = cot.Event{}
 	}
-	if event.XML == nil && u.Subject == "" || u.Sender != "" { // ATAK would take a crew's event for the post's
+	if event.XML == nil && u.Subject == "" {
 		return nil
 	}
-	// Updates that were recovered with no origin are before all others, and in order among themselves.
-	place := cmp.Or(u.Place(), tidecast.Cursor{Seq: u.Cursor.Seq})
-	w := &word{Event: event, rank: rank{place, event.Timing(u.Time, u.Recovered)}, cursor: u.Cursor, label: u.Subject, removes: u.Removes, published: u.Time}
-	w.sum = maphash.Bytes(sumSeed, u.Body)
+	w := newWord(u, event, sumOf(u))
+	w.label, w.removes = u.Subject, u.Removes
 	// The labels that cot-in gives only repeat what its events say, and know less of their order.
 	bridged := w.isEvent() && strings.HasPrefix(u.Subject, "cot/"+event.Subject())
 	if w.replaces = u.Subject != "" && !bridged; w.replaces && u.Expires > 0 {
@@ -87,7 +101,7 @@ var endOfTime = time.Unix(1<<40, 0)
 // across a restart, and nothing tells which removals it has missed.
 func (w *word) until() time.Time {
 	switch {
-	case w.Deletes != "" || w.IsCancel() || w.Archived:
+	case w.Deletes != "" || w.IsCancel() || w.Archived || w.private != nil && w.sender == "": // no clock may hide an order
 		return endOfTime
 	case w.IsAlarm() || w.IsChat(): // a sender whose clock is behind must be heard too
 		return time.UnixMilli(max(w.Stale.UnixMilli(), w.timing.Arrived)).Add(messageLife)
@@ -151,8 +165,12 @@ func (t *thing) keep(w *word) {
 		t.words = append(t.words, w)
 	} else if held := t.words[i]; w.place == held.place && held.renamed || w.belies(held) {
 		t.words[i] = w
-	} else if w.place == held.place {
-		held.rank, held.cursor, held.astray, held.unvouched, held.warning = w.rank, w.cursor, false, false, nil
+	} else if w.place == held.place && !held.dropped {
+		held.rank, held.cursor, held.astray, held.mayBeAstray, held.unvouched, held.warning = w.rank, w.cursor, false, false, false, nil
+	} else if w.report != "" && w.report == held.report {
+		if w.succeeds(held) {
+			t.words[i] = w
+		}
 	} else if w.compare(held.rank) > 0 || held.unvouched && !held.IsAlarm() {
 		t.words[i] = w
 	}
@@ -177,12 +195,12 @@ const (
 	alarming
 )
 
-func (t *thing) worth(now time.Time) (most worth) {
+func (t *thing) worth(now time.Time, greedy map[string]bool) (most worth) {
 	if t.retraction != nil {
 		most = standing
 	}
 	for _, w := range t.words {
-		if !w.stands(now) {
+		if !w.stands(now) || greedy[w.sender] {
 			continue
 		} else if most = standing; w.IsAlarm() {
 			return alarming

@@ -33,7 +33,7 @@ func TestALateEventBringsBackNoForgottenMarker(t *testing.T) {
 		p.add(wordIn(late), false)
 	}
 	b := &bridge.Bridge{Node: client.New(n.Start(t).HTTP, ""), Notice: func(string) {}}
-	f := &follower{Bridge: b, picture: p, served: newServed(b)}
+	f := &follower{Bridge: b, picture: p, served: newServed(b), translator: &translator{Bridge: b}}
 	defer bridge.InBackground(t.Context(), func(ctx context.Context) { _ = f.keepSearching(ctx) })()
 	var got []string
 	for !slices.Contains(got, "never removed") {

@@ -23,6 +23,26 @@ func (p *picture) watch(hangUp func()) *watcher {
 	return w
 }
 
+// greet sends a client the orders and private messages, which have waited for its device's uid. With none they go to the room for everybody.
+func (p *picture) greet(w *watcher, device string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	if device != "" && w.device == "" { // it can answer only a contact that it knows
+		w.device = device
+		w.put(cot.Post.Position(cot.Point{}, now, cot.ForGood))
+	}
+	if w.greeted {
+		return
+	}
+	w.greeted = true
+	for _, t := range p.inOrder() {
+		if latest, _ := t.latestFor(w.names); latest != nil && latest.private != nil {
+			w.show(now, t)
+		}
+	}
+}
+
 // name notes a client's uid and callsign, and sends what is addressed to those.
 func (p *picture) name(w *watcher, names ...string) {
 	p.mu.Lock()
@@ -50,6 +70,17 @@ func (p *picture) tell(w *watcher, event []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w.put(event)
+}
+
+// tellAll sends every client a chat message from the bridge.
+func (p *picture) tellAll(text string) []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	chat := cot.Chat(time.Now(), text)
+	for w := range p.watchers {
+		w.put(chat)
+	}
+	return chat
 }
 
 // take leaves out what has gone stale while it waited.
@@ -84,11 +115,13 @@ type queued struct {
 
 // watcher is what one client has still to be sent.
 type watcher struct {
-	names  []string
-	ready  chan struct{}
-	hangUp func()
-	events []queued
-	bytes  int
+	names   []string
+	device  string
+	greeted bool
+	ready   chan struct{}
+	hangUp  func()
+	events  []queued
+	bytes   int
 }
 
 // show sends what makes a thing right on a client, whatever that has held before.
@@ -98,6 +131,7 @@ func (w *watcher) show(now time.Time, t *thing) {
 		if undoing := cot.Retraction(now, latest.Event); undoing != nil && !latest.IsChat() { // a client cannot forget a message
 			w.put(undoing)
 		}
+	case latest != nil && latest.read && latest.warning == nil:
 	case latest != nil && latest.stands(now):
 		if w.putUntil(latest, latest.until()); notice != nil {
 			w.put(notice.XML)
@@ -115,8 +149,13 @@ func (w *watcher) show(now time.Time, t *thing) {
 // putUntil is for an event that a client would show as fresh, however late it read it.
 func (w *watcher) putUntil(event *word, staleAt time.Time) {
 	before, xml := len(w.events), event.XML
-	if event.renamed {
+	switch {
+	case event.renamed:
 		xml = cot.Unconfirmed(event.Event)
+	case event.private != nil && !w.greeted:
+		return
+	case event.private != nil && w.device != "":
+		xml = event.private.To(w.device)
 	}
 	if w.put(xml); len(w.events) > before && event.until().Equal(event.Stale) {
 		w.events[before].word, w.events[before].staleAt = event, staleAt

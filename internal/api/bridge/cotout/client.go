@@ -1,0 +1,79 @@
+package cotout
+
+import (
+	"fmt"
+	"strings"
+
+	"tidecast"
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/cot"
+	"tidecast/internal/api/crew"
+)
+
+// takClient hears what a client sends.
+type takClient struct {
+	*bridge.Bridge
+	picture *picture
+	watcher *watcher
+	courier *courier
+	self    cot.Event // the last that it sent of its own position
+}
+
+func (c *takClient) hear(e cot.Event) {
+	switch {
+	case e.IsReceipt():
+		if !e.IsReadReceipt() {
+			return
+		}
+		if order, found := c.picture.noteRead(e.UID); found {
+			c.courier.add(&errand{What: "Your acknowledgement of an order", Order: order})
+		}
+	case c.picture.isEcho(e) && !e.IsEmergency(), e.IsServed() && e.IsChat(): // to answer these would start a loop
+		c.Count(1, "a TAK client has sent back the event %q, which is not sent again", e.UID)
+	case e.IsServed():
+		c.courier.refuse("What you shared", "it is another crew's or the post's. Place a marker of your own")
+	case e.IsCancel():
+		c.send("Your cancellation", e, subjectOf(e))
+	case e.IsEmergency():
+		c.send("Your emergency alert", e, subjectOf(e))
+	case e.IsChat():
+		c.send("Your message", e, "")
+	case !e.IsOnTheGround() && e.Subject() == e.UID:
+		c.courier.refuse("What you shared", fmt.Sprintf("the mesh carries no files or tasks from ATAK (%.20s). Send a photo with the map", e.Type))
+	case c.isSelf(e) && e.IsDevice() && c.courier.leads(c, e.UID):
+		c.send("Your position", e, string(crew.Position))
+	default:
+		c.send("What you shared", e, subjectOf(e))
+	}
+}
+
+// isSelf also learns the client's names from its own position.
+func (c *takClient) isSelf(e cot.Event) bool {
+	if e.UID != c.self.UID && (!e.IsDevice() || c.self.IsDevice()) && (!e.IsPosition() || c.self.UID != "") {
+		return false
+	}
+	if c.self = e; e.IsDevice() {
+		c.picture.greet(c.watcher, e.UID)
+	}
+	c.picture.name(c.watcher, e.UID, e.Callsign)
+	return true
+}
+
+// subjectOf keeps apart what is sent to different crews, since neither replaces the other.
+func subjectOf(e cot.Event) string {
+	if len(e.To) > 0 {
+		return "cot/" + e.Subject() + "/to/" + strings.Join(e.To, ",")
+	} else if e.Disconnects != "" {
+		return "cot/" + e.Subject() + "/lost"
+	}
+	return "cot/" + e.Subject()
+}
+
+func (c *takClient) send(what string, e cot.Event, subject string) {
+	isRepeat := c.courier.repeatsAlarm(subject, e)
+	if isRepeat {
+		what = "A repeat of your alert"
+	}
+	report := tidecast.Report{Body: e.XML, Subject: subject, Urgent: e.IsUrgent() && !isRepeat}
+	c.courier.add(&errand{What: what, Emergency: e.IsEmergency() && !isRepeat, Fleeting: isRepeat || subject == string(crew.Position), Report: report})
+}

@@ -1,0 +1,80 @@
+package cot
+
+import (
+	"bytes"
+	"cmp"
+	"strconv"
+	"time"
+)
+
+const (
+	unitType, spotType, shapeType, helpType = "a-f-G-U-C", "b-m-p-s-m", "u-d-f", "b-a-o-tbl"
+	// ForGood is the life of what stays until it is removed.
+	ForGood = 365 * 24 * time.Hour
+)
+
+// Point is in degrees.
+type Point struct{ Lat, Lon float64 }
+
+func degrees(angle float64) string { return strconv.FormatFloat(angle, 'f', -1, 64) }
+
+// Marker is something that did not come as an event. More than one point make a line, or an area if that ends where it began.
+type Marker struct {
+	UID, Name, Remarks string
+	Path               []Point
+	// Colour is 0xRRGGBB.
+	Colour uint32
+	Time   time.Time
+}
+
+// Event is the marker's deletion if it has no path.
+func (m Marker) Event() []byte {
+	if len(m.Path) == 0 {
+		return deletion(m.Time, Event{UID: m.UID, Type: spotType}, true)
+	}
+	kind, colour := spotType, strconv.Itoa(int(m.Colour)-1<<24) // opaque, as a signed number
+	if len(m.Path) > 1 {
+		kind = shapeType
+	}
+	return composeAt(m.Path[0], m.UID, kind, m.Time, ForGood, func(out *bytes.Buffer) {
+		if newTag("contact", "callsign", m.Name).write(out, "/><archive/>"); kind == spotType {
+			newTag("color", "argb", colour).write(out, "/>")
+			newTag("usericon", "iconsetpath", "COT_MAPPING_SPOTMAP/"+spotType+"/"+colour).write(out, "/>")
+		} else {
+			for _, corner := range m.Path {
+				newTag("link", "point", degrees(corner.Lat)+","+degrees(corner.Lon)).write(out, "/>")
+			}
+			newTag("strokeColor", "value", colour).write(out, `/><strokeWeight value="3"/>`)
+		}
+		newTag("remarks").writeAround(out, shortened(m.Remarks))
+	})
+}
+
+// Position puts a contact on the map, and in the list of those whom a client can write to.
+func (c Contact) Position(at Point, since time.Time, life time.Duration) []byte {
+	return composeAt(at, c.UID, unitType, since, life, func(out *bytes.Buffer) {
+		newTag("contact", "callsign", c.Callsign, "endpoint", throughServer).write(out, "/>")
+	})
+}
+
+var alertNames = map[string]string{helpType: "911 Alert", "b-a-g": "Geo-fence Breached", "b-a-o-pan": "Ring The Bell", "b-a-o-opn": "In Contact"}
+
+// Alarm is a contact's call for help.
+func (c Contact) Alarm(uid string, at Point, since time.Time, remarks string) []byte {
+	return c.alert(uid, helpType, at, since, time.Minute, remarks)
+}
+
+// alert has the link and the name without which ATAK sounds nothing.
+func (c Contact) alert(uid, kind string, at Point, since time.Time, life time.Duration, remarks string) []byte {
+	return composeAt(at, uid, kind, since, life, func(out *bytes.Buffer) {
+		newTag("link", "uid", c.UID, "type", unitType, "relation", "p-p").write(out, "/>")
+		newTag("contact", "callsign", c.Callsign+"-Alert").write(out, "/>")
+		newTag("emergency", "type", cmp.Or(alertNames[kind], "Custom")).writeAround(out, c.Callsign)
+		newTag("remarks").writeAround(out, shortened(remarks))
+	})
+}
+
+// Cancellation ends the alarm with that uid.
+func Cancellation(uid string, since time.Time) []byte {
+	return compose(uid, cancelType, since, time.Minute, func(out *bytes.Buffer) { newTag("emergency", "cancel", "true").write(out, "/>") })
+}

@@ -1,0 +1,117 @@
+package geojson
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"strings"
+	"time"
+
+	"tidecast/internal/api/cot"
+)
+
+// NotText stands for a photo or the like.
+const NotText = "It is a photo, or some other file that the map cannot show."
+
+// Content is what an update has to draw.
+type Content struct {
+	Features []json.RawMessage
+	// Words are what it says, where its features or its text will not do.
+	Words string
+	// Envelope is set if the update is from the MQTT bridge.
+	Envelope *Envelope
+}
+
+// Envelope is what the MQTT bridge says of a message.
+type Envelope struct {
+	// arrived is when the bridge read it, if later ones may have gone ahead by another bridge.
+	arrived time.Time
+}
+
+// Timing lets a reading that waited give way to those that came after it. It has no second clock, so all others keep their places.
+func (e Envelope) Timing(published time.Time) cot.Timing {
+	t := cot.Event{Arrived: e.arrived}.Timing(published, false)
+	return cot.Timing{Arrived: t.Arrived, Held: t.Held}
+}
+
+// Legible is the text in some bytes, even if they are not UTF-8, as when older programs write accents. It is empty for a photo or the like.
+func Legible(raw []byte) string {
+	if bytes.ContainsFunc(raw, func(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\f\r", r) }) {
+		return ""
+	}
+	return string(cot.ToUTF8(raw))
+}
+
+// Read reads GeoJSON, or a message from the MQTT bridge.
+func Read(text string) (c Content, drawn bool) {
+	if features, ok := members(text); ok {
+		return Content{Features: features}, true
+	}
+	var stamps Envelope
+	topic, payload, ok := openEnvelope(text, &stamps)
+	if !ok {
+		return c, false
+	}
+	c.Envelope = &stamps
+	if c.Features, ok = members(payload); ok {
+		return c, true
+	}
+	c.Words = topic + ": " + cmp.Or(payload, NotText)
+	var reading Object
+	if nesting([]byte(payload)) < deepest {
+		_ = json.Unmarshal([]byte(payload), &reading) // anything but an object has no position
+	}
+	lat, lon := reading.first("lat", "latitude"), reading.first("lon", "lng", "longitude")
+	if lat == nil || lon == nil {
+		return c, false
+	}
+	if reading["name"] == nil {
+		reading["name"], _ = json.Marshal(topic) // text always encodes
+	}
+	c.Features = NewFeature(topic, reading, GeometryOf("Point", []any{lon, lat}))
+	return c, true
+}
+
+// openEnvelope returns the text of a message from the MQTT bridge. Other objects with a topic are not taken for one.
+func openEnvelope(text string, stamps *Envelope) (topic, payload string, ok bool) {
+	var message Object
+	decoder := json.NewDecoder(strings.NewReader(text))
+	if decoder.Decode(&message) != nil || json.Unmarshal(message["topic"], &topic) != nil {
+		return "", "", false
+	}
+	delete(message, "ahead")                                // a mark that one bridge leaves for another
+	_ = json.Unmarshal(message["arrived"], &stamps.arrived) // most have none
+	delete(message, "arrived")
+	var raw []byte
+	switch rest := text[decoder.InputOffset():]; {
+	case message["json"] != nil:
+		return topic, string(message["json"]), true
+	case len(message) != 2:
+	case message["bytes"] != nil:
+		return topic, strings.TrimPrefix(rest, "\n"), true
+	case json.Unmarshal(message["text"], &payload) == nil:
+		return topic, payload, true
+	case json.Unmarshal(message["base64"], &raw) == nil:
+		return topic, Legible(raw), true
+	}
+	return "", "", false
+}
+
+func (o Object) first(keys ...string) json.RawMessage {
+	for _, key := range keys {
+		if o[key] != nil {
+			return o[key]
+		}
+	}
+	return nil
+}
+
+func GeometryOf(kind string, coordinates any) any {
+	return map[string]any{"type": kind, "coordinates": coordinates}
+}
+
+// NewFeature returns a list of one.
+func NewFeature(id string, properties, geometry any) []json.RawMessage {
+	text, _ := json.Marshal(map[string]any{"type": "Feature", "id": id, "properties": properties, "geometry": geometry}) // all were read from valid input
+	return []json.RawMessage{text}
+}
