@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: a trial of [another fix](sender-passes-its-own-backlog-during-a-stop.md), on a busy machine
-- Test: `TestNoValueIsServedThatTheStateReplacesOnItsWayToBeingExact` in `internal/api/bridge/cotout`
+- Test: `TestNoValueIsServedThatTheStateReplacesOnItsWayToBeingExact` in `internal/api/backfill`
 
 **How it showed.** Across a restart, a TAK client saw a boat at 1042, 122, 262, 282, 382, 562 and 1182. No release had this.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `TestAClientGetsTheLatestOfALongHistoryAndThenWhatIsNew`, with the race detector on a busy machine
 - Found by: review
-- Test: `TestAStepThatIsCutShortSendsNoOutdatedEventUnlessTheRestDoesNotCome` in `internal/api/bridge/cotout`
+- Test: `TestAStepThatIsCutShortSendsNoOutdatedEventUnlessTheRestDoesNotCome` in `internal/api/backfill`
 
 **How it showed.** That test failed once: its client got a boat's position 2513, and then 2999.
 

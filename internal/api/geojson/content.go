@@ -58,7 +58,7 @@ func Read(text string) (c Content, drawn bool) {
 	}
 	c.Words = topic + ": " + cmp.Or(payload, NotText)
 	var reading Object
-	if nesting([]byte(payload)) < deepest {
+	if nesting([]byte(payload)) < Deepest {
 		_ = json.Unmarshal([]byte(payload), &reading) // anything but an object has no position
 	}
 	lat, lon := reading.first("lat", "latitude"), reading.first("lon", "lng", "longitude")

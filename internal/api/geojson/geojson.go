@@ -13,16 +13,16 @@ import (
 )
 
 const (
-	// deepest is how far an update's JSON may nest. Without a limit, one could be read here and yet be
+	// Deepest is how far an update's JSON may nest. Without a limit, one could be read here and yet be
 	// too deep to read back from the saved map.
-	deepest   = 64
+	Deepest   = 64
 	longestID = 256
 )
 
 // Object is a JSON object. A struct would take a member named "ID" for "id".
 type Object map[string]json.RawMessage
 
-func (o Object) kind() (kind string) {
+func (o Object) Kind() (kind string) {
 	_ = json.Unmarshal(o["type"], &kind) // anything but a string is no kind
 	return kind
 }
@@ -47,14 +47,14 @@ var ErrNoFix = errors.New("it is at 0, 0, as from a device with no GPS fix")
 func members(text string) ([]json.RawMessage, bool) {
 	raw := []byte(strings.TrimPrefix(text, "\ufeff"))
 	var whole Object
-	if nesting(raw) > deepest || json.Unmarshal(raw, &whole) != nil {
+	if nesting(raw) > Deepest || json.Unmarshal(raw, &whole) != nil {
 		return nil, false
 	}
-	if whole.kind() == "Feature" {
+	if whole.Kind() == "Feature" {
 		return []json.RawMessage{raw}, true
 	}
 	var features []json.RawMessage
-	ok := whole.kind() == "FeatureCollection" && json.Unmarshal(whole["features"], &features) == nil
+	ok := whole.Kind() == "FeatureCollection" && json.Unmarshal(whole["features"], &features) == nil
 	return features, ok
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidecast/internal/api/geojson"
 )
 
 const sosRaised, sosCancelled = "911 Alert from Boat 7.", "The alarm from Boat 7 is cancelled."
@@ -42,7 +44,7 @@ func dismissAll(a *atlas) {
 
 func TestADismissedAlarmHidesOnlyItsRepeatsInAnyOrderOfReading(t *testing.T) {
 	for story, want := range map[string][]string{
-		"rrrrrrr": nil, "rrcr": {sosRaised}, "rrdrr": {sosRaised}, "rr-rr": {sosRaised}, "rrc": {sosCancelled}, "rrd": {"sos" + takenOff},
+		"rrrrrrr": nil, "rrcr": {sosRaised}, "rrdrr": {sosRaised}, "rr-rr": {sosRaised}, "rrc": {sosCancelled}, "rrd": {"sos" + geojson.TakenOff},
 	} {
 		for seed := range uint64(20) {
 			updates, a, unseen := alarmWords(story, 1), newAtlas(), newAtlas()

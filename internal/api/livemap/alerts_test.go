@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidecast/internal/api/geojson"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
@@ -31,15 +32,15 @@ func standing(a *atlas) (texts []string) {
 func TestAnUrgentUpdateIsPutInWords(t *testing.T) {
 	for text, want := range map[string]string{
 		"Leave the east bank\n":               "Leave the east bank",
-		"":                                    notText,
+		"":                                    geojson.NotText,
 		`{"topic":"siren","text":"Dam open"}`: "siren: Dam open",
 		`{"type":"Feature","properties":{"name":"Evacuate","color":"red","by":"14:00"},"geometry":null}`: "Evacuate; by: 14:00",
-		withGeometry("call", "null"): "call" + takenOff,
-		`{"type":"Feature","id":1,"properties":{"name":"Call","need":"a boat"},"geometry":null}`:                  "Call" + takenOff + " need: a boat",
+		withGeometry("call", "null"): "call" + geojson.TakenOff,
+		`{"type":"Feature","id":1,"properties":{"name":"Call","need":"a boat"},"geometry":null}`:                  "Call" + geojson.TakenOff + " need: a boat",
 		`{"topic":"Dam","message":"Evacuate"}`:                                                                    `{"topic":"Dam","message":"Evacuate"}`,
 		`{"topic":"Dam","text":"Evacuate","by":"noon"}`:                                                           `{"topic":"Dam","text":"Evacuate","by":"noon"}`,
 		`{"topic":"siren","base64":"Y2Fm6Q=="}`:                                                                   "siren: café",
-		`{"topic":"camera","base64":"/9j/4AAQ"}`:                                                                  "camera: " + notText,
+		`{"topic":"camera","base64":"/9j/4AAQ"}`:                                                                  "camera: " + geojson.NotText,
 		"{\"topic\":\"siren\",\"bytes\":2}\nGo":                                                                   "siren: Go",
 		event("c", "b-t-f", nowhere, `<__chat senderCallsign="HQ" chatroom="Boat 7"/><remarks>Come in</remarks>`): "HQ to Boat 7: Come in",
 	} {
@@ -54,7 +55,7 @@ func TestTextThatIsNotUTF8IsStillRead(t *testing.T) {
 	for i, raw := range []string{"Leave the caf\xe9", strings.ReplaceAll(unit("cafe", "Café", 5, 51), "é", "\xe9"), "\xff\xd8\xff\xe0\x00\x10JFIF"} {
 		a.apply(update{Seq: uint64(i + 1), Cursor: cursorAt(uint64(i+1), 1), Bytes: []byte(raw), Urgent: true})
 	}
-	if got := standing(a); !slices.Equal(got, []string{notText, "Café", "Leave the café"}) || a.drawn != 1 {
+	if got := standing(a); !slices.Equal(got, []string{geojson.NotText, "Café", "Leave the café"}) || a.drawn != 1 {
 		t.Errorf("the panel has %q, and %d are drawn", got, a.drawn)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +13,7 @@ import (
 
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/geojson"
 )
 
 // atlas is the map: for each id, the feature that was accepted last. That does not depend on the order
@@ -108,22 +108,22 @@ func (a *atlas) merge(u update) {
 	lasts, replaces := tenureOf(u, c)
 	m := markOf(u, c)
 	// The end of an alarm may have been read before anything showed that its id was an alarm's.
-	if e := a.state.Features[textKey(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && e.Removed && e.Feature != nil {
-		a.board.hear(c.alarm, alert{mark: e.mark, Text: c.alarm + takenOff})
+	if e := a.state.Features[geojson.KeyOf(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && e.Removed && e.Feature != nil {
+		a.board.hear(c.alarm, alert{mark: e.mark, Text: c.alarm + geojson.TakenOff})
 	}
 	before, first := a.board.version, ""
 	for i, raw := range c.features {
 		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), entry{mark: m, tenure: lasts, Recovered: u.Recovered, Urgent: u.Urgent || c.alarm != ""})
-		if id, named := strings.CutPrefix(f.key, textKey("")); named && f.removes && id != c.alarm && a.board.knows(id) {
-			a.board.hear(id, alert{mark: m, Text: id + takenOff, Carrier: u.carrier(), Time: u.Time})
+		if id, named := strings.CutPrefix(f.Key, geojson.KeyOf("")); named && f.Removes && id != c.alarm && a.board.knows(id) {
+			a.board.hear(id, alert{mark: m, Text: id + geojson.TakenOff, Carrier: u.carrier(), Time: u.Time})
 		}
-		first = cmp.Or(first, f.key)
+		first = cmp.Or(first, f.Key)
 	}
 	if u.Sender != "" {
 		first = a.addReport(u)
 	}
 	if c.doubted != "" {
-		a.addDoubt(textKey(c.doubted), doubt{c.why, m})
+		a.addDoubt(geojson.KeyOf(c.doubted), doubt{c.why, m})
 	}
 	if replaces {
 		a.endEarlier(u)
@@ -150,17 +150,17 @@ func (a *atlas) merge(u update) {
 }
 
 // add puts a feature on the map under its id, or under key if it has none. It returns it with the key that it used.
-func (a *atlas) add(raw json.RawMessage, key string, e entry) feature {
-	f, err := parseFeature(raw)
-	if err == nil && f.unfixed && f.key == "" {
-		err = errors.New("it is at 0, 0, as from a device with no GPS fix")
+func (a *atlas) add(raw json.RawMessage, key string, e entry) geojson.Feature {
+	f, err := geojson.Parse(raw)
+	if err == nil && f.Unfixed && f.Key == "" {
+		err = geojson.ErrNoFix
 	}
 	if err != nil {
 		a.state.Bad++
 		a.state.LastBad = fmt.Sprintf("in update %d: %v", e.Seq, err)
-		return feature{}
+		return geojson.Feature{}
 	}
-	key, e.Feature, e.Removed = cmp.Or(f.key, key), f.json, f.removes
+	key, e.Feature, e.Removed = cmp.Or(f.Key, key), f.JSON, f.Removes
 	old, known := a.state.Features[key]
 	isDrawn := known && !old.Removed
 	if e.Doubt = old.Doubt.outlasting(e.mark); a.isReplaced(e.Subject, e.lastWord()) {
@@ -171,21 +171,21 @@ func (a *atlas) add(raw json.RawMessage, key string, e entry) feature {
 	}
 	ended := e.Removed
 	switch e.Removed = ended || a.state.Clock.HasPassed(e.Until); {
-	case f.unfixed:
+	case f.Unfixed:
 		a.addDoubt(key, doubt{noFix, e.mark})
-	case known && e.before(old.mark) || ended && f.key == "":
+	case known && e.before(old.mark) || ended && f.Key == "":
 	case e.Removed || a.hasRoom(f, isDrawn):
-		if a.put(key, e); (f.key != "" || e.Subject != "") && !ended && !isDrawn {
+		if a.put(key, e); (f.Key != "" || e.Subject != "") && !ended && !isDrawn {
 			a.state.Forgotten.drawn(e.mark)
 		}
 	default:
 		// An earlier one must not be drawn in its place once there is room.
-		if a.state.LeftOut++; f.key != "" && !isDrawn {
+		if a.state.LeftOut++; f.Key != "" && !isDrawn {
 			e.Feature, e.Removed = nil, true
 			a.put(key, e)
 		}
 	}
-	f.key = key
+	f.Key = key
 	return f
 }
 

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidecast/internal/api/geojson"
 )
 
 const (
@@ -37,8 +39,8 @@ func TestWhatTheBridgesPublishIsDrawn(t *testing.T) {
 		if !ok || len(c.features) != 1 {
 			t.Fatalf("%s drew %s", update, c.features)
 		}
-		if f, err := parseFeature(c.features[0]); err != nil || !strings.Contains(string(f.json), want) {
-			t.Errorf("%s drew %s, %v", update, f.json, err)
+		if f, err := geojson.Parse(c.features[0]); err != nil || !strings.Contains(string(f.JSON), want) {
+			t.Errorf("%s drew %s, %v", update, f.JSON, err)
 		}
 	}
 }
@@ -95,7 +97,7 @@ func TestAReadingThatWaitedInItsBridgeMovesNoBoatBack(t *testing.T) {
 		for _, order := range [][]update{{report(1, 20, 0), c.second}, {c.second, report(1, 20, 0)}} {
 			a := newAtlas()
 			a.merge(order[0])
-			if a.merge(order[1]); a.state.Features[textKey("boat")].Seq != c.want || a.state.Skipped > 0 {
+			if a.merge(order[1]); a.state.Features[geojson.KeyOf("boat")].Seq != c.want || a.state.Skipped > 0 {
 				t.Errorf("with one that is %s, the map has %+v", name, a.state)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/geojson"
 )
 
 // place orders updates by when they were first accepted: by term, the term's nonce, and number.
@@ -40,7 +41,7 @@ func markOf(u update, c content) mark {
 	if c.event != nil {
 		m.Timing = c.event.Timing(u.Time, u.Recovered)
 	} else if c.envelope != nil {
-		m.Timing = c.envelope.timing(u.Time)
+		m.Timing = c.envelope.Timing(u.Time)
 	}
 	return m
 }
@@ -85,7 +86,7 @@ func (u update) carrier() (p place) {
 	return p
 }
 
-func (u update) text() string { return u.Text + legible(u.Bytes) }
+func (u update) text() string { return u.Text + geojson.Legible(u.Bytes) }
 
 // content has only words for a crew's report, which can then neither pass for an order nor move the post's markers.
 func (u update) content() (c content, drawn bool) {

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"tidecast/internal/api/crew"
+	"tidecast/internal/api/geojson"
 )
 
 const (
@@ -93,15 +94,15 @@ func (d dispatcher) mark(ctx context.Context, m newMarker) error {
 		return errors.New("a marker needs a known kind, and a place in degrees")
 	}
 	properties := map[string]string{"name": name, "kind": m.Kind, "color": markerColours[m.Kind]}
-	return d.publish(ctx, m.Key, url.Values{"subject": {subject}}, newFeature(subject, properties, geometryOf("Point", [2]float64{m.Lon, m.Lat}))[0])
+	return d.publish(ctx, m.Key, url.Values{"subject": {subject}}, geojson.NewFeature(subject, properties, geojson.GeometryOf("Point", [2]float64{m.Lon, m.Lat}))[0])
 }
 
 // remove takes a feature's subject out of the state too, unless other features would go with it.
 func (d dispatcher) remove(ctx context.Context, r removal) error {
 	if subject := d.atlas.ownSubject(r.Target); subject != "" {
 		return d.publish(ctx, r.Key, url.Values{"subject": {subject}, "remove": {"true"}}, nil)
-	} else if id, named := strings.CutPrefix(r.Target, textKey("")); named {
-		return d.publish(ctx, r.Key, nil, newFeature(id, nil, nil)[0])
+	} else if id, named := strings.CutPrefix(r.Target, geojson.KeyOf("")); named {
+		return d.publish(ctx, r.Key, nil, geojson.NewFeature(id, nil, nil)[0])
 	}
 	return errors.New("it has no id, and no subject of its own, so nothing can take it off the map")
 }

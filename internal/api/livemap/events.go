@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/geojson"
 )
 
 const (
@@ -55,34 +56,24 @@ func eventContent(text string) (c content, isEvent bool) {
 	}
 	switch path := d.path(); {
 	case e.Deletes != "":
-		c.features, c.words = newFeature(e.Deletes, nil, nil), e.Deletes+takenOff
+		c.features, c.words = geojson.NewFeature(e.Deletes, nil, nil), e.Deletes+geojson.TakenOff
 	case e.Disconnects != "":
 		c.doubted, c.why, c.words = e.Disconnects, disconnected, e.Disconnects+" has disconnected."
 	case e.IsCancel():
-		c.features, c.words = newFeature(e.UID, nil, nil), fmt.Sprintf("The alarm from %s is cancelled.", name)
+		c.features, c.words = geojson.NewFeature(e.UID, nil, nil), fmt.Sprintf("The alarm from %s is cancelled.", name)
 	case e.IsChat():
 		c.words = fmt.Sprintf("%s to %s: %s", cmp.Or(d.Chat.Sender, name), cmp.Or(d.Chat.Room, "all"), remarks)
-	case !isOnTheGround(e.Type):
+	case !e.IsOnTheGround():
 	case len(path) < 2 || e.IsPosition():
 		if e.Type != routeType {
-			c.features = newFeature(e.UID, properties, geometryOf("Point", [2]float64{e.Lon, e.Lat}))
+			c.features = geojson.NewFeature(e.UID, properties, geojson.GeometryOf("Point", [2]float64{e.Lon, e.Lat}))
 		}
 	case e.Type != routeType && len(path) > 2 && (e.Type == rectangleType || path[0] == path[len(path)-1]):
-		c.features = newFeature(e.UID, properties, geometryOf("Polygon", [][][2]float64{path}))
+		c.features = geojson.NewFeature(e.UID, properties, geojson.GeometryOf("Polygon", [][][2]float64{path}))
 	default:
-		c.features = newFeature(e.UID, properties, geometryOf("LineString", path))
+		c.features = geojson.NewFeature(e.UID, properties, geojson.GeometryOf("LineString", path))
 	}
 	return c, true
-}
-
-// isOnTheGround is false for tasks, replies, capabilities, text messages and offers of files.
-func isOnTheGround(kind string) bool {
-	for _, prefix := range []string{"t-", "y-", "c-", "b-t-", "b-f-t-"} {
-		if strings.HasPrefix(kind+"-", prefix) {
-			return false
-		}
-	}
-	return true
 }
 
 // path lists the corners of a route or a shape, longitude first. Like ATAK, it drops one that cannot be read.

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+
+	"tidecast/internal/api/geojson"
 )
 
 // savedRecord is a record of any format.
@@ -25,20 +27,20 @@ func (a *atlas) restore(r savedRecord) {
 	a.state.Clock.Advance()
 	for key, e := range saved {
 		if r.Format == 0 {
-			f, err := parseFeature(e.Feature)
+			f, err := geojson.Parse(e.Feature)
 			if err != nil {
 				a.state.Bad++
 				continue
 			}
 			// It is taken for as new as it can be, so that no recovered update replaces it wrongly.
-			key, e.Feature, e.Place = cmp.Or(f.key, key), f.json, placeOf(r.Cursor)
+			key, e.Feature, e.Place = cmp.Or(f.Key, key), f.JSON, placeOf(r.Cursor)
 			e.Place[2] = e.Seq
 		}
 		if r.Format < firstSummedFormat {
 			e = redrawn(e)
 		}
-		if !strings.HasPrefix(key, textKey("")) && !strings.HasPrefix(key, namelessKey) && !strings.HasPrefix(key, subjectKey) && e.Report == nil {
-			key = textKey(key)
+		if !strings.HasPrefix(key, geojson.KeyOf("")) && !strings.HasPrefix(key, namelessKey) && !strings.HasPrefix(key, subjectKey) && e.Report == nil {
+			key = geojson.KeyOf(key)
 		}
 		if held, known := a.state.Features[key]; r.Format >= firstTextIDFormat || !known || !e.before(held.mark) {
 			a.put(key, e)
@@ -52,10 +54,10 @@ func (a *atlas) restore(r savedRecord) {
 // redrawn decides afresh whether an earlier release's entry is on the map. Those drew points at 0, 0 and
 // the ends of alarms, and took off features that only had such things among their properties.
 func redrawn(e entry) entry {
-	var saved, properties object
+	var saved, properties geojson.Object
 	_, _ = json.Unmarshal(e.Feature, &saved), json.Unmarshal(saved["properties"], &properties) // what is missing ends no alarm
-	f, err := parseFeature(e.Feature)
-	e.Feature, e.Removed = f.json, err != nil || f.removes || f.unfixed || properties.kind() == "b-a-o-can"
+	f, err := geojson.Parse(e.Feature)
+	e.Feature, e.Removed = f.JSON, err != nil || f.Removes || f.Unfixed || properties.Kind() == "b-a-o-can"
 	return e
 }
 

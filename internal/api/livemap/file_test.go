@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/api/geojson"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -109,7 +110,7 @@ func TestACrashAtAnyByteOfASaveLeavesTheMapOfSomeCursor(t *testing.T) {
 
 func TestNothingPublishedStopsARestart(t *testing.T) {
 	f := open(t, holding(t, ""))
-	for _, depth := range []int{deepest - 2, deepest - 1, 9990, 9996, 9997, 9998, 9999, 100_000} {
+	for _, depth := range []int{geojson.Deepest - 2, geojson.Deepest - 1, 9990, 9996, 9997, 9998, 9999, 100_000} {
 		add(f.atlas, `{"type":"Feature","geometry":{"type":"Point","coordinates":[5,51]},"properties":{"\"[":`+strings.Repeat("[", depth)+strings.Repeat("]", depth)+`}}`)
 	}
 	add(f.atlas, "{\"type\":\"Feature\",\n\"id\":\"\\ud800\\u0000\",\"properties\":{\"n\":\n1e999},\"geometry\":{\"type\":\"Point\",\"coordinates\":[5,51]}}")

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidecast/internal/api/backfill"
+	"tidecast/internal/api/geojson"
 )
 
 // forgotten bounds the removals that the map had no room for. The stream still has them, so when an update
@@ -62,9 +63,9 @@ func (a *atlas) lookAt(after string, u update) bool {
 		a.alertsRevision = a.revision
 	}
 	for _, raw := range c.features {
-		f, err := parseFeature(raw)
-		if e, known := a.state.Features[f.key]; err == nil && f.removes && known && !e.Removed {
-			a.add(raw, f.key, entry{mark: markOf(u, c), Recovered: u.Recovered})
+		f, err := geojson.Parse(raw)
+		if e, known := a.state.Features[f.Key]; err == nil && f.Removes && known && !e.Removed {
+			a.add(raw, f.Key, entry{mark: markOf(u, c), Recovered: u.Recovered})
 		}
 	}
 	if look.LookAfter = u.Cursor; u.Seq >= look.Seq {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidecast/internal/api/geojson"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -33,7 +34,7 @@ func TestALateUpdateBringsBackNoForgottenRemoval(t *testing.T) {
 			f.close()
 			a := open(t, f.name).atlas // the look outlasts a restart
 			followUntil(t, mesh.Nodes[0].HTTP, a, func(s state) bool { return s.Forgotten.LookAfter == "" })
-			if shelter, known := a.state.Features[textKey("shelter")]; a.drawn != 1 || !known || shelter.Removed {
+			if shelter, known := a.state.Features[geojson.KeyOf("shelter")]; a.drawn != 1 || !known || shelter.Removed {
 				t.Errorf("after %d other removals and an update %s, %d are drawn", others, name, a.drawn)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/crew"
+	"tidecast/internal/api/geojson"
 )
 
 const (
@@ -43,7 +44,7 @@ func reportOf(u update) report {
 	r := report{Sender: u.Sender, Time: u.Time, Sent: u.Sent}
 	if own, ok := crew.Parse(u.Subject, []byte(u.Text)); ok {
 		if r.Report = own; own.At.IsValid() {
-			r.geometry = geometryOf("Point", [2]float64{own.At.Lon, own.At.Lat})
+			r.geometry = geojson.GeometryOf("Point", [2]float64{own.At.Lon, own.At.Lat})
 		}
 		r.Photo = fmt.Sprintf("%.*s", 2*sha256.Size, r.Photo)
 	} else if isPhoto(u.Bytes) {
@@ -78,8 +79,8 @@ func onlyGeometry(features []json.RawMessage) any {
 	if len(features) != 1 {
 		return nil
 	}
-	var checked object
-	if f, err := parseFeature(features[0]); err != nil || f.removes || f.unfixed || json.Unmarshal(f.json, &checked) != nil || len(checked["geometry"]) > largestShape {
+	var checked geojson.Object
+	if f, err := geojson.Parse(features[0]); err != nil || f.Removes || f.Unfixed || json.Unmarshal(f.JSON, &checked) != nil || len(checked["geometry"]) > largestShape {
 		return nil
 	}
 	return checked["geometry"]
@@ -114,7 +115,7 @@ func (r report) words() string {
 func (r report) entry(u update) entry {
 	e := entry{mark: mark{Seq: u.Seq, Place: u.place()}, Recovered: u.Recovered, Report: &r}
 	if r.geometry != nil {
-		e.Feature = newFeature(r.Sender, object{}, r.geometry)[0]
+		e.Feature = geojson.NewFeature(r.Sender, geojson.Object{}, r.geometry)[0]
 	}
 	return e
 }

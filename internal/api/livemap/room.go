@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"tidecast/internal/api/geojson"
 )
 
 const (
@@ -44,12 +46,12 @@ func (r *room) count(key string, e entry, sign int) {
 
 // hasRoom turns away features without an id first, since a feed of them never stops growing, and
 // changes to those on the map last.
-func (r *room) hasRoom(f feature, replaces bool) bool {
-	bytes := r.bytes - r.removedBytes + len(f.json)
+func (r *room) hasRoom(f geojson.Feature, replaces bool) bool {
+	bytes := r.bytes - r.removedBytes + len(f.JSON)
 	switch {
 	case replaces:
 		return bytes <= 2*mostBytes
-	case f.key == "" && (r.nameless >= r.mostDrawn/2 || r.namelessBytes+len(f.json) > mostBytes/2):
+	case f.Key == "" && (r.nameless >= r.mostDrawn/2 || r.namelessBytes+len(f.JSON) > mostBytes/2):
 		return false
 	}
 	return r.drawn < r.mostDrawn && bytes <= mostBytes

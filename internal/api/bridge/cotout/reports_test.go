@@ -140,6 +140,8 @@ func TestEachKindOfUpdateIsShownAsATAKCanShowIt(t *testing.T) {
 		{"Boat 1", "", true, "SOS: taking water", all + "SOS: taking water"},
 		{"Boat 1", "ford", false, ford, `b-m-p-s-m crews/Boat 1/7 "Boat 1: Ford" at 51`},
 		{"Boat 1", "ford", false, "gone", "ends crews/Boat 1/7"},
+		{"Boat 1", "tree", false, fromATAK("tree", "a-u-G", ""), `a-u-G crews/Boat 1/tree "Boat 1" at 51.5`},
+		{"", "", false, `{"type":"Feature","id":"crews/Boat 1/tree","geometry":null}`, "ends crews/Boat 1/tree"},
 		{"Boat 1", "", false, deletionOf("7"), "ends crews/Boat 1/7"},
 		{"Boat 1", "", true, chatOf("All Chat Rooms", "All Chat Rooms", "hello"), all + "hello"},
 		{"Boat 1", "", true, chatOf("Cyan", "Cyan", "team"), "crews/Boat 1 to Cyan: team"},
