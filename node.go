@@ -27,6 +27,7 @@ import (
 	"tidecast/internal/host/overview"
 	"tidecast/internal/host/threads"
 	"tidecast/internal/protocol/core"
+	"tidecast/internal/protocol/files"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/publish"
 )
@@ -71,6 +72,9 @@ type Node struct {
 	toldSaved    signal // see awaitTold
 	second       signal // fires at secondAt
 	secondAt     time.Duration
+	uploads      []*putting
+	searches     files.Searches
+	fileEnds     fileEnds
 }
 
 // Start opens the node's folder and joins the mesh. It does not wait for links.

@@ -56,8 +56,10 @@ func (p *pipeline) Send(bodies [][]byte) {
 
 func (p *pipeline) ReportWait(waited time.Duration) { p.node.ReportWait(waited) }
 
-func (p *pipeline) report(o ledger.Outcome) {
-	p.Put(Outcome{verdicts[o.Verdict], Cursor(o.Cursor), o.Waited, o.Reason, o.RetryAfter, o.Untaken, o.Repeat, o.Unreadable, o.Last})
+func (p *pipeline) report(o ledger.Outcome) { p.Put(outcomeOf(o)) }
+
+func outcomeOf(o ledger.Outcome) Outcome {
+	return Outcome{verdicts[o.Verdict], Cursor(o.Cursor), o.Waited, o.Reason, o.RetryAfter, o.Untaken, o.Repeat, o.Unreadable, o.Last}
 }
 
 func (p *pipeline) Close() {

@@ -62,13 +62,6 @@ type Batch struct {
 // PublishBatch is PublishMany with every choice.
 func (n *Node) PublishBatch(ctx context.Context, batch Batch) ([]Outcome, error) {
 	bodies, labelled := batch.Bodies, batch.Label != nil
-	outcomes := make([]Outcome, 0, len(bodies))
-	fail := func(o Outcome) ([]Outcome, error) {
-		for len(outcomes) < len(bodies) {
-			outcomes = append(outcomes, o)
-		}
-		return outcomes, &PublishError{o}
-	}
 	copies := make([][]byte, len(bodies)) // the post may still hold them after ctx has ended
 	for i, body := range bodies {
 		var err error
@@ -78,15 +71,29 @@ func (n *Node) PublishBatch(ctx context.Context, batch Batch) ([]Outcome, error)
 			copies[i] = bytes.Clone(body)
 		}
 		if err = cmp.Or(err, checkOffered(copies[i], labelled)); err != nil {
-			return fail(refusal(err))
+			return failFrom(nil, len(bodies), refusal(err))
 		}
 	}
 	if ctx.Err() != nil && len(bodies) > 0 {
-		return fail(unanswered(context.Cause(ctx)))
+		return failFrom(nil, len(bodies), unanswered(context.Cause(ctx)))
 	}
-	p := n.newPipeline(Publisher{Name: nameFor(batch.Key, copies), Urgent: batch.Urgent, New: batch.New || batch.Key == "", Labelled: labelled})
+	return n.publishChecked(ctx, Publisher{Name: nameFor(batch.Key, copies), Urgent: batch.Urgent, New: batch.New || batch.Key == "", Labelled: labelled}, copies)
+}
+
+// failFrom gives a setback to all of so many updates that have no outcome yet.
+func failFrom(outcomes []Outcome, updates int, setback Outcome) ([]Outcome, error) {
+	for len(outcomes) < updates {
+		outcomes = append(outcomes, setback)
+	}
+	return outcomes, &PublishError{setback}
+}
+
+func (n *Node) publishChecked(ctx context.Context, from Publisher, bodies [][]byte) ([]Outcome, error) {
+	outcomes := make([]Outcome, 0, len(bodies))
+	fail := func(o Outcome) ([]Outcome, error) { return failFrom(outcomes, len(bodies), o) }
+	p := n.newPipeline(from)
 	defer p.Close()
-	p.Send(copies)
+	p.Send(bodies)
 	for len(outcomes) < len(bodies) {
 		select {
 		case <-ctx.Done():

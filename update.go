@@ -28,12 +28,16 @@ type Update struct {
 	// Time is when the post had taken all of the update in and sent it, by the post's own clock. It is zero for an update that
 	// was stored before updates had times. Order comes from Place, never from Time.
 	Time time.Time
+	// Part says that this number went to a part of a file. It comes with no Body, and is to be passed over: see Node.OpenFile.
+	Part bool
 }
 
 // UpdateOf is for tidecast's own commands, which also read logs with no node.
 func UpdateOf(u ledger.Update) Update {
-	u.Label.Trailer, u.Label.About = 0, 0
-	return Update{Cursor(u.Cursor), u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Recovered, Cursor(u.Origin), u.Urgent, u.Time}
+	if u.Label.Trailer, u.Label.About = 0, 0; u.Bulk {
+		u.Body = []byte{}
+	}
+	return Update{Cursor(u.Cursor), u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Recovered, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk}
 }
 
 // Place is where the update belongs in the order of publication. Where updates replace each other, keep

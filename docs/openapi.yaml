@@ -167,6 +167,61 @@ paths:
         "404": {$ref: "#/components/responses/Problem"}
         "400": {$ref: "#/components/responses/BadRequest"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/files:
+    get:
+      operationId: files
+      summary: List the site's files by name. See operating/files.md.
+      responses:
+        "200": {description: The latest version of each., content: {application/json: {schema: {$ref: "#/components/schemas/Files"}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/files/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getFile
+      summary: Read a file, or ranges of it. It waits for bytes that the node has yet to fetch.
+      responses:
+        "200": {$ref: "#/components/responses/FileBytes"}
+        "206": {$ref: "#/components/responses/FileBytes"}
+        "304": {description: If-None-Match names this version.}
+        "412": {description: If-Match names another version.}
+        "416": {description: The range is outside the file.}
+        "404": {$ref: "#/components/responses/Problem"}
+        "410": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putFile
+      summary: Send a file of up to 4 GiB from the post. To resume, send all of it again.
+      parameters:
+        - {name: sha256, in: query, schema: {type: string}, description: Refuse content with any other hash.}
+        - {name: progress, in: query, schema: {type: boolean}, description: Answer 200 at once and then a line at least each second.}
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200":
+          description: The file is accepted. With progress, the last line has either the file or a failure.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/File"}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/PutProgress"}}
+        "409": {$ref: "#/components/responses/Outcome"}
+        "413": {$ref: "#/components/responses/Outcome"}
+        "503": {$ref: "#/components/responses/Outcome"}
+        "504": {$ref: "#/components/responses/Outcome"}
+        "507": {$ref: "#/components/responses/Outcome"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeFile
+      summary: Take a file out of the list, at the post.
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "409": {$ref: "#/components/responses/Outcome"}
+        "503": {$ref: "#/components/responses/Outcome"}
+        "504": {$ref: "#/components/responses/Outcome"}
+        "404": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/orders:
     get:
       operationId: orders
@@ -397,6 +452,12 @@ components:
       content:
         application/x-ndjson: {schema: {$ref: "#/components/schemas/Outcome"}}
         application/json: {schema: {$ref: "#/components/schemas/Outcome"}}
+    FileBytes:
+      description: The bytes of one version.
+      headers:
+        ETag: {schema: {type: string}, description: Its SHA-256 in quotes. Send it as If-Range or If-Match with later ranges.}
+        Tidecast-File: {schema: {type: string}, description: The File as JSON with an empty name.}
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
     BadRequest:
       description: The request is malformed.
       content: {application/json: {schema: {anyOf: [{$ref: "#/components/schemas/Outcome"}, {$ref: "#/components/schemas/Problem"}]}}}
@@ -422,6 +483,7 @@ components:
         sent: {type: string, format: date-time}
         text: {type: string}
         base64: {type: string, format: byte}
+        part: {type: boolean, description: This number went to a part of a file. Pass over it.}
         recovered: {type: boolean}
         origin: {$ref: "#/components/schemas/Cursor"}
         urgent: {type: boolean}
@@ -447,11 +509,45 @@ components:
       required: [reason]
       properties:
         reason: {type: string}
-        kind: {type: string, enum: [branch, hole, other_site, too_many_readers, unknown_term]}
+        kind: {type: string, enum: [branch, hole, no_file, other_site, too_many_readers, unknown_term]}
         resume: {$ref: "#/components/schemas/Cursor"}
         first: {type: integer, format: int64}
         void: {type: boolean}
         honest: {type: boolean}
+    File:
+      type: object
+      required: [name, size, sha256, cursor]
+      properties:
+        name: {type: string}
+        size: {type: integer, format: int64}
+        sha256: {type: string}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        time: {type: string, format: date-time}
+        partial: {type: boolean, description: Some updates are lost that may have replaced it.}
+    Files:
+      type: object
+      required: [files]
+      properties:
+        files: {type: array, items: {$ref: "#/components/schemas/File"}}
+    PutProgress:
+      type: object
+      required: [accepted_bytes]
+      properties:
+        accepted_bytes: {type: integer, format: int64}
+        file: {$ref: "#/components/schemas/File"}
+        failure: {$ref: "#/components/schemas/Outcome"}
+    Spread:
+      description: How many tablets a file has reached. lacking names up to 20 of the others.
+      type: object
+      required: [name, size, accepted_bytes, reached, missing]
+      properties:
+        name: {type: string}
+        size: {type: integer, format: int64}
+        sending: {type: boolean}
+        accepted_bytes: {type: integer, format: int64}
+        reached: {type: integer}
+        missing: {type: integer}
+        lacking: {type: array, items: {type: string}}
     StateEvent:
       description: See operating/state.md#reading.
       type: object
@@ -648,6 +744,7 @@ components:
         waiting: {type: integer}
         waited_s: {type: number}
         more_waiting: {type: boolean}
+        files: {type: array, items: {$ref: "#/components/schemas/Spread"}}
         history: {type: array, items: {$ref: "#/components/schemas/Second"}, nullable: true}
         why: {type: string}
         scarce_packets: {type: integer, format: int64}

@@ -62,8 +62,8 @@ func (f *clusterFlags) readScenario(cmd *cobra.Command, path string) (err error)
 	if _, err := baseline.Find(f.Policy); err != nil {
 		return err
 	}
-	if f.Scenario, err = f.run.readScenario(cmd, path); err == nil && len(f.Scenario.Reports) > 0 {
-		return fmt.Errorf("%s has reports, which only `tidecast sim` sends", path)
+	if f.Scenario, err = f.run.readScenario(cmd, path); err == nil && len(f.Scenario.Reports)+len(f.Scenario.Files) > 0 {
+		return fmt.Errorf("%s has files or reports, which only `tidecast sim` sends", path)
 	}
 	return err
 }

@@ -26,6 +26,9 @@ func printer(cmd *cobra.Command, out *output, asJSON bool) func([]tidecast.Updat
 			case asJSON:
 				out.addUpdate(jsonLine(apiwire.NewUpdate(u)), u.Cursor)
 				continue
+			case u.Part:
+				out.addUpdate(nil, u.Cursor)
+				continue
 			case u.Recovered || u.Removes:
 				if err := out.flush(); err != nil {
 					return err

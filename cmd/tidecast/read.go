@@ -67,6 +67,8 @@ func printStored(out io.Writer, u tidecast.Update, asJSON bool) error {
 	}
 	marks := "-"
 	switch {
+	case u.Part:
+		marks = "part"
 	case u.Urgent && u.Recovered:
 		marks = "urgent,recovered"
 	case u.Urgent:

@@ -3,12 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
-	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/host/stick"
@@ -80,17 +76,7 @@ func runImport(cmd *cobra.Command, args []string, quota int64) error {
 	return errors.Join(err, printErr)
 }
 
-// copyProgress draws a bar on a terminal, and nothing elsewhere.
 func copyProgress() stick.Progress {
-	if !term.IsTerminal(int(os.Stderr.Fd())) {
-		return func(_, _ uint64) {}
-	}
-	var bar *progressbar.ProgressBar
-	return func(done, all uint64) {
-		if bar == nil {
-			bar = progressbar.NewOptions64(int64(all)*packet.MaxSize, progressbar.OptionSetWriter(os.Stderr),
-				progressbar.OptionShowBytes(true), progressbar.OptionThrottle(200*time.Millisecond), progressbar.OptionClearOnFinish())
-		}
-		_ = bar.Set64(int64(done) * packet.MaxSize) // a copy goes on without its bar
-	}
+	var bar progressBar
+	return func(done, all uint64) { bar.show(int64(done)*packet.MaxSize, int64(all)*packet.MaxSize) }
 }

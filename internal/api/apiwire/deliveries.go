@@ -36,6 +36,8 @@ const (
 	timeFlag       = 8
 	// labelFlag says that the frame starts with the update's label.
 	labelFlag = 16
+	// partFlag marks a part of a file, for a reader that knows of labels.
+	partFlag = 32
 	// placeFlag marks a record that ends with its place, and holds no update.
 	placeFlag = 64
 	// Heartbeat is a byte by itself between deliveries.
@@ -68,13 +70,15 @@ func AppendDelivery(out []byte, u tidecast.Update) []byte {
 // AppendLabelledDelivery is AppendDelivery for a reader that has sent LabelsHeader.
 func AppendLabelledDelivery(out []byte, u tidecast.Update) []byte {
 	label := packet.Label{Subject: u.Subject, Removes: u.Removes, Expires: u.Expires, Sender: u.Sender, Sent: u.Sent}
-	if label == (packet.Label{}) {
-		return AppendDelivery(out, u)
+	var more byte
+	if u.Part {
+		more = partFlag
+	} else if label != (packet.Label{}) {
+		u.Body, _ = label.Prefix(u.Body) // it came out of a packet
+		u.Sender, more = "", labelFlag   // the label has it
 	}
-	u.Body, _ = label.Prefix(u.Body) // it came out of a packet
-	u.Sender = ""                    // the label has it
 	flags, out := len(out), AppendDelivery(out, u)
-	out[flags] |= labelFlag
+	out[flags] |= more
 	return out
 }
 
@@ -117,7 +121,7 @@ func headerSize(flags byte) int {
 func parseHeader(header []byte) tidecast.Update {
 	flags, site := header[0], header[1:]
 	u := tidecast.Update{
-		Cursor: parsePlace(site, header[deliveryHeader-placeSize:]), Recovered: flags&recoveredFlag != 0, Urgent: flags&urgentFlag != 0,
+		Cursor: parsePlace(site, header[deliveryHeader-placeSize:]), Recovered: flags&recoveredFlag != 0, Urgent: flags&urgentFlag != 0, Part: flags&partFlag != 0,
 	}
 	if flags&originFlag != 0 {
 		u.Origin = parsePlace(site, header[deliveryHeader:])

@@ -2,6 +2,8 @@ package apiwire
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 
 	"tidecast"
 )
@@ -10,6 +12,7 @@ import (
 const (
 	Branch         = "branch"
 	Hole           = "hole"
+	NoFile         = "no_file"
 	OtherSite      = "other_site"
 	TooManyReaders = "too_many_readers"
 	UnknownTerm    = "unknown_term"
@@ -39,6 +42,8 @@ func NewProblem(err error) Problem {
 		problem.Kind, problem.First, problem.Resume = Hole, hole.First, &hole.Resume
 	} else if errors.Is(err, tidecast.ErrOtherSite) {
 		problem.Kind = OtherSite
+	} else if errors.Is(err, tidecast.ErrNoFile) {
+		problem.Kind = NoFile
 	} else if errors.Is(err, ErrTooManyReaders) {
 		problem.Kind = TooManyReaders
 	}
@@ -50,6 +55,8 @@ func (p Problem) Native() error {
 	switch {
 	case p.Kind == OtherSite:
 		return tidecast.ErrOtherSite
+	case p.Kind == NoFile:
+		return fmt.Errorf("%w%s", tidecast.ErrNoFile, strings.TrimPrefix(p.Reason, tidecast.ErrNoFile.Error()))
 	case p.Resume == nil:
 	case p.Kind == Branch:
 		return &tidecast.BranchError{Resume: *p.Resume, Void: p.Void, Honest: p.Honest}

@@ -24,11 +24,12 @@ type Update struct {
 	Origin    tidecast.Cursor `json:"origin,omitzero"`
 	Urgent    bool            `json:"urgent,omitzero"`
 	Time      time.Time       `json:"time,omitzero"`
+	Part      bool            `json:"part,omitzero"`
 }
 
 // NewUpdate prepares an update for the wire.
 func NewUpdate(u tidecast.Update) Update {
-	update := Update{Seq: u.Cursor.Seq, Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time.UTC()}
+	update := Update{Seq: u.Cursor.Seq, Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time.UTC(), Part: u.Part}
 	update.Subject, update.Removed, update.Expires, update.Sender, update.Sent = u.Subject, u.Removes, u.Expires.Seconds(), u.Sender, u.Sent.UTC()
 	if utf8.Valid(u.Body) {
 		update.Text = new(string(u.Body))
@@ -41,7 +42,7 @@ func NewUpdate(u tidecast.Update) Update {
 // Native undoes NewUpdate.
 func (u Update) Native() tidecast.Update {
 	update := tidecast.Update{
-		Cursor: u.Cursor, Body: u.Base64, Sender: u.Sender, Sent: u.Sent, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time,
+		Cursor: u.Cursor, Body: u.Base64, Sender: u.Sender, Sent: u.Sent, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time, Part: u.Part,
 		Label: tidecast.Label{Subject: u.Subject, Removes: u.Removed, Expires: time.Duration(math.Round(u.Expires*1000)) * time.Millisecond},
 	}
 	if u.Text != nil {

@@ -11,8 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -56,11 +58,12 @@ type Client struct {
 	// Subject, if set, has Subscribe pass over the updates whose subjects do not start with it.
 	Subject string
 
-	addresses []string // see Nodes.Any
-	token     string
-	proof     []byte // for a promotion
-	key       string // for a report
-	contact   *contact
+	addresses  []string // see Nodes.Any
+	token      string
+	proof      []byte      // for a promotion
+	key        string      // for a report
+	conditions http.Header // for a file
+	contact    *contact
 }
 
 // contact is what a client and its copies have found out about their nodes.
@@ -93,6 +96,10 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	if err != nil {
 		return nil, err
 	}
+	if section, ok := body.(*io.SectionReader); ok {
+		request.ContentLength = section.Size()
+	}
+	maps.Copy(request.Header, c.conditions)
 	request.Header.Set(apiwire.PlaceHeader, "record")
 	request.Header.Set(apiwire.LabelsHeader, "true")
 	if c.token != "" {
@@ -112,7 +119,7 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 		return nil, err
 	}
 	// A stream's answer holds its outcomes, whatever the code.
-	if response.StatusCode == http.StatusOK || response.Header.Get("Content-Type") == apiwire.OutcomeLines {
+	if response.StatusCode == http.StatusOK || response.Header.Get("Content-Type") == apiwire.OutcomeLines || c.conditions != nil && slices.Contains(conditionalCodes, response.StatusCode) {
 		return response, nil
 	}
 	defer func() { _ = response.Body.Close() }()
@@ -133,6 +140,8 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	}
 	return nil, problem.Native()
 }
+
+var conditionalCodes = []int{http.StatusPartialContent, http.StatusNotModified, http.StatusPreconditionFailed}
 
 // forbiddenError is the refusal of a request that the node has not acted on, for want of a token or a proof.
 type forbiddenError struct{ error }

@@ -29,6 +29,7 @@ var schemaTypes = map[string]any{
 	"Published": apiwire.Published{}, "Challenge": apiwire.Challenge{}, "Lease": apiwire.Lease{}, "GivenCursor": apiwire.GivenCursor{},
 	"Status": tidecast.Status{}, "Overview": tidecast.Overview{}, "Tenure": tidecast.Tenure{}, "Member": tidecast.Member{},
 	"Outbox": tidecast.Outbox{}, "ReportStatus": tidecast.ReportStatus{},
+	"File": tidecast.File{}, "Files": apiwire.Files{}, "PutProgress": apiwire.PutProgress{},
 	"Order": tidecast.Order{}, "OrderCounts": tidecast.OrderCounts{}, "Receipts": tidecast.Receipts{},
 }
 
@@ -95,7 +96,7 @@ func TestOpenAPIHasEveryRouteAndHeader(t *testing.T) {
 			headers = slices.AppendSeq(headers, maps.Keys(response.Value.Headers))
 		}
 	}
-	sameNames(t, "headers", inSource(t, `"(Tidecast-[\w-]+|Idempotency-Key|Last-Event-ID|Retry-After)"`), headers)
+	sameNames(t, "headers", inSource(t, `"(Tidecast-[\w-]+|Idempotency-Key|Last-Event-ID|Retry-After|ETag)"`), headers)
 }
 
 func TestOpenAPIHasEveryField(t *testing.T) {

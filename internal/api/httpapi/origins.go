@@ -13,7 +13,7 @@ import (
 
 const (
 	// exposedHeaders are those of an answer that a page could not otherwise read.
-	exposedHeaders   = "Idempotency-Key, Retry-After, " + apiwire.ResumeHeader
+	exposedHeaders   = "Idempotency-Key, Retry-After, ETag, Content-Range, " + apiwire.FileHeader + ", " + apiwire.ResumeHeader
 	preflightSeconds = "600"
 )
 

@@ -52,7 +52,7 @@ func checkQuery(r *http.Request, parameters []string) error {
 			return fmt.Errorf("%s is empty: give it a value, or leave it out", name)
 		}
 	}
-	for _, flag := range []string{"urgent", "caught_up", "new", "named", "remove", "may_lose_label", "skips", "watch", "forget_keys"} {
+	for _, flag := range []string{"urgent", "caught_up", "new", "named", "remove", "may_lose_label", "skips", "watch", "forget_keys", "progress"} {
 		if _, err := strconv.ParseBool(query.Get(flag)); query.Has(flag) && err != nil {
 			return fmt.Errorf("%s is %.40q: want %[1]s=true or %[1]s=false", flag, query.Get(flag))
 		}
@@ -100,9 +100,10 @@ func refusal(err error) (code int, _ tidecast.Outcome) {
 	}
 	outcome := tidecast.Outcome{Verdict: tidecast.Refused, Reason: err.Error()}
 	switch {
-	case errors.Is(err, errTooLarge) || errors.Is(err, apiwire.ErrTooLong) || errors.Is(err, tidecast.ErrValueTooLong) || errors.Is(err, tidecast.ErrReportTooLong):
+	case errors.Is(err, errTooLarge) || errors.Is(err, apiwire.ErrTooLong) || errors.Is(err, tidecast.ErrValueTooLong) || errors.Is(err, tidecast.ErrReportTooLong) ||
+		errors.Is(err, tidecast.ErrFileTooLarge):
 		return http.StatusRequestEntityTooLarge, outcome
-	case errors.Is(err, tidecast.ErrOutboxFull) || errors.Is(err, tidecast.ErrShareOfState) || errors.Is(err, tidecast.ErrReportUnsaved):
+	case errors.Is(err, tidecast.ErrOutboxFull) || errors.Is(err, tidecast.ErrShareOfState) || errors.Is(err, tidecast.ErrReportUnsaved) || errors.Is(err, tidecast.ErrNoRoomForFile):
 		return http.StatusInsufficientStorage, outcome
 	case errors.Is(err, errBusy) || errors.Is(err, errStalled):
 		outcome.RetryAfter = time.Second

@@ -211,6 +211,8 @@ func startingCursor(r *http.Request) (tidecast.Cursor, error) {
 
 func readErrorCode(err error) int {
 	switch apiwire.NewProblem(err).Kind {
+	case apiwire.NoFile:
+		return http.StatusNotFound
 	case apiwire.Hole:
 		return http.StatusGone
 	case apiwire.Branch, apiwire.OtherSite:

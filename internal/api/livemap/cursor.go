@@ -62,6 +62,7 @@ type update struct {
 	Sender string    `json:"sender,omitzero"`
 	Time   time.Time `json:"time,omitzero"`
 	Sent   time.Time `json:"sent,omitzero"`
+	Part   bool      `json:"part,omitzero"` // of a file
 	// Subject, Removed and Expires are its part in the state.
 	Subject string  `json:"subject,omitzero"`
 	Removed bool    `json:"removed,omitzero"`
@@ -93,7 +94,7 @@ func (u update) content() (c content, drawn bool) {
 	switch {
 	case u.Sender != "" && u.Urgent:
 		return content{words: reportOf(u).words()}, true
-	case u.Sender != "":
+	case u.Sender != "" || u.Part || strings.HasPrefix(u.Subject, "files/"):
 		return c, true
 	case u.Removed:
 		return content{words: "CANCELLED: " + strconv.Quote(u.Subject) + " no longer stands."}, true

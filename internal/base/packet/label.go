@@ -2,7 +2,6 @@ package packet
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -22,9 +21,6 @@ type Label struct {
 	Sent   time.Time
 	// Rank orders the reports on one subject.
 	Rank Rank
-	// File is the SHA-256 of the file that the update is a part of, and Offset where in that it belongs.
-	File   [sha256.Size]byte
-	Offset uint64
 	// Trailer, unless 0, says that other publishers may have heard the same event, and that their updates differ only in so many last bytes.
 	Trailer int
 	// Heard is how far a history went, at most, when its publisher heard that event. Only an offer has it.
@@ -40,7 +36,7 @@ const (
 	tagExpires
 	tagSender
 	tagSent
-	tagPart
+	_
 	tagTrailer
 	tagHeard
 	tagRank
@@ -67,7 +63,6 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	add(l.Expires > 0, tagExpires, binary.AppendUvarint(nil, uint64((l.Expires-1)/time.Millisecond)+1))
 	add(l.Sender != "", tagSender, []byte(l.Sender))
 	add(!l.Sent.IsZero(), tagSent, appendTime(nil, l.Sent))
-	add(l.File != [sha256.Size]byte{} || l.Offset > 0, tagPart, binary.AppendUvarint(l.File[:], l.Offset))
 	add(l.Trailer > 0, tagTrailer, binary.AppendUvarint(nil, uint64(l.Trailer)))
 	if l.Heard != (Origin{}) {
 		add(true, tagHeard, binary.AppendUvarint(appendTerm(nil, l.Heard.Term), l.Heard.Seq))
@@ -116,7 +111,7 @@ func (r Record) SameContent(other Record) bool {
 	if r.Labelled != other.Labelled || mine.isBareEvent() || theirs.isBareEvent() {
 		r.Body, other.Body = body, otherBody
 	}
-	return bytes.Equal(r.Body, other.Body)
+	return r.Bulk == other.Bulk && bytes.Equal(r.Body, other.Body)
 }
 
 func (l Label) isBareEvent() bool { return l.Trailer > 0 && l == l.WithoutSubject() }
@@ -152,9 +147,6 @@ func (l *Label) read(tag uint64, value *fields) {
 		l.Rank.Earlier = value.runs()
 	case tagOver:
 		l.Rank.Over, l.Rank.Lift = value.tick(), uint32(value.fixed(4))
-	case tagPart:
-		copy(l.File[:], value.bytes(sha256.Size))
-		l.Offset = value.number()
 	case tagAbout:
 		l.About = value.fixed(8)
 	case tagHeard:

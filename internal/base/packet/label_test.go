@@ -8,11 +8,11 @@ import (
 )
 
 var fullLabel = Label{
-	Subject: "crews/b7", Removes: true, Expires: 10 * time.Minute, Sender: "b7", Sent: time.UnixMilli(1_800_000_000_000).UTC(), File: [32]byte{9}, Offset: 32 << 10,
+	Subject: "crews/b7", Removes: true, Expires: 10 * time.Minute, Sender: "b7", Sent: time.UnixMilli(1_800_000_000_000).UTC(),
 }
 
 // storedLabel is fullLabel, as logs hold it.
-var storedLabel = "\x42\x01\x08crews/b7\x02\x00\x03\x03\xc0\xcf\x24\x04\x02b7\x05\x06\x01\xa3\x18\x5c\x50\x00\x06\x23\x09" + strings.Repeat("\x00", 31) + "\x80\x80\x02"
+var storedLabel = "\x1d\x01\x08crews/b7\x02\x00\x03\x03\xc0\xcf\x24\x04\x02b7\x05\x06\x01\xa3\x18\x5c\x50\x00"
 
 func TestALabelComesBackBesideAnUpdateOfAnySize(t *testing.T) {
 	for _, label := range []Label{{}, {Subject: "gauges/weir"}, {Subject: "a", Removes: true}, {Sender: "Löschzug 3"}, fullLabel} {

@@ -54,6 +54,8 @@ type Overview struct {
 	Warnings []string `json:"warnings,omitzero"`
 	// Narrowest is the cut that holds the post back, or else the smallest. It is nil until a tablet has reported.
 	Narrowest *Narrows `json:"narrowest,omitzero"`
+	// Files has those that are being put, and then the newest.
+	Files []File `json:"files,omitzero"`
 	// Post is the post's own row. Tablets has the others, those that need attention first.
 	Post    Tablet        `json:"post"`
 	Tablets []Tablet      `json:"tablets"`
@@ -109,6 +111,7 @@ type Sources struct {
 	Panel    []site.ID
 	Contacts []watch.Contact
 	Stream   core.Status
+	Files    []FileSource // for the caller of Gather to fill in
 	// Refusal is why the post takes no updates at all, or empty.
 	Refusal string
 	Scarce  uint64
@@ -202,7 +205,7 @@ func (s *Sources) Draw() Overview {
 		}
 	}
 	slices.SortStableFunc(o.Tablets, byNeed)
-	o.Warnings, o.Scarce = d.warnings(), s.Scarce
+	o.Warnings, o.Scarce, o.Files = d.warnings(), s.Scarce, d.files()
 	o.Narrowest, o.Why = d.bottleneck()
 	return o
 }

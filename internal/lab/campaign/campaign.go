@@ -42,6 +42,9 @@ func (c Campaign) Run(ctx context.Context, ended func(failure *Failure)) error {
 	for i := uint64(0); i < c.Count && ctx.Err() == nil; i++ {
 		group.Go(func() error {
 			failure, err := c.try(ctx, c.First+i)
+			if failure == nil && err == nil && hasFiles(c.First+i) {
+				failure, err = c.try(ctx, c.First+i+withFiles)
+			}
 			if err == nil {
 				reporting.Lock()
 				defer reporting.Unlock()

@@ -47,6 +47,11 @@ func isStaged(seed uint64) bool {
 
 // Draw makes the trial with that seed.
 func Draw(seed uint64) Trial {
+	if seed&withFiles != 0 {
+		trial := Draw(seed &^ withFiles)
+		drawFiles(trial.Scenario)
+		return trial
+	}
 	s := scenario.New()
 	s.Name, s.Seed = fmt.Sprintf("campaign-%d", seed), seed&^unstaged
 	d := &drawing{Trial: Trial{Scenario: s}, Rand: rand.New(s.Random(scenario.ForCampaign)), keeper: -1}

@@ -115,6 +115,10 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	if len(j.stream.reports) > 0 {
 		result.Promises.Reports, result.Reports = j.report("reports", j.reports()), j.reportFigures()
 	}
+	if len(s.Files) > 0 {
+		figures, found := j.files()
+		result.Promises.Files, result.Files = j.report("files", found), figures
+	}
 	if len(j.run.Receipts) > 0 {
 		result.Promises.Receipts, result.Receipts = j.report("receipts", j.receipts()), j.receiptFigures()
 	}

@@ -23,6 +23,7 @@ func (j *judge) lineOf(v view) *line {
 	}
 	l := &line{stretches: v.stretches, bytes: []int64{0}, seqOf: make([]uint64, j.stream.count())}
 	j.lines = append(j.lines, l)
+	again := map[*update]int{}
 	for _, s := range v.stretches {
 		if !s.unrecorded && j.splices(l, s) {
 			j.misread.add("%v's reader crossed to another branch at number %d without notice", oneNode(v.node), s.first)
@@ -40,10 +41,10 @@ func (j *judge) lineOf(v view) *line {
 			if c.update == nil || c.restates() {
 				continue
 			}
-			if earlier := l.seqOf[c.update.index]; earlier != 0 {
-				j.misread.add("%v's reader got update %d twice, as numbers %d and %d", oneNode(v.node), c.update.ID, earlier, seq)
-			} else {
+			if earlier := l.seqOf[c.update.index]; earlier == 0 {
 				l.seqOf[c.update.index] = seq
+			} else if again[c.update]++; again[c.update] > j.mayRepeat(c.update) {
+				j.misread.add("%v's reader got update %d twice, as numbers %d and %d", oneNode(v.node), c.update.ID, earlier, seq)
 			}
 		}
 	}

@@ -74,14 +74,17 @@ func (j *judge) readReports() {
 	}
 }
 
-// count is how many indexes updates and reports have between them.
-func (s *stream) count() int { return len(s.updates) + len(s.reports) }
+// count is how many indexes updates, reports and pieces of files have between them.
+func (s *stream) count() int { return len(s.updates) + len(s.reports) + len(s.pieces) }
 
 // all lists them by index.
 func (s *stream) all() []*update {
 	all := slices.Clone(s.updates)
 	for _, r := range s.reports {
 		all = append(all, &r.update)
+	}
+	for _, p := range s.pieces {
+		all = append(all, &p.update)
 	}
 	return all
 }

@@ -20,6 +20,7 @@ type Result struct {
 	Settled           *Settled  `json:"settled"`
 	Churn             *Churn    `json:"churn"`
 	Reports           *Reports  `json:"reports,omitempty"`
+	Files             []File    `json:"files,omitempty"`
 	Receipts          *Receipts `json:"receipts,omitempty"`
 	Unserved          []int     `json:"unserved"` // tablets that run at the end, and have none of the updates
 	FramesPerDelivery *float64  `json:"frames_per_delivery"`
@@ -60,6 +61,8 @@ type Promises struct {
 	Delay     *bool `json:"delay"`
 	// Reports is left out where no tablet sends any.
 	Reports *bool `json:"reports,omitempty"`
+	// Files is left out where none is put.
+	Files *bool `json:"files,omitempty"`
 	// Receipts is left out where the post publishes nothing urgent.
 	Receipts *bool `json:"receipts,omitempty"`
 }
@@ -206,6 +209,9 @@ func (p Promises) List() []Verdict {
 	}
 	if p.Reports != nil {
 		list = append(list, Verdict{"reports", p.Reports})
+	}
+	if p.Files != nil {
+		list = append(list, Verdict{"files", p.Files})
 	}
 	if p.Receipts != nil {
 		list = append(list, Verdict{"receipts", p.Receipts})

@@ -41,6 +41,11 @@ func (j *judge) readStates() {
 	for _, r := range j.stream.reports {
 		labels[r.ID] = record.Label{Subject: r.sent.Subject}
 	}
+	for _, p := range j.stream.pieces {
+		if p.offer.Step == record.FileManifest {
+			labels[p.ID] = record.Label{Subject: "files/" + j.scenario.Files[p.offer.Entry].Name}
+		}
+	}
 	for _, stamp := range j.run.Stamps {
 		stamps[place{stamp.Term, stamp.Seq}] = stamp.Time
 	}

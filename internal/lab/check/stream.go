@@ -13,9 +13,10 @@ import (
 type stream struct {
 	updates  []*update // in order of ID
 	reports  []*report // in order of time
+	pieces   []*filePiece
 	byID     map[uint64]*update
 	accepted []*update // in order of their first acknowledgement
-	// carried is those and the delivered reports, in order of acceptance. carriedBytes[i] is the size of carried[:i].
+	// carried is those and the delivered reports and pieces of files, in order of acceptance. carriedBytes[i] is the size of carried[:i].
 	carried      []*update
 	carriedBytes []int64
 	// claims is everything that each number was said to hold, by the post or to a reader.
@@ -36,6 +37,8 @@ type update struct {
 	// copies are the disks that synced it until it was acknowledged and third, when three had.
 	copies []diskCopy
 	third  time.Duration
+	// twins counts the later runs of a put that offered the same bytes, for which it stands too.
+	twins int
 }
 
 type diskCopy struct {
@@ -95,6 +98,7 @@ func (j *judge) readStream() {
 		j.problem("answers.csv has %d answers to updates that updates.csv lacks", strays)
 	}
 	j.readReports()
+	j.readFiles()
 	j.identifyContents()
 	s.sumCarried()
 	for seq := range s.claims {
@@ -115,9 +119,9 @@ func (u *update) acceptedAt() time.Duration {
 
 func (s *stream) sumCarried() {
 	s.carried, s.carriedBytes = slices.Clone(s.accepted), []int64{0}
-	for _, r := range s.reports {
-		if r.taken = r.delivered; r.delivered != never {
-			s.carried = append(s.carried, &r.update)
+	for _, u := range s.all()[len(s.updates):] {
+		if u.taken = u.delivered; u.delivered != never {
+			s.carried = append(s.carried, u)
 		}
 	}
 	slices.SortStableFunc(s.carried, func(a, b *update) int { return cmp.Compare(a.acceptedAt(), b.acceptedAt()) })

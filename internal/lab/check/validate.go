@@ -59,6 +59,10 @@ func validate(s *scenario.Scenario, run *record.Run) error {
 	for _, row := range run.Reports {
 		nodes("reports.csv", row.Node)
 	}
+	for _, row := range run.Files {
+		nodes("files.csv", row.Node)
+		within("files.csv", "file", len(s.Files), row.Entry)
+	}
 	for _, row := range run.Receipts {
 		nodes("receipts.csv", row.Node)
 	}

@@ -54,6 +54,7 @@ type Run struct {
 	Stamps   []Stamp
 	States   []State
 	Reports  []Report
+	Files    []File
 	Receipts []Receipt
 	Prefixes []Prefix
 	Syncs    []Sync

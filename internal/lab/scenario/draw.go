@@ -24,6 +24,7 @@ const (
 	ForReaders
 	ForSubjects
 	ForReports
+	ForFiles
 )
 
 // Draw returns 64 random bits that depend only on its arguments, and not on any earlier draw.

@@ -45,6 +45,12 @@ func (s *Scenario) Encode() []byte {
 	for _, reports := range s.Reports {
 		fmt.Fprintf(&out, "  - %s\n", reports.text(s.nodeWriter()))
 	}
+	if len(s.Files) > 0 {
+		out.WriteString("files:\n")
+	}
+	for _, file := range s.Files {
+		fmt.Fprintf(&out, "  - %s\n", file.text())
+	}
 	out.WriteString("events:\n")
 	node := s.nodeWriter()
 	for _, event := range s.Events {

@@ -64,7 +64,7 @@ func parseIn(folder string, text []byte) (*Scenario, error) {
 	}
 	var err error
 	top := value{documents[0].Content[0], "the scenario", &err}
-	top.allow("name", "seed", "duration", "nodes", "radio", "disk", "links", "cells", "positions", "layout", "places", "post", "names", "spares", "load", "reports", "events")
+	top.allow("name", "seed", "duration", "nodes", "radio", "disk", "links", "cells", "positions", "layout", "places", "post", "names", "spares", "load", "reports", "files", "events")
 
 	s := New()
 	s.typed = folder != ""
@@ -86,6 +86,7 @@ func parseIn(folder string, text []byte) (*Scenario, error) {
 	s.readCells(top.key("cells"))
 	s.readLoad(top.key("load"), folder)
 	s.readReports(top.key("reports"))
+	s.readFiles(top.key("files"))
 	s.readEvents(top.key("events"))
 	s.numbers, s.typed = nil, false
 	if err != nil {

@@ -39,6 +39,7 @@ type Scenario struct {
 	Layout    *layout.Spec
 	Load      []Load // in order of time
 	Reports   []Reports
+	Files     []File
 	Events    []Event // in order of time, then of the file
 
 	// Notes say how a file of places was read.

@@ -54,7 +54,7 @@ func (s *Sim) allCurrent() bool {
 		if r := h.latestReader; r != nil && r.cursor.Seq < h.reader.cursor.Seq {
 			return false
 		}
-		if r := h.stateReader; r != nil && r.recorded.Seq < h.reader.cursor.Seq {
+		if r := h.stateReader; r != nil && (r.recorded.Seq < h.reader.cursor.Seq || len(r.files.reading) > 0) {
 			return false
 		}
 		if h.awaitsReports() || h.reader.cursor != first.cursor || h.reader.cursor.Seq < s.publisher.lastAccepted.Seq {

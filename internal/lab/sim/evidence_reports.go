@@ -2,13 +2,15 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/lab/record"
+	"tidecast/internal/protocol/files"
 )
 
 // No publisher says when a crew's report awaits acceptance. So where crews send any, every log is searched throughout,
-// and a report is looked for until three disks have had it, a post's among them.
+// and a report is looked for until three disks have had it, a post's among them. The pieces of files count as reports here.
 
 // reportCopies has the disks on which each report has been found, by its publisher.
 type reportCopies map[packet.Publisher]foundOn
@@ -43,11 +45,18 @@ func (w *witness) examineReport(h *host, n uint64, p packet.Packet, end packet.P
 		return
 	}
 	whole, _, ok := w.bodies.Update(w.synced, n, p, end)
-	if label, body, err := whole.CutLabel(); ok && err == nil && label.Sender != "" {
+	switch label, body, err := whole.CutLabel(); {
+	case !ok || err != nil:
+		return
+	case whole.Bulk || strings.HasPrefix(label.Subject, files.Prefix):
+		h.sim.recorder.File(record.File{At: h.now, Node: h.number, Step: record.FileSynced, Hash: record.Hash(body)})
+	case label.Sender == "":
+		return
+	default:
 		h.sim.recorder.Report(record.Report{At: h.now, Node: h.number, Step: record.ReportSynced, Hash: record.Hash(body)})
-		w.reports = append(w.reports, reportFind{end.Publisher, h.numbers()})
-		h.markChanged()
 	}
+	w.reports = append(w.reports, reportFind{end.Publisher, h.numbers()})
+	h.markChanged()
 }
 
-func (s *Sim) hasReports() bool { return len(s.scenario.Reports) > 0 }
+func (s *Sim) hasReports() bool { return len(s.scenario.Reports)+len(s.scenario.Files) > 0 }

@@ -78,6 +78,7 @@ type Sim struct {
 	beacons   []beacon // as scans see them, which is as they were when the window began
 	crew      *crew
 	publisher *publisher
+	putters   []putter
 	evidence  evidence
 	scrutiny  scrutiny
 	freshness freshness
@@ -144,7 +145,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 		sim.hosts = append(sim.hosts, newHost(sim, node, identity))
 	}
 	sim.crew = newCrew(sim)
-	sim.publisher = newPublisher(sim)
+	sim.publisher, sim.putters = newPublisher(sim), newPutters(s)
 	if err := election.Found(sim.hosts[0].disk.files); err != nil {
 		return nil, err
 	}
@@ -157,7 +158,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 
 // payloadsCanShrink reports that nothing in a run depends on how long its packets are.
 func payloadsCanShrink(s *scenario.Scenario) bool {
-	return s.Disk.CapacityMB == 0 && s.Radio.ByteShare == 0 && !s.UsesSubjects() && len(s.Reports) == 0 && !slices.ContainsFunc(s.Load, func(load scenario.Load) bool {
+	return s.Disk.CapacityMB == 0 && s.Radio.ByteShare == 0 && !s.UsesSubjects() && len(s.Reports)+len(s.Files) == 0 && !slices.ContainsFunc(s.Load, func(load scenario.Load) bool {
 		return load.LeastBytes != packet.Capacity || load.MostBytes != packet.Capacity
 	})
 }

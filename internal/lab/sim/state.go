@@ -21,6 +21,7 @@ const (
 
 // stateReader is an application that watches every subject.
 type stateReader struct {
+	files   getter
 	retryAt time.Duration // at first, when it joins
 	joined  bool
 	// wholeAt is when it was first told that.
@@ -52,7 +53,7 @@ func (s *Sim) drawStateReader(node int) *stateReader {
 	const few = 8
 	draw := func(key uint64) uint64 { return scenario.Draw(s.scenario.Seed, scenario.ForReaders, uint64(node), key) }
 	fromCrews := slices.ContainsFunc(s.scenario.Reports, func(r scenario.Reports) bool { return r.Subject != "" })
-	if !s.scenario.UsesSubjects() && !fromCrews || draw(0)%uint64(max(2, s.scenario.Nodes/few)) != 0 {
+	if !s.scenario.UsesSubjects() && !fromCrews && len(s.scenario.Files) == 0 || draw(0)%uint64(max(2, s.scenario.Nodes/few)) != 0 {
 		return nil
 	}
 	return &stateReader{retryAt: time.Duration(draw(1) % 2 * (draw(2) % uint64(s.scenario.Duration+1)))}
@@ -76,6 +77,7 @@ func (r *stateReader) read(h *host) bool {
 	}
 	for r.watched.watch.CutOff && !r.watched.exact && r.takeTurn(h, &r.asked) {
 	}
+	r.files.read(h)
 	return true
 }
 
@@ -85,6 +87,7 @@ func (r *stateReader) takeTurn(h *host, v *stateView) (more bool) {
 		v.values, v.sum = map[string]uint64{}, 0
 	}
 	for u := range news.Updates() {
+		r.files.hear(h, u)
 		subject := u.Label.Subject
 		v.sum -= v.values[subject]
 		if delete(v.values, subject); !u.Label.Removes {

@@ -185,7 +185,7 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 			g.own.Standing, g.own.Gain = uint64(g.standing), own.Intake
 		}
 		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, reach
-		g.own.Crowded = g.Crowded
+		g.own.Crowded, g.own.Ease = g.Crowded, g.catchUp.easy
 		if g.own.Tablets = 1; own.CatchingUp || secondsBehind(lag, own) > currentLag/2 {
 			g.own.Behind = 1
 		}
@@ -296,7 +296,7 @@ func (g *Gauge) follow(now time.Duration) {
 		own.Pace, own.Patience, own.MinRate = nearest.Pace, nearest.Patience, nearest.MinRate
 		own.HoldingBack, own.Lenient, own.Confirmed, own.Young = nearest.HoldingBack, nearest.Lenient, nearest.Confirmed, nearest.Young
 		own.OwnRadios = nearest.OwnRadios
-		own.Failing = nearest.Failing
+		own.Failing, own.Bulk = nearest.Failing, nearest.Bulk
 		own.Changed, own.ChangedHead = min(own.Changed, own.Stamp), min(own.ChangedHead, own.Head)
 	}
 	if now-g.stampedAt > postSilence {
@@ -322,6 +322,9 @@ func merge(worst, other *wire.Worst) {
 	}
 	if Lower(other.Inflow, worst.Inflow) {
 		worst.Inflow = other.Inflow
+	}
+	if Lower(other.Ease, worst.Ease) {
+		worst.Ease = other.Ease
 	}
 	if Lower(other.Ceiling, worst.Ceiling) {
 		worst.Ceiling, worst.Straggler, worst.Reach = other.Ceiling, other.Straggler, other.Reach

@@ -84,6 +84,7 @@ type Node struct {
 	view    schedule.View
 	gauge   *admit.Gauge
 	pacer   *admit.Pacer
+	bulk    bulk
 	waited  func(now time.Duration) time.Duration
 	cushion link.Cushion
 	warning link.Warning

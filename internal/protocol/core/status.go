@@ -45,7 +45,7 @@ type LinkStatus struct {
 func (n *Node) Status(now time.Duration) Status {
 	pulse := &n.gauge.Pulse
 	status := Status{
-		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
+		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: n.holdsBack(),
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
 		WorstLag: n.gauge.WorstLag(), PostWait: pulse.PostWait, MinRate: pulse.MinRate, HeldLately: now < n.heldUntil,
 	}

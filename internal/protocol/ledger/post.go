@@ -107,10 +107,10 @@ func (l *Ledger) Slack(now time.Duration) time.Duration {
 
 // Wanted is roughly how many packets the waiting offers would fill; 0 unless this is a post that may number.
 func (l *Ledger) Wanted() int {
-	if p := l.post; p == nil || p.blocked || l.desk.Len() == 0 && !p.pager.Wanted() {
+	if p := l.post; p == nil || p.blocked || !l.desk.Wanted() && !p.pager.Wanted() {
 		return 0
 	}
-	return 1 + max(l.desk.Bytes()-1, 0)/l.post.press.Holds()
+	return 1 + max(l.desk.Bytes()+l.desk.Bulk.Ready()-1, 0)/l.post.press.Holds()
 }
 
 // Admit takes waiting offers into at most that many packets, and returns how many it made.
@@ -194,7 +194,7 @@ func (p *post) review(now time.Duration) {
 		p.ReviewBy(now + rollCallGap)
 	}
 	l.desk.Expire(now, p.tally.StalledFor(now), now-p.press.StartedAt)
-	if p.blocked || p.alone || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.indexer.Blind() {
+	if p.blocked || p.alone || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.desk.Bulk.Waits() || l.indexer.Blind() {
 		p.ReviewBy(now + reviewGap)
 	}
 }

@@ -192,7 +192,7 @@ func updateAt(at Cursor, record packet.Record) Update {
 	if record.Echo {
 		record.Body, record.Labelled, record.Urgent = []byte{}, false, false
 	}
-	u := Update{Cursor: at, Recovered: record.Recovered, Urgent: record.Urgent, Time: record.Time}
+	u := Update{Cursor: at, Recovered: record.Recovered, Urgent: record.Urgent, Bulk: record.Bulk, Time: record.Time}
 	u.Label, u.Body, _ = record.CutLabel() // no honest post signs a malformed one, so that update is left empty
 	if u.Label.Rank.IsStatement() {
 		u.Label, u.Body, u.Urgent = packet.Label{}, []byte{}, false

@@ -47,6 +47,7 @@ type (
 	Offer       = offers.Offer
 	Outcome     = offers.Outcome
 	Verdict     = offers.Verdict
+	Bulk        = offers.Bulk
 )
 
 const Unknown, Accepted, Refused = offers.Unknown, offers.Accepted, offers.Refused
@@ -61,6 +62,7 @@ type Update struct {
 	// and for one in a packet of version 1.
 	Origin Cursor
 	Urgent bool
+	Bulk   bool // it is a part of a file
 	// Time is the post's wall clock when it first sent the update. It is zero where an earlier release logged it.
 	Time time.Time
 }

@@ -89,7 +89,7 @@ func (r *rig) send(report Report) (err error) {
 
 func TestThePostBelievesOnlyTheSignatureAboutWhoSentAReport(t *testing.T) {
 	r := newRig(t, 0)
-	raw := r.pieceOf(heading{ID: 1}, packet.Label{Subject: "at", Sender: "c", Removes: true, Offset: 7})
+	raw := r.pieceOf(heading{ID: 1}, packet.Label{Subject: "at", Sender: "c", Removes: true, About: 7})
 	for i := range raw {
 		forged := bytes.Clone(raw)
 		forged[i] ^= 1

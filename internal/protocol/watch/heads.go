@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tidecast/internal/base/control"
 )
 
 // A tablet that has just started knows only that it has been behind since then. The post knows when it made what that lacks.
@@ -59,4 +61,12 @@ func (w *Watch) Making(now time.Duration) float64 {
 	// A head stands until the next, so an old one was still the head at a review just before the span.
 	span := min(max(now-from.at, leastPeriod), makingSpan+leastPeriod)
 	return float64(max(w.host.Head(), from.packets)-from.packets) / span.Seconds()
+}
+
+// MadeBy is a time by which the post had made so many packets, or control.Never.
+func (w *Watch) MadeBy(packets uint64) time.Duration {
+	if at := slices.IndexFunc(w.heads, func(h head) bool { return h.packets >= packets }); at >= 0 {
+		return w.heads[at].at
+	}
+	return control.Never
 }

@@ -26,10 +26,11 @@ const (
 	patienceBits = pulseYoung - 1
 )
 
-// Two flags travel above the depth, so that they cost nothing on other sites.
+// More flags travel above the depth, so that they cost nothing on other sites.
 const (
 	pulseOwnRadios = 1 << (14 + iota)
 	pulseCrowded
+	pulseBulk
 	depthBits = pulseOwnRadios - 1
 )
 
@@ -55,6 +56,8 @@ type Pulse struct {
 	Failing bool
 	// OwnRadios says that nodes do not share the air, so that tablets are to take no feeders.
 	OwnRadios bool
+	// Bulk says that parts of a file wait at the post.
+	Bulk bool
 
 	// Changed is the newest Stamp at which any node saw the site change, and ChangedHead the Head then.
 	// They spread in every direction.
@@ -98,6 +101,8 @@ type Worst struct {
 	Ceiling   float64
 	Straggler site.ID
 	Reach     float64
+	// Ease is the lowest pace at which a tablet with a short backlog is current in time, or 0. It travels only with Pulse.Bulk.
+	Ease float64
 }
 
 // The units in which fractions travel.
@@ -122,6 +127,7 @@ func (p *Pulse) Append(b []byte) []byte {
 	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|
 		flagIf(changed, pulseChanged)|flagIf(p.HasWorst, pulseWorst)|flagIf(wait > 0, pulsePostWait)|flagIf(p.Lenient, pulseLenient)|flagIf(p.MinRate > 0, pulseMinRate)|flagIf(ceiling, pulseCeiling))
 	depth := min(p.Depth, depthBits) | uint64(flagIf(p.OwnRadios, 1))*pulseOwnRadios | uint64(flagIf(p.HasWorst && p.Crowded, 1))*pulseCrowded
+	depth |= uint64(flagIf(p.Bulk, 1)) * pulseBulk
 	b = appendNumbers(b, p.Stamp, uint64((p.Age+ageUnit-1)/ageUnit), p.Head, fromRate(p.Pace), depth, before(p.Head, p.Prefix), fromRate(p.Intake))
 	if p.MinRate > 0 {
 		b = appendNumbers(b, fromRate(p.MinRate))
@@ -140,6 +146,9 @@ func (p *Pulse) Append(b []byte) []byte {
 	if ceiling {
 		b = appendNumbers(b, fromRate(p.Ceiling), uint64(p.Straggler), fromRate(p.Reach))
 	}
+	if p.HasWorst && p.Bulk {
+		b = appendNumbers(b, fromRate(p.Ease))
+	}
 	return b
 }
 
@@ -152,6 +161,7 @@ func (p *Pulse) read(r *Reader) {
 		Stamp: r.Uvarint(), Age: time.Duration(min(r.Uvarint(), uint64(mostAge/ageUnit))) * ageUnit,
 		Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(patience&patienceBits)*patienceUnit, 2), Depth: r.Uvarint(),
 	}
+	p.Bulk = p.Depth&pulseBulk != 0
 	p.Depth, p.OwnRadios, p.Crowded = p.Depth&depthBits, p.Depth&pulseOwnRadios != 0, p.Depth&pulseCrowded != 0 && p.HasWorst
 	p.Prefix, p.Intake = before(p.Head, r.Uvarint()), toRate(r.Uvarint())
 	if flags&pulseMinRate != 0 {
@@ -175,6 +185,9 @@ func (p *Pulse) read(r *Reader) {
 	}
 	if flags&pulseCeiling != 0 {
 		p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), site.ID(r.Uvarint()), toRate(r.Uvarint())
+	}
+	if p.HasWorst && p.Bulk {
+		p.Ease = toRate(r.Uvarint())
 	}
 }
 

@@ -4,6 +4,7 @@ package meshtest
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"testing"
 	"time"
@@ -176,4 +177,11 @@ func Bodies(ctx context.Context, first, last, size int) <-chan []byte {
 		}
 	}()
 	return bodies
+}
+
+// Noise is bytes that do not compress, and follow from their seed.
+func Noise(seed byte, size int) []byte {
+	noise := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(noise) // never fails
+	return noise
 }

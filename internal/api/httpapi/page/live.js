@@ -173,6 +173,25 @@ function drawNarrowest(status) {
   set($("beyond"), "textContent", `Show ${who}`);
 }
 
+const bytes = n => n < 1e3 ? count(n, "byte") : n < 1e6 ? `${whole(n / 1e3)} kB` : `${(n / 1e6).toFixed(1)} MB`;
+
+function drawFile(item, file) {
+  const tablets = file.reached + file.missing, named = (file.lacking ?? []).slice(0, mostListed);
+  const others = file.missing > named.length ? ` and ${whole(file.missing - named.length)} more` : "";
+  set(item.firstChild, "value", (file.sending ? file.accepted_bytes / file.size : file.reached / tablets) || 0);
+  set(item.lastChild, "textContent", `${isolate(file.name)}, ${bytes(file.size)}: ` + (file.sending ? `being sent, ${bytes(file.accepted_bytes)} so far.`
+    : `has reached ${whole(file.reached)} of ${count(tablets, "tablet")}.${file.missing ? ` Not yet: ${listed(named)}${others}.` : ""}`));
+}
+
+function drawFiles() {
+  $("spread").hidden = !site.files;
+  fill($("files"), site.files ?? [], () => {
+    const item = make("li");
+    item.append(make("progress"), make("span"));
+    return item;
+  }, drawFile);
+}
+
 const catchUp = t => t.catch_up_s != null ? `, about ${span(t.catch_up_s)} to catch up` : t.state === "behind" ? ", not gaining" : "";
 
 function newRow() {
@@ -253,6 +272,7 @@ function draw(status) {
   if (!($("site").hidden = !site)) {
     drawRates(status);
     drawNarrowest(status);
+    drawFiles();
     drawTablets();
   }
 }

@@ -142,7 +142,7 @@ func (b *Backlog) priority(w *wait) fetch.Priority {
 		return fetch.Background
 	case !w.seen && b.last.at > w.seenAt+waitSpan: // it has stopped asking, so the live stream must not wait for it
 	// A neighbour that holds the gap looks like no dependant, but may still get the stream only from here.
-	case b.pressing && !b.starvesNeighbour():
+	case b.pressing && !w.forFile && !b.starvesNeighbour():
 		return fetch.Pressing
 	}
 	return fetch.Usual
@@ -170,7 +170,7 @@ func (b *Backlog) squeezedIn(gaps stretch.Set) stretch.Set {
 
 // givesWay reports that a reader of the state, which is nearer the present, would wait behind this one's queue.
 func (b *Backlog) givesWay(w *wait) bool {
-	state := b.findWait(onward)
+	state := b.findWait(onward, false)
 	readsOn := state != nil && state != w && b.last.at < state.missedAt+waitSpan && b.pastAbsent(state.packet, fetch.Unfound) == state.packet
 	return !b.overriding && (readsOn || b.node.SeeksPages())
 }

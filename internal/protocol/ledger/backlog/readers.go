@@ -38,7 +38,9 @@ type Gap struct {
 // wait is the readers that have had update seq, and have lately met a gap.
 type wait struct {
 	seq uint64
-	gap Gap
+	// forFile says that they read a file, which never slows the post and never goes before the live stream.
+	forFile bool
+	gap     Gap
 	// packet is where they are, or else the latest of so many guesses.
 	packet  uint64
 	guesses int
@@ -62,9 +64,9 @@ type readers struct {
 	expireAt time.Duration
 }
 
-func (b *Backlog) findWait(seq uint64) *wait {
+func (b *Backlog) findWait(seq uint64, forFile bool) *wait {
 	for _, w := range b.waits {
-		if w.seq == seq {
+		if w.seq == seq && w.forFile == forFile {
 			return w
 		}
 	}
@@ -72,9 +74,17 @@ func (b *Backlog) findWait(seq uint64) *wait {
 }
 
 // Advanced says that a reader has gone from one update to another, and is now at packet n.
-func (b *Backlog) Advanced(from, to, n uint64) {
-	if w := b.findWait(from); w != nil && from != to {
-		b.waits = append(slices.DeleteFunc(b.waits, func(other *wait) bool { return other == w || other.seq == to }), w)
+func (b *Backlog) Advanced(from, to, n uint64) { b.advance(from, to, n, false) }
+
+// FollowFile is Advanced for the reader of a file, and then Await if it has met a gap.
+func (b *Backlog) FollowFile(from, to, n uint64, gap *Gap) (lost bool) {
+	b.advance(from, to, n, true)
+	return gap != nil && b.await(to, *gap, true)
+}
+
+func (b *Backlog) advance(from, to, n uint64, forFile bool) {
+	if w := b.findWait(from, forFile); w != nil && from != to {
+		b.waits = append(slices.DeleteFunc(b.waits, func(other *wait) bool { return other == w || other.seq == to && other.forFile == forFile }), w)
 		if w.seq, w.packet, w.guesses = to, n, 0; n < b.Floor() { // one in the live run needs nothing fetched
 			w.seen, b.moved = true, true
 		}
@@ -82,10 +92,12 @@ func (b *Backlog) Advanced(from, to, n uint64) {
 }
 
 // Await has a gap fetched for the reader that has had update seq. It reports whether the gap is lost.
-func (b *Backlog) Await(seq uint64, gap Gap) (lost bool) {
-	w := b.findWait(seq)
+func (b *Backlog) Await(seq uint64, gap Gap) (lost bool) { return b.await(seq, gap, false) }
+
+func (b *Backlog) await(seq uint64, gap Gap, forFile bool) (lost bool) {
+	w := b.findWait(seq, forFile)
 	if w == nil && len(b.waits) < maxWaits {
-		w = &wait{seq: seq, missedAt: -waitSpan}
+		w = &wait{seq: seq, forFile: forFile, missedAt: -waitSpan}
 		at := len(b.waits)
 		if seq == onward {
 			at = 0
@@ -158,7 +170,7 @@ func (b *Backlog) followReaders(now time.Duration) {
 			}
 			w.missed, w.missedAt = false, now
 		}
-		if now >= w.missedAt+waitSpan || w.missedAt < w.since+waitSpan {
+		if w.forFile || now >= w.missedAt+waitSpan || w.missedAt < w.since+waitSpan {
 			b.expireAt = min(b.expireAt, w.seenAt+readerLife)
 			continue
 		}

@@ -66,6 +66,7 @@ type inTerm struct {
 	history History
 	// Subjects is set after Lead.
 	Subjects Subjects
+	Bulk     Bulk
 	waitingRoom
 	taken    []*ticket // numbered and not yet accepted, by number
 	skipping []*ticket // see laterWaits
@@ -122,13 +123,16 @@ func (d *Desk) queued() (all []*ticket) {
 	for _, q := range d.queues {
 		all = append(all, q.tickets...)
 	}
-	return all
+	return append(all, slices.Concat(d.Bulk.lines...)...)
 }
 
 // SetPace sizes the waiting room, and the Retry-After, for so many packets a second.
 func (d *Desk) SetPace(pace float64) { d.pace = pace }
 
-// Len counts the offers that wait for admission.
+// Wanted reports that there is something to pack.
+func (d *Desk) Wanted() bool { return d.waiting > 0 || d.Bulk.Ready() > 0 }
+
+// Len counts the offers that wait for admission, but for the parts of files.
 func (d *Desk) Len() int { return d.waiting }
 
 // Bytes is about how much of packets they would fill, before compression.
@@ -160,7 +164,7 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	t.restates = offer.Label.Rank.IsCopy()
 	t.heard, offer.Label.Heard = offer.Label.Heard, packet.Origin{}
 	var err error
-	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}.WithLabel(offer.Label)
+	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Bulk: offer.Bulk, Body: offer.Body}.WithLabel(offer.Label)
 	switch {
 	case err != nil:
 		t.done(now, Outcome{Verdict: Refused, Reason: err.Error()})
@@ -175,6 +179,10 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	case d.joinEarlier(now, t), d.refuseOutOfOrder(now, t, offer.Skips):
 	case d.node.Obstacle(now) != "":
 		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: d.node.Obstacle(now), RetryAfter: SlowRetry})
+	case t.Bulk:
+		d.byName.add(t)
+		d.Bulk.add(t)
+		return true
 	case !d.hasRoom(t) || d.couldPass(t):
 		d.turnAway(now, t, d.busy(meshIsFull))
 	case d.refuseSubject(now, t, offer):
@@ -193,21 +201,24 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 
 // Pack moves as much of the waiting room as fits into packet n. See press.Source.
 func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from int, awaited bool) (taken int, used float64, seq uint64)) {
-	for t := d.next(n); t != nil; t = d.next(n) {
+	for t := d.nextPiece(n); t != nil; t = d.nextPiece(n) {
 		if t.packed == 0 {
 			t.takenAt, t.firstPacket = now, n // with its first piece, or the time that a large update takes to send would be hidden
 		}
 		record := t.Record
 		record.Recovered = t.Recovered || t.restates
 		taken, used, seq := add(record, t.packed, t.awaited || t.Urgent)
-		if seq > 0 || taken > 0 {
+		if t.queue == nil {
+			d.tookPart(t, taken, used)
+		} else if seq > 0 || taken > 0 {
 			d.took(t, taken, used)
 		}
 		if seq == 0 {
 			return
 		}
-		d.unqueue(t)
-		t.seq = seq
+		if t.seq = seq; t.queue != nil {
+			d.unqueue(t)
+		}
 		d.echoes.numbered(t, n, d.term.Term)
 		t.Body = nil
 		if d.history.Add(t.Publisher, t.Counter, n/packet.BlockSize); t.skips {
@@ -259,6 +270,9 @@ func (d *Desk) Expire(now, unconfirmed, unpacked time.Duration) {
 		}
 	}
 	reason := cmp.Or(d.node.Obstacle(now), meshIsFull)
+	if reason != meshIsFull {
+		d.refuseParts(now, reason, func(*ticket) bool { return true })
+	}
 	for _, t := range unknown {
 		t.done(now, Outcome{Verdict: Unknown, Reason: reason, RetryAfter: SlowRetry})
 	}

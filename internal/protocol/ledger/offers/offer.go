@@ -3,6 +3,7 @@
 //	order.go  an offer is checked for a repeat, and for its publisher's order
 //	echoes.go and for an event that another side of a split has published
 //	room.go   it waits for its publisher's turn
+//	bulk.go   or, if it is a part of a file, for spare room
 //	desk.go   it is packed, and waits for its receipts
 package offers
 
@@ -32,6 +33,9 @@ type Offer struct {
 	Streamed bool
 	// Urgent puts the update ahead of other publishers' in the waiting room.
 	Urgent bool
+	// Bulk marks a part of a file, which is not empty. It takes only the room that all other updates leave. Its publisher
+	// is named by its content, so a second copy does no harm, and is taken wherever the post cannot get a first.
+	Bulk bool
 	// New says that no post can have taken the update before, so that it need not wait for a hole to be read.
 	New bool
 	// Resumes says that the publisher has had the update before this one accepted. Without that word, an offer is taken only

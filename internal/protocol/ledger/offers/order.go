@@ -48,7 +48,7 @@ func (d *Desk) owedBy(now time.Duration, publisher packet.Publisher) (uint64, bo
 }
 
 func (d *Desk) turnAway(now time.Duration, t *ticket, outcome Outcome) {
-	if lowest, told := d.owedBy(now, t.Publisher); !t.Recovered && (!told || t.Counter <= lowest) {
+	if lowest, told := d.owedBy(now, t.Publisher); !t.Recovered && !t.Bulk && (!told || t.Counter <= lowest) {
 		if d.turnedAway == nil || len(d.turnedAway) >= maxTurnedAway {
 			d.turnedAway = map[packet.Publisher]owed{}
 		}
@@ -164,6 +164,8 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
 	case s == repeat.Present:
 		d.repaid(now, t)
 		d.awaitAcceptance(now, t)
+	case t.Bulk && (s != repeat.Unreadable || !d.node.Mending()):
+		return false
 	case s == repeat.Different:
 		d.refuseForGood(now, t, d.reused(now, t))
 	case rival:

@@ -212,8 +212,7 @@ func (w *waitingRoom) weight(bytes int) int { return max(bytes, 1+w.capacity/32)
 
 // next is the ticket whose bytes go next, into packet n, or nil if none waits.
 func (w *waitingRoom) next(n uint64) *ticket {
-	late := func(t *ticket) bool { return uint64(t.packed)*longestSpread < uint64(len(t.Body))*(n-t.firstPacket) }
-	if at := slices.IndexFunc(w.begun, func(t *ticket) bool { return w.isSmall(t) || late(t) }); at >= 0 {
+	if at := slices.IndexFunc(w.begun, func(t *ticket) bool { return w.isSmall(t) || t.isLate(n) }); at >= 0 {
 		return w.begun[at]
 	}
 	var first map[pool]*ticket

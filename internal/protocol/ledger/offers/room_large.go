@@ -25,6 +25,10 @@ func (p pool) packets() int {
 	return longestSpread / 2
 }
 
+func (t *ticket) isLate(n uint64) bool {
+	return uint64(t.packed)*longestSpread < uint64(len(t.Body))*(n-t.firstPacket)
+}
+
 func (w *waitingRoom) isSmall(t *ticket) bool { return len(t.Body)-t.packed <= turnPackets*w.capacity }
 
 func (w *waitingRoom) poolOf(t *ticket) pool {

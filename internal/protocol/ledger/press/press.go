@@ -40,7 +40,7 @@ type Config struct {
 
 // Source is the updates that wait.
 type Source interface {
-	Len() int
+	Wanted() bool
 	// Pack calls add for packet n until an update does not end there. add takes a body from an offset on, and returns how many bytes it
 	// took, how much of the packet they use, and the update's number if they were its last. A publisher waits for an awaited one.
 	Pack(now time.Duration, n uint64, add func(r packet.Record, from int, awaited bool) (taken int, used float64, seq uint64))
@@ -125,7 +125,7 @@ func (p *Press) Admit(now time.Duration, packets int, pace float64) (made int) {
 	p.pace = pace
 	p.fill(now)
 	unrecorded := int(p.Head.Packets - p.HighWater)
-	for packets = min(packets, p.config.Log.Room()-len(p.unsigned), MostUnrecorded-unrecorded); made < packets && (p.config.Source.Len() > 0 || p.config.Pages.Wanted()); made++ {
+	for packets = min(packets, p.config.Log.Room()-len(p.unsigned), MostUnrecorded-unrecorded); made < packets && (p.config.Source.Wanted() || p.config.Pages.Wanted()); made++ {
 		if p.startPage(now); !p.paged {
 			p.start(now)
 			p.fill(now)

@@ -39,7 +39,7 @@ func newShop(t *testing.T) *shop {
 	return s
 }
 
-func (s *shop) Len() int { return len(s.waiting) }
+func (s *shop) Wanted() bool { return len(s.waiting) > 0 }
 
 func (s *shop) Pack(_ time.Duration, _ uint64, add func(packet.Record, int, bool) (int, float64, uint64)) {
 	for len(s.waiting) > 0 {
@@ -99,7 +99,7 @@ func TestABatchIsSignedAtEveryBlocksEndAndReleasedOnlyOnceSynced(t *testing.T) {
 func TestTheLogNeverOutrunsItsRecordByMoreThanAStartAllows(t *testing.T) {
 	s := newShop(t)
 	s.waiting = []int{2 * MostUnrecorded * ledgertest.Capacity}
-	for turn := 0; s.Len() > 0; turn++ {
+	for turn := 0; s.Wanted(); turn++ {
 		if s.press.Admit(s.Now, 4*MostUnrecorded, ample); s.Log.Extent() > s.press.HighWater+MostUnrecorded || turn > 10 {
 			t.Fatalf("in turn %d the log has %d packets, and the record %d", turn, s.Log.Extent(), s.press.HighWater)
 		}

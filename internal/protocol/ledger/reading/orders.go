@@ -6,7 +6,7 @@ import "tidecast/internal/base/packet"
 const glimpsePackets = 4 * packet.BlockSize
 
 // Place is the packet in which update seq ends, if the node holds that packet.
-func (u *Urgent) Place(seq uint64) uint64 { return u.stream.search(seq - 1) }
+func (u *Urgent) Place(seq uint64) uint64 { return u.stream.PlaceOf(seq - 1) }
 
 // Glimpse puts together an update that ends in packet n, unless it is long or partly missing. It has nothing fetched.
 func (u *Urgent) Glimpse(n uint64, p packet.Packet, end packet.Piece) (packet.Record, bool) {

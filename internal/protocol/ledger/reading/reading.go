@@ -61,7 +61,7 @@ func (s *Stream) Read(seq, limit uint64, take Take) (Place, *backlog.Gap) {
 // ReadOn is Read for a reader that takes turns. It may pause with nothing taken.
 func (s *Stream) ReadOn(progress *Progress, seq, limit uint64, take Take) (Place, *backlog.Gap) {
 	if progress.stream != s || progress.place.Seq != seq {
-		*progress = Progress{TurnIsOver: progress.TurnIsOver, stream: s, place: Place{seq, s.placeOf(seq)}}
+		*progress = Progress{TurnIsOver: progress.TurnIsOver, stream: s, place: Place{seq, s.startFor(seq)}}
 	}
 	progress.last, progress.Paused = noPacket, false
 	gap := s.readFrom(progress, seq+min(limit, s.Updates-seq), take)
@@ -203,19 +203,19 @@ func (s *Stream) nextReadable(from uint64) (uint64, bool) {
 	return first, first < end
 }
 
-// placeOf is search, which readers who keep up are spared.
-func (s *Stream) placeOf(seq uint64) uint64 {
+// startFor is PlaceOf, which readers who keep up are spared.
+func (s *Stream) startFor(seq uint64) uint64 {
 	for _, b := range s.bookmarks {
 		if b.Seq == seq && seq > 0 {
 			return b.Packet
 		}
 	}
-	return s.search(seq)
+	return s.PlaceOf(seq)
 }
 
-// search returns the packet where the update after seq ends. If that is not held, it returns one
+// PlaceOf returns the packet where the update after seq ends. If that is not held, it returns one
 // from which a reader meets the hole first.
-func (s *Stream) search(seq uint64) (start uint64) {
+func (s *Stream) PlaceOf(seq uint64) (start uint64) {
 	for low, high := uint64(0), s.Packets; low < high; {
 		middle := low + (high-low)/2
 		n, ok := s.nextReadable(middle)

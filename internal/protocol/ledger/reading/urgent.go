@@ -92,7 +92,7 @@ func (w *Walk) Waits() bool { return w.urgent == nil || len(w.spans) > 0 || w.Se
 // Begin starts a turn of the reader that has had update seq.
 func (u *Urgent) Begin(w *Walk, seq uint64, turnIsOver func() bool) {
 	if w.urgent != u || w.given != seq {
-		*w = Walk{urgent: u, Seq: seq, given: seq, end: u.stream.search(seq)}
+		*w = Walk{urgent: u, Seq: seq, given: seq, end: u.stream.PlaceOf(seq)}
 	}
 	w.progress.TurnIsOver, w.progress.last, w.progress.Paused = turnIsOver, noPacket, false
 	if last := len(w.spans) - 1; w.end < u.Newest && last >= mostSpans {

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/testkit/meshtest"
+	"tidecast/internal/testkit/porttest"
+)
+
+func TestAFileGoesFromThePostToATablet(t *testing.T) {
+	t.Parallel()
+	mesh, content, folder := meshtest.Start(t, 3), meshtest.Noise(1, 100_000), t.TempDir()
+	post, tablet := "--node="+mesh.Nodes[0].HTTP, "--node="+mesh.Nodes[1].HTTP
+	source, saved, sum := filepath.Join(t.TempDir(), "base map.bin"), filepath.Join(folder, "base map.bin"), fmt.Sprintf("%x", sha256.Sum256(content))
+	if err := os.WriteFile(source, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	prints := func(want string, args ...string) {
+		t.Helper()
+		if got, _, err := run(t, args...); !strings.HasPrefix(got, want) || want == "" && got != "" || err != nil {
+			t.Fatalf("%q prints %.200q, %v", args, got, err)
+		}
+	}
+	listed := "base map.bin  100000  " + sum + "\n"
+	prints(listed, "file", "put", source, post)
+	prints(string(content), "file", "get", "base map.bin", "--wait", "--out=-", tablet)
+	prints(listed, "file", "list", tablet)
+
+	// A reader of lines gets none for the parts, and its cursor goes past them.
+	cursor := "--cursor=" + filepath.Join(t.TempDir(), "cursor")
+	prints("", "subscribe", "--count=5", cursor, tablet)
+	prints(`{"size":100000,`, "subscribe", "--count=1", cursor, tablet)
+
+	for _, left := range [][]byte{nil, content[:40_000], content, make([]byte, 40_000), make([]byte, 200_000)} {
+		draft, unlock, err := openDraft(saved, sum)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = draft.Write(left)
+		if _, _, err := run(t, "file", "get", "base map.bin", "--out", folder, tablet); err == nil {
+			t.Error("two commands write one file at once")
+		}
+		if err := errors.Join(err, draft.Close(), unlock()); err != nil {
+			t.Fatal(err)
+		}
+		_, remarks, err := run(t, "file", "get", "base map.bin", "--out", folder, tablet)
+		got, _ := os.ReadFile(saved)
+		if all, _ := os.ReadDir(folder); !bytes.Equal(got, content) || len(all) != 1 || strings.Contains(remarks, "starting again") == bytes.HasPrefix(content, left) {
+			t.Errorf("from %d bytes it saves %d, and leaves %v: %s, %v", len(left), len(got), all, remarks, err)
+		}
+	}
+	prints("", "file", "remove", "base map.bin", post)
+	prints("", "file", "list", post)
+}
+
+func TestWhatCannotBeAFileIsRefusedBeforeAnyNodeIsAsked(t *testing.T) {
+	t.Parallel()
+	huge := filepath.Join(t.TempDir(), "huge")
+	if err := errors.Join(os.WriteFile(huge, nil, 0o600), os.Truncate(huge, tidecast.MaxFile+1)); err != nil {
+		t.Fatal(err)
+	}
+	for want, args := range map[string][]string{"limit of 4 GiB": {"put", huge}, "is a folder": {"put", t.TempDir()}, "slash": {"get", "../up"}} {
+		if _, _, err := run(t, append([]string{"file", "--node=" + porttest.Reserve(t)}, args...)...); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v", args, err)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+)
+
+func filePath(name string) string { return "/v1/files/" + url.PathEscape(name) }
+
+// Files is tidecast.Node.Files.
+func (c *Client) Files(ctx context.Context) ([]tidecast.File, error) {
+	var list apiwire.Files
+	err := c.await(ctx, http.MethodGet, "/v1/files", nil, &list)
+	return list.Files, err
+}
+
+// RemoveFile is tidecast.Node.RemoveFile.
+func (c *Client) RemoveFile(ctx context.Context, name string) error {
+	if err := tidecast.CheckFileName(name); err != nil {
+		return err
+	}
+	return c.await(ctx, http.MethodDelete, filePath(name), nil, new(apiwire.Outcome))
+}
+
+// FileReader reads one version of a file, and reconnects by itself. If the file has been replaced or removed by then, or
+// by a Seek, its reads return tidecast.ErrFileChanged.
+type FileReader struct {
+	tidecast.File
+	offset int64
+	body   io.ReadCloser // from offset, or nil
+	open   func() (io.ReadCloser, error)
+}
+
+// OpenFile is tidecast.Node.OpenFile, and waits for a node that is down. Close the reader.
+func (c *Client) OpenFile(ctx context.Context, name string) (*FileReader, error) {
+	if err := tidecast.CheckFileName(name); err != nil {
+		return nil, err
+	}
+	// Unlike a HEAD, this is told the reason for a refusal.
+	answer, err := c.getPatiently(ctx, filePath(name), http.Header{"If-None-Match": {"*"}})
+	if err != nil {
+		return nil, err
+	}
+	r := new(FileReader)
+	if err := errors.Join(answer.Body.Close(), json.Unmarshal([]byte(answer.Header.Get(apiwire.FileHeader)), &r.File)); err != nil {
+		return nil, fmt.Errorf("%s does not describe the file: %w", c.address(), err)
+	}
+	r.Name, r.open = name, func() (io.ReadCloser, error) {
+		answer, err := c.getPatiently(ctx, filePath(name), http.Header{"Range": {fmt.Sprintf("bytes=%d-", r.offset)}, "If-Match": {strconv.Quote(r.SHA256)}})
+		if errors.Is(err, tidecast.ErrNoFile) {
+			return nil, tidecast.ErrFileChanged
+		} else if err != nil {
+			return nil, err
+		}
+		if answer.StatusCode != http.StatusPartialContent {
+			return nil, errors.Join(tidecast.ErrFileChanged, answer.Body.Close())
+		}
+		return answer.Body, nil
+	}
+	return r, nil
+}
+
+func (c *Client) getPatiently(ctx context.Context, path string, conditions http.Header) (*http.Response, error) {
+	asker := *c
+	for asker.conditions = conditions; ; time.Sleep(reconnectTime) {
+		answer, err := asker.request(ctx, http.MethodGet, path, nil)
+		if err != nil && ctx.Err() != nil {
+			return nil, ctx.Err()
+		} else if !errors.Is(err, ErrUnreachable) {
+			c.trouble(nil)
+			return answer, err
+		}
+		c.trouble(err)
+	}
+}
+
+// Read implements io.Reader.
+func (r *FileReader) Read(into []byte) (n int, err error) {
+	if r.offset >= r.Size {
+		return 0, io.EOF
+	}
+	for n == 0 && len(into) > 0 {
+		if r.body == nil {
+			if r.body, err = r.open(); err != nil {
+				return 0, err
+			}
+		}
+		if n, err = r.body.Read(into); err != nil {
+			_ = r.Close() // the next request is told of any cause
+		}
+	}
+	r.offset += int64(n)
+	return n, nil
+}
+
+// Seek implements io.Seeker.
+func (r *FileReader) Seek(offset int64, whence int) (int64, error) {
+	if offset += map[int]int64{io.SeekCurrent: r.offset, io.SeekEnd: r.Size}[whence]; offset < 0 {
+		return r.offset, errors.New("that is before the file's start")
+	}
+	if offset == r.offset {
+		return offset, nil
+	}
+	r.offset = offset
+	return offset, r.Close()
+}
+
+// Close ends its connection.
+func (r *FileReader) Close() (err error) {
+	if r.body != nil {
+		err, r.body = r.body.Close(), nil
+	}
+	return err
+}

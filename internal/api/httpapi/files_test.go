@@ -1,0 +1,133 @@
+package httpapi_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/api/client"
+	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/longtest"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func put(t *testing.T, post *meshtest.Node, name string, content []byte) tidecast.File {
+	t.Helper()
+	file, err := post.PutFile(meshtest.Context(t), tidecast.Upload{Name: name, Content: bytes.NewReader(content)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
+func TestFilesOverHTTP(t *testing.T) {
+	t.Parallel()
+	mesh, content := meshtest.Start(t, 3), string(meshtest.Noise(1, 100_000))
+	post := mesh.Nodes[0]
+	answers := func(node *meshtest.Node, line, body string, code int, want string, headers ...string) http.Header {
+		t.Helper()
+		got, answer := ask(t, node, line, body, headers...)
+		if got.StatusCode != code || !strings.Contains(answer, want) {
+			t.Errorf("%s %q: %s, %.200q", line, headers, got.Status, answer)
+		}
+		return got.Header
+	}
+	const path = "/v1/files/Ahr%20%C3%BC%3F.html"
+	answers(post, "GET /v1/files", "", 200, `{"files":[]}`)
+	answers(post, "PUT "+path, content, 200, `"name":"Ahr ü?.html","size":100000`)
+	header := answers(post, "GET "+path, "", 200, content)
+	if header.Get("Content-Type") != "application/octet-stream" {
+		t.Errorf("a file could run as a page: %v", header)
+	}
+	old := header.Get("ETag")
+	answers(post, "GET "+path, "", 206, content[32760:32780], "Range", "bytes=32760-32779", "If-Range", old)
+	answers(post, "GET "+path, "", 206, content[99_990:], "Range", "bytes=0-9,-10")
+	answers(post, "GET "+path, "", 416, "", "Range", "bytes=100000-")
+
+	answers(post, "PUT "+path+"?sha256="+strings.Trim(old, `"`), "newer", 400, "may have changed")
+	answers(post, "GET "+path, "", 304, "", "If-None-Match", old)
+	answers(post, "PUT "+path+"?progress=true", "newer", 200, `{"accepted_bytes":5,"file":`)
+	answers(post, "GET "+path, "", 200, "newer", "Range", "bytes=2-", "If-Range", old)
+	answers(post, "GET "+path, "", 412, "", "Range", "bytes=2-", "If-Match", old)
+	answers(post, "PUT "+path, content, 200, "")
+	answers(post, "GET "+path, "", 200, content)
+
+	answers(post, "PUT /v1/files/empty", "", 200, `"size":0`)
+	answers(post, "GET /v1/files/empty", "", 200, "")
+	answers(post, "GET /v1/files/emp", "", 404, "no_file")
+	answers(post, "PUT /v1/files/a/b", "x", 400, "slash")
+	answers(post, "PUT /v1/files/a%0Ab", "x", 400, "control")
+	answers(post, "PUT /v1/files/rest", "x", 400, "whole file", "Content-Range", "bytes 5-5/6")
+	answers(mesh.Nodes[1], "PUT /v1/files/a", "x", 409, "not the post")
+	answers(post, "DELETE "+path, "", 200, "accepted")
+	answers(post, "DELETE "+path, "", 404, "no_file")
+	answers(mesh.Nodes[2], "GET /v1/updates?count=1", "", 200, `"text":"","time"`)
+}
+
+func TestAReplacedFileIsNeverReadMixed(t *testing.T) {
+	t.Parallel()
+	post, ctx, old := meshtest.Start(t, 3).Nodes[0], meshtest.Context(t), meshtest.Noise(1, 200_000)
+	put(t, post, "map", old)
+	embedded, embeddedErr := post.OpenFile(ctx, "map")
+	remote, err := client.New(post.HTTP, "").OpenFile(ctx, "map")
+	if err != nil || embeddedErr != nil {
+		t.Fatal(err, embeddedErr)
+	}
+	put(t, post, "map", meshtest.Noise(2, 200_000))
+	if got, err := io.ReadAll(embedded); !bytes.Equal(got, old) {
+		t.Errorf("the node's own reader gets %d bytes, %v", len(got), err)
+	}
+	if got, err := io.ReadAll(remote); !errors.Is(err, tidecast.ErrFileChanged) {
+		t.Errorf("a client gets %d bytes, %v", len(got), err)
+	}
+}
+
+func TestAPutAndAGetGoOnAfterTheirNodesRestart(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	const parts = 400 // more than a put's window, or a socket, holds
+	mesh, ctx, content := meshtest.Start(t, 3), meshtest.Context(t), meshtest.Noise(1, parts*32<<10)
+	restart := func(i int) {
+		mesh.Nodes[i].Stop()
+		mesh.StartNode(i)
+	}
+	restarted := false
+	file, err := client.Nodes{client.New(mesh.Nodes[0].HTTP, "")}.PutFile(ctx, client.Upload{
+		Name: "map", Content: bytes.NewReader(content), Size: int64(len(content)),
+		Progress: func(accepted int64) {
+			if accepted > 0 && !restarted {
+				restarted = true
+				restart(0)
+			}
+		},
+	})
+	if err != nil || file.Cursor.Seq > parts+3 { // the index, and a manifest for each attempt
+		t.Fatalf("%+v, %v", file, err)
+	}
+	mesh.Nodes[1].Await("the file", func(s tidecast.Status) bool { return s.Delivered >= file.Cursor.Seq })
+	reader, err := client.New(mesh.Nodes[1].HTTP, "").OpenFile(ctx, "map")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = reader.Close() }()
+	start, _ := io.ReadAll(io.LimitReader(reader, 50_000))
+	restart(1)
+	if rest, err := io.ReadAll(reader); !bytes.Equal(append(start, rest...), content) {
+		t.Errorf("it gets %d and %d bytes, %v", len(start), len(rest), err)
+	}
+}
+
+func TestThePageShowsHowFarAFileHasSpread(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh := meshtest.Start(t, 4)
+	mesh.Nodes[3].Stop()
+	put(t, mesh.Nodes[0], "<b>map", meshtest.Noise(1, 100_000))
+	tab := browsertest.Open(t, "http://"+mesh.Nodes[0].HTTP)
+	tab.Await("<b>map, 100 kB: has reached 2 of 3 tablets. Not yet: tablet-3.")
+	tab.Picture("files")
+}

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"tidecast/internal/lab/check"
+	"tidecast/internal/lab/record"
+	"tidecast/internal/testkit/longtest"
+)
+
+func TestAFileTakesWhatTheStreamLeaves(t *testing.T) {
+	t.Parallel()
+	const sparePackets, filePackets = 40, 1000
+	got := keepsPromises(t, start(t, `nodes: 4, links: [`+fastCore+`, [2,3,100]], duration: 45s, load: [{at: 0s, pps: 60}],
+		files: [{at: 8s, bytes: 1024000}]`, Options{StandIn: true}), 2600)
+	if took := got.Files[0].GotS; took == nil || filePackets / *took < 0.8*sparePackets || got.StaleWorstS > 5 {
+		t.Errorf("%+v, and the stream was %v s stale", got.Files, got.StaleWorstS)
+	}
+}
+
+func TestAFileWaitsWhileTheStreamLeavesNothing(t *testing.T) {
+	t.Parallel()
+	got := keepsPromises(t, start(t, `nodes: 3, links: [[0,1,100], [0,2,100]], duration: 30s, load: [{at: 0s, pps: max}, {at: 20s, pps: 10}],
+		files: [{at: 8s, bytes: 200000}]`, Options{StandIn: true}), 1500)
+	if took := got.Files[0].AcceptedS; took == nil || *took < 12 {
+		t.Errorf("%+v", got.Files)
+	}
+}
+
+func TestAFileAndNotTheStreamMakesWayForATabletThatReturns(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	got := keepsPromises(t, start(t, `nodes: 5, links: [`+fastCore+`, [2,3,200], [1,4,200]], duration: 115s, load: [{at: 0s, pps: 100}],
+		files: [{at: 5s, bytes: 12000000}], events: [{at: 15s, do: crash, nodes: [3]}, {at: 33s, do: restart, nodes: [3]}]`, Options{StandIn: true}), 11000)
+	if got.StaleWorstS > 5 {
+		t.Errorf("the stream was %v s stale", got.StaleWorstS)
+	}
+}
+
+func TestFilesSurvivePowerCutsAndATakeoverAndTheCheckerWouldKnow(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 5, spares: [1], links: [[0,1,100], [0,2,100], [0,3,100], [1,2,100], [1,3,100], [2,3,100], [3,4,100]], duration: 40s, load: [{at: 0s, pps: 20}],
+		files: [{at: 2s, name: map, bytes: 1000000}, {at: 30s, name: map, bytes: 400000}],
+		events: [{at: 5s, do: power_loss, nodes: [0, 4]}, {at: 25s, do: restart, nodes: [4], disk: empty}]`, Options{StandIn: true})
+	records := finish(t, run)
+	got, err := check.Judge(run.scenario, records)
+	if err != nil || got.Broken() != nil || got.Files[0].Readers == 0 || got.Files[1].Readers == 0 {
+		t.Fatal(err, got.Broken(), got.Files)
+	}
+	honest := records.Files
+	for name, spoil := range map[string]func(*record.File){
+		"wrong bytes": func(row *record.File) { row.Hash++ },
+		"no end":      func(row *record.File) { row.Step = record.FileLost },
+	} {
+		records.Files = slices.Clone(honest)
+		for i := range records.Files {
+			if records.Files[i].Step == record.FileGot {
+				spoil(&records.Files[i])
+			}
+		}
+		if got, err := check.Judge(run.scenario, records); err != nil || *got.Promises.Files {
+			t.Errorf("a read with %s passes: %v", name, err)
+		}
+	}
+}

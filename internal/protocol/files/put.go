@@ -1,0 +1,159 @@
+package files
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger"
+)
+
+const (
+	// Window is how many parts a put has unanswered. On a LAN that is a round of the post's.
+	Window = 256
+	// turnParts bounds a step, since the post reads its log for each part that it may have already.
+	turnParts = 8
+)
+
+// Post is the part of a ledger that a put uses.
+type Post interface {
+	Offer(now time.Duration, offer ledger.Offer)
+	Shared(cursor ledger.Cursor) uint64
+}
+
+// Part is PartSize bytes of a file, or its last.
+type Part struct {
+	body   []byte
+	digest digest
+	index  int
+}
+
+// NewPart hashes the body, which must not change afterwards. It may be called off the node's loop.
+func NewPart(body []byte) Part { return Part{body: body, digest: digestOf(body)} }
+
+// Progress is how far a put has got.
+type Progress struct {
+	// Accepted counts the file's bytes.
+	Accepted int64
+	// Outcome is the latest answer. Once Done, it is the put's.
+	Outcome ledger.Outcome
+	Done    bool
+}
+
+// Put is one attempt to put a file. It keeps nothing for the next, which finds every part that was accepted in the log.
+type Put struct {
+	Name string
+	// ID is this put's alone.
+	ID ledger.PublisherID
+	// Answered, if set, is called on the node's loop after each answer of the post's. Step is then due.
+	Answered func()
+
+	Progress
+
+	manifest Manifest
+	refs     []byte // of the level that is being sent
+	indexing bool   // that is not the file itself
+	unsent   []Part // in order
+	open     int
+	tried    bool // the manifest
+	doubted  bool // it may have been taken, whatever the post says next
+	newest   ledger.Cursor
+	resumeAt time.Duration
+}
+
+// HasRoom reports whether Add may be called.
+func (p *Put) HasRoom() bool { return len(p.unsent)+p.open < Window }
+
+// Add takes the file's next part.
+func (p *Put) Add(part Part) {
+	part.index, p.refs = len(p.refs)/refSize, append(p.refs, make([]byte, refSize)...)
+	if p.unsent = append(p.unsent, part); !p.indexing {
+		p.manifest.Size += int64(len(part.body))
+	}
+}
+
+// End follows the last Add.
+func (p *Put) End(sha256 []byte) { p.manifest.SHA256 = hex.EncodeToString(sha256) }
+
+// Step makes the offers that are due, and returns when it is next due if no answer comes, or control.Never.
+func (p *Put) Step(now time.Duration, post Post) time.Duration {
+	if !p.Done && post.Shared(p.newest) < p.newest.Seq {
+		p.Done, p.Outcome = true, ledger.Outcome{Verdict: ledger.Unknown, Reason: "the parts so far are on a stranded branch", RetryAfter: time.Second}
+	}
+	for range turnParts {
+		switch {
+		case p.Done:
+			return control.Never
+		case now < p.resumeAt:
+			return p.resumeAt
+		case len(p.unsent) > 0:
+			p.offerPart(now, post)
+		case p.open > 0 || p.manifest.SHA256 == "":
+			return control.Never
+		case len(p.refs) > refSize:
+			p.startIndex()
+		default:
+			p.offerManifest(now, post)
+		}
+	}
+	return now
+}
+
+func (p *Put) offerPart(now time.Duration, post Post) {
+	part := p.unsent[0]
+	p.unsent, p.open = slices.Delete(p.unsent, 0, 1), p.open+1
+	post.Offer(now, ledger.Offer{
+		Publisher: ledger.PublisherID(part.digest[:]), Counter: 1, Line: p.ID, Body: part.body, Bulk: true, New: true, Streamed: len(part.body) == PartSize,
+		Done: func(now time.Duration, o ledger.Outcome) {
+			if o.Verdict == ledger.Accepted {
+				p.accept(part, o.Cursor)
+			} else {
+				at, _ := slices.BinarySearchFunc(p.unsent, part, func(a, b Part) int { return a.index - b.index })
+				p.unsent = slices.Insert(p.unsent, at, part)
+			}
+			p.hear(now, o, o.Verdict != ledger.Accepted && o.RetryAfter == 0)
+		},
+	})
+}
+
+func (p *Put) accept(part Part, at ledger.Cursor) {
+	if ref(p.refs[part.index*refSize:]).set(part.digest, at.Seq); at.Seq > p.newest.Seq {
+		p.newest = at
+	}
+	if !p.indexing {
+		p.Accepted += int64(len(part.body))
+	}
+}
+
+func (p *Put) startIndex() {
+	index := p.refs
+	p.refs, p.indexing = nil, true
+	for body := range slices.Chunk(index, PartSize) {
+		p.Add(NewPart(body))
+	}
+}
+
+func (p *Put) offerManifest(now time.Duration, post Post) {
+	isNew := !p.tried
+	p.manifest.Root, p.open, p.tried = p.refs, 1, true
+	value, _ := json.Marshal(p.manifest) // it always encodes
+	post.Offer(now, ledger.Offer{
+		Publisher: p.ID, Counter: 1, Body: value, Label: packet.Label{Subject: Prefix + p.Name}, New: isNew,
+		Done: func(now time.Duration, o ledger.Outcome) { p.hear(now, o, o.RetryAfter == 0 || o.Unreadable > 0) },
+	})
+}
+
+func (p *Put) hear(now time.Duration, o ledger.Outcome, final bool) {
+	if p.doubted = p.doubted || p.tried && o.Verdict == ledger.Unknown; p.doubted && o.Verdict == ledger.Refused {
+		o.Verdict = ledger.Unknown
+	}
+	if p.open--; !p.Done {
+		p.Outcome, p.Done, p.resumeAt = o, final, max(p.resumeAt, now+o.RetryAfter)
+	}
+	if p.Answered != nil {
+		p.Answered()
+	}
+}

@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
+)
+
+// Withdraw refuses the bulk offers of a line that the post has not begun to pack.
+func (l *Ledger) Withdraw(now time.Duration, line PublisherID) { l.desk.Withdraw(now, line) }
+
+// Bulk is the post's queue for the parts of files.
+func (l *Ledger) Bulk() *Bulk { return &l.desk.Bulk }
+
+// Shared is how many of the updates up to a cursor are those of the node's history.
+func (l *replica) Shared(cursor Cursor) uint64 {
+	term, _ := l.historyOf(cursor.Term)
+	return min(cursor.Seq, lineage.Share(l.facts.terms.Find(term), l.term).Updates)
+}
+
+// ReadParts goes through up to limit updates after a number, takes the bulk ones, and returns how far it got. What the node
+// lacks is fetched in spare frames only, and never slows the post. Its only error is *GapError.
+func (l *replica) ReadParts(after, limit uint64, take func(seq uint64, body []byte)) (through uint64, _ error) {
+	if after >= l.reading.Updates {
+		return after, nil
+	}
+	place, gap := l.reading.Read(after, limit, func(_ packet.Packet, seq uint64, record packet.Record) {
+		if record.Bulk {
+			take(seq, record.Body)
+		}
+	})
+	if l.history.backlog.FollowFile(after, place.Seq, place.Packet, gap) && place.Seq == after {
+		return after, &GapError{l.cursorAt(gap.Resume)}
+	}
+	return place.Seq, nil
+}
+
+// PacketOf is the packet in which an update that the node holds ends.
+func (l *replica) PacketOf(seq uint64) uint64 { return l.reading.PlaceOf(seq - 1) }
