@@ -59,8 +59,12 @@ func (c *crews) takeEarly(u update, revision uint64) {
 func (c *crews) take(e nodeEvent, revision uint64) {
 	switch e.Kind {
 	case "":
-		s := c.change(e.Subject, revision)
-		s.latest, s.doubted = reportOf(e.update).entry(e.update), false
+		s, latest := c.change(e.Subject, revision), reportOf(e.update).entry(e.update)
+		if latest.Report.Kind == crew.Position && latest.Feature == nil && s.latest.Feature != nil {
+			s.latest.Doubt = &doubt{noFix, latest.mark}
+			latest = s.latest
+		}
+		s.latest, s.doubted = latest, false
 	case reset:
 		c.exactAt = 0
 		for subject, s := range c.bySubject {

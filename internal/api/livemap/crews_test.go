@@ -66,6 +66,8 @@ func TestCrewsAreWhereTheStateSaysAndACallDoesNotWaitForIt(t *testing.T) {
 	a.apply(call)
 	event(exact, 3)
 	expectCrews(t, a, "after a call that the state finds outdated,", "Boat position 5,51")
+	value(reported(5, "Boat", "position", "0,0"))
+	expectCrews(t, a, "when it has lost its fix,", "Boat position 5,51")
 }
 
 func TestWhatCrewsSendIsQuotedWhateverItsForm(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 )
 
 // BenchmarkACrowdedMap has 6,000 units move each second among 10,000 points, 7,000 lines and 3,000 areas, of which 20 change each second.
-// It reports how long an update takes from its publisher to the screen of a slow tablet: that of the oldest in each frame, over a minute.
+// It reports how long an update takes from its publisher to the screen of a slow tablet: that of the oldest in each frame, over 30 s.
 func BenchmarkACrowdedMap(b *testing.B) {
 	for _, zoom := range []int{13, 16} {
 		b.Run(fmt.Sprint("zoom=", zoom), func(b *testing.B) { measureLag(b, zoom) })
@@ -53,8 +53,8 @@ func moveCrowd(ctx context.Context, b *testing.B, post *meshtest.Node) {
 		bodies := [][]byte{[]byte(otherFeature(rand.N(crowdOthers))), []byte(otherFeature(rand.N(crowdOthers)))}
 		for id := turn % crowdTurns; id < crowdUnits; id += crowdTurns {
 			lon, lat := scattered(id)
-			bodies = append(bodies, fmt.Appendf(nil, `{"type":"Feature","id":%d,"properties":{"name":"Boat %[1]d","color":"orange","due":%d},"geometry":{"type":"Point","coordinates":[%.6f,%.6f]}}`,
-				id, due.UnixMilli(), lon+0.002*math.Sin(float64(turn+id)/100), lat))
+			bodies = append(bodies, fmt.Appendf(nil, `{"type":"Feature","id":%d,"properties":{"name":"Boat %[1]d","color":%q,"due":%d},"geometry":{"type":"Point","coordinates":[%.6f,%.6f]}}`,
+				id, []string{"orange", "purple", "#1d7a3e"}[id%3], due.UnixMilli(), lon+0.002*math.Sin(float64(turn+id)/100), lat))
 		}
 		publishers.Go(func() {
 			if _, err := post.PublishMany(ctx, "", bodies); err != nil && ctx.Err() == nil {
@@ -90,7 +90,7 @@ func measureLag(b *testing.B, zoom int) {
 		requestAnimationFrame(() => frame(painted, next));
 	})([], [])`, crowdTurns))
 	for b.Loop() {
-		time.Sleep(time.Minute)
+		time.Sleep(30 * time.Second)
 	}
 	for unit, share := range map[string]float64{"ms-median": 0.5, "ms-p99": 0.99, "ms-worst": 1} {
 		lag, err := strconv.ParseFloat(tab.Value(fmt.Sprintf("lags.sort((a, b) => a - b)[Math.floor(%g * (lags.length - 1))]", share)), 64)

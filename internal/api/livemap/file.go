@@ -71,7 +71,10 @@ func openState(name string) (*stateFile, error) {
 			_ = writeSynced(name, os.O_CREATE, nil) // a save tells of any trouble with the disk
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) { // whoever removed it wants a new map, with no old alerts
+	if errors.Is(err, fs.ErrNotExist) { // whoever removed it wants a new map, with no old alerts or messages
+		if f.lock != nil {
+			_ = os.Remove(f.sent.name) // there is seldom one
+		}
 		return f, nil
 	} else if err != nil {
 		f.close()

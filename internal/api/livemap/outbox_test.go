@@ -2,10 +2,12 @@ package livemap
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -154,4 +156,21 @@ func TestAPositionIsReportedOftenWhileItMovesAndNeverOnceItIsOld(t *testing.T) {
 			t.Errorf("an SOS would say %+v", r)
 		}
 	})
+}
+
+func TestADrillsSOSGoesWithItsMap(t *testing.T) {
+	name := holding(t, "")
+	drill := open(t, name)
+	call, _ := draft{Key: "a", Kind: crew.SOS}.message(fix{})
+	if err := errors.Join(drill.saveMessages([]message{call}, call), os.Remove(name)); err != nil {
+		t.Fatal(err)
+	}
+	drill.close()
+	for run := range 2 {
+		f := open(t, name)
+		if saved(t, f); len(f.messages) > 0 {
+			t.Errorf("run %d of the new map would send %+v", run, f.messages)
+		}
+		f.close()
+	}
 }

@@ -68,7 +68,7 @@ func kindOf(c content, drawn bool) crew.Kind {
 		return crew.Position
 	case drawn:
 		return marker
-	case e == nil || e.IsChat():
+	case e == nil || e.IsChat() || len(c.features) > 0 && e.Deletes == "":
 		return crew.Note
 	}
 	return ""

@@ -248,6 +248,7 @@ func (s shift) end() {
 	s.post.Picture("dispatcher-sos")
 
 	s.crew.press("#end-sos")
+	s.crew.press("#end-sos")
 	s.post.acknowledge("has ended its SOS")
 	s.post.Until("!" + named("SOS: tablet-1"))
 	s.crew.shows("#sos-fate", "Call for help")

@@ -51,16 +51,16 @@ export async function read(path) {
   return ask(path, {signal: request.signal}).then(answer => answer.json()).finally(() => clearTimeout(timer));
 }
 
-/** @type {Map<string, string>} The keys of the requests that may have been carried out, though no answer said so. */
+/** @type {Map<string, {words: string, key: string}>} By path, the last request if it may have been carried out, though no answer said so. */
 const unsettled = new Map();
 
 /** sendOnce is safe to call again after an error. @param {string} path @param {object} request */
 export async function sendOnce(path, request) {
-  const same = path + JSON.stringify(request);
-  const key = unsettled.get(same) || Array.from(crypto.getRandomValues(new Uint32Array(2)), n => n.toString(36)).join("");
-  unsettled.set(same, key);
+  const words = JSON.stringify(request), last = unsettled.get(path);
+  const key = last && last.words === words ? last.key : Array.from(crypto.getRandomValues(new Uint32Array(2)), n => n.toString(36)).join("");
+  unsettled.set(path, {words, key});
   await ask(path, {method: "POST", body: JSON.stringify({...request, key})});
-  unsettled.clear(); // the same words after others are a new message
+  unsettled.delete(path);
 }
 
 /** @param {unknown} error */

@@ -17,7 +17,7 @@ const title = make("h2"), lines = make("div", {className: "lines"}), photo = mak
 const count = make("p", {className: "help"}), others = new Choices(make("div", {className: "choices"}), choose), outcome = make("p", {className: "outcome"});
 const remove = onSecondTap(make("button", {className: "remove", textContent: "Remove"}), "Tap again to take it off every map", () => sendOnce("dispatch/remove", {target: chosen}));
 const about = make("div", {className: "about"}, title, lines, photo, note), content = make("div", {className: "details"}, about, remove, outcome, count, others.list);
-const popup = L.popup({maxWidth: 400, offset: [0, -2], autoPanPadding: [12, 12]}).setContent(content);
+const popup = L.popup({maxWidth: 400, offset: [0, -2], autoPanPaddingTopLeft: [8, 12], autoPanPaddingBottomRight: [64, 12]}).setContent(content);
 content.addEventListener("click", event => event.stopPropagation()); // or two quick taps on its buttons would zoom the map
 /** @type {string | null} */
 let chosen = null;

@@ -7,22 +7,28 @@ import {penOf, sheets} from "./sheets.js";
 import {asText} from "./words.js";
 
 // touchReach is how many pixels from a feature a tap still means it. A crew that stands still reports every two minutes.
-const touchReach = 20, silentMs = 5 * 60000;
+const touchReach = 20, silentMs = 5 * 60000, mostColours = 1000;
 const colours = {plain: "#1f6fd0", doubted: "#8a94a3", crew: "#6b3fc4", note: "#0c7f86", sos: "#c1271d"};
 
 /** @type {Map<string, Feature>} */
 export const features = new Map();
 // On a site beside 180 degrees, the west is drawn east of that line.
 let dateLine = false;
+let unreadSeq = 0, postTime = 0;
 
 // A canvas ignores a colour that it cannot read, and would go on with that of another feature.
 const probe = penOf(make("canvas"));
+/** @type {Map<string, string>} */
+const probed = new Map();
 /** @param {unknown} wanted */
 function colourOf(wanted) {
   if (typeof wanted !== "string") return colours.plain;
-  if (/^#[0-9a-f]{6}$/.test(wanted)) return wanted;
+  const known = probed.get(wanted);
+  if (known) return known;
+  if (probed.size >= mostColours) probed.clear();
   probe.fillStyle = colours.plain;
   probe.fillStyle = wanted.trim().replace(/^(?=[0-9a-f]+$)/i, "#");
+  probed.set(wanted, probe.fillStyle);
   return probe.fillStyle;
 }
 
@@ -48,9 +54,10 @@ export class Feature {
     const isCrew = !!report && report.kind === "position";
     const isCall = report ? report.kind === "sos" : this.rank === point && (!!entry.urgent || properties.kind === "call");
     this.symbol = isCall ? "call" : report && !isCrew ? "square" : "dot";
-    this.colour = entry.doubt ? colours.doubted : !report ? colourOf(properties.color) : isCall ? colours.sos : isCrew ? colours.crew : colours.note;
+    this.colour = entry.doubt ? colours.doubted : !report ? colourOf(properties.color || isCall && colours.sos) : isCall ? colours.sos : isCrew ? colours.crew : colours.note;
     /** @type {keyof typeof sheets} A point that has changed once is likely to change again. */
     this.sheet = isCall ? "calls" : this.rank !== point ? "shapes" : isCrew || before && (before.sheet === "units" || before.entry.seq !== entry.seq) ? "units" : "places";
+    this.heardAt = isCrew ? Date.parse(report.time || "") : NaN;
     this.unsure = false;
     this.doubt = entry.doubt ? ` (${entry.doubt.why})` : "";
     /** @type {{text: string, width: number} | undefined} */
@@ -88,6 +95,7 @@ export function erase(key) {
 export function draw(key, entry) {
   if (entry.removed || !entry.feature || entry.report && entry.report.kind === "safe") return erase(key);
   const before = features.get(key), feature = new Feature(key, entry, entry.feature, before);
+  judge(feature);
   if (before) sheets[before.sheet].remove(before);
   sheets[feature.sheet].add(feature);
   features.set(key, feature);
@@ -106,22 +114,26 @@ export function reframe() {
   map.panTo([lat, dateLine && lng < 0 ? lng + 360 : lng], {animate: false});
 }
 
+/** judge reports whether it has changed how far a feature is trusted. @param {Feature} feature */
+function judge(feature) {
+  const {entry} = feature, {report} = entry, isSilent = postTime - feature.heardAt > silentMs;
+  const unsure = !report ? entry.seq < unreadSeq : isSilent || !!entry.unsure || unreadSeq === Infinity && report.kind === "position";
+  const doubt = !report || entry.doubt ? feature.doubt : isSilent ? " (silent)" : "";
+  if (unsure === feature.unsure && doubt === feature.doubt) return false;
+  Object.assign(feature, {unsure, doubt, label: doubt === feature.doubt ? feature.label : undefined});
+  return true;
+}
+
 /**
  * fade marks the features that an update which is unread or lost may have changed, and the crews that have fallen silent.
- * @param {number} seq the last such update, or Infinity while the tablet is behind @param {number} postTime in milliseconds
+ * @param {number} seq the last such update, or Infinity while the tablet is behind @param {number} time the post's, in milliseconds
  */
-export function fade(seq, postTime) {
-  let changed = false;
-  for (const feature of features.values()) {
-    const {entry} = feature, {report} = entry, isSilent = !!report && report.kind === "position" && postTime - Date.parse(report.time || "") > silentMs;
-    const unsure = !report ? entry.seq < seq : isSilent || !!entry.unsure || seq === Infinity && report.kind === "position";
-    const doubt = !report ? feature.doubt : isSilent ? " (silent)" : "";
-    if (unsure === feature.unsure && doubt === feature.doubt) continue;
-    Object.assign(feature, {unsure, doubt, label: doubt === feature.doubt ? feature.label : undefined});
-    sheets[feature.sheet].add(feature);
-    changed = true;
-  }
-  return changed;
+export function fade(seq, time) {
+  if (seq === unreadSeq && Math.abs(time - postTime) < silentMs / 60) return false;
+  [unreadSeq, postTime] = [seq, time];
+  const changed = [...features.values()].filter(judge);
+  for (const feature of changed) sheets[feature.sheet].add(feature);
+  return changed.length > 0;
 }
 
 /** Calls for help come first, and areas last. @param {Feature} feature */

@@ -1,9 +1,9 @@
-// Labels go where they cover no other label and no point. That of a call for help may cover points.
+// Labels go where they cover no other label and no point. That of a call for help may cover points, and is the only kind in a great crowd.
 import {map, pixelsPerUnit} from "./chart.js";
 import {features} from "./features.js";
 import {make, write} from "./lists.js";
 import {point} from "./shapes.js";
-import {penOf, sheets} from "./sheets.js";
+import {crowd, penOf, sheets} from "./sheets.js";
 
 /** @typedef {import("./chart.js").Box} Box @typedef {import("./features.js").Feature} Feature */
 
@@ -76,11 +76,12 @@ export function placeLabels() {
     shown.set(feature.key, {element, side});
   }
 
-  for (const group of [[sheets.calls], [sheets.units, sheets.places, sheets.shapes]]) {
+  const isCrowded = sheets.units.shown.size + sheets.places.shown.size > 2 * crowd;
+  for (const group of [[sheets.calls], isCrowded ? [] : [sheets.units, sheets.places, sheets.shapes]]) {
     /** @type {Feature[][]} Points come first, and then those that had a label, so that labels do not flicker as units move. */
     const queues = [[], [], [], [], [], []];
-    for (const {features, radius} of group) {
-      for (const feature of features) {
+    for (const {shown: inView, radius} of group) {
+      for (const feature of inView) {
         const x = feature.middle.x * scale - corner.x, y = feature.middle.y * scale - corner.y;
         if (x < 0 || y < 0 || x > size.x || y > size.y) continue;
         if (feature.rank === point) room.take([x - radius, y - radius, x + radius, y + radius]);

@@ -20,7 +20,7 @@ import {span, whole} from "./words.js";
 const refreshMs = 250, freshSeconds = 5, silentMs = 3000, newPostSeconds = 600;
 /** @type {Changes} */
 let last = {edition: "", revision: 0, seq: 0, features: {}, stale_s: null, post_wait_s: 0, post_changed_s: 0};
-let answeredAt = [-Infinity, -Infinity], failed = false, locked = false, explained = false;
+let answeredAt = [-Infinity, -Infinity], failed = false, locked = false, explained = false, surveyIsDue = false, surveyAt = 0;
 
 // The steady clock stops while a tablet sleeps, and the wall clock may be put back.
 const clocks = () => [Date.now(), performance.now()];
@@ -84,7 +84,7 @@ const newestUnread = () => isCatchingUp() ? Infinity : (last.gaps || []).reduce(
 
 function redraw() {
   const {features: entries, whole: anew = false, clock, name, here} = last;
-  let changed = anew;
+  let changed = fade(newestUnread(), clock ? Date.parse(clock.reached) : 0) || anew;
   if (anew) for (const key of features.keys()) if (!(key in entries)) erase(key);
   for (const key in entries) {
     const {report} = entries[key];
@@ -93,12 +93,20 @@ function redraw() {
     else draw(key, entries[key]);
     changed = true;
   }
-  if (changed) reframe();
-  if (!fade(newestUnread(), clock ? Date.parse(clock.reached) : NaN) && !changed) return;
-  follow(anew);
+  surveyIsDue = surveyIsDue || changed;
+  if (anew || surveyIsDue && performance.now() >= surveyAt) survey(anew);
+  else if (!changed) return;
   paint();
   placeLabels();
+}
+
+/** survey does what takes a look at every feature, so on a crowded map it is done less often. @param {boolean} anew */
+function survey(anew) {
+  const began = performance.now();
+  reframe();
+  follow(anew);
   refreshSearch();
+  [surveyIsDue, surveyAt] = [false, began + Math.min(20 * (performance.now() - began), silentMs)];
 }
 
 async function refresh() {

@@ -24,7 +24,7 @@ let unfolded = "", begun = 0, underWay = 0;
 export function refreshReceipts({alerts, receipts: {saved, confirmed, refused} = {}}) {
   if (!alerts) return;
   showFate(find("small", "#order-fate"), isDispatcher ? ["", "Who has acknowledged"]
-    : alerts.some(alert => !alert.sender) ? ["waiting", "Not acknowledged"] : refused ? ["failed", "Answer not sent"]
+    : alerts.some(alert => !alert.sender) ? ["waiting", "Answer needed"] : refused ? ["failed", "Answer not sent"]
     : saved ? ["waiting", "Answer not through yet"] : confirmed ? ["through", "Answer got through"] : ["", "Look up earlier ones"]);
 }
 

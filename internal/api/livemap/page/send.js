@@ -1,7 +1,7 @@
 // This crew's SOS and notes, and whether each has got through.
 import {reasonOf, sendOnce} from "./ask.js";
 import {drawCard, fill, find, make, newCard, showFate, write} from "./lists.js";
-import {attempt, onSubmit} from "./panel.js";
+import {onSecondTap, onSubmit} from "./panel.js";
 import {shrunk} from "./photos.js";
 import {when} from "./words.js";
 
@@ -55,7 +55,7 @@ picker.onchange = () => picker.files && picker.files[0] && choosePhoto(picker.fi
 dropPhoto.onclick = () => choosePhoto();
 
 onSubmit("sos", () => sendOnce("send", {kind: "sos", text: find("textarea", "#sos-text").value}));
-endCall.onclick = () => attempt(endCall, () => sendOnce("send", {kind: "safe"}));
+onSecondTap(endCall, "Tap again if you need no help", () => sendOnce("send", {kind: "safe"}));
 onSubmit("note", async () => {
   await sendOnce("send", {kind: "note", text: find("textarea", "#note-text").value, photo: (await photo).split(",")[1]});
   choosePhoto();

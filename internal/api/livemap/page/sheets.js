@@ -1,13 +1,15 @@
 // Features are painted on a stack of canvases, so that 6,000 moving units do not repaint 20,000 roads, and never cover a call for help.
-import {boundsOf, emptyBox, grow, map, meet, pixelsPerUnit, widened} from "./chart.js";
+import {boundsOf, emptyBox, map, meet, pixelsPerUnit, widened} from "./chart.js";
 import {make} from "./lists.js";
 import {area, line, point} from "./shapes.js";
 
-/** @typedef {import("./features.js").Feature} Feature */
+/** @typedef {import("./features.js").Feature} Feature @typedef {import("./chart.js").Box} Box */
 
-export const callRadius = 11;
-// A sheet reaches overhang pixels beyond the view. Nothing is painted further than bleed from its feature.
-const overhang = 96, bleed = 2 * callRadius + 2, faded = 0.35, mostSymbols = 500;
+// Each point of a crowd is a plain square, which is the quickest thing to paint.
+export const crowd = 1600;
+const callRadius = 11, speckRadius = 2.5;
+// A sheet reaches overhang pixels beyond the view.
+const overhang = 96, faded = 0.35, mostSymbols = 500, mostPatches = 40;
 
 /** @param {HTMLCanvasElement} canvas */
 export const penOf = canvas => /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
@@ -45,26 +47,30 @@ class Sheet {
   constructor(pane) {
     /** @type {Set<Feature>} */
     this.features = new Set();
+    /** @type {Set<Feature>} Those that are on the canvas. */
+    this.shown = new Set();
     this.canvas = make("canvas");
     // Leaflet moves and stretches any element in this way, as the user drags and pinches.
     this.overlay = L.svgOverlay(/** @type {any} */ (this.canvas), map.getBounds(), {pane}).addTo(map);
-    /** What it covers, and what of that must be painted again, in world units. */
     this.covered = emptyBox();
-    this.spoilt = emptyBox();
-    this.scale = 1;
+    /** @type {Box[]} What must be painted again. */
+    this.spoilt = [];
+    this.scale = this.speck = 1;
     this.radius = callRadius;
   }
 
   /** @param {Feature} feature */
   add(feature) {
     this.features.add(feature);
-    grow(this.spoilt, feature.box);
+    if (!meet(feature.box, this.covered)) return;
+    this.shown.add(feature);
+    this.spoilt.push(feature.box);
   }
 
   /** @param {Feature} feature */
   remove(feature) {
     this.features.delete(feature);
-    grow(this.spoilt, feature.box);
+    if (this.shown.delete(feature)) this.spoilt.push(feature.box);
   }
 
   coverTheView() {
@@ -72,21 +78,31 @@ class Sheet {
     const pixels = widened([left, top, right, bottom], overhang), perUnit = pixelsPerUnit();
     for (const i of [1, 3]) pixels[i] = Math.min(Math.max(pixels[i], 0), Math.floor(256 * perUnit)); // the poles
     this.covered = pixels.map(n => n / perUnit);
-    this.spoilt = [...this.covered];
+    this.spoilt = [this.covered];
+    this.shown = new Set([...this.features].filter(feature => meet(feature.box, this.covered)));
     this.scale = perUnit * sharpness();
+    this.speck = Math.round(2 * speckRadius * sharpness());
     this.canvas.width = (pixels[2] - pixels[0]) * sharpness();
     this.canvas.height = (pixels[3] - pixels[1]) * sharpness();
     this.overlay.setBounds(boundsOf(this.covered));
   }
 
   paint() {
-    const {covered, scale} = this, margin = bleed * sharpness() / scale;
-    if (!meet(widened(this.spoilt, margin), covered)) return;
-    const shown = [...this.features].filter(feature => meet(feature.box, covered));
-    const radius = this === sheets.calls ? callRadius : shown.length > 4000 ? 2.5 : shown.length > 1000 ? 4.5 : 7;
-    const spoilt = widened(radius === this.radius ? this.spoilt : covered, margin), reach = widened(spoilt, margin);
-    [this.radius, this.spoilt] = [radius, emptyBox()];
-    const pen = penOf(this.canvas), due = shown.filter(feature => meet(feature.box, reach));
+    const count = this.shown.size, radius = this === sheets.calls ? callRadius : count > crowd ? speckRadius : count > crowd / 2 ? 5 : 7;
+    const isLarge = (/** @type {Box} */ box) => box[2] - box[0] > (this.covered[2] - this.covered[0]) / 2;
+    const patches = radius !== this.radius || this.spoilt.length > mostPatches || this.spoilt.some(isLarge) ? [this.covered] : this.spoilt;
+    [this.radius, this.spoilt] = [radius, []];
+    if (patches.length === 0) return;
+    const margin = (2 * radius + 2) * sharpness() / this.scale, reaches = patches.map(patch => widened(patch, 2 * margin));
+    /** @type {Feature[][]} */
+    const due = patches.map(() => []);
+    for (const feature of this.shown) for (let i = 0; i < reaches.length; i++) if (meet(feature.box, reaches[i])) due[i].push(feature);
+    patches.forEach((patch, i) => this.paintPatch(widened(patch, margin), due[i]));
+  }
+
+  /** @param {Box} spoilt @param {Feature[]} due */
+  paintPatch(spoilt, due) {
+    const {covered, scale, shown} = this, pen = penOf(this.canvas);
     const [left, top, right, bottom] = spoilt.map((n, i) => Math.round((Math.min(Math.max(n, covered[i % 2]), covered[i % 2 + 2]) - covered[i % 2]) * scale));
     pen.save();
     pen.beginPath();
@@ -94,9 +110,17 @@ class Sheet {
     pen.clip();
     pen.clearRect(left, top, right - left, bottom - top);
     // A line of one pixel is painted by a much quicker method.
-    Object.assign(pen, {lineWidth: shown.length > 1000 ? 1 : 2.5 * sharpness(), lineJoin: "round"});
+    Object.assign(pen, {lineWidth: shown.size > crowd ? 1 : 2.5 * sharpness(), lineJoin: "round"});
+    let last;
     for (const rank of [area, line, point]) {
-      for (const feature of due) for (const part of feature.parts) if (part.rank === rank) this.paintPart(pen, feature, part);
+      for (const feature of due) {
+        for (const part of feature.parts) {
+          if (part.rank !== rank) continue;
+          if (!last || last.colour !== feature.colour) pen.fillStyle = pen.strokeStyle = feature.colour;
+          if (!last || last.unsure !== feature.unsure) pen.globalAlpha = feature.unsure ? faded : 1;
+          this.paintPart(pen, last = feature, part);
+        }
+      }
     }
     pen.restore();
   }
@@ -104,22 +128,24 @@ class Sheet {
   /** @param {CanvasRenderingContext2D} pen @param {Feature} feature @param {import("./shapes.js").Part} part */
   paintPart(pen, feature, {rank, rings}) {
     const {scale} = this, left = this.covered[0], top = this.covered[1], strength = feature.unsure ? faded : 1;
-    pen.globalAlpha = strength;
-    if (rank === point) {
-      const symbol = symbolOf(feature, this.radius), {x, y} = rings[0][0], half = symbol.width / 2;
-      return pen.drawImage(symbol, Math.round((x - left) * scale) - half, Math.round((y - top) * scale) - half);
-    }
+    if (rank === point) return this.paintPoint(pen, feature, Math.round((rings[0][0].x - left) * scale), Math.round((rings[0][0].y - top) * scale));
     pen.beginPath();
     for (const ring of rings) {
       ring.forEach(({x, y}, i) => pen[i === 0 ? "moveTo" : "lineTo"]((x - left) * scale, (y - top) * scale));
       if (rank === area) pen.closePath();
     }
-    pen.strokeStyle = feature.colour;
     pen.stroke();
     if (rank !== area) return;
     pen.globalAlpha = strength / 4;
-    pen.fillStyle = feature.colour;
     pen.fill("evenodd");
+    pen.globalAlpha = strength;
+  }
+
+  /** @param {CanvasRenderingContext2D} pen @param {Feature} feature @param {number} x @param {number} y */
+  paintPoint(pen, feature, x, y) {
+    if (this.radius === speckRadius) return pen.fillRect(x - (this.speck >> 1), y - (this.speck >> 1), this.speck, this.speck);
+    const symbol = symbolOf(feature, this.radius);
+    pen.drawImage(symbol, x - symbol.width / 2, y - symbol.width / 2);
   }
 }
 
