@@ -113,14 +113,25 @@ func (d dispatcher) publish(ctx context.Context, key string, query url.Values, b
 	}
 	ctx, cancel := context.WithTimeout(ctx, sendPatience)
 	defer cancel()
-	var accepted struct{ Cursor string }
-	err := d.node.exchange(ctx, http.MethodPost, "/v1/updates?"+query.Encode(), "map "+key, body, &accepted)
-	if f, answered := errors.AsType[*failure](err); err != nil && (!answered || f.Verdict == "unknown") {
-		return fmt.Errorf("%w: %w", errUnsettled, err)
-	} else if err == nil && query.Has("urgent") {
-		d.atlas.own(placeOf(accepted.Cursor))
+	// A post that is busy, or is waiting for its witnesses, is asked again.
+	for unsettled := false; ; {
+		var accepted struct{ Cursor string }
+		err := d.node.exchange(ctx, http.MethodPost, "/v1/updates?"+query.Encode(), "map "+key, body, &accepted)
+		if err == nil {
+			if query.Has("urgent") {
+				d.atlas.own(placeOf(accepted.Cursor))
+			}
+			return nil
+		}
+		f, answered := errors.AsType[*failure](err)
+		switch unsettled = unsettled || !answered || f.Verdict == "unknown"; {
+		case answered && f.code >= http.StatusInternalServerError && pause(ctx, retryGap):
+		case unsettled:
+			return fmt.Errorf("%w: %w", errUnsettled, err)
+		default:
+			return err
+		}
 	}
-	return err
 }
 
 func (a *atlas) alertAt(key string) alert {

@@ -85,6 +85,26 @@ func TestTheDispatcherRemovesOnlyWhatWasChosen(t *testing.T) {
 	}
 }
 
+func TestAnOrderIsCalledNotSentOnlyIfNoTryMayHaveSentIt(t *testing.T) {
+	for _, c := range []struct {
+		codes []int
+		want  string
+	}{{[]int{503, 504, 200}, "<nil>"}, {[]int{503, 409}, "Conflict"}, {[]int{504, 503, 409}, errUnsettled.Error() + ": Conflict"}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx := servedBy(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				code := c.codes[0]
+				c.codes = c.codes[1:]
+				w.WriteHeader(code)
+				reply(w, map[string]string{"verdict": map[int]string{504: "unknown"}[code]})
+			}))
+			d := dispatcher{follower{node: sourceAt("127.0.0.1:0"), atlas: newAtlas()}}
+			if err := d.order(ctx, newOrder{Key: "k", Text: "Go"}); fmt.Sprint(err) != c.want {
+				t.Errorf("got %v, not %s", err, c.want)
+			}
+		})
+	}
+}
+
 func TestTheAppIsToldOfOrdersUntilTheyAreAcknowledgedOrExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, tag := newAtlas(), ""

@@ -66,7 +66,8 @@ func (s *screen) press(selector string) {
 		if (pressed !== "it") event.stopPropagation(), event.preventDefault();
 	}, true)`, selector))
 	for s.Value("pressed") != "it" {
-		s.Tap(selector)
+		s.Until(`window.spot = (e => e?.checkVisibility() && (e.scrollIntoView({block: "nearest"}), e.getBoundingClientRect()))(document.querySelector(wanted))`)
+		s.TapAt("[spot.x + spot.width / 2, spot.y + spot.height / 2]")
 		s.Value(`window.waited = false, clearTimeout(window.timer), window.timer = setTimeout(() => waited = true, 5000)`)
 		s.Until(`pressed === "it" || waited`)
 	}
