@@ -148,6 +148,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [One record for each message](one-record-for-each-message.md) | A message never changes its file or its name, and the stream says what another bridge has published. | 30 kills repeat 0 of 61,050 readings, from hundreds |
 | [Handing offers over](handing-offers-over.md) | The broker is told each reading's offer before a post is, and a successor makes the same one. | A takeover repeats 0 of 3,000 readings, from 191 |
 | [One session and one barrier](one-session-and-one-barrier.md) | An MQTT bridge keeps its session through a change of topics: it saves one record, drains, and switches. | Four bugs closed, and 39 repeats under a harsh load, from 240 |
+| [A witness names the offer](a-witness-names-the-offer.md) | Where a broker allows only subscriptions, their names tell a successor each offer. | A takeover in a split repeats 0 of 5 readings, from 5 |
 | [A switch is one saved record](a-switch-is-one-saved-record.md) | The old MQTT subscriptions count until the record says otherwise. | 0 repeats in modelled switches that are cut short or have equal readings, from 1,004 |
 | [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
 | [What ATAK needs](what-atak-needs.md) | Follow ATAK's source, and mend events that it would drop. | Deletes, alarms and chat behave as its users expect |

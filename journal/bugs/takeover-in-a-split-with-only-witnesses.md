@@ -1,25 +1,36 @@
 # A takeover in a split repeats readings at a broker that allows only subscriptions
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestWithNoNotesATakeoverInASplitGoesOnAndTellsOfRepeats` in `test/bridges`
+- Test: `TestWithNoNotesATakeoverInASplitRepeatsNothing` in `test/bridges`, and `TestNewFoldersTakeTurnsAcrossSplitsWithOnlyWitnesses` in `internal/api/bridge/mqtt`
 
-A [witness](read-only-broker-repeats-at-a-takeover.md) vouches for a mark in the stream. Across a split the successor cannot see that mark, so it publishes the readings that were on their way as new ones. None is lost.
+**How it showed.** Five readings were on their way in a split. The successor published them as new ones, and they came again when it healed.
 
-**What the bridge does.** The seal names the post and its term as well as the folder. Under another folder's seal from another post, a bridge counts the readings that come again with no mark,
-says that they may be repeats, and names the line for the access list. The old folder, brought to the new post, repeats none.
+**Cause.** A [witness](read-only-broker-repeats-at-a-takeover.md) vouched for a mark in the stream, which a successor cannot see across a split.
 
-**Why it is open.** In a split, only the broker can tell the successor under which publisher and counter a reading was offered, and this one keeps only subscriptions.
+**Fix.** [A witness names the offer](../a-witness-names-the-offer.md). The successor makes the same one, as it does from notes, and needs nothing from the stream for that.
 
-- A SUBACK is the same for a new subscription as for an old one, and nothing is retained that it could bring. Only an UNSUBACK tells, so reading a bit erases it.
-  A bridge that dies before it has put the bit back has destroyed it. Spare copies only raise the number of deaths that it takes.
-- A successor cannot tell a split from a destroyed post, so it could wait for ever. Meanwhile the broker's queue overflows, and readings at QoS 0 are not received. That trades repeats for a loss.
+**The limit.** A reading can still come twice if no witness of it can be read. The same four causes can repeat one with no split. A second reader has yet to check these arguments.
 
-This shows that no design is exact under any number of kills. One that is exact when the successor survives its reading is possible, at up to 8,000 requests for a page of notes, and is not built.
+Take two histories. In *same*, the broker sends again a reading that the old post has. In *equal*, it has let that one go, given its id to an equal one, and sent that to a connection which broke.
+The successor gets the same packet, and both branches hold the same, so a rescue knows no more than it does. *Same* needs one update and *equal* two.
+Wherever the subscriptions are alike too, a system that loses nothing must repeat.
+
+1. **The broker did not answer, so the reading went with no witness.** It had to go, since the broker might have been destroyed. Nothing has changed there since the reading came,
+   so a broker that lost power and went back to just before it has the same subscriptions. That gives *equal*.
+2. **The reading can expire.** The broker then frees its id and changes no subscription. Only clocks that agree could tell the two apart, and a site has none.
+3. **A connection ended at the wrong moment.**
+   - Between a witness's end and the acknowledgement. That is one packet which changes no subscription, so they are alike just before it (*same*) and just after (*equal*).
+   - While a bridge read the witnesses. Only an UNSUBACK tells of a subscription, so whatever a bridge asks about is afterwards alike in both histories. It must ask about one in which they differ.
+     Kill it before it hears, and there is one such fewer. So every design fails after some number of such kills, all within that reading. **Here the number is one.** Each spare copy would add one, and cost as much again.
+     The reading took up to 0.6 s behind backlogs of up to 66,000.
+4. **The broker's answer lies behind more readings than the bridge has room for:** 128 MiB, or 256 MiB when it connects. Unless it hears the answer, the histories are alike.
+   To hear it, a bridge must throw deliveries away, and gets those again only by ending the connection, which loses readings at QoS 0. Or it must ask for fewer at a time, and the broker's bounded queue then drops more.
+   More room moves this bound and does not remove it. This case is reasoned, and has no test.
 
 | Option | Outcome |
 | --- | --- |
-| The notes themselves in subscriptions, and no witnesses | As above. Reasoned only. |
 | [Refusing to take over](../lost/refuse-a-takeover-with-no-notes.patch) | Built, and taken out. It stopped the bridge after any change of post with readings on their way. Unless the old folder was brought, they still came twice once notes were allowed. |
-| Publishing, and saying so | Chosen. |
+| Publishing, and saying so | Built first. It left the repeats. |
+| The offer in the witness's name | Chosen. |

@@ -24,7 +24,7 @@ Any other is published, and the bridge counts those that it knows may be repeats
 2. The same, but the broker has let that reading go: it read the acknowledgement, or the reading or the session expired. An equal one gets the same id, and is sent to a connection that breaks.
 
 The successor gets the same packet in both, and the same stream. Only the broker knows which it was, and it has kept nothing that could tell. Leaving the reading out loses one in the second, so every system that loses none repeats in the first.
-That does not cover [a split at a broker that does keep witnesses](takeover-in-a-split-with-only-witnesses.md), which has an argument of its own.
+[A split at a broker that does keep witnesses](takeover-in-a-split-with-only-witnesses.md) was a bug of its own.
 
 **Tried first.** Trusting a broker that counts its ids on, if the stream's last mark is this folder's. A bridge across a split could bring the ids round unseen.
 

@@ -96,6 +96,10 @@ func TestAReadingThatBothSidesOfASplitPublishComesOnce(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
 	s, middle := startSplittableSite(t)
+	publishOnBothSides(t, s, middle)
+}
+
+func publishOnBothSides(t *testing.T, s mqttSite, middle *process) {
 	middle.stop(syscall.SIGKILL)
 	s.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })
 	old := s.with("--topic g/# --node " + withoutAnswers(t, s.post))

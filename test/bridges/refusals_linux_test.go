@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"testing"
 
-	"tidecast"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -44,18 +43,10 @@ func TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord(t *testing.T) {
 	s.expectOnce("g/orders", 5)
 }
 
-func TestWithNoNotesATakeoverInASplitGoesOnAndTellsOfRepeats(t *testing.T) {
+func TestWithNoNotesATakeoverInASplitRepeatsNothing(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
 	s, middle := startSplittableSite(t)
 	s.broker, _ = startBrokerWithNoNotes(t)
-	middle.stop(syscall.SIGKILL)
-	s.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })
-	old := s.with("--topic g/# --node " + withoutAnswers(t, s.post))
-	s.broker.send("g/1", 1, 5)
-	s.await(2, "the old post's side to have them", func(s tidecast.Status) bool { return s.Delivered == 5 })
-	old.stop(syscall.SIGKILL)
-	run(t, s.program, "promote", "--node", s.http[3])
-	s.with("--topic g/# --node " + s.http[3] + " --state " + t.TempDir()).await("5 readings may be repeats.*" + accessLine)
-	s.expectOnce("g/1", 5) // on this side
+	publishOnBothSides(t, s, middle)
 }

@@ -45,6 +45,8 @@ type connection struct {
 	testimony chan bool
 	strays    map[int]bool // the identifiers of subscriptions that it has tried to end
 	drops     dropWatch
+	// hasStoppedAsking says that some testimony was not waited for.
+	hasStoppedAsking bool
 	// arrivals counts those above QoS 0.
 	arrivals atomic.Int64
 	// drained is closed once the broker has sent all that it took before the present topics were in force. emptied says so beyond doubt.
@@ -145,10 +147,9 @@ func (c *connection) packetsOf(e errand) (list []io.WriterTo) {
 	for _, n := range e.notes {
 		list = append(list, c.storing(c.shelf, c.shelf.handoverTopic(c.session)+n.name, n.content))
 	}
-	for _, mark := range slices.Concat(e.seal, e.witnesses) {
-		list = append(list, c.witnessing(c.shelf.witnessRoot, mark))
-	}
 	list = append(list, c.unwitnessing(c.shelf.witnessRoot, e.stale...)...)
+	list = append(list, c.witnessing(c.shelf.witnessRoot, slices.Concat(e.seal, e.witnesses)...)...)
+	list = append(list, c.unwitnessing(c.shelf.witnessRoot, e.spent...)...)
 	for i, name := range e.acks {
 		if e.ended != nil {
 			list = append(list, c.unwitnessing(c.shelf.witnessRoot, e.ended[i]...)...)
@@ -159,7 +160,7 @@ func (c *connection) packetsOf(e errand) (list []io.WriterTo) {
 			list = append(list, &packets.Pubrec{PacketID: name.PacketID, Properties: new(packets.Properties)})
 		}
 	}
-	return list
+	return append(list, c.unwitnessing(c.shelf.witnessRoot, e.clues...)...)
 }
 
 // tidyQueuedNotes writes all the pages again if one that is still needed holds up many that are not.
@@ -194,8 +195,10 @@ func (c *connection) readAll(ctx context.Context) error {
 			default: // nobody waits for it
 			}
 		case *packets.Unsuback:
-			if packet.PacketID > witnessIDs && len(c.testimony) < cap(c.testimony) {
-				c.testimony <- saysItExisted(packet)
+			for _, reason := range packet.Reasons {
+				if packet.PacketID > witnessIDs && len(c.testimony) < cap(c.testimony) {
+					c.testimony <- reason == packets.UnsubackSuccess
+				}
 			}
 		case *packets.Pubrel:
 			err = c.write(&packets.Pubcomp{PacketID: packet.PacketID, Properties: new(packets.Properties)})

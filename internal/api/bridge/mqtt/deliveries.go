@@ -126,7 +126,8 @@ func (d *deliveries) lose(count int) {
 func (d *deliveries) disownOrphans() {
 	for _, m := range d.orphans {
 		if w := d.witnesses; w != nil {
-			w.stale = append(w.stale, w.end(m)...)
+			w.withdraw(m)
+			m.Withheld = false
 		}
 		if m.IsOffered() { // perhaps by another bridge too, so it must stay as it is
 			m.Link = 0
@@ -183,13 +184,14 @@ func (d *deliveries) place(a *arrival, m *bridge.Message) {
 		d.reusesIDs, d.lastNew = d.reusesIDs || a.packetID <= d.lastNew && d.lastNew < mqttWindow/2, a.packetID
 		d.endRepeats()
 	}
+	lasts := !a.expires && !m.Accepted
 	if known != nil {
 		if d.witnesses != nil && !d.resumed {
 			d.witnesses.anew[known] = m
 		}
 		m, known.Place = known, d.next
 	} else {
-		m.Delivery, m.Place, m.After, m.Withheld = name, d.next, d.outbox.Delivered(), !d.resumed
+		m.Delivery, m.Place, m.After, m.Withheld = name, d.next, d.outbox.Delivered(), !d.resumed || d.isFar(len(d.owed))
 		if !d.repeatsEnded {
 			m.Accepted, m.After = m.Accepted || d.isPublished(m), min(m.After, d.found.publishedAfter(m))
 		}
@@ -197,6 +199,9 @@ func (d *deliveries) place(a *arrival, m *bridge.Message) {
 			m.Link = d.linkOf(m)
 		}
 		d.outbox.AddLocked(m)
+	}
+	if d.witnesses != nil && lasts && m.Link == 0 {
+		d.witnesses.unlinked[m] = true
 	}
 	if d.resumed && !d.repeatsEnded && m.Accepted {
 		d.handover.tell(m)

@@ -14,14 +14,17 @@ type errand struct {
 	notes []note
 	acks  []bridge.Delivery
 	round int
-	// witnesses are made first, and stale ones ended. Those of each acknowledgement end just before it.
-	witnesses, stale []uint64
-	seal             []uint64
-	ended            [][]uint64
+	// followsUp says that nobody waited for the answer to an earlier one, on which offers may depend.
+	followsUp bool
+	// Before the acknowledgements, stale subscriptions end, the seal and witnesses are made, and then those end that these replace.
+	stale, seal, witnesses, spent []uint64
+	// Each acknowledgement's witness ends just before it, and the clues to those after the last.
+	ended [][]uint64
+	clues []uint64
 }
 
 func (e errand) isEmpty() bool {
-	return len(e.notes)+len(e.acks)+len(e.witnesses)+len(e.stale)+len(e.seal) == 0
+	return !e.followsUp && len(e.notes)+len(e.acks)+len(e.witnesses)+len(e.stale)+len(e.spent)+len(e.seal) == 0
 }
 
 // nextErrand has acknowledgements only if asked. Ask for more only once those are done.
@@ -37,9 +40,15 @@ func (d *deliveries) nextErrand(withAcks bool) (e errand) {
 		if d.witnesses != nil {
 			d.addWitnesses(&e)
 		}
-		e.round = d.handover.round
+		h := d.handover
+		if e.round, e.followsUp = h.round, withAcks && h.lastSent > h.confirmed; !e.isEmpty() {
+			h.lastSent = e.round
+		}
 	}
-	mustBeSaved := len(e.acks)+len(e.seal) > 0 || d.handover.last.By != before
+	if w := d.witnesses; w != nil && w.ask != nil && !w.isSealed && (d.resumed || w.isOwn) {
+		e.seal, w.isSealed = d.spelling(w.seal), true
+	}
+	mustBeSaved := d.resumed && len(e.acks)+len(e.seal) > 0 || d.handover.last.By != before
 	d.outbox.Unlock()
 	if mustBeSaved {
 		_ = d.outbox.Save() // it tells of a failure itself, and the mesh has the messages

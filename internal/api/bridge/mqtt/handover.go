@@ -30,6 +30,8 @@ type handover struct {
 	last   summary // as the broker was sent it
 	// round counts the times that the broker was sent news, and confirmed is the last that it is known to have read.
 	round, confirmed int
+	// lastSent is the latest round that had anything in it.
+	lastSent int
 	// stalled says that the broker has not answered.
 	stalled bool
 }

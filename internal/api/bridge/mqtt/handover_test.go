@@ -336,7 +336,7 @@ func TestTheBrokerIsToldOfEveryOffer(t *testing.T) {
 
 func TestAFolderThatComesBackWithNoProofTakesNoNewReadingForItsOwn(t *testing.T) {
 	const id = 1
-	for _, witnesses := range []map[uint64]bool{nil, {}} {
+	for want, witnesses := range map[int]map[uint64]bool{10: nil, 7: {}} {
 		s := newShed(t)
 		s.room, s.witnesses = 0, witnesses
 		first, second := s.newHand(), s.newHand()
@@ -351,7 +351,7 @@ func TestAFolderThatComesBackWithNoProofTakesNoNewReadingForItsOwn(t *testing.T)
 		first.noteLull(false)
 		first.resume(searchIn(&bridgetest.ModelPost{Log: s.post.Log[:3]}))
 		first.publish(true)
-		if s.expect(10); first.doubtful() != 3 {
+		if s.expect(want); first.doubtful() != 3 {
 			t.Errorf("it tells of %d that may be repeats", first.doubtful())
 		}
 	}
@@ -372,31 +372,6 @@ func TestAFolderNeedsNoWitnessUnderItsOwnSeal(t *testing.T) {
 	h.noteLull(false)
 	h.publish(true)
 	s.expect(3)
-}
-
-func TestWithNoNotesOnlyAnotherFolderAtAnotherPostRepeatsAndItSaysSo(t *testing.T) {
-	for _, c := range []struct {
-		sameFolder, samePost bool
-		repeats              int
-	}{{true, false, 0}, {false, true, 0}, {false, false, 3}} {
-		s := newShed(t)
-		s.room, s.witnesses = 0, map[uint64]bool{}
-		h, stream := s.newHand(), s.post
-		h.deliver(false, 1, tips(3)...)
-		if h.publish(false); !c.samePost {
-			s.term, stream = 1, bridgetest.NewModelPost(t) // across a split
-		}
-		if h.connect(); !c.sameFolder {
-			h = s.newHand()
-		}
-		h.deliver(true, 1, tips(3)...)
-		h.noteLull(false)
-		h.resume(searchIn(stream))
-		h.publish(true)
-		if s.expect(3 + c.repeats); h.doubtful() != c.repeats {
-			t.Errorf("%+v: it tells of %d", c, h.doubtful())
-		}
-	}
 }
 
 func TestSavedReadingsThatComeAgainAfterALullGoOnceWithNoSeal(t *testing.T) {

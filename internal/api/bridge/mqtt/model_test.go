@@ -169,10 +169,11 @@ func newShed(t *testing.T) *shed {
 
 func (s *shed) read(e errand) {
 	s.notes.store(e.notes...)
+	s.end(e.stale)
 	for _, name := range slices.Concat(e.seal, e.witnesses) {
 		s.witnesses[name] = true
 	}
-	s.end(append(slices.Concat(e.ended...), e.stale...))
+	s.end(slices.Concat(e.spent, slices.Concat(e.ended...), e.clues))
 }
 
 func (s *shed) end(names []uint64) (existed []bool) {

@@ -28,7 +28,9 @@ type relay struct {
 	// folders is how many there may be. Readings are equal unless they are numbered.
 	folders  int
 	numbered bool
-	sent     map[string]int
+	// split hides the stream from every bridge.
+	split bool
+	sent  map[string]int
 	// leeway counts the repeats that MQTT leaves no way to avoid.
 	leeway    int
 	forgotten [2]*arrival
@@ -153,7 +155,12 @@ func (r *relay) write(i int, e errand) {
 			r.T.Fatalf("a note has %d bytes", len(n.content))
 		}
 	}
-	if e.seal != nil { // in one step, since a part is as good as none
+	end := func(names []uint64) {
+		for _, name := range names {
+			l.output = append(l.output, func() { delete(r.witnesses, name) })
+		}
+	}
+	if end(e.stale); e.seal != nil { // in one step, since a part is as good as none
 		l.output = append(l.output, func() {
 			for _, name := range e.seal {
 				r.witnesses[name] = true
@@ -164,9 +171,7 @@ func (r *relay) write(i int, e errand) {
 	for _, mark := range e.witnesses {
 		l.output = append(l.output, func() { r.witnesses[mark] = true; delete(r.unwitnessed[i], uint16(mark)) })
 	}
-	for _, mark := range e.stale {
-		l.output = append(l.output, func() { delete(r.witnesses, mark) })
-	}
+	end(e.spent)
 	for at, name := range e.acks {
 		if e.ended != nil {
 			for _, mark := range e.ended[at] {
@@ -175,6 +180,7 @@ func (r *relay) write(i int, e errand) {
 		}
 		l.output = append(l.output, func() { r.broker.sessions[i].acknowledge(r.T, name.PacketID); delete(r.unwitnessed[i], name.PacketID) })
 	}
+	end(e.clues)
 }
 
 // talk is one step on a connection. It reports whether there was one to make.
@@ -208,6 +214,8 @@ func (r *relay) talk(i, choice int) bool {
 		return !e.isEmpty()
 	case choice == 3 && len(l.output) > 0 && r.Step():
 		next(&l.output)
+	case choice == 4 && !l.resumed && r.split:
+		return l.resume(searchIn(new(bridgetest.ModelPost)))
 	case choice == 4 && !l.resumed:
 		return l.resume(searchIn(r.Post))
 	default:

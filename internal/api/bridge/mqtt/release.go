@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -81,7 +80,7 @@ func (d *deliveries) supersede() {
 // tellAll gives the messages their links, and puts on pages all that has been done with them.
 func (d *deliveries) tellAll() {
 	all := slices.Concat(d.owed, slices.DeleteFunc(slices.Clone(d.earlier), func(m *bridge.Message) bool { return m.Accepted }))
-	slices.SortStableFunc(all, func(a, b *bridge.Message) int { return cmp.Compare(a.Offer.Turn, b.Offer.Turn) })
+	slices.SortStableFunc(all, byTurn)
 	for _, m := range all {
 		if m.Link != 0 && d.handover.room > 0 {
 			m.Link = saltedLink(d.salt, m)

@@ -91,6 +91,7 @@ func (d *deliveries) takeOn(published []*bridge.Message) {
 	}
 	d.outbox.Rearrange(published, offers)
 	d.letGo()
+	d.withholdFar()
 	if d.tellAll(); d.repeatsEnded {
 		d.supersede()
 	}

@@ -17,11 +17,12 @@ import (
 )
 
 // A broker that lets a bridge write nothing still keeps its subscriptions, and says whether one existed when it is ended.
-// So there each update has a mark, and the broker has a subscription that is named after it until the reading is acknowledged.
-// The mark says that a reading with this packet id and payload is published. Its witness says that this is still the same one.
+// So there an offer goes only once the broker has its witness: a subscription that is named after the delivery and the whole offer,
+// and that ends just before the acknowledgement. Whoever is sent the reading next finds that, and makes the same offer, as it would from a page.
+// Subscriptions cannot be listed, so others are clues to the name. A wrong clue can only hide a witness.
 //
-// A bridge that cannot see a mark, as in a split, acknowledges the reading and leaves its witness. So further subscriptions spell out a seal, a bit each,
-// which every bridge breaks before it acknowledges anything. Witnesses count only under the seal that is found, and a folder's memory only under its own.
+// Further subscriptions spell out a seal, a bit each, which every connection replaces before it acknowledges anything.
+// Witnesses count only under the seal that is found, and a folder's memory only under its own.
 
 // witnessIDs begins the packet ids of their requests, whose answers are kept apart from all others.
 const witnessIDs = 1 << 15
@@ -32,37 +33,67 @@ const mostWitnessed = 512
 // witnesses is one connection's. It belongs to the outbox's lock.
 type witnesses struct {
 	// ask ends some, and says which the broker had. It gives nil if the connection ends first, and is nil if the broker refuses them.
-	ask        func(marks []uint64) []bool
-	of         map[*bridge.Message][]witness
-	fresh      []*bridge.Message
-	stale      []uint64
-	onTheirWay [bridge.LaneCount]int
+	ask       func(marks []uint64) []bool
+	of        map[*bridge.Message]witness
+	signposts [signpostCount]*signpost
+	// The next errand's.
+	stale, fresh, spent []uint64
+	onTheirWay          [bridge.LaneCount]int
+	// nextTurn lies beyond those of the offers that have had a witness.
+	nextTurn [bridge.LaneCount]uint64
 	// anew has what each message that was recalled would be as a new reading, until the queue is resumed.
 	anew map[*bridge.Message]*bridge.Message
 	// unproven had not come again when the queue was resumed. What looks like one of them may be a new reading.
 	unproven map[*bridge.Message]bool
+	// unlinked can have a witness but no mark.
+	unlinked map[*bridge.Message]bool
 	// doubtful counts the readings that are published for want of proof, though an equal one with their packet id has been.
 	doubtful int
 	// post names the post and its term.
 	post, seal uint64
-	isSealed   bool
+	// isOwn says that the seal which was found is this folder's, so that the next need not wait for the witnesses to be read.
+	isOwn, isSealed bool
 }
 
 // The parts of a seal. The rest is random. It is made and broken from one end, so only a whole one has both.
 const sealEnds, sealFolder, sealPost uint64 = 1<<63 | 1, (1<<23 - 1) << 40, (1<<16 - 1) << 24
 
-// witness has the round in which the broker is sent it.
+// witness has no offer and no signpost once its reading is accepted.
 type witness struct {
-	mark  uint64
-	round int
+	telling
+	signpost *signpost
+}
+
+// clueSpan is how many counters share a clue.
+const clueSpan = 32
+
+// nameOf gives a subscription that is about a delivery. With no more than that, it is the clue that the delivery has a witness.
+func nameOf(seal uint64, m *bridge.Message, about ...uint64) uint64 {
+	return hashOf(append([]uint64{seal, m.Delivery.Hash}, about...)...)<<16 | uint64(m.Delivery.PacketID)
+}
+
+// clueTo narrows down an offer's counter. A zero offer says that the reading is accepted.
+func clueTo(seal uint64, m *bridge.Message, o bridge.Offer) uint64 {
+	return nameOf(seal, m, seriesOf(o), o.Counter/clueSpan)
+}
+
+func witnessTo(seal uint64, m *bridge.Message, o bridge.Offer) uint64 {
+	return nameOf(seal, m, seriesOf(o), o.Counter/clueSpan, o.Counter)
+}
+
+func seriesOf(o bridge.Offer) uint64 {
+	return hashOf(xxhash.Sum64String(o.Publisher), uint64(o.Lane), o.Mark>>32)
 }
 
 // cameAgain is set in the link of a delivery that another bridge may have published before this one had it.
 const cameAgain = 1 << 63
 
-// witnessedLink is half a random number, and half what a successor knows of the delivery.
+// witnessedLink ends in what a successor knows of the delivery. With no witnesses the rest is random, so that a folder can find its own offer.
 func (d *deliveries) witnessedLink(m *bridge.Message) uint64 {
-	link := uint64(rand.Uint32()>>1|1)<<32 | uint64(checkOf(m))
+	link := 1<<32 | uint64(checkOf(m))
+	if d.witnesses.ask == nil {
+		link |= uint64(rand.Uint32()>>1) << 32
+	}
 	if !d.repeatsEnded {
 		link |= cameAgain
 	}
@@ -103,11 +134,11 @@ func (d *deliveries) useWitnesses(post uint64, ask func([]uint64) []bool) {
 	if slices.SortStableFunc(d.earlier, func(a, b *bridge.Message) int { return cmp.Compare(a.Place, b.Place) }); len(d.earlier) > 0 {
 		d.next = d.earlier[0].Place
 	}
-	d.witnesses = &witnesses{post: post, ask: ask, of: map[*bridge.Message][]witness{}, anew: map[*bridge.Message]*bridge.Message{}, unproven: map[*bridge.Message]bool{}}
+	d.witnesses = &witnesses{
+		post: post, ask: ask, of: map[*bridge.Message]witness{}, anew: map[*bridge.Message]*bridge.Message{},
+		unproven: map[*bridge.Message]bool{}, unlinked: map[*bridge.Message]bool{},
+	}
 }
-
-// under gives the name of a mark's witness.
-func under(seal, mark uint64) uint64 { return mark ^ hashOf(seal&^sealPost)<<16 }
 
 // spelling names the subscriptions for the bits that are set.
 func (d *deliveries) spelling(seal uint64) (names []uint64) {
@@ -133,143 +164,127 @@ func (d *deliveries) breakSeal(w *witnesses) (seal uint64, whole bool) {
 	return seal, answers != nil
 }
 
-// hasWitness asks for one, and reports whether the broker has read that.
-func (d *deliveries) hasWitness(m *bridge.Message, mark uint64) bool {
-	w := d.witnesses
-	mark = under(w.seal, mark)
-	if i := slices.IndexFunc(w.of[m], func(other witness) bool { return other.mark == mark }); i >= 0 {
-		return w.of[m][i].round <= d.handover.confirmed
+// vouch asks for the witness of what has now become of a message. It reports false if there is no room for that yet.
+func (d *deliveries) vouch(m *bridge.Message) bool {
+	w, next := d.witnesses, witness{telling: telling{round: d.handover.round + 1}}
+	if !m.Accepted {
+		next.offer = m.Offer
 	}
-	w.of[m], w.fresh = append(w.of[m], witness{mark, d.handover.round + 1}), append(w.fresh, m)
-	return false
-}
-
-// mayGo marks an offer, and reports whether it has its witness or can have none.
-func (d *deliveries) mayGo(m *bridge.Message) bool {
-	w := d.witnesses
-	if d.outbox.MarkOffer(m); !m.Offer.Ahead || w.ask == nil {
+	last, had := w.of[m]
+	if had && isSameOffer(last.offer, next.offer) {
 		return true
-	} else if w.of[m] == nil {
-		if w.onTheirWay[m.Offer.Lane] >= mostWitnessed {
+	} else if !m.Accepted {
+		if !had && w.onTheirWay[m.Offer.Lane] >= mostWitnessed && !w.holdsUpOthers(m) {
+			return false
+		} else if next.signpost = w.signpostTo(m.Offer); next.signpost == nil {
+			w.withdraw(m) // which may free one
 			return false
 		}
 		w.onTheirWay[m.Offer.Lane]++
+		w.nextTurn[m.Offer.Lane] = max(w.nextTurn[m.Offer.Lane], m.Offer.Turn+1)
 	}
-	return d.hasWitness(m, m.Offer.Mark)
+	if had {
+		w.spent = append(w.spent, witnessTo(w.seal, m, last.offer), clueTo(w.seal, m, last.offer))
+	} else {
+		w.fresh = append(w.fresh, nameOf(w.seal, m))
+	}
+	w.of[m], w.fresh = next, append(w.fresh, clueTo(w.seal, m, next.offer), witnessTo(w.seal, m, next.offer))
+	return true
 }
 
-// end gives the marks of all that a message may have.
-func (w *witnesses) end(m *bridge.Message) (marks []uint64) {
-	for _, one := range w.of[m] {
-		marks = append(marks, one.mark)
+// holdsUpOthers reports an offer that must not wait for room, since that may be held by those behind it.
+func (w *witnesses) holdsUpOthers(m *bridge.Message) bool {
+	return m.Offer.Turn < w.nextTurn[m.Offer.Lane]
+}
+
+func isSameOffer(a, b bridge.Offer) bool { return a.Publisher == b.Publisher && a.Counter == b.Counter }
+
+// canVouchFor is false for a reading that is left out, and for one that expires, which its witness would outlast.
+func (w *witnesses) canVouchFor(m *bridge.Message) bool {
+	return w.ask != nil && (m.Link != 0 || w.unlinked[m])
+}
+
+// mayGo marks an offer, and reports whether the broker has its witness or it can have none.
+func (d *deliveries) mayGo(m *bridge.Message) bool {
+	w := d.witnesses
+	if d.outbox.MarkOffer(m); !w.canVouchFor(m) || w.unproven[m] {
+		return true
+	} else if !d.vouch(m) {
+		return w.holdsUpOthers(m)
 	}
-	own := under(w.seal, m.Offer.Mark)
-	if delete(w.of, m); w.ask != nil && m.Offer.Ahead && !slices.Contains(marks, own) {
-		marks = append(marks, own)
+	return w.of[m].round <= d.handover.confirmed
+}
+
+// end gives the subscriptions that a message had.
+func (w *witnesses) end(m *bridge.Message) (proof, clues []uint64) {
+	last, had := w.of[m]
+	delete(w.unlinked, m)
+	if delete(w.of, m); !had {
+		return nil, nil
 	}
-	return marks
+	return []uint64{witnessTo(w.seal, m, last.offer)}, []uint64{clueTo(w.seal, m, last.offer), nameOf(w.seal, m)}
+}
+
+// withdraw is for a witness that no acknowledgement will end.
+func (w *witnesses) withdraw(m *bridge.Message) {
+	if proof, clues := w.end(m); proof != nil {
+		names := slices.Concat(proof, clues)
+		w.stale, w.fresh = append(w.stale, names...), slices.DeleteFunc(w.fresh, func(name uint64) bool { return slices.Contains(names, name) })
+	}
 }
 
 // addWitnesses completes an errand that has its acknowledgements.
 func (d *deliveries) addWitnesses(e *errand) {
 	w := d.witnesses
 	for _, m := range d.owed[:len(e.acks)] {
-		e.ended = append(e.ended, w.end(m))
+		proof, clues := w.end(m)
+		e.ended, e.clues = append(e.ended, proof), append(e.clues, clues...)
 	}
-	for _, m := range w.fresh {
-		for _, one := range w.of[m] {
-			e.witnesses = append(e.witnesses, one.mark)
-		}
-	}
-	if !w.isSealed && w.ask != nil {
-		e.seal, w.isSealed = d.spelling(w.seal), true
-	}
-	before := w.onTheirWay
+	before, inUse := w.onTheirWay, map[*signpost]bool{}
 	clear(w.onTheirWay[:])
-	for m := range w.of {
+	// A topic changes lanes only when its earlier readings are accepted, so the broker hears of those first.
+	offered := w.fresh
+	w.fresh = nil
+	var accepted []*bridge.Message
+	for m, one := range w.of {
 		if !m.Accepted {
 			w.onTheirWay[m.Offer.Lane]++
+			inUse[one.signpost] = true
+		} else if one.signpost != nil {
+			accepted = append(accepted, m)
 		}
 	}
-	if w.onTheirWay != before {
+	slices.SortFunc(accepted, byTurn)
+	for _, m := range accepted {
+		d.vouch(m)
+	}
+	if freed := w.takeDownSignposts(inUse); freed || w.onTheirWay != before {
 		d.outbox.LookAgain()
 	}
-	e.stale, w.stale, w.fresh = w.stale, nil, nil
+	e.stale, e.witnesses, e.spent = w.stale, append(w.fresh, offered...), w.spent
+	w.stale, w.fresh, w.spent = nil, nil, nil
 	d.handover.round++
+	d.withholdFar()
 }
 
-// succeed chooses the seal that follows the one found. It returns a test for a repeat whose mark may be in another post's stream.
-func (d *deliveries) succeed(found uint64) (mayBeElsewhere func(*bridge.Message) bool) {
-	w := d.witnesses
-	w.seal = sealEnds | hashOf(d.folder)&sealFolder | hashOf(w.post)&sealPost | rand.Uint64()&^(sealFolder|sealPost)
-	differs := found ^ w.seal
-	if differs&sealEnds != 0 {
-		return func(m *bridge.Message) bool { return w.anew[m] == nil }
-	} else if differs&sealFolder == 0 { // so none is mistaken
-		w.seal = found&^sealPost | w.seal&sealPost
-		clear(w.anew)
-	}
-	return func(*bridge.Message) bool { return differs&sealFolder != 0 && differs&sealPost != 0 }
+func byTurn(a, b *bridge.Message) int { return cmp.Compare(a.Offer.Turn, b.Offer.Turn) }
+
+// isFar reports that a successor would have to resume before it was sent a delivery with so many ahead of it, and so would miss its witness.
+func (d *deliveries) isFar(ahead int) bool {
+	return ahead >= mqttWindow && d.witnesses != nil && d.witnesses.ask != nil && !d.isDeaf
 }
 
-// findWitnessed lists the repeats that are published.
-func (d *deliveries) findWitnessed(seen sightings) (published []*bridge.Message, whole bool) {
-	d.outbox.Lock()
-	w := d.witnesses
-	if d.outbox.Unlock(); w == nil {
-		return nil, true
-	}
-	found, whole := d.breakSeal(w)
-	if !whole {
-		return nil, false
-	}
-	d.outbox.Lock()
-	mayBeElsewhere := d.succeed(found)
-	var suspects []*bridge.Message
-	var questions []uint64
-	for _, m := range d.owed[:d.repeats] {
-		if mark := seen.markOf(m, cmp.Or(w.anew[m], m).Body); mark != 0 {
-			suspects, questions = append(suspects, m), append(questions, under(found, mark))
-		} else if !m.Accepted && !m.IsOffered() && mayBeElsewhere(m) {
-			w.doubtful++
-		}
-	}
-	d.outbox.Unlock()
-	answers := make([]bool, len(questions))
-	if found != 0 {
-		answers = w.ask(questions)
-	}
-	if len(answers) < len(questions) {
-		return nil, false
-	}
-	d.outbox.Lock()
-	defer d.outbox.Unlock()
-	for i, existed := range answers {
-		if existed {
-			d.hasWitness(suspects[i], under(found, questions[i])) // since asking has ended it
-			published = append(published, suspects[i])
-		} else if !suspects[i].Accepted && !suspects[i].IsOffered() {
-			w.doubtful++
-		}
-	}
-	for _, m := range d.orphans { // whose witnesses went with their acknowledgements
-		if d.sessionKept && m.Link&cameAgain != 0 && !m.IsOffered() && seen.markOf(m, m.Body) != 0 {
-			published = append(published, m)
-		}
-	}
-	for _, m := range d.earlier {
-		if (w.seal^found)&^sealPost != 0 && d.mayBePublished(m, seen) {
-			if w.unproven[m] = true; m.IsOffered() || m.Link != 0 { // or else it was left out
-				w.doubtful++
+func (d *deliveries) withholdFar() {
+	ahead := 0
+	for _, list := range [][]*bridge.Message{d.owed, d.earlier} {
+		for _, m := range list {
+			if waits := d.isFar(ahead) && !m.IsOffered(); waits != m.Withheld {
+				m.Withheld = waits
+				d.outbox.LookAgain()
 			}
+			ahead++
 		}
 	}
-	d.renewMistaken(seen)
-	return unaccepted(published), true
-}
-
-func (d *deliveries) mayBePublished(m *bridge.Message, seen sightings) bool {
-	return m.Accepted || m.IsOffered() && (m.Link == 0 || seen.marks[m.Offer.Mark] || m.Offer.After+mqttWindow < d.outbox.Delivered())
 }
 
 func (d *deliveries) doubtful() int {
@@ -281,33 +296,19 @@ func (d *deliveries) doubtful() int {
 	return d.witnesses.doubtful
 }
 
-// renewMistaken is for readings that were recalled as published, but have no witness. If another bridge has had the queue since, it may have
-// acknowledged those, and these are equal ones with the same ids.
-func (d *deliveries) renewMistaken(seen sightings) {
-	w := d.witnesses
-	offers := map[*bridge.Message]bridge.Offer{}
-	for i, m := range d.owed[:d.repeats] {
-		switch fresh := w.anew[m]; {
-		case fresh == nil || fresh.Accepted || w.of[m] != nil || !d.mayBePublished(m, seen):
-			continue
-		case m.Accepted:
-			fresh.Delivery, fresh.Place, fresh.After, fresh.Withheld, fresh.Link = m.Delivery, m.Place, d.outbox.Delivered(), true, d.witnessedLink(m)
-			d.outbox.Disown(m)
-			d.outbox.AddLocked(fresh)
-			d.owed[i] = fresh
-		default:
-			m.Link, offers[m] = d.witnessedLink(m), bridge.Offer{}
-		}
-		w.doubtful++
-	}
-	d.outbox.Rearrange(nil, offers)
-	clear(w.anew)
-}
+// filtersInAPacket is small, since some brokers have a limit.
+const filtersInAPacket = 8
 
-func (l *brokerLink) witnessing(root string, mark uint64) io.WriterTo {
-	packet := l.subscribing(packets.SubOptions{Topic: witnessFilter(root, mark), RetainHandling: neverRetained})
-	packet.PacketID += witnessIDs
-	return packet
+func (l *brokerLink) witnessing(root string, marks ...uint64) (list []io.WriterTo) {
+	fitting := l.packetRoom() / (len(witnessFilter(root, 0)) + 3)
+	for some := range slices.Chunk(marks, min(max(fitting, 1), filtersInAPacket)) {
+		packet := &packets.Subscribe{PacketID: l.nextPacketID() + witnessIDs, Properties: new(packets.Properties)}
+		for _, mark := range some {
+			packet.Subscriptions = append(packet.Subscriptions, packets.SubOptions{Topic: witnessFilter(root, mark), RetainHandling: neverRetained})
+		}
+		list = append(list, packet)
+	}
+	return list
 }
 
 func witnessFilter(root string, mark uint64) string { return fmt.Sprintf("%sw/%016x", root, mark) }
@@ -322,18 +323,23 @@ func (l *brokerLink) unwitnessing(root string, marks ...uint64) []io.WriterTo {
 
 // askWitnesses takes all for missing if there is no room to read up to the answers.
 func (c *connection) askWitnesses(ctx context.Context, marks []uint64) (existed []bool) {
+	if c.hasStoppedAsking { // so late answers would be taken for these
+		return make([]bool, len(marks))
+	}
+	looks := time.NewTicker(patienceStep)
+	defer looks.Stop()
 	for some := range slices.Chunk(marks, cap(c.testimony)) {
-		var list []io.WriterTo
-		for _, mark := range some {
-			list = append(list, &packets.Unsubscribe{PacketID: c.nextPacketID() + witnessIDs, Topics: []string{witnessFilter(c.shelf.witnessRoot, mark)}, Properties: new(packets.Properties)})
+		list := c.unwitnessing(c.shelf.witnessRoot, some...)
+		for _, packet := range list {
+			packet.(*packets.Unsubscribe).PacketID += witnessIDs
 		}
 		_ = c.write(list...) // the next read fails too
 		for wanted := len(existed) + len(some); len(existed) < wanted; {
 			select {
 			case <-ctx.Done():
 				return nil
-			case <-time.After(patienceStep):
-				if c.load().isDeaf {
+			case <-looks.C:
+				if c.hasStoppedAsking = c.load().isDeaf; c.hasStoppedAsking {
 					return make([]bool, len(marks))
 				}
 			case answer := <-c.testimony:
@@ -351,7 +357,7 @@ func saysItExisted(answer *packets.Unsuback) bool {
 // keepsWitnesses reports a broker that allows one, and tells it from one that it never had.
 func (l *brokerLink) keepsWitnesses(root string) bool {
 	mark := rand.Uint64()
-	list := slices.Concat([]io.WriterTo{l.witnessing(root, mark)}, l.unwitnessing(root, mark), l.unwitnessing(root, mark))
+	list := slices.Concat(l.witnessing(root, mark), l.unwitnessing(root, mark), l.unwitnessing(root, mark))
 	var answers []bool
 	for number, err := l.ping(list...); err == nil && l.pingAnswers.Load() < number; {
 		var packet any
