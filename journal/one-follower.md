@@ -29,3 +29,5 @@ From its start until a client has every unit's latest event, on seven real nodes
 | --- | --- | --- |
 | 1,000 events of 100 units | 0.12, 0.09, 0.12 s | 0.09, 0.08, 0.07 s |
 | 100,000 of 20,000 | 1.35, 1.21, 1.33 s | 1.44, 1.60, 1.84 s |
+
+On a quieter machine the larger took 1.24, 0.92 and 1.09 s just before this change, and 1.13, 1.16 and 1.11 s with it.

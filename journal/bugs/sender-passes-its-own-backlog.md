@@ -19,6 +19,8 @@ It was what was left of [the same fault during a stop](sender-passes-its-own-bac
 An empty socket is not yet dry, since on a slow link it is empty after every segment. But TCP sends a backlog in full segments, so short ones show a sender with nothing left.
 After a full one, or with bytes waiting behind a lost one, it takes 25 s of silence. While it is awaited, a backlog may use the outbox's room for alerts, so that a full outbox does not hold an alert up.
 
+Over a link of 2 Mbit/s between two network namespaces, a sender made four calls with 4,002 events, while another on its host sent 50 a second. All came in order in five runs of five. One run before the fix lost the order at the 216th.
+
 | Other design | Why not |
 | --- | --- |
 | Wait for silence alone | A sender of ten events a second is never silent, and takes an hour over 16 MiB. |
