@@ -86,6 +86,9 @@ type Status struct {
 	// Pace is the packets that the post is making, and HoldingBack whether it is offered more.
 	Pace        float64 `json:"pace_pps"`
 	HoldingBack bool    `json:"holding_back"`
+	// MinRate is the post's. MinRateSet says that it is from Node.SetMinRate, and not from a Config.
+	MinRate    float64 `json:"min_rate_pps,omitzero"`
+	MinRateSet bool    `json:"min_rate_set,omitzero"`
 	// WorstLag is the largest lag heard of. Slowest has it, by name where known and else as "#number".
 	WorstLag float64 `json:"worst_lag_s"`
 	Slowest  string  `json:"slowest,omitzero"`
@@ -168,7 +171,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 			Name: n.Name(), Site: hex.EncodeToString(n.identity.Site[:]), Uptime: now.Seconds(),
 			Role: string(log.Role), State: string(log.State), Accepting: log.State == ledger.StateAccepting, Reason: log.Reason,
 			Term: log.Term.Count, Delivered: log.Delivered, Packets: stream.Prefix, PacketsMade: stream.Head,
-			Pace: stream.Pace, HoldingBack: stream.HoldingBack,
+			Pace: stream.Pace, HoldingBack: stream.HoldingBack, MinRate: stream.MinRate, MinRateSet: n.core.Ledger().Keys().MinRate().Set,
 			Stranded: log.Stranded, LogBytes: log.Bytes, DiskTrouble: log.DiskTrouble, RadioTrouble: air.Trouble,
 			Links: make([]LinkStatus, len(stream.Links)),
 			Counters: Counters{

@@ -336,6 +336,25 @@ paths:
         "409": {$ref: "#/components/responses/Problem"}
         "400": {$ref: "#/components/responses/BadRequest"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/min-rate:
+    post:
+      operationId: setMinRate
+      summary: At the post, let slower tablets fall behind. It lasts through restarts and takeovers.
+      parameters:
+        - {name: pps, in: query, required: true, schema: {type: number, minimum: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "409": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: resetMinRate
+      summary: Have each post go by its own --min-rate again.
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "409": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/republish:
     post:
       operationId: republish
@@ -686,6 +705,8 @@ components:
         packets_made: {type: integer, format: int64}
         pace_pps: {type: number}
         holding_back: {type: boolean}
+        min_rate_pps: {type: number}
+        min_rate_set: {type: boolean}
         worst_lag_s: {type: number}
         slowest: {type: string}
         waiting: {type: integer}
@@ -744,6 +765,7 @@ components:
         waiting: {type: integer}
         waited_s: {type: number}
         more_waiting: {type: boolean}
+        min_rate_offer_pps: {type: number}
         files: {type: array, items: {$ref: "#/components/schemas/Spread"}}
         history: {type: array, items: {$ref: "#/components/schemas/Second"}, nullable: true}
         why: {type: string}

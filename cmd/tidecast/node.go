@@ -86,6 +86,8 @@ func runNode(cmd *cobra.Command, config tidecast.Config, address, token string, 
 		notice(cmd, "--quota is ignored: a post or a spare keeps its whole log")
 	} else if status.Role == "tablet" && config.MinRate > 0 {
 		notice(cmd, "--min-rate is ignored on a tablet: give it to the post")
+	} else if status.MinRateSet && status.MinRate != config.MinRate && cmd.Flags().Changed("min-rate") {
+		notice(cmd, "--min-rate is overridden by `tidecast min-rate %v`, until `tidecast min-rate reset`", status.MinRate)
 	}
 	if status.Role == "tablet" && config.NoCompression {
 		notice(cmd, "--no-compression is ignored on a tablet: give it to the post")

@@ -72,7 +72,12 @@ func (s *Server) promote(w http.ResponseWriter, r *http.Request) {
 	if isSet(r, "forget_keys") {
 		command = s.node.ForgetKeys
 	}
-	if err := command(); err != nil {
+	s.confirm(w, r, command())
+}
+
+// confirm answers an operator's command with the status, or with why the node would not do it.
+func (s *Server) confirm(w http.ResponseWriter, r *http.Request, err error) {
+	if err != nil {
 		fail(w, http.StatusConflict, err)
 		return
 	}
@@ -119,9 +124,7 @@ func (s *Server) republish(w http.ResponseWriter, r *http.Request) {
 	dismiss, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("dismiss"), "false"))
 	if err != nil {
 		fail(w, http.StatusBadRequest, errors.New("dismiss is true or false"))
-	} else if err := s.node.RepublishContext(r.Context(), r.URL.Query().Get("post"), dismiss); err != nil {
-		fail(w, http.StatusConflict, err)
 	} else {
-		viewOf(s.node.Status)(w, r)
+		s.confirm(w, r, s.node.RepublishContext(r.Context(), r.URL.Query().Get("post"), dismiss))
 	}
 }

@@ -237,8 +237,7 @@ func rateTo(from watch.Contact, peer site.ID) float64 {
 }
 
 // binding is the narrowest cut that the post slows for, with any that are as narrow. It lets those beyond one under its MinRate fall behind.
-func (d *drawing) binding(narrows *Narrows) *Narrows {
-	leftBehind := map[string]bool{}
+func (d *drawing) binding(narrows *Narrows, leftBehind map[string]bool) *Narrows {
 	for range mostLeftBehind {
 		if narrows == nil || narrows.Rate >= d.Stream.MinRate {
 			return narrows
@@ -255,7 +254,7 @@ func (d *drawing) bottleneck() (*Narrows, string) {
 	if !d.isHeld() {
 		return narrowest, d.why(nil)
 	}
-	binding := d.binding(narrowest)
+	binding := d.binding(narrowest, map[string]bool{})
 	if binding != nil && binding.Limiting {
 		narrowest = binding
 	}

@@ -54,6 +54,8 @@ type Overview struct {
 	Warnings []string `json:"warnings,omitzero"`
 	// Narrowest is the cut that holds the post back, or else the smallest. It is nil until a tablet has reported.
 	Narrowest *Narrows `json:"narrowest,omitzero"`
+	// MinRateOffer, unless 0, is a minimum rate that would free the others from the few tablets beyond that.
+	MinRateOffer float64 `json:"min_rate_offer_pps,omitzero"`
 	// Files has those that are being put, and then the newest.
 	Files []File `json:"files,omitzero"`
 	// Post is the post's own row. Tablets has the others, those that need attention first.
@@ -207,6 +209,7 @@ func (s *Sources) Draw() Overview {
 	slices.SortStableFunc(o.Tablets, byNeed)
 	o.Warnings, o.Scarce, o.Files = d.warnings(), s.Scarce, d.files()
 	o.Narrowest, o.Why = d.bottleneck()
+	o.MinRateOffer = d.minRateFor(o.Narrowest)
 	return o
 }
 

@@ -91,3 +91,8 @@ func asJSON(value any) []byte {
 	text, _ := json.Marshal(value)
 	return text
 }
+
+func TestAMinRateIsOfferedThatLeavesOnlyTheSlowestBehind(t *testing.T) {
+	m := simulate(t, "{duration: 60s, nodes: 5, links: ["+triangle+", [1,3,40], [2,4,80]], load: [{pps: 100}]}", sim.Options{})
+	m.throughout(15, 20, func(o overview.Overview) bool { return o.MinRateOffer > 50 && o.MinRateOffer < 70 })
+}

@@ -32,7 +32,7 @@ type funnel struct {
 }
 
 func newFunnel() *funnel {
-	return &funnel{pacer: NewPacer(0, 0, NewGovernor()), late: time.Second, total: 1600}
+	return &funnel{pacer: NewPacer(0, NewGovernor()), late: time.Second, total: 1600}
 }
 
 // change tells the post that the site has just changed.

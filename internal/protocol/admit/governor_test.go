@@ -201,7 +201,7 @@ func TestThePostRisesAtOnceWhenTheCutDoesAndNoTabletHasGone(t *testing.T) {
 
 func TestNoLimitOfThePostsOwnGoesUnderTheLeastRate(t *testing.T) {
 	f := newFunnel()
-	f.pacer = NewPacer(0, 600, NewGovernor())
+	f.pacer.MinRate = 600
 	f.tamper = func(w *wire.Worst) { w.Tablets = 2 } // most of the roster is away
 	if o := f.run(flatOut, 40, 30*second); o.admitted < 0.98*600 {
 		t.Errorf("with a least rate of 600 the post admitted %.0f a second", o.admitted)

@@ -101,6 +101,7 @@ type Node struct {
 	reviewedAt      time.Duration
 	heldUntil       time.Duration // the post counts as having held back lately
 	restUntil       [partyCount]time.Duration
+	ownMinRate      float64
 	counters        Counters
 	freshness       freshness
 	succession      succession
@@ -125,7 +126,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 		lookout: peers.NewLookout(identity),
 		view:    schedule.View{Links: make([]schedule.LinkView, config.MaxLinks)},
 		gauge:   admit.NewGauge(now, identity.ID, config.MaxLinks),
-		pacer:   admit.NewPacer(now, config.MinRate, config.Policy.NewGovernor()),
+		pacer:   admit.NewPacer(now, config.Policy.NewGovernor()),
 		waited:  config.PostWait,
 		bans:    map[site.ID]ban{},
 		ports:   make([]*port, config.MaxLinks),
@@ -135,7 +136,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	if prover, ok := config.Radio.(peers.Prover); ok {
 		n.lookout.Prove = prover.Prove
 	}
-	n.freshness.startedAt = now
+	n.freshness.startedAt, n.ownMinRate = now, config.MinRate
 	n.shortBy = packet.Capacity - cmp.Or(config.Ledger.Capacity, packet.Capacity)
 	n.cushion.Sleep(now, control.Never)
 	config.Ledger.Random = config.Random

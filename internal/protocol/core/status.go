@@ -49,6 +49,9 @@ func (n *Node) Status(now time.Duration) Status {
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
 		WorstLag: n.gauge.WorstLag(), PostWait: pulse.PostWait, MinRate: pulse.MinRate, HeldLately: now < n.heldUntil,
 	}
+	if n.leads() || n.ledger.Keys().MinRate().Set {
+		status.MinRate = n.minRate()
+	}
 	// The pulse's figure is packets over the pace, which is far too much when the post has all but stopped.
 	if most, reported := n.Watch().MostLag(now, pulse.Laggard); reported && n.leads() {
 		status.WorstLag = min(status.WorstLag, most)
@@ -63,4 +66,12 @@ func (n *Node) Status(now time.Duration) Status {
 		}
 	}
 	return status
+}
+
+// minRate is what this node goes by as the post.
+func (n *Node) minRate() float64 {
+	if word := n.ledger.Keys().MinRate(); word.Set {
+		return word.Rate
+	}
+	return n.ownMinRate
 }

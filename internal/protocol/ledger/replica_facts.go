@@ -184,7 +184,7 @@ func (l *replica) heardHello(from *neighbour, raw []byte) {
 	if hello, _, ok := message.Decode[message.Hello](raw); ok && hello.Facts != l.facts.sum {
 		// Revocations go first, so that no void term is followed meanwhile. Then the latest, so that a
 		// post with an old disk outbids them all at once.
-		for _, kinds := range [][]message.Kind{{message.KindRevocation, message.KindAppointment, message.KindAdoption, message.KindReliance, message.KindBlanket, message.KindRuling, message.KindMuster, message.KindEnrolment, message.KindClosure}, {message.KindBallot, message.KindOpening, message.KindPlainOpening, message.KindNamesake, message.KindCarriage, message.KindRepayment}, {message.KindRosterPiece}} {
+		for _, kinds := range [][]message.Kind{{message.KindRevocation, message.KindAppointment, message.KindAdoption, message.KindReliance, message.KindBlanket, message.KindRuling, message.KindMuster, message.KindEnrolment, message.KindClosure}, {message.KindBallot, message.KindOpening, message.KindPlainOpening, message.KindNamesake, message.KindCarriage, message.KindRepayment, message.KindMinRate}, {message.KindRosterPiece}} {
 			for i, fact := range slices.Backward(l.facts.all) {
 				if slices.Contains(kinds, message.KindOf(fact)) {
 					l.tell(from, uint64(i), fact, control.Now)

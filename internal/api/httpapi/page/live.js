@@ -173,6 +173,18 @@ function drawNarrowest(status) {
   set($("beyond"), "textContent", `Show ${who}`);
 }
 
+function drawMinRate(status) {
+  const [advice, button] = $("offer").children;
+  if (!($("offer").hidden = !site.min_rate_offer_pps)) {
+    set(advice, "textContent", "Until then, the others need not wait. A tablet that falls behind loses nothing, and gets orders on time, but sees the rest late.");
+    set(button, "textContent", `Let ${listed(site.narrowest.beyond)} fall behind`);
+    button.value = site.min_rate_offer_pps;
+  }
+  if (!($("min-rate").hidden = !status.min_rate_pps)) {
+    set($("min-rate").firstChild, "textContent", `Tablets that cannot take ${rate(status.min_rate_pps)} packets/s may fall behind.`);
+  }
+}
+
 const bytes = n => n < 1e3 ? count(n, "byte") : n < 1e6 ? `${whole(n / 1e3)} kB` : `${(n / 1e6).toFixed(1)} MB`;
 
 function drawFile(item, file) {
@@ -272,14 +284,15 @@ function draw(status) {
   if (!($("site").hidden = !site)) {
     drawRates(status);
     drawNarrowest(status);
+    drawMinRate(status);
     drawFiles();
     drawTablets();
   }
 }
 
-async function ask(path) {
+async function ask(path, method = "GET") {
   // Built from the origin, since fetch refuses an address that holds the token as a password.
-  const answer = await fetch(location.origin + path, {signal: AbortSignal.timeout(answerMs)});
+  const answer = await fetch(location.origin + path, {method, signal: AbortSignal.timeout(answerMs)});
   if (!answer.ok) throw Object.assign(new Error(answer.statusText), {status: answer.status});
   return answer.json();
 }
@@ -298,6 +311,9 @@ $("search").oninput = () => {
 $("orders").onclick = ({target}) => {
   if (target.matches("button")) chosenOrder = target.value || null;
   refreshOrders().catch(() => {}); // the next refresh says why
+};
+$("offer").lastChild.onclick = $("min-rate").lastChild.onclick = async ({target}) => {
+  $("min-rate-trouble").textContent = await ask(`/v1/min-rate?pps=${target.value}`, "POST").then(() => "", () => "The post has not confirmed that change. Try again.");
 };
 $("site").onclick = ({target}) => {
   const button = target.closest("button");

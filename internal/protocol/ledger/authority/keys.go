@@ -56,6 +56,7 @@ type Keys struct {
 	unrepeated map[packet.Term][]ground
 	repayments []repayment
 	carriages  []carriage
+	minRates   []minRate
 }
 
 // bid is a ballot or an opening, and the key that signed it.
@@ -112,6 +113,9 @@ func (k *Keys) Apply(raw []byte) bool {
 	}
 	if heard, appointment, ok := message.Decode[message.Carriage](raw); ok {
 		return k.addCarriage(heard, appointment, raw)
+	}
+	if heard, appointment, ok := message.Decode[message.MinRate](raw); ok {
+		return k.addMinRate(heard, appointment, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.Namesake](raw); ok {
 		return k.addNamesake(heard, appointment, raw)

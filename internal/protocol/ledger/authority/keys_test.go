@@ -35,6 +35,10 @@ func TestTheSameFactsGiveTheSameAuthorityInAnyOrder(t *testing.T) {
 		sign(0, message.Blanket{Term: good, Publish: true}),
 		sign(0, message.Blanket{Term: good}),
 		sign(2, message.Blanket{Term: stolen, Publish: true}),
+		sign(0, message.MinRate{Term: first, Rate: 50, Set: true}),
+		sign(0, message.MinRate{Term: first, Serial: 1, Rate: 80, Set: true}),
+		sign(2, message.MinRate{Term: first, Serial: 2, Rate: 900, Set: true}),
+		sign(2, message.MinRate{Term: stolen, Rate: 900, Set: true}),
 	}
 	unappointed := notary.Sign(members[3].SignSecret, message.Blanket{Term: stolen, Publish: true}, office.Appoint(members[0].Member))
 	for range 50 {
@@ -47,6 +51,9 @@ func TestTheSameFactsGiveTheSameAuthorityInAnyOrder(t *testing.T) {
 		}
 		if tree.Newest().ID() != first || keys.Ballot.Term != first || len(keys.Suspects()) != 2 {
 			t.Fatalf("in the order %v, it follows %v and has promised %v", order, tree.Newest().ID(), keys.Ballot.Term)
+		}
+		if word := keys.MinRate(); word.Rate != 80 {
+			t.Fatalf("in the order %v, the minimum rate is %+v", order, word)
 		}
 		if tree.Withholds(first, 5) || tree.Withholds(good, 5) || !tree.Withholds(stolen, 5) {
 			t.Fatalf("in the order %v, the wrong updates are withheld", order)

@@ -145,7 +145,7 @@ func KindOf(raw []byte) Kind {
 
 func (k Kind) signatureSize() int {
 	switch k {
-	case KindPlainOpening, KindPanel, KindSeat, KindCanvass, KindConsent, KindRosterPiece:
+	case KindPlainOpening, KindPanel, KindSeat, KindCanvass, KindConsent, KindRosterPiece, KindMinRate:
 		return ed25519.SignatureSize
 	case KindBallot, KindOpening, KindBlanket, KindRuling, KindAdoption, KindMuster, KindClosure, KindReliance, KindNamesake, KindCarriage, KindRepayment, KindSettlement, KindMark, KindRelayed, KindCall, KindAnswer, KindRemains:
 		return ed25519.SignatureSize

@@ -1,0 +1,50 @@
+package authority
+
+import (
+	"cmp"
+	"crypto/ed25519"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// MostMinRate is more packets a second than any post can make.
+const MostMinRate = 1e6
+
+type minRate struct {
+	message.MinRate
+	signer ed25519.PublicKey
+}
+
+// addMinRate does not need the term's ballot, which may come later.
+func (k *Keys) addMinRate(heard message.MinRate, appointment, raw []byte) bool {
+	signer := k.me.SharedKey
+	if appointed, ok := k.readAppointment(appointment); ok {
+		signer = appointed.Key
+	}
+	sound := heard.Rate >= 0 && heard.Rate <= MostMinRate && k.notary.Check(signer, raw)
+	if sound {
+		k.minRates = append(k.minRates, minRate{heard, signer})
+	}
+	return sound
+}
+
+// MinRate is the word that stands, or zero. A thief's falls with its term.
+func (k *Keys) MinRate() (last message.MinRate) {
+	for _, word := range k.minRates {
+		later := cmp.Or(word.Term.Compare(last.Term), cmp.Compare(word.Serial, last.Serial)) > 0
+		if later && word.signer.Equal(k.PostKey(word.Term)) && !k.Void(word.Term) {
+			last = word.MinRate
+		}
+	}
+	return last
+}
+
+// SignMinRate is for the post of that term.
+func (k *Keys) SignMinRate(term packet.Term, rate float64, set bool) []byte {
+	word, appointment := message.MinRate{Term: term, Serial: uint32(len(k.minRates)), Rate: rate, Set: set}, k.Appointment
+	if k.PostKey(term).Equal(k.me.SharedKey) {
+		appointment = nil
+	}
+	return k.SignAsPost(term, word, appointment)
+}

@@ -1,0 +1,31 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tidecast/internal/protocol/ledger/authority"
+)
+
+// SetMinRate spreads the operator's word, which later posts keep to. See message.MinRate.
+func (l *Ledger) SetMinRate(now time.Duration, rate float64, set bool) error {
+	if err := CheckMinRate(rate); err != nil {
+		return err
+	}
+	if l.post == nil {
+		return errors.New(l.notLeading().Reason)
+	}
+	if word := l.keys.MinRate(); word.Term != l.term.Term || word.Rate != rate || word.Set != set { // every node keeps each for good
+		l.learn(now, nil, l.keys.SignMinRate(l.term.Term, rate, set))
+	}
+	return nil
+}
+
+// CheckMinRate says why that cannot be one.
+func CheckMinRate(rate float64) error {
+	if rate >= 0 && rate <= authority.MostMinRate {
+		return nil
+	}
+	return fmt.Errorf("the minimum rate must be from 0 to %.0f packets a second, not %v", authority.MostMinRate, rate)
+}
