@@ -33,36 +33,39 @@ var (
 
 // serve sends what a port has room and reason for, and returns when to look at it again.
 func (n *Node) serve(p *port) time.Duration {
-	if p.session.Deadline() <= n.now {
-		n.handshake(p)
-	}
 	if !p.joined {
 		return n.serveNew(p)
 	}
 	for {
-		if cushion := n.cushion.Size(); !p.sent.Free(n.now, cushion) {
-			return min(p.sent.FreeAt(cushion), p.session.Deadline())
+		if freeAt, free := p.sent.Room(n.now, n.cushion.Size()); !free {
+			return freeAt
 		}
 		data, tag := n.cargo[:0], uint64(0)
 		_, spareSince := p.outbox.First(control.Spare)
 		if p.dataOwed = !p.dataOwed && n.messagesOverdue(p); !p.dataOwed && spareSince > p.hurriedAt && p.trading && !p.sent.Stalled(n.now) {
 			data, tag = n.policy.Next(n.now, p.number, data)
-			n.cargo = data
 		}
 		if tag != 0 {
-			if p.dataAt = n.now; p.quiet.rest > 0 {
+			if n.cargo, p.dataAt = data, n.now; p.quiet.rest > 0 {
 				p.quiet.supplied.Add(1)
 			}
-		}
-		if due := max(n.frameDue(p), n.rideUntil(p), p.sent.BareAt(), n.restsUntil(p), p.sent.LastSent()+n.bareGap(p)); tag == 0 && !p.dataOwed && due > n.now {
-			return min(due, p.sent.ResumeAt(n.now), p.session.Deadline())
+		} else if due := n.bareDue(p); !p.dataOwed && due > n.now {
+			return min(due, p.sent.ResumeAt(n.now))
 		}
 		n.send(p, data, tag)
 	}
 }
 
-// serveNew sends empty frames until the peer shows that it can open them.
+// bareDue is when a frame without data is both worth sending and allowed.
+func (n *Node) bareDue(p *port) time.Duration {
+	return max(n.frameDue(p), n.rideUntil(p), p.sent.BareAt(), n.restsUntil(p), p.sent.LastSent()+n.bareGap(p))
+}
+
+// serveNew sends empty frames until the peer shows that it can open them, which ends the handshake.
 func (n *Node) serveNew(p *port) time.Duration {
+	if p.session.Deadline() <= n.now {
+		n.handshake(p)
+	}
 	if !p.keyed && p.session.Peer() != nil {
 		p.keyed, p.stepAt = true, n.now
 	}
@@ -82,20 +85,13 @@ func (n *Node) serveNew(p *port) time.Duration {
 }
 
 func (n *Node) messagesOverdue(p *port) bool {
-	if p.sent.Stalled(n.now) || n.now < p.bareAt+n.bareGap(p) {
-		return false
-	}
-	if p.sparePassed >= spareEvery {
-		return true
-	}
-	for urgency := control.Idle; urgency <= control.Now; urgency++ {
+	overdue := p.sparePassed >= spareEvery
+	for urgency := control.Idle; urgency <= control.Now && !overdue && p.outbox.HasFrom(urgency); urgency++ {
 		size, since := p.outbox.First(urgency)
-		if size > 0 && n.now-since >= riderWait[urgency] ||
-			size > control.MaxRider+wire.MessageOverhead && n.now-since >= longMessageWait[urgency] {
-			return true
-		}
+		overdue = size > 0 && n.now-since >= riderWait[urgency] ||
+			size > control.MaxRider+wire.MessageOverhead && n.now-since >= longMessageWait[urgency]
 	}
-	return false
+	return overdue && !p.sent.Stalled(n.now) && n.now >= p.bareAt+n.bareGap(p)
 }
 
 // rideUntil is how long a link that the stream keeps busy waits for data to ride with. A frame sent into a short
@@ -125,14 +121,14 @@ func (n *Node) heartbeatDue(p *port) time.Duration {
 // frameDue is when a frame is worth sending without data.
 func (n *Node) frameDue(p *port) time.Duration {
 	last := p.sent.LastSent()
-	if size, _ := p.outbox.First(control.Now); size > 0 || p.greet || n.gauge.Awaits(p.number) {
+	if p.outbox.Has(control.Now) || p.greet || n.gauge.Awaits(p.number) {
 		return n.now
 	}
 	if p.outbox.Has(control.Spare) && !p.sent.Stalled(n.now) {
 		return n.now
 	}
 	due := min(n.heartbeatDue(p), p.got.AckDue(), p.sent.ProbeDue())
-	if size, _ := p.outbox.First(control.Soon); size > 0 {
+	if p.outbox.Has(control.Soon) {
 		due = min(due, p.soonAt+soonGap)
 	}
 	if p.outbox.Echoing() {

@@ -54,12 +54,12 @@ func (a *allowance) charge(now time.Duration, size float64) {
 }
 
 // share takes in a frame whose fate is known, before the filter is told when it arrived.
-func (m *meter) share(frame *departure) {
+func (m *meter) share(frame *departure, delay float64) {
 	s, a := &m.sharing, &m.allowance
 	if s.count(frame, float64(frame.bytes)/m.dataBytes); !frame.timed {
 		return
 	}
-	if s.arrived(frame, m.delay(frame)) {
+	if s.arrived(frame, delay) {
 		m.loss.discard()
 	}
 	ended, took, wasShared := s.round, (frame.at - s.from).Seconds(), s.isShared

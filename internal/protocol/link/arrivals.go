@@ -3,8 +3,8 @@
 package link
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -66,7 +66,8 @@ type Arrivals struct {
 }
 
 func (a *Arrivals) find(number uint64) (int, bool) {
-	return slices.BinarySearchFunc(a.flaws, number, func(f flaw, n uint64) int { return cmp.Compare(f.number, n) })
+	i := sort.Search(len(a.flaws), func(i int) bool { return a.flaws[i].number >= number })
+	return i, i < len(a.flaws) && a.flaws[i].number == number
 }
 
 // Note records a frame, and reports whether it is the newest so far. awaiting is as wire.Frame has it.

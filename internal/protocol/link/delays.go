@@ -22,9 +22,8 @@ func (m *meter) delay(frame *departure) float64 {
 	return float64(expected+int64(wire.TicksBetween(uint32(expected), frame.arrival)))*tick - frame.at.Seconds() - gained
 }
 
-// arrived takes in when the last frame arrived. It left gap after the one before, and was expected to wait so long.
-func (m *meter) arrived(frame *departure, gap, wait float64) {
-	delay := m.delay(frame)
+// arrived takes in the last frame's delay. It left gap after the one before, and was expected to wait so long.
+func (m *meter) arrived(frame *departure, delay, gap, wait float64) {
 	m.jitter = max(min(m.jitter, m.longTrip*m.longTrip/4), minJitter*minJitter)
 	// A delay that a long pause does nothing to shorten is no queue.
 	if late, _ := m.surprise(delay, m.jitter); m.timed == 0 || m.staleBase && gap > maxAir && late > gap/2 {

@@ -118,17 +118,11 @@ func (d *Departures) Next() uint64 { return d.first + uint64(len(d.log)) }
 // Highest is the number of the newest frame that is known to have arrived.
 func (d *Departures) Highest() uint64 { return d.highest }
 
-// FreeAt is when the next frame may be handed to the radio. A queue that seems long may be frames that
-// the radio has dropped, which only acks can show, so the link never falls silent for it.
-func (d *Departures) FreeAt(cushion time.Duration) time.Duration {
-	at, _ := d.roomAt(cushion)
-	return min(at, d.lastSent+Heartbeat)
-}
-
-// Free reports whether a node that is awake may send a frame now, which is from a little before FreeAt.
-func (d *Departures) Free(now, cushion time.Duration) bool {
-	_, at := d.roomAt(cushion)
-	return now >= min(at, d.lastSent+Heartbeat)
+// Room says when the next frame may be handed to the radio. A node that is awake is free to send it a little sooner. A queue
+// that seems long may be frames that the radio has dropped, which only acks can show, so the link never falls silent for it.
+func (d *Departures) Room(now, cushion time.Duration) (at time.Duration, free bool) {
+	asleep, awake := d.roomAt(cushion)
+	return min(asleep, d.lastSent+Heartbeat), now >= min(awake, d.lastSent+Heartbeat)
 }
 
 // overdueAt is when an ack should have come.
@@ -149,8 +143,11 @@ func (d *Departures) Troubled(now time.Duration) bool {
 
 // Stalled reports that no data may go: acks have stopped, so that it would probably be lost, or it waits for ResumeAt.
 func (d *Departures) Stalled(now time.Duration) bool {
-	return d.allowance.spent(now) || d.flightFull() || d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && d.awaited >= mostQueued ||
-		now-d.overdueAt() > d.rtt+patience+duration(d.loss.share()*lossPatience.Seconds()+float64(d.loss.fade)*d.air))
+	if d.allowance.spent(now) || d.flightFull() || d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && d.awaited >= mostQueued) {
+		return true
+	}
+	overdueAt := d.overdueAt()
+	return now > overdueAt && now-overdueAt > d.rtt+patience+duration(d.loss.share()*lossPatience.Seconds()+float64(d.loss.fade)*d.air)
 }
 
 // ProbeDue is when to send a frame if there is no other reason to: to measure the link, or because an

@@ -36,15 +36,14 @@ func (f *filter) scale(which int, by float64) {
 	}
 }
 
-// project gives a weighted sum of the unknowns, its variance, and its covariance with each.
-func (f *filter) project(weights *vector) (mean, variance float64, with vector) {
-	for i := range unknowns {
-		row := &f.covariance[i]
-		with[i] = row[0]*weights[0] + row[1]*weights[1] + row[2]*weights[2] + row[3]*weights[3]
-		mean += weights[i] * f.mean[i]
-		variance += weights[i] * with[i]
-	}
-	return mean, max(variance, 0), with
+// dot is written out, as the loops over unknowns below are, since the compiler unrolls none.
+func dot(a, b *vector) float64 { return a[0]*b[0] + a[1]*b[1] + a[2]*b[2] + a[3]*b[3] }
+
+// project gives a weighted sum of the unknowns and its variance, and fills in its covariance with each.
+func (f *filter) project(weights, with *vector) (mean, variance float64) {
+	c := &f.covariance
+	with[0], with[1], with[2], with[3] = dot(&c[0], weights), dot(&c[1], weights), dot(&c[2], weights), dot(&c[3], weights)
+	return dot(weights, &f.mean), max(dot(weights, with), 0)
 }
 
 // sure is the number of standard deviations that leave no doubt.
@@ -70,11 +69,10 @@ func (f *filter) wait(gap float64) {
 
 // transmit adds to finish the air time of a frame that is longer than typical by that share of radio.MaxFrame.
 func (f *filter) transmit(longer float64) {
-	mean, variance, with := f.project(&vector{finish: 1, airTime: 1, perByte: longer})
-	for i := range unknowns {
-		f.covariance[finish][i], f.covariance[i][finish] = with[i], with[i]
-	}
-	f.mean[finish], f.covariance[finish][finish] = mean, variance
+	c, with := &f.covariance, new(vector)
+	f.mean[finish], c[finish][finish] = f.project(&vector{finish: 1, airTime: 1, perByte: longer}, with)
+	c[finish][1], c[finish][2], c[finish][3] = with[1], with[2], with[3]
+	c[1][finish], c[2][finish], c[3][finish] = with[1], with[2], with[3]
 }
 
 var delayWeights = vector{finish: 1, base: 1}
@@ -87,14 +85,13 @@ func (f *filter) surprise(delay, noise float64) (late, variance float64) {
 
 // correct takes in a surprise in a weighted sum of the unknowns, which was seen with that variance.
 func (f *filter) correct(weights *vector, late, noise float64) {
-	_, variance, with := f.project(weights)
+	c, with := &f.covariance, new(vector)
+	_, variance := f.project(weights, with)
 	variance += noise
 	for i := range unknowns {
-		gain := with[i] / variance
+		row, gain := &c[i], with[i]/variance
 		f.mean[i] += gain * late
-		for j := range i + 1 {
-			f.covariance[i][j] -= gain * with[j]
-			f.covariance[j][i] = f.covariance[i][j]
-		}
+		row[0], row[1], row[2], row[3] = row[0]-gain*with[0], row[1]-gain*with[1], row[2]-gain*with[2], row[3]-gain*with[3]
 	}
+	c[0][1], c[0][2], c[0][3], c[1][2], c[1][3], c[2][3] = c[1][0], c[2][0], c[3][0], c[2][1], c[3][1], c[3][2] // or rounding would part them
 }

@@ -26,8 +26,9 @@ func TestWildAcksLeaveALinkUsable(t *testing.T) {
 				ack.Times = append(ack.Times, uint32(now/wire.Tick)+random.Uint32N(scale))
 			}
 			d.Acked(now, &ack, func(uint64, Cargo, Fate) {})
-			if goodput := d.Goodput(); !(goodput >= 0.4 && goodput <= 1/minAir+1) || d.FreeAt(0) > now+Heartbeat {
-				t.Fatalf("seed %d: the goodput is %g, and the link is free in %v", seed, goodput, d.FreeAt(0)-now)
+			freeAt, _ := d.Room(now, 0)
+			if goodput := d.Goodput(); !(goodput >= 0.4 && goodput <= 1/minAir+1) || freeAt > now+Heartbeat {
+				t.Fatalf("seed %d: the goodput is %g, and the link is free in %v", seed, goodput, freeAt-now)
 			}
 		}
 	}

@@ -119,11 +119,13 @@ func (m *meter) pass(frame *departure) {
 	} else if frame.described && !full && m.timed > 0 { // a link's first frames may beat the handshake to the peer
 		m.loss.note(frame.missing)
 	}
+	var delay float64
 	if frame.timed {
-		m.flight.arrived(frame, m.delay(frame), m.timed == 0)
+		delay = m.delay(frame)
+		m.flight.arrived(frame, delay, m.timed == 0)
 	}
 	if frame.described && (m.timed > 0 || frame.timed) {
-		m.share(frame)
+		m.share(frame, delay)
 		if m.missing *= 1 - 1.0/missingMemory; frame.missing {
 			m.missing += 1.0 / missingMemory
 		}
@@ -140,7 +142,7 @@ func (m *meter) pass(frame *departure) {
 	m.bucket.floor += floorRise * gap
 	m.bucket.excess = max(m.bucket.excess-gap, 0) + surelyTaken*m.airOf(frame.bytes)
 	if frame.timed {
-		m.arrived(frame, gap, wait)
+		m.arrived(frame, delay, gap, wait)
 		m.swamped = m.full()
 	}
 }
@@ -163,8 +165,7 @@ func (m *meter) waitWarily(gap float64) {
 		m.forget(base, 10*unknown)
 		// Length costs from nothing to all of the air time.
 		share := vector{perByte: 1, airTime: -0.5}
-		mean, _, _ := m.project(&share)
-		m.correct(&share, -mean, air*air)
+		m.correct(&share, -dot(&share, &m.mean), air*air)
 	default:
 		m.mean[finish] = max(left, 0)
 		m.forget(finish, m.longTrip)
@@ -179,7 +180,7 @@ func hidden(air float64) float64 {
 
 // dataAir is the filter's air time for a frame of data.
 func (m *meter) dataAir() (air, deviation float64) {
-	air, variance, _ := m.project(&vector{airTime: 1, perByte: longerThanTypical(m.dataBytes)})
+	air, variance := m.project(&vector{airTime: 1, perByte: longerThanTypical(m.dataBytes)}, new(vector))
 	return min(max(air, minAir), maxAir), math.Sqrt(variance)
 }
 
@@ -207,6 +208,6 @@ func (m *meter) conclude() {
 
 // doubt is the deviation of the queue's length, that many frames after the filter's last.
 func (m *meter) doubt(frames float64) float64 {
-	_, variance, _ := m.project(&vector{finish: 1, airTime: frames, perByte: frames * longerThanTypical(m.dataBytes)})
+	_, variance := m.project(&vector{finish: 1, airTime: frames, perByte: frames * longerThanTypical(m.dataBytes)}, new(vector))
 	return math.Sqrt(variance)
 }

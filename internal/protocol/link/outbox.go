@@ -1,8 +1,9 @@
 package link
 
 import (
-	"cmp"
+	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -30,6 +31,7 @@ type message struct {
 	copies  int           // of this round, that are on their way
 	risk    float64       // that all of those are lost
 
+	registered    bool
 	waits         bool
 	ahead, behind *message // in its line, while it waits
 }
@@ -44,10 +46,11 @@ func (r ride) void() bool { return r.round != r.message.round }
 
 // Outbox holds one link's control messages until they are known to have arrived.
 type Outbox struct {
-	byKey   [MaxParties]map[uint64]*message
 	waiting [control.Now + 1]line
 	flying  []ride // in order of frame
 	echoes  []ride // short and urgent, and still too likely to be lost
+	lined   uint8  // a bit for each urgency whose line has a message
+	byKey   register
 }
 
 // echoRisk is the chance of losing every copy at which a short, urgent message is no longer repeated unasked.
@@ -55,38 +58,50 @@ const echoRisk = 0.03
 
 // Put queues a copy of body, in place of any message with the same party and key.
 func (o *Outbox) Put(now time.Duration, party uint8, key uint64, body []byte, urgency control.Urgency) {
-	m := o.byKey[party][key]
+	m := o.byKey.find(messageKey{party, key})
 	switch {
 	case m == nil:
-		if o.byKey[party] == nil {
-			o.byKey[party] = map[uint64]*message{}
-		}
-		m = &message{messageKey: messageKey{party, key}}
-		o.byKey[party][key] = m
+		m = o.byKey.add(messageKey{party, key})
 	case !m.waits:
 	case m.urgency >= urgency:
 		m.body = append(m.body[:0], body...)
+		o.waiting[m.urgency].noteFirst()
 		return
 	default:
-		o.waiting[m.urgency].remove(m)
+		o.dequeue(m)
 	}
 	m.body, m.urgency, m.since, m.round = append(m.body[:0], body...), urgency, now, m.round+1
-	o.waiting[urgency].insert(m, nil)
+	o.enqueue(m, nil)
+}
+
+func (o *Outbox) enqueue(m, before *message) {
+	o.waiting[m.urgency].insert(m, before)
+	o.lined |= 1 << m.urgency
+}
+
+func (o *Outbox) dequeue(m *message) {
+	if o.waiting[m.urgency].remove(m); o.next(m.urgency) == nil {
+		o.lined &^= 1 << m.urgency
+	}
 }
 
 // Withdraw forgets a message, if there is one with that party and key.
 func (o *Outbox) Withdraw(party uint8, key uint64) {
-	if m := o.byKey[party][key]; m != nil {
-		if m.waits {
-			o.waiting[m.urgency].remove(m)
-		}
-		m.round++
-		delete(o.byKey[party], key)
+	if m := o.byKey.find(messageKey{party, key}); m != nil {
+		o.forget(m)
 	}
 }
 
+func (o *Outbox) forget(m *message) {
+	if m.waits {
+		o.dequeue(m)
+	}
+	m.round++
+	o.byKey.remove(m)
+}
+
 // Count is the number of a party's messages not yet known to have arrived.
-func (o *Outbox) Count(party uint8) int { return len(o.byKey[party]) }
+func (o *Outbox) Count(party uint8) int { return int(o.byKey.counts[party].all) }
 
 // next is the message of that urgency that has waited longest, or nil.
 func (o *Outbox) next(urgency control.Urgency) *message { return o.waiting[urgency].first }
@@ -95,23 +110,24 @@ func (m *message) size() int { return len(m.body) + wire.MessageOverhead }
 
 // First gives the size on the wire of the next message of that urgency, or 0, and since when it has waited.
 func (o *Outbox) First(urgency control.Urgency) (size int, since time.Duration) {
-	if m := o.next(urgency); m != nil {
-		return m.size(), m.since
+	if l := &o.waiting[urgency]; o.Has(urgency) {
+		return l.size, l.since
 	}
 	return 0, control.Never
 }
 
 // Has reports whether a message of that urgency is waiting.
-func (o *Outbox) Has(urgency control.Urgency) bool { return o.next(urgency) != nil }
+func (o *Outbox) Has(urgency control.Urgency) bool { return o.lined>>urgency&1 != 0 }
+
+// HasFrom is Has for that urgency or any greater.
+func (o *Outbox) HasFrom(urgency control.Urgency) bool { return o.lined>>urgency != 0 }
 
 // Foremost is the size on the wire of the message that Load would take first, or 0.
 func (o *Outbox) Foremost() int {
-	for urgency := range slices.Backward(o.waiting[:]) {
-		if m := o.next(control.Urgency(urgency)); m != nil {
-			return m.size()
-		}
+	if o.lined == 0 {
+		return 0
 	}
-	return 0
+	return o.waiting[bits.Len8(o.lined)-1].size
 }
 
 // Echoing reports whether a message should be repeated.
@@ -122,6 +138,9 @@ func (o *Outbox) Echoing() bool {
 // Load appends as many waiting messages as fit in room bytes, the most urgent first, for a frame that has
 // that chance of being lost. Idle ones go only if they have waited since idleSince. It also says how soon they need an ack.
 func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64, idleSince time.Duration) (_ []byte, want wire.Want) {
+	if o.lined == 0 && len(o.echoes) == 0 {
+		return b, wire.WantNothing
+	}
 	board := func(m *message) {
 		b, room, want = wire.AppendMessage(b, m.party, m.body), room-m.size(), max(want, wantOf[m.urgency])
 		m.copies, m.risk = m.copies+1, m.risk*loss
@@ -138,7 +157,7 @@ func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64, idleSince 
 			}
 		}
 		for m := o.next(urgency); m != nil && m.size() <= room && (urgency != control.Idle || m.since <= idleSince); m = o.next(urgency) {
-			o.waiting[urgency].remove(m)
+			o.dequeue(m)
 			m.copies, m.risk = 0, 1
 			if board(m); urgency >= control.Soon && len(m.body) <= control.MaxRider {
 				o.echoes = append(o.echoes, ride{m, m.round, frame})
@@ -151,7 +170,7 @@ func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64, idleSince 
 
 // Settle forgets the messages of a frame that arrived, and queues again those whose last copy was lost.
 func (o *Outbox) Settle(frame uint64, fate Fate) {
-	from, _ := slices.BinarySearchFunc(o.flying, frame, func(r ride, frame uint64) int { return cmp.Compare(r.frame, frame) })
+	from := sort.Search(len(o.flying), func(i int) bool { return o.flying[i].frame >= frame })
 	to := from
 	for ; to < len(o.flying) && o.flying[to].frame == frame; to++ {
 		r := o.flying[to]
@@ -160,14 +179,15 @@ func (o *Outbox) Settle(frame uint64, fate Fate) {
 		}
 		m := r.message
 		if m.copies--; fate != Lost {
-			o.Withdraw(m.party, m.key)
+			o.forget(m)
 		} else if m.copies == 0 {
 			m.round++
-			o.waiting[m.urgency].insert(m, o.next(m.urgency))
+			o.enqueue(m, o.next(m.urgency))
 		}
 	}
 	// Frames settle nearly in order, so on a long link the few earlier rides are the ones to move.
-	if from < len(o.flying)-to {
+	const fewRides = 16
+	if from+fewRides < len(o.flying)-to {
 		copy(o.flying[to-from:], o.flying[:from])
 		clear(o.flying[:to-from])
 		o.flying = o.flying[to-from:]

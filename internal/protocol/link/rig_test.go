@@ -267,14 +267,15 @@ func (s *station) serve(now time.Duration) (wake time.Duration) {
 	} else {
 		s.backlog = 0
 	}
-	for s.sent.Free(now, s.cushion.Size()) {
+	freeAt, free := s.sent.Room(now, s.cushion.Size())
+	for ; free; freeAt, free = s.sent.Room(now, s.cushion.Size()) {
 		data := s.backlog > 0 && !s.sent.Stalled(now)
 		if due := min(s.sent.LastSent()+Heartbeat, s.got.AckDue(), s.sent.ProbeDue()); !data && due > now {
 			return min(wake, due, s.sent.ResumeAt(now))
 		}
 		s.send(now, data)
 	}
-	return min(wake, s.sent.FreeAt(s.cushion.Size()))
+	return min(wake, freeAt)
 }
 
 func (s *station) send(now time.Duration, data bool) {

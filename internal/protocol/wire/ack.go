@@ -64,6 +64,9 @@ func (a *Ack) Trim(room int) {
 		}
 		described = run.Back + run.Frames
 	}
+	if longestTime := TickBits/7 + 1; len(a.Times)*longestTime <= room {
+		return
+	}
 	for i := range a.Times {
 		if room -= len(a.appendTime(scratch[:0], i)); room < 0 {
 			a.Times = a.Times[:i]

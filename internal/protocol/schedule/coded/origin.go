@@ -68,7 +68,7 @@ func (s *Scheduler) culprit() *neighbour {
 func (s *Scheduler) appendVouched(out []byte, n *neighbour, index uint64, end int) []byte {
 	b := n.vouching
 	if b == nil {
-		b = &block{Block: mix.New(s.MaxPacket)}
+		b = &block{Block: s.bench.NewBlock()}
 		n.vouching = b
 	}
 	if b.index != index {

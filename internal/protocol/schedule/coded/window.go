@@ -9,10 +9,10 @@ import (
 
 // block is one block in memory: being decoded, or read from the store to serve a neighbour.
 type block struct {
-	*mix.Block
 	index  uint64
 	origin origin
 	usedAt time.Duration
+	mix.Block
 }
 
 func (b *block) clear() {
@@ -175,21 +175,26 @@ func (s *Scheduler) adopt(now time.Duration, win *window, to uint64) {
 
 // block returns a block from memory, or else from the store.
 func (s *Scheduler) block(now time.Duration, index uint64) *block {
-	b := s.blocks[index]
+	b := *s.recentAt(index)
+	if b == nil || b.index != index {
+		b = s.blocks[index]
+	}
 	if b == nil {
 		if last := len(s.spare) - 1; last >= 0 {
 			b, s.spare = s.spare[last], s.spare[:last]
 			b.clear()
 		} else {
-			b = &block{Block: mix.New(s.MaxPacket)}
+			b = &block{Block: s.bench.NewBlock()}
 		}
 		b.index = index
 		s.blocks[index], s.cached = b, append(s.cached, b)
 		s.load(b, int(s.stored(index)))
 	}
-	b.usedAt = now
+	b.usedAt, *s.recentAt(index) = now, b
 	return b
 }
+
+func (s *Scheduler) recentAt(index uint64) **block { return &s.recent[index%uint64(len(s.recent))] }
 
 // load tops a block up with the store's first count packets of it.
 func (s *Scheduler) load(b *block, count int) {
@@ -218,6 +223,7 @@ func (s *Scheduler) evictUnused(now time.Duration) {
 		if s.windowOf(b.index) != nil || now-b.usedAt <= cacheFor && slices.ContainsFunc(s.neighbours, wanted) {
 			return false
 		}
+		*s.recentAt(b.index) = nil
 		if delete(s.blocks, b.index); len(s.spare) < windowBlocks/2 {
 			s.spare = append(s.spare, b)
 		}

@@ -21,17 +21,24 @@ const (
 )
 
 // expand fills in coefficients from a seed. None is 0, so a mixture always holds its sender's newest packet.
+// They start a whole row's, of which the rest are 0.
 func expand(coefficients []byte, seed uint32) {
 	var source rand.PCG
 	source.Seed(uint64(seed), 0)
-	var all [Size]byte
-	for i := 0; i < len(coefficients); i += 8 {
-		const low = 0x7f7f7f7f7f7f7f7f
+	all, count := (*[Size]byte)(coefficients[:Size]), uint(len(coefficients))
+	for i := uint(0); i < count && i <= Size-8; i += 8 {
 		drawn := source.Uint64()
-		zeros := ^(drawn&low + low | drawn | low) // the top bit of each byte that is 0
-		binary.LittleEndian.PutUint64(all[i:], drawn|zeros>>7)
+		if drawn |= zeroTops(drawn) >> 7; count-i < 8 {
+			drawn &= 1<<(8*(count-i)) - 1
+		}
+		binary.LittleEndian.PutUint64(all[i:i+8], drawn)
 	}
-	copy(coefficients, all[:])
+}
+
+// zeroTops has the top bit of each byte that is 0.
+func zeroTops(word uint64) uint64 {
+	const low = 0x7f7f7f7f7f7f7f7f
+	return ^(word&low + low | word | low)
 }
 
 func maskBytes(count int) int { return (count + 7) / 8 }
@@ -43,6 +50,9 @@ func appendLow(out []byte, number uint64, size int) []byte {
 
 // cutLow takes what appendLow made from the front of in, which is long enough.
 func cutLow(in []byte, size int) (number uint64, rest []byte) {
+	if len(in) >= 8 {
+		return binary.LittleEndian.Uint64(in) & below(8*size), in[size:]
+	}
 	var whole [8]byte
 	copy(whole[:size], in)
 	return binary.LittleEndian.Uint64(whole[:]), in[size:]
@@ -54,7 +64,7 @@ func (b *Block) draw(rows uint64, drawn []byte, random *rand.Rand) (seed uint32,
 	for {
 		seed, work = random.Uint32()>>(32-8*seedBytes), b.blank()
 		expand(drawn, seed)
-		copy(work, drawn)
+		*(*[Size]byte)(work) = [Size]byte(drawn[:Size])
 		length := b.addRows(work, rows, (*[Size]byte)(work))
 		// Without the newest row, a peer that has all the others would learn nothing.
 		if rows>>b.newest&1 == 0 || work[b.newest] != 0 {

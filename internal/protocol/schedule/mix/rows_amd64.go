@@ -36,17 +36,29 @@ var matrices = func() (all [256]uint64) {
 func (b *Block) addRows(work []byte, which uint64, factors *[Size]byte) (length int) {
 	switch {
 	case hasGFNI:
-		return addRowsGFNI(&work[:b.width][0], &b.rows[0], b.width, &b.lengths, which, b.plain, factors, &matrices[0])
+		return addRowsGFNI(&work[:b.width][0], &b.rows[0], b.width, &b.lengths, which, b.plain, factors, &matrices[0], b.longest)
 	case hasAVX2:
-		return addRowsAVX2(&work[:b.width][0], &b.rows[0], b.width, &b.lengths, which, b.plain, factors, &nibbles[0])
+		return addRowsAVX2(&work[:b.width][0], &b.rows[0], b.width, &b.lengths, which, b.plain, factors, &nibbles[0], b.longest)
 	}
 	return b.addRowsPortably(work, which, factors)
 }
 
+// scale does what scalePortably does.
+func scale(to, from []byte, factor byte, add bool) {
+	if hasAVX2 {
+		scaleAVX2(&to[:len(from)][0], &from[0], len(from), &nibbles[factor], &nibbles[1][15], add)
+	} else {
+		scalePortably(to, from, factor, add)
+	}
+}
+
+//go:noescape
+func scaleAVX2(to, from *byte, length int, products *[32]byte, mask *byte, add bool)
+
 // These work in whole columns, so they read the zeros past a row's length.
 
 //go:noescape
-func addRowsGFNI(work, rows *byte, width int, lengths *[Size]uint16, which, plain uint64, factors *[Size]byte, products *uint64) (length int)
+func addRowsGFNI(work, rows *byte, width int, lengths *[Size]uint16, which, plain uint64, factors *[Size]byte, products *uint64, longest int) (length int)
 
 //go:noescape
-func addRowsAVX2(work, rows *byte, width int, lengths *[Size]uint16, which, plain uint64, factors *[Size]byte, products *[32]byte) (length int)
+func addRowsAVX2(work, rows *byte, width int, lengths *[Size]uint16, which, plain uint64, factors *[Size]byte, products *[32]byte, longest int) (length int)

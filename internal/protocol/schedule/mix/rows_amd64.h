@@ -22,6 +22,7 @@ coefficients:
 	IMULQ        R13, AX
 	ADDQ         SI, AX
 	PREFETCHT0   64(AX)
+	PREFETCHT0   128(AX)
 	ADD_COLUMN(0, Z2, Y2, Y3)
 	STORE(0, Z2, Y2, Y3)
 	JMP          coefficients
@@ -30,21 +31,23 @@ measure:
 	XORQ R11, R11
 	MOVQ BX, R12
 
-longest:
-	TZCNTQ  R12, AX
+lengths:
+	LZCNTQ  R12, AX
 	JCS     payload
-	BLSRQ   R12, R12
+	XORQ    $63, AX
+	BTRQ    AX, R12
 	MOVWQZX (R10)(AX*2), DX
 	MOVBQZX (R8)(AX*1), CX
 	TESTQ   CX, CX
 	CMOVQEQ CX, DX
 	CMPQ    DX, R11
 	CMOVQGT DX, R11
-	JMP     longest
+	CMPQ    R11, longest+64(FP)
+	JLT     lengths
 
 	// The payload's sums stay in registers, a few columns at a time. R11 counts the bytes that are left.
 payload:
-	MOVQ R11, length+64(FP)
+	MOVQ R11, length+72(FP)
 	PASS(64)
 
 columns:

@@ -22,7 +22,7 @@
 	VGF2P8AFFINEQB $0, Z0, Z1, Z1; \
 	VPXORQ         Z1, sum, sum
 
-TEXT ·addRowsGFNI(SB), NOSPLIT, $0-72
+TEXT ·addRowsGFNI(SB), NOSPLIT, $0-80
 #include "rows_amd64.h"
 
 #undef LOAD_FACTOR
@@ -49,8 +49,35 @@ TEXT ·addRowsGFNI(SB), NOSPLIT, $0-72
 
 #define ADD_COLUMN(offset, sum, left, right) ADD_HALF(offset, left); ADD_HALF(offset+32, right)
 
-TEXT ·addRowsAVX2(SB), NOSPLIT, $0-72
+TEXT ·addRowsAVX2(SB), NOSPLIT, $0-80
 	MOVQ         products+56(FP), R9
 	VPBROADCASTB 47(R9), Y12 // 1 times 15, which masks a nibble
 
 #include "rows_amd64.h"
+
+TEXT ·scaleAVX2(SB), NOSPLIT, $0-41
+	MOVQ         to+0(FP), DI
+	MOVQ         from+8(FP), AX
+	MOVQ         length+16(FP), R11
+	MOVQ         products+24(FP), R9
+	MOVQ         mask+32(FP), CX
+	VPBROADCASTB (CX), Y12
+	XORQ         CX, CX
+	LOAD_FACTOR
+
+column:
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
+	CMPB  add+40(FP), $0
+	JEQ   multiply
+	LOAD(0, Z2, Y2, Y3)
+
+multiply:
+	ADD_COLUMN(0, Z2, Y2, Y3)
+	STORE(0, Z2, Y2, Y3)
+	ADDQ $64, AX
+	ADDQ $64, DI
+	SUBQ $64, R11
+	JGT  column
+	VZEROUPPER
+	RET

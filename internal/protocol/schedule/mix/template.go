@@ -1,6 +1,9 @@
 package mix
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // A packet's first byte is its flags. Those from templateFrom to templateTo are its term, time, skip, number and publisher.
 const templateFrom, templateTo = 1, 40
@@ -19,13 +22,12 @@ func TemplateOf(packet []byte) (t Template) {
 // flip adds to a payload what the template predicts of it, which in this field also takes that away.
 // Both slices have room for a whole column, and the coefficients have zeros there.
 func (t *Template) flip(payload, coefficients []byte) {
-	var sum uint64
-	for all, i := coefficients[:Size], 0; i < Size; i += 8 {
-		sum ^= binary.LittleEndian.Uint64(all[i:])
-	}
+	all := (*[Size]byte)(coefficients[:Size])
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(all[8*i:]) }
+	sum := word(0) ^ word(1) ^ word(2) ^ word(3) ^ word(4) ^ word(5) ^ word(6) ^ word(7)
 	sum ^= sum >> 32
 	sum ^= sum >> 16
-	field.GalMulSliceXor(byte(sum^sum>>8), t[:], payload[:column])
+	scale(payload[:column], t[:], byte(sum^sum>>8), true)
 }
 
 // appendPayload appends how many of its first and last bytes the template predicts, and the payload less
@@ -36,15 +38,20 @@ func (t *Template) appendPayload(out, payload, coefficients []byte) []byte {
 	}
 	payload = payload[:max(len(payload), templateTo)]
 	t.flip(payload, coefficients)
-	from, to := templateFrom, templateTo
-	for from < to && payload[to-1] == 0 {
-		to--
-	}
-	for from < to && payload[from] == 0 {
-		from++
-	}
-	out = append(append(out, byte(from-templateFrom), byte(templateTo-to)), payload[:templateFrom]...)
+	unpredicted := nonzero((*[templateTo]byte)(payload)) &^ below(templateFrom)
+	to := max(bits.Len64(unpredicted), templateFrom)
+	from := min(bits.TrailingZeros64(unpredicted), to)
+	out = append(out, byte(from-templateFrom), byte(templateTo-to), payload[0])
 	return append(append(out, payload[from:to]...), payload[templateTo:]...)
+}
+
+// nonzero has a bit for each byte that is not 0.
+func nonzero(bytes *[templateTo]byte) (set uint64) {
+	const gatherTops = 0x0002040810204081
+	for i := 0; i < templateTo; i += 8 {
+		set |= zeroTops(binary.LittleEndian.Uint64(bytes[i:])) * gatherTops >> 56 << i
+	}
+	return below(templateTo) &^ set
 }
 
 // readPayload fills a blank payload from what appendPayload made, and returns its length, or 0 if that is malformed.
