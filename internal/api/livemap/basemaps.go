@@ -32,6 +32,11 @@ type baseMaps struct {
 	// named is the operator's file, which may be on a stick that comes and goes. copied is where the page may put one.
 	named, copied string
 	copying       sync.Mutex
+	kept          keptMap
+}
+
+func newBaseMaps(n node, config Config) *baseMaps {
+	return &baseMaps{node: n, named: config.BaseMap, copied: config.State + baseMapSuffix, kept: keptMap{config.State + keptSuffix, make(chan baseMap, 1)}}
 }
 
 // baseMap is one that the page may choose.
@@ -46,15 +51,21 @@ type baseMap struct {
 func (b *baseMaps) mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET /base", b.list)
 	mux.HandleFunc("PUT /base/copied", b.copy)
-	mux.HandleFunc("GET /base/copied", func(w http.ResponseWriter, r *http.Request) { serveRanges(w, r, b.copied) })
-	mux.HandleFunc("GET /base/named", func(w http.ResponseWriter, r *http.Request) { serveRanges(w, r, b.named) })
-	mux.HandleFunc("GET /base/files/{name}", func(w http.ResponseWriter, r *http.Request) {
-		if name := r.PathValue("name"); isBaseMap(name) {
-			b.node.relay(w, r, "/v1/files/"+name)
-		} else {
-			http.NotFound(w, r) // the page's key opens no other file
-		}
-	})
+	mux.HandleFunc("GET /base/copied", func(w http.ResponseWriter, r *http.Request) { serveRanges(w, r, b.copied, "") })
+	mux.HandleFunc("GET /base/named", func(w http.ResponseWriter, r *http.Request) { serveRanges(w, r, b.named, "") })
+	mux.HandleFunc("GET /base/files/{name}", b.servePosts)
+}
+
+func (b *baseMaps) servePosts(w http.ResponseWriter, r *http.Request) {
+	switch name, version := r.PathValue("name"), strings.Trim(r.Header.Get("If-Match"), `"`); {
+	case !isBaseMap(name) || !isKey(version): // the page's key opens no other file
+		http.NotFound(w, r)
+	case version == b.kept.held().Version:
+		serveRanges(w, r, b.kept.path(version), version)
+	default:
+		b.kept.want(name, version)
+		b.node.relay(w, r, "/v1/files/"+name)
+	}
 }
 
 func isBaseMap(name string) bool { return strings.EqualFold(filepath.Ext(name), baseMapSuffix) }
@@ -68,7 +79,7 @@ func (b *baseMaps) list(w http.ResponseWriter, r *http.Request) {
 	answer := struct {
 		Maps    []baseMap `json:"maps"`
 		Trouble string    `json:"trouble,omitzero"`
-		// Partial says that the node did not list its files.
+		// Partial says that the node did not list its files, and none is kept.
 		Partial bool `json:"partial,omitzero"`
 	}{Maps: []baseMap{}}
 	if file, err := os.Stat(b.named); err == nil && file.Mode().IsRegular() {
@@ -91,10 +102,15 @@ func (b *baseMaps) list(w http.ResponseWriter, r *http.Request) {
 			answer.Maps = append(answer.Maps, baseMap{f.Name, "files/" + f.Name, f.Size, f.SHA256})
 		}
 	}
+	if kept := b.kept.held(); kept.Version != "" && answer.Partial {
+		answer.Maps, answer.Partial = append(answer.Maps, kept), false
+	} else if kept.Version != "" && !slices.ContainsFunc(listed.Files, func(f file) bool { return isBaseMap(f.Name) }) {
+		_ = os.Remove(b.kept.path(kept.Version)) // the next list tries again
+	}
 	reply(w, answer)
 }
 
-func serveRanges(w http.ResponseWriter, r *http.Request, name string) {
+func serveRanges(w http.ResponseWriter, r *http.Request, name, version string) {
 	file, err := os.Open(name)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusNotFound)
@@ -106,7 +122,7 @@ func serveRanges(w http.ResponseWriter, r *http.Request, name string) {
 		http.Error(w, err.Error(), http.StatusNotFound)
 		return
 	}
-	w.Header().Set("ETag", strconv.Quote(versionOf(info)))
+	w.Header().Set("ETag", strconv.Quote(cmp.Or(version, versionOf(info))))
 	w.Header().Set("Content-Type", "application/octet-stream")
 	http.ServeContent(w, r, "", info.ModTime(), file)
 }
@@ -117,17 +133,20 @@ func (b *baseMaps) copy(w http.ResponseWriter, r *http.Request) {
 	defer b.copying.Unlock()
 	body := bufio.NewReader(r.Body)
 	opening, _ := body.Peek(len(baseMapOpening)) // a short one does not match
-	free, size := vfs.Space(filepath.Dir(b.copied))
-	switch {
-	case string(opening) != baseMapOpening || r.ContentLength < 0:
+	if string(opening) != baseMapOpening || r.ContentLength < 0 {
 		http.Error(w, "it is not a PMTiles file of version 3, with a known length", http.StatusBadRequest)
-	case size > 0 && r.ContentLength > free-spareBytes:
-		http.Error(w, fmt.Sprintf("it has %s, and this tablet has room for %s", humanize.Bytes(uint64(r.ContentLength)), humanize.Bytes(uint64(max(free-spareBytes, 0)))), http.StatusInsufficientStorage)
-	default:
-		if err := replaceFile(b.copied, body); err != nil {
-			http.Error(w, err.Error(), http.StatusInternalServerError)
-		}
+	} else if err := checkRoom(filepath.Dir(b.copied), r.ContentLength); err != nil {
+		http.Error(w, err.Error(), http.StatusInsufficientStorage)
+	} else if err := replaceFile(b.copied, body); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
+}
+
+func checkRoom(folder string, bytes int64) error {
+	if free, size := vfs.Space(folder); size > 0 && bytes > free-spareBytes {
+		return fmt.Errorf("it has %s, and this tablet has room for %s", humanize.Bytes(uint64(bytes)), humanize.Bytes(uint64(max(free-spareBytes, 0))))
+	}
+	return nil
 }
 
 func replaceFile(name string, content io.Reader) error {

@@ -1,12 +1,19 @@
 package livemap
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/chromedp/chromedp"
+
+	"tidecast"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
+	"tidecast/internal/testkit/meshtest"
 )
 
 func TestALockedMapDrawsAStickThatComesLateAndNamesBadFiles(t *testing.T) {
@@ -45,4 +52,28 @@ func TestACallForHelpStaysAboveUnitsThatMoveOverIt(t *testing.T) {
 		.sort((a, b) => b.parentNode.style.zIndex - a.parentNode.style.zIndex).map(c => c.parentNode.className.split("-")[2]).join())
 		(` + screenPlace("call") + `) === "calls,units,places"`)
 	tab.Until(`document.querySelector(".label.call")?.innerText === "Three on a roof"`)
+}
+
+func TestThePostsBaseMapIsDrawnReplacedAndKept(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh, state := meshtest.Start(t, 3), holding(t, "")
+	address, _ := start(t, mesh.Nodes[1].HTTP, state, "127.0.0.1:0")
+	tab := browsertest.Open(t, "http://"+address)
+	for i, content := range [][]byte{rasterArchive("Edition 0"), vectorArchive("Edition 1")} {
+		file, err := mesh.Nodes[0].PutFile(meshtest.Context(t), tidecast.Upload{Name: "Ahr #2 50%?.PMTiles", Content: bytes.NewReader(content)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		tab.Await(fmt.Sprint("Edition ", i))
+		for ctx := meshtest.Context(t); (keptMap{folder: state + keptSuffix}).held().Version != file.SHA256; {
+			if !pause(ctx, 10*time.Millisecond) {
+				t.Fatal("no copy was kept")
+			}
+		}
+	}
+	mesh.Nodes[1].Stop()
+	tab.Do(chromedp.Navigate("about:blank"), chromedp.Navigate("http://"+address))
+	tab.Await("The node is not answering", "Edition 1")
+	tab.Until(hasRiver)
 }

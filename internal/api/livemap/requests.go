@@ -39,27 +39,38 @@ func (n node) authorize(header http.Header) {
 	}
 }
 
-// exchange makes one request, which a key makes safe to repeat. Its error is errNoAnswer or a *failure.
-func (n node) exchange(ctx context.Context, method, path, key string, body []byte, answer any) error {
+// open makes one request. Its error is errNoAnswer or a *failure.
+func (n node) open(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+n.address+path, bytes.NewReader(body))
 	if err != nil {
-		return errNoAnswer
+		return nil, errNoAnswer
 	}
-	if n.authorize(request.Header); key != "" {
-		request.Header.Set("Idempotency-Key", key)
-	}
+	request.Header = header
+	n.authorize(header)
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return errNoAnswer
+		return nil, errNoAnswer
+	} else if response.StatusCode == http.StatusOK {
+		return response, nil
 	}
 	defer func() { _ = response.Body.Close() }()
-	decoder := json.NewDecoder(io.LimitReader(response.Body, longestAnswer))
-	if response.StatusCode != http.StatusOK {
-		f := &failure{code: response.StatusCode}
-		_ = decoder.Decode(f) // without a reason, the code says enough
-		return f
+	f := &failure{code: response.StatusCode}
+	_ = json.NewDecoder(io.LimitReader(response.Body, longestAnswer)).Decode(f) // without a reason, the code says enough
+	return nil, f
+}
+
+// exchange is open for an answer in JSON. A key makes it safe to repeat.
+func (n node) exchange(ctx context.Context, method, path, key string, body []byte, answer any) error {
+	header := http.Header{}
+	if key != "" {
+		header.Set("Idempotency-Key", key)
 	}
-	if decoder.Decode(answer) != nil {
+	response, err := n.open(ctx, method, path, header, body)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if json.NewDecoder(response.Body).Decode(answer) != nil {
 		return errNoAnswer
 	}
 	return nil

@@ -61,7 +61,7 @@ func serve(ctx context.Context, config Config, keys keys, file *stateFile, liste
 	dismissed := make(chan struct{}, 1)
 	s := server{
 		follower: f, keys: keys, outbox: newOutbox(file.messages, saveMessages), locator: &locator{},
-		baseMaps:       &baseMaps{node: f.node, named: config.BaseMap, copied: config.State + baseMapSuffix},
+		baseMaps:       newBaseMaps(f.node, config),
 		afterDismissal: func() { saveAlerts(); nudge(dismissed) },
 	}
 	web := &http.Server{Handler: s.routes(), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
@@ -74,6 +74,7 @@ func serve(ctx context.Context, config Config, keys keys, file *stateFile, liste
 	group.Go(func() error { f.watchCrews(ctx); return nil })
 	group.Go(func() error { f.acknowledge(ctx, dismissed); return nil })
 	group.Go(func() error { s.outbox.deliver(ctx, f.node); return nil })
+	group.Go(func() error { s.baseMaps.kept.keep(ctx, f.node); return nil })
 	group.Go(func() error { s.locator.tell(ctx, f.node); return nil })
 	group.Go(func() error {
 		for pause(ctx, alertsGap) {

@@ -1,20 +1,9 @@
 // Reads PMTiles files, from the program or from a file that the user has picked.
-import {ask} from "./ask.js";
+import {ask, atMost} from "./ask.js";
 
 export const vector = 1;
 const lastKnownType = 5, gzip = 2;
-// A browser has six connections to the program, and a part that the radio has yet to bring holds one. An SOS must find one free.
-const mostAtOnce = 2;
-/** @type {((value?: unknown) => void)[]} */
-const queue = [];
-let reading = 0;
-
-/** @template T @param {() => Promise<T>} work */
-async function inTurn(work) {
-  if (reading < mostAtOnce) reading++;
-  else await new Promise(resolve => queue.push(resolve));
-  return work().finally(() => (queue.shift() || (() => reading--))());
-}
+const inTurn = atMost(2);
 
 /**
  * sourceOf reads one version of a base map, until a signal says that another is shown.

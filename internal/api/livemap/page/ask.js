@@ -51,6 +51,21 @@ export async function read(path) {
   return ask(path, {signal: request.signal}).then(answer => answer.json()).finally(() => clearTimeout(timer));
 }
 
+/**
+ * atMost is for requests that may wait for the radio. A browser has six connections to the program, and an SOS must find one free.
+ * @param {number} free how many may be under way
+ */
+export function atMost(free) {
+  /** @type {((value?: unknown) => void)[]} */
+  const queue = [];
+  /** @template T @param {() => Promise<T>} work */
+  return async work => {
+    if (free > 0) free--;
+    else await new Promise(resolve => queue.push(resolve));
+    return work().finally(() => (queue.shift() || (() => free++))());
+  };
+}
+
 /** @type {Map<string, {words: string, key: string}>} By path, the last request if it may have been carried out, though no answer said so. */
 const unsettled = new Map();
 

@@ -58,7 +58,7 @@ async function addLayer(baseMap, showing) {
 
 /** showChosen also tries again one that has failed. */
 function showChosen() {
-  const chosen = wanted === none ? undefined : offered.find(one => one.path === wanted) || offered[0], version = chosen ? chosen.path + chosen.version : "";
+  const chosen = wanted === none ? undefined : offered.find(one => one.path === wanted) || offered[0], version = chosen ? chosen.version : "";
   choices.show([...offered.map(({path, name}) => ({key: path, title: name})), {key: none, title: "None"}], chosen ? chosen.path : none);
   if (version === shown.version && !shown.failed) return;
   shown.dropped.abort();

@@ -1,10 +1,11 @@
 // Photos: making one small enough for the radio, and showing those of the crews.
-import {ask, reasonOf} from "./ask.js";
+import {ask, atMost, reasonOf} from "./ask.js";
 import {make, write} from "./lists.js";
 import {penOf} from "./sheets.js";
 
 // A photo of mostBytes takes a second of a link of 100 packets a second.
 const longestSide = 1280, mostBytes = 120000;
+const inTurn = atMost(1);
 
 /** @type {Map<string, string>} The cursor of each photo that has come, by its digest. */
 export const photos = new Map();
@@ -43,7 +44,7 @@ export function showPhoto(frame, report) {
   button.onclick = event => {
     event.stopPropagation();
     button.disabled = true;
-    ask(`photos/${digest}?cursor=${cursor}`).then(answer => answer.blob()).then(decoded)
+    inTurn(() => ask(`photos/${digest}?cursor=${cursor}`).then(answer => answer.blob())).then(decoded)
       .then(image => button.replaceWith(image), error => write(button, `Try again: ${reasonOf(error)}.`)).then(() => button.disabled = false);
   };
 }

@@ -1,0 +1,83 @@
+package livemap
+
+import (
+	"context"
+	"errors"
+	"log"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+)
+
+const (
+	keptSuffix = ".kept"
+	keepRetry  = time.Minute
+)
+
+// keptMap is a copy of the post's base map that was last looked at. The node gives a file only once its state is exact, and may
+// shed it. So without a copy the ground would vanish just when a tablet is behind or cut off.
+type keptMap struct {
+	// folder has it under its SHA-256.
+	folder string
+	wanted chan baseMap
+}
+
+func (k keptMap) path(version string) string { return filepath.Join(k.folder, version) }
+
+// held is zero if there is none.
+func (k keptMap) held() (found baseMap) {
+	files, _ := os.ReadDir(k.folder) // there may be none yet
+	for _, file := range files {
+		if info, err := file.Info(); err == nil && isKey(file.Name()) {
+			found = baseMap{"The post's last base map", "files/kept" + baseMapSuffix, info.Size(), file.Name()}
+		}
+	}
+	return found
+}
+
+func (k keptMap) want(name, version string) {
+	select {
+	case k.wanted <- baseMap{Name: name, Version: version}:
+	default: // one is being copied
+	}
+}
+
+// keep goes on until ctx ends.
+func (k keptMap) keep(ctx context.Context, n node) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case wanted := <-k.wanted:
+			if err := k.copy(ctx, n, wanted); err != nil && ctx.Err() == nil {
+				log.Printf("no copy is kept of the base map %q: %v", wanted.Name, err)
+				pause(ctx, keepRetry)
+			}
+		}
+	}
+}
+
+// copy relies on the node, which checks each part by its hash.
+func (k keptMap) copy(ctx context.Context, n node, wanted baseMap) error {
+	old := k.held().Version
+	if old == wanted.Version {
+		return nil
+	}
+	response, err := n.open(ctx, http.MethodGet, "/v1/files/"+url.PathEscape(wanted.Name), http.Header{"If-Match": {strconv.Quote(wanted.Version)}}, nil)
+	if hasCode(err, http.StatusPreconditionFailed) { // it has just been replaced
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if err := errors.Join(os.MkdirAll(k.folder, 0o777), checkRoom(k.folder, response.ContentLength)); err != nil {
+		return err
+	}
+	if err := replaceFile(k.path(wanted.Version), response.Body); err != nil || old == "" {
+		return err
+	}
+	return os.RemoveAll(k.path(old))
+}
