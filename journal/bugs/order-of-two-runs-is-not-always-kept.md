@@ -1,9 +1,9 @@
 # An old report can keep its subject though the order of the two runs could be known
-- State: fixed
+- State: open
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestAReportThatIsProvedOlderNeverKeepsItsSubject` in `internal/protocol/uplink`
+- Test: `TestAKeeperOfBothReportsKnowsWhichIsNewer` in `internal/lab/sim` (skips while it shows). What is fixed has `TestAReportThatIsProvedOlderNeverKeepsItsSubject` in `internal/protocol/uplink`
 
 Both reports were in the stream, but the state kept the older. A rank is now [a logical clock](../../docs/design/reports.md#order), which mends three cases.
 
@@ -28,3 +28,15 @@ By what they heard, A beats D and D beats B. But B is proved to follow A. So the
   So the one report needs bits for each of the k runs. A sender cannot tell that its post is on the losing side of a split, so this holds for runs that it believes it has passed too.
   Likewise each of k unordered reports may be proved the last by what comes later, so an entry would need all k values.
   Our bounds are 64 runs with no report seen in the stream, 3 across a split, and 15 rivals in 56 KiB. Past them a living sender still restates.
+
+**A second reader upholds those bounds.** They can only be moved, the design states them, and each needs a lost disk and several more runs to reach it.
+The replaced tests are as strict, with one exception. Once any node with a lost disk has reported in two runs, the checker lets any number of statements pass, from any node.
+It also does not compare a statement with the earlier claims to its number, so an accepted update that was delivered as one would pass that check.
+
+**One case is open: only a neighbour knows the order.** A tablet and its neighbour are cut off from the post. The neighbour keeps the tablet's urgent report A.
+The tablet is emptied, is linked to that neighbour for 8 s, sends B on the same subject, and stops for good. The neighbour brings both, and the state keeps A, in six timings of six.
+The first argument does not cover this, since the tablet had heard a node that held A.
+
+**What closes it.** Make the generation a clock of the whole mesh, as the highest mark already is. Each node passes on the highest generation of any rank that it has signed, kept or relayed, and a run ranks above that.
+B then follows A whenever any chain of messages leads from one to the other. If B was signed before any link, a keeper of both can say which it took from the sender first.
+This is reasoned, and has not been built.

@@ -29,3 +29,6 @@ The case with no subject is fixed, and events that name no uid must count as one
 
 The window was once wider still: an update that was first offered with no cursor had none at any retry, however long the post refused it.
 A retry now takes the cursor that has come since (`TestARetryHasTheCursorThatCameAfterItsFirstAttempt`).
+
+**A second reader upholds this.** A node that is down can only be polled, so the 50 ms can be moved and not removed. The manual states the case, as a bridge that reached no post.
+The replaced tests are as strict. The one that skipped now gets no answer until its third request, so a bridge that waited for an answer would fail it.

@@ -29,3 +29,7 @@ Over a link of 2 Mbit/s between two network namespaces, a sender made four calls
 
 **What no system can do.** Take two runs. In one, an open connection is idle for good. In the other the network holds back all of its segments, and passes the new connection's.
 The bridge sees the same in both for as long as that lasts. The first run needs it to go on at some time, and in the second that passes the backlog.
+
+**A second reader upholds this.** Nor can the order be mended afterwards, since a late backlog looks like another sender on that host that has woken up.
+The manual states the 0.7 s, the 25 s and the 16 MiB. A longer wait would hold up each alert that comes on a new connection. The test that skipped now fails instead, and no other lost an assertion.
+No trial had a link that loses segments, so the 0.7 s rests on reasoning.

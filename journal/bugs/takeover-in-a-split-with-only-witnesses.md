@@ -1,9 +1,9 @@
 # A takeover in a split repeats readings at a broker that allows only subscriptions
-- State: fixed
+- State: open
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestWithNoNotesATakeoverInASplitRepeatsNothing` in `test/bridges`, and `TestNewFoldersTakeTurnsAcrossSplitsWithOnlyWitnesses` in `internal/api/bridge/mqtt`
+- Test: `TestOneBreakWhileWitnessesAreReadRepeatsNothing` in `internal/api/bridge/mqtt` (skips while it shows). What is fixed has `TestWithNoNotesATakeoverInASplitRepeatsNothing` in `test/bridges`, and `TestNewFoldersTakeTurnsAcrossSplitsWithOnlyWitnesses` in `internal/api/bridge/mqtt`
 
 **How it showed.** Five readings were on their way in a split. The successor published them as new ones, and they came again when it healed.
 
@@ -11,7 +11,7 @@
 
 **Fix.** [A witness names the offer](../a-witness-names-the-offer.md). The successor makes the same one, as it does from notes, and needs nothing from the stream for that.
 
-**The limit.** A reading can still come twice if no witness of it can be read. The same four causes can repeat one with no split. A second reader has yet to check these arguments.
+**The limit.** A reading can still come twice if no witness of it can be read. The same four causes can repeat one with no split.
 
 Take two histories. In *same*, the broker sends again a reading that the old post has. In *equal*, it has let that one go, given its id to an equal one, and sent that to a connection which broke.
 The successor gets the same packet, and both branches hold the same, so a rescue knows no more than it does. *Same* needs one update and *equal* two.
@@ -34,3 +34,15 @@ Wherever the subscriptions are alike too, a system that loses nothing must repea
 | [Refusing to take over](../lost/refuse-a-takeover-with-no-notes.patch) | Built, and taken out. It stopped the bridge after any change of post with readings on their way. Unless the old folder was brought, they still came twice once notes were allowed. |
 | Publishing, and saying so | Built first. It left the repeats. |
 | The offer in the witness's name | Chosen. |
+
+**A second reader upholds 1, 2, 4 and the first half of 3.** The manual states each, and the bound in 4 is the bridge's general limit on what waits.
+The tests that were replaced pinned the repeats, and the new ones ask for none. The model's leeway is unchanged.
+
+**The second half of 3 is open.** Some number of breaks must defeat any design, but this one outlasts none, and a break just after a start is the commonest second fault.
+
+- A successor asks six rounds of questions. If the answer to any one is lost, all 100 readings of the test come twice. Five of those rounds end no witness: only the seal or the clues are gone.
+- The fix widened that window. Six rapid kills repeated 0, 301, 619 and 713 readings, where the earlier build repeated 89, 124, 160 and 203.
+
+**What closes it.** Keep two copies of the signposts, clues and witnesses, each under a seal of its own. A successor reads the first whose seal is whole.
+It rebuilds that copy and has it confirmed, and only then breaks and rebuilds the other. It acknowledges nothing before both are its own. One break then always leaves a whole copy.
+A repeat needs two breaks in a row, each within a reading, which is the limit to state. It doubles the subscriptions. This is reasoned, and has not been built.

@@ -213,3 +213,16 @@ func TestASenderPassesOnAnOrderThatItLearnsLate(t *testing.T) {
 		t.Error("the state lacks the last report, or the stream does not have each once")
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/order-of-two-runs-is-not-always-kept.md.
+// Node 4 keeps node 3's report, and is linked to its emptied successor for 8 s before that reports. Neither hears the post.
+func TestAKeeperOfBothReportsKnowsWhichIsNewer(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 5, links: [`+fastCore+`, [2,3,200], [3,4,200], [2,4,200]], duration: 35s, load: [{at: 0s, pps: 2, subjects: 3}],
+		reports: [{at: 2s, subject: other, nodes: [3]}, {at: 9s, urgent: true, subject: at, nodes: [3]}, {at: 18s, urgent: true, subject: at, nodes: [3]}],
+		events: [{at: 4s, do: restart, nodes: [3]}, {at: 7s, do: partition, nodes: [3, 4]}, {at: 10s, do: restart, nodes: [3], disk: empty},
+			{at: 22s, do: crash, nodes: [3]}, {at: 23s, do: heal}]`, Options{StandIn: true})
+	if !endsWithReportFrom(t, run, 18) {
+		t.Skip("a known issue: the state has the older report")
+	}
+}

@@ -147,3 +147,41 @@ func TestAWitnessThatIsSentWhileTheBrokerIsSlowIsConfirmedAfterwards(t *testing.
 	h.SendAll()
 	s.expect(1)
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/takeover-in-a-split-with-only-witnesses.md.
+func TestOneBreakWhileWitnessesAreReadRepeatsNothing(t *testing.T) {
+	const readings = 100
+	repeats := map[int]int{}
+	for breakAt, broke := 1, true; broke; breakAt++ {
+		s := newShedWithWitnesses(t)
+		h := s.newHand()
+		h.deliver(false, 1, tips(readings)...)
+		h.publish(false)
+
+		h = s.newHand()
+		asked := 0
+		h.useWitnesses(s.term, func(names []uint64) (existed []bool) {
+			if asked++; asked < breakAt {
+				return s.end(names)
+			} else if asked == breakAt {
+				s.end(names) // the answer is lost
+			}
+			return nil
+		})
+		h.deliver(true, 1, tips(readings)...)
+		h.resumeAcrossASplit()
+		if broke = asked >= breakAt; broke {
+			h = s.newHand()
+			h.deliver(true, 1, tips(readings)...)
+			h.resumeAcrossASplit()
+		}
+		if h.publish(true); len(s.post.Log) > readings {
+			repeats[breakAt] = len(s.post.Log) - readings
+		} else {
+			s.expect(readings)
+		}
+	}
+	if len(repeats) > 0 {
+		t.Skip("a known issue: the repeats, by the question whose answer was lost, are", repeats)
+	}
+}
