@@ -1,5 +1,5 @@
 // Package cluster runs a scenario on real processes: one box's share of the nodes, their air, their
-// readers and, on the post's box, the publisher. Boxes share nothing but the scenario, the list of
+// readers and, on one box, the publisher. Boxes share nothing but the scenario, the list of
 // addresses and the start time.
 package cluster
 
@@ -72,7 +72,7 @@ type box struct {
 	air       *medium.Medium
 	members   []*member
 	byNode    map[int]*member
-	publisher *publisher // nil unless the post is here
+	publisher *publisher // nil on all boxes but one
 
 	began    chan struct{} // closed once the fields below are set
 	zero     time.Time
@@ -158,9 +158,15 @@ func (b *box) play(ctx context.Context, meta record.Meta) error {
 		b.members, b.byNode[node] = append(b.members, m), m
 	}
 	earlier := script.skipTo(joined)
-	if b.byNode[0] != nil {
-		b.publisher = newPublisher(b, joined)
+	if b.Box == placement.Publisher(b.Scenario, meta.Boxes) {
+		if b.publisher = newPublisher(b, joined); b.byNode[0] == nil {
+			b.publisher.farPost = b.throughDoor(ctx)
+		}
 		b.publisher.moveTo(script.post)
+	} else if b.byNode[0] != nil {
+		if err := b.openDoor(ctx); err != nil {
+			return err
+		}
 	}
 	var ready errgroup.Group
 	for _, m := range b.members {

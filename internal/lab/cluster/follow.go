@@ -25,16 +25,16 @@ func (p *publisher) follow(ctx context.Context) {
 	for _, node := range posts {
 		askers.Go(func() {
 			for p.sleepUntil(ctx, p.now()+record.SampleEvery) {
-				p.hear(node, p.byNode[node].claim(ctx))
+				p.hear(node, p.claimOf(ctx, node))
 			}
 		})
 	}
 	askers.Wait()
 }
 
-// claim is nil unless the node answers that it is or was the post.
-func (m *member) claim(ctx context.Context) *scenario.Claim {
-	l := m.life.Load()
+// claimOf is nil unless the node answers that it is or was the post.
+func (p *publisher) claimOf(ctx context.Context, node int) *scenario.Claim {
+	l := p.lifeOf(node)
 	if l == nil {
 		return nil
 	}
@@ -46,7 +46,7 @@ func (m *member) claim(ctx context.Context) *scenario.Claim {
 	if err != nil || status.Role != "post" && !fenced {
 		return nil
 	}
-	return &scenario.Claim{Node: m.node, Term: status.Term, Accepting: status.Accepting, Fenced: fenced}
+	return &scenario.Claim{Node: node, Term: status.Term, Accepting: status.Accepting, Fenced: fenced}
 }
 
 func (p *publisher) hear(node int, claim *scenario.Claim) {

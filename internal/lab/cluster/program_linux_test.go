@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -260,6 +261,31 @@ func TestThePublisherTurnsToASpareThatTakesOverByItself(t *testing.T) {
 	s := newSite(t, sixNodes+"duration: 45s\nspares: [4]\nevents: [{at: 15s, do: pause, nodes: [0]}]")
 	s.finish(s.start("out"))
 	if posts := s.judge("out").Posts; posts.Changes == 0 || posts.Handovers[posts.Changes-1].To != 4 {
+		t.Errorf("%+v", posts)
+	}
+}
+
+func TestASpareTakesOverWhenThePostsBoxDies(t *testing.T) {
+	longtest.Only(t)
+	s := newSite(t, sixNodes+"duration: 45s\nspares: [4]")
+	var boxes, addresses []string
+	for box := range 6 {
+		boxes, addresses = append(boxes, strconv.Itoa(box)), append(addresses, porttest.Reserve(t))
+	}
+	startAt := time.Now().Add(2 * time.Second).Format(time.RFC3339Nano)
+	var runs []*run
+	for _, box := range boxes {
+		runs = append(runs, s.start(box, "--box", box, "--boxes", strings.Join(addresses, ","), "--start-at", startAt))
+	}
+	s.await("ten seconds of updates", func() bool {
+		run, err := record.Load(s.path("1"))
+		return err == nil && len(run.Accepted) > 500
+	})
+	runs[0].kill()
+	for _, r := range runs[1:] {
+		s.finish(r)
+	}
+	if posts := s.judge(boxes...).Posts; posts.Changes == 0 || posts.Handovers[posts.Changes-1].To != 4 {
 		t.Errorf("%+v", posts)
 	}
 }

@@ -32,6 +32,7 @@ const (
 type publisher struct {
 	*box
 	rejoin  bool
+	farPost *life // the first post, if it is on another box
 	pile    *scenario.Pile
 	post    atomic.Int64
 	changed chan struct{} // the post, or its process, may be another
@@ -65,7 +66,14 @@ func (p *publisher) published() medium.Progress {
 
 func (p *publisher) current() (int, *life) {
 	node := int(p.post.Load())
-	return node, p.byNode[node].life.Load()
+	return node, p.lifeOf(node)
+}
+
+func (p *publisher) lifeOf(post int) *life {
+	if m := p.byNode[post]; m != nil {
+		return m.life.Load()
+	}
+	return p.farPost
 }
 
 func (p *publisher) run(ctx context.Context) {

@@ -12,8 +12,15 @@ import (
 // smoothingRounds of averaging over neighbours turn hop counts into something near the Fiedler vector.
 const smoothingRounds = 40
 
-// Place returns each node's box. Boxes get equal shares, except that box 0 has the post and also
-// every spare, so that the publisher stays on one box.
+// Publisher returns the box of the publisher and the spares. Where no operator promotes them, that is not the post's, so they outlive its machine.
+func Publisher(s *scenario.Scenario, boxes int) int {
+	if boxes > 1 && len(s.Spares) > 0 && !slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Promote }) {
+		return 1
+	}
+	return 0
+}
+
+// Place returns each node's box. Boxes get equal shares, except that box 0 has the post, and the publisher's has every spare.
 func Place(s *scenario.Scenario, boxes int) []int {
 	p := placer{positions: s.Positions, boxes: boxes, boxOf: make([]int, s.Nodes), key: make([]int64, s.Nodes)}
 	p.neighbours = make([][]int, s.Nodes)
@@ -35,8 +42,8 @@ func Place(s *scenario.Scenario, boxes int) []int {
 			p.boxOf[node] = posts
 		}
 	}
-	for _, node := range s.Posts() {
-		p.boxOf[node] = 0
+	for _, node := range s.Posts()[1:] {
+		p.boxOf[node] = Publisher(s, boxes)
 	}
 	return p.boxOf
 }
