@@ -26,7 +26,7 @@ func (b *box) openDoor(ctx context.Context) error {
 
 // answer joins the caller to the node's API. The caller sees any failure as a broken connection.
 func (m *member) answer(caller net.Conn) {
-	defer caller.Close()
+	defer func() { _ = caller.Close() }()
 	l := m.life.Load()
 	if l == nil {
 		return
@@ -36,7 +36,7 @@ func (m *member) answer(caller net.Conn) {
 		return
 	}
 	go func() {
-		defer node.Close()
+		defer func() { _ = node.Close() }()
 		_, _ = io.Copy(node, caller)
 	}()
 	_, _ = io.Copy(caller, node)

@@ -21,6 +21,8 @@ const (
 	mostKept = 512
 	// saveGap is the least time between writes for orders that are only received.
 	saveGap = 10 * time.Second
+	// A book that could not all be read is tried again. The gap grows, since a bad disk may be slow to fail.
+	readGapStep, mostReadGap = 250 * time.Millisecond, time.Minute
 )
 
 // Why an order cannot be acknowledged or asked about.
@@ -46,14 +48,20 @@ type book struct {
 	saving  []entry      // acknowledgements that count once they are synced
 	unsaved bool
 	saveAt  time.Duration
+
+	allRead         bool
+	readAt, readGap time.Duration
 }
 
-func (b *book) open() error {
-	value, data, err := store.OpenValue(b.FS, b.Disk, bookName)
-	if value == nil {
-		return err
+// open takes in whatever can be read now.
+func (b *book) open() (err error) {
+	var data []byte
+	if b.value == nil {
+		if b.value, data, err = store.OpenValue(b.FS, b.Disk, bookName); b.value == nil {
+			return err
+		}
 	}
-	remnants, _ := store.Remnants(b.FS, bookName) // a book only grows, so any old copy is true
+	remnants, complete := store.Remnants(b.FS, bookName) // a book only grows, so any old copy is true
 	for _, saved := range append(remnants, data) {
 		if len(saved) == 0 || saved[0] != bookFormat {
 			continue
@@ -64,7 +72,7 @@ func (b *book) open() error {
 			b.add(e)
 		}
 	}
-	b.value, b.unsaved = value, b.unsaved || err != nil
+	b.allRead, b.unsaved = complete, b.unsaved || err != nil
 	return nil
 }
 
@@ -121,16 +129,26 @@ func (b *book) receive(name, place packet.Origin, likeness ledger.Likeness) (cha
 }
 
 func (b *book) deadline() time.Duration {
-	if b.unsaved {
-		return b.saveAt
+	due := control.Never
+	if !b.allRead {
+		due = b.readAt
 	}
-	return control.Never
+	if b.unsaved {
+		due = min(due, b.saveAt)
+	}
+	return due
 }
 
-func (b *book) wake(now time.Duration) {
-	if now >= b.deadline() {
+// wake reports whether it tried to read more of the book.
+func (b *book) wake(now time.Duration) (reread bool) {
+	if reread = !b.allRead && now >= b.readAt; reread {
+		b.readGap = min(b.readGap+readGapStep, mostReadGap)
+		b.readAt, _ = now+b.readGap, b.open() // allRead says how it went
+	}
+	if b.unsaved && now >= b.saveAt {
 		b.save(now, func(_ time.Duration, err error) { b.unsaved = b.unsaved || err != nil })
 	}
+	return reread
 }
 
 func (b *book) save(now time.Duration, done store.Done) {

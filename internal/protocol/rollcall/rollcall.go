@@ -88,7 +88,7 @@ func New(config Config) *RollCall {
 	r := &RollCall{config: config}
 	r.book = book{Config: &r.config}
 	r.relay = relay{Config: &r.config, due: control.Never}
-	_ = r.book.open() // it is tried again before any write
+	_ = r.book.open() // it is tried until it has all been read
 	config.Stream.OnUrgent(r.noteRead)
 	r.forgetCall()
 	return r
@@ -207,5 +207,7 @@ func (r *RollCall) Wake(now time.Duration) {
 	if now >= r.relay.due {
 		r.relay.send(now)
 	}
-	r.book.wake(now)
+	if r.book.wake(now) {
+		r.answerer.stir(now)
+	}
 }
