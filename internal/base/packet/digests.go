@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 // sumSize is how much of a packet's SHA-256 is its digest. A publisher who sought two packets with one digest would need 2^96 tries.
@@ -59,6 +60,7 @@ func (d Digests) SignedBy(site [16]byte, key ed25519.PublicKey, verify func(key 
 
 // Append appends the form in which digests are stored and sent.
 func (d Digests) Append(to []byte) []byte {
+	to = slices.Grow(to, binary.MaxVarintLen64+1+len(d.signature)+len(d.sums))
 	to = append(binary.AppendUvarint(to, d.First), byte(d.Len()))
 	return append(append(to, d.signature...), d.sums...)
 }

@@ -25,6 +25,10 @@ func (f *fields) bytes(size uint64) (field []byte) {
 
 // fixed reads a big-endian number.
 func (f *fields) fixed(size uint64) (value uint64) {
+	if len(f.rest) >= 8 {
+		value, f.rest = binary.BigEndian.Uint64(f.rest)>>(64-8*size), f.rest[size:]
+		return value
+	}
 	for _, b := range f.bytes(size) {
 		value = value<<8 | uint64(b)
 	}

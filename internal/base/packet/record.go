@@ -81,6 +81,11 @@ type Piece struct {
 	streamGap uint64
 }
 
+// Fills returns the body of an update that lies whole and uncompressed in p, and takes most of it. So whoever may keep p's bytes need not copy it.
+func (piece *Piece) Fills(p *Packet) (body []byte, fills bool) {
+	return piece.stored, !piece.Continued && !piece.compressed && 2*len(piece.stored) > len(p.records)
+}
+
 // The flags that start a record's name.
 const (
 	recordRecovered = 1 << iota
@@ -99,25 +104,46 @@ const (
 	longestName = 1 + len(Publisher{}) + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32 + nonceSize + timeSize
 )
 
-// Pieces yields every piece, with the number of the next update to end. It stops at one that is cut
-// short or past the limit, which the post never signs.
+// Unpacker goes through a packet's pieces without copying them. It stops at one that is cut short or past the limit,
+// which the post never signs.
+type Unpacker struct {
+	Piece Piece
+	// Seq is the number of the next update to end.
+	Seq uint64
+
+	in   fields
+	left int // of the pieces under the present head, this one included
+}
+
+// Next moves to p's next piece, if it has one. The zero value stands before the first.
+func (u *Unpacker) Next(p *Packet) bool {
+	piece := &u.Piece
+	if u.left == 0 {
+		u.in.rest, u.Seq = p.records, p.Before+1
+	} else {
+		piece.step()
+		piece.Continued, piece.index = false, piece.index+int(flagIf(piece.compressed, 1))
+		u.left, u.Seq = u.left-1, u.Seq+1
+	}
+	for u.left <= 0 && len(u.in.rest) > 0 && !p.Page {
+		if u.left = 1; p.version < versionTimed {
+			p.readOldHead(&u.in, piece)
+		} else {
+			u.left = min(p.readHead(&u.in, piece), maxPieces-int(u.Seq-p.Before-1))
+		}
+	}
+	piece.Unfinished = p.unfinished && u.left == 1 && len(u.in.rest) == 0
+	return u.left > 0 && !u.in.short
+}
+
+// NextEnd is Next for the pieces that end an update.
+func (u *Unpacker) NextEnd(p *Packet) bool { return u.Next(p) && !u.Piece.Unfinished }
+
+// Pieces yields every piece, with the number of the next update to end.
 func (p Packet) Pieces() iter.Seq2[uint64, Piece] {
 	return func(yield func(uint64, Piece) bool) {
-		var piece Piece
-		for seq, in := p.Before+1, (fields{rest: p.records}); len(in.rest) > 0 && !p.Page; {
-			count := 1
-			if p.version < versionTimed {
-				p.readOldHead(&in, &piece)
-			} else {
-				count = min(p.readHead(&in, &piece), maxPieces-int(seq-p.Before-1))
-			}
-			for ; count > 0 && !in.short; count, seq = count-1, seq+1 {
-				if piece.Unfinished = p.unfinished && count == 1 && len(in.rest) == 0; !yield(seq, piece) {
-					return
-				}
-				piece.step()
-				piece.Continued, piece.index = false, piece.index+int(flagIf(piece.compressed, 1))
-			}
+		var u Unpacker
+		for u.Next(&p) && yield(u.Seq, u.Piece) {
 		}
 	}
 }
@@ -125,10 +151,8 @@ func (p Packet) Pieces() iter.Seq2[uint64, Piece] {
 // Ends yields the pieces that end an update, with its number.
 func (p Packet) Ends() iter.Seq2[uint64, Piece] {
 	return func(yield func(uint64, Piece) bool) {
-		for seq, piece := range p.Pieces() {
-			if piece.Unfinished || !yield(seq, piece) {
-				return
-			}
+		var u Unpacker
+		for u.NextEnd(&p) && yield(u.Seq, u.Piece) {
 		}
 	}
 }
@@ -136,14 +160,14 @@ func (p Packet) Ends() iter.Seq2[uint64, Piece] {
 // Through counts the updates that end in this packet or before it.
 func (p Packet) Through() uint64 {
 	through := p.Before
-	for seq := range p.Ends() {
-		through = seq
+	for u := new(Unpacker); u.NextEnd(&p); {
+		through = u.Seq
 	}
 	return through
 }
 
 // readHead turns piece, which follows the last, into the first under the next head, and returns how many that has.
-func (p Packet) readHead(in *fields, piece *Piece) (count int) {
+func (p *Packet) readHead(in *fields, piece *Piece) (count int) {
 	head := in.number()
 	if head&1 == 0 {
 		flags, publisher := in.fixed(1), in
@@ -176,7 +200,7 @@ func (p Packet) readHead(in *fields, piece *Piece) (count int) {
 }
 
 // readOldHead is readHead for versions 1 to 3, where only a packet's first piece can be continued.
-func (p Packet) readOldHead(in *fields, piece *Piece) {
+func (p *Packet) readOldHead(in *fields, piece *Piece) {
 	const recovered, follows, flagBits = 1, 2, 2
 	piece.Continued = p.Back > 0 && len(in.rest) == len(p.records)
 	head := in.number()

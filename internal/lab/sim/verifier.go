@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/base/verify"
 )
 
 // verdict is one remembered check of a signature.
@@ -20,6 +21,7 @@ type verdict struct {
 // signatures. It is a table with one entry for each hash, so it takes no lock and never grows.
 func newVerifier() site.Verifier {
 	table := make([]atomic.Pointer[verdict], 1<<17)
+	var checker verify.Verifier
 	return func(key ed25519.PublicKey, message, signature []byte) bool {
 		if len(key) != ed25519.PublicKeySize || len(signature) != ed25519.SignatureSize {
 			return false
@@ -28,7 +30,7 @@ func newVerifier() site.Verifier {
 		if v := entry.Load(); v != nil && bytes.Equal(v.signature, signature) && bytes.Equal(v.message, message) && bytes.Equal(v.key, key) {
 			return v.valid
 		}
-		valid := ed25519.Verify(key, message, signature)
+		valid := checker.Verify(key, message, signature)
 		entry.Store(&verdict{slices.Clone(key), slices.Clone(message), slices.Clone(signature), valid})
 		return valid
 	}

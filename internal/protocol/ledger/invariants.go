@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -11,9 +10,11 @@ import (
 // Check reports the first invariant that does not hold. They hold between any two calls into the ledger.
 // It reads no disk and changes nothing, so a simulation can call it after every step.
 func (l *Ledger) Check() error {
-	if err := cmp.Or(l.checkAcrossParts(), l.election.Check(), l.witness.Check(), l.desk.Check(), l.keeper.Check(),
-		l.history.backlog.Check(), l.history.fetcher.Check(), l.history.glances.Check()); err != nil {
-		return fmt.Errorf("the ledger of a %s in term %v breaks its invariant that %w", l.role(), l.term.ID(), err)
+	for _, err := range &[...]error{l.checkAcrossParts(), l.election.Check(), l.witness.Check(), l.desk.Check(), l.keeper.Check(),
+		l.history.backlog.Check(), l.history.fetcher.Check(), l.history.glances.Check()} {
+		if err != nil {
+			return fmt.Errorf("the ledger of a %s in term %v breaks its invariant that %w", l.role(), l.term.ID(), err)
+		}
 	}
 	return nil
 }

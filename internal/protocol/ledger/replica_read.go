@@ -117,7 +117,8 @@ func (l *replica) readAll(progress *reading.Progress, after uint64, limit int, i
 			if into == nil {
 				into = make([]Update, 0, min(uint64(limit), r.Updates-seq, likelyBatch))
 			}
-			into = append(into, l.update(p, number, record))
+			into = append(into, Update{})
+			l.describe(&into[len(into)-1], p.Term, number, &record)
 		})
 		seq = place.Seq
 		l.history.backlog.Advanced(after, seq, place.Packet)
@@ -180,27 +181,39 @@ func (l *replica) Behind() bool {
 func (l *replica) Listens() bool { return l.Behind() || l.history.backlog.Pressing() }
 
 // update is the delivery of a record that ends in p.
-func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) Update {
-	u := updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record)
-	if u.Urgent && l.noteUrgent != nil {
-		l.noteUrgent(u, likenessOf(record))
-	}
+func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) (u Update) {
+	l.describe(&u, p.Term, seq, &record)
 	return u
 }
 
-func updateAt(at Cursor, record packet.Record) Update {
-	if record.Echo {
-		record.Body, record.Labelled, record.Urgent = []byte{}, false, false
+// describe is update in place, since copying one costs as much as making it.
+func (l *replica) describe(u *Update, term TermID, seq uint64, record *packet.Record) {
+	u.Cursor = Cursor{Site: l.me.Site, Term: term, Seq: seq}
+	if u.fill(record); u.Urgent && l.noteUrgent != nil {
+		l.noteUrgent(*u, likenessOf(*record))
 	}
-	u := Update{Cursor: at, Recovered: record.Recovered, Urgent: record.Urgent, Bulk: record.Bulk, Time: record.Time}
-	u.Label, u.Body, _ = record.CutLabel() // no honest post signs a malformed one, so that update is left empty
-	if u.Label.Rank.IsStatement() {
+}
+
+func updateAt(at Cursor, record packet.Record) Update {
+	u := Update{Cursor: at}
+	u.fill(&record)
+	return u
+}
+
+// fill completes an update that has only its cursor.
+func (u *Update) fill(record *packet.Record) {
+	u.Body, u.Recovered, u.Urgent, u.Bulk, u.Time = record.Body, record.Recovered, record.Urgent, record.Bulk, record.Time
+	empty := record.Echo
+	if record.Labelled && !empty {
+		u.Label, u.Body, _ = record.CutLabel() // no honest post signs a malformed one, so that update is left empty
+		empty = u.Label.Rank.IsStatement()
+	}
+	if empty {
 		u.Label, u.Body, u.Urgent = packet.Label{}, []byte{}, false
 	}
 	if record.Recovered && record.Origin.Seq > 0 {
-		u.Origin = Cursor{Site: at.Site, Term: record.Origin.Term, Seq: record.Origin.Seq}
+		u.Origin = Cursor{Site: u.Cursor.Site, Term: record.Origin.Term, Seq: record.Origin.Seq}
 	}
-	return u
 }
 
 // DeliveredPackets is how far the stream can be read here, and whether no gap lies behind that. What

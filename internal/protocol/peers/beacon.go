@@ -48,7 +48,10 @@ func packWeight(weight float64) uint16 {
 }
 
 func unpackWeight(packed uint16) float64 {
-	if packed == math.MaxUint16 {
+	switch packed {
+	case 0:
+		return 0
+	case math.MaxUint16:
 		return math.Inf(1)
 	}
 	return math.Exp2(float64(packed)/weightSteps) - 1

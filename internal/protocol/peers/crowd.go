@@ -61,13 +61,14 @@ func (c *crowd) scan(now time.Duration, inReach []radio.Sighting, key *beaconKey
 		c.peers[i].missed++
 	}
 	var fresh []peer
+	next := 0
 	for _, sighting := range inReach {
 		b, ok := parseBeacon(sighting.Beacon, key)
 		if !ok || b.id == self {
 			continue
 		}
 		signal, blind := float64(min(max(sighting.Signal, 0), topSignal)), sighting.Signal == radio.NoSignal
-		if p := c.find(sighting.Peer); p != nil {
+		if p := c.findFrom(&next, sighting.Peer); p != nil {
 			p.sight(b, signal, blind)
 		} else {
 			fresh = append(fresh, peer{beacon: b, addr: sighting.Peer, signal: signal, blind: blind})
@@ -122,6 +123,16 @@ func (c *crowd) find(addr radio.Addr) *peer {
 		return nil
 	}
 	return &c.peers[i]
+}
+
+// findFrom is find for addresses that mostly come in order. It moves next past them.
+func (c *crowd) findFrom(next *int, addr radio.Addr) *peer {
+	for ; *next < len(c.peers) && c.peers[*next].addr <= addr; *next++ {
+		if c.peers[*next].addr == addr {
+			return &c.peers[*next]
+		}
+	}
+	return c.find(addr)
 }
 
 // about returns what is known of a peer, to be changed now.

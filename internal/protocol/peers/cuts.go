@@ -9,13 +9,19 @@ import (
 // cuts answers questions about the flows from node 0 of one graph, and remembers the answers.
 type cuts struct {
 	graph *flow.Graph
-	own   float64 // the links of node 0
-	near  []int   // nodes that no cut narrower than that parts from node 0
-	flows map[[2]int]float64
+	own   float64    // the links of node 0
+	near  []int      // nodes that no cut narrower than that parts from node 0
+	flows []answer   // by node
+	sides [][]answer // by node, and then by peer, from anywhere on
+}
+
+type answer struct {
+	cut   float64
+	known bool
 }
 
 func newCuts(nodes int, edges []flow.Edge) *cuts {
-	c := &cuts{graph: flow.New(nodes, edges), near: []int{0}, flows: map[[2]int]float64{}}
+	c := &cuts{graph: flow.New(nodes, edges), near: []int{0}, flows: make([]answer, nodes)}
 	c.own = c.linksOf(0)
 	return c
 }
@@ -39,29 +45,31 @@ func (c *cuts) link(a, b int) float64 {
 
 // to is the narrowest cut between node 0 and another.
 func (c *cuts) to(node int) float64 {
-	key := [2]int{node, 0}
-	cut, known := c.flows[key]
-	if !known {
+	a := &c.flows[node]
+	if !a.known {
 		// Those near are as good a source as node 0, and shorten the search.
-		if cut = c.graph.MaxFlow(c.near, node, c.own); cut >= c.own {
+		if *a = (answer{c.graph.MaxFlow(c.near, node, c.own), true}); a.cut >= c.own {
 			c.near = append(c.near, node)
 		}
-		c.flows[key] = cut
 	}
-	return cut
+	return a.cut
 }
 
 // beside is the same, once node 0 has a new link of that rate to a peer. A cut either has that link in it, or the peer on this side.
 func (c *cuts) beside(node, peer int, rate float64) float64 {
-	key := [2]int{node, peer}
-	cut, known := c.flows[key]
-	if !known {
-		if cut = c.linksOf(node); cut > c.to(node) && peer != anywhere {
-			cut = c.graph.MaxFlow([]int{0, peer}, node, math.Inf(1))
-		}
-		c.flows[key] = cut
+	for len(c.sides) <= node {
+		c.sides = append(c.sides, nil)
 	}
-	return min(cut, c.to(node)+rate)
+	if c.sides[node] == nil {
+		c.sides[node] = make([]answer, len(c.flows)-anywhere)
+	}
+	a := &c.sides[node][peer-anywhere]
+	if !a.known {
+		if *a = (answer{c.linksOf(node), true}); a.cut > c.to(node) && peer != anywhere {
+			a.cut = c.graph.MaxFlow([]int{0, peer}, node, math.Inf(1))
+		}
+	}
+	return min(a.cut, c.to(node)+rate)
 }
 
 // anywhere stands for a peer in the best place that there could be.

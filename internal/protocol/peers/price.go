@@ -142,6 +142,9 @@ func (c *Chooser) recovery(s *slot) (best float64) {
 	others := c.inflow() - s.rate
 	for i := range c.crowd.peers {
 		p := &c.crowd.peers[i]
+		if others+p.rate <= best {
+			continue // which spares a division
+		}
 		if cut := min(others+p.rate, cutOf(p.price)); cut > best && c.slotOf(p.addr) == nil && c.crowd.odds(p.addr) == 1 {
 			best = cut
 		}

@@ -65,7 +65,9 @@ func (y *layout) offset(n uint64) int64 { return y.bytes(n % y.segmentPackets) }
 
 // name is the file that packet n belongs in.
 func (y *layout) name(n uint64) string {
-	return fmt.Sprintf("%012d%s", y.segment(n).From, segmentSuffix)
+	const zeros = "000000000000"
+	first := strconv.AppendUint(make([]byte, 0, 20), y.segment(n).From, 10)
+	return zeros[min(len(first), len(zeros)):] + string(first) + segmentSuffix
 }
 
 // segments lists the segments that have files. Other files in the folder are not the log's.
@@ -89,7 +91,8 @@ func (y *layout) encode(slot []byte, n uint64, packet []byte) {
 	binary.LittleEndian.PutUint16(slot[4:], uint16(len(packet)+1))
 	end := slotHeader + copy(slot[slotHeader:], packet)
 	clear(slot[end:])
-	binary.LittleEndian.PutUint32(slot, y.sum(n, slot[4:end]))
+	// The slot is seldom in the cache, so reading the copy would wait for memory.
+	binary.LittleEndian.PutUint32(slot, crc32.Update(y.sum(n, slot[4:slotHeader]), castagnoli, packet))
 }
 
 // content is the packet in a slot that is known to be good.

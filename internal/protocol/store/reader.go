@@ -129,7 +129,10 @@ func (f *openFiles) close() {
 // appendContent is never nil, even for an empty packet.
 func appendContent(into, slot []byte) []byte {
 	if into == nil {
-		into = []byte{}
+		packet := content(slot)
+		own := make([]byte, len(packet))
+		copy(own, packet)
+		return own
 	}
 	return append(into, content(slot)...)
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"sort"
 )
 
 // Span is the packet numbers from From up to, but without, To.
@@ -15,12 +14,17 @@ func (s Span) overlap(other Span) Span { return Span{max(s.From, other.From), mi
 // Spans is a set of packet numbers: sorted ranges that do not touch.
 type Spans []Span
 
-// search is the index of the first range that ends after n.
+// search is the index of the first range that ends after n. It is written out so that it is inlined.
 func (set Spans) search(n uint64) int {
-	if len(set) == 0 || set[0].To > n { // most sets are one span
-		return 0
+	low, high := 0, len(set)
+	for low < high {
+		if middle := (low + high) >> 1; set[middle].To > n {
+			high = middle
+		} else {
+			low = middle + 1
+		}
 	}
-	return 1 + sort.Search(len(set)-1, func(i int) bool { return set[1+i].To > n })
+	return low
 }
 
 // gap is the first number at or after from that is not in the set.

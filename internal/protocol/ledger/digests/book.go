@@ -128,15 +128,20 @@ func (b *Book) Written(packets iter.Seq2[uint64, []byte]) {
 	defer recordBuffers.Put(buffer)
 	records := (*buffer)[:0]
 	var segment, end uint64
+	latest := make([][]byte, 0, packet.MaxRun) // the packets just before end, which seldom need a place in unsigned
 	for n, raw := range packets {
 		if b.segmentOf(n) != segment {
 			b.write(segment, records, end)
 			segment, records = b.segmentOf(n), records[:0]
 		}
-		if b.unsigned[n], end = raw, n+1; packet.IsSigned(raw) {
-			records = b.appendRun(records, n)
+		if n != end {
+			latest = b.setAside(latest, end)
+		}
+		if latest, end = append(latest, raw), n+1; packet.IsSigned(raw) {
+			records, latest = b.appendRun(records, latest, n), latest[:0]
 		}
 	}
+	b.setAside(latest, end)
 	b.write(segment, records, end)
 	if *buffer = records; len(b.unsigned) > packet.BlockSize {
 		clear(b.unsigned)
@@ -146,12 +151,25 @@ func (b *Book) Written(packets iter.Seq2[uint64, []byte]) {
 	}
 }
 
+// setAside moves the packets before end to unsigned, and returns their list emptied.
+func (b *Book) setAside(latest [][]byte, end uint64) [][]byte {
+	for i, raw := range latest {
+		b.unsigned[end-uint64(len(latest)-i)] = raw
+	}
+	return latest[:0]
+}
+
 // recordBuffers serves every book in the process.
 var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // appendRun appends the record of the run that ends with packet last. A packet that is signed by itself needs none.
-func (b *Book) appendRun(records []byte, last uint64) []byte {
-	run := func(n uint64) []byte { return b.unsigned[n] }
+func (b *Book) appendRun(records []byte, latest [][]byte, last uint64) []byte {
+	run := func(n uint64) []byte {
+		if back := last - n; back < uint64(len(latest)) {
+			return latest[len(latest)-1-int(back)]
+		}
+		return b.unsigned[n]
+	}
 	d, whole := b.proved.take(last)
 	if !whole || !d.SignedAlike(run) {
 		d, whole = packet.DigestsOf(run, last)
@@ -159,7 +177,7 @@ func (b *Book) appendRun(records []byte, last uint64) []byte {
 	if whole && d.Len() > 1 {
 		records = appendRecord(records, d)
 	}
-	for n := last; b.unsigned[n] != nil; n-- {
+	for n := last; len(b.unsigned) > 0 && run(n) != nil; n-- {
 		delete(b.unsigned, n)
 	}
 	return records

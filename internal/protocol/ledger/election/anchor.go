@@ -89,9 +89,12 @@ func (e *Election) isRestored() bool {
 }
 
 func (e *Election) anchorIsDue() bool {
+	if e.won == nil {
+		return false
+	}
 	_, dated := e.folder.(vfs.Dated)
 	a := &e.anchoring
-	return dated && e.won != nil && !a.busy && (!a.set || a.marked != e.node.Marked())
+	return dated && !a.busy && (!a.set || a.marked != e.node.Marked())
 }
 
 // anchorPoll gives a candidate an anchor if it has none, since a backup may be made while it waits.

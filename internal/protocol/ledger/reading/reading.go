@@ -97,14 +97,21 @@ func (s *Stream) readFrom(progress *Progress, last uint64, take Take) *backlog.G
 			n = next - 1 // no update ended in it
 			continue
 		}
-		for seq, end := range p.Ends() {
+		for pieces := new(packet.Unpacker); pieces.NextEnd(&p); {
+			seq, end := pieces.Seq, &pieces.Piece
 			if seq <= place.Seq {
 				continue
 			}
 			if place.Packet = n; seq > min(last, place.Seq+1) {
 				return nil
 			}
-			record, lacking, ok := s.assemble(progress, n, p, end)
+			if body, fills := end.Fills(&p); fills {
+				end.Body = body
+				take(p, seq, end.Record)
+				place.Seq, size, end.Body = seq, size+len(body), nil
+				continue
+			}
+			record, lacking, ok := s.assemble(progress, n, p, *end)
 			if progress.Paused {
 				return nil
 			}
