@@ -7,6 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"tidecast/internal/api/cot"
 )
 
@@ -36,10 +39,26 @@ func (e Envelope) Timing(published time.Time) cot.Timing {
 
 // Legible is the text in some bytes, even if they are not UTF-8, as when older programs write accents. It is empty for a photo or the like.
 func Legible(raw []byte) string {
-	if bytes.ContainsFunc(raw, func(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\f\r", r) }) {
+	raw, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), raw) // it replaces what it cannot decode
+	if raw = bytes.TrimRight(raw, "\x00"); bytes.IndexByte(raw, 0) >= 0 {
 		return ""
 	}
-	return string(cot.ToUTF8(raw))
+	// Pasted text has a stray control character or two. In compressed data one byte in ten is one.
+	const fewStrays, lettersToAStray = 2, 20
+	strays := 0
+	text := strings.Map(func(r rune) rune {
+		if r == '\v' {
+			return '\n'
+		} else if r < ' ' && !strings.ContainsRune("\t\n\f\r", r) {
+			strays++
+			return ' '
+		}
+		return r
+	}, string(cot.ToUTF8(raw)))
+	if strays > min(fewStrays+len(raw)/lettersToAStray, len(raw)/4) {
+		return ""
+	}
+	return text
 }
 
 // Read reads GeoJSON, or a message from the MQTT bridge.

@@ -7,6 +7,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/crew"
 )
 
 // crewsShare is the bytes beyond which a crew's events are the first to be forgotten, so that it cannot crowd out the others'.
@@ -19,7 +20,9 @@ func (p *picture) addReport(subject string, words []*word, isLive func(*word) bo
 	var uids []string
 	for _, w := range words {
 		w.report, uids = subject, append(uids, w.Subject())
+		p.locate(w)
 		p.addEvent(w, isLive(w))
+		p.followWithCall(cot.Crew(w.sender))
 	}
 	for _, t := range p.thingsOf(p.reported[subject]) {
 		for _, w := range t.words {
@@ -31,6 +34,35 @@ func (p *picture) addReport(subject string, words []*word, isLive func(*word) bo
 	}
 	if p.reported[subject] = uids; len(uids) == 0 {
 		delete(p.reported, subject)
+	}
+}
+
+// locate reports whether it has moved a call with no fix to its crew's last position.
+func (p *picture) locate(call *word) bool {
+	unit := p.things[cot.Crew(call.sender).Contact("").UID]
+	if call.movedTo == nil || unit == nil {
+		return false
+	}
+	at, _ := unit.latestFor(nil)
+	if at == nil || !at.IsPosition() || at.Lat == call.Lat && at.Lon == call.Lon || at.Lat == 0 && at.Lon == 0 {
+		return false
+	}
+	moved, err := cot.Parse(call.movedTo(cot.Point{Lat: at.Lat, Lon: at.Lon}))
+	if err == nil {
+		call.Event = moved
+	}
+	return err == nil
+}
+
+func (p *picture) followWithCall(from cot.Crew) {
+	for _, t := range p.thingsOf([]string{from.Own(string(crew.SOS))}) {
+		size := t.size()
+		if call, _ := t.latestFor(nil); call != nil && !call.hasEnded() && p.locate(call) {
+			p.bytes += t.size() - size
+			for w := range p.watchers {
+				w.show(time.Now(), t)
+			}
+		}
 	}
 }
 

@@ -48,6 +48,8 @@ type word struct {
 	replacedBy         uint64 // the number of an update, or zero
 	expired            bool
 
+	// movedTo makes anew a call for help that had no fix, and so is shown wherever its crew is.
+	movedTo func(cot.Point) []byte
 	// private is a chat message that each device gets in its own conversation with the sender. read says that one has been shown it.
 	private      *cot.Message
 	read, urgent bool

@@ -22,6 +22,7 @@ type translator struct {
 	own    cot.Crew
 	atPost bool
 
+	recent       recentOrders
 	toldOfOthers sync.Once
 	mu           sync.Mutex
 	lastFix      map[string]tidecast.Update // the times of each crew's last position
@@ -46,9 +47,11 @@ func (t *translator) wordsIn(u tidecast.Update) []*word {
 	}
 	switch {
 	case u.Urgent && u.Removes:
-		words = append(words, t.order(u, fmt.Sprintf("CANCELLED: %q no longer stands.", u.Subject))...)
+		words = append(words, t.order(u, t.recent.cancellation(u))...)
 	case u.Urgent && len(u.Body) > 0:
-		words = append(words, t.order(u, cmp.Or(content.Describe(text), notText(u)))...)
+		text = cmp.Or(content.Describe(text), notText(u))
+		t.recent.note(u, text)
+		words = append(words, t.order(u, text)...)
 	case !drawn && len(u.Body) > 0:
 		t.leaveOut(u)
 	}

@@ -130,6 +130,10 @@ func (t *translator) mapWords(u tidecast.Update, r crew.Report) (words []*word) 
 	case crew.SOS:
 		if words = t.compose(u, unit.Alarm(call, at, timeOf(u), r.Text)); !r.At.IsValid() {
 			r.Text += " (It has no GPS fix.)"
+			remarks := r.Text
+			for _, w := range words {
+				w.movedTo = func(at cot.Point) []byte { return unit.Alarm(call, at, timeOf(u), remarks) }
+			}
 		}
 		r.Text = "SOS. " + r.Text
 	case crew.Safe:
