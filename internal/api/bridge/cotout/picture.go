@@ -180,6 +180,7 @@ func (p *picture) strand(shared uint64) {
 			}
 			if w.replacedBy > shared && !w.astray {
 				w.replacedBy = 0
+				p.listByLabel(w)
 				p.showAgain(t, w)
 			}
 		}

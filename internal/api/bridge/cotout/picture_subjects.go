@@ -24,9 +24,8 @@ func (p *picture) add(added *word, live bool) {
 		p.tombstones[key] = tombstone{rank: rank{place: added.place}, seq: added.cursor.Seq, removal: added.removes}
 	}
 	if added.isEvent() {
-		if p.review(added); added.label != "" && added.replacedBy == 0 && !slices.Contains(p.labelled[added.label], added.Subject()) {
-			p.labelled[added.label] = append(p.labelled[added.label], added.Subject())
-		}
+		p.review(added)
+		p.listByLabel(added)
 		p.addEvent(added, live && !added.hasEnded())
 	}
 	if added.replaces {
@@ -34,6 +33,13 @@ func (p *picture) add(added *word, live bool) {
 	}
 	if len(p.tombstones) > p.mostTombstones {
 		p.thinTombstones()
+	}
+}
+
+// listByLabel is due for every word that has not been replaced, or the label's next update could not find it.
+func (p *picture) listByLabel(w *word) {
+	if w.label != "" && w.replacedBy == 0 && !slices.Contains(p.labelled[w.label], w.Subject()) {
+		p.labelled[w.label] = append(p.labelled[w.label], w.Subject())
 	}
 }
 

@@ -87,3 +87,19 @@ func TestAnEventExpiresWithItsSubjectByThePostsClock(t *testing.T) {
 		s.expect(s.watch(nil), "deletes tent")
 	})
 }
+
+func TestARemovalThatIsRecoveredCountsAgain(t *testing.T) {
+	tent, removal := labelled(tidecast.Label{Subject: "s"}, "tent", "b-m-p"), labelled(tidecast.Label{Subject: "s", Removes: true}, "", "")
+	recovered := removal
+	recovered.Recovered, recovered.Origin = true, bridgetest.Place(1, 2)
+	for _, order := range [][]int{{1, 3}, {3, 1}} {
+		s := story{t: t, picture: newPicture(nil)}
+		s.read(1, tent, true)
+		s.read(2, removal, true)
+		s.strand(1)
+		for _, seq := range order {
+			s.read(seq, map[int]tidecast.Update{1: tent, 3: recovered}[seq], false)
+		}
+		s.expect(s.watch(nil), "deletes tent")
+	}
+}
