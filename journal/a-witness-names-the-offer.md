@@ -40,3 +40,18 @@ Only the last was built.
 
 **Left slow.** After kills, both builds can pause for some 7 s. A reading that is taken anew goes last and holds up the acknowledgements, so witnesses pile up, which probably is why.
 A connection that breaks while it reads the witnesses leaves the rest of them at the broker until the session ends.
+
+## Two copies
+
+With one copy, a single break while it was read repeated everything on its way. Now a successor reads the first copy whose seal is whole, and makes that again under its own seal, which goes last.
+Only then does it break the other's seal, and only after that does it offer or acknowledge anything. Its first errand makes the second copy.
+
+| Choice | Why |
+| --- | --- |
+| Both seals break before it resumes | Otherwise an earlier folder could find its own seal in the second copy, and trust a memory that later offers have outdated. |
+| A folder's memory has a third seal, with no witnesses | That is the one which is remade at once. An early seal on a copy would show it as whole while it was still empty. |
+| The second copy's old names follow from the first's | They are ended with no second inquiry. |
+| Putting back what was read, under the old seal | Not built. It writes everything once more. |
+
+Six rapid kills among 74,000 to 83,000 readings repeated none in three runs. But nor did the build with one copy, in two runs beside them, so only the modelled test shows the gain.
+The backlog that was left took 39 to 41 s, against 38 and 40 s, on a very busy machine.

@@ -1,9 +1,9 @@
 # A takeover in a split repeats readings at a broker that allows only subscriptions
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestOneBreakWhileWitnessesAreReadRepeatsNothing` in `internal/api/bridge/mqtt` (skips while it shows). What is fixed has `TestWithNoNotesATakeoverInASplitRepeatsNothing` in `test/bridges`, and `TestNewFoldersTakeTurnsAcrossSplitsWithOnlyWitnesses` in `internal/api/bridge/mqtt`
+- Test: `TestOneBreakWhileWitnessesAreReadRepeatsNothing` in `internal/api/bridge/mqtt`, `TestWithNoNotesATakeoverInASplitRepeatsNothing` in `test/bridges`, and `TestNewFoldersTakeTurnsAcrossSplitsWithOnlyWitnesses` in `internal/api/bridge/mqtt`
 
 **How it showed.** Five readings were on their way in a split. The successor published them as new ones, and they came again when it healed.
 
@@ -23,7 +23,8 @@ Wherever the subscriptions are alike too, a system that loses nothing must repea
 3. **A connection ended at the wrong moment.**
    - Between a witness's end and the acknowledgement. That is one packet which changes no subscription, so they are alike just before it (*same*) and just after (*equal*).
    - While a bridge read the witnesses. Only an UNSUBACK tells of a subscription, so whatever a bridge asks about is afterwards alike in both histories. It must ask about one in which they differ.
-     Kill it before it hears, and there is one such fewer. So every design fails after some number of such kills, all within that reading. **Here the number is one.** Each spare copy would add one, and cost as much again.
+     Kill it before it hears, and there is one such fewer. So every design fails after some number of such kills, all within that reading. **Here the number is two,** with no connection between them that lasts.
+     Each further copy would add one, and cost as much again.
      The reading took up to 0.6 s behind backlogs of up to 66,000.
 4. **The broker's answer lies behind more readings than the bridge has room for:** 128 MiB, or 256 MiB when it connects. Unless it hears the answer, the histories are alike.
    To hear it, a bridge must throw deliveries away, and gets those again only by ending the connection, which loses readings at QoS 0. Or it must ask for fewer at a time, and the broker's bounded queue then drops more.
@@ -38,11 +39,10 @@ Wherever the subscriptions are alike too, a system that loses nothing must repea
 **A second reader upholds 1, 2, 4 and the first half of 3.** The manual states each, and the bound in 4 is the bridge's general limit on what waits.
 The tests that were replaced pinned the repeats, and the new ones ask for none. The model's leeway is unchanged.
 
-**The second half of 3 is open.** Some number of breaks must defeat any design, but this one outlasts none, and a break just after a start is the commonest second fault.
+**The second half of 3 was reopened.** Some number of breaks must defeat any design, but the first outlasted none, and a break just after a start is the commonest second fault.
 
-- A successor asks six rounds of questions. If the answer to any one is lost, all 100 readings of the test come twice. Five of those rounds end no witness: only the seal or the clues are gone.
+- A successor asked six rounds of questions. If the answer to any one was lost, all the readings came twice. Five of those rounds end no witness: only the seal or the clues were gone.
 - The fix widened that window. Six rapid kills repeated 0, 301, 619 and 713 readings, where the earlier build repeated 89, 124, 160 and 203.
 
-**What closes it.** Keep two copies of the signposts, clues and witnesses, each under a seal of its own. A successor reads the first whose seal is whole.
-It rebuilds that copy and has it confirmed, and only then breaks and rebuilds the other. It acknowledges nothing before both are its own. One break then always leaves a whole copy.
-A repeat needs two breaks in a row, each within a reading, which is the limit to state. It doubles the subscriptions. This is reasoned, and has not been built.
+**What closed it.** The broker has [two copies](../a-witness-names-the-offer.md#two-copies), as the second reader proposed. The test breaks a connection at each quarter of every request, with five orders of old and new folders.
+The model no longer excuses repeats where a seal was broken.

@@ -284,7 +284,7 @@ func (c *connection) askForDrops(ctx context.Context) {
 
 func (ch *change) announce(earlier record) {
 	if ch.shelf.witnessRoot != "" {
-		ch.Say("the broker lets this bridge keep no notes, so it is slower, and a break just as it connects can repeat readings; " + allowNotes)
+		ch.Say("the broker lets this bridge keep no notes, so it is slower, and two breaks just as it connects can repeat readings; " + allowNotes)
 	} else if ch.shelf.root == "" {
 		ch.Say("the broker lets this bridge keep no notes, so a takeover can repeat readings; " + allowNotes)
 	}

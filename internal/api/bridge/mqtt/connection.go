@@ -72,9 +72,9 @@ type connection struct {
 func (c *connection) serve(ctx context.Context, fail func(error)) {
 	status := c.latest.Load().Status
 	if post := hashOf(xxhash.Sum64String(status.Name), uint64(status.Term)); c.shelf.witnessRoot != "" {
-		c.useWitnesses(post, func(marks []uint64) []bool { return c.askWitnesses(ctx, marks) })
+		c.useWitnesses(post, func(marks []uint64) []bool { return c.askWitnesses(ctx, marks) }, c.tellWitnesses)
 	} else if c.shelf.root == "" {
-		c.useWitnesses(post, nil)
+		c.useWitnesses(post, nil, nil)
 	}
 	defer bridge.InBackground(ctx, c.keepPinging)()
 	defer c.clock.start(ctx, c.brokerLink)()

@@ -176,8 +176,9 @@ func (d *deliveries) place(a *arrival, m *bridge.Message) {
 	var known *bridge.Message
 	if a.again && !d.repeatsEnded && !d.hasGoneBack(name) {
 		if known = d.recall(name); d.witnesses != nil && d.witnesses.unproven[known] {
-			d.orphans, known = append(d.orphans, known), nil
-			d.disownOrphans()
+			if d.orphans, known = append(d.orphans, known), nil; d.resumed {
+				d.disownOrphans()
+			}
 		}
 		d.inherited, d.repeats = d.inherited || known == nil && d.repeats == 0, d.repeats+1
 	} else {

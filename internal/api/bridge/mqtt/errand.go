@@ -16,7 +16,7 @@ type errand struct {
 	round int
 	// followsUp says that nobody waited for the answer to an earlier one, on which offers may depend.
 	followsUp bool
-	// Before the acknowledgements, stale subscriptions end, the seal and witnesses are made, and then those end that these replace.
+	// Before the acknowledgements, stale subscriptions end, the memory's seal and witnesses are made, and then those end that these replace.
 	stale, seal, witnesses, spent []uint64
 	// Each acknowledgement's witness ends just before it, and the clues to those after the last.
 	ended [][]uint64
@@ -46,7 +46,7 @@ func (d *deliveries) nextErrand(withAcks bool) (e errand) {
 		}
 	}
 	if w := d.witnesses; w != nil && w.ask != nil && !w.isSealed && (d.resumed || w.isOwn) {
-		e.seal, w.isSealed = d.spelling(w.seal), true
+		e.seal, w.isSealed = memory.names(d.spelling(w.seal)), true
 	}
 	mustBeSaved := d.resumed && len(e.acks)+len(e.seal) > 0 || d.handover.last.By != before
 	d.outbox.Unlock()

@@ -3,7 +3,6 @@ package mqtt
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 
 	"tidecast/internal/api/bridge"
@@ -11,7 +10,9 @@ import (
 
 // inquiry reads, and so ends, what the last connection has left in subscriptions.
 type inquiry struct {
+	drawer drawer
 	seal   uint64
+	ended  []uint64 // under that seal
 	broker func(names []uint64) []bool
 	// isCutShort says that the connection has ended, so that the answers mean nothing.
 	isCutShort bool
@@ -19,10 +20,15 @@ type inquiry struct {
 
 func (q *inquiry) ask(names []uint64) (existed []bool) {
 	if !q.isCutShort {
-		existed = q.broker(names)
+		existed = q.broker(q.drawer.names(names))
 	}
 	if q.isCutShort = q.isCutShort || len(existed) < len(names); q.isCutShort {
 		return make([]bool, len(names))
+	}
+	for i, name := range names {
+		if existed[i] {
+			q.ended = append(q.ended, name)
+		}
 	}
 	return existed
 }
@@ -67,7 +73,7 @@ func (q *inquiry) narrow(guesses []guess, name func(uint64, *bridge.Message, bri
 
 // offersOf gives what the witnesses say of some deliveries: an offer, or a zero one if it is accepted.
 func (q *inquiry) offersOf(repeats []*bridge.Message) map[*bridge.Message]bridge.Offer {
-	if q.seal&sealEnds != sealEnds {
+	if !isWhole(q.seal) {
 		return nil
 	}
 	signposts := q.readSignposts()
@@ -105,26 +111,31 @@ func (d *deliveries) findWitnessed(seen sightings) (published []*bridge.Message,
 	if d.outbox.Unlock(); w == nil {
 		return nil, true
 	}
-	found, whole := d.breakSeal(w)
-	if !whole {
-		return nil, false
+	q := new(inquiry)
+	if w.ask != nil {
+		q = d.openCopy(w)
 	}
 	d.outbox.Lock()
-	w.seal = sealEnds | hashOf(d.folder)&sealFolder | hashOf(w.post)&sealPost | rand.Uint64()&^(sealFolder|sealPost)
-	differs := found ^ w.seal
-	w.isOwn = differs&(sealEnds|sealFolder) == 0
 	repeats := slices.Clone(d.owed[:d.repeats])
 	d.outbox.Unlock()
-	q := inquiry{seal: found, broker: w.ask}
 	told := q.offersOf(repeats)
 	if q.isCutShort {
 		return nil, false
 	}
+	if published = d.goByWitnesses(q.seal, told, seen); w.ask != nil {
+		d.replaceCopies(w, q)
+	}
+	return published, !q.isCutShort
+}
+
+// goByWitnesses takes in what was told under the seal that was found.
+func (d *deliveries) goByWitnesses(found uint64, told map[*bridge.Message]bridge.Offer, seen sightings) (published []*bridge.Message) {
 	d.outbox.Lock()
 	defer d.outbox.Unlock()
+	w := d.witnesses
 	for _, m := range d.owed[:d.repeats] {
 		// It may have gone with no witness, and its mark may be in another post's stream.
-		mayBeElsewhere := differs&sealEnds != 0 && w.anew[m] == nil || differs&sealEnds == 0 && !w.isOwn && differs&sealPost != 0
+		mayBeElsewhere := !isWhole(found) && w.anew[m] == nil || isWhole(found) && !w.isOwn && (found^w.seal)&sealPost != 0
 		if _, isTold := told[m]; !isTold && !m.Accepted && !m.IsOffered() && (mayBeElsewhere || seen.markOf(m, m.Body) != 0) {
 			w.doubtful++
 		}
@@ -139,7 +150,7 @@ func (d *deliveries) findWitnessed(seen sightings) (published []*bridge.Message,
 	}
 	clear(w.anew)
 	d.adopt(told)
-	return unaccepted(published), true
+	return unaccepted(published)
 }
 
 func (d *deliveries) mayBePublished(m *bridge.Message, seen sightings) bool {

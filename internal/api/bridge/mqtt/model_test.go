@@ -170,10 +170,14 @@ func newShed(t *testing.T) *shed {
 func (s *shed) read(e errand) {
 	s.notes.store(e.notes...)
 	s.end(e.stale)
-	for _, name := range slices.Concat(e.seal, e.witnesses) {
+	s.subscribe(slices.Concat(e.seal, e.witnesses))
+	s.end(slices.Concat(e.spent, slices.Concat(e.ended...), e.clues))
+}
+
+func (s *shed) subscribe(names []uint64) {
+	for _, name := range names {
 		s.witnesses[name] = true
 	}
-	s.end(slices.Concat(e.spent, slices.Concat(e.ended...), e.clues))
 }
 
 func (s *shed) end(names []uint64) (existed []bool) {
@@ -210,9 +214,9 @@ func (s *shed) newHand() hand {
 func (h hand) connect() {
 	h.shed.notes.store(h.reconnected(readLegacy(h.shed.notes), h.shed.room, true)...)
 	if h.shed.witnesses != nil {
-		h.useWitnesses(h.shed.term, h.shed.end)
+		h.useWitnesses(h.shed.term, h.shed.end, h.shed.subscribe)
 	} else if h.shed.room == 0 {
-		h.useWitnesses(h.shed.term, nil)
+		h.useWitnesses(h.shed.term, nil, nil)
 	}
 }
 

@@ -117,17 +117,14 @@ func (r *relay) reconnect(i int) {
 	r.write(i, errand{notes: l.reconnected(readLegacy(r.notes[i]), r.room, true)})
 	if r.room > 0 {
 		return
-	} else if r.witnesses == nil || r.unwitnessed[i][0] { // with no seal, nothing proves that a reading which was on its way is published
+	} else if r.witnesses == nil { // with no seal, nothing proves that a reading which was on its way is published
 		for _, a := range s.queue {
 			r.leeway += min(int(a.packetID), 1)
 		}
-		clear(r.unwitnessed[i])
-	}
-	if r.witnesses == nil {
-		l.useWitnesses(0, nil)
+		l.useWitnesses(0, nil, nil)
 		return
 	}
-	// A connection may end between a witness's end and its acknowledgement, or between asking for one and putting it back.
+	// A connection may end between a witness's end and its acknowledgement.
 	if r.folders > 1 {
 		r.leeway += len(r.unwitnessed[i])
 	}
@@ -137,11 +134,18 @@ func (r *relay) reconnect(i int) {
 			existed = append(existed, r.endWitness(i, mark))
 		}
 		return existed
-	})
+	}, func(marks []uint64) { r.makeWitnesses(i, marks) })
+}
+
+func (r *relay) makeWitnesses(i int, marks []uint64) {
+	for _, mark := range marks {
+		r.witnesses[mark] = true
+		delete(r.unwitnessed[i], uint16(mark))
+	}
 }
 
 func (r *relay) endWitness(i int, mark uint64) (existed bool) {
-	if existed = r.witnesses[mark]; existed {
+	if existed = r.witnesses[mark]; existed && uint16(mark) != 0 {
 		r.unwitnessed[i][uint16(mark)] = true
 	}
 	delete(r.witnesses, mark)
@@ -160,16 +164,9 @@ func (r *relay) write(i int, e errand) {
 			l.output = append(l.output, func() { delete(r.witnesses, name) })
 		}
 	}
-	if end(e.stale); e.seal != nil { // in one step, since a part is as good as none
-		l.output = append(l.output, func() {
-			for _, name := range e.seal {
-				r.witnesses[name] = true
-			}
-			delete(r.unwitnessed[i], 0)
-		})
-	}
-	for _, mark := range e.witnesses {
-		l.output = append(l.output, func() { r.witnesses[mark] = true; delete(r.unwitnessed[i], uint16(mark)) })
+	end(e.stale)
+	for marks := range slices.Chunk(slices.Concat(e.seal, e.witnesses), filtersInAPacket) {
+		l.output = append(l.output, func() { r.makeWitnesses(i, marks) })
 	}
 	end(e.spent)
 	for at, name := range e.acks {

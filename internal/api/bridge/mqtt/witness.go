@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,9 +19,6 @@ import (
 // So there an offer goes only once the broker has its witness: a subscription that is named after the delivery and the whole offer,
 // and that ends just before the acknowledgement. Whoever is sent the reading next finds that, and makes the same offer, as it would from a page.
 // Subscriptions cannot be listed, so others are clues to the name. A wrong clue can only hide a witness.
-//
-// Further subscriptions spell out a seal, a bit each, which every connection replaces before it acknowledges anything.
-// Witnesses count only under the seal that is found, and a folder's memory only under its own.
 
 // witnessIDs begins the packet ids of their requests, whose answers are kept apart from all others.
 const witnessIDs = 1 << 15
@@ -33,12 +29,16 @@ const mostWitnessed = 512
 // witnesses is one connection's. It belongs to the outbox's lock.
 type witnesses struct {
 	// ask ends some, and says which the broker had. It gives nil if the connection ends first, and is nil if the broker refuses them.
-	ask       func(marks []uint64) []bool
+	ask func(marks []uint64) []bool
+	// tell makes some, ahead of whatever is asked next.
+	tell      func(marks []uint64)
 	of        map[*bridge.Message]witness
 	signposts [signpostCount]*signpost
 	// The next errand's.
 	stale, fresh, spent []uint64
-	onTheirWay          [bridge.LaneCount]int
+	// The first also makes the second copy of what was found, and ends what is left of the old one.
+	second, leftOver []uint64
+	onTheirWay       [bridge.LaneCount]int
 	// nextTurn lies beyond those of the offers that have had a witness.
 	nextTurn [bridge.LaneCount]uint64
 	// anew has what each message that was recalled would be as a new reading, until the queue is resumed.
@@ -51,12 +51,9 @@ type witnesses struct {
 	doubtful int
 	// post names the post and its term.
 	post, seal uint64
-	// isOwn says that the seal which was found is this folder's, so that the next need not wait for the witnesses to be read.
+	// isOwn says that a seal which was found is this folder's, so that its memory's need not wait for the witnesses to be read.
 	isOwn, isSealed bool
 }
-
-// The parts of a seal. The rest is random. It is made and broken from one end, so only a whole one has both.
-const sealEnds, sealFolder, sealPost uint64 = 1<<63 | 1, (1<<23 - 1) << 40, (1<<16 - 1) << 24
 
 // witness has no offer and no signpost once its reading is accepted.
 type witness struct {
@@ -127,7 +124,7 @@ func (s sightings) markOf(m *bridge.Message, body []byte) uint64 {
 	return s.latest[[2]uint64{uint64(checkOf(m)), xxhash.Sum64(body)}]
 }
 
-func (d *deliveries) useWitnesses(post uint64, ask func([]uint64) []bool) {
+func (d *deliveries) useWitnesses(post uint64, ask func([]uint64) []bool, tell func([]uint64)) {
 	d.outbox.Lock()
 	defer d.outbox.Unlock()
 	// A spool has a renewed reading last.
@@ -135,33 +132,9 @@ func (d *deliveries) useWitnesses(post uint64, ask func([]uint64) []bool) {
 		d.next = d.earlier[0].Place
 	}
 	d.witnesses = &witnesses{
-		post: post, ask: ask, of: map[*bridge.Message]witness{}, anew: map[*bridge.Message]*bridge.Message{},
+		post: post, ask: ask, tell: tell, of: map[*bridge.Message]witness{}, anew: map[*bridge.Message]*bridge.Message{},
 		unproven: map[*bridge.Message]bool{}, unlinked: map[*bridge.Message]bool{},
 	}
-}
-
-// spelling names the subscriptions for the bits that are set.
-func (d *deliveries) spelling(seal uint64) (names []uint64) {
-	for bit := range uint64(64) {
-		if seal>>bit&1 == 1 {
-			names = append(names, bit<<32|uint64(tagOf(d.session))<<16)
-		}
-	}
-	return names
-}
-
-// breakSeal gives the one that the broker had, or zero.
-func (d *deliveries) breakSeal(w *witnesses) (seal uint64, whole bool) {
-	if w.ask == nil {
-		return 0, true
-	}
-	answers := w.ask(d.spelling(math.MaxUint64))
-	for bit, existed := range answers {
-		if existed {
-			seal |= 1 << bit
-		}
-	}
-	return seal, answers != nil
 }
 
 // vouch asks for the witness of what has now become of a message. It reports false if there is no room for that yet.
@@ -229,7 +202,9 @@ func (w *witnesses) end(m *bridge.Message) (proof, clues []uint64) {
 func (w *witnesses) withdraw(m *bridge.Message) {
 	if proof, clues := w.end(m); proof != nil {
 		names := slices.Concat(proof, clues)
-		w.stale, w.fresh = append(w.stale, names...), slices.DeleteFunc(w.fresh, func(name uint64) bool { return slices.Contains(names, name) })
+		w.stale, names = append(w.stale, names...), inBothCopies(names)
+		isStale := func(name uint64) bool { return slices.Contains(names, name) }
+		w.fresh, w.second = slices.DeleteFunc(w.fresh, isStale), slices.DeleteFunc(w.second, isStale)
 	}
 }
 
@@ -238,7 +213,7 @@ func (d *deliveries) addWitnesses(e *errand) {
 	w := d.witnesses
 	for _, m := range d.owed[:len(e.acks)] {
 		proof, clues := w.end(m)
-		e.ended, e.clues = append(e.ended, proof), append(e.clues, clues...)
+		e.ended, e.clues = append(e.ended, inBothCopies(proof)), append(e.clues, inBothCopies(clues)...)
 	}
 	before, inUse := w.onTheirWay, map[*signpost]bool{}
 	clear(w.onTheirWay[:])
@@ -261,8 +236,9 @@ func (d *deliveries) addWitnesses(e *errand) {
 	if freed := w.takeDownSignposts(inUse); freed || w.onTheirWay != before {
 		d.outbox.LookAgain()
 	}
-	e.stale, e.witnesses, e.spent = w.stale, append(w.fresh, offered...), w.spent
-	w.stale, w.fresh, w.spent = nil, nil, nil
+	e.stale, e.spent = slices.Concat(w.leftOver, inBothCopies(w.stale)), inBothCopies(w.spent)
+	e.witnesses = slices.Concat(w.second, inBothCopies(append(w.fresh, offered...)))
+	w.stale, w.fresh, w.spent, w.second, w.leftOver = nil, nil, nil, nil, nil
 	d.handover.round++
 	d.withholdFar()
 }
@@ -321,9 +297,14 @@ func (l *brokerLink) unwitnessing(root string, marks ...uint64) []io.WriterTo {
 	return l.unsubscribing(filters)
 }
 
+func (c *connection) tellWitnesses(marks []uint64) {
+	_ = c.write(c.witnessing(c.shelf.witnessRoot, marks...)...) // the next read fails too
+}
+
 // askWitnesses takes all for missing if there is no room to read up to the answers.
 func (c *connection) askWitnesses(ctx context.Context, marks []uint64) (existed []bool) {
 	if c.hasStoppedAsking { // so late answers would be taken for these
+		_ = c.write(c.unwitnessing(c.shelf.witnessRoot, marks...)...) // no seal may be left; the next read fails too
 		return make([]bool, len(marks))
 	}
 	looks := time.NewTicker(patienceStep)

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"fmt"
+	"math"
 	"math/bits"
 	"strings"
 	"testing"
@@ -65,10 +66,10 @@ func TestASuccessorThatCannotSeeTheStreamMakesTheWitnessedOffers(t *testing.T) {
 					h.resumeAcrossASplit()
 				}
 				h.publish(true)
-				left := len(s.witnesses) - bits.OnesCount64(h.witnesses.seal)
+				left := len(s.witnesses) - 3*bits.OnesCount64(h.witnesses.seal)
 				for slot, up := range h.witnesses.signposts {
 					if up != nil {
-						left -= len(up.spelling(h.witnesses.seal, slot))
+						left -= 2 * len(up.spelling(h.witnesses.seal, slot))
 					}
 				}
 				if s.expect(len(payloads)); h.doubtful()+h.Unaccepted() > 0 || left != 0 {
@@ -148,40 +149,80 @@ func TestAWitnessThatIsSentWhileTheBrokerIsSlowIsConfirmedAfterwards(t *testing.
 	s.expect(1)
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/takeover-in-a-split-with-only-witnesses.md.
-func TestOneBreakWhileWitnessesAreReadRepeatsNothing(t *testing.T) {
-	const readings = 100
-	repeats := map[int]int{}
-	for breakAt, broke := 1, true; broke; breakAt++ {
-		s := newShedWithWitnesses(t)
-		h := s.newHand()
-		h.deliver(false, 1, tips(readings)...)
-		h.publish(false)
-
-		h = s.newHand()
-		asked := 0
-		h.useWitnesses(s.term, func(names []uint64) (existed []bool) {
-			if asked++; asked < breakAt {
-				return s.end(names)
-			} else if asked == breakAt {
-				s.end(names) // the answer is lost
-			}
-			return nil
-		})
-		h.deliver(true, 1, tips(readings)...)
-		h.resumeAcrossASplit()
-		if broke = asked >= breakAt; broke {
-			h = s.newHand()
-			h.deliver(true, 1, tips(readings)...)
-			h.resumeAcrossASplit()
+// resumeUntilABreak has the broker read only that many quarters of the bridge's requests. It reports whether the connection broke.
+func (h hand) resumeUntilABreak(quarters int, payloads []string) bool {
+	read := func(names []uint64) []uint64 {
+		quarters -= 4
+		return names[:len(names)*min(max(quarters+4, 0), 4)/4]
+	}
+	h.useWitnesses(h.shed.term, func(names []uint64) []bool {
+		if existed := h.shed.end(read(names)); quarters > 0 {
+			return existed
 		}
-		if h.publish(true); len(s.post.Log) > readings {
-			repeats[breakAt] = len(s.post.Log) - readings
-		} else {
-			s.expect(readings)
+		return nil
+	}, func(names []uint64) { h.shed.subscribe(read(names)) })
+	h.deliver(true, 1, payloads...)
+	h.resumeAcrossASplit()
+	e := h.nextErrand(false)
+	h.shed.read(errand{stale: read(e.stale), seal: read(e.seal), witnesses: read(e.witnesses), spent: read(e.spent)})
+	return quarters <= 0
+}
+
+func TestOneBreakWhileWitnessesAreReadRepeatsNothing(t *testing.T) {
+	payloads := tips(3)
+	for _, begin := range []func(hand){hand.offerWitnessed, func(h hand) { h.publish(false) }} {
+		for _, folders := range [][2]int{{1, 2}, {1, 1}, {1, 0}, {0, 1}, {0, 0}} {
+			for quarters, broke := 0, true; broke; quarters++ {
+				t.Run(fmt.Sprint(folders, quarters), func(t *testing.T) {
+					s := newShedWithWitnesses(t)
+					hands := []hand{s.newHand(), s.newHand(), s.newHand()}
+					hands[0].deliver(false, 1, payloads...)
+					hands[0].resumeAcrossASplit()
+					begin(hands[0])
+					unlucky, last := hands[folders[0]], hands[folders[1]]
+					for range 2 { // a connection that lasts makes the next break the first again
+						unlucky.connect()
+						broke = unlucky.resumeUntilABreak(quarters, payloads)
+						last.connect()
+						last.resumeUntilABreak(math.MaxInt, payloads)
+					}
+					last.publish(true)
+					s.expect(len(payloads))
+				})
+			}
 		}
 	}
-	if len(repeats) > 0 {
-		t.Skip("a known issue: the repeats, by the question whose answer was lost, are", repeats)
+}
+
+func TestNoCopyOfAWitnessOutlastsItsReading(t *testing.T) {
+	payloads := tips(5)
+	for quarters, broke := 0, true; broke; quarters++ {
+		s := newShedWithWitnesses(t)
+		first, second := s.newHand(), s.newHand()
+		first.deliver(false, 1, payloads...)
+		first.publish(false)
+		second.deliver(true, 1, payloads[0]) // it resumes before the rest have come, so it does not find their witnesses
+		second.resumeAcrossASplit()
+		second.deliver(true, 2, payloads[1:]...)
+		second.publish(true)
+		before := len(s.post.Log)
+		broke = s.newHand().resumeUntilABreak(quarters, payloads) // these are new, with the same ids
+		first.connect()
+		first.resumeUntilABreak(math.MaxInt, payloads)
+		first.publish(true)
+		s.expect(before + len(payloads))
+	}
+}
+
+func TestAWitnessThatIsWithdrawnAtOnceIsInNeitherCopy(t *testing.T) {
+	s := newShedWithWitnesses(t)
+	first, second := s.newHand(), s.newHand()
+	first.deliver(false, 1, "tip")
+	first.publish(false)
+	second.deliver(true, 1, "tip")
+	second.resumeAcrossASplit()
+	second.witnesses.withdraw(second.owed[0])
+	if s.read(second.nextErrand(false)); len(s.witnesses) != 3*bits.OnesCount64(second.witnesses.seal) {
+		t.Errorf("the broker has %d subscriptions", len(s.witnesses))
 	}
 }
