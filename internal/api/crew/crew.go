@@ -2,10 +2,13 @@
 package crew
 
 import (
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Kind says what a report is.
@@ -64,6 +67,11 @@ func (r Report) Encode() []byte {
 	}
 	body, _ := json.Marshal(f) // its numbers are finite
 	return body
+}
+
+// ID is the same however often a report is published.
+func ID(sender string, sent time.Time, body []byte) string {
+	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", sender, sent.UnixMilli(), body)))
 }
 
 // OwnSubject is a report's subject as its sender gave it.

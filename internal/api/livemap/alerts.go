@@ -24,7 +24,7 @@ const (
 
 // alert is an urgent update, which the page shows until somebody dismisses it.
 type alert struct {
-	// Key is the same for an alarm and its repeats, and for an update and its recovered copy.
+	// Key is the same for an alarm and its repeats, for an update and its recovered copy, and for a report that is sent again.
 	Key  string `json:"key"`
 	Text string `json:"text,omitzero"`
 	mark
@@ -92,7 +92,7 @@ func (b *board) panel() []alert {
 
 // raise takes an urgent update that is no alarm.
 func (b *board) raise(fresh alert) {
-	fresh.Key = fmt.Sprint(fresh.Place)
+	fresh.Key = cmp.Or(fresh.Key, fmt.Sprint(fresh.Place))
 	b.supersede(fresh)
 	if old, known := b.alerts[fresh.Key]; known {
 		if old.Seq == fresh.Seq && old.Astray == "" {

@@ -137,6 +137,10 @@ func (a *atlas) merge(u update) {
 	switch {
 	case c.alarm != "":
 		a.board.hear(c.alarm, order())
+	case u.Urgent && u.Sender != "":
+		call := order()
+		call.Key = reportKey + u.reportID()
+		a.board.raise(call)
 	case u.Urgent:
 		a.board.raise(order())
 	case !drawn:

@@ -74,10 +74,17 @@ func (k keptMap) copy(ctx context.Context, n node, wanted baseMap) error {
 	}
 	defer func() { _ = response.Body.Close() }()
 	if err := errors.Join(os.MkdirAll(k.folder, 0o777), checkRoom(k.folder, response.ContentLength)); err != nil {
+		return errors.Join(err, k.drop(old)) // or the page would show that one for ever
+	}
+	if err := replaceFile(k.path(wanted.Version), response.Body); err != nil {
 		return err
 	}
-	if err := replaceFile(k.path(wanted.Version), response.Body); err != nil || old == "" {
-		return err
+	return k.drop(old)
+}
+
+func (k keptMap) drop(version string) error {
+	if version == "" {
+		return nil
 	}
-	return os.RemoveAll(k.path(old))
+	return os.RemoveAll(k.path(version))
 }

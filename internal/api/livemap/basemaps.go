@@ -81,7 +81,9 @@ func (b *baseMaps) list(w http.ResponseWriter, r *http.Request) {
 		Trouble string    `json:"trouble,omitzero"`
 		// Partial says that the node did not list its files, and none is kept.
 		Partial bool `json:"partial,omitzero"`
-	}{Maps: []baseMap{}}
+		// Kept is to be shown until the one that the page wants has taken its place.
+		Kept baseMap `json:"kept,omitzero"`
+	}{Maps: []baseMap{}, Kept: b.kept.held()}
 	if file, err := os.Stat(b.named); err == nil && file.Mode().IsRegular() {
 		answer.Maps = append(answer.Maps, baseMap{file.Name(), "named", file.Size(), versionOf(file)})
 	} else if b.named != "" {
@@ -100,12 +102,15 @@ func (b *baseMaps) list(w http.ResponseWriter, r *http.Request) {
 	for _, f := range listed.Files {
 		if isBaseMap(f.Name) {
 			answer.Maps = append(answer.Maps, baseMap{f.Name, "files/" + f.Name, f.Size, f.SHA256})
+			if f.SHA256 == r.FormValue("want") {
+				b.kept.want(f.Name, f.SHA256)
+			}
 		}
 	}
-	if kept := b.kept.held(); kept.Version != "" && answer.Partial {
+	if kept := answer.Kept; kept.Version != "" && answer.Partial {
 		answer.Maps, answer.Partial = append(answer.Maps, kept), false
-	} else if kept.Version != "" && !slices.ContainsFunc(listed.Files, func(f file) bool { return isBaseMap(f.Name) }) {
-		_ = os.Remove(b.kept.path(kept.Version)) // the next list tries again
+	} else if !slices.ContainsFunc(listed.Files, func(f file) bool { return isBaseMap(f.Name) }) {
+		_ = b.kept.drop(kept.Version) // the next list tries again
 	}
 	reply(w, answer)
 }

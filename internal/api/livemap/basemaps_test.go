@@ -3,6 +3,8 @@ package livemap
 import (
 	"bytes"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -76,4 +78,33 @@ func TestThePostsBaseMapIsDrawnReplacedAndKept(t *testing.T) {
 	tab.Do(chromedp.Navigate("about:blank"), chromedp.Navigate("http://"+address))
 	tab.Await("The node is not answering", "Edition 1")
 	tab.Until(hasRiver)
+}
+
+func TestTheOldBaseMapStaysUntilTheNewOneHasCome(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	state, fresh, come := holding(t, ""), rasterArchive("Edition 1"), make(chan struct{})
+	files := http.NewServeMux()
+	files.Handle("/", &fakeNode{})
+	files.HandleFunc("/v1/files", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"files":[{"name":"a.pmtiles","size":%d,"sha256":"new"}]}`, len(fresh))
+	})
+	files.HandleFunc("/v1/files/a.pmtiles", func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-come:
+			w.Header().Set("ETag", `"new"`)
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(fresh))
+		case <-r.Context().Done():
+		}
+	})
+	slow := httptest.NewServer(files)
+	t.Cleanup(slow.Close)
+	if err := os.Rename(filepath.Dir(fileWith(t, "old", rasterArchive("Edition 0"))), state+keptSuffix); err != nil {
+		t.Fatal(err)
+	}
+	address, _ := start(t, slow.Listener.Addr().String(), state, "127.0.0.1:0")
+	tab := browsertest.Open(t, "http://"+address)
+	tab.Await("Edition 0", "a.pmtiles is on its way")
+	close(come)
+	tab.Await("Edition 1")
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tidecast/internal/api/crew"
+	"tidecast/internal/api/geojson"
 )
 
 // crews has the latest report on each of the crews' subjects. Only the node's state knows which that is, since
@@ -115,9 +116,31 @@ func (c *crews) shown(subject string) entry {
 func (a *atlas) addCrews(c changes, after uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	anyRemoved := false
+	for key := range c.Features {
+		anyRemoved = anyRemoved || strings.HasPrefix(key, crewsIDs)
+	}
 	for subject, s := range a.crews.bySubject {
-		if c.Whole || s.revision > after {
+		if c.Whole || anyRemoved || s.revision > after {
 			c.Features[subject] = a.crews.shown(subject)
+		}
+	}
+	a.hideRemoved(c.Features, c)
+	if anyRemoved {
+		a.hideRemoved(a.state.Features, c)
+	}
+}
+
+var crewsIDs = geojson.KeyOf(crew.Prefix)
+
+// hideRemoved tells the page of those reports that the post has removed since they came.
+func (a *atlas) hideRemoved(entries map[string]entry, c changes) {
+	for key, e := range entries {
+		if e.Report == nil {
+			continue
+		}
+		if removal := a.state.Features[geojson.KeyOf(e.Report.ID)]; removal.Removed && removal.Seq > e.Seq && e.Place.compare(removal.Place) < 0 {
+			c.Features[key] = entry{Removed: true}
 		}
 	}
 }

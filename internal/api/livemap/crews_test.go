@@ -115,3 +115,37 @@ func FuzzReports(f *testing.F) {
 		}
 	})
 }
+
+func TestThePostRemovesWhatACrewHasSentUntilItSendsAgain(t *testing.T) {
+	a := newAtlas()
+	mark := func(seq uint64) {
+		a.takeCrews(nodeEvent{update: reported(seq, "Boat", "cot/m1", event("m1", "a-u-G", `lat="51" lon="5"`, ""))})
+	}
+	mark(1)
+	a.apply(reported(2, "Boat", "", unit("tree", "Tree", 6, 52)))
+	for i, target := range []string{"crews/Boat/cot/m1", reportKey + fmt.Sprint(placeOf(cursorAt(2, 1)))} {
+		before, seq := a.changes("", 0), uint64(3+i)
+		if id := a.idOf(target); id != []string{"crews/Boat/m1", "crews/Boat/tree"}[i] {
+			t.Errorf("ATAK does not know %s as %q", target, id)
+		}
+		a.apply(update{Seq: seq, Cursor: cursorAt(seq, 1), Text: withGeometry(a.idOf(target), "null")})
+		since := a.changes(before.Edition, before.Revision)
+		if a.addCrews(since, before.Revision); !since.Features[target].Removed {
+			t.Errorf("a page that is open keeps %s", target)
+		}
+	}
+	expectCrews(t, a, "after the post has removed both,")
+	mark(5)
+	expectCrews(t, a, "once one is sent again,", "Boat marker 5,51")
+}
+
+func TestACallThatAThiefAcceptedIsNeverWithdrawnAndShowsOnce(t *testing.T) {
+	a, call := newAtlas(), reported(1, "Boat", "sos", string(crew.Report{Kind: crew.SOS}.Encode()))
+	a.apply(call)
+	a.rewind("0")
+	a.withdraw(call.Cursor, 0)
+	expectPanel(t, a, `SOS from the crew "Boat":unconfirmed`)
+	call.Seq, call.Cursor = 2, cursorAt(2, 2)
+	a.apply(call)
+	expectPanel(t, a, `SOS from the crew "Boat":`)
+}

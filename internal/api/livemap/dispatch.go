@@ -101,7 +101,7 @@ func (d dispatcher) mark(ctx context.Context, m newMarker) error {
 func (d dispatcher) remove(ctx context.Context, r removal) error {
 	if subject := d.atlas.ownSubject(r.Target); subject != "" {
 		return d.publish(ctx, r.Key, url.Values{"subject": {subject}, "remove": {"true"}}, nil)
-	} else if id, named := strings.CutPrefix(r.Target, geojson.KeyOf("")); named {
+	} else if id := d.atlas.idOf(r.Target); id != "" {
 		return d.publish(ctx, r.Key, nil, geojson.NewFeature(id, nil, nil)[0])
 	}
 	return errors.New("it has no id, and no subject of its own, so nothing can take it off the map")
@@ -146,6 +146,22 @@ func (a *atlas) ownSubject(key string) string {
 	defer a.mu.Unlock()
 	if subject := a.state.Features[key].Subject; len(a.bySubject[subject]) == 1 {
 		return subject
+	}
+	return ""
+}
+
+// idOf is that of a feature or a crew's report, if it has one.
+func (a *atlas) idOf(key string) string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	e := a.state.Features[key]
+	if a.crews.bySubject[key] != nil {
+		e = a.crews.shown(key)
+	}
+	if id, named := strings.CutPrefix(key, geojson.KeyOf("")); named {
+		return id
+	} else if e.Report != nil {
+		return e.Report.ID
 	}
 	return ""
 }

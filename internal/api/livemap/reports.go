@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"tidecast/internal/api/cot"
 	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
 )
@@ -30,6 +31,8 @@ const (
 type report struct {
 	crew.Report
 	Sender string `json:"sender"`
+	// ID is its uid in ATAK. The post removes it as it would a feature with that id.
+	ID string `json:"id"`
 	// Time is by the post's clock, and Sent by the crew's.
 	Time time.Time `json:"time,omitzero"`
 	Sent time.Time `json:"sent,omitzero"`
@@ -42,20 +45,31 @@ type report struct {
 // reportOf reads the map's own reports, ATAK's events, GeoJSON, photos and text. One that says nothing has no Kind.
 func reportOf(u update) report {
 	r := report{Sender: u.Sender, Time: u.Time, Sent: u.Sent}
+	var ownID string
 	if own, ok := crew.Parse(u.Subject, []byte(u.Text)); ok {
 		if r.Report = own; own.At.IsValid() {
 			r.geometry = geojson.GeometryOf("Point", [2]float64{own.At.Lon, own.At.Lat})
 		}
 		r.Photo = fmt.Sprintf("%.*s", 2*sha256.Size, r.Photo)
+		if r.Kind == crew.SOS {
+			ownID = string(crew.SOS)
+		}
 	} else if isPhoto(u.Bytes) {
 		r.Kind, r.Photo, r.Cursor = photo, digest(u.Bytes), u.Cursor
 	} else if u.Text != "" || len(u.Bytes) > 0 {
 		c, _ := contentOf(u.text())
-		r.geometry = onlyGeometry(c.features)
+		r.geometry, ownID = onlyFeature(c.features)
 		r.Kind, r.Text = kindOf(c, r.geometry != nil), wordsOf(u.text(), c)
 	}
-	r.Text = shortened(r.Text)
+	from := cot.Crew(u.Sender)
+	if r.Text, r.ID = shortened(r.Text), from.Contact("").UID; r.Kind != crew.Position {
+		r.ID = from.Own(cmp.Or(ownID, u.reportID()))
+	}
 	return r
+}
+
+func (u update) reportID() string {
+	return crew.ID(u.Sender, u.Sent, append([]byte(u.Text), u.Bytes...))
 }
 
 func kindOf(c content, drawn bool) crew.Kind {
@@ -74,16 +88,17 @@ func kindOf(c content, drawn bool) crew.Kind {
 	return ""
 }
 
-// onlyGeometry is nil unless there is just one feature, which can be drawn.
-func onlyGeometry(features []json.RawMessage) any {
+// onlyFeature gives nothing unless there is just one feature, which can be drawn.
+func onlyFeature(features []json.RawMessage) (geometry any, id string) {
 	if len(features) != 1 {
-		return nil
+		return nil, ""
 	}
 	var checked geojson.Object
-	if f, err := geojson.Parse(features[0]); err != nil || f.Removes || f.Unfixed || json.Unmarshal(f.JSON, &checked) != nil || len(checked["geometry"]) > largestShape {
-		return nil
+	f, err := geojson.Parse(features[0])
+	if err != nil || f.Removes || f.Unfixed || json.Unmarshal(f.JSON, &checked) != nil || len(checked["geometry"]) > largestShape {
+		return nil, ""
 	}
-	return checked["geometry"]
+	return checked["geometry"], f.ID()
 }
 
 func isPhoto(data []byte) bool { return strings.HasPrefix(http.DetectContentType(data), "image/") }

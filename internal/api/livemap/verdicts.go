@@ -61,14 +61,14 @@ func (a *atlas) noteOwed(cursor string) {
 }
 
 // withdraw marks the unconfirmed alerts that a cursor's term has given after a number. It spares those that were
-// only recovered there, from a term that is owed, since they may well be true.
+// only recovered there, from a term that is owed, and crews' calls, since they may well be true.
 func (a *atlas) withdraw(cursor string, shared uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	isRevoked := func(p place) bool { return p.term() == placeOf(cursor).term() && p[2] > shared }
 	for _, key := range slices.Collect(maps.Keys(a.board.standing)) {
 		left := a.board.alerts[key]
-		if left.Astray == unconfirmed && (isRevoked(left.Place) || isRevoked(left.Carrier) && time.Since(a.owedAt[left.Place.term()]) >= owedGrace) {
+		if left.Astray == unconfirmed && left.Sender == "" && (isRevoked(left.Place) || isRevoked(left.Carrier) && time.Since(a.owedAt[left.Place.term()]) >= owedGrace) {
 			left.Astray = withdrawn
 			a.changeAlert(left)
 		}

@@ -2,7 +2,6 @@ package cotout
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -95,10 +94,7 @@ func (t *translator) chatWords(u tidecast.Update, e cot.Event) []*word {
 	return words
 }
 
-// reportID is the same however often a report is published.
-func reportID(u tidecast.Update) string {
-	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", u.Sender, u.Sent.UnixMilli(), u.Body)))
-}
+func reportID(u tidecast.Update) string { return crew.ID(u.Sender, u.Sent, u.Body) }
 
 func dated(u tidecast.Update, m cot.Message) cot.Message {
 	if m.ID, m.Time = reportID(u), timeOf(u); u.Time.Sub(u.Sent) > lateAfter {

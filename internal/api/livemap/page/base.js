@@ -11,6 +11,10 @@ const lookGapMs = 3000, longestCredit = 200, choiceName = "base map", none = "no
 const hint = find("p", "#no-base"), picker = find("input", "#base-file"), outcome = find("p", "#base-outcome"), choices = new Choices(find("div", "#base-list"), choose);
 /** @type {BaseMap[]} */
 let offered = [];
+/** @type {BaseMap | undefined} The tablet's copy of one of the post's, and the one that is to take its place. */
+let kept;
+/** @type {BaseMap | undefined} */
+let awaited;
 /** @typedef {{version: string, dropped: AbortController, layer?: L.Layer, failed?: boolean}} Showing */
 /** @type {Showing} */
 let shown = {version: "", dropped: new AbortController()};
@@ -21,7 +25,7 @@ try {
   // A WebView may have no storage.
 }
 
-const explain = () => tell(hint, broken || missing);
+const explain = () => tell(hint, broken || missing || (awaited ? `The base map ${isolate(awaited.name)} is on its way. This is the last one.` : ""));
 
 /** Leaflet takes HTML, which the file's author must not be able to write. @param {unknown} credit */
 function asPlainCredit(credit) {
@@ -58,13 +62,15 @@ async function addLayer(baseMap, showing) {
 
 /** showChosen also tries again one that has failed. */
 function showChosen() {
-  const chosen = wanted === none ? undefined : offered.find(one => one.path === wanted) || offered[0], version = chosen ? chosen.version : "";
+  const chosen = wanted === none ? undefined : offered.find(one => one.path === wanted) || offered[0];
+  awaited = chosen && chosen.path.startsWith("files/") && kept && kept.version !== chosen.version ? chosen : undefined;
+  const drawn = awaited ? kept : chosen, version = drawn ? drawn.version : "";
   choices.show([...offered.map(({path, name}) => ({key: path, title: name})), {key: none, title: "None"}], chosen ? chosen.path : none);
   if (version === shown.version && !shown.failed) return;
   shown.dropped.abort();
   if (shown.layer) shown.layer.remove();
   shown = {version, dropped: new AbortController()};
-  if (chosen) addLayer(chosen, shown);
+  if (drawn) addLayer(drawn, shown);
   else broken = "";
 }
 
@@ -80,8 +86,9 @@ function choose(path) {
 }
 
 async function look() {
-  /** @type {{maps: BaseMap[], trouble?: string, partial?: boolean}} */
-  const {maps, trouble, partial} = await read("base");
+  /** @type {{maps: BaseMap[], trouble?: string, partial?: boolean, kept?: BaseMap}} */
+  const {maps, trouble, partial, kept: copy} = await read(`base?want=${awaited ? awaited.version : ""}`);
+  kept = copy;
   offered = partial ? [...maps, ...offered.filter(one => one.path.startsWith("files/"))] : maps;
   missing = trouble ? `The base map cannot be read: ${trouble}.` : "";
   showChosen();

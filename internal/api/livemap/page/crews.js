@@ -22,6 +22,9 @@ export const placeOfCrew = name => positions.get(name) || "";
 /** @param {Listed} listed */
 const isCall = ({report}) => report.kind === "sos";
 
+/** @param {string} [name] */
+export const isCalling = name => [...reports.values()].some(one => isCall(one) && one.report.sender === name && one.key.endsWith("/sos"));
+
 /** listed leaves out a photo that belongs to a note. */
 function listed() {
   const all = [...reports.values()], attached = new Set(all.filter(({report}) => report.kind !== "photo").map(({report}) => report.sender + report.photo));

@@ -58,7 +58,7 @@ export function refreshDetails() {
   if (chosen === null) return;
   const feature = features.get(chosen);
   refreshOthers(feature);
-  remove.hidden = !isDispatcher || !feature || !!feature.entry.report;
+  remove.hidden = !isDispatcher || !feature;
   if (!feature) return write(note, "This has been taken off the map.");
   const {entry} = feature, {report} = entry, text = linesOf(feature);
   write(title, report && feature.symbol === "square" ? `From the crew ${isolate(report.sender)}` : isolate(titleOf(feature)));

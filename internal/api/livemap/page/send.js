@@ -1,5 +1,6 @@
 // This crew's SOS and notes, and whether each has got through.
 import {reasonOf, sendOnce} from "./ask.js";
+import {isCalling} from "./crews.js";
 import {drawCard, fill, find, make, newCard, showFate, write} from "./lists.js";
 import {onSecondTap, onSubmit} from "./panel.js";
 import {shrunk} from "./photos.js";
@@ -23,7 +24,6 @@ function fateOf({parts}, withReason) {
 
 /** @param {Message} [call] the last word on an SOS */
 function showCall(call) {
-  endCall.hidden = !call || call.kind !== "sos";
   for (const inFull of [false, true]) {
     const element = inFull ? find("p", "#sos-state") : find("small", "#sos-fate"), [kind, words] = call ? fateOf(call, inFull) : ["", ""];
     if (!call || call.kind === "safe" && kind === "through" && !inFull) showFate(element, ["", inFull ? "" : "Call for help"]);
@@ -33,9 +33,11 @@ function showCall(call) {
 }
 
 /** @param {Changes} changes */
-export function refreshSent({sent = []}) {
+export function refreshSent({sent = [], name}) {
   const newest = [...sent].reverse(), notes = newest.filter(message => message.kind === "note").map(message => fateOf(message, false));
-  showCall(newest.find(message => message.kind !== "note"));
+  const call = newest.find(message => message.kind !== "note");
+  showCall(call);
+  endCall.hidden = call ? call.kind !== "sos" : !isCalling(name);
   showFate(find("small", "#note-fate"), notes.find(([kind]) => kind === "waiting") || notes[0] || ["", "Say what you see"]);
   fill(find("ul", "#sent"), newest, () => newCard(), (card, message) => drawCard(card, {
     title: titles[message.kind] + (message.parts.length > 1 ? " with a photo" : ""), words: message.text || "", small: when(message.time), fate: fateOf(message, true),
