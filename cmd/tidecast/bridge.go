@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"tidecast/internal/api/bridge/cotin"
 	"tidecast/internal/api/bridge/cotout"
 	"tidecast/internal/api/bridge/mqtt"
+	"tidecast/internal/api/bridge/takcert"
 	"tidecast/internal/api/client"
 )
 
@@ -127,21 +129,36 @@ func newCoTOutCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cot-out",
 		Short: "On a tablet, connect a TAK client to the mesh, both ways",
-		Long: `Act as a TAK streaming server on loopback, over plain TCP. A client that connects gets the latest
+		Long: `Act as a TAK streaming server on loopback. A client that connects gets the latest
 event for each uid, and then every new one. Orders come as chat, and GeoJSON as markers. The client's own position, chat,
-markers and alerts are sent as this tablet's reports.`,
+markers and alerts are sent as this tablet's reports.
+With a token it serves only by TLS, to a client that has imported ` + takcert.PackageName + ` from the --state folder. Otherwise it serves plain TCP.`,
 	}
 	port := cmd.Flags().Uint16("port", 8088, "the loopback `port`")
 	state := cmd.Flags().String("state", "", "note what has been served, and what waits for the node, in this `folder` (default ~/.local/state/tidecast)")
+	locked := cmd.Flags().Bool("lock", true, "with a token, keep out any client that lacks ATAK's certificate")
 	return asBridge(cmd, func(ctx context.Context, b *bridge.Bridge) (err error) {
-		if b.StateDir, err = stateDir(*state); err != nil {
+		if *locked && cmd.Flags().Changed("lock") && !b.Node.HasToken() {
+			return errors.New("--lock needs the node to have a token, or other programs could read the node itself: give it with --token-file")
+		}
+		*locked = *locked && b.Node.HasToken()
+		if b.StateDir, err = stateDir(*state); err != nil && *locked {
+			return err
+		} else if err != nil {
 			notice(cmd, "%v", err) // it serves without one
 		}
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(*port)})
 		if err != nil {
 			return fmt.Errorf("--port: %w", err)
 		}
+		var lock *tls.Config
+		if *locked {
+			if lock, err = takcert.Prepare(b.StateDir, listener.Addr().(*net.TCPAddr).Port); err != nil {
+				return errors.Join(fmt.Errorf("ATAK's certificate cannot be kept in the --state folder: %w", err), listener.Close())
+			}
+			notice(cmd, "locked: import %s into ATAK", b.PathOf(takcert.PackageName))
+		}
 		notice(cmd, "serving TAK clients at %v", listener.Addr())
-		return cotout.Run(ctx, b, listener)
+		return cotout.Run(ctx, b, listener, lock)
 	})
 }

@@ -15,5 +15,8 @@ func (c *Client) Lease(ctx context.Context, name, holder string) (bool, error) {
 	return lease.Held, err
 }
 
+// HasToken reports that its requests carry one.
+func (c *Client) HasToken() bool { return c.token != "" }
+
 // At returns a client of another node that has the same token.
 func (c *Client) At(address string) *Client { return New(address, c.token) }

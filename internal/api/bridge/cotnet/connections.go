@@ -100,7 +100,7 @@ func ReadStream(b *bridge.Bridge, input io.Reader, from net.Addr, take, pinged f
 func Send(connection net.Conn, events ...[]byte) error {
 	for _, event := range events {
 		_ = connection.SetWriteDeadline(time.Now().Add(HangUpTime)) // the write fails too
-		if _, err := (&net.Buffers{[]byte(cot.Declaration), event}).WriteTo(connection); err != nil {
+		if _, err := connection.Write(append([]byte(cot.Declaration), event...)); err != nil {
 			return err
 		}
 	}

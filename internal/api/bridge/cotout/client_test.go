@@ -24,7 +24,7 @@ type atak struct {
 
 func startATAK(t *testing.T, node *meshtest.Node, uid string) atak {
 	listener, b := anyPort(t), &bridge.Bridge{Node: client.New(node.HTTP, ""), Notice: func(string) {}}
-	t.Cleanup(bridge.InBackground(t.Context(), func(ctx context.Context) { _ = Run(ctx, b, listener) }))
+	t.Cleanup(bridge.InBackground(t.Context(), func(ctx context.Context) { _ = Run(ctx, b, listener, nil) }))
 	connection, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)

@@ -3,6 +3,7 @@ package cotout
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
@@ -13,14 +14,15 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
+	"tidecast/internal/api/bridge/takcert"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
 )
 
 // Run serves the stream's events as a TAK streaming server, until ctx ends. It closes the listener.
 // The node's log is its state. Its folder, if it has one, says what it has served, and has what the node has yet to take.
-// It reads from whichever node answers, and sends only through the first.
-func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener) error {
+// It reads from whichever node answers, and sends only through the first. With a lock it serves only by TLS.
+func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, lock *tls.Config) error {
 	defer b.LastNotices()
 	p := newPicture(func() {
 		b.Count(1, "over %d uids or %d MiB: forgetting expired events, and then the oldest", maxUIDs, maxPictureBytes>>20)
@@ -42,7 +44,13 @@ func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener) error
 	defer bridge.InBackground(lasting, c.run)()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		cotnet.Serve(ctx, b, listener, func(connection *cotnet.Caller) { serveClient(ctx, connection, p, c) })
+		cotnet.Serve(ctx, b, listener, func(caller *cotnet.Caller) {
+			if connection, err := admit(ctx, caller, lock); err == nil {
+				serveClient(ctx, connection, p, c)
+			} else if ctx.Err() == nil {
+				b.Count(1, "refused a client: import %s into ATAK, and remove any TCP server with this port (%v)", b.PathOf(takcert.PackageName), err)
+			}
+		})
 		return nil
 	})
 	group.Go(func() error { return follow(ctx, b, p, served, c) })
@@ -53,11 +61,11 @@ func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener) error
 const namePatience = time.Second
 
 // serveClient reads all that a client has sent, even if that has gone since.
-func serveClient(ctx context.Context, connection *cotnet.Caller, p *picture, courier *courier) {
+func serveClient(ctx context.Context, connection line, p *picture, courier *courier) {
 	ctx, hangUp := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() {
-		_, _ = connection.CloseWrite(), connection.CloseRead()
-		time.AfterFunc(lastTry, func() { _ = connection.Close() })
+		_, _ = connection.socket.CloseWrite(), connection.socket.CloseRead()
+		time.AfterFunc(lastTry, func() { _ = connection.socket.Close() })
 	})
 	c := &takClient{Bridge: courier.Bridge, picture: p, watcher: p.watch(hangUp), courier: courier}
 	defer p.leave(c.watcher)
@@ -78,22 +86,22 @@ func serveClient(ctx context.Context, connection *cotnet.Caller, p *picture, cou
 			}
 		}
 	})
-	c.feed(ctx, connection.TCPConn, cotnet.HangUpTime)
+	c.feed(ctx, connection, cotnet.HangUpTime)
 	hangUp()
 }
 
 // feed sends a client its events, until ctx ends or it has read nothing for too long.
-func (c *takClient) feed(ctx context.Context, connection *net.TCPConn, patience time.Duration) {
+func (c *takClient) feed(ctx context.Context, connection line, patience time.Duration) {
 	looks := time.NewTicker(bridge.RetryGap)
 	defer looks.Stop()
 	for taken, ready := (uptake{}), c.watcher.ready; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-looks.C:
-			switch stalled := taken.stalledFor(time.Now(), socket.UnreadByPeer(connection)); {
+			switch stalled := taken.stalledFor(time.Now(), socket.UnreadByPeer(connection.socket)); {
 			case stalled >= patience:
 				c.Count(1, "dropped the TAK client at %v, which has read nothing for %v", connection.RemoteAddr(), patience)
-				_ = connection.SetLinger(0) // or the system would still send what it holds
+				_ = connection.socket.SetLinger(0) // or the system would still send what it holds
 				return
 			case stalled >= stallTime:
 				ready = nil
@@ -103,12 +111,10 @@ func (c *takClient) feed(ctx context.Context, connection *net.TCPConn, patience 
 		case <-ready:
 			events := c.picture.take(c.watcher)
 			if cotnet.Send(connection, events...) != nil {
-				_ = connection.SetLinger(0)
+				_ = connection.socket.SetLinger(0)
 				return
 			}
-			for _, event := range events {
-				taken.sent += len(cot.Declaration) + len(event)
-			}
+			taken.sent = int(connection.sent.Load())
 		}
 	}
 }

@@ -49,7 +49,7 @@ func anyPort(t *testing.T) *net.TCPListener {
 func connectAt(t *testing.T, node *meshtest.Node, listener *net.TCPListener, folder string) (expect func(remarks ...string)) {
 	ctx, served := meshtest.Context(t), make(chan error)
 	go func() {
-		served <- Run(ctx, &bridge.Bridge{Node: client.New(node.HTTP, ""), StateDir: folder, Notice: func(string) {}}, listener)
+		served <- Run(ctx, &bridge.Bridge{Node: client.New(node.HTTP, ""), StateDir: folder, Notice: func(string) {}}, listener, nil)
 	}()
 	t.Cleanup(func() {
 		if err := <-served; !errors.Is(err, context.Canceled) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -28,7 +29,8 @@ func TestAClientThatReadsNothingIsDroppedThoughItsBufferHasRoom(t *testing.T) {
 	ctx, s := meshtest.Context(t), story{t: t, picture: newPicture(nil)}
 	s.send("boat", "a-f-G", "here", "", time.Hour)
 	c := takClient{Bridge: &bridge.Bridge{Notice: func(string) {}}, picture: s.picture, watcher: s.watch(nil)}
-	if c.feed(ctx, served, 2*bridge.RetryGap); ctx.Err() != nil {
+	plain, _ := admit(ctx, cotnet.NewCaller(served), nil)
+	if c.feed(ctx, plain, 2*bridge.RetryGap); ctx.Err() != nil {
 		t.Error("it was not dropped")
 	}
 }
