@@ -156,6 +156,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Named alerts](named-alerts.md) | Every bridge offers an alert at once, under a name made from its content. | It comes once, also across a split |
 | [Judging served terms](judging-served-terms.md) | `cot-out` asks about every term that it has served, and goes by the one that first accepted an event. | Three wrong pictures after a theft are gone |
 | [Pictures in any order](pictures-in-any-order.md) | Order a unit's events by a vote of the stream and two clocks, and read history around what the node lacks. | No one wrong clock, gap or revoked post leaves a false picture |
+| [A map to work from](a-map-to-work-from.md) | Leaflet with canvases of our own, an outbox in the map, and a key for the dispatcher. | 6,000 moving units are at most 0.55 s behind on a slow tablet |
 | [One follower](one-follower.md) | The map and `cot-out` follow the stream with one piece of code. | One rule for leaping, orders, the state, history and holes |
 | [ATAK both ways](atak-both-ways.md) | Send ATAK's bytes as reports, and put them under the crew's name where they are shown. | An SOS reaches another ATAK in 0.05 s, and no crew can touch another's events |
 | [Finding the post](finding-the-post.md) | While a stream is stalled, ask the other nodes, and move on the word of a later term. | A client follows a takeover in under 0.3 s, even past a frozen post |

@@ -58,7 +58,9 @@ func reportOf(u update) report {
 		r.Kind, r.Photo, r.Cursor = photo, digest(u.Bytes), u.Cursor
 	} else if u.Text != "" || len(u.Bytes) > 0 {
 		c, _ := contentOf(u.text())
-		r.geometry, ownID = onlyFeature(c.features)
+		if r.geometry, ownID = onlyFeature(c.features); ownID == "" {
+			ownID = cot.MadeUp(u.reportID() + "-0")
+		}
 		r.Kind, r.Text = kindOf(c, r.geometry != nil), wordsOf(u.text(), c)
 	}
 	from := cot.Crew(u.Sender)

@@ -112,7 +112,10 @@ func (t *translator) order(u tidecast.Update, text string) []*word {
 
 // markers has only the last of the features that share an id. One that cannot be drawn removes what had its id.
 func (t *translator) markers(u tidecast.Update, features []json.RawMessage) (events [][]byte) {
-	seen := map[string]bool{}
+	seen, source := map[string]bool{}, idOf(u)
+	if u.Sender != "" {
+		source = reportID(u) // as the map has it
+	}
 	for i, raw := range slices.Backward(features) {
 		f, err := geojson.Parse(raw)
 		if err == nil && f.Unfixed {
@@ -122,7 +125,7 @@ func (t *translator) markers(u tidecast.Update, features []json.RawMessage) (eve
 			t.Count(1, "left out a feature of update %d: %v", u.Cursor.Seq, err)
 			continue
 		}
-		uid := cmp.Or(f.ID(), cot.MadeUp(fmt.Sprint(idOf(u), "-", i)))
+		uid := cmp.Or(f.ID(), cot.MadeUp(fmt.Sprint(source, "-", i)))
 		if seen[uid] || f.Removes && f.ID() == "" {
 			continue
 		}
