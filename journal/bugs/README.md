@@ -3,11 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 21
+## Open: 22
 
 | Kind | Bug |
 | --- | --- |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
+| wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
@@ -43,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 670
+## Fixed: 678
 
 | Kind | Bug |
 | --- | --- |
@@ -170,6 +171,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A tablet shed the last copy of a packet that it had once failed to read](written-off-last-copy-is-shed.md) |
 | security | [One member could make others shed a last copy, or report a false hole](K4.md) |
 | security | [Any program on a spare could republish a thief's updates](any-program-on-a-spare-lets-in-a-thief.md) |
+| security | [Any app could act as the crew through `cot-out`, though the node had a token](cot-out-undoes-the-token.md) |
 | security | [A state file that had lost its padding was taken for empty](cut-state-file-forgets-a-revocation.md) |
 | security | [Deleted facts were not saved again](deleted-facts-are-not-saved-again.md) |
 | security | [A tablet whose facts were deleted while it was off linked with revoked members](deleted-facts-forget-a-revocation.md) |
@@ -239,6 +241,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A broker that names clients after their user made a bridge's connections end each other](broker-that-names-clients-by-user-doubles-readings.md) |
 | wrong | [With no subscription identifiers, orders that waited during a stop came twice](broker-without-ids-doubles-orders.md) |
 | wrong | [A call whose removal lay in a hole was drawn at full strength](call-removed-in-hole-stays-unfaded.md) |
+| wrong | [ATAK was told that an order was cancelled, but not which](cancellation-in-atak-names-no-order.md) |
 | wrong | [A map that was catching up never noticed a branch](catching-up-map-misses-a-branch.md) |
 | wrong | [`check` passed a run whose records were cut short](check-passes-records-that-are-cut-short.md) |
 | wrong | [The checker blamed a notice to a reader from the latest that had read nothing yet](checker-blames-a-notice-before-the-first-update.md) |
@@ -342,7 +345,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
 | wrong | [An old urgent report took its subject back from a newer one](old-urgent-report-retakes-its-subject.md) |
 | wrong | [A change of topics repeated the saved readings at a broker that names its clients](one-session-broker-repeats-at-a-change-of-topics.md) |
-| wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
+| wrong | [An order with one control character reached ATAK as a photo](order-reaches-atak-as-a-photo.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
 | wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |
@@ -373,11 +376,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`read` followed a void term of the shared key](read-stops-at-a-void-term-on-an-upgraded-site.md) |
 | wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
 | wrong | [A reading that comes in the middle of a switch of topics is published twice](reading-in-a-switch-comes-twice.md) |
+| wrong | [A true SOS that a stolen spare had accepted read WITHDRAWN, beside its second copy](real-sos-is-marked-withdrawn.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
+| wrong | [After a split, removed markers came back to ATAK for good](removed-marker-returns-to-atak.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
 | wrong | [A report followed a recovered one, and passed earlier ones](report-follows-a-recovered-one-out-of-turn.md) |
@@ -433,6 +438,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
+| wrong | [An SOS with no fix was drawn at latitude 0 in ATAK](sos-with-no-fix-is-at-latitude-0.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
 | wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | wrong | [A reading that both sides of a split had published came again when it healed](split-repeats-what-both-sides-had.md) |
@@ -465,6 +471,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Two bridges that named one broker differently took its session from each other](two-names-for-broker-two-bridges.md) |
 | wrong | [`unanswered` named tablets that were back](unanswered-names-tablets-that-are-back.md) |
 | wrong | [After a post was restored from an old disk, updates were marked as recovered with no branch](unanswered-tail-comes-back-as-recovered.md) |
+| wrong | [A tablet that could not open files at its start went on without its acknowledgements](unopened-book-hides-acknowledgements.md) |
 | wrong | [A thief's alarm stayed in ATAK if his term was only in doubt](unsure-revocation-leaves-a-thiefs-alarm.md) |
 | wrong | [An unsure revocation had ATAK withdraw events that were already recovered](unsure-revocation-withdraws-recovered-events.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
@@ -640,6 +647,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A chat message with a short life never reached a tablet that was away](missed-chat-never-shown.md) |
 | promise | [The model of authority and the code differ on an adoption that no heir has repeated](model-and-code-differ-on-an-unrepeated-adoption.md) |
 | promise | [A tablet falls far behind where its neighbours keep under a second of the stream](neighbours-shed-what-a-tablet-still-needs.md) |
+| promise | [A new base map blanked a slow tablet that had all of the old one](new-base-map-blanks-a-slow-tablet.md) |
 | promise | [A ninth publisher starved beside eight cameras](ninth-publisher-starves.md) |
 | promise | [After churn, noise in the signal counted as a change for minutes](noise-keeps-a-site-changing.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
@@ -666,6 +674,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A batch that was refused part way could get a reset for its answer](refused-batch-resets-its-connection.md) |
 | promise | [Refused reports can keep a post with a slow disk from accepting](refused-reports-hold-up-the-post.md) |
 | promise | [After the package was removed and installed again, its services stayed stopped](reinstall-leaves-services-stopped.md) |
+| promise | [A crew's marker that the post had removed left ATAK, and stayed on the map](removed-crews-marker-stays-on-the-map.md) |
 | promise | [Removed features filled an empty map](removed-features-fill-empty-map.md) |
 | promise | [`republish` succeeded before its copy was on the disk](republish-ends-before-its-copy-is-saved.md) |
 | promise | [`republish` said that the node had what it had only checked](republish-says-copied-but-keeps-4096.md) |
