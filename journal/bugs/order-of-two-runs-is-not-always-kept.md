@@ -1,9 +1,9 @@
 # An old report can keep its subject though the order of the two runs could be known
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestAKeeperOfBothReportsKnowsWhichIsNewer` in `internal/lab/sim` (skips while it shows). What is fixed has `TestAReportThatIsProvedOlderNeverKeepsItsSubject` in `internal/protocol/uplink`
+- Test: `TestAKeeperOfBothReportsKnowsWhichIsNewer` in `internal/lab/sim`, and `TestAReportThatIsProvedOlderNeverKeepsItsSubject` in `internal/protocol/uplink`
 
 Both reports were in the stream, but the state kept the older. A rank is now [a logical clock](../../docs/design/reports.md#order), which mends three cases.
 
@@ -33,10 +33,18 @@ By what they heard, A beats D and D beats B. But B is proved to follow A. So the
 The replaced tests are as strict, with one exception. Once any node with a lost disk has reported in two runs, the checker lets any number of statements pass, from any node.
 It also does not compare a statement with the earlier claims to its number, so an accepted update that was delivered as one would pass that check.
 
-**One case is open: only a neighbour knows the order.** A tablet and its neighbour are cut off from the post. The neighbour keeps the tablet's urgent report A.
-The tablet is emptied, is linked to that neighbour for 8 s, sends B on the same subject, and stops for good. The neighbour brings both, and the state keeps A, in six timings of six.
+**One more case: only a neighbour knew the order.** A tablet and its neighbour are cut off from the post. The neighbour keeps the tablet's urgent report A.
+The tablet is emptied, is linked to that neighbour for 8 s, sends B on the same subject, and stops for good. The neighbour brings both, and the state kept A, in six timings of six.
 The first argument does not cover this, since the tablet had heard a node that held A.
 
-**What closes it.** Make the generation a clock of the whole mesh, as the highest mark already is. Each node passes on the highest generation of any rank that it has signed, kept or relayed, and a run ranks above that.
-B then follows A whenever any chain of messages leads from one to the other. If B was signed before any link, a keeper of both can say which it took from the sender first.
-This is reasoned, and has not been built.
+**What closed it.**
+
+- The generation is a clock of the whole mesh, as the second reader proposed. B follows A whenever a chain of messages leads from A to its signing (`TestAnyChainOfMessagesOrdersTwoRuns`).
+  A node saves that clock at most every 2 s, as it does the mark, so a restart within that time can break a chain.
+- For a B that was signed before any link, the reader proposed that the keeper say which came first. But then one member could set another's "safe" over its SOS.
+  So a holder of A hands its sender A's own signed piece, and keeps the sender's statement behind B (`TestAKeeperOrdersAReportThatWasSignedBeforeAnyLink`).
+  That takes a round trip and a sync. If B waited for it, a tablet that died meanwhile would lose B altogether, and A would keep the subject just the same.
+
+**What is left.** B is signed before its tablet hears anybody, and that then meets only nodes that have heard of A and do not hold it, and stops for good.
+They have a number, which cannot show whose report raised it. To tell the tablet, every node would have to keep a signed name for each run of each tablet that it has heard of at any remove, which has no bound.
+A bounded table would only move this limit. This argument has not had a second reader.

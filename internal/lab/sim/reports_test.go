@@ -214,7 +214,6 @@ func TestASenderPassesOnAnOrderThatItLearnsLate(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/order-of-two-runs-is-not-always-kept.md.
 // Node 4 keeps node 3's report, and is linked to its emptied successor for 8 s before that reports. Neither hears the post.
 func TestAKeeperOfBothReportsKnowsWhichIsNewer(t *testing.T) {
 	t.Parallel()
@@ -223,6 +222,31 @@ func TestAKeeperOfBothReportsKnowsWhichIsNewer(t *testing.T) {
 		events: [{at: 4s, do: restart, nodes: [3]}, {at: 7s, do: partition, nodes: [3, 4]}, {at: 10s, do: restart, nodes: [3], disk: empty},
 			{at: 22s, do: crash, nodes: [3]}, {at: 23s, do: heal}]`, Options{StandIn: true})
 	if !endsWithReportFrom(t, run, 18) {
-		t.Skip("a known issue: the state has the older report")
+		t.Error("the state has the older report")
+	}
+}
+
+// Node 3 is emptied and reports before it has a link. It then meets node 4, which keeps its older report, and has gone when that brings both.
+func TestAKeeperOrdersAReportThatWasSignedBeforeAnyLink(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 5, links: [`+fastCore+`, [2,3,200], [3,4,200], [2,4,200]], duration: 35s, load: [{at: 0s, pps: 2, subjects: 3}],
+		reports: [{at: 2s, subject: other, nodes: [3]}, {at: 9s, urgent: true, subject: at, nodes: [3]}, {at: 12s, urgent: true, subject: at, nodes: [3]}],
+		events: [{at: 7s, do: partition, nodes: [3, 4]}, {at: 10s, do: crash, nodes: [4]}, {at: 11s, do: restart, nodes: [3], disk: empty},
+			{at: 13s, do: restart, nodes: [4]}, {at: 18s, do: crash, nodes: [3]}, {at: 19s, do: restart, nodes: [4]}, {at: 20s, do: heal}]`, Options{StandIn: true})
+	if !endsWithReportFrom(t, run, 12) {
+		t.Error("the state has the older report")
+	}
+}
+
+// Only node 4 keeps the older report, and it is off while node 3 runs again. Node 5 has only heard node 4, and has restarted since.
+func TestAnyChainOfMessagesOrdersTwoRuns(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 6, links: [`+fastCore+`, [2,3,200], [3,4,200], [2,4,200], [4,5,200]], duration: 40s, load: [{at: 0s, pps: 2, subjects: 3}],
+		reports: [{at: 2s, subject: other, nodes: [3]}, {at: 9s, urgent: true, subject: at, nodes: [3]}, {at: 20s, urgent: true, subject: at, nodes: [3]}],
+		events: [{at: 4s, do: restart, nodes: [3]}, {at: 7s, do: partition, nodes: [3, 4, 5]}, {at: 12s, do: crash, nodes: [3, 4]},
+			{at: 13s, do: restart, nodes: [5]}, {at: 13s, do: restart, nodes: [3], disk: empty}, {at: 13s, do: link, a: 3, b: 5, pps: 200},
+			{at: 22s, do: crash, nodes: [3]}, {at: 23s, do: restart, nodes: [4]}, {at: 23s, do: heal}]`, Options{StandIn: true})
+	if !endsWithReportFrom(t, run, 20) {
+		t.Error("the state has the older report")
 	}
 }

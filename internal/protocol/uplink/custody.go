@@ -20,22 +20,24 @@ type custody struct {
 	notary *notary
 	share  func(*kept) // gives an urgent report to the neighbours
 
-	queues   []*queue
-	files    uint64 // the highest number that one has had
-	unread   error  // why the disk's reports are not among those yet
-	rereads  int
-	damaged  []string
-	lost     []string // receipts
-	ended    []Entry
-	endings  uint64
-	due      time.Duration
-	run      uint32 // see premise
-	known    bool   // a post has taken that for the latest
-	recall   recall
-	archive  archive
-	subjects ownSubjects
-	ranks    ranks
-	restater restater
+	queues      []*queue
+	files       uint64 // the highest number that one has had
+	unread      error  // why the disk's reports are not among those yet
+	rereads     int
+	damaged     []string
+	lost        []string // receipts
+	ended       []Entry
+	endings     uint64
+	due         time.Duration
+	run         uint32 // see premise
+	known       bool   // a post has taken that for the latest
+	recall      recall
+	archive     archive
+	subjects    ownSubjects
+	ranks       ranks
+	restater    restater
+	generations generations
+	reminders   []packet.Label // that wait until the disk has been read
 	lookout
 }
 
@@ -149,7 +151,10 @@ func (c *custody) load(now time.Duration) {
 		r.saved = true
 		c.ranks.raise(r.clock)
 		label, _, _ := packet.CutPrefix(r.data) // a neighbour's has none
-		c.ranks.see(label.Rank)
+		if c.ranks.see(label.Rank); r.pieces != nil {
+			label = r.pieces[0].label()
+		}
+		c.generations.note(label.Rank.Level())
 		if at, accepted := c.placeOf(r.file); accepted {
 			r.Fate, r.Cursor = Accepted, at
 			c.remember(r)

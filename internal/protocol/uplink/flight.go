@@ -44,6 +44,9 @@ func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
 		return
 	}
 	c.dropRevoked()
+	if c.unread == nil {
+		c.takeReminders(now)
+	}
 	c.saveRestated(now)
 	for _, q := range c.queues {
 		if hasWay {

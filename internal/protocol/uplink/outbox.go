@@ -139,6 +139,7 @@ func (c *custody) prepare(report Report) (*kept, error) {
 		if label.Rank = c.ranks.next(c.Stream.LastMark()); report.Key != "" {
 			label.Rank = label.Rank.Padded() // a retry is then cut at the same places, so its pieces can mix with the first try's
 		}
+		c.generations.note(label.Rank.Tick)
 		c.saveRuns()
 		c.watchSubjectsFrom(c.Stream.MarkedPackets())
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// runsName is a file like a report's, whose content is the latest mostRuns runs that the node knows of.
+	// runsName is a file like a report's, whose content is the latest mostRuns runs that the node knows of. Its Since is the generation that was last passed on.
 	runsName, mostRuns = "run-order", 4096
 	// lastGeneration is beyond any honest one. It keeps a stolen post from making a sender's clock wrap round.
 	lastGeneration = math.MaxInt32
@@ -168,6 +168,7 @@ func (c *custody) readRuns(names []string) error {
 	cover, content, err := readFile(c.FS, runsName)
 	if err == nil {
 		c.ranks.raise(cover.Clock)
+		c.generations.told = max(c.generations.told, uint32(cover.Since))
 		c.ranks.runs = make([]knownRun, len(content)/binary.Size(knownRun{}))
 		decode(content, c.ranks.runs)
 	}
@@ -183,7 +184,7 @@ func (c *custody) saveRuns() {
 		return
 	}
 	c.ranks.unsaved = false
-	front, content := cover{Format: spoolFormat, Clock: c.ranks.last}, encode(c.ranks.runs)
+	front, content := cover{Format: spoolFormat, Since: uint64(c.generations.told), Clock: c.ranks.last}, encode(c.ranks.runs)
 	c.Disk.Run(func() error { return errors.Join(replaceFile(c.FS, runsName, front, content), c.FS.SyncDir()) },
 		func(_ time.Duration, err error) { c.ranks.unsaved = c.ranks.unsaved || err != nil })
 }

@@ -61,7 +61,7 @@ func (c *custody) watchSubjects(now time.Duration) {
 	if c.ranks.learned {
 		c.ranks.learned = false
 		for _, subject := range slices.Sorted(maps.Keys(s.held)) {
-			c.stateOrder(now, s.held[subject].Label)
+			c.stateOrder(now, s.held[subject].Label, false)
 		}
 	}
 }
@@ -109,7 +109,7 @@ func (c *custody) foldOwn(now time.Duration, u ledger.Update) {
 		winner, loser = loser, winner
 	}
 	if winner.Cursor == u.Cursor {
-		c.stateOrder(now, u.Label)
+		c.stateOrder(now, u.Label, false)
 	}
 	if c.restater.held[u.Label.Subject] = winner; contested {
 		c.restate(now, loser.Label, loser.Body, winner.Label.Rank, c.restater.next)
@@ -133,7 +133,7 @@ func (c *custody) consultState(now time.Duration) {
 	values := slices.Collect(news.Updates())
 	for _, u := range values {
 		c.seeRank(u.Label.Rank)
-		c.stateOrder(now, u.Label)
+		c.stateOrder(now, u.Label, false)
 		s.held[u.Label.Subject] = u
 	}
 	c.compareWithFiles(news.Through, values...)
@@ -182,23 +182,32 @@ func (c *custody) restate(now time.Duration, label packet.Label, body []byte, ot
 		return
 	}
 	label.Rank = label.Rank.Above(other)
-	c.queueCopy(now, label, body, other.Tick, since)
+	c.queueCopy(now, label, body, other.Tick, since, false)
 }
 
-// stateOrder queues a statement for a value in the stream, if its run has since learned that it follows others.
-func (c *custody) stateOrder(now time.Duration, label packet.Label) {
+// stateOrder queues a statement for a report, if its run has since learned that it follows others.
+func (c *custody) stateOrder(now time.Duration, label packet.Label, urgent bool) {
 	if earlier := c.ranks.learnedSince(label.Rank); earlier != "" {
 		label.Rank = packet.Statement(label.Rank.Run, earlier)
-		c.queueCopy(now, label, nil, packet.Tick{}, c.restater.next)
+		c.queueCopy(now, label, nil, packet.Tick{}, c.restater.next, urgent)
 	}
 }
 
-func (c *custody) queueCopy(now time.Duration, label packet.Label, body []byte, answers packet.Tick, since uint64) {
+func (c *custody) queueCopy(now time.Duration, label packet.Label, body []byte, answers packet.Tick, since uint64, urgent bool) {
 	label = packet.Label{Subject: label.Subject[len(subjectsOf(c.Identity.Name)):], Sent: label.Sent, Rank: label.Rank}
 	data, _ := label.Prefix(body) // a subject leaves room for the rest
-	r := c.own(Report{Key: string(encode(answers)), Body: data}.keyedID(), since, false, data)
+	r := c.own(Report{Key: string(encode(answers)), Body: data}.keyedID(), since, urgent, data)
+	if label.Rank.IsStatement() && c.hasStated(r) {
+		return
+	}
 	r.mayRepeat = true
 	c.restater.unsaved, c.due = append(c.restater.unsaved, r), now
+}
+
+// hasStated reports that the same statement has been accepted, or is on its way with the urgent reports.
+func (c *custody) hasStated(r *kept) bool {
+	return c.findEnded(r.ID).Fate == Accepted || c.find(name{lane{c.Identity.ID, true}, r.ID}) != nil ||
+		slices.ContainsFunc(c.restater.unsaved, func(other *kept) bool { return other.Urgent && other.ID == r.ID })
 }
 
 func (c *custody) saveRestated(now time.Duration) {

@@ -4,6 +4,7 @@
 //	wards.go    its neighbours do the same for an urgent one
 //	relay.go    back-pressure moves its signed pieces (piece.go) uphill
 //	gate.go     the post puts them together, and offers each sender's reports in order (order.go)
+//	rank.go     orders a sender's reports on a subject, also after a lost disk (generation.go, remind.go, restate.go)
 //	answer.go   a sender that has waited long asks, and the post's answer retraces the question's way
 //
 // A node that meets no report sends nothing, writes nothing and draws no random number. See docs/design/reports.md.
@@ -67,6 +68,8 @@ const (
 	kindRelease            // serials of pieces that have gone further
 	kindWard               // a piece of the neighbour's own urgent report, to keep
 	kindAnswer
+	kindGeneration // the highest of any rank that the node has heard of
+	kindReminder   // the first piece of one of the neighbour's own reports
 )
 
 // Uplink is one node's part in carrying reports. It is a control.Party.
@@ -91,6 +94,7 @@ func New(now time.Duration, config Config) *Uplink {
 	u.gate = gate{Config: &u.config, due: control.Never}
 	u.custody = custody{Config: &u.config, notary: &u.notary, due: control.Never}
 	u.wards = wards{Config: &u.config, custody: &u.custody}
+	u.custody.generations = generations{tellAt: control.Never, saveAt: control.Never, savedAt: now - generationSaveGap}
 	u.custody.share = u.wards.shareWithAll
 	u.custody.load(now)
 	return u
@@ -100,6 +104,9 @@ func New(now time.Duration, config Config) *Uplink {
 func (u *Uplink) Joined(now time.Duration, port control.Port, peer site.Member) {
 	u.relay.joined(now, port)
 	u.wards.joined(port, peer.ID)
+	u.tellUntold(now)
+	u.tellGeneration(port)
+	u.remindOfAll(port)
 }
 
 // Left implements control.Party.
@@ -119,8 +126,16 @@ func (u *Uplink) Heard(now time.Duration, port control.Port, message []byte) {
 	case kindRelease:
 		u.relay.released(now, port, body)
 	case kindWard:
-		if p := u.notary.open(body); p != nil {
+		if p := u.openPiece(port, body); p != nil {
 			u.wards.heard(port, p)
+		}
+	case kindGeneration:
+		var generation uint32
+		decode(body, &generation)
+		u.spreadGeneration(now, generation)
+	case kindReminder:
+		if p := u.notary.open(body); p != nil {
+			u.custody.reminded(now, p)
 		}
 	case kindAnswer:
 		if a, sound := u.notary.openAnswer(body); sound {
@@ -134,7 +149,7 @@ func (u *Uplink) heardPiece(now time.Duration, port control.Port, body []byte) {
 	if !isNew {
 		return
 	}
-	p := u.notary.open(raw)
+	p := u.openPiece(port, raw)
 	if p == nil {
 		u.relay.release(now, from)
 		return
@@ -157,7 +172,7 @@ func (u *Uplink) Deadline() time.Duration {
 	if u.custody.hasNews() || u.custody.mayRecall() || u.custody.subjectsHaveNews() {
 		return 0
 	}
-	return min(u.custody.due, u.custody.stateDue(), u.relay.due, u.relay.releaseAt, u.gate.due)
+	return min(u.custody.due, u.custody.stateDue(), u.custody.generations.due(), u.relay.due, u.relay.releaseAt, u.gate.due)
 }
 
 // Wake implements control.Party.
@@ -176,6 +191,7 @@ func (u *Uplink) Wake(now time.Duration) {
 	}
 	u.relay.sendReleases(now)
 	u.gate.review(now)
+	u.tendGenerations(now)
 }
 
 func (u *Uplink) hasWay() bool { return u.config.Stream.Leads() || u.relay.hasWay() }

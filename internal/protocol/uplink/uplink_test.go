@@ -256,6 +256,8 @@ func FuzzHeard(f *testing.F) {
 	f.Add(append([]byte{kindPiece, 0, 0, 0, 1}, r.pieceOf(heading{ID: 1, Asks: true}, packet.Label{})...))
 	f.Add(r.notary.sealAnswer(answer{}))
 	f.Add([]byte{kindRelease, 0, 0, 0, 1})
+	f.Add([]byte{kindGeneration, 0, 0, 0, 1})
+	f.Add(append([]byte{kindReminder}, r.pieceOf(heading{ID: 1}, packet.Label{})...))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		r.Heard(0, 0, message)
 		r.notary.splitPieces(message)

@@ -21,8 +21,9 @@ type wards struct {
 }
 
 type neighbour struct {
-	id      site.ID
-	partial map[ID]*assembly
+	id       site.ID
+	partial  map[ID]*assembly
+	reminded map[reminder]bool
 }
 
 func (w *wards) joined(port control.Port, peer site.ID) {
