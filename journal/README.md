@@ -64,6 +64,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Links over UDP](links-over-udp.md) | Name a peer by a number drawn at each start, and tag greetings with the site's key. | Restarts, replays and other sites disturb no link |
 | [Untidy networks](untidy-networks.md) | Find each path's largest datagram, and move to the best path. | 300 updates a second, from 0, on a path that drops large datagrams |
 | [Android's networks and its other apps](android-networks.md) | Name the card wherever the routing table passes it over, and lock the map with a key made from the node's token. | Imitated networks on which no link formed now link. No device has been tried. |
+| [The Android app](android-app.md) | Java starts one Go program and does what its view says. Keys go in through a provider that only adb can reach. | An APK of 12 MB from Debian's packages, whose programs work a shift under Android's limits. No device has run it. |
 | [Fast links](fast-links.md) | Add threads by the work done, and hand the kernel many datagrams at once. | Over 20,000 updates a second on a LAN, and still one thread on a radio |
 
 ## Packets, order and acceptance

@@ -172,3 +172,9 @@ func copyRest(to io.Writer, file *client.FileReader, sum hash.Hash, done int64) 
 	}
 	return nil
 }
+
+func sameFile(a, b string) bool {
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}

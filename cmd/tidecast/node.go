@@ -16,7 +16,6 @@ import (
 	"tidecast/internal/host/logpipe"
 	"tidecast/internal/host/remount"
 	"tidecast/internal/host/threads"
-	"tidecast/internal/lab/baseline"
 )
 
 const exitOnRemount = "exit-on-remount"
@@ -37,7 +36,6 @@ It logs each change of its role, state, disk and warnings to standard error.`,
 	flags.StringSliceVar(&config.Peers, "peer", nil, "another node's UDP `host[:port]`; repeat for more")
 	flags.BoolVar(&config.NoDiscovery, "no-discovery", false, "do not look for peers on the LAN")
 	flags.IntVar(&config.MaxLinks, "max-links", 4, "most links to hold at once")
-	policy := flags.String("policy", "", "`name` of a scheduler other than the default")
 	flags.Float64Var(&config.MinRate, "min-rate", 0, "on the post, let tablets slower than this many `packets`/s fall behind")
 	flags.BoolVar(&config.NoTakeover, "no-takeover", false, "on a spare or post, never take the role from another without \"tidecast promote\"")
 	flags.BoolVar(&config.AllowReports, "allow-reports", false, "on the post and spares of a site from an earlier release, publish crews' reports")
@@ -55,15 +53,14 @@ It logs each change of its role, state, disk and warnings to standard error.`,
 		if err != nil {
 			return err
 		}
-		if config.Emulation.Policy, err = baseline.Find(*policy); err != nil {
-			return err
-		}
 		origins, err := httpapi.ParseOrigins(*pages...)
 		if err != nil {
 			return fmt.Errorf("--allow-origin: %w", err)
 		}
 		config.Dir = args[0]
-		emulate(&config)
+		if err := emulate(&config); err != nil {
+			return err
+		}
 		return runNode(cmd, config, *address, token, origins)
 	}
 	return cmd

@@ -1,3 +1,5 @@
+//go:build !android
+
 package main
 
 import (
@@ -29,10 +31,4 @@ func spareInputs(out string, names []string, inputs ...string) error {
 		}
 	}
 	return nil
-}
-
-func sameFile(a, b string) bool {
-	first, firstErr := os.Stat(a)
-	second, secondErr := os.Stat(b)
-	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }

@@ -56,7 +56,7 @@ func copyKeys(from, to string) error {
 	for _, name := range names {
 		text, err := os.ReadFile(filepath.Join(from, name))
 		if err == nil {
-			err = replaceFile(to, name, text)
+			err = ReplaceFile(to, name, text)
 		}
 		if err != nil {
 			return err

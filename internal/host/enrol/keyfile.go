@@ -41,7 +41,6 @@ func checksum(content json.RawMessage) uint32 {
 
 func formatOf(name string) string { return "tidecast " + name }
 
-// writeKeyFile replaces folder/name whole and durably, readable by its owner alone.
 func writeKeyFile(folder, name string, content any) error {
 	raw, err := json.Marshal(content)
 	if err != nil {
@@ -51,10 +50,11 @@ func writeKeyFile(folder, name string, content any) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(folder, name, append(text, '\n'))
+	return ReplaceFile(folder, name, append(text, '\n'))
 }
 
-func replaceFile(folder, name string, text []byte) error {
+// ReplaceFile writes folder/name whole and durably, readable by its owner alone.
+func ReplaceFile(folder, name string, text []byte) error {
 	file, err := os.CreateTemp(folder, name+".*.new")
 	if err != nil {
 		return err

@@ -17,7 +17,32 @@ var totalRow = regexp.MustCompile(`^(grand-|sub-?)?totals?(-\d+)?$`)
 
 // ReadNames returns the tablets' names from a spreadsheet saved as CSV: the cells below the one
 // that says heading. Other columns, blank rows and anything above the heading are ignored.
-func ReadNames(file io.Reader, heading string) ([]string, error) {
+func ReadNames(file io.Reader, heading string) (names []string, err error) {
+	roster, err := ReadRoster(file, heading)
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range roster.Rows {
+		names = append(names, row.Name)
+	}
+	return names, nil
+}
+
+// Roster is a spreadsheet with a row for each tablet.
+type Roster struct {
+	Header []string
+	Rows   []Row
+}
+
+// Row has a cell for each of the header's. Its number is the spreadsheet's.
+type Row struct {
+	Number int
+	Name   string
+	Cells  []string
+}
+
+// ReadRoster is ReadNames with the other columns.
+func ReadRoster(file io.Reader, heading string) (*Roster, error) {
 	text, err := sheet.Text(file, "the roster")
 	if err != nil {
 		return nil, err
@@ -32,22 +57,22 @@ func ReadNames(file io.Reader, heading string) ([]string, error) {
 	if slices.ContainsFunc(s.Header[column+1:], isHeading) {
 		return nil, fmt.Errorf("row %d: two columns are headed %q", s.Row, s.Header[column])
 	}
-	return namesBelow(s, column)
+	return rowsBelow(s, column)
 }
 
-func namesBelow(s *sheet.Sheet, column int) ([]string, error) {
-	var names []string
+func rowsBelow(s *sheet.Sheet, column int) (*Roster, error) {
+	roster := &Roster{Header: s.Header}
 	rows := map[string]int{}
 	for {
 		cells, err := s.Next()
 		switch {
-		case errors.Is(err, io.EOF) && len(names) == 0:
+		case errors.Is(err, io.EOF) && len(roster.Rows) == 0:
 			return nil, fmt.Errorf("there are no names below the heading %q", s.Header[column])
 		case errors.Is(err, io.EOF):
-			return names, nil
+			return roster, nil
 		case err != nil:
 			return nil, err
-		case len(names) == site.MaxMembers:
+		case len(roster.Rows) == site.MaxMembers:
 			return nil, fmt.Errorf("row %d: a site has at most %d members", s.Row, site.MaxMembers)
 		}
 		name := cells[column]
@@ -58,7 +83,7 @@ func namesBelow(s *sheet.Sheet, column int) ([]string, error) {
 			return nil, fmt.Errorf("row %d: %q repeats row %d (names must differ in more than case and punctuation)", s.Row, name, earlier)
 		}
 		rows[site.NameKey(name)] = s.Row
-		names = append(names, name)
+		roster.Rows = append(roster.Rows, Row{s.Row, name, cells})
 	}
 }
 

@@ -45,6 +45,12 @@ func parseListing(peer string) (*listing, error) {
 	return &listing{host: host, port: uint16(number)}, nil
 }
 
+// CheckPeer says why a node would refuse to list a peer. It looks nothing up.
+func CheckPeer(peer string) error {
+	_, err := parseListing(peer)
+	return err
+}
+
 // isFixed reports whether the listing is an address that needs no lookup.
 func (l *listing) isFixed() bool {
 	address, err := netip.ParseAddr(l.host)

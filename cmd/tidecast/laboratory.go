@@ -1,0 +1,9 @@
+//go:build !android
+
+package main
+
+import "github.com/spf13/cobra"
+
+func laboratoryCommands() []*cobra.Command {
+	return []*cobra.Command{newPlanCommand(), newSimCommand(), newClusterCommand(), newCheckCommand(), newDemoCommand(), newThrottleCommand()}
+}

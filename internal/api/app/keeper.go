@@ -1,0 +1,152 @@
+package app
+
+import (
+	"bufio"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io"
+	"io/fs"
+	"log"
+	"net/url"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strconv"
+	"sync"
+	"time"
+
+	"tidecast/internal/api/bridge/takcert"
+	"tidecast/internal/host/enrol"
+)
+
+// reviewGap is how soon new keys and settings take effect.
+const reviewGap = time.Second
+
+// Keeper runs a tablet's node, its map and any bridge to ATAK.
+type Keeper struct {
+	// Home is a folder that no other app can read.
+	Home                string
+	Program, MapProgram string
+	// The ports are on loopback.
+	NodePort, MapPort, ATAKPort int
+	NodeFlags                   []string
+	Log                         *log.Logger
+}
+
+// plan is all that the programs depend on. They start again when it changes.
+type plan struct {
+	name, token string
+	isSpare     bool
+	settings    Settings
+}
+
+// Run takes GPS fixes from the shell, each as the query of the map's POST /position, and gives it views.
+// It ends when the fixes do, so that no program outlives the app.
+func (k Keeper) Run(ctx context.Context, fromShell io.Reader, toShell io.Writer) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fixes := make(chan string)
+	go func() {
+		defer cancel()
+		for lines := bufio.NewScanner(fromShell); lines.Scan(); {
+			fix, _ := url.ParseQuery(lines.Text()) // the map refuses what is not a fix
+			select {
+			case fixes <- fix.Encode():
+			default: // one that waited would pass for fresh
+			}
+		}
+	}()
+	shown := &screen{shell: toShell, view: view{troubles: map[string]string{}}}
+	var running plan
+	stop := func() {}
+	for wait := time.Duration(0); pause(ctx, wait); wait = reviewGap {
+		wanted, trouble := k.review(running)
+		shown.change(func(v *view) {
+			v.name, v.settings, v.atakPackage, v.troubles["setup"] = wanted.name, wanted.settings, k.atakPackage(wanted), trouble
+		})
+		if wanted.name != "" && !reflect.DeepEqual(wanted, running) {
+			stop()
+			running, stop = wanted, shift{k, wanted, shown}.start(ctx, fixes)
+		}
+	}
+	stop()
+}
+
+// review reads the keys and settings. Where it cannot, what is running goes on.
+func (k Keeper) review(running plan) (wanted plan, trouble string) {
+	wanted = running
+	if settings, err := loadSettings(k.Home); err != nil {
+		trouble = "Open the settings, since " + err.Error()
+	} else {
+		wanted.settings = settings
+	}
+	identity, err := enrol.Load(filepath.Join(k.Home, nodeFolder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return wanted, "This tablet is not enrolled."
+	} else if err != nil {
+		return wanted, "Enrol this tablet again: " + err.Error()
+	}
+	// A token that comes of the key needs no room on a full disk, and keeps the map's link the same.
+	mac := hmac.New(sha256.New, identity.LinkSecret[:])
+	mac.Write([]byte("tidecast app token"))
+	wanted.name, wanted.token, wanted.isSpare = identity.Name, hex.EncodeToString(mac.Sum(nil)), identity.IsPost()
+	return wanted, trouble
+}
+
+func (k Keeper) atakPackage(p plan) string {
+	file := filepath.Join(k.Home, atakFolder, takcert.PackageName)
+	if _, err := os.Stat(file); err != nil || !p.settings.ATAK {
+		return ""
+	}
+	return file
+}
+
+// shift is the work that is done under one plan.
+type shift struct {
+	Keeper
+	plan
+	*screen
+}
+
+func (s shift) start(ctx context.Context, fixes <-chan string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var work sync.WaitGroup
+	for _, p := range s.programs() {
+		work.Go(func() { s.keep(ctx, p) })
+	}
+	work.Go(func() { s.watchContact(ctx) })
+	work.Go(func() { s.watchOrders(ctx) })
+	work.Go(func() { s.passFixes(ctx, fixes) })
+	return func() { cancel(); work.Wait() }
+}
+
+func (s shift) programs() []program {
+	api := loopback(s.NodePort)
+	node := append([]string{s.Program, "node", filepath.Join(s.Home, nodeFolder), "--http", api}, s.NodeFlags...)
+	for _, peer := range s.settings.Peers {
+		node = append(node, "--peer="+peer)
+	}
+	all := []program{
+		{"node", node},
+		{"map", []string{s.MapProgram, "--lock", "--node", api, "--port", strconv.Itoa(s.MapPort), "--state", filepath.Join(s.Home, "map.json")}},
+	}
+	if s.settings.ATAK {
+		all = append(all, program{"bridge to ATAK", []string{
+			s.Program, "bridge", "cot-out", "--node", api, "--port", strconv.Itoa(s.ATAKPort), "--state", filepath.Join(s.Home, atakFolder),
+		}})
+	}
+	return all
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+// pause reports false if ctx has ended.
+func pause(ctx context.Context, duration time.Duration) bool {
+	timed, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	<-timed.Done()
+	return ctx.Err() == nil
+}
