@@ -1,9 +1,9 @@
 # An old report can keep its subject though the order of the two runs could be known
-- State: fixed
+- State: open
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestAKeeperOfBothReportsKnowsWhichIsNewer` in `internal/lab/sim`, and `TestAReportThatIsProvedOlderNeverKeepsItsSubject` in `internal/protocol/uplink`
+- Test: `TestAReportThatWaitedForALinkRanksByWhatItsRunThenHears` in `internal/lab/sim` (skips while it shows). What is fixed has `TestAKeeperOfBothReportsKnowsWhichIsNewer` in `internal/lab/sim`, and `TestAReportThatIsProvedOlderNeverKeepsItsSubject` in `internal/protocol/uplink`
 
 Both reports were in the stream, but the state kept the older. A rank is now [a logical clock](../../docs/design/reports.md#order), which mends three cases.
 
@@ -47,4 +47,10 @@ The first argument does not cover this, since the tablet had heard a node that h
 
 **What is left.** B is signed before its tablet hears anybody, and that then meets only nodes that have heard of A and do not hold it, and stops for good.
 They have a number, which cannot show whose report raised it. To tell the tablet, every node would have to keep a signed name for each run of each tablet that it has heard of at any remove, which has no bound.
-A bounded table would only move this limit. This argument has not had a second reader.
+A bounded table would only move this limit.
+
+**A second reader does not uphold that.** The tablet need not know whose report raised the clock. Its present run follows every other, so B may take any rank that a new report would get.
+In the test, the emptied tablet signs B with no link, and then hears the post for 8 s. A still keeps the subject. Sent 6 s later, the same report wins.
+
+What closes it is to fix a rank only when its report first leaves. For values that left before the run had news from the post, it signs one statement that they all rank at its present clock.
+It does so again when that clock rises, and for the last time at its first news, which passes every earlier run. That needs no table. It is reasoned, and has not been built.

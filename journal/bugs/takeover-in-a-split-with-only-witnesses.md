@@ -46,3 +46,4 @@ The tests that were replaced pinned the repeats, and the new ones ask for none. 
 
 **What closed it.** The broker has [two copies](../a-witness-names-the-offer.md#two-copies), as the second reader proposed. The test breaks a connection at each quarter of every request, with five orders of old and new folders.
 The model no longer excuses repeats where a seal was broken.
+The second reader upholds the bound of two, which the manual states, and finds the test and the model stricter than before. Two more runs with six kills each repeated none of 157,520 readings.

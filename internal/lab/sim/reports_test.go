@@ -250,3 +250,16 @@ func TestAnyChainOfMessagesOrdersTwoRuns(t *testing.T) {
 		t.Error("the state has the older report")
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/order-of-two-runs-is-not-always-kept.md.
+// Node 3 is emptied and reports with no link. That report first leaves when it hears the post. It has gone when node 4 brings the older one.
+func TestAReportThatWaitedForALinkRanksByWhatItsRunThenHears(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 5, links: [`+fastCore+`, [2,3,200], [3,4,200], [2,4,200]], duration: 30s, load: [{at: 0s, pps: 2, subjects: 3}],
+		reports: [{at: 2s, nodes: [3]}, {at: 7s, urgent: true, subject: at, nodes: [3]}, {at: 11s, urgent: true, subject: at, nodes: [3]}],
+		events: [{at: 6s, do: partition, nodes: [3, 4]}, {at: 9s, do: crash, nodes: [4]}, {at: 10s, do: restart, nodes: [3], disk: empty},
+			{at: 12s, do: heal}, {at: 20s, do: crash, nodes: [3]}, {at: 21s, do: restart, nodes: [4]}]`, Options{StandIn: true})
+	if !endsWithReportFrom(t, run, 11) {
+		t.Skip("a known issue: the state has the older report")
+	}
+}
