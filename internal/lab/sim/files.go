@@ -148,9 +148,11 @@ func (d *download) read(h *host) (ended bool) {
 			d.note(h, record.FileDropped)
 			return true
 		case errors.As(err, new(*ledger.GapError)):
-			h.record(record.ToldOfGap, err.Error())
-			d.note(h, record.FileLost)
-			return true
+			if d.row.Step != record.FileLost {
+				h.record(record.ToldOfGap, err.Error())
+				d.note(h, record.FileLost)
+			}
+			return !h.waitsAtHoles() // a holder may come in reach
 		case err != nil:
 			panic(fmt.Errorf("reading the file at number %d: %w", d.row.Seq, err))
 		case more == nil && !d.Paused:

@@ -121,8 +121,12 @@ func (t *Table) Snapshot() View { return View{t.entries.Clone()} }
 func (t *Table) Since(old View, changes uint64, prefix string) (View, iter.Seq2[string, Entry]) {
 	now, behind, changed := t.Snapshot(), t.Changes-changes, t.changed
 	return now, func(yield func(string, Entry) bool) {
+		if old.entries == nil {
+			now.under(prefix)(func(e Entry) bool { return yield(e.Subject(), e) })
+			return
+		}
 		var subjects []string
-		if old.entries != nil && behind <= uint64(len(changed)) {
+		if behind <= uint64(len(changed)) {
 			subjects = slices.Clone(changed[len(changed)-int(behind):])
 		} else {
 			subjects = now.appendSubjects(old.appendSubjects(nil, prefix), prefix)
@@ -166,11 +170,14 @@ func (v View) from(subject string) iter.Seq[Entry] {
 	}
 }
 
+func (v View) under(prefix string) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		v.from(prefix)(func(e Entry) bool { return strings.HasPrefix(e.Subject(), prefix) && yield(e) })
+	}
+}
+
 func (v View) appendSubjects(to []string, prefix string) []string {
-	for e := range v.from(prefix) {
-		if !strings.HasPrefix(e.Subject(), prefix) {
-			break
-		}
+	for e := range v.under(prefix) {
 		to = append(to, e.Subject())
 	}
 	return to
