@@ -67,3 +67,17 @@ func TestARecoveredUpdateRevivesNoSubject(t *testing.T) {
 		t.Errorf("only %d states were checked", result.States)
 	}
 }
+
+func TestAStateIsExactThoughThePostCanAcceptNoMoreOfWhatItHasMade(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 4, links: [`+fastCore+`, [2,3,400]], radio: {latency: 50ms}, duration: 12s, load: [{pps: 100}], files: [{bytes: 100}],
+		events: [{at: 9s, do: restart, nodes: [3]}]`, Options{StandIn: true})
+	runUntil(t, run, 5)
+	run.ProtectDisk(0, true)
+	runUntil(t, run, 10)
+	late := new(stateReader)
+	run.hosts[3].stateReader = late
+	if runUntil(t, run, 25); late.recorded.Seq != run.Cursor(2).Seq {
+		t.Errorf("it is exact at number %d, of %d", late.recorded.Seq, run.Cursor(2).Seq)
+	}
+}

@@ -23,6 +23,9 @@ func (n *Node) ReadTable(now time.Duration, w *TableWatch, turnIsOver func() boo
 	if contact != w.contact || n.ledger.Epoch() != w.epoch {
 		w.contact, w.epoch, w.settledAt = contact, n.ledger.Epoch(), now+markPatience
 	}
+	if n.gauge.Pulse.Failing { // the last that the post made may never be marked
+		touch.Live = false
+	}
 	mayHear := now < w.settledAt && (contact != CutOff || n.ledger.MarkedPackets() == 0)
 	w.Unsettled, w.CutOff = !touch.Live && (contact == Searching || mayHear), contact == CutOff
 	return n.ledger.ReadTable(&w.Watch, touch, turnIsOver)
