@@ -98,7 +98,7 @@ func (f *fetch) stream(to io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(copyRest(to, file, sha256.New(), 0), file.Close())
+	return errors.Join(f.copyRest(to, file, sha256.New(), 0), file.Close())
 }
 
 // save also reports whether it went on from an earlier run's bytes, which a power cut may have spoilt.
@@ -116,7 +116,7 @@ func (f *fetch) save(path string) (resumed bool, err error) {
 	sum := sha256.New()
 	had, err := io.Copy(sum, draft)
 	if err == nil {
-		err = copyRest(draft, file, sum, had)
+		err = f.copyRest(draft, file, sum, had)
 	}
 	if errors.Is(err, errWrongHash) || errors.Is(err, tidecast.ErrFileChanged) {
 		return had > 0, cmp.Or(os.Remove(draft.Name()), err)
@@ -150,9 +150,11 @@ func openDraft(path, version string) (draft *os.File, unlock func() error, _ err
 }
 
 // copyRest takes the hash of the file's first bytes, and checks the whole.
-func copyRest(to io.Writer, file *client.FileReader, sum hash.Hash, done int64) error {
+func (f *fetch) copyRest(to io.Writer, file *client.FileReader, sum hash.Hash, done int64) error {
 	var bar progressBar
 	defer bar.clear()
+	stalled := time.AfterFunc(statePatience, func() { notice(f.cmd, "the node is waiting for more of %q to reach it", f.name) })
+	defer stalled.Stop()
 	_, err := file.Seek(done, io.SeekStart)
 	for both, buffer := io.MultiWriter(to, sum), make([]byte, 256<<10); err == nil; {
 		bar.show(done, file.Size)
@@ -160,7 +162,9 @@ func copyRest(to io.Writer, file *client.FileReader, sum hash.Hash, done int64) 
 		if n, err = file.Read(buffer); err == nil {
 			_, err = both.Write(buffer[:n])
 		}
-		done += int64(n)
+		if done += int64(n); stalled.Stop() { // once is enough
+			stalled.Reset(statePatience)
+		}
 	}
 	switch {
 	case errors.As(err, new(*tidecast.HoleError)):

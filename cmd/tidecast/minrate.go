@@ -22,6 +22,9 @@ It lasts through restarts and takeovers, and overrides each node's --min-rate un
 	}
 	return asClient(cmd, func(node *client.Client, args []string) error {
 		status, err := changeMinRate(cmd.Context(), node, args)
+		if err == nil && len(args) > 0 && !status.Accepting {
+			notice(cmd, "this post has saved it, but is not accepting, so its spares may not have it yet: %s", status.Reason)
+		}
 		if err == nil {
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), describeMinRate(status))
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -37,7 +38,10 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 	// So a file that is written to meanwhile is refused, and not put half old and half new.
 	sum := sha256.New()
 	if _, err := io.CopyN(sum, io.NewSectionReader(u.Content, 0, u.Size), u.Size); err != nil {
-		return tidecast.File{}, err
+		return tidecast.File{}, fmt.Errorf("reading the %d bytes of %s: %w", u.Size, u.Name, err)
+	}
+	if more, _ := u.Content.ReadAt(make([]byte, 1), u.Size); more > 0 {
+		return tidecast.File{}, fmt.Errorf("%s goes on beyond its size of %d bytes: it may be still being written", u.Name, u.Size)
 	}
 	var most int64
 	for goingAt := time.Now(); ; time.Sleep(askGap) {

@@ -27,10 +27,14 @@ func (s *Server) listFiles(w http.ResponseWriter, r *http.Request) {
 	})(w, r)
 }
 
-// aboutFile refuses a name that no file can have.
+// aboutFile refuses a name that no file can have, and a condition that the post could not keep to.
 func aboutFile(next func(w http.ResponseWriter, r *http.Request, name string)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := tidecast.CheckFileName(r.PathValue("name")); err != nil {
+		err := tidecast.CheckFileName(r.PathValue("name"))
+		if changes := r.Method == http.MethodPut || r.Method == http.MethodDelete; changes && r.Header.Get("If-Match")+r.Header.Get("If-None-Match") != "" {
+			err = errors.New("a file cannot be put or removed on a condition: leave out If-Match and If-None-Match")
+		}
+		if err != nil {
 			refuseUnread(w, r, err)
 			return
 		}

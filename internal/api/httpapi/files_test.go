@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"tidecast"
 	"tidecast/internal/api/client"
@@ -62,6 +63,7 @@ func TestFilesOverHTTP(t *testing.T) {
 	answers(post, "PUT /v1/files/a/b", "x", 400, "slash")
 	answers(post, "PUT /v1/files/a%0Ab", "x", 400, "control")
 	answers(post, "PUT /v1/files/rest", "x", 400, "whole file", "Content-Range", "bytes 5-5/6")
+	answers(post, "PUT "+path, "x", 400, "on a condition", "If-None-Match", "*")
 	answers(mesh.Nodes[1], "PUT /v1/files/a", "x", 409, "not the post")
 	answers(post, "DELETE "+path, "", 200, "accepted")
 	answers(post, "DELETE "+path, "", 404, "no_file")
@@ -130,4 +132,14 @@ func TestThePageShowsHowFarAFileHasSpread(t *testing.T) {
 	tab := browsertest.Open(t, "http://"+mesh.Nodes[0].HTTP)
 	tab.Await("<b>map, 100 kB: has reached 2 of 3 tablets. Not yet: tablet-3.")
 	tab.Picture("files")
+}
+
+func TestAFileIsNotPutInPart(t *testing.T) {
+	t.Parallel()
+	post, ctx := meshtest.Start(t, 3).Nodes[0], meshtest.Context(t)
+	_, grown := client.Nodes{client.New(post.HTTP, "")}.PutFile(ctx, client.Upload{Name: "log", Content: strings.NewReader("it grows"), Size: 2})
+	_, broken := post.PutFile(ctx, tidecast.Upload{Name: "log", Content: io.MultiReader(strings.NewReader("it"), iotest.ErrReader(io.ErrUnexpectedEOF))})
+	if all, err := post.Files(ctx); grown == nil || broken == nil || len(all) > 0 || err != nil {
+		t.Error(grown, broken, all, err)
+	}
 }

@@ -46,6 +46,9 @@ type Keeper struct {
 	history History
 	work    int         // what is left of this turn's
 	isOver  func() bool // or nil
+	// See bodiesFor.
+	bodies   packet.Reader
+	bodiesAt uint64
 	attempt
 }
 

@@ -50,7 +50,7 @@ func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, re
 			continue
 		}
 		lacking, lacks := n, false
-		r, _, whole := k.history.Bodies().Update(func(n uint64) []byte {
+		r, _, whole := k.bodiesFor(n).Update(func(n uint64) []byte {
 			raw := k.packet(n)
 			if raw == nil && !lacks {
 				lacking, lacks = n, true
@@ -69,6 +69,19 @@ func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, re
 		k.work -= len(r.Body)
 	}
 	return p, entries, true
+}
+
+// bodiesFor shares the node's reader only near the mark. On the way there that would keep dozens of blocks expanded, a few at each jump.
+func (k *Keeper) bodiesFor(n uint64) *packet.Reader {
+	const near, stretch = 2 * packet.BlockSize, 8 * packet.BlockSize
+	if n+near >= k.history.Marked() {
+		k.bodies = packet.Reader{}
+		return k.history.Bodies()
+	}
+	if n/stretch != k.bodiesAt/stretch {
+		k.bodies, k.bodiesAt = packet.Reader{}, n
+	}
+	return &k.bodies
 }
 
 // isLost has a packet fetched that packet n needs.
