@@ -164,7 +164,9 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
 	case s == repeat.Present:
 		d.repaid(now, t)
 		d.awaitAcceptance(now, t)
-	case t.Bulk && (s != repeat.Unreadable || !d.node.Mending()):
+	case t.Bulk && (s == repeat.Unreadable || s == repeat.Untraced) && d.node.Mending():
+		d.turnAway(now, t, stillReading)
+	case t.Bulk:
 		return false
 	case s == repeat.Different:
 		d.refuseForGood(now, t, d.reused(now, t))
