@@ -77,10 +77,10 @@ func (j *judge) checkBacklog(found *breaches) float64 {
 		from := max(j.judgedFrom, j.readers[node].current)
 		var worst float64
 		var worstAt, last time.Duration
-		var have int64
+		have, unreachable := int64(0), j.outOfReach(c.line)
 		look := func(at time.Duration) {
 			if at > from && !j.readers[node].frozenIn(at, at) {
-				seconds := packets(j.stream.acceptedBy(at)-have) / cuts[(at-j.judgedFrom)/time.Second]
+				seconds := packets(j.stream.acceptedBy(at)-unreachable-have) / cuts[(at-j.judgedFrom)/time.Second]
 				if seconds > worst {
 					worst, worstAt = seconds, at
 				}
@@ -103,4 +103,14 @@ func (j *judge) checkBacklog(found *breaches) float64 {
 		}
 	}
 	return up(most)
+}
+
+// outOfReach is the bytes that were accepted before the last judged time, and that no node in reach could bring to a line.
+func (j *judge) outOfReach(l *line) (bytes int64) {
+	for _, u := range j.elsewhere {
+		if j.disturbed == never && u.ack.At < j.judgedFrom && l.seqOf[u.index] == 0 {
+			bytes += u.size()
+		}
+	}
+	return bytes
 }

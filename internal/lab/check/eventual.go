@@ -42,6 +42,9 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 		i.accepting = i.accepting || heir >= 0 && i.inside[heir]
 		i.rescuing = i.hasRescuer()
 		owed := i.owed()
+		if i.inside[last.post] {
+			j.elsewhere = j.stream.acceptedBut(owed)
+		}
 		furthest := slices.MaxFunc(i.members, func(a, b int) int { return cmp.Compare(j.readers[a].length, j.readers[b].length) })
 		for _, u := range i.beforeHole(furthest, owed) {
 			if u.delivered == never && !missed[u] {

@@ -48,6 +48,8 @@ type judge struct {
 	urgent map[int][]record.Order
 	lines  []*line
 	views  []view
+	// elsewhere is the accepted updates of which no node in reach of the post need have a copy at the end.
+	elsewhere []*update
 	// misread is what went wrong in the readers' own sequences.
 	misread breaches
 	// spell is the one being judged, in what during returns.

@@ -177,6 +177,18 @@ func (s *stream) newest(seq uint64) (newest claim, found bool) {
 	return newest, found
 }
 
+// acceptedBut is the accepted updates without some, which are in the same order.
+func (s *stream) acceptedBut(some []*update) (rest []*update) {
+	for _, u := range s.accepted {
+		if len(some) > 0 && some[0] == u {
+			some = some[1:]
+		} else {
+			rest = append(rest, u)
+		}
+	}
+	return rest
+}
+
 // acceptedBy is the bytes acknowledged up to a time.
 func (s *stream) acceptedBy(at time.Duration) int64 {
 	return s.carriedBytes[sort.Search(len(s.carried), func(i int) bool { return s.carried[i].acceptedAt() > at })]

@@ -1,3 +1,4 @@
+# The only bridge was revoked, and the check took the branch beyond it for a backlog.
 name: "campaign-43011681"
 seed: 43011681
 duration: 1m59.8263s

@@ -1,3 +1,4 @@
+# The only bridge was revoked, and the check took the branch beyond it for a backlog.
 name: "campaign-4611686018458388059"
 seed: 31000155
 duration: 1m49.5056s
