@@ -1,3 +1,4 @@
+# A post whose reads had failed sent a part of a file a second time.
 name: "campaign-559"
 seed: 559
 duration: 17.0501s
