@@ -96,8 +96,8 @@ type Outbox struct {
 func (n *Node) Send(ctx context.Context, report Report) (ReportStatus, error) {
 	var status ReportStatus
 	saved := make(chan error, 1)
-	n.turn(func(time.Duration) {
-		n.core.Uplink().Send(uplink.Report{Body: report.Body, Subject: report.Subject, Urgent: report.Urgent, Sent: time.Now(), Key: report.Key}, func(e uplink.Entry, err error) {
+	n.turn(func(now time.Duration) {
+		n.core.Uplink().Send(now, uplink.Report{Body: report.Body, Subject: report.Subject, Urgent: report.Urgent, Sent: time.Now(), Key: report.Key}, func(e uplink.Entry, err error) {
 			if err == nil {
 				status = statusOfReport(e)
 			}

@@ -1,9 +1,9 @@
 # An old report can keep its subject though the order of the two runs could be known
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestAReportThatWaitedForALinkRanksByWhatItsRunThenHears` in `internal/lab/sim` (skips while it shows). What is fixed has `TestAKeeperOfBothReportsKnowsWhichIsNewer` in `internal/lab/sim`, and `TestAReportThatIsProvedOlderNeverKeepsItsSubject` in `internal/protocol/uplink`
+- Test: `TestAReportThatWaitedForALinkRanksByWhatItsRunThenHears` and `TestAKeeperOfBothReportsKnowsWhichIsNewer` in `internal/lab/sim`, and `TestAReportThatIsProvedOlderNeverKeepsItsSubject` in `internal/protocol/uplink`
 
 Both reports were in the stream, but the state kept the older. A rank is now [a logical clock](../../docs/design/reports.md#order), which mends three cases.
 
@@ -52,5 +52,18 @@ A bounded table would only move this limit.
 **A second reader does not uphold that.** The tablet need not know whose report raised the clock. Its present run follows every other, so B may take any rank that a new report would get.
 In the test, the emptied tablet signs B with no link, and then hears the post for 8 s. A still keeps the subject. Sent 6 s later, the same report wins.
 
-What closes it is to fix a rank only when its report first leaves. For values that left before the run had news from the post, it signs one statement that they all rank at its present clock.
-It does so again when that clock rises, and for the last time at its first news, which passes every earlier run. That needs no table. It is reasoned, and has not been built.
+**What closed that.** The reader proposed to fix a rank when its report first leaves, and to follow any value that left before the run's first news with a statement of the clock.
+But a run cannot tell news from an old mark, or an ordinary start from a lost disk. So that would cost a statement for nearly every tablet at each start. These options were weighed by reasoning alone:
+
+| How a run knows that it has news | Why not |
+| --- | --- |
+| It sees its own report accepted | A statement for every first report |
+| The post's times in the packets, against the run's age | It rests on a wall clock, and queues at a cold start look like old marks |
+| It does not, and spreads its statements over a minute | The tablet may stop within that minute |
+| **It tells the post its age, and is told the mark of that moment** | Chosen: one question and answer for each run, outside the stream |
+
+[Each value is brought up to that horizon](../../docs/design/reports.md#after-a-lost-disk) (`TestARunPassesOnWhatItHearsAfterItHasReported`, `TestOrdinaryStartsPutNoStatementInTheStream`).
+The price is one more round trip for a run's first routine report on a subject, if that is early or had to wait.
+
+**One tie is left on purpose.** If nothing was accepted between A's signing and the next run's horizon, both have heard the same mark. If no message leads from A to that run either, their generations decide, which may be wrong.
+Let B's run come first instead, and then A's, on an emptied disk beside a neighbour that still has that mark. Every message is the same, and the right answer is the opposite.

@@ -42,9 +42,10 @@ type Rank struct {
 // IsCopy is true of a report that its sender has restated.
 func (r Rank) IsCopy() bool { return r.Lift != 0 }
 
-// Statement is the rank of a report that has no value. It says only that all of a run's reports follow those other runs.
-func Statement(run uint32, earlier Runs) Rank {
-	return Rank{Tick: Tick{Run: run}, Earlier: earlier, Lift: 1}
+// Statement is the rank of a report that has no value. It says only that all of a run's reports follow those other runs, and rank as high as that reading of its clock.
+func Statement(clock Tick, earlier Runs) Rank {
+	clock.Number = 0
+	return Rank{Tick: clock, Earlier: earlier, Lift: 1}
 }
 
 // IsStatement is true of those. They travel as copies do, and readers get them empty.
@@ -78,7 +79,7 @@ func (r Rank) Covers(other Rank) bool {
 			}
 		}
 	}
-	return r.Tick == other.Tick || r.Follows(other.Tick)
+	return r.Tick == other.Tick || r.Follows(other.Tick) || r.Run == other.Run && other.IsStatement()
 }
 
 // Compare is positive if r is the higher, and 0 if they are the same or either gives no place.

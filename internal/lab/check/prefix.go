@@ -25,6 +25,7 @@ func (j *judge) prefix() breaches {
 			}
 		}
 	}
+	j.checkStatements(&found)
 	j.checkSamples(&found)
 	return found
 }
@@ -32,11 +33,15 @@ func (j *judge) prefix() breaches {
 func (j *judge) checkNumber(seq uint64, found *breaches) {
 	claims := j.stream.claims[seq]
 	for i, c := range claims {
-		differs := func(other claim) bool { return other.update != c.update && !j.mayFork(c, other) }
+		differs := func(other claim) bool {
+			return (other.update != c.update || other.statement != c.statement) && !j.mayFork(c, other)
+		}
 		switch {
 		case seq == 0:
 			found.add("an update was given the number 0")
-		case c.statement && j.runMayBeForgotten(c.at):
+		case c.statement && slices.ContainsFunc(claims[:i], differs):
+			found.add("number %d holds both a statement and an update, with no branch to allow it", seq)
+		case c.statement: // checkStatements counts them
 		case c.update == nil:
 			found.add("number %d was delivered with bytes that nobody published", seq)
 		case slices.ContainsFunc(claims[:i], differs):

@@ -160,11 +160,19 @@ func (j *judge) forgotBy(r *report, at time.Duration) bool {
 	return (r.Offered < j.mesh.disks[r.sent.Node].wiped || r.isLost()) && j.stoppedIn(r, r.Offered, at)
 }
 
-// stoppedIn counts the restart at which a tablet that is promoted reads its new key.
 func (j *judge) stoppedIn(r *report, from, to time.Duration) bool {
-	node, within := r.sent.Node, func(at time.Duration) bool { return from <= at && at <= to }
-	return slices.ContainsFunc(j.mesh.disks[node].stops, within) || !slices.Contains(j.scenario.Spares, node) &&
-		slices.ContainsFunc(j.scenario.Events, func(e scenario.Event) bool { return e.Spare != nil && *e.Spare == node && within(e.At) })
+	return slices.ContainsFunc(j.stopsOf(r.sent.Node), func(at time.Duration) bool { return from <= at && at <= to })
+}
+
+// stopsOf counts the restart at which a tablet that is promoted reads its new key.
+func (j *judge) stopsOf(node int) []time.Duration {
+	stops := slices.Clip(j.mesh.disks[node].stops)
+	for _, e := range j.scenario.Events {
+		if e.Spare != nil && *e.Spare == node && !slices.Contains(j.scenario.Spares, node) {
+			stops = append(stops, e.At)
+		}
+	}
+	return stops
 }
 
 // isOwed is true of a queued report whose disk was not replaced, if at the end its node is connected to a post that may accept.
@@ -207,20 +215,6 @@ func (j *judge) checkReportOrder(l *line, found *breaches) {
 // restates is true of a report's marked copy, with which its sender takes a subject back from an older one.
 func (c claim) restates() bool {
 	return c.recovered && c.origin.seq == 0 && c.update != nil && c.update.ID >= firstReportID
-}
-
-// runMayBeForgotten is true if by then a node whose disk was lost or damaged has reported on subjects in two runs.
-func (j *judge) runMayBeForgotten(at time.Duration) bool {
-	first := map[int]*report{}
-	return slices.ContainsFunc(j.stream.reports, func(r *report) bool {
-		node := r.sent.Node
-		if r.sent.Subject == "" || r.Offered > at {
-			return false
-		}
-		first[node] = cmp.Or(first[node], r)
-		disk, since := j.mesh.disks[node], first[node].Offered
-		return max(disk.wiped, disk.corrupted) >= since && j.stoppedIn(r, since, r.Offered)
-	})
 }
 
 // ranksMayMislead is true if a disk was lost between two reports, and the newer one's run had heard nothing to show that it is the later.

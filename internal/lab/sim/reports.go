@@ -71,7 +71,7 @@ func (r *reporter) send(h *host, kind *scenario.Reports) {
 	h.sim.recorder.Report(record.Report{
 		At: h.now, Node: h.number, ID: id, Step: record.ReportSent, Bytes: len(body), Hash: record.Hash(body), Urgent: kind.Urgent, Subject: subject,
 	})
-	h.node.Uplink().Send(uplink.Report{Body: body, Subject: kind.Subject, Urgent: kind.Urgent, Sent: h.timeOfDay()}, func(entry uplink.Entry, err error) {
+	h.node.Uplink().Send(h.clock(), uplink.Report{Body: body, Subject: kind.Subject, Urgent: kind.Urgent, Sent: h.timeOfDay()}, func(entry uplink.Entry, err error) {
 		step := record.ReportRefused
 		if err == nil {
 			step, r.ids[entry.ID], r.queued[entry.ID] = record.ReportQueued, id, id

@@ -251,7 +251,6 @@ func TestAnyChainOfMessagesOrdersTwoRuns(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/order-of-two-runs-is-not-always-kept.md.
 // Node 3 is emptied and reports with no link. That report first leaves when it hears the post. It has gone when node 4 brings the older one.
 func TestAReportThatWaitedForALinkRanksByWhatItsRunThenHears(t *testing.T) {
 	t.Parallel()
@@ -260,6 +259,52 @@ func TestAReportThatWaitedForALinkRanksByWhatItsRunThenHears(t *testing.T) {
 		events: [{at: 6s, do: partition, nodes: [3, 4]}, {at: 9s, do: crash, nodes: [4]}, {at: 10s, do: restart, nodes: [3], disk: empty},
 			{at: 12s, do: heal}, {at: 20s, do: crash, nodes: [3]}, {at: 21s, do: restart, nodes: [4]}]`, Options{StandIn: true})
 	if !endsWithReportFrom(t, run, 11) {
-		t.Skip("a known issue: the state has the older report")
+		t.Error("the state has the older report")
+	}
+}
+
+// statementsAt counts those in a node's stream.
+func statementsAt(t *testing.T, run *Sim, node int) int {
+	t.Helper()
+	updates, err := run.hosts[node].node.Ledger().Read(ledger.Cursor{}, 1<<20, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return len(slices.DeleteFunc(updates, func(u ledger.Update) bool { return len(u.Body) > 0 }))
+}
+
+// Node 3 is emptied and reports with no link. Node 4 keeps its older report, and is off until it has gone. Node 5 has only heard of that one.
+func TestARunPassesOnWhatItHearsAfterItHasReported(t *testing.T) {
+	t.Parallel()
+	const meetsNode5 = `{at: 11s, do: restart, nodes: [5]}, {at: 12s, do: link, a: 3, b: 5, pps: 200}, {at: 21s, do: heal}`
+	for name, c := range map[string]struct {
+		urgent, events string
+		statements     int
+	}{
+		"routine, and the post":   {"false", `{at: 12s, do: heal}`, 0},
+		"urgent, and the post":    {"true", `{at: 12s, do: heal}`, 1},
+		"urgent, and a neighbour": {"true", meetsNode5, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run := start(t, `nodes: 6, links: [`+fastCore+`, [2,3,200], [3,4,200], [2,4,200], [4,5,200]], duration: 30s, load: [{at: 0s, pps: 2, subjects: 3}],
+				reports: [{at: 2s, nodes: [3]}, {at: 7s, urgent: true, subject: at, nodes: [3]}, {at: 11s, urgent: `+c.urgent+`, subject: at, nodes: [3]}],
+				events: [{at: 6s, do: partition, nodes: [3, 4, 5]}, {at: 9s, do: crash, nodes: [4]}, {at: 10s, do: restart, nodes: [3], disk: empty},
+					`+c.events+`, {at: 20s, do: crash, nodes: [3]}, {at: 21s, do: restart, nodes: [4]}]`, Options{StandIn: true})
+			if !endsWithReportFrom(t, run, 11) || statementsAt(t, run, 1) != c.statements {
+				t.Errorf("the state has the older report, or %d statements are not %d", statementsAt(t, run, 1), c.statements)
+			}
+		})
+	}
+}
+
+func TestOrdinaryStartsPutNoStatementInTheStream(t *testing.T) {
+	t.Parallel()
+	for _, load := range []string{``, `{at: 0s, pps: 20}`} {
+		run := start(t, `nodes: 7, links: [`+fastCore+`, [2,3,200], [3,4,200], [4,5,200], [5,6,200]], duration: 24s, load: [`+load+`],
+			reports: [{at: 10ms, every: 2s, subject: at, nodes: [1, 2, 3, 4]}, {at: 3s, urgent: true, subject: sos}, {at: 16s, urgent: true, subject: sos, nodes: [6]}],
+			events: [{at: 8s, do: restart, nodes: [3, 4, 5, 6]}, {at: 14s, do: partition, nodes: [5, 6]}, {at: 21s, do: heal}]`, Options{StandIn: true})
+		if keepsPromises(t, run, 40); statementsAt(t, run, 1) > 0 {
+			t.Errorf("the load [%s] gave %d", load, statementsAt(t, run, 1))
+		}
 	}
 }

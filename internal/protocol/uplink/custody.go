@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,6 +38,7 @@ type custody struct {
 	ranks       ranks
 	restater    restater
 	generations generations
+	horizon     horizon
 	reminders   []packet.Label // that wait until the disk has been read
 	lookout
 }
@@ -68,6 +70,8 @@ type kept struct {
 	left   bool // some of it may be on its way
 	marked bool // the disk says that none is
 	doomed bool // a report that replaces it is being saved
+	// unranked waits for the horizon. If that has changed its rank, the file has yet to follow.
+	unranked, reranked bool
 	flight
 	retries []func(Entry, error) // that came while it was being saved
 }
@@ -86,7 +90,7 @@ func (c *custody) own(id ID, since uint64, urgent bool, data []byte) *kept {
 	}
 	return &kept{
 		Entry: Entry{ID: id, Fate: Queued, Subject: subject, Urgent: urgent, Bytes: len(body), Sent: label.Sent},
-		lane:  lane{c.Identity.ID, urgent}, since: since, data: data, count: (len(data)-1)/c.notary.room() + 1,
+		lane:  lane{c.Identity.ID, urgent}, since: since, data: data, count: c.notary.piecesFor(data),
 	}
 }
 
@@ -154,7 +158,7 @@ func (c *custody) load(now time.Duration) {
 		if c.ranks.see(label.Rank); r.pieces != nil {
 			label = r.pieces[0].label()
 		}
-		c.generations.note(label.Rank.Level())
+		c.generations.note(label.Rank)
 		if at, accepted := c.placeOf(r.file); accepted {
 			r.Fate, r.Cursor = Accepted, at
 			c.remember(r)
@@ -274,6 +278,7 @@ func (c *custody) save(r, old *kept, done func(error)) {
 func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectless bool) {
 	warning := ""
 	if r.Subject != "" {
+		c.horizon.anchor = cmp.Or(c.horizon.anchor, at)
 		if c.subjects.noteEnd(r.Entry, at, subjectless); subjectless {
 			warning = lostSubject
 		}

@@ -48,6 +48,7 @@ func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
 		c.takeReminders(now)
 	}
 	c.saveRestated(now)
+	c.askHorizon(now, to, hasWay)
 	for _, q := range c.queues {
 		if hasWay {
 			c.sendLane(now, q, to)
@@ -65,6 +66,9 @@ func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
 			return
 		}
 		if !r.begun && len(to.queues[q.lane]) < feed {
+			if c.awaitsHorizon(r) {
+				return
+			}
 			if r.marked {
 				c.unmark(q.reports[i:])
 				return
@@ -88,6 +92,8 @@ func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
 	}
 }
 
+func (c *custody) awaitsHorizon(r *kept) bool { return r.unranked && !r.left && !c.horizon.known }
+
 // isHeldUp reports that a new report would have to wait for those before it.
 func (q *queue) isHeldUp() bool {
 	return slices.ContainsFunc(q.reports, func(r *kept) bool { return r.barred || !r.begun || len(r.unsent) > 0 })
@@ -101,8 +107,11 @@ func (c *custody) unmark(reports []*kept) {
 	}
 	var files []string
 	for _, r := range reports[:min(len(reports), max(feed/reports[0].count, 1))] {
-		if !r.marked || !r.saved || r.doomed {
+		if !r.marked || !r.saved || r.doomed || c.awaitsHorizon(r) {
 			break
+		}
+		if r.reranked {
+			c.rewrite(r)
 		}
 		r.left, files = true, append(files, r.file)
 	}
@@ -119,6 +128,12 @@ func (c *custody) unmark(reports []*kept) {
 			r.file, r.marked, c.due = files[i], false, now
 		}
 	})
+}
+
+// rewrite may fail, since the old rank is true too.
+func (c *custody) rewrite(r *kept) {
+	file, cover, data := r.file, r.cover(), r.data
+	c.Disk.Run(func() error { return replaceFile(c.FS, file, cover, data) }, func(time.Duration, error) {})
 }
 
 // begin sends all of a new report. Of one that the post may have, it first asks.
@@ -149,6 +164,10 @@ func (c *custody) cut(r *kept, index int, after ID, asks bool) *piece {
 }
 
 func (c *custody) answered(now time.Duration, a answer) {
+	if a.Standing == dated {
+		c.takeHorizon(now, a)
+		return
+	}
 	r := c.find(a.Name)
 	if r == nil || !r.begun {
 		return

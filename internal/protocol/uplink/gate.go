@@ -37,6 +37,7 @@ type gate struct {
 	pieces   int     // that all arrivals have or will have
 	rations  rations
 	runs     runs
+	marks    marks
 	subjects subjectShares
 	due      time.Duration
 }
@@ -67,6 +68,11 @@ type arrival struct {
 // take returns how the piece's report then stands. That is zero for one whose sender will start again anyway, when it hears of this term.
 func (g *gate) take(now time.Duration, p *piece) answer {
 	says := func(s standing, detail []byte) answer { return answer{verdict{Name: p.name(), Standing: s}, detail} }
+	if p.Inquires {
+		var age time.Duration
+		decode(p.data, &age)
+		return says(dated, encode(g.marks.horizonOf(now, age)))
+	}
 	current := p.Epoch == g.Stream.Epoch()
 	if !p.Urgent {
 		if !current {

@@ -28,8 +28,10 @@ type generations struct {
 
 func (g *generations) due() time.Duration { return min(g.tellAt, g.saveAt) }
 
-func (g *generations) note(t packet.Tick) {
-	if t.Generation <= g.told {
+// note leaves out statements, or two senders that follow the clock would raise each other for ever.
+func (g *generations) note(rank packet.Rank) {
+	t := rank.Level()
+	if t.Generation <= g.told || rank.IsStatement() {
 		return
 	}
 	if t.Compare(g.untold) > 0 {

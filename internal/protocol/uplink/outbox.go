@@ -66,7 +66,7 @@ type Entry struct {
 }
 
 // Send queues a copy of a report. done hears once that is synced, or why it was refused, perhaps before Send returns.
-func (u *Uplink) Send(report Report, done func(Entry, error)) {
+func (u *Uplink) Send(now time.Duration, report Report, done func(Entry, error)) {
 	c := &u.custody
 	r, err := c.prepare(report)
 	if err != nil {
@@ -91,7 +91,11 @@ func (u *Uplink) Send(report Report, done func(Entry, error)) {
 		return
 	}
 	r.marked = r.replaceable() && (!u.hasWay() || q.isHeldUp()) // one that leaves at once is spared a second sync
+	forget := c.watchValue(now, r)
 	c.save(r, old, func(err error) {
+		if err != nil {
+			forget()
+		}
 		for _, tell := range append(r.retries, done) {
 			tell(r.Entry, err)
 		}
@@ -139,7 +143,7 @@ func (c *custody) prepare(report Report) (*kept, error) {
 		if label.Rank = c.ranks.next(c.Stream.LastMark()); report.Key != "" {
 			label.Rank = label.Rank.Padded() // a retry is then cut at the same places, so its pieces can mix with the first try's
 		}
-		c.generations.note(label.Rank.Tick)
+		c.generations.note(label.Rank)
 		c.saveRuns()
 		c.watchSubjectsFrom(c.Stream.MarkedPackets())
 	}

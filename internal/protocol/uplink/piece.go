@@ -48,7 +48,9 @@ type heading struct {
 	// Asks says that the report may have been sent before, and that the post is to answer.
 	Asks bool
 	// Greets asks only for an answer, since the post may not know this run of the sender.
-	Greets          bool
+	Greets bool
+	// Inquires marks a piece of no report. It asks for the horizon of a run whose age is its data.
+	Inquires        bool
 	CertificateSize uint8
 }
 
@@ -61,7 +63,7 @@ type piece struct {
 	data, raw []byte
 }
 
-func (h heading) wantsAnswer() bool { return h.Asks || h.Greets }
+func (h heading) wantsAnswer() bool { return h.Asks || h.Greets || h.Inquires }
 
 func (p *piece) name() name { return name{lane{p.sender.ID, p.Urgent}, p.ID} }
 
@@ -75,6 +77,8 @@ type notary struct {
 func (n *notary) room() int {
 	return control.MaxMessage - 1 - serialSize - headingSize - len(n.Identity.Certificate) - ed25519.SignatureSize
 }
+
+func (n *notary) piecesFor(data []byte) int { return (len(data)-1)/n.room() + 1 }
 
 func (n *notary) statement(domain string, raw []byte) []byte {
 	return slices.Concat([]byte(domain), n.Identity.Site[:], raw)

@@ -101,7 +101,7 @@ func (f *fortunes) read(r fortune) {
 	f.heard.Seq, f.knows[r.run] = f.packets, true
 	f.custody.seeRank(r.label.Rank)
 	if earlier := f.custody.ranks.learnedSince(r.label.Rank); earlier != "" && r.run == f.run && !r.label.Rank.IsStatement() {
-		r.label.Rank, r.knows = packet.Statement(r.label.Rank.Run, earlier), maps.Clone(f.knows)
+		r.label.Rank, r.knows = packet.Statement(packet.Tick{Run: r.label.Rank.Run}, earlier), maps.Clone(f.knows)
 		f.waiting = append(f.waiting, r)
 	}
 }

@@ -20,7 +20,7 @@ type reminder struct {
 
 // label is zero but in a report's first piece.
 func (p *piece) label() (l packet.Label) {
-	if p.Index == 0 {
+	if p.Index == 0 && !p.Inquires {
 		l, _, _ = packet.CutPrefix(p.data)
 	}
 	return l
@@ -72,7 +72,7 @@ func (u *Uplink) openPiece(from control.Port, raw []byte) *piece {
 		return p
 	}
 	label := p.label()
-	u.custody.generations.note(label.Rank.Level())
+	u.custody.generations.note(label.Rank)
 	if n := u.wards.neighbours[from]; n.id == p.sender.ID {
 		n.isNews(label)
 	}

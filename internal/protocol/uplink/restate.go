@@ -188,7 +188,7 @@ func (c *custody) restate(now time.Duration, label packet.Label, body []byte, ot
 // stateOrder queues a statement for a report, if its run has since learned that it follows others.
 func (c *custody) stateOrder(now time.Duration, label packet.Label, urgent bool) {
 	if earlier := c.ranks.learnedSince(label.Rank); earlier != "" {
-		label.Rank = packet.Statement(label.Rank.Run, earlier)
+		label.Rank = packet.Statement(packet.Tick{Run: label.Rank.Run}, earlier)
 		c.queueCopy(now, label, nil, packet.Tick{}, c.restater.next, urgent)
 	}
 }

@@ -4,7 +4,7 @@
 //	wards.go    its neighbours do the same for an urgent one
 //	relay.go    back-pressure moves its signed pieces (piece.go) uphill
 //	gate.go     the post puts them together, and offers each sender's reports in order (order.go)
-//	rank.go     orders a sender's reports on a subject, also after a lost disk (generation.go, remind.go, restate.go)
+//	rank.go     orders a sender's reports on a subject, also after a lost disk (horizon.go, generation.go, remind.go, restate.go)
 //	answer.go   a sender that has waited long asks, and the post's answer retraces the question's way
 //
 // A node that meets no report sends nothing, writes nothing and draws no random number. See docs/design/reports.md.
@@ -92,7 +92,7 @@ func New(now time.Duration, config Config) *Uplink {
 	u.notary = notary{Config: &u.config}
 	u.relay = relay{Config: &u.config, due: control.Never, releaseAt: control.Never}
 	u.gate = gate{Config: &u.config, due: control.Never}
-	u.custody = custody{Config: &u.config, notary: &u.notary, due: control.Never}
+	u.custody = custody{Config: &u.config, notary: &u.notary, horizon: newHorizon(now), due: control.Never}
 	u.wards = wards{Config: &u.config, custody: &u.custody}
 	u.custody.generations = generations{tellAt: control.Never, saveAt: control.Never, savedAt: now - generationSaveGap}
 	u.custody.share = u.wards.shareWithAll
@@ -169,18 +169,22 @@ func (u *Uplink) passAnswer(now time.Duration, a answer, message []byte) {
 
 // Deadline implements control.Party.
 func (u *Uplink) Deadline() time.Duration {
-	if u.custody.hasNews() || u.custody.mayRecall() || u.custody.subjectsHaveNews() {
+	if u.custody.hasNews() || u.custody.mayRecall() || u.custody.subjectsHaveNews() || u.custody.hasHeardMore() || u.gate.marks.lacksNews(u.config.Stream) {
 		return 0
 	}
-	return min(u.custody.due, u.custody.stateDue(), u.custody.generations.due(), u.relay.due, u.relay.releaseAt, u.gate.due)
+	return min(u.custody.due, u.custody.stateDue(), u.custody.horizon.followAt, u.custody.generations.due(), u.relay.due, u.relay.releaseAt, u.gate.due)
 }
 
 // Wake implements control.Party.
 func (u *Uplink) Wake(now time.Duration) {
 	leads := u.config.Stream.Leads()
+	u.gate.marks.note(now, u.config.Stream)
 	u.custody.recallStranded(now)
 	u.custody.watchStream(now)
 	u.custody.watchSubjects(now)
+	if u.custody.horizon.follows {
+		u.custody.followClock(now, u.hasWay())
+	}
 	if u.custody.due <= now {
 		u.custody.send(now, &u.relay, u.hasWay())
 	}

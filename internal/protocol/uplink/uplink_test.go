@@ -83,7 +83,7 @@ func (r *rig) hear(raw []byte) {
 }
 
 func (r *rig) send(report Report) (err error) {
-	r.Send(report, func(_ Entry, refusal error) { err = refusal })
+	r.Send(0, report, func(_ Entry, refusal error) { err = refusal })
 	return err
 }
 
@@ -139,6 +139,7 @@ func TestThePostsAnswerSaysThatASubjectWasLost(t *testing.T) {
 	if err := r.send(Report{Subject: "at"}); err != nil {
 		t.Fatal(err)
 	}
+	r.Heard(0, 0, r.notary.sealAnswer(answer{verdict{Name: r.custody.inquiry(), Standing: dated}, encode(packet.Origin{})}))
 	r.custody.send(0, &r.relay, true)
 	r.custody.send(0, &r.relay, true)
 	sent := r.custody.queues[0].reports[0]

@@ -47,16 +47,30 @@ type contender struct {
 
 // choose starts from the highest rank, and moves on while any report is proved to be later. Only false proofs go round in a circle.
 func choose(all []contender) (value int) {
-	value = max(slices.IndexFunc(all, func(c contender) bool { return !c.rank.IsStatement() }), 0)
-	at := value
-	for range all {
-		if at = slices.IndexFunc(all, all[at].precedes); at < 0 {
-			break
-		} else if !all[at].rank.IsStatement() {
-			value = at
+	ways := waysToValues(all)
+	for at, steps := 0, 0; at >= 0 && steps <= len(ways) && len(ways) > 0; steps++ {
+		here := all[ways[at]]
+		if !here.rank.IsStatement() {
+			value = ways[at]
 		}
+		at = slices.IndexFunc(ways, func(next int) bool { return here.precedes(all[next]) })
 	}
 	return value
+}
+
+// waysToValues lists the values, and the statements from which proofs lead to one.
+func waysToValues(all []contender) (ways []int) {
+	for found := -1; found < len(ways); {
+		found = len(ways)
+		for i, c := range all {
+			leadsTo := func(next int) bool { return c.precedes(all[next]) }
+			if !slices.Contains(ways, i) && (!c.rank.IsStatement() || slices.ContainsFunc(ways, leadsTo)) {
+				ways = append(ways, i)
+			}
+		}
+	}
+	slices.Sort(ways)
+	return ways
 }
 
 func (c contender) precedes(other contender) bool {
@@ -66,11 +80,14 @@ func (c contender) precedes(other contender) bool {
 // wasHeardBy reports that c was in this very history before the other was sent.
 func (c contender) wasHeardBy(other contender) bool {
 	heard := other.rank.Heard
-	return !other.Recovered() && heard.Term == other.Place().Term && c.field(standingAt)>>rivalsBits < heard.Seq
+	return !other.Recovered() && !other.rank.IsStatement() && heard.Term == other.Place().Term && c.field(standingAt)>>rivalsBits < heard.Seq
 }
 
 // isCoveredBy reports that one with a higher rank keeps out c, and all that c would.
 func (c contender) isCoveredBy(higher contender) bool {
+	if higher.rank.IsStatement() && !c.rank.IsStatement() {
+		return false // its own value may never come
+	}
 	return c.rank.Run == 0 || c.wasHeardBy(higher) || higher.rank.Covers(c.rank)
 }
 
