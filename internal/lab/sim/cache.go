@@ -23,15 +23,9 @@ func (c *crew) findFootprints() {
 	if !c.fetchesAhead {
 		return
 	}
-	c.round(func(_ *worker, shard int) {
-		var survey warm.Survey
-		for _, h := range c.shards[shard].hosts {
-			if h.footprintUntil <= h.now {
-				survey.Add(h, 0) // first, so that nothing leads through it to the rest of the run
-				survey.Add(h.end, 0)
-				survey.Add(h.node, 1)
-				h.footprint, h.footprintUntil = survey.Take(h.footprint), h.now+footprintLife
-			}
+	c.each(func(h *host) {
+		if h.footprintUntil <= h.now {
+			h.footprint, h.footprintUntil = busy.Survey(h, h.footprint), h.now+footprintLife
 		}
 	})
 }
@@ -53,25 +47,25 @@ func (w *worker) runHosts(hosts []*host, end time.Duration) {
 		}
 		h.worker = w
 		h.run(end)
+		h.footprint.Aim()
 	}
 }
 
 func (w *worker) expect(h *host) {
-	if w.ahead = h.footprint; w.ahead != nil {
-		warm.Slice(w.ahead)
+	if !h.footprint.IsEmpty() {
+		w.ahead = h.footprint.Begin()
 		warm.Slice(h.nextArrivals())
 	}
 }
 
 // fetchAhead is due a few times in each of a node's steps.
-func (w *worker) fetchAhead() { w.ahead = w.ahead.FetchSome() }
+func (w *worker) fetchAhead() { w.ahead.Some() }
 
 func (w *worker) finishFetching(h *host) {
-	for i, arrivals := 0, h.nextArrivals(); h.footprint != nil && i < len(arrivals); i++ {
+	for i, arrivals := 0, h.nextArrivals(); !h.footprint.IsEmpty() && i < len(arrivals); i++ {
 		warm.Slice(arrivals[i].Frame)
 	}
-	for len(w.ahead) > 0 {
-		w.fetchAhead()
+	for w.ahead.Some() {
 	}
 }
 

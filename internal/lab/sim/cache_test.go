@@ -13,7 +13,10 @@ func TestFetchingAheadChangesNoRecord(t *testing.T) {
 	if !reflect.DeepEqual(finish(t, ahead), finish(t, plain)) {
 		t.Error("the runs differ")
 	}
-	if ahead.hosts[1].footprint == nil || plain.hosts[1].footprint != nil {
+	if ahead.hosts[1].footprint.IsEmpty() || !plain.hosts[1].footprint.IsEmpty() {
 		t.Error("just one of the runs was to fetch ahead")
+	}
+	if stale := busy.Stale(); len(stale) > 0 {
+		t.Errorf("busy.go names %q, which no node has", stale)
 	}
 }

@@ -23,42 +23,47 @@ const (
 
 // crew steps the nodes through windows.
 type crew struct {
-	sim     *Sim
-	workers []*worker
-	shards  []shard
-	shardOf []int32 // by node
+	sim      *Sim
+	workers  []*worker
+	shards   []shard
+	shardOf  []int32     // by node
+	outboxes [2][]outbox // by the window's parity, and then the worker
 
 	fetchesAhead bool
 
 	// A round does one task to every shard. It waits for no worker that has not taken one, since that may have no core.
 	rounds, shardsDone *counter
+	end                atomic.Int64 // of the latest window
 
 	// These are set between rounds.
-	task     func(w *worker, shard int)
-	parallel bool // workers are in a window, so messages must wait in outboxes
-	window   uint64
+	task        func(w *worker, shard int)
+	parallel    bool // workers are in a window, so messages must wait in outboxes
+	window      uint64
+	distributed uint64 // the last window whose outboxes have been flushed
 }
 
 // shard is some nodes that one worker at a time takes through a window.
 type shard struct {
 	hosts   []*host
 	claimed atomic.Uint64 // the last round in which a worker took it
-	_       [32]byte      // keeps each shard to a cache line of its own
+	scanAt  atomic.Int64  // the earliest of its nodes'
+	_       [24]byte      // keeps each shard to a cache line of its own
 }
 
 // worker is one core's own memory.
 type worker struct {
-	crew     *crew
-	home     int // the first of the shards that it tries first, and so has in its cache
-	waiter   waiter
-	outboxes [2][][]air.Message // by the window's parity, then the receiver's shard
-	next     time.Duration      // the earliest event that it has seen to be waiting
-	changed  []*host            // those with something for Sim.share
-	frames   framePool
-	scanner  air.Scanner
-	scratch  scratch
-	due      []*host        // those that it is running
-	ahead    warm.Footprint // what it has yet to fetch of the next
+	crew        *crew
+	number      int
+	home        int // the first of the shards that it tries first, and so has in its cache
+	waiter      waiter
+	next        time.Duration // the earliest event that it has seen to be waiting
+	changed     []*host       // those with something for Sim.share
+	frames      framePool
+	scanner     air.Scanner
+	scratch     scratch
+	due         []*host // those that it is running
+	collections []collection
+	ahead       warm.Fetching // what it has yet to fetch of the next
 }
 
 func newCrew(sim *Sim) *crew {
@@ -70,8 +75,10 @@ func newCrew(sim *Sim) *crew {
 	c := &crew{sim: sim, rounds: newCounter(), shardsDone: newCounter(), shards: make([]shard, count*min(shardsPerWorker, max(len(sim.hosts)/count/nodesPerShard, 1)))}
 	c.fetchesAhead = len(sim.hosts) > cachedNodes
 	for i := range count {
-		w := &worker{crew: c, home: i * len(c.shards) / count}
-		w.outboxes = [2][][]air.Message{make([][]air.Message, len(c.shards)), make([][]air.Message, len(c.shards))}
+		w := &worker{crew: c, number: i, home: i * len(c.shards) / count}
+		for parity := range c.outboxes {
+			c.outboxes[parity] = append(c.outboxes[parity], outbox{chains: make([]chain, len(c.shards))})
+		}
 		w.scanner.Beacon = func(node int) ([]byte, bool) { return sim.beacons[node].get() }
 		c.workers = append(c.workers, w)
 	}
@@ -121,6 +128,15 @@ func (c *crew) round(task func(w *worker, shard int)) {
 	first.waiter.await(c.shardsDone, round*uint64(len(c.shards)))
 }
 
+// each does to every node something that touches no other.
+func (c *crew) each(visit func(*host)) {
+	c.round(func(_ *worker, shard int) {
+		for _, h := range c.shards[shard].hosts {
+			visit(h)
+		}
+	})
+}
+
 // survey returns the time of the earliest event, when the outboxes are empty.
 func (c *crew) survey() time.Duration {
 	next := c.sim.rules.Channels().Next()
@@ -137,11 +153,12 @@ func (c *crew) runWindow(end time.Duration) time.Duration {
 		c.flush() // so that an inbox has its messages in the same order with any number of workers
 		channels.Pass(end, func(m *air.Message) { c.sim.hosts[m.From].Carry(m) })
 	}
-	if len(c.workers) == 1 {
+	if len(c.workers) == 1 && !c.fetchesAhead {
 		c.workers[0].runHosts(c.sim.hosts, end)
 		return c.survey()
 	}
 	c.parallel, c.window = true, c.window+1
+	c.end.Store(int64(end))
 	for _, w := range c.workers {
 		w.next = scenario.Never
 	}
@@ -157,52 +174,47 @@ func (c *crew) runWindow(end time.Duration) time.Duration {
 
 func (w *worker) runShard(shard int, end time.Duration) {
 	c := w.crew
-	c.distribute(c.window-1, shard)
+	w.distribute(c.window-1, shard)
 	w.runHosts(c.shards[shard].hosts, end)
+	scanAt := scenario.Never
 	for _, h := range c.shards[shard].hosts {
-		w.next = min(w.next, h.next())
+		if w.next = min(w.next, h.next()); h.timer != scenario.Never {
+			scanAt = min(scanAt, h.scanAt)
+		}
 	}
+	c.shards[shard].scanAt.Store(int64(scanAt))
 }
 
 // work takes this worker's own shards in order, and then what others have left, the largest first. It finds none in a round that is over.
+// A scan takes as long as dozens of nodes' frames, so its own shards that have one go before all.
 func (w *worker) work(round uint64) {
 	c := w.crew
-	each := len(c.shards) / len(c.workers)
-	for i := 0; i < len(c.shards) && c.rounds.Load() == round; i++ {
-		place := w.home + i
-		if others := len(c.workers) - 1; i >= each {
-			place = (w.home + (1+(i-each)%others)*each + (i-each)/others) % len(c.shards)
-		}
-		if s := &c.shards[place]; s.claimed.Load() >= round || !s.claimed.CompareAndSwap(round-1, round) {
-			continue
-		}
-		if c.task(w, place); c.shardsDone.Add(1) == round*uint64(len(c.shards)) {
-			c.shardsDone.announce()
-			return
-		}
-	}
-}
-
-// distribute moves the messages sent to one shard in that window into its nodes' inboxes.
-func (c *crew) distribute(window uint64, shard int) {
-	for _, w := range c.workers {
-		warm.Slice(w.outboxes[window%2][shard])
-	}
-	for _, w := range c.workers {
-		if outbox := &w.outboxes[window%2][shard]; len(*outbox) > 0 {
-			for i := range *outbox {
-				m := &(*outbox)[i]
-				c.sim.hosts[m.To].inbox.push(m)
+	take := func(place int) {
+		if s := &c.shards[place]; s.claimed.Load() < round && s.claimed.CompareAndSwap(round-1, round) {
+			if c.task(w, place); c.shardsDone.Add(1) == round*uint64(len(c.shards)) {
+				c.shardsDone.announce()
 			}
-			*outbox = (*outbox)[:0]
 		}
+	}
+	each, others := len(c.shards)/len(c.workers), len(c.workers)-1
+	for i := range each {
+		if c.shards[w.home+i].scanAt.Load() < c.end.Load() {
+			take(w.home + i)
+		}
+	}
+	for i := range each {
+		take(w.home + i)
+	}
+	for i := 0; i < others*each && c.rounds.Load() == round; i++ {
+		take((w.home + (1+i%others)*each + i/others) % len(c.shards))
 	}
 }
 
 // flush empties the outboxes.
 func (c *crew) flush() {
-	if len(c.workers) > 1 {
-		c.round(func(_ *worker, shard int) { c.distribute(c.window, shard) })
+	if c.distributed < c.window {
+		c.round(func(w *worker, shard int) { w.distribute(c.window, shard) })
+		c.distributed = c.window
 	}
 }
 
@@ -213,7 +225,6 @@ func (w *worker) post(m *air.Message) {
 		c.sim.hosts[m.To].inbox.push(m)
 		return
 	}
-	outbox := &w.outboxes[c.window%2][c.shardOf[m.To]]
-	*outbox = append(*outbox, *m)
+	c.outboxes[c.window%2][w.number].put(c.window, c.shardOf[m.To], m)
 	w.next = min(w.next, m.At)
 }

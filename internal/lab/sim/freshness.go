@@ -57,11 +57,13 @@ func (f *freshness) sample(s *Sim) {
 	if f.stays == nil {
 		f.stays = make([]stay, len(s.hosts))
 	}
-	for _, h := range s.hosts {
-		if !h.running() {
-			continue
+	s.crew.each(func(h *host) {
+		if h.second.falsehood = nil; h.running() {
+			h.second.falsehood = f.judge(s, h)
 		}
-		if err := f.judge(s, h); err != nil {
+	})
+	for _, h := range s.hosts {
+		if err := h.second.falsehood; err != nil {
 			h.fail(fmt.Errorf("its status is false: %w", err))
 		}
 	}

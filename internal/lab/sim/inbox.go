@@ -33,6 +33,12 @@ func (b *inbox) push(m *air.Message) {
 	b.next = min(b.next, m.At)
 }
 
+// nearEnd is the places that the next few pushes will use.
+func (b *inbox) nearEnd() []air.Message {
+	end := len(b.messages)
+	return b.messages[max(end-usualArrivals, b.head):min(end+usualArrivals, cap(b.messages))]
+}
+
 func (b *inbox) pop(into *air.Message) {
 	*into = b.messages[b.head]
 	b.head++

@@ -8,6 +8,7 @@ import (
 
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/warm"
 	"tidecast/internal/lab/world"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
@@ -159,6 +160,7 @@ func (h *host) crash() {
 
 func (h *host) powerOff() {
 	h.end.Stop()
+	h.footprint = warm.Footprint{}
 	h.node, h.paused, h.stirred, h.backlog, h.timer = nil, false, false, nil, scenario.Never
 	h.markChanged()
 }

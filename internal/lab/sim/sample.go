@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/lab/air"
 	"tidecast/internal/lab/record"
+	"tidecast/internal/protocol/core"
 )
 
 // totals is what has happened since the run's start, as of the last whole second.
@@ -16,6 +17,13 @@ type totals struct {
 	accepted, refused    uint64
 	links                int // directions that carried frames in that second
 	channel              air.ChannelTraffic
+}
+
+// second is what workers have found out about a node at the last whole second, since one core would wait for each node's memory in turn.
+type second struct {
+	traffic   []air.Traffic
+	counters  core.Counters
+	falsehood error // in its status
 }
 
 // sample records the readers' prefixes, and at each whole second what the air carried.
@@ -37,15 +45,16 @@ func (s *Sim) sample() {
 	s.noteListings()
 	now := totals{frames: s.totals.frames, accepted: s.Accepted(), refused: s.publisher.refused}
 	now.channel = s.ChannelTraffic()
-	var counts []air.Traffic
+	s.crew.each(func(h *host) {
+		h.second.traffic, h.second.counters = h.end.TakeTraffic(h.second.traffic[:0]), h.counters()
+	})
 	for _, h := range s.hosts {
-		counts = h.end.TakeTraffic(counts[:0])
+		counts, counters := h.second.traffic, &h.second.counters
 		for _, count := range counts {
 			s.recorder.Traffic(record.Traffic{At: s.now, From: h.number, To: count.Peer, Frames: count.Frames})
 			now.frames += uint64(count.Frames)
 		}
 		now.links += len(counts)
-		counters := h.counters()
 		now.data += counters.DataReceived
 		now.wasted += counters.DataWasted
 		now.delivered += h.reader.cursor.Seq

@@ -1,6 +1,6 @@
 package warm
 
 //go:noescape
-func fetch(lines *[freeLines]uintptr)
+func fetch(origin uintptr, lines *batch)
 
 func fetchRange(from, to uintptr)

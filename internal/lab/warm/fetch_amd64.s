@@ -1,15 +1,17 @@
 #include "textflag.h"
 
-// func fetch(lines *[freeLines]uintptr)
-TEXT ·fetch(SB), NOSPLIT, $0-8
-	MOVQ lines+0(FP), SI
+// func fetch(origin uintptr, lines *batch)
+TEXT ·fetch(SB), NOSPLIT, $0-16
+	MOVQ origin+0(FP), DI
+	MOVQ lines+8(FP), SI
 
-#define ONE(place) MOVQ (8*(place))(SI), AX; PREFETCHT1 (AX)
+#define ONE(place) MOVLQSX (4*(place))(SI), AX; SHLQ $6, AX; PREFETCHT1 (DI)(AX*1)
 #define FOUR(place) ONE(place); ONE(place+1); ONE(place+2); ONE(place+3)
-#define SIXTEEN(place) FOUR(place); FOUR(place+4); FOUR(place+8); FOUR(place+12)
 
-	SIXTEEN(0)
-	SIXTEEN(16)
+	FOUR(0)
+	FOUR(4)
+	FOUR(8)
+	FOUR(12)
 	RET
 
 // func fetchRange(from, to uintptr)

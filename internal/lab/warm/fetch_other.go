@@ -2,6 +2,6 @@
 
 package warm
 
-func fetch(*[freeLines]uintptr) {}
+func fetch(uintptr, *batch) {}
 
 func fetchRange(_, _ uintptr) {}

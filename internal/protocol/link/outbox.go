@@ -156,7 +156,8 @@ func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64, idleSince 
 				}
 			}
 		}
-		for m := o.next(urgency); m != nil && m.size() <= room && (urgency != control.Idle || m.since <= idleSince); m = o.next(urgency) {
+		for l := &o.waiting[urgency]; o.Has(urgency) && l.size <= room && (urgency != control.Idle || l.since <= idleSince); {
+			m := l.first
 			o.dequeue(m)
 			m.copies, m.risk = 0, 1
 			if board(m); urgency >= control.Soon && len(m.body) <= control.MaxRider {
