@@ -27,4 +27,8 @@ func Seeds[N int | uint64](all N) N {
 	return (all + 2) / 3
 }
 
-func wanted() bool { return os.Getenv(variable) != "" || flag.Lookup("test.run").Value.String() != "" }
+// wanted is false for 0, so that quick tests can be shared out by name.
+func wanted() bool {
+	value := os.Getenv(variable)
+	return value != "0" && (value != "" || flag.Lookup("test.run").Value.String() != "")
+}
