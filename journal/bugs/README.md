@@ -3,18 +3,17 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 22
+## Open: 21
 
 | Kind | Bug |
 | --- | --- |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
-| wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [A tablet that was off for seconds stalls its whole crowd](a-returning-tablet-stalls-its-crowd.md) |
-| promise | [Three tablets still had a backlog a minute after a promotion](backlog-outlasts-a-minute.md) |
+| promise | [An emptied tablet on a slow link still has a backlog after a minute](backlog-outlasts-a-minute.md) |
 | promise | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
@@ -44,7 +43,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 678
+## Fixed: 681
 
 | Kind | Bug |
 | --- | --- |
@@ -345,6 +344,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
 | wrong | [An old urgent report took its subject back from a newer one](old-urgent-report-retakes-its-subject.md) |
 | wrong | [A change of topics repeated the saved readings at a broker that names its clients](one-session-broker-repeats-at-a-change-of-topics.md) |
+| wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
 | wrong | [An order with one control character reached ATAK as a photo](order-reaches-atak-as-a-photo.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
@@ -556,6 +556,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Reads that failed slowly still held the post for 26 s at a time](slow-read-errors-still-hold-the-posts-loop.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
+| hang | [A restarted tablet gave no exact state while the post's disk failed](state-waits-for-a-failing-post.md) |
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
 | hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
@@ -588,6 +589,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Empty, repeated and unknown parameters were ignored](bad-parameters-are-ignored.md) |
 | promise | [A fast site keeps links that carry 84% of what others would](better-links-are-not-found-after-promotions.md) |
 | promise | [A tablet that crossed a split made the earlier promotion stand](boat-makes-the-earlier-promotion-stand.md) |
+| promise | [The checker took a branch out of reach for a backlog](branch-out-of-reach-counts-as-a-backlog.md) |
 | promise | [A bridge stayed away from its broker while its post was cut off](bridge-stays-away-while-the-mesh-is-down.md) |
 | promise | [A browser was allowed to keep the map's answers](changes-may-be-cached.md) |
 | promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
