@@ -141,8 +141,15 @@ func (n *Node) PublishStream(ctx context.Context, stream Stream) error {
 
 // ReportWait tells the post that the caller holds an update which has waited that long to be published.
 // It counts towards Status.PostWait for two or three seconds, so repeat it each second. A Stream does this itself.
+// A spare that hears no post takes it, like any offer, as a reason to take over even without the panel.
 func (n *Node) ReportWait(waited time.Duration) {
-	n.turn(func(now time.Duration) { n.intake.ReportWait(now, waited) })
+	n.turn(func(now time.Duration) {
+		if n.intake.ReportWait(now, waited); waited > 0 {
+			n.core.Ledger().PublisherWaits(now)
+		} else {
+			n.core.Ledger().PublisherStandsBy(now)
+		}
+	})
 }
 
 func (n *Node) postWait(now time.Duration) time.Duration { return n.intake.Backlog(now).Oldest }

@@ -29,7 +29,7 @@ type Survey struct {
 
 // Survey fails as client.Nodes.Survey does.
 func (b *Bridge) Survey(ctx context.Context) (Survey, error) {
-	found, err := append(client.Nodes{b.Node}, b.Spares...).Survey(ctx)
+	found, err := append(client.Nodes{b.Node}, b.Spares...).StandBy(ctx)
 	if err != nil {
 		return Survey{}, err
 	}

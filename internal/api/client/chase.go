@@ -81,7 +81,7 @@ func (c *chase) watch(ctx context.Context, say func(string)) {
 			continue
 		}
 		busy, quiet = false, 0
-		s, err := c.nodes.Survey(ctx)
+		s, err := c.nodes.Seek(ctx)
 		for _, failure := range s.Failures {
 			if text := failure.Error(); !errors.Is(failure, ErrUnreachable) && !said[text] {
 				said[text] = true

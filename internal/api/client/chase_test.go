@@ -28,6 +28,8 @@ type fakeSite struct {
 type fakeNode struct {
 	*Client
 	status atomic.Pointer[tidecast.Status]
+	// waits has what publishers have reported.
+	waits chan string
 }
 
 func (f *fakeNode) become(role string, term uint32) {
@@ -35,7 +37,7 @@ func (f *fakeNode) become(role string, term uint32) {
 }
 
 func (s *fakeSite) node(t *testing.T, name, role string) *fakeNode {
-	f := new(fakeNode)
+	f := &fakeNode{waits: make(chan string, 1000)}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
 		_ = control.EnableFullDuplex()
@@ -43,6 +45,8 @@ func (s *fakeSite) node(t *testing.T, name, role string) *fakeNode {
 			<-t.Context().Done()
 		} else if r.URL.Path == "/v1/status" {
 			_ = json.NewEncoder(w).Encode(status)
+		} else if r.URL.Path == "/v1/waiting" {
+			f.waits <- r.URL.Query().Get("waited_s")
 		}
 		counter, _ := strconv.Atoi(r.URL.Query().Get("sent"))
 		for body, err := range apiwire.ReadBodies(r.Body, apiwire.Framed) {
@@ -139,5 +143,24 @@ func TestASurveyPrefersTheLaterPostAndRefusesTwoSites(t *testing.T) {
 		if nodes[1].contact.term.Store(uint32(lastTerm)); nodes.isSettled([]*answer{old, nil}) == awaited {
 			t.Errorf("a silent node that was last in term %d is awaited: %t", lastTerm, !awaited)
 		}
+	}
+}
+
+func TestAStreamThatHasLostItsPostTellsTheSpare(t *testing.T) {
+	t.Parallel()
+	var site fakeSite
+	home, spare := site.node(t, "home", "post"), site.node(t, "spare", "spare")
+	home.status.Store(&tidecast.Status{Site: "site", Role: "post"})
+	spare.status.Store(&tidecast.Status{Site: "site", Role: "spare", Takeover: true})
+	go func() {
+		if <-spare.waits != "0.000" {
+			spare.become("post", 1001)
+		}
+	}()
+	bodies := make(chan []byte, 1)
+	bodies <- []byte("1")
+	close(bodies)
+	if err := (Nodes{home.Client, spare.Client}).Publish(meshtest.Context(t), Stream{Bodies: bodies, Report: func(Attempt) {}}, func(string) {}); err != nil {
+		t.Error(err)
 	}
 }

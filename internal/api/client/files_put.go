@@ -45,7 +45,7 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 	}
 	var most int64
 	for goingAt := time.Now(); ; time.Sleep(askGap) {
-		post, err := n.Best(ctx)
+		post, err := n.bestBy(ctx, n.Seek)
 		if err != nil {
 			return tidecast.File{}, err
 		}

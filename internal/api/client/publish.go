@@ -111,8 +111,13 @@ func (p *pipeline) Send(bodies [][]byte) {
 // ReportWait uses a connection of its own, since on the stream's it would queue behind the updates that it tells of.
 // It outlives a pipeline that is refused at once. A report that is lost is made good by the next.
 func (p *pipeline) ReportWait(waited time.Duration) {
+	p.client.ReportWait(waited)
+}
+
+// ReportWait is tidecast.Node.ReportWait. It does not wait for the node.
+func (c *Client) ReportWait(waited time.Duration) {
 	path := fmt.Sprintf("/v1/waiting?waited_s=%.3f", waited.Seconds())
-	go func() { _ = p.client.ask(context.Background(), http.MethodPost, path, nil, new(struct{})) }()
+	go func() { _ = c.ask(context.Background(), http.MethodPost, path, nil, new(struct{})) }()
 }
 
 func (p *pipeline) Close() {

@@ -30,6 +30,8 @@ type Survey struct {
 	Status tidecast.Status
 	// Failures say why each of the rest did not answer.
 	Failures []error
+	// spares are those that answered, and may take over by themselves.
+	spares Nodes
 }
 
 // HasPost reports that Node takes itself for the post.
@@ -69,6 +71,22 @@ func (n Nodes) Survey(ctx context.Context) (Survey, error) {
 	return n.judge(latest)
 }
 
+// Seek is Survey for a program that has something to publish. If no node accepts, it tells the spares that it waits.
+func (n Nodes) Seek(ctx context.Context) (Survey, error) { return n.seek(ctx, askGap) }
+
+// StandBy is Seek for one that may have nothing.
+func (n Nodes) StandBy(ctx context.Context) (Survey, error) { return n.seek(ctx, 0) }
+
+func (n Nodes) seek(ctx context.Context, waited time.Duration) (Survey, error) {
+	s, err := n.Survey(ctx)
+	if err == nil && !s.Status.Accepting {
+		for _, spare := range s.spares {
+			spare.ReportWait(waited)
+		}
+	}
+	return s, err
+}
+
 // answerInto outlives its survey, so that the next one waits for a node that is merely slow.
 func (c *Client) answerInto(ctx context.Context, node int, answers chan<- answer) {
 	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), SurveyTime, silentFor(SurveyTime))
@@ -92,6 +110,9 @@ func (n Nodes) isSettled(latest []*answer) bool {
 
 func (n Nodes) judge(latest []*answer) (s Survey, refusal error) {
 	for i, a := range latest {
+		if a != nil && a.status.Takeover && a.status.Role != "post" {
+			s.spares = append(s.spares, n[i])
+		}
 		switch {
 		case a == nil:
 			s.Failures = append(s.Failures, n[i].unreachable(context.Background(), errSilent))
@@ -122,11 +143,13 @@ func outranks(a, b tidecast.Status) bool {
 }
 
 // Best is the post, or else the first node that answers, or else the first. A lone node is not asked.
-func (n Nodes) Best(ctx context.Context) (*Client, error) {
+func (n Nodes) Best(ctx context.Context) (*Client, error) { return n.bestBy(ctx, n.Survey) }
+
+func (n Nodes) bestBy(ctx context.Context, survey func(context.Context) (Survey, error)) (*Client, error) {
 	if len(n) == 1 {
 		return n[0], nil
 	}
-	s, err := n.Survey(ctx)
+	s, err := survey(ctx)
 	return cmp.Or(s.Node, n[0]), err
 }
 

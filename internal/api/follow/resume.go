@@ -95,7 +95,7 @@ func (r *run) awaitPublished(ctx context.Context) (series, error) {
 var errNoPost = errors.New("waiting for the post")
 
 func (r *run) askPost(ctx context.Context) (found series, _ error) {
-	s, err := r.Nodes.Survey(ctx)
+	s, err := r.Nodes.Seek(ctx)
 	switch {
 	case err != nil:
 		return found, err

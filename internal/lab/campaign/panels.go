@@ -71,7 +71,7 @@ func (d *drawing) drawAimed() {
 	d.faultsEnd = max(d.faultsEnd, rehearsal.Now())
 	if len(d.damaged) < mostDamaged && d.oneIn(4) { // whatever the faults have left behind, a takeover is then owed
 		a.pass(d.faultsEnd - rehearsal.Now() + d.between(8*time.Second, 14*time.Second))
-		d.do(rehearsal.Now()+time.Millisecond, d.death(), a.post())
+		d.do(rehearsal.Now()+time.Millisecond, d.death(), a.postAndMast()...)
 		s.Duration = rehearsal.Now() + pick(d, 32*time.Second, 32*time.Second, judgedTail)
 		return
 	}
@@ -126,7 +126,24 @@ func (a aiming) stop(from, to time.Duration, nodes ...int) {
 	a.restart(to, scenario.DiskKept, nodes...)
 }
 
-func (a aiming) stopPost(from, to time.Duration) { a.stop(from, to, a.post()) }
+// postAndMast is the post and, in one aimed seed of three, two of its panel, so that only most of the site can replace it.
+func (a aiming) postAndMast() []int {
+	post := a.post()
+	if a.Scenario.Seed/sparesOneIn%3 != 2 {
+		return []int{post}
+	}
+	voters := slices.DeleteFunc(a.voters(3), func(node int) bool { return node == post })
+	return append(voters[:min(2, len(voters))], post)
+}
+
+func (a aiming) stopPost(from, to time.Duration) {
+	nodes := a.postAndMast()
+	if len(nodes) > 1 {
+		to += a.between(10*time.Second, 25*time.Second) // they return before, as or after a spare does without them
+		a.faultsEnd = max(a.faultsEnd, to)
+	}
+	a.stop(from, to, nodes...)
+}
 
 func (a aiming) stopSpare(from, to time.Duration) {
 	a.stop(from, to, pick(a.drawing, a.Scenario.Spares...))

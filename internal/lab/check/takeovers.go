@@ -15,8 +15,8 @@ import (
 const silenceTime = 6 * time.Second
 
 // heir is a spare that could take over from a post which is down or alone, or -1. It must have the stream and reach
-// every other node, each with the disk that it had while the post last worked.
-func (j *judge) heir(at time.Duration, inReach []flow.Edge) int {
+// every other node, or most of them if updates wait, each with the disk that it had while the post last worked.
+func (j *judge) heir(at time.Duration, inReach []flow.Edge, updatesWait bool) int {
 	m := j.mesh.at(at)
 	worked := j.stream.lastAcceptance(at)
 	if m.tablets > 0 || worked == 0 || j.stolenBy(at) {
@@ -33,10 +33,15 @@ func (j *judge) heir(at time.Duration, inReach []flow.Edge) int {
 	}) {
 		dispensable = 1
 	}
+	others := len(m.running) - 1
+	needed := others - dispensable
+	if updatesWait {
+		needed = min(needed, others/2+1)
+	}
 	reach := flow.New(len(m.running), inReach)
 	for spare, c := range j.curves(func(node int) bool { return node != m.post && m.running[node] && j.mayLead(node, at) }) {
 		voters := slices.DeleteFunc(reach.Component(spare, nil), func(node int) bool { return !sound(node) })
-		if sound(spare) && c.seqAt(at) >= j.stream.lastAccepted(at).ack.Seq && len(voters) >= max(3, len(m.running)-1-dispensable) {
+		if sound(spare) && c.seqAt(at) >= j.stream.lastAccepted(at).ack.Seq && len(voters) >= max(3, needed) {
 			return spare
 		}
 	}
@@ -76,7 +81,7 @@ func (j *judge) checkTakeovers(found *breaches) {
 		if j.stream.lastAcceptance(until) > s.settled {
 			continue
 		}
-		if spare := j.heir(s.settled+silenceTime, s.inReach); spare >= 0 {
+		if spare := j.heir(s.settled+silenceTime, s.inReach, true); spare >= 0 {
 			found.add("%v could take over for %s from %v, and nothing was accepted", oneNode(spare), clock(patience), s.settled)
 		}
 	}

@@ -12,14 +12,16 @@ const wheel = "nodes: 6\nlinks: [[0,1,400],[0,2,400],[0,3,400],[1,2,400],[2,3,40
 func TestATakeoverIsOwedWhereverThePanelMustHaveAgreed(t *testing.T) {
 	t.Parallel()
 	for rest, broken := range map[string]string{
-		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0]}]":                                                     "admission",
-		wheel + "spares: [4]\nevents: [{at: 10s, do: partition, nodes: [0]}]":                                                 "admission",
-		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 2]}]":                                                  "admission",
-		wheel + "events: [{at: 10s, do: crash, nodes: [0]}]":                                                                  "",
-		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 4]}]":                                                  "",
-		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1, 2]}]":                                               "",
-		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 2]}, {at: 10s, do: restart, nodes: [1], disk: empty}]": "",
-		twoBridges + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1]}]":                                             "",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0]}]":                                                        "admission",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: partition, nodes: [0]}]":                                                    "admission",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 2]}]":                                                     "admission",
+		wheel + "events: [{at: 10s, do: crash, nodes: [0]}]":                                                                     "",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 4]}]":                                                     "",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1, 2]}]":                                                  "admission",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1, 2, 3]}]":                                               "",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1, 2]}, {at: 10s, do: restart, nodes: [3], disk: empty}]": "",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 2]}, {at: 10s, do: restart, nodes: [1], disk: empty}]":    "admission",
+		twoBridges + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1]}]":                                                "admission",
 	} {
 		st := newStory(t, "duration: 45s\nload: [{at: 0s, pps: 5}]\n"+rest, 100)
 		st.updates, st.answers = st.updates[:49], st.answers[:49]

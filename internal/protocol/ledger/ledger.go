@@ -63,6 +63,7 @@ type Ledger struct {
 	clerk    *panel.Clerk
 	takeover *takeover.Watch
 	desk     *offers.Desk
+	reports  Reports // or nil
 	keeper   *fold.Keeper
 	indexer  *repeat.Indexer // nil until it is first needed
 	post     *post           // nil unless the node leads its term

@@ -83,6 +83,8 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.takeover.HeardCanvass(now, port, raw)
 	case message.KindConsent:
 		l.takeover.HeardConsent(now, raw)
+	case message.KindHeadcount:
+		l.takeover.HeardHeadcount(now, port, raw)
 	case message.KindCall:
 		l.election.HeardCall(now, port, raw)
 	case message.KindAnswer:

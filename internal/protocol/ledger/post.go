@@ -87,7 +87,7 @@ func (h host) Resign(now time.Duration) {
 
 // Offer hands an update to the post. It waits briefly for Admit, or is refused.
 func (l *Ledger) Offer(now time.Duration, offer Offer) {
-	if l.desk.Offer(now, offer) {
+	if l.PublisherWaits(now); l.desk.Offer(now, offer) {
 		l.post.blocked = false
 		l.post.ReviewBy(now + reviewGap)
 		l.post.press.TopUp(now)

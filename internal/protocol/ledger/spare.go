@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/ledger/debts"
+	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/ledger/takeover"
 )
@@ -15,20 +17,53 @@ func (l *Ledger) Pulse(now time.Duration, stamp, hops uint64, failing bool) {
 	l.takeover.Pulse(now, stamp, hops, failing)
 }
 
+// PublisherWaits says that a publisher finds no post that accepts. A spare then takes over even without the panel.
+func (l *Ledger) PublisherWaits(now time.Duration) { l.takeover.Asked(now, message.PublisherWaits) }
+
+// PublisherStandsBy is PublisherWaits for one that has no update in hand, such as a bridge that takes none from its broker until there is a post.
+func (l *Ledger) PublisherStandsBy(now time.Duration) {
+	l.takeover.Asked(now, message.PublisherStandsBy)
+}
+
+// Reports is the node's uplink.
+type Reports interface {
+	// Allowed reports that the node publishes reports while it is the post.
+	Allowed() bool
+	// Keeps reports that the node has reports of that urgency which it has yet to see in the stream.
+	Keeps(urgent bool) bool
+}
+
+// SetReports lets reports that wait for a post be a reason to take over.
+func (l *Ledger) SetReports(reports Reports) { l.reports = reports }
+
+func (h host) Need() message.Need {
+	switch reports := h.l.reports; {
+	case reports == nil:
+	case reports.Keeps(true):
+		return message.UrgentReportWaits
+	case reports.Keeps(false):
+		return message.ReportWaits
+	}
+	return message.NoNeed
+}
+
 // Failing reports that the disk takes no writes. A post then says so in its pulse, since it can accept nothing.
 func (l *Ledger) Failing() bool { return l.diskTrouble() != nil }
 
-func (h host) Bidding() bool                             { return h.l.role() != follower }
-func (h host) MayLead() bool                             { return h.l.election.Disqualified() == nil }
-func (h host) Bid(now time.Duration, postRuns, far bool) { h.l.election.Succeed(now, postRuns, far) }
-func (h host) HeardCandidate(now time.Duration)          { h.l.takeover.HeardCandidate(now) }
+func (h host) Bidding() bool                                  { return h.l.role() != follower }
+func (h host) MayLead() bool                                  { return h.l.election.Disqualified() == nil }
+func (h host) Bid(now time.Duration, how election.Succession) { h.l.election.Succeed(now, how) }
+func (h host) Held() uint64                                   { return h.l.reading.Packets }
+func (h host) TakesReports() bool                             { return h.l.reports != nil && h.l.reports.Allowed() }
+func (h host) HeardCandidate(now time.Duration)               { h.l.takeover.HeardCandidate(now) }
 
 // Progress wants a log with no hole. A term that opened over one would call it lost, though the old post may only be out of reach.
 func (h host) Progress(now time.Duration) takeover.Progress {
 	l := h.l
 	packets, whole := l.DeliveredPackets()
-	fit := l.term != nil && whole && !l.Behind() && h.CanWrite() && h.Index(now, packets) && !h.Unindexed(0, packets)
-	return takeover.Progress{Held: packets, Marked: l.mark.packets, Writable: h.CanWrite(), Fit: fit}
+	sound := l.term != nil && whole && h.CanWrite()
+	fit := sound && !l.Behind() && h.Index(now, packets) && !h.Unindexed(0, packets)
+	return takeover.Progress{Held: packets, Marked: l.mark.packets, Writable: h.CanWrite(), Sound: sound, Fit: fit}
 }
 
 // BranchWaits counts only accepted packets, and only those up to whose fork this node has the whole stream.
@@ -62,5 +97,5 @@ func (l *Ledger) WhyNoTakeover(now time.Duration) string {
 	case !(host{l}).Progress(now).Fit:
 		return "it lacks part of the stream, or cannot write to its disk"
 	}
-	return "too few nodes, or too few of the post's panel, are in reach"
+	return "too few nodes, or too few of the post's panel, are in reach (without the panel it needs most of the site, and an update that waits)"
 }

@@ -53,6 +53,9 @@ type poll struct {
 	panelAt time.Duration
 	// rescuing says that it is a takeover for which a stranded branch waits.
 	rescuing bool
+	// outvoting says that it is a takeover in which most of the site stands in for the panel, as it may from outvoteAt on.
+	outvoting bool
+	outvoteAt time.Duration
 	// resuming says that it outbids a lone term.
 	resuming bool
 	// overtakenAt is when a candidate in a lone term first heard from a voter whose history has gone on.
@@ -188,6 +191,7 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 	longest, known := e.longestTail()
 	e.reviewDoubts(p)
 	p.NeedsPromote, p.Awaited, p.rescuing = false, nil, e.isSucceeding() && e.node.BranchWaits()
+	p.outvoting = e.outvotes(now, p)
 	switch {
 	case len(silent) > 0 && !e.heardEnough(now):
 		p.refilledAt = now
@@ -222,6 +226,8 @@ func (e *Election) heardEnough(now time.Duration) bool {
 	case len(p.answers) < quorum.Size:
 		p.For = "answers: fewer than two other nodes are in reach"
 		return p.rescuing && now >= p.panelOnlyUntil+lonePatience
+	case p.outvoting:
+		return e.heardTheLast(now, p)
 	case e.makesDo():
 		p.For, p.Awaited = "the last answers", nil
 		return now-p.answeredAt >= promotedQuiet

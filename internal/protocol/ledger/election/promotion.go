@@ -43,16 +43,27 @@ func (e *Election) Promote(now time.Duration) error {
 	return nil
 }
 
-// Succeed has a follower bid with no word from the operator, for a term that opens on the panel's answers.
-// Only one that is far from the panel asks to be remembered, since its death would then force the next term.
-func (e *Election) Succeed(now time.Duration, postRuns, far bool) {
+// Succession is what a spare has found out before it bids.
+type Succession struct {
+	// PostRuns says that it takes the role back from a stand-in.
+	PostRuns bool
+	// Far says that it is far from the panel, and asks to be remembered.
+	Far bool
+	// Counted says that most of the site has long heard no post, so that their answers will do at once.
+	Counted bool
+}
+
+// Succeed has a follower bid with no word from the operator, for a term that opens on the panel's answers, or else on most of the site's.
+func (e *Election) Succeed(now time.Duration, how Succession) {
 	r := e.record
 	r.Doubt, r.Blank, r.Promoted, r.Unbidden = doubtTakeover, nil, false, true
 	e.bid(now, e.nextStride())
-	if far {
+	if how.Far {
 		e.poll.bidder = e.clerk.Me().Disk
 	}
-	if e.poll.panelOnlyUntil = now + panelFirst; postRuns {
+	if how.Counted {
+		e.poll.outvoteAt = now
+	} else if e.poll.panelOnlyUntil = now + panelFirst; how.PostRuns {
 		e.poll.forerunner = []site.ID{e.node.Term().Leader()}
 	}
 }
@@ -62,5 +73,10 @@ func (e *Election) isSucceeding() bool {
 	return e.record.Unbidden && !e.record.Promoted && e.doubted() == doubtTakeover
 }
 
+// outvotes reports that a takeover has waited for the panel in vain, and has the answers of most of the site.
+func (e *Election) outvotes(now time.Duration, p *poll) bool {
+	return e.isSucceeding() && now >= p.outvoteAt && e.surePanel(p) == nil && e.keys.AreMost(len(p.answers)+1)
+}
+
 // makesDo reports that the poll may open its term on whichever nodes and packets are in reach.
-func (e *Election) makesDo() bool { return e.record.Promoted || e.poll.rescuing }
+func (e *Election) makesDo() bool { return e.record.Promoted || e.poll.rescuing || e.poll.outvoting }

@@ -11,6 +11,7 @@ const (
 	KindSeat
 	KindCanvass
 	KindConsent
+	KindHeadcount
 )
 
 // Disk tells one life of a member's disk from the next. One that has lost anything takes a new name, and 0 is none.
@@ -52,6 +53,8 @@ type Canvass struct {
 	Promised packet.Term
 	// Returning says that it is the post for which the present one stands in.
 	Returning bool
+	// Counting asks every node for a Headcount.
+	Counting bool
 }
 
 // Consent is a Voter's signed yes to a Canvass. It promises nothing.
@@ -66,7 +69,34 @@ type Consent struct {
 	Holder bool
 }
 
-func (Panel) Kind() Kind   { return KindPanel }
-func (Seat) Kind() Kind    { return KindSeat }
-func (Canvass) Kind() Kind { return KindCanvass }
-func (Consent) Kind() Kind { return KindConsent }
+// Need is what waits for a post. The more pressing is the higher.
+type Need uint8
+
+// The needs. Only a spare hears from publishers.
+const (
+	NoNeed Need = iota
+	ReportWaits
+	UrgentReportWaits
+	PublisherStandsBy
+	PublisherWaits
+)
+
+// Heads is a Count of nodes that hear no post, their highest Need, and the most packets that one has delivered.
+type Heads struct {
+	Count uint32
+	Need  Need
+	Held  uint64
+}
+
+// Headcount sums up the sender and all who had a Canvass through it. Nobody signs it, since it leads only to a poll.
+type Headcount struct {
+	Spare site.ID
+	Round uint64
+	Heads
+}
+
+func (Headcount) Kind() Kind { return KindHeadcount }
+func (Panel) Kind() Kind     { return KindPanel }
+func (Seat) Kind() Kind      { return KindSeat }
+func (Canvass) Kind() Kind   { return KindCanvass }
+func (Consent) Kind() Kind   { return KindConsent }

@@ -22,6 +22,7 @@ type canvass struct {
 	pending bool
 	// passed has the round of each member's last consent, and under site.Nobody that of any holder's.
 	passed map[site.ID]uint64
+	heads  *heads // nil unless the round counts
 }
 
 func (w *Watch) canvassOf(spare site.ID) *canvass {
@@ -48,6 +49,9 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, w.clerk.Newest().Has(me.ID, me.Disk)
 	w.node.Spread(from, uint64(fields.Spare), raw, control.Now)
 	w.noteAwake(now)
+	if c.heads = nil; c.Counting {
+		w.countSelf(now, c)
+	}
 	if w.consider(now, c); !c.Returning && now >= w.silentAt && w.node.HoldsBranch() {
 		w.HeardConsent(now, w.keys.Sign(message.Consent{Spare: c.Spare, Round: c.Round, Voter: me.ID, Disk: me.Disk, Holder: true}, nil))
 	}

@@ -2,8 +2,8 @@
 // role back. Nothing here is needed for a right answer: the election is as safe after a needless bid as after any.
 //
 // A ballot fences the post wherever they meet. So a spare first canvasses the panel, and bids only if all but one of
-// the members say that they hear no post, which can then have one witness at most. The exception is a stranded branch,
-// which no reader gets without a post. For that a spare bids once it has canvassed in vain.
+// the members say that they hear no post, which can then have one witness at most. Once it has canvassed in
+// vain, it bids only for a stranded branch, which no reader gets without a post, or for most of the site (headcount.go).
 package takeover
 
 import (
@@ -15,6 +15,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/authority"
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
 )
@@ -43,8 +44,8 @@ const (
 // Progress is how far a node has the stream, in packets.
 type Progress struct {
 	Held, Marked uint64
-	// Writable says that its disk works. Fit says that it could open a term soon: its log is also near the mark, and has no hole.
-	Writable, Fit bool
+	// Writable says that its disk works. Sound says that its log also has no hole, and Fit that this is near the mark too.
+	Writable, Sound, Fit bool
 }
 
 // Node is the replica that a Watch works for, and its links.
@@ -57,8 +58,14 @@ type Node interface {
 	BranchWaits() bool
 	// HoldsBranch reports that this node may be one of them.
 	HoldsBranch() bool
-	// Bid asks for a term, with no word from the operator. One that is far from the panel is to be remembered as a bidder.
-	Bid(now time.Duration, postRuns, far bool)
+	// CanWrite and Held are as in Progress, which costs more.
+	CanWrite() bool
+	Held() uint64
+	// Need is that of the reports which wait here. TakesReports says that this node would publish them.
+	Need() message.Need
+	TakesReports() bool
+	// Bid asks for a term, with no word from the operator.
+	Bid(now time.Duration, how election.Succession)
 	Neighbours() []site.ID
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	Spread(except control.Port, subject uint64, raw []byte, urgency control.Urgency)
@@ -82,8 +89,9 @@ type Watch struct {
 	ballotAt          time.Duration
 	trial             trial
 	// patience is what this node gives another's ballot. It doubles with each bid of its own that opens no term, which ends any duel.
-	patience time.Duration
-	lookAt   time.Duration
+	patience   time.Duration
+	lookAt     time.Duration
+	askedUntil [len(bearable)]time.Duration // see Asked
 
 	own       *campaign // or nil
 	lastRound uint64
@@ -102,6 +110,9 @@ type campaign struct {
 	witnessedUntil time.Duration
 	// holderUntil ends the last sign that a holder of a branch is in reach. Its claim is none, since claims outlast their holders.
 	holderUntil time.Duration
+	// counted is the result of its last round. Every round since mostAt has counted most of the site.
+	counted message.Heads
+	mostAt  time.Duration
 }
 
 // New has heard no post yet. Unless it is willing, the node only votes and relays.
@@ -212,15 +223,15 @@ func (w *Watch) look(now time.Duration) {
 	}
 	asking := w.own != nil && w.own.returning && w.own.beganAt > w.trial.unfitAt
 	if returning := w.isAway() && (asking || w.trial.passed(now, progress, w.conduct.nextProbation())); returning || now >= suspectAt {
-		w.campaign(now, returning, progress.Fit)
+		w.campaign(now, returning, progress)
 	} else {
 		w.own = nil
 	}
 }
 
-func (w *Watch) campaign(now time.Duration, returning, fit bool) {
-	members := w.clerk.Standing().Members
-	if len(members) == 0 && !w.node.BranchWaits() {
+func (w *Watch) campaign(now time.Duration, returning bool, progress Progress) {
+	members, counting := w.clerk.Standing().Members, !returning && progress.Sound && w.shouldCount(now)
+	if len(members) == 0 && !counting && !w.node.BranchWaits() {
 		return
 	}
 	if w.own == nil || w.own.returning != returning {
@@ -228,15 +239,19 @@ func (w *Watch) campaign(now time.Duration, returning, fit bool) {
 			_ = binary.Read(w.random, binary.BigEndian, &w.lastRound) // at worst, one does
 			w.lastRound /= 2
 		}
-		w.own = &campaign{returning, w.lastRound + 1, now, now, map[panel.Member]time.Duration{}, control.Never, now, now}
+		w.own = &campaign{
+			returning: returning, firstRound: w.lastRound + 1, beganAt: now, roundAt: now, consents: map[panel.Member]time.Duration{},
+			bidAt: control.Never, witnessedUntil: now, holderUntil: now, mostAt: control.Never,
+		}
 	}
 	c := w.own
 	if now >= c.roundAt {
 		if c.roundAt = now + roundGap; now >= c.beganAt+ballotGrace {
 			c.roundAt = now + slowRoundGap
 		}
+		w.closeCount(now)
 		w.lastRound++
-		fields := message.Canvass{Spare: w.keys.Me().ID, Round: w.lastRound, Promised: w.ballot, Returning: returning}
+		fields := message.Canvass{Spare: w.keys.Me().ID, Round: w.lastRound, Promised: w.ballot, Returning: returning, Counting: counting}
 		w.HeardCanvass(now, panel.Here, w.keys.Sign(fields, nil))
 	}
 	var voters panel.Members
@@ -246,17 +261,18 @@ func (w *Watch) campaign(now time.Duration, returning, fit bool) {
 		}
 	}
 	rescuing := w.Thwarted(now) && now < c.holderUntil && w.node.BranchWaits()
-	if !rescuing && (!members.Quorate(voters) || now >= c.witnessedUntil) {
+	outvoting := counting && w.mayOutvote(now, progress)
+	if !rescuing && !outvoting && (!members.Quorate(voters) || now >= c.witnessedUntil) {
 		c.bidAt = control.Never
-	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && (fit || rescuing) {
-		w.bid(now, returning)
+	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && (progress.Fit || rescuing || outvoting) {
+		w.bid(now, election.Succession{PostRuns: returning, Far: w.hops > nearHops && !outvoting, Counted: outvoting})
 	}
 }
 
-func (w *Watch) bid(now time.Duration, returning bool) {
-	if returning {
+func (w *Watch) bid(now time.Duration, how election.Succession) {
+	if how.PostRuns {
 		w.conduct.Probation = w.conduct.nextProbation() // saved with the ballot
 	}
 	w.own, w.patience = nil, min(2*w.patience, time.Hour)
-	w.node.Bid(now, returning, w.hops > nearHops)
+	w.node.Bid(now, how)
 }
