@@ -109,7 +109,7 @@ var bugs = []struct {
 	},
 	{
 		"a spare that never bids", "ledger/takeover/watch.go",
-		"w.node.Bid(now, returning, w.hops > nearHops)", "_ = now", "admission", thePanel,
+		"w.node.Bid(now, how)", "_ = now", "admission", thePanel,
 	},
 }
 

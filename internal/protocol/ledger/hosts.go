@@ -107,6 +107,8 @@ func (h host) Neighbours() (ids []site.ID) {
 	return ids
 }
 
+func (h host) PeerAt(port control.Port) site.ID { return h.l.byPort[port].id }
+
 func (h host) Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency) {
 	h.l.tell(h.l.byPort[port], subject, raw, urgency)
 }

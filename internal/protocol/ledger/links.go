@@ -85,6 +85,8 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.takeover.HeardConsent(now, raw)
 	case message.KindHeadcount:
 		l.takeover.HeardHeadcount(now, port, raw)
+	case message.KindSecond:
+		l.takeover.HeardSecond(from.id, raw)
 	case message.KindCall:
 		l.election.HeardCall(now, port, raw)
 	case message.KindAnswer:

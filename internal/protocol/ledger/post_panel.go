@@ -26,6 +26,8 @@ type chairing struct {
 	namedAt time.Duration
 	// hinderedAt is since when the post has had witnesses, but too few of its panel. Otherwise it is control.Never.
 	hinderedAt time.Duration
+	// saved and seconded say that a post which is remembered as a bidder, and its second, have saved a panel of its term.
+	saved, seconded bool
 }
 
 // tendPanel keeps the panel on the post's best witnesses.
@@ -42,7 +44,7 @@ func (p *post) tendPanel(now time.Duration) {
 		c.namedAt = now
 		p.tally.Count(c.Counted())
 		clerk.HeardPanel(now, panel.Here, p.Sign(message.Panel{PanelID: message.PanelID{Term: p.term, Serial: serial}}, members.Encode()))
-		if p.Count(now); p.Remembered && len(c.Counted()) == 0 {
+		if p.Count(now); p.Second.Disk != 0 && len(c.Counted()) == 0 {
 			p.l.saveState(p.savedPanel)
 		}
 	}
@@ -72,18 +74,28 @@ func (p *post) mustForce(now time.Duration) bool {
 func (h host) Seated(now time.Duration, id message.PanelID, member panel.Member) {
 	if p := h.l.post; p != nil && p.term == id.Term {
 		p.chair.Seat(id.Serial, member)
+		h.Seconded(now, message.Seat{PanelID: id, Voter: member.ID, Disk: member.Disk}) // a member may be the second too
+	}
+}
+
+func (h host) Seconded(now time.Duration, seat message.Seat) {
+	if p := h.l.post; p != nil && p.term == seat.Term {
+		p.chair.seconded = p.chair.seconded || p.Second == message.Second{ID: seat.Voter, Disk: seat.Disk}
 		p.recount(now)
 	}
 }
 
 func (p *post) savedPanel(now time.Duration, err error) {
 	if err == nil && p.l.post == p {
-		p.chair.Saved()
+		p.chair.saved = true
 		p.recount(now)
 	}
 }
 
 func (p *post) recount(now time.Duration) {
+	if p.chair.saved && p.chair.seconded {
+		p.chair.Saved()
+	}
 	p.tally.Count(p.chair.Counted())
 	p.ReviewBy(now)
 	p.Count(now)

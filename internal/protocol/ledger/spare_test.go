@@ -350,41 +350,44 @@ func TestAPostThatWaitsForItsPanelCanStillRevokeTheSpare(t *testing.T) {
 	u.awaitState(0, StateAccepting)
 }
 
-func TestAPostThatDiesAsItTakesTheRoleBackStopsNobodyForGood(t *testing.T) {
+func TestAFarBidderThatDiesWithItsSecondStopsNobodyForGood(t *testing.T) {
 	u := newUnattended(t, 1, 9)
 	u.hops = 100
 	u.powerLoss(0)
 	u.work(5 * time.Second)
 	u.start(0)
 	u.await("the answers", time.Minute, func() bool { return !u.nodes[0].ledger.election.Opening().IsZero() })
-	u.powerLoss(0)
+	u.powerLoss(0, int(u.nodes[1].ledger.clerk.Bidder().Second.ID))
 	if pause := u.longestPause(30 * time.Second); pause > 20*time.Second || u.status(9).Forced != 1 {
 		t.Fatalf("it paused for %v\n%s", pause, u.mesh)
 	}
-	u.start(0)
+	u.startAll()
 	u.work(25 * time.Second)
 	u.expect(0, 2)
 }
 
-func TestANearBidderThatDiesCostsNoMoreThanADeadPost(t *testing.T) {
+func TestABidderThatDiesCostsNoMoreThanADeadPost(t *testing.T) {
 	for name, dies := range map[string]func(*unattended) bool{
 		"with its ballot out": func(u *unattended) bool { return u.nodes[9].ledger.keys.Ballot.Holder == 0 },
 		"with its answers":    func(u *unattended) bool { return !u.nodes[0].ledger.election.Opening().IsZero() },
 		"in its new term":     func(u *unattended) bool { return u.status(9).Post == 0 },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			u := newUnattended(t, 1, 9)
-			u.powerLoss(0)
-			u.work(5 * time.Second)
-			u.start(0)
-			u.await("its bid", time.Minute, func() bool { return dies(u) })
-			u.powerLoss(0)
-			if pause := u.longestPause(8 * time.Second); pause > 4*time.Second || u.status(9).Forced > 0 {
-				t.Fatalf("it paused for %v\n%s", pause, u.mesh)
-			}
-			u.expect(9, 1)
-		})
+		for _, hops := range []uint64{1, 100} {
+			t.Run(fmt.Sprint(name, ", at hop ", hops), func(t *testing.T) {
+				t.Parallel()
+				u := newUnattended(t, 1, 9)
+				u.hops = hops
+				u.powerLoss(0)
+				u.work(5 * time.Second)
+				u.start(0)
+				u.await("its bid", time.Minute, func() bool { return dies(u) })
+				u.powerLoss(0)
+				if pause := u.longestPause(8 * time.Second); pause > 4*time.Second || u.status(9).Forced > 0 {
+					t.Fatalf("it paused for %v\n%s", pause, u.mesh)
+				}
+				u.expect(9, 1)
+			})
+		}
 	}
 }
 
@@ -406,4 +409,14 @@ func TestAPostServesItsProbationWhileItCatchesUp(t *testing.T) {
 	u.await("the backlog", time.Minute, func() bool { return u.status(0).Delivered == u.total })
 	u.work(2 * time.Second)
 	u.expect(0, 2)
+}
+
+func TestAFarSpareAcceptsOnTheSeatOfItsSecondAlone(t *testing.T) {
+	u := newUnattended(t, 1, 8)
+	u.hops = 100
+	u.work(time.Second)
+	u.unheard = func(to int, kind message.Kind) bool { return to <= 4 && kind == message.KindPanel }
+	if u.powerLoss(0); u.longestPause(8*time.Second) > 4*time.Second || !u.status(8).Sure {
+		t.Errorf("it has waited for the old panel\n%s", u.mesh)
+	}
 }

@@ -35,7 +35,7 @@ func (e *Election) sendCall(now time.Duration, term packet.Term, start uint64, w
 		fields.Round += e.call.Round
 	}
 	if e.poll != nil {
-		fields.Bidder = e.poll.bidder
+		fields.Bidder, fields.Second = e.poll.bidder, e.poll.second
 	}
 	e.call = call{Call: fields, raw: e.keys.SignAsPost(fields.Term, fields, wanted), heardAt: now}
 	e.node.Flood(control.MaxPorts, e.call.raw)
@@ -107,7 +107,7 @@ func (e *Election) Answer(now time.Duration) {
 	if !e.callIsOpen(now) || c.Term != e.node.Promised() || c.windows.wanting(e.me.ID) == nil {
 		return
 	}
-	if !e.clerk.Heed(message.Bidder{Term: c.Term, ID: e.keys.Ballot.Holder, Disk: c.Bidder}, e.Answer) {
+	if !e.clerk.Heed(message.Bidder{Term: c.Term, ID: e.keys.Ballot.Holder, Disk: c.Bidder, Second: c.Second}, e.Answer) {
 		return
 	}
 	sound, end := e.soundRuns()

@@ -230,7 +230,7 @@ func (e *Election) bid(now time.Duration, term packet.Term) {
 		term: term, answers: map[site.ID]vote{}, end: e.everHeld(), Wait: Wait{For: "its disk"},
 		callGap: leastCallGap, startedAt: now, answeredAt: now, refilledAt: now, reviewAt: now,
 		patientUntil: now + neighbourPatience, enoughAt: control.Never, panelAt: control.Never, overtakenAt: control.Never, panelOnlyUntil: now,
-		outvoteAt: now + RivalPatience,
+		outvote: outvote{outvoteAt: now + RivalPatience, awaitedPanel: e.clerk.Newest().ID},
 	}
 	if e.poll != nil {
 		next.tries = e.poll.tries

@@ -32,8 +32,8 @@ type Opened struct {
 	PassedOver []site.ID
 	// Panel is the one whose answers opened it, or nil if the opening was forced.
 	Panel panel.Members
-	// Remembered says that those voters remember the post as a bidder, so that it needs no seats from them.
-	Remembered bool
+	// Second is zero unless those voters remember the post as a bidder. Its seat then takes the place of theirs.
+	Second message.Second
 }
 
 // startOpening chooses the first packets of the log as the new term's history. They are complete if no voter has more.
@@ -125,7 +125,10 @@ func (e *Election) finishOpening(now time.Duration, p *poll) {
 		p.reviewAt = now + reviewGap
 		return
 	}
-	opened := Opened{Panel: p.opening.panel, Remembered: p.opening.remembered, Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
+	opened := Opened{Panel: p.opening.panel, Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
+	if p.opening.remembered {
+		opened.Second = p.second
+	}
 	e.poll, e.won, e.outbid, e.anchoring.set = nil, p, 0, false
 	p.damaged, p.reviewAt, p.callAt, p.openedAt = e.log.Stats().Damaged, now, now, now
 	e.node.Lead(now, opened)

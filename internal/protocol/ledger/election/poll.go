@@ -53,15 +53,16 @@ type poll struct {
 	panelAt time.Duration
 	// rescuing says that it is a takeover for which a stranded branch waits.
 	rescuing bool
-	// outvoting says that it is a takeover in which most of the site stands in for the panel, as it may from outvoteAt on.
-	outvoting bool
-	outvoteAt time.Duration
+	outvote
 	// resuming says that it outbids a lone term.
 	resuming bool
 	// overtakenAt is when a candidate in a lone term first heard from a voter whose history has gone on.
 	overtakenAt time.Duration
 	// bidder is this node's disk in a takeover from afar, and otherwise 0.
 	bidder message.Disk
+	second message.Second
+	// metBidder says that some answer has named an earlier one.
+	metBidder bool
 	// forerunner is a post that is still running, and so has the longest tail. It is asked with the panel.
 	forerunner     []site.ID
 	panelOnlyUntil time.Duration // see panelFirst
@@ -114,6 +115,9 @@ func (e *Election) countAnswer(now time.Duration, p *poll, answer vote, raw []by
 		return
 	}
 	p.answers[answer.Voter] = answer
+	if !p.metBidder && !e.isCleared(p, answer.Bidder, e.panelToAsk()) {
+		p.metBidder, p.callAt = true, now
+	}
 	p.answeredAt, p.callGap = now, leastCallGap
 	p.reviewAt = min(p.reviewAt, now+newsGap)
 }
@@ -191,7 +195,7 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 	longest, known := e.longestTail()
 	e.reviewDoubts(p)
 	p.NeedsPromote, p.Awaited, p.rescuing = false, nil, e.isSucceeding() && e.node.BranchWaits()
-	p.outvoting = e.outvotes(now, p)
+	e.reviewOutvote(now, p)
 	switch {
 	case len(silent) > 0 && !e.heardEnough(now):
 		p.refilledAt = now

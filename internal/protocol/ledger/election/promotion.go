@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // ErrNoPostKey means that a node cannot be promoted.
@@ -47,8 +48,8 @@ func (e *Election) Promote(now time.Duration) error {
 type Succession struct {
 	// PostRuns says that it takes the role back from a stand-in.
 	PostRuns bool
-	// Far says that it is far from the panel, and asks to be remembered.
-	Far bool
+	// Second is zero unless it is far from the panel, and asks to be remembered as a bidder.
+	Second message.Second
 	// Counted says that most of the site has long heard no post, so that their answers will do at once.
 	Counted bool
 }
@@ -58,11 +59,11 @@ func (e *Election) Succeed(now time.Duration, how Succession) {
 	r := e.record
 	r.Doubt, r.Blank, r.Promoted, r.Unbidden = doubtTakeover, nil, false, true
 	e.bid(now, e.nextStride())
-	if how.Far {
-		e.poll.bidder = e.clerk.Me().Disk
+	if how.Second.Disk != 0 {
+		e.poll.bidder, e.poll.second = e.clerk.Me().Disk, how.Second
 	}
 	if how.Counted {
-		e.poll.outvoteAt = now
+		e.poll.outvoteAt, e.poll.countedUntil = now, now+panelFirst
 	} else if e.poll.panelOnlyUntil = now + panelFirst; how.PostRuns {
 		e.poll.forerunner = []site.ID{e.node.Term().Leader()}
 	}
@@ -71,11 +72,6 @@ func (e *Election) Succeed(now time.Duration, how Succession) {
 // isSucceeding reports that the poll is one that Succeed began, in this life or an earlier one.
 func (e *Election) isSucceeding() bool {
 	return e.record.Unbidden && !e.record.Promoted && e.doubted() == doubtTakeover
-}
-
-// outvotes reports that a takeover has waited for the panel in vain, and has the answers of most of the site.
-func (e *Election) outvotes(now time.Duration, p *poll) bool {
-	return e.isSucceeding() && now >= p.outvoteAt && e.surePanel(p) == nil && e.keys.AreMost(len(p.answers)+1)
 }
 
 // makesDo reports that the poll may open its term on whichever nodes and packets are in reach.

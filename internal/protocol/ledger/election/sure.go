@@ -35,23 +35,27 @@ func (e *Election) answerOf(p *poll, id site.ID) vote {
 }
 
 // voters are the members of a panel that have answered, this node among them. There are none while any of them
-// knows of a newer panel. One that remembers an earlier bidder counts only once that has shown that it named none.
+// knows of a newer panel. One that remembers an earlier bidder counts only once that is shown to have marked nothing.
 func (e *Election) voters(p *poll, asked panel.Panel) (voters panel.Members) {
 	for _, m := range asked.Members {
 		answer := e.answerOf(p, m.ID)
 		if answer.Panel.After(asked.ID) {
 			return nil
 		}
-		if b := answer.Bidder; b.Term != p.term && b.Term.After(asked.ID.Term) {
-			if its := e.answerOf(p, b.ID); its.Disk != b.Disk || its.Panel.After(asked.ID) {
-				continue
-			}
-		}
-		if answer.Disk == m.Disk {
+		if answer.Disk == m.Disk && e.isCleared(p, answer.Bidder, asked) {
 			voters = append(voters, m)
 		}
 	}
 	return voters
+}
+
+// isCleared reports that a bidder cannot have marked anything unknown to a panel. For that both it and its second must have saved a later one.
+func (e *Election) isCleared(p *poll, b message.Bidder, asked panel.Panel) bool {
+	knowsNoLater := func(id site.ID, disk message.Disk) bool {
+		its := e.answerOf(p, id)
+		return disk != 0 && its.Disk == disk && !its.Panel.After(asked.ID)
+	}
+	return b.Term == p.term || !b.Term.After(asked.ID.Term) || knowsNoLater(b.ID, b.Disk) || knowsNoLater(b.Second.ID, b.Second.Disk)
 }
 
 // surePanel is the panel whose answers show all that has been marked, or nil.
@@ -79,16 +83,19 @@ func (e *Election) isRemembered(p *poll) bool {
 	}))
 }
 
-// toCall is whom a candidate asks: the silent, and any member of the panel or bidder that has yet to answer for its disk.
+// toCall is whom a candidate asks: the silent, and any member of the panel, bidder or second that has yet to answer for its disk.
 func (e *Election) toCall(now time.Duration, p *poll) []site.ID {
 	asked := e.silent(p, p.forerunner)
 	if now >= p.panelOnlyUntil {
 		asked = e.silent(p, e.keys.Roster)
 	}
+	if p.second.Disk != 0 { // the call tells it that it is one
+		asked = append(asked, e.silent(p, []site.ID{p.second.ID})...)
+	}
 	for _, member := range e.panelToAsk().IDs() {
 		needed := []site.ID{member}
-		if b := e.answerOf(p, member).Bidder; b.Disk != 0 && b.ID < site.MaxMembers {
-			needed = append(needed, b.ID)
+		if b := e.answerOf(p, member).Bidder; b.Disk != 0 && max(b.ID, b.Second.ID) < site.MaxMembers && !e.isCleared(p, b, e.panelToAsk()) {
+			needed = append(needed, b.ID, b.Second.ID)
 		}
 		asked = append(asked, slices.DeleteFunc(needed, func(id site.ID) bool { return id == e.me.ID || e.keys.Revoked(id) || p.answers[id].Disk != 0 })...)
 	}

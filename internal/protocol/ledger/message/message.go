@@ -98,6 +98,7 @@ type Call struct {
 	InTerm bool
 	// Bidder is the candidate's disk, if voters are to remember it as one.
 	Bidder Disk
+	Second Second
 	// Panel is the newest that the post knows of.
 	Panel PanelID
 }

@@ -12,6 +12,7 @@ const (
 	KindCanvass
 	KindConsent
 	KindHeadcount
+	KindSecond
 )
 
 // Disk tells one life of a member's disk from the next. One that has lost anything takes a new name, and 0 is none.
@@ -28,9 +29,16 @@ func (a PanelID) After(b PanelID) bool {
 	return a.Term.After(b.Term) || a.Term == b.Term && a.Serial > b.Serial
 }
 
-// Bidder is a spare that will count receipts in Term without waiting for seats.
+// Bidder is a spare that will count receipts in Term with no seat but that of its Second.
 type Bidder struct {
-	Term packet.Term
+	Term   packet.Term
+	ID     site.ID
+	Disk   Disk
+	Second Second
+}
+
+// Second is a spare's neighbour, which can answer for it if it dies as a Bidder. It offers itself when it hears a Canvass.
+type Second struct {
 	ID   site.ID
 	Disk Disk
 }
@@ -96,6 +104,7 @@ type Headcount struct {
 }
 
 func (Headcount) Kind() Kind { return KindHeadcount }
+func (Second) Kind() Kind    { return KindSecond }
 func (Panel) Kind() Kind     { return KindPanel }
 func (Seat) Kind() Kind      { return KindSeat }
 func (Canvass) Kind() Kind   { return KindCanvass }

@@ -3,12 +3,13 @@ package panel
 import (
 	"time"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/ledger/message"
 )
 
 // A new term waits for seats so that no later candidate can overlook it, which costs a far spare another trip to the old panel and back.
 // So a spare that takes over has its voters remember it as a bidder instead. Until they hear of a panel of its term, they
-// name it in every answer, and a candidate must then hear from the bidder itself.
+// name it in every answer, and a candidate must then hear from the bidder or from its second, a neighbour whose seat it does wait for.
 
 // Bidder is the one that this node has yet to hear the outcome of, or zero.
 func (c *Clerk) Bidder() message.Bidder {
@@ -31,4 +32,13 @@ func (c *Clerk) Heed(b message.Bidder, saved func(now time.Duration)) bool {
 		})
 	}
 	return !c.heeding
+}
+
+// heardSecond takes a second's seat over its one link to the post. If the panel came another way, the post waits for the members' seats.
+func (c *Clerk) heardSecond(now time.Duration, seat message.Seat, raw []byte) {
+	if c.upstream != Here && seat.Voter == c.keys.Me().ID {
+		c.node.Tell(c.upstream, uint64(seat.Voter), raw, control.Now)
+	} else if c.upstream == Here && c.keys.SignedByTablet(seat.Voter, raw) {
+		c.node.Seconded(now, seat)
+	}
 }

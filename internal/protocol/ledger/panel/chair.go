@@ -65,7 +65,7 @@ func (c *Chair) Seat(serial uint32, member Member) {
 	}
 }
 
-// Saved takes the place of a new term's seats, once the post has saved its first panel, if all but one of its voters remember it as a bidder.
+// Saved takes the place of a new term's seats, once the post and its second have saved its first panel, if all but one of its voters remember it as a bidder.
 func (c *Chair) Saved() {
 	if !c.sitting {
 		c.counted, c.sitting = c.named, true

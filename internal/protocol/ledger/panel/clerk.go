@@ -37,6 +37,8 @@ type Node interface {
 	Spread(except control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	// Seated hands the post a seat for one of its own panels.
 	Seated(now time.Duration, panel message.PanelID, member Member)
+	// Seconded does the same for the seat of a node that is no member.
+	Seconded(now time.Duration, seat message.Seat)
 }
 
 // Clerk keeps the newest panel at one node, passes it on, and takes the members' seats back the way that it came.
@@ -151,9 +153,10 @@ func (c *Clerk) take(now time.Duration, from control.Port, raw []byte) {
 	if id.Term != c.newest.ID.Term {
 		clear(c.passed)
 	}
+	isSecond := c.minutes.Bidder.Term == id.Term && c.minutes.Bidder.Second == message.Second{ID: me.ID, Disk: me.Disk}
 	c.newest, c.minutes.Panel, c.upstream = heard, raw, from
 	c.keys.NotePanel(heard.IDs())
-	if c.node.Spread(from, 0, raw, control.Soon); !heard.Has(me.ID, me.Disk) {
+	if c.node.Spread(from, 0, raw, control.Soon); !heard.Has(me.ID, me.Disk) && !isSecond {
 		c.node.SaveSoon(now)
 		return
 	}
@@ -172,6 +175,7 @@ func (c *Clerk) HeardSeat(now time.Duration, raw []byte) {
 	}
 	member, signed := c.Signer(seat.Voter, seat.Disk, raw)
 	if !signed {
+		c.heardSecond(now, seat, raw)
 		return
 	}
 	if c.passed[seat.Voter] = seat.Serial; c.upstream == Here {

@@ -26,6 +26,8 @@ const (
 	panelOfTwo      weakening = "a panel may have two members"
 	bidderIgnored   weakening = "a candidate need not hear from an earlier bidder"
 	bidderReplaced  weakening = "a voter remembers only the latest bidder"
+	unseconded      weakening = "a bidder counts receipts before its second has the panel"
+	anySecond       weakening = "a second answers for its bidder from a wiped disk"
 	wipedDiskVotes  weakening = "a wiped disk keeps its name"
 )
 
@@ -57,6 +59,7 @@ type post struct {
 	host       *tablet
 	as         Member
 	remembered bool
+	second     Member
 
 	answers       []tablet
 	log           []int
@@ -106,14 +109,10 @@ func (w *walk) step() {
 		w.posts = append(w.posts, &post{term: len(w.posts) + 1, panel: w.panels[w.IntN(len(w.panels))], held: map[Member]int{}})
 		if p := w.posts[len(w.posts)-1]; w.IntN(2) == 0 {
 			p.host = &w.tablets[w.IntN(tablets)]
-			p.as, p.host.promised = p.host.Member, p.term
+			p.as, p.second, p.host.promised = p.host.Member, w.tablets[w.IntN(tablets)].Member, p.term
 		}
 	}
-	if t := &w.tablets[w.IntN(tablets)]; w.IntN(200) == 0 {
-		if *t = (tablet{Member: t.Member}); w.weakening != wipedDiskVotes {
-			t.Disk++
-		}
-	}
+	w.mayWipe(&w.tablets[w.IntN(tablets)], 200)
 	p := w.posts[w.IntN(len(w.posts))]
 	if w.IntN(2) == 0 {
 		p = w.posts[max(0, len(w.posts)-1-w.IntN(2))]
@@ -178,11 +177,17 @@ func (w *walk) voters(p *post) (voters, remembering Members) {
 		if b == p {
 			remembering = append(remembering, a.Member)
 		}
-		if b == nil || b == p || b.term <= p.panel.term || w.weakening == bidderIgnored || slices.ContainsFunc(p.answers, func(its tablet) bool { return its.Member == b.as }) {
+		if b == nil || b == p || b.term <= p.panel.term || w.weakening == bidderIgnored || w.heardFor(p, b) {
 			voters = append(voters, a.Member)
 		}
 	}
 	return voters, remembering
+}
+
+func (w *walk) heardFor(p, bidder *post) bool {
+	return slices.ContainsFunc(p.answers, func(a tablet) bool {
+		return a.Member == bidder.as || a.Member == bidder.second || w.weakening == anySecond && a.ID == bidder.second.ID
+	})
 }
 
 func (w *walk) lead(p *post) {
@@ -237,11 +242,31 @@ func (w *walk) steer(p *post) {
 	p.panel.term = p.term
 	p.panel.serial, p.panel.Members = p.Name()
 	if p.remembered {
-		p.host.panel = p.panel
-		p.Saved()
+		if p.host.panel = p.panel; w.weakening == unseconded || w.isSeconded(p) {
+			p.Saved()
+		}
 	}
 	if w.panels = append(w.panels, p.panel); w.weakening == growAtOnce && p.sitting {
 		p.counted = p.named
+	}
+}
+
+func (w *walk) isSeconded(p *post) bool {
+	t := &w.tablets[p.second.ID]
+	if t.Member != p.second || t.promised > p.term || w.IntN(4) == 0 {
+		return false
+	}
+	t.promised, t.panel = p.term, p.panel
+	w.mayWipe(t, 4)
+	return true
+}
+
+func (w *walk) mayWipe(t *tablet, oneIn int) {
+	if w.IntN(oneIn) > 0 {
+		return
+	}
+	if *t = (tablet{Member: t.Member}); w.weakening != wipedDiskVotes {
+		t.Disk++
 	}
 }
 
@@ -279,10 +304,10 @@ func TestNoWalkStrandsAMarkedUpdate(t *testing.T) {
 }
 
 func TestEachWeakenedRuleIsCaught(t *testing.T) {
-	for _, weak := range []weakening{anyTwoAnswers, majority, stalePanel, anyReceipt, growAtOnce, shrinkAtOnce, noHandover, handoverByAPair, panelOfTwo, bidderIgnored, bidderReplaced, wipedDiskVotes} {
+	for _, weak := range []weakening{anyTwoAnswers, majority, stalePanel, anyReceipt, growAtOnce, shrinkAtOnce, noHandover, handoverByAPair, panelOfTwo, bidderIgnored, bidderReplaced, unseconded, anySecond, wipedDiskVotes} {
 		t.Run(string(weak), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(walks) {
+			for seed := range uint64(10 * walks) {
 				if stranded, _ := strands(rand.New(rand.NewPCG(seed, 0)), weak); stranded {
 					t.Log("caught by seed", seed)
 					return

@@ -49,6 +49,9 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, w.clerk.Newest().Has(me.ID, me.Disk)
 	w.node.Spread(from, uint64(fields.Spare), raw, control.Now)
 	w.noteAwake(now)
+	if from != panel.Here && w.node.PeerAt(from) == c.Spare && w.node.CanWrite() {
+		w.node.Tell(from, 0, message.Encode(message.Second{ID: me.ID, Disk: me.Disk}, nil), control.Now)
+	}
 	if c.heads = nil; c.Counting {
 		w.countSelf(now, c)
 	}
@@ -93,6 +96,14 @@ func (w *Watch) HeardConsent(now time.Duration, raw []byte) {
 		if len(neighbours) > 1 || consent.Links > 1 || member != w.clerk.Me() && !slices.Contains(neighbours, member.ID) {
 			w.own.witnessedUntil = now + consentLife
 		}
+	}
+}
+
+// HeardSecond takes the neighbour that is quickest to offer in each round.
+func (w *Watch) HeardSecond(from site.ID, raw []byte) {
+	second, _, ok := message.Decode[message.Second](raw)
+	if own := w.own; ok && own != nil && own.secondRound < w.lastRound && second.ID == from && w.keys.TabletKey(from) != nil {
+		own.second, own.secondRound = second, w.lastRound
 	}
 }
 

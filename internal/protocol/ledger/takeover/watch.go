@@ -67,6 +67,7 @@ type Node interface {
 	// Bid asks for a term, with no word from the operator.
 	Bid(now time.Duration, how election.Succession)
 	Neighbours() []site.ID
+	PeerAt(port control.Port) site.ID
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	Spread(except control.Port, subject uint64, raw []byte, urgency control.Urgency)
 }
@@ -110,6 +111,9 @@ type campaign struct {
 	witnessedUntil time.Duration
 	// holderUntil ends the last sign that a holder of a branch is in reach. Its claim is none, since claims outlast their holders.
 	holderUntil time.Duration
+	// second is the neighbour that offered itself first in secondRound.
+	second      message.Second
+	secondRound uint64
 	// counted is the result of its last round. Every round since mostAt has counted most of the site.
 	counted message.Heads
 	mostAt  time.Duration
@@ -265,13 +269,16 @@ func (w *Watch) campaign(now time.Duration, returning bool, progress Progress) {
 	if !rescuing && !outvoting && (!members.Quorate(voters) || now >= c.witnessedUntil) {
 		c.bidAt = control.Never
 	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && (progress.Fit || rescuing || outvoting) {
-		w.bid(now, election.Succession{PostRuns: returning, Far: w.hops > nearHops && !outvoting, Counted: outvoting})
+		w.bid(now, election.Succession{PostRuns: returning, Counted: outvoting})
 	}
 }
 
 func (w *Watch) bid(now time.Duration, how election.Succession) {
 	if how.PostRuns {
 		w.conduct.Probation = w.conduct.nextProbation() // saved with the ballot
+	}
+	if w.hops > nearHops && !how.Counted {
+		how.Second = w.own.second
 	}
 	w.own, w.patience = nil, min(2*w.patience, time.Hour)
 	w.node.Bid(now, how)
