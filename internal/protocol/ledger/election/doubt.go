@@ -38,9 +38,10 @@ func create(folder vfs.FS, name string) error {
 	return errors.Join(file.Sync(), file.Close(), folder.SyncDir())
 }
 
+// isNewSite goes by the file's name, as the log does for its own. A file that fails to open is still there, and a doubt lasts.
 func (e *Election) isNewSite() bool {
-	file, err := e.folder.Open(site.NewSiteFile, false)
-	return err == nil && file.Close() == nil
+	names, err := e.folder.List()
+	return err == nil && slices.Contains(names, site.NewSiteFile)
 }
 
 func (e *Election) endNewSite() error {
