@@ -132,6 +132,7 @@ func (j *judge) playMesh() error {
 		troubles = append(troubles, p.diskTrouble())
 	}
 	_ = p.measuring.Wait() // none fails
+	j.partSpells()
 	for second, trouble := range troubles {
 		m.refusing = append(m.refusing, j.whyNotAccepting(time.Duration(second)*time.Second, m.moments[second], trouble))
 	}

@@ -44,6 +44,19 @@ func (j *judge) findSpells(unrest []world.Unrest) (spells []spell) {
 	return append(spells, spell{settled: settled, disturbed: never})
 }
 
+// partSpells ends a spell where, well into it, a working post is replaced from beyond a split. Like a promotion, that changes which tablets are connected.
+func (j *judge) partSpells() {
+	m := &j.mesh
+	for _, t := range j.tenures[1:] {
+		before := m.at(t.from - 1)
+		i := slices.IndexFunc(m.spells, func(s spell) bool { return s.settled+patience < t.from && t.from < s.disturbed })
+		if i >= 0 && !t.promoted && before.tablets >= 2 && !before.tablet(t.post) {
+			m.spells = slices.Insert(m.spells, i, m.spells[i])
+			m.spells[i].disturbed, m.spells[i+1].settled = t.from, t.from
+		}
+	}
+}
+
 // speed judges rate and delay in every spell, and returns the backlogs that break admission.
 func (j *judge) speed() (backlogs breaches) {
 	var slow, late breaches

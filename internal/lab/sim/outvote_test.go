@@ -29,3 +29,12 @@ func TestATentThatLosesItsLinkKeepsTheRoleWhileItsPublisherIsServed(t *testing.T
 		t.Errorf("%+v", posts)
 	}
 }
+
+func TestAnUrgentReportBeyondALongSplitMovesTheRoleAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	run := start(t, mast+`duration: 125s, load: [{pps: 2}], reports: [{at: 10s, urgent: true, nodes: [5]}],
+		events: [{at: 6s, do: partition, nodes: [0, 1, 2, 3]}, {at: 100s, do: heal}]`, Options{StandIn: true})
+	if posts := keepsPromises(t, run, 240).Posts; posts.Changes != 2 {
+		t.Errorf("%+v", posts)
+	}
+}
