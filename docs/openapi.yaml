@@ -112,7 +112,7 @@ paths:
   /v1/waiting:
     post:
       operationId: reportWait
-      summary: Tell the post how long the oldest update in your own queue has waited.
+      summary: Tell the post how long the oldest update in your own queue has waited. At a spare it asks for a post.
       parameters:
         - {name: waited_s, in: query, required: true, schema: {type: number, minimum: 0}}
       responses:

@@ -98,7 +98,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Recovering the post](recovering-the-post.md) | A starting post asks the tablets what they hold, and opens a new term. | An emptied post of 800 tablets accepts again in under 3 s |
 | [The panel](the-panel.md) | Count receipts from a named few, so that a spare can take over on their word. The highest term wins. | A dead post is replaced in about 3.5 s, with no operator and no notice |
 | [Signs of life](signs-of-life.md) | Wait for a rival only while it is silent, and for a candidate only while it calls. | A near bidder's death costs 3 s, not 25, and a lost panel 1.5 s, not 15 |
-| [When the panel dies with the post](when-the-panel-dies-with-the-post.md) | A spare that hears most of the roster still forces no term. | Not built: it cannot tell that loss from a split. A wider quorum is the next thing to try |
+| [When the panel dies with the post](when-the-panel-dies-with-the-post.md) | A spare forces a term on most of the roster, but only for something that waits on its side. | 15 s on real nodes, where the site waited for ever. A split whose publisher is served moves nothing |
 | [A post for every branch](a-post-for-every-branch.md) | A spare beside a stranded branch forces a term when it hears no post. | The branch is back in about half a minute, where it waited for an operator |
 | [Nothing on hearsay](nothing-on-hearsay.md) | Keep a stranded branch until its updates are seen in the stream. Its way of fetching was **replaced** by [one way for history](one-way-for-history.md), and its settlements by [settling by rounds](settling-by-rounds.md). Its choice not to save the mark before answering was **reversed** in [a cursor that remembers](a-cursor-that-remembers.md). | Five ways to lose accepted updates are closed |
 | [History behind the stream](history-behind-the-stream.md) | Fetch gaps apart from the live stream, from any distance. Partly **replaced** by [one way for history](one-way-for-history.md). | One bad bit no longer stops a tablet or the site |
