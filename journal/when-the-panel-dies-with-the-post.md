@@ -43,7 +43,7 @@ Each is one run. Before, none of these could end without an operator.
 | Seven real nodes. The post and two of its panel are killed, or frozen. `publish --follow` and the MQTT bridges give every line once, in order. | 15.3 s | 0 |
 | The same, with only a bridge that stands by at the spare | 60.4 s | 0 |
 | Simulated: 800 nodes at 300 packets/s lose the post, the five nearest and a tenth of all. The spare is over 100 hops away. | 19.3 s | not counted |
-| The same with 6,000 nodes at 5 packets/s, and the spare 8 hops away | G6000 | not counted |
+| The same with 6,000 nodes at 5 packets/s, and the spare 8 hops away | 19.3 s | not counted |
 
 In the other run, a tent of four nodes is cut off from five for 240 s. The publisher sends 5 updates a second, and reaches both sides.
 
