@@ -24,6 +24,7 @@ const answerRoom = 1000
 // A reply that a broken link loses is asked for again by the next round, which finds new ways.
 type call struct {
 	message.Call
+	second  message.Second
 	raw     []byte
 	heardAt time.Duration
 	windows windows
@@ -34,16 +35,23 @@ func (e *Election) sendCall(now time.Duration, term packet.Term, start uint64, w
 	if e.call.Term == term {
 		fields.Round += e.call.Round
 	}
-	if e.poll != nil {
-		fields.Bidder, fields.Second = e.poll.bidder, e.poll.second
+	var second []byte
+	if e.poll != nil && e.poll.bidder != 0 {
+		fields.Bidder = e.poll.bidder
+		second, _ = binary.Append(nil, binary.BigEndian, e.poll.second) // it has a fixed size
 	}
-	e.call = call{Call: fields, raw: e.keys.SignAsPost(fields.Term, fields, wanted), heardAt: now}
+	e.call = call{Call: fields, raw: e.keys.SignAsPost(fields.Term, fields, append(second, wanted...)), heardAt: now}
 	e.node.Flood(control.MaxPorts, e.call.raw)
 }
 
 // HeardCall passes a new call on, and answers it.
 func (e *Election) HeardCall(now time.Duration, from control.Port, raw []byte) {
 	fields, wanted, ok := message.Decode[message.Call](raw)
+	var second message.Second
+	if fields.Bidder != 0 {
+		size, err := binary.Decode(wanted, binary.BigEndian, &second)
+		wanted, ok = wanted[size:], ok && err == nil
+	}
 	if ok && fields.Term.After(e.keys.Ballot.Term) {
 		e.early[from] = bytes.Clone(raw)
 		return
@@ -58,7 +66,7 @@ func (e *Election) HeardCall(now time.Duration, from control.Port, raw []byte) {
 	if fields.Term != e.call.Term {
 		e.call.windows = nil
 	}
-	e.call.Call, e.call.raw, e.call.heardAt = fields, bytes.Clone(raw), now
+	e.call.Call, e.call.second, e.call.raw, e.call.heardAt = fields, second, bytes.Clone(raw), now
 	e.call.windows.open(window{fields.Start, new(big.Int).SetBytes(wanted), from})
 	if e.node.Flood(from, raw); !fields.InTerm {
 		e.node.HeardCandidate(now)
@@ -107,7 +115,7 @@ func (e *Election) Answer(now time.Duration) {
 	if !e.callIsOpen(now) || c.Term != e.node.Promised() || c.windows.wanting(e.me.ID) == nil {
 		return
 	}
-	if !e.clerk.Heed(message.Bidder{Term: c.Term, ID: e.keys.Ballot.Holder, Disk: c.Bidder, Second: c.Second}, e.Answer) {
+	if !e.clerk.Heed(message.Bidder{Term: c.Term, ID: e.keys.Ballot.Holder, Disk: c.Bidder, Second: c.second}, e.Answer) {
 		return
 	}
 	sound, end := e.soundRuns()

@@ -96,9 +96,8 @@ type Call struct {
 	Start uint64
 	// InTerm says that the term is open already. Otherwise its opening ends the call.
 	InTerm bool
-	// Bidder is the candidate's disk, if voters are to remember it as one.
+	// Bidder is the candidate's disk, if voters are to remember it as one. Its Second then begins the tail.
 	Bidder Disk
-	Second Second
 	// Panel is the newest that the post knows of.
 	Panel PanelID
 }
