@@ -87,3 +87,25 @@ func TestATabletAnswersForOrdersThatItShedAndForgotInAPowerCut(t *testing.T) {
 		}
 	}
 }
+
+func TestALongOrderThatIsAcknowledgedAfterAPowerCutCountsForItsRetryToo(t *testing.T) {
+	t.Parallel()
+	// Tablet 1 reads the second order, and loses power before its book is saved. The spare never gets that one.
+	run := start(t, `nodes: 6, links: [[0,1,400], [0,2,400], [1,2,400], [2,3,400], [3,4,400], [3,5,400]], duration: 30s,
+		load: [{pps: 0.2, bytes: 300000}, {at: 6s, pps: 0}],
+		events: [{at: 4500ms, do: partition, nodes: [3, 4, 5]}, {at: 8s, do: power_loss, nodes: [0, 1]}, {at: 9s, do: restart, nodes: [1]},
+			{at: 9s, do: promote, spare: 3}, {at: 24s, do: heal}]`, Options{UrgentEvery: 1})
+	boat := run.hosts[1]
+	boat.acknowledger = acknowledger{unseen: new(ledger.Update), lookAt: time.Hour}
+	runUntil(t, run, 7.9)
+	order := *boat.acknowledger.unseen
+	runUntil(t, run, 10)
+	boat.acknowledge(&order)
+	boat.stir()
+	runUntil(t, run, 18)
+	run.RetryOld()
+	keepsPromises(t, run, 2)
+	if rolls := run.hosts[3].node.RollCall().Newest(); !slices.ContainsFunc(rolls, func(r rollcall.Roll) bool { return r.FirstPlace().Term != order.Cursor.Term }) {
+		t.Error("the order was not logged again")
+	}
+}

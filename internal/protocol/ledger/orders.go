@@ -29,6 +29,16 @@ func likenessOf(r packet.Record) Likeness {
 	return Likeness(sum.Sum(nil))
 }
 
+// LikenessAt reads all of an accepted update, however long. It is zero if the node cannot.
+func (l *Ledger) LikenessAt(at Cursor) (likeness Likeness) {
+	l.readAt(at.Seq, func(p packet.Packet, record packet.Record) {
+		if p.Term == at.Term {
+			likeness = likenessOf(record)
+		}
+	})
+	return likeness
+}
+
 // FirstPlace names an update for good, also after it is recovered under another number.
 func (u *Update) FirstPlace() packet.Origin {
 	first := cmp.Or(u.Origin, u.Cursor)

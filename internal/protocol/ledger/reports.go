@@ -55,14 +55,18 @@ func (l *Ledger) SubjectOf(seq uint64) (subject string, known bool) {
 
 // UpdateAt is an accepted update, if the node can read it.
 func (l *Ledger) UpdateAt(seq uint64) (u Update, known bool) {
+	l.readAt(seq, func(p packet.Packet, record packet.Record) { u, known = l.update(p, seq, record), true })
+	return u, known
+}
+
+func (l *Ledger) readAt(seq uint64, found func(packet.Packet, packet.Record)) {
 	if seq > 0 && seq <= l.reading.Updates {
 		l.reading.Read(seq-1, 1, func(p packet.Packet, number uint64, record packet.Record) {
-			if known = number == seq; known {
-				u = l.update(p, number, record)
+			if number == seq {
+				found(p, record)
 			}
 		})
 	}
-	return u, known
 }
 
 // HasLeft reports that a place is on a branch which the node's history has left.

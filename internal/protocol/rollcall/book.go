@@ -185,6 +185,9 @@ func (r *RollCall) Acknowledge(now time.Duration, at ledger.Cursor, done func(er
 		done(nil)
 		return
 	}
+	if e.Likeness == (ledger.Likeness{}) { // a long order, which nobody has read here since the book was saved
+		e.Likeness = b.Stream.LikenessAt(at)
+	}
 	e.Place, e.State = placeOf(at), Acknowledged
 	b.saving = append(b.saving, e)
 	b.save(now, func(now time.Duration, err error) {

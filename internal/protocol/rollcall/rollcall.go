@@ -53,6 +53,7 @@ type Stream interface {
 	Regain(from, to uint64) (held, coming bool)
 	OrdersIn(n uint64) (orders []ledger.Order, quiet uint64)
 	OrderAt(seq uint64) (ledger.Order, bool)
+	LikenessAt(at ledger.Cursor) ledger.Likeness
 	OnUrgent(note func(ledger.Update, ledger.Likeness))
 	Complete(at ledger.Cursor) ledger.Cursor
 	Shuns(member *site.Member) bool
