@@ -47,6 +47,7 @@ Of 600 seeds with files, none gave a reader wrong bytes. One failed because the 
 ## Speed and memory
 
 On a LAN a put is as fast as any stream, by every interface. Reading was the gap: over HTTP it took twice as long as in Go. The benchmark's own large heap had hidden the collector, which in a node runs every 4 MB.
+Reusing the buffer of packets in which no update ends took a node's time for 200 MB from 4.1 s to 3.3 s, and sizing the list of pieces at once to 3.0 s. `GOGC=400` gave 2.1 s, but would cost every tablet memory.
 
 A tablet with 200,000 subjects peaked at 113 to 117 MB. Less room for garbage, with no list of all subjects for a new reader, gave 96 MB on a fast link and still 113 on a slow one. Giving the table its own small reader of history
 brought that to 97. The post stays at 130 to 140 MB under a flat-out load, of which 73 are there with no subjects. Compressed leaves would shrink the table's 45 MB, and were not tried.

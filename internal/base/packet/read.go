@@ -25,7 +25,9 @@ type Gathering struct {
 }
 
 // Gather begins on the update that ends with that piece of p, which is packet n.
-func Gather(n uint64, p Packet, end Piece) Gathering { return Gathering{[]located{{n, p, end}}, n} }
+func Gather(n uint64, p Packet, end Piece) Gathering {
+	return Gathering{append(make([]located, 0, 1+min(p.Back, BlockSize)), located{n, p, end}), n}
+}
 
 // End is the packet in which the update ends, unless the gathering is the zero value.
 func (g *Gathering) End() (p Packet, begun bool) {

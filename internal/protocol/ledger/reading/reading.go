@@ -79,6 +79,7 @@ func (s *Stream) ReadOn(progress *Progress, seq, limit uint64, take Take) (Place
 // readFrom takes the updates from the reader's place up to last, and moves it past them. It returns any gap that stops it.
 func (s *Stream) readFrom(progress *Progress, last uint64, take Take) *backlog.Gap {
 	place := &progress.place
+	var spare []byte // the last packet, if no update ended in it
 	for n, size := place.Packet, 0; place.Seq < last && size < maxReadBytes; n++ {
 		var err error
 		p, begun := progress.update.End()
@@ -87,7 +88,8 @@ func (s *Stream) readFrom(progress *Progress, last uint64, take Take) *backlog.G
 				place.Packet = n
 				return nil
 			}
-			p, err = packet.Parse(s.Packet(n))
+			spare = s.source.Packet(n, spare[:0])
+			p, err = packet.Parse(spare)
 		}
 		if err != nil {
 			next, resume := s.pastGap(n, n, place.Seq)
@@ -99,7 +101,7 @@ func (s *Stream) readFrom(progress *Progress, last uint64, take Take) *backlog.G
 		}
 		for pieces := new(packet.Unpacker); pieces.NextEnd(&p); {
 			seq, end := pieces.Seq, &pieces.Piece
-			if seq <= place.Seq {
+			if spare = nil; seq <= place.Seq {
 				continue
 			}
 			if place.Packet = n; seq > min(last, place.Seq+1) {
