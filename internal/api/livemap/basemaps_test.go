@@ -59,7 +59,7 @@ func TestACallForHelpStaysAboveUnitsThatMoveOverIt(t *testing.T) {
 func TestThePostsBaseMapIsDrawnReplacedAndKept(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	mesh, state := meshtest.Start(t, 3), holding(t, "")
+	mesh, state := meshtest.StartUncompressed(t, 3), holding(t, "") // raced on a busy machine, its megabyte is slow to compress
 	address, _ := start(t, mesh.Nodes[1].HTTP, state, "127.0.0.1:0")
 	tab := browsertest.Open(t, "http://"+address)
 	for i, content := range [][]byte{rasterArchive("Edition 0"), vectorArchive("Edition 1")} {
