@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 21
+## Open: 20
 
 | Kind | Bug |
 | --- | --- |
@@ -17,7 +17,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
-| promise | [A far node that dies as it bids stops the site for 18 s](dead-bidder-stops-the-site.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
 | promise | [Very fast links with 300 ms of latency get a quarter of their cut](fast-far-links-miss-their-rate.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
@@ -43,7 +42,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 681
+## Fixed: 684
 
 | Kind | Bug |
 | --- | --- |
@@ -529,6 +528,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A tablet with a round trip of 1.2 s never linked](long-round-trip-never-links.md) |
 | hang | [A topic that was made urgent waited eight times as long as its backlog](moved-alarm-waits-long-after-its-backlog.md) |
 | hang | [A post took its own old ballots for a rival](much-restarted-post-is-fenced-by-itself.md) |
+| hang | [A new site's post took its log for lost while its files failed to open](new-site-takes-its-log-for-lost.md) |
 | hang | [Eight or nine photos held up every order](nine-photos-hold-up-an-order.md) |
 | hang | [A disk with no room for both copies of a branch stayed full for good](old-post-never-clears-its-branch.md) |
 | hang | [One unfinished photo kept every later block of a branch](one-unproven-update-keeps-a-whole-branch.md) |
@@ -600,6 +600,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
 | promise | [History that was out of reach hid the history that the node held](cut-off-map-ignores-own-node.md) |
 | promise | [An import from a stick with holes filled a small tablet's disk](damaged-stick-fills-a-small-tablet.md) |
+| promise | [A far node that dies as it bids stops the site for 18 s](dead-bidder-stops-the-site.md) |
 | promise | [A tablet with a dead card slowed the post past the minute](dead-card-dates-the-change-late.md) |
 | promise | [A deleted log folder was never made again](deleted-log-folder-is-never-made-again.md) |
 | promise | [Many orders a second can make a tablet miss `admission` or `delay`](dense-orders-make-a-tablet-late.md) |
@@ -642,6 +643,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A live reader was forgotten after three seconds of giving way](live-reader-is-forgotten-after-three-seconds.md) |
 | promise | [The test of the log wanted a seventh change of state, which the log holds back](log-test-outran-the-logs-limit.md) |
 | promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
+| promise | [A long order's acknowledgement did not count for its retry](long-order-acknowledged-at-one-place.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [One damaged packet kept a tablet in trouble until it restarted](mended-damage-is-trouble-for-good.md) |
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
