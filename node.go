@@ -37,13 +37,14 @@ var ErrClosed = errors.New("the node is closed")
 
 // Node is one running member of a mesh. It is safe for concurrent use, and a process may hold several.
 type Node struct {
-	identity *site.Identity
-	dir      string
-	clock    *clock.Clock
-	drift    float64 // of an emulated clock
-	folder   *vfs.Folder
-	alarm    *alarm.Alarm
-	disk     disk
+	identity   *site.Identity
+	dir        string
+	clock      *clock.Clock
+	drift      float64 // of an emulated clock
+	folder     *vfs.Folder
+	alarm      *alarm.Alarm
+	disk       disk
+	urgentDisk *urgentDisk
 
 	life    context.Context // ends when Close begins
 	stop    context.CancelFunc
@@ -92,6 +93,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n.workers.Go(n.serveDisk)
 	n.workers.Go(n.serveNotice)
+	n.workers.Go(n.keepBallast)
 	n.workers.Go(func() { n.alarm.Serve(n.ring) })
 	return n, nil
 }
@@ -116,18 +118,20 @@ func (n *Node) open(config Config) (err error) {
 	if wrap := config.Emulation.Disk; wrap != nil {
 		files = wrap(files)
 	}
+	n.urgentDisk = n.newUrgentDisk(files, config.Quota)
 	n.core, err = core.New(n.now(), core.Config{
 		Ledger: ledger.Config{
 			Identity: n.identity, FS: files, Disk: n.disk, Verify: new(verify.Verifier).Verify,
 			Capacity: packet.Capacity, Quota: config.Quota, NoCompression: config.NoCompression, NoTakeover: config.NoTakeover, WallClock: time.Now,
 			InMemory: vfs.InMemory(filepath.Join(config.Dir, site.LogFolder)) && os.Getenv(vfs.InMemoryVariable) != "1",
 		},
-		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
+		UrgentDisk: n.urgentDisk, Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
 		PostWait: n.postWait, Room: n.room, Build: build.Version(), AllowReports: config.AllowReports || n.identity.IsPost() && n.identity.Post.Reports,
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", config.Dir, err)
 	}
+	n.urgentDisk.restock(n.now())
 	n.core.Ledger().TellRoster(n.now(), n.identity.Census)
 	n.intake = publish.Intake{Post: n.core.Ledger(), OnAccept: n.tally.Accepted}
 	return nil

@@ -37,6 +37,8 @@ type Config struct {
 	MinRate float64
 	// AllowReports has the node publish tablets' reports while it is the post.
 	AllowReports bool
+	// UrgentDisk, if set, saves urgent reports and acknowledgements, in turn with the ledger's jobs. It finds room on a full disk.
+	UrgentDisk ledger.Disk
 	// Build is the program's version, which neighbours show to people.
 	Build string
 	// Primitives replaces the links' cryptography in a large simulation, and is otherwise nil.

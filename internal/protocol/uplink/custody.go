@@ -249,7 +249,11 @@ func (c *custody) save(r, old *kept, done func(error)) {
 	}
 	r.nameReceipt()
 	replaced, cover, content := false, r.cover(), append(joinPieces(r.pieces), r.data...)
-	c.Disk.Run(func() error {
+	disk := c.Disk
+	if r.Urgent && r.pieces == nil {
+		disk = cmp.Or(c.UrgentDisk, disk)
+	}
+	disk.Run(func() error {
 		err := writeFile(c.FS, r.file, r.receipt, cover, content)
 		replaced = err == nil && old != nil && removeReceipt(c.FS, old.receipt) == nil && removeFile(c.FS, old.file) == nil
 		return err

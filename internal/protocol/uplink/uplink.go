@@ -29,6 +29,8 @@ type Config struct {
 	FS       vfs.FS
 	Disk     ledger.Disk
 	Random   io.Reader
+	// UrgentDisk, if set, saves the node's own urgent reports.
+	UrgentDisk ledger.Disk
 	// Verify is ed25519.Verify if nil.
 	Verify site.Verifier
 	// Allowed says that this node publishes reports while it is the post.

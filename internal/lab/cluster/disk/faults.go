@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tidecast/internal/base/vfs"
 )
@@ -39,6 +40,10 @@ func (n Node) Restore() error {
 // Corrupt damages bytes, each at a random place in the log of a node that is not running.
 func (n Node) Corrupt(random *rand.Rand, places int) error {
 	files, total, err := n.files()
+	if at := slices.IndexFunc(files, func(f fs.FileInfo) bool { return f.Name() == vfs.BallastName }); at >= 0 { // damage there would test nothing
+		total -= files[at].Size()
+		files = slices.Delete(files, at, at+1)
+	}
 	for ; err == nil && total > 0 && places > 0; places-- {
 		offset, i := random.Int64N(total), 0
 		for ; offset >= files[i].Size(); i++ {

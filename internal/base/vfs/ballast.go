@@ -1,0 +1,63 @@
+package vfs
+
+import (
+	"crypto/rand"
+	"errors"
+	"syscall"
+)
+
+const (
+	// BallastName is the file of a folder's Ballast.
+	BallastName = "ballast"
+	ballastStep = 16 << 10
+)
+
+// Ballast is a file that only takes room, so that there is some to give when others have filled the disk.
+type Ballast struct {
+	Folder FS
+	Bytes  int64
+}
+
+// Fill takes as much as it can get. The bytes are random, since a file system may compress.
+func (b Ballast) Fill() error {
+	return b.change(true, func(file File, size int64) (err error) {
+		for noise := make([]byte, pageSize); size < b.Bytes && err == nil; size += pageSize {
+			_, _ = rand.Read(noise) // never fails
+			_, err = file.WriteAt(noise, size)
+		}
+		return err
+	})
+}
+
+// Lend does some work, and again with more room for as long as it finds the disk full. It then takes back what is left.
+func (b Ballast) Lend(work func() error) (lent bool, _ error) {
+	err := work()
+	for step := int64(ballastStep); isAny(err, syscall.ENOSPC, syscall.EDQUOT) && b.shrink(step) == nil; step *= 2 {
+		lent, err = true, work()
+	}
+	if lent {
+		_ = b.Fill() // the disk is still full
+	}
+	return lent, err
+}
+
+func (b Ballast) shrink(by int64) error {
+	return b.change(false, func(file File, size int64) error {
+		if size == 0 {
+			return syscall.ENOSPC
+		}
+		return errors.Join(file.Truncate(max(size-by, 0)), file.Sync())
+	})
+}
+
+func (b Ballast) change(create bool, do func(file File, size int64) error) error {
+	file, err := b.Folder.Open(BallastName, create)
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	if err == nil {
+		err = do(file, size)
+	}
+	return errors.Join(err, file.Close())
+}
