@@ -64,9 +64,7 @@ func (f *clusterFlags) readScenario(cmd *cobra.Command, path string) (err error)
 	if _, err := baseline.Find(f.Policy); err != nil {
 		return err
 	}
-	if f.Scenario, err = f.run.readScenario(cmd, path); err == nil && len(f.Scenario.Reports)+len(f.Scenario.Files) > 0 {
-		return fmt.Errorf("%s has files or reports, which only `tidecast sim` sends", path)
-	}
+	f.Scenario, err = f.run.readScenario(cmd, path)
 	return err
 }
 

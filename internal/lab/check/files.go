@@ -50,7 +50,7 @@ func (j *judge) readFiles() {
 
 // mayRepeat is how often an update may come again in one history. A part is sent again only by a post that may have lost it.
 func (j *judge) mayRepeat(u *update) int {
-	if u.twins > 0 && j.stream.pieces[u.ID-firstPieceID].offer.Step == record.FilePart && j.mesh.postDamaged > j.end {
+	if u.twins > 0 && u.Hash != record.HiddenPart && j.stream.pieces[u.ID-firstPieceID].offer.Step == record.FilePart && j.mesh.postDamaged > j.end {
 		return 0
 	}
 	return u.twins

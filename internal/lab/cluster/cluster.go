@@ -69,6 +69,7 @@ type box struct {
 	boxOf     []int
 	folders   *folders
 	past      *past
+	manifests *manifests
 	air       *medium.Medium
 	members   []*member
 	byNode    map[int]*member
@@ -84,7 +85,7 @@ type box struct {
 // Run plays this box's part and leaves its records in Out. An error means that the box could not;
 // whether the promises held is for the checker to say.
 func Run(ctx context.Context, config Config) (err error) {
-	b := &box{Config: config, byNode: map[int]*member{}, began: make(chan struct{})}
+	b := &box{Config: config, byNode: map[int]*member{}, manifests: newManifests(config.Scenario), began: make(chan struct{})}
 	b.boxOf = placement.Place(b.Scenario, max(len(b.Boxes), 1))
 	meta := b.meta()
 	if len(meta.Owns) > mostNodes {
@@ -184,8 +185,17 @@ func (b *box) play(ctx context.Context, meta record.Meta) error {
 	}
 	b.tasks.Go(func() { script.play(ctx) })
 	b.tasks.Go(func() { b.sample(ctx) })
+	for _, m := range b.members {
+		b.tasks.Go(func() { m.reporter.run(ctx, joined) })
+		if len(b.Scenario.Files) > 0 {
+			b.tasks.Go(func() { m.whileUp(ctx, func(l *life) { m.getter.getAll(ctx, l) }) })
+		}
+	}
 	if b.publisher != nil {
 		b.tasks.Go(func() { b.publisher.run(ctx) })
+		for entry := range b.Scenario.Files {
+			b.tasks.Go(func() { b.publisher.putFile(ctx, entry) })
+		}
 	}
 	return b.monitor(ctx, ending)
 }

@@ -74,6 +74,10 @@ func (e *ending) explore(w *world.World, start int) {
 	}
 }
 
+func (e *ending) isHopeful(now time.Duration) bool {
+	return now < e.after+leastDrain || now < e.movedAt+stuckAfter
+}
+
 // look shares this box's progress, and reports whether the run is over.
 func (e *ending) look() (status Status, over bool) {
 	status = Status{At: e.now(), Nodes: len(e.members), Slowest: ^uint64(0)}
@@ -97,6 +101,7 @@ func (e *ending) look() (status Status, over bool) {
 			least[island] = last
 		}
 		most[island] = max(most[island], last)
+		busy = busy || island >= 0 && island == e.island[e.post] && e.isHopeful(status.At) && m.hasErrands()
 	}
 	if total != e.total {
 		e.total, e.movedAt = total, status.At
@@ -109,8 +114,7 @@ func (e *ending) look() (status Status, over bool) {
 		if posts := e.island[e.post]; len(e.Boxes) <= 1 && posts >= 0 && island != posts {
 			want = most[island]
 		}
-		hopeful := status.At < e.after+leastDrain || status.At < e.movedAt+stuckAfter
-		busy = busy || island >= 0 && last < want && hopeful
+		busy = busy || island >= 0 && last < want && e.isHopeful(status.At)
 	}
 	if busy || e.busyAt == 0 {
 		e.busyAt = status.At

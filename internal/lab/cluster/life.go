@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,6 +30,7 @@ type life struct {
 	http    string
 	client  *client.Client
 	exited  chan struct{}
+	frozen  atomic.Bool
 
 	// ctx ends with the process, so that no client finds another node at its port.
 	ctx    context.Context
@@ -89,6 +91,7 @@ func (l *life) kill() {
 }
 
 func (l *life) freeze(frozen bool) {
+	l.frozen.Store(frozen)
 	signal := syscall.SIGCONT
 	if frozen {
 		signal = syscall.SIGSTOP

@@ -46,10 +46,14 @@ type member struct {
 	cursor    tidecast.Cursor // the reader's, which outlives the node
 	reader    *record.Reader
 	toldOfGap bool
+
+	reporter *reporter
+	getter   *getter
 }
 
 func newMember(b *box, node int) *member {
 	m := &member{box: b, node: node, disk: b.folders.node(node), state: world.Running}
+	m.reporter, m.getter = &reporter{member: m, waiting: map[string]uint64{}}, &getter{member: m, wanted: map[string]uint64{}}
 	steps := 0
 	for _, event := range b.Scenario.Events {
 		if named := slices.Contains(event.Nodes, node); named || event.Do == scenario.Promote {
@@ -279,6 +283,18 @@ func (m *member) freeze(frozen bool) {
 	}
 }
 
+// whileUp does something again and again, with whichever life the node has.
+func (m *member) whileUp(ctx context.Context, do func(*life)) {
+	for m.sleepUntil(ctx, m.now()+record.SampleEvery) {
+		if l := m.life.Load(); l != nil {
+			do(l)
+		}
+	}
+}
+
+// hasErrands reports that a report has yet to end, or a file to be read.
+func (m *member) hasErrands() bool { return len(m.reporter.unended())+len(m.getter.unread()) > 0 }
+
 // read is the node's application: it follows the stream from its own cursor, for one life of the node.
 func (m *member) read(l *life) {
 	for m.waitForStart(l.ctx) {
@@ -286,7 +302,11 @@ func (m *member) read(l *life) {
 			now := m.now()
 			for _, update := range updates {
 				m.cursor = update.Cursor
-				m.reader.Got(now, record.Term(m.cursor.Term), m.cursor.Seq, record.Hash(update.Body),
+				hash := record.Hash(update.Body)
+				if m.getter.hear(update); update.Part {
+					hash = record.HiddenPart
+				}
+				m.reader.Got(now, record.Term(m.cursor.Term), m.cursor.Seq, hash,
 					record.Recovery{Recovered: update.Recovered, OriginTerm: record.Term(update.Origin.Term), OriginSeq: update.Origin.Seq})
 			}
 			return nil

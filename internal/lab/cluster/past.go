@@ -17,6 +17,7 @@ type past struct {
 	cursors  map[int]ledger.Cursor // by node, without the site
 	accepted uint64                // the publisher's counter of the last update known to be accepted
 	offered  map[uint64]time.Duration
+	filesPut map[int]bool // by entry
 }
 
 func readPast(out string, meta record.Meta) (*past, error) {
@@ -47,6 +48,10 @@ func readPast(out string, meta record.Meta) (*past, error) {
 		if _, seen := p.offered[update.ID]; !seen {
 			p.offered[update.ID] = update.Offered
 		}
+	}
+	p.filesPut = map[int]bool{}
+	for _, row := range run.Files {
+		p.filesPut[row.Entry] = p.filesPut[row.Entry] || row.Step == record.FileAccepted
 	}
 	for _, answer := range run.Answers {
 		if answer.Verdict == record.Acknowledged {

@@ -289,3 +289,20 @@ func TestASpareTakesOverWhenThePostsBoxDies(t *testing.T) {
 		t.Errorf("%+v", posts)
 	}
 }
+
+func TestReportsAndFilesOnRealProcesses(t *testing.T) {
+	longtest.Only(t)
+	s := newSite(t, sixNodes+`duration: 15s
+reports: [{every: 1s}, {every: 500ms, subject: at, nodes: [5]}, {at: 4s, urgent: true, subject: sos, nodes: [3]}]
+files: [{at: 1s, name: map, bytes: 100000}]
+events:
+  - {at: 2s, do: partition, nodes: [5]}
+  - {at: 3s, do: power_loss, nodes: [4]}
+  - {at: 4s, do: restart, nodes: [4]}
+  - {at: 8s, do: heal}
+`)
+	s.finish(s.start("out"))
+	if got := s.judge("out"); got.Reports.Published < 30 || got.Files[0].Readers != 6 {
+		t.Errorf("%+v, %+v", got.Reports, got.Files)
+	}
+}

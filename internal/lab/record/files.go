@@ -24,6 +24,9 @@ const (
 	FileDropped FileStep = "dropped"
 )
 
+// HiddenPart stands for the hash of any part on real processes, whose readers get parts with no bytes.
+const HiddenPart uint64 = 1<<64 - 1
+
 // File is a step in the life of one of the scenario's files, which Entry counts from 0.
 type File struct {
 	At          time.Duration

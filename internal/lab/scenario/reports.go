@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
@@ -10,6 +12,8 @@ import (
 )
 
 const (
+	// ReportTag starts a report. Its node and its ID follow, in four bytes each.
+	ReportTag = "\x00report\x00"
 	// LeastReport is the shortest report, which has room to say whose it is.
 	LeastReport = 16
 	// mostReports bounds those of a whole run.
@@ -38,6 +42,39 @@ func (s *Scenario) ReportTimes(entry, node int) (times []time.Duration) {
 		times = append(times, at)
 	}
 	return times
+}
+
+// DueReport is one that a node is to send.
+type DueReport struct {
+	At   time.Duration
+	Kind *Reports
+}
+
+// DueReports lists a node's in order.
+func (s *Scenario) DueReports(node int) (due []DueReport) {
+	for entry := range s.Reports {
+		for _, at := range s.ReportTimes(entry, node) {
+			due = append(due, DueReport{at, &s.Reports[entry]})
+		}
+	}
+	slices.SortStableFunc(due, func(a, b DueReport) int { return cmp.Compare(a.At, b.At) })
+	return due
+}
+
+// ReportBody is the bytes of a node's report.
+func (s *Scenario) ReportBody(node int, id uint64, length int) []byte {
+	body := make([]byte, length)
+	_, _ = s.Random(ForReports, uint64(node), id, 0).Read(body) // never fails
+	copy(body, binary.BigEndian.AppendUint64([]byte(ReportTag), uint64(node)<<32|id))
+	return body
+}
+
+// SubjectOf is the subject that readers see, if there is one.
+func (r Reports) SubjectOf(sender string) string {
+	if r.Subject == "" {
+		return ""
+	}
+	return "crews/" + sender + "/" + r.Subject
 }
 
 func (s *Scenario) readReports(v value) {

@@ -2,10 +2,8 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -15,12 +13,11 @@ import (
 	"tidecast/internal/protocol/uplink"
 )
 
-// reportTag starts a report. Its node and its ID follow, in four bytes each.
-var reportTag = []byte("\x00report\x00")
+var reportTag = []byte(scenario.ReportTag)
 
 // reporter is the crew that sends a node's reports. It sends none while the node is down or frozen.
 type reporter struct {
-	due    []dueReport
+	due    []scenario.DueReport
 	sent   uint64
 	ids    map[uplink.ID]uint64 // of those that wait
 	queued map[uplink.ID]uint64 // of all but those that are lost
@@ -29,18 +26,10 @@ type reporter struct {
 	ended  uint64
 }
 
-type dueReport struct {
-	at   time.Duration
-	kind *scenario.Reports
-}
-
 func newReporter(s *scenario.Scenario, node int) (r reporter) {
-	for entry := range s.Reports {
-		for _, at := range s.ReportTimes(entry, node) {
-			r.due, r.ids, r.queued = append(r.due, dueReport{at, &s.Reports[entry]}), map[uplink.ID]uint64{}, map[uplink.ID]uint64{}
-		}
+	if r.due = s.DueReports(node); len(r.due) > 0 {
+		r.ids, r.queued = map[uplink.ID]uint64{}, map[uplink.ID]uint64{}
 	}
-	slices.SortStableFunc(r.due, func(a, b dueReport) int { return cmp.Compare(a.at, b.at) })
 	return r
 }
 
@@ -48,28 +37,22 @@ func (r *reporter) next() time.Duration {
 	if len(r.due) == 0 {
 		return scenario.Never
 	}
-	return r.due[0].at
+	return r.due[0].At
 }
 
 func (r *reporter) sendDue(h *host) {
 	for ; r.next() <= h.now; r.due = r.due[1:] {
 		if r.next() == h.now {
-			r.send(h, r.due[0].kind)
+			r.send(h, r.due[0].Kind)
 		}
 	}
 }
 
 func (r *reporter) send(h *host, kind *scenario.Reports) {
 	r.sent++
-	id, body := r.sent, make([]byte, kind.Bytes)
-	_, _ = h.sim.scenario.Random(scenario.ForReports, uint64(h.number), id, 0).Read(body) // never fails
-	copy(body, binary.BigEndian.AppendUint64(bytes.Clone(reportTag), uint64(h.number)<<32|id))
-	subject := ""
-	if kind.Subject != "" {
-		subject = "crews/" + h.identity.Name + "/" + kind.Subject
-	}
+	id, body := r.sent, h.sim.scenario.ReportBody(h.number, r.sent, kind.Bytes)
 	h.sim.recorder.Report(record.Report{
-		At: h.now, Node: h.number, ID: id, Step: record.ReportSent, Bytes: len(body), Hash: record.Hash(body), Urgent: kind.Urgent, Subject: subject,
+		At: h.now, Node: h.number, ID: id, Step: record.ReportSent, Bytes: len(body), Hash: record.Hash(body), Urgent: kind.Urgent, Subject: kind.SubjectOf(h.identity.Name),
 	})
 	h.node.Uplink().Send(h.clock(), uplink.Report{Body: body, Subject: kind.Subject, Urgent: kind.Urgent, Sent: h.timeOfDay()}, func(entry uplink.Entry, err error) {
 		step := record.ReportRefused

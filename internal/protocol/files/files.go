@@ -50,6 +50,15 @@ func (r ref) set(d digest, seq uint64) { binary.BigEndian.PutUint64(r[copy(r, d[
 
 func partsIn(size int64) int64 { return (size + PartSize - 1) / PartSize }
 
+// AllParts counts those of a file, and of its index.
+func AllParts(size int64) int64 {
+	parts := partsIn(size)
+	if parts > 1 {
+		parts += AllParts(parts * refSize)
+	}
+	return parts
+}
+
 // Manifest says what a file is. An empty one has no Root.
 type Manifest struct {
 	Size   int64  `json:"size"`
