@@ -76,6 +76,18 @@ func (n *Node) AcknowledgementConfirmed(order Cursor) (confirmed bool) {
 	return confirmed
 }
 
+// Acknowledgements lists at least the latest 512 urgent updates that this node's crew has acknowledged, each by its Update.Place.
+func (n *Node) Acknowledgements() ([]Cursor, error) {
+	places := []Cursor{}
+	err := n.look(func(time.Duration) error {
+		for _, place := range n.core.RollCall().Acknowledgements() {
+			places = append(places, Cursor(place))
+		}
+		return nil
+	})
+	return places, err
+}
+
 // Receipts says who has the urgent update with that cursor, which may be a bare number. Only the post knows.
 // It asks the tablets about its latest orders by itself, and about any other from the first such call on.
 func (n *Node) Receipts(order Cursor) (Receipts, error) {

@@ -256,6 +256,14 @@ paths:
         "503": {$ref: "#/components/responses/Problem"}
         "400": {$ref: "#/components/responses/BadRequest"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/acknowledgements:
+    get:
+      operationId: acknowledgements
+      summary: The urgent updates that this node's crew has acknowledged.
+      responses:
+        "200": {description: The cursors at which at least the latest 512 were first accepted., content: {application/json: {schema: {type: array, items: {type: string}}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/published:
     get:
       operationId: published

@@ -19,3 +19,9 @@ func (c *Client) Receipts(ctx context.Context, order tidecast.Cursor) (receipts 
 	err = c.ask(ctx, http.MethodGet, "/v1/orders/"+order.String(), nil, &receipts)
 	return receipts, err
 }
+
+// Acknowledgements is tidecast.Node.Acknowledgements.
+func (c *Client) Acknowledgements(ctx context.Context) (places []tidecast.Cursor, err error) {
+	err = c.ask(ctx, http.MethodGet, "/v1/acknowledgements", nil, &places)
+	return places, err
+}

@@ -74,6 +74,13 @@ func ID(sender string, sent time.Time, body []byte) string {
 	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", sender, sent.UnixMilli(), body)))
 }
 
+// Subject is that of a crew's report, as readers see it.
+func Subject(sender string, own Kind) string {
+	return Prefix + escaper.Replace(sender) + "/" + string(own)
+}
+
+var escaper = strings.NewReplacer("%", "%25", "/", "%2F")
+
 // OwnSubject is a report's subject as its sender gave it.
 func OwnSubject(subject string) string {
 	_, own, _ := strings.Cut(strings.TrimPrefix(subject, Prefix), "/")

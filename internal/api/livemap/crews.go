@@ -136,13 +136,27 @@ var crewsIDs = geojson.KeyOf(crew.Prefix)
 // hideRemoved tells the page of those reports that the post has removed since they came.
 func (a *atlas) hideRemoved(entries map[string]entry, c changes) {
 	for key, e := range entries {
-		if e.Report == nil {
-			continue
-		}
-		if removal := a.state.Features[geojson.KeyOf(e.Report.ID)]; removal.Removed && removal.Seq > e.Seq && e.Place.compare(removal.Place) < 0 {
+		if e.Report != nil && a.postHasRemoved(e) {
 			c.Features[key] = entry{Removed: true}
 		}
 	}
+}
+
+func (a *atlas) postHasRemoved(e entry) bool {
+	removal := a.state.Features[geojson.KeyOf(e.Report.ID)]
+	return removal.Removed && removal.Seq > e.Seq && e.Place.compare(removal.Place) < 0
+}
+
+// ownCallIsRemoved reports that this crew's last word is an SOS, which no map shows any more.
+func (a *atlas) ownCallIsRemoved() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	subject := crew.Subject(a.name, crew.SOS)
+	if a.crews.bySubject[subject] == nil {
+		return false
+	}
+	e := a.crews.shown(subject)
+	return e.Report != nil && e.Report.Kind == crew.SOS && a.postHasRemoved(e)
 }
 
 func (a *atlas) takeCrews(e nodeEvent) {

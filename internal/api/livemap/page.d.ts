@@ -73,6 +73,7 @@ declare global {
     alerts_dropped?: number;
     receipts?: {saved?: number, confirmed?: number, refused?: number};
     sent?: Message[];
+    sos_removed?: boolean;
     here?: Fix;
     clock?: {reached: string};
     gaps?: {after: string, through: number, gone?: boolean}[];

@@ -54,6 +54,33 @@ func (f follower) acknowledge(ctx context.Context, dismissed <-chan struct{}) {
 	}
 }
 
+// followBook takes down the alerts that the crew has acknowledged in another program, such as ATAK.
+func (f follower) followBook(ctx context.Context, dismissed chan<- struct{}) {
+	for pause(ctx, statusGap) {
+		var cursors []string
+		if len(f.atlas.ringing()) > 0 && f.node.decode(ctx, "/v1/acknowledgements", &cursors) == nil && f.atlas.dismissAcknowledged(cursors) {
+			nudge(dismissed)
+		}
+	}
+}
+
+// dismissAcknowledged leaves up a warning about a branch, and an order that is back after one: the crew has seen neither.
+func (a *atlas) dismissAcknowledged(cursors []string) (some bool) {
+	places := map[place]bool{}
+	for _, cursor := range cursors {
+		places[placeOf(cursor)] = true
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, shown := range a.board.panel() {
+		if places[shown.Place] && shown.Astray == "" && shown.Receipt == "" && shown.Owed == "" {
+			shown.Receipt, some = onNode, true
+			a.changeAlert(shown.dismissed())
+		}
+	}
+	return some
+}
+
 func (a alert) isOrder() bool { return a.Sender == "" && a.Seq > 0 }
 
 // owed has, by key, the cursors at which those alerts were first accepted.

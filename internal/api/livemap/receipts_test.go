@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidecast"
+	"tidecast/internal/testkit/meshtest"
 )
 
 func TestADismissedOrderIsAcknowledgedThoughTheMapRestartsAndTheNodeIsAway(t *testing.T) {
@@ -40,4 +43,27 @@ func TestADismissedOrderIsAcknowledgedThoughTheMapRestartsAndTheNodeIsAway(t *te
 			t.Fatalf("after %d requests, it owes %v", asked.Load(), f.atlas.owed())
 		}
 	}
+}
+
+func TestAnOrderThatIsAcknowledgedAtTheNodeStopsRinging(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
+	address, _ := startWith(t, Config{Node: mesh.Nodes[1].HTTP, State: holding(t, "")}, "127.0.0.1:0")
+	awaitRinging := func(want string) {
+		for got := ""; got != want; _, got = call(t, http.MethodGet, address+"/ringing", "", "") {
+			if !pause(ctx, 20*time.Millisecond) {
+				t.Fatalf("it rings for %q, not %q", got, want)
+			}
+		}
+	}
+	for _, text := range []string{"Stay", "Go"} {
+		if _, err := mesh.Nodes[0].PublishUrgent(ctx, "", []byte(text)); err != nil {
+			t.Fatal(err)
+		}
+		awaitRinging(text)
+	}
+	if err := mesh.Nodes[1].Acknowledge(ctx, tidecast.Cursor{Seq: 2}); err != nil {
+		t.Fatal(err)
+	}
+	awaitRinging("Stay")
 }

@@ -68,10 +68,11 @@ func (s server) changes(w http.ResponseWriter, r *http.Request) {
 	reply(w, struct {
 		changes
 		condition
-		Alerts []listed  `json:"alerts,omitzero"`
-		Here   fix       `json:"here,omitzero"`
-		Sent   []message `json:"sent,omitzero"`
-	}{c, s.health.condition(c.Seq), s.atlas.list(c.Alerts), s.locator.last(), s.outbox.forPage()})
+		Alerts      []listed  `json:"alerts,omitzero"`
+		Here        fix       `json:"here,omitzero"`
+		Sent        []message `json:"sent,omitzero"`
+		CallRemoved bool      `json:"sos_removed,omitzero"`
+	}{c, s.health.condition(c.Seq), s.atlas.list(c.Alerts), s.locator.last(), s.outbox.forPage(), s.atlas.ownCallIsRemoved()})
 }
 
 // dismiss takes the texts that the user saw, by key.

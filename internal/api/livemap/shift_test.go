@@ -248,6 +248,11 @@ func (s shift) end() {
 	s.post.Until(`document.querySelector("#report-list img")?.naturalWidth > 300 && document.querySelectorAll("#report-list li").length === 2`)
 	s.post.Picture("dispatcher-sos")
 
+	if _, err := s.mesh.Nodes[0].Publish(meshtest.Context(s.t), "", []byte(withGeometry("crews/tablet-1/sos", "null"))); err != nil {
+		s.t.Fatal(err)
+	}
+	s.crew.shows("#sos-fate", "Removed by the post")
+
 	s.crew.press("#end-sos")
 	s.crew.press("#end-sos")
 	s.post.acknowledge("has ended its SOS")

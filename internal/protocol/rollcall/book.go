@@ -212,3 +212,13 @@ func (r *RollCall) IsConfirmed(at ledger.Cursor) bool {
 
 // State is how far the order of that name has got with this node.
 func (r *RollCall) State(name packet.Origin) State { return r.book.state(name) }
+
+// Acknowledgements lists the orders that this node has acknowledged, by their first places.
+func (r *RollCall) Acknowledgements() (places []ledger.Cursor) {
+	for _, e := range r.book.entries {
+		if e.State == Acknowledged {
+			places = append(places, ledger.Cursor{Site: r.config.Identity.Site, Term: e.Name.Term, Seq: e.Name.Seq})
+		}
+	}
+	return places
+}

@@ -51,6 +51,8 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *cou
 		var isNamed bool
 		if f.translator, isNamed = c.identify(ctx); !isNamed {
 			readers.Go(func() error { return c.awaitName(reading) })
+		} else {
+			c.noteAcknowledged(ctx, p)
 		}
 		f.crews = newLatestReports(f.addReport)
 		f.present.start(time.Now(), status)
@@ -59,6 +61,12 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *cou
 		readers.Go(func() error {
 			for bridge.Pause(reading, bridge.RetryGap) {
 				s.save()
+			}
+			return nil
+		})
+		readers.Go(func() error {
+			for bridge.Pause(reading, lookGap) {
+				c.noteAcknowledged(reading, p)
 			}
 			return nil
 		})

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidecast"
 	"tidecast/internal/api/cot"
 )
 
@@ -36,6 +37,8 @@ type picture struct {
 	hasDoubts bool
 	watchers  map[*watcher]bool
 	onFull    func()
+	// acknowledged has the places of the orders that the node says are so.
+	acknowledged []tidecast.Cursor
 	// trouble is a chat message on why nothing new is coming, or nil.
 	trouble []byte
 

@@ -24,6 +24,7 @@ func (p *picture) add(added *word, live bool) {
 		p.tombstones[key] = tombstone{rank: rank{place: added.place}, seq: added.cursor.Seq, removal: added.removes}
 	}
 	if added.isEvent() {
+		p.markIfRead(added)
 		p.review(added)
 		p.listByLabel(added)
 		p.addEvent(added, live && !added.hasEnded())

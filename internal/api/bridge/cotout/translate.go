@@ -12,6 +12,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
 )
 
@@ -46,6 +47,8 @@ func (t *translator) wordsIn(u tidecast.Update) []*word {
 		}
 	}
 	switch {
+	case slices.ContainsFunc(words, t.removesOwnCall):
+		words = append(words, t.order(u, callRemoved)...)
 	case u.Urgent && u.Removes:
 		words = append(words, t.order(u, t.recent.cancellation(u))...)
 	case u.Urgent && len(u.Body) > 0:
@@ -64,6 +67,14 @@ func (t *translator) wordsIn(u tidecast.Update) []*word {
 		words = append(words, plain)
 	}
 	return words
+}
+
+const callRemoved = "The command post has taken your SOS off every map. Send it again if you still need help."
+
+// removesOwnCall knows an SOS by the uid that the map or ATAK gives it.
+func (t *translator) removesOwnCall(w *word) bool {
+	uid, isOwn := strings.CutPrefix(w.Deletes, t.own.Own(""))
+	return isOwn && (uid == string(crew.SOS) || strings.HasSuffix(uid, "-9-1-1"))
 }
 
 func notText(u tidecast.Update) string {

@@ -32,11 +32,17 @@ function showCall(call) {
   }
 }
 
+function showRemoval() {
+  showFate(find("small", "#sos-fate"), ["failed", "Removed by the post"]);
+  showFate(find("p", "#sos-state"), ["failed", "The command post has taken your SOS off every map. Send it again if you still need help."]);
+}
+
 /** @param {Changes} changes */
-export function refreshSent({sent = [], name}) {
+export function refreshSent({sent = [], name, sos_removed: isRemoved}) {
   const newest = [...sent].reverse(), notes = newest.filter(message => message.kind === "note").map(message => fateOf(message, false));
   const call = newest.find(message => message.kind !== "note");
-  showCall(call);
+  if (isRemoved && (!call || call.kind === "sos" && fateOf(call, false)[0] === "through")) showRemoval();
+  else showCall(call);
   endCall.hidden = call ? call.kind !== "sos" : !isCalling(name);
   showFate(find("small", "#note-fate"), notes.find(([kind]) => kind === "waiting") || notes[0] || ["", "Say what you see"]);
   fill(find("ul", "#sent"), newest, () => newCard(), (card, message) => drawCard(card, {

@@ -1,0 +1,52 @@
+package cotout
+
+import (
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/testkit/bridgetest"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func TestABridgeThatStartsDoesNotServeAnOrderThatIsAcknowledged(t *testing.T) {
+	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
+	order := func(text string) {
+		if _, err := mesh.Nodes[0].PublishUrgent(ctx, "", []byte(text)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	order("first")
+	order("read")
+	order("third")
+	bridgetest.AwaitUpdate(mesh.Nodes[2], 3)
+	if err := mesh.Nodes[2].Acknowledge(ctx, tidecast.Cursor{Seq: 2}); err != nil {
+		t.Fatal(err)
+	}
+	expect := connect(t, mesh.Nodes[2])
+	expect("first", "third")
+	order("new")
+	expect("new")
+}
+
+func TestAnOrderThatIsAcknowledgedElsewhereIsNotServedToTheNextClient(t *testing.T) {
+	s := newTablet(t)
+	order := s.next("", "", true, "go")
+	s.deliver(order)
+	s.deliver(s.next("", "", true, "stay"))
+	s.picture.noteAcknowledged([]tidecast.Cursor{order.Cursor})
+	s.atak = s.picture.watch(func() {})
+	s.picture.greet(s.atak, "")
+	s.expect("tidecast-post to All Chat Rooms: stay")
+}
+
+func TestACrewIsToldThatThePostHasRemovedItsSOS(t *testing.T) {
+	s := newTablet(t)
+	for uid, isOwnCall := range map[string]bool{"crews/Boat 2/sos": true, "crews/Boat 2/A-2-9-1-1": true, "crews/Boat 2/tree": false, "crews/Boat 1/sos": false} {
+		s.deliver(s.next("", "", false, `{"type":"Feature","id":"`+uid+`","geometry":null}`))
+		if isOwnCall {
+			s.expect("ends "+uid, "tidecast-post to A-2: "+callRemoved)
+		} else {
+			s.expect("ends " + uid)
+		}
+	}
+}
