@@ -18,19 +18,22 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 		lateDisks      []int
 		broken, phrase string
 	}{
-		"right":                {stream: []uint64{1, 2}},
-		"replaced":             {stream: []uint64{2}, subject: "at", replaced: true},
-		"lost":                 {stream: []uint64{2}, broken: "reports", phrase: "the stream lacks it"},
-		"lost, on subject":     {stream: []uint64{2}, subject: "at", broken: "reports", phrase: "the stream lacks it"},
-		"falsely replaced":     {stream: []uint64{2}, replaced: true, broken: "reports", phrase: "nothing could replace it"},
-		"destroyed, and told":  {stream: []uint64{2}, steps: []record.ReportStep{record.ReportDestroyed, record.ReportLost}},
-		"destroyed in silence": {stream: []uint64{2}, steps: []record.ReportStep{record.ReportDestroyed}, broken: "reports", phrase: "the stream lacks it"},
-		"falsely called lost":  {stream: []uint64{2}, steps: []record.ReportStep{record.ReportLost}, broken: "reports", phrase: "the stream lacks it"},
-		"swapped":              {stream: []uint64{2, 1}, broken: "reports", phrase: "after its report 2"},
-		"on two disks":         {stream: []uint64{1, 2}, lateDisks: []int{2, 3}, broken: "durable", phrase: "before three disks"},
-		"not at the post":      {stream: []uint64{1, 2}, lateDisks: []int{0}, broken: "durable", phrase: "before the post's disk"},
-		"a needless statement": {stream: []uint64{1, 2, record.Hash(nil)}, broken: "prefix", phrase: "nobody published"},
-		"twice":                {stream: []uint64{1, 2, 2}, broken: "prefix reports", phrase: "in the stream twice"},
+		"right":                 {stream: []uint64{1, 2}},
+		"replaced":              {stream: []uint64{2}, subject: "at", replaced: true},
+		"lost":                  {stream: []uint64{2}, broken: "reports", phrase: "the stream lacks it"},
+		"lost, on subject":      {stream: []uint64{2}, subject: "at", broken: "reports", phrase: "the stream lacks it"},
+		"falsely replaced":      {stream: []uint64{2}, replaced: true, broken: "reports", phrase: "nothing could replace it"},
+		"destroyed, and told":   {stream: []uint64{2}, steps: []record.ReportStep{record.ReportDestroyed, record.ReportLost}},
+		"destroyed in silence":  {stream: []uint64{2}, steps: []record.ReportStep{record.ReportDestroyed}, broken: "reports", phrase: "the stream lacks it"},
+		"falsely called lost":   {stream: []uint64{2}, steps: []record.ReportStep{record.ReportLost}, broken: "reports", phrase: "the stream lacks it"},
+		"swapped":               {stream: []uint64{2, 1}, broken: "reports", phrase: "after its report 2"},
+		"on two disks":          {stream: []uint64{1, 2}, lateDisks: []int{2, 3}, broken: "durable", phrase: "before three disks"},
+		"not at the post":       {stream: []uint64{1, 2}, lateDisks: []int{0}, broken: "durable", phrase: "before the post's disk"},
+		"a needless statement":  {stream: []uint64{1, 2, record.Hash(nil)}, broken: "prefix", phrase: "nobody published"},
+		"a statement":           {stream: []uint64{1, 2, record.Hash(nil)}, subject: "at"},
+		"a statement too many":  {stream: []uint64{1, 2, record.Hash(nil), record.Hash(nil)}, subject: "at", broken: "prefix", phrase: "give cause for 1"},
+		"accepted, and emptied": {stream: []uint64{1, 2, record.Hash(nil)}, subject: "at", steps: []record.ReportStep{record.ReportAccepted}, broken: "durable prefix", phrase: "both a statement and an update"},
+		"twice":                 {stream: []uint64{1, 2, 2}, broken: "prefix reports", phrase: "in the stream twice"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			st := newStory(t, twoBridges+light, 100)
@@ -47,7 +50,7 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 				run.Contents[i].Recovered = content.Hash == record.Hash(nil)
 			}
 			for id := uint64(1); id <= 2; id++ {
-				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: id, Step: record.ReportSent, Hash: id, Subject: c.subject},
+				run.Reports = append(run.Reports, record.Report{Node: 4, ID: id, Step: record.ReportSent, Hash: id, Subject: c.subject},
 					record.Report{At: time.Second, Node: 4, ID: id, Step: record.ReportQueued})
 				for disk := range 4 {
 					synced := record.Report{At: 2 * time.Second, Node: disk, Step: record.ReportSynced, Hash: id}
@@ -57,8 +60,9 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 					run.Reports = append(run.Reports, synced, synced)
 				}
 			}
+			last := run.Contents[len(run.Contents)-1]
 			for _, step := range c.steps {
-				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: 1, Step: step})
+				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: 1, Step: step, Term: last.Term, Seq: last.Seq})
 			}
 			if c.replaced {
 				run.Reports = append(run.Reports, record.Report{At: time.Second, Node: 4, ID: 1, Step: record.ReportReplaced})

@@ -12,7 +12,7 @@ import (
 
 // checkStatements lets a term have no more statements than the reports sent by then give cause for. Readers get them empty, so they can only be counted.
 func (j *judge) checkStatements(found *breaches) {
-	causes := statementCauses{judge: j, runs: map[int][]*report{}}
+	causes := statementCauses{judge: j, runs: map[int][]*report{}, raised: map[runsValue]int{}}
 	stated := map[record.Term]int{}
 	for _, seq := range slices.Sorted(maps.Keys(j.stream.claims)) {
 		for _, c := range j.stream.claims[seq] {
@@ -33,6 +33,12 @@ type statementCauses struct {
 	unread []*report
 	times  []time.Duration   // from which each cause holds
 	runs   map[int][]*report // each node's first report with a subject in each run
+	raised map[runsValue]int
+}
+
+type runsValue struct {
+	subject  string
+	runStart time.Duration
 }
 
 func (s *statementCauses) reach(count int, by time.Duration) bool {
@@ -57,13 +63,14 @@ func (j *judge) runStart(r *report) (start time.Duration) {
 	return start
 }
 
-// toRaise counts statements of a report's rank. It needs none if its run had heard news, or if it never left.
+// toRaise counts statements of a report's rank. It needs none if its run had heard news, or if it never left, and a run hears its horizon once in a term.
 // An urgent one that no post answers for may have one after 1 s, 2 s more, 4 s more and so on.
 func (s *statementCauses) toRaise(r *report) int {
-	switch {
-	case r.replaced || s.heardNewsSince(s.runStart(r), r):
+	value := runsValue{r.sent.Subject, s.runStart(r)}
+	if r.replaced || !r.Urgent && s.raised[value] >= len(s.stream.born) || s.heardNewsSince(value.runStart, r) {
 		return 0
-	case r.Urgent:
+	}
+	if s.raised[value]++; r.Urgent {
 		return 1 + bits.Len64(uint64(max(min(max(r.delivered, r.told), s.end)-r.Offered, 0)/time.Second))
 	}
 	return 1

@@ -60,7 +60,7 @@ func (m *marks) thin(now time.Duration) {
 func (m marks) horizonOf(now, age time.Duration) packet.Origin {
 	began := now - (age - age/ageSlack)
 	at := sort.Search(len(m), func(i int) bool { return m[i].from > began }) - 1
-	if at < 2 {
+	if at < 0 || (packet.Tick{Heard: m[at].mark}).Compare(packet.Tick{Heard: m[0].mark}) < 0 {
 		at = 0
 	}
 	return m[at].mark

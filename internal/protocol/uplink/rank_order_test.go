@@ -106,6 +106,14 @@ func (f *fortunes) read(r fortune) {
 	}
 }
 
+// raise follows some reports of the present run with a statement of its clock, which must upset no proof.
+func (f *fortunes) raise(r fortune) {
+	if r.run == f.run && r.number%2 == 0 && !r.label.Rank.IsStatement() {
+		r.label.Rank, r.knows, r.heard = packet.Statement(f.custody.clock(), ""), nil, 0
+		f.waiting = append(f.waiting, r)
+	}
+}
+
 func (f *fortunes) step(random *rand.Rand) {
 	switch draw := random.IntN(16); {
 	case draw < 1:
@@ -120,7 +128,9 @@ func (f *fortunes) step(random *rand.Rand) {
 	case draw < 10 && len(f.waiting) > 0:
 		f.log(random.IntN(len(f.waiting)))
 	case draw < 12 && len(f.logged) > 0:
-		f.read(f.logged[random.IntN(len(f.logged))])
+		r := f.logged[random.IntN(len(f.logged))]
+		f.read(r)
+		f.raise(r)
 	default:
 		f.report([]string{"at", "at", "sos"}[random.IntN(3)])
 	}
