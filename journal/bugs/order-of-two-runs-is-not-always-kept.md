@@ -31,7 +31,7 @@ By what they heard, A beats D and D beats B. But B is proved to follow A. So the
 
 **A second reader upholds those bounds.** They can only be moved, the design states them, and each needs a lost disk and several more runs to reach it.
 The replaced tests are as strict, with one exception. Once any node with a lost disk has reported in two runs, the checker lets any number of statements pass, from any node.
-It also does not compare a statement with the earlier claims to its number, so an accepted update that was delivered as one would pass that check.
+It also does not compare a statement with the earlier claims to its number, so an accepted update that was delivered as one would pass that check. It now compares them, and counts statements against their causes.
 
 **One more case: only a neighbour knew the order.** A tablet and its neighbour are cut off from the post. The neighbour keeps the tablet's urgent report A.
 The tablet is emptied, is linked to that neighbour for 8 s, sends B on the same subject, and stops for good. The neighbour brings both, and the state kept A, in six timings of six.
