@@ -20,7 +20,7 @@ type Digest struct {
 	spoilt  bool   // the block has a packet that no post would make
 	scratch []byte
 	sums    []byte // the packets' digests, since the last signed one
-	// Proved, if set, hears of each run that Verify finds good. They last only for the call.
+	// Proved, if set, hears of each run that is signed, or that Verify finds good. They last only for the call.
 	Proved func(Digests)
 }
 
@@ -76,6 +76,7 @@ func (d *Digest) SignRun(run [][]byte, secret ed25519.PrivateKey) {
 		_, share, _ := split(raw)
 		copy(share, signature[shareAt(i, len(run)):])
 	}
+	d.tellProved(signature)
 	d.close(run[last], signature)
 }
 
@@ -89,11 +90,17 @@ func shareAt(i, packets int) int {
 func (d *Digest) Verify(raw []byte, key ed25519.PublicKey, verify func(key ed25519.PublicKey, message, signature []byte) bool) bool {
 	signature := d.open(raw)
 	good := signature != nil && !d.spoilt && verify(key, d.statement(), signature)
-	if count := len(d.sums) / sumSize; good && count > 0 && d.Proved != nil {
-		d.Proved(Digests{d.next + 1 - uint64(count), signature, d.sums})
+	if good {
+		d.tellProved(signature)
 	}
 	d.close(raw, signature)
 	return good
+}
+
+func (d *Digest) tellProved(signature []byte) {
+	if count := len(d.sums) / sumSize; count > 0 && d.Proved != nil {
+		d.Proved(Digests{d.next + 1 - uint64(count), signature, d.sums})
+	}
 }
 
 // FirstBatch takes packets that follow a missing one, and returns the index of the first that starts a batch

@@ -14,6 +14,8 @@ const (
 	leastSize = 128
 	// framesApart is how far a path may reorder pieces before their frame is lost.
 	framesApart = 64
+	// A frame gets up to mostPadding bytes, and mostPadded in a row do.
+	mostPadding, mostPadded = 16, 16
 )
 
 // Send implements radio.Radio.
@@ -25,7 +27,7 @@ func (r *Radio) Send(name radio.Addr, frame []byte) {
 	case l.to.bare:
 		r.socket.SendOn(l.path.Route, r.codec.end(r.codec.begin(kindBareFrame, l.id), frame))
 	case frameHeader+len(frame) <= l.path.size:
-		r.transmit(l, r.header(l, kindFrame), frame)
+		r.sendWhole(l, frame)
 	default:
 		r.sendPieces(l, frame)
 	}
@@ -49,6 +51,28 @@ func (r *Radio) header(l *link, k kind) []byte {
 func (r *Radio) transmit(l *link, header, body []byte) {
 	l.watch.sent(len(header) + len(body))
 	r.socket.SendOn(l.path.Route, r.codec.end(header, body))
+}
+
+func (r *Radio) sendWhole(l *link, frame []byte) {
+	if padding := l.evener.padding(len(frame)); padding > 0 && l.watch.flatOut() && frameHeader+len(frame)+padding <= l.path.size {
+		tail := [mostPadding]byte{mostPadding - 1: byte(padding)}
+		r.transmit(l, append(r.header(l, kindPadded), frame...), tail[mostPadding-padding:])
+	} else {
+		r.transmit(l, r.header(l, kindFrame), frame)
+	}
+}
+
+// evener pads a frame to the length of those before it. Packets of short updates differ by a few bytes, and only datagrams
+// of one length can leave as a train.
+type evener struct{ length, padded int }
+
+func (e *evener) padding(length int) int {
+	if lack := e.length - length; lack > 0 && lack <= mostPadding && e.padded < mostPadded {
+		e.padded++
+		return lack
+	}
+	*e = evener{length: length}
+	return 0
 }
 
 // sendPieces cuts a frame evenly, so that its pieces can leave as one train.
@@ -83,6 +107,8 @@ func (r *Radio) hearFrame(now time.Duration, a *Arrival, node radio.Listener) {
 		l.watch.heard(now, len(a.Datagram), int(binary.BigEndian.Uint16(frame)))
 		if frame = frame[2:]; k == kindPiece {
 			frame = l.assemble(frame)
+		} else if k == kindPadded {
+			frame = frame[:max(len(frame)-int(frame[len(frame)-1]), 0)]
 		}
 	}
 	if len(frame) > 0 && len(frame) <= radio.MaxFrame {

@@ -64,6 +64,7 @@ type link struct {
 	watch watch
 	choice
 	serial   uint16 // of the last frame sent in pieces
+	evener   evener
 	partials *[framesApart]partial
 }
 

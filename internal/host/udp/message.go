@@ -12,6 +12,7 @@ import (
 //
 //	bare frame: kind | link u32 | the frame, which the layer above has sealed
 //	frame:      kind | link u32 | longest u16 | the frame
+//	padded:     kind | link u32 | longest u16 | the frame | zeros | their count + 1 u8
 //	piece:      kind | link u32 | longest u16 | serial u16 | frame's length u16 | index u4, count u4 | part of the frame
 //	group:      kind | from u64 | the frame
 //	greeting:   kind | flags u32 | from u64 | to u64 | round u32 | dials u32 | beacon | tag [8]
@@ -36,6 +37,7 @@ const (
 	kindProbe // does this route work, for a datagram this long?
 	kindEcho  // your probe came
 	kindGroup // a frame for all on this wire
+	kindPadded
 )
 
 type flags uint8

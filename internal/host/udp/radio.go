@@ -70,7 +70,7 @@ func (r *Radio) hear(now time.Duration, a *Arrival, node radio.Listener) {
 	if len(a.Datagram) <= bareHeader {
 		return
 	}
-	if k := kind(a.Datagram[0]); k == kindBareFrame || (k == kindFrame || k == kindPiece) && len(a.Datagram) > frameHeader {
+	if k := kind(a.Datagram[0]); k == kindBareFrame || (k == kindFrame || k == kindPiece || k == kindPadded) && len(a.Datagram) > frameHeader {
 		r.hearFrame(now, a, node)
 		return
 	}

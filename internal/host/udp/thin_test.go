@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -55,5 +56,29 @@ func TestProbesBackOffBehindALongQueue(t *testing.T) {
 	}
 	if padded == 0 || padded > 6*volleyProbes {
 		t.Errorf("%d full probes were sent in 30 s", padded)
+	}
+}
+
+func TestFramesOfNearlyOneLengthAreEvenedOnlyFlatOut(t *testing.T) {
+	n, a, b := linkedPair(t)
+	for _, wantLengths := range []int{3, 1} {
+		n.run(10 * time.Millisecond)
+		n.sent, b.heard = nil, nil
+		var texts []string
+		for _, length := range []int{100, 99, 100 - mostPadding, 100} {
+			texts = append(texts, strings.Repeat("x", length))
+			a.say(b.self, texts[len(texts)-1])
+		}
+		lengths := map[int]bool{}
+		for _, f := range n.sent {
+			lengths[len(f.data)] = true
+		}
+		if n.run(10 * time.Millisecond); len(lengths) != wantLengths {
+			t.Errorf("the datagrams have the lengths %v, want %d", lengths, wantLengths)
+		}
+		b.expect(t, texts...)
+		for range busyRound {
+			a.say(b.self, "frame")
+		}
 	}
 }

@@ -56,10 +56,11 @@ func (w *watch) report() uint16 {
 // reported is the longest datagram that has lately reached the peer.
 func (w *watch) reported() int { return max(w.last.reported, w.this.reported) }
 
-func (w *watch) busy() bool {
-	sent := max(w.this.datagrams, w.last.datagrams)
-	return sent > busyRound || w.cable && sent > cableRound
-}
+func (w *watch) busy() bool { return w.flatOut() || w.cable && w.sentLately() > cableRound }
+
+func (w *watch) flatOut() bool { return w.sentLately() > busyRound }
+
+func (w *watch) sentLately() int { return max(w.this.datagrams, w.last.datagrams) }
 
 func (w *watch) deaf(now time.Duration) bool { return now-w.heardAt > deafTime+2*w.rest }
 

@@ -57,6 +57,7 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 		l.forced++
 	}
 	p.pager = pager.New(pager.Config{Keeper: l.keeper, Queue: l.desk, First: l.term.First, NoCompression: l.noCompression, WallClock: h.TimeOfDay})
+	opened.Digest.Proved = l.digests.Expect
 	p.press = press.New(now, press.Config{
 		Source: l.desk, Pages: p.pager, Post: p, Log: l.log, Tally: p.tally, Term: l.term, Digest: opened.Digest, Secret: l.keys.PostSecret(l.term.Term),
 		Capacity: l.capacity, NoCompression: l.noCompression, WallClock: l.wallClock,
