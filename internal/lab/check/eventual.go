@@ -107,7 +107,8 @@ func (i *island) checkDeadlines(owed []*update, reach *flow.Graph, found *breach
 			holders = append(holders, node)
 		}
 	}
-	counted := flow.New(len(i.inside), i.mesh.at(stopped).counted)
+	atStop := i.mesh.at(stopped)
+	counted := flow.New(len(i.inside), atStop.counted)
 	for _, l := range late {
 		// Any flow above this would have been in time, so the search can stop there.
 		enough := 1.01 * 2 * l.backlog / (l.at - stopped - settleTime).Seconds()
@@ -119,7 +120,7 @@ func (i *island) checkDeadlines(owed []*update, reach *flow.Graph, found *breach
 		if maxFlow == 0 {
 			maxFlow = reach.MaxFlow(sources, l.node, min(enough, bestPairs(reach, l.node, i.scenario.Radio.MaxLinks)))
 		}
-		if maxFlow == 0 || l.at > deadline(stopped, l.backlog, maxFlow) {
+		if maxFlow = min(maxFlow, atStop.crowd(atStop.counted).Intake(l.node)); maxFlow == 0 || l.at > deadline(stopped, l.backlog, maxFlow) {
 			found.add("%v had everything only at %v, too late for a backlog of %.0f packets at %v", oneNode(l.node), l.at, l.backlog, stopped)
 		}
 	}

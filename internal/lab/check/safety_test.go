@@ -106,9 +106,14 @@ func TestEventualIsJudgedFromWhoeverHoldsACopy(t *testing.T) {
 
 func TestABacklogEarnsTwiceItsTimeAtTheMaxFlow(t *testing.T) {
 	t.Parallel()
-	// Node 5 is away until the end, and then lacks 5,000 packets, with a max-flow of 800 from 3 and 4.
-	for done, broken := range map[time.Duration]string{172 * sec: "", 173 * sec: "eventual"} {
-		st := newStory(t, twoBridges+light+"events: [{at: 0s, do: pause, nodes: [5]}, {at: 100s, do: resume, nodes: [5]}]", 1000)
+	// Node 5 is away until the end, and then lacks 5,000 packets, with a max-flow of 800 from 3 and 4, or 400 if those share a channel.
+	expectDeadline(t, "", 172*sec)
+	expectDeadline(t, "cells: [{nodes: [3, 4, 5], pps: 400}]\n", 184*sec+sec/2)
+}
+
+func expectDeadline(t *testing.T, cells string, inTime time.Duration) {
+	for done, broken := range map[time.Duration]string{inTime: "", inTime + sec: "eventual"} {
+		st := newStory(t, twoBridges+light+cells+"events: [{at: 0s, do: pause, nodes: [5]}, {at: 100s, do: resume, nodes: [5]}]", 1000)
 		for node := range 5 {
 			st.retime(node, func(d delivery) time.Duration { return min(d.at, 100*sec) })
 		}
