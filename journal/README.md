@@ -56,6 +56,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [A queue that jitter hides](a-queue-that-jitter-hides.md) | Where delays cannot show the queue, pace by which frames of a burst are lost. | 1.6% of frames dropped on a fast and jittery link, from 71% or more |
 | [A shared channel](a-shared-channel.md) | Tell a shared queue from a lossy radio by waits that the meter did not plan, and then send within an allowance. Its steps were **replaced** by those of [a deep shared queue](a-deep-shared-queue.md). | About 3% of frames dropped on one channel, from 75% |
 | [Quiet crowds](quiet-crowds.md) | A node in a crowd spends a fixed part of its share of the channel on frames without data. | A hundred tablets on 10 Mbit/s get 9 updates a second, from none |
+| [History by air](history-by-air.md) | A tablet keeps all that it overhears, and the speaker replays what many lack, once and behind the stream. | While a quarter of 48 catch up, the others get 600 updates a second, from 143 |
 | [One frame for a crowd](one-frame-for-a-crowd.md) | Whoever gains from outside a group speaks it once for all, where that pays. | Among 16, 48 and 100 tablets on 10 Mbit/s, about 920, 900 and 780 updates a second |
 | [One queue for all links](one-queue-for-all-links.md) | Judge a slow channel by the node, and tell it from radios of their own by how acks spread. | Slow radios get 0.95 of their cut, from 0.42 |
 | [A deep shared queue](a-deep-shared-queue.md) | Move allowances more gently, and trust no rate that was measured among the frames of others. | 5 to 8% more updates on one channel |

@@ -1,9 +1,9 @@
 # A tablet that catches up on a slow shared channel takes the others' share
-- State: open
+- State: fixed
 - Kind: promise
 - Case: none
 - Found by: review
-- Test: `test/open/links/catching-up-crowds-a-slow-channel.py`; `TestThePostMakesRoomOnASlowChannelForATabletThatCatchesUp` in `internal/lab/sim` for what is fixed
+- Test: `TestALongBacklogTakesOnlyTheIdleAirOfASlowChannel` and `TestThePostMakesRoomOnASlowChannelForATabletThatCatchesUp` in `internal/lab/sim`
 
 **How it shows.** Nine nodes share a channel of 86 frames/s, which is 11 for each tablet. One comes back lacking 3,100 packets. It is about 30 s late after its minute, and the others get 74 to 82% of a load of 8. Flat out they get 56%.
 A load of 5 keeps every promise, and so does an absence of 120 s in place of 390 s. Nothing is lost.
@@ -16,8 +16,6 @@ With a map on that tablet, the fetcher brings the history. It used to [crawl](hi
 **Tried.** With a map, the tablet's judgement also swings between short and long as its intake does. Judging by its best intake since the change took two seeds of three from 25 and 15 s late to 4.4 s. All three still broke
 a promise, and nothing changed without a map, so it was not kept.
 
-**Fix so far.** That backlog now clears in its minute. The tablet counts the air of the others' copies in what it could take in, and asks the post for it. [The entry on slow radios](../one-queue-for-all-links.md) has the figures.
+**A first fix.** That backlog now clears in its minute. The tablet counts the air of the others' copies in what it could take in, and asks the post for it. [The entry on slow radios](../one-queue-for-all-links.md) has the figures.
 
-**What is left.** A backlog of over about 40 s of the whole channel cannot. It should leave the others their rate, but they get 52 to 76%.
-
-**Left to try.** Space the frames to a tablet whose backlog is long.
+**The second.** A backlog of over about 40 s of the whole channel cannot clear in a minute, and left the others 52 to 76%. A link that brings history now [takes only idle air](../history-by-air.md), and they get 98%.

@@ -195,3 +195,14 @@ func TestACrowdMakesGoodAnOutageByGroupFrames(t *testing.T) {
 		t.Errorf("the slowest has %d of the %d updates that were made by the end of the outage", run.leastRead(), made)
 	}
 }
+
+func TestADeafTabletDoesNotMakeTheStreamATrickle(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	for seed := range 3 {
+		run := startCells(t, fmt.Sprintf("seed: %d, %s", seed, oneCell(16, "loss: 0.05, deaf: [16]", "200")), nil)
+		if read, _ := crowdRates(t, run, 1, 15, 20); read < 180 {
+			t.Errorf("with seed %d, the slowest read %.0f updates a second", seed, read)
+		}
+	}
+}

@@ -67,3 +67,15 @@ func TestThePostKeepsToThePaceOfACrowdThatIsFarFromIt(t *testing.T) {
 		links: [[0, 1, 400], [0, 2, 400], [1, 2, 400], [2, 3, 400], [3, 4, 400]], cells: [{pps: 600, nodes: [`+crowd+`]}]`,
 		Options{StandIn: true, CopiesOnly: true}), 1000)
 }
+
+func TestTwoHundredListenersSpendUnderATenthOfTheirChannel(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := besideThePost(t, 200, "loss: 0.05", "10")
+	runUntil(t, run, 25)
+	air := run.ChannelTraffic()
+	read, _ := crowdRates(t, run, 1, 25, 35)
+	if chatter := (run.ChannelTraffic().Chatter - air.Chatter).Seconds() / 10; chatter > 0.1 || read < 9 {
+		t.Errorf("frames without data took %.0f%% of the channel, and the slowest read %.1f updates a second", 100*chatter, read)
+	}
+}

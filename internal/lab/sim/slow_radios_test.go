@@ -73,3 +73,11 @@ func TestThePostMakesRoomOnASlowChannelForATabletThatCatchesUp(t *testing.T) {
 	site := strings.Replace(channelSite(9, 20_000, "pps: 86, queue: 100", "8"), "duration: 2m", "seed: 1, duration: 520s", 1)
 	keepsPromises(t, start(t, site+", events: [{at: 10s, do: crash, nodes: [3]}, {at: 400s, do: restart, nodes: [3], disk: kept}]", Options{StandIn: true, CopiesOnly: true}), 3500)
 }
+
+// This one lacks 6,300 packets, so the others are owed their rate meanwhile.
+func TestALongBacklogTakesOnlyTheIdleAirOfASlowChannel(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	site := strings.Replace(channelSite(9, 20_000, "pps: 86, queue: 100", "8"), "duration: 2m", "seed: 1, duration: 920s", 1)
+	keepsPromises(t, start(t, site+", events: [{at: 10s, do: crash, nodes: [3]}, {at: 800s, do: restart, nodes: [3], disk: kept}]", Options{StandIn: true, CopiesOnly: true}), 7000)
+}

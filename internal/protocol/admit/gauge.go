@@ -61,6 +61,8 @@ type Own struct {
 	Yielding bool
 	// Sharers is the other tablets that take copies on its channel, whose air a slower post would free.
 	Sharers float64
+	// Overhears says that its intake includes the live stream, however far behind it is.
+	Overhears bool
 }
 
 // Gauge is one node's running values.

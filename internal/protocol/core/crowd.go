@@ -8,6 +8,7 @@ import (
 	"tidecast/internal/base/radio"
 	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/hush"
+	"tidecast/internal/protocol/link"
 	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/wire"
 )
@@ -21,6 +22,16 @@ const warningLife = 10 * time.Second
 // lossHaste is how many times sooner than other news a loss is told.
 const lossHaste = 3
 
+// airedMemory is how long a crowd counts as served by group frames after this node or a neighbour was. A tablet that is deaf, or a short
+// outage, must not make the post keep to a trickle.
+const airedMemory = 5 * time.Second
+
+// aheadOfStream is the multiple of the pace past which a peer's copies are history, and so take only idle air.
+const aheadOfStream = 1.25
+
+// firstPart is the part of a share with which a link starts. All of a tablet's links may start at once.
+const firstPart = 0.5
+
 // enoughSigns keeps one node's mistake from spreading.
 const enoughSigns = 2
 
@@ -32,6 +43,25 @@ type crowd struct {
 	only         bool // it has no link out of the crowd
 	// way is the one link that takes the worst values towards the post, so that the others can rest. It is nil outside a crowd.
 	way *port
+	// overhearing says that a group frame is being taken in.
+	overhearing bool
+	// heard counts the long ones since the last silence, with or without their key.
+	heard               int
+	heardAt, airedUntil time.Duration
+}
+
+// A run of speechFrames with no speechPause is a stream, and not just a trial.
+const speechFrames, speechPause = 32, 500 * time.Millisecond
+
+func (c *crowd) hear(now time.Duration) {
+	if now-c.heardAt > speechPause {
+		c.heard = 0
+	}
+	c.heard, c.heardAt = c.heard+1, now
+}
+
+func (c *crowd) hearsSpeech(now time.Duration) bool {
+	return c.heard >= speechFrames && now-c.heardAt <= speechPause
 }
 
 // quiet is a link's part in that. Its times are 0 outside a crowd.
@@ -41,7 +71,9 @@ type quiet struct {
 	peerRest   time.Duration
 	warnsUntil time.Duration
 	supplied   admit.Rate // data sent to the peer
-	beyond     float64    // the tablets whose word comes by this link
+	withheld   []withheld
+	aired      bool    // the peer has overheard since the last data
+	beyond     float64 // the tablets whose word comes by this link
 }
 
 // countCrowd finds the network that has most of those in reach.
@@ -100,10 +132,14 @@ func (n *Node) readCrowd() (r hush.Reading, t tally) {
 		t.add(n.now, p)
 		view, sends := &n.view.Links[p.number], p.quiet.supplied.Update(n.now-n.reviewedAt)
 		r.Copies, r.Intake, supplied = r.Copies+view.UsefulIn, max(r.Intake, view.Intake), max(supplied, sends)
+		r.Jammed = r.Jammed || view.Overhears && n.now < p.quiet.warnsUntil // a speaker is the second sign
 		r.Doubted = r.Doubted || p.sent.MayBeFilledBy(sends) || p == n.crowd.way && p.quiet.peerRest == 0
 	}
 	r.Copies = max(r.Copies, supplied) // the post, and a tablet that brings the stream in, only send them
-	r.Jammed, r.Full = t.jammed >= enoughSigns || t.jammed > 0 && n.warning.Full(n.now), 2*t.waiting > t.links
+	r.Jammed, r.Full = r.Jammed || t.jammed >= enoughSigns || t.jammed > 0 && n.warning.Full(n.now), 2*t.waiting > t.links
+	if n.crowd.hearsSpeech(n.now) && t.links > 0 && (n.view.CatchingUp || n.gauge.Pulse.Stamp == 0) {
+		r.Jammed = true // those who return together may link only with each other at first, and their history would jam it
+	}
 	r.Doubted = r.Doubted || t.resting == 0
 	if r.Peers < hush.LeastCrowd {
 		r.Peers, r.Unsure = max(n.crowd.inReach, 1), true
@@ -124,13 +160,16 @@ func (n *Node) reviewCrowd() {
 	}
 	c.only = !slices.ContainsFunc(n.ports, func(p *port) bool { return p != nil && p.joined && !n.inCrowd(p) })
 	n.view.SurelyFull = c.On(n.now) && signs.resting >= enoughSigns
-	n.gauge.Crowded = n.crowded() && n.view.SurelyFull && n.view.ChannelFull
+	n.gauge.Crowded = n.crowded() && n.view.SurelyFull && n.view.ChannelFull && n.now >= c.airedUntil
 	n.chooseWay()
 	for _, p := range n.ports {
 		if p == nil {
 			continue
 		}
-		if !c.On(n.now) || !n.inCrowd(p) {
+		if c.hearsSpeech(n.now) {
+			n.holdTrains(p)
+		}
+		if n.release(p, false); !c.On(n.now) || !n.inCrowd(p) {
 			p.sent.LeaveCrowd()
 			p.quiet.gap, p.quiet.rest = 0, 0
 			continue
@@ -144,12 +183,27 @@ func (n *Node) reviewCrowd() {
 			tablets = 1
 		}
 		if c.peers >= hush.LeastCrowd {
-			p.sent.JoinCrowd(2 * c.Share())
+			p.sent.JoinCrowd(firstPart * c.Share())
 		} else {
 			p.sent.LeaveCrowd()
 		}
-		p.quiet.gap, p.quiet.rest = c.Spacing(tablets, p.overhears && n.view.Links[p.number].Overhears)
+		view := &n.view.Links[p.number]
+		p.quiet.gap, p.quiet.rest = c.Spacing(tablets, p.overhears && view.Overhears)
+		p.sent.GiveWay((view.CatchingUp || p.outbox.Has(control.Spare)) && view.Intake > aheadOfStream*n.view.Pace)
+		if p.quiet.aired = p.quiet.aired || p.overhears; p.overhears || view.Overhears {
+			c.airedUntil = n.now + airedMemory
+		}
 	}
+}
+
+// supplyCrowd counts a copy that is leaving. A link's allowance grows while the air does its work. If that fails, all links
+// start at once, so each starts again from its part of the peer's share.
+func (n *Node) supplyCrowd(p *port) {
+	if p.quiet.aired && n.now-p.dataAt > 2*hush.MostGap {
+		p.sent.StartAgain(firstPart * n.crowd.Share())
+	}
+	p.quiet.aired = false
+	p.quiet.supplied.Add(1)
 }
 
 // chooseWay prefers the link that brings the stream, whose acks go anyway.
@@ -186,9 +240,19 @@ func (n *Node) hearRest(p *port, f *wire.Frame) {
 	}
 	if rest > 0 && p.quiet.peerRest == 0 {
 		p.quiet.warnsUntil = n.now + warningLife
+		for _, other := range n.ports {
+			n.holdTrains(other)
+		}
 	}
 	p.quiet.peerRest, p.quiet.beyond = rest, f.Pulse.Tablets
 	p.sent.PeerHoldsAcks(min(f.Rest, hush.MostGap))
+}
+
+// holdTrains gives a node that has just come time to hear that it is in a crowd. The padding of a few such would jam it.
+func (n *Node) holdTrains(p *port) {
+	if n.crowd.peers >= hush.LeastCrowd && n.inCrowd(p) {
+		p.sent.HoldTrains(n.now + 2*link.Heartbeat)
+	}
 }
 
 // restsUntil is when a link in a crowd may next send a frame without data. One that carries nobody's word to the post

@@ -27,6 +27,9 @@ const (
 // send builds, seals and sends one frame.
 func (n *Node) send(p *port, data []byte, tag uint64) {
 	f, number := &n.out, p.sent.Next()
+	if len(p.quiet.withheld) > 0 {
+		n.release(p, true)
+	}
 	// Data is charged at its longest, so that the schedule does not depend on what updates hold.
 	room, want, idleSince := mostBody, wire.WantNothing, n.now
 	if tag != 0 {

@@ -15,7 +15,7 @@ type outbox struct {
 
 func (o outbox) Tell(port control.Port, key uint64, message []byte, urgency control.Urgency) {
 	p := o.node.ports[port]
-	if p == nil {
+	if p == nil || o.node.withhold(p, o.party, key, message, urgency) {
 		return
 	}
 	if urgency == control.Onward {

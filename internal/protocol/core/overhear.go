@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/protocol/overhear"
 )
@@ -40,8 +41,11 @@ func (n *Node) Overhear(now time.Duration, from radio.Addr, frame []byte) {
 	n.now = now
 	n.counters.FramesReceived++
 	n.followLedger()
+	if n.crowd.overhearing = true; len(frame)+n.shortBy > packet.Capacity {
+		n.crowd.hear(now)
+	}
 	symbol, grew := n.air.Overhear(now, from, frame)
-	if !symbol {
+	if n.crowd.overhearing = false; !symbol {
 		return
 	}
 	if n.counters.DataReceived++; grew {
@@ -55,5 +59,6 @@ func (n *Node) Overhear(now time.Duration, from radio.Addr, frame []byte) {
 // voiceOn keeps a link in its group, and returns the voice that stands in for it, if any. The peer must not be shunned.
 func (n *Node) voiceOn(p *port) (overhear.Voice, bool) {
 	n.air.Place(n.now, p.number, p.addr, p.sent.Shared() || n.view.ChannelFull)
+	n.air.Alive(p.number, p.heardAt)
 	return n.air.VoiceOn(n.now, p.number)
 }

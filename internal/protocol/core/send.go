@@ -46,9 +46,10 @@ func (n *Node) serve(p *port) time.Duration {
 			data, tag = n.policy.Next(n.now, p.number, data)
 		}
 		if tag != 0 {
-			if n.cargo, p.dataAt = data, n.now; p.quiet.rest > 0 {
-				p.quiet.supplied.Add(1)
+			if p.quiet.rest > 0 {
+				n.supplyCrowd(p)
 			}
+			n.cargo, p.dataAt = data, n.now
 		} else if due := n.bareDue(p); !p.dataOwed && due > n.now {
 			return min(due, p.sent.ResumeAt(n.now))
 		}

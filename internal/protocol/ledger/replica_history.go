@@ -237,6 +237,11 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 	if verdict, sought := l.history.glances.Take(start, block); sought && start > l.frontier() && !l.history.backlog.Pressing() {
 		return verdict
 	}
+	return l.takeBlock(now, start, block)
+}
+
+// takeBlock keeps what a signature vouches for of a block of the node's own history.
+func (l *replica) takeBlock(now time.Duration, start uint64, block *fetch.Block) fetch.Verdict {
 	l.shelf.Take(now, start, block)
 	verdict, good := l.history.backlog.Take(now, start, block)
 	if verdict == fetch.Forged {

@@ -14,6 +14,8 @@ const (
 	kept, leastAllowance = 0.85, 2
 	// A queue of over longWait seconds is bad even if it drops nothing, and costs longWaitCost of a round.
 	longWait, longWaitCost = 0.06, 0.05
+	// One that gives way rises givingWay times more slowly.
+	givingWay = 3
 	// firstAllowance is for a new link on a channel that is known to be full.
 	firstAllowance = 10
 	// It stays within the link's own rate, or overUse times what it sends. A rate that was measured among others' frames may be far too low.
@@ -23,22 +25,29 @@ const (
 // allowance is a link's part of a shared channel. The meter takes others' frames for changes of its own
 // link, and is no guide there.
 type allowance struct {
-	rate    float64       // frames of data a second
-	fastest float64       // that the meter has ever been sure of
-	paidAt  time.Duration // when the frames sent so far are paid for
+	rate     float64       // frames of data a second
+	fastest  float64       // that the meter has ever been sure of
+	paidAt   time.Duration // when the frames sent so far are paid for
+	givesWay bool          // a queue of over two frames is bad
 }
 
 // adjust moves the rate by a round that took that many seconds, on a radio with that loss.
-func (a *allowance) adjust(r *round, took, loss float64) {
+func (a *allowance) adjust(r *round, took, loss, dataTrip float64) {
 	// Wasted frames count too, so that the air goes to the links that bring news.
 	chance := sure * math.Sqrt(r.frames*loss) // a short round may lose that many more than usual
 	useful := min((1-(r.lost-chance)/r.frames)/(1-loss), 1) * (1 - r.wasted/r.frames)
 	if r.least > longWait {
 		useful = min(useful, 1-longWaitCost)
 	}
+	step := min(rise, a.rate/2)
+	if a.givesWay {
+		if step /= givingWay; r.least > leastWait+2*dataTrip {
+			useful = min(useful, 1-2*longWaitCost)
+		}
+	}
 	if r.least > leastWait && useful < 1 || r.most > leastWait && r.lossy(loss) {
 		a.rate = max(min(a.rate, r.size/took)*useful, kept*a.rate, leastAllowance)
-	} else if a.rate += min(rise, a.rate/2); r.least <= leastWait {
+	} else if a.rate += step; r.least <= leastWait {
 		a.rate *= 1 + calmRise
 	}
 }
@@ -75,6 +84,6 @@ func (m *meter) share(frame *departure, delay float64) {
 	if !wasShared { // what was taken for the radio's loss may have been drops
 		a.rate, m.loss = max(ended.size/took, leastAllowance), lossMeter{}
 	}
-	a.adjust(&ended, took, m.loss.share())
+	a.adjust(&ended, took, m.loss.share(), s.crowding.dataTrip.Seconds())
 	a.rate = min(a.rate, max(a.fastest, 1/m.air, overUse*ended.size/took))
 }

@@ -20,6 +20,7 @@ type crowding struct {
 	held     float64       // the share of trips that the link's own frames cannot explain
 	dataTrip time.Duration // the quickest round trip of a frame with data
 	ackHold  time.Duration // how much longer than usual the peer may take to answer
+	trainsAt time.Duration
 }
 
 // blend moves a share towards one more sample.
@@ -67,7 +68,20 @@ func (d *Departures) JoinCrowd(rate float64) {
 }
 
 // LeaveCrowd leaves the link to its own signs again.
-func (d *Departures) LeaveCrowd() { d.sharing.crowding.on = false }
+func (d *Departures) LeaveCrowd() { d.sharing.crowding.on, d.allowance.givesWay = false, false }
+
+// HoldTrains keeps the link from being measured with padding until then.
+func (d *Departures) HoldTrains(until time.Duration) {
+	d.sharing.crowding.trainsAt, d.train = max(d.sharing.crowding.trainsAt, until), 0
+}
+
+// GiveWay says whether the link is to take only air that others leave idle.
+func (d *Departures) GiveWay(gives bool) { d.allowance.givesWay = gives }
+
+// StartAgain lowers the allowance to that many frames a second.
+func (d *Departures) StartAgain(rate float64) {
+	d.allowance.rate = min(d.allowance.rate, max(rate, leastAllowance))
+}
 
 // PeerHoldsAcks says how much later than usual the peer may answer.
 func (d *Departures) PeerHoldsAcks(by time.Duration) { d.sharing.crowding.ackHold = by }

@@ -12,7 +12,9 @@ import (
 //
 //	news or spare   kind and flags | level | spares | symbol
 //	plea            kind | rank | spares | block
-//	mark            kind | the first block of which the speaker may have news | the post's signed mark
+//	mark            kind | the first block of which the speaker may have news | 1 + the first that it replays, or 0 | the post's signed mark
+//	wish            kind and flag | the last frame heard | for each block, its step from the one before and the symbols lacking
+//	replay          kind and flag | symbol
 //	farewell        kind
 //	probe           kind | train | place | padding
 const (
@@ -29,6 +31,8 @@ const (
 	pleaFrame
 	markFrame
 	farewellFrame
+	wishFrame
+	replayFrame
 	probeFrame
 
 	flagMore, flagPlain = 0x80, 0x40
@@ -41,12 +45,14 @@ type frame struct {
 	from voice
 	kind frameKind
 	// level and spares are as in the block's tally, with this frame. A plea has its sender's rank, and the spares that it wants in all.
-	level, spares int
-	more          bool // the speaker has more to say at once
-	plain         bool // all the block's news has been its first packets
-	block         uint64
-	train, place  uint8
-	content       []byte
+	level, spares  int
+	more           bool // the speaker has more to say at once, or of a replay; the post waits for a wisher
+	plain          bool // all the block's news has been its first packets
+	block, replays uint64
+	heard          voice
+	needs          []need
+	train, place   uint8
+	content        []byte
 }
 
 func (f *frame) appendTo(b []byte) []byte {
@@ -65,8 +71,14 @@ func (f *frame) appendTo(b []byte) []byte {
 	case probeFrame:
 		b = append(b, f.train, f.place)
 	case markFrame:
-		b = binary.AppendUvarint(b, f.block)
-	case farewellFrame:
+		b = binary.AppendUvarint(binary.AppendUvarint(b, f.block), f.replays+1)
+	case wishFrame:
+		b = binary.AppendUvarint(binary.AppendUvarint(b, f.heard.voice), uint64(f.heard.number))
+		var last uint64
+		for _, n := range f.needs {
+			b, last = append(binary.AppendVarint(b, int64(n.block-last)), byte(n.lack)), n.block
+		}
+	case farewellFrame, replayFrame:
 	}
 	return append(b, f.content...)
 }
@@ -83,8 +95,15 @@ func parseFrame(body []byte) (f frame, ok bool) {
 	case probeFrame:
 		f.train, f.place = r.Byte(), r.Byte()
 	case markFrame:
-		f.block = r.Uvarint()
-	case farewellFrame:
+		f.block, f.replays = r.Uvarint(), r.Uvarint()-1
+	case wishFrame:
+		f.heard = voice{r.Uvarint(), uint32(r.Uvarint())}
+		for block := uint64(0); r.OK() && r.Len() > 0 && len(f.needs) < mostWished; {
+			step := r.Uvarint()
+			block += step>>1 ^ -(step & 1)
+			f.needs = append(f.needs, need{block, min(int(r.Byte()), packet.BlockSize)})
+		}
+	case farewellFrame, replayFrame:
 	}
 	f.content = r.Bytes(r.Len())
 	return f, r.OK() && f.kind <= probeFrame && f.level <= packet.BlockSize && f.place < trainFrames

@@ -15,7 +15,8 @@ import (
 
 const (
 	// keyWait is how long a new link has to bring the group's key, before this node would draw another.
-	keyWait = 500 * time.Millisecond
+	// It has longKeyWait while frames come that this node cannot read, since a new key would interrupt their speaker.
+	keyWait, longKeyWait = 500 * time.Millisecond, 5 * time.Second
 	// keySpread is how long a new key is given to reach the crowd.
 	keySpread = 300 * time.Millisecond
 	// mostVoices bounds the memory against replays.
@@ -75,7 +76,7 @@ func (g *group) tradeKeys(now time.Duration, n *neighbour, shared bool) {
 		g.takeKey(now, theirs.Secret)
 		k.told[n.port] = true
 	}
-	if !k.held && shared && g.crowd >= leastCrowd && now-n.joinedAt > keyWait {
+	if !k.held && shared && g.crowd >= leastCrowd && now-n.joinedAt > keyWait && (now-g.unreadAt > keyWait || now-n.joinedAt > longKeyWait) {
 		g.drawKey(now)
 	}
 	if k.held && !k.told[n.port] {

@@ -1,7 +1,6 @@
 package overhear
 
 import (
-	"math"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -19,9 +18,6 @@ const (
 	// A node that misses over hardOfHearing of the last missMemory symbols asks its links, and does not hold up the crowd.
 	// More than longestMiss in a row were most likely lost to all.
 	hardOfHearing, missMemory, longestMiss = 0.35, 1024, 8
-	// gapBlocks is how many blocks that the air has passed by are pleaded for at once.
-	// They are within gapReach of the prefix, so that the scheduler can take them.
-	gapBlocks, gapReach = 6, 32
 	// listenGap is how often a node that lacks something looks at what it leaves to the air.
 	listenGap = 50 * time.Millisecond
 	// After a forgery that may have come by air, that is shunned for firstDistrust. The spell doubles while forgeries go on.
@@ -33,14 +29,17 @@ type listener struct {
 	credit  float64
 	relies  bool   // so the group's links are to send only what they are asked for,
 	airFrom uint64 // and are asked only for blocks before this
-	missed  float64
-	dueAt   time.Duration
+	// replaysFrom is the first block that is left to replays, or noBlock.
+	replaysFrom uint64
+	missed      float64
+	snubbed     bool // its last pleas had no answer, as from a speaker that is deaf
+	idle        bool
+	dueAt       time.Duration
 
-	airedTo   uint64        // the packets that the air's news has covered
-	keptUpAt  time.Duration // when it last carried news, or had none to carry
-	offeredAt time.Duration // when a speaker last said that it had passed blocks which this node lacks
-	helpedAt  time.Duration // when it last raised a rank here,
-	newest    uint64        // and of which block
+	airedTo  uint64        // the packets that the air's news has covered
+	keptUpAt time.Duration // when it last carried news, or had none to carry
+	helpedAt time.Duration // when it last raised a rank here,
+	newest   uint64        // and of which block
 
 	wary                    bool
 	distrust, distrustUntil time.Duration
@@ -56,8 +55,10 @@ func (l *listener) earn(now time.Duration) {
 	l.relies = l.relies || l.credit >= enoughCredit
 }
 
-func (l *listener) gainedByLink() {
-	l.credit = max(l.credit-linkCost, 0)
+func (l *listener) gainedByLink(now time.Duration) {
+	if l.credit = max(l.credit-linkCost, 0); now-l.keptUpAt > silence {
+		l.credit = 0
+	}
 	l.relies = l.relies && l.credit > 0
 }
 
@@ -75,18 +76,29 @@ func (g *group) distrusts(now time.Duration) bool {
 	return wary || now < l.distrustUntil
 }
 
-// hearFrontier takes a speaker's word that it has no more news before a block. There may be none to come until the crowd has caught up.
+// hearFrontier takes a speaker's word that it has no more news before a block.
 func (g *group) hearFrontier(now time.Duration, block uint64) {
-	if l := &g.listener; g.Ledger.Missing(0)/packet.BlockSize < block && block <= g.View.Head/packet.BlockSize && !g.View.Post {
-		l.newest, l.offeredAt = max(l.newest, block), now
-		l.earn(now)
+	if block <= g.View.Head/packet.BlockSize {
+		g.listener.newest = max(g.listener.newest, block)
+	}
+	if t := g.tallies.find(block - 1); t != nil && !t.mixed && t.level < packet.BlockSize { // its last frames were missed
+		t.level = packet.BlockSize
+		g.planPlea(now, t, true)
 	}
 }
 
-func (g *group) hearSymbol(now time.Duration, f *frame) bool {
+func (g *group) takeSymbol(now time.Duration, f *frame) (block uint64, grew, ok bool) {
 	g.source = g
-	block, grew, ok := g.Blocks.Overheard(now, f.content)
-	if g.source = nil; !ok && (block >= g.Ledger.Missing(0)/packet.BlockSize || g.tallies.find(block) == nil) {
+	block, grew, ok = g.Blocks.Overheard(now, f.content)
+	if g.source = nil; grew {
+		g.listener.helpedAt = now
+	}
+	return block, grew, ok
+}
+
+func (g *group) hearSymbol(now time.Duration, f *frame) bool {
+	block, grew, ok := g.takeSymbol(now, f)
+	if !ok && (block >= g.Ledger.Missing(0)/packet.BlockSize || g.tallies.find(block) == nil) {
 		return false
 	}
 	l, t := &g.listener, g.tallies.touch(now, block)
@@ -98,11 +110,12 @@ func (g *group) hearSymbol(now time.Duration, f *frame) bool {
 		}
 	}
 	t.level, t.spares, t.mixed = max(t.level, f.level), max(t.spares, f.spares), t.mixed || !f.plain
+	before := t.otherAt
 	if t.otherAt = now; f.kind == newsFrame {
 		l.aired(now, t)
 	}
-	if grew {
-		t.helpedAt, t.pleas, l.helpedAt = now, 0, now
+	if l.snubbed = l.snubbed && (t.pleas == 0 || f.level < packet.BlockSize || now-before < answerTime); grew {
+		t.helpedAt, t.pleas = now, 0
 		if f.kind == newsFrame {
 			l.newest = block
 		} else {
@@ -118,7 +131,7 @@ func (g *group) hearSymbol(now time.Duration, f *frame) bool {
 
 // planPlea waits for the end of a run, since its spares will most likely do.
 func (g *group) planPlea(now time.Duration, t *tally, ending bool) {
-	lack := g.lack(now, t)
+	lack := g.lack(t)
 	switch {
 	case lack <= 0 || g.listener.missed > hardOfHearing:
 		t.pleadAt = 0
@@ -137,85 +150,66 @@ func (g *group) pleadAfter(from time.Duration, t *tally, lack int) {
 
 // leavePleaTo puts off this node's plea if another has asked for as much.
 func (g *group) leavePleaTo(now time.Duration, t *tally, spares int) {
-	if lack := g.lack(now, t); t.pleadAt > 0 && lack > 0 && spares >= t.spares+lack {
+	if lack := g.lack(t); t.pleadAt > 0 && lack > 0 && spares >= t.spares+lack {
 		g.pleadAfter(now+pleaRetry, t, lack)
 	}
 }
 
 func (g *group) plead(now time.Duration, t *tally) {
-	lack := g.lack(now, t)
+	lack := g.lack(t)
+	g.listener.snubbed = g.listener.snubbed || lack > 0 && t.pleas == mostPleas
 	if t.pleadAt = 0; lack > 0 && t.pleas < mostPleas && g.listener.relies {
 		t.pleas++
-		g.say(&g.key.asides, &frame{kind: pleaFrame, block: t.block, level: g.Blocks.Rank(t.block), spares: min(t.spares+lack, mostSpares)})
+		g.say(&g.key.asides, &frame{kind: pleaFrame, block: t.block, level: t.level - lack, spares: min(t.spares+lack, mostSpares)})
 		g.pleadAfter(now+pleaRetry, t, lack)
 	}
 }
 
-// pleadForGaps has the oldest few blocks that the air has passed by pleaded for, and returns the first that is not given up. When a speaker has just
-// begun, or the channel was jammed, the whole crowd lacks the same blocks. Copies of those would jam it again.
-func (g *group) pleadForGaps(now time.Duration, from uint64) (first uint64) {
-	l, pleaded := &g.listener, 0
-	if first = l.newest; l.missed > hardOfHearing || from+answeredBlocks < l.newest {
-		return first
-	}
-	for block := from; block < min(l.newest, from+gapReach) && pleaded < gapBlocks; block++ {
-		if g.Blocks.Rank(block) == packet.BlockSize {
-			continue
-		}
-		t := g.tallies.touch(now, block)
-		if now-t.otherAt > airPatience && t.pleadAt == 0 && t.pleas < mostPleas {
-			g.pleadAfter(now, t, g.lack(now, t))
-		}
-		if t.pleadAt > 0 || now-t.otherAt <= airPatience {
-			first, pleaded = min(first, block), pleaded+1
-		}
-	}
-	return first
-}
+// lack is what this node has missed of what the air has carried of a block.
+func (g *group) lack(t *tally) int { return t.level - packet.BlockSize + g.Blocks.Lack(t.block) }
 
-// lack is what this node has missed of a block. Once the air has long passed it by, that is all that it does not hold.
-func (g *group) lack(now time.Duration, t *tally) int {
-	if t.block < g.listener.newest && (t.passedBy || now-t.otherAt > airPatience) {
-		t.passedBy = true
-		return packet.BlockSize - g.Blocks.Rank(t.block)
-	}
-	return t.level - g.Blocks.Rank(t.block)
-}
-
-// listen pleads for what is missing, decides what is left to the air, and returns when to go on.
+// listen asks for what is missing, decides what is left to the air, and returns when to go on.
 func (g *group) listen(now time.Duration) time.Duration {
 	l := &g.listener
-	if !l.relies {
-		return control.Never
-	}
 	if now < l.dueAt {
+		if l.idle && !l.relies {
+			return control.Never
+		}
 		return l.dueAt
 	}
 	prefix := g.Ledger.Missing(0)
 	if l.airedTo >= g.View.Head {
 		l.keptUpAt = now
-	} else if now-l.keptUpAt > silence {
-		l.credit, l.relies = 0, false
 	}
-	if l.dueAt, l.airFrom = now+listenGap, math.MaxUint64; now-max(l.helpedAt, l.offeredAt) < airPatience {
-		l.airFrom = g.pleadForGaps(now, prefix/packet.BlockSize)
+	if l.dueAt, l.airFrom = now+listenGap, noBlock; now-l.helpedAt < airPatience {
+		l.airFrom = l.newest
 	} else if prefix == l.airedTo && now-l.keptUpAt < airPatience { // a slow stream, of which links may tell first
 		l.airFrom = prefix / packet.BlockSize
 	}
-	idle := prefix >= g.View.Head
+	pleading := g.pleadForAll(now)
+	var wishAt time.Duration
+	l.replaysFrom, wishAt = g.wishForHistory(now)
+	l.airFrom, l.dueAt = min(l.airFrom, l.replaysFrom), min(l.dueAt, wishAt)
+	if l.idle = (prefix >= g.View.Head || !l.relies) && !pleading && wishAt == control.Never; l.idle {
+		return control.Never
+	}
+	return l.dueAt
+}
+
+// pleadForAll sends the pleas that are due, and leaves to the air the blocks that it is still busy with. It reports whether more are planned.
+func (g *group) pleadForAll(now time.Duration) (pleading bool) {
+	l := &g.listener
+	heeded := now-l.helpedAt < airPatience && l.missed <= hardOfHearing
 	for _, t := range g.tallies {
 		if t.pleadAt > 0 && t.pleadAt <= now {
 			g.plead(now, t)
 		}
-		if t.pleadAt == 0 {
-			continue
+		if t.pleadAt > 0 {
+			l.dueAt, pleading = min(l.dueAt, t.pleadAt), true
 		}
-		if l.dueAt, idle = min(l.dueAt, t.pleadAt), false; now-t.helpedAt < airPatience {
-			l.airFrom = min(l.airFrom, t.block)
+		if t.block < l.airFrom && !l.snubbed && (t.pleadAt > 0 && (heeded || now-t.helpedAt < airPatience) || heeded && now-t.otherAt <= airPatience && g.Blocks.Lack(t.block) > 0) {
+			l.airFrom = t.block
 		}
 	}
-	if idle {
-		return control.Never
-	}
-	return l.dueAt
+	return pleading
 }

@@ -11,10 +11,13 @@
 //	pace.go     how fast, from the delays that linked listeners report
 //	trial.go    whether group frames arrive, and cost less than copies
 //	listener.go when to rely on the air, and asking for what was missed
+//	wish.go     asking for blocks that the air has passed by
+//	replay.go   saying those again, with the air that the stream leaves
 //	witness.go  what a listener reports to a speaker that it is linked with
 package overhear
 
 import (
+	"cmp"
 	"crypto/cipher"
 	"math/rand/v2"
 	"slices"
@@ -32,7 +35,9 @@ type Blocks interface {
 	Overheard(now time.Duration, symbol []byte) (block uint64, grew, ok bool)
 	// AppendSymbol appends the packet in that place if it can, and otherwise a mixture of all that is held, if anything is.
 	AppendSymbol(now time.Duration, out []byte, block uint64, place int) (symbol []byte, plain bool)
+	// Rank is how many symbols of a block this node could send, and Lack how many more it could use.
 	Rank(block uint64) int
+	Lack(block uint64) int
 	// PeerRank is what a neighbour is known to hold.
 	PeerRank(port control.Port, block uint64) int
 	// Wary reports that there has lately been a forgery.
@@ -43,6 +48,9 @@ type Blocks interface {
 type Ledger interface {
 	Epoch() uint64
 	Missing(from uint64) uint64
+	// Gaps yields the blocks before Missing(0) that the node wants. LeaveToAir says from which on they are not to be fetched.
+	Gaps(yield func(block uint64) bool)
+	LeaveToAir(block uint64, leaving bool)
 	// SignedMark is the post's newest mark, and OverheardMark takes one that may be false.
 	SignedMark() []byte
 	OverheardMark(now time.Duration, mark []byte)
@@ -69,13 +77,13 @@ type Config struct {
 
 // neighbour is one joined link.
 type neighbour struct {
-	port     control.Port
-	addr     radio.Addr
-	joinedAt time.Duration
-	group    *group   // or nil
-	offered  keyOffer // its latest
-	witness  witness  // of its speech
-	path     path     // of this node's speech to it
+	port              control.Port
+	addr              radio.Addr
+	joinedAt, heardAt time.Duration
+	group             *group   // or nil
+	offered           keyOffer // its latest
+	witness           witness  // of its speech
+	path              path     // of this node's speech to it
 }
 
 // group is the nodes that one group frame can reach.
@@ -85,11 +93,15 @@ type group struct {
 	neighbours []*neighbour
 	crowd      int // the others in reach
 	key        groupKey
+	unreadAt   time.Duration // when a frame last came that it could not take
 	tallies    tallies
 	speaker    speaker
 	pace       pace
 	trial      trial
 	listener   listener
+	wishes     wishes
+	wisher     wisher
+	replayer   replayer
 }
 
 // Air is a node's part in all its groups. It is a control.Party, which does nothing until a link is placed in a group.
@@ -159,6 +171,9 @@ func (a *Air) Place(now time.Duration, port control.Port, peer radio.Addr, share
 	g.tradeKeys(now, n, shared)
 }
 
+// Alive says when a link last brought a frame.
+func (a *Air) Alive(port control.Port, at time.Duration) { a.ports[port].heardAt = at }
+
 // Scan counts the crowd of each group.
 func (a *Air) Scan(inReach []radio.Sighting) {
 	a.inReach = len(inReach)
@@ -199,7 +214,10 @@ func (a *Air) Heard(now time.Duration, port control.Port, message []byte) {
 // Overhear takes a group frame, or a frame on a link for which IsCopy holds. It reports whether that had a symbol, and whether it helped.
 func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbol, grew bool) {
 	g := a.group(a.Radio.GroupOf(from))
-	if g == nil || !g.usable(now) {
+	if g == nil {
+		return false, false
+	} else if !g.usable(now) {
+		g.unreadAt = now
 		return false, false
 	}
 	f, ok := g.key.open(sealed)
@@ -213,9 +231,19 @@ func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbo
 			n.witness.othersAt = now
 		}
 	}
+	if f.from.voice == g.wisher.heard.voice {
+		g.wisher.heard = f.from
+	}
+	if f.kind != pleaFrame && f.kind != wishFrame {
+		g.replayer.silentFrom = now
+	}
 	switch f.kind {
 	case newsFrame, spareFrame:
 		return true, g.hearSymbol(now, &f)
+	case replayFrame:
+		return true, g.hearReplay(now, &f)
+	case wishFrame:
+		g.hearWish(now, &f)
 	case pleaFrame:
 		if t := g.tallies.find(f.block); t != nil {
 			g.leavePleaTo(now, t, f.spares)
@@ -225,9 +253,11 @@ func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbo
 		a.Ledger.OverheardMark(now, f.content)
 		g.speaker.heardMark(now, f.content)
 		g.hearFrontier(now, f.block)
+		g.wisher.hearPromise(now, &f)
 	case farewellFrame:
 		g.listener.credit, g.listener.relies = 0, false
 	case probeFrame:
+		g.replayer.probedAt = now
 	}
 	return false, false
 }
@@ -242,11 +272,11 @@ func (a *Air) Gained(now time.Duration, block uint64, rank, from int) {
 		source = a.ports[from].group
 	}
 	// A link is placed soon after it joins. Until then, nobody knows which side of the group it is on.
-	news := a.View.Post || !a.View.CatchingUp && (source != nil || byLink && now-a.ports[from].joinedAt > placedWithin)
+	news := a.View.Post || source != nil || byLink && now-a.ports[from].joinedAt > placedWithin
 	for _, g := range a.groups {
 		if g == source && byLink {
-			g.listener.gainedByLink()
-		} else if g != source && news && g.key.held {
+			g.listener.gainedByLink(now)
+		} else if g != source && news && g.key.held && (!a.View.CatchingUp || g.leadsFromBehind(now)) {
 			g.learnt(now, block, rank)
 		}
 	}
@@ -257,13 +287,17 @@ const placedWithin = 200 * time.Millisecond
 
 // Step sends what is due, brings the view's links up to date, and returns when it is next due.
 func (a *Air) Step(now time.Duration) time.Duration {
-	due := control.Never
+	if len(a.groups) == 0 {
+		return control.Never
+	}
+	due, gapsFrom := control.Never, uint64(noBlock)
 	for _, g := range a.groups {
 		if !g.key.held {
 			continue
 		}
 		if g.usable(now) {
-			due = min(due, g.listen(now), g.try(now), g.speak(now))
+			due = min(due, g.listen(now), g.volunteer(now), g.try(now), g.speak(now))
+			gapsFrom = min(gapsFrom, g.listener.replaysFrom)
 		} else {
 			g.listener.credit, g.listener.relies, g.tallies = 0, false, nil
 		}
@@ -273,6 +307,7 @@ func (a *Air) Step(now time.Duration) time.Duration {
 			due = min(due, g.testify(now, n))
 		}
 	}
+	a.Ledger.LeaveToAir(gapsFrom, gapsFrom != noBlock)
 	return due
 }
 
@@ -280,12 +315,13 @@ func (a *Air) Step(now time.Duration) time.Duration {
 func (a *Air) Reset() {
 	for _, g := range a.groups {
 		g.tallies, g.listener.airedTo, g.listener.newest = nil, 0, 0
+		g.replayer.left = 0
 	}
 }
 
 // Voice is the air of a group, as a link of the node that speaks there.
 type Voice struct {
-	Goodput  float64 // packets a second that it can bring the crowd
+	Goodput  float64 // packets a second that it can bring the crowd, less what would clear its queue
 	Pressure schedule.Pressure
 	Links    int // that it stands in for
 }
@@ -300,11 +336,13 @@ func (a *Air) VoiceOn(now time.Duration, port control.Port) (voice Voice, speaki
 	if voice.Pressure.Queue = float64(g.backlog(now)) / voice.Goodput; voice.Pressure.Queue > standingQueue {
 		voice.Pressure.Shortfall = max(1-voice.Goodput/max(a.View.Pace, 1), 0)
 	}
+	voice.Goodput /= 1 + min(max(voice.Pressure.Queue-2*standingQueue, 0)/clearTime, 0.5)
 	return voice, true
 }
 
-// say sends a group frame.
+// say sends a group frame. The radio finds the group by a peer, which had better not be dead.
 func (g *group) say(from *voice, f *frame) {
 	g.buffer = g.key.seal(g.buffer, from, f)
-	g.Radio.Speak(g.neighbours[0].addr, g.buffer)
+	liveliest := slices.MaxFunc(g.neighbours, func(a, b *neighbour) int { return cmp.Compare(a.heardAt, b.heardAt) })
+	g.Radio.Speak(liveliest.addr, g.buffer)
 }

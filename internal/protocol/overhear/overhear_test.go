@@ -25,6 +25,7 @@ type member struct {
 	revoked [32]byte
 	ranks   map[uint64]int
 	spoken  []byte
+	replays int
 	marks   []string
 }
 
@@ -36,6 +37,9 @@ func (*member) Missing(uint64) uint64              { return 0 }
 func (*member) SignedMark() []byte                 { return nil }
 func (m *member) RevokedSum() [32]byte             { return m.revoked }
 func (m *member) Rank(block uint64) int            { return m.ranks[block] }
+func (m *member) Lack(block uint64) int            { return packet.BlockSize - m.ranks[block] }
+func (*member) Gaps(func(uint64) bool)             {}
+func (*member) LeaveToAir(uint64, bool)            {}
 func (*member) PeerRank(control.Port, uint64) int  { return 0 }
 func (*member) Wary() bool                         { return false }
 func (*member) Waiting(control.Port) int           { return 0 }
@@ -49,7 +53,10 @@ func (m *member) Overheard(_ time.Duration, symbol []byte) (block uint64, grew, 
 	return block, grew, true
 }
 
-func (*member) AppendSymbol(_ time.Duration, out []byte, block uint64, place int) ([]byte, bool) {
+func (m *member) AppendSymbol(_ time.Duration, out []byte, block uint64, place int) ([]byte, bool) {
+	if block == oldBlock {
+		m.replays++
+	}
 	return append(out, make([]byte, block)...), place >= 0
 }
 
@@ -163,6 +170,7 @@ func TestARevokedMemberReadsNoNewFrameThoughItPlantedAKey(t *testing.T) {
 
 func FuzzFramesAndMessagesSurviveTheWire(f *testing.F) {
 	f.Add([]byte{byte(newsFrame) | flagMore, 3, 1, 'x'})
+	f.Add([]byte{byte(wishFrame), 9, 1, 20, 64, 3, 7})
 	f.Add([]byte{byte(pleaFrame), 9, 0x81, 1})
 	f.Add(appendMessage(nil, hearing{Voice: 1, Highest: 2, Others: true}))
 	f.Add(appendMessage(nil, keyOffer{Serial: 1}))
@@ -181,6 +189,7 @@ func FuzzFramesAndMessagesSurviveTheWire(f *testing.F) {
 // The input is frames and messages, parted by 0xfe, that one member sends to another who is speaking.
 func FuzzASpeakerKeepsAPaceWhateverAMemberSays(f *testing.F) {
 	f.Add([]byte{0, 1, 0, 'x', 0xfe, 0x80, 64, 255, 'x', 0xfe, 2, 255, 1, 0xfe, 4, 1, 7, 0xfe, 0, 0, 0, 0xfe, 3})
+	f.Add([]byte{byte(wishFrame) | flagMore, 0, 0, 2, 64, 1, 0, 0xfe, byte(replayFrame), 'x', 0xfe, byte(markFrame), 9, 1})
 	f.Add(bytes.Repeat(append(appendMessage(nil, timing{Train: 1, Came: 8}), 0xfe), 12))
 	f.Add(slices.Concat(appendMessage(nil, hearing{Highest: 1, At: 1 << 31}), []byte{0xfe}, appendMessage(nil, hearing{Highest: 2, At: 1<<31 + 1, Came: 1 << 31})))
 	f.Fuzz(func(t *testing.T, input []byte) {

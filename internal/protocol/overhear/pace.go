@@ -17,6 +17,8 @@ const (
 	// An access point that holds frames lets them go in batches, whose length looks like a queue. So the aim grows by idleWeight times
 	// the lull between them, averaged over idleMemory reports, up to the time of the mostHeld frames that its buffer is sure to take.
 	idleWeight, idleMemory, mostHeld = 4, 8, 64
+	// When the end of a batch is lost, the rate stays under overflowFall of what came. That ceiling rises by ceilingRise a second.
+	overflowFall, ceilingRise = 0.9, 0.02
 	// For drainTime in each drainEvery it aims for no queue, so as to see the least delay again. That may rise by mostDrift.
 	drainTime, drainEvery, mostDrift = 500 * time.Millisecond, 10 * time.Second, 300e-6
 	// It keeps between these shares of what a train measured.
@@ -25,6 +27,8 @@ const (
 	blindRate, leastRate = 100.0, 10.0
 	// burstTime is how much unused air may be made up for at once.
 	burstTime = 5 * time.Millisecond
+	// shareMemory is the frames over which the share of news is averaged.
+	shareMemory = 1024.0
 	// Loss is averaged over lossMemory frames, from firstLoss, and counts as no more than mostLoss.
 	lossMemory, firstLoss, mostLoss = 2048.0, 0.05, 0.5
 )
@@ -39,6 +43,10 @@ type pace struct {
 	freeAt               time.Duration
 	loss                 float64 // of linked listeners,
 	counted              float64 // over that many frames
+	share                float64 // of its frames that are news, while the air is full
+	unbroken             int     // frames in a row
+	ceiling              float64 // the rate past which held frames overflow their buffer, or 0
+	overflowed           uint32  // the frames up to this number left before it last fell
 	sentAt               []time.Duration
 }
 
@@ -54,7 +62,7 @@ type path struct {
 }
 
 func (p *pace) start(rate float64) {
-	*p = pace{rate: rate, usual: rate, loss: firstLoss, counted: packet.BlockSize, sentAt: make([]time.Duration, remembered)}
+	*p = pace{rate: rate, usual: rate, share: newsShare(firstLoss), loss: firstLoss, counted: packet.BlockSize, sentAt: make([]time.Duration, remembered)}
 }
 
 func (p *pace) timeOf(frames float64) time.Duration {
@@ -62,7 +70,21 @@ func (p *pace) timeOf(frames float64) time.Duration {
 }
 
 // goodput is the packets a second that the usual rate brings.
-func (p *pace) goodput() float64 { return p.usual * newsShare(p.loss) }
+func (p *pace) goodput() float64 { return p.usual * p.share }
+
+// count takes in a frame of the stream and whether more were waiting. A short burst is mostly spares, and does not count.
+func (p *pace) count(news, more bool) {
+	if p.unbroken++; !more {
+		p.unbroken = 0
+	}
+	if p.unbroken < packet.BlockSize {
+		return
+	}
+	if p.share -= p.share / shareMemory; news {
+		p.share += 1 / shareMemory
+	}
+	p.share = max(p.share, newsShare(p.loss)/2)
+}
 
 func newsShare(loss float64) float64 {
 	return packet.BlockSize / float64(packet.BlockSize+sparesFor(packet.BlockSize, loss)+1)
@@ -97,6 +119,9 @@ func (g *group) heardOfSpeech(now time.Duration, n *neighbour, h hearing) {
 	if l := h.Lull; g.key.speech.number-l.Before < remembered && l.After-l.Before <= h.Highest-l.Before {
 		held := float64(l.Length)/1e6 - (p.sentAt[l.After%remembered] - p.sentAt[l.Before%remembered]).Seconds()
 		p.idle += (min(max(held, 0), 2*p.idle+aimedWait) - p.idle) / idleMemory
+		if l.After-l.Before > longestMiss && l.Before > p.overflowed && p.idle > aimedWait {
+			p.ceiling, p.overflowed = max(overflowFall*min(p.rate, p.carried/(1-firstLoss)), p.rate/2), g.key.speech.number
+		}
 		// Of a batch, only the last frame was not held.
 		if last := l.From - microseconds(p.sentAt[l.Before%remembered]); held > aimedWait/2 && secondsBetween(last, n.path.delay) > 0 {
 			n.path.delay = last
@@ -108,7 +133,7 @@ func (g *group) heardOfSpeech(now time.Duration, n *neighbour, h hearing) {
 		p.mostCarried = max(p.carried, p.mostCarried*max(1-took/deepestMemory, 0))
 		p.steer(now, sent/took, n.path.queued, p.believe(g.trial.groupRate()))
 		if sent >= hearingFrames && came < (1-mostLoss)*sent { // a queue that was full from the first shows no wait
-			p.rate = max(min(p.rate, came/(1-mostLoss)/took), leastShare*p.believe(g.trial.groupRate()), leastRate)
+			p.rate = min(p.rate, max(came/(1-mostLoss)/took, leastShare*p.believe(g.trial.groupRate()), leastRate))
 		}
 	}
 }
@@ -139,13 +164,19 @@ func (p *pace) steer(now time.Duration, passed, queued, measured float64) {
 	switch {
 	case queued < aim/2 && change > 0: // what passed may be only what there was to say
 		p.rate *= 1 + rise*(1-queued/aim)*elapsed/hearingGap.Seconds()
-	case queued > aim || passed > p.rate/2:
+	case queued > aim || passed > nearlyFull*p.rate:
 		p.rate = (p.rate + passed*max(1+change, 0.5)) / 2
 	}
 	if measured > 0 {
 		p.rate = min(max(p.rate, leastShare*measured), mostShare*measured)
 	} else {
 		p.rate = min(max(p.rate, leastRate), max(2*passed, blindRate))
+	}
+	if p.ceiling *= 1 + ceilingRise*elapsed; p.idle < aimedWait/2 {
+		p.ceiling = 0
+	} else if p.ceiling > 0 {
+		p.ceiling = min(max(p.ceiling, leastRate), 2*p.rate)
+		p.rate = min(p.rate, p.ceiling)
 	}
 	p.steeredAt, p.usual = now, p.usual+(p.rate-p.usual)*elapsed/(elapsed+1)
 }

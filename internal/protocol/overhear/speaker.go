@@ -23,14 +23,13 @@ const (
 	answerTime = 100 * time.Millisecond
 	// answeredBlocks is how far behind the head pleas are answered.
 	answeredBlocks = 128
-	// A replay takes the air that the stream leaves, and at least one frame in replayEvery, so that its listeners do not turn to copies.
-	replayEvery = 8
 	// A mark is spoken every markGap or markFrames, and the last one markRepeats times.
 	markGap, markFrames, markRepeats = 100 * time.Millisecond, 16, 3
 	// speakerMemory is how long a node counts as a speaker once another has spoken since.
 	speakerMemory = 2 * time.Second
 	// standingQueue is the seconds of backlog that are more than a burst.
-	standingQueue = 0.1
+	// The post hears of a quiet crowd seconds late, so its window would hold that much more. The speaker asks to clear it in clearTime.
+	standingQueue, clearTime = 0.1, 6.0
 )
 
 // speaker is this node's speech in one group.
@@ -40,9 +39,8 @@ type speaker struct {
 	spokeAt  time.Duration // when it last spoke news
 	otherAt  time.Duration // and when another did
 
-	wait        time.Duration // before a gain is news
-	clashedAt   time.Duration
-	sinceReplay int // symbols spoken
+	wait      time.Duration // before a gain is news
+	clashedAt time.Duration
 	// Until yieldUntil, blocks from yieldFrom on are left to another.
 	yieldUntil time.Duration
 	yieldFrom  uint64
@@ -56,6 +54,11 @@ type speaker struct {
 
 func (s *speaker) hasFloor(now time.Duration) bool {
 	return s.spokeAt > 0 && (s.spokeAt > s.otherAt || now-s.spokeAt < speakerMemory)
+}
+
+// leadsFromBehind reports that what a node gains while it catches up is news all the same, as when the whole group was cut off.
+func (g *group) leadsFromBehind(now time.Duration) bool {
+	return (g.speaker.hasFloor(now) || now-g.speaker.otherAt > speakerMemory) && g.listener.newest <= g.Ledger.Missing(0)/packet.BlockSize+leastWished && g.crowdIsBehind()
 }
 
 // learnt takes in a gain from outside the group.
@@ -103,19 +106,15 @@ func (g *group) newsAt(t *tally) time.Duration {
 // backlog is the symbols of the stream that wait only for the air.
 func (g *group) backlog(now time.Duration) (symbols int) {
 	for _, t := range g.tallies {
-		if !t.replay {
-			symbols += t.owed
-		}
-		if g.newsAt(t) <= now {
+		if symbols += t.owed; g.newsAt(t) <= now {
 			symbols += g.news(t)
 		}
 	}
 	return symbols
 }
 
-// next is the oldest block with something to say now, though replays give way. If there is none, it says when there may be.
+// next is the oldest block with something to say now. If there is none, it says when there may be.
 func (g *group) next(now time.Duration) (_ *tally, due time.Duration) {
-	var replay *tally
 	due = control.Never
 	for _, t := range g.tallies {
 		at := g.newsAt(t)
@@ -127,15 +126,10 @@ func (g *group) next(now time.Duration) (_ *tally, due time.Duration) {
 			}
 		}
 		t.owed = min(t.owed, mostSpares-t.spares)
-		if at <= now || t.owed > 0 && (!t.replay || g.speaker.sinceReplay >= replayEvery-1) {
+		if at <= now || t.owed > 0 {
 			return t, now
 		}
-		if due = min(due, at); replay == nil && t.owed > 0 {
-			replay = t
-		}
-	}
-	if replay != nil {
-		return replay, now
+		due = min(due, at)
 	}
 	return nil, due
 }
@@ -164,12 +158,22 @@ func (g *group) speak(now time.Duration) time.Duration {
 		return min(s.dueAt, markDue)
 	}
 	t, due := g.next(now)
-	for t != nil && g.pace.freeAt <= now {
-		f := g.compose(now, t)
-		t, due = g.next(now)
-		if f.more = t != nil; len(f.content) > 0 {
+	for ahead := g.planReplay(now); (t != nil || g.replayer.left > 0) && g.pace.freeAt <= now; ahead = g.planReplay(now) {
+		var f frame
+		if ahead || t == nil {
+			f = g.composeReplay(now)
+		} else {
+			f, g.replayer.run = g.compose(now, t), 0
+			t, due = g.next(now)
+			f.more = t != nil
+			g.pace.count(f.kind == newsFrame, f.more)
+		}
+		if len(f.content) > 0 {
 			g.sayPaced(now, &f)
 		}
+	}
+	if g.replayer.left > 0 {
+		due = now
 	}
 	s.dueAt = max(due, g.pace.freeAt)
 	return min(s.dueAt, markDue)
@@ -186,9 +190,6 @@ func (g *group) compose(now time.Duration, t *tally) frame {
 	s, kind, place := &g.speaker, newsFrame, t.level
 	if t.owed > 0 {
 		kind = spareFrame
-	}
-	if s.sinceReplay++; t.replay {
-		s.sinceReplay = 0
 	}
 	if kind == spareFrame || t.mixed {
 		place = -1
@@ -248,31 +249,11 @@ func (g *group) answerPlea(now time.Duration, block uint64, rank, spares int) {
 		spares = max(spares, t.spares+1)
 	}
 	t.owed, g.speaker.dueAt = max(t.owed, min(spares-t.spares, lead)), now
-	t.replay = (t.replay || lead > packet.BlockSize/2) && g.mostHold(block)
 }
 
-// mostHold reports that at least half of this node's neighbours in the group have got past a block.
-func (g *group) mostHold(block uint64) bool {
-	past := 0
-	for _, n := range g.neighbours {
-		if g.View.Links[n.port].Prefix/packet.BlockSize > block {
-			past++
-		}
-	}
-	return 2*past >= len(g.neighbours)
-}
-
-// speakMark saves the links from carrying every mark to every listener. While neighbours lag it is repeated, to say that pleas will be answered.
+// speakMark saves the links from carrying every mark to every listener. While there are wishes it is repeated, with a promise of replays.
 func (g *group) speakMark(now time.Duration) (due time.Duration) {
 	s := &g.speaker
-	prefix := g.Ledger.Missing(0)
-	lags := func(n *neighbour) bool {
-		behind := prefix - min(prefix, g.View.Links[n.port].Prefix)
-		return behind > packet.BlockSize && behind < answeredBlocks*packet.BlockSize
-	}
-	if now-max(s.otherAt, s.otherMarkAt) > speakerMemory+s.wait && now-s.spokeAt > runTime && slices.ContainsFunc(g.neighbours, lags) {
-		s.spokeAt, s.marksOwed = now, markRepeats
-	}
 	if !s.hasFloor(now) {
 		return control.Never
 	}
@@ -280,13 +261,17 @@ func (g *group) speakMark(now time.Duration) (due time.Duration) {
 	if !bytes.Equal(mark, s.mark) {
 		s.marksOwed = markRepeats
 	}
-	if s.marksOwed == 0 {
+	promising := now < g.replayer.promiseUntil
+	if s.marksOwed == 0 && !promising {
 		return control.Never
 	}
 	gap := max(markGap, g.pace.timeOf(markFrames))
 	if now >= s.markAt+gap {
-		s.mark, s.markAt, s.marksOwed = append(s.mark[:0], mark...), now, s.marksOwed-1
-		f := frame{kind: markFrame, block: prefix / packet.BlockSize, content: mark}
+		s.mark, s.markAt, s.marksOwed = append(s.mark[:0], mark...), now, max(s.marksOwed-1, 0)
+		f := frame{kind: markFrame, block: g.Ledger.Missing(0) / packet.BlockSize, replays: noBlock, content: mark}
+		if promising {
+			f.replays = g.replayer.promiseFrom
+		}
 		if i := slices.IndexFunc(g.tallies, func(t *tally) bool { return g.news(t) > 0 }); i >= 0 {
 			f.block = min(f.block, g.tallies[i].block)
 		}

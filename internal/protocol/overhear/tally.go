@@ -34,12 +34,10 @@ type tally struct {
 	runFrom  time.Duration                    // which began then
 	owed     int                              // spares that it has yet to send
 	sparedAt time.Duration
-	replay   bool // those are for listeners that were away, and the crowd has the block
 
 	// As a listener.
 	helpedAt time.Duration // when the air last raised its rank
 	pleadAt  time.Duration // or 0
-	passedBy bool          // the air went on to later blocks, and said no more of it
 	pleas    int           // since helpedAt
 }
 
@@ -62,7 +60,7 @@ func (ts *tallies) touch(now time.Duration, block uint64) *tally {
 	t := ts.find(block)
 	if t == nil {
 		kept := slices.DeleteFunc(*ts, func(t *tally) bool {
-			return now-t.touched > tallyMemory && (!t.replay || t.owed == 0) && (t.unsaid == 0 || t.level == packet.BlockSize)
+			return now-t.touched > tallyMemory && (t.unsaid == 0 || t.level == packet.BlockSize)
 		})
 		kept = kept[max(len(kept)+1-mostTallies, 0):]
 		i, _ := kept.search(block)

@@ -20,11 +20,11 @@ const (
 	firstTrialGap, longestTrialGap = 500 * time.Millisecond, 4 * time.Minute
 	// Where group frames are farDearer than copies and do not pay, each train holds up the links, so trials are at least dearTrialGap apart.
 	farDearer, dearTrialGap = 8, time.Minute
-	// Trials stay within retryGap once group frames that paid have ceased to arrive, since the whole site waits for their return.
-	retryGap = 2 * time.Second
+	// Once group frames that paid have ceased to arrive, a short one goes every knockGap, since the whole site waits for their return.
+	knockGap = 250 * time.Millisecond
 	// trialShare is the most of the air that trains of group frames take.
 	trialShare = 0.02
-	// Until copies have been timed, or trials are lastingJam apart, a channel is taken to carry usualCopies a second.
+	// Until copies have been timed (twice, if group frames are much dearer), or trials are lastingJam apart, a channel is taken to carry usualCopies a second.
 	usualCopies, lastingJam = 1000, 2 * time.Second
 	// None begins once the node has had nothing to say for longLull. A post may pause that long for a crowd that is behind.
 	longLull = 15 * time.Second
@@ -88,6 +88,9 @@ func (t *trial) heardOfTrain(m timing) {
 	if t.arrives = t.arrives || m.Train%2 == 1; t.train-m.Train <= 1-t.train%2 && m.Came > t.timings[m.Train%2].Came {
 		t.timings[m.Train%2] = m
 	}
+	if t.interrupted && t.arrives || t.awaited && m.Train == t.train && m.Came >= trainFrames-1 {
+		t.dueAt = 0
+	}
 }
 
 // try sends the next train, if this node has had anything to say lately, and returns when to go on.
@@ -100,8 +103,13 @@ func (g *group) try(now time.Duration) time.Duration {
 		return t.dueAt
 	}
 	switch {
+	case t.interrupted && t.arrives: // what the trains measured still holds
+		t.interrupted, t.pays, t.dueAt = false, true, now+2*lastingJam
 	case !t.awaited && now-g.speaker.learntAt > longLull:
 		return control.Never
+	case t.interrupted:
+		t.train, t.dueAt = (t.train+1)|1, now+knockGap
+		g.say(&g.key.asides, &frame{kind: probeFrame, train: t.train})
 	case !t.awaited && now < g.key.changedAt+keySpread:
 		t.dueAt = g.key.changedAt + keySpread + g.within(keySpread)
 	case !t.awaited:
@@ -140,6 +148,9 @@ func (t *trial) record(kind int) {
 	t.spacings[kind] = all[max(len(all)-samples, 0):]
 	sorted := slices.Sorted(slices.Values(t.spacings[kind]))
 	t.rates[kind] = 2 / (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2])
+	if kind == 0 { // a busy channel spreads quick copies far more than slow group frames
+		t.rates[kind] = max(t.rates[kind], min(1/sorted[0], usualCopies))
+	}
 }
 
 // judge ends a trial.
@@ -151,9 +162,6 @@ func (g *group) judge(now time.Duration) {
 	if t.gap = min(max(2*t.gap, firstTrialGap), longestTrialGap); pays != t.pays {
 		t.gap = firstTrialGap
 		g.startAfresh()
-	}
-	if t.interrupted = !t.arrives && t.interrupted; t.interrupted {
-		t.gap = min(t.gap, retryGap)
 	}
 	if t.groupRate() > 0 {
 		t.gap = max(t.gap, min(time.Duration(trainFrames/t.groupRate()/trialShare*float64(time.Second)), longestTrialGap))
@@ -172,8 +180,8 @@ func (g *group) toBeat() float64 {
 	if t.pays {
 		return rate
 	}
-	if rate == 0 && t.gap < lastingJam {
-		rate = usualCopies / float64(max(g.crowd, 1))
+	if rate == 0 && t.gap < lastingJam || len(t.spacings[0]) == 1 && t.rates[0] > 3*t.groupRate() {
+		rate = max(rate, usualCopies/float64(max(g.crowd, 1)))
 	}
 	return rate * (1 + 1/float64(max(len(t.spacings[0]), 1)))
 }

@@ -32,7 +32,7 @@ func (g *group) witness(now time.Duration, n *neighbour, f *frame) {
 		if w.Gap = microseconds(now-w.firstAt) / uint32(max(w.newest-w.least, 1)); w.timing.Came == 1 || w.timing.Came == wholeTrain || f.place == trainFrames-1 {
 			g.tell(n, w.timing, control.Now)
 		}
-	case newsFrame, spareFrame, markFrame:
+	case newsFrame, spareFrame, replayFrame, markFrame:
 		if w.Voice != f.from.voice {
 			w.hearing = hearing{Voice: f.from.voice}
 		}
@@ -45,7 +45,7 @@ func (g *group) witness(now time.Duration, n *neighbour, f *frame) {
 		if w.untold++; w.untold == 1 {
 			w.untoldFrom = now
 		}
-	case pleaFrame, farewellFrame:
+	case pleaFrame, wishFrame, farewellFrame:
 	}
 }
 

@@ -11,6 +11,7 @@
 //	run.go      moves the live run past a gap
 //	press.go    gives the links to a gap, where they cannot bring the live stream too
 //	gaps.go     lists what is to be fetched, and takes it in
+//	air.go      leaves gaps to a crowd's group frames
 //	readers.go  follows the readers that wait, and finds their place in a gap
 //	remains.go  asks the post for what is left of a block with a hole
 //	cache.go    holds fetched blocks that the log is not to keep
@@ -84,6 +85,7 @@ type history struct {
 	// unproven has the blocks of whose remains nothing could be proved. It lasts as the cache does.
 	unproven []uint64
 	owed     owed
+	air      leftToAir
 	// revision and failing are the log's, as last seen.
 	revision uint64
 	failing  bool

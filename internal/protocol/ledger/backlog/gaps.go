@@ -81,10 +81,17 @@ func (b *Backlog) pastAbsent(n uint64, least fetch.Absence) uint64 {
 // Wants yields what the fetcher is to bring: the next blocks for each reader, then all that lies ahead of
 // the hindmost, and then the rest from its newest end, which is the end that a map or a bridge needs first.
 func (b *Backlog) Wants(yield func(fetch.Want) bool) {
-	if b.term.IsZero() {
-		return
+	for _, w := range b.wants() {
+		if w = b.forFetcher(w); w.From < w.To && !yield(w) {
+			return
+		}
 	}
-	var wants []fetch.Want
+}
+
+func (b *Backlog) wants() (wants []fetch.Want) {
+	if b.term.IsZero() {
+		return nil
+	}
 	want := func(priority fetch.Priority, gaps ...stretch.Stretch) {
 		for _, gap := range gaps {
 			wants = append(wants, fetch.Want{Stretch: gap, Priority: priority})
@@ -130,7 +137,7 @@ func (b *Backlog) Wants(yield func(fetch.Want) bool) {
 		}
 		wants = append(wants, rest)
 	}
-	slices.Values(wants)(yield)
+	return wants
 }
 
 // priority hurries the last second's worth that a reader lacks. On full links it would take a hundred.

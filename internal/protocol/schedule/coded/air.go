@@ -14,6 +14,9 @@ import (
 func (s *Scheduler) Overheard(now time.Duration, data []byte) (index uint64, grew, ok bool) {
 	symbol, ok := parseSymbol(data)
 	win := s.windowOf(symbol.index)
+	if ok && !s.wary.on && win == nil && s.wantsLoose(symbol.index) {
+		return symbol.index, s.addLoose(now, &symbol), true
+	}
 	if !ok || s.wary.on || win == nil || s.premature(win, symbol.index) {
 		return symbol.index, false, false
 	}
@@ -45,6 +48,20 @@ func (s *Scheduler) AppendSymbol(now time.Duration, out []byte, index uint64, pl
 // Rank is what this node could send of a block.
 func (s *Scheduler) Rank(index uint64) int { return int(s.rank(index)) }
 
+// Lack is how many more symbols of a block this node could use.
+func (s *Scheduler) Lack(index uint64) int {
+	if win := s.windowOf(index); win != nil {
+		return mix.Size - int(win.entry(index).rank)
+	}
+	if !s.wantsLoose(index) {
+		return 0
+	}
+	if i := s.findLoose(index); i >= 0 {
+		return mix.Size - s.loose[i].Rank()
+	}
+	return mix.Size
+}
+
 // PeerRank is what a neighbour is known to hold of a block.
 func (s *Scheduler) PeerRank(port control.Port, index uint64) int {
 	if n := s.ports[port]; n != nil {
@@ -63,4 +80,13 @@ func (s *Scheduler) overhears() bool {
 // leftToTheAir reports that a link is not to be asked for a block.
 func (n *neighbour) leftToTheAir(index uint64) bool {
 	return n.link.Overhears && index >= n.link.AirFrom
+}
+
+// withdrawFromLinks cancels the requests for a block that has since been left to the air.
+func (s *Scheduler) withdrawFromLinks(index uint64, entry *entry) {
+	for _, n := range s.neighbours {
+		if entry.asked[n.port] > 0 && n.leftToTheAir(index) {
+			entry.asked[n.port], n.told.urgent = 0, true
+		}
+	}
 }

@@ -61,6 +61,7 @@ func (s *Scheduler) ask(now time.Duration, win *window) {
 				leads[n.port], behind = theirs-entry.rank, true
 			}
 		}
+		s.withdrawFromLinks(index, entry)
 		trip := s.roundTrip(leads)
 		if s.feeder != nil { // it needs no asking, and a pause is most likely the channel's
 			trip = max(trip, feederTrip)

@@ -101,6 +101,7 @@ func (s *Scheduler) openWindow(now time.Duration, win *window, next uint64) {
 // fillEntries sets up the window's entries from a block on.
 func (s *Scheduler) fillEntries(win *window, from uint64) {
 	for index := from; index < win.base+win.width; index++ {
+		s.enclose(index)
 		fresh := entry{rank: s.stored(index), block: s.blocks[index]}
 		if b := fresh.block; b != nil {
 			s.load(b, int(fresh.rank))
@@ -180,13 +181,7 @@ func (s *Scheduler) block(now time.Duration, index uint64) *block {
 		b = s.blocks[index]
 	}
 	if b == nil {
-		if last := len(s.spare) - 1; last >= 0 {
-			b, s.spare = s.spare[last], s.spare[:last]
-			b.clear()
-		} else {
-			b = &block{Block: s.bench.NewBlock()}
-		}
-		b.index = index
+		b = s.emptyBlock(index)
 		s.blocks[index], s.cached = b, append(s.cached, b)
 		s.load(b, int(s.stored(index)))
 	}
@@ -195,6 +190,23 @@ func (s *Scheduler) block(now time.Duration, index uint64) *block {
 }
 
 func (s *Scheduler) recentAt(index uint64) **block { return &s.recent[index%uint64(len(s.recent))] }
+
+func (s *Scheduler) emptyBlock(index uint64) (b *block) {
+	if last := len(s.spare) - 1; last >= 0 {
+		b, s.spare = s.spare[last], s.spare[:last]
+		b.clear()
+	} else {
+		b = &block{Block: s.bench.NewBlock()}
+	}
+	b.index = index
+	return b
+}
+
+func (s *Scheduler) recycle(b *block) {
+	if len(s.spare) < windowBlocks/2 {
+		s.spare = append(s.spare, b)
+	}
+}
 
 // load tops a block up with the store's first count packets of it.
 func (s *Scheduler) load(b *block, count int) {
@@ -218,15 +230,15 @@ func (s *Scheduler) load(b *block, count int) {
 // evictUnused drops the blocks that neither this node nor a neighbour is working on.
 func (s *Scheduler) evictUnused(now time.Duration) {
 	s.spare = slices.DeleteFunc(s.spare, func(b *block) bool { return now-b.usedAt > spareFor })
+	s.loose = slices.DeleteFunc(s.loose, func(b *block) bool { return now-b.usedAt > looseFor })
 	s.cached = slices.DeleteFunc(s.cached, func(b *block) bool {
 		wanted := func(n *neighbour) bool { return n.peer.windowOf(b.index) != nil && n.peer.rank(b.index) < mix.Size }
 		if s.windowOf(b.index) != nil || now-b.usedAt <= cacheFor && slices.ContainsFunc(s.neighbours, wanted) {
 			return false
 		}
 		*s.recentAt(b.index) = nil
-		if delete(s.blocks, b.index); len(s.spare) < windowBlocks/2 {
-			s.spare = append(s.spare, b)
-		}
+		delete(s.blocks, b.index)
+		s.recycle(b)
 		return true
 	})
 }
