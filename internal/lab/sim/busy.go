@@ -11,7 +11,7 @@ var busy = warm.Plan{Fields: map[string]string{
 	"air.End":       "* listener> slots>",
 	"air.queue":     "* leaves@queued",
 
-	"core.Node":       "* -sealing -succession -bulk sealing.Random> ledger> parties> policy> gauge> ports> view.Links> frame> report> riders> cargo>",
+	"core.Node":       "* -sealing -succession -bulk sealing.Random> freshness.owed> ledger> parties> policy> gauge> ports> view.Links> frame> report> riders> cargo>",
 	"core.port":       "* session>",
 	"wire.Ack":        "* Runs> Times>",
 	"seal.Session":    "* -card send> receive> seen.ring@seen.last/64",
@@ -47,8 +47,8 @@ var busy = warm.Plan{Fields: map[string]string{
 
 	"peers.Chooser":     "nextTick nextProbe",
 	"watch.Watch":       "order vigil.dueAt newsAt reviewAt surveyAt sendAt",
-	"uplink.Uplink":     "config.Stream custody relay.due relay.releaseAt gate.due",
-	"uplink.custody":    "due recall.pieces archive.files restater generations.tellAt generations.saveAt lookout.awaited Config",
+	"uplink.Uplink":     "config.Stream custody relay.due relay.releaseAt gate.due gate.marks",
+	"uplink.custody":    "due horizon recall.pieces archive.files restater generations.tellAt generations.saveAt lookout.awaited Config",
 	"rollcall.RollCall": "config.Stream book.unsaved relay.due epoch answerer.due caller",
 	"overhear.Air":      "groups>",
 }}
