@@ -67,3 +67,5 @@ The price is one more round trip for a run's first routine report on a subject, 
 
 **One tie is left on purpose.** If nothing was accepted between A's signing and the next run's horizon, both have heard the same mark. If no message leads from A to that run either, their generations decide, which may be wrong.
 Let B's run come first instead, and then A's, on an emptied disk beside a neighbour that still has that mark. Every message is the same, and the right answer is the opposite.
+
+A second reader does not uphold that tie, which has [an entry of its own](idle-post-cannot-order-two-runs.md).

@@ -89,11 +89,7 @@ func stageUnreadable(f Fault) (set func(run *sim.Sim, on bool), err error) {
 	case FailingOpens:
 		return func(run *sim.Sim, on bool) { run.FailOpens(f.Node, failing(on)) }, nil
 	case DeadDisk:
-		return func(run *sim.Sim, on bool) {
-			run.FailReads(f.Node, failing(on))
-			run.FailOpens(f.Node, failing(on))
-			run.ProtectDisk(f.Node, on)
-		}, nil
+		return func(run *sim.Sim, on bool) { run.KillDisk(f.Node, failing(on)) }, nil
 	case CutFile:
 		if len(f.Places) != 1 || !(f.Places[0] > -1000 && f.Places[0] < 2 && f.Free >= 0 && f.Free < 1) || f.Until > 0 {
 			return nil, fmt.Errorf("the %s at %v needs one place below 2, free from 0 up to 1, and no until", f.Do, f.At)

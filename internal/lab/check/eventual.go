@@ -23,7 +23,7 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 	reach, held := flow.New(nodes, j.mesh.inReach), flow.New(nodes, last.held)
 	stored, storedAfter := j.storedPrefixes()
 	heir := j.heir(j.end+time.Second, j.mesh.inReach, false)
-	seen, missed := make([]bool, nodes), map[*update]bool{}
+	seen, missed, kept := make([]bool, nodes), map[*update]bool{}, make([]uint64, nodes)
 	for node := range nodes {
 		if seen[node] || !last.running[node] {
 			continue
@@ -45,6 +45,7 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 		if i.inside[last.post] {
 			j.elsewhere = j.stream.acceptedBut(owed)
 		}
+		i.noteKept(kept, owed)
 		furthest := slices.MaxFunc(i.members, func(a, b int) int { return cmp.Compare(j.readers[a].length, j.readers[b].length) })
 		for _, u := range i.beforeHole(furthest, owed) {
 			if u.delivered == never && !missed[u] {
@@ -59,7 +60,7 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 	}
 	j.checkLatestEnds(&found)
 	j.checkUrgentEnds(&found)
-	j.checkStateEnds(&found)
+	j.checkStateEnds(kept, &found)
 	j.checkGapNotices(&found)
 	return found, lost
 }

@@ -179,7 +179,22 @@ func (j *judge) stopsOf(node int) []time.Duration {
 // A run does not end while such a node has a report waiting, until the time for `eventual` has passed.
 func (j *judge) isOwed(r *report) bool {
 	end, node := j.end+time.Second, r.sent.Node
-	return r.queued != never && j.mesh.disks[node].wiped < r.queued && j.mesh.at(end).connected[node] && j.mesh.whyNotAccepting(end) == ""
+	return r.queued != never && j.mesh.disks[node].wiped < r.queued && j.mesh.at(end).connected[node] && j.mesh.whyNotAccepting(end) == "" && !j.diedWithItsDisk(r)
+}
+
+// diedWithItsDisk is true if a report's disk is dead for good, its node has stopped since, and no other disk got it.
+func (j *judge) diedWithItsDisk(r *report) bool {
+	died := never
+	for _, f := range j.run.Faults {
+		if f.Node == r.sent.Node && f.Kind == record.Dead {
+			died = min(died, f.At)
+		} else if f.Node == r.sent.Node && f.Kind == record.Revived {
+			died = never
+		}
+	}
+	return len(r.copies) == 0 && slices.ContainsFunc(j.scenario.Events, func(e scenario.Event) bool {
+		return e.Do == scenario.Restart && e.At >= max(died, r.queued) && slices.Contains(e.Nodes, r.sent.Node)
+	})
 }
 
 // checkReportOrder leaves out what is marked as recovered, and what an old disk or a neighbour brings after its node had lost all knowledge of it.

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -160,14 +161,34 @@ func (f *fold) sums(stamps map[place]uint64, now uint64) (values int, sums map[u
 }
 
 // checkStateEnds finds the readers of the state that are left short of where their node's other reader is.
-func (j *judge) checkStateEnds(found *breaches) {
+// A node that has stopped since its last delivery may have lost its end, so it owes only what its island has kept.
+func (j *judge) checkStateEnds(kept []uint64, found *breaches) {
 	running, last := j.mesh.at(j.end+time.Second).running, map[int]record.State{}
 	for _, got := range j.run.States {
 		last[got.Node] = got
 	}
-	for _, node := range slices.Sorted(maps.Keys(last)) {
-		if got, whole := last[node], j.readers[node]; running[node] && got.Seq < whole.length {
-			found.add("%v's state is last exact at number %d, and its other reader has %d", oneNode(node), got.Seq, whole.length)
+	for node, c := range j.curves(func(node int) bool { _, watched := last[node]; return watched && running[node] }) {
+		got, whole, stops := last[node].Seq, j.readers[node].length, j.mesh.disks[node].stops
+		stopped := len(stops) > 0 && len(c.steps) > 0 && slices.Max(stops) >= c.steps[len(c.steps)-1].at-time.Millisecond
+		if got < whole && (!stopped || got < kept[node]) {
+			found.add("%v's state is last exact at number %d, and its other reader has %d", oneNode(node), got, whole)
 		}
+	}
+}
+
+// noteKept gives each member the last number that the island must hold, which beside a working post is any.
+func (i *island) noteKept(kept []uint64, owed []*update) {
+	var last uint64
+	if i.accepting {
+		last = math.MaxUint64
+	}
+	for _, u := range owed {
+		last = max(last, u.ack.Seq)
+	}
+	for _, node := range i.members {
+		last = max(last, i.stored[node])
+	}
+	for _, node := range i.members {
+		kept[node] = last
 	}
 }

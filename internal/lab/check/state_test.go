@@ -40,3 +40,29 @@ func TestAnExactStateMustBeTheFoldOfTheLog(t *testing.T) {
 		})
 	}
 }
+
+func TestARestartedNodesStateOwesWhatItsIslandHasKept(t *testing.T) {
+	t.Parallel()
+	const alone = ", {at: 20500ms, do: partition, nodes: [4]}"
+	for name, c := range map[string]struct {
+		events string
+		lacks  uint64
+		broken string
+	}{
+		"alone, and its end":    {alone, 2, ""},
+		"alone, and what lasts": {alone, 80, "eventual"},
+		"in reach":              {"", 2, "eventual"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStory(t, twoBridges+"duration: 21s\nload: [{at: 0s, pps: 5}, {at: 20s, pps: 0}]\nevents: [{at: 20500ms, do: restart, nodes: [4]}"+c.events+"]", 100)
+			run := st.record(record.Meta{SeesDisks: true}, func(time.Duration) bool { return true })
+			last := st.got[4][len(st.got[4])-1]
+			run.States = []record.State{{At: last.at, Node: 4, Term: last.term, Seq: last.seq - c.lacks}}
+			result, err := Judge(st.scenario, run)
+			if err != nil {
+				t.Fatal(err)
+			}
+			expect(t, result, c.broken, "")
+		})
+	}
+}

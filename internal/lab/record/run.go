@@ -225,6 +225,9 @@ const (
 	// Unwritable disks are full, failing or read-only, until Writable.
 	Unwritable FaultKind = "unwritable"
 	Writable   FaultKind = "writable"
+	// Dead disks can be neither read nor written, until Revived.
+	Dead    FaultKind = "disk dead"
+	Revived FaultKind = "disk revived"
 	// Frozen readers take nothing from their node, until Thawed.
 	Frozen FaultKind = "reader frozen"
 	Thawed FaultKind = "reader thawed"

@@ -17,6 +17,17 @@ const mendTime = 11 * time.Second
 // FailReads has fault decide each read of a node's disk. nil mends it.
 func (s *Sim) FailReads(node int, fault func() error) { s.hosts[node].disk.readFault = fault }
 
+// KillDisk has fault fail every use of a node's disk. nil mends it.
+func (s *Sim) KillDisk(node int, fault func() error) {
+	s.FailReads(node, fault)
+	s.FailOpens(node, fault)
+	if s.ProtectDisk(node, fault != nil); fault != nil {
+		s.hosts[node].record(record.Dead, "")
+	} else {
+		s.hosts[node].record(record.Revived, "")
+	}
+}
+
 // FailOpens is FailReads for the opening of files.
 func (s *Sim) FailOpens(node int, fault func() error) { s.hosts[node].disk.openFault = fault }
 
