@@ -53,7 +53,7 @@ func (h *host) suffer(event scenario.Event) {
 	case scenario.Snapshot:
 		h.snapshot = h.disk.files.Snapshot()
 	case scenario.Corrupt:
-		h.damage(func() { h.disk.files.Corrupt(corruptBits) })
+		h.damage(h.corrupt)
 	case scenario.Pause:
 		h.pause()
 	case scenario.Resume:

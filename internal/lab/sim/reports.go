@@ -89,16 +89,42 @@ func (h *host) noteReportEnd(ids map[uplink.ID]uint64, e uplink.Entry) {
 
 // noteReportCut comes before a file is cut to that share. A report's begins with the length of its first copy.
 func (h *host) noteReportCut(name string, share float64) {
+	if data := h.reportFile(name); len(data) >= 4 && uint32(share*float64(len(data))) < binary.BigEndian.Uint32(data) {
+		h.noteReportDestroyed(data)
+	}
+}
+
+// corrupt flips some bits, and notes any report of which they hit both copies.
+func (h *host) corrupt() {
+	defer h.disk.suspendFaults()()
+	names, _ := h.disk.files.List() // that never fails
+	before := make([][]byte, len(names))
+	for i, name := range names {
+		before[i] = h.reportFile(name)
+	}
+	h.disk.files.Corrupt(corruptBits)
+	for i, was := range before {
+		if now, half := h.reportFile(names[i]), len(was)/2; !bytes.Equal(was[:half], now[:half]) && !bytes.Equal(was[half:], now[half:]) {
+			h.noteReportDestroyed(was)
+		}
+	}
+}
+
+// reportFile is nil for a file of another kind.
+func (h *host) reportFile(name string) []byte {
 	if !strings.HasPrefix(name, "report-") {
-		return
+		return nil
 	}
 	file, _ := h.disk.files.Open(name, false) // it was just listed
 	size, _ := file.Size()
 	data := make([]byte, size)
 	_, _ = file.ReadAt(data, 0)
 	_ = file.Close()
-	_, rest, _ := bytes.Cut(data, reportTag)
-	if len(rest) >= 8 && int(binary.BigEndian.Uint32(rest)) == h.number && uint32(share*float64(size)) < binary.BigEndian.Uint32(data) {
+	return data
+}
+
+func (h *host) noteReportDestroyed(file []byte) {
+	if _, rest, _ := bytes.Cut(file, reportTag); len(rest) >= 8 && int(binary.BigEndian.Uint32(rest)) == h.number {
 		h.sim.recorder.Report(record.Report{At: h.sim.now, Node: h.number, ID: uint64(binary.BigEndian.Uint32(rest[4:])), Step: record.ReportDestroyed})
 	}
 }
