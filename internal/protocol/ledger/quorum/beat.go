@@ -13,6 +13,8 @@ const (
 	beatGap = time.Second
 	// echoLife is how long an echo counts. It runs from the echo's arrival, since a loop of slow links may take longer.
 	echoLife = 5 * time.Second
+	// An echo that is lateBeats old may have lain at a relay through a split. It counts only if it follows another, as on a slow loop.
+	lateBeats = 3
 )
 
 // clock is the post's count of the seconds in its term, as far as it was awake for them.
@@ -48,9 +50,10 @@ func (t *Tally) renew(now time.Duration, r *receipt) {
 	if at := t.receipts.of(r.witness); at >= 0 {
 		old = t.receipts[at]
 	}
-	if b := t.clock; r.echo > old.echo && r.echo >= b.first && r.echo <= b.count && now <= b.at+echoLife {
-		r.liveUntil = now + echoLife
-	} else {
-		r.echo, r.liveUntil = old.echo, old.liveUntil
+	b := t.clock
+	if r.liveUntil = old.liveUntil; r.echo <= old.echo || r.echo < b.first || r.echo > b.count || now > b.at+echoLife {
+		r.echo, r.heardUntil = old.echo, old.heardUntil
+	} else if r.heardUntil = now + echoLife; b.count-r.echo < lateBeats || now < old.heardUntil {
+		r.liveUntil = r.heardUntil
 	}
 }
