@@ -193,6 +193,7 @@ func (l *replica) verify(now time.Duration, a *arrival) {
 		}
 	}
 	l.noteGrowth(now, end-first)
+	l.history.fetcher.Gained(l.term.ID(), a.start)
 }
 
 func (l *replica) reject(a *arrival) {

@@ -179,6 +179,13 @@ func (f *Fetcher) Holds(term packet.Term, n uint64) bool {
 	return g != nil && g.packets[n%packet.BlockSize] != nil
 }
 
+// Gained says that the node has more of a block by other means. What has come of it is never fetched again, and may now be of use.
+func (f *Fetcher) Gained(term packet.Term, start uint64) {
+	if g := f.gathered[place{term, start}]; g != nil && g.have != 0 {
+		f.HandOverAgain(term, start)
+	}
+}
+
 // HandOverAgain has the node look again at a block that was Incomplete.
 func (f *Fetcher) HandOverAgain(term packet.Term, start uint64) {
 	f.again = append(f.again, place{term, start})
