@@ -73,7 +73,9 @@ func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told
 		f.Report = n.report
 	}
 	pulse := &n.gauge.Pulse
-	if f.HasPulse = !withData || pulse.Stamp != p.pulseStamp || n.now-p.pulseAt >= pulseGap || n.gauge.News(p.number); f.HasPulse {
+	f.HasPulse = !withData || pulse.Stamp != p.pulseStamp || n.now-p.pulseAt >= pulseGap || n.gauge.News(p.number)
+	// A revoked tablet is greeted at each of its calls, and would take itself to be in touch with the post.
+	if f.HasPulse = f.HasPulse && (p.joined || !n.shuns(p.session.Peer())); f.HasPulse {
 		f.Pulse, f.Goodput, f.Clock = n.gauge.Tell(n.now, p.number), p.sent.Goodput(), link.Clock(n.now)
 		n.tellCrowd(p, f)
 	}
