@@ -58,3 +58,19 @@ The deaf tablet had told the post that it took copies on a full channel, so the 
 - **Telling the post a truer rate, and no more.** A queue of 3 s still stood at the speaker of a slow cell, since the window allows for a quiet crowd's late answers.
 - **Blaming padding alone for the jam at a return.** Tablets that return together link with each other first, since the others' slots are full. They traded their tails at full speed, and drew a key of their own.
   They now take a run of group frames as a sign of a crowd, though they cannot read them.
+- **Making a tablet give up an idle link for one out of its crowd.** In a row of three cells with four links between each two, one of those was sometimes never made. [The patch](lost/doors-make-room.patch) did not make it either, and we did not find why.
+
+## The checker
+
+`eventual` took a tablet's max-flow from its links alone, so 9,300 packets were owed within a minute of a channel of 86 a second. It now counts the cell's air, and a second reader agreed.
+The kept trial `history-beside-a-trickle` passes only with that. A test asks separately that its tablet reads 80 a second from its return until it is current. It reads 89, from 79.
+In its first 100 s it reads 31, from 50, since the others now get twice as much.
+
+## What is left
+
+- **85% of the channel, which is 935 updates a second,** is reached among 16, and not among 48 or 100. Spares take 10 to 12% of frames, where the loss is 5%. Spares that span four blocks would gain about 4%, by arithmetic.
+- **Twice NORM's rate across two links** cannot be had: our frames allow 860, and it gets 465. A simulated row of cells gets 620 to 860 from 20 to 60 s. In the slow runs that were traced, a search had ended low, a link between cells was missing,
+  or the post stood at three times an early rate for 20 s. The last is most likely its restraint, since a crowd's count of tablets flickers.
+- **A valley of 200 with three cells of 30** keeps every promise through a bad hour at 600 packets/s. But it carries less than is offered, and its median tablet is 28 s stale. That was one run, and it has not been traced.
+- **On 1 or 2 Mbit/s,** frames without data take 11 to 18% of the air. About half of that is receipts, which the post asks of distant tablets while its witnesses are late.
+- **After the post restarts,** its neighbours can take 4 s to link with it again.

@@ -36,3 +36,5 @@ in the runs that were traced, a link was made in the judged time, or the post le
 **A second fix.** A loss is told three times sooner than other news, the post keeps less waiting, and channels of up to 75 a second for each tablet use feeders. [The entry on slow radios](../one-queue-for-all-links.md) has the figures.
 
 **What is left.** By copies alone, one of the test's 50 runs got 78% of its cut. It has not been traced, and has since passed after unrelated changes, so no seed of the test shows the bug at present. One of 50 runs on new seeds got 73%: six nodes with 20% loss spent a third of the air on frames without data, for a reason that is not known.
+
+Since [idle links no longer repeat marks](../history-by-air.md), 299 of 300 runs on new seeds kept every promise, on the five sites of the table. The other was the deep channel with no loss, at 0.83 of its cut and 5.3 s late.
