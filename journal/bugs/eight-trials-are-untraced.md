@@ -1,0 +1,22 @@
+# Eight trials break a promise, and are not traced
+- State: open
+- Kind: wrong
+- Case: its test
+- Found by: the campaign
+- Test: `test/open/links/eight-trials-are-untraced.py`
+
+Of 4,314 fresh seeds from 91,000,000 and 92,000,000, 21 failed. None broke `durable`. These eight still fail, and it is not known whether the nodes or the checker are at fault.
+
+| seed | what the checker says | what else is known |
+| --- | --- | --- |
+| 91002255 | `prefix`: 50 updates were delivered before three disks had held them. | The post had just crashed, imported a stick and restarted, and one of its segments was then cut. |
+| 2305843009305695498 | `prefix`: the stream has more statements than its reports give cause for. | An earlier build left a tablet without 43 updates instead. It is a crowd whose post dies. |
+| 92001189 | An emptied tablet says that it is current, and lacks 64 accepted packets. | All the post's reads fail, and it holds 2,180 packets of the 2,368 that it has marked. Its pulse may give the lower number. |
+| 91002282 | `receipts`: a tablet was listed as having an order that it had not received. | |
+| 92001795 | `receipts`: a saved acknowledgement is not listed. | |
+| 1152921504698847829 | `files`: a reader never got a file. | It was told that the file is lost, 2 s after the old post had come back in reach. |
+| 4611686018519389644 | `rate` is 66%, and `delay` is 5.7 s. | |
+| 2305843009305695778 | `rate` is 53% in a crowd. | |
+
+Five crowds failed at first and pass since other changes, with no cause found. 2305843009305695170 broke `eventual`, and 2305843009305695594 `receipts`.
+2305843009304695650, 2305843009304696330 and 2305843009305695146 broke `admission`.
