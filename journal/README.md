@@ -185,6 +185,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Emulated air](emulated-air.md) | Write the radio's rules once, as messages between two ends. | The simulator and real processes use the same radio |
 | [Simulator windows](simulator-windows.md) | Step all nodes in parallel through windows of 4.5 ms. | The same run on any number of cores |
 | [A quicker simulator](a-quicker-simulator.md) | Keep workers awake, fetch the next node ahead, and bound the garbage. | A frame is 28,000 instructions of the node, which no engine can spare |
+| [The cost of a visit](the-cost-of-a-visit.md) | Fetch ahead by a plan of busy fields, and pad datagrams into trains. | A valley of 6,000 runs 1.6 times sooner than it did, not three |
 | [Cells](cells-in-the-laboratory.md) | Count the copies that no way round a cell can spare. | A cut for shelters inside a mesh, and shared channels on several cores |
 | [Checks side by side](checks-side-by-side.md) | Give tests in real time their own cores, and each slow raced test a process. | One run reports every failure |
 | [What the panel and digests cost](what-the-panel-and-digests-cost.md) | Time the old and new programs in turn. | Acceptance is no slower; short updates lose 12% |
