@@ -7,7 +7,6 @@
 
 **How it shows.** Five nodes stand in a line, with one link of 40 packets/s. The kept trial passes on its own seed, but two of four others break `rate`. One of them also breaks `admission` and `delay`.
 
-**Cause.** On the trial's own seed, tablets that turned to their history stopped holding the post back. That is [mended](../a-deep-site-under-churn.md#two-kept-trials-that-the-new-timing-broke).
-On the other two, the tablets date the last change from the new post's first pulse. It has had to refill its log first, so that is 5 s and 24 s too late, and they slow the post when `rate` is already due.
+**Cause.** Only partly traced. On the trial's own seed, the post accepts 400 packets/s at 60 s and again at 68 s, while the tablets behind the slow link already lack 6,000. The other seeds were not traced.
 
-**Why it is open.** The post would have to tell when its poll began. That has not been tried.
+**Why it is open.** No fix has been tried.

@@ -226,34 +226,3 @@ func TestAShortBacklogStaysShortThroughNoiseInItsLinksRates(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyATabletWithNoBetterLinksToComeBrakesAtOnce(t *testing.T) {
-	for name, c := range map[string]struct {
-		slots  int
-		calm   float64
-		brakes bool
-	}{"no other peers": {0, 1, true}, "peers to spare": {4, 1, false}, "they did not help": {4, warmUp + 1, true}} {
-		tablet := catchUp{active: true, links: 1, slots: c.slots}
-		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(100 - c.calm), Pace: 600}
-		var got float64
-		for range time.Second / Period {
-			tablet.gained = 400 * Period.Seconds()
-			got, _ = tablet.update(Period.Seconds(), 24_000, Own{Inflow: 530}, pulse, nil)
-		}
-		if Lower(got, 600) != c.brakes {
-			t.Errorf("%s: it asked for a pace of %.0f", name, got)
-		}
-	}
-}
-
-func TestACurrentTabletThatTurnsToItsHistoryStillHoldsThePost(t *testing.T) {
-	var tablet catchUp
-	pulse, ceiling := &wire.Pulse{Stamp: stamps(100), Changed: stamps(90), Pace: 40, Intake: 40}, 0.0
-	for at := Period; at < 6*time.Second; at += Period {
-		tablet.gained = 40 * Period.Seconds()
-		ceiling, _ = tablet.update(Period.Seconds(), 100, Own{Awaited: 3200, Inflow: 40, Yielding: at > 5*time.Second}, pulse, nil)
-	}
-	if !Lower(ceiling, 40) {
-		t.Errorf("behind a link of 40 it asked for a pace of %.0f", ceiling)
-	}
-}

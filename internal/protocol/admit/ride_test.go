@@ -43,12 +43,3 @@ func TestTheDipAsAShiftGoesOffIsNotTakenForItsCut(t *testing.T) {
 		t.Errorf("the post admitted %.0f of 450 a second", o.admitted)
 	}
 }
-
-func TestANewPostHasRoomForTabletsThatTheChangeLeftBehind(t *testing.T) {
-	f := newFunnel()
-	f.pacer.governor.Inherit(600)
-	f.pulse.Stamp, f.pulse.Head, f.backlog, f.beyond = 1, 2600, 2600, progress{recent: 1000, gain: 1000}
-	if o := f.run(600, 1000, 3*second); o.admitted < 0.95*600 {
-		t.Errorf("it admitted %.0f of 600 a second", o.admitted)
-	}
-}

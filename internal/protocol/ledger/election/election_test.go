@@ -216,22 +216,3 @@ func TestACallForTheNextWindowLeavesTheAnswersToTheLastOnTheirWay(t *testing.T) 
 		t.Errorf("%d answers went the way of their call, and %d the other way", len(m.told[first]), len(m.told[second]))
 	}
 }
-
-func TestANewSiteDoesNotWaitForEveryAnswerThatIsQueued(t *testing.T) {
-	const late = 6
-	m := newMember(t, ledgertest.Site(t, 2+manyAnswers+late), 0)
-	if err := Found(m.Folder); err != nil {
-		t.Fatal(err)
-	}
-	m.Start(0)
-	m.run(reviewGap)
-	for i, n := range m.site[2:] {
-		if i >= manyAnswers {
-			m.run(time.Second)
-		}
-		if waited := time.Duration(i+1-manyAnswers) * time.Second; waited != promotedQuiet && (m.opened != nil) != (waited > promotedQuiet) {
-			t.Fatalf("%v after many had answered, open is %t", waited, m.opened != nil)
-		}
-		m.HeardAnswer(m.Now, n.Keys.Sign(message.Answer{Poll: m.Keys.Ballot.Term, Voter: n.Keys.Me().ID}, nil))
-	}
-}
