@@ -12,7 +12,7 @@ func TestADeepSiteIsFilledByWhatItsNearestCutTells(t *testing.T) {
 	f := newFunnel()
 	f.late = 11 * second
 	f.near = func(w *wire.Worst) {
-		w.Echo, w.Standing, w.Gain = max(w.Echo, 1), uint64(f.beyond.standing), min(f.pacer.Limit(), cut)
+		w.Echo, w.Standing, w.Gain = max(w.Echo, 1), uint64(f.standing), min(f.pacer.Limit(), cut)
 		if f.backlog > 1 {
 			w.Gain = cut
 		}

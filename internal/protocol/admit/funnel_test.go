@@ -28,7 +28,7 @@ type funnel struct {
 	near func(*wire.Worst)
 
 	pile, backlog float64 // at the post, and before the cut
-	beyond        progress
+	standing      float64
 }
 
 func newFunnel() *funnel {
@@ -54,7 +54,6 @@ func (f *funnel) run(offered, cut float64, span time.Duration) (o outcome) {
 		f.pacer.Spend(f.now, admitted, int(f.pile))
 		crossed := min(f.backlog+float64(admitted), cut*step.Seconds())
 		f.backlog += float64(admitted) - crossed
-		f.beyond.gained += crossed
 		f.pulse.Head += uint64(admitted)
 		o = outcome{o.admitted + float64(admitted)/span.Seconds(), o.crossed + crossed/span.Seconds(), max(o.backlog, f.backlog)}
 		if f.now%Period == 0 {
@@ -68,8 +67,9 @@ func (f *funnel) run(offered, cut float64, span time.Duration) (o outcome) {
 }
 
 func (f *funnel) report(cut float64) {
-	worst := wire.Worst{Lag: uint64(f.backlog), Held: f.pulse.Head - uint64(f.backlog), Echo: f.pulse.Stamp, Tablets: 20}
-	if worst.Standing, worst.Gain = f.beyond.follow(Period.Seconds(), f.backlog); f.backlog > cut/2 {
+	standing(&f.standing, f.backlog, Period.Seconds())
+	worst := wire.Worst{Lag: uint64(f.backlog), Standing: uint64(f.standing), Held: f.pulse.Head - uint64(f.backlog), Echo: f.pulse.Stamp, Tablets: 20}
+	if f.backlog > cut/2 {
 		worst.Behind = 10
 	}
 	if !f.spread {

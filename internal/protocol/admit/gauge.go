@@ -77,9 +77,9 @@ type Gauge struct {
 	own       wire.Worst // this node's part in Pulse.Worst
 	uphill    float64    // neighbours that are nearer the post
 	intake    Rate
-	progress  progress
 	catchUp   catchUp
 	scans     scans
+	standing  float64       // the rank that it has lacked for some time
 	blockLag  uint64        // the lag when the last block was finished
 	madeAt    time.Duration // as in neighbour
 	stampedAt time.Duration
@@ -148,7 +148,6 @@ func (g *Gauge) Faded(port control.Port, fading float64) {
 // Gained counts new data, in packets.
 func (g *Gauge) Gained(packets float64) {
 	g.intake.Add(packets)
-	g.progress.gained += packets
 	g.catchUp.gained += packets
 }
 
@@ -171,7 +170,6 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 	if self.Post {
 		g.madeAt = now
 	}
-	Smooth(&own.Rising, 0, elapsed.Seconds(), riseTime)
 	lag := g.Lag()
 	g.catchUp.links = 0
 	for i := range g.ports {
@@ -179,19 +177,14 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 			g.catchUp.links++
 		}
 	}
-	if g.catchUp.slots = 0; len(g.scans.peers) > len(g.ports) {
-		g.catchUp.slots = len(g.ports)
-	}
 	ceiling, reach := g.catchUp.update(elapsed.Seconds(), lag, self, own, g.leader(now))
-	held := min(own.Prefix+max(self.Partial, self.Ahead), own.Head)
-	standing, gain := g.progress.follow(elapsed.Seconds(), float64(own.Head-held))
-	if own.CatchingUp = g.catchUp.active; own.CatchingUp {
-		g.progress.standing = 0
-	}
+	own.CatchingUp = g.catchUp.active
 	if g.own = (wire.Worst{Held: unbounded}); own.Stamp > 0 {
 		if !own.CatchingUp {
+			held := min(own.Prefix+max(self.Partial, self.Ahead), own.Head)
+			standing(&g.standing, float64(own.Head-held), elapsed.Seconds())
 			g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: held, Echo: own.Stamp, Narrowest: self.Narrowest, Inflow: self.Inflow}
-			g.own.Standing, g.own.Gain = standing, gain
+			g.own.Standing, g.own.Gain = uint64(g.standing), own.Intake
 		}
 		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, reach
 		g.own.Crowded, g.own.Ease = g.Crowded, g.catchUp.easy
@@ -229,9 +222,7 @@ func (g *Gauge) Uphill(now time.Duration, port control.Port) bool {
 // gather takes the post's values from the nearest neighbours, and the worst from the deeper ones.
 func (g *Gauge) gather(now time.Duration, post bool) {
 	own := &g.Pulse
-	if post {
-		moveTo(own, 0)
-	} else {
+	if own.Depth = 0; !post {
 		g.follow(now)
 	}
 	worst := g.own
@@ -241,14 +232,14 @@ func (g *Gauge) gather(now time.Duration, post bool) {
 		if !g.fresh(now, n) {
 			continue
 		}
-		if below(&n.pulse, own) {
+		if n.pulse.Depth < own.Depth {
 			g.uphill++
 		}
 		var link, beyond wire.Worst
 		if !n.pulse.CatchingUp && !own.CatchingUp {
 			link.Queue, link.Shortfall = n.pressure.Queue, max(n.pressure.Shortfall-n.excused, 0)
 		}
-		if n.pulse.HasWorst && below(own, &n.pulse) {
+		if n.pulse.HasWorst && n.pulse.Depth > own.Depth {
 			beyond = n.pulse.Worst
 			beyond.Queue += link.Queue // many cuts in a row each hold too little to notice
 		}
@@ -283,8 +274,8 @@ func (g *Gauge) source(now time.Duration) (source *neighbour, depth uint64) {
 // follow takes this node's depth, and the post's values, from its source.
 func (g *Gauge) follow(now time.Duration) {
 	own := &g.Pulse
-	source, depth := g.source(now)
-	if moveTo(own, depth); source != nil {
+	var source *neighbour
+	if source, own.Depth = g.source(now); source != nil {
 		nearest := &source.pulse
 		// A later stamp was not made earlier, however slow its way seemed.
 		if own.Stamp == 0 || nearest.Stamp < own.Stamp || nearest.Stamp > own.Stamp && source.madeAt > g.madeAt {
@@ -322,7 +313,7 @@ func merge(worst, other *wire.Worst) {
 	if other.Lag > worst.Lag {
 		worst.Laggard, worst.Lag = other.Laggard, other.Lag
 	}
-	if other.Standing > worst.Standing || other.Standing == worst.Standing && Lower(other.Gain, worst.Gain) {
+	if other.Standing > worst.Standing {
 		worst.Standing, worst.Gain = other.Standing, other.Gain
 	}
 	worst.Deepest, worst.Crowded = max(worst.Deepest, other.Deepest), worst.Crowded || other.Crowded
@@ -354,7 +345,7 @@ func (g *Gauge) WorstLag() time.Duration {
 // News reports whether a neighbour nearer the post should soon hear of the worst values.
 func (g *Gauge) News(port control.Port) bool {
 	n, own := &g.ports[port], &g.Pulse
-	if !n.valid || !below(&n.pulse, own) {
+	if !n.valid || n.pulse.Depth >= own.Depth {
 		return false
 	}
 	// Every node passes the same moments on, so that they cross the mesh without waiting at each hop.
@@ -371,7 +362,7 @@ func (g *Gauge) Tell(now time.Duration, port control.Port) wire.Pulse {
 	if pulse.Stamp > 0 {
 		pulse.Age = now - g.madeAt
 	}
-	if pulse.HasWorst = n.valid && below(&n.pulse, &pulse); pulse.HasWorst {
+	if pulse.HasWorst = n.valid && n.pulse.Depth < pulse.Depth; pulse.HasWorst {
 		pulse.Tablets, pulse.Behind = pulse.Tablets/max(g.uphill, 1), pulse.Behind/max(g.uphill, 1)
 	}
 	return pulse

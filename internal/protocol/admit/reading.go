@@ -6,22 +6,32 @@ import (
 	"tidecast/internal/protocol/wire"
 )
 
+// trend is a smoothed value and an average of that, whose difference is in proportion to its growth.
+type trend struct{ value, past float64 }
+
+func (t *trend) follow(sample, dt float64) {
+	Smooth(&t.value, sample, dt, quick)
+	Smooth(&t.past, t.value, dt, quick)
+}
+
+func (t *trend) growth() float64 { return t.value - t.past }
+
 // reading is what the post has admitted and heard, smoothed. Rates are in packets a second, and times in seconds.
 type reading struct {
 	Post
 	dt      float64 // since the last reading
 	running float64 // since the first packet was admitted
 	// linked is how much of that passed until most of the roster was gathered.
-	linked    float64
-	gathered  bool
-	inherited bool // from another post, which counts as a change
+	linked   float64
+	gathered bool
 
 	pressed bool    // offers are waiting
 	fitting float64 // how long a steady load has gone in without waiting
 
 	made, fastest float64 // the rate admitted, and its recent best
-	// carried is what the tablet with the largest standing backlog gains. Past the cut, that is the cut.
-	carried float64
+	// carried is the rate at which the worst tablet's rank grows. Past the cut, that is the cut.
+	carried       float64
+	held, stamped trend
 	// No cut is under the narrowest link, or over the bound, which is the least that any node's own links bring it.
 	narrowest, bound float64
 
@@ -52,11 +62,10 @@ func (r *reading) still() bool { return r.calm > calmTime || r.calm >= r.running
 // draining reports a backlog that clears while little goes in, which shows no limit.
 func (r *reading) draining() bool { return r.made < drainShare*r.carried }
 
-// backlogged reports that some tablet gets all that can reach it. Otherwise what arrives only repeats what went in.
-func (r *reading) backlogged() bool { return r.standing > quick*max(r.carried, assume.SlowestLink) }
-
-// restless is how long the site went on changing, up to its last change.
-func (r *reading) restless() float64 { return r.unrest - r.calm }
+// travelling reports a long way on which no tablet has a backlog of a stream at that rate. What arrives then only repeats what went in.
+func (r *reading) travelling(rate float64) bool {
+	return r.trip > patientTrip && r.standing < quick*rate
+}
 
 // veryDeep reports a site on which a plan past the cut leaves a queue at every hop for a minute.
 func (r *reading) veryDeep() bool { return r.trip > 2*longTrip }
@@ -75,9 +84,6 @@ func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
 // follow takes in a pulse. proven is a rate that the mesh is known to carry.
 func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pulse) {
 	calm := SecondsBetween(pulse.Changed, pulse.Stamp)
-	if r.inherited {
-		calm = min(calm, r.running-formed)
-	}
 	r.dt, r.calm, r.changed = dt, calm, calm < r.calm
 	if r.unrest += dt; calm > calmTime {
 		r.unrest = 0
@@ -106,14 +112,28 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 	// On a lossy path the queues add up to a second whatever the load, but with little shortfall.
 	r.busy = pulse.Queue > fullQueue && pulse.Shortfall > 2*grossShortfall && pulse.Head > pulse.Held+packet.BlockSize
 
-	r.outstanding, r.standing = float64(pulse.Head-min(pulse.Held, pulse.Head)), float64(pulse.Standing)
+	held := min(pulse.Held, pulse.Head)
+	r.outstanding, r.standing = float64(pulse.Head-held), float64(pulse.Standing)
 	Smooth(&r.unread, float64(pulse.Lag), dt, 1)
 	if pulse.Echo > 0 {
-		trip := SecondsBetween(pulse.Echo, pulse.Stamp)
-		Smooth(&r.trip, min(trip, 2*r.trip+1), dt, 1)
-		r.trip = min(r.trip, 2*trip+quietQueue) // an idle mesh answers slowly, so a much shorter trip counts at once
-		Smooth(&r.carried, pulse.Gain, dt, quick)
-		// A tablet may make up a backlog from its neighbours. That proves no more than was sent.
+		gain := r.followWorst(float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), SecondsBetween(pulse.Echo, pulse.Stamp))
+		if r.trip > longTrip { // the far end only echoes what went in long ago, and the tablet with the backlog is often nearer
+			gain = max(gain, min(pulse.Gain, max(proven, firstGuess, guessedLinks*r.narrowest)))
+		}
+		Smooth(&r.carried, gain, dt, quick)
+		// When the worst tablet goes, the least rank leaps. That proves no more than was sent.
 		r.carried = min(r.carried, post.Goodput, max(gentle*r.fastest, proven))
 	}
+}
+
+func (r *reading) followWorst(held, echo, trip float64) (gain float64) {
+	// An idle mesh answers slowly, so a much shorter trip counts at once.
+	Smooth(&r.trip, min(trip, 2*r.trip+1), r.dt, 1)
+	r.trip = min(r.trip, 2*trip+quietQueue)
+	if r.stamped.value == 0 {
+		r.held, r.stamped = trend{held, held}, trend{echo, echo}
+	}
+	r.held.follow(held, r.dt)
+	r.stamped.follow(echo, r.dt)
+	return max(r.held.growth(), 0) / max(r.stamped.growth(), quick/2)
 }

@@ -19,9 +19,9 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	switch {
 	case !r.pressed:
 		Smooth(&d.lasting, r.made, r.dt, slow)
-	case share < 1 || r.carried > d.lasting:
+	case share < 1:
 		Smooth(&d.lasting, r.carried, r.dt, slow)
-	case r.backlogged():
+	case r.carried > d.lasting || !r.travelling(d.lasting):
 		Smooth(&d.lasting, r.carried, r.dt, 2*dipTime)
 	}
 	measuring := r.calm > calmTime && r.pressed // the search is then the better guide
@@ -30,7 +30,7 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	}
 	// A lone change may be a collapse to the slowest link. Only a site that goes on changing is allowed more than that could clear.
 	if r.changed {
-		d.room = max(min(calmTime*d.lasting, loneDip), (d.trip+r.restless())*d.lasting)
+		d.room = min(calmTime*d.lasting, loneDip)
 	}
 	// A tablet whose link has collapsed answers ever later. At a LAN's rates, room for that would swamp it within a second.
 	if r.onLAN() && r.calm < calmTime && !r.forming() {
@@ -39,7 +39,7 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 		d.trip = r.trip
 	}
 	rate = share * d.lasting
-	room := max(d.room, d.lasting*d.trip+min(d.lasting, mostSurge))
+	room := max(d.room, d.lasting*d.trip+max(min(r.unrest-r.calm, calmTime)*d.lasting, min(d.lasting, mostSurge)))
 	// At the start nothing has lasted yet. But one tablet with weak links must not hold up the many, and nor must
 	// the slow links on which the crews of a large site hang for their first seconds.
 	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream && r.Goodput > assume.Stream
@@ -52,10 +52,16 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	clearable := max(slowest*left, d.lasting*min(d.trip, left)+left*max(payback*min(r.carried, d.lasting), loneDip/aim))
 	room = max(min(room, clearable), 1)
 	if open = 1; r.calm < calmTime {
-		open = within(r.outstanding, max(room, max(flow, r.fastest)*d.trip+max(mostSurge, flow/4)))
+		open = within(r.outstanding, max(room, flow*d.trip+max(mostSurge, flow/4)))
 	}
 	return rate * within(r.outstanding+1, room), open
 }
 
 // within is the share of a rate that may go in while that much of some room is taken. It shuts sharply, so that nearly all is of use.
 func within(taken, room float64) float64 { return opening(1 + closing + 2*(taken/room-1)) }
+
+// standing keeps the part of a backlog that has lasted. It rises slowly, and falls at once.
+func standing(part *float64, backlog, dt float64) {
+	Smooth(part, backlog, dt, dipTime)
+	*part = min(*part, backlog)
+}

@@ -6,7 +6,7 @@ import (
 
 // roomy reports that no backlog stands. On a long way, what is only travelling takes over half of the window.
 func roomy(r reading, fill float64) bool {
-	return fill < 0.5 || r.outstanding < (r.trip+quick)*r.made
+	return fill < 0.5 || r.travelling(r.made) && r.outstanding < (r.trip+quick)*r.made
 }
 
 // window is how many packets a tablet on a still site may lack, and fill is the share of that which the worst one does.

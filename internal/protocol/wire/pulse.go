@@ -31,7 +31,6 @@ const (
 	pulseOwnRadios = 1 << (14 + iota)
 	pulseCrowded
 	pulseBulk
-	pulseRising
 	depthBits = pulseOwnRadios - 1
 )
 
@@ -65,8 +64,7 @@ type Pulse struct {
 	Changed, ChangedHead uint64
 
 	// The sender's own.
-	Depth      uint64  // hops from the post
-	Rising     float64 // how many of those are too new to count
+	Depth      uint64 // hops from the post
 	Prefix     uint64
 	Intake     float64 // what it is gaining
 	CatchingUp bool
@@ -115,7 +113,6 @@ const (
 	queueUnit     = 1.0 / 64
 	shortfallUnit = 1.0 / 1024
 	waitUnit      = 1.0 / 2
-	risingUnit    = 1.0 / 8
 )
 
 // An age is rounded up to ageUnit, so that no relay makes the post's word newer. It is read as mostAge at most.
@@ -130,12 +127,8 @@ func (p *Pulse) Append(b []byte) []byte {
 	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|
 		flagIf(changed, pulseChanged)|flagIf(p.HasWorst, pulseWorst)|flagIf(wait > 0, pulsePostWait)|flagIf(p.Lenient, pulseLenient)|flagIf(p.MinRate > 0, pulseMinRate)|flagIf(ceiling, pulseCeiling))
 	depth := min(p.Depth, depthBits) | uint64(flagIf(p.OwnRadios, 1))*pulseOwnRadios | uint64(flagIf(p.HasWorst && p.Crowded, 1))*pulseCrowded
-	rising := uint64(p.Rising / risingUnit)
-	depth |= uint64(flagIf(p.Bulk, 1))*pulseBulk | uint64(flagIf(rising > 0, 1))*pulseRising
+	depth |= uint64(flagIf(p.Bulk, 1)) * pulseBulk
 	b = appendNumbers(b, p.Stamp, uint64((p.Age+ageUnit-1)/ageUnit), p.Head, fromRate(p.Pace), depth, before(p.Head, p.Prefix), fromRate(p.Intake))
-	if rising > 0 {
-		b = appendNumbers(b, rising)
-	}
 	if p.MinRate > 0 {
 		b = appendNumbers(b, fromRate(p.MinRate))
 	}
@@ -168,13 +161,9 @@ func (p *Pulse) read(r *Reader) {
 		Stamp: r.Uvarint(), Age: time.Duration(min(r.Uvarint(), uint64(mostAge/ageUnit))) * ageUnit,
 		Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(patience&patienceBits)*patienceUnit, 2), Depth: r.Uvarint(),
 	}
-	rising := p.Depth&pulseRising != 0
 	p.Bulk = p.Depth&pulseBulk != 0
 	p.Depth, p.OwnRadios, p.Crowded = p.Depth&depthBits, p.Depth&pulseOwnRadios != 0, p.Depth&pulseCrowded != 0 && p.HasWorst
 	p.Prefix, p.Intake = before(p.Head, r.Uvarint()), toRate(r.Uvarint())
-	if rising {
-		p.Rising = float64(r.Uvarint()) * risingUnit
-	}
 	if flags&pulseMinRate != 0 {
 		p.MinRate = toRate(r.Uvarint())
 	}

@@ -17,9 +17,6 @@ const (
 	neighbourPatience = 30 * time.Second
 	// promotedQuiet is how long a promoted post waits after the latest answer, for more.
 	promotedQuiet = 3 * time.Second
-	// A new site counts that from its first manyAnswers at the latest. Thousands queue on their way, and would tell nothing
-	// more: the ballot of any earlier term floods the mesh, and needs no call.
-	manyAnswers = 256
 	// lonePatience is how long a spare calls for witnesses before it brings a branch back without them.
 	lonePatience = 10 * time.Second
 	// Calls are repeated after leastCallGap, and a post's more slowly while they bring nothing.
@@ -244,10 +241,7 @@ func (e *Election) heardEnough(now time.Duration) bool {
 		p.For, p.Awaited = "the answers of its panel", members
 	case len(e.record.Neighbours) == 0: // a new site, or a copy of its folder from before the first term
 		p.For, p.Awaited = "the last answers", nil
-		if len(p.answers) >= manyAnswers {
-			p.enoughAt = min(p.enoughAt, now)
-		}
-		return now-min(p.answeredAt, p.enoughAt) >= promotedQuiet
+		return now-p.answeredAt >= promotedQuiet
 	default:
 		p.For, p.Awaited = "the answers of its last neighbours", e.record.Neighbours
 		if len(e.silent(p, p.Awaited)) <= 1 {
