@@ -25,7 +25,7 @@ const (
 	incomplete                     // the detail has a bit for each piece that is lacking
 	barred                         // the post keeps none of it, and the detail says why
 	renumbered                     // the post keeps none of it, and the detail is a renumbering
-	dated                          // it is an inquiry, and the detail is the run's horizon
+	dated                          // it is an inquiry, and the detail is a dating
 )
 
 type verdict struct {

@@ -71,7 +71,7 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 	if p.Inquires {
 		var age time.Duration
 		decode(p.data, &age)
-		return says(dated, encode(g.marks.horizonOf(now, age)))
+		return says(dated, encode(g.marks.date(now, age)))
 	}
 	current := p.Epoch == g.Stream.Epoch()
 	if !p.Urgent {

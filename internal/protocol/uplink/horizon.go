@@ -14,10 +14,13 @@ import (
 const youth = 10 * time.Second
 
 // horizon is the highest mark that the post had made when this run began, so no earlier run has heard more. Each of the run's values
-// is brought up to it: by its rank if it has yet to leave, and otherwise by a statement. The post is asked, since no disk or clock can say.
+// is brought above it: by its rank if it has yet to leave, and otherwise by a statement. The post is asked, since no disk or clock can say.
 type horizon struct {
 	began time.Duration
 	known bool
+	mark  packet.Origin
+	// tied says that values wait for a higher mark. On an idle site, their own acceptance makes it.
+	tied bool
 	// epoch is of the post that answered. Its word holds in any history that has anchor, the run's first accepted value.
 	epoch           uint64
 	anchor          ledger.Cursor
@@ -31,6 +34,14 @@ type horizon struct {
 	follows             bool
 	heard               packet.Tick
 	followAt, followGap time.Duration
+}
+
+// dating is the post's answer to an inquiry.
+type dating struct{ Horizon, Latest packet.Origin }
+
+// isBelow reports that no earlier run can have heard a mark.
+func (h *horizon) isBelow(mark packet.Origin) bool {
+	return packet.Tick{Heard: h.mark}.Compare(packet.Tick{Heard: mark}) < 0
 }
 
 // value is the run's latest report on a subject.
@@ -62,6 +73,7 @@ func (c *custody) watchValue(now time.Duration, r *kept) (undo func()) {
 	label.Subject = r.Subject
 	before, v := h.values[r.Subject], &value{name{r.lane, r.ID}, label, label.Rank.Tick}
 	h.values[r.Subject] = v
+	h.tied = h.tied || !h.isBelow(v.level.Heard)
 	return func() {
 		if h.values[r.Subject] == v && before != nil {
 			h.values[r.Subject] = before
@@ -105,13 +117,15 @@ func (c *custody) inquiry() name {
 }
 
 func (c *custody) takeHorizon(now time.Duration, a answer) {
-	var mark packet.Tick
+	var told dating
 	h := &c.horizon
-	if _, sound := decode(a.detail, &mark.Heard); !sound || h.known || a.Name != c.inquiry() {
+	if _, sound := decode(a.detail, &told); !sound || h.known || a.Name != c.inquiry() {
 		return
 	}
 	h.known, h.epoch, h.follows, h.followAt, c.due = true, c.Stream.Epoch(), false, control.Never, now
-	c.ranks.raise(mark)
+	h.mark, h.tied = told.Horizon, true
+	c.ranks.raise(packet.Tick{Heard: told.Horizon})
+	c.ranks.raise(packet.Tick{Heard: told.Latest})
 	for _, subject := range slices.Sorted(maps.Keys(h.values)) {
 		v := h.values[subject]
 		if r := c.find(v.name); r != nil && r.unranked && !r.left {
@@ -119,7 +133,25 @@ func (c *custody) takeHorizon(now time.Duration, a answer) {
 			v.level.Number, r.clock = v.label.Rank.Number, c.ranks.last
 			r.reranked = v.level != v.label.Rank.Tick
 			c.setRank(r, packet.Rank{Tick: v.level, Earlier: c.ranks.earlier()})
-		} else if v.level.Compare(mark) < 0 {
+		}
+	}
+	c.passHorizon(now)
+}
+
+func (c *custody) canPassHorizon() bool {
+	h := &c.horizon
+	return h.known && h.tied && (h.isBelow(c.ranks.last.Heard) || h.isBelow(c.Stream.LastMark()))
+}
+
+// passHorizon follows each value that an earlier run's could equal or beat with a statement, once the clock is above the horizon.
+func (c *custody) passHorizon(now time.Duration) {
+	if !c.canPassHorizon() {
+		return
+	}
+	h := &c.horizon
+	h.tied = false
+	for _, subject := range slices.Sorted(maps.Keys(h.values)) {
+		if v := h.values[subject]; !h.isBelow(v.level.Heard) {
 			c.stateLevel(now, v)
 		}
 	}

@@ -58,10 +58,25 @@ func (m *marks) thin(now time.Duration) {
 
 // horizonOf is for a run of that age.
 func (m marks) horizonOf(now, age time.Duration) packet.Origin {
-	began := now - (age - age/ageSlack)
+	began := latestStart(now, age)
 	at := sort.Search(len(m), func(i int) bool { return m[i].from > began }) - 1
 	if at < 0 || (packet.Tick{Heard: m[at].mark}).Compare(packet.Tick{Heard: m[0].mark}) < 0 {
 		at = 0
 	}
 	return m[at].mark
 }
+
+// date answers a run of that age. Until a new site has a mark, the post's start counts as one, which spares a cold start its statements.
+func (m marks) date(now, age time.Duration) dating {
+	d := dating{m.horizonOf(now, age), m[len(m)-1].mark}
+	start := packet.Origin{Seq: m[0].mark.Seq + 1}
+	if d.Latest.Term == start.Term {
+		d.Latest = start
+	}
+	if d.Horizon.Term == start.Term && latestStart(now, age) >= m[0].from {
+		d.Horizon = start
+	}
+	return d
+}
+
+func latestStart(now, age time.Duration) time.Duration { return now - (age - age/ageSlack) }

@@ -171,7 +171,8 @@ func (u *Uplink) passAnswer(now time.Duration, a answer, message []byte) {
 
 // Deadline implements control.Party.
 func (u *Uplink) Deadline() time.Duration {
-	if u.custody.hasNews() || u.custody.mayRecall() || u.custody.subjectsHaveNews() || u.custody.hasHeardMore() || u.gate.marks.lacksNews(u.config.Stream) {
+	if u.custody.hasNews() || u.custody.mayRecall() || u.custody.subjectsHaveNews() || u.custody.hasHeardMore() ||
+		u.custody.canPassHorizon() || u.gate.marks.lacksNews(u.config.Stream) {
 		return 0
 	}
 	return min(u.custody.due, u.custody.stateDue(), u.custody.horizon.followAt, u.custody.generations.due(), u.relay.due, u.relay.releaseAt, u.gate.due)
@@ -184,6 +185,7 @@ func (u *Uplink) Wake(now time.Duration) {
 	u.custody.recallStranded(now)
 	u.custody.watchStream(now)
 	u.custody.watchSubjects(now)
+	u.custody.passHorizon(now)
 	if u.custody.horizon.follows {
 		u.custody.followClock(now, u.hasWay())
 	}

@@ -139,7 +139,7 @@ func TestThePostsAnswerSaysThatASubjectWasLost(t *testing.T) {
 	if err := r.send(Report{Subject: "at"}); err != nil {
 		t.Fatal(err)
 	}
-	r.Heard(0, 0, r.notary.sealAnswer(answer{verdict{Name: r.custody.inquiry(), Standing: dated}, encode(packet.Origin{})}))
+	r.Heard(0, 0, r.notary.sealAnswer(answer{verdict{Name: r.custody.inquiry(), Standing: dated}, encode(dating{Latest: packet.Origin{Seq: 1}})}))
 	r.custody.send(0, &r.relay, true)
 	r.custody.send(0, &r.relay, true)
 	sent := r.custody.queues[0].reports[0]
