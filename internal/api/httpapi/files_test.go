@@ -111,7 +111,7 @@ func TestAPutAndAGetGoOnAfterTheirNodesRestart(t *testing.T) {
 		t.Fatalf("%+v, %v", file, err)
 	}
 	mesh.Nodes[1].Await("the file", func(s tidecast.Status) bool { return s.Delivered >= file.Cursor.Seq })
-	reader, err := client.New(mesh.Nodes[1].HTTP, "").OpenFile(ctx, "map")
+	reader, err := client.New(mesh.Nodes[1].HTTP, "").OpenFile(meshtest.Context(t), "map")
 	if err != nil {
 		t.Fatal(err)
 	}
