@@ -300,6 +300,7 @@ func stolenKeyFails(t *testing.T, mesh *meshtest.Mesh, loot string) {
 }
 
 func TestRevokingASpareOfAnOlderSiteEndsTheSharedKey(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh := releasedSite(t)
 	mustRunSite(t, string(mesh.Office), "revoke", "tablet-3", "--node", mesh.Nodes[1].HTTP)

@@ -44,6 +44,7 @@ func TestWhatWaitedOnATopicThatASessionHasLostIsPublished(t *testing.T) {
 }
 
 func TestOtherTopicsAndAnotherFolderAtOnceLeaveNothingBehind(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	s := startMQTTSite(t)
 	s.with("--topic gauges/#").stop(syscall.SIGTERM)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestWhatWaitsGoesOnceAndInOrderHoweverTheTopicsChange(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	s := startMQTTSite(t)
 	s.broker.send("site/kept", 1, 1, "--retain")

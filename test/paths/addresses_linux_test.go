@@ -124,6 +124,7 @@ func TestAnswersCrossANATFromTheAddressThatWasAsked(t *testing.T) {
 }
 
 func TestForwardedPortToASecondAddress(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.behindNAT().sh("nft add rule nat in iif outer udp dport 9000 dnat to 192.168.1.50:7379")
 	s.tablet.sh("ip address add 192.168.1.50/24 dev inner")
@@ -133,6 +134,7 @@ func TestForwardedPortToASecondAddress(t *testing.T) {
 }
 
 func TestBothEndsListEachOtherThroughAFirewall(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.plainCable("lan", 1)
 	s.post.sh("ip address add 10.0.1.50/24 dev lan")
@@ -143,6 +145,7 @@ func TestBothEndsListEachOtherThroughAFirewall(t *testing.T) {
 }
 
 func TestLinkFollowsANATThatChangesItsAddress(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	router := s.behindNAT()
 	s.post.start()

@@ -92,6 +92,7 @@ func TestCableIsUsedBesideAWiFiThatIsolatesItsClients(t *testing.T) {
 }
 
 func TestPathThatWorksOneWayIsPassedOver(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.plainCable("north", 1)
 	s.plainCable("south", 2)

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -133,6 +134,7 @@ func TestTheAppIsToldOfOrdersUntilTheyAreAcknowledgedOrExpire(t *testing.T) {
 }
 
 func TestWordsThatAreKeptToBeLookedUpBringBackNoOrder(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	a := newAtlas()
 	order := func(seq uint64) alert {

@@ -154,6 +154,7 @@ func TestALongHistoryIsReadBehindTheLiveStream(t *testing.T) {
 
 // It runs in virtual time, since the map takes what a starved machine has not read in seconds for lacking.
 func TestALateMapShowsTheNewestPictureFirst(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, readLate)
 }

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
 func TestALateUpdateBringsBackNoForgottenRemoval(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, late := range map[string]func(*atlas, string){
 		"from a mended hole": func(a *atlas, text string) { a.fill(update{Seq: 1, Cursor: cursorAt(1, 0), Text: text}) },

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 func (n *fakeNode) serveOrders(w http.ResponseWriter, r *http.Request, after uint64) {
@@ -36,6 +38,7 @@ func (n *fakeNode) serveOrders(w http.ResponseWriter, r *http.Request, after uin
 }
 
 func TestAMapThatIsFarBehindShowsEveryOrderOnceAndIsNotLiveBefore(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		node, a, h := &fakeNode{texts: make([]string, 2*longHistory), fetching: 2*longHistory - 10, seeksOrders: true}, newAtlas(), &health{}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 // subjectEnd parts a subject from its text, for a fakeNode.
@@ -29,6 +31,7 @@ func (n *fakeNode) serveState(w http.ResponseWriter, texts []string) {
 }
 
 func TestALateMapShowsEverySubjectBeforeItsHistoryComes(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		node, a, h := &fakeNode{texts: make([]string, 2*longHistory), fetching: 2*longHistory - 1}, newAtlas(), &health{}

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 var testSecret = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -55,6 +57,7 @@ func TestARunSharesItsSignatureEvenly(t *testing.T) {
 
 // Each version has a whole run, one that a term's end cut short, a lone packet, another cut run and a whole one.
 func TestSignaturesCoverEveryShare(t *testing.T) {
+	longtest.Only(t)
 	var block [][]byte
 	for _, version := range []byte{versionTimed, versionApart, versionWithSkip} {
 		for _, run := range []struct{ made, kept int }{{3, 3}, {5, 2}, {1, 1}, {2, 1}, {4, 4}} {

@@ -26,6 +26,7 @@ func (m mesh) contacts(second int) string {
 }
 
 func TestASilentPostIsToldFromBeingCutOff(t *testing.T) {
+	longtest.Only(t)
 	for name, c := range map[string]struct{ events, want string }{
 		"the post dies":                  {"{at: 20s, do: power_loss, nodes: [0]}", "-SSSSSSS"},
 		"the post is carried off":        {"{at: 20s, do: partition, nodes: [0]}", "CSSSSSSS"},

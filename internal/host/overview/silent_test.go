@@ -58,6 +58,7 @@ func TestADeadTabletIsSilentInTimeAndStaysSo(t *testing.T) {
 }
 
 func TestAFarTabletThatDiesAsTheStreamPausesIsSilentAsSoonAsAnother(t *testing.T) {
+	longtest.Only(t)
 	m := line(t, 20, "load: [{at: 0s, pps: 50}, {at: 50s, pps: 0}], events: [{at: 50s, do: crash, nodes: [19]}]")
 	if state := stateOf(m.at(63, 0), "n19"); state != overview.Silent {
 		t.Fatalf("13 s after it died, it is %s", state)
@@ -65,6 +66,7 @@ func TestAFarTabletThatDiesAsTheStreamPausesIsSilentAsSoonAsAnother(t *testing.T
 }
 
 func TestTabletsWhoseReportsMustGoTheLongWayRoundAreNotSilent(t *testing.T) {
+	longtest.Only(t)
 	var ring []string
 	for i := range 30 {
 		ring = append(ring, fmt.Sprintf("[%d,%d,400]", i, (i+1)%30))

@@ -106,6 +106,7 @@ func TestSilenceTroubleAndLagReachThePost(t *testing.T) {
 }
 
 func TestATabletLeftBehindByTheLeastRateIsShown(t *testing.T) {
+	longtest.Only(t)
 	o := simulate(t, `{duration: 60s, nodes: 5, links: [[0,1,400], [0,2,400], [1,2,400], [1,3,400], [2,3,400], [3,4,40]],
 	  load: [{at: 0s, pps: 200}]}`, sim.Options{MinRate: 100}).at(50, 0)
 	if first := o.Tablets[0]; first.Name != "n4" || first.State != overview.Behind || *first.Lag < 10 || o.Narrowest.Who() != "n4" || !o.Narrowest.Limiting || !o.Narrowest.LeftBehind {
@@ -249,6 +250,7 @@ func TestCost(t *testing.T) {
 }
 
 func TestTheReasonStaysUnderSteadyOverload(t *testing.T) {
+	longtest.Only(t)
 	for name, site := range map[string]string{
 		"two bridges":          crews + "load: [{pps: 300}]",
 		"the post's own links": "nodes: 4, radio: {loss: 0.05, latency: 80ms}, links: [[0,1,40], [0,2,40], [1,2,400], [2,3,400]], load: [{pps: 300}]",

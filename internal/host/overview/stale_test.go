@@ -58,6 +58,7 @@ func TestStalenessGrowsWhileThePostIsUnheard(t *testing.T) {
 }
 
 func TestATabletThatHearsThePostButLagsIsStale(t *testing.T) {
+	longtest.Only(t)
 	m := simulate(t, `{duration: 60s, nodes: 5, links: [[0,1,400], [0,2,400], [1,2,400], [1,3,400], [2,3,400], [3,4,40]],
 	  load: [{at: 0s, pps: 200}]}`, sim.Options{MinRate: 100})
 	if stale, _ := m.stale(50, 4); stale < 20 {
@@ -67,6 +68,7 @@ func TestATabletThatHearsThePostButLagsIsStale(t *testing.T) {
 
 // The simulator itself fails a node that claims to have been current since the order.
 func TestAFarTabletThatLacksAnOrderDoesNotClaimToHaveBeenCurrentSince(t *testing.T) {
+	longtest.Only(t)
 	m := line(t, 101, roughRadio+`load: [{at: 0s, pps: 0}, {at: 50s, pps: 1}, {at: 52s, pps: 0}], events: [{at: 50s, do: partition, nodes: [0, 1, 2]}]`)
 	m.wantFresh(45, 50)
 	for second := 54; second < 70; second++ {

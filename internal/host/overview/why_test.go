@@ -25,6 +25,7 @@ func (m mesh) throughout(from, to int, right func(overview.Overview) bool) {
 }
 
 func TestARelayIsAdvisedForTheTabletThatHoldsThePostBack(t *testing.T) {
+	longtest.Only(t)
 	m := simulate(t, "{duration: 60s, nodes: 5, links: ["+triangle+", [1,3,40], [2,4,150]], load: [{pps: 300}]}", sim.Options{MinRate: 100})
 	m.throughout(30, 45, func(o overview.Overview) bool {
 		return o.Narrowest.Who() == "n4" && o.Narrowest.Limiting && strings.HasPrefix(o.Why, "the links to n4 carry only")
@@ -57,6 +58,7 @@ func TestATabletThatNeverLeftIsNotCatchingUp(t *testing.T) {
 }
 
 func TestEquallySlowLinksAreAllNamed(t *testing.T) {
+	longtest.Only(t)
 	for _, second := range []string{"[2,4,60]", "[3,4,60]"} { // beside the first, and beyond it
 		m := simulate(t, "{duration: 60s, nodes: 6, links: ["+triangle+", [1,3,60], [2,5,100], "+second+"], load: [{pps: 300}]}", sim.Options{})
 		m.throughout(30, 45, func(o overview.Overview) bool {
@@ -67,6 +69,7 @@ func TestEquallySlowLinksAreAllNamed(t *testing.T) {
 }
 
 func TestANewTabletsLagIsTheAgeOfWhatItLacksAndItsWaitIsGiven(t *testing.T) {
+	longtest.Only(t)
 	for name, c := range map[string]struct {
 		events string
 		latest bool

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 // rot flips a bit of packet n in a folder's log.
@@ -22,6 +23,7 @@ func rot(t *testing.T, folder string, n uint64) {
 
 // The segment is full and sealed, so the post takes it for whole until it reads it.
 func TestAStickOutlivesAndMendsABadBitAtThePost(t *testing.T) {
+	longtest.Only(t)
 	const last = 16384 + 100
 	s, stick := newSite(t), t.TempDir()
 	s.publish(last)
@@ -50,6 +52,7 @@ func TestTwoDamagedCopiesOfABlockMendEachOther(t *testing.T) {
 
 // The whole site goes back to old disks and carries on, so a stick has the only copy of 100 updates.
 func TestAStrandedBranchOnAStickIsKeptAndPublishedAgain(t *testing.T) {
+	longtest.Only(t)
 	for _, exportAgain := range []bool{false, true} {
 		s, stick := exported(t)
 		s.stop()

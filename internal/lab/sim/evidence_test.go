@@ -19,6 +19,7 @@ func TestEvidenceOutlastsDamageThatComesBeforeTheFirstLook(t *testing.T) {
 
 // The hole is made behind the witness's back, as a post that refills an old disk out of order makes one.
 func TestEvidenceLooksPastAHoleOfAnyLengthInAPostsLog(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, triangle+"duration: 12s, load: [{pps: 200}]", quick)
 	runUntil(t, run, 8)

@@ -1,8 +1,13 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"tidecast/internal/testkit/longtest"
+)
 
 func TestASpareStandsInWhileThePostsDiskIsFull(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, `nodes: 5, links: [[0,1,400], [0,2,400], [0,3,400], [1,2,400], [2,3,400], [3,4,400], [1,4,400]], spares: [4],
 		duration: 90s, load: [{pps: 50}]`, quick)

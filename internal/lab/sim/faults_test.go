@@ -237,6 +237,7 @@ func TestAFullTabletRelaysDeliversAndMends(t *testing.T) {
 }
 
 func TestBadDisksGiveNoAcknowledgement(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(run *Sim, node int, bad bool){
 		"full": (*Sim).FillDisk,

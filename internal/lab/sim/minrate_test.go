@@ -1,8 +1,13 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"tidecast/internal/testkit/longtest"
+)
 
 func TestAMinRateThatIsSetWhileThePostRunsOutlastsIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, `nodes: 5, spares: [1], links: [[0,1,400], [0,2,400], [0,3,400], [1,2,400], [1,3,400], [2,3,400], [3,4,40]], duration: 1h, load: [{at: 0s, pps: 100}],
 		events: [{at: 9s, do: crash, nodes: [1]}, {at: 14s, do: restart, nodes: [1]}, {at: 25s, do: power_loss, nodes: [0]}]`, Options{StandIn: true})

@@ -298,6 +298,7 @@ func TestARunPassesOnWhatItHearsAfterItHasReported(t *testing.T) {
 }
 
 func TestOrdinaryStartsPutNoStatementInTheStream(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, load := range []string{``, `{at: 0s, pps: 20}`} {
 		run := start(t, `nodes: 7, links: [`+fastCore+`, [2,3,200], [3,4,200], [4,5,200], [5,6,200]], duration: 24s, load: [`+load+`],

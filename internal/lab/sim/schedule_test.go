@@ -15,6 +15,7 @@ const farCut = `nodes: 10, radio: {loss: 0.01, jitter: 2ms},
 const tail = "nodes: 5, links: [[0,1,400], [0,2,400], [1,2,400], [2,3,400], [3,4,400]], "
 
 func TestFarApartLinksOfACutCarryDifferentData(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	settled := keepsPromises(t, start(t, farCut+"duration: 85s, load: [{pps: max}]", quick), 7000).Settled
 	if settled.Share < 0.93 {
@@ -30,6 +31,7 @@ func TestALoadThatLeapsPastTheCutKeepsEveryPromise(t *testing.T) {
 }
 
 func TestLinksWithRoomCarryEachPacketOnce(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	result := keepsPromises(t, start(t, "nodes: 16, layout: {kind: grid, pps: 800}, duration: 30s, load: [{pps: 100}]", quick), 2900)
 	if *result.WastedDataShare > 0.1 {

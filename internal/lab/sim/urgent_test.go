@@ -67,6 +67,7 @@ func TestOrdersReachTabletsThatAreEverFurtherBehind(t *testing.T) {
 }
 
 func TestANewTabletGetsEveryOrderWithoutTheHistory(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, "nodes: 4, links: ["+fastCore+`, [2,3,100]], radio: {loss: 0.01}, duration: 1h, load: [{pps: 300}, {at: 60s, pps: 0}],
 		events: [{at: 0s, do: crash, nodes: [3]}, {at: 65s, do: restart, nodes: [3]}]`, Options{StandIn: true, UrgentEvery: 59})
@@ -80,6 +81,7 @@ func TestANewTabletGetsEveryOrderWithoutTheHistory(t *testing.T) {
 }
 
 func TestManyOrdersDoNotKeepAShortBacklogFromEnding(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, "nodes: 7, links: ["+fastCore+`, [2,3,40], [3,4,400], [3,5,400], [4,6,400]], radio: {loss: 0.01}, duration: 145s, load: [{pps: 30}],
 		events: [{at: 10s, do: crash, nodes: [3,4,5,6]}, {at: 50s, do: restart, nodes: [3,4,5,6]}]`, Options{StandIn: true, UrgentEvery: 7})

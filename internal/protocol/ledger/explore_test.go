@@ -62,6 +62,7 @@ func islandMoves() (moves []move) {
 
 // Each sequence ends with everything mended, and then each accepted update must be in the stream once.
 func TestEverySequenceOfDiskMoves(t *testing.T) {
+	longtest.Only(t)
 	explore(t, *depth, diskMoves, func(t testing.TB) *story { return newStory(t, twoCamps, 5) })
 }
 

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
+	"tidecast/internal/testkit/longtest"
 )
 
 func (m *mesh) owed(id int) uint64 {
@@ -212,6 +213,7 @@ func TestAClaimOnABranchThatAnEarlierReleaseShelvedOutlastsARevocation(t *testin
 }
 
 func TestAnyNumberOfBranchesAreRepaid(t *testing.T) {
+	longtest.Only(t)
 	m, west := campsWithSpare(t)
 	m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
 	for split := range 15 {

@@ -86,6 +86,7 @@ func TestFullPostRefusesAndMends(t *testing.T) {
 }
 
 func TestFullTabletRelaysDeliversAndMends(t *testing.T) {
+	longtest.Only(t)
 	m := running(t, chain)
 	m.pace = 64
 	p := m.publisher('a')

@@ -448,6 +448,7 @@ func TestAStarvedReadersGapGoesBeforeTheStreamUnlessAnotherReaderIsLive(t *testi
 }
 
 func TestATabletsReaderGetsAllThatThePostHasOfABlockWithHoles(t *testing.T) {
+	longtest.Only(t)
 	for _, holes := range [][]uint64{{100}, {64}, {127, 128}, {70, 71, 90, 140}} {
 		m, p := shortOfRoom(t, chain, 2)
 		p.publishSlowly(3)

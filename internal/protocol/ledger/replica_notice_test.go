@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestReaderThatWasToldOfABranchIsNotGivenItAgainAfterAPowerCut(t *testing.T) {
@@ -131,6 +132,7 @@ func TestANoticeTellsAThiefsTermFromAnHonestOneThatBuiltOnIt(t *testing.T) {
 }
 
 func TestANoticeSaysWhetherItsCursorsUpdateIsWithheld(t *testing.T) {
+	longtest.Only(t)
 	const all = 1010
 	// An unsure revocation leaves in doubt, and not void, a term that the post has begun to recover.
 	for _, recoveredTo := range []uint64{0, 11, all} {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 // tell waits as a reader does for the node's last update, and returns how long that took.
@@ -104,6 +105,7 @@ func (m *mesh) flow(p *publisher, id int, span time.Duration) (waits int) {
 }
 
 func TestATabletThatDiesInAFlowingBranchAndChangesSidesGivesNotice(t *testing.T) {
+	longtest.Only(t)
 	for span := 500 * time.Millisecond; span < 8*time.Second; span += 1100 * time.Millisecond {
 		for _, stop := range []string{"power cut", "power cut after a lull", "clean stop"} {
 			m := running(t, append(slices.Clone(twoCamps), [2]int{1, 6}, [2]int{3, 6}))

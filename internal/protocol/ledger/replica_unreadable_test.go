@@ -10,6 +10,7 @@ import (
 
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 // failOpens makes the node's files whose names have that part unopenable. With no part, it mends the disk.
@@ -313,6 +314,7 @@ func TestABranchOutlastsARestartDuringReadErrors(t *testing.T) {
 }
 
 func TestNoPatternOfFailedReadsErasesABranch(t *testing.T) {
+	longtest.Only(t)
 	for _, period := range []int{5, 3, 2} {
 		s, reads := lastHolder(t), 0
 		s.nodes[1].failReads(func() bool { return true })

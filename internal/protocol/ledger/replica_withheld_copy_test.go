@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestACopyThatIsSavedOutlastsAPowerCut(t *testing.T) {
@@ -25,6 +26,7 @@ func TestACopyThatIsSavedOutlastsAPowerCut(t *testing.T) {
 }
 
 func TestACommandThatIsStoppedCutsNoOtherCopyShort(t *testing.T) {
+	longtest.Only(t)
 	m := running(t, twoCliques)
 	m.makeSpare(7)
 	m.partition(4, 5, 6, 7)

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/testkit/longtest"
 )
 
 // acceptApart has node 5 promoted out of the post's reach, and accept 100 updates over two terms.
@@ -233,6 +234,7 @@ func TestWithheldUpdatesCanBeRepublishedOnceTheirHoldersHaveLeft(t *testing.T) {
 }
 
 func TestARulingWaitsForAllOfALongBranch(t *testing.T) {
+	longtest.Only(t)
 	republishLongBranch(t, false)
 }
 

@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 // upgradedWithHoldersOff has revoked spare 7 accept 10 updates and then 5 more. Node 4 has only the first, and nodes 5 and 6 stay off after the upgrade.
@@ -47,6 +49,7 @@ func upgradedWithHoldersOff(t *testing.T, inTwoTerms, byRevocation bool) (m *mes
 }
 
 func TestARulingAfterAnUpgradeEndsNoWarningUntilEveryTabletHasAnswered(t *testing.T) {
+	longtest.Only(t)
 	for _, c := range []struct{ inTwoTerms, byRevocation bool }{{true, false}, {false, false}, {true, true}} {
 		m, first, second := upgradedWithHoldersOff(t, c.inTwoTerms, c.byRevocation)
 		must(t, m.rule(0, 7, true))

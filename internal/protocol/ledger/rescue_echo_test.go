@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/testkit/longtest"
 )
 
 // hearer publishes events at one post, as a bridge does. An event's first letter is its subject, unless that is a dash.
@@ -139,6 +140,7 @@ func TestAnEchoOfAThiefsCopyIsReadOnceHeIsRevoked(t *testing.T) {
 }
 
 func TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal(t *testing.T) {
+	longtest.Only(t)
 	for name, meanwhile := range map[string]func(*hearer){
 		"at once":    func(*hearer) {},
 		"much later": func(s *hearer) { s.run(11 * time.Minute) },

@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 // The honest camp meets the thief first, whose term publishes its updates again. Then it hears of the revocation.
@@ -202,6 +203,7 @@ func TestADamagedBatchWithNoDigestsIsKeptAndNotPublished(t *testing.T) {
 }
 
 func TestDamageOnABranchsOnlyHolderCostsOnlyItsOwnPacket(t *testing.T) {
+	longtest.Only(t)
 	for _, damaged := range [][]uint64{{10}, {0}, {15}, {299}, {62, 63, 64, 65, 66}, {1, 3, 5, 7, 9, 11, 13, 200}} {
 		s := strandCamp(t, 300)
 		s.destroy(func() {

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/protocol/ledger/keep"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 // smallIslands is threeIslands with small segments. Nodes 1 and 2 have that much room, on their disks or as a quota.
@@ -90,6 +91,7 @@ func dismissedOnSmallTablets(t *testing.T, quota bool) *story {
 }
 
 func TestDismissedUpdatesGiveWayToALogThatNeedsTheRoom(t *testing.T) {
+	longtest.Only(t)
 	for _, quota := range []bool{false, true} {
 		s := dismissedOnSmallTablets(t, quota)
 		must(t, s.rule(6, 3, false))
@@ -134,6 +136,7 @@ func (s *story) crowd() {
 }
 
 func TestRepublishingBringsBackDismissedUpdatesThatOnlyCrowdedTabletsHad(t *testing.T) {
+	longtest.Only(t)
 	all := republishedAfter(t, func(*story) {})
 	if all == 0 {
 		t.Fatal("nothing comes back though no tablet needed the room")
@@ -211,6 +214,7 @@ func TestDamageInADismissedBranchDoesNotKeepATabletFull(t *testing.T) {
 }
 
 func TestAQuotaCountsBranchesAndTheirProvenCopiesOnALargeDisk(t *testing.T) {
+	longtest.Only(t)
 	const quota = 6 * segmentBytes
 	for _, segments := range []int{3, 5} {
 		s := smallIslands(t, quota, true)
@@ -237,6 +241,7 @@ func TestAQuotaCountsBranchesAndTheirProvenCopiesOnALargeDisk(t *testing.T) {
 
 // The old post is fenced in the middle of large updates. Their pieces stay, since their ends might be on another disk.
 func TestPiecesOfUnfinishedUpdatesGoToThePostWhenTheLogNeedsTheirRoom(t *testing.T) {
+	longtest.Only(t)
 	for _, quota := range []bool{false, true} {
 		s := smallIslands(t, 3*segmentBytes, quota)
 		s.publishAt(0, 10)

@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 // splitSite leaves the old post accepting on one side of a partition and a promoted spare on the other.
@@ -120,6 +122,7 @@ func TestRescueGoesOnWhenTheLongestCopyReturns(t *testing.T) {
 }
 
 func TestRescueSurvivesPowerLossAtAnyMoment(t *testing.T) {
+	longtest.Only(t)
 	for delay := time.Duration(0); delay < 2*time.Second; delay = delay*3/2 + 4*time.Millisecond {
 		m, old, moved := splitSite(t)
 		m.wipe(0)

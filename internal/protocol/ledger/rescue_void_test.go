@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/longtest"
 )
 
 // The revocation is slower than the thief, so nodes follow the void term and must all come back.
 func TestALateRevocationUndoesATermAndLosesNothingOfThePosts(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := newMesh(t, seed, twoCamps)

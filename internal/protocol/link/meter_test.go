@@ -68,6 +68,7 @@ func TestABusyLinkIsMeasuredAndKeptFull(t *testing.T) {
 }
 
 func TestLinksThatChargeByTheByteAreFilledWithFramesOfAnyLength(t *testing.T) {
+	longtest.Only(t)
 	for _, rate := range []float64{40, 75, 400} {
 		for _, byteShare := range []float64{0, 0.5, 0.8, 1} {
 			t.Run(fmt.Sprint(rate, byteShare), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/table"
+	"tidecast/internal/testkit/longtest"
 )
 
 // fortunes is a tablet whose disk is copied, restored and lost, and a log that gets its reports in any order.
@@ -137,6 +138,7 @@ func (f *fortunes) step(random *rand.Rand) {
 }
 
 func TestAReportThatIsProvedOlderNeverKeepsItsSubject(t *testing.T) {
+	longtest.Only(t)
 	r, seed := newRig(t, 1), uint64(0)
 	defer func() { t.Log("the last seed was", seed) }()
 	for seed = range 1000 {

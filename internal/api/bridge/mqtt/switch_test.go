@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 // switchTrial's broker sends a reading's copies as mosquitto does, unless it is unranked.
@@ -89,14 +91,17 @@ func TestAReadingBetweenAnyTwoRequestsOfASwitchComesOnce(t *testing.T) {
 }
 
 func TestASwitchRepeatsNothingThoughItIsCutShortOrItsReadingsAreEqual(t *testing.T) {
+	longtest.Only(t)
 	expectNoRepeats(t, switchTrial{cutShort: true}, switchTrial{equal: true}, switchTrial{equal: true, unranked: true}, switchTrial{equal: true, cutShort: true})
 }
 
 func TestASwitchThatIsCutShortLosesNothingAtABrokerThatRestarts(t *testing.T) {
+	longtest.Only(t)
 	expectNoRepeats(t, switchTrial{cutShort: true, restarts: true}, switchTrial{equal: true, cutShort: true, restarts: true})
 }
 
 func TestABrokerThatSendsCopiesInAnotherOrderRepeatsNothing(t *testing.T) {
+	longtest.Only(t)
 	expectNoRepeats(t, switchTrial{cutShort: true, unranked: true}, switchTrial{equal: true, cutShort: true, unranked: true})
 }
 

@@ -349,6 +349,7 @@ func TestAWantIsFetchedThoughTheNodeCanAlreadyReadIt(t *testing.T) {
 }
 
 func TestEachOfManyLossesIsSearchedForInTime(t *testing.T) {
+	longtest.Only(t)
 	for holder, limit := range map[int]time.Duration{1: 3 * time.Second, 2: lookGap + 3*time.Second} { // a neighbour, and a node further off
 		for found := range uint64(3) {
 			m := newMesh(t, 1, [2]int{0, 1}, [2]int{0, 3}, [2]int{3, 2})

@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 const (
@@ -175,6 +176,7 @@ func (c *camp) fewest() int {
 }
 
 func TestEverySegmentHasThreeCopiesWhereverSizesAllowAndThenTwo(t *testing.T) {
+	longtest.Only(t)
 	var shed, fetched int
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 1))
@@ -231,6 +233,7 @@ func TestNoSegmentIsShedOnTheCountOfMembersThatHaveJustGone(t *testing.T) {
 
 // Every tablet runs short at once, just after the post's last word, and their own words cross on the way.
 func TestTheLastCopyIsKeptHoweverWordsCross(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(200) {
 		c := newCamp(seed, 8, 8, 8, 8)
 		c.lag = int(seed % 8)

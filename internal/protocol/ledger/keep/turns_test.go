@@ -4,11 +4,14 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 // The tablets have room for one copy of the stream between them. They outgrow it together, by one segment or by several, and the post reads
 // one segment at a time, so each tablet sheds in steps and hears of the others' steps late.
 func TestTabletsThatShedTogetherLeaveNothingAtThePostAlone(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(300) {
 		tablets, each := 2+int(seed%3), 1+uint32(seed/3%2)
 		c := newCamp(seed, slices.Repeat([]uint32{Recent + each}, tablets)...)

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/ledgertest"
+	"tidecast/internal/testkit/longtest"
 )
 
 const ample = 1000 // packets a second
@@ -97,6 +98,7 @@ func TestABatchIsSignedAtEveryBlocksEndAndReleasedOnlyOnceSynced(t *testing.T) {
 }
 
 func TestTheLogNeverOutrunsItsRecordByMoreThanAStartAllows(t *testing.T) {
+	longtest.Only(t)
 	s := newShop(t)
 	s.waiting = []int{2 * MostUnrecorded * ledgertest.Capacity}
 	for turn := 0; s.Wanted(); turn++ {

@@ -174,6 +174,7 @@ func TestAPostPublishesAndSweepsABranchOfItsOwn(t *testing.T) {
 }
 
 func TestABranchThatWaitsForAHoleDoesNotPileUpInMemory(t *testing.T) {
+	longtest.Only(t)
 	branch, post := branchOf(fetchAhead/3, 7), newPost(t)
 	all := part(0, uint64(len(branch.packets)))
 	post.fate = func(packet.Record) Fate { return InHole }

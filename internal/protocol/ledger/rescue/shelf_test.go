@@ -145,6 +145,7 @@ func TestAnUnprovenUpdateKeepsNoBlockThatOnlyProvenOnesReachBackFrom(t *testing.
 }
 
 func TestAFullDiskSweepsOneBranchToMakeRoomForTheNext(t *testing.T) {
+	longtest.Only(t)
 	first, second := branchOf(3*step, 1), &history{term: packet.Term{Count: 1, Nonce: 12}}
 	for counter := range uint64(step) {
 		second.add(update(5000+counter, 1))

@@ -7,6 +7,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 // countedFolder counts the reads of its files.
@@ -32,6 +33,7 @@ func (f countedFile) ReadAt(into []byte, offset int64) (int, error) {
 
 // A node's links wait while it takes a step.
 func TestNoStepOfASweepReadsAllOverItsLot(t *testing.T) {
+	longtest.Only(t)
 	branch := branchOf(lotSize/8, 8)
 	n := newHolder(t, branch)
 	n.run(3 * time.Second)
