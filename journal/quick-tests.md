@@ -43,3 +43,18 @@ standard library alone was over a quarter of that. No test stood out, and nor di
 I moved 25 more tests to the long cases, gave the two campaigns a third of their seeds, and linked the program without the debugger's tables. That gave 110 s and 47 s. A later run took 123 s, with the same
 CPU time in the tests themselves, so 16 more tests followed. Three runs side by side then took 109 to 114 s. With no tests to run at all, an
 empty cache would still take over 60 s. The browser's libraries are 11 s of CPU, but a build tag would leave the pages with no quick test.
+
+## With files, the map and the app
+
+The command outgrew its limit again. Three minutes on two cores are 360 s of CPU. These runs shared 32 cores with a load of 40 to 190, which swells CPU time:
+the first two rows are the same tests.
+
+| | the tests alone | with compiling, vetting and linking |
+| --- | --- | --- |
+| Before, with the libraries compiled | 477 s | 706 s |
+| Before, from an empty build cache | 624 s | 1,088 s |
+| After, from an empty build cache | 361 s | 785 s |
+
+I moved 70 tests to the long cases. The 60 of them that I timed alone took 96 s. By these figures that is not enough, and no idle machine has timed it.
+What is left is spread thin: the ledger takes 68 s, and of its tests that I timed and kept, only two take over 0.65 s. Next come the bridges on real processes (32 s),
+MQTT's model (29 s), the commands (24 s) and the simulator (24 s).
