@@ -101,3 +101,5 @@ So a node that has just lost a link only swaps. That gives 479 to 504, and 0.9 t
 
 When a quarter of a valley goes off at once, it was in parts for 2 s on four seeds of four, and wide again after 3 to 4 s. That is a scan to miss the peer, the silence that proves it gone, and half a second to connect.
 No node knows who will leave together, and we left it.
+
+**Dense sites.** In the fluid model, on two new seeds, trades at first lowered the cut held on a corridor of 800 from 1,118 to 989, and among crews from 812 to 721. Taking the rim of a view of 80 nodes for joined gives the corridor 1,116. The crews' loss remains.

@@ -3,28 +3,30 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 20
+## Open: 22
 
 | Kind | Bug |
 | --- | --- |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
+| wrong | [Eight trials break a promise, and are not traced](eight-trials-are-untraced.md) |
+| wrong | [A put's own retry can replace a newer version of its file](retried-put-replaces-a-newer-file.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
-| promise | [A tablet that was off for seconds stalls its whole crowd](a-returning-tablet-stalls-its-crowd.md) |
 | promise | [An emptied tablet on a slow link still has a backlog after a minute](backlog-outlasts-a-minute.md) |
 | promise | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
-| promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
 | promise | [Very fast links with 300 ms of latency get a quarter of their cut](fast-far-links-miss-their-rate.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
+| promise | [A tablet that joins just after a burst can take over 20 s to have the exact state](joining-after-a-burst-is-slow.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in fifty](lossy-channel-misses-its-rate.md) |
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
+| promise | [The post takes over 100 MB for 200,000 subjects](post-passes-100-mb.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |
 
@@ -42,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 684
+## Fixed: 692
 
 | Kind | Bug |
 | --- | --- |
@@ -293,6 +295,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A disk that stopped answering was never reported](hung-disk-is-never-reported.md) |
 | wrong | [Removing id `"7"` left id `7` on the map](id-as-text-misses-its-number.md) |
 | wrong | [Far tablets of an idle, lossy site are Silent for moments](idle-lossy-line-calls-far-tablets-silent.md) |
+| wrong | [On an idle site, an old report can keep its subject though its tablet has heard the post since](idle-post-cannot-order-two-runs.md) |
 | wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
 | wrong | [An import made a post forget when it was promoted](import-erases-the-later-promotion.md) |
 | wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
@@ -335,6 +338,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reading at QoS 0 passed an earlier one between two turns](new-turn-reorders-a-topic.md) |
 | wrong | [A reading at QoS 0 gave way on the map to an older one at QoS 1](newer-qos0-reading-gives-way-on-the-map.md) |
 | wrong | [An earlier release's backup that was copied over the post's folder gave out used numbers](old-backup-copied-over-gives-used-numbers.md) |
+| wrong | [An old echo made a cut-off post say that it accepts](old-echo-revives-a-witness.md) |
 | wrong | [The old post's page pointed publishers at a dead spare](old-post-points-at-a-dead-spare.md) |
 | wrong | [Both posts' bridges published the multicast events that they heard](old-post-publishes-multicast-again.md) |
 | wrong | [Readings that an old post's bridge had kept moved a boat back on the map](old-posts-readings-move-a-boat-back.md) |
@@ -412,6 +416,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A revocation had ATAK withdraw the true post's events](revocation-withdraws-the-true-posts-events.md) |
 | wrong | [On an upgraded site, a false claim kept `export` failing after its maker was revoked](revoked-liars-claim-keeps-export-failing.md) |
 | wrong | [A lost post stays `Unanswered` after it is revoked](revoked-member-stays-unanswered.md) |
+| wrong | [A revoked tablet went on hearing the post's pulse](revoked-tablet-hears-the-pulse.md) |
 | wrong | [A post that a thief had deposed lost to an earlier promotion](revoked-thief-makes-the-earlier-promotion-stand.md) |
 | wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
 | wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
@@ -581,6 +586,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The changelog said that bridges lose and repeat nothing, and the manual listed how they did](X5.md) |
 | promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
 | promise | [A promoted post's name came and went with its link](a-link-to-the-post-is-logged-as-a-new-term.md) |
+| promise | [A tablet that was off for seconds stalls its whole crowd](a-returning-tablet-stalls-its-crowd.md) |
 | promise | [The audit killed a post before its index was saved, and expected it to know its keys](audit-killed-a-post-before-its-index-was-saved.md) |
 | promise | [The audit judged a reader's gain by two looks, between which history comes in lumps](audit-took-a-lump-for-a-readers-rate.md) |
 | promise | [The audit took the first update's real wait for a false one](audit-took-the-first-updates-wait-for-a-false-one.md) |
@@ -591,7 +597,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A tablet that crossed a split made the earlier promotion stand](boat-makes-the-earlier-promotion-stand.md) |
 | promise | [The checker took a branch out of reach for a backlog](branch-out-of-reach-counts-as-a-backlog.md) |
 | promise | [A bridge stayed away from its broker while its post was cut off](bridge-stays-away-while-the-mesh-is-down.md) |
+| promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
 | promise | [A browser was allowed to keep the map's answers](changes-may-be-cached.md) |
+| promise | [The checker asked for a state and a report that no disk in reach still had](checker-asks-for-what-a-disk-has-lost.md) |
 | promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
 | promise | [The checker missed the death of a box that was back at once](checker-misses-a-box-that-is-back-at-once.md) |
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
@@ -617,9 +625,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [When a far cut fell to a twentieth, the tablets beyond it could stay a minute late](fallen-cut-leaves-too-much.md) |
 | promise | [A false mark on a stick pushed out the true one](false-mark-pushes-the-true-one-off-a-stick.md) |
 | promise | [A far tablet that dies as the stream slows is shown as Silent late](far-dead-tablet-is-silent-late.md) |
+| promise | [A far loop searches again after its minute, and is 6 s late](far-loop-searches-again-in-the-judged-time.md) |
 | promise | [A tablet far from the post never got leave to shed](far-tablet-never-gets-leave-to-shed.md) |
 | promise | [A site can stay at 40 after its shaped links have risen to 400](faster-links-stay-slow.md) |
 | promise | [A replaced post never logged the end of its warnings](fenced-post-never-logs-the-end-of-a-warning.md) |
+| promise | [A tablet kept a gap for good beside neighbours that had it](fetched-end-of-a-block-is-never-taken.md) |
 | promise | [A request that was sent once was called a repeat](first-request-called-a-repeat.md) |
 | promise | [One flipped bit kept the rest of a block off a stick](flipped-bit-costs-a-block-on-a-stick.md) |
 | promise | [`publish --follow` cannot be run again on a log whose counts rise with time](follow-with-rising-counts-cannot-run-again.md) |
