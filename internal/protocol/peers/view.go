@@ -129,7 +129,7 @@ func (v *view) joinRim(inReach []peer) {
 		}
 	}
 	v.joined, v.likely = newCuts(v.outside()+1, edges), v.sure
-	if hidden >= fewHidden || len(v.nodes) >= denseView {
+	if hidden >= fewHidden {
 		v.likely = v.joined
 	}
 }
@@ -225,6 +225,3 @@ func (v *view) acrossAGap(end int, least float64) bool {
 	fastest := v.sure.fastestIn(end)
 	return fastest > 0 && v.sure.to(end) >= least && slices.ContainsFunc(v.edges, func(e flow.Edge) bool { return fastest < slowShare*e.Capacity })
 }
-
-// A view of denseView nodes lies in a thick mesh, whose rim is most likely joined beyond it.
-const denseView = 80
