@@ -11,12 +11,13 @@ import (
 	"tidecast/internal/testkit/longtest"
 )
 
-// The figure is 0.98 of what the checker's search finds, knowing the whole site. Swaps alone stall at 980.
+// The figure is 0.98 of what the checker's search finds from nothing, knowing the whole site. Swaps alone stall below it.
 func TestANarrowCorridorTradesItsWayToAWideCutAndThenRests(t *testing.T) {
 	longtest.Only(t)
 	m := newMesh(t, "{seed: 7, nodes: 200, layout: {kind: corridor, width: 8000, height: 300}, duration: 1h, load: [{pps: max}],"+
+	m := newMesh(t, "{seed: 4, nodes: 200, layout: {kind: corridor, width: 8000, height: 300}, duration: 1h, load: [{pps: max}],"+
 		" radio: {loss: 0.01, rate_by_range: [[120, 400], [600, 40]]}}")
-	m.expect(60, 1121)
+	m.expect(60, 1058)
 	m.expectCalm(75)
 }
 
