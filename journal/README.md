@@ -52,7 +52,6 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Drawing lots for slots](drawing-lots-for-slots.md) | Give half of a node's slots to peers drawn in proportion to their rates. | 800 tablets join up in 2 s, from as much as 7.5; no stale start in 20 days, from 4 |
 | [Settled links](settled-links.md) | Ask more of a bid once links have stood, and count no silence during a stall of the node itself. | A calmer mesh after a heal; no link lost when a machine stalls for 10 s |
 | [Raising the weakest cut](raising-the-weakest-cut.md) | Price a link by the cut that its loss would leave, and let every node lift its own weakest cut. It replaces the weights of the entries above. | A cut of 1,138 for 3,000 tablets, from 761, and a quarter more cut under churn |
-| [Trading links](trading-links.md) | Let four tablets change partners at once, and weigh that by every cut it touches. | A cut a seventh wider on narrow corridors |
 | [Link rates](link-rates.md) | Model the radio's queue from arrival times. **Replaced** by [a filter](a-filter-for-link-rates.md). | Links 99.9% used, with about 5 ms queued |
 | [Air time by the byte](air-time-by-the-byte.md) | Measure what a byte costs when a link starts. **Replaced** by [a filter](a-filter-for-link-rates.md). | The whole cut on such radios, from 43% |
 | [A filter for link rates](a-filter-for-link-rates.md) | Time every frame, and follow the queue with a Kalman filter. | Rates within 1%, where a link of 400 had read 200 to 490 |

@@ -110,23 +110,16 @@ func (c *Chooser) answerBid(now time.Duration) bool {
 	for i := range c.crowd.peers {
 		if p := &c.crowd.peers[i]; p.want == nameOf(c.config.Identity.ID) && (best == nil || p.bid > best.bid) &&
 			c.slotOf(p.addr) == nil && p.missed == 0 && !c.crowd.distrusts(now, p.addr) && !c.auction.restsFrom(now, p.id) {
-			if s, found := c.answerTo(now, p); found {
+			if s, found := c.offerFor(now, p, p.bid); found {
 				best, given = p, s
 			}
 		}
 	}
 	if best != nil {
-		c.swap(now, given, best, best.trading)
+		c.swap(now, given, best)
 		c.config.Radio.Dial(best.addr)
 	}
 	return best != nil
-}
-
-func (c *Chooser) answerTo(now time.Duration, bidder *peer) (given *slot, found bool) {
-	if bidder.trading {
-		return c.agreeTo(now, bidder)
-	}
-	return c.offerFor(now, bidder, bidder.bid)
 }
 
 // admit finds a caller a slot at a cost under the limit, as things stand now, or returns nil.
@@ -134,16 +127,13 @@ func (c *Chooser) admit(now time.Duration, caller *peer, limit float64) *slot {
 	c.survey(now)
 	c.appraise(now)
 	given, found := c.offerFor(now, caller, limit)
-	traded := c.auction.awaits(caller.id) && c.trader.named
-	if traded {
-		given, found = c.slotFor(c.trader.terms.bidders)
-	} else if c.auction.awaits(caller.id) {
+	if c.auction.awaits(caller.id) {
 		given, found = c.payFor(now, caller, limit)
 	}
 	if !found {
 		return nil
 	}
-	return c.swap(now, given, caller, traded)
+	return c.swap(now, given, caller)
 }
 
 // payFor is offerFor, for a peer that this node wants.
@@ -155,7 +145,7 @@ func (c *Chooser) payFor(now time.Duration, p *peer, limit float64) (given *slot
 }
 
 // swap gives a peer a free slot, or that of the link given.
-func (c *Chooser) swap(now time.Duration, given *slot, p *peer, traded bool) *slot {
+func (c *Chooser) swap(now time.Duration, given *slot, p *peer) *slot {
 	a := &c.auction
 	if given != nil {
 		c.drop(now, given, false)
@@ -169,9 +159,6 @@ func (c *Chooser) swap(now time.Duration, given *slot, p *peer, traded bool) *sl
 	a.restTo = max(a.restTo, now+restTime)
 	s := c.take(now, p.addr)
 	s.displaced, s.relief = given != nil, c.isOnAnotherBranch(p)
-	if c.trader.refusals = 0; traded {
-		c.showEarly(s)
-	}
 	return s
 }
 
@@ -181,10 +168,10 @@ func (c *Chooser) placeBid(now time.Duration) {
 	var best *peer
 	var bestGain, bestRank float64
 	var bestShared bool
-	rivals, choices := 0, 0
+	rivals, choices, shownBid := 0, 0, unpackWeight(packWeight(a.bid))
 	for i := range c.crowd.peers {
 		p := &c.crowd.peers[i]
-		if c.bidsMore(p) {
+		if p.bid > shownBid || p.bid == shownBid && p.id < c.config.Identity.ID {
 			rivals++
 		}
 		if nameOf(p.id) == a.want {
@@ -207,13 +194,9 @@ func (c *Chooser) placeBid(now time.Duration) {
 			best, bestGain, bestRank, bestShared = p, gain, rank, shared
 		}
 	}
-	t, shown := &c.trader, a.bid > 0
-	if t.bidding && a.want != nameless {
-		t.refused(now)
-	}
-	turn := shown && !c.outbid()
-	a.bid, a.want, a.wanted, t.bidding = 0, nameless, a.want, false
-	if (best == nil || bestGain < reliefWeight && c.prefersTrades(now)) && c.bidToTrade(now, turn) || best == nil {
+	shown := a.bid > 0
+	a.bid, a.want, a.wanted = 0, nameless, a.want
+	if best == nil {
 		return
 	}
 	if a.bid = bestGain; c.handsOver(now, best) == nil {
@@ -221,15 +204,6 @@ func (c *Chooser) placeBid(now time.Duration) {
 	}
 	// With so few to choose from there can be no stampede, and a rare pair must not wait behind a crowd.
 	if !bestShared || shown && rivals < maxRivals || choices <= maxRivals {
-		a.want, a.limit, t.named = nameOf(best.id), bestGain-tabletsIn(best.price), false
+		a.want, a.limit = nameOf(best.id), bestGain-tabletsIn(best.price)
 	}
-}
-
-// bidsMore compares a peer's bid with this node's, as its beacon shows it.
-func (c *Chooser) bidsMore(p *peer) bool {
-	if p.bid == 0 {
-		return false
-	}
-	theirs, own := packWeight(p.bid), packWeight(c.auction.bid)
-	return theirs > own || theirs == own && p.id < c.config.Identity.ID
 }

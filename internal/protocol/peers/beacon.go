@@ -14,7 +14,6 @@ import (
 //
 //	version 1 | flags 1 | id 4 | root 4 | lag 1 | squeeze's steps 1 | price 2 | bid 2 | want 2 | hears 3 × 2 | tag 8
 //
-// While a bid to trade names a peer, the first that it hears is nameless, and the other two are the terms.
 // The length, version, id and tag are the same in every wire version, so that any two can name each other.
 const (
 	beaconVersion = seal.Version
@@ -32,7 +31,6 @@ const (
 	flagRootIsPost
 	flagHungry
 	flagSqueeze // and the two bits above it
-	flagTrading = 1 << 7
 )
 
 // name is an ID cut short for a beacon. A mix-up costs a call that is refused.
@@ -70,8 +68,6 @@ type beacon struct {
 	bid       float64 // the most that it could gain from a new link, less its price; 0 if nothing
 	want      name    // whom it asks to call, or nameless
 	hungry    bool    // it has slots to fill, and calls without bidding first
-	trading   bool    // the bid is for a trade
-	terms     terms
 	squeeze   squeeze
 	hears     [namesShown]name // some of those in its reach, or nameless before its first scan
 }
@@ -103,7 +99,7 @@ func flag(set bool, bit byte) byte {
 func (b *beacon) appendTo(out []byte, key *beaconKey) []byte {
 	le := binary.LittleEndian
 	flags := flag(b.open, flagOpen) | flag(b.rootAlive, flagRootAlive) | flag(b.root.isPost(), flagRootIsPost) |
-		flag(b.hungry, flagHungry) | flag(b.trading, flagTrading) | b.squeeze.branch*flagSqueeze
+		flag(b.hungry, flagHungry) | b.squeeze.branch*flagSqueeze
 	out = append(out, beaconVersion, flags)
 	out = le.AppendUint32(out, uint32(b.id))
 	out = le.AppendUint32(out, uint32(b.root.id()))
@@ -111,11 +107,7 @@ func (b *beacon) appendTo(out []byte, key *beaconKey) []byte {
 	out = le.AppendUint16(out, packWeight(b.price))
 	out = le.AppendUint16(out, packWeight(b.bid))
 	out = le.AppendUint16(out, uint16(b.want))
-	names := b.hears
-	if b.trading && b.want != nameless {
-		names = [namesShown]name{nameless, b.terms.bidders, b.terms.peers}
-	}
-	for _, heard := range names {
+	for _, heard := range b.hears {
 		out = le.AppendUint16(out, uint16(heard))
 	}
 	return le.AppendUint64(out, key.tag(out[len(out)-beaconBody:]))
@@ -132,7 +124,6 @@ func parseBeacon(in []byte, key *beaconKey) (beacon, bool) {
 		id:        site.ID(le.Uint32(in[2:])),
 		root:      rankOf(site.ID(le.Uint32(in[6:])), in[1]&flagRootIsPost != 0),
 		hungry:    in[1]&flagHungry != 0,
-		trading:   in[1]&flagTrading != 0,
 		squeeze:   squeeze{in[1] / flagSqueeze & mostBranch, in[11]},
 		lag:       (math.Exp2(float64(in[10])/lagSteps) - 1) * lagUnit,
 		price:     unpackWeight(le.Uint16(in[12:])),
@@ -141,9 +132,6 @@ func parseBeacon(in []byte, key *beaconKey) (beacon, bool) {
 	}
 	for i := range b.hears {
 		b.hears[i] = name(le.Uint16(in[18+2*i:]))
-	}
-	if b.trading && b.want != nameless {
-		b.terms, b.hears = terms{b.hears[1], b.hears[2]}, [namesShown]name{}
 	}
 	return b, b.id != nobody
 }

@@ -26,7 +26,6 @@ type Chooser struct {
 	names    [namesShown]name // that the beacon shows
 	backlog  backlog
 	auction  auction
-	trader   trader
 	squeezer squeezer
 
 	told         uint64 // numbers the messages sent, so that a neighbour can tell the newest
@@ -90,9 +89,7 @@ func (c *Chooser) Asked(now time.Duration, peer radio.Addr) {
 		s = c.admit(now, caller, c.auction.limit)
 	case c.free() > 0:
 		s = c.take(now, peer)
-		if s.filler = true; caller != nil && now-c.trader.letGoAt < tick && !c.sparse() {
-			c.showEarly(s) // only an heir calls so soon
-		}
+		s.filler = true
 	case caller != nil && caller.hungry && !c.auction.restsFrom(now, caller.id):
 		s = c.admit(now, caller, c.backlog.seat())
 	}
@@ -125,10 +122,7 @@ func (c *Chooser) Unlinked(now time.Duration, peer radio.Addr) {
 		c.auction.failedDials++
 	}
 	// A peer that lets a silent link go is about to dial again. One that lets a live link go is not.
-	silent := s.missed && s.silence > inFlight || s.silence > idleSilence
-	if c.vacate(now, s, silent); !silent && s.state != opening {
-		c.callHeir(now, s.heir)
-	}
+	c.vacate(now, s, s.missed && s.silence > inFlight || s.silence > idleSilence)
 	c.announce(now)
 }
 
@@ -212,8 +206,6 @@ func (c *Chooser) announce(now time.Duration) {
 		price:     c.price(now),
 		want:      c.auction.want,
 		bid:       c.auction.bid,
-		trading:   c.trader.bidding,
-		terms:     c.trader.terms,
 	}
 	var buffer [radio.MaxBeacon]byte
 	c.config.Radio.SetBeacon(b.appendTo(buffer[:0], &c.key))

@@ -9,27 +9,25 @@ import (
 // cuts answers questions about the flows from node 0 of one graph, and remembers the answers.
 type cuts struct {
 	graph *flow.Graph
-	edges []flow.Edge // each with its lower end first
-	own   float64     // the links of node 0
-	near  []int       // nodes that no cut narrower than that parts from node 0
-	flows []answer    // by node
-	sides [][]answer  // by node, and then by peer, from anywhere on
+	own   float64    // the links of node 0
+	near  []int      // nodes that no cut narrower than that parts from node 0
+	flows []answer   // by node
+	sides [][]answer // by node, and then by peer, from anywhere on
 }
 
 type answer struct {
-	cut     float64
-	known   bool
-	fastest float64 // of that cut's links
+	cut   float64
+	known bool
 }
 
 func newCuts(nodes int, edges []flow.Edge) *cuts {
-	c := &cuts{graph: flow.New(nodes, edges), edges: edges, near: []int{0}, flows: make([]answer, nodes)}
-	c.own = linksOf(c.graph, 0)
+	c := &cuts{graph: flow.New(nodes, edges), near: []int{0}, flows: make([]answer, nodes)}
+	c.own = c.linksOf(0)
 	return c
 }
 
-func linksOf(graph *flow.Graph, node int) (sum float64) {
-	for _, rate := range graph.Neighbours(node) {
+func (c *cuts) linksOf(node int) (sum float64) {
+	for _, rate := range c.graph.Neighbours(node) {
 		sum += rate
 	}
 	return sum
@@ -50,26 +48,14 @@ func (c *cuts) to(node int) float64 {
 	a := &c.flows[node]
 	if !a.known {
 		// Those near are as good a source as node 0, and shorten the search.
-		if *a = (answer{cut: c.graph.MaxFlow(c.near, node, c.own), known: true}); a.cut >= c.own {
+		if *a = (answer{c.graph.MaxFlow(c.near, node, c.own), true}); a.cut >= c.own {
 			c.near = append(c.near, node)
-		} else if a.cut < linksOf(c.graph, node) {
-			for _, e := range c.edges {
-				if c.graph.OnSinkSide(e.A) != c.graph.OnSinkSide(e.B) {
-					a.fastest = max(a.fastest, e.Capacity)
-				}
-			}
 		}
 	}
 	return a.cut
 }
 
-// fastestIn is the fastest link of the narrowest cut to a node, or 0 if that cut is only one end's own links.
-func (c *cuts) fastestIn(node int) float64 {
-	c.to(node)
-	return c.flows[node].fastest
-}
-
-// beside is the narrowest cut to a node, once node 0 has a new link of that rate to a peer. A cut either has that link in it, or the peer on this side.
+// beside is the same, once node 0 has a new link of that rate to a peer. A cut either has that link in it, or the peer on this side.
 func (c *cuts) beside(node, peer int, rate float64) float64 {
 	for len(c.sides) <= node {
 		c.sides = append(c.sides, nil)
@@ -79,7 +65,7 @@ func (c *cuts) beside(node, peer int, rate float64) float64 {
 	}
 	a := &c.sides[node][peer-anywhere]
 	if !a.known {
-		if *a = (answer{cut: linksOf(c.graph, node), known: true}); a.cut > c.to(node) && peer != anywhere {
+		if *a = (answer{c.linksOf(node), true}); a.cut > c.to(node) && peer != anywhere {
 			a.cut = c.graph.MaxFlow([]int{0, peer}, node, math.Inf(1))
 		}
 	}

@@ -34,7 +34,7 @@ func (c *Chooser) gain(now time.Duration, p *peer) (gain float64, shared bool) {
 // cutTo is the narrowest cut that a link to a peer would widen, or infinite if none is worth it.
 func (c *Chooser) cutTo(now time.Duration, p *peer) float64 {
 	b, hinted := &c.backlog, c.hintedCut(p)
-	if p.root != c.island.root || c.holds(opening) || b.ChannelFull || c.prefersTrades(now) && c.tradesWith(p) {
+	if p.root != c.island.root || c.holds(opening) || b.ChannelFull {
 		return hinted
 	}
 	widest := b.reserve()
@@ -71,9 +71,7 @@ func (v *view) cutTo(at int, rate, carried float64) float64 {
 	least := v.sure.own
 	for end := range v.sure.graph.Neighbours(0) {
 		graph := v.likely
-		if v.acrossAGap(end, carried) {
-			graph = v.sure
-		} else if graph.to(end) < carried {
+		if graph.to(end) < carried {
 			graph = v.joined
 		}
 		if cut := graph.to(end); cut < least && v.nodes[end].charted && graph.beside(end, at, rate) > leastGain*cut {

@@ -24,11 +24,10 @@ const (
 	// deadSilence ends any link, such as one that works one way.
 	deadSilence = 3500 * time.Millisecond
 
-	// A link whose measured rate moves by rateStep has changed. One of fineStep is worth telling where there is a choice of links:
-	// the first measures of a lossy link are a tenth out, which is more than most moves gain.
-	rateStep, fineStep = 0.15, 0.03
-	// measureTime is how long a new link takes to learn its rate, and refineTime to learn its loss too.
-	measureTime, refineTime = 2 * time.Second, 20 * time.Second
+	// rateStep is the change in a link's measured rate that is worth telling the neighbours.
+	rateStep = 0.15
+	// measureTime is how long a new link takes to learn its rate.
+	measureTime = 2 * time.Second
 )
 
 // health is how a joined link is doing.
@@ -36,7 +35,7 @@ type health struct {
 	silence  time.Duration // while this node was awake
 	missed   bool          // a scan has missed the peer since its last frame
 	missedAt time.Duration
-	measured float64 // its rate when it last changed, or 0
+	measured bool
 }
 
 func (h *health) miss(now time.Duration) {
@@ -94,18 +93,12 @@ func (c *Chooser) isDead(now time.Duration, s *slot, silence, awake time.Duratio
 }
 
 func (c *Chooser) measure(now time.Duration, s *slot, rate float64) {
-	if rate == 0 || now-s.since < measureTime {
+	if rate == 0 || now-s.since < measureTime || s.measured && math.Abs(rate-s.rate) <= rateStep*s.rate {
 		return
 	}
-	changed := math.Abs(rate-s.measured) > rateStep*s.measured
-	if !changed && (c.sparse() || math.Abs(rate-s.rate) <= max(fineStep*s.rate, rateUnit)) {
-		return
+	if now-s.since > 2*measureTime {
+		c.auction.toll, c.auction.stirredAt = 0, now
 	}
-	if age := now - s.since; age < refineTime && (age <= 2*measureTime || math.Abs(rate-s.rate) <= 2*rateStep*s.rate) {
-		s.measured = rate // the measure has changed, and not the link
-	} else if changed {
-		s.measured, c.auction.toll, c.auction.stirredAt = rate, 0, now
-	}
-	s.rate, c.view.stale = rate, true
+	s.rate, s.measured, c.view.stale = rate, true, true
 	c.crowd.remember(now, s.addr, rate)
 }

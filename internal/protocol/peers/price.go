@@ -10,8 +10,6 @@ const (
 	lossShare = 0.3
 	// In choosing which link to give up, flow that the view proves counts sureShare more.
 	sureShare = 0.25
-	// A gap is priced as the view shows it, if that accounts for gapShare of the stream.
-	gapShare = 0.4
 )
 
 // appraise sets the least that each link could be worth.
@@ -107,13 +105,13 @@ func (c *Chooser) leftInView(s *slot, p *peer) float64 {
 		at, rate = v.placeOf(p.id), p.rate
 	}
 	link, graph, faster := v.sure.link(0, end), v.likely, at != anywhere && rate > ample*s.rate
-	if s.rare || v.acrossAGap(end, gapShare*b.carried()) {
+	if s.rare {
 		return v.sure.beside(end, at, rate) - link
 	}
 	if faster && v.sure.own < ample*b.demand {
 		graph = v.joined // a cut that may be there yields to one that is
 	}
-	left, others := graph.beside(end, at, rate)-link, linksOf(graph.graph, end)-link
+	left, others := graph.beside(end, at, rate)-link, graph.linksOf(end)-link
 	if faster && left == others {
 		// The far end's own links are that cut, and it can find another.
 		left = max(left, min(s.recovery, v.sure.own+rate-link))

@@ -12,15 +12,14 @@ import (
 )
 
 const (
-	// A node knows the links of those radius hops away. That is shortRadius where fewPeers or more are in reach,
+	// A node knows the links of those radius hops away. That is one less where fewPeers or more are in reach,
 	// since no view would show them all.
-	radius, shortRadius, fewPeers = 5, 3, 64
-	maxRecords                    = 96 // bounds the work where nodes hold many links
-	maxMap                        = control.MaxMessage - 16
-	surveyEvery                   = 500 * time.Millisecond
-	rateUnit                      = 4    // packets a second, so that a radio's rate takes one byte
-	fewHidden                     = 4    // peers in reach that a view may lack, and still be taken for the whole
-	slowShare                     = 0.65 // of the fastest link in view, under which a link is slow
+	radius, fewPeers = 4, 64
+	maxRecords       = 96 // bounds the work where nodes hold many links
+	maxMap           = control.MaxMessage - 16
+	surveyEvery      = 500 * time.Millisecond
+	rateUnit         = 4 // packets a second, so that a radio's rate takes one byte
+	fewHidden        = 4 // peers in reach that a view may lack, and still be taken for the whole
 )
 
 type heldLink struct {
@@ -47,7 +46,6 @@ type view struct {
 	// sure has the links in view, and joined also joins up the rim outside. The truth lies between, and likely is the nearer.
 	sure, joined, likely *cuts
 	told                 []byte // the map that the neighbours have
-	hears                []byte // whom this node heard when its links last changed
 }
 
 type viewNode struct {
@@ -65,27 +63,20 @@ func (c *Chooser) survey(now time.Duration) {
 	own := record{id: c.config.Identity.ID}
 	var maps [][]record
 	for _, s := range c.slots {
-		if s.state == joined || s.state == opening && s.traded {
+		if s.state == joined {
 			own.links = append(own.links, heldLink{s.id, uint32(math.Ceil(s.rate / rateUnit))})
 			maps = append(maps, s.records)
 		}
 	}
-	if len(v.nodes) == 0 || !slices.Equal(own.links, v.nodes[0].links) {
-		v.hears = c.encodeHeard()
-	}
 	v.draw(own, maps)
 	v.joinRim(c.crowd.peers)
-	body := v.encode(c.reach(now))
+	body := v.encode(c.reach())
 	changed := !bytes.Equal(body, v.told)
 	v.told = body
 	for _, s := range c.slots {
 		if s.state == joined && (changed || !s.hasMap) {
 			s.hasMap = true
 			c.tell(s, mapMessage, body, control.Idle)
-		}
-		if s.state == joined && !bytes.Equal(v.hears, s.toldHears) {
-			s.toldHears = v.hears
-			c.tell(s, hearsMessage, v.hears, control.Idle)
 		}
 	}
 }
@@ -163,12 +154,9 @@ func (v *view) addLink(from int, l heldLink) {
 	v.edges = append(v.edges, flow.Edge{A: from, B: to, Capacity: float64(l.rate) * rateUnit})
 }
 
-// reach is how far the neighbours are to see. Each hop can triple a map, so the last are told only where they help them choose.
-func (c *Chooser) reach(now time.Duration) int {
+// reach is how far the neighbours are to see. The last hop triples a map, so it is told only where it helps them choose.
+func (c *Chooser) reach() int {
 	if c.sparse() || len(c.crowd.peers) >= fewPeers || c.backlog.ChannelFull {
-		return shortRadius
-	}
-	if now < c.trader.churnTo {
 		return radius - 1
 	}
 	return radius
@@ -185,16 +173,6 @@ func (v *view) encode(reach int) (body []byte) {
 		}
 	}
 	return body
-}
-
-// whole reports that the view hides no way round.
-func (v *view) whole() bool { return v.likely == v.sure }
-
-func (v *view) nameAt(place int) name {
-	if place == vacant {
-		return nameless
-	}
-	return nameOf(v.nodes[place].id)
 }
 
 // shows reports whether a node is in view, and so joined to this one.
@@ -217,11 +195,4 @@ func (v *view) placeOf(id site.ID) int {
 func (v *view) bypass(id site.ID) float64 {
 	at := v.placeOf(id)
 	return v.sure.to(at) - v.sure.link(0, at)
-}
-
-// acrossAGap reports that the view parts a neighbour from this node by slow links alone, which carry at least so much.
-// That is how a gap between two crews looks, and no way round it is likely to be out of sight.
-func (v *view) acrossAGap(end int, least float64) bool {
-	fastest := v.sure.fastestIn(end)
-	return fastest > 0 && v.sure.to(end) >= least && slices.ContainsFunc(v.edges, func(e flow.Edge) bool { return fastest < slowShare*e.Capacity })
 }
