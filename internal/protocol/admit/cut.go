@@ -23,7 +23,6 @@ type cut struct {
 
 	// best is the highest peak of all, and served the most tablets for which a cut has been found.
 	best, served float64
-	top          float64 // the highest peak of this search, on a still site
 	leapDue      bool
 	leaping      float64 // how much longer a leap lasts, while positive
 
@@ -103,9 +102,6 @@ func (c *cut) followPeak(r reading, fill, turn float64) {
 	}
 	c.peak = max(c.peak, r.carried)
 	c.best = max(c.best, c.peak)
-	if c.top = max(c.top, c.peak); c.found || r.calm < calmTime || c.peak < collapse*c.top {
-		c.top = c.peak
-	}
 	if c.steady += r.dt; c.peak > surprise*c.level || c.level > surprise*c.peak {
 		c.level, c.steady = c.peak, 0
 	}
@@ -196,7 +192,6 @@ func (c *cut) overshot(r reading) bool {
 // conclude ends a search. The peak is the best of many noisy readings, and can be a tenth too high. The share of the
 // last plan that fell short then gives the better answer.
 func (c *cut) conclude(r reading, planned float64) {
-	c.peak = max(c.peak, c.top) // its own overshoot may have lowered what is carried
 	met := max(aboveMet*planned*(1-r.shortfall), c.peak/gentle)
 	c.rate = min(above*c.peak, max(r.bound, c.peak), met)
 	if r.veryDeep() {
