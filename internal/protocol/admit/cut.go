@@ -29,10 +29,9 @@ type cut struct {
 	spell, empty float64 // how long offers have been waiting, and how long with no queue at any link
 	loaded       float64 // how long since the last lull
 	// While searching, mark is what was carried when that last moved. Then it is the rate at the last shortfall.
-	mark      float64
-	since     float64 // how long offers have waited since mark moved, or the search ended
-	concluded float64 // the last search's answer
-	climb     float64 // the share by which the rate rises in a turn
+	mark  float64
+	since float64 // how long offers have waited since mark moved, or the search ended
+	climb float64 // the share by which the rate rises in a turn
 }
 
 // flow is the rate by which packets are turned into seconds.
@@ -167,10 +166,7 @@ func (c *cut) search(r reading, fill float64) {
 	}
 	wait := plateauTrips*r.trip + 1
 	if c.thorough(r) {
-		// Where nothing shows that a large step is too much, fades may still be holding the far side up.
-		if wait += loopWait; r.Fading > lightFading && r.shortfall < grossShortfall && c.rate > surprise*c.peak {
-			wait *= 2
-		}
+		wait += loopWait
 	}
 	switch {
 	case c.since <= wait, c.leaping > 0:
@@ -198,7 +194,6 @@ func (c *cut) conclude(r reading, planned float64) {
 		c.rate = min(c.rate, c.peak/aboveMet)
 	}
 	c.found, c.since, c.mark, c.climb, c.guess = true, 0, c.rate, slowClimb, 0
-	c.concluded = c.rate
 }
 
 // hold keeps the rate just short of that at which quotas fall short.
@@ -214,7 +209,7 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 	// A search leaves queues of its own. Until they have had time to clear, only a bound within reach speaks for a larger cut.
 	leftOver := c.since < queueTime && c.peak < collapse*r.bound
 	switch {
-	case fill > 1 && c.peak < collapse*c.rate, c.rate > surprise*max(c.mark, c.concluded): // a way back is no surprise
+	case fill > 1 && c.peak < collapse*c.rate, c.rate > surprise*c.mark:
 		c.restart()
 	case c.spell < turn:
 	// A shortfall may be left over from the search. And where the mesh carries all that is planned, less what the post
@@ -227,8 +222,7 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 		Smooth(&c.rate, likely, r.dt, slow)
 		c.mark = c.rate
 	case r.veryDeep() && slowing > 0:
-	// Fades keep queues at any plan, since a lower one only raises every quota.
-	case room > 0 && fill < 1 && (slowing < mostSlowing || r.Fading > lightFading) && !bounded:
+	case room > 0 && fill < 1 && slowing < mostSlowing && !bounded:
 		c.climb = min(max(c.climb*math.Exp((2*room-1)*r.dt/turn), slowClimb), fastClimb)
 		c.rate *= math.Exp(c.climb * room * r.dt / turn)
 	}

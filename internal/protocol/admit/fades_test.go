@@ -44,13 +44,3 @@ func TestLinksThatFadePlanForTwiceALoadThatFits(t *testing.T) {
 		}
 	}
 }
-
-func TestASearchWaitsForAFarSideThatFadesHoldUp(t *testing.T) {
-	for shortfall, ends := range map[float64]bool{0.02: false, 0.2: true} {
-		r := reading{Post: Post{Fading: 1}, dt: Period.Seconds(), pressed: true, calm: 10, trip: 1, queue: 1, bound: 500, made: 200, carried: 200, shortfall: shortfall}
-		c := cut{peak: 200, mark: 200, spell: 10, since: 6}
-		if c.search(r, 0.8); c.found != ends {
-			t.Errorf("after 6 s with a shortfall of %v, the search has ended: %v", shortfall, c.found)
-		}
-	}
-}

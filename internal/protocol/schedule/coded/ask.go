@@ -27,20 +27,17 @@ func (s *Scheduler) arrived(now time.Duration, entry *entry, n *neighbour, grew,
 	if entry.movedAt = now; !asked || entry.rank == mix.Size {
 		s.request(entry, byPort{})
 	}
-	entry.gap++
 	switch n.helped++; {
 	case !prompted: // the quotas were not spent after all, so earlier repairs show no shortfall
-		entry.flowedAt, entry.repairs, entry.gap = now, byPort{}, 0
+		entry.flowedAt, entry.repairs = now, byPort{}
 	case s.wary.on || s.View.CatchingUp || n.link.CatchingUp: // these quotas say nothing of the post's pace
 	case asked && mix.Size-entry.rank < smallGap && float64(entry.got[n.port])*s.View.Pace > mix.Size*n.link.GoodputIn:
 		entry.repairs[n.port]++
 	}
 	if entry.rank == mix.Size {
-		var fading float64
 		for _, n := range s.neighbours {
-			n.repairs, fading = n.repairs+float64(entry.repairs[n.port]), fading+n.link.Fading
+			n.repairs += float64(entry.repairs[n.port])
 		}
-		s.gaps.add(entry.gap, fading/float64(len(s.neighbours)))
 	}
 }
 

@@ -24,7 +24,6 @@ type plan struct {
 	gains   float64  // the node's recent gains
 	quota   float64  // symbols a block
 	former  float64  // the most that it has been since it last fell, up to a whole block
-	backlog float64  // the seconds that a link which fades needs for what it owes
 	full    bool     // there are more useful gains than quota
 	phase   float64  // of its dither, so that the links of a cut do not all round down together
 }
@@ -120,9 +119,7 @@ func (s *Scheduler) replan(n *neighbour) {
 		part = max(part, supplierSlack*min(slowest/pace, fadeError*part)) + 1.0/mix.Size
 	}
 	p.quota, p.full = part*mix.Size, narrow+wide > part
-	if s.followFall(n); n.link.Fading > deepFading {
-		p.backlog = s.owed(n) / n.link.Goodput
-	}
+	s.followFall(n)
 	// Gains from a wider link come last: the node that they came from has had them for longer, and has its own
 	// links over the cut. So side-by-side paths each pass on their own symbols, and wait for no other.
 	for i := range p.sources {

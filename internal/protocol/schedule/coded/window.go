@@ -27,7 +27,6 @@ type entry struct {
 	// got and asked are the symbols that have helped, and those that are wanted.
 	got, asked byPort
 	repairs    byPort        // those that came past their links' quotas, since flowedAt
-	gap        uint8         // all the gains since then
 	behind     bool          // a neighbour holds more of it
 	movedAt    time.Duration // when it last gained, fell behind or was asked for
 	flowedAt   time.Duration // when it last gained a symbol that no request had caused
