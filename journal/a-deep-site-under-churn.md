@@ -61,3 +61,5 @@ A run of 176 s is too short to judge `rate` and `delay`. The takeover stopped th
 - Ceilings are now what holds the post back. In the large valley, tablets back from the blackout held it to 320 for 7 s, which the full set of links above is meant to cure. From 168 s some tablet held it to 380, and I did not trace that.
 - Under churn the far end's news can be 7 s old, where it is 3 s on a still site.
 - The governor has one measure of the cut where it had two, but about as many rules. Those for trips over 6 s all remain.
+
+With the patch, the valley of 6,000 on a new seed was 5.3 s stale at the 95th percentile and 8.1 s at worst, in one run. Without it, seed 1 was 16.8 and 19.2 s.

@@ -1,5 +1,8 @@
 # Trading links
 
+**This is not in the product.** It is kept as [a patch](lost/trading-links.patch), which what follows describes. On dense sites of 800 it lowered the cut held by 11%, and long tests failed with it.
+[A change for loops that fade](lost/the-worst-sites.patch) was left out too, since it broke `delay` in a kept return.
+
 After [raising the weakest cut](raising-the-weakest-cut.md), a corridor of 150 tablets that lose 0.15 of their frames in runs of 5 held a cut of 734, where the checker found 860. Long corridors and crews were as far short.
 
 ## Causes
@@ -62,6 +65,38 @@ each refined measure counted as a change of the site, and cleared the tolls. Not
 
 The second half of the last row was not kept, since lossy corridors got 864 with it. A gap whose few gateways are out of each other's view still ends in a tug of war.
 
+## With no signal
+
+| One site of 16 scattered tablets, 32 seeds | Cut, of 992 found | Changes a node and minute |
+| --- | --- | --- |
+| No trades | 918 | 0.2 |
+| Trades between tried pairs only | 917 | 0.2 |
+| Guessing the first new link's rate, and taking an untried second as none | 887 | 1.2 |
+| Guessing both | 951 | 0.3 |
+| Guessing both, only while the post holds back | 948 | 1.2 |
+
+We took the last, so that an idle LAN makes no trades on guesses. It is less calm. On sites of 60 to 80 it took corridors from 1,011 to 1,065 and crews from 602 to 631, but even ones from 827 to 804.
+
+## Real packets
+
+Single runs of 85 to 90 s, flat out. Only the first row's site was tuned on, and the crews' seed in the fluid. Each cell is before, and then after.
+
+| Site, and seed | Cut held | Cut found | Worst tablet | Share |
+| --- | --- | --- | --- | --- |
+| Lossy; 3 | 734, 889 | 860, 904 | 662, 736 | 0.77, 0.81 |
+| Lossy; 101 | 856, 913 | 898, 913 | 781, 787 | 0.87, 0.86 |
+| Lossy, with noisy signals and scans; 102 | 916, 969 | 943, 969 | 752, 794 | 0.80, 0.82 |
+| Lossy; 103 | 790, 789 | 790, 789 | 758, **717** | 0.96, 0.91 |
+| Long; 101 | 1,020, 1,164 | 1,119, 1,164 | 944, 1,110 | 0.84, 0.95 |
+| Long, with noisy signals and scans; 102 | 1,058, 1,156 | 1,072, 1,188 | 925, 1,050 | 0.86, 0.88 |
+| Crews, 300; 101 | 522, 613 | 640, 640 | 435, 541 | 0.68, 0.85 |
+| Corridor of 24 km, 600; 41 | 828, 871 | 913, 1,030 | 563, **495** | 0.62, 0.48 |
+
+In all but the last the links are now within 5% of the best found, and the rest is lost in their use. The sixth row newly broke `delay`, with a p99 of 5.5 s.
+In the last the post's pace collapsed, both before and after, and `admission` and `delay` newly broke. Four rows had 0.16 to 0.34 link changes a node and minute after the first minute, where two had over 0.1 before.
+
+Sending the heir in every beat, which is one byte, broke the kept trials `7742949` and `930043-seed-801`. It is now sent only when there is one. They are as marginal as before.
+
 ## Churn
 
 Trades go one at a time, which is too slow when 5% of pairs change each second. On a long corridor of 150 the mean cut fell from 517 to 422, and a fluid queue grew from 0.8 s to 2.9.
@@ -69,5 +104,3 @@ So a node that has just lost a link only swaps. That gives 479 to 504, and 0.9 t
 
 When a quarter of a valley goes off at once, it was in parts for 2 s on four seeds of four, and wide again after 3 to 4 s. That is a scan to miss the peer, the silence that proves it gone, and half a second to connect.
 No node knows who will leave together, and we left it.
-
-**Dense sites.** In the fluid model, on two new seeds, trades at first lowered the cut held on a corridor of 800 from 1,118 to 989, and among crews from 812 to 721. Taking the rim of a view of 80 nodes for joined gives the corridor 1,116. The crews' loss remains.
