@@ -41,7 +41,6 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Riding out dips](riding-out-dips.md) | Each tablet queues its own dips, and the post follows only a backlog that lasts. On a deep site it listens to the nearest one. | A bad hour leaves tablets 2 to 3 s stale, from 15 s |
 | [Trading links](trading-links.md) | Four tablets change partners. Not kept as it stands. | Long corridors gain, and dense sites lose |
 | [A deep site under churn](a-deep-site-under-churn.md) | Tablets measure their own gain, and a lost link hides nothing beyond it. Not kept as it stands. | A valley of 55 hops was 5.3 s stale, from 9.6 s, but slow channels got half |
-| [The worst sites](the-worst-sites.md) | A way back to the last answer starts no search. Where links fade, only a gap in every block is a shortfall. | Six loops that fade got 0.74 of the cut, from 0.71 |
 | [Fades and the plan](fades-and-the-plan.md) | Raise a low plan though queues stand, and keep the window steady. No order of service helps. | The trial that fades passes 17 of 20 seeds, from 12 |
 
 ## Links and networks

@@ -32,7 +32,7 @@ We had guessed that the view was too short. It was the move that was too small.
 
 ## Trades
 
-[The design page](../docs/design/links.md#trades) has the rules. A node has about 300 trades to choose from, and each would take two max-flows to check. So it weighs them all against a few known cuts,
+[The design page](../docs/design/links.md) has the rules. A node has about 300 trades to choose from, and each would take two max-flows to check. So it weighs them all against a few known cuts,
 checks only the leader, and adds any cut that this shows. The twelfth power in the strain was our first guess, and no other was tried.
 
 | Step, with six hops of view | Lossy | Long |
