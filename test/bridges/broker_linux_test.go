@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// brokerSettings are those that docs/operating/bridges.md asks for, with more frequent saves.
+// brokerSettings are those that docs/operating/mqtt.md asks for, with more frequent saves.
 const brokerSettings = "max_queued_messages 0\npersistence true\nautosave_interval 1\n"
 
 type broker struct {
