@@ -228,7 +228,7 @@ func TestReportsKeepAnIdleLinkQuiet(t *testing.T) {
 	}
 }
 
-// TestCost takes the figures in docs/operating/watching.md.
+// TestCost measures what the tablets' reports cost on a scenario.
 func TestCost(t *testing.T) {
 	if *measured == "" {
 		t.Skip("needs -scenario")
