@@ -101,3 +101,19 @@ func TestAnEmptyPromiseSoonLeavesHistoryToTheLinks(t *testing.T) {
 		t.Errorf("it was left to the air for %v", left)
 	}
 }
+
+func TestPressingReplaysLeaveNewsAQuarterOfTheAirAndAreNoBacklog(t *testing.T) {
+	r := newRoom(5)
+	g := r.speaking()
+	g.hearWish(r.now, wishFor(oldBlock, 1, true))
+	if g.planReplay(r.now); g.backlog(r.now) != packet.BlockSize {
+		t.Errorf("the backlog is %d", g.backlog(r.now))
+	}
+	news, m := g.tallies.find(newBlock), r.members[0]
+	for end := r.now + time.Second; m.replays < packet.BlockSize && r.now < end; r.now += time.Millisecond {
+		g.speak(r.now)
+	}
+	if m.replays != packet.BlockSize || news.level != (m.replays-1)/3 {
+		t.Errorf("%d symbols of news went among %d replays", news.level, m.replays)
+	}
+}
