@@ -225,3 +225,26 @@ update also settles an unpublished one that takes turns with it, so a holder tha
 It is [cured](settling-by-rounds.md#the-end-of-an-update-left-alone), with a test.
 
 On 438b23f, the only run of seed 5302 passed all 98 cases and eight of the nine stories. `long-branch` broke `delay` and `admission`: the stranded side was still 10 s behind, 70 to 85 s after the heal. Nothing was lost, and the cause is not known.
+
+## After files, the map and takeover without the panel
+
+A tester (a model) who wrote none of it tried bd521cdb, with scripts that are kept outside the repository.
+
+| what was tried | outcome |
+| --- | --- |
+| The cases of 277 earlier bugs, once | 267 pass. Eight scripts stop with an error, as they do on cc24e33, so they judge nothing. One wants an order of promotions that was given up. |
+| The tenth, [lengths on the air](bugs/lengths-on-the-air-give-away-a-code.md) | It failed 3 runs of 5. I first blamed compression, wrongly. In the three runs that printed each pair, the median saving was −0.5, 0 and 0.5 bytes, where the bug gave 17. A few pairs that differ by 170 to 850 bytes move the mean, by which the case judges. |
+| Seven real nodes under load, on three seeds: 130 faults, 90,523 updates | Two pass. The third fails only the check that allows no warning. The three that it printed, of 37, say that a node cannot take over, and come from nodes that had been cut off from the post. The check is older than that warning, and was left as it is. |
+| The Android app's enrolment, through its Go half | A key is taken with CRLF, a byte order mark, as UTF-16 or on one line. Cut, empty and wrong keys, and 136 with a flipped bit, are refused. A whole key mends a damaged one. |
+| 46 spellings of the table, with the mock `adb` | 29 give the expected result, and none is misread. The other 17 change a name or spoil the table, and are refused. The eight whose messages I read name the cause. |
+| The ballast, on a real file system that another program keeps full | 128 urgent reports were saved, through a kill, and all were published. The next was refused with the cause. Accepted reports keep their files, so their room had not come back 21 s later. The ballast was whole 11 s after room was made. |
+
+Five changes had had no second reader.
+
+| change | as strict? |
+| --- | --- |
+| [What is raced](what-is-raced.md) | Yes for the protocol, which starts no goroutine. **No for the MQTT bridge**, which starts several, and whose long tests are no longer raced. That is not mended. |
+| A report that flipped bits destroy (d0f5aacc) | Yes. It is judged from the disk's bytes, both copies must be hit, and the node must still say that it is lost. |
+| `replay_test.go` for `speaker_test.go` | **No.** Of five faults that I planted, its tests missed replays that leave news no air, and none pinned the backlog. A new test pins both, and fails with that fault. |
+| A cell's air in `eventual` (0034aabc) | Its deadline is later, and rightly: no system can send a node more than its cell's air and its other links carry. Its test pins the deadline to a second. |
+| Values above the horizon (f935530b) | Stricter. A skip became a failure, on eight seeds where there was one. |
