@@ -39,11 +39,10 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Slowing late](slowing-late.md) | Slow for a returning tablet only as late as the promise allows. | Where tablets keep leaving, the others are 3 s behind, from 58 |
 | [Trials that passed by luck](trials-that-passed-by-luck.md) | Let less in after a fall of the cut, keep the peak through lumps, and plan more slack while queues stand. | Two trials pass 12 of 12 seeds, from 8 and 9; one that fades passes 7, from 4 |
 | [Riding out dips](riding-out-dips.md) | Each tablet queues its own dips, and the post follows only a backlog that lasts. On a deep site it listens to the nearest one. | A bad hour leaves tablets 2 to 3 s stale, from 15 s |
-| [Trading links](trading-links.md) | Four tablets change partners. Not kept as it stands. | Long corridors gain, and dense sites lose |
 | [A deep site under churn](a-deep-site-under-churn.md) | Tablets measure their own gain, and a lost link hides nothing beyond it. Not kept as it stands. | A valley of 55 hops was 5.3 s stale, from 9.6 s, but slow channels got half |
 | [Fades and the plan](fades-and-the-plan.md) | Raise a low plan though queues stand, and keep the window steady. No order of service helps. | The trial that fades passes 17 of 20 seeds, from 12 |
 
-## Links and networks
+## Choosing links
 
 | Entry | Decision | Gain |
 | --- | --- | --- |
@@ -52,23 +51,39 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Drawing lots for slots](drawing-lots-for-slots.md) | Give half of a node's slots to peers drawn in proportion to their rates. | 800 tablets join up in 2 s, from as much as 7.5; no stale start in 20 days, from 4 |
 | [Settled links](settled-links.md) | Ask more of a bid once links have stood, and count no silence during a stall of the node itself. | A calmer mesh after a heal; no link lost when a machine stalls for 10 s |
 | [Raising the weakest cut](raising-the-weakest-cut.md) | Price a link by the cut that its loss would leave, and let every node lift its own weakest cut. It replaces the weights of the entries above. | A cut of 1,138 for 3,000 tablets, from 761, and a quarter more cut under churn |
+| [Trading links](trading-links.md) | Four tablets change partners. Not kept as it stands. | Long corridors gain, and dense sites lose |
+
+## Measuring a link
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
 | [Link rates](link-rates.md) | Model the radio's queue from arrival times. **Replaced** by [a filter](a-filter-for-link-rates.md). | Links 99.9% used, with about 5 ms queued |
 | [Air time by the byte](air-time-by-the-byte.md) | Measure what a byte costs when a link starts. **Replaced** by [a filter](a-filter-for-link-rates.md). | The whole cut on such radios, from 43% |
 | [A filter for link rates](a-filter-for-link-rates.md) | Time every frame, and follow the queue with a Kalman filter. | Rates within 1%, where a link of 400 had read 200 to 490 |
 | [A queue that jitter hides](a-queue-that-jitter-hides.md) | Where delays cannot show the queue, pace by which frames of a burst are lost. | 1.6% of frames dropped on a fast and jittery link, from 71% or more |
+| [Late wake-ups](late-wake-ups.md) | A node that is often woken late keeps more in its radio's queue. | 99% of the cut on a machine that stalls, from 86% |
+| [Fast links](fast-links.md) | Add threads by the work done, and hand the kernel many datagrams at once. | Over 20,000 updates a second on a LAN, and still one thread on a radio |
+
+## Shared channels and crowds
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
 | [A shared channel](a-shared-channel.md) | Tell a shared queue from a lossy radio by waits that the meter did not plan, and then send within an allowance. Its steps were **replaced** by those of [a deep shared queue](a-deep-shared-queue.md). | About 3% of frames dropped on one channel, from 75% |
-| [Quiet crowds](quiet-crowds.md) | A node in a crowd spends a fixed part of its share of the channel on frames without data. | A hundred tablets on 10 Mbit/s get 9 updates a second, from none |
-| [History by air](history-by-air.md) | A tablet keeps all that it overhears, and the speaker replays what many lack, once and behind the stream. | While a quarter of 48 catch up, the others get 600 updates a second, from 143 |
-| [One frame for a crowd](one-frame-for-a-crowd.md) | Whoever gains from outside a group speaks it once for all, where that pays. | Among 16, 48 and 100 tablets on 10 Mbit/s, about 920, 900 and 780 updates a second |
 | [One queue for all links](one-queue-for-all-links.md) | Judge a slow channel by the node, and tell it from radios of their own by how acks spread. | Slow radios get 0.95 of their cut, from 0.42 |
 | [A deep shared queue](a-deep-shared-queue.md) | Move allowances more gently, and trust no rate that was measured among the frames of others. | 5 to 8% more updates on one channel |
-| [Late wake-ups](late-wake-ups.md) | A node that is often woken late keeps more in its radio's queue. | 99% of the cut on a machine that stalls, from 86% |
+| [Quiet crowds](quiet-crowds.md) | A node in a crowd spends a fixed part of its share of the channel on frames without data. | A hundred tablets on 10 Mbit/s get 9 updates a second, from none |
+| [One frame for a crowd](one-frame-for-a-crowd.md) | Whoever gains from outside a group speaks it once for all, where that pays. | Among 16, 48 and 100 tablets on 10 Mbit/s, about 920, 900 and 780 updates a second |
+| [History by air](history-by-air.md) | A tablet keeps all that it overhears, and the speaker replays what many lack, once and behind the stream. | While a quarter of 48 catch up, the others get 600 updates a second, from 143 |
+
+## Real networks and Android
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
 | [The handshake](link-handshake.md) | Both ends start a Noise exchange, so that neither needs a role. | A link in two trips, which old frames cannot wedge |
 | [Links over UDP](links-over-udp.md) | Name a peer by a number drawn at each start, and tag greetings with the site's key. | Restarts, replays and other sites disturb no link |
 | [Untidy networks](untidy-networks.md) | Find each path's largest datagram, and move to the best path. | 300 updates a second, from 0, on a path that drops large datagrams |
 | [Android's networks and its other apps](android-networks.md) | Name the card wherever the routing table passes it over, and lock the map with a key made from the node's token. | Imitated networks on which no link formed now link. No device has been tried. |
 | [The Android app](android-app.md) | Java starts one Go program and does what its view says. Keys go in through a provider that only adb can reach. | An APK of 12 MB from Debian's packages, whose programs work a shift under Android's limits. No device has run it. |
-| [Fast links](fast-links.md) | Add threads by the work done, and hand the kernel many datagrams at once. | Over 20,000 updates a second on a LAN, and still one thread on a radio |
 
 ## Packets, order and acceptance
 
@@ -83,42 +98,57 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Publishing in order](publishing-in-order.md) | Publish over one endless request, with one retry loop. | Many updates open at once, none lost or doubled |
 | [Gaps in a publisher's counters](gaps-in-a-publishers-counters.md) | Take a gap only on the publisher's word, after a wait, and never tell it to skip what lies there. | Offers in any order are taken in their own |
 | [The log has the last word](the-log-has-the-last-word.md) | Recognise a repeat by comparing it with the log. | A key is honoured for the whole log, and not for 15 minutes |
+| [A digest for each packet](a-digest-for-each-packet.md) | Sign a list of digests, and keep it beside the log. | A damaged packet costs a branch only itself, for 3% of disk and no air |
+| [The wait at the post](the-wait-at-the-post.md) | Tell every tablet how long updates wait before they are sent. | A map that is 140 s old no longer says "Live" |
+
+## Orders, reports, state and files
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Orders overtake](orders-overtake.md) | Give each publisher a queue, and let an update pass one that is half sent. | No order refused in an overload, from half; 1.5 s to arrive, from 4.7 |
 | [Orders first](orders-first.md) | Let marks and packets say where the last order ends, and fetch only those packets. One new format serves that, state, files and reports. | Behind 40 packets/s under 300, every order in about 0.5 s |
 | [Calling the roll](calling-the-roll.md) | The post asks who has its orders, and each tablet answers under a secret that only the two share. | 13 bytes a tablet, where a signed report takes about 270 |
 | [Crews answer](crews-answer.md) | Leave a report in its sender's custody, carry it uphill in signed pieces, and give each a name of its own. | Reports alone fill 92% of the cut towards the post |
 | [The state is in the log](state-in-the-log.md) | Write the table of subjects into the log as pages, and keep no removals in it. | After 3 million updates, a new tablet on 100 packets/s is exact in 7 to 11 s |
 | [The reader nearest the present goes first](nearest-the-present-first.md) | History gives way to the state, tablets jump to a cursor and over short packets, and the map watches the state. | A slow tablet's map has 20,000 features in 21 s, where it had 15 in a minute |
 | [Files lie in the log](files-in-the-log.md) | Name each part by its hash, and pause for a returning tablet as late as will do. A changed minimum rate is a signed fact. | 200 MB gets 95% of what the stream leaves, whose p99 is 1.2 s |
-| [A digest for each packet](a-digest-for-each-packet.md) | Sign a list of digests, and keep it beside the log. | A damaged packet costs a branch only itself, for 3% of disk and no air |
-| [Orders overtake](orders-overtake.md) | Give each publisher a queue, and let an update pass one that is half sent. | No order refused in an overload, from half; 1.5 s to arrive, from 4.7 |
-| [The wait at the post](the-wait-at-the-post.md) | Tell every tablet how long updates wait before they are sent. | A map that is 140 s old no longer says "Live" |
 
-## Disks, history and recovery
+## Losing the post
 
 | Entry | Decision | Gain |
 | --- | --- | --- |
-| [Fixed slots](fixed-slots.md) | Give every packet a fixed place in the log. | No index, and a start in 34 ms with 78 million packets |
 | [Recovering the post](recovering-the-post.md) | A starting post asks the tablets what they hold, and opens a new term. | An emptied post of 800 tablets accepts again in under 3 s |
+| [A post's first start](a-posts-first-start.md) | End a site's newness after its first opening, and let a new post hear late answers. | Two campaign seeds are cured |
+| [Knowing a restored folder](knowing-a-restored-folder.md) | Have the post rename an empty file as the stream grows, and remember when it was made. | A backup of files is doubted however it is put back. An image of the disk is not. |
 | [The panel](the-panel.md) | Count receipts from a named few, so that a spare can take over on their word. The highest term wins. | A dead post is replaced in about 3.5 s, with no operator and no notice |
 | [Signs of life](signs-of-life.md) | Wait for a rival only while it is silent, and for a candidate only while it calls. | A near bidder's death costs 3 s, not 25, and a lost panel 1.5 s, not 15 |
 | [When the panel dies with the post](when-the-panel-dies-with-the-post.md) | A spare forces a term on most of the roster, but only for something that waits on its side. | 15 s on real nodes, where the site waited for ever. A split whose publisher is served moves nothing |
 | [A post for every branch](a-post-for-every-branch.md) | A spare beside a stranded branch forces a term when it hears no post. | The branch is back in about half a minute, where it waited for an operator |
-| [Nothing on hearsay](nothing-on-hearsay.md) | Keep a stranded branch until its updates are seen in the stream. Its way of fetching was **replaced** by [one way for history](one-way-for-history.md), and its settlements by [settling by rounds](settling-by-rounds.md). Its choice not to save the mark before answering was **reversed** in [a cursor that remembers](a-cursor-that-remembers.md). | Five ways to lose accepted updates are closed |
+| [Settling by rounds](settling-by-rounds.md) | Make a settlement the start of a round of claims, and keep a rescue's progress as sets of packets. | One flood in place of two, at the same speed; an update across two holders comes back |
+
+## Fetching history
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
 | [History behind the stream](history-behind-the-stream.md) | Fetch gaps apart from the live stream, from any distance. Partly **replaced** by [one way for history](one-way-for-history.md). | One bad bit no longer stops a tablet or the site |
 | [One way for history](one-way-for-history.md) | Fetch gaps and branches by one protocol, and count a gap as a backlog. Its orders, and its way of sharing a full link, were **replaced** by [a window for each lane](a-window-for-each-lane.md) and [pressing for a gap](pressing-for-a-gap.md). | A reader behind a gap gets about 300 updates a second, from 5 |
 | [A window for each lane](a-window-for-each-lane.md) | Order packets by each path's own rate, and withdraw what has come another way. | Five rules go, and the worst of eight wide sites gets 96% of its max-flow, from 75% |
 | [Pressing for a gap](pressing-for-a-gap.md) | Send history first on a starved tablet's links, and never move its live run back. | No guess at whether it will help, and it works on a read-only card |
+| [Beside a hole](beside-a-hole.md) | Answer `unknown` for a repeat that cannot be compared, or a key that an unread hole may hold. Mend one bad bit in a branch. | A rerun over a lost segment repeats nothing, from 12,288 updates |
+
+## Disks and copies
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Fixed slots](fixed-slots.md) | Give every packet a fixed place in the log. | No index, and a start in 34 ms with 78 million packets |
+| [Nothing on hearsay](nothing-on-hearsay.md) | Keep a stranded branch until its updates are seen in the stream. Its way of fetching was **replaced** by [one way for history](one-way-for-history.md), and its settlements by [settling by rounds](settling-by-rounds.md). Its choice not to save the mark before answering was **reversed** in [a cursor that remembers](a-cursor-that-remembers.md). | Five ways to lose accepted updates are closed |
 | [Shedding different parts](shedding-different-parts.md) | Tablets shed by a plan made from each one's room. **Replaced** by [only copies that exist](only-copies-that-exist.md). | Old history stays on three disks, while all are in reach |
 | [Only copies that exist](only-copies-that-exist.md) | Shed only what another disk has just said that it holds. | Two ways to lose the last copy are closed |
-| [Beside a hole](beside-a-hole.md) | Answer `unknown` for a repeat that cannot be compared, or a key that an unread hole may hold. Mend one bad bit in a branch. | A rerun over a lost segment repeats nothing, from 12,288 updates |
-| [Settling by rounds](settling-by-rounds.md) | Make a settlement the start of a round of claims, and keep a rescue's progress as sets of packets. | One flood in place of two, at the same speed; an update across two holders comes back |
 | [A cursor that remembers](a-cursor-that-remembers.md) | Save the post's mark before it answers. Its wait before a notice was **replaced** in [what was heard lapses](what-was-heard-lapses.md). | Three kinds of wrong answer are gone |
 | [What was heard lapses](what-was-heard-lapses.md) | Witnesses echo a beat, and status, staleness and the place of a reader of the latest all rest on that. | No node says that it is current beside a replaced post |
-| [Knowing a restored folder](knowing-a-restored-folder.md) | Have the post rename an empty file as the stream grows, and remember when it was made. | A backup of files is doubted however it is put back. An image of the disk is not. |
 | [An export is a log](export-is-a-log.md) | Write a stick with the log's own code, and check it as a neighbour's data. | No second format, and 129 MB a second |
 | [Locks without flock](locks-without-flock.md) | Fall back on a socket's name as the lock. | A node runs on Android's shared storage, and on a read-only card |
 | [The ledger's jobs](ledger-jobs.md) | Give each of the post's jobs a package, with a small interface to its node. | Each is tested alone, at the cost of 472 lines |
-| [A post's first start](a-posts-first-start.md) | End a site's newness after its first opening, and let a new post hear late answers. | Two campaign seeds are cured |
 | [Shedding on proof](shedding-on-proof.md) | What must a tablet know before it deletes a segment? | That the post has just read it, or that three disks claim it. It doubles the bytes of the roll. |
 | [Two proofs and one deadline](two-proofs-and-one-deadline.md) | Shed on two other disks' proofs, within one deadline from the question to the deletion. | One lost disk takes no shed history, where the site has room; three timers fewer |
 
@@ -137,7 +167,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Cheap wake-ups](cheap-wake-ups.md) | Use one thread, a kernel timer and raw socket calls. Its timers for syncs were **replaced** by [batches and rounds](batches-and-rounds.md). | 3.6% of a core, from 6.3% |
 | [Half the battery](half-the-battery.md) | Line timers up, and let the kernel end sleeps late. | 2.4% of a core, from 4.4%; 14 idle wake-ups a second, from 56 |
 
-## Readers, the map and the bridges
+## Readers and publishers
 
 | Entry | Decision | Gain |
 | --- | --- | --- |
@@ -146,8 +176,24 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Output that survives a kill](output-that-survives-a-kill.md) | `subscribe` compares its output file with what it would print. | An exact copy after 150 kills |
 | [Knowing that one is current](knowing-that-one-is-current.md) | Date each word from the post by the node's own clock. | A tablet that is cut off knows it, with no clocks that agree |
 | [The age of news](the-age-of-news.md) | Relays add up the age of the post's word, and neighbours say who is silent. | No node claims to be fresher than it is, at 100 hops |
+| [Finding the post](finding-the-post.md) | While a stream is stalled, ask the other nodes, and move on the word of a later term. | A client follows a takeover in under 0.3 s, even past a frozen post |
+| [Following a log](following-a-log.md) | Know files by their text, save a position, and ask the post what came after it. | Any ordinary rotation, and under 1% of a core when idle |
+| [Web apps and clients](web-apps-and-clients.md) | Let in exact origins only, and compare a hand-kept OpenAPI file with the server. | A page, Python and JavaScript can publish and read. The clients follow a cursor through a branch. |
+
+## The map
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
 | [A map in any order](a-map-in-any-order.md) | Each feature remembers when its update was first accepted. | A late tablet's map is live in 2 s; 54 KB saved a second, from 2,631 |
 | [A map that says what it knows](a-map-that-says-what-it-knows.md) | Read history from its newest end. | 800 units are in their right places after 12 s, from 78 |
+| [Pictures in any order](pictures-in-any-order.md) | Order a unit's events by a vote of the stream and two clocks, and read history around what the node lacks. | No one wrong clock, gap or revoked post leaves a false picture |
+| [A map to work from](a-map-to-work-from.md) | Leaflet with canvases of our own, an outbox in the map, and a key for the dispatcher. | 6,000 moving units are at most 0.55 s behind on a slow tablet |
+| [One follower](one-follower.md) | The map and `cot-out` follow the stream with one piece of code. | One rule for leaping, orders, the state, history and holes |
+
+## The bridges
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
 | [Bridges](bridges.md) | The bridges keep no file. Mostly **replaced** by [a spool](a-spool-for-the-bridges.md) and [what ATAK needs](what-atak-needs.md). | The broker is the queue, so no confirmed reading is lost |
 | [A spool for the bridges](a-spool-for-the-bridges.md) | Save on disk whatever only the bridge knows. Partly **replaced** by the next. | A stop or an outage loses and repeats nothing |
 | [One record for each message](one-record-for-each-message.md) | A message never changes its file or its name, and the stream says what another bridge has published. | 30 kills repeat 0 of 61,050 readings, from hundreds |
@@ -156,17 +202,16 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [A witness names the offer](a-witness-names-the-offer.md) | Where a broker allows only subscriptions, their names tell a successor each offer. | A takeover in a split repeats 0 of 5 readings, from 5 |
 | [A switch is one saved record](a-switch-is-one-saved-record.md) | The old MQTT subscriptions count until the record says otherwise. | 0 repeats in modelled switches that are cut short or have equal readings, from 1,004 |
 | [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
+
+## ATAK
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
 | [What ATAK needs](what-atak-needs.md) | Follow ATAK's source, and mend events that it would drop. | Deletes, alarms and chat behave as its users expect |
 | [Echoes](echoes.md) | The second copy of an event that both sides of a split heard is logged whole, and read empty. | It comes once, for 3 bytes before compression |
 | [Named alerts](named-alerts.md) | Every bridge offers an alert at once, under a name made from its content. | It comes once, also across a split |
 | [Judging served terms](judging-served-terms.md) | `cot-out` asks about every term that it has served, and goes by the one that first accepted an event. | Three wrong pictures after a theft are gone |
-| [Pictures in any order](pictures-in-any-order.md) | Order a unit's events by a vote of the stream and two clocks, and read history around what the node lacks. | No one wrong clock, gap or revoked post leaves a false picture |
-| [A map to work from](a-map-to-work-from.md) | Leaflet with canvases of our own, an outbox in the map, and a key for the dispatcher. | 6,000 moving units are at most 0.55 s behind on a slow tablet |
-| [One follower](one-follower.md) | The map and `cot-out` follow the stream with one piece of code. | One rule for leaping, orders, the state, history and holes |
 | [ATAK both ways](atak-both-ways.md) | Send ATAK's bytes as reports, and put them under the crew's name where they are shown. | An SOS reaches another ATAK in 0.05 s, and no crew can touch another's events |
-| [Finding the post](finding-the-post.md) | While a stream is stalled, ask the other nodes, and move on the word of a later term. | A client follows a takeover in under 0.3 s, even past a frozen post |
-| [Following a log](following-a-log.md) | Know files by their text, save a position, and ask the post what came after it. | Any ordinary rotation, and under 1% of a core when idle |
-| [Web apps and clients](web-apps-and-clients.md) | Let in exact origins only, and compare a hand-kept OpenAPI file with the server. | A page, Python and JavaScript can publish and read. The clients follow a cursor through a branch. |
 
 ## Planning and watching
 
@@ -206,8 +251,6 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [What runs under the race detector](what-is-raced.md) | In virtual time, race only what has several goroutines. | Raced runs in virtual time take about a fifth of the processor time |
 
 ## Measurements
-
-These record what was found, and decide nothing by themselves.
 
 | Entry | Question | Answer |
 | --- | --- | --- |

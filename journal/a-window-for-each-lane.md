@@ -74,3 +74,20 @@ held. A holder joins nobody's round, so whenever a neighbour began a higher one,
 
 A late packet is ordered on another lane only after that lane's own wait. Unbounded, that once slowed a reader to 4,992 updates in 20 s, where 5,100 are due. With the extra wait capped
 at 0.7 s it got 5,824. Three other timings of that test gave 5,824 or more either way. Whether the cap brings back duplicates between slow lanes was not measured.
+
+## The finer rules
+
+[The manual](../docs/design/history.md) gives the main rules. These complete them.
+
+The tablet also jumps, with no reader asking, if it has stood for 3 s at packets that a neighbour has shed, or if it is far behind and a third
+of its links lead to such neighbours. The scheduler can only take what a neighbour holds. The fetcher can go further.
+
+It jumps in two more cases. One is a reader's backlog of over 2,048 packets and 10 s whose packets are under a third full, since the fetcher puts several of those in a frame and the scheduler only one.
+The other is a reader whose cursor is over 2,048 packets ahead, as on a tablet with an emptied disk. The tablet estimates that place from the updates in its latest packets.
+If the scheduler then leaves almost no frames, what it has skipped goes first, a block at a time, whenever the live run is within half a second of the mark.
+
+Nobody waits for the third kind, so it is fetched in the *background*. Its window allows 0.1 s of queue in place of 0.7 s. On a link where a reader's orders
+keep 0.7 s queued, background packets therefore come too slowly to keep their window open, and it shrinks to a packet or two. So a tablet that is only filling its
+disk does not slow a reader on another tablet behind the same narrow link. Resends on lossy links can shrink the window too, so a lane whose window has been under four packets for 20 s allows 0.35 s from then on.
+
+Until the state is exact, what other readers wait for is in the background too. The post never fetches there, and nor does a witness that must fill its gaps before it can give receipts.

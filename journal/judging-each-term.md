@@ -39,3 +39,26 @@ A term holds them by descent, or by recovery. Descent shows in the openings. Rec
 
 A revocation through a node that missed a true term now undoes that term and all after it. Nothing is lost, but readers get a branch notice, and that member's updates wait for `republish`.
 A site where a former post is revoked judges all its terms again at each new ballot or opening.
+
+## The finer rules
+
+[The manual](../docs/design/durability.md#void-terms) gives the main rules. These complete them.
+
+A node that may have missed a post's restart makes an *unsure* revocation. The key's other terms may then be followed, but what is stranded of them is withheld. A sure revocation replaces it.
+
+An earlier release's revocation names no terms either. For both kinds, the post signs a *closure*, which lists the terms of that key that it knows. Any other is then void.
+It signs as it starts or opens its term, or when it hears of the revocation, but not if the revocation shows that the key had replaced it.
+For an unsure one it also waits until two witnesses answer it, since a post that is cut off may have been replaced. A closure stands as a ruling does.
+
+Withheld updates may be honest all the same, so somebody must decide. Their holders tell the mesh how far they go. The decision is a *ruling*: a statement, signed by a post or a spare,
+that names a term and says up to which packet to publish it. Anybody can overstate how far a term goes, and a thief can sign more at any time. So the signer first fetches and checks the packets, and
+the ruling leaves out any that it could not get. Those stay withheld, and are owed. It has a sum of the others, block by block, and the post publishes only what matches. A post or spare copies each key's first 4,096 to its memory unasked, in case their holders leave, and if it is short of room keeps only sums of the rest. The latest ruling counts, and of two that were made apart a dismissal does. If its signer is revoked, it stands only if the revoking node knew of it.
+A post names another member's ruling before it acts on it, in a *reliance*. If the ruling falls, that post's term is void, as after an adoption.
+
+A thief could sign either for a term that stands, to undo it. So before a post opens a term, it repeats the adoptions and reliances of the other keys' terms that it builds on.
+Once a term has such an heir, a revoked key's word on it counts only if the heir has repeated it. Until then it counts only if it names another key's ruling or older term, and that is known.
+
+A revocation also lists those that its node knew, and has a *cutoff*: the packets that the node then had. One that is not listed voids no term. If what it names falls, the next post opens at the cutoff, so that only what follows becomes a branch.
+
+Say that a void term began after packet 950, and has a mark for packet 1,000. That may be the only mark left that covers the honest packets up to 950.
+So a tablet takes it as a mark for 950, but only once it holds the packets up to there, since a thief can claim to begin anywhere. The post never trusts it.

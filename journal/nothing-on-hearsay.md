@@ -105,3 +105,24 @@ The ledger's own random test of bad disks found three more, each in one seed of 
 - **A read that failed once lost a packet for good**, on the shelf or just before a salvage. Such packets are now carried along and tried again.
 - **A retry was published twice.** One failed read emptied the index, and the same disk then failed reads of the log while it was made again. The post
   now takes nothing new until those holes are mended, or nobody in reach can mend them.
+
+## The finer rules
+
+[The manual](../docs/design/durability.md#branches) gives the main rules. These complete them.
+
+Every node keeps an account of the stranded packets that are still *owed*: those that a mark covers beyond a fork, or that a ruling admits. The post adds what holders have claimed, until the next revocation, or until every tablet has answered in its term and none has a mark for it.
+The post signs a *repayment* for what it has published, and every node keeps that for good. It keeps the mark too, which is owed again if the payer's term is void. Unpaid marks flood, so the knowledge outlasts any holder or post. While any are owed, `export` and `read` fail. The post warns of those that nobody in reach holds.
+A reader with a bare number in a tail that was never marked is not sent back. A sure opening shows where that tail begins, and so does a post that signs where its marks ended as it resigns.
+
+| case | what happens |
+| --- | --- |
+| The holder has under 1.2 MB free | It leaves the branch in its log, and keeps the new term's packets in memory. |
+| The holder's disk fails to read the branch | It erases nothing, and keeps the new term's packets in memory until it can read. After a minute it renames each file that fails to `log/unread-*`, stores the new term, and goes on trying. |
+| A node starts, and cannot read the end of its log | That end stays in the log only if `ledger.state` says that the log was wholly of the newest term. Otherwise the node waits 15 s for its disk, and then treats it as a branch. |
+| A stranded packet is [past mending](../docs/design/durability.md#packets-that-cannot-be-read), and no other holder has it | Its updates cannot be published, nor what their publishers compressed against them in the same block. [Digests](../docs/design/packets.md#digests) prove the other packets under its signature. The holder keeps whatever has not been published. The post waits 10 s for a good copy, and then publishes what follows. |
+| A branch ends in a torn write, with no signature | The holder keeps and claims that end, since another may have the signature. It is not counted in `stranded_branches`. |
+| The post can verify nothing more of what is claimed | It says so. Holders then look for all that they hold in their own stream, since an earlier term may have recovered it. |
+| The post finds damage in its own log | It takes back its settlements, so holders claim again whatever they still have on the shelf. |
+| The new history has a hole, which might already hold a stranded update | That update waits, so as not to be published twice. Once 4,096 packets of a branch are waiting, the rest of it waits too. It is published if the hole is mended and does not have it. It is also published once the post has heard from every tablet that none can mend the hole. |
+| A publisher was answered `unknown` | That update may come back with the branch. So after a promotion, and until every tablet has answered and every branch is back, a busy post answers a keyed offer with `unknown` in place of `refused`. |
+| A reader brings a cursor from a term that this node has not heard of | The node waits 5 s to hear of the term. If it does not, the reader is told to start from update 1. |

@@ -60,3 +60,17 @@ Version 10 also has all that subjects, pages, files and crews' reports are expec
 The sender is in the label, where it is compressed, and is part of what makes a retry the same update. A page says where its range starts, and its last whole entry says where that ends, so an order may cut it short anywhere.
 With the largest term, number and counter, a full update of 1,024 bytes leaves no byte of a packet free. The mark has 89 bytes, of the 90 that ride beside one.
 [Padding](bugs/lengths-show-what-one-publisher-repeats.md) has a flag, and cost too much to use.
+
+## The finer rules
+
+[The manual](../docs/design/history.md#orders-first) gives the main rules. These complete them.
+
+The node *glances* at each such packet that it lacks (`ledger/glance`). It fetches the packet with its [digests](../docs/design/packets.md#digests), which prove it, so an order costs two frames at most. They are kept
+only in memory. If they do not match, it fetches the packet's block. It also fetches any packets that hold earlier pieces of the order, or that the order was compressed against.
+A packet that the scheduler should bring within 2.5 s is left to that for so long, or for 4 s at a tablet that keeps up with the stream. So a current tablet fetches nothing.
+
+Those packets come a second time with the rest of the stream, so each link rations them. They take turns with the stream's frames, but get only an eighth of the link, or 13 frames a second if that is more.
+A link saves up what it has not used of that, to 10 s of its whole rate. A tablet that can keep up with the stream, and whose backlog is under 90 s of its intake, glances at one second of that intake, and then at a fortieth, so that it is still current in time.
+
+Any packet has a skip, so a long chain need not be followed from one end. After two hops in a stretch the reader halves it, and follows both halves. It has up to 16 packets fetched at once, the oldest first.
+It hears of a hole only if the first packet after the hole does not skip it. Packets before version 10 have no skips, and are read in full.

@@ -32,3 +32,9 @@ These options were weighed on paper, and only the chosen ones were built.
 | Copy each value when its sender finds a lost run | Readers would get an SOS twice, in case an older one exists. A statement carries the fact alone. |
 
 Ranks now vary in length, so a report with a key pads its own to 293 bytes on the way up: its pieces must mix with a retry's. Each start of a node writes one small file.
+
+## The finer rules
+
+[The manual](../docs/laboratory/checker.md#reports) sums up how the checker judges reports. This is the whole rule.
+
+This is judged where crews send any. A queued report must be in the stream, if at the end its node has kept its disk and is connected to a post that may accept. A disk that is dead for good is not kept, once its node has restarted, unless another has the report. None may be there twice, or after a later one of its

@@ -41,3 +41,30 @@ A tablet's proof carries its certificate, and is nearly half of the last figure.
 - An [earlier entry](bugs/paused-tablet-sheds-on-an-old-proof.md) held that a slow post rules out a deadline from the question. It only needs to be learnt: the first proofs come too late, and show how long to allow.
 - Twice the last time, with a floor of 1 s, was too tight where readings take anything from 0 to 1 s. So many lapsed that four tablets took over 15 s to shed. It is now 1 s plus that.
 - Choosing the second prover by lowest number, and not by a draw, saved nothing: 463 bytes against 452.
+
+## The finer rules
+
+[The manual](../docs/design/durability.md#shedding) gives the main rules. These complete them.
+
+A second copy is *late* after 18 s with no progress, or longer on a large site. Progress counts only until the stream starts another segment. If two other tablets are then within their room,
+or the post wants no receipts from this one, it keeps its copy and stops storing. It still delivers, and the post takes another witness. If the post's beat shows for 4 s that it has found none,
+the tablet goes by one proof, until it next has two.
+
+The post warns of all that is on one disk. An import needs no proof for the blocks that it has just read from its stick.
+
+A copy can be lost after it is read. So one deadline runs from the question to the deletion, and the disk's job checks it just before it deletes. If it has passed, the tablet
+keeps the segment and asks again. It also keeps it if the disk refuses to delete. The deadline is 1 s, plus twice what the last proofs and the last deletion took, so that a far tablet or a slow card can shed.
+It grows at most eightfold at a time. Where 64 members answer the roll it is at least 20 s.
+
+Three tablets could each shed on the other two's proofs. So a tablet's proof counts only if it is from a later round than the asker's own last proof of that
+segment, or from the same round and a lower number. The last in that order keeps its copy.
+
+On a large site tablets share readings. For a segment with six copies or more, a proof that another tablet has asked for counts too. Such a segment is *plentiful* if the post and three more members claim it. A tablet whose own claim others may count on counts only members with
+lower numbers, so the lowest three keep to the table. Any other sheds a plentiful segment that the post is reading anyway, unless that is in the quarter that it would miss most.
+Before it asks for a reading of its own, it waits a random time of up to 20 s, or less on a smaller site.
+
+| limit | value |
+| --- | --- |
+| What a link carries | About 4 messages and 400 bytes a second, with 240 tablets that are all full and each shed every 40 s. |
+| What the post reads | About 25 segments for each that it writes, on that site. |
+| An answer | One message. The worst pattern of 4,750 segments, which is 72 hours, takes 659 bytes. What does not fit goes uncounted. |
