@@ -63,3 +63,19 @@ A run of 176 s is too short to judge `rate` and `delay`. The takeover stopped th
 - The governor has one measure of the cut where it had two, but about as many rules. Those for trips over 6 s all remain.
 
 With the patch, the valley of 6,000 on a new seed was 5.3 s stale at the 95th percentile and 8.1 s at worst, in one run. Without it, seed 1 was 16.8 and 19.2 s.
+
+## A second reading
+
+The patch is still out, and its parts have not been measured alone. These points come from reading it.
+
+- **The shorter first poll should stay out.** That wait guards against [a folder copied before the first term](a-posts-first-start.md). With the patch, 256 fresh tablets end it while others are still linking, and an earlier ballot cannot flood over a link that is not yet made. That could make a branch with a newer copy in reach.
+- **The harm on shared channels has three untested suspects.** A tablet's gain counts fetched history. Among equal backlogs the lowest gain wins, which reads low in a crowd. And a crowd chooses its way to the post by depth, while the receiver goes by height.
+
+These are single traced runs without the patch.
+
+| site | result | what the trace shows |
+| --- | --- | --- |
+| The thin valley, 175 s | p95 6.1 s, worst 7.8 s | That is near the patch's 5.3 s, so one run of it is a poor stand-in for 6,000. Under churn the post still counts as few as 24 tablets of 500. |
+| A valley of 200 with three cells of 30, seed 7703 | Median 28.2 s, worst 44.8 s | Each speaker tells its own share of the air as all that can reach it. Three in one cell told 309 to 337 packets/s, and the post kept to 335 or less for half a minute with no backlog. Later the site carried 870 to 900. No mend was tried. |
+| The levee of 300 hops | Share 0.929; p99 7.3 s, with a floor of 4.3 s | The plan stays at 314 while about 298 pass, and a second of backlog stands. |
+| Links of 20,000 with 300 ms | Under 150 packets/s at 18 s | The search then grows by 30% in each trip of 3.7 s, and from 54 s the publisher's offers run out. |
