@@ -252,6 +252,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 
 ## Measurements
 
+These record what was found, and decide nothing by themselves.
+
 | Entry | Question | Answer |
 | --- | --- | --- |
 | [The first working version](first-working.md) | What did the work after it buy? | Little rate on the usual sites, and many cases that had failed |
