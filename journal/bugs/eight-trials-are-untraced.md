@@ -5,12 +5,10 @@
 - Found by: the campaign
 - Test: `test/open/links/eight-trials-are-untraced.py`
 
-Of 4,314 fresh seeds from 91,000,000 and 92,000,000, 21 failed. None broke `durable`. These eight still fail, and it is not known whether the nodes or the checker are at fault.
+Of 4,314 fresh seeds from 91,000,000 and 92,000,000, 21 failed. None broke `durable`. These still fail, and it is not known whether the nodes or the checker are at fault.
 
 | seed | what the checker says | what else is known |
 | --- | --- | --- |
-| 91002255 | `prefix`: 50 updates were delivered before three disks had held them. | The post had just crashed, imported a stick and restarted, and one of its segments was then cut. |
-| 2305843009305695498 | `prefix`: the stream has more statements than its reports give cause for. | An earlier build left a tablet without 43 updates instead. It is a crowd whose post dies. |
 | 92001189 | An emptied tablet says that it is current, and lacks 64 accepted packets. | All the post's reads fail, and it holds 2,180 packets of the 2,368 that it has marked. Its pulse may give the lower number. |
 | 91002282 | `receipts`: a tablet was listed as having an order that it had not received. | |
 | 92001795 | `receipts`: a saved acknowledgement is not listed. | |

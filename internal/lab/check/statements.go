@@ -63,17 +63,22 @@ func (j *judge) runStart(r *report) (start time.Duration) {
 	return start
 }
 
-// toRaise counts statements of a report's rank. It needs none if its run had heard news, or if it never left, and a run hears its horizon once in a term.
-// An urgent one that no post answers for may have one after 1 s, 2 s more, 4 s more and so on.
-func (s *statementCauses) toRaise(r *report) int {
+// toRaise counts statements of a report's rank. It needs none if it never left. One may follow the run's horizon, unless the run
+// had heard news, and a run hears its horizon once in a term. Only the post's answer tells a run that what it heard was news,
+// so until then an urgent report may have one after 1 s, 2 s more, 4 s more and so on.
+func (s *statementCauses) toRaise(r *report) (count int) {
 	value := runsValue{r.sent.Subject, s.runStart(r)}
-	if r.replaced || !r.Urgent && s.raised[value] >= len(s.stream.born) || s.heardNewsSince(value.runStart, r) {
+	if r.replaced || !r.Urgent && s.raised[value] >= len(s.stream.born) {
 		return 0
 	}
-	if s.raised[value]++; r.Urgent {
-		return 1 + bits.Len64(uint64(max(min(max(r.delivered, r.told), s.end)-r.Offered, 0)/time.Second))
+	if r.Urgent {
+		count = bits.Len64(uint64(max(min(max(r.delivered, r.told), s.end)-r.Offered, 0) / time.Second))
 	}
-	return 1
+	if s.heardNewsSince(value.runStart, r) {
+		return count
+	}
+	s.raised[value]++
+	return count + 1
 }
 
 // toName counts statements of the runs that a report's disk may have forgotten: one in each lane for each.

@@ -64,7 +64,11 @@ func (h host) RetryLater(now time.Duration)         { h.l.choresBy(now + diskRet
 func (h host) NotLeading() Outcome                  { return h.l.notLeading() }
 func (h host) Obstacle(now time.Duration) string    { return h.l.post.obstacle(now) }
 func (h host) Holds() int                           { return h.l.post.press.Holds() }
-func (h host) Mending() bool                        { return h.l.history.backlog.Refilling(0) }
+
+// Mending holds for every hole until it is both accepted and sought in vain. One that no mark covers is filled, or dropped with its term.
+func (h host) Mending() bool {
+	return h.l.history.backlog.Refilling(0) || h.l.post != nil && h.l.post.press.LostUnmarked()
+}
 
 func (h host) Shelved() bool { return len(h.l.shelf.Held()) > 0 }
 

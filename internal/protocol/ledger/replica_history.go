@@ -77,6 +77,7 @@ func (l *replica) followHistory(now time.Duration) {
 	}
 	if l.above.role() == leader {
 		h.backlog.Pass(l.term.First)
+		h.backlog.Own(l.mark.packets)
 	}
 	h.backlog.Update(now)
 	h.glances.Update(now)

@@ -33,7 +33,7 @@ func (b *Backlog) gaps() stretch.Set {
 			all = b.appendGaps(all, start, min(start+size, trimmed), b.log.Run)
 		}
 	}
-	return stretch.Join(b.appendGaps(all, b.log.Missing(0), b.passed, b.log.Run))
+	return stretch.Join(b.appendGaps(all, b.log.Missing(0), max(b.passed, b.owned), b.log.Run))
 }
 
 // appendGaps appends what lies between the runs that are held, from from up to to.

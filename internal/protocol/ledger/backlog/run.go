@@ -33,6 +33,8 @@ type run struct {
 	missing bool
 	// skipped is where the run last went for a cursor that was ahead of it.
 	skipped uint64
+	// owned is how many packets the node, as the post, has marked. No neighbour's live run is due to bring it any of them.
+	owned uint64
 }
 
 // Passed is the packet before which the scheduler is to fetch nothing.
@@ -56,6 +58,14 @@ func (b *Backlog) Pass(n uint64) {
 		b.node.Moved()
 		b.fetcher.Review()
 	}
+}
+
+// Own says that the node is the post, and has marked n packets. A hole among them is a gap, even in the newest block.
+func (b *Backlog) Own(n uint64) {
+	if n > b.owned && b.log.Missing(b.owned) < n {
+		b.fetcher.Review()
+	}
+	b.owned = n
 }
 
 // Live says that a reader wants the stream from accepted packet n on, and nothing older.

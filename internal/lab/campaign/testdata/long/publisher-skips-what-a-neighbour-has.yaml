@@ -1,3 +1,4 @@
+# A post found its newest block cut, and had its publisher skip 50 unaccepted updates before it had sought them.
 name: "campaign-91002255"
 seed: 91002255
 duration: 19.2749s

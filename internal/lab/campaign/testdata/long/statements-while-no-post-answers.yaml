@@ -1,3 +1,4 @@
+# The checker allowed no statement to a run that had heard news, though no post had told it so.
 name: "campaign-2305843009305695498"
 seed: 2305843009305695498
 duration: 31.3366s
