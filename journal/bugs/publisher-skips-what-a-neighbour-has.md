@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: the campaign
-- Test: `TestAPublisherSkipsTheNewestUpdatesOnlyIfNobodyHasThem`
+- Test: `TestAPublisherSkipsTheNewestUpdatesOnlyIfNobodyHasThem` in `internal/protocol/ledger`
 
 In seed 91002255 a post restarts, and its segment is then cut. A publisher offers 50 updates again, which lie in the part that is gone and are not yet marked. The post answers `unreadable` at once,
 though a neighbour has synced them. Had no neighbour got them, the post would have dropped them with its term, after their publisher had gone on.
