@@ -1,253 +1,44 @@
+// Package tidecast embeds a node of a broadcast mesh, in which one command post publishes updates
+// and every tablet receives all of them in order.
+//
+// [Start] returns a [Node], whose methods are the API. The other types are declared beside the code that uses them,
+// so `go doc tidecast/internal/node.Config` explains each field of [Config], and so on. Programs import only this package.
 package tidecast
 
 import (
-	"cmp"
-	"context"
-	"crypto/ed25519"
-	crand "crypto/rand"
-	"errors"
-	"fmt"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"slices"
-	"sync"
-	"time"
-
-	"tidecast/internal/base/build"
-	"tidecast/internal/base/mailbox"
-	"tidecast/internal/base/packet"
-	"tidecast/internal/base/radio"
-	"tidecast/internal/base/site"
-	"tidecast/internal/base/verify"
-	"tidecast/internal/base/vfs"
-	"tidecast/internal/host/alarm"
-	"tidecast/internal/host/clock"
-	"tidecast/internal/host/enrol"
-	"tidecast/internal/host/overview"
-	"tidecast/internal/host/threads"
-	"tidecast/internal/protocol/core"
-	"tidecast/internal/protocol/files"
-	"tidecast/internal/protocol/ledger"
-	"tidecast/internal/protocol/publish"
+	"tidecast/internal/node"
 )
 
+// Config says where a node lives and whom it can reach. Only Dir is needed.
+//
+// Fields: Dir, Listen, Peers, NoDiscovery, Radio, MaxLinks, Policy, MinRate, NoCompression, NoTakeover, AllowReports, Quota,
+// Emulation.
+// See [tidecast/internal/node.Config] for what each means.
+type Config = node.Config
+
+// Emulation puts an emulated world in place of the real one. Its air is a Radio. Any field may be left out.
+//
+// Fields: Disk, ClockDrift, Policy.
+// See [tidecast/internal/node.Emulation] for what each means.
+type Emulation = node.Emulation
+
 // ErrClosed is the error of a call on a node that has been closed.
-var ErrClosed = errors.New("the node is closed")
+var ErrClosed = node.ErrClosed
 
 // Node is one running member of a mesh. It is safe for concurrent use, and a process may hold several.
-type Node struct {
-	identity   *site.Identity
-	dir        string
-	clock      *clock.Clock
-	drift      float64 // of an emulated clock
-	folder     *vfs.Folder
-	alarm      *alarm.Alarm
-	disk       disk
-	urgentDisk *urgentDisk
+type Node node.Node
 
-	life    context.Context // ends when Close begins
-	stop    context.CancelFunc
-	workers sync.WaitGroup
-	close   func() error
-
-	readers readerQueues
-
-	// mu is the node's loop: whichever goroutine has an input takes it, and does the work itself.
-	mu           sync.Mutex
-	core         *core.Node // nil once closed
-	radio        radio.Driver
-	roster       []site.Member // empty on a tablet
-	armed        time.Duration // when the alarm will ring
-	restUntil    time.Duration // of the ledger's timers
-	intake       publish.Intake
-	tally        overview.Tally
-	load         threads.Load
-	bytesRead    uint64
-	pipelines    uint64 // opened so far
-	seen         progress
-	changed      signal         // fires when seen does
-	reportEnded  signal         // fires when reportsEnded changes
-	askedCursor  *PendingCursor // until this node is the post
-	reportsEnded uint64
-	toldSaved    signal // see awaitTold
-	second       signal // fires at secondAt
-	secondAt     time.Duration
-	uploads      []*putting
-	searches     files.Searches
-	fileEnds     fileEnds
-}
+func (n *Node) inner() *node.Node { return (*node.Node)(n) }
 
 // Start opens the node's folder and joins the mesh. It does not wait for links.
 func Start(config Config) (*Node, error) {
-	config, err := config.checked()
-	if err != nil {
-		return nil, err
-	}
-	n := &Node{dir: config.Dir, clock: clock.Start(), drift: config.Emulation.ClockDrift}
-	n.disk = disk{mailbox.New[job](), n}
-	n.life, n.stop = context.WithCancel(context.Background())
-	n.close = sync.OnceValue(n.shutDown)
-	if err := n.open(config); err != nil {
-		return nil, errors.Join(err, n.Close())
-	}
-	n.workers.Go(n.serveDisk)
-	n.workers.Go(n.serveNotice)
-	n.workers.Go(n.keepBallast)
-	n.workers.Go(func() { n.alarm.Serve(n.ring) })
-	return n, nil
-}
-
-func (n *Node) open(config Config) (err error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.identity, err = enrol.Open(config.Dir); err != nil {
-		return err
-	}
-	n.roster = n.identity.Roster
-	if n.folder, err = vfs.OpenFolder(filepath.Join(config.Dir, site.LogFolder)); err != nil {
-		return err
-	}
-	if n.alarm, err = alarm.New(); err != nil {
-		return err
-	}
-	if err := n.attachRadio(config); err != nil {
-		return err
-	}
-	var files vfs.FS = n.folder
-	if wrap := config.Emulation.Disk; wrap != nil {
-		files = wrap(files)
-	}
-	n.urgentDisk = n.newUrgentDisk(files, config.Quota)
-	n.core, err = core.New(n.now(), core.Config{
-		Ledger: ledger.Config{
-			Identity: n.identity, FS: files, Disk: n.disk, Verify: new(verify.Verifier).Verify,
-			Capacity: packet.Capacity, Quota: config.Quota, NoCompression: config.NoCompression, NoTakeover: config.NoTakeover, WallClock: time.Now,
-			InMemory: vfs.InMemory(filepath.Join(config.Dir, site.LogFolder)) && os.Getenv(vfs.InMemoryVariable) != "1",
-		},
-		UrgentDisk: n.urgentDisk, Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
-		PostWait: n.postWait, Room: n.room, Build: build.Version(), AllowReports: config.AllowReports || n.identity.IsPost() && n.identity.Post.Reports,
-	})
-	if err != nil {
-		return fmt.Errorf("%s: %w", config.Dir, err)
-	}
-	n.urgentDisk.restock(n.now())
-	n.core.Ledger().TellRoster(n.now(), n.identity.Census)
-	n.intake = publish.Intake{Post: n.core.Ledger(), OnAccept: n.tally.Accepted}
-	return nil
-}
-
-func freshRandom() *rand.ChaCha8 {
-	var seed [32]byte
-	_, _ = crand.Read(seed[:]) // never fails
-	return rand.NewChaCha8(seed)
+	started, err := node.Start(config)
+	return (*Node)(started), err
 }
 
 // Name is the name that the node was enrolled under.
-func (n *Node) Name() string { return n.identity.Name }
+func (n *Node) Name() string { return n.inner().Name() }
 
 // Close leaves the mesh, saves the log and frees the folder. Calls in progress end: publishing as
 // Unknown, and reading with ErrClosed.
-func (n *Node) Close() error { return n.close() }
-
-func (n *Node) shutDown() error {
-	n.stop()
-	n.mu.Lock()
-	closing := n.core
-	n.core = nil
-	n.mu.Unlock()
-
-	var errs []error
-	if n.radio != nil {
-		errs = append(errs, n.radio.Close())
-	}
-	if n.alarm != nil {
-		errs = append(errs, n.alarm.Close())
-	}
-	n.workers.Wait()
-	if closing != nil {
-		errs = append(errs, n.closeLedger(closing.Ledger()))
-	}
-	if n.folder != nil {
-		errs = append(errs, n.folder.Close())
-	}
-	return errors.Join(errs...)
-}
-
-// Promote is the operator's word that this node, a spare post or a post that lost its log, is to open a term and keep the role,
-// if need be without the panel and the tablets in Status.Unanswered. Updates that only they hold are published again when they return.
-func (n *Node) Promote() error {
-	// A spare may have run since before the last tablets were enrolled. If its folder cannot be read
-	// now, the roster that it started with is better than no post.
-	saved, err := enrol.Load(n.dir)
-	recorded := make(chan error, 1)
-	refusal := n.try(func(now time.Duration) error {
-		if err == nil && saved.IsPost() && n.identity.IsPost() {
-			n.roster = saved.Roster
-			n.core.Ledger().SetRoster(now, saved.Roster, saved.Census)
-		}
-		if err := n.core.Ledger().Promote(now); err != nil {
-			return err
-		}
-		n.core.Ledger().SaveRecord(func(_ time.Duration, err error) { recorded <- err })
-		return nil
-	})
-	if refusal != nil {
-		return refusal
-	}
-	select {
-	case err = <-recorded:
-	case <-time.After(savePatience):
-		err = errSilentDisk
-	}
-	if err != nil {
-		return fmt.Errorf("it cannot save the promotion, and takes over only if its disk recovers before it stops: %w", err)
-	}
-	return nil
-}
-
-// ForgetKeys has the post take as new any key that only a part of the log which it has never had could show to be used.
-// An update that was published there under such a key is published again if it is repeated.
-func (n *Node) ForgetKeys() error {
-	return n.try(func(now time.Duration) error { return n.core.Ledger().ForgetKeys(now) })
-}
-
-// Revoke spreads a revocation that the site's key has signed, which drops a tablet from the mesh.
-func (n *Node) Revoke(signed []byte) error {
-	return n.decree(func(now time.Duration) error { return n.core.Ledger().Revoke(now, signed) })
-}
-
-// SetRoster tells a running post of a newer roster that the site's key has signed. It refuses an older one.
-func (n *Node) SetRoster(signed []byte) error {
-	if !n.identity.IsPost() {
-		return fmt.Errorf("%s is a tablet, and only the post keeps the roster", n.Name())
-	}
-	signed, census := n.identity.CutCensus(signed, ed25519.Verify)
-	roster, err := n.identity.CheckRoster(signed, ed25519.Verify)
-	if err == nil {
-		err = n.look(func(time.Duration) error { return n.checkNewer(roster) })
-	}
-	if err == nil {
-		err = enrol.SaveRoster(n.dir, signed, census)
-	}
-	if err != nil {
-		return err
-	}
-	return n.try(func(now time.Duration) error {
-		n.roster = roster
-		n.core.Ledger().SetRoster(now, roster, site.CensusOf(signed, census))
-		return nil
-	})
-}
-
-// checkNewer refuses a roster from an old copy of the site's key. Members are numbered as they are
-// enrolled, so such a roster ends early, or has given a number to another tablet.
-func (n *Node) checkNewer(roster []site.Member) error {
-	for _, m := range n.roster {
-		i, listed := slices.BinarySearchFunc(roster, m.ID, func(m site.Member, id site.ID) int { return cmp.Compare(m.ID, id) })
-		if listed && !roster[i].SignKey.Equal(m.SignKey) || i == len(roster) && !n.core.Ledger().Keys().Revoked(m.ID) {
-			return fmt.Errorf("the roster lacks %s, whom the post does not know to be revoked: it may be from an old copy of %s", m.Name, enrol.AuthorityFile)
-		}
-	}
-	return nil
-}
+func (n *Node) Close() error { return n.inner().Close() }

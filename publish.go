@@ -1,14 +1,49 @@
 package tidecast
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"time"
+
+	"tidecast/internal/node"
 )
+
+// MaxUpdate is the longest update in bytes.
+const MaxUpdate = node.MaxUpdate
+
+// Verdict is how an attempt to publish ended.
+type Verdict = node.Verdict
+
+const (
+	// Accepted updates are on three disks, and reach every tablet.
+	Accepted = node.Accepted
+	// Refused attempts deliver nothing.
+	Refused = node.Refused
+	// Unknown attempts may or may not be delivered, and are safe to repeat.
+	Unknown = node.Unknown
+)
+
+// Outcome is the answer to one attempt to publish one update.
+//
+// Fields: Verdict, Cursor, Waited, Reason, RetryAfter, Untaken, Repeat, Unreadable, Last.
+// See [tidecast/internal/node.Outcome] for what each means.
+type Outcome = node.Outcome
+
+// Publisher is one sender's place in its own ordered series of updates. The post accepts each
+// (Name, counter) once and in order, however often it is offered, across restarts of either side.
+// Other content under a counter that is taken is refused.
+//
+// Fields: Name, Sent, Urgent, New, Named, Labelled, MayLoseLabel, Skips.
+// See [tidecast/internal/node.Publisher] for what each means.
+type Publisher = node.Publisher
+
+// PublishError is the outcome of the first update that was not accepted. It stands for all later
+// ones in the same call, since updates are accepted only in order.
+//
+// Fields: Outcome.
+//
+// Methods: Error.
+// See [tidecast/internal/node.PublishError] for what each means.
+type PublishError = node.PublishError
 
 // Publish makes one attempt to publish an update, on the post. Unless it is accepted, the error is a
 // *PublishError with the same outcome.
@@ -16,140 +51,114 @@ import (
 // Calls with the same key and body publish it once between them, and all get its number. An empty
 // key makes the call unique, so it cannot be retried safely.
 func (n *Node) Publish(ctx context.Context, key string, body []byte) (Outcome, error) {
-	outcomes, err := n.PublishMany(ctx, key, [][]byte{body})
-	return outcomes[0], err
+	return n.inner().Publish(ctx, key, body)
 }
 
 // PublishMany is Publish for several updates in order, and returns an outcome for each. If only
 // the first few are accepted, repeat the whole call.
 func (n *Node) PublishMany(ctx context.Context, key string, bodies [][]byte) ([]Outcome, error) {
-	return n.PublishBatch(ctx, Batch{Key: key, Bodies: bodies})
+	return n.inner().PublishMany(ctx, key, bodies)
 }
 
 // PublishUrgent is Publish for an order or an alarm: see Publisher.Urgent.
 func (n *Node) PublishUrgent(ctx context.Context, key string, body []byte) (Outcome, error) {
-	outcomes, err := n.PublishManyUrgent(ctx, key, [][]byte{body})
-	return outcomes[0], err
+	return n.inner().PublishUrgent(ctx, key, body)
 }
 
 // PublishManyUrgent is PublishMany for orders or alarms.
 func (n *Node) PublishManyUrgent(ctx context.Context, key string, bodies [][]byte) ([]Outcome, error) {
-	return n.PublishBatch(ctx, Batch{Key: key, Bodies: bodies, Urgent: true})
+	return n.inner().PublishManyUrgent(ctx, key, bodies)
 }
 
 // PublishNew is PublishMany, or PublishManyUrgent, for a key that has never been used: see Publisher.New. Retry with those.
 func (n *Node) PublishNew(ctx context.Context, key string, bodies [][]byte, urgent bool) ([]Outcome, error) {
-	return n.PublishBatch(ctx, Batch{Key: key, Bodies: bodies, Urgent: urgent, New: true})
+	return n.inner().PublishNew(ctx, key, bodies, urgent)
 }
 
 // PublishLabelled is Publish for an update that has a subject.
 func (n *Node) PublishLabelled(ctx context.Context, key string, label Label, body []byte) (Outcome, error) {
-	outcomes, err := n.PublishBatch(ctx, Batch{Key: key, Bodies: [][]byte{body}, Label: Labelling{Label: label}.Of})
-	return outcomes[0], err
+	return n.inner().PublishLabelled(ctx, key, label, body)
 }
 
 // Batch is some updates to publish in order.
-type Batch struct {
-	// Key is as in Publish.
-	Key    string
-	Bodies [][]byte
-	// Label, if set, gives each update its label. An error refuses them all.
-	Label func(body []byte) (Label, error)
-	// Urgent and New are as in Publisher.
-	Urgent, New bool
-}
+//
+// Fields: Key, Bodies, Label, Urgent, New.
+// See [tidecast/internal/node.Batch] for what each means.
+type Batch = node.Batch
 
 // PublishBatch is PublishMany with every choice.
 func (n *Node) PublishBatch(ctx context.Context, batch Batch) ([]Outcome, error) {
-	bodies, labelled := batch.Bodies, batch.Label != nil
-	copies := make([][]byte, len(bodies)) // the post may still hold them after ctx has ended
-	for i, body := range bodies {
-		var err error
-		if labelled {
-			copies[i], err = withLabel(body, batch.Label)
-		} else {
-			copies[i] = bytes.Clone(body)
-		}
-		if err = cmp.Or(err, checkOffered(copies[i], labelled)); err != nil {
-			return failFrom(nil, len(bodies), refusal(err))
-		}
-	}
-	if ctx.Err() != nil && len(bodies) > 0 {
-		return failFrom(nil, len(bodies), unanswered(context.Cause(ctx)))
-	}
-	return n.publishChecked(ctx, Publisher{Name: nameFor(batch.Key, copies), Urgent: batch.Urgent, New: batch.New || batch.Key == "", Labelled: labelled}, copies)
-}
-
-// failFrom gives a setback to all of so many updates that have no outcome yet.
-func failFrom(outcomes []Outcome, updates int, setback Outcome) ([]Outcome, error) {
-	for len(outcomes) < updates {
-		outcomes = append(outcomes, setback)
-	}
-	return outcomes, &PublishError{setback}
-}
-
-func (n *Node) publishChecked(ctx context.Context, from Publisher, bodies [][]byte) ([]Outcome, error) {
-	outcomes := make([]Outcome, 0, len(bodies))
-	fail := func(o Outcome) ([]Outcome, error) { return failFrom(outcomes, len(bodies), o) }
-	p := n.newPipeline(from)
-	defer p.Close()
-	p.Send(bodies)
-	for len(outcomes) < len(bodies) {
-		select {
-		case <-ctx.Done():
-			return fail(unanswered(context.Cause(ctx)))
-		case <-n.life.Done():
-			return fail(unanswered(ErrClosed))
-		case <-p.Ready():
-		}
-		for _, o := range p.Take(nil) {
-			if o.Verdict != Accepted {
-				return fail(o)
-			}
-			outcomes = append(outcomes, o)
-		}
-	}
-	return outcomes, nil
-}
-
-// nameFor covers the bodies too. Otherwise a key used twice by mistake would have its second update
-// answered with the first one's number, and never delivered.
-func nameFor(key string, bodies [][]byte) string {
-	if key == "" {
-		return rand.Text()
-	}
-	sum := sha256.New()
-	for _, part := range append([][]byte{[]byte(key)}, bodies...) {
-		sum.Write(binary.BigEndian.AppendUint64(nil, uint64(len(part))))
-		sum.Write(part)
-	}
-	return string(sum.Sum(nil))
+	return n.inner().PublishBatch(ctx, batch)
 }
 
 // PublishStream publishes a stream on the post, pipelined and in order. It ends as Stream.Run
 // does, or with ErrClosed.
 func (n *Node) PublishStream(ctx context.Context, stream Stream) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(n.life, func() { cancel(ErrClosed) })()
-	return stream.Run(ctx, func(from Publisher) Pipeline {
-		p := n.newPipeline(from)
-		p.slack = stream.Slack
-		return p
-	})
+	return n.inner().PublishStream(ctx, stream)
 }
 
 // ReportWait tells the post that the caller holds an update which has waited that long to be published.
 // It counts towards Status.PostWait for two or three seconds, so repeat it each second. A Stream does this itself.
 // A spare that hears no post takes it, like any offer, as a reason to take over even without the panel.
-func (n *Node) ReportWait(waited time.Duration) {
-	n.turn(func(now time.Duration) {
-		if n.intake.ReportWait(now, waited); waited > 0 {
-			n.core.Ledger().PublisherWaits(now)
-		} else {
-			n.core.Ledger().PublisherStandsBy(now)
-		}
-	})
-}
+func (n *Node) ReportWait(waited time.Duration) { n.inner().ReportWait(waited) }
 
-func (n *Node) postWait(now time.Duration) time.Duration { return n.intake.Backlog(now).Oldest }
+// MaxSubject is the longest subject in bytes, and MaxValue the longest update that has one.
+const MaxSubject, MaxValue = node.MaxSubject, node.MaxValue
+
+// ErrValueTooLong refuses an update that has a subject and is over MaxValue.
+var ErrValueTooLong = node.ErrValueTooLong
+
+// Label says what an update is about. The zero value says nothing.
+//
+// Fields: Subject, Removes, Expires, Trailer, Heard, About.
+//
+// Methods: Check, WithoutSubject.
+// See [tidecast/internal/node.Label] for what each means.
+type Label = node.Label
+
+// Labelling is a rule that gives updates their labels.
+//
+// Fields: Label, SubjectFrom.
+//
+// Methods: Of, Rule.
+// See [tidecast/internal/node.Labelling] for what each means.
+type Labelling = node.Labelling
+
+// MaxWindow is the most updates that a stream has unanswered. It has no more than about 16 MiB of them.
+const MaxWindow = node.MaxWindow
+
+// Stream is an ordered series of updates to publish.
+//
+// Fields: Publisher, Bodies, Label, Heard, Window, Patience, Waited, Report, PassOver, Rename, Flush, Slack.
+//
+// Methods: Run.
+// See [tidecast/internal/node.Stream] for what each means.
+type Stream = node.Stream
+
+// Attempt is how one sending of one update ended.
+//
+// Fields: Outcome, Counter, Sent.
+// See [tidecast/internal/node.Attempt] for what each means.
+type Attempt = node.Attempt
+
+// Pipeline is one connection to a post, over which a Stream runs.
+//
+// Methods: Send, Ready, Take, Close.
+// See [tidecast/internal/node.Pipeline] for what each means.
+type Pipeline = node.Pipeline
+
+// WaitReporter is a Pipeline that can do as Node.ReportWait does. It must not block.
+//
+// Methods: ReportWait.
+// See [tidecast/internal/node.WaitReporter] for what each means.
+type WaitReporter = node.WaitReporter
+
+// ErrUntraced ends Published at a post that lacks old history, which may hold more of the publisher's updates.
+var ErrUntraced = node.ErrUntraced
+
+// Published returns the next few of a publisher's accepted updates, after its first so many. It is for a publisher that has lost its place.
+// Each has only its Body and its Cursor.Seq, and neither if no node in reach has it.
+// The last come with io.EOF or ErrUntraced. Only the post can answer.
+func (n *Node) Published(ctx context.Context, publisher string, after uint64) ([]Update, error) {
+	return n.inner().Published(ctx, publisher, after)
+}

@@ -3,232 +3,179 @@ package tidecast
 import (
 	"context"
 	"iter"
-	"slices"
-	"strings"
-	"time"
 
+	"tidecast/internal/node"
 	"tidecast/internal/protocol/ledger"
 )
 
-const (
-	// readBatch bounds how long a reader keeps the node's loop, and what a frozen one holds in memory.
-	readBatch = 256
-	// gapPoll is how often a reader looks again at a gap in the log, which also tells the node that it still waits.
-	gapPoll = 100 * time.Millisecond
-)
+// Update is one delivery.
+//
+// Fields: Cursor, Body, Label, Sender, Sent, Recovered, Origin, Urgent, Time, Part.
+//
+// Methods: Attributed, Place.
+// See [tidecast/internal/node.Update] for what each means.
+type Update = node.Update
+
+// UpdateOf is for tidecast's own commands, which also read logs with no node.
+func UpdateOf(u ledger.Update) Update { return node.UpdateOf(u) }
+
+// ErrOtherSite says that a cursor was saved from another site's stream.
+var ErrOtherSite = node.ErrOtherSite
+
+// BranchError says that a cursor lies on a history that the site has left behind. The updates that
+// the reader saw after Resume are not in the stream under those numbers; the accepted ones among
+// them come again, marked Recovered.
+//
+// Fields: Resume, Void, Honest.
+//
+// Methods: Error.
+// See [tidecast/internal/node.BranchError] for what each means.
+type BranchError = node.BranchError
+
+// UnknownTermError says that a cursor is from a later post than the one that this node follows, and that no node
+// in reach has heard of that post. The same cursor works once one has. To give that post up for lost, discard
+// all that you have read, and read on from Resume.
+//
+// Fields: Resume.
+//
+// Methods: Error.
+// See [tidecast/internal/node.UnknownTermError] for what each means.
+type UnknownTermError = node.UnknownTermError
+
+// TrimmedError said that the node had removed the updates asked for, to make room.
+//
+// Deprecated: Nothing returns it, since a node fetches such updates for its reader. Remove the code that handles it.
+//
+// Fields: First, Resume, KeepsOlder.
+//
+// Methods: Error.
+// See [tidecast/internal/node.TrimmedError] for what each means.
+type TrimmedError = node.TrimmedError
+
+// HoleError says that neither the post nor any node in reach has the updates asked for. The node goes on
+// looking, so the same cursor works once a holder is back or a stick has been imported.
+//
+// Fields: First, Resume.
+//
+// Methods: Error.
+// See [tidecast/internal/node.HoleError] for what each means.
+type HoleError = node.HoleError
+
+// Cursor names the last update that a reader has seen, by site, term and number (its Seq field).
+// The zero Cursor is before the first update. One with only Seq set trusts whatever history the
+// node has, so it cannot notice another site or a stranded branch.
+//
+// Methods: AppendText, Compare, MarshalText, String, UnmarshalText.
+// See [tidecast/internal/node.Cursor] for what each means.
+type Cursor = node.Cursor
+
+// Latest is after whatever the site has accepted so far. A reader from there gets only new updates,
+// with no gap. A node with a backlog goes live for it at once, and fills in its history behind. One that
+// hears no working post places the reader when it does.
+var Latest = node.Latest
+
+// ParseCursor reads a cursor's String form.
+func ParseCursor(text string) (Cursor, error) { return node.ParseCursor(text) }
+
+// PendingCursor is a cursor that a node gives as soon as it is the post.
+//
+// Fields: Ready, Cursor.
+// See [tidecast/internal/node.PendingCursor] for what each means.
+type PendingCursor = node.PendingCursor
+
+// AskCursor gets a Label.Heard for whatever the caller has heard until now. A post gives it at once. Any other node gives it
+// in the step that makes it the post, and so before it can recover anything. Until then, it returns the same one to every caller.
+func (n *Node) AskCursor() (*PendingCursor, error) { return n.inner().AskCursor() }
 
 // Subscribe yields every update that follows after, in order, and waits for more. The node keeps
 // nothing for a reader, so a slow one costs the mesh nothing. The last pair holds one of Read's errors.
 func (n *Node) Subscribe(ctx context.Context, after Cursor) iter.Seq2[Update, error] {
-	return follow(ctx, func() *Reader { return n.NewReader(after) })
+	return n.inner().Subscribe(ctx, after)
 }
 
 // SubscribeUrgent is Subscribe for the urgent updates alone. They come in seconds, however far behind the node is with the rest.
 func (n *Node) SubscribeUrgent(ctx context.Context, after Cursor) iter.Seq2[Update, error] {
-	return follow(ctx, func() *Reader { return n.NewReader(after).OnlyUrgent() })
+	return n.inner().SubscribeUrgent(ctx, after)
 }
 
 // SubscribeSubjects is Subscribe for the updates whose subjects start with prefix.
 func (n *Node) SubscribeSubjects(ctx context.Context, after Cursor, prefix string) iter.Seq2[Update, error] {
-	return follow(ctx, func() *Reader { return n.NewReader(after).OnlySubjects(prefix) })
-}
-
-func follow(ctx context.Context, open func() *Reader) iter.Seq2[Update, error] {
-	return func(yield func(Update, error) bool) {
-		for reader := open(); ; {
-			updates, err := reader.Read(ctx)
-			if err != nil {
-				yield(Update{}, err)
-				return
-			}
-			for _, update := range updates {
-				if !yield(update, nil) {
-					return
-				}
-			}
-		}
-	}
+	return n.inner().SubscribeSubjects(ctx, after, prefix)
 }
 
 // Read returns one or more of the updates that follow after. It waits while there are none, also
 // where the cursor is beyond this node's log or in history that is still being fetched. Its errors are
 // ctx's, ErrClosed, ErrOtherSite, *BranchError, *UnknownTermError and *HoleError.
 func (n *Node) Read(ctx context.Context, after Cursor) ([]Update, error) {
-	return n.NewReader(after).Read(ctx)
+	return n.inner().Read(ctx, after)
 }
 
 // Peek is Read without the wait: it returns no updates where there are none yet.
-func (n *Node) Peek(after Cursor) ([]Update, error) { return n.NewReader(after).Peek() }
+func (n *Node) Peek(after Cursor) ([]Update, error) { return n.inner().Peek(after) }
 
 // Newest is the cursor of the last update that can be read here. On a node that is behind, that is not
 // where Latest is: see Reader.Place. Its only error is ErrClosed.
-func (n *Node) Newest() (newest Cursor, err error) {
-	err = n.look(func(time.Duration) error {
-		newest = Cursor(n.core.Ledger().Newest())
-		return nil
-	})
-	return newest, err
-}
+func (n *Node) Newest() (Cursor, error) { return n.inner().Newest() }
 
 // Reader is a place in the stream, which each call moves on. It is for one goroutine, and needs no closing.
-type Reader struct {
-	// CaughtUp, if set, is for a reader of only the urgent updates. Read calls it with true once the reader has had all that the
-	// node knows to be accepted, and with false when it must wait for more of them to be fetched.
-	CaughtUp func(bool)
-	caughtUp bool // as last told
-
-	node   *Node
-	after  Cursor
-	latest ledger.Latest
-	placed bool // by the node
-	prefix string
-
-	number  uint64   // see ResumeReader
-	unsaved []Update // see read
-	// mayTell says that the last updates which it found need not wait for the disk.
-	mayTell bool
-
-	progress ledger.Progress
-	// idle says that its last turn found nothing to read.
-	idle        bool
-	turnBegan   time.Duration
-	readsBefore uint64 // of the disk, as of then
-}
+//
+// Fields: CaughtUp.
+//
+// Methods: Cursor, OnlySubjects, OnlyUrgent, Peek, PeekContext, Place, Read.
+// See [tidecast/internal/node.Reader] for what each means.
+type Reader = node.Reader
 
 // NewReader returns a reader of the updates that follow after. Latest means as of its first call.
-func (n *Node) NewReader(after Cursor) *Reader { return &Reader{node: n, after: after} }
+func (n *Node) NewReader(after Cursor) *Reader { return n.inner().NewReader(after) }
 
-// OnlyUrgent has the reader pass over all but the urgent updates, as SubscribeUrgent does, and returns it.
-func (r *Reader) OnlyUrgent() *Reader {
-	r.progress.OnlyUrgent = true
-	return r
+// ResumeReader is NewReader for a program that kept only the number of its last update. Unlike a Cursor with only
+// Seq set, it gets a *BranchError where a stranded branch has used that number too.
+func (n *Node) ResumeReader(number uint64) *Reader { return n.inner().ResumeReader(number) }
+
+// State is the latest update of each subject that has not been removed and has not expired.
+//
+// Fields: Values, Cursor, Partial.
+//
+// Methods: Add.
+// See [tidecast/internal/node.State] for what each means.
+type State = node.State
+
+// EventKind is what an Event says.
+type EventKind = node.EventKind
+
+const (
+	// Value gives a subject's latest update. If that Removes, the subject was removed or has expired, by the update's Cursor.
+	Value = node.Value
+	// Whole says that the values so far cover every subject, though some may be out of date.
+	Whole = node.Whole
+	// Exact says that they are the State at the event's Cursor.
+	Exact = node.Exact
+	// Reset says to forget them all, as when they were of a branch that is now stranded. The right ones follow.
+	Reset = node.Reset
+)
+
+// Event is one step in reading the state.
+//
+// Fields: Kind, Update, Partial.
+// See [tidecast/internal/node.Event] for what each means.
+type Event = node.Event
+
+// State returns that of the subjects which start with prefix. It waits until that covers all that the node knows
+// to be accepted, which needs little of the history. Its errors are ctx's and ErrClosed.
+func (n *Node) State(ctx context.Context, prefix string) (State, error) {
+	return n.inner().State(ctx, prefix)
 }
 
-// OnlySubjects has the reader pass over all but the updates whose subjects start with prefix, and returns it. An empty prefix passes over none.
-func (r *Reader) OnlySubjects(prefix string) *Reader {
-	r.prefix = prefix
-	return r
+// StateBytes is about how much memory the node's copy of the state takes. A tablet has none until somebody asks. Its only error is ErrClosed.
+func (n *Node) StateBytes() (int, error) { return n.inner().StateBytes() }
+
+// StateEvents is State without the memory for all of it: it yields each Value, and ends with Exact or an error.
+func (n *Node) StateEvents(ctx context.Context, prefix string) iter.Seq2[Event, error] {
+	return n.inner().StateEvents(ctx, prefix)
 }
 
-// Cursor is where the reader stands. It is Latest until the node has placed the reader.
-func (r *Reader) Cursor() Cursor { return r.after }
-
-// Place waits until a reader from Latest has a cursor, which takes a node that hears a working post. Save it, and
-// go on from it if you are stopped before the first update. Its errors are ctx's, ErrClosed and *HoleError.
-func (r *Reader) Place(ctx context.Context) (Cursor, error) {
-	_, err := r.await(ctx, 0, func() bool { return r.after != Latest })
-	if err == nil && r.placed {
-		err = r.node.awaitTold(ctx, r.after)
-	}
-	return r.after, err
-}
-
-// Read is Node.Read from the reader's place.
-func (r *Reader) Read(ctx context.Context) ([]Update, error) {
-	return r.await(ctx, readBatch, func() bool { return false })
-}
-
-// await reads until it has updates, an error or enough.
-func (r *Reader) await(ctx context.Context, limit int, enough func() bool) ([]Update, error) {
-	for n := r.node; !enough(); {
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		var changed <-chan struct{}
-		var filled <-chan time.Time
-		updates, err := r.read(ctx, limit, func(outruns bool) {
-			if changed = n.changed.next(); r.mustAskAgain() || r.after == Latest || outruns {
-				filled = time.After(gapPoll)
-			}
-		})
-		if len(updates) > 0 || err != nil || enough() {
-			return updates, err
-		}
-		if r.caughtUp != r.progress.CaughtUp && r.CaughtUp != nil {
-			r.caughtUp = r.progress.CaughtUp
-			r.CaughtUp(r.caughtUp)
-		}
-		select {
-		case <-changed:
-		case <-filled:
-		case <-ctx.Done():
-		case <-n.life.Done():
-			return nil, ErrClosed
-		}
-	}
-	return nil, nil
-}
-
-// mustAskAgain runs on the loop, and reports that what the reader waits for may come with no signal.
-func (r *Reader) mustAskAgain() bool {
-	if r.progress.OnlyUrgent {
-		return !r.progress.CaughtUp
-	}
-	return r.node.seen.delivered > r.after.Seq || r.node.seen.listening
-}
-
-// Peek is Read without the wait.
-func (r *Reader) Peek() ([]Update, error) { return r.PeekContext(context.Background()) }
-
-// PeekContext is Peek, but gives up its turn at a slow disk if ctx ends. The next call goes on from there.
-func (r *Reader) PeekContext(ctx context.Context) ([]Update, error) {
-	return r.read(ctx, readBatch, func(bool) {})
-}
-
-// look runs on the loop. It places the reader if it can, and returns what follows.
-func (r *Reader) look(now time.Duration, limit int) ([]ledger.Update, error) {
-	log, touch := r.node.core.Ledger(), r.node.core.Touch(now)
-	if r.after == Latest {
-		place, placed, err := log.Start(now, &r.latest, touch)
-		if !placed {
-			return nil, err
-		}
-		r.after, r.placed = Cursor(place), true
-	}
-	r.progress.TurnIsOver = r.turnIsOver
-	found, err := log.ReadPastNumber(&r.progress, r.number, ledger.Cursor(r.after), limit)
-	if err == nil && log.Outruns(ledger.Cursor(r.after)) {
-		err = log.AwaitTerm(now, ledger.Cursor(r.after), touch)
-	}
-	return found, err
-}
-
-func (r *Reader) readNext(ctx context.Context, limit int, none func(outruns bool)) ([]Update, error) {
-	var found []ledger.Update
-	for n, paused := r.node, true; paused && len(found) == 0; {
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		err := r.takeTurn(ctx, func(now time.Duration) (busy bool, err error) {
-			found, err = r.look(now, limit)
-			log := n.core.Ledger()
-			if log.Deadline() <= now {
-				n.step(now) // there is history to fetch for it
-			}
-			if paused = r.progress.Paused; len(found) == 0 {
-				if !paused {
-					none(log.Outruns(ledger.Cursor(r.after)))
-				}
-				return paused, err
-			}
-			for _, u := range found {
-				n.bytesRead += uint64(len(u.Body))
-			}
-			r.after = Cursor(found[len(found)-1].Cursor)
-			found = slices.DeleteFunc(found, func(u ledger.Update) bool { return !strings.HasPrefix(u.Label.Subject, r.prefix) })
-			if len(found) > 0 {
-				r.mayTell, _ = log.MayTell(now, ledger.Cursor(r.after), n.toldSaved.fire)
-			}
-			paused = true // if that has left none
-			return true, nil
-		})
-		if err != nil || len(found) == 0 && !paused {
-			return nil, publicError(err)
-		}
-	}
-	updates := make([]Update, len(found))
-	for i, u := range found {
-		updates[i] = UpdateOf(u)
-	}
-	return updates, nil
+// Watch yields the values of the subjects that start with prefix as the node learns them, and then their changes. Each run of
+// those ends with Exact, if it can. A slow watcher gets only a subject's latest value. The last pair holds ctx's error or ErrClosed.
+func (n *Node) Watch(ctx context.Context, prefix string) iter.Seq2[Event, error] {
+	return n.inner().Watch(ctx, prefix)
 }

@@ -44,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 691
+## Fixed: 692
 
 | Kind | Bug |
 | --- | --- |
@@ -370,6 +370,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A repeated `promote`, or one at a post that was cut off, gave the wrong order of places](promote-run-twice-outranks-a-later-promotion.md) |
 | wrong | [`promote` did nothing at a post that was cut off and replaced](promote-says-a-fenced-post-needs-no-promotion.md) |
 | wrong | [`promote` said that every tablet had answered, when two had not](promote-says-every-tablet-has-answered.md) |
+| wrong | [A publisher is told to skip updates that a neighbour has, or that were never accepted](publisher-skips-what-a-neighbour-has.md) |
 | wrong | [A message at QoS 0 passes the backlog of a topic that has been made urgent](qos0-swaps-a-moved-topic.md) |
 | wrong | [`read` failed for good over a thief's withheld updates](read-asks-to-import-a-thiefs-updates.md) |
 | wrong | [A read error made an export drop a stick's mark](read-error-makes-export-drop-a-sticks-mark.md) |

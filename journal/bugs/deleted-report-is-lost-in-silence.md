@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: none
 - Found by: review
-- Test: `TestADeletedReportIsNamedAndHoldsUpNoOther` in the root package
+- Test: `TestADeletedReportIsNamedAndHoldsUpNoOther` in `internal/node`
 
 After a restart nothing showed that the report had been queued, and `send --wait` said that it had been accepted or replaced. If the file had lost over half, the outbox named only the file. Later reports were not held up.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `TestAnExportHasABranchThatIsRecoveredWhileItRuns`, on a slow disk
 - Found by: review
-- Test: `TestAnExportHasABranchThatIsShelvedAndRecoveredWhileItRuns` in the root package
+- Test: `TestAnExportHasABranchThatIsShelvedAndRecoveredWhileItRuns` in `internal/node`
 
 **How it showed.** On a busy machine that test failed in 5 runs of about 140, and with each sync slowed by up to 0.8 s in 22 of 24. The export said that it lacked 236 packets "whose signatures are lost or wrong". The node had every update.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `disks/export-from-a-failing-card-is-silently-short`
 - Found by: an independent tester (a model)
-- Test: `TestAnExportFailsIfItsNodeHasDeliveredWhatItCannotSave` in the root package
+- Test: `TestAnExportFailsIfItsNodeHasDeliveredWhatItCannotSave` in `internal/node`
 
 **How it shows.** A running tablet whose writes give EIO delivered 300 updates and showed `disk_trouble`; 5 s later its export had 100, and `export` and `read` exited 0. The third release has it too.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: its test
 - Found by: review
-- Test: `TestARevocationAndAPromotionAreLogged` in the root package
+- Test: `TestARevocationAndAPromotionAreLogged` in `internal/node`
 
 **How it showed.** On a busy machine, with the race detector, the promoted spare never logged that it refused.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: none
 - Found by: review
-- Test: `TestAPromotionIsConfirmedOnlyOnceItIsSaved` in the root package
+- Test: `TestAPromotionIsConfirmedOnlyOnceItIsSaved` in `internal/node`
 
 **How it showed.** `Node.Promote` and `/v1/promote` succeeded at a node that could not write its record. A restart would have forgotten the promotion.
 

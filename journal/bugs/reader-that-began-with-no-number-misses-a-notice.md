@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: none
 - Found by: review
-- Test: `TestABareNumberGetsANoticeFromAKilledTabletThatHasChangedSides` in the root package, and `TestATabletThatDiesInAFlowingBranchAndChangesSidesGivesNotice` in `internal/protocol/ledger`
+- Test: `TestABareNumberGetsANoticeFromAKilledTabletThatHasChangedSides` in `internal/node`, and `TestATabletThatDiesInAFlowingBranchAndChangesSidesGivesNotice` in `internal/protocol/ledger`
 
 **How it shows.** A program connects with `from=`, `latest` or a whole cursor, reads a branch up to 30, and keeps only that number. Within 2 s its tablet is killed, and it starts again on the winning side. `after=30` gets no notice until the split heals.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: none
 - Found by: a tester, on real nodes
-- Test: `TestAnAcknowledgementCountsForAnOrderThatBothSidesOfASplitLogged` in the root package
+- Test: `TestAnAcknowledgementCountsForAnOrderThatBothSidesOfASplitLogged` in `internal/node`
 
 **How it shows.** An order is on its way as the mesh splits, so its publisher retries it at the spare. Crews beside the old post get it too, and acknowledge it. After the heal the post lists them as having only received it, for good.
 

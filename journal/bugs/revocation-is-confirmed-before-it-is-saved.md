@@ -3,7 +3,7 @@
 - Kind: security
 - Case: none
 - Found by: an independent tester (a model)
-- Test: `TestARevocationIsConfirmedOnlyOnceItIsSaved` in the root package
+- Test: `TestARevocationIsConfirmedOnlyOnceItIsSaved` in `internal/node`
 
 **How it showed.** A tester saw it in the code. A node with no links and a disk that took no writes answered yes. After a restart nobody would have known of the revocation.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `disks/slow-export-misses-a-recovered-branch`
 - Found by: an independent tester (a model)
-- Test: `TestAnExportHasABranchThatIsRecoveredWhileItRuns` in the root package
+- Test: `TestAnExportHasABranchThatIsRecoveredWhileItRuns` in `internal/node`
 
 **How it shows.** A running tablet held 500 accepted updates as a branch, which the post recovered while an export of the tablet was paused, as a slow stick would hold it; the stick had none of them, and `export` and `read` exited 0. The third release has it too.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: their own, with many copies on few cores
 - Found by: review
-- Test: `TestABranchOnASlowDiskLeavesTimeForTheLinks` in the root package, and `TestPublishInterruptedOnAFullPipeGivesItsKey` and `TestAPromotionThatTheRevokingNodeMissedIsWithheldUntilItIsRepublished` in `cmd/tidecast`
+- Test: `TestABranchOnASlowDiskLeavesTimeForTheLinks` in `internal/node`, and `TestPublishInterruptedOnAFullPipeGivesItsKey` and `TestAPromotionThatTheRevokingNodeMissedIsWithheldUntilItIsRepublished` in `cmd/tidecast`
 
 **How it showed.** With the race detector and far more work than cores, the first waited in vain in 4 runs of 13, and never lost a link. The second once said "the pipe took 0 bytes".
 The third found nothing withheld, in 2 runs of about 120.

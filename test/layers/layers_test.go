@@ -22,7 +22,7 @@ const (
 
 // layers lists the folders from the bottom up. A package may import its own layer and those below.
 var layers = [][]string{
-	{"internal/base"}, {"internal/protocol"}, {"internal/host"}, {root}, {"radiotest"}, {"internal/api"}, {"internal/lab"},
+	{"internal/base"}, {"internal/protocol"}, {"internal/host"}, {"internal/node"}, {root}, {"radiotest"}, {"internal/api"}, {"internal/lab"},
 	{"internal/testkit"}, {"cmd", "examples", "test", "tools"},
 }
 
@@ -48,6 +48,8 @@ func objection(file, imported string) string {
 		return "imports point downwards"
 	case within(imported, "internal/testkit") && !within(pkg, "internal/testkit"):
 		return "only tests import testkit"
+	case imported == "internal/node" && pkg != root:
+		return "a node is used through the API that any program has"
 	case within(imported, bridges...) && within(pkg, "internal"):
 		return "each bridge is a program of its own, and what they share lies beside them"
 	case within(pkg, "examples/radio", "radiotest") && within(imported, "internal"):
@@ -129,6 +131,7 @@ func TestEachKindOfBreachIsSeen(t *testing.T) {
 		"internal/protocol/core/a.go": "internal/host/udp",
 		"internal/host/udp/a.go":      root,
 		"a.go":                        "internal/api/client",
+		"internal/api/httpapi/a.go":   "internal/node",
 		"internal/api/client/a.go":    "internal/lab/sim",
 		"cmd/tidecast/a.go":           "internal/testkit/meshtest",
 		"examples/radio/a.go":         "internal/base/radio",

@@ -32,7 +32,7 @@ func TestRealNodesIgnoreTheWallClock(t *testing.T) {
 		t.Skip("needs -wildclock")
 	}
 	tests := exec.CommandContext(t.Context(), "go", "test", overlay, "-vet=off", "-count=1", "-timeout=3m", "tidecast/test/purity",
-		"tidecast", "tidecast/internal/host/udp", "tidecast/internal/api/httpapi", "tidecast/internal/api/client", "tidecast/cmd/tidecast")
+		"tidecast", "tidecast/internal/node", "tidecast/internal/host/udp", "tidecast/internal/api/httpapi", "tidecast/internal/api/client", "tidecast/cmd/tidecast")
 	tests.Env = append(os.Environ(), wildMark+"=1")
 	output, err := tests.CombinedOutput()
 	if t.Logf("%s", output); err != nil {

@@ -1,0 +1,107 @@
+package tidecast
+
+import (
+	"context"
+
+	"tidecast/internal/node"
+)
+
+// MaxUrgentReport is the longest urgent report in bytes. A routine one may have MaxUpdate, or with a subject MaxValue.
+const MaxUrgentReport = node.MaxUrgentReport
+
+// Why Send may refuse a report that is sound otherwise.
+var (
+	ErrOutboxFull    = node.ErrOutboxFull
+	ErrShareOfState  = node.ErrShareOfState
+	ErrReportTooLong = node.ErrReportTooLong
+	ErrReportUnsaved = node.ErrReportUnsaved
+)
+
+// ErrNoSuchReport means that a report does not wait at this node, and has not ended lately in its present run.
+var ErrNoSuchReport = node.ErrNoSuchReport
+
+// Report is what a crew sends to the post, which publishes it with the tablet's name as its Sender.
+//
+// Fields: Body, Subject, Urgent, Key.
+// See [tidecast/internal/node.Report] for what each means.
+type Report = node.Report
+
+// Fate is what has become of a report.
+type Fate = node.Fate
+
+// A report is queued until it is one of the others.
+const ReportQueued, ReportAccepted, ReportReplaced, ReportLost = node.ReportQueued, node.ReportAccepted, node.ReportReplaced, node.ReportLost
+
+// ReportStatus describes a report that this node has queued.
+//
+// Fields: ID, Fate, Seq, Cursor, Subject, Urgent, Bytes, Since, Reason, Warning.
+//
+// Methods: Loss.
+// See [tidecast/internal/node.ReportStatus] for what each means.
+type ReportStatus = node.ReportStatus
+
+// Outbox is what a node has yet to see in the stream.
+//
+// Fields: Waiting, Damaged, Lost, WithoutSubject, Withheld.
+// See [tidecast/internal/node.Outbox] for what each means.
+type Outbox = node.Outbox
+
+// Send returns once a report is synced on this node, which needs no link. The node then sees to it that the report is published, once.
+func (n *Node) Send(ctx context.Context, report Report) (ReportStatus, error) {
+	return n.inner().Send(ctx, report)
+}
+
+// Outbox lists the reports that still wait.
+func (n *Node) Outbox() (Outbox, error) { return n.inner().Outbox() }
+
+// AwaitReport waits until the report with that ID is accepted, replaced or lost.
+func (n *Node) AwaitReport(ctx context.Context, id string) (ReportStatus, error) {
+	return n.inner().AwaitReport(ctx, id)
+}
+
+// Why Acknowledge or Receipts may refuse.
+var (
+	ErrNoSuchOrder            = node.ErrNoSuchOrder
+	ErrAcknowledgementUnsaved = node.ErrAcknowledgementUnsaved
+	ErrNoReceiptsHere         = node.ErrNoReceiptsHere
+)
+
+// Order is an urgent update, with how many tablets are on each of the lists in its Receipts.
+//
+// Fields: Seq, Cursor, Time, Text, Sender, Asked, Counts.
+// See [tidecast/internal/node.Order] for what each means.
+type Order = node.Order
+
+// OrderCounts counts each tablet once.
+//
+// Fields: Acknowledged, Received, Missing.
+// See [tidecast/internal/node.OrderCounts] for what each means.
+type OrderCounts = node.OrderCounts
+
+// Receipts has every member but the post and the revoked on one of three lists, by name.
+//
+// Fields: Order, Acknowledged, Received, Missing.
+// See [tidecast/internal/node.Receipts] for what each means.
+type Receipts = node.Receipts
+
+// Acknowledge says that this node's crew has seen the urgent update with that cursor, which may be a bare number.
+// It returns once that is synced here, which needs no link. The node then tells whichever post asks. It is safe to repeat.
+func (n *Node) Acknowledge(ctx context.Context, order Cursor) error {
+	return n.inner().Acknowledge(ctx, order)
+}
+
+// AcknowledgementConfirmed reports that the present post has confirmed this node's acknowledgement of an order.
+// It is false for one that the post does not ask about, or no longer does.
+func (n *Node) AcknowledgementConfirmed(order Cursor) bool {
+	return n.inner().AcknowledgementConfirmed(order)
+}
+
+// Acknowledgements lists at least the latest 512 urgent updates that this node's crew has acknowledged, each by its Update.Place.
+func (n *Node) Acknowledgements() ([]Cursor, error) { return n.inner().Acknowledgements() }
+
+// Receipts says who has the urgent update with that cursor, which may be a bare number. Only the post knows.
+// It asks the tablets about its latest orders by itself, and about any other from the first such call on.
+func (n *Node) Receipts(order Cursor) (Receipts, error) { return n.inner().Receipts(order) }
+
+// Orders lists the post's latest 16 urgent updates, the newest first, without crews' reports. It is empty on any other node.
+func (n *Node) Orders() ([]Order, error) { return n.inner().Orders() }

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"time"
+
+	"tidecast/internal/base/mailbox"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/store"
+)
+
+type job struct {
+	work func() error
+	done func(now time.Duration, err error)
+}
+
+// disk is the ledger.Disk of a real node.
+type disk struct {
+	jobs *mailbox.Box[job]
+	node *Node
+}
+
+var _ store.Clock = disk{}
+
+func (d disk) Now() time.Duration { return d.node.now() }
+
+func (d disk) Run(work func() error, done func(now time.Duration, err error)) {
+	d.jobs.Put(job{work, done})
+}
+
+func (n *Node) serveDisk() {
+	for {
+		select {
+		case <-n.disk.jobs.Ready():
+			n.runJobs()
+		case <-n.life.Done():
+			return
+		}
+	}
+}
+
+// runJobs reports whether there were any.
+func (n *Node) runJobs() bool {
+	jobs := n.disk.jobs.Take(nil)
+	for _, j := range jobs {
+		err := j.work()
+		if !n.turn(func(now time.Duration) { j.done(now, err) }) {
+			n.mu.Lock()
+			j.done(n.now(), err)
+			n.mu.Unlock()
+		}
+	}
+	return len(jobs) > 0
+}
+
+// closeLedger saves what the node holds. A failure to is not an error: all that it has vouched for
+// is synced already, and it fetches the rest again.
+func (n *Node) closeLedger(log *ledger.Ledger) error {
+	n.mu.Lock()
+	log.SettleTold()
+	log.CheckFiles(n.now())
+	log.Flush(n.now(), func(time.Duration, error) {})
+	n.mu.Unlock()
+	for n.runJobs() {
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return log.Close(n.now())
+}

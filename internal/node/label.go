@@ -1,0 +1,162 @@
+package node
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"tidecast/internal/base/packet"
+)
+
+// MaxSubject is the longest subject in bytes, and MaxValue the longest update that has one.
+const MaxSubject, MaxValue = packet.MaxSubject, packet.MaxValue
+
+// ErrValueTooLong refuses an update that has a subject and is over MaxValue.
+var ErrValueTooLong = fmt.Errorf("over the limit of %d bytes for an update that has a subject", MaxValue)
+
+var reservedPrefixes = []string{"files/", "crews/"}
+
+// Label says what an update is about. The zero value says nothing.
+type Label struct {
+	// Subject names it. The site's state has the latest update of each subject: see Node.State.
+	Subject string
+	// Removes takes the subject out of the state. Such an update has no body.
+	Removes bool
+	// Expires, unless 0, does that so long after the update's Time, if no other has replaced it by then.
+	Expires time.Duration
+	// Trailer, unless 0, says that publishers on both sides of a split may hear this event, and that their updates differ only in so many
+	// last bytes. Readers then get the second copy empty. They are not told the Trailer.
+	Trailer int
+	// Heard is a Status.Cursor that an accepting post gave after the publisher had heard that event, the sooner the better.
+	// The update is a second copy only of what has been recovered since. It is not stored.
+	Heard Cursor
+	// About, unless 0, tells apart the things that such events are about where they have no Subject. WithoutSubject sets it. Readers are not told it.
+	About uint64
+}
+
+// WithoutSubject is the label for the same update if the state cannot hold it.
+func (l Label) WithoutSubject() Label { return labelOf(l.packed().WithoutSubject()) }
+
+// Check says why an update of so many bytes would be refused with this label.
+func (l Label) Check(size int) error {
+	for _, prefix := range reservedPrefixes {
+		if strings.HasPrefix(l.Subject, prefix) {
+			return fmt.Errorf("the subject %.60q starts with %s, under which only tidecast itself publishes", l.Subject, prefix)
+		}
+	}
+	switch {
+	case l.Trailer < 0 || l.Trailer > size:
+		return fmt.Errorf("an update of %d bytes cannot have a trailer of %d", size, l.Trailer)
+	case l.Heard.Term.IsZero() && l.Heard != Cursor{}:
+		return fmt.Errorf("an event cannot have been heard at %v, which names no term", l.Heard)
+	case l.About != 0 && (l.Trailer == 0 || l.Subject != ""):
+		return errors.New("a subject's hash is only for an update that has a trailer and no subject")
+	case l == Label{Trailer: l.Trailer, Heard: l.Heard, About: l.About}:
+	case l.Subject == "":
+		return errors.New("a removal or an expiry needs a subject")
+	case len(l.Subject) > MaxSubject:
+		return fmt.Errorf("a subject of %d bytes is over the limit of %d", len(l.Subject), MaxSubject)
+	case !utf8.ValidString(l.Subject) || strings.ContainsFunc(l.Subject, unicode.IsControl):
+		return fmt.Errorf("the subject %.60q must be UTF-8 text, with no line break or other control character", l.Subject)
+	case l.Expires < 0:
+		return fmt.Errorf("the expiry is %v, and must be above zero", l.Expires)
+	case l.Removes && (size > 0 || l.Expires > 0):
+		return errors.New("a removal takes a subject, and no body or expiry")
+	case size > MaxValue:
+		return fmt.Errorf("%d bytes is %w", size, ErrValueTooLong)
+	}
+	return nil
+}
+
+func (l Label) packed() packet.Label {
+	heard := packet.Origin{Term: l.Heard.Term, Seq: l.Heard.Seq}
+	return packet.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires, Trailer: l.Trailer, Heard: heard, About: l.About}
+}
+
+func labelOf(l packet.Label) Label {
+	return Label{l.Subject, l.Removes, l.Expires, l.Trailer, Cursor{Term: l.Heard.Term, Seq: l.Heard.Seq}, l.About}
+}
+
+// withLabel gives a body the form that Publisher.Labelled describes.
+func withLabel(body []byte, choose func([]byte) (Label, error)) ([]byte, error) {
+	label, err := choose(body)
+	if err == nil {
+		err = label.Check(len(body))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return label.packed().Prefix(body)
+}
+
+// checkOffered says why a publisher may not offer those bytes.
+func checkOffered(body []byte, labelled bool) (err error) {
+	var label packet.Label
+	if labelled {
+		if label, body, err = packet.CutPrefix(body); err != nil || labelOf(label).packed() != label {
+			return errors.New("each update must start with a label, which may give only a subject or its hash, a removal, an expiry, a trailer and a cursor")
+		}
+	}
+	if len(body) > MaxUpdate {
+		return fmt.Errorf("an update of %d bytes is over the limit of %d", len(body), MaxUpdate)
+	}
+	return labelOf(label).Check(len(body))
+}
+
+// Labelling is a rule that gives updates their labels.
+type Labelling struct {
+	Label
+	// SubjectFrom, if set, names a field of each update, which must be a JSON object. The field's text or number is
+	// put after Subject. Dots lead into nested objects, as in "properties.id".
+	SubjectFrom string
+}
+
+// Of returns an update's label, or why it would be refused. It suits Stream.Label and Batch.Label.
+func (l Labelling) Of(body []byte) (Label, error) {
+	if l.SubjectFrom == "" {
+		return l.Label, l.Check(len(body))
+	}
+	value, err := fieldOf(bytes.TrimPrefix(body, []byte("\ufeff")), l.SubjectFrom)
+	if err != nil {
+		return Label{}, fmt.Errorf("the update %.60q is not a JSON object, so it has no field %q for its subject", body, l.SubjectFrom)
+	}
+	var name string
+	if json.Unmarshal(value, &name) != nil && json.Unmarshal(value, new(json.Number)) == nil {
+		name = string(value)
+	}
+	if name == "" {
+		return Label{}, fmt.Errorf("the update %.60q has no text or number in a field %q for its subject", body, l.SubjectFrom)
+	}
+	l.Subject += name
+	return l.Label, l.Check(len(body))
+}
+
+// fieldOf returns nil if an object has no such field. A name with dots in it comes before a path.
+func fieldOf(object []byte, path string) (json.RawMessage, error) {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(object, &fields); err != nil {
+		return nil, err
+	}
+	value := fields[path]
+	if outer, rest, nested := strings.Cut(path, "."); value == nil && nested {
+		value, _ = fieldOf(fields[outer], rest) // what is no object has no fields
+	}
+	return value, nil
+}
+
+// Rule checks all that can be checked without an update. It returns Of, or nil if there is nothing to say.
+func (l Labelling) Rule() (rule func(body []byte) (Label, error), _ error) {
+	if l != (Labelling{}) {
+		rule = l.Of
+	}
+	if l.SubjectFrom == "" {
+		return rule, l.Check(l.Trailer)
+	}
+	l.Subject += "_" // the least that an update could add
+	return rule, l.Check(max(1, l.Trailer))
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"strconv"
+	"time"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/core"
+)
+
+// Member is somebody that a node knows of. Two copies of a site's key can give out one number or name, so only
+// the key tells members apart.
+type Member struct {
+	Number uint32 `json:"number"`
+	// Name and Key are empty where the node has only heard the number.
+	Name    string            `json:"name,omitzero"`
+	Key     ed25519.PublicKey `json:"key,omitzero"`
+	Listed  bool              `json:"listed,omitzero"` // on the node's roster
+	Revoked bool              `json:"revoked,omitzero"`
+}
+
+func (n *Node) Members() (members []Member, err error) {
+	err = n.look(func(now time.Duration) error {
+		keys, added := n.core.Ledger().Keys(), map[string]bool{}
+		numbers := map[site.ID]bool{}
+		add := func(listed bool, all ...site.Member) {
+			for _, m := range all {
+				if m.SignKey == nil && !numbers[m.ID] || m.SignKey != nil && !added[string(m.SignKey)] {
+					members = append(members, Member{uint32(m.ID), m.Name, m.SignKey, listed, keys.Shuns(&m)})
+				}
+				numbers[m.ID], added[string(m.SignKey)] = true, true
+			}
+		}
+		add(true, n.roster...)
+		add(false, n.identity.Member)
+		add(false, keys.RevokedMembers()...)
+		for _, l := range n.core.Status(now).Links {
+			add(false, l.Peer)
+		}
+		for _, c := range n.core.Watch().Contacts() {
+			add(false, site.Member{ID: c.ID})
+		}
+		for _, id := range keys.Roster {
+			add(false, site.Member{ID: id})
+		}
+		return nil
+	})
+	return members, err
+}
+
+// revokedNames is for Status.Revoked.
+func (n *Node) revokedNames(revoked []site.Member) (names []string) {
+	for _, m := range revoked {
+		name := n.nameOfKey(m.ID, m.SignKey, nil)
+		if slices.ContainsFunc(n.roster, func(other site.Member) bool { return other.Name == name && !n.core.Ledger().Keys().Shuns(&other) }) {
+			name += " (not the one on the roster)"
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
+// nameOfKey never gives the name of another member with that number. Under the shared key, or none, the number is all there is.
+func (n *Node) nameOfKey(id site.ID, key ed25519.PublicKey, links []core.LinkStatus) string {
+	keys, known := n.core.Ledger().Keys(), []site.Member{n.identity.Member}
+	for _, l := range links {
+		known = append(known, l.Peer)
+	}
+	known = slices.Concat(known, keys.Members(id), keys.RevokedMembers())
+	byNumber := key == nil || bytes.Equal(key, n.identity.SharedKey)
+	for _, m := range known {
+		if m.ID == id && m.Name != "" && (byNumber || m.SignKey.Equal(key)) {
+			return m.Name
+		}
+	}
+	return bareName(id)
+}
+
+// bareName is what a member is called where only its number is known.
+func bareName(id site.ID) string {
+	if id == site.PostID {
+		return site.PostName
+	}
+	return "#" + strconv.FormatUint(uint64(id), 10)
+}

@@ -1,0 +1,146 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/rollcall"
+)
+
+// Why Acknowledge or Receipts may refuse.
+var (
+	ErrNoSuchOrder            = rollcall.ErrNoSuchOrder
+	ErrAcknowledgementUnsaved = rollcall.ErrUnsaved
+	ErrNoReceiptsHere         = rollcall.ErrNotPost
+)
+
+// Order is an urgent update, with how many tablets are on each of the lists in its Receipts.
+type Order struct {
+	Seq    uint64    `json:"seq"`
+	Cursor Cursor    `json:"cursor"`
+	Time   time.Time `json:"time,omitzero"`
+	// Text is the start of its body as one printable line, or empty.
+	Text   string `json:"text,omitzero"`
+	Sender string `json:"sender,omitzero"`
+	// Asked is for how many seconds this post has been asking. In the first few, receipts are still on their way.
+	Asked  float64     `json:"asked_s"`
+	Counts OrderCounts `json:"counts"`
+}
+
+// OrderCounts counts each tablet once.
+type OrderCounts struct {
+	Acknowledged int `json:"acknowledged"`
+	Received     int `json:"received"`
+	Missing      int `json:"missing"`
+}
+
+// Receipts has every member but the post and the revoked on one of three lists, by name.
+type Receipts struct {
+	Order
+	Acknowledged []string `json:"acknowledged"`
+	// Received are those that have the order, and have not acknowledged it.
+	Received []string `json:"received"`
+	// Missing are those from which this post has had no receipt since it started.
+	Missing []string `json:"missing"`
+}
+
+func (n *Node) Acknowledge(ctx context.Context, order Cursor) error {
+	saved := make(chan error, 1)
+	n.turn(func(now time.Duration) {
+		n.core.RollCall().Acknowledge(now, ledger.Cursor(order), func(err error) { saved <- err })
+	})
+	select {
+	case err := <-saved:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-n.life.Done():
+		return ErrClosed
+	}
+}
+
+func (n *Node) AcknowledgementConfirmed(order Cursor) (confirmed bool) {
+	_ = n.look(func(time.Duration) error { // a closed node knows of none
+		confirmed = n.core.RollCall().IsConfirmed(ledger.Cursor(order))
+		return nil
+	})
+	return confirmed
+}
+
+func (n *Node) Acknowledgements() ([]Cursor, error) {
+	places := []Cursor{}
+	err := n.look(func(time.Duration) error {
+		for _, place := range n.core.RollCall().Acknowledgements() {
+			places = append(places, Cursor(place))
+		}
+		return nil
+	})
+	return places, err
+}
+
+func (n *Node) Receipts(order Cursor) (Receipts, error) {
+	var roll rollcall.Roll
+	var unlisted []site.ID
+	err := n.try(func(now time.Duration) (err error) {
+		roll, err = n.core.RollCall().Ask(now, ledger.Cursor(order))
+		unlisted = n.unlistedMembers()
+		return err
+	})
+	if err != nil {
+		return Receipts{}, err
+	}
+	return n.receiptsOf(roll, unlisted), nil
+}
+
+func (n *Node) Orders() ([]Order, error) {
+	var rolls []rollcall.Roll
+	var unlisted []site.ID
+	err := n.look(func(time.Duration) error {
+		rolls, unlisted = n.core.RollCall().Newest(), n.unlistedMembers()
+		return nil
+	})
+	orders := make([]Order, len(rolls))
+	for i, roll := range rolls {
+		orders[i] = n.receiptsOf(roll, unlisted).Order
+	}
+	return orders, err
+}
+
+// unlistedMembers are those that were enrolled after this node's roster was made.
+func (n *Node) unlistedMembers() []site.ID {
+	keys := n.core.Ledger().Keys()
+	return slices.Clone(keys.Roster[len(keys.Roster)-keys.Unlisted():])
+}
+
+func (n *Node) receiptsOf(roll rollcall.Roll, unlisted []site.ID) Receipts {
+	names := [...][]string{rollcall.Missing: {}, rollcall.Received: {}, rollcall.Acknowledged: {}}
+	for i, tablet := range roll.Tablets {
+		names[roll.States[i]] = append(names[roll.States[i]], tablet.Name)
+	}
+	for _, id := range unlisted {
+		if !roll.Has(id) && id != n.identity.ID {
+			names[rollcall.Missing] = append(names[rollcall.Missing], bareName(id))
+		}
+	}
+	r := Receipts{Acknowledged: names[rollcall.Acknowledged], Received: names[rollcall.Received], Missing: names[rollcall.Missing]}
+	r.Order = Order{
+		Seq: roll.Cursor.Seq, Cursor: Cursor(roll.Cursor), Time: roll.Time.UTC(), Text: printableLine(roll.Body), Sender: roll.Label.Sender,
+		Asked: (n.now() - roll.AskedAt).Round(time.Second / 10).Seconds(), Counts: OrderCounts{len(r.Acknowledged), len(r.Received), len(r.Missing)},
+	}
+	return r
+}
+
+// printableLine is empty for what is not text. The body may have been cut inside its last character.
+func printableLine(body []byte) string {
+	const broken = string(unicode.ReplacementChar)
+	text := strings.TrimSuffix(strings.ToValidUTF8(string(body), broken), broken)
+	if strings.ContainsAny(text, broken+"\x00") {
+		return ""
+	}
+	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Z, unicode.Bidi_Control) }), " ")
+}

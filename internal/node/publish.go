@@ -1,0 +1,138 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+)
+
+func (n *Node) Publish(ctx context.Context, key string, body []byte) (Outcome, error) {
+	outcomes, err := n.PublishMany(ctx, key, [][]byte{body})
+	return outcomes[0], err
+}
+
+func (n *Node) PublishMany(ctx context.Context, key string, bodies [][]byte) ([]Outcome, error) {
+	return n.PublishBatch(ctx, Batch{Key: key, Bodies: bodies})
+}
+
+func (n *Node) PublishUrgent(ctx context.Context, key string, body []byte) (Outcome, error) {
+	outcomes, err := n.PublishManyUrgent(ctx, key, [][]byte{body})
+	return outcomes[0], err
+}
+
+func (n *Node) PublishManyUrgent(ctx context.Context, key string, bodies [][]byte) ([]Outcome, error) {
+	return n.PublishBatch(ctx, Batch{Key: key, Bodies: bodies, Urgent: true})
+}
+
+func (n *Node) PublishNew(ctx context.Context, key string, bodies [][]byte, urgent bool) ([]Outcome, error) {
+	return n.PublishBatch(ctx, Batch{Key: key, Bodies: bodies, Urgent: urgent, New: true})
+}
+
+func (n *Node) PublishLabelled(ctx context.Context, key string, label Label, body []byte) (Outcome, error) {
+	outcomes, err := n.PublishBatch(ctx, Batch{Key: key, Bodies: [][]byte{body}, Label: Labelling{Label: label}.Of})
+	return outcomes[0], err
+}
+
+// Batch is some updates to publish in order.
+type Batch struct {
+	// Key is as in Publish.
+	Key    string
+	Bodies [][]byte
+	// Label, if set, gives each update its label. An error refuses them all.
+	Label func(body []byte) (Label, error)
+	// Urgent and New are as in Publisher.
+	Urgent, New bool
+}
+
+func (n *Node) PublishBatch(ctx context.Context, batch Batch) ([]Outcome, error) {
+	bodies, labelled := batch.Bodies, batch.Label != nil
+	copies := make([][]byte, len(bodies)) // the post may still hold them after ctx has ended
+	for i, body := range bodies {
+		var err error
+		if labelled {
+			copies[i], err = withLabel(body, batch.Label)
+		} else {
+			copies[i] = bytes.Clone(body)
+		}
+		if err = cmp.Or(err, checkOffered(copies[i], labelled)); err != nil {
+			return failFrom(nil, len(bodies), refusal(err))
+		}
+	}
+	if ctx.Err() != nil && len(bodies) > 0 {
+		return failFrom(nil, len(bodies), unanswered(context.Cause(ctx)))
+	}
+	return n.publishChecked(ctx, Publisher{Name: nameFor(batch.Key, copies), Urgent: batch.Urgent, New: batch.New || batch.Key == "", Labelled: labelled}, copies)
+}
+
+// failFrom gives a setback to all of so many updates that have no outcome yet.
+func failFrom(outcomes []Outcome, updates int, setback Outcome) ([]Outcome, error) {
+	for len(outcomes) < updates {
+		outcomes = append(outcomes, setback)
+	}
+	return outcomes, &PublishError{setback}
+}
+
+func (n *Node) publishChecked(ctx context.Context, from Publisher, bodies [][]byte) ([]Outcome, error) {
+	outcomes := make([]Outcome, 0, len(bodies))
+	fail := func(o Outcome) ([]Outcome, error) { return failFrom(outcomes, len(bodies), o) }
+	p := n.newPipeline(from)
+	defer p.Close()
+	p.Send(bodies)
+	for len(outcomes) < len(bodies) {
+		select {
+		case <-ctx.Done():
+			return fail(unanswered(context.Cause(ctx)))
+		case <-n.life.Done():
+			return fail(unanswered(ErrClosed))
+		case <-p.Ready():
+		}
+		for _, o := range p.Take(nil) {
+			if o.Verdict != Accepted {
+				return fail(o)
+			}
+			outcomes = append(outcomes, o)
+		}
+	}
+	return outcomes, nil
+}
+
+// nameFor covers the bodies too. Otherwise a key used twice by mistake would have its second update
+// answered with the first one's number, and never delivered.
+func nameFor(key string, bodies [][]byte) string {
+	if key == "" {
+		return rand.Text()
+	}
+	sum := sha256.New()
+	for _, part := range append([][]byte{[]byte(key)}, bodies...) {
+		sum.Write(binary.BigEndian.AppendUint64(nil, uint64(len(part))))
+		sum.Write(part)
+	}
+	return string(sum.Sum(nil))
+}
+
+func (n *Node) PublishStream(ctx context.Context, stream Stream) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(n.life, func() { cancel(ErrClosed) })()
+	return stream.Run(ctx, func(from Publisher) Pipeline {
+		p := n.newPipeline(from)
+		p.slack = stream.Slack
+		return p
+	})
+}
+
+func (n *Node) ReportWait(waited time.Duration) {
+	n.turn(func(now time.Duration) {
+		if n.intake.ReportWait(now, waited); waited > 0 {
+			n.core.Ledger().PublisherWaits(now)
+		} else {
+			n.core.Ledger().PublisherStandsBy(now)
+		}
+	})
+}
+
+func (n *Node) postWait(now time.Duration) time.Duration { return n.intake.Backlog(now).Oldest }

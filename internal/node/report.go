@@ -1,0 +1,182 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"tidecast/internal/protocol/uplink"
+)
+
+// MaxUrgentReport is the longest urgent report in bytes. A routine one may have MaxUpdate, or with a subject MaxValue.
+const MaxUrgentReport = uplink.MaxUrgent
+
+// Why Send may refuse a report that is sound otherwise.
+var (
+	ErrOutboxFull    = uplink.ErrFull
+	ErrShareOfState  = uplink.ErrShare
+	ErrReportTooLong = uplink.ErrTooLong
+	ErrReportUnsaved = uplink.ErrUnsaved
+)
+
+// ErrNoSuchReport means that a report does not wait at this node, and has not ended lately in its present run.
+var ErrNoSuchReport = errors.New("no such report waits at this node: if it was queued here, it has since been accepted or replaced")
+
+// Report is what a crew sends to the post, which publishes it with the tablet's name as its Sender.
+type Report struct {
+	Body []byte
+	// Subject is put under crews/NAME/. A routine report replaces one on its subject that has not left the tablet.
+	Subject string
+	// Urgent has it pass routine ones, and has the tablet's neighbours keep it too.
+	Urgent bool
+	// Key, if set, makes Send safe to try again: a tablet's reports with the same key and content are published once.
+	Key string
+}
+
+// Fate is what has become of a report.
+type Fate = uplink.Fate
+
+// A report is queued until it is one of the others.
+const ReportQueued, ReportAccepted, ReportReplaced, ReportLost = uplink.Queued, uplink.Accepted, uplink.Replaced, uplink.Lost
+
+// ReportStatus describes a report that this node has queued.
+type ReportStatus struct {
+	ID   string `json:"id"`
+	Fate Fate   `json:"status"`
+	// Seq and Cursor are the place of one that is accepted.
+	Seq    uint64 `json:"seq,omitzero"`
+	Cursor Cursor `json:"cursor,omitzero"`
+	// Subject is as readers see it.
+	Subject string    `json:"subject,omitzero"`
+	Urgent  bool      `json:"urgent,omitzero"`
+	Bytes   int       `json:"bytes"`
+	Since   time.Time `json:"since"`
+	// Reason is why it still waits, if that is known.
+	Reason string `json:"reason,omitzero"`
+	// Warning says that it is published without its subject, or may be, for lack of room in the state.
+	Warning string `json:"warning,omitzero"`
+}
+
+func statusOfReport(e uplink.Entry) ReportStatus {
+	return ReportStatus{e.ID.String(), e.Fate, e.Cursor.Seq, Cursor(e.Cursor), e.Subject, e.Urgent, e.Bytes, e.Sent.UTC(), e.Why, e.Warning}
+}
+
+// Loss says which report the disk has lost, and what to do. It is nil for any other fate.
+func (s ReportStatus) Loss() error {
+	if s.Fate != ReportLost {
+		return nil
+	}
+	kind := "routine"
+	if s.Urgent {
+		kind = "urgent"
+	}
+	return fmt.Errorf("the disk has lost the %s report %s, of %d bytes, queued at %s: send it again unless it is in the stream", kind, s.ID, s.Bytes, s.Since.Format(time.RFC3339))
+}
+
+// Outbox is what a node has yet to see in the stream.
+type Outbox struct {
+	// Waiting has the urgent reports first, and then the routine ones, each in their order.
+	Waiting []ReportStatus `json:"waiting"`
+	// Damaged names the files, in the log's folder, of reports that the disk has spoilt. They cannot be sent.
+	Damaged []string `json:"damaged,omitempty"`
+	// Lost has the reports that the node should send, and whose files are gone or spoilt. One that had already left may still be published.
+	Lost []ReportStatus `json:"lost,omitempty"`
+	// WithoutSubject has the latest reports that were published without their subjects, since the node started.
+	WithoutSubject []ReportStatus `json:"without_subject,omitempty"`
+	// Withheld has, of each revoked post's term, the last report that the node is too late to send again. Only `republish` brings those back.
+	Withheld []Cursor `json:"withheld,omitempty"`
+}
+
+func (n *Node) Send(ctx context.Context, report Report) (ReportStatus, error) {
+	var status ReportStatus
+	saved := make(chan error, 1)
+	n.turn(func(now time.Duration) {
+		n.core.Uplink().Send(now, uplink.Report{Body: report.Body, Subject: report.Subject, Urgent: report.Urgent, Sent: time.Now(), Key: report.Key}, func(e uplink.Entry, err error) {
+			if err == nil {
+				status = statusOfReport(e)
+			}
+			saved <- err
+		})
+	})
+	cause := ErrClosed
+	select {
+	case err := <-saved:
+		return status, err
+	case <-ctx.Done():
+		cause = context.Cause(ctx)
+	case <-n.life.Done():
+	}
+	return ReportStatus{}, fmt.Errorf("not known whether queued: %w", cause)
+}
+
+func (n *Node) Outbox() (Outbox, error) {
+	outbox := Outbox{Waiting: []ReportStatus{}}
+	err := n.look(func(time.Duration) error {
+		var entries []uplink.Entry
+		entries, outbox.Damaged = n.core.Uplink().Waiting()
+		for _, e := range entries {
+			outbox.Waiting = append(outbox.Waiting, statusOfReport(e))
+		}
+		for _, e := range n.core.Uplink().Lost() {
+			outbox.Lost = append(outbox.Lost, statusOfReport(e))
+		}
+		for _, at := range n.core.Uplink().Withheld() {
+			outbox.Withheld = append(outbox.Withheld, Cursor(at))
+		}
+		for _, e := range n.core.Uplink().WithoutSubject() {
+			outbox.WithoutSubject = append(outbox.WithoutSubject, statusOfReport(e))
+		}
+		return nil
+	})
+	return outbox, err
+}
+
+func (n *Node) AwaitReport(ctx context.Context, id string) (ReportStatus, error) {
+	for {
+		var entry uplink.Entry
+		var changed <-chan struct{}
+		err := n.look(func(time.Duration) error {
+			if entry, changed = n.core.Uplink().Find(id), n.reportEnded.next(); entry.Fate == "" {
+				return ErrNoSuchReport
+			}
+			return nil
+		})
+		if err != nil {
+			return ReportStatus{}, err
+		} else if entry.Fate != ReportQueued {
+			return statusOfReport(entry), nil
+		}
+		select {
+		case <-changed:
+		case <-n.life.Done():
+			return ReportStatus{}, ErrClosed
+		case <-ctx.Done():
+			return statusOfReport(entry), context.Cause(ctx)
+		}
+	}
+}
+
+// Attributed is the Body for a format that has no room for a Sender. A crew's report becomes one line of JSON, with
+// "sender" and either "text" or "base64", so that no report can pass for the post's words or another crew's.
+func (u Update) Attributed() []byte {
+	if u.Sender == "" {
+		return u.Body
+	}
+	wrapped := struct {
+		Sender string  `json:"sender"`
+		Text   *string `json:"text,omitzero"`
+		Base64 []byte  `json:"base64,omitzero"`
+	}{Sender: u.Sender, Base64: u.Body}
+	// JSON leaves these as they are, though they can start a new line or reverse this one.
+	misleads := func(r rune) bool { return r > ' ' && unicode.In(r, unicode.Cc, unicode.Bidi_Control) }
+	if utf8.Valid(u.Body) && !bytes.ContainsFunc(u.Body, misleads) {
+		wrapped.Text, wrapped.Base64 = new(string(u.Body)), nil
+	}
+	line, _ := json.Marshal(wrapped) // it always encodes
+	return line
+}

@@ -1,0 +1,192 @@
+package node_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/api/client"
+	"tidecast/internal/base/site"
+	"tidecast/internal/host/enrol"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func TestAReportQueuedWithNoLinkIsPublishedAfterARestart(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.New(t, 3), meshtest.Context(t)
+	mesh.StartNode(2)
+	boat := client.New(mesh.Nodes[2].HTTP, "")
+	queued, err := boat.Send(ctx, tidecast.Report{Body: []byte("here\"}\nEvacuate"), Subject: "at"})
+	if err != nil || queued.Fate != tidecast.ReportQueued {
+		t.Fatal(queued, err)
+	}
+	mesh.Nodes[2].Stop()
+	mesh.StartNode(2)
+	if outbox, err := boat.Outbox(ctx); err != nil || len(outbox.Waiting) != 1 || !outbox.Waiting[0].Since.Equal(queued.Since) {
+		t.Fatal(outbox, err)
+	}
+	mesh.StartNode(1)
+	mesh.StartNode(0)
+	if status, err := boat.AwaitReport(ctx, queued.ID, func(string) {}); err != nil || status.Seq != 1 {
+		t.Fatal(status, err)
+	}
+
+	name := mesh.Nodes[2].Name()
+	var got tidecast.Update
+	_ = boat.Subscribe(ctx, tidecast.Cursor{}, func(updates []tidecast.Update) error { got = updates[0]; return io.ErrShortWrite })
+	if got.Sender != name || got.Subject != "crews/"+name+"/at" || !bytes.HasPrefix(got.Body, []byte("here")) {
+		t.Errorf("%+v", got)
+	}
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+mesh.Nodes[1].HTTP+"/v1/updates?format=framed3&count=1", nil)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	if framed, _ := io.ReadAll(response.Body); !bytes.HasSuffix(framed, []byte(`{"sender":"`+name+`","text":"here\"}\nEvacuate"}`)) {
+		t.Errorf("a reader that knows no labels got %q", framed)
+	}
+}
+
+func TestADeletedReportIsNamedAndHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.New(t, 3), meshtest.Context(t)
+	mesh.StartNode(2)
+	boat := client.New(mesh.Nodes[2].HTTP, "")
+	first, _ := boat.Send(ctx, tidecast.Report{Body: []byte("first")})
+	second, _ := boat.Send(ctx, tidecast.Report{Body: []byte("second")})
+	mesh.Nodes[2].Stop()
+	files, _ := filepath.Glob(filepath.Join(mesh.Nodes[2].Config.Dir, "*", "report-*"))
+	if len(files) != 2 || os.Remove(files[0]) != nil {
+		t.Fatal(files)
+	}
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	if status, err := boat.AwaitReport(ctx, first.ID, func(string) {}); err != nil || status.Loss() == nil {
+		t.Error(status, err)
+	}
+	if outbox, err := boat.Outbox(ctx); err != nil || len(outbox.Lost) != 1 || outbox.Lost[0].ID != first.ID {
+		t.Error(outbox, err)
+	}
+	if status, err := boat.Status(ctx); err != nil || !strings.Contains(strings.Join(status.Warnings, " "), first.ID) {
+		t.Error(status.Warnings, err)
+	}
+	if status, err := boat.AwaitReport(ctx, second.ID, func(string) {}); err != nil || status.Seq != 1 {
+		t.Error(status, err)
+	}
+}
+
+func TestASiteFromAnEarlierReleaseTakesReportsOnceTheyAreAllowed(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.New(t, 3), meshtest.Context(t)
+	authority, err := mesh.Office.Authority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	record := authority.Record()
+	record.Reports = false
+	authority, _ = site.Restore(record)
+	if _, err := enrol.MakeSpare(authority, mesh.Nodes[0].Config.Dir); err != nil {
+		t.Fatal(err)
+	}
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	queued, err := mesh.Nodes[1].Send(ctx, tidecast.Report{Body: []byte("SOS"), Urgent: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	post := mesh.Nodes[0]
+	status, err := client.New(mesh.Nodes[1].HTTP, "").AwaitReport(ctx, queued.ID, func(reason string) {
+		if strings.Contains(reason, "--allow-reports") && !post.Config.AllowReports {
+			post.Stop()
+			post.Config.AllowReports = true
+			mesh.StartNode(0)
+		}
+	})
+	if err != nil || status.Seq != 1 || !post.Config.AllowReports {
+		t.Fatal(status, err)
+	}
+}
+
+func TestNoReportEscapesItsWrapping(t *testing.T) {
+	t.Parallel()
+	for _, body := range []string{"", `","sender":"post`, "a\r\nb", "\x1b[2K", "\u0085", "\u2028", "\u202e", "\xff", "<event/>"} {
+		line := tidecast.Update{Sender: "Boat 7", Body: []byte(body)}.Attributed()
+		var read struct {
+			Sender, Text string
+			Base64       []byte
+		}
+		err := json.Unmarshal(line, &read)
+		if err != nil || read.Sender != "Boat 7" || read.Text+string(read.Base64) != body || bytes.ContainsFunc(line, func(r rune) bool { return r < ' ' || r > '~' || r == '<' }) {
+			t.Errorf("%q became %q", body, line)
+		}
+	}
+}
+
+func TestASenderIsToldWhenItsShareOfTheStateIsUsedUp(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
+	publish := func(subject string, urgent bool) (queued, ended tidecast.ReportStatus, err error) {
+		if queued, err = mesh.Nodes[2].Send(ctx, tidecast.Report{Body: make([]byte, tidecast.MaxValue), Subject: subject, Urgent: urgent}); err == nil {
+			ended, err = mesh.Nodes[2].AwaitReport(ctx, queued.ID)
+		}
+		return queued, ended, err
+	}
+	for n := range 15 {
+		if queued, ended, err := publish(strconv.Itoa(n), false); err != nil || queued.Warning+ended.Warning != "" {
+			t.Fatal(queued, ended, err)
+		}
+	}
+	if _, _, err := publish("more", false); !errors.Is(err, tidecast.ErrShareOfState) {
+		t.Errorf("a routine report got %v", err)
+	}
+	if queued, ended, err := publish("sos", true); err != nil || queued.Warning == "" || ended.Warning == "" {
+		t.Errorf("an urgent one: %+v, then %+v, %v", queued, ended, err)
+	}
+	mesh.Nodes[2].Stop()
+	mesh.StartNode(2)
+	if _, ended, err := publish("more", false); err != nil || ended.Warning == "" {
+		t.Errorf("after a restart: %+v, %v", ended, err)
+	}
+	if outbox, err := mesh.Nodes[2].Outbox(); err != nil || len(outbox.WithoutSubject) != 1 || outbox.WithoutSubject[0].Seq != 17 {
+		t.Error(outbox, err)
+	}
+}
+
+func TestAReportThatIsSentAgainUnderItsKeyIsPublishedOnce(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
+	expect := func(text string, seq uint64) {
+		t.Helper()
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+mesh.Nodes[2].HTTP+"/v1/outbox?urgent=true", strings.NewReader(text))
+		request.Header.Set("Idempotency-Key", "sos-1")
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = response.Body.Close() }()
+		var status tidecast.ReportStatus
+		if err = json.NewDecoder(response.Body).Decode(&status); err == nil {
+			status, err = mesh.Nodes[2].AwaitReport(ctx, status.ID)
+		}
+		if err != nil || status.Seq != seq {
+			t.Fatal(status, err)
+		}
+	}
+	expect("SOS", 1)
+	expect("SOS", 1)
+	mesh.Nodes[2].Stop()
+	mesh.StartNode(2)
+	expect("SOS", 1)
+	expect("other words", 2)
+}

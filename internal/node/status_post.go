@@ -1,0 +1,58 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/core"
+	"tidecast/internal/protocol/ledger"
+)
+
+// The values of Status.PostContact.
+const (
+	// PostHeard is also what the post says of itself, while it has a link.
+	PostHeard = string(core.PostHeard)
+	// PostSilent means that the post's own neighbours are in this node's reach, and have lost it. Moving would not help.
+	PostSilent = string(core.PostSilent)
+	// CutOff means that this node, and any that it is linked with, have no way to where the post was.
+	CutOff = string(core.CutOff)
+	// Searching is said in a node's first seconds, until it knows better.
+	Searching = string(core.Searching)
+)
+
+// PostContacts lists them.
+var PostContacts = []string{PostHeard, PostSilent, CutOff, Searching}
+
+// Forced reports that this node is the post, in a term that it opened without the panel.
+func (s Status) Forced() bool {
+	return s.Role == string(ledger.RolePost) && s.Post == s.Name && s.ForcedSteps > 0 && !s.Sure
+}
+
+// describePost fills in who the post is, and whether it is heard.
+func (n *Node) describePost(now time.Duration, status *Status, log *ledger.Status, links []core.LinkStatus) {
+	name := func(id site.ID) string {
+		if name := n.nameOf(id, links); name != bareName(id) {
+			return name
+		}
+		return cmp.Or(n.core.Watch().PostName(id), bareName(id))
+	}
+	status.PostContact = string(n.core.Contact(now))
+	if heard := n.core.PostHeard(now); heard.Known {
+		status.PostHeard = new(heard.Age.Seconds())
+	}
+	status.Sure, status.StandIn, status.Takeover, status.ForcedSteps = log.Sure, log.StandIn, log.Takeover, log.Forced
+	for _, id := range log.Panel {
+		status.Panel = append(status.Panel, name(id))
+	}
+	if status.Term == 0 {
+		return
+	}
+	status.Post = name(log.Post)
+	if move := n.core.LastMove(); move != nil {
+		status.PreviousPost, status.PostChanged = name(move.From), new((now - move.At).Seconds())
+	}
+	if ballot := n.core.Ledger().Keys().Ballot; ballot.Term.After(log.Term) && ballot.Holder != log.Post {
+		status.NextPost = name(ballot.Holder)
+	}
+}
