@@ -43,14 +43,14 @@ var (
 
 // Upload is a file to put.
 //
-// Fields: Name, Content, Size, SHA256, Progress.
+// Fields: Name, Content, Size, SHA256, Key, New, Progress.
 //
 // Methods: Check.
 // See [tidecast/internal/node.Upload] for what each means.
 type Upload = node.Upload
 
 // PutFile sends a file from the post, in whatever room the stream leaves, and returns once all of it is accepted. Only then does it replace
-// any other of that name. The post never sends a part twice, so to resume, call it again with the same content, at whichever node is then the post.
+// any other of that name. The post never sends a part twice, so to resume, call it again with the same key and content, at whichever node is then the post.
 // Its errors are Check's, the content's, ErrNoRoomForFile and *PublishError.
 func (n *Node) PutFile(ctx context.Context, upload Upload) (File, error) {
 	return n.inner().PutFile(ctx, upload)

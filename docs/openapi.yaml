@@ -196,6 +196,8 @@ paths:
       summary: Send a file of up to 4 GiB from the post. To resume, send all of it again.
       parameters:
         - {name: sha256, in: query, schema: {type: string}, description: Refuse content with any other hash.}
+        - {name: Idempotency-Key, in: header, schema: {type: string}, description: "The same key, name and content are put once, so a retry never replaces a later version."}
+        - {name: new, in: query, schema: {type: boolean}, description: The key has never been used. Leave it out of a retry.}
         - {name: progress, in: query, schema: {type: boolean}, description: Answer 200 at once and then a line at least each second.}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses:

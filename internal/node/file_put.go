@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -45,6 +46,10 @@ type Upload struct {
 	Size int64
 	// SHA256, unless empty, refuses any other content. It is in hex.
 	SHA256 string
+	// Key, unless empty, makes a retry safe: the same key, name and content are put once, and so never replace a later version.
+	Key string
+	// New is as in Publisher.
+	New bool
 	// Progress, if set, hears how many bytes the post has accepted: whenever that grows, and otherwise each second.
 	Progress func(accepted int64)
 }
@@ -65,7 +70,7 @@ func (n *Node) PutFile(ctx context.Context, upload Upload) (File, error) {
 		return File{}, err
 	}
 	p := &putting{Upload: upload, node: n, sum: sha256.New()}
-	p.put = files.Put{Name: upload.Name, ID: publisherID(rand.Text()), Answered: p.answered.fire}
+	p.put = files.Put{Name: upload.Name, ID: publisherID(rand.Text()), Key: cmp.Or(upload.Key, rand.Text()), New: upload.New || upload.Key == "", Answered: p.answered.fire}
 	if err := n.look(p.begin); err != nil {
 		return File{}, &PublishError{Outcome{Verdict: Refused, Reason: err.Error(), RetryAfter: time.Second}}
 	}

@@ -204,6 +204,13 @@ func (c *Client) await(ctx context.Context, method, path string, body []byte, in
 	return nil
 }
 
+// withKey is the client whose requests carry that Idempotency-Key.
+func (c *Client) withKey(key string) *Client {
+	keyed := *c
+	keyed.key = key
+	return &keyed
+}
+
 // Status asks what the node knows.
 func (c *Client) Status(ctx context.Context) (status tidecast.Status, err error) {
 	err = c.ask(ctx, http.MethodGet, "/v1/status", nil, &status)

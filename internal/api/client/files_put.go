@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,6 +23,8 @@ type Upload struct {
 	Name    string
 	Content io.ReaderAt
 	Size    int64
+	// Key is as in tidecast.Upload. Only a caller that tries again itself needs one.
+	Key string
 	// Patience is how long to go on retrying while no post takes anything. Zero is for ever.
 	Patience time.Duration
 	// Progress is as in tidecast.Upload, and Trouble hears why an attempt has failed. Either may be nil.
@@ -43,6 +45,10 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 	if more, _ := u.Content.ReadAt(make([]byte, 1), u.Size); more > 0 {
 		return tidecast.File{}, fmt.Errorf("%s goes on beyond its size of %d bytes: it may be still being written", u.Name, u.Size)
 	}
+	isNew := u.Key == ""
+	if isNew {
+		u.Key = rand.Text()
+	}
 	var most int64
 	for goingAt := time.Now(); ; time.Sleep(askGap) {
 		post, err := n.bestBy(ctx, n.Seek)
@@ -50,7 +56,7 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 			return tidecast.File{}, err
 		}
 		began := time.Now()
-		file, err := post.putFile(ctx, u, hex.EncodeToString(sum.Sum(nil)), func(accepted int64) {
+		file, err := post.putFile(ctx, u, fmt.Sprintf("sha256=%x&new=%t", sum.Sum(nil), isNew), func(accepted int64) {
 			if accepted > most || time.Since(began) > 2*putSilence { // a post that takes nothing at all ends an attempt sooner
 				most, goingAt = max(most, accepted), time.Now()
 			}
@@ -61,7 +67,7 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 		if err == nil || ctx.Err() != nil || !n.mayTakeLater(ctx, err, u.Patience == 0) || u.Patience != 0 && time.Since(goingAt) > u.Patience {
 			return file, err
 		}
-		if u.Trouble != nil {
+		if isNew = false; u.Trouble != nil {
 			u.Trouble(err)
 		}
 	}
@@ -74,12 +80,12 @@ func (n Nodes) mayTakeLater(ctx context.Context, err error, patient bool) bool {
 	return errors.Is(err, ErrUnreachable)
 }
 
-func (c *Client) putFile(ctx context.Context, u Upload, sum string, progress func(int64)) (tidecast.File, error) {
+func (c *Client) putFile(ctx context.Context, u Upload, query string, progress func(int64)) (tidecast.File, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	silent := time.AfterFunc(putSilence, func() { stop(silentFor(putSilence)) })
 	defer silent.Stop()
-	answer, err := c.open(ctx, http.MethodPut, filePath(u.Name)+"?progress=true&sha256="+sum, io.NewSectionReader(u.Content, 0, u.Size))
+	answer, err := c.withKey(u.Key).open(ctx, http.MethodPut, filePath(u.Name)+"?progress=true&"+query, io.NewSectionReader(u.Content, 0, u.Size))
 	if err != nil {
 		return tidecast.File{}, err
 	}

@@ -23,9 +23,7 @@ func (c *Client) Send(ctx context.Context, report tidecast.Report) (status tidec
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, savePatience, silentFor(savePatience))
 	defer cancel()
-	keyed := *c
-	keyed.key = report.Key
-	err = keyed.await(ctx, http.MethodPost, "/v1/outbox?"+query.Encode(), report.Body, &status)
+	err = c.withKey(report.Key).await(ctx, http.MethodPost, "/v1/outbox?"+query.Encode(), report.Body, &status)
 	if errors.Is(err, ErrUnreachable) && !errors.Is(err, errNoConnection) && !errors.Is(err, ErrBusy) {
 		err = fmt.Errorf("not known whether queued: %w", err)
 	}

@@ -105,6 +105,7 @@ func (d *download) end() {
 
 func (s *Server) putFile(w http.ResponseWriter, r *http.Request, name string) {
 	upload := tidecast.Upload{Name: name, Content: stallGuard{r.Body, http.NewResponseController(w)}, Size: max(r.ContentLength, 0), SHA256: r.URL.Query().Get("sha256")}
+	upload.Key, upload.New = givenKey(r), isSet(r, "new")
 	err := upload.Check()
 	if r.Header.Get("Content-Range") != "" {
 		err = errors.New("to resume, send the whole file again: the post passes over the parts that it has")

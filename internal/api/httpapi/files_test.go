@@ -5,7 +5,11 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 
@@ -107,7 +111,7 @@ func TestAPutAndAGetGoOnAfterTheirNodesRestart(t *testing.T) {
 			}
 		},
 	})
-	if err != nil || file.Cursor.Seq > parts+3 { // the index, and a manifest for each attempt
+	if err != nil || file.Cursor.Seq > parts+2 { // the index and the manifest
 		t.Fatalf("%+v, %v", file, err)
 	}
 	mesh.Nodes[1].Await("the file", func(s tidecast.Status) bool { return s.Delivered >= file.Cursor.Seq })
@@ -120,6 +124,52 @@ func TestAPutAndAGetGoOnAfterTheirNodesRestart(t *testing.T) {
 	restart(1)
 	if rest, err := io.ReadAll(reader); !bytes.Equal(append(start, rest...), content) {
 		t.Errorf("it gets %d and %d bytes, %v", len(start), len(rest), err)
+	}
+}
+
+func TestAPutWhoseAnswerIsLostDoesNotReplaceALaterVersion(t *testing.T) {
+	t.Parallel()
+	post, ctx := meshtest.Start(t, 3).Nodes[0], meshtest.Context(t)
+	var lost atomic.Bool
+	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: post.HTTP})
+	relay.ModifyResponse = func(answer *http.Response) error {
+		lines, err := io.ReadAll(answer.Body)
+		if answer.Request.Method == http.MethodPut && bytes.Contains(lines, []byte(`"sha256"`)) && !lost.Swap(true) {
+			lines = nil
+		}
+		_, answer.Body = answer.Body.Close(), io.NopCloser(bytes.NewReader(lines))
+		return err
+	}
+	proxy := httptest.NewServer(relay)
+	defer proxy.Close()
+	var later tidecast.File
+	earlier, err := client.Nodes{client.New(proxy.Listener.Addr().String(), "")}.PutFile(ctx, client.Upload{
+		Name: "plan", Content: strings.NewReader("old"), Size: 3,
+		Trouble: func(error) {
+			if lost.Load() {
+				later = put(t, post, "plan", []byte("new"))
+			}
+		},
+	})
+	if err != nil || earlier.Cursor.Seq >= later.Cursor.Seq {
+		t.Fatalf("the put ends with %+v, %v, and the later one with %+v", earlier, err, later)
+	}
+	post.Await("the later version", func(s tidecast.Status) bool { return s.Delivered >= later.Cursor.Seq })
+	if all, err := post.Files(ctx); err != nil || len(all) != 1 || all[0].SHA256 != later.SHA256 {
+		t.Errorf("the post lists %+v, %v", all, err)
+	}
+}
+
+func TestAPutsKeyCoversItsNameAndContent(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	var last uint64
+	for _, each := range []struct{ key, name, content string }{{"k", "a", "1"}, {"k", "a", "2"}, {"k", "b", "2"}, {"l", "a", "1"}, {"", "a", "1"}, {"", "a", "1"}} {
+		file, err := post.PutFile(meshtest.Context(t), tidecast.Upload{Key: each.key, Name: each.name, Content: strings.NewReader(each.content)})
+		if err != nil || file.Cursor.Seq <= last {
+			t.Fatalf("after number %d, %v is put as %+v, %v", last, each, file, err)
+		}
+		last = file.Cursor.Seq
 	}
 }
 

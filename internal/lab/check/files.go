@@ -48,9 +48,9 @@ func (j *judge) readFiles() {
 	}
 }
 
-// mayRepeat is how often an update may come again in one history. A part is sent again only by a post that may have lost it.
+// mayRepeat is how often an update may come again in one history. Only a part is sent again, and only by a post that may have lost it.
 func (j *judge) mayRepeat(u *update) int {
-	if u.twins > 0 && u.Hash != record.HiddenPart && j.stream.pieces[u.ID-firstPieceID].offer.Step == record.FilePart && j.mesh.postDamaged > j.end {
+	if u.twins > 0 && u.Hash != record.HiddenPart && (j.stream.pieces[u.ID-firstPieceID].offer.Step != record.FilePart || j.mesh.postDamaged > j.end) {
 		return 0
 	}
 	return u.twins

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -30,7 +31,7 @@ func (p *publisher) putFile(ctx context.Context, entry int) {
 		return
 	}
 	content, _ := io.ReadAll(p.Scenario.FileContent(entry)) // never fails
-	oneAttempt := client.Upload{Name: file.Name, Content: bytes.NewReader(content), Size: int64(file.Bytes), Patience: time.Nanosecond}
+	oneAttempt := client.Upload{Name: file.Name, Content: bytes.NewReader(content), Size: int64(file.Bytes), Key: strconv.Itoa(entry), Patience: time.Nanosecond}
 	for ; ctx.Err() == nil; p.sleepUntil(ctx, p.now()+retryEvery) {
 		node, l := p.current()
 		if claim := p.claimOf(ctx, node); l == nil || claim == nil || !claim.Accepting {

@@ -8,6 +8,7 @@ import (
 	"hash"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -79,7 +80,7 @@ func (p *putter) step(h *host) time.Duration {
 
 func (p *putter) begin(h *host) {
 	p.attempts++
-	put := &files.Put{Name: h.sim.scenario.Files[p.entry].Name, ID: ledger.PublisherID{5}}
+	put := &files.Put{Name: h.sim.scenario.Files[p.entry].Name, ID: ledger.PublisherID{5}, Key: strconv.Itoa(p.entry), New: p.attempts == 1}
 	binary.BigEndian.PutUint64(put.ID[8:], uint64(p.entry)<<32|p.attempts)
 	put.Answered = func() {
 		if o := put.Outcome; put.Done && o.Verdict == ledger.Accepted {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -87,7 +88,7 @@ func noise(size int) []byte {
 }
 
 func (s *stream) put(content []byte) *Put {
-	p, now := &Put{Name: "f", ID: ledger.PublisherID{byte(len(s.updates))}}, time.Duration(0)
+	p, now := &Put{Name: "f", Key: strconv.Itoa(len(s.updates))}, time.Duration(0)
 	for body := range slices.Chunk(content, PartSize) {
 		for ; !p.HasRoom(); now += time.Second {
 			p.Step(now, s)

@@ -46,8 +46,11 @@ type Progress struct {
 // Put is one attempt to put a file. It keeps nothing for the next, which finds every part that was accepted in the log.
 type Put struct {
 	Name string
-	// ID is this put's alone.
+	// ID is this attempt's alone.
 	ID ledger.PublisherID
+	// Key is the same for all attempts of one put, which so have one manifest between them. New says that this is the first.
+	Key string
+	New bool
 	// Answered, if set, is called on the node's loop after each answer of the post's. Step is then due.
 	Answered func()
 
@@ -137,13 +140,20 @@ func (p *Put) startIndex() {
 }
 
 func (p *Put) offerManifest(now time.Duration, post Post) {
-	isNew := !p.tried
+	isNew := p.New && !p.tried
 	p.manifest.Root, p.open, p.tried = p.refs, 1, true
 	value, _ := json.Marshal(p.manifest) // it always encodes
 	post.Offer(now, ledger.Offer{
-		Publisher: p.ID, Counter: 1, Body: value, Label: packet.Label{Subject: Prefix + p.Name}, New: isNew,
-		Done: func(now time.Duration, o ledger.Outcome) { p.hear(now, o, o.RetryAfter == 0 || o.Unreadable > 0) },
+		Publisher: p.publisher(), Counter: 1, Body: value, Label: packet.Label{Subject: Prefix + p.Name}, New: isNew,
+		Alike: true, // since an earlier attempt, the parts may have got other numbers
+		Done:  func(now time.Duration, o ledger.Outcome) { p.hear(now, o, o.RetryAfter == 0 || o.Unreadable > 0) },
 	})
+}
+
+// publisher covers the file too, so that a key which is used twice by mistake loses nothing. Only the key can hold a slash.
+func (p *Put) publisher() ledger.PublisherID {
+	named := digestOf([]byte(Prefix + p.Name + "/" + p.manifest.SHA256 + "/" + p.Key))
+	return ledger.PublisherID(named[digestSize-len(ledger.PublisherID{}):]) // a part with these very bytes is named by the digest's start
 }
 
 func (p *Put) hear(now time.Duration, o ledger.Outcome, final bool) {

@@ -176,7 +176,7 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 		outcome := d.node.NotLeading()
 		outcome.Untaken = true
 		d.turnAway(now, t, outcome)
-	case d.joinEarlier(now, t), d.refuseOutOfOrder(now, t, offer.Skips):
+	case d.joinEarlier(now, t, offer.Alike), d.refuseOutOfOrder(now, t, offer.Skips):
 	case d.node.Obstacle(now) != "":
 		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: d.node.Obstacle(now), RetryAfter: SlowRetry})
 	case t.Bulk:

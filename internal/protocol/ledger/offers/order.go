@@ -142,14 +142,15 @@ var (
 	branchComing = Outcome{Verdict: Unknown, Untaken: true, Reason: "the post waits for a stranded branch, which may hold this update", RetryAfter: SlowRetry}
 	passed       = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this publisher has gone on without this update, and only a tablet that is out of reach " +
 		"can show whether it was published: bring every tablet into reach, or revoke those that are lost"}
-	overtaken = Outcome{Verdict: Unknown, Untaken: true, Reason: "a later update of this publisher is waiting", RetryAfter: SlowRetry}
-	untraced  = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
+	overtaken  = Outcome{Verdict: Unknown, Untaken: true, Reason: "a later update of this publisher is waiting", RetryAfter: SlowRetry}
+	earlierTry = Outcome{Verdict: Unknown, Untaken: true, Reason: "an earlier attempt at this update is waiting", RetryAfter: SlowRetry}
+	untraced   = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
 		"bring every tablet into reach, publish without a key, or run `tidecast promote --forget-keys`"}
 )
 
 // joinEarlier reports whether t's publisher and counter are or may be taken. If so it gives t the
 // fate of the first, or refuses it where their contents differ.
-func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
+func (d *Desk) joinEarlier(now time.Duration, t *ticket, alike bool) bool {
 	if first := d.findWaiting(t.Record); first != nil {
 		d.repaid(now, t)
 		first.share(t)
@@ -161,7 +162,7 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
 	switch {
 	case s == repeat.Unindexed:
 		d.turnAway(now, t, stillReading)
-	case s == repeat.Present:
+	case s == repeat.Present, s == repeat.Different && alike:
 		d.repaid(now, t)
 		d.awaitAcceptance(now, t)
 	case t.Bulk && (s == repeat.Unreadable || s == repeat.Untraced) && d.node.Mending():
@@ -170,6 +171,8 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
 		return false
 	case s == repeat.Different:
 		d.refuseForGood(now, t, d.reused(now, t))
+	case rival && alike:
+		d.turnAway(now, t, earlierTry)
 	case rival:
 		d.refuseForGood(now, t, Outcome{Reason: fmt.Sprintf(nameReused, "which is waiting")})
 	case s == repeat.Passed && !d.node.HolesAreFinal(now):
