@@ -99,6 +99,23 @@ func TestARepeatSharesTheFateOfTheFirstAtEveryStage(t *testing.T) {
 	}
 }
 
+func TestAnOfferThatIsAlikeIsARepeatWhateverItsBytes(t *testing.T) {
+	o := newOffice(1)
+	again := func() (outcome Outcome) {
+		o.Offer(0, Offer{Publisher: packet.Publisher{'a'}, Counter: 1, Body: []byte("y"), Alike: true, Done: func(_ time.Duration, got Outcome) { outcome = got }})
+		return outcome
+	}
+	first := o.offer('a', 1, "x")
+	if got := again(); got.Verdict != Unknown || got.RetryAfter == 0 {
+		t.Errorf("while the first waits: %+v", got)
+	}
+	o.number()
+	o.AcceptUpTo(0, 1)
+	if got := again(); got.Verdict != Accepted || got.Cursor != first.Cursor || !got.Repeat || len(o.log) != 1 {
+		t.Errorf("after %+v came %+v", first, got)
+	}
+}
+
 func TestALaterCounterNeverPassesARefusedOneEvenInTheNextTerm(t *testing.T) {
 	o := newOffice(2)
 	o.obstacle = "no witnesses"
