@@ -3,13 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 22
+## Open: 21
 
 | Kind | Bug |
 | --- | --- |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | wrong | [Eight trials break a promise, and are not traced](eight-trials-are-untraced.md) |
-| wrong | [A put's own retry can replace a newer version of its file](retried-put-replaces-a-newer-file.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
@@ -44,7 +43,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 692
+## Fixed: 693
 
 | Kind | Bug |
 | --- | --- |
@@ -411,6 +410,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A segment from an old backup was delivered as the stream](restored-tablet-delivers-an-old-branch.md) |
 | wrong | [The cursor in a notice led back into the branch at another node](resume-cursor-leads-back-into-the-branch.md) |
 | wrong | [The cursor in a notice led back into a thief's branch at another node](resume-leads-back-into-a-void-branch.md) |
+| wrong | [A put's own retry could replace a newer version of its file](retried-put-replaces-a-newer-file.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
 | wrong | [A folder that came back gave a new name to the last reading that another bridge had confirmed](returning-folder-renames-the-last-confirmed-reading.md) |
 | wrong | [An update was refused as a reuse of its key, and then came back with a branch](reused-key-is-refused-and-comes-back.md) |
