@@ -11,3 +11,6 @@ The load is flat out with 600 subjects, and files at the post have been cut. The
 Seed 4611686018436525067 looks alike: subjects, small disks, and 69 to 78% at one tablet, on a tree of links of 80 packets/s. Loss plays no part. From 88 to 107 s, fetched parcels take up to 78 frames a second of that
 tablet's only link, while the live stream waits. A reader of the state is then 5,000 packets behind, in history that its node has shed.
 Of 3,140 packets ordered in 24 s, 852 go before the stream as pages do, and 292 as a reader's last second. Why so many has not been traced.
+
+Seed 4611686018519389644 is the same fault, on a triangle of links of 80 that is flat out. A reader of the state joins at 87.7 s. From then until 100 s, parcels take about 50 frames a second of the post's link to its tablet.
+The site gets 66% of its cut, and is 5.7 s late.

@@ -4,4 +4,4 @@ import pathlib
 from simulated import judge
 
 trials = pathlib.Path(__file__).parent / "trials"
-judge(*((trials / f"{seed}.yaml").read_text() for seed in (4611686018527392676, 4611686018436525067)))
+judge(*((trials / f"{seed}.yaml").read_text() for seed in (4611686018527392676, 4611686018436525067, 4611686018519389644)))
