@@ -74,6 +74,7 @@ type box struct {
 	members   []*member
 	byNode    map[int]*member
 	publisher *publisher // nil on all boxes but one
+	doorToken string     // empty if the publisher is on the first post's box
 
 	began    chan struct{} // closed once the fields below are set
 	zero     time.Time
@@ -90,6 +91,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	meta := b.meta()
 	if len(meta.Owns) > mostNodes {
 		return fmt.Errorf("this box would run %d nodes, and the limit is %d: give more --boxes, or use sim", len(meta.Owns), mostNodes)
+	}
+	if placement.Publisher(b.Scenario, meta.Boxes) != b.boxOf[0] {
+		b.doorToken = fmt.Sprintf("%016x", runID(meta))
 	}
 	// Many small boxes may share a machine, and each would otherwise keep threads for all its cores.
 	// The air keeps one processor to itself, even asleep.

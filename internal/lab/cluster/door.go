@@ -45,5 +45,13 @@ func (m *member) answer(caller net.Conn) {
 // throughDoor stands for every life of a first post that is on another box.
 func (b *box) throughDoor(ctx context.Context) *life {
 	address := b.Boxes[b.boxOf[0]].String()
-	return &life{ctx: ctx, http: address, client: client.New(address, "")}
+	return &life{ctx: ctx, http: address, client: client.New(address, b.tokenOf(0))}
+}
+
+// tokenOf is empty for a node that only its own machine can call. Every box can work out the first post's, as it can the site's keys.
+func (b *box) tokenOf(node int) string {
+	if node != 0 {
+		return ""
+	}
+	return b.doorToken
 }

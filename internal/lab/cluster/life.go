@@ -39,14 +39,14 @@ type life struct {
 }
 
 // startLife starts a node and waits until it says where it listens.
-func startLife(ctx context.Context, program string, args []string, folder string) (*life, error) {
+func startLife(ctx context.Context, program string, args []string, folder, token string) (*life, error) {
 	l := &life{command: exec.Command(program, args...), output: filepath.Join(folder, "stderr.txt"), exited: make(chan struct{})}
 	stderr, err := os.Create(l.output)
 	if err != nil {
 		return nil, err
 	}
 	// With a thread for every core of a large box, idle nodes would spend their time looking for work.
-	l.command.Stderr, l.command.Env = stderr, append(os.Environ(), "GOMAXPROCS=1", vfs.InMemoryVariable+"=1")
+	l.command.Stderr, l.command.Env = stderr, append(os.Environ(), "GOMAXPROCS=1", vfs.InMemoryVariable+"=1", "TIDECAST_TOKEN="+token)
 	stdout, err := l.command.StdoutPipe()
 	if err == nil {
 		err = spawn(l.command)

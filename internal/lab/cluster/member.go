@@ -253,11 +253,11 @@ func (m *member) start(ctx context.Context) error {
 		}
 		args = append(args, "--journal-unsynced")
 	}
-	started, err := startLife(ctx, m.Program, args, string(m.disk))
+	started, err := startLife(ctx, m.Program, args, string(m.disk), m.tokenOf(m.node))
 	if err != nil {
 		return err
 	}
-	started.client = client.New(started.http, "")
+	started.client = client.New(started.http, m.tokenOf(m.node))
 	started.users.Go(func() { m.read(started) })
 	m.life.Store(started)
 	if m.publisher != nil {

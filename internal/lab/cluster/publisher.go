@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ const (
 	savedAtOnce = 256
 	// silenceLimit is how long a post may say nothing to an offer before that counts as having no answer.
 	silenceLimit = 30 * time.Second
+	// usualRefusal is how long a post may refuse offers without remark, as it does while its links form.
+	usualRefusal = 5 * time.Second
 )
 
 // publisher offers the scenario's load to whichever process is the post, through the client API.
@@ -41,6 +44,8 @@ type publisher struct {
 	open     []scenario.Update // recorded and not yet accepted
 	ended    uint64            // the highest counter of which an attempt has been recorded
 	heardAt  time.Duration     // when a post last answered
+	notedAt  time.Duration     // when an offer was last accepted, or the watcher was told why one was not
+	noted    string            // that reason
 	progress medium.Progress
 	follower scenario.Follower
 	claims   []scenario.Claim // the last answers of the nodes that say that they are the post
@@ -89,7 +94,11 @@ func (p *publisher) run(ctx context.Context) {
 	for ctx.Err() == nil && p.now() < p.Scenario.Duration {
 		if node, post := p.current(); post != nil {
 			if post != last {
-				p.Watcher.Note(p.now(), fmt.Sprintf("publishing to the post, whose live page is at http://%s/", post.http))
+				page := url.URL{Scheme: "http", Host: post.http, Path: "/"}
+				if token := p.tokenOf(node); token != "" {
+					page.User = url.UserPassword("box", token)
+				}
+				p.Watcher.Note(p.now(), "publishing to the post, whose live page is at "+page.String())
 			}
 			last = post
 			p.offerTo(ctx, node, post)
@@ -262,4 +271,15 @@ func (p *publisher) answered(node int, attempt client.Attempt) {
 		p.heardAt = answer.At
 	}
 	p.recorder.Answer(answer)
+	p.explain(node, attempt.Outcome)
+}
+
+// explain tells the watcher why offers are not accepted, at once if no retry can help.
+func (p *publisher) explain(node int, outcome tidecast.Outcome) {
+	if now := p.now(); outcome.Verdict == tidecast.Accepted {
+		p.noted, p.notedAt = "", now
+	} else if outcome.Reason != p.noted && (outcome.Verdict == tidecast.Refused && outcome.RetryAfter == 0 || now > p.notedAt+usualRefusal) {
+		p.noted, p.notedAt = outcome.Reason, now
+		p.Watcher.Note(now, fmt.Sprintf("%s is not accepting updates: %s", nodeName(node), outcome.Reason))
+	}
 }

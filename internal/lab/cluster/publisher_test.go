@@ -110,3 +110,22 @@ func TestAReaderWaitsAtAHoleAndItsNodeHasNotFailed(t *testing.T) {
 		t.Errorf("the faults are %+v", faults)
 	}
 }
+
+func TestARefusalIsExplainedOnceAndAtOnceIfNoRetryCanHelp(t *testing.T) {
+	var said bytes.Buffer
+	b := boxAt(t, -time.Hour, burst)
+	b.Watcher = NewTerminal(&said, b.Scenario.Duration)
+	p := newPublisher(b, 0)
+	refuse := func(reason string, retryAfter time.Duration, want int) {
+		t.Helper()
+		p.answered(0, client.Attempt{Counter: 1, Sent: b.zero, Outcome: tidecast.Outcome{Verdict: tidecast.Refused, Reason: reason, RetryAfter: retryAfter}})
+		if bytes.Count(said.Bytes(), []byte(reason)) != want {
+			t.Errorf("want %q %d times, and the box said %q", reason, want, &said)
+		}
+	}
+	refuse("no witnesses yet", time.Second, 0)
+	refuse("wrong token", 0, 1)
+	refuse("wrong token", 0, 1)
+	b.zero = b.zero.Add(-2 * time.Hour)
+	refuse("no witnesses yet", time.Second, 1)
+}
