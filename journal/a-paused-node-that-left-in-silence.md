@@ -1,6 +1,6 @@
 # A paused node that left in silence
 
-Twice a test in `test/bridges` failed because its post had gone, with no word in its log. Both tests pause the post with SIGSTOP.
+Twice a test in `test/system/bridges` failed because its post had gone, with no word in its log. Both tests pause the post with SIGSTOP.
 
 **Wrong guesses.** A process dies with the thread that started it, and one test moves a thread to another network, but that thread outlives the test. A node starts itself again before it prints anything, but 15,713 starts under load all worked.
 So did 117 runs of `TestEventsFollowThePostToASpare`, four at a time.

@@ -4,7 +4,7 @@
 
 Five nodes on loopback must carry 20,000 updates of 1 KB a second, with the code that is tuned to sleep at 300. The first build
 carried 27,000. Putting the node on one thread, to [save wake-ups](cheap-wake-ups.md), then lost that. All figures are from
-`test/speed`, on a machine that other programs kept at a load of 35 to 75.
+`test/system/speed`, on a machine that other programs kept at a load of 35 to 75.
 
 | threads | updates/s, two runs at load 75 |
 | --- | --- |

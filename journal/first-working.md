@@ -47,5 +47,5 @@ Each is in [admission](admission.md), [link rates](link-rates.md) or [the audit]
 
 ## A real tablet's cost
 
-`go test ./test/speed -bench Cost -benchtime 1x`, five nodes on UDP at 300 packets/s, three runs of each in turn on an idle machine. The worst tablet used
+`go test ./test/system/speed -bench Cost -benchtime 1x`, five nodes on UDP at 300 packets/s, three runs of each in turn on an idle machine. The worst tablet used
 3.15 to 3.36% of a core at the tag and 3.13 to 3.33% at ccab191, in 23 MB. That is no change: the [work on wake-ups](cheap-wake-ups.md) came before the tag.

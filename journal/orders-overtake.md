@@ -5,7 +5,7 @@
 The post had one queue. When the mesh carried half of what was offered, an evacuation order stood behind whatever came before it, and a
 500 KB photo takes nine seconds on a link of 60 packets a second. A photo also filled the room by itself, so everybody else was refused.
 
-`BenchmarkOrders` in `test/speed` shows it on real processes. One throttled link of 60 leads to the far tablet. A stream offers 120 KB a
+`BenchmarkOrders` in `test/system/speed` shows it on real processes. One throttled link of 60 leads to the far tablet. A stream offers 120 KB a
 second, and a photo comes every 15 s. Orders go out every 1.7 s by command, by one HTTP request and by one Go call. The last two do not
 retry. The machine was busy with other work during all of these runs.
 

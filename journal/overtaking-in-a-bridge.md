@@ -10,7 +10,7 @@ half of what was offered, an order waited behind everything that the bridge had 
 
 ## What each part gains
 
-`go test ./test/bridges -run Overloaded -v -overload 60s` runs four real nodes in a row, with one link of 60 datagrams a second. It offers 90
+`go test ./test/system/bridges -run Overloaded -v -overload 60s` runs four real nodes in a row, with one link of 60 datagrams a second. It offers 90
 messages of 1 KB a second that cannot be compressed, a 500 KB photo every 15 s, and 36 orders. For CoT the small messages are the positions of
 100 units. Each row is one run from a cold start, on a busy machine, with the same nodes. The window then grew twice as fast as it does now.
 

@@ -9,7 +9,7 @@ not open its own log.
 ## Rationing
 
 A batch that leaves its reader behind makes the next such batch wait ten times as long as it took to read, unless the same reader is alone.
-`go test ./test/daytwo -run - -bench Readers -benchtime 1x` sends 300 updates a second through the busy tablet, here on a machine with a load of 50:
+`go test ./test/system/daytwo -run - -bench Readers -benchtime 1x` sends 300 updates a second through the busy tablet, here on a machine with a load of 50:
 
 | 100 readers of history | threads | updates a second behind it | p99 delay | history read a second |
 | --- | --- | --- | --- | --- |

@@ -12,7 +12,7 @@ network namespaces, with 300 updates a second offered:
 | 500 kbit/s, and 2 Mbit/s is added | 48 | 212 and 217 |
 | 240 listed peers off, and a send buffer of 208 KB | 241 | 300 |
 
-All nine odd ways of addressing a LAN in `test/paths` failed, as did a NAT in front of a second address. Each figure is one
+All nine odd ways of addressing a LAN in `test/system/paths` failed, as did a NAT in front of a second address. Each figure is one
 run of 20 s of `BenchmarkOffered300`.
 
 ## Sizes: cut frames in the radio

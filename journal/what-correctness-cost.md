@@ -1,7 +1,7 @@
 # What the fixes for correctness cost in speed
 
 The third release (da554ec) and 3d45208 were timed in turn, three runs each, on an idle machine with 32 cores. The command was
-`go test -run - -benchtime 1x -bench 'Mesh|Waiters' ./test/speed`. The figures are updates a second, in the order of the runs.
+`go test -run - -benchtime 1x -bench 'Mesh|Waiters' ./test/system/speed`. The figures are updates a second, in the order of the runs.
 
 | case | third release | with the fixes |
 | --- | --- | --- |

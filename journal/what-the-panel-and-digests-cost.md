@@ -1,7 +1,7 @@
 # What the panel, digests and labels cost
 
 cc24e33 and 9b1dfd4 were timed in turn, three runs each, on an idle machine with 32 cores. The command was
-`go test -run - -benchtime 1x -bench 'Mesh|Waiters' ./test/speed`. The figures are updates a second, in the order of the runs.
+`go test -run - -benchtime 1x -bench 'Mesh|Waiters' ./test/system/speed`. The figures are updates a second, in the order of the runs.
 
 | case | cc24e33 | 9b1dfd4 |
 | --- | --- | --- |

@@ -6,7 +6,7 @@ At 600 packets a second, a relay and the post were each to take half the process
 No benchmark had a tablet that relayed, so `BenchmarkRelay` runs five processes in a chain on loopback:
 
 ```sh
-go test -run - -benchtime 1x -bench 'Relay|Cost' ./test/speed -cost-rate 600 -cost-seconds 20
+go test -run - -benchtime 1x -bench 'Relay|Cost' ./test/system/speed -cost-rate 600 -cost-seconds 20
 ```
 
 `TIDECAST_BINARY` names another build. The machines had no counters of cycles, so the shares below are samples by `perf record -e cpu-clock`.

@@ -34,7 +34,7 @@ func TestReadNeedsNoNodeAndNoKey(t *testing.T) {
 		t.Fatal(err)
 	}
 	slack := time.Second
-	if os.Getenv("TIDECAST_WILD_CLOCK") != "" { // test/purity has the wall clock jump by two days, and its seconds turn apart from its nanoseconds
+	if os.Getenv("TIDECAST_WILD_CLOCK") != "" { // test/layers has the wall clock jump by two days, and its seconds turn apart from its nanoseconds
 		slack += 48*time.Hour + time.Second
 	}
 	if live.Time.Before(began.Add(-slack)) || live.Time.After(time.Now().Add(slack-time.Second)) {

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `K12`
 - Found by: review
-- Test: `TestAMessageIsAcknowledgedOnlyOnceTheMeshHasIt` in `test/bridges`
+- Test: `TestAMessageIsAcknowledgedOnlyOnceTheMeshHasIt` in `test/system/bridges`
 
 **How it showed.** The promise had no condition, and the example puts the broker on the post.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestABrokerIsSentNoPacketOverItsLimit` in `test/bridges`
+- Test: `TestABrokerIsSentNoPacketOverItsLimit` in `test/system/bridges`
 
 **How it showed.** With `max_packet_size 2048` and 80 sensors at QoS 0, mosquitto hung up at every confirmation. 80 of 2,400 readings were published.
 

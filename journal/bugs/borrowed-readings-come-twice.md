@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestWhatAPostTookFromAStoppedBridgeComesOnceThoughAnotherBorrowsIt` in `test/bridges`
+- Test: `TestWhatAPostTookFromAStoppedBridgeComesOnceThoughAnotherBorrowsIt` in `test/system/bridges`
 
 **How it showed.** Two bridges with one folder were stopped while the post had no tablets. All 20 readings that the post had taken from the second came twice if the first started first. No release had this.
 

@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy` in `test/bridges`
+- Test: `TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy` in `test/system/bridges`
 
 **How it showed.** A spare took over in a split, and handed the role back after the heal. No reading was published for up to five minutes. No release had this.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestABridgeComesBackToItsBrokerWhileItsPostIsCutOff` in `test/bridges`
+- Test: `TestABridgeComesBackToItsBrokerWhileItsPostIsCutOff` in `test/system/bridges`
 
 **How it showed.** The broker restarted while the post accepted nothing. None of 100 readings at QoS 0 that were sent 15 s later was published.
 

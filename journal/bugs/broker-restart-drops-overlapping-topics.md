@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestOverlappingTopicsLoseNothingAtABrokerThatHasRestarted` in `test/bridges`
+- Test: `TestOverlappingTopicsLoseNothingAtABrokerThatHasRestarted` in `test/system/bridges`
 
 **How it showed.** With `gauges/#` and `gauges/weir`, none of the 100 readings on the weir that came between a restart of mosquitto and the reconnection was published. All were confirmed. No release had this.
 

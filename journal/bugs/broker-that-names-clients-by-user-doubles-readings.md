@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `clients/broker-that-names-clients-by-user-doubles-readings`
 - Found by: an independent tester (a model)
-- Test: `TestABrokerThatNamesClientsAfterTheirUserLosesAndRepeatsNothing` in `test/bridges`
+- Test: `TestABrokerThatNamesClientsAfterTheirUserLosesAndRepeatsNothing` in `test/system/bridges`
 
 **How it showed.** With mosquitto's `use_username_as_clientid`, the bridge reconnected for ever, and most readings came twice.
 

@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAChangeBehindABacklogHoldsUpAndRepeatsNoOrder` in `test/bridges`
+- Test: `TestAChangeBehindABacklogHoldsUpAndRepeatsNoOrder` in `test/system/bridges`
 
 **How it showed.** With 128 MiB waiting, or a slow link to the broker, one message on a newly urgent topic held up every order for over 50 s. After a topic was added, orders came twice until the backlog had been read.
 

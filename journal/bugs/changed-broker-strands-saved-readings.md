@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `changed-broker-strands-saved-readings`
 - Found by: review
-- Test: `TestWhatWasSavedGoesOnceAfterAChangeOfBroker` in `test/bridges`
+- Test: `TestWhatWasSavedGoesOnceAfterAChangeOfBroker` in `test/system/bridges`
 
 **How it showed.** By reading the code: a bridge that is pointed at a replacement for a lost broker never opened its old spool.
 

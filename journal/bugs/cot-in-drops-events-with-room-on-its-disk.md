@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `leads/cot-in-drops-events-with-room-on-its-disk`
 - Found by: an independent tester (a model)
-- Test: `TestABacklogLargerThanMemoryWaitsOnDiskAndAnEmergencyPassesIt` in `test/bridges`
+- Test: `TestABacklogLargerThanMemoryWaitsOnDiskAndAnEmergencyPassesIt` in `test/system/bridges`
 
 **How it showed.** 176 of 2,400 drawings, and all 100 markers after them, were thrown away.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `deleted-folder-loses-what-waits`
 - Found by: review
-- Test: `TestAFolderThatIsDeletedUnderABridgeIsWrittenAgain` in `test/bridges`
+- Test: `TestAFolderThatIsDeletedUnderABridgeIsWrittenAgain` in `test/system/bridges`
 
 **How it showed.** After its folder was removed, a bridge that was stopped lost all that waited.
 

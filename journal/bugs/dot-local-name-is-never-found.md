@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `reports/dot-local-name-is-never-found`
 - Found by: an independent tester (a model)
-- Test: `TestANameInDotLocalIsFoundWithNoNameServerAndNoRoute` in `test/paths`
+- Test: `TestANameInDotLocalIsFoundWithNoNameServerAndNoRoute` in `test/system/paths`
 
 **Cause.** The program is static, so it has Go's resolver, which does not do multicast DNS.
 

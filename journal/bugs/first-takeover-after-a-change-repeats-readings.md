@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestATakeoverRepeatsNothingThatWasOnItsWay` in `test/bridges`
+- Test: `TestATakeoverRepeatsNothingThatWasOnItsWay` in `test/system/bridges`
 
 **How it showed.** The first 20 readings after a change of topics were on their way when the bridge was killed. A standby published them all again.
 

@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestANodeLinksBeforeItHasItsHTTPAddress` in `test/paths`
+- Test: `TestANodeLinksBeforeItHasItsHTTPAddress` in `test/system/paths`
 
 **How it showed.** A spare served HTTP on its Wi-Fi address, as the page on alerts asks. It restarted out of range of that Wi-Fi, and exited 18 times in 40 s. The tablet behind it, on another network, got nothing.
 

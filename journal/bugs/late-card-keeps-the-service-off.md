@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestTheNodeWaitsForACardOfItsOwn` in `test/units`
+- Test: `TestTheNodeWaitsForACardOfItsOwn` in `test/packaged/units`
 
 **How it showed.** This was a lead, from reading the unit, and was not staged. systemd tests once whether the node's key exists. It does not wait for a mount that is marked `nofail`, so it would skip the node until the next boot.
 

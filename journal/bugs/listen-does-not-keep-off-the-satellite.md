@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `runbook/listen-does-not-keep-off-the-satellite`
 - Found by: an independent tester (a model)
-- Test: `TestANodeKeepsToTheCardThatItListensOn` in `test/paths`
+- Test: `TestANodeKeepsToTheCardThatItListensOn` in `test/system/paths`
 
 **How it showed.** A tablet that listened on its Wi-Fi address got the whole stream by its satellite card.
 

@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: `runbook/listen-on-a-second-address-never-links`
 - Found by: an independent tester (a model)
-- Test: `TestNodesThatListenOnTheirSecondAddressesFindEachOther` in `test/paths`
+- Test: `TestNodesThatListenOnTheirSecondAddressesFindEachOther` in `test/system/paths`
 
 **How it showed.** Three machines on one switch had no link after 40 s, and no trouble was shown.
 

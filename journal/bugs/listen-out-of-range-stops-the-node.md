@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `runbook/listen-out-of-range-stops-the-node`
 - Found by: an independent tester (a model)
-- Test: `TestANodeStartsBeforeItHasItsAddress` in `test/paths`
+- Test: `TestANodeStartsBeforeItHasItsAddress` in `test/system/paths`
 
 **How it showed.** It exited at every start, so the crew could not read what its own disk held.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestTheBarrierStandsForABridgeThatTakesOver` in `test/bridges`
+- Test: `TestTheBarrierStandsForABridgeThatTakesOver` in `test/system/bridges`
 
 **How it showed.** Order 1 waited behind 1,200 readings on a broker link of 30 KB/s. Its topic was made urgent, and order 2 was sent. The stream had 2, 1.
 

@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: `moved-alarm-waits-long-after-its-backlog`
 - Found by: an independent tester (a model)
-- Test: `TestATopicThatIsMadeUrgentWaitsForNoSteadyStream` in `test/bridges`
+- Test: `TestATopicThatIsMadeUrgentWaitsForNoSteadyStream` in `test/system/bridges`
 
 **How it showed.** A topic was made urgent behind 1 MB on a broker link of 50 KB/s, while a camera went on at 45 KB/s. Its old message came after 13 s, and its new one after 164 s.
 

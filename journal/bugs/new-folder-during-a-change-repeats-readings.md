@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestATakeoverRepeatsNothingThatWasOnItsWay` in `test/bridges`
+- Test: `TestATakeoverRepeatsNothingThatWasOnItsWay` in `test/system/bridges`
 
 **How it showed.** 191 of 3,000 readings came twice. Random moves of topics among bridges, with kills and two folders, repeated up to 235 at a step and lost none.
 

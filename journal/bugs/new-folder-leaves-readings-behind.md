@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `new-folder-leaves-readings-behind`
 - Found by: review
-- Test: `TestOtherTopicsAndAnotherFolderAtOnceLeaveNothingBehind` in `test/bridges`
+- Test: `TestOtherTopicsAndAnotherFolderAtOnceLeaveNothingBehind` in `test/system/bridges`
 
 **How it showed.** None of 10 waiting readings was published.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `leads/new-topic-leaves-readings-behind`, `bridges/only-urgent-topics-new-session`, `K11`
 - Found by: an independent tester (a model)
-- Test: `TestWhatWaitsGoesOnceAndInOrderHoweverTheTopicsChange` in `test/bridges`
+- Test: `TestWhatWaitsGoesOnceAndInOrderHoweverTheTopicsChange` in `test/system/bridges`
 
 **How it showed.** After a second `--topic`, or a second `--urgent-topic` with no other, 0 of 50 waiting readings were published.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestATopicKeepsItsOrderThroughAnOutageOfThePostAndTheBroker` in `test/bridges`
+- Test: `TestATopicKeepsItsOrderThroughAnOutageOfThePostAndTheBroker` in `test/system/bridges`
 
 **How it showed.** The post was down for 8 s, and the broker restarted meanwhile. A boat's second report came before its first, and the map kept the older place.
 

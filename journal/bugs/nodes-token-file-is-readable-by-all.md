@@ -3,7 +3,7 @@
 - Kind: security
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestOnlyRootReadsTheSettingsThatMayHoldAToken` in `test/units`
+- Test: `TestOnlyRootReadsTheSettingsThatMayHoldAToken` in `test/packaged/units`
 
 **How it showed.** This was a lead, from reading the package. `/etc/default/tidecast` is the obvious place for `TIDECAST_TOKEN`, which lets its holder publish and promote. Its mode was 0644.
 

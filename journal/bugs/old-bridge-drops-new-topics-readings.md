@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `bridges/old-bridge-drops-new-topics-readings`
 - Found by: an independent tester (a model)
-- Test: `TestABridgeWhosePostCannotAcceptDropsNoOtherBridgesTopic` in `test/bridges`
+- Test: `TestABridgeWhosePostCannotAcceptDropsNoOtherBridgesTopic` in `test/system/bridges`
 
 **How it showed.** 50 of 50 readings were lost when the old machine was switched on, out of reach of the mesh.
 

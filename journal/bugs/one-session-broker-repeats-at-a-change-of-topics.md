@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAChangeOfTopicsRepeatsNothingAtABrokerWithOneSessionForAUser` in `test/bridges`
+- Test: `TestAChangeOfTopicsRepeatsNothingAtABrokerWithOneSessionForAUser` in `test/system/bridges`
 
 **How it showed.** With `use_username_as_clientid`, 20 readings that waited while a topic was added came twice.
 

@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: `runbook/other-subnet-with-a-gateway-never-links`
 - Found by: an independent tester (a model)
-- Test: `TestDiscoveryWhateverTheAddresses` in `test/paths`
+- Test: `TestDiscoveryWhateverTheAddresses` in `test/system/paths`
 
 **How it showed.** On the site's own switch it had no link. Without its default route it linked at once.
 

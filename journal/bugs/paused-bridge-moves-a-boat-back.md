@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestWhatLayInAPausedBridgesSocketIsNotStampedAsNew` in `test/bridges`
+- Test: `TestWhatLayInAPausedBridgesSocketIsNotStampedAsNew` in `test/system/bridges`
 
 **How it showed.** A standby took over from a paused bridge. When that woke, the map went from report 60 back to report 26.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAPowerCutAtTheBrokerAfterAChangeOfTopicsDoublesNoLaterReading` in `test/bridges`
+- Test: `TestAPowerCutAtTheBrokerAfterAChangeOfTopicsDoublesNoLaterReading` in `test/system/bridges`
 
 **How it showed.** All 300 readings that were sent after the cut came again at the bridge's next start.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `qos0-swaps-a-moved-topic`
 - Found by: an independent tester (a model)
-- Test: `TestATopicThatMovesKeepsItsOrderWhateverComesBetween` in `test/bridges`
+- Test: `TestATopicThatMovesKeepsItsOrderWhateverComesBetween` in `test/system/bridges`
 
 **How it shows.** "Open" is sent at QoS 1, and waits behind a backlog. Its topic is made urgent, and "shut" is sent at QoS 0. The stream has shut, open.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestAReadingInTheMiddleOfASwitchComesOnce` in `test/bridges`, and `TestAReadingBetweenAnyTwoRequestsOfASwitchComesOnce` in `internal/api/bridge/mqtt`
+- Test: `TestAReadingInTheMiddleOfASwitchComesOnce` in `test/system/bridges`, and `TestAReadingBetweenAnyTwoRequestsOfASwitchComesOnce` in `internal/api/bridge/mqtt`
 
 **How it shows.** `g/+` becomes `g/#`. A reading that the broker takes between the new subscription and the end of the old one comes twice.
 It is what is left of [a wider bug](stop-in-a-change-doubles-readings.md).

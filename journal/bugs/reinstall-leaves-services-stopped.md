@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAReinstallStartsTheServicesAndAnUpgradeLeavesStoppedOnesAlone` in `test/units`
+- Test: `TestAReinstallStartsTheServicesAndAnUpgradeLeavesStoppedOnesAlone` in `test/packaged/units`
 
 **How it showed.** After `apt remove` and `apt install`, the services were still enabled, but none ran until the next boot.
 

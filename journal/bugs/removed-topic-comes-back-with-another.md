@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `connectors/removed-topic-comes-back-with-another`
 - Found by: an independent tester (a model)
-- Test: `TestARemovedTopicIsDrainedAndThenNotKept` in `test/bridges`
+- Test: `TestARemovedTopicIsDrainedAndThenNotKept` in `test/system/bridges`
 
 **How it showed.** `rain/#` and `cams/#` were removed, and `rain/#` alone was added again. All 300 camera frames that had come meanwhile were published.
 

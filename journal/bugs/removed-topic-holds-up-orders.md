@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestATopicThatIsRemovedOrWidenedBehindABacklogHoldsUpAndRepeatsNoOrder` in `test/bridges`
+- Test: `TestATopicThatIsRemovedOrWidenedBehindABacklogHoldsUpAndRepeatsNoOrder` in `test/system/bridges`
 
 **How it showed.** A `--topic` was removed while 3 MB waited behind a slow link to the broker. Orders on an urgent topic that had not changed waited 54 s.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestABridgeThatHasLostItsSessionAcrossASplitOffersNoMore` in `test/bridges`
+- Test: `TestABridgeThatHasLostItsSessionAcrossASplitOffersNoMore` in `test/system/bridges`
 
 **How it showed.** 45 of 60 readings that waited in the old post's bridge were published by the spare's, and came again as recovered.
 

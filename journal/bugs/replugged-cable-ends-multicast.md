@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `clients/replugged-cable-ends-multicast`
 - Found by: an independent tester (a model)
-- Test: `TestAGroupIsJoinedOnMoreCardsThanOneSocketMayHave` in `test/bridges`
+- Test: `TestAGroupIsJoinedOnMoreCardsThanOneSocketMayHave` in `test/system/bridges`
 
 **How it showed.** 4 of 23 alerts were lost, with no word.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `connectors/second-broker-doubles-readings`
 - Found by: an independent tester (a model), and review
-- Test: `TestWhatASecondBrokersBridgeHasSentForTheFirstsDoesNotComeAgain`, `TestWhatWasSavedUnderAnotherAddressGoesWhenABridgeGoesBackToAnEarlierOne` in `test/bridges`
+- Test: `TestWhatASecondBrokersBridgeHasSentForTheFirstsDoesNotComeAgain`, `TestWhatWasSavedUnderAnotherAddressGoesWhenABridgeGoesBackToAnEarlierOne` in `test/system/bridges`
 
 **How it showed.** A second broker's bridge, first run while the first's was stopped, sent that one's 200 saved readings, which then came again. A bridge that went back to an earlier address sent none of what it had saved meanwhile.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestASecondBrokersEqualReadingsCancelNone` in `test/bridges`
+- Test: `TestASecondBrokersEqualReadingsCancelNone` in `test/system/bridges`
 
 **How it showed.** Two brokers had a bridge each. One bridge was stopped while both brokers got 30 equal readings, and only 30 were published. No release had this.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestEachMachinesLocalBrokerIsRead` in `test/bridges`
+- Test: `TestEachMachinesLocalBrokerIsRead` in `test/system/bridges`
 
 **How it showed.** Two machines each had a broker at `127.0.0.1`, and a bridge with the same flags. The second stood by for good, and its broker kept none of 50 readings.
 

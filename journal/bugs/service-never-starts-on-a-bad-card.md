@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestNoUnitMustWriteToTheCardToStart` in `test/units`
+- Test: `TestNoUnitMustWriteToTheCardToStart` in `test/packaged/units`
 
 **How it showed.** The tester booted Debian 12's systemd in namespaces, on a disk image, and installed the package. After a reboot with the image read-only, or filled by root, the node, the map and the bridges all failed every
 2 s with `226/NAMESPACE`. The manual promises that a node starts on such a card.

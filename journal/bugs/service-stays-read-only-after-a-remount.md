@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestTheNodeSeesACardThatIsMountedWritableAgain` and `TestTheNodeWaitsForACardOfItsOwn` in `test/units`
+- Test: `TestTheNodeSeesACardThatIsMountedWritableAgain` and `TestTheNodeWaitsForACardOfItsOwn` in `test/packaged/units`
 
 **How it showed.** The node's card is mounted read-only when the service starts, and is then remounted read-write. The node goes on relaying from memory, says `read-only file system`, and saves nothing until it restarts.
 Started by hand, it recovers.

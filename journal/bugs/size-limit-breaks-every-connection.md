@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestABrokerIsSentNoPacketOverItsLimit` in `test/bridges`
+- Test: `TestABrokerIsSentNoPacketOverItsLimit` in `test/system/bridges`
 
 **How it showed.** With `message_size_limit 4096`, mosquitto hung up at every connection after a burst of 300 readings. None of 80 at QoS 0 was published. No release had this.
 

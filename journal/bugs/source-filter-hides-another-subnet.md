@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestNodesSayWhenTheSystemsFilterKeepsThemApart` in `test/paths`
+- Test: `TestNodesSayWhenTheSystemsFilterKeepsThemApart` in `test/system/paths`
 
 **Cause.** With the filter on, even loosely, Linux drops all IPv4 and ARP from an address to which it has no route. The tests had the filter off.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAnOrderThatWaitedForAnotherBridgeIsStillUrgent` in `test/bridges`
+- Test: `TestAnOrderThatWaitedForAnotherBridgeIsStillUrgent` in `test/system/bridges`
 
 **How it showed.** A bridge was split in two while an order waited. The half without the orders started first, and published it as an ordinary update, so no map showed it.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `split-bridges-take-each-others-session`
 - Found by: review
-- Test: `TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy` in `test/bridges`
+- Test: `TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy` in `test/system/bridges`
 
 **How it showed.** Each reconnected for as long as the split lasted. Readings came twice, and the old bridge dropped those on topics that it lacked.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestAnEventThatBothSidesOfASplitHeardComesOnce` in `test/bridges`
+- Test: `TestAnEventThatBothSidesOfASplitHeardComesOnce` in `test/system/bridges`
 
 **How it showed.** Each side's `cot-in` heard one event, and the stream had it twice once the split had healed.
 

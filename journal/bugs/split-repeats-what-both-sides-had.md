@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestAReadingThatBothSidesOfASplitPublishComesOnce` in `test/bridges`
+- Test: `TestAReadingThatBothSidesOfASplitPublishComesOnce` in `test/system/bridges`
 
 **How it showed.** A reading that the old post had taken, and its bridge never confirmed, was published by the spare's bridge and later recovered.
 

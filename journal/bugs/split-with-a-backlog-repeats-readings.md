@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestASparesBridgeLeavesTheSessionAloneUntilItsPostAccepts` in `test/bridges`
+- Test: `TestASparesBridgeLeavesTheSessionAloneUntilItsPostAccepts` in `test/system/bridges`
 
 **How it showed.** Both bridges reached the broker. Between 830 and 3,622 of 6,000 readings came twice.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `bridges/standby-keeps-qos0-readings`, `bridges/standby-takes-session-at-post-restart`
 - Found by: an independent tester (a model)
-- Test: `TestABridgeThatStandsBySendsWhatOnlyItHas` in `test/bridges`
+- Test: `TestABridgeThatStandsBySendsWhatOnlyItHas` in `test/system/bridges`
 
 **How it showed.** 50 readings at QoS 0 were never published after a promotion, and 484 of 500 after a mere restart of the post.
 

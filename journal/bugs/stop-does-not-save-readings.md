@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `bridges/stop-does-not-save-readings`
 - Found by: an independent tester (a model)
-- Test: `TestReadingsThatTheBrokerHasLostAreSentFromTheSpool` in `test/bridges`
+- Test: `TestReadingsThatTheBrokerHasLostAreSentFromTheSpool` in `test/system/bridges`
 
 **How it showed.** The bridge said that 500 would go at its next start, and 25 did.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: review
-- Test: `TestASecondBrokersEqualReadingsCancelNone` in `test/bridges`
+- Test: `TestASecondBrokersEqualReadingsCancelNone` in `test/system/bridges`
 
 **How it showed.** A bridge is killed with readings on their way that no post has. A second broker's bridge publishes equal ones on the same topic, and stops. A bridge with another folder then takes the first session over at a post that has not heard of the second broker.
 

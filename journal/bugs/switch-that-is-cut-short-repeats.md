@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestASwitchRepeatsNothingThoughItIsCutShortOrItsReadingsAreEqual` in `internal/api/bridge/mqtt`, and `TestASwitchThatIsLeftHalfMadeRepeatsAndLosesNothingThoughTheBrokerRestarts` in `test/bridges`
+- Test: `TestASwitchRepeatsNothingThoughItIsCutShortOrItsReadingsAreEqual` in `internal/api/bridge/mqtt`, and `TestASwitchThatIsLeftHalfMadeRepeatsAndLosesNothingThoughTheBrokerRestarts` in `test/system/bridges`
 
 **How it shows.** [The two copies of a reading in a switch](reading-in-a-switch-comes-twice.md) were both published if the connection ended, or if equal readings came in two steps.
 

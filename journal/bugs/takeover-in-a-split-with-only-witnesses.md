@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
-- Test: `TestOneBreakWhileWitnessesAreReadRepeatsNothing` in `internal/api/bridge/mqtt`, `TestWithNoNotesATakeoverInASplitRepeatsNothing` in `test/bridges`, and `TestNewFoldersTakeTurnsAcrossSplitsWithOnlyWitnesses` in `internal/api/bridge/mqtt`
+- Test: `TestOneBreakWhileWitnessesAreReadRepeatsNothing` in `internal/api/bridge/mqtt`, `TestWithNoNotesATakeoverInASplitRepeatsNothing` in `test/system/bridges`, and `TestNewFoldersTakeTurnsAcrossSplitsWithOnlyWitnesses` in `internal/api/bridge/mqtt`
 
 **How it showed.** Five readings were on their way in a split. The successor published them as new ones, and they came again when it healed.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord` in `test/bridges`
+- Test: `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord` in `test/system/bridges`
 
 **How it shows.** The broker retains nothing for the bridge, which dies in the middle of [a switch](../a-switch-is-one-saved-record.md). A bridge with another folder does not know the try's identifiers, so it publishes both copies. None is lost.
 

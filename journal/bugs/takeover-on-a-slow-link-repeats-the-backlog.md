@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestATakeoverBehindASlowLinkRepeatsNothing` in `test/bridges`
+- Test: `TestATakeoverBehindASlowLinkRepeatsNothing` in `test/system/bridges`
 
 **How it showed.** The post died half way through 2 MB that came at 100 KB/s. 1,525 of the 1,526 readings that it had published came twice.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: its test
 - Found by: review
-- Test: `TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient` in `test/bridges`
+- Test: `TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient` in `test/system/bridges`
 
 **How it showed.** On a busy machine it said that event 906 came before 886. Nothing was out of order: 886 never came, and `cot-in` had said that it replaced a waiting position.
 

@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestATopicThatIsMadeUrgentWaitsForNoSteadyStream` in `test/bridges`
+- Test: `TestATopicThatIsMadeUrgentWaitsForNoSteadyStream` in `test/system/bridges`
 
 **How it showed.** With 100 readings a second, neither an alarm nor an order was published in 60 s. No release had this.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestATopicThatIsMadeUrgentKeepsItsOrder` in `test/bridges`
+- Test: `TestATopicThatIsMadeUrgentKeepsItsOrder` in `test/system/bridges`
 
 **How it showed.** 2 MB and an order waited behind a slow link when its topic was made urgent. The stream had "all clear", "evacuate", "all clear".
 

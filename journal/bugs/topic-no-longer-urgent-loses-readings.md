@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `bridges/topic-no-longer-urgent-loses-readings`, `bridges/urgent-again-replays-old-orders`
 - Found by: an independent tester (a model)
-- Test: `TestWhatWaitsGoesOnceAndInOrderHoweverTheTopicsChange` in `test/bridges`
+- Test: `TestWhatWaitsGoesOnceAndInOrderHoweverTheTopicsChange` in `test/system/bridges`
 
 **How it showed.** 0 of 50 readings that waited in it were published. If an urgent topic was added again, 50 old orders came a second time.
 

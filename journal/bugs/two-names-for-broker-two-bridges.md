@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/two-names-for-broker-two-bridges`
 - Found by: an independent tester (a model)
-- Test: `TestABridgeThatNamesTheBrokerOtherwiseStandsByAndOneOnAnotherBrokerDoesNot` in `test/bridges`
+- Test: `TestABridgeThatNamesTheBrokerOtherwiseStandsByAndOneOnAnotherBrokerDoesNot` in `test/system/bridges`
 
 **How it showed.** It changed hands 14 times in a minute, and 29 readings came twice.
 

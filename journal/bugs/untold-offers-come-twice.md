@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestAReadingWhoseBrokerWasNotToldOfItsOfferComesOnce` in `test/bridges`
+- Test: `TestAReadingWhoseBrokerWasNotToldOfItsOfferComesOnce` in `test/system/bridges`
 
 **How it showed.** A broker kept no retained messages. Five readings were on their way when the bridge was killed, and a bridge with another folder published them again.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestARunThatNeverReachedItsBrokerDoublesNoReading` in `test/bridges`
+- Test: `TestARunThatNeverReachedItsBrokerDoublesNoReading` in `test/system/bridges`
 
 **How it showed.** A bridge ran with new topics while its broker was off, and was then split in three. All 30 readings on the last part's topic came twice.
 

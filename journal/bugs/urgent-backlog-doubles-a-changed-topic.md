@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAChangeBehindAnUrgentBacklogRepeatsNothing` in `test/bridges`
+- Test: `TestAChangeBehindAnUrgentBacklogRepeatsNothing` in `test/system/bridges`
 
 **How it showed.** With 3 MB waiting on an urgent topic behind a slow link, all 20 messages that were sent 20 to 40 s after a change came twice.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestATopicThatIsRemovedOrWidenedBehindABacklogHoldsUpAndRepeatsNoOrder` in `test/bridges`
+- Test: `TestATopicThatIsRemovedOrWidenedBehindABacklogHoldsUpAndRepeatsNoOrder` in `test/system/bridges`
 
 **How it showed.** `--urgent-topic orders/boats` became `orders/#` while 3 MB waited behind a slow link. All 30 orders of the next 40 s came twice. So they did when an urgent topic became ordinary, or a `--topic` was widened under `--session`.
 

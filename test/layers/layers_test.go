@@ -1,4 +1,6 @@
 // Package layers checks that imports point only downwards, so that the folders say what may depend on what.
+// It also checks that the protocol reaches the world only through its seams, which is what
+// lets the simulator drive the nodes' real code and replay a run from its seed.
 package layers
 
 import (

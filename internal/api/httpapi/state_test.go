@@ -14,7 +14,7 @@ import (
 func TestSubjectsOverHTTP(t *testing.T) {
 	t.Parallel()
 	post := meshtest.Start(t, 3).Nodes[0]
-	// Expiry goes by the post's time of day, which test/purity has jump by two days.
+	// Expiry goes by the post's time of day, which test/layers has jump by two days.
 	expect(t, post, "POST /v1/updates?subject=a/1&expires=50h", "one", http.StatusOK, `"seq":1`)
 	expect(t, post, "POST /v1/updates/batch?subject_from=id", `{"id":"b/1"}`+"\n"+`{"id":"b/2"}`, http.StatusOK, `"seq":3`)
 	expect(t, post, "POST /v1/updates/stream?subject=a/2", "two\n", http.StatusOK, `"seq":4`)

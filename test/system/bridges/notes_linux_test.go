@@ -97,7 +97,7 @@ func TestABridgeSaysWhatItsBrokerHasDropped(t *testing.T) {
 
 func TestThePackagesSettingsKeepAllThatComesWhileTheBridgeIsStopped(t *testing.T) {
 	begin(t)
-	settings, err := os.ReadFile("../../packaging/mosquitto.conf")
+	settings, err := os.ReadFile("../../../packaging/mosquitto.conf")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,5 +1,5 @@
-# Run by alerts_test.go, or alone: promtool test rules test/alerts/testdata/stories.yml
-rule_files: [../../../packaging/alerts.yml]
+# Run by alerts_test.go, or alone: promtool test rules test/packaged/alerts/testdata/stories.yml
+rule_files: [../../../../packaging/alerts.yml]
 evaluation_interval: 1m
 tests:
   - name: a healthy site, with a photo waiting, a tablet away for a moment and a small full tablet

@@ -15,7 +15,7 @@ import (
 var needsTheCard = regexp.MustCompile(`(?m)^(PrivateDevices=.*|ExecStartPre=[^-].*)$`)
 
 func TestNoUnitMustWriteToTheCardToStart(t *testing.T) {
-	units, err := filepath.Glob("../../packaging/*.service")
+	units, err := filepath.Glob("../../../packaging/*.service")
 	if err != nil || len(units) == 0 {
 		t.Fatalf("there are no units: %v", err)
 	}
@@ -27,7 +27,7 @@ func TestNoUnitMustWriteToTheCardToStart(t *testing.T) {
 }
 
 func read(t *testing.T, name string) string {
-	text, err := os.ReadFile(filepath.Join("../../packaging", name))
+	text, err := os.ReadFile(filepath.Join("../../../packaging", name))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,7 +9,7 @@ import (
 
 func page(t *testing.T, name string) string {
 	t.Helper()
-	text, err := os.ReadFile("../../docs/operating/" + name)
+	text, err := os.ReadFile("../../../docs/operating/" + name)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -20,7 +20,7 @@ func TestTheArmProgramsInAMachine(t *testing.T) {
 	if !*qemu {
 		t.Skip("pass -qemu")
 	}
-	debian := strings.TrimSpace(run(t, "", "../../packaging/android/unpack", "trixie", "arm64", "musl", newestKernel))
+	debian := strings.TrimSpace(run(t, "", "../../../packaging/android/unpack", "trixie", "arm64", "musl", newestKernel))
 	root, image := t.TempDir(), filepath.Join(t.TempDir(), "initrd")
 	build := func(system, file string, what ...string) {
 		run(t, "", append(append([]string{"env", "CGO_ENABLED=0", "GOARCH=arm64", "GOOS=" + system, "go"}, what[1:]...),

@@ -1,6 +1,4 @@
-// Package purity checks that the protocol reaches the world only through its seams, which is what
-// lets the simulator drive the nodes' real code and replay a run from its seed.
-package purity
+package layers
 
 import (
 	"fmt"

@@ -1,4 +1,4 @@
-package purity
+package layers
 
 import (
 	"flag"
@@ -31,7 +31,7 @@ func TestRealNodesIgnoreTheWallClock(t *testing.T) {
 	if !*wildClock {
 		t.Skip("needs -wildclock")
 	}
-	tests := exec.CommandContext(t.Context(), "go", "test", overlay, "-vet=off", "-count=1", "-timeout=3m", "tidecast/test/purity",
+	tests := exec.CommandContext(t.Context(), "go", "test", overlay, "-vet=off", "-count=1", "-timeout=3m", "tidecast/test/layers",
 		"tidecast", "tidecast/internal/node", "tidecast/internal/host/udp", "tidecast/internal/api/httpapi", "tidecast/internal/api/client", "tidecast/cmd/tidecast")
 	tests.Env = append(os.Environ(), wildMark+"=1")
 	output, err := tests.CombinedOutput()

@@ -45,7 +45,7 @@ func newTabletOnJVM(t *testing.T) *tablet {
 	}
 	a := newTablet(t, t.TempDir())
 	must(t, os.Symlink(program, filepath.Join(a.libraries, "libtidecast.so")))
-	sources, err := filepath.Glob("../../packaging/android/src/org/tidecast/core/*.java")
+	sources, err := filepath.Glob("../../../packaging/android/src/org/tidecast/core/*.java")
 	must(t, err)
 	sources = append(sources, "testdata/Desktop.java")
 	for _, source := range sources {

@@ -14,7 +14,7 @@ import (
 	"tidecast/internal/testkit/meshtest"
 )
 
-const rulesFile = "../../packaging/alerts.yml"
+const rulesFile = "../../../packaging/alerts.yml"
 
 var needPromtool = flag.Bool("promtool", false, "fail, and do not skip, where promtool (Debian's prometheus package) is missing")
 

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	folder = "../../examples/clients"
+	folder = "../../../examples/clients"
 	token  = "sixteen-letters-"
 )
 
