@@ -53,3 +53,5 @@ keep a search within the links' own rates once a queue stands.
 Each point of share costs about 0.1 s, and none of these was kept. What is left to try is to shorten the time from a block's arrival at the post's neighbours to its mark reaching the far side.
 
 `ring-lossy-441-photos-fades` misses `delay`, and `bridges-lossy-450002-storms-fades` misses `admission`. Both are kept with the other sites, and neither is traced.
+
+**Flat out, with losses in runs of 8.** Of 16 drawn rings, lakes and other loops, two keep every promise. The median share is 0.72. The two worst are kept with the other sites: `ring-lossy-71004-fades` gets 0.35, and `lake-lossy-71004-fades` 0.44.
