@@ -35,3 +35,9 @@ feeds would look the same on the air. The readings would still shrink, so the li
 and on a shared channel, and it was not built.
 
 Another second reader agrees, and adds that the figures for padding change nothing in this: they give a price, and no proof. Steps of 64 bytes cost under 3% of the air at 200 updates a second, so the table does not rule them out. They would not close this bug.
+
+**Why a quiet idle site does not rescue the argument.** A link need not be busy all day. It could send just the frames that the same updates would take uncompressed, as far as its rate allows, and fill what compression
+frees with nothing or with later updates. The air would then show only raw lengths, an idle site would be quiet, and a full link would still carry more readings. So a better system exists, and the bug stays open.
+It was not built because a feed that shrinks 6 to 31 times would take that many times the air and battery, where 3% was allowed. On a shared channel it would take that air from other links.
+
+Pages of [the state](../../docs/design/state.md) count as one publisher here, whoever published their entries.
