@@ -1,9 +1,9 @@
-# A shared channel that is slow and lossy misses its rate in about one run in fifty
+# A shared channel that is slow and lossy misses its rate in about one run in 300
 - State: open
 - Kind: promise
 - Case: `links/lossy-channel-misses-its-rate`
 - Found by: review
-- Test: `TestLossyAndDeepChannelsKeepEveryPromise` in `internal/lab/sim` (one of its 50 runs skips while it shows)
+- Test: `TestAChannelThatLosesAFifthKeepsItsRate` in `internal/lab/sim` (skips while it shows)
 
 **How it showed.** Nine simulated nodes share 1 Mbit/s, and lose a tenth of their frames. The worst 20 s got 0.63 to 0.83 of the cut. Before [the trickle](slow-wifi-jams-the-site.md) it was 0.38 to 0.50, and 12 to 15 s late.
 
@@ -35,6 +35,7 @@ in the runs that were traced, a link was made in the judged time, or the post le
 
 **A second fix.** A loss is told three times sooner than other news, the post keeps less waiting, and channels of up to 75 a second for each tablet use feeders. [The entry on slow radios](../one-queue-for-all-links.md) has the figures.
 
-**What is left.** By copies alone, one of the test's 50 runs got 78% of its cut. It has not been traced, and has since passed after unrelated changes, so no seed of the test shows the bug at present. One of 50 runs on new seeds got 73%: six nodes with 20% loss spent a third of the air on frames without data, for a reason that is not known.
+**What is left.** By copies alone, one of the 50 runs of `TestLossyAndDeepChannelsKeepEveryPromise` got 78% of its cut. It has not been traced, and has since passed after unrelated changes. One of 50 runs on new seeds got 73%: six nodes with 20% loss spent a third of the air on frames without data, for a reason that is not known.
 
 Since [idle links no longer repeat marks](../history-by-air.md), 299 of 300 runs on new seeds kept every promise, on the five sites of the table. The other was the deep channel with no loss, at 0.83 of its cut and 5.3 s late.
+So did 299 of another 300, on seeds 91001 to 91060. That miss was six nodes with 20% loss, at 0.80 of their cut and 2.6 s late. It is now the test, and has not been traced.

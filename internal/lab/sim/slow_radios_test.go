@@ -51,18 +51,26 @@ func TestLossyAndDeepChannelsKeepEveryPromise(t *testing.T) {
 		for seed := 2; seed < 225; seed = max(seed+1, 201) {
 			t.Run(fmt.Sprint(site[:9], seed), func(t *testing.T) {
 				t.Parallel()
-				result, err := overloaded(t, site, seed).Judge(t.Context())
-				switch {
-				case err != nil:
+				if result, err := overloaded(t, site, seed).Judge(t.Context()); err != nil {
 					t.Fatal(err)
-				case result.OK():
-				case site == deepChannel && seed == 2:
-					t.Skipf("open bug, journal/bugs/lossy-channel-misses-its-rate.md:\n%s", result.Summary())
-				default:
+				} else if !result.OK() {
 					t.Error(result.Summary())
 				}
 			})
 		}
+	}
+}
+
+func TestAChannelThatLosesAFifthKeepsItsRate(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	const site = `nodes: 6, positions: [[0, 0], [1, 0], [2, 0], [3, 0], [4, 0], [5, 0]], radio: {loss: 0.2, jitter: 5ms, channel: {pps: 86, queue: 100}`
+	if result, err := overloaded(t, site, 91011).Judge(t.Context()); err != nil {
+		t.Fatal(err)
+	} else if result.Settled.Share < 0.85 {
+		t.Skipf("open bug, journal/bugs/lossy-channel-misses-its-rate.md:\n%s", result.Summary())
+	} else if !result.OK() {
+		t.Error(result.Summary())
 	}
 }
 
