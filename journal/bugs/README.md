@@ -44,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 693
+## Fixed: 694
 
 | Kind | Bug |
 | --- | --- |
@@ -289,6 +289,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An older event replaced a newer one after a change of post](held-cancellation-clears-new-alert.md) |
 | wrong | [A holder warned for good of updates that were back in the stream](holder-counts-what-is-back.md) |
 | wrong | [A reader that was rightly told of a hole failed the run](hole-fails-cluster-but-not-sim.md) |
+| wrong | [A reader is told of a hole though its holder is back in reach](hole-is-told-from-memory.md) |
 | wrong | [`cot-out` takes back an honest event that a thief had recovered, while its holders are away](honest-event-that-a-thief-recovered-is-taken-back.md) |
 | wrong | [`cot-out` takes back an honest event that a spare had recovered on top of a thief's term](honest-recovered-event-is-taken-back.md) |
 | wrong | [An honest spare's order and alarm were withdrawn with a thief's](honest-spares-alarm-is-withdrawn.md) |

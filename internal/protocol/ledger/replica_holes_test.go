@@ -147,6 +147,46 @@ func TestALateTabletLosesOnlyWhatThePostHasLost(t *testing.T) {
 	}
 }
 
+func TestNoReaderIsToldOfAHoleOnceAFarHolderIsBack(t *testing.T) {
+	for name, read := range map[string]func(*Ledger) (bool, error){
+		"in order": func(l *Ledger) (bool, error) {
+			updates, err := l.Read(Cursor{Seq: 100}, 1, nil)
+			return len(updates) > 0, err
+		},
+		"of a file": func(l *Ledger) (bool, error) {
+			through, err := l.ReadParts(100, 1, nil)
+			return through > 100, err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, p := shortOfRoom(t, chain, 0)
+			p.publish(3300)
+			m.run(5 * time.Second)
+			m.partition(4)
+			for _, n := range m.nodes[:4] {
+				n.flip(100)
+			}
+			answer := func() (err error) {
+				m.await("an answer", time.Minute, func() (got bool) {
+					got, err = read(m.nodes[1].ledger)
+					m.nodes[1].step()
+					return got || err != nil
+				})
+				return err
+			}
+			for range 2 {
+				if err := answer(); !errors.As(err, new(*GapError)) {
+					t.Fatalf("with the only holder cut off, the reader got %v", err)
+				}
+				m.run(2 * time.Second)
+			}
+			m.partition()
+			m.run(time.Second)
+			must(t, answer())
+		})
+	}
+}
+
 func TestHistoryCrossesTabletsThatDoNotKeepIt(t *testing.T) {
 	longtest.Only(t)
 	for _, loss := range []float64{0, 0.2} {

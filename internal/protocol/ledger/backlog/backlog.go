@@ -13,6 +13,7 @@
 //	gaps.go     lists what is to be fetched, and takes it in
 //	air.go      leaves gaps to a crowd's group frames
 //	readers.go  follows the readers that wait, and finds their place in a gap
+//	verdict.go  tells a reader that a gap is lost, once a new search has shown it
 //	remains.go  asks the post for what is left of a block with a hole
 //	cache.go    holds fetched blocks that the log is not to keep
 //	supply.go   holds what the log sheds while a current neighbour still lacks it
@@ -27,6 +28,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
 
@@ -58,6 +60,9 @@ type Node interface {
 type Fetcher interface {
 	Review()
 	Absent(term packet.Term, n uint64) (absence fetch.Absence, from, to uint64)
+	Searches() uint64
+	Doubt(now time.Duration, packets stretch.Stretch, gap time.Duration)
+	CheckedAfter(search uint64, packets stretch.Stretch) bool
 	Fetched() uint64
 	Uses(port control.Port) bool
 }

@@ -12,6 +12,7 @@ import (
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
 
@@ -77,6 +78,10 @@ func (r *rig) Absent(_ packet.Term, n uint64) (fetch.Absence, uint64, uint64) {
 	}
 	return 0, n, n
 }
+
+func (*rig) Searches() uint64                                    { return 0 }
+func (*rig) Doubt(time.Duration, stretch.Stretch, time.Duration) {}
+func (*rig) CheckedAfter(uint64, stretch.Stretch) bool           { return true }
 
 func (r *rig) SeeksPages() bool       { return r.seeksPages }
 func (r *rig) Padding() int           { return r.padding }

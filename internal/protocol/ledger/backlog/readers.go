@@ -47,6 +47,7 @@ type wait struct {
 	lacking uint64 // from there up to the frontier
 	// mostLacking is the most that they have lacked of the whole stream, at any look since they began to wait.
 	mostLacking float64
+	question    question
 
 	// seen and missed say that they have asked, and found nothing, since the last Update.
 	seen, missed            bool
@@ -85,7 +86,7 @@ func (b *Backlog) FollowFile(from, to, n uint64, gap *Gap) (lost bool) {
 func (b *Backlog) advance(from, to, n uint64, forFile bool) {
 	if w := b.findWait(from, forFile); w != nil && from != to {
 		b.waits = append(slices.DeleteFunc(b.waits, func(other *wait) bool { return other == w || other.seq == to && other.forFile == forFile }), w)
-		if w.seq, w.packet, w.guesses = to, n, 0; n < b.Floor() { // one in the live run needs nothing fetched
+		if w.seq, w.packet, w.guesses, w.question = to, n, 0, (question{}); n < b.Floor() { // one in the live run needs nothing fetched
 			w.seen, b.moved = true, true
 		}
 	}
@@ -114,8 +115,7 @@ func (b *Backlog) await(seq uint64, gap Gap, forFile bool) (lost bool) {
 			w.packet = b.guess(w)
 		}
 	}
-	_, unasked := b.unaskedRemains(gap)
-	return b.isLost(gap) && !unasked
+	return w != nil && b.answer(&w.question, gap)
 }
 
 // AwaitPackets is Await for a reader that knows which packets it needs, and not their updates' numbers.
@@ -170,6 +170,7 @@ func (b *Backlog) followReaders(now time.Duration) {
 			}
 			w.missed, w.missedAt = false, now
 		}
+		b.followQuestion(now, w)
 		if w.forFile || now >= w.missedAt+waitSpan || w.missedAt < w.since+waitSpan {
 			b.expireAt = min(b.expireAt, w.seenAt+readerLife)
 			continue

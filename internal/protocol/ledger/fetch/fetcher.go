@@ -105,6 +105,7 @@ type Fetcher struct {
 	padding int
 
 	searches []*search
+	joined   uint64 // how many, ever
 	lanes    []*lane
 	// The next search for another lane is probeGap after probedAt.
 	probedAt, probeGap time.Duration

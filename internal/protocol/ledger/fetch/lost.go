@@ -16,6 +16,8 @@ const (
 	lookGap, turnGap = 10 * time.Second, 100 * time.Millisecond
 	// lossLife is how long a loss is remembered once its packets are no longer wanted.
 	lossLife = 30 * time.Second
+	// doubtLife is how long a loss is searched for more often after Doubt, so that a reader which asks seldom has a recent answer too.
+	doubtLife = 10 * time.Second
 )
 
 // Absence is what is known of packets that a search has found nowhere.
@@ -38,7 +40,39 @@ type loss struct {
 	post    bool // took part in every search since foundAt
 
 	foundAt, checkedAt, wantedAt time.Duration
-	lookAt                       time.Duration // when the next of the later searches is due
+	lookedAt                     time.Duration // when the last of the later searches began or ended
+	checkedBy                    uint64        // the number of the last search that ended
+	doubtedUntil, doubtGap       time.Duration
+}
+
+// lookAt is when the next of the later searches is due.
+func (l *loss) lookAt() time.Duration {
+	if l.lookedAt < l.doubtedUntil {
+		return l.lookedAt + l.doubtGap
+	}
+	return l.lookedAt + lookGap
+}
+
+func (l *loss) overlaps(s stretch.Stretch) bool {
+	return l.Branch == s.Branch && packet.BlockStart(l.From) < s.To && s.From < l.To
+}
+
+// Searches is the number of the last search that the node has joined.
+func (f *Fetcher) Searches() uint64 { return f.joined }
+
+// Doubt has the losses in a stretch searched for again, about gap apart.
+func (f *Fetcher) Doubt(now time.Duration, packets stretch.Stretch, gap time.Duration) {
+	for _, l := range f.losses {
+		if l.absence == Lost && l.overlaps(packets) {
+			l.doubtedUntil, l.doubtGap = now+doubtLife, min(max(gap, searchGap), lookGap)
+			f.wakeBy(max(l.lookAt(), f.lookAt))
+		}
+	}
+}
+
+// CheckedAfter reports that each loss in a stretch has been searched for since Searches gave that number.
+func (f *Fetcher) CheckedAfter(search uint64, packets stretch.Stretch) bool {
+	return !slices.ContainsFunc(f.losses, func(l *loss) bool { return l.overlaps(packets) && l.absence == Lost && l.checkedBy <= search })
 }
 
 // Absent returns the packets around n that nobody in reach holds, from the start of their first block,
@@ -59,7 +93,7 @@ func (f *Fetcher) Retry() {
 		s.outdated = true
 	}
 	for _, l := range f.losses {
-		l.lookAt = 0
+		l.lookedAt = -lookGap
 	}
 	f.Review()
 }
@@ -94,7 +128,7 @@ func (f *Fetcher) recheck(now time.Duration, s *search) {
 				l.absence = Lost
 			}
 		}
-		l.To, l.checkedAt, l.lookAt = s.lossEnd(), now, now+lookGap
+		l.To, l.checkedAt, l.lookedAt, l.checkedBy = s.lossEnd(), now, now, s.number
 	}
 }
 
@@ -112,9 +146,9 @@ func (f *Fetcher) reviewLosses(now time.Duration) {
 	for _, l := range slices.Clone(f.losses) {
 		f.wakeBy(l.wantedAt + lossLife + 1)
 		switch due := l.foundAt + confirmAfter; {
-		case l.wantedAt < now:
+		case l.wantedAt < now && l.doubtedUntil <= now:
 		case l.checkedAt >= due:
-			if stalest == nil || l.lookAt < stalest.lookAt {
+			if stalest == nil || l.lookAt() < stalest.lookAt() {
 				stalest = l
 			}
 		case now < due:
@@ -124,9 +158,9 @@ func (f *Fetcher) reviewLosses(now time.Duration) {
 		}
 	}
 	if stalest != nil {
-		due := max(f.lookAt, stalest.lookAt)
+		due := max(f.lookAt, stalest.lookAt())
 		if now >= due {
-			due, f.lookAt, stalest.lookAt = now+turnGap, now+turnGap, now+lookGap
+			due, f.lookAt, stalest.lookedAt = now+turnGap, now+turnGap, now
 			f.seek(now, place{stalest.Branch, stalest.From})
 		}
 		f.wakeBy(due)

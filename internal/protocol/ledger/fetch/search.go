@@ -63,6 +63,7 @@ func (a lead) covers(n uint64) bool { return a.start <= n && n < a.end }
 type search struct {
 	at      place // what it is for
 	round   uint64
+	number  uint64 // among those that this node has joined
 	origin  bool
 	parent  control.Port
 	awaited uint32 // a bit for each port that has yet to speak
@@ -135,8 +136,9 @@ func (f *Fetcher) originate(now time.Duration, at place) *search {
 
 // join takes part in a round, in place of any earlier one.
 func (f *Fetcher) join(now time.Duration, at place, round uint64, parent control.Port) *search {
+	f.joined++
 	s := &search{
-		at: at, round: round, origin: parent == nobody, parent: parent, via: nobody, next: None,
+		at: at, round: round, number: f.joined, origin: parent == nobody, parent: parent, via: nobody, next: None,
 		since: now, usedAt: now, patience: searchPatience,
 	}
 	if s.best, s.below = f.ownLead(at); f.node.Leads(at.term) && !f.node.MayYetRead(now, s.below, s.best.first) {
