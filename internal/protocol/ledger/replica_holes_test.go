@@ -159,13 +159,13 @@ func TestNoReaderIsToldOfAHoleOnceAFarHolderIsBack(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m, p := shortOfRoom(t, chain, 0)
+			m, p := shortOfRoom(t, chain, 2, 4) // those between have shed it, so they do not search
+			m.quota = 0
+			m.start(4)
 			p.publish(3300)
 			m.run(5 * time.Second)
 			m.partition(4)
-			for _, n := range m.nodes[:4] {
-				n.flip(100)
-			}
+			m.nodes[0].flip(100)
 			answer := func() (err error) {
 				m.await("an answer", time.Minute, func() (got bool) {
 					got, err = read(m.nodes[1].ledger)
