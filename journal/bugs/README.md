@@ -44,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 694
+## Fixed: 697
 
 | Kind | Bug |
 | --- | --- |
@@ -234,6 +234,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A tablet that was killed forgot the numbers that it had delivered from a branch](bare-number-crosses-a-branch-after-a-kill.md) |
 | wrong | [A bare number got no notice of a branch from which nothing was recovered](bare-number-misses-a-branch-that-never-comes-again.md) |
 | wrong | [A bare number crossed a branch with no notice](bare-number-skips-an-order-after-a-split.md) |
+| wrong | [A damaged book of orders lost its acknowledgements at the next restart](book-of-orders-was-never-read-back.md) |
 | wrong | [Readings that a second broker's bridge had borrowed came twice](borrowed-readings-come-twice.md) |
 | wrong | [Boxes stopped before a crew walked into reach](boxes-end-before-a-crew-walks-in.md) |
 | wrong | [A healed split brought back 200 dismissed orders](branch-brings-back-all-dismissed-orders.md) |
@@ -286,6 +287,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post with a full disk was blamed for its rate](full-disk-is-blamed-on-the-mesh.md) |
 | wrong | [An update that was never sent was said to have no answer](full-window-is-blamed-on-admission.md) |
 | wrong | [A file whose last line was half written was refused for good](growing-file-is-refused-for-good.md) |
+| wrong | [A tablet said that it was current while the post could not read its disk](head-below-the-mark.md) |
 | wrong | [An older event replaced a newer one after a change of post](held-cancellation-clears-new-alert.md) |
 | wrong | [A holder warned for good of updates that were back in the stream](holder-counts-what-is-back.md) |
 | wrong | [A reader that was rightly told of a hole failed the run](hole-fails-cluster-but-not-sim.md) |
@@ -379,6 +381,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A takeover repeats readings of which the broker can keep no note](read-only-broker-repeats-at-a-takeover.md) |
 | wrong | [A tablet that could not write counted as a witness](read-only-tablet-counts-as-a-witness.md) |
 | wrong | [`read` followed a void term of the shared key](read-stops-at-a-void-term-on-an-upgraded-site.md) |
+| wrong | [The checker called a true receipt false](reader-in-a-later-term-hid-a-receipt.md) |
 | wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
 | wrong | [A reading that comes in the middle of a switch of topics is published twice](reading-in-a-switch-comes-twice.md) |
 | wrong | [A true SOS that a stolen spare had accepted read WITHDRAWN, beside its second copy](real-sos-is-marked-withdrawn.md) |

@@ -23,8 +23,10 @@ type acknowledger struct {
 	readAt map[packet.Origin]time.Duration
 	// passed is the last number that the node could deliver while its reader was frozen, or stood at a gap.
 	passed uint64
-	unseen *ledger.Update
-	lookAt time.Duration
+	// readyIn is the last number that it could deliver in each term which its reader had left for a later one.
+	readyIn map[packet.Term]uint64
+	unseen  *ledger.Update
+	lookAt  time.Duration
 	// listed is the most that any post has said of each order.
 	listed map[packet.Origin]rollcall.State
 	// acknowledged has the orders by how their bodies begin.
@@ -73,8 +75,17 @@ func (a *acknowledger) noteRead(h *host, u *ledger.Update) {
 }
 
 func (a *acknowledger) notePassed(h *host) {
-	if delivered := h.node.Ledger().Delivered(); h.reader.cursor.Seq < delivered {
+	log := h.node.Ledger()
+	switch delivered := log.Delivered(); {
+	case h.reader.cursor.Seq < delivered:
 		a.passed = max(a.passed, delivered)
+	case delivered > 0:
+		if term := log.Complete(ledger.Cursor{Seq: delivered}).Term; h.reader.cursor.Term.After(term) {
+			if a.readyIn == nil {
+				a.readyIn = map[packet.Term]uint64{}
+			}
+			a.readyIn[term] = max(a.readyIn[term], delivered)
+		}
 	}
 }
 
@@ -146,7 +157,7 @@ func (s *Sim) noteHad(h *host, order *ledger.Update) {
 	name := order.FirstPlace()
 	if at, read := h.acknowledger.readAt[name]; read {
 		h.recordReceipt(at, record.OrderHad, name, false)
-	} else if h.acknowledger.passed >= min(name.Seq, order.Cursor.Seq) {
+	} else if h.acknowledger.passed >= min(name.Seq, order.Cursor.Seq) || h.acknowledger.readyIn[order.Cursor.Term] >= order.Cursor.Seq {
 		h.recordReceipt(s.now, record.OrderHad, name, false)
 	}
 }

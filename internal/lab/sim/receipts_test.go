@@ -109,3 +109,21 @@ func TestALongOrderThatIsAcknowledgedAfterAPowerCutCountsForItsRetryToo(t *testi
 		t.Error("the order was not logged again")
 	}
 }
+
+func TestARunningTabletSavesItsDeletedAcknowledgementsAgain(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 4, links: [[0,1,400], [0,2,400], [1,2,400], [2,3,400]], duration: 30s, load: [{pps: 1}, {at: 3s, pps: 0}],
+		events: [{at: 27s, do: power_loss, nodes: [3]}, {at: 28s, do: restart, nodes: [3]}]`, Options{UrgentEvery: 1})
+	runUntil(t, run, 15)
+	tablet, order := run.hosts[3], run.hosts[0].node.RollCall().Newest()[0].Update
+	tablet.acknowledge(&order)
+	tablet.stir()
+	runUntil(t, run, 16)
+	if err := shorten(tablet.disk.files, "orders.state", 0); err != nil {
+		t.Fatal(err)
+	}
+	runUntil(t, run, 29)
+	if tablet.node.RollCall().State(order.FirstPlace()) != rollcall.Acknowledged {
+		t.Error("the acknowledgement is lost")
+	}
+}

@@ -224,5 +224,8 @@ func (l *replica) DeliveredPackets() (packets uint64, whole bool) {
 
 // DeliversAllAccepted reports that readers can go as far as the start of the node's term, and as far as its mark.
 func (l *replica) DeliversAllAccepted() bool {
-	return l.term != nil && l.reading.Packets >= max(l.term.First, l.mark.packets)
+	return l.term != nil && l.reading.Packets >= l.AcceptedPackets()
 }
+
+// AcceptedPackets is how far a node that is in a term knows the stream to count, whatever it holds.
+func (l *replica) AcceptedPackets() uint64 { return max(l.term.First, l.mark.packets) }

@@ -21,6 +21,8 @@ const (
 	mostKept = 512
 	// saveGap is the least time between writes for orders that are only received.
 	saveGap = 10 * time.Second
+	// checkGap is how often the file is read back. No other disk has this node's acknowledgements.
+	checkGap = 10 * time.Second
 	// A book that could not all be read is tried again. The gap grows, since a bad disk may be slow to fail.
 	readGapStep, mostReadGap = 250 * time.Millisecond, time.Minute
 )
@@ -48,6 +50,7 @@ type book struct {
 	saving  []entry      // acknowledgements that count once they are synced
 	unsaved bool
 	saveAt  time.Duration
+	checkAt time.Duration
 
 	allRead         bool
 	readAt, readGap time.Duration
@@ -136,8 +139,15 @@ func (b *book) deadline() time.Duration {
 	if b.unsaved {
 		due = min(due, b.saveAt)
 	}
+	if b.hasFileToCheck() {
+		due = min(due, b.checkAt)
+	}
 	return due
 }
+
+func (b *book) hasFileToCheck() bool { return b.value != nil && len(b.entries) > 0 }
+
+func (b *book) noteSaved(_ time.Duration, err error) { b.unsaved = b.unsaved || err != nil }
 
 // wake reports whether it tried to read more of the book.
 func (b *book) wake(now time.Duration) (reread bool) {
@@ -146,7 +156,11 @@ func (b *book) wake(now time.Duration) (reread bool) {
 		b.readAt, _ = now+b.readGap, b.open() // allRead says how it went
 	}
 	if b.unsaved && now >= b.saveAt {
-		b.save(now, func(_ time.Duration, err error) { b.unsaved = b.unsaved || err != nil })
+		b.save(now, b.noteSaved)
+	}
+	if b.hasFileToCheck() && now >= b.checkAt {
+		b.checkAt = now + checkGap
+		b.value.Check(b.noteSaved)
 	}
 	return reread
 }

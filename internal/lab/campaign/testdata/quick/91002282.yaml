@@ -1,3 +1,4 @@
+# A reader in a later term took nothing, so the checker called a true receipt false.
 name: "campaign-91002282"
 seed: 91002282
 duration: 24.4043s

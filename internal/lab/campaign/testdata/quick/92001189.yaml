@@ -1,3 +1,4 @@
+# A post whose reads failed gave a head below its mark, so a tablet wrongly said that it was current.
 name: "campaign-92001189"
 seed: 92001189
 duration: 27.3628s
