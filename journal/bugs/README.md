@@ -223,6 +223,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Repeats from before a restart were counted as offered](P8.md) |
 | wrong | [A new term made healthy tablets behind or silent](P9.md) |
 | wrong | [A neighbour that missed a newer report brings the old one unmarked](absent-keeper-brings-an-old-report-unmarked.md) |
+| wrong | [The loss of one file lost a crew's acknowledgements](acknowledgement-had-one-file.md) |
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
 | wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |

@@ -7,4 +7,4 @@
 
 The ledger reads back its state files, and saves them again if they are damaged. The roll call did not, though `orders.state` is the only saved copy of a crew's acknowledgements. It now does, every 10 s.
 
-Seed 92001795 led to this, and [still fails](eight-trials-are-untraced.md): its node crashes 0.5 s after the damage.
+Seed 92001795 led to this, and needed [a second file](acknowledgement-had-one-file.md) too: its node crashes 0.5 s after the damage.

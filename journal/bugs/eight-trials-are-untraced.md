@@ -9,7 +9,6 @@ Of 4,314 fresh seeds from 91,000,000 and 92,000,000, 21 failed. None broke `dura
 
 | seed | what the checker says | what else is known |
 | --- | --- | --- |
-| 92001795 | `receipts`: a saved acknowledgement is not listed. | The tablet's `orders.state`, the only saved copy, was cut 0.5 s before it crashed, and the post that knew was then replaced. A running node mends the file within 10 s. |
 | 1152921504698847829 | `files`: a reader never got a file. | It was told that the file is lost, 2 s after the old post had come back in reach. |
 | 4611686018519389644 | `rate` is 66%, and `delay` is 5.7 s. | |
 | 2305843009305695778 | `rate` is 53% in a crowd. | |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -119,11 +120,34 @@ func TestARunningTabletSavesItsDeletedAcknowledgementsAgain(t *testing.T) {
 	tablet.acknowledge(&order)
 	tablet.stir()
 	runUntil(t, run, 16)
-	if err := shorten(tablet.disk.files, "orders.state", 0); err != nil {
+	if err := errors.Join(shorten(tablet.disk.files, firstBook, 0), shorten(tablet.disk.files, secondBook, 0)); err != nil {
 		t.Fatal(err)
 	}
 	runUntil(t, run, 29)
 	if tablet.node.RollCall().State(order.FirstPlace()) != rollcall.Acknowledged {
 		t.Error("the acknowledgement is lost")
+	}
+}
+
+func TestAcknowledgementsOutliveTheLossOfEachFileInTurnWhileTheTabletIsOff(t *testing.T) {
+	t.Parallel()
+	for _, share := range []float64{0, 0.001, 0.54} {
+		run := start(t, `nodes: 4, links: [[0,1,400], [0,2,400], [1,2,400], [2,3,400]], duration: 14s, load: [{pps: 1}, {at: 3s, pps: 0}],
+			events: [{at: 6s, do: power_loss, nodes: [3]}, {at: 7500ms, do: restart, nodes: [3]}, {at: 8500ms, do: power_loss, nodes: [3]},
+			{at: 9500ms, do: restart, nodes: [3]}, {at: 10500ms, do: power_loss, nodes: [3]}, {at: 11500ms, do: restart, nodes: [3]}]`, Options{UrgentEvery: 1})
+		runUntil(t, run, 5)
+		tablet, order := run.hosts[3], run.hosts[0].node.RollCall().Newest()[0].Update
+		tablet.acknowledge(&order)
+		tablet.stir()
+		for i, file := range []string{firstBook, secondBook, firstBook} {
+			runUntil(t, run, float64(7+2*i))
+			if err := shorten(tablet.disk.files, file, share); err != nil {
+				t.Fatal(err)
+			}
+			runUntil(t, run, float64(8+2*i))
+			if tablet.node.RollCall().State(order.FirstPlace()) != rollcall.Acknowledged {
+				t.Fatalf("the acknowledgement is lost when %s is cut to %v of its length", file, share)
+			}
+		}
 	}
 }

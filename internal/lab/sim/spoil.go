@@ -14,6 +14,8 @@ import (
 // mendTime is the 10 s in which a node is promised to read back its state files, and a second to save one.
 const mendTime = 11 * time.Second
 
+const firstBook, secondBook = "orders.state", "orders-copy.state"
+
 // FailReads has fault decide each read of a node's disk. nil mends it.
 func (s *Sim) FailReads(node int, fault func() error) { s.hosts[node].disk.readFault = fault }
 
@@ -33,7 +35,7 @@ func (s *Sim) FailOpens(node int, fault func() error) { s.hosts[node].disk.openF
 
 // CutFile leaves one of a node's files that share of its length, or with 0 deletes it. place, from 0 up to 1, picks among
 // the segments, and from 1 up to 2 among the other files. -1 is the newest segment, -2 the one before, and so on.
-// Any file but a segment takes the list of runs with it.
+// Any file but a segment takes the list of runs with it. The two files of orders count as one: odd nodes lose the second.
 func (s *Sim) CutFile(node int, place, share float64) (err error) {
 	h := s.hosts[node]
 	defer h.disk.suspendFaults()()
@@ -41,12 +43,17 @@ func (s *Sim) CutFile(node int, place, share float64) (err error) {
 	names, _ := files.List() // that never fails
 	// Reports' receipts, which are empty, and the list of runs would draw half of the faults away from the reports.
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "receipt-") || strings.HasPrefix(name, "run-") })
+	hasBothBooks := slices.Contains(names, firstBook) && slices.Contains(names, secondBook)
+	names = slices.DeleteFunc(names, func(name string) bool { return hasBothBooks && name == secondBook })
 	if names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") != (place < 1) }); len(names) == 0 {
 		return nil
 	}
 	name := names[max(len(names)+int(place), 0)%len(names)]
 	if place >= 0 {
 		name = names[int(place*float64(len(names)))%len(names)]
+	}
+	if hasBothBooks && name == firstBook && node%2 == 1 {
+		name = secondBook
 	}
 	h.record(record.Rotted, "")
 	if place < 1 && name == names[len(names)-1] || name == store.ValueFile("ledger") {

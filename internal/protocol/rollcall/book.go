@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -15,17 +16,19 @@ import (
 )
 
 const (
-	bookName   = "orders"
 	bookFormat = 2
 	// A book has the newest mostKept orders that are acknowledged, and as many that are only received.
 	mostKept = 512
 	// saveGap is the least time between writes for orders that are only received.
 	saveGap = 10 * time.Second
-	// checkGap is how often the file is read back. No other disk has this node's acknowledgements.
+	// checkGap is how often the files are read back.
 	checkGap = 10 * time.Second
 	// A book that could not all be read is tried again. The gap grows, since a bad disk may be slow to fail.
 	readGapStep, mostReadGap = 250 * time.Millisecond, time.Minute
 )
+
+// bookNames are two values that each have the whole book, since no other disk has this node's acknowledgements.
+var bookNames = [2]string{"orders", "orders-copy"}
 
 // Why an order cannot be acknowledged or asked about.
 var (
@@ -45,9 +48,9 @@ func placeOf(at ledger.Cursor) packet.Origin { return packet.Origin{Term: at.Ter
 // book outlasts the orders' packets, which a tablet may shed or may have held only in memory.
 type book struct {
 	*Config
-	value   *store.Value // nil while the disk will not open it
-	entries []entry      // by name
-	saving  []entry      // acknowledgements that count once they are synced
+	values  [2]*store.Value // nil while the disk will not open them
+	entries []entry         // by name
+	saving  []entry         // acknowledgements that count once they are synced
 	unsaved bool
 	saveAt  time.Duration
 	checkAt time.Duration
@@ -58,26 +61,39 @@ type book struct {
 
 // open takes in whatever can be read now.
 func (b *book) open() (err error) {
-	var data []byte
-	if b.value == nil {
-		if b.value, data, err = store.OpenValue(b.FS, b.Disk, bookName); b.value == nil {
-			return err
+	var newest [2][]byte
+	allRead := true
+	for i, name := range bookNames {
+		if b.values[i] == nil {
+			var unopened error
+			if b.values[i], newest[i], unopened = store.OpenValue(b.FS, b.Disk, name); b.values[i] == nil {
+				allRead, err = false, unopened
+				continue
+			}
+			b.unsaved = b.unsaved || unopened != nil
 		}
+		remnants, complete := store.Remnants(b.FS, name) // a book only grows, so any old copy is true
+		for _, saved := range append(remnants, newest[i]) {
+			b.takeIn(saved)
+		}
+		allRead = allRead && complete
 	}
-	remnants, complete := store.Remnants(b.FS, bookName) // a book only grows, so any old copy is true
-	for _, saved := range append(remnants, data) {
-		if len(saved) == 0 || saved[0] != bookFormat {
-			continue
-		}
-		entries := make([]entry, len(saved[1:])/binary.Size(entry{}))
-		_, _ = binary.Decode(saved[1:], binary.BigEndian, entries) // they fit
-		for _, e := range entries {
-			b.add(e)
-		}
-	}
-	b.allRead, b.unsaved = complete, b.unsaved || err != nil
-	return nil
+	b.allRead, b.unsaved = allRead, b.unsaved || !bytes.Equal(newest[0], newest[1])
+	return err
 }
+
+func (b *book) takeIn(saved []byte) {
+	if len(saved) == 0 || saved[0] != bookFormat {
+		return
+	}
+	entries := make([]entry, len(saved[1:])/binary.Size(entry{}))
+	_, _ = binary.Decode(saved[1:], binary.BigEndian, entries) // they fit
+	for _, e := range entries {
+		b.add(e)
+	}
+}
+
+func (b *book) isOpen() bool { return b.values[0] != nil && b.values[1] != nil }
 
 func (b *book) find(name packet.Origin) (at int, found bool) {
 	return slices.BinarySearchFunc(b.entries, name, func(e entry, name packet.Origin) int {
@@ -139,13 +155,13 @@ func (b *book) deadline() time.Duration {
 	if b.unsaved {
 		due = min(due, b.saveAt)
 	}
-	if b.hasFileToCheck() {
+	if b.hasFilesToCheck() {
 		due = min(due, b.checkAt)
 	}
 	return due
 }
 
-func (b *book) hasFileToCheck() bool { return b.value != nil && len(b.entries) > 0 }
+func (b *book) hasFilesToCheck() bool { return b.isOpen() && len(b.entries) > 0 }
 
 func (b *book) noteSaved(_ time.Duration, err error) { b.unsaved = b.unsaved || err != nil }
 
@@ -158,22 +174,31 @@ func (b *book) wake(now time.Duration) (reread bool) {
 	if b.unsaved && now >= b.saveAt {
 		b.save(now, b.noteSaved)
 	}
-	if b.hasFileToCheck() && now >= b.checkAt {
+	if b.hasFilesToCheck() && now >= b.checkAt {
 		b.checkAt = now + checkGap
-		b.value.Check(b.noteSaved)
+		for _, value := range b.values {
+			value.Check(b.noteSaved)
+		}
 	}
 	return reread
 }
 
 func (b *book) save(now time.Duration, done store.Done) {
-	if b.unsaved, b.saveAt = false, now+saveGap; b.value == nil {
+	if b.unsaved, b.saveAt = false, now+saveGap; !b.isOpen() {
 		if err := b.open(); err != nil {
 			done(now, err)
 			return
 		}
 	}
 	data, _ := binary.Append([]byte{bookFormat}, binary.BigEndian, slices.Concat(b.entries, b.saving)) // they have a fixed size
-	b.value.Set(data, done)
+	var results []error
+	for _, value := range b.values {
+		value.Set(data, func(now time.Duration, err error) {
+			if results = append(results, err); len(results) == len(b.values) {
+				done(now, cmp.Or(results...))
+			}
+		})
+	}
 }
 
 // orderAt has the name and likeness of an order that the node has had at that place.

@@ -1,3 +1,4 @@
+# A tablet's only file of acknowledgements was cut just before it crashed.
 name: "campaign-92001795"
 seed: 92001795
 duration: 30.0258s
