@@ -42,16 +42,6 @@ type BranchError = node.BranchError
 // See [tidecast/internal/node.UnknownTermError] for what each means.
 type UnknownTermError = node.UnknownTermError
 
-// TrimmedError said that the node had removed the updates asked for, to make room.
-//
-// Deprecated: Nothing returns it, since a node fetches such updates for its reader. Remove the code that handles it.
-//
-// Fields: First, Resume, KeepsOlder.
-//
-// Methods: Error.
-// See [tidecast/internal/node.TrimmedError] for what each means.
-type TrimmedError = node.TrimmedError
-
 // HoleError says that neither the post nor any node in reach has the updates asked for. The node goes on
 // looking, so the same cursor works once a holder is back or a stick has been imported.
 //

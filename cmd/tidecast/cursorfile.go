@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -26,9 +25,6 @@ const (
 	// rewindFormat is a last line, from just before a branch's notice is printed until the place that it names is saved.
 	rewindFormat = "after update %d, going back to %s (void: %t, honest: %t)"
 )
-
-// inodeInMark is in the files of the third release. FAT gives a file another at each mount.
-var inodeInMark = regexp.MustCompile(` of file \d+`)
 
 // cursorFile is where `subscribe` keeps its place, in the stream and in its output. It says what is about to be printed
 // before any of it is, so a later run knows all that this one may have printed.
@@ -90,7 +86,7 @@ func (c *cursorFile) load() error {
 	if c.fresh = text == ""; c.fresh || err != nil {
 		return err
 	}
-	lines := strings.Split(inodeInMark.ReplaceAllString(text, ""), "\n")
+	lines := strings.Split(convertCursorFile(text), "\n")
 	if c.cursor, err = tidecast.ParseCursor(strings.TrimSpace(lines[0])); err != nil {
 		return err
 	}

@@ -84,17 +84,6 @@ func (e *UnknownTermError) Error() string {
 	return "the cursor is from a later post, which this part of the site has not heard of"
 }
 
-// TrimmedError said that the node had removed the updates asked for, to make room.
-//
-// Deprecated: Nothing returns it, since a node fetches such updates for its reader. Remove the code that handles it.
-type TrimmedError struct {
-	First      uint64
-	Resume     Cursor
-	KeepsOlder bool
-}
-
-func (e *TrimmedError) Error() string { return "this node has trimmed its history" }
-
 // HoleError says that neither the post nor any node in reach has the updates asked for. The node goes on
 // looking, so the same cursor works once a holder is back or a stick has been imported.
 type HoleError struct {

@@ -23,9 +23,7 @@ const (
 	saveGap     = 2 * time.Second
 	saveRate    = 50_000
 	largestFile = 8 * mostBytes
-	// fileFormat 4 knew no subjects. Format 3 kept an id that was a number apart from the same as text. Format 2 had no checksums, and kept the alerts.
-	// The first release's files say 0, and hold one record with no places.
-	fileFormat, firstTextIDFormat, firstSummedFormat = 5, 4, 3
+	fileFormat  = 5
 )
 
 var (
@@ -125,6 +123,21 @@ func (f *stateFile) load() (last record, err error) {
 	}
 	f.edition, f.revision, f.sound = f.atlas.edition, f.atlas.revision, last.Format == fileFormat && f.lock != nil
 	return last, nil
+}
+
+func (a *atlas) restore(r savedRecord) {
+	saved := r.Features
+	r.Features = a.state.Features
+	a.state = r.state
+	a.state.Clock.Advance()
+	for key, e := range saved {
+		if key, e, kept := a.convertEntry(&r, key, e); kept {
+			a.put(key, e)
+		}
+	}
+	if r.Alerts != nil {
+		a.board = r.board()
+	}
 }
 
 func parseRecord(line []byte) (r savedRecord, err error) {

@@ -132,10 +132,7 @@ func (d *Digest) open(raw []byte) (signature []byte) {
 		d.addSum(sum[:sumSize], len(share))
 		d.sums = append(d.sums, sum[:sumSize]...)
 	} else {
-		d.scratch = binary.BigEndian.AppendUint16(d.scratch[:0], uint16(len(unsigned)))
-		d.hash.Write(d.scratch)
-		d.hash.Write(unsigned)
-		d.hash.Write(raw[len(unsigned)+len(share):])
+		d.addWhole(raw, unsigned, share)
 	}
 	if d.shares = append(d.shares, share...); raw[0]&flagSigned == 0 {
 		return nil

@@ -87,27 +87,6 @@ func (p Packet) sectionsOf(publisher Publisher) (firsts []Piece) {
 	return firsts
 }
 
-// sharedPiece expands a piece of versionWithSection, which needs every packet since its stream began.
-func (r *Reader) sharedPiece(from Source, n uint64, p Packet, piece Piece) (body []byte, lacking uint64, ok bool) {
-	if p.streamBack > n%BlockSize {
-		return nil, n, false
-	}
-	s := r.stream(streamName{term: p.Term, from: n - p.streamBack})
-	for at := s.from + uint64(len(s.sections)); at <= n; at++ {
-		next, count := p, 0
-		if at < n {
-			next, _ = Parse(from(at))
-		}
-		for _, piece := range next.Pieces() {
-			count += int(flagIf(piece.compressed, 1))
-		}
-		if next.version == 0 || next.Term != p.Term || !s.expand(at, 0, next.section, count, MaxExpanded) {
-			return nil, at, false
-		}
-	}
-	return s.Piece(s.sections[p.streamBack].first + piece.index), 0, true
-}
-
 func (s *stream) expand(n uint64, at int, data []byte, pieces, limit int) bool {
 	first := s.Pieces()
 	if s.Expand(data, pieces, limit) != nil {

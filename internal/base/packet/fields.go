@@ -68,8 +68,6 @@ func appendOrigin(to []byte, origin Origin) []byte {
 
 func (f *fields) term() Term { return Term{uint32(f.number()), f.fixed(nonceSize)} }
 
-func (f *fields) oldTerm() Term { return Term{uint32(f.fixed(4)), f.fixed(nonceSize)} }
-
 func appendTerm(to []byte, term Term) []byte {
 	return binary.BigEndian.AppendUint64(binary.AppendUvarint(to, uint64(term.Count)), term.Nonce)
 }

@@ -136,6 +136,3 @@ func hasShare(raw []byte) bool {
 	version := raw[0] >> flagBits
 	return version != versionWithoutOrigins && version&versionWithShare != 0
 }
-
-// IsOfAnEarlierRelease reports a packet whose post signed no repayments.
-func (p Packet) IsOfAnEarlierRelease() bool { return p.version < versionApart }

@@ -198,18 +198,3 @@ func (p *Packet) readHead(in *fields, piece *Piece) (count int) {
 	piece.stored = in.bytes(head >> 1)
 	return 1
 }
-
-// readOldHead is readHead for versions 1 to 3, where only a packet's first piece can be continued.
-func (p *Packet) readOldHead(in *fields, piece *Piece) {
-	const recovered, follows, flagBits = 1, 2, 2
-	piece.Continued = p.Back > 0 && len(in.rest) == len(p.records)
-	head := in.number()
-	if head&follows == 0 {
-		copy(piece.Publisher[:], in.bytes(uint64(len(piece.Publisher))))
-		piece.Counter = in.number()
-	}
-	if piece.Recovered, piece.Origin = head&recovered != 0, (Origin{}); piece.Recovered && p.version != versionWithoutOrigins {
-		piece.Origin = Origin{in.oldTerm(), in.number()}
-	}
-	piece.stored = in.bytes(head >> flagBits)
-}

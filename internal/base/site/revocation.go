@@ -16,12 +16,10 @@ const (
 	MaxRevocation = AppointmentSize + headSize + MaxName + cutoffSize + MaxKnownRulings*digestSize + MaxKnownTerms*termSize
 
 	// The head has flags, the lengths of Name and Rulings, and Numbers. It makes a revocation longer than any earlier release's.
-	headSize             = 1 + 2 + 2 + 4
-	digestSize           = 8
-	termSize             = 4 + 8
-	cutoffSize           = termSize + 8
-	numberRevocationSize = 1 + 4 + ed25519.SignatureSize
-	countRevocationSize  = AppointmentSize + 4
+	headSize   = 1 + 2 + 2 + 4
+	digestSize = 8
+	termSize   = 4 + 8
+	cutoffSize = termSize + 8
 
 	// The flags. A Cutoff follows the name.
 	isUnsure, hasCutoff = 1, 2
@@ -89,17 +87,8 @@ func (a *Authority) Sign(r Revocation) []byte {
 
 // CheckRevocation returns what this site has revoked.
 func (i *Identity) CheckRevocation(statement []byte, verify Verifier) (r Revocation, err error) {
-	switch len(statement) {
-	case numberRevocationSize:
-		if body, err := numberRevocationKind.open(i.SiteKey, verify, statement); err == nil {
-			return Revocation{ID: ID(binary.BigEndian.Uint32(body))}, nil
-		}
-	case countRevocationSize:
-		if body, err := countRevocationKind.open(i.SiteKey, verify, statement); err == nil {
-			r.ID, r.Key, body = cutNamed(body)
-			r.LastCount = new(binary.BigEndian.Uint32(body))
-			return r, nil
-		}
+	if old, ok := i.convertRevocation(statement, verify); ok {
+		return old, nil
 	}
 	body, err := revocationKind.open(i.SiteKey, verify, statement)
 	if err != nil {

@@ -14,12 +14,9 @@ type statementKind string
 const (
 	certificateKind statementKind = "certificate"
 	revocationKind  statementKind = "key and term revocation"
-	// Earlier releases revoked by number, and then by key with a count of terms. Their statements hold for good, but none is made now.
-	numberRevocationKind statementKind = "revocation"
-	countRevocationKind  statementKind = "key revocation"
-	appointmentKind      statementKind = "appointment"
-	rosterKind           statementKind = "roster"
-	censusKind           statementKind = "census"
+	appointmentKind statementKind = "appointment"
+	rosterKind      statementKind = "roster"
+	censusKind      statementKind = "census"
 
 	statementVersion = 1
 

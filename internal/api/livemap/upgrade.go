@@ -9,6 +9,10 @@ import (
 	"tidecast/internal/api/geojson"
 )
 
+// Format 4 knew no subjects. Format 3 kept an id that was a number apart from the same as text. Format 2 had no checksums, and kept the alerts.
+// The first release's files say 0, and hold one record with no places.
+const firstTextIDFormat, firstSummedFormat = 4, 3
+
 // savedRecord is a record of any format.
 type savedRecord struct {
 	record
@@ -20,35 +24,26 @@ type savedRecord struct {
 	AlertsDropped int `json:"alerts_dropped"`
 }
 
-func (a *atlas) restore(r savedRecord) {
-	saved := r.Features
-	r.Features = a.state.Features
-	a.state = r.state
-	a.state.Clock.Advance()
-	for key, e := range saved {
-		if r.Format == 0 {
-			f, err := geojson.Parse(e.Feature)
-			if err != nil {
-				a.state.Bad++
-				continue
-			}
-			// It is taken for as new as it can be, so that no recovered update replaces it wrongly.
-			key, e.Feature, e.Place = cmp.Or(f.Key, key), f.JSON, placeOf(r.Cursor)
-			e.Place[2] = e.Seq
+// convertEntry gives an entry of the record as this release would have saved it, unless it would have left it out.
+func (a *atlas) convertEntry(r *savedRecord, key string, e entry) (_ string, _ entry, kept bool) {
+	if r.Format == 0 {
+		f, err := geojson.Parse(e.Feature)
+		if err != nil {
+			a.state.Bad++
+			return key, e, false
 		}
-		if r.Format < firstSummedFormat {
-			e = redrawn(e)
-		}
-		if !strings.HasPrefix(key, geojson.KeyOf("")) && !strings.HasPrefix(key, namelessKey) && !strings.HasPrefix(key, subjectKey) && e.Report == nil {
-			key = geojson.KeyOf(key)
-		}
-		if held, known := a.state.Features[key]; r.Format >= firstTextIDFormat || !known || !e.before(held.mark) {
-			a.put(key, e)
-		}
+		// It is taken for as new as it can be, so that no recovered update replaces it wrongly.
+		key, e.Feature, e.Place = cmp.Or(f.Key, key), f.JSON, placeOf(r.Cursor)
+		e.Place[2] = e.Seq
 	}
-	if r.Alerts != nil {
-		a.board = r.board()
+	if r.Format < firstSummedFormat {
+		e = redrawn(e)
 	}
+	if !strings.HasPrefix(key, geojson.KeyOf("")) && !strings.HasPrefix(key, namelessKey) && !strings.HasPrefix(key, subjectKey) && e.Report == nil {
+		key = geojson.KeyOf(key)
+	}
+	held, known := a.state.Features[key]
+	return key, e, r.Format >= firstTextIDFormat || !known || !e.before(held.mark)
 }
 
 // redrawn decides afresh whether an earlier release's entry is on the map. Those drew points at 0, 0 and
