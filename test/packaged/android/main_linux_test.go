@@ -68,8 +68,10 @@ func newSite(t *testing.T, names ...string) string {
 
 func TestTheTabletsBuildHasNoLaboratory(t *testing.T) {
 	programtest.Track()
-	packages := run(t, "", "env", "GOOS=android", "GOARCH=arm64", "go", "list", "-deps", "tidecast/cmd/...")
-	if strings.Contains(packages, "tidecast/internal/lab") || !strings.Contains(packages, "tidecast/internal/api/app") {
-		t.Error(packages)
+	for system, tags := range map[string]string{"android": "", "linux": "tablet"} {
+		packages := run(t, "", "env", "GOOS="+system, "GOARCH=arm64", "go", "list", "-tags="+tags, "-deps", "tidecast/cmd/...")
+		if strings.Contains(packages, "tidecast/internal/lab") || !strings.Contains(packages, "tidecast/internal/api/app") {
+			t.Error(system, packages)
+		}
 	}
 }
