@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/host/logtail"
+	"tidecast/internal/host/sleep"
 )
 
 // signalTime is how long a signal that killed the program at the other end of a pipe may take to reach this one.
@@ -38,7 +39,7 @@ func (w *wholeLines) Read(into []byte) (int, error) {
 	}
 	if file := regularFile(w.source); file != nil && isBeingWritten(file) {
 		return n, errUnfinished
-	} else if _, isFile := w.source.(*os.File); isFile && file == nil && !pause(w.ctx, signalTime) {
+	} else if _, isFile := w.source.(*os.File); isFile && file == nil && !sleep.For(w.ctx, signalTime) {
 		return n, w.ctx.Err()
 	}
 	w.midLine = false
@@ -53,13 +54,4 @@ func regularFile(stream any) *os.File {
 		}
 	}
 	return nil
-}
-
-// pause reports false if ctx ends first.
-func pause(ctx context.Context, length time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(length):
-	}
-	return ctx.Err() == nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/protocol/publish"
 )
 
@@ -108,7 +109,7 @@ func (s Stream) Run(ctx context.Context, open func(Publisher) Pipeline) error {
 		if wait <= 0 {
 			return &PublishError{setback}
 		}
-		if !sleep(ctx, wait) {
+		if !sleep.For(ctx, wait) {
 			return context.Cause(ctx)
 		}
 		if r.Heard != nil && r.Publisher.Labelled {
@@ -279,16 +280,6 @@ func (r *streamRun) report(o Outcome, attempt publish.Attempt) {
 func (r *streamRun) flush() {
 	if r.Flush != nil {
 		r.Flush()
-	}
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"tidecast/internal/api/bridge/takcert"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/host/sleep"
 )
 
 // reviewGap is how soon new keys and settings take effect.
@@ -62,7 +63,7 @@ func (k Keeper) Run(ctx context.Context, fromShell io.Reader, toShell io.Writer)
 	shown := &screen{shell: toShell, view: view{troubles: map[string]string{}}}
 	var running plan
 	stop := func() {}
-	for wait := time.Duration(0); pause(ctx, wait); wait = reviewGap {
+	for wait := time.Duration(0); sleep.For(ctx, wait); wait = reviewGap {
 		wanted, trouble := k.review(running)
 		shown.change(func(v *view) {
 			v.name, v.settings, v.atakPackage, v.troubles["setup"] = wanted.name, wanted.settings, k.atakPackage(wanted), trouble
@@ -142,11 +143,3 @@ func (s shift) programs() []program {
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
-
-// pause reports false if ctx has ended.
-func pause(ctx context.Context, duration time.Duration) bool {
-	timed, cancel := context.WithTimeout(ctx, duration)
-	defer cancel()
-	<-timed.Done()
-	return ctx.Err() == nil
-}

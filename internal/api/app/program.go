@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -30,7 +32,7 @@ func (s shift) keep(ctx context.Context, p program) {
 	runtime.LockOSThread() // the program dies with the thread that started it
 	defer runtime.UnlockOSThread()
 	defer s.trouble(p.name, "")
-	for wait := time.Duration(0); pause(ctx, wait); wait = restartGap {
+	for wait := time.Duration(0); sleep.For(ctx, wait); wait = restartGap {
 		steady := time.AfterFunc(steadyAfter, func() { s.trouble(p.name, "") })
 		why := s.runOnce(ctx, p)
 		if steady.Stop(); ctx.Err() == nil {

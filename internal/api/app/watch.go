@@ -11,6 +11,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -32,7 +33,7 @@ var contactWords = map[string]string{
 func (s shift) watchContact(ctx context.Context) {
 	node := client.New(loopback(s.NodePort), s.token)
 	s.change(func(v *view) { v.contact = "Starting." })
-	for pause(ctx, contactGap) {
+	for sleep.For(ctx, contactGap) {
 		timed, cancel := context.WithTimeout(ctx, nodePatience)
 		status, err := node.Status(timed)
 		cancel()
@@ -46,7 +47,7 @@ func (s shift) watchContact(ctx context.Context) {
 
 // watchOrders leaves an order ringing while the map is down, since nobody has acknowledged it.
 func (s shift) watchOrders(ctx context.Context) {
-	for tag := ""; pause(ctx, retryGap); {
+	for tag := ""; sleep.For(ctx, retryGap); {
 		header, order, err := s.askMap(ctx, http.MethodGet, "/ringing", tag)
 		if count, unchanged := strconv.Atoi(header.Get("Tidecast-Count")); err == nil && unchanged == nil {
 			tag = header.Get("ETag")

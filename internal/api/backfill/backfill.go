@@ -9,6 +9,7 @@ import (
 	"context"
 	"time"
 
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
@@ -156,4 +157,4 @@ func (r *Reader) leftOf(step Span) Span {
 }
 
 // rest reports false if ctx ended first.
-func rest(ctx context.Context, ticks int) bool { return pause(ctx, time.Duration(ticks)*tick) }
+func rest(ctx context.Context, ticks int) bool { return sleep.For(ctx, time.Duration(ticks)*tick) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -109,14 +108,4 @@ func (f Follower[U]) read(ctx context.Context, after string, onlyUrgent bool, ta
 		return hole, nil
 	}
 	return nil, err
-}
-
-// pause reports false if ctx ended first.
-func pause(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

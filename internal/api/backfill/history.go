@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -51,7 +53,7 @@ func (h *history[U]) takeTurns(ctx context.Context, chosen func(Gap) bool) error
 		turn, cancel := context.WithTimeout(ctx, Turn)
 		err := h.Read(turn, g.span())
 		if h.passOn(); turn.Err() != nil {
-			pause(ctx, Rest)
+			sleep.For(ctx, Rest)
 		}
 		if cancel(); err != nil {
 			return err

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -75,7 +77,7 @@ func (f Follower[U]) readOn(ctx context.Context) (leapTo uint64, _ *HoleError, _
 			return true
 		}
 		if first && f.willLeap(ctx, from.Seq) {
-			pause(ctx, leapPatience)
+			sleep.For(ctx, leapPatience)
 		}
 		if first = false; ctx.Err() == nil {
 			f.Picture.Live(e.Update)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/mailbox"
+	"tidecast/internal/host/sleep"
 )
 
 // ordersGap gathers the orders that come together, and lets a current node's live reader have each first.
@@ -60,7 +61,7 @@ func (f Follower[U]) gather(ctx context.Context, found *mailbox.Box[U]) {
 		case <-ctx.Done():
 		case <-found.Ready():
 		}
-		if !pause(ctx, ordersGap) {
+		if !sleep.For(ctx, ordersGap) {
 			return
 		}
 		f.addBackward(found.Take(nil))

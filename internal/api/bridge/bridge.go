@@ -10,6 +10,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/sleep"
 )
 
 const RetryGap = 250 * time.Millisecond
@@ -44,28 +45,10 @@ func (b *Bridge) Status(ctx context.Context) (tidecast.Status, error) {
 		if !errors.Is(err, client.ErrUnreachable) {
 			return status, err
 		}
-		if !Pause(ctx, RetryGap) {
+		if !sleep.For(ctx, RetryGap) {
 			return status, ctx.Err()
 		}
 		b.Say("%v; retrying", err)
-	}
-}
-
-// Pause reports false if ctx ended first.
-func Pause(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
-// Wake signals a channel unless it is full.
-func Wake(sleeper chan<- struct{}) {
-	select {
-	case sleeper <- struct{}{}:
-	default:
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -22,7 +23,7 @@ func TestAnOfferThatCannotLieInAPostsMissingHistoryGoesAsNew(t *testing.T) {
 		case r.URL.Path == "/v1/status":
 			_ = json.NewEncoder(w).Encode(tidecast.Status{Accepting: true, Delivered: 70_000, HistoryMissing: 1})
 		case r.URL.Query().Get("new") == "true":
-			Wake(taken)
+			sleep.Wake(taken)
 		default:
 			_ = http.NewResponseController(w).EnableFullDuplex()
 			w.Header().Set("Content-Type", apiwire.OutcomeLines)

@@ -11,6 +11,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/sleep"
 )
 
 // redialGap is the rest before calling again a node that cannot be reached.
@@ -60,7 +61,7 @@ func (a *arrivals) add(m *Message, held int) {
 func (a *arrivals) askAgain() {
 	a.count++
 	for each := range a.askers {
-		Wake(each.came)
+		sleep.Wake(each.came)
 	}
 }
 
@@ -84,7 +85,7 @@ func (o *Outbox) startAsking(ctx context.Context) (stop func()) {
 		var nodes sync.WaitGroup
 		for _, node := range append([]*client.Client{o.Node}, o.Spares...) {
 			nodes.Go(func() {
-				for Pause(ctx, o.ask(ctx, node)) {
+				for sleep.For(ctx, o.ask(ctx, node)) {
 				}
 			})
 		}

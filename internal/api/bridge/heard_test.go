@@ -14,6 +14,7 @@ import (
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/bridgetest"
 )
 
@@ -59,7 +60,7 @@ type scriptedPost struct {
 
 func (p *scriptedPost) Send(bodies [][]byte) {
 	p.outcomes = p.answer(bodies)
-	Wake(p.ready)
+	sleep.Wake(p.ready)
 }
 func (p *scriptedPost) Ready() <-chan struct{}                     { return p.ready }
 func (p *scriptedPost) Take([]tidecast.Outcome) []tidecast.Outcome { return p.outcomes }

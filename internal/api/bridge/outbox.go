@@ -7,6 +7,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -129,7 +130,7 @@ func (o *Outbox) Touch(m *Message) {
 	if !m.changed {
 		m.changed, m.spool.changed = true, append(m.spool.changed, m)
 	}
-	Wake(o.work)
+	sleep.Wake(o.work)
 }
 
 // finish notes that a message needs no more sending.
@@ -137,7 +138,7 @@ func (o *Outbox) finish(m *Message) {
 	o.setBody(m, nil)
 	o.held, o.memory, m.Accepted = o.held-1, o.memory-indexCost, true
 	if o.advance(m); o.partner != nil && len(o.partner.queue.parked) > 0 {
-		Wake(o.partner.work)
+		sleep.Wake(o.partner.work)
 	}
 }
 
@@ -167,7 +168,7 @@ func (o *Outbox) Drain(ctx context.Context) {
 	if o.stopBy.IsZero() {
 		o.stopBy = time.Now().Add(stopTime)
 	}
-	for o.Unaccepted() > 0 && time.Now().Before(o.stopBy) && Pause(ctx, SaveGap) {
+	for o.Unaccepted() > 0 && time.Now().Before(o.stopBy) && sleep.For(ctx, SaveGap) {
 	}
 }
 
@@ -181,7 +182,7 @@ const NoRoom = "the mesh is behind, and the bridge has no room for more in memor
 
 // AwaitRoom waits no longer once ctx has ended, since a socket holds only so much.
 func (o *Outbox) AwaitRoom(ctx context.Context, isUrgent func() bool) {
-	for !o.HasRoom(isUrgent()) && Pause(ctx, SaveGap) {
+	for !o.HasRoom(isUrgent()) && sleep.For(ctx, SaveGap) {
 		o.Say(NoRoom + ": senders must wait")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/sleep"
 )
 
 // listSpools returns the spools of the outbox's groups that it does not have, the oldest first.
@@ -116,7 +117,7 @@ func (o *Outbox) takeUp(spools []*spool, found []*Message) {
 		o.Notice(fmt.Sprintf("found %d waiting from the last run, in %s", o.held-before, o.StateDir))
 	}
 	o.queue.merge(time.Now(), found)
-	Wake(o.work)
+	sleep.Wake(o.work)
 }
 
 // RunBeside saves and publishes what source adds, until that returns. It is for messages that nobody else keeps, and

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/host/sleep"
 )
 
 // These are for a bridge whose messages a broker keeps too, so that another bridge may offer them as well.
@@ -115,21 +116,21 @@ func (o *Outbox) KeepOrderWith(other *Outbox) {
 	other.mu.Lock()
 	defer other.mu.Unlock()
 	o.mu, o.partner, other.partner = other.mu, other, o
-	Wake(other.work)
+	sleep.Wake(other.work)
 }
 
 func (o *Outbox) Part() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.partner = nil
-	Wake(o.work)
+	sleep.Wake(o.work)
 }
 
 func (o *Outbox) SetLeasedAt(at time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.leasedAt = at
-	Wake(o.work)
+	sleep.Wake(o.work)
 }
 
 // FollowsUnstamped reports that a subject's latest message which the mesh has yet to accept has no stamp. A reader

@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"slices"
 	"time"
+
+	"tidecast/internal/host/sleep"
 )
 
 // These are for a bridge that withholds messages. Only StreamHasWithheld, HoldsAnyOf and BodyOf take the lock themselves.
@@ -46,12 +48,12 @@ func (o *Outbox) LastBefore(m *Message, counts func(*Message) bool) *Message {
 func (o *Outbox) IsAdopted(m *Message) bool { return m.spool != o.current }
 
 // LookAgain has the outbox notice that a message is no longer withheld.
-func (o *Outbox) LookAgain() { Wake(o.work) }
+func (o *Outbox) LookAgain() { sleep.Wake(o.work) }
 
 // NoteLease lets offers be made for a lease's time from now.
 func (o *Outbox) NoteLease() {
 	o.leasedAt = time.Now()
-	Wake(o.work)
+	sleep.Wake(o.work)
 }
 
 // StreamHasWithheld reports that a post may be being given a message which has since been withheld.

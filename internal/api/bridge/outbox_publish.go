@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/sleep"
 )
 
 // Publish sends the outbox's messages to whichever node is the post, while allowed says so. It returns when ctx ends or that fails.
@@ -59,7 +60,7 @@ func (o *Outbox) Learn(s Survey) error {
 		o.delivered = s.Delivered
 	}
 	if o.facts.merge(spoolFacts{Term: s.Status.Term, Post: s.Status.Name}); o.facts != before {
-		Wake(o.work)
+		sleep.Wake(o.work)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/sleep"
 )
 
 // SaveGap gathers the changes for one write. A bridge that is killed loses what it read in the last.
@@ -18,7 +19,7 @@ const SaveGap = 10 * time.Millisecond
 func (o *Outbox) KeepSaving(ctx context.Context) {
 	looks := time.NewTicker(RetryGap)
 	defer looks.Stop()
-	for gap := SaveGap; Pause(ctx, gap); {
+	for gap := SaveGap; sleep.For(ctx, gap); {
 		select {
 		case <-ctx.Done():
 		case <-looks.C:
@@ -26,7 +27,7 @@ func (o *Outbox) KeepSaving(ctx context.Context) {
 		case <-o.work:
 			if gap = SaveGap; o.Save() != nil {
 				gap = RetryGap
-				Wake(o.work)
+				sleep.Wake(o.work)
 			}
 		}
 	}

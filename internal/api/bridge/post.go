@@ -7,6 +7,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -52,7 +53,7 @@ func (b *Bridge) SurveyUntil(ctx context.Context, wanted func(Survey) bool) (Sur
 		if err != nil || wanted(s) {
 			return s, err
 		}
-		if !Pause(ctx, SurveyGap) {
+		if !sleep.For(ctx, SurveyGap) {
 			return s, ctx.Err()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/sleep"
 )
 
 // readBackPatience is how long to wait for a node's next update.
@@ -36,7 +37,7 @@ func ReadBack(ctx context.Context, node *client.Client, after tidecast.Cursor, l
 		} else if hole, ok := errors.AsType[*tidecast.HoleError](err); ok {
 			after, whole = hole.Resume, false
 		} else {
-			Pause(ctx, RetryGap)
+			sleep.For(ctx, RetryGap)
 		}
 	}
 	return after, whole && after.Seq >= last

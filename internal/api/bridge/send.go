@@ -12,6 +12,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/sleep"
 )
 
 // feedSize is how many offers a stream is given with each save.
@@ -61,7 +62,7 @@ func (o *Outbox) sendLane(ctx context.Context, post *client.Client, kind laneKin
 			if status, failed := post.Status(ctx); failed == nil && IsSeriesRefusal(err) {
 				o.RenameRefused(kind, status)
 			}
-			Pause(ctx, SurveyGap)
+			sleep.For(ctx, SurveyGap)
 		}
 		reopen()
 	}
@@ -76,7 +77,7 @@ func IsSeriesRefusal(err error) bool { return seriesRefusal.MatchString(err.Erro
 // clearDoubt helps a lane past a post that lacks old history, and so cannot tell whether it has had the first offer. That can
 // only be among the updates since it was made. If it is not, the lane's offers go as new ones.
 func (o *Outbox) clearDoubt(ctx context.Context, post *client.Client, kind laneKind, reopen func()) {
-	for cleared := (*Message)(nil); Pause(ctx, surveyTime); {
+	for cleared := (*Message)(nil); sleep.For(ctx, surveyTime); {
 		o.mu.Lock()
 		f, offered := o.feeds[kind], o.queue.lanes[kind].offered
 		if !f.turnedAway || len(offered) == 0 || offered[0] == cleared {
@@ -185,7 +186,7 @@ func (o *Outbox) feedLane(kind laneKind) {
 		if o.arrivals.holdsBack(m) {
 			return
 		} else if len(f.bodies) == feedSize {
-			Wake(o.work)
+			sleep.Wake(o.work)
 			return
 		} else if !m.Offer.follows(f.last) {
 			close(f.bodies)
@@ -211,7 +212,7 @@ func (o *Outbox) OpenStream(kind laneKind) tidecast.Stream {
 	bodies := make(chan []byte, feedSize)
 	o.feeds[kind] = &feed{bodies: bodies, last: before}
 	o.feedLane(kind)
-	Wake(o.work)
+	sleep.Wake(o.work)
 	return tidecast.Stream{
 		Publisher: tidecast.Publisher{Name: before.Publisher, Sent: before.Counter, Urgent: kind&urgentLane != 0, New: isNew, MayLoseLabel: true, Skips: o.DropsOffers},
 		Bodies:    bodies,

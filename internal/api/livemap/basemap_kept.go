@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -54,7 +56,7 @@ func (k keptMap) keep(ctx context.Context, n node) {
 		case wanted := <-k.wanted:
 			if err := k.copy(ctx, n, wanted); err != nil && ctx.Err() == nil {
 				log.Printf("no copy is kept of the base map %q: %v", wanted.Name, err)
-				pause(ctx, keepRetry)
+				sleep.For(ctx, keepRetry)
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tidecast"
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
@@ -69,7 +70,7 @@ func TestThePostsBaseMapIsDrawnReplacedAndKept(t *testing.T) {
 		}
 		tab.Await(fmt.Sprint("Edition ", i))
 		for ctx := meshtest.Context(t); (keptMap{folder: state + keptSuffix}).held().Version != file.SHA256; {
-			if !pause(ctx, 10*time.Millisecond) {
+			if !sleep.For(ctx, 10*time.Millisecond) {
 				t.Fatal("no copy was kept")
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/host/sleep"
 )
 
 // crews has the latest report on each of the crews' subjects. Only the node's state knows which that is, since
@@ -170,7 +171,7 @@ func (a *atlas) takeCrews(e nodeEvent) {
 
 // watchCrews goes on until ctx ends. The live reader hears of any refusal.
 func (f follower) watchCrews(ctx context.Context) {
-	for ; ctx.Err() == nil; pause(ctx, askGap) {
+	for ; ctx.Err() == nil; sleep.For(ctx, askGap) {
 		if events, err := f.node.get(ctx, "/v1/state?watch=true&subject="+url.QueryEscape(crew.Prefix)); err == nil {
 			_ = eachEvent(events, func(e nodeEvent) bool { f.atlas.takeCrews(e); return true })
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -49,7 +50,7 @@ func otherFeature(id int) string {
 func moveCrowd(ctx context.Context, b *testing.B, post *meshtest.Node) {
 	var publishers sync.WaitGroup
 	defer publishers.Wait()
-	for turn, due := 0, time.Now(); pause(ctx, time.Until(due)); turn, due = turn+1, due.Add(time.Second/crowdTurns) {
+	for turn, due := 0, time.Now(); sleep.For(ctx, time.Until(due)); turn, due = turn+1, due.Add(time.Second/crowdTurns) {
 		bodies := [][]byte{[]byte(otherFeature(rand.N(crowdOthers))), []byte(otherFeature(rand.N(crowdOthers)))}
 		for id := turn % crowdTurns; id < crowdUnits; id += crowdTurns {
 			lon, lat := scattered(id)

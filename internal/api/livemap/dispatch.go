@@ -12,6 +12,7 @@ import (
 
 	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -125,7 +126,7 @@ func (d dispatcher) publish(ctx context.Context, key string, query url.Values, b
 		}
 		f, answered := errors.AsType[*failure](err)
 		switch unsettled = unsettled || !answered || f.Verdict == "unknown"; {
-		case answered && f.code >= http.StatusInternalServerError && pause(ctx, retryGap):
+		case answered && f.code >= http.StatusInternalServerError && sleep.For(ctx, retryGap):
 		case unsettled:
 			return fmt.Errorf("%w: %w", errUnsettled, err)
 		default:

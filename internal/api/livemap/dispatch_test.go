@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -52,7 +53,7 @@ func TestOnlyThePostsOperatorCanDispatch(t *testing.T) {
 			t.Errorf("%+v got %d %s", c, code, answer)
 		}
 	}
-	for accepted, ctx := 0, meshtest.Context(t); accepted < 2 && pause(ctx, 10*time.Millisecond); {
+	for accepted, ctx := 0, meshtest.Context(t); accepted < 2 && sleep.For(ctx, 10*time.Millisecond); {
 		if code, _ := call(t, http.MethodPost, post, posts.dispatcher, order); code == http.StatusOK {
 			accepted++
 		}

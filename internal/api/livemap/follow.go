@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidecast/internal/api/backfill"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -41,7 +42,7 @@ func (f follower) follow(ctx context.Context) error {
 			log.Printf("%s; reading the stream again", r.Reason)
 			f.atlas.rewind(r.Resume)
 			f.seekVerdicts(ctx) // before anything new can take the place of a thief's alert
-			pause(ctx, retryGap)
+			sleep.For(ctx, retryGap)
 		case r.Kind == "other_site":
 			return errOtherSite
 		default:
@@ -52,7 +53,7 @@ func (f follower) follow(ctx context.Context) error {
 
 // keepAsking asks the node about the cursors from which nothing reads on. Its only error is a *refusal.
 func (f follower) keepAsking(ctx context.Context) error {
-	for ; ctx.Err() == nil; pause(ctx, askGap) {
+	for ; ctx.Err() == nil; sleep.For(ctx, askGap) {
 		if err := f.checkTips(ctx); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/backfill"
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
@@ -95,7 +96,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		n.serveOrders(w, r, after)
 		return
 	case r.FormValue("after") == "latest":
-		if pause(r.Context(), 3*time.Second) {
+		if sleep.For(r.Context(), 3*time.Second) {
 			n.change(n.goToTheLatest)
 		}
 		return
@@ -109,11 +110,11 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	for ; !lacks(after); look() {
 		for ; after >= now.fetching && after < uint64(len(now.texts)) && !lacks(after); after++ {
-			if sendUpdate(w, after+1, now.texts[after]); now.slowly > 0 && (http.NewResponseController(w).Flush() != nil || !pause(r.Context(), now.slowly)) {
+			if sendUpdate(w, after+1, now.texts[after]); now.slowly > 0 && (http.NewResponseController(w).Flush() != nil || !sleep.For(r.Context(), now.slowly)) {
 				return
 			}
 		}
-		if http.NewResponseController(w).Flush() != nil || !pause(r.Context(), 10*time.Millisecond) {
+		if http.NewResponseController(w).Flush() != nil || !sleep.For(r.Context(), 10*time.Millisecond) {
 			return
 		}
 	}
@@ -345,7 +346,7 @@ func followWithin(ctx context.Context, t *testing.T, source node, a *atlas, done
 	t.Helper()
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		for !done(a.changes("", 0).state) && pause(ctx, 5*time.Millisecond) {
+		for !done(a.changes("", 0).state) && sleep.For(ctx, 5*time.Millisecond) {
 		}
 		cancel()
 	}()

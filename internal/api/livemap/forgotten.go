@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/host/sleep"
 )
 
 // forgotten bounds the removals that the map had no room for. The stream still has them, so when an update
@@ -97,7 +98,7 @@ func (f follower) lookForRemovals(ctx context.Context) error {
 	case refused && seqOf(r.Resume) > seqOf(after):
 		f.atlas.lookAt(after, update{Seq: seqOf(r.Resume), Cursor: r.Resume})
 	default:
-		pause(ctx, backfill.Rest)
+		sleep.For(ctx, backfill.Rest)
 	}
 	return nil
 }

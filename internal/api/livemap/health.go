@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -50,7 +52,7 @@ type condition struct {
 
 // watch asks the node how it is until ctx ends.
 func (h *health) watch(ctx context.Context, node node, atlas *atlas) {
-	for more := true; more; more = pause(ctx, statusGap) {
+	for more := true; more; more = sleep.For(ctx, statusGap) {
 		asked := time.Now()
 		status, err := node.status(ctx)
 		atlas.noteTime(status)

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -19,7 +20,7 @@ func (n *fakeNode) serveOrders(w http.ResponseWriter, r *http.Request, after uin
 	if r.FormValue("after") == "latest" {
 		n.change(func() { after = uint64(len(n.texts) + len(n.toCome)) })
 	}
-	for told := false; http.NewResponseController(w).Flush() == nil && pause(r.Context(), 50*time.Millisecond); {
+	for told := false; http.NewResponseController(w).Flush() == nil && sleep.For(r.Context(), 50*time.Millisecond); {
 		var texts []string
 		var waits bool
 		if n.change(func() { texts, waits = slices.Concat(n.texts, n.toCome), n.seeksOrders && after < n.fetching }); waits {

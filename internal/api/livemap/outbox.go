@@ -14,6 +14,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/crew"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -121,7 +122,7 @@ func (o *outbox) add(m message) error {
 	}
 	o.messages = withoutOldest(append(o.messages, m))
 	o.save(o.messages, m)
-	nudge(o.added)
+	sleep.Wake(o.added)
 	return nil
 }
 

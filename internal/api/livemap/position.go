@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/crew"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -82,7 +83,7 @@ func (l *locator) take(w http.ResponseWriter, r *http.Request) {
 // tell goes on until ctx ends. A position that cannot leave is replaced in the node's outbox by the next.
 func (l *locator) tell(ctx context.Context, n node) {
 	var told crew.Place
-	for toldAt := (time.Time{}); pause(ctx, time.Second); {
+	for toldAt := (time.Time{}); sleep.For(ctx, time.Second); {
 		r := l.last().report(crew.Position)
 		if !r.At.IsValid() || r.FixAge > 0 || since(toldAt) < movingGap || since(toldAt) < stillGap && metresApart(told, r.At) < stillMetres {
 			continue

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -56,10 +58,10 @@ func (f follower) acknowledge(ctx context.Context, dismissed <-chan struct{}) {
 
 // followBook takes down the alerts that the crew has acknowledged in another program, such as ATAK.
 func (f follower) followBook(ctx context.Context, dismissed chan<- struct{}) {
-	for pause(ctx, statusGap) {
+	for sleep.For(ctx, statusGap) {
 		var cursors []string
 		if len(f.atlas.ringing()) > 0 && f.node.decode(ctx, "/v1/acknowledgements", &cursors) == nil && f.atlas.dismissAcknowledged(cursors) {
-			nudge(dismissed)
+			sleep.Wake(dismissed)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -39,7 +40,7 @@ func TestADismissedOrderIsAcknowledgedThoughTheMapRestartsAndTheNodeIsAway(t *te
 	f := follower{node{address: server.Listener.Addr().String()}, open(t, name).atlas, &health{}}
 	go f.acknowledge(ctx, nil)
 	for asked.Load() < 3 || len(f.atlas.owed()) > 0 {
-		if !pause(ctx, 10*time.Millisecond) {
+		if !sleep.For(ctx, 10*time.Millisecond) {
 			t.Fatalf("after %d requests, it owes %v", asked.Load(), f.atlas.owed())
 		}
 	}
@@ -51,7 +52,7 @@ func TestAnOrderThatIsAcknowledgedAtTheNodeStopsRinging(t *testing.T) {
 	address, _ := startWith(t, Config{Node: mesh.Nodes[1].HTTP, State: holding(t, "")}, "127.0.0.1:0")
 	awaitRinging := func(want string) {
 		for got := ""; got != want; _, got = call(t, http.MethodGet, address+"/ringing", "", "") {
-			if !pause(ctx, 20*time.Millisecond) {
+			if !sleep.For(ctx, 20*time.Millisecond) {
 				t.Fatalf("it rings for %q, not %q", got, want)
 			}
 		}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"tidecast/internal/host/sleep"
 )
 
 const ringingPatience = 25 * time.Second
@@ -39,7 +41,7 @@ func (a *atlas) serveRinging(w http.ResponseWriter, r *http.Request) {
 			}
 			return
 		}
-		if !pause(ctx, retryGap) {
+		if !sleep.For(ctx, retryGap) {
 			w.WriteHeader(http.StatusNotModified)
 			return
 		}

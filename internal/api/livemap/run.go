@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"tidecast/internal/host/sleep"
 )
 
 // Config mirrors the flags of tidecast-map.
@@ -62,7 +64,7 @@ func serve(ctx context.Context, config Config, keys keys, file *stateFile, liste
 	s := server{
 		follower: f, keys: keys, outbox: newOutbox(file.messages, saveMessages), locator: &locator{},
 		baseMaps:       newBaseMaps(f.node, config),
-		afterDismissal: func() { saveAlerts(); nudge(dismissed) },
+		afterDismissal: func() { saveAlerts(); sleep.Wake(dismissed) },
 	}
 	web := &http.Server{Handler: s.routes(), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
 	group, ctx := errgroup.WithContext(ctx)
@@ -78,7 +80,7 @@ func serve(ctx context.Context, config Config, keys keys, file *stateFile, liste
 	group.Go(func() error { s.baseMaps.kept.keep(ctx, f.node); return nil })
 	group.Go(func() error { s.locator.tell(ctx, f.node); return nil })
 	group.Go(func() error {
-		for pause(ctx, alertsGap) {
+		for sleep.For(ctx, alertsGap) {
 			saveAlerts()
 		}
 		return nil
@@ -90,26 +92,8 @@ func serve(ctx context.Context, config Config, keys keys, file *stateFile, liste
 		return nil
 	})
 	// A disk that is full is no reason to stop showing the map.
-	for wait := time.Duration(0); pause(ctx, wait); f.health.saved(config.State, err) {
+	for wait := time.Duration(0); sleep.For(ctx, wait); f.health.saved(config.State, err) {
 		wait, err = file.save()
 	}
 	return group.Wait()
-}
-
-// nudge wakes a loop, whose channel has room for one.
-func nudge(loop chan<- struct{}) {
-	select {
-	case loop <- struct{}{}:
-	default:
-	}
-}
-
-// pause reports false if ctx ended first.
-func pause(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

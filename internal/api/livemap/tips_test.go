@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidecast/internal/host/sleep"
 )
 
 // forkedNode is a node whose history a test replaces.
@@ -73,7 +75,7 @@ func (n *forkedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		data, _ := json.Marshal(u)
 		fmt.Fprintf(w, "data: %s\n\n", data)
 	}
-	for same := true; same && http.NewResponseController(w).Flush() == nil && pause(r.Context(), 100*time.Millisecond); {
+	for same := true; same && http.NewResponseController(w).Flush() == nil && sleep.For(r.Context(), 100*time.Millisecond); {
 		n.Lock()
 		same = epoch == n.epoch
 		n.Unlock()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/radio"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -119,7 +120,7 @@ func (d *driver) survey() lan {
 }
 
 func (d *driver) followLAN(ctx context.Context, last lan) {
-	for filter := (sourceFilter{filteredSoFar()}); sleep(ctx, surveyTime); {
+	for filter := (sourceFilter{filteredSoFar()}); sleep.For(ctx, surveyTime); {
 		found := d.survey()
 		if found.filtered = filter.droppingOn(&found); !reflect.DeepEqual(found, last) {
 			last = found
@@ -134,7 +135,7 @@ func (d *driver) followLAN(ctx context.Context, last lan) {
 // followName keeps a listed name's addresses up to date. While lookups fail, the last ones stand.
 func (d *driver) followName(ctx context.Context, l *listing, turns chan struct{}) {
 	var last []netip.AddrPort
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); sleep.For(ctx, pause); {
 		turns <- struct{}{}
 		found, err := l.lookUp(ctx)
 		<-turns
@@ -147,15 +148,6 @@ func (d *driver) followName(ctx context.Context, l *listing, turns chan struct{}
 		if pause = lookupTime; last == nil {
 			pause = retryTime
 		}
-	}
-}
-
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-time.After(pause):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

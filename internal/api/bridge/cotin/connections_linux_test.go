@@ -90,16 +90,21 @@ func TestAPortThatAKilledBridgeHasYetToFreeIsWaitedFor(t *testing.T) {
 	}
 }
 
-func TestAPingIsNotAnsweredPartWayThroughAnEvent(t *testing.T) {
+func bothEnds(t *testing.T) (sender, connection *net.TCPConn) {
 	listener := listenAndCall(t)
 	sender, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	if err != nil {
 		t.Fatal(err)
 	}
-	connection, err := listener.AcceptTCP()
+	connection, err = listener.AcceptTCP()
 	if err != nil {
 		t.Fatal(err)
 	}
+	return sender, connection
+}
+
+func TestAPingIsNotAnsweredPartWayThroughAnEvent(t *testing.T) {
+	sender, connection := bothEnds(t)
 	event := bridgetest.EventText("marker", "", time.Hour)
 	cut := strings.Index(event, "/>") + 2 // after its point
 	_, _ = io.WriteString(sender, strings.Replace(event, "a-f-G", "t-x-c-t", 1)+event[:cut])
@@ -117,19 +122,12 @@ func TestAPingIsNotAnsweredPartWayThroughAnEvent(t *testing.T) {
 }
 
 func TestASenderThatNeverReadsLosesNothingByAPing(t *testing.T) {
-	listener := listenAndCall(t)
-	sender, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
-	if err != nil {
-		t.Fatal(err)
-	}
-	connection, err := listener.AcceptTCP()
-	if err != nil {
-		t.Fatal(err)
-	}
+	sender, connection := bothEnds(t)
 	defer func() { _ = connection.Close() }()
 	event := bridgetest.EventText("marker", strings.Repeat("x", 10_000), time.Hour)
 	ping := strings.Replace(bridgetest.EventText("ping", "", time.Hour), "a-f-G", "t-x-c-t", 1)
-	written := 0
+	var written int
+	var err error
 	for text := ping + strings.Repeat(event, 1000); written < 2*len(event) || err == nil; { // until the sender's system holds some
 		_ = sender.SetWriteDeadline(time.Now().Add(cotnet.LastCall))
 		var n int

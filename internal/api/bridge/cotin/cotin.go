@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -121,7 +122,7 @@ func serveSender(ctx context.Context, b *bridge.Bridge, connection *cotnet.Calle
 	var answerer sync.WaitGroup
 	answerer.Go(func() {
 		for asked := range pings {
-			for !mayAnswer(asked) && bridge.Pause(ended, bridge.SaveGap) {
+			for !mayAnswer(asked) && sleep.For(ended, bridge.SaveGap) {
 			}
 			if err := cotnet.Send(connection, cot.Pong(time.Now())); err != nil {
 				tellOfReset(err)

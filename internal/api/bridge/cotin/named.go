@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -88,7 +89,7 @@ func (n *namedSender) note(m *bridge.Message) {
 		// An earlier run's events may be found after this run has heard its own.
 		at, _ := slices.BinarySearchFunc(lane.events, m, isAt)
 		lane.events = slices.Insert(lane.events, at, &namedEvent{Message: m, again: last == m.Key})
-		bridge.Wake(lane.work)
+		sleep.Wake(lane.work)
 	}
 }
 
@@ -99,7 +100,7 @@ func (n *namedSender) sendTo(ctx context.Context, post *client.Client) {
 	var senders sync.WaitGroup
 	for _, lane := range []*namedLane{&n.small, &n.large} {
 		senders.Go(func() {
-			for bridge.Pause(ctx, n.stream(ctx, post, lane)) {
+			for sleep.For(ctx, n.stream(ctx, post, lane)) {
 			}
 		})
 	}
@@ -138,7 +139,7 @@ func (n *namedSender) stream(ctx context.Context, post *client.Client, lane *nam
 }
 
 func (n *namedSender) feed(ctx context.Context, lane *namedLane, bodies chan<- []byte, given, unlabelled chan<- *namedEvent) {
-	for isFirst := true; bridge.Pause(ctx, bridge.SaveGap); isFirst = false {
+	for isFirst := true; sleep.For(ctx, bridge.SaveGap); isFirst = false {
 		n.Lock()
 		lane.events = slices.DeleteFunc(lane.events, func(e *namedEvent) bool {
 			e.given = e.given && !isFirst

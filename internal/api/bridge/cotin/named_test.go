@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -46,7 +47,7 @@ func (l loner) hear(port *Port, texts ...string) loner {
 // sendAllBut returns once no more than so many events wait.
 func (l loner) sendAllBut(left int) {
 	err := l.RunBeside(meshtest.Context(l.t), func(context.Context, bridge.Survey) bool { return true }, func(ctx context.Context) error {
-		for l.Unaccepted() > left && bridge.Pause(ctx, bridge.SaveGap) {
+		for l.Unaccepted() > left && sleep.For(ctx, bridge.SaveGap) {
 		}
 		l.Lock()
 		defer l.Unlock()

@@ -24,6 +24,7 @@ import (
 	"tidecast/internal/api/cot"
 	"tidecast/internal/base/mailbox"
 	"tidecast/internal/base/rebind"
+	"tidecast/internal/host/sleep"
 )
 
 // datagramRoom is the bytes of a burst that may wait in the socket, and as many again to be parsed.
@@ -155,7 +156,7 @@ func (p *Port) listensOn(network int) bool {
 // watchPort keeps a port in its group, and tells of datagrams that the system dropped, until ctx ends.
 func watchPort(ctx context.Context, b *bridge.Bridge, p *Port) {
 	var told uint32
-	for networks, running := "", true; ; running = bridge.Pause(ctx, time.Second) {
+	for networks, running := "", true; ; running = sleep.For(ctx, time.Second) {
 		if dropped := socket.DroppedDatagrams(p.datagrams); dropped != told {
 			b.Count(int(dropped-told), "lost datagrams that came faster than they could be read")
 			told = dropped

@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -85,7 +86,7 @@ func TestTwoCrewsSeeEachOtherAndReadingAnOrderAcknowledgesIt(t *testing.T) {
 		receipts, err := post.Receipts(ctx, order)
 		if strings.Join(receipts.Acknowledged, ",") == "tablet-2" {
 			break
-		} else if !bridge.Pause(ctx, bridge.SaveGap) {
+		} else if !sleep.For(ctx, bridge.SaveGap) {
 			t.Fatalf("the receipts are %+v: %v", receipts, err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
 	"tidecast/internal/api/crew"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -108,7 +109,7 @@ func (c *courier) add(e *errand) {
 		taken = c.waiting.add(e)
 	}
 	c.mu.Unlock()
-	if bridge.Wake(c.work); !taken {
+	if sleep.Wake(c.work); !taken {
 		c.fail(e, errors.New("too much is waiting for this tablet's node"))
 	}
 }
@@ -155,7 +156,7 @@ func (c *courier) try(ctx context.Context, e *errand) {
 	}
 	if errors.Is(err, client.ErrUnreachable) {
 		c.Say("%v; keeping what ATAK has sent", err)
-		bridge.Pause(ctx, bridge.RetryGap)
+		sleep.For(ctx, bridge.RetryGap)
 		return
 	}
 	c.mu.Lock()

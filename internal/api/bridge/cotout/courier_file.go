@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/host/sleep"
 )
 
 // The node saves what it takes. What it has not taken in a moment is kept in a file, whose suffix has the number of its format.
@@ -40,7 +41,7 @@ func (c *courier) load(name string) {
 func (c *courier) keepSaving(ctx context.Context, name string) {
 	saved, mayExist := 0, true
 	for running := true; running; {
-		running = bridge.Pause(ctx, bridge.RetryGap)
+		running = sleep.For(ctx, bridge.RetryGap)
 		c.mu.Lock()
 		all, changes := slices.Collect(c.waiting.all), c.waiting.changes
 		isStuck := slices.ContainsFunc(all, func(e *errand) bool { return !running || time.Since(e.since) > bridge.RetryGap })

@@ -14,6 +14,7 @@ import (
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/host/sleep"
 )
 
 const lookGap = time.Second
@@ -39,7 +40,7 @@ type follower struct {
 
 // follow runs until ctx ends, or the node turns out to be another site's.
 func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *courier) error {
-	for told := new(contact); ; bridge.Pause(ctx, bridge.RetryGap) {
+	for told := new(contact); ; sleep.For(ctx, bridge.RetryGap) {
 		status, err := b.Status(ctx)
 		if err != nil {
 			return err
@@ -59,13 +60,13 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *cou
 		f.place = placeAt(status.Delivered)
 		readers.Go(func() error { return f.judgeTerms(reading) })
 		readers.Go(func() error {
-			for bridge.Pause(reading, bridge.RetryGap) {
+			for sleep.For(reading, bridge.RetryGap) {
 				s.save()
 			}
 			return nil
 		})
 		readers.Go(func() error {
-			for bridge.Pause(reading, lookGap) {
+			for sleep.For(reading, lookGap) {
 				c.noteAcknowledged(reading, p)
 			}
 			return nil
@@ -97,7 +98,7 @@ func (c *courier) identify(ctx context.Context) (_ *translator, isNamed bool) {
 }
 
 func (c *courier) awaitName(ctx context.Context) error {
-	for bridge.Pause(ctx, lookGap) {
+	for sleep.For(ctx, lookGap) {
 		if _, isNamed := c.identify(ctx); isNamed {
 			return errReadAgain
 		}
@@ -184,7 +185,7 @@ func (f *follower) hasReadAll() (all bool) {
 
 // keepLooking asks the node how it is, until ctx ends.
 func (f *follower) keepLooking(ctx context.Context) error {
-	for bridge.Pause(ctx, lookGap) {
+	for sleep.For(ctx, lookGap) {
 		status, err := f.Node.Status(ctx)
 		if err != nil {
 			status = tidecast.Status{}

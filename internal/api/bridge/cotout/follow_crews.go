@@ -9,6 +9,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/crew"
+	"tidecast/internal/host/sleep"
 )
 
 // exactPatience is how long values are held back that the state may yet replace. On a slow link it is never exact.
@@ -109,7 +110,7 @@ func (c *latestReports) takeState(subject string, state tidecast.State) {
 
 // watchCrews runs until ctx ends.
 func (f *follower) watchCrews(ctx context.Context) error {
-	for running := true; running; running = bridge.Pause(ctx, lookGap) {
+	for running := true; running; running = sleep.For(ctx, lookGap) {
 		_ = f.Node.Watch(ctx, crew.Prefix, func(e tidecast.Event) error { // the other readers tell of any trouble
 			if e.Kind == tidecast.Reset {
 				f.picture.doubtReports()
@@ -125,7 +126,7 @@ func (f *follower) watchCrews(ctx context.Context) error {
 
 // reviewCrews asks about each early report that the watch has not settled. A watch says nothing of one that changes nothing.
 func (f *follower) reviewCrews(ctx context.Context) error {
-	for bridge.Pause(ctx, bridge.RetryGap) {
+	for sleep.For(ctx, bridge.RetryGap) {
 		if subject := f.crews.review(time.Now()); subject != "" {
 			asking, cancel := context.WithTimeout(ctx, lookGap)
 			if state, err := f.Node.State(asking, subject); err == nil {

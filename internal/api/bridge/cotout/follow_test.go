@@ -16,6 +16,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
@@ -106,7 +107,7 @@ func TestABranchThatIsLeftAsTheBridgeStartsIsTakenBack(t *testing.T) {
 	b, atak := &bridge.Bridge{Node: client.New(server.Listener.Addr().String(), ""), Notice: func(string) {}}, p.watch(func() {})
 	defer bridge.InBackground(t.Context(), func(ctx context.Context) { _ = follow(ctx, b, p, newServed(b), newCourier(b, b.Node, nil)) })()
 	for ctx := meshtest.Context(t); !slices.Contains(remarksOf(t, p.take(atak)...), "deletes hazard"); {
-		if !bridge.Pause(ctx, bridge.SaveGap) {
+		if !sleep.For(ctx, bridge.SaveGap) {
 			t.Fatal("the thief's event is never taken back")
 		}
 	}

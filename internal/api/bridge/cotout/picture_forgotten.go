@@ -8,6 +8,7 @@ import (
 	"tidecast/internal/api/bridge"
 
 	"tidecast"
+	"tidecast/internal/host/sleep"
 )
 
 // A picture has room for only so many tombstones, but the stream still has their words. So a word that may be older than one
@@ -89,7 +90,7 @@ const holeRetry = 15 * time.Second
 
 // keepSearching runs until ctx ends.
 func (f *follower) keepSearching(ctx context.Context) error {
-	for bridge.Pause(ctx, lookGap) {
+	for sleep.For(ctx, lookGap) {
 		if !f.picture.beginSearch() {
 			continue
 		}
@@ -107,7 +108,7 @@ func (f *follower) keepSearching(ctx context.Context) error {
 		if ctx.Err() != nil {
 			f.picture.searchAgain()
 		} else if f.picture.endSearch(reached.Seq >= status.Delivered); reached.Seq < status.Delivered {
-			bridge.Pause(ctx, holeRetry)
+			sleep.For(ctx, holeRetry)
 		}
 	}
 	return nil

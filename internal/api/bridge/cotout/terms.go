@@ -8,6 +8,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/host/sleep"
 )
 
 // One rule deals with every branch. Each term that has accepted or carried an event which a client may have, in this run or
@@ -46,7 +47,7 @@ func (b *leftAt) voidsWord(w *word) bool { return w.astray && b.voids(w.cursor, 
 
 // judgeTerms runs until ctx ends.
 func (f *follower) judgeTerms(ctx context.Context) error {
-	for judged := map[tidecast.Cursor]bool{}; bridge.Pause(ctx, bridge.RetryGap); {
+	for judged := map[tidecast.Cursor]bool{}; sleep.For(ctx, bridge.RetryGap); {
 		for term := range f.served.lastOfEachTerm() {
 			if !judged[term] {
 				judged[term] = true
@@ -61,7 +62,7 @@ func (f *follower) judgeTerms(ctx context.Context) error {
 // too for each term that was found in the stream while the reader was there.
 func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
 	began, soundUnder, owedAt := time.Now(), term, map[tidecast.Cursor]time.Time{}
-	for wait := time.Duration(0); bridge.Pause(ctx, wait); {
+	for wait := time.Duration(0); sleep.For(ctx, wait); {
 		if f.served.holderOf(term) == nil {
 			f.served.noteHolder(term, f.askHolder(ctx, term).Key)
 		}

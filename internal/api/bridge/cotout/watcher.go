@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/host/sleep"
 )
 
 // watch starts a client off with all that is addressed to everybody.
@@ -169,5 +169,5 @@ func (w *watcher) put(event []byte) {
 		return
 	}
 	w.events = append(w.events, queued{xml: event})
-	bridge.Wake(w.ready)
+	sleep.Wake(w.ready)
 }

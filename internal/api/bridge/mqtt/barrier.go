@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/host/sleep"
 )
 
 // A topic that moves between two queues keeps its order by one barrier: nothing is taken from where it has gone until
@@ -30,7 +31,7 @@ func (ch *change) awaitEmptyPipes(ctx context.Context) {
 
 // watchBacklog finds the point from which all that comes was taken under the present topics.
 func (c *connection) watchBacklog(ctx context.Context) {
-	for idle, last := 0, int64(0); bridge.Pause(ctx, quietTime); {
+	for idle, last := 0, int64(0); sleep.For(ctx, quietTime); {
 		inForce, before := bridge.IsClosed(c.inForce), c.arrivals.Load()
 		wasEmpty := c.load().count == 0
 		if !c.roundTrip(ctx) || c.stopping.Err() != nil { // from then on messages are left unread
@@ -163,7 +164,7 @@ func (c *connection) hasGivenAll() bool {
 func (ch *change) awaitAll(ctx context.Context, holds func(*connection) bool) bool {
 	for _, c := range ch.connections {
 		for !holds(c) {
-			if !bridge.Pause(ctx, bridge.SaveGap) {
+			if !sleep.For(ctx, bridge.SaveGap) {
 				return false
 			}
 		}

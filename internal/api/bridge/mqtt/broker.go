@@ -22,6 +22,7 @@ import (
 	"tidecast/internal/base/hostname"
 
 	"github.com/eclipse/paho.golang/packets"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -211,7 +212,7 @@ func (l *brokerLink) roundTrip(ctx context.Context, list ...io.WriterTo) bool {
 
 func (l *brokerLink) awaitAnswer(ctx context.Context, number int64) bool {
 	for gap := bridge.SaveGap / 32; l.pingAnswers.Load() < number; gap = min(2*gap, bridge.SaveGap) {
-		if !bridge.Pause(ctx, gap) {
+		if !sleep.For(ctx, gap) {
 			return false
 		}
 	}
@@ -224,7 +225,7 @@ func (l *brokerLink) keepPinging(ctx context.Context) {
 	if asked := l.Properties.ServerKeepAlive; asked != nil && *asked > 0 {
 		gap = min(gap, time.Duration(*asked)*time.Second/2)
 	}
-	for err := error(nil); err == nil && bridge.Pause(ctx, gap); {
+	for err := error(nil); err == nil && sleep.For(ctx, gap); {
 		_, err = l.ping()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/host/sleep"
 )
 
 // errNextChange has the bridge connect again at once, for a change of topics that had to wait for an earlier one.
@@ -111,7 +112,7 @@ func (ch *change) resumeUnconnected(ctx context.Context) {
 			if q.reconnected(legacy{}, 0, false); !q.isOwn {
 				ch.Say("the broker will not open session %s, in which readings on this bridge's topics may be waiting", q.session)
 			}
-			for !q.resume(ch.searcher(ctx)) && bridge.Pause(ctx, bridge.RetryGap) {
+			for !q.resume(ch.searcher(ctx)) && sleep.For(ctx, bridge.RetryGap) {
 			}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -80,7 +81,7 @@ func (c *connection) serve(ctx context.Context, fail func(error)) {
 	defer c.clock.start(ctx, c.brokerLink)()
 	defer bridge.InBackground(ctx, c.watchBacklog)()
 	defer bridge.InBackground(ctx, func(ctx context.Context) {
-		for gap := time.Millisecond; !c.resume(c.searcher(ctx)) && bridge.Pause(ctx, gap); gap = min(2*gap, patienceStep) {
+		for gap := time.Millisecond; !c.resume(c.searcher(ctx)) && sleep.For(ctx, gap); gap = min(2*gap, patienceStep) {
 		}
 		if count := c.doubtful(); count > 0 {
 			c.Count(count, "%d readings may be repeats, since nothing proves that they were published; "+allowNotes, count)
@@ -101,13 +102,13 @@ func (c *connection) keepRunningErrands(ctx, whole context.Context) {
 	patient, giveUp := context.WithCancel(whole)
 	defer giveUp()
 	defer context.AfterFunc(ctx, func() {
-		bridge.Pause(whole, 2*lingerTime)
+		sleep.For(whole, 2*lingerTime)
 		giveUp()
 		_ = c.Close()
 	})()
 	defer func() { _ = c.Close() }()
 	for more, running, notes := false, true, 0; patient.Err() == nil && (running || more); {
-		running = bridge.Pause(ctx, bridge.SaveGap)
+		running = sleep.For(ctx, bridge.SaveGap)
 		e := c.nextErrand(true)
 		if more = !e.isEmpty(); more && !c.runErrand(patient, e) {
 			return // no acknowledgement may be sent twice, since its id may now be another's
@@ -119,7 +120,7 @@ func (c *connection) keepRunningErrands(ctx, whole context.Context) {
 	}
 	// Closing with input unread would reset the connection.
 	_ = c.write(disconnecting(c.ends.Load()))
-	bridge.Pause(patient, lingerTime)
+	sleep.For(patient, lingerTime)
 }
 
 // runErrand reports whether the broker has read it.
@@ -129,7 +130,7 @@ func (c *connection) runErrand(ctx context.Context, e errand) bool {
 		return false
 	}
 	stopWaiting := bridge.InBackground(ctx, func(ctx context.Context) {
-		for steps := 1; bridge.Pause(ctx, patienceStep); steps++ {
+		for steps := 1; sleep.For(ctx, patienceStep); steps++ {
 			if steps%patienceSteps == 0 {
 				c.stall()
 				_, _ = c.ping(c.packetsOf(c.nextErrand(false))...) // the reader tells of a failure
@@ -179,7 +180,7 @@ func (c *connection) tidyQueuedNotes(ctx context.Context) {
 
 func (c *connection) readAll(ctx context.Context) error {
 	for {
-		for !c.mayRead() && bridge.Pause(ctx, bridge.SaveGap) {
+		for !c.mayRead() && sleep.For(ctx, bridge.SaveGap) {
 			c.Say("%d MiB are waiting for the mesh: leaving the rest with the broker", bridge.OutboxRoom>>20)
 		}
 		packet, err := c.read()

@@ -224,18 +224,22 @@ func FuzzReadLegacy(f *testing.F) {
 	})
 }
 
-func TestASavedOfferThatCanHaveNoMarkWaitsForABrokerThatIsSlowToAnswer(t *testing.T) {
-	s := newShed(t)
-	h := s.newHand()
-	h.deliver(false, 7, "tip")
-	h.resume(searchIn(s.post))
-	h.SendAll()
+func (s *shed) restartOnItsDisk(h *hand) {
 	_ = h.Close() // the next finds nothing otherwise
 	h.sender = newSender(h.Disk.(*bridgetest.SimDisk), s.post, "mqtt")
 	saved, _ := h.Adopt()
 	h.deliveries = newDeliveries("s", h.Outbox, h.folder, saved)
 	h.MayRelease = h.mayRelease
 	h.connect()
+}
+
+func TestASavedOfferThatCanHaveNoMarkWaitsForABrokerThatIsSlowToAnswer(t *testing.T) {
+	s := newShed(t)
+	h := s.newHand()
+	h.deliver(false, 7, "tip")
+	h.resume(searchIn(s.post))
+	h.SendAll()
+	s.restartOnItsDisk(&h)
 	h.deliver(true, 7, "tip")
 	h.resume(searchIn(s.post))
 	h.publishDeaf()

@@ -15,6 +15,7 @@ import (
 
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -125,7 +126,7 @@ func (t *turn) isSharedWithNamesake(ctx context.Context, s bridge.Survey) bool {
 
 // awaitRelease reports whether another session's bridge has stopped, so that this one may drain it.
 func (t *turn) awaitRelease(ctx context.Context, s bridge.Survey, other record) bool {
-	for began := time.Now(); time.Since(began) < leasePatience && ctx.Err() == nil; bridge.Pause(ctx, bridge.RetryGap) {
+	for began := time.Now(); time.Since(began) < leasePatience && ctx.Err() == nil; sleep.For(ctx, bridge.RetryGap) {
 		if _, _ = t.renew(ctx, s); t.isFree(groupOf(t.place(t.site), other.Session)) { // the turn's next renewal has the same answer
 			if held, _ := s.Post.Lease(ctx, t.leaseOf(other.Session), cmp.Or(other.Holder, t.holder)); held { // no answer is a no
 				return true

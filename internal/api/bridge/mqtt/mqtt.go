@@ -18,6 +18,7 @@ import (
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -151,7 +152,7 @@ func (r *run) takeTurns(ctx context.Context) error {
 	for ctx.Err() == nil {
 		s, err := r.SurveyUntil(ctx, func(s bridge.Survey) bool { return s.Site != "" })
 		if err != nil { // with which the loose outbox's survey ends the run
-			bridge.Pause(ctx, bridge.SurveyGap)
+			sleep.For(ctx, bridge.SurveyGap)
 			continue
 		}
 		r.convertSpools(s.Site)
@@ -165,7 +166,7 @@ func (r *run) takeTurns(ctx context.Context) error {
 		} else if err != nil && !errors.Is(err, errNewTurn) {
 			return err
 		}
-		bridge.Pause(ctx, bridge.SurveyGap)
+		sleep.For(ctx, bridge.SurveyGap)
 	}
 	return nil
 }

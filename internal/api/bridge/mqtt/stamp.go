@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/host/sleep"
 )
 
 // longestNap is how long a bridge may have stood still with no other having taken over. It is well short of a lease.
@@ -29,7 +30,7 @@ func (a *arrivalClock) start(ctx context.Context, link *brokerLink) (stop func()
 }
 
 func (a *arrivalClock) run(ctx context.Context, link *brokerLink) {
-	for bridge.Pause(ctx, quietTime) {
+	for sleep.For(ctx, quietTime) {
 		now := time.Now()
 		if bridge.HasPassed(*a.awake.Load(), longestNap) && !link.roundTrip(ctx) {
 			return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -64,7 +65,7 @@ func (ch *change) winSwitch(ctx context.Context, had []string, announce func()) 
 		}
 		if isWon, err := ch.decide(ctx, s, try, v); isWon || err != nil {
 			return err
-		} else if !ch.awaitNextTry(ctx, s) || !bridge.Pause(ctx, gap) {
+		} else if !ch.awaitNextTry(ctx, s) || !sleep.For(ctx, gap) {
 			return context.Cause(ctx)
 		}
 	}
@@ -77,7 +78,7 @@ func (ch *change) awaitVerdict(ctx context.Context, d *sides) verdict {
 		c.sinceTry.hasSample, c.hasSentTry = false, false
 		c.holding.Unlock()
 	}
-	for looks, last := 0, int64(0); looks < tryLooks && ctx.Err() == nil; bridge.Pause(ctx, lookGap) {
+	for looks, last := 0, int64(0); looks < tryLooks && ctx.Err() == nil; sleep.For(ctx, lookGap) {
 		late := ch.stillSending(ctx, d.removed, d.kept)
 		if len(late) == 0 && !ch.plan.tries.verdict().isQuiet {
 			late = ch.stillSending(ctx, d.added)
@@ -158,7 +159,7 @@ func (ch *change) decide(ctx context.Context, s topicSwitch, try uint32, v verdi
 func (ch *change) awaitNextTry(ctx context.Context, s topicSwitch) bool {
 	d, isLong := s.sides(), len(s.Tries) >= 2*mostTries
 	for len(ch.stillSending(ctx, d.removed, d.kept)) > 0 {
-		if !bridge.Pause(ctx, lookGap) {
+		if !sleep.For(ctx, lookGap) {
 			return false
 		}
 	}

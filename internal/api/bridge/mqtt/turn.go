@@ -15,6 +15,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -62,7 +63,7 @@ func (t *turn) open(ctx context.Context, s bridge.Survey) {
 	t.outbox.KeepBodies()
 	_ = t.outbox.Learn(s) // it has no other site yet
 	var saved []*bridge.Message
-	for tries, whole := 0, false; !whole && tries <= bridge.ReadTries && (tries == 0 || bridge.Pause(ctx, bridge.RetryGap)); tries++ {
+	for tries, whole := 0, false; !whole && tries <= bridge.ReadTries && (tries == 0 || sleep.For(ctx, bridge.RetryGap)); tries++ {
 		var more []*bridge.Message
 		more, whole = t.outbox.Adopt()
 		saved = append(saved, more...)
@@ -163,13 +164,13 @@ func (t *turn) keepConnected(ctx context.Context) error {
 		} else if !t.mayTakeBack(ctx) {
 			return errNewTurn
 		}
-		bridge.Pause(ctx, gap)
+		sleep.For(ctx, gap)
 	}
 	return nil
 }
 
 func (t *turn) awaitAccepting(ctx context.Context) {
-	for !t.accepting.Load() && bridge.Pause(ctx, bridge.SaveGap) {
+	for !t.accepting.Load() && sleep.For(ctx, bridge.SaveGap) {
 	}
 }
 
@@ -179,7 +180,7 @@ func (t *turn) mayTakeBack(ctx context.Context) bool {
 		return false
 	}
 	// A post that is cut off may have been replaced. By the time that a lease runs out, the record names any successor, and a new turn reads that.
-	for lost := time.Now(); !t.accepting.Load() && bridge.Pause(ctx, bridge.RetryGap); {
+	for lost := time.Now(); !t.accepting.Load() && sleep.For(ctx, bridge.RetryGap); {
 		if t.shelf.retains && time.Since(lost) > leasePatience {
 			return false
 		}

@@ -121,12 +121,7 @@ func TestAnOfferWithNoWitnessDoesNotWaitForThoseBehindIt(t *testing.T) {
 	h.witnesses.withdraw(h.owed[0])
 	s.read(h.nextErrand(false))
 	h.offerWitnessed()
-	_ = h.Close() // the next finds nothing otherwise
-	h.sender = newSender(h.Disk.(*bridgetest.SimDisk), s.post, "mqtt")
-	saved, _ := h.Adopt()
-	h.deliveries = newDeliveries("s", h.Outbox, h.folder, saved)
-	h.MayRelease = h.mayRelease
-	h.connect()
+	s.restartOnItsDisk(&h)
 	h.deliver(true, 2+earlier, tips(later)...)
 	h.noteLull(false)
 	h.publish(true)
