@@ -14,7 +14,7 @@ import (
 	"tidecast/internal/testkit/meshtest"
 )
 
-var holdsTheLoop = regexp.MustCompile(`tidecast\.\(\*Node\)\.(look|turn)\(`)
+var holdsTheLoop = regexp.MustCompile(`node\.\(\*Node\)\.(look|turn)\(`)
 
 // stalledDisk finishes no read while it is locked. It says when one of those has stalled the node's loop.
 type stalledDisk struct {
