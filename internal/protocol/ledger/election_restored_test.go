@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/facts"
 	"tidecast/internal/protocol/store"
 )
 
@@ -34,7 +35,7 @@ func (timedDisk) Born(string) int64 { return 1 }
 func (timedDisk) Changed(string) int64 { return 0 }
 
 func (d timedDisk) Ages(name string) (vfs.Ages, bool) {
-	return map[string]vfs.Ages{store.ValueFile(stateName): d.state, store.ValueFile(factsName): d.facts, vfs.LockName: d.lock}[name], true
+	return map[string]vfs.Ages{store.ValueFile(stateName): d.state, store.ValueFile(facts.FileName): d.facts, vfs.LockName: d.lock}[name], true
 }
 
 // restoredAmongStaleTablets has a post accept 20 updates, and then start beside two tablets with a folder from when all had 10.

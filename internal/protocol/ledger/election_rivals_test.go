@@ -84,7 +84,7 @@ func TestAPromotionThatGaveWayToAThiefsCountsAgainOnceHeIsRevoked(t *testing.T) 
 			m.restart(6)
 		}
 		m.revokeAt(1, 7)
-		for _, fact := range m.nodes[1].ledger.facts.all {
+		for _, fact := range m.nodes[1].ledger.facts.All() {
 			if message.KindOf(fact) == message.KindRevocation {
 				m.nodes[6].ledger.Adopt(m.now, fact)
 			}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -10,44 +9,8 @@ import (
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
-	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/protocol/store"
 )
-
-// role is a node's part in the making of terms.
-type role string
-
-const (
-	follower  role = "follower"
-	candidate role = "candidate"
-	leader    role = "post"
-)
-
-// These are the replica's duties.
-
-func (l *Ledger) role() role {
-	switch {
-	case l.post != nil:
-		return leader
-	case l.election.Polling():
-		return candidate
-	}
-	return follower
-}
-
-func (l *Ledger) sendable() uint64 {
-	if l.post == nil {
-		return math.MaxUint64
-	}
-	return l.post.press.Released
-}
-
-func (l *Ledger) rescuer() *rescue.Rescuer {
-	if l.post == nil {
-		return nil
-	}
-	return l.post.rescuer
-}
 
 // host is the ledger as a quorum.Replica, and as the Node of its other parts.
 type host struct{ l *Ledger }
@@ -58,7 +21,7 @@ func (h host) Verifiable() store.Spans              { return h.l.verifiable(h.l.
 func (h host) Save(done store.Done)                 { h.l.saveState(done) }
 func (h host) Promised() TermID                     { return h.l.state.promised }
 func (h host) Learn(now time.Duration, fact []byte) { h.l.learn(now, nil, fact) }
-func (h host) FactsSaved() bool                     { return h.l.facts.saved == len(h.l.facts.all) }
+func (h host) FactsSaved() bool                     { return h.l.facts.AllSaved() }
 func (h host) Align(now time.Duration)              { h.l.align(now) }
 func (h host) RetryLater(now time.Duration)         { h.l.choresBy(now + diskRetry) }
 func (h host) NotLeading() Outcome                  { return h.l.notLeading() }

@@ -25,6 +25,8 @@ func (l *Ledger) checkAcrossParts() error {
 		return errors.New("a mark counts only in a known history")
 	case max(l.reading.Packets, l.history.urgent.Packets()) > l.mark.packets:
 		return errors.New("readers get only what is marked")
+	case p == nil && l.office != office{} || p != nil && l.office != p.office:
+		return errors.New("the replica sees the post that there is")
 	case p == nil:
 		return nil
 	case l.witness.OnDuty():

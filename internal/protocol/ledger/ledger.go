@@ -4,6 +4,7 @@
 // The replica, in the files that bear its name, verifies, stores and delivers one history. Each other job is a package
 // that knows nothing of this one, and has tests of its own. The Ledger wires them together.
 //
+//	facts      keeps the signed statements that say which history is the stream
 //	election   opens terms
 //	panel      says whose receipts count, so that a few answers can open one
 //	takeover   has a spare bid for one when the post is silent
@@ -68,6 +69,9 @@ type Ledger struct {
 	indexer  *repeat.Indexer // nil until it is first needed
 	post     *post           // nil unless the node leads its term
 
+	// rosterUntold and census are a call of TellRoster that waits.
+	rosterUntold bool
+	census       []byte
 	// readBy is when a node that cannot read the end of its log stops waiting for that.
 	readBy   time.Duration
 	aligning bool // see noteAligned
@@ -87,7 +91,7 @@ type Ledger struct {
 func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger, error) {
 	l := &Ledger{noCompression: config.NoCompression, wallClock: config.WallClock}
 	l.replica = replica{
-		me: config.Identity, folder: config.FS, disk: &watchedDisk{Disk: config.Disk}, outbox: outbox, above: l,
+		me: config.Identity, folder: config.FS, disk: &watchedDisk{Disk: config.Disk}, outbox: outbox,
 		notary:   message.NewNotary(config.Identity.Site, config.Verify),
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
@@ -117,7 +121,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	if l.readBy = now; outbox != nil { // a tool keeps no time
 		l.readBy += unreadPatience
 		l.clerk.Start(l.folder)
-		l.addFact(l.takeover.Notice())
+		l.facts.Add(l.takeover.Notice())
 	}
 	l.restoreMark()
 	l.noteUpgrade()
@@ -134,6 +138,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 // mesh it is a crash.
 func (l *Ledger) Close(now time.Duration) error {
 	l.closed = true
+	l.facts.Close()
 	l.election.Resign(now)
 	return errors.Join(l.log.Close(), l.shelf.Close())
 }
@@ -196,7 +201,7 @@ func (l *Ledger) chores(now time.Duration) {
 		l.saveState(nil)
 	}
 	l.tellLastMarked(now)
-	l.saveFacts()
+	l.facts.Save()
 	if l.term == nil || l.holdout.against.After(l.term.Term) {
 		l.align(now)
 	}
@@ -212,7 +217,7 @@ func (l *Ledger) index() *repeat.Indexer {
 	if l.indexer == nil {
 		l.indexer = repeat.NewIndexer(repeat.Node{Folder: l.folder, Disk: l.disk, Log: l.log})
 	}
-	l.indexer.Enter(l.term, &l.facts.terms)
+	l.indexer.Enter(l.term, l.terms)
 	return l.indexer
 }
 

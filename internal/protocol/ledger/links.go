@@ -14,7 +14,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	l.Left(now, port)
 	n := &neighbour{port: port, id: peer.ID, key: peer.SignKey}
 	l.neighbours, l.byPort[port] = append(l.neighbours, n), n
-	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.sum}, nil), control.Now)
+	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.Sum()}, nil), control.Now)
 	l.tellSightings(n)
 	l.tellDebts(n)
 	l.spreadMark(control.Now)

@@ -16,7 +16,7 @@ func (l *Ledger) Bulk() *Bulk { return &l.desk.Bulk }
 // Shared is how many of the updates up to a cursor are those of the node's history.
 func (l *replica) Shared(cursor Cursor) uint64 {
 	term, _ := l.historyOf(cursor.Term)
-	return min(cursor.Seq, lineage.Share(l.facts.terms.Find(term), l.term).Updates)
+	return min(cursor.Seq, lineage.Share(l.terms.Find(term), l.term).Updates)
 }
 
 // ReadParts goes through up to limit updates after a number, takes the bulk ones, and returns how far it got. What the node

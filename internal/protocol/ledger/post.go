@@ -32,11 +32,10 @@ type post struct {
 	term  TermID
 	alone bool // see message.Opening
 	election.Opened
-	press   *press.Press
-	pager   *pager.Pager
-	tally   *quorum.Tally
-	rescuer *rescue.Rescuer
-	chair   chairing
+	office
+	pager *pager.Pager
+	tally *quorum.Tally
+	chair chairing
 
 	blocked  bool // whether there was an obstacle at the last look
 	reviewAt time.Duration
@@ -65,7 +64,8 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 	l.index().Lead(p.press)
 	l.desk.Lead(l.term, l.indexer)
 	l.desk.Subjects = p.pager
-	p.rescuer, l.post = rescue.NewRescuer(l.shelf, p, l.history.fetcher), p
+	p.rescuer = rescue.NewRescuer(l.shelf, p, l.history.fetcher)
+	l.post, l.office = p, p.office
 	l.deliver(now)      // a post's readers pass any hole that its term was opened over
 	p.pager.Review(now) // the table may be of another history
 	l.assignDuties(now)
@@ -80,7 +80,7 @@ func (h host) Resign(now time.Duration) {
 		l.log.Withdraw(now, released, math.MaxUint64) // the scheduler is about to be shown the whole log, and a term has only what was synced
 	}
 	l.post.press.Stop()
-	l.post = nil
+	l.post, l.office = nil, office{}
 	l.indexer.Follow()
 	l.assignDuties(now)
 	l.desk.Resign(now)
@@ -216,7 +216,7 @@ func (p *post) noteWitnessed(now time.Duration) {
 	if p.witnessed = l.Witnessed(now); p.witnessed && !before {
 		justPolled := !p.wasWitnessed
 		p.wasWitnessed = true
-		l.closeRevocations(now, justPolled || l.facts.informed)
+		l.closeRevocations(now, justPolled || l.Informed())
 	}
 }
 
@@ -268,7 +268,7 @@ func (p *post) Recover(now time.Duration, record packet.Record, share float64) r
 }
 
 func (p *post) MayRenumber(s stretch.Stretch) bool {
-	terms := &p.l.facts.terms
+	terms := p.l.terms
 	return !p.alone || len(p.l.outstanding(stretch.Set{s}).Minus(debts.ByMaker(terms, p.l.state.Marked()))) == 0
 }
 

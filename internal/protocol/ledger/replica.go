@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger/facts"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/quorum"
@@ -19,8 +20,8 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-// replica is what every node does: it verifies, keeps and delivers one history, and spreads the facts
-// that say which history that is.
+// replica is what every node does: it verifies, keeps and delivers one history. It is told which history that is,
+// and has no way to call the Ledger.
 type replica struct {
 	me             *site.Identity
 	folder         vfs.FS
@@ -30,7 +31,7 @@ type replica struct {
 	segmentPackets uint64 // see Config
 	inMemory       bool
 	outbox         control.BulkOutbox
-	above          duties
+	office         office // zero unless the node leads its term
 	// Every node has a part in these.
 	election *election.Election
 	witness  *quorum.Witness
@@ -43,15 +44,14 @@ type replica struct {
 	// digests proves the packets of both, where others of their run are lost.
 	digests *digests.Book
 
-	state     stateFile
-	facts     facts
+	state stateFile
+	facts *facts.Set
+	// keys and terms are what the facts add up to.
 	keys      *authority.Keys
+	terms     *lineage.Tree
 	sightings sightings
 	// noteUrgent, unless nil, hears of each urgent update that is read.
 	noteUrgent func(Update, Likeness)
-	// rosterUntold and census are a call of TellRoster that waits.
-	rosterUntold bool
-	census       []byte
 	// carried has the last update of each suspect term that this node, as the post, has read in another term's packets.
 	carried map[TermID]uint64
 	// recovered has the terms whose updates it has taken for publishing again, since it started.
@@ -70,19 +70,6 @@ type replica struct {
 	filesAt  time.Duration // and CheckFiles
 	scratch  []byte
 	closed   bool
-}
-
-// duties is all that a replica knows of the post.
-type duties interface {
-	role() role
-	// Witnessed reports that the node is a post that has witnesses.
-	Witnessed(now time.Duration) bool
-	// sendable is how many packets may leave the node. Only a post has any that may not.
-	sendable() uint64
-	// rescuer is the post's, or nil at any other node.
-	rescuer() *rescue.Rescuer
-	// learned follows a new fact.
-	learned(now time.Duration)
 }
 
 // Epoch names the history in which packet numbers are meant: neighbours trade packets only while

@@ -26,7 +26,7 @@ func (l *replica) LeaveToAir(block uint64, leaving bool) {
 
 // WantsBlock reports whether TakeBlock would be of use.
 func (s Supply) WantsBlock(block uint64) bool {
-	follows := s.Epoch() != 0 && s.above.role() == follower && s.election.Opening() == TermID{}
+	follows := s.Epoch() != 0 && s.role() == follower && s.election.Opening() == TermID{}
 	return follows && s.history.backlog.Misses(block*packet.BlockSize)
 }
 

@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger/facts"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/savefile"
+	"tidecast/internal/protocol/store"
 )
 
 // revokeAsOfOld stops some nodes, and leaves on their disks what an earlier release's revocation did.
@@ -20,8 +23,12 @@ func (m *mesh) revokeAsOfOld(id int, lastCount uint32, heardBy ...int) {
 	old = append(old, ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), append([]byte("tidecast key revocation\x00"), old...))...)
 	for _, at := range heardBy {
 		l := m.nodes[at].ledger
-		l.facts.all = append(l.facts.all, message.Encode(message.Revocation{}, old))
-		l.saveFacts()
+		file, _, err := store.OpenValue(l.folder, l.disk, facts.FileName)
+		must(m.t, err)
+		file.Set(savefile.Encode(struct {
+			Version int
+			Facts   [][]byte
+		}{savefile.Version, append(l.View().Facts(), message.Encode(message.Revocation{}, old))}), nil)
 	}
 	m.run(time.Second)
 	m.crash(heardBy...)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/facts"
 	"tidecast/internal/protocol/store"
 )
 
@@ -17,9 +18,9 @@ func (h host) LooksCopied() bool {
 		return false
 	}
 	state, known := disk.Ages(store.ValueFile(stateName))
-	facts, _ := disk.Ages(store.ValueFile(factsName))
+	ofFacts, _ := disk.Ages(store.ValueFile(facts.FileName))
 	lock, _ := disk.Ages(vfs.LockName)
-	madeAnew := max(state.Written, facts.Written) < copyTime
+	madeAnew := max(state.Written, ofFacts.Written) < copyTime
 	backdated := state.Changed-state.Written >= copyTime
 	overwritten := lock.Written >= copyTime
 	return known && (madeAnew || backdated || overwritten)

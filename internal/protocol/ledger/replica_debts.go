@@ -17,7 +17,7 @@ const mostEarlyDebts = 64
 
 // outstanding is the part of some packets that is neither in the history nor repaid.
 func (l *replica) outstanding(set stretch.Set) stretch.Set {
-	return View{l: l}.Outside(debts.ByMaker(&l.facts.terms, set).Minus(l.keys.Repaid()))
+	return View{l: l}.Outside(debts.ByMaker(l.terms, set).Minus(l.keys.Repaid()))
 }
 
 // cameBackEarlier reports that some stranded packets were repaid in earlier terms, and that nothing shows their new copies to be gone.
@@ -29,7 +29,7 @@ func (l *replica) cameBackEarlier(s stretch.Stretch) bool {
 	repaid := l.keys.RepaidIn(func(term TermID) bool {
 		return term != l.term.ID() && !slices.ContainsFunc(owed, func(o stretch.Stretch) bool { return o.Branch == term })
 	})
-	return len(View{l: l}.Outside(debts.ByMaker(&l.facts.terms, stretch.Set{s}).Minus(repaid))) == 0
+	return len(View{l: l}.Outside(debts.ByMaker(l.terms, stretch.Set{s}).Minus(repaid))) == 0
 }
 
 // oweMark keeps and passes on the mark of a term that the node has left behind, if it covers more that is outstanding.
@@ -44,7 +44,7 @@ func (l *replica) owe(now time.Duration, from *neighbour, raw []byte, updates ui
 	covers, news := stretch.Stretch{Branch: m.Term, To: m.Packets}, false
 	switch {
 	case !ok:
-	case l.term == nil || l.facts.terms.Find(m.Term) == nil || m.Term.After(l.term.Term) && !l.keys.Void(m.Term):
+	case l.term == nil || l.terms.Find(m.Term) == nil || m.Term.After(l.term.Term) && !l.keys.Void(m.Term):
 		return false
 	case l.reachIn(l.term, m.Term, m.Packets) == m.Packets:
 		return false // the term that strands it may be on its way
@@ -109,7 +109,7 @@ func (l *replica) keepPaid(now time.Duration, mark []byte, updates uint64) {
 
 // IsOwed reports that a post's mark shows a term to have accepted updates which are stranded, and are yet to come again.
 func (l *replica) IsOwed(term TermID) bool {
-	owed := l.outstanding(debts.Admitted(&l.facts.terms, l.state.Marked()))
+	owed := l.outstanding(debts.Admitted(l.terms, l.state.Marked()))
 	return slices.ContainsFunc(owed, func(s stretch.Stretch) bool { return s.Branch == term })
 }
 
@@ -121,7 +121,7 @@ func (l *replica) tellDebts(to *neighbour) {
 }
 
 // openAccounts has a term that goes on from an earlier release's packets repay nothing, which shows that it is not that release's. See Owed.
-func (l *replica) openAccounts(now time.Duration) {
+func (l *Ledger) openAccounts(now time.Duration) {
 	if l.term.First == 0 || l.keys.KeepsAccounts(l.term.Term) {
 		return
 	}
@@ -137,7 +137,7 @@ func (p *post) noteDebts(now time.Duration) {
 	if !open || claims.Latest.Count != p.repaidAt {
 		p.repaidAt = claims.Latest.Count
 		// A withheld packet is not repaid, since a ruling may yet admit it.
-		for _, s := range l.outstanding(debts.Admitted(&l.facts.terms, p.rescuer.Published())) {
+		for _, s := range l.outstanding(debts.Admitted(l.terms, p.rescuer.Published())) {
 			l.learn(now, nil, l.keys.SignRepayment(l.term.Term, s, p.rescuer.Numbered[s.Branch]))
 		}
 	}
@@ -145,7 +145,7 @@ func (p *post) noteDebts(now time.Duration) {
 	if len(l.state.Claimed) > 0 {
 		repaid = l.keys.Repaid()
 	}
-	if l.state.Claim(debts.Admitted(&l.facts.terms, View{l: &l.replica}.Outside(claims.Claimed)), repaid, open, l.keys.Revocations(), l.lastingClaims) {
+	if l.state.Claim(debts.Admitted(l.terms, View{l: &l.replica}.Outside(claims.Claimed)), repaid, open, l.keys.Revocations(), l.lastingClaims) {
 		l.saveState(nil)
 	}
 	if !open && len(l.state.Claimed) > 0 {
@@ -167,7 +167,7 @@ func (p *post) dropUnacceptedClaims(now time.Duration) {
 // lastingClaims is a debts.Lasting: those that a mark covers, and those on a branch that an earlier release stranded, which may have none.
 func (l *replica) lastingClaims(claimed stretch.Set) stretch.Set {
 	old := slices.DeleteFunc(slices.Clone(claimed), func(s stretch.Stretch) bool { return !View{l: l}.forksInAnEarlierRelease(s) })
-	return stretch.Join(append(old, claimed.Within(debts.ByMaker(&l.facts.terms, l.state.Marked()))...))
+	return stretch.Join(append(old, claimed.Within(debts.ByMaker(l.terms, l.state.Marked()))...))
 }
 
 func (v View) forksInAnEarlierRelease(s stretch.Stretch) bool {
@@ -182,7 +182,7 @@ func (v View) Claims() (claimed stretch.Set, isPost bool) {
 
 // Outstanding counts those of some packets that are not in the history, not repaid, and not among others that are at hand.
 func (v View) Outstanding(set, atHand stretch.Set) uint64 {
-	return v.l.outstanding(set).Minus(debts.ByMaker(&v.l.facts.terms, atHand)).Count()
+	return v.l.outstanding(set).Minus(debts.ByMaker(v.l.terms, atHand)).Count()
 }
 
 // IsRepaid reports that some packets are of a branch, and that all of them which are not in the history have been published again.
@@ -194,11 +194,11 @@ func (v View) IsRepaid(s stretch.Stretch) bool {
 func (v View) Owed(claimed, atHand stretch.Set) uint64 {
 	// A post of an earlier release left no word of what it recovered, so only claims can show what its branches still owe.
 	// A branch from the very start has no packet to show its post that it must open accounts, so that is owed whoever made it.
-	marked := slices.DeleteFunc(debts.ByMaker(&v.l.facts.terms, v.l.state.Marked()), func(s stretch.Stretch) bool {
+	marked := slices.DeleteFunc(debts.ByMaker(v.l.terms, v.l.state.Marked()), func(s stretch.Stretch) bool {
 		return v.shared(s) > 0 && v.forksInAnEarlierRelease(s)
 	})
 	// The gaps of a ruling are owed too: the operator has asked for them, and they could not be got.
-	return v.Outstanding(slices.Concat(debts.Admitted(&v.l.facts.terms, slices.Concat(marked, claimed)), v.l.keys.Ruled()), atHand)
+	return v.Outstanding(slices.Concat(debts.Admitted(v.l.terms, slices.Concat(marked, claimed)), v.l.keys.Ruled()), atHand)
 }
 
 // Unclaimed counts the packets that are owed to the stream, and that no node in reach has said it holds.

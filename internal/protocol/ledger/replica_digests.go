@@ -13,13 +13,13 @@ import (
 // digested is the term whose digests travel under that name, if it is such a name.
 func (l *replica) digested(name TermID) (term TermID, is bool) {
 	term = fetch.DigestsOf(name)
-	return term, name != l.term.ID() && l.facts.terms.Find(name) == nil && l.facts.terms.Find(term) != nil
+	return term, name != l.term.ID() && l.terms.Find(name) == nil && l.terms.Find(term) != nil
 }
 
 // Proves asks for the term that made the packet, as vouches does.
 func (h historyHost) Proves(term TermID, digests packet.Digests, n uint64, raw []byte) bool {
 	l := h.l
-	maker := l.facts.terms.Find(term).AtPacket(n).ID()
+	maker := l.terms.Find(term).AtPacket(n).ID()
 	p, err := packet.Parse(raw)
 	return err == nil && p.Term == maker && digests.Lists(n, raw) && digests.SignedBy(l.me.Site, l.keys.PostKey(maker), l.notary.Verify)
 }

@@ -48,7 +48,7 @@ func (l *replica) logConfig(folder vfs.FS) store.Config {
 func (l *replica) signedWithin(start uint64, run [][]byte) store.Span {
 	var term TermID
 	for _, raw := range run {
-		if p, err := packet.Parse(raw); err == nil && p.Signed && l.facts.terms.Find(p.Term) != nil {
+		if p, err := packet.Parse(raw); err == nil && p.Signed && l.terms.Find(p.Term) != nil {
 			term = p.Term
 		}
 	}
@@ -75,8 +75,7 @@ func (l *Ledger) CheckFiles(now time.Duration) {
 		l.saveState(nil)
 	}
 	l.state.value.Check(l.noteStateSaved)
-	l.facts.value.Check(l.noteFactsSaved)
-	l.rereadFacts()
+	l.facts.CheckFiles(host{l}.Learn)
 	l.rereadState()
 	l.recallRecord()
 	l.forgetDoubts()
@@ -88,5 +87,5 @@ func (l *replica) diskTrouble() error {
 	if l.inMemory {
 		return errInMemory
 	}
-	return cmp.Or(l.disk.err(), l.log.Err(), l.state.err, l.facts.err)
+	return cmp.Or(l.disk.err(), l.log.Err(), l.state.err, l.facts.Err())
 }

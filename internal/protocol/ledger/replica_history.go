@@ -75,7 +75,7 @@ func (l *replica) followHistory(now time.Duration) {
 		h.revision = revision
 		l.noteGrowth(now, 0)
 	}
-	if l.above.role() == leader {
+	if l.role() == leader {
 		h.backlog.Pass(l.term.First)
 		h.backlog.Own(l.mark.packets)
 	}
@@ -134,7 +134,7 @@ func (h historyHost) Verified(term TermID, start uint64, block [][]byte) [][]byt
 	return h.l.verified(term, start, block)
 }
 
-func (h historyHost) Posting() bool { return h.l.above.role() != follower }
+func (h historyHost) Posting() bool { return h.l.role() != follower }
 
 func (h historyHost) Witnessing() bool { return h.l.witness.OnDuty() }
 
@@ -152,12 +152,12 @@ func (h historyHost) Moved() {
 func (h historyHost) Mended() { h.l.intake.revision++ }
 
 func (h historyHost) Leads(term TermID) bool {
-	return h.l.above.role() == leader && term == h.l.term.Term
+	return h.l.role() == leader && term == h.l.term.Term
 }
 
 // shared is how many of the first packets of a term's history the log may hold and send.
 func (h historyHost) shared(term TermID) uint64 {
-	return h.l.reachIn(h.l.term, term, h.l.above.sendable())
+	return h.l.reachIn(h.l.term, term, h.l.office.sendable())
 }
 
 func (h historyHost) Held(term TermID) stretch.Set {
@@ -168,7 +168,7 @@ func (h historyHost) Held(term TermID) stretch.Set {
 		term = digested
 	}
 	held := h.l.shelf.Offered(term)
-	if _, suspect := h.l.facts.terms.Limit(term); suspect {
+	if _, suspect := h.l.terms.Limit(term); suspect {
 		held = h.l.shelvedOf(term) // for a node that is to rule on them, or to keep them
 	}
 	return stretch.Join(append(held, stretch.Of(term, h.l.log.Runs, h.shared(term))...))
@@ -194,7 +194,7 @@ func (h historyHost) Read(term TermID, n uint64, into []byte) []byte {
 
 func (h historyHost) Wants(yield func(fetch.Want) bool) {
 	wanting := []iter.Seq[fetch.Want]{h.l.history.glances.Wants, h.l.history.seeker.Wants}
-	if rescuer := h.l.above.rescuer(); rescuer != nil {
+	if rescuer := h.l.office.rescuer; rescuer != nil {
 		wanting = append(wanting, rescuer.Wants)
 	}
 	for _, wants := range append(wanting, h.l.history.backlog.Wants) {
@@ -229,7 +229,7 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 			return verdict
 		}
 		verdict := l.takeWithheld(now, term, start, block)
-		if rescuer := l.above.rescuer(); rescuer != nil {
+		if rescuer := l.office.rescuer; rescuer != nil {
 			verdict = max(verdict, rescuer.Take(now, term, start, block))
 		}
 		return verdict

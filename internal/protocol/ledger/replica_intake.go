@@ -43,7 +43,7 @@ func (l *replica) Missing(from uint64) uint64 {
 	for a := l.intake.holding(n); a != nil; a = l.intake.holding(n) {
 		n = l.log.Missing(n + uint64(bits.TrailingZeros64(^(a.pending >> (n - a.start)))))
 	}
-	return max(from, min(n, l.above.sendable()))
+	return max(from, min(n, l.office.sendable()))
 }
 
 // Verified is the first packet at or after from that this node cannot vouch for.
@@ -60,7 +60,7 @@ func (l *replica) Count(from uint64) uint64 { return l.log.Count(from) }
 
 // Packet appends held packet n to into, or returns nil if it cannot be read.
 func (l *replica) Packet(n uint64, into []byte) []byte {
-	if n >= l.above.sendable() {
+	if n >= l.office.sendable() {
 		return nil
 	}
 	if a := l.intake.holding(n); a != nil {
@@ -75,7 +75,7 @@ func (l *replica) Put(now time.Duration, n uint64, raw []byte) {
 	if l.log.Has(n) || n < l.history.backlog.Passed() {
 		return
 	}
-	ownTail := n >= l.above.sendable() || l.election.Opening() != TermID{}
+	ownTail := n >= l.office.sendable() || l.election.Opening() != TermID{}
 	if l.Epoch() == 0 || ownTail {
 		l.intake.revision++ // the scheduler must not count it as held
 		return
@@ -111,7 +111,7 @@ func (l *replica) planCheck(now time.Duration) {
 		return
 	}
 	gap := lazyCheck
-	if l.above.role() == candidate || l.mark.packets > l.reading.Packets {
+	if l.role() == candidate || l.mark.packets > l.reading.Packets {
 		gap = promptCheck
 	}
 	if l.witness.OnDuty() {
@@ -224,7 +224,7 @@ func (l *replica) verified(branch TermID, start uint64, packets [][]byte) [][]by
 	for len(packets) > 0 && !packet.IsSigned(packets[len(packets)-1]) {
 		packets = packets[:len(packets)-1]
 	}
-	history, digest := l.facts.terms.Find(branch), packet.NewDigest(l.me.Site)
+	history, digest := l.terms.Find(branch), packet.NewDigest(l.me.Site)
 	digest.Seek(start)
 	for i, raw := range packets {
 		if i < len(packets)-1 && !packet.SignedApart(raw) {

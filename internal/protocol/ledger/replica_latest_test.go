@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"tidecast/internal/protocol/ledger/facts"
 )
 
 // touch stands in for the post's stamps, which this mesh does not carry.
@@ -59,7 +61,7 @@ func TestACutOffTabletPlacesItsReaderAfterEvenAShortBacklog(t *testing.T) {
 
 func TestAReaderIsToldOfATermThatDoesNotComeOnlyWhereAnotherPostWorks(t *testing.T) {
 	m, _, _ := splitSite(t)
-	m.run(2 * factsQuiet)
+	m.run(2 * facts.Quiet)
 	west, east := m.nodes[1].ledger, m.nodes[4].reader.cursor
 	if got, err := west.Read(east, 1, nil); len(got) > 0 || err != nil || !west.Outruns(east) {
 		t.Fatalf("the west answers the east's cursor with %v, %v", got, err)

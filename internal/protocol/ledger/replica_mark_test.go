@@ -26,7 +26,7 @@ func TestAMarkThatOvertakesTheOpeningOfALosingTermCounts(t *testing.T) {
 	m.crash(0, 5)
 
 	l, proofs := m.nodes[4].ledger, m.nodes[1].ledger.View().Proofs()
-	if lost := m.nodes[1].ledger.mark.Term; l.Delivered() != 10 || !l.term.Term.After(lost) || l.facts.terms.Find(lost) != nil {
+	if lost := m.nodes[1].ledger.mark.Term; l.Delivered() != 10 || !l.term.Term.After(lost) || l.terms.Find(lost) != nil {
 		t.Fatalf("node 4 should be in a later term than the mark, and know of neither\n%s", m)
 	}
 	l.heardMark(m.now, l.neighbours[0], proofs[len(proofs)-1])

@@ -18,14 +18,14 @@ import (
 
 // CloseRevocations comes before a tool adds to a post's folder. The post would do the same at its next start, but by then a thief's terms
 // could be among those that it knows. appointment is the one in its key file, or nil.
-func (l *replica) CloseRevocations(now time.Duration, appointment []byte) {
+func (l *Ledger) CloseRevocations(now time.Duration, appointment []byte) {
 	l.keys.Apply(message.Encode(message.Appointment{}, appointment))
 	l.learn(now, nil, l.keys.SignClosures(true, false)...)
 }
 
 // Adopt takes another node's Proofs, and ignores a false one. It acts only on what all the facts add up to,
 // or it could enter a void term on the way, and strand its own history.
-func (l *replica) Adopt(now time.Duration, proofs ...[]byte) {
+func (l *Ledger) Adopt(now time.Duration, proofs ...[]byte) {
 	var facts, marks [][]byte
 	for _, proof := range proofs {
 		switch {
@@ -74,7 +74,7 @@ func (l *replica) Seed(now time.Duration, b Block) (held, added int, err error) 
 			l.shedAround(now, max(l.frontier(), b.Start)) // nothing will fill a hole that the stick has passed
 		}
 	}
-	if shared < end && l.facts.terms.Find(b.Term) != nil {
+	if shared < end && l.terms.Find(b.Term) != nil {
 		branch, err := l.shelf.Branch(now, b.Term)
 		if err != nil {
 			return 0, 0, err
@@ -132,6 +132,6 @@ func (l *replica) Flush(now time.Duration, done store.Done) {
 		log.Sync(now, done)
 	}
 	l.digests.Sync()
-	l.saveFacts()
+	l.facts.Save()
 	l.saveState(done)
 }

@@ -89,12 +89,12 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 		return into, nil
 	}
 	if after.Term, _ = l.historyOf(after.Term); after.Term != l.term.Term && !after.Term.IsZero() {
-		term := l.facts.terms.Find(after.Term)
+		term := l.terms.Find(after.Term)
 		if term == nil && !l.Informed() {
 			return into, nil // its opening may be on the way, and spare the reader a start from update 1
 		}
 		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
-			limit, suspect := l.facts.terms.Limit(after.Term)
+			limit, suspect := l.terms.Limit(after.Term)
 			withheld := suspect && after.Seq > max(limit.Updates, l.cameBack(after.Term))
 			notice := l.sendBack(shared, withheld || l.keys.Tainted(after.Term))
 			notice.Honest = notice.Void && !withheld

@@ -35,7 +35,7 @@ func (l *replica) maySignAgain(start uint64) bool {
 func (l *replica) hasRemains(start uint64) bool {
 	end := max(start, min(start+packet.BlockSize, l.mark.packets))
 	held := l.log.CountWithin(start, end)
-	return l.above.role() == leader && 0 < held && held < end-start
+	return l.role() == leader && 0 < held && held < end-start
 }
 
 // heldRemains lists those blocks.

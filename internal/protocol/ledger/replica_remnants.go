@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger/savefile"
 	"tidecast/internal/protocol/store"
 )
 
@@ -39,7 +40,10 @@ func (l *replica) rereadState() {
 		return
 	}
 	r.reading = true
-	l.readRemnants(stateName, func(now time.Duration, copies [][]byte, complete bool) {
+	savefile.ReadRemnants(l.folder, l.disk, stateName, func(now time.Duration, copies [][]byte, complete bool) {
+		if l.closed {
+			return
+		}
 		r.reading = false
 		l.noteRemnants(copies, complete)
 		l.takeEarlyMarks(now)
@@ -47,7 +51,7 @@ func (l *replica) rereadState() {
 }
 
 // recallRecord gives a post back the record that it could not read at its start, once no later one can be hiding.
-func (l *replica) recallRecord() {
+func (l *Ledger) recallRecord() {
 	if !l.election.AwaitsRecord() {
 		return
 	}
@@ -66,19 +70,5 @@ func (l *replica) recallRecord() {
 			records = append(records, saved.Record)
 		}
 		l.election.Recall(now, records)
-	})
-}
-
-// readRemnants reads what is left of a value, and tells done unless the ledger has been closed meanwhile.
-func (l *replica) readRemnants(name string, done func(now time.Duration, copies [][]byte, complete bool)) {
-	var copies [][]byte
-	var complete bool
-	l.disk.Run(func() error {
-		copies, complete = store.Remnants(l.folder, name)
-		return nil
-	}, func(now time.Duration, _ error) {
-		if !l.closed {
-			done(now, copies, complete)
-		}
 	})
 }

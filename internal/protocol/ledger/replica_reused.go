@@ -30,13 +30,13 @@ func (l *replica) noteReused() {
 	last := l.toldSoFar()
 	l.noteReusedUpTo(last.Term, last.Seq)
 	// A node that has lost its facts may enter an earlier term on its way back to that one.
-	if told := l.state.Told; l.facts.terms.Find(told.Term) != nil {
+	if told := l.state.Told; l.terms.Find(told.Term) != nil {
 		l.noteReusedUpTo(told.Term, told.Seq)
 	}
 }
 
 func (l *replica) noteReusedUpTo(branch TermID, last uint64) {
-	s, shared := &l.state, lineage.Share(l.facts.terms.Find(branch), l.term).Updates
+	s, shared := &l.state, lineage.Share(l.terms.Find(branch), l.term).Updates
 	if last <= shared || slices.ContainsFunc(s.Reused, func(r reused) bool { return r.Branch == branch && last <= r.Through }) {
 		return
 	}
@@ -54,7 +54,7 @@ func (l *replica) addReused(r reused) {
 
 // sharedWith is the last update that the stream now shares with a branch.
 func (l *replica) sharedWith(r reused) uint64 {
-	branch := l.facts.terms.Find(r.Branch)
+	branch := l.terms.Find(r.Branch)
 	switch shared := lineage.Share(branch, l.term).Updates; {
 	case branch == nil:
 		return r.Shared
@@ -95,7 +95,7 @@ func (l *Ledger) tellLastMarked(now time.Duration) {
 // neverMarked reports that nobody can have delivered a number that a term gave out: its post made no mark for it, and no later term took it over.
 func (l *replica) neverMarked(term TermID, number uint64) bool {
 	last, told := l.keys.LastMarked(term)
-	return (told && number > last || l.facts.terms.Closed(term)) && number > l.facts.terms.Inherited(term)
+	return (told && number > last || l.terms.Closed(term)) && number > l.terms.Inherited(term)
 }
 
 // branchesUsing yields the branches that the mesh knows to have used a number, each with the last update that it shares with the stream.
@@ -103,7 +103,7 @@ func (l *replica) neverMarked(term TermID, number uint64) bool {
 func (l *replica) branchesUsing(number uint64) iter.Seq2[TermID, uint64] {
 	return func(yield func(TermID, uint64) bool) {
 		used := func(id TermID, through uint64) bool {
-			branch := l.facts.terms.Find(id)
+			branch := l.terms.Find(id)
 			if branch == nil || through < number {
 				return true
 			}
@@ -134,7 +134,7 @@ func (l *replica) ReadPastNumber(progress *Progress, number uint64, after Cursor
 			}
 		}
 		for _, t := range l.state.CutShort {
-			switch branch := l.facts.terms.Find(t.Term); {
+			switch branch := l.terms.Find(t.Term); {
 			case number > t.ceiling() || l.neverMarked(t.Term, number):
 			case branch == nil && t.Term.After(l.term.ID()): // the node may be on its way back to that term
 			case branch == nil && !l.Informed():
@@ -160,7 +160,7 @@ func (l *replica) ReadPastNumber(progress *Progress, number uint64, after Cursor
 	case -1:
 		return found, err
 	case 0:
-		return nil, l.sendBack(min(lineage.Share(l.facts.terms.Find(found[0].Origin.Term), l.term).Updates, number-1), false)
+		return nil, l.sendBack(min(lineage.Share(l.terms.Find(found[0].Origin.Term), l.term).Updates, number-1), false)
 	default:
 		return found[:at], nil
 	}

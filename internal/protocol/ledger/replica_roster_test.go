@@ -252,7 +252,7 @@ func TestTheLastMemberInReachAloneVouchesForARosterWithNoCensus(t *testing.T) {
 		m.run(time.Minute)
 		m.restart(4)
 		tablet := m.nodes[4].ledger
-		told := slices.DeleteFunc(slices.Clone(tablet.facts.all), func(raw []byte) bool { return message.KindOf(raw) != message.KindEnrolment })
+		told := slices.DeleteFunc(slices.Clone(tablet.facts.All()), func(raw []byte) bool { return message.KindOf(raw) != message.KindEnrolment })
 		if _, unvouched := tablet.keys.Unvouched(); unvouched || len(told) != want {
 			t.Errorf("with a census: %t: %d certificates were told; unvouched: %t", hasCensus, len(told), unvouched)
 		}
@@ -273,8 +273,8 @@ func TestRevokingThePostForgetsNoUnheardMemberOfARosterWithNoCensus(t *testing.T
 		post := m.nodes[0].ledger
 		post.learn(m.now, nil, post.keys.Sign(message.Muster{Highest: 1000}, post.keys.Appointment))
 		m.tellRosterWithNoCensus(members)
-		facts := len(post.facts.all)
-		if m.tellRosterWithNoCensus(members); len(post.facts.all) != facts {
+		facts := len(post.facts.All())
+		if m.tellRosterWithNoCensus(members); len(post.facts.All()) != facts {
 			t.Error("it told the same again")
 		}
 		if unlisted := m.unlistedOnceRevokedWithNoCensus(); unlisted != members-4 {

@@ -1,23 +1,17 @@
 package ledger
 
 import (
-	"encoding/json"
-	"errors"
-	"fmt"
 	"time"
 
 	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/panel"
+	"tidecast/internal/protocol/ledger/savefile"
 	"tidecast/internal/protocol/ledger/takeover"
 	"tidecast/internal/protocol/store"
 )
 
-const (
-	// stateVersion 2 has the panel. A release that knows of none must not vote or lead with such a folder.
-	stateVersion = 2
-	stateName    = "ledger"
-)
+const stateName = "ledger"
 
 // state is what a node must remember beside its log and its facts. It stays small, so that it can be
 // saved on a full disk.
@@ -51,38 +45,11 @@ type stateFile struct {
 	remnants remnants
 }
 
-// openValue reads a saved value into a struct whose Version field is at version. It treats a damaged
-// value as one that was never set: the mesh holds what it said.
-func (l *replica) openValue(name string, into any, version *int) (*store.Value, error) {
-	value, data, err := store.OpenValue(l.folder, l.disk, name)
-	if data == nil && (err == nil || errors.Is(err, store.ErrDamaged)) {
-		return value, nil
-	}
-	if err == nil {
-		err = json.Unmarshal(data, into) // it goes on past a field of another shape
-	}
-	if *version > stateVersion {
-		err = fmt.Errorf("%w: upgrade tidecast", store.ErrNewerFormat)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read the ledger's file %q: %w", name, err)
-	}
-	return value, nil
-}
-
-func encodeValue(value any) []byte {
-	data, err := json.Marshal(value)
-	if err != nil {
-		panic(err) // saved values hold only numbers, strings and bytes
-	}
-	return data
-}
-
 func (l *replica) openState() (err error) {
 	s := &l.state
-	s.value, err = l.openValue(stateName, &s.state, &s.Version)
+	s.value, err = savefile.Open(l.folder, l.disk, stateName, &s.state, &s.Version)
 	s.KeepsMarks = s.KeepsMarks || s.Version == 0 // no release has saved one
-	s.Version, s.aligned = stateVersion, s.Aligned
+	s.Version, s.aligned = savefile.Version, s.Aligned
 	l.noteRemnants(store.Remnants(l.folder, stateName))
 	return err
 }
@@ -95,7 +62,7 @@ func (l *replica) saveState(done store.Done) {
 	}
 	s.stale, s.Promise, s.aligned = false, l.keys.Promise, s.Aligned
 	promise := l.promise()
-	s.value.Set(encodeValue(&s.state), func(now time.Duration, err error) {
+	s.value.Set(savefile.Encode(&s.state), func(now time.Duration, err error) {
 		if l.closed {
 			return
 		}
@@ -115,3 +82,6 @@ func (l *replica) noteStateSaved(now time.Duration, err error) {
 		l.choresBy(now + diskRetry)
 	}
 }
+
+// promise is the oldest term that may still get receipts from this node.
+func (l *replica) promise() TermID { return l.keys.Ballot.Term }

@@ -12,7 +12,7 @@ func (s Supply) Floor() uint64 { return s.history.backlog.SupplyFloor() }
 
 // Packet appends packet n to into, or returns nil if it cannot be read.
 func (s Supply) Packet(n uint64, into []byte) []byte {
-	if raw := s.history.backlog.Owed(n); raw != nil && n < s.above.sendable() {
+	if raw := s.history.backlog.Owed(n); raw != nil && n < s.office.sendable() {
 		return append(into, raw...)
 	}
 	return s.replica.Packet(n, into)

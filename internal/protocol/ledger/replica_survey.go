@@ -32,7 +32,7 @@ func (v View) Survey() Survey {
 
 // toRecover lists the packets of branches that a post would publish again. Each is judged by the term that made it.
 func (v View) toRecover() stretch.Set {
-	terms, standing := &v.l.facts.terms, v.Outside(v.l.shelf.Standing())
+	terms, standing := v.l.terms, v.Outside(v.l.shelf.Standing())
 	var withheld []stretch.Stretch
 	for _, run := range standing {
 		end := run.To
@@ -71,7 +71,7 @@ func (v View) Stranded() (updates uint64) {
 			return v.packet(n)
 		}
 		for e := range v.endings(stretch.Set{run}, read, 0) {
-			if limit, _ := v.l.facts.terms.Limit(e.record.Origin.Term); e.record.Recovered && e.record.Origin.Seq > limit.Updates {
+			if limit, _ := v.l.terms.Limit(e.record.Origin.Term); e.record.Recovered && e.record.Origin.Seq > limit.Updates {
 				continue
 			}
 			if sum := e.sum(); !slices.Contains(sought[e.name], sum) {

@@ -92,7 +92,7 @@ func (l *replica) toldSoFar() told {
 }
 
 func (l *replica) updatesShared(a, b TermID) uint64 {
-	return lineage.Share(l.facts.terms.Find(a), l.facts.terms.Find(b)).Updates
+	return lineage.Share(l.terms.Find(a), l.terms.Find(b)).Updates
 }
 
 // covers reports that an update is in the history that ends with last.
@@ -166,7 +166,7 @@ func (l *replica) SettleTold() {
 // If it has lost the term's opening, it cannot know where that parts from the stream.
 func (l *replica) recallTold() {
 	s := &l.state
-	if s.Told.Ahead == 0 && (s.Told.Seq == 0 || l.facts.terms.Find(s.Told.Term) != nil) {
+	if s.Told.Ahead == 0 && (s.Told.Seq == 0 || l.terms.Find(s.Told.Term) != nil) {
 		return
 	}
 	last := s.Told
@@ -179,8 +179,8 @@ func (l *replica) recallTold() {
 	}
 	s.CutShort = append(slices.DeleteFunc(s.CutShort, func(t told) bool {
 		highest := t.ceiling()
-		if l.facts.terms.Closed(t.Term) {
-			highest = min(highest, l.facts.terms.Inherited(t.Term))
+		if l.terms.Closed(t.Term) {
+			highest = min(highest, l.terms.Inherited(t.Term))
 		}
 		return l.covers(s.Told, Cursor{Term: t.Term, Seq: highest})
 	}), last)

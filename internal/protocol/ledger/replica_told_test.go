@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/protocol/ledger/facts"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/longtest"
 )
@@ -191,14 +192,14 @@ func TestATabletThatHasLostItsBranchsOpeningStillGivesNotice(t *testing.T) {
 	m.tell(6)
 	m.nodes[6].reader.paused = true
 	folder := m.nodes[6].ledger.folder
-	must(t, folder.Remove(store.ValueFile(factsName)))
+	must(t, folder.Remove(store.ValueFile(facts.FileName)))
 	must(t, folder.SyncDir())
 	m.powerLoss(6)
 	m.partition(0, 1, 2)
 	m.start(6)
 	m.await("the winner's updates", time.Minute, func() bool { return m.status(6).Delivered == 50 })
 	m.tell(6)
-	m.run(factsQuiet)
+	m.run(facts.Quiet)
 	m.expectSentBack(30, 0, false, 6)
 	m.expectServed(31, 6)
 }

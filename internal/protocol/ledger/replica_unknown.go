@@ -31,7 +31,7 @@ func undoing(void TermID) TermID { return TermID{Count: void.Count, Nonce: void.
 
 // historyOf is the term whose updates a cursor counts, and reports whether the cursor says that it is void.
 func (l *replica) historyOf(named TermID) (term TermID, undone bool) {
-	if void := (TermID{Count: named.Count, Nonce: named.Nonce - 1}); l.facts.terms.Find(named) == nil && l.facts.terms.Find(void) != nil {
+	if void := (TermID{Count: named.Count, Nonce: named.Nonce - 1}); l.terms.Find(named) == nil && l.terms.Find(void) != nil {
 		return void, true
 	}
 	return named, false

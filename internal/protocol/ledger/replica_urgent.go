@@ -23,7 +23,7 @@ func (l *replica) deliverUrgent() {
 	}
 	quiet := l.mark.packets
 	if signed, tail, _ := message.Decode[message.Mark](l.state.Mark); l.term.IsOrFollows(signed.Term) {
-		quiet = max(signed.Packets-min(signed.Packets, message.MarkSkip(tail)), l.facts.terms.Find(signed.Term).First)
+		quiet = max(signed.Packets-min(signed.Packets, message.MarkSkip(tail)), l.terms.Find(signed.Term).First)
 	}
 	l.history.urgent.Extend(l.mark.packets, quiet)
 }

@@ -46,11 +46,11 @@ func (v View) AsOf(earlier View) View {
 }
 
 // Facts returns the signed statements that say which history this is.
-func (v View) Facts() [][]byte { return slices.Clone(v.l.facts.all) }
+func (v View) Facts() [][]byte { return slices.Clone(v.l.facts.All()) }
 
 // Proofs returns what another node needs to trust these packets: the facts, the marks of branches, and last its own.
 func (v View) Proofs() [][]byte {
-	return slices.Concat(v.l.facts.all, v.l.state.Marks, [][]byte{slices.Clone(v.mark)})
+	return slices.Concat(v.l.facts.All(), v.l.state.Marks, [][]byte{slices.Clone(v.mark)})
 }
 
 // BestMarks picks out of some proofs the furthest mark of each term, less those that are shown to be false. One that has lost may stand again.

@@ -119,7 +119,7 @@ func (l *replica) mayRule() bool {
 
 // Rule is the operator's word on a member's suspect terms: to publish again what this node has checked of them just now, or
 // to leave them out and stop showing them. Either can follow the other. CopyWithheld comes before the first.
-func (l *replica) Rule(now time.Duration, on Withheld, publish bool) error {
+func (l *Ledger) Rule(now time.Duration, on Withheld, publish bool) error {
 	if l.StopCopying(on); !l.mayRule() {
 		return errCannotRule
 	}
@@ -136,7 +136,7 @@ func (l *replica) Rule(now time.Duration, on Withheld, publish bool) error {
 }
 
 // admit gives way to a dismissal that has come since the terms were listed, which is the later word.
-func (l *replica) admit(now time.Duration, on Withheld) error {
+func (l *Ledger) admit(now time.Duration, on Withheld) error {
 	for _, term := range on.terms {
 		if last, ruled := l.keys.RulingOn(term.Term); ruled && !last.Publish && last != on.rulings[term.Term] {
 			return errDismissedSince
@@ -183,8 +183,8 @@ func (l *replica) admission(term *lineage.Term) (r message.Ruling, gaps stretch.
 }
 
 // mayRecover judges an update by the term that first accepted it, whichever has carried it since.
-func (l *replica) mayRecover(now time.Duration, origin packet.Origin) bool {
-	if limit, _ := l.facts.terms.Limit(origin.Term); origin.Seq > limit.Updates {
+func (l *Ledger) mayRecover(now time.Duration, origin packet.Origin) bool {
+	if limit, _ := l.terms.Limit(origin.Term); origin.Seq > limit.Updates {
 		l.sight(nil, message.Sighting{Term: origin.Term, Updates: origin.Seq}) // this may be the only copy left
 		l.carried[origin.Term] = max(l.carried[origin.Term], origin.Seq)
 		return false
@@ -197,7 +197,7 @@ func (l *replica) mayRecover(now time.Duration, origin packet.Origin) bool {
 }
 
 // tellCarried lets a spare rule on what the post has read. Every node keeps each fact for good, so it is for the end of a rescue.
-func (l *replica) tellCarried(now time.Duration) {
+func (l *Ledger) tellCarried(now time.Duration) {
 	for _, source := range slices.SortedFunc(maps.Keys(l.carried), TermID.Compare) {
 		if fact := l.keys.SignCarriage(source, l.carried[source]); fact != nil {
 			l.learn(now, nil, fact)

@@ -136,7 +136,7 @@ func (l *replica) CopySaved(on Withheld) (bool, error) {
 
 // marked is how far a term's own packets are known to have been accepted, and are not known to be back. It outlasts a restart.
 func (l *replica) marked(term *lineage.Term) uint64 {
-	return debts.ByMaker(&l.facts.terms, l.state.Marked()).Reach(term.Term, term.First)
+	return debts.ByMaker(l.terms, l.state.Marked()).Reach(term.Term, term.First)
 }
 
 // sighted is the packets of a term's own that some node is said to keep, and that are not in this one's history.
@@ -151,7 +151,7 @@ func (l *replica) firstWithheld(term *lineage.Term) uint64 {
 // shelvedOf lists the packets of a term's history that are on the shelf, under whichever branch's name.
 func (l *replica) shelvedOf(term TermID) (held stretch.Set) {
 	for _, run := range l.shelf.Held() {
-		held = held.With(stretch.Stretch{Branch: term, From: run.From, To: l.reachIn(l.facts.terms.Find(term), run.Branch, run.To)})
+		held = held.With(stretch.Stretch{Branch: term, From: run.From, To: l.reachIn(l.terms.Find(term), run.Branch, run.To)})
 	}
 	return held
 }

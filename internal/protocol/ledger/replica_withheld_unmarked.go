@@ -42,7 +42,7 @@ func (l *replica) isUnmarked(term TermID) bool {
 // mayGoFurther reports that a tablet which is off may have more of a term than a ruling on it could know of.
 func (l *replica) mayGoFurther(term TermID) bool {
 	ruling, _ := l.keys.RulingOn(term)
-	return ruling.Publish && ruling.Serial > 0 && l.isUnmarked(term) && !l.state.allTold && l.above.role() == leader
+	return ruling.Publish && ruling.Serial > 0 && l.isUnmarked(term) && !l.state.allTold && l.role() == leader
 }
 
 // reviewUnmarked calls the tablets that have not answered, for as long as a warning waits for them.

@@ -32,7 +32,7 @@ func upgradedWithHoldersOff(t *testing.T, inTwoTerms, byRevocation bool) (m *mes
 	m.run(3 * time.Second)
 	m.crash(7)
 	m.partition(5, 6)
-	for _, fact := range m.nodes[5].ledger.facts.all {
+	for _, fact := range m.nodes[5].ledger.facts.All() {
 		m.nodes[0].ledger.Adopt(m.now, fact)
 	}
 	m.start(4)

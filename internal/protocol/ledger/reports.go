@@ -74,7 +74,7 @@ func (l *Ledger) HasLeft(at Cursor) bool { return l.term != nil && l.cursorAt(at
 
 // Withholds reports that a place is a revoked post's, whose update no ruling has let back into the stream.
 func (l *Ledger) Withholds(at Cursor) bool {
-	limit, suspect := l.facts.terms.Limit(at.Term)
+	limit, suspect := l.terms.Limit(at.Term)
 	return suspect && at.Seq > limit.Updates && l.HasLeft(at)
 }
 

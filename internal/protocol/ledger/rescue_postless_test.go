@@ -50,7 +50,7 @@ func TestNobodyCanTellADeadPostFromOneThatIsGivingOutTheNextNumber(t *testing.T)
 		}
 		for _, n := range s.nodes[:winner] {
 			status := s.status(n.id)
-			seen = append(seen, fmt.Sprint(status.State, status.Term, status.Delivered, status.Stranded, len(n.ledger.facts.all), n.ledger.keys.Unlisted()))
+			seen = append(seen, fmt.Sprint(status.State, status.Term, status.Delivered, status.Stranded, len(n.ledger.facts.All()), n.ledger.keys.Unlisted()))
 		}
 		if s.lacking(4) == 0 || s.status(0).Stranded != 1 {
 			t.Fatalf("no branch waits\n%s", s.mesh)

@@ -9,6 +9,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/facts"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/testkit/longtest"
 )
@@ -136,7 +137,7 @@ func TestAReaderOfATermThatNobodyInReachKnowsIsNotKeptWaiting(t *testing.T) {
 	m := running(t, triangle)
 	m.publisher('a').publish(10)
 	l := m.nodes[1].ledger
-	m.run(factsQuiet)
+	m.run(facts.Quiet)
 	_, err := l.Read(Cursor{Site: l.me.Site, Term: TermID{Count: 1, Nonce: 1}, Seq: 5}, 1, nil)
 	if notice, ok := errors.AsType[*StrandedError](err); !ok || notice.Resume.Seq != 0 {
 		t.Fatal(err)

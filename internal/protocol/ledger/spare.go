@@ -68,7 +68,7 @@ func (h host) Progress(now time.Duration) takeover.Progress {
 
 // BranchWaits counts only accepted packets, and only those up to whose fork this node has the whole stream.
 func (h host) BranchWaits() bool {
-	l, view, terms := h.l, View{l: &h.l.replica}, &h.l.facts.terms
+	l, view, terms := h.l, View{l: &h.l.replica}, h.l.terms
 	if l.term == nil || !h.CanWrite() {
 		return false
 	}
@@ -85,7 +85,7 @@ func (h host) BranchWaits() bool {
 
 func (h host) HoldsBranch() bool {
 	l := h.l
-	held := debts.Admitted(&l.facts.terms, View{l: &l.replica}.Outside(l.shelf.Stranded()))
+	held := debts.Admitted(l.terms, View{l: &l.replica}.Outside(l.shelf.Stranded()))
 	return len(held) > 0 && len(held.Within(stretch.Join(slices.Concat(l.outstanding(l.state.Marked()), l.keys.Repaid())))) > 0
 }
 

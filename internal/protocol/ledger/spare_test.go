@@ -283,8 +283,8 @@ func TestStormsWithNoOperatorStrandNothingUnlessATermIsForced(t *testing.T) {
 			u.ending = true
 			u.work(15 * time.Second)
 			u.settle(u.publisher)
-			terms := &u.nodes[u.post].ledger.facts.terms
-			forced := slices.ContainsFunc(u.nodes[u.post].ledger.facts.all, func(fact []byte) bool {
+			terms := u.nodes[u.post].ledger.terms
+			forced := slices.ContainsFunc(u.nodes[u.post].ledger.facts.All(), func(fact []byte) bool {
 				opening, _, ok := message.DecodeOpening(fact)
 				return ok && !opening.Sure && opening.Term.Count > 1
 			})

@@ -53,7 +53,7 @@ func (l *Ledger) Election() *election.Election { return l.election }
 // align moves the node into the newest term that it knows. After a start it goes by the terms written
 // in the log's own packets, so a crash at any point, or the loss of the facts, only makes it start again.
 func (l *Ledger) align(now time.Duration) {
-	newest := l.facts.terms.Newest()
+	newest := l.terms.Newest()
 	if newest == l.term && (newest != nil || !l.keys.Void(host{l}.LogTerm())) {
 		return
 	}
@@ -72,7 +72,7 @@ func (l *Ledger) align(now time.Duration) {
 		return // the log is ahead of the facts, which neighbours will bring
 	}
 	keep := uint64(0)
-	if from := l.facts.terms.Find(logTerm); from != nil {
+	if from := l.terms.Find(logTerm); from != nil {
 		keep = lineage.Share(from, newest).Packets
 	} else if known > 0 {
 		keep = l.searchFork(newest)
@@ -132,7 +132,7 @@ func (l *Ledger) learned(now time.Duration) {
 		l.intake.revision++
 		l.saveState(nil)
 	}
-	l.saveFacts()
+	l.facts.Save()
 	if l.outbox != nil { // a tool leaves that to the node
 		l.clerk.Learned(now)
 	}

@@ -32,6 +32,6 @@ func (l *Ledger) holdsOut(now time.Duration, newest *lineage.Term) bool {
 // wouldLoseAccepted reports that the node's history would stand but for lone terms, and is marked beyond this one's fork.
 func (l *Ledger) wouldLoseAccepted(lone *lineage.Term) bool {
 	own := l.term
-	stands := own != nil && !own.Alone && !l.keys.Void(own.Term) && l.facts.terms.OnlyLoneAfter(own.Term)
+	stands := own != nil && !own.Alone && !l.keys.Void(own.Term) && l.terms.OnlyLoneAfter(own.Term)
 	return stands && l.mark.packets > lineage.Share(own, lone).Packets
 }

@@ -166,7 +166,7 @@ func TestARevokedKeyCannotTakeAnothersTerm(t *testing.T) {
 func TestPromotionsOutOfReachUseUpNoTerms(t *testing.T) {
 	m, p := campsWithSpare(t)
 	m.partition(5)
-	facts := len(m.nodes[0].ledger.facts.all)
+	facts := len(m.nodes[0].ledger.facts.All())
 	for i := range 4400 {
 		if i%100 == 0 {
 			m.crash(5)
@@ -180,7 +180,7 @@ func TestPromotionsOutOfReachUseUpNoTerms(t *testing.T) {
 	if count := m.status(5).Term.Count; count > (emptyTenures+1)*tenureLength {
 		t.Errorf("the term is %d", count)
 	}
-	if grown := len(m.nodes[0].ledger.facts.all) - facts; grown > 44+emptyTenures+1 {
+	if grown := len(m.nodes[0].ledger.facts.All()) - facts; grown > 44+emptyTenures+1 {
 		t.Errorf("every node must keep %d more facts", grown)
 	}
 	m.promote(0)

@@ -9,15 +9,15 @@ import (
 )
 
 // Keys says who is on the roster, and who is revoked. It is only to be read.
-func (l *replica) Keys() *authority.Keys { return l.keys }
+func (l *Ledger) Keys() *authority.Keys { return l.keys }
 
 // Revocation leaves a member what this node knows it to have signed, and nothing else.
-func (l *replica) Revocation(m site.Member) site.Revocation {
+func (l *Ledger) Revocation(m site.Member) site.Revocation {
 	return l.keys.WithCutoff(l.keys.Revocation(m), site.Cutoff{Term: l.term.ID(), Packets: l.log.End()})
 }
 
 // Revoke tells the whole mesh, for good, of a revocation that the site signed.
-func (l *replica) Revoke(now time.Duration, statement []byte) error {
+func (l *Ledger) Revoke(now time.Duration, statement []byte) error {
 	if _, err := l.me.CheckRevocation(statement, l.notary.Verify); err != nil {
 		return err
 	}
@@ -26,8 +26,8 @@ func (l *replica) Revoke(now time.Duration, statement []byte) error {
 }
 
 // answerRevocation has the post check a new fact against its roster, if that is a revocation which was made elsewhere.
-func (l *replica) answerRevocation(now time.Duration, from *neighbour, fact []byte) {
-	if from == nil || l.above.role() != leader {
+func (l *Ledger) answerRevocation(now time.Duration, from *neighbour, fact []byte) {
+	if from == nil || l.role() != leader {
 		return
 	}
 	if answer := l.keys.SignNamesake(fact); answer != nil {
@@ -36,7 +36,7 @@ func (l *replica) answerRevocation(now time.Duration, from *neighbour, fact []by
 }
 
 // Appoint tells the whole mesh of an appointment that the site signed.
-func (l *replica) Appoint(now time.Duration, statement []byte) error {
+func (l *Ledger) Appoint(now time.Duration, statement []byte) error {
 	if _, err := l.me.CheckAppointment(statement, l.notary.Verify); err != nil {
 		return err
 	}
@@ -46,15 +46,15 @@ func (l *replica) Appoint(now time.Duration, statement []byte) error {
 
 // SetRoster replaces the post's roster, after tablets were enrolled. It is not saved here: the next
 // start takes the Identity's.
-func (l *replica) SetRoster(now time.Duration, members []site.Member, census []byte) {
+func (l *Ledger) SetRoster(now time.Duration, members []site.Member, census []byte) {
 	l.keys.SetRoster(members)
 	l.TellRoster(now, census)
-	l.above.learned(now)
+	l.learned(now)
 }
 
 // TellRoster tells the mesh how many members this node knows of, if no post or spare has told of as many.
 // census is as in a site.Identity. A node that has yet to be appointed tells again once it is.
-func (l *replica) TellRoster(now time.Duration, census []byte) {
+func (l *Ledger) TellRoster(now time.Duration, census []byte) {
 	l.rosterUntold, l.census = l.keys.Appointment == nil, census
 	if fact := l.keys.SignMuster(census); fact != nil {
 		l.learn(now, nil, fact)

@@ -11,13 +11,12 @@ import (
 const enrolmentTurn = 2 * time.Second
 
 // tellEnrolment spreads this member's certificate, where no census covers its number. The last member's covers all, so the others wait for that.
-func (l *replica) tellEnrolment(now time.Duration) {
+func (l *Ledger) tellEnrolment(now time.Duration) {
 	later, unvouched := l.keys.Unvouched()
 	if !unvouched || l.outbox == nil {
 		return
 	}
-	newsAt := l.facts.quietAt - factsQuiet
-	if due := newsAt + time.Duration(bits.Len(uint(later)))*enrolmentTurn; now < due {
+	if due := l.facts.NewsAt() + time.Duration(bits.Len(uint(later)))*enrolmentTurn; now < due {
 		l.choresBy(due)
 	} else {
 		l.learn(now, nil, message.Encode(message.Enrolment{}, l.me.Certificate))
