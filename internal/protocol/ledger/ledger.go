@@ -22,6 +22,7 @@
 //	pager      writes that table into the log, at the post
 //	rescue     brings back the updates that a new term has stranded
 //	debts      remembers which of those have yet to come back
+//	withheld   has those of a revoked key, until the operator rules on them
 //
 // An update passes through these in order:
 //
@@ -53,6 +54,7 @@ import (
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/repeat"
 	"tidecast/internal/protocol/ledger/takeover"
+	"tidecast/internal/protocol/ledger/withheld"
 )
 
 // diskRetry is how long after a failed write the next is tried.
@@ -95,7 +97,6 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		notary:   message.NewNotary(config.Identity.Site, config.Verify),
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
-		carried:  map[TermID]uint64{}, recovered: map[TermID]bool{}, copy: newWithheldCopy(),
 		choresAt: control.Never, filesAt: now + filesGap, inMemory: config.InMemory, segmentPackets: config.SegmentPackets,
 	}
 	// These come first, since opening the log raises its format, and a folder that is refused must stay as it was.
@@ -112,6 +113,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	if err := l.openShelf(now); err != nil {
 		return nil, errors.Join(err, l.log.Close())
 	}
+	l.docket = withheld.New(host{l}, l.keys, l.terms, &l.state.Account, &l.state.Unmarked, l.shelf, l.history.fetcher)
 	l.clerk = panel.NewClerk(host{l}, l.keys, &l.state.Minutes, config.Random)
 	l.takeover = takeover.New(now, host{l}, l.keys, l.clerk, &l.state.Conduct, config.Random, outbox != nil && !config.NoTakeover)
 	l.election = election.New(host{l}, l.keys, l.clerk, &l.state.Record, l.log, l.folder, l.disk, config.Random)
@@ -124,7 +126,9 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		l.facts.Add(l.takeover.Notice())
 	}
 	l.restoreMark()
-	l.noteUpgrade()
+	if l.docket.NoteUpgrade() {
+		l.election.NoteUpgrade()
+	}
 	if l.election.NoticeRestore(); l.state.value.Unread() {
 		l.election.StartBlank()
 	}

@@ -15,7 +15,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	n := &neighbour{port: port, id: peer.ID, key: peer.SignKey}
 	l.neighbours, l.byPort[port] = append(l.neighbours, n), n
 	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.Sum()}, nil), control.Now)
-	l.tellSightings(n)
+	l.docket.Joined(port)
 	l.tellDebts(n)
 	l.spreadMark(control.Now)
 	l.greetHistory(now, n)
@@ -62,7 +62,7 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 	case message.KindHello:
 		l.heardHello(from, raw)
 	case message.KindSighting:
-		l.heardSighting(from, raw)
+		l.docket.Heard(port, raw)
 	case message.KindDebt:
 		l.heardDebt(now, from, raw)
 	case message.KindDuty:

@@ -22,6 +22,8 @@ import (
 const (
 	// reviewGap is how often a post with work in hand looks at its timeouts.
 	reviewGap = 100 * time.Millisecond
+	// rollCallGap is how often a post that waits for every tablet's word looks for it.
+	rollCallGap = time.Second
 	// stallRefusal is how long acceptance may be overdue before new offers are refused.
 	stallRefusal = 6 * time.Second
 )
@@ -188,10 +190,8 @@ func (p *post) review(now time.Duration) {
 	}
 	p.ReviewBy(p.pager.Review(now))
 	p.ReviewBy(p.rescuer.Review(now))
-	if p.noteDebts(now); len(l.carried) > 0 && p.rescuer.Stranded() == 0 {
-		l.tellCarried(now)
-	}
-	if p.reviewUnmarked(now); l.election.CallLatecomers(now) {
+	p.noteDebts(now)
+	if p.reviewWithheld(now); l.election.CallLatecomers(now) {
 		p.ReviewBy(now + rollCallGap)
 	}
 	l.desk.Expire(now, p.tally.StalledFor(now), now-p.press.StartedAt)
@@ -258,8 +258,11 @@ func (p *post) Load() rescue.Load {
 }
 
 func (p *post) Recover(now time.Duration, record packet.Record, share float64) rescue.Fate {
-	if !p.l.mayRecover(now, record.Origin) {
+	if !p.l.docket.MayRecover(record.Origin) {
 		return rescue.Taken // a ruling has the rescuer start afresh
+	}
+	if fact := p.l.keys.SignAdoption(p.l.term.Term, record.Origin.Term); fact != nil {
+		p.l.learn(now, nil, fact)
 	}
 	before := p.l.indexer.Searched
 	fate := p.l.desk.Recover(now, record, share)

@@ -17,6 +17,7 @@ import (
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/reading"
 	"tidecast/internal/protocol/ledger/rescue"
+	"tidecast/internal/protocol/ledger/withheld"
 	"tidecast/internal/protocol/store"
 )
 
@@ -47,16 +48,11 @@ type replica struct {
 	state stateFile
 	facts *facts.Set
 	// keys and terms are what the facts add up to.
-	keys      *authority.Keys
-	terms     *lineage.Tree
-	sightings sightings
+	keys   *authority.Keys
+	terms  *lineage.Tree
+	docket *withheld.Docket
 	// noteUrgent, unless nil, hears of each urgent update that is read.
 	noteUrgent func(Update, Likeness)
-	// carried has the last update of each suspect term that this node, as the post, has read in another term's packets.
-	carried map[TermID]uint64
-	// recovered has the terms whose updates it has taken for publishing again, since it started.
-	recovered map[TermID]bool
-	copy      withheldCopy
 
 	neighbours []*neighbour
 	byPort     [control.MaxPorts]*neighbour

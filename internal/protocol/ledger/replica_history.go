@@ -169,7 +169,7 @@ func (h historyHost) Held(term TermID) stretch.Set {
 	}
 	held := h.l.shelf.Offered(term)
 	if _, suspect := h.l.terms.Limit(term); suspect {
-		held = h.l.shelvedOf(term) // for a node that is to rule on them, or to keep them
+		held = h.l.docket.Shelved(term) // for a node that is to rule on them, or to keep them
 	}
 	return stretch.Join(append(held, stretch.Of(term, h.l.log.Runs, h.shared(term))...))
 }
@@ -204,7 +204,7 @@ func (h historyHost) Wants(yield func(fetch.Want) bool) {
 			}
 		}
 	}
-	if h.l.wantWithheld(yield) {
+	if h.l.docket.Wants(yield) {
 		h.l.shelf.Wants(yield)
 	}
 }
@@ -228,7 +228,7 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		if verdict, wanted := l.shelf.TakeWard(now, term, start, block); wanted {
 			return verdict
 		}
-		verdict := l.takeWithheld(now, term, start, block)
+		verdict := l.docket.Take(now, term, start, block)
 		if rescuer := l.office.rescuer; rescuer != nil {
 			verdict = max(verdict, rescuer.Take(now, term, start, block))
 		}

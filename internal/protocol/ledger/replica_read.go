@@ -95,7 +95,7 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 		}
 		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
 			limit, suspect := l.terms.Limit(after.Term)
-			withheld := suspect && after.Seq > max(limit.Updates, l.cameBack(after.Term))
+			withheld := suspect && after.Seq > max(limit.Updates, l.keys.CameBack(after.Term))
 			notice := l.sendBack(shared, withheld || l.keys.Tainted(after.Term))
 			notice.Honest = notice.Void && !withheld
 			return into, notice

@@ -8,6 +8,7 @@ import (
 	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/savefile"
 	"tidecast/internal/protocol/ledger/takeover"
+	"tidecast/internal/protocol/ledger/withheld"
 	"tidecast/internal/protocol/store"
 )
 
@@ -30,7 +31,7 @@ type state struct {
 	election.Record
 	panel.Minutes
 	takeover.Conduct
-	unmarked
+	withheld.Unmarked
 }
 
 // stateFile keeps a state on disk.

@@ -71,7 +71,6 @@ func (n TableNews) update(subject string, e table.Entry) Update {
 // foldHost is the ledger as a fold.History. A post fetches all that it lacks anyway, so there it asks for nothing.
 type foldHost struct{ host }
 
-func (h foldHost) Leads() bool            { return h.l.post != nil }
 func (h foldHost) Packet(n uint64) []byte { return h.l.history.glances.Packet(n, nil) }
 func (h foldHost) Has(n uint64) bool      { return h.l.history.glances.Has(n) }
 func (h foldHost) Bodies() *packet.Reader { return &h.l.reading.Bodies }

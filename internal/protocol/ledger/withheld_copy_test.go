@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/withheld"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -32,7 +33,7 @@ func TestACommandThatIsStoppedCutsNoOtherCopyShort(t *testing.T) {
 	m.partition(4, 5, 6, 7)
 	m.revokeAt(0, 7)
 	m.pace = 64
-	crew := m.leadApart(7, 'c', mostUnasked+500)
+	crew := m.leadApart(7, 'c', withheld.MostUnasked+500)
 	m.crash(7)
 	m.partition()
 	m.run(30 * time.Second)
@@ -56,7 +57,7 @@ func TestAThiefsFloodLeavesRoomToCopyAnotherMembersUpdates(t *testing.T) {
 	m.partition(4, 5, 6, 7)
 	m.revokeAt(0, 7)
 	m.pace = 64
-	m.leadApart(7, 'x', mostUnasked+500)
+	m.leadApart(7, 'x', withheld.MostUnasked+500)
 	m.crash(7)
 	m.partition()
 	m.run(30 * time.Second)

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/withheld"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -175,7 +177,7 @@ func TestAFalseSightingAdmitsNothingThatAThiefPublishesAfterARuling(t *testing.T
 		crew := m.leadApart(7, 'c', 10)
 		m.partition(5, 6, 7)
 		m.run(10 * time.Second)
-		m.nodes[1].ledger.sight(nil, message.Sighting{Term: m.status(7).Term, Packets: 1000, Updates: 1000})
+		m.nodes[1].ledger.docket.Heard(control.MaxPorts, message.Encode(message.Sighting{Term: m.status(7).Term, Packets: 1000, Updates: 1000}, nil))
 		m.run(time.Second)
 		must(t, m.rule(ruler, 7, true))
 		m.await("the first updates", time.Minute, func() bool { return m.status(0).Delivered == 10 })
@@ -251,17 +253,17 @@ func republishLongBranch(t *testing.T, roomy bool) {
 	m.partition(4, 5, 6, 7)
 	m.revokeAt(0, 7)
 	m.pace = 64
-	crew := m.leadApart(7, 'c', mostUnasked+500)
+	crew := m.leadApart(7, 'c', withheld.MostUnasked+500)
 	m.crash(7)
 	m.partition()
 	m.run(30 * time.Second)
-	if copied := m.nodes[0].ledger.copy.fetched.Count(); copied == 0 || copied > mostUnasked {
+	if copied := m.nodes[0].ledger.docket.Copied(); copied == 0 || copied > withheld.MostUnasked {
 		t.Errorf("the post has copied %d packets unasked", copied)
 	}
 	must(t, m.rule(0, 7, true))
 	if shelved := m.nodes[0].ledger.shelf.Held().Count(); roomy {
 		m.crash(4, 5, 6)
-	} else if shelved > mostUnasked+packet.BlockSize {
+	} else if shelved > withheld.MostUnasked+packet.BlockSize {
 		t.Errorf("the post has put %d packets on its shelf, and may have no room left to publish them", shelved)
 	}
 	m.settle(crew)
