@@ -18,6 +18,7 @@
 //	digests    proves a packet whose signature covers others that are lost
 //	glance     brings single packets, for readers that skip the rest
 //	reading    finds updates by their numbers
+//	notices    sends back a reader that has read a branch
 //	fold       makes the table of subjects from pages and updates
 //	pager      writes that table into the log, at the post
 //	rescue     brings back the updates that a new term has stranded
@@ -49,6 +50,7 @@ import (
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/fold"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/notices"
 	"tidecast/internal/protocol/ledger/offers"
 	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/quorum"
@@ -104,7 +106,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	if err != nil {
 		return nil, err
 	}
-	l.recallTold()
+	l.notifier = notices.New(host{l}, l.keys, l.terms, &l.state.Account, &l.state.Memory)
 	l.digests = digests.Open(l.folder, l.disk, func() uint64 { return l.log.SegmentPackets() })
 	if l.log, err = l.openLog(now, config.FS); err != nil {
 		return nil, err
@@ -156,7 +158,7 @@ func (l *Ledger) Deadline() time.Duration {
 	if l.post != nil {
 		due = min(due, l.post.reviewAt)
 	}
-	return min(due, l.takeover.Deadline(), l.election.Deadline(), l.shelf.Deadline(), l.paceDeadline())
+	return min(due, l.takeover.Deadline(), l.election.Deadline(), l.shelf.Deadline(), l.notifier.Deadline())
 }
 
 // Wake does what is due.
@@ -175,8 +177,8 @@ func (l *Ledger) Wake(now time.Duration) {
 	if l.choresAt <= now {
 		l.chores(now)
 	}
-	if l.paceDeadline() <= now {
-		l.keepPace(now)
+	if l.notifier.Deadline() <= now {
+		l.notifier.Wake(now)
 	}
 	if l.filesAt <= now {
 		l.CheckFiles(now)

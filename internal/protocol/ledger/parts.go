@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/lineage"
 )
 
 // Withdraw refuses the bulk offers of a line that the post has not begun to pack.
@@ -12,12 +11,6 @@ func (l *Ledger) Withdraw(now time.Duration, line PublisherID) { l.desk.Withdraw
 
 // Bulk is the post's queue for the parts of files.
 func (l *Ledger) Bulk() *Bulk { return &l.desk.Bulk }
-
-// Shared is how many of the updates up to a cursor are those of the node's history.
-func (l *replica) Shared(cursor Cursor) uint64 {
-	term, _ := l.historyOf(cursor.Term)
-	return min(cursor.Seq, lineage.Share(l.terms.Find(term), l.term).Updates)
-}
 
 // ReadParts goes through up to limit updates after a number, takes the bulk ones, and returns how far it got. What the node
 // lacks is fetched in spare frames only, and never slows the post. Its only error is *GapError.

@@ -14,6 +14,7 @@ import (
 	"tidecast/internal/protocol/ledger/facts"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/notices"
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/reading"
 	"tidecast/internal/protocol/ledger/rescue"
@@ -60,7 +61,7 @@ type replica struct {
 	mark       mark
 	reading    *reading.Stream // never beyond mark
 	history    history
-	telling    telling
+	notifier   *notices.Notifier
 
 	choresAt time.Duration // when chores is next due
 	filesAt  time.Duration // and CheckFiles

@@ -22,13 +22,10 @@ type history struct {
 	glances *glance.Glances
 	urgent  *reading.Urgent // never beyond the mark
 	shedding
-	unknown unknownTerms
-	doubts  []*doubt
+	doubts []*doubt
 	// caughtUp says that the node has had all that it is meant to keep, since it started, fell behind or jumped.
 	caughtUp bool
-	// delivered is the last update that readers could have, under the term that the node was in.
-	delivered Cursor
-	revision  uint64 // the log's, when its room was last thought of
+	revision uint64 // the log's, when its room was last thought of
 }
 
 func (l *replica) openHistory(now time.Duration, quota int64) {

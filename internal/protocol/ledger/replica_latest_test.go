@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/ledger/facts"
+	"tidecast/internal/protocol/ledger/notices"
 )
 
 // touch stands in for the post's stamps, which this mesh does not carry.
@@ -67,7 +68,7 @@ func TestAReaderIsToldOfATermThatDoesNotComeOnlyWhereAnotherPostWorks(t *testing
 		t.Fatalf("the west answers the east's cursor with %v, %v", got, err)
 	}
 	must(t, west.AwaitTerm(m.now, east, Touch{Live: true}))
-	m.run(unknownPatience + time.Second)
+	m.run(notices.UnknownPatience + time.Second)
 	must(t, west.AwaitTerm(m.now, east, Touch{}))
 	notice, told := errors.AsType[*UnknownTermError](west.AwaitTerm(m.now, east, Touch{Live: true}))
 	if !told || notice.Resume.Seq != 0 || west.Outruns(notice.Resume) {

@@ -7,31 +7,11 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/backlog"
-	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/reading"
 )
 
 // ErrOtherSite means that a cursor belongs to another site's stream.
 var ErrOtherSite = errors.New("the cursor is from another site")
-
-// StrandedError means that a cursor is on a branch which the stream has left.
-type StrandedError struct {
-	// Resume is the last update that the branch and the stream share. What the branch accepted after
-	// that comes again, under new numbers. It names a term newer than the branch's, so that no node which is
-	// still on the branch, or has gone back to it with an old disk, hands the branch out again.
-	Resume Cursor
-	// Void says that the branch's post had lost its key, so its own updates need not come again.
-	Void bool
-	// Honest says that the cursor's own update is not withheld, so its term's own updates up to there do come again.
-	Honest bool
-}
-
-func (e *StrandedError) Error() string {
-	if e.Resume.Seq == 0 {
-		return "the cursor is on a stranded branch, and this node knows of no update that the stream shares with it"
-	}
-	return fmt.Sprintf("the cursor is on a stranded branch; the stream parted from it after update %d", e.Resume.Seq)
-}
 
 // GapError means that the updates after a cursor are lost: neither the post nor any node in reach holds them.
 type GapError struct {
@@ -52,7 +32,7 @@ func (l *replica) deliver(now time.Duration) {
 }
 
 func (l *replica) noteDelivered() {
-	l.history.delivered = Cursor{Term: l.term.ID(), Seq: max(l.reading.Updates, l.history.urgent.Given)}
+	l.notifier.Delivered = Cursor{Term: l.term.ID(), Seq: max(l.reading.Updates, l.history.urgent.Given)}
 }
 
 // Delivered is the number of the last update that Read can return.
@@ -85,21 +65,8 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 	if after.Site != l.me.Site && after.Site != [16]byte{} {
 		return into, ErrOtherSite
 	}
-	if l.term == nil || l.Outruns(after) {
-		return into, nil
-	}
-	if after.Term, _ = l.historyOf(after.Term); after.Term != l.term.Term && !after.Term.IsZero() {
-		term := l.terms.Find(after.Term)
-		if term == nil && !l.Informed() {
-			return into, nil // its opening may be on the way, and spare the reader a start from update 1
-		}
-		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
-			limit, suspect := l.terms.Limit(after.Term)
-			withheld := suspect && after.Seq > max(limit.Updates, l.keys.CameBack(after.Term))
-			notice := l.sendBack(shared, withheld || l.keys.Tainted(after.Term))
-			notice.Honest = notice.Void && !withheld
-			return into, notice
-		}
+	if mayRead, notice := l.notifier.JudgeCursor(after); !mayRead {
+		return into, notice
 	}
 	if progress.OnlyUrgent {
 		defer l.noteDelivered()
@@ -130,14 +97,6 @@ func (l *replica) readAll(progress *reading.Progress, after uint64, limit int, i
 		l.noteEnd(seq)
 	}
 	return into, nil
-}
-
-func (l *replica) sendBack(shared uint64, void bool) *StrandedError {
-	resume := Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}
-	if undone := l.keys.NewestVoid(l.term, shared); undone.After(resume.Term) {
-		resume.Term = undoing(undone)
-	}
-	return &StrandedError{Resume: resume, Void: void}
 }
 
 // noteEnd takes note of a reader that has all there is. It wants the live stream, unless it stands before a jump.

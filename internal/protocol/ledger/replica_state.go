@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger/notices"
 	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/savefile"
 	"tidecast/internal/protocol/ledger/takeover"
@@ -19,12 +20,9 @@ const stateName = "ledger"
 type state struct {
 	Version int
 	// Promise is the fact with the newest ballot heard of. Older terms get no receipts.
-	Promise []byte   `json:",omitempty"`
-	Mark    []byte   `json:",omitempty"`
-	Reused  []reused `json:",omitempty"`
-	Told    told     `json:",omitzero"`
-	// CutShort is Told as it stood at crashes, the highest of each term.
-	CutShort []told `json:",omitempty"`
+	Promise []byte `json:",omitempty"`
+	Mark    []byte `json:",omitempty"`
+	notices.Memory
 	// Aligned, unless it is zero, is a term whose history has every packet in the log's files, readable or not.
 	Aligned TermID `json:",omitzero"`
 	debts.Account

@@ -104,7 +104,7 @@ func loneTerm(t *testing.T, side ...int) *story {
 func TestALoneSparesTermStrandsNothingThatThePostHasAccepted(t *testing.T) {
 	for _, side := range [][]int{{0}, {0, 1}, {6, 1}} {
 		s := loneTerm(t, side...)
-		last, forced := s.nodes[4].ledger.history.delivered, s.nodes[5].ledger.Forced()
+		last, forced := s.nodes[4].ledger.notifier.Delivered, s.nodes[5].ledger.Forced()
 		s.partition()
 		for range 600 {
 			s.run(50 * time.Millisecond)
@@ -129,7 +129,7 @@ func TestALoneSpareLeadsASiteWhosePostHasDied(t *testing.T) {
 
 func TestALoneSpareThatHasRestartedGivesAFarPostTimeToOutbidIt(t *testing.T) {
 	s := loneTerm(t, 0)
-	last := s.nodes[1].ledger.history.delivered
+	last := s.nodes[1].ledger.notifier.Delivered
 	s.restart(0)
 	s.run(40 * time.Second)
 	s.partition(3, 4, 5) // the news takes 8 s to reach the post

@@ -118,7 +118,7 @@ func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 	l.witness.Entered()
 	l.shelf.Enter(now, term)
 	l.docket.Review()
-	l.owe(now, nil, l.state.Mark, l.history.delivered.Seq)
+	l.owe(now, nil, l.state.Mark, l.notifier.Delivered.Seq)
 	l.rejudgeMarks(now)
 	l.assignDuties(now)
 	l.election.Entered(now)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/ledger/facts"
+	"tidecast/internal/protocol/ledger/notices"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/longtest"
 )
@@ -68,9 +69,9 @@ func TestAReaderOfBareNumbersWaitsOnlyForADiskThatWorks(t *testing.T) {
 		spoil func(*mesh)
 		most  time.Duration
 	}{
-		"sound":   {func(*mesh) {}, toldGap},
-		"hung":    {func(m *mesh) { m.nodes[3].busyTill = m.now + time.Hour }, toldPatience + hop},
-		"failing": {func(m *mesh) { m.failSyncs(3, stateName) }, toldGap},
+		"sound":   {func(*mesh) {}, notices.SaveGap},
+		"hung":    {func(m *mesh) { m.nodes[3].busyTill = m.now + time.Hour }, notices.SavePatience + hop},
+		"failing": {func(m *mesh) { m.failSyncs(3, stateName) }, notices.SaveGap},
 	} {
 		m := running(t, append(slices.Clone(triangle), [2]int{1, 3}))
 		m.run(5 * time.Second)
@@ -122,12 +123,12 @@ func TestATabletThatDiesInAFlowingBranchAndChangesSidesGivesNotice(t *testing.T)
 			last, lead := m.status(6).Delivered, uint64(0)
 			switch m.nodes[6].reader.paused = true; stop {
 			case "power cut":
-				lead = spansAhead * 10
+				lead = notices.SpansAhead * 10
 			case "power cut after a lull":
-				m.run(2*paceSpan + toldGap)
+				m.run(2*notices.PaceSpan + notices.SaveGap)
 			case "clean stop":
 				m.nodes[6].ledger.SettleTold()
-				m.run(toldGap)
+				m.run(notices.SaveGap)
 			}
 			for range 2 {
 				m.powerLoss(6)
@@ -150,7 +151,7 @@ func TestATabletThatDiesInAFlowingBranchAndChangesSidesGivesNotice(t *testing.T)
 func TestASureOpeningMakesNoBranchOfNumbersThatWereSavedAhead(t *testing.T) {
 	m := running(t, triangle)
 	p := m.publisher('a')
-	for range 2 * mostReused {
+	for range 2 * notices.MostBranches {
 		m.flow(p, 1, 4*time.Second)
 		if m.nodes[1].ledger.state.Told.Ahead == 0 {
 			t.Fatal("no number is saved ahead")
@@ -168,7 +169,7 @@ func TestASureOpeningMakesNoBranchOfNumbersThatWereSavedAhead(t *testing.T) {
 func TestReadersOfAFlowingStreamWaitForNoSave(t *testing.T) {
 	m := running(t, append(slices.Clone(triangle), [2]int{1, 3}))
 	p := m.publisher('a')
-	if m.flow(p, 3, 3*paceSpan) == 0 {
+	if m.flow(p, 3, 3*notices.PaceSpan) == 0 {
 		t.Error("the first updates were not saved")
 	}
 	if waits := m.flow(p, 3, time.Minute); waits > 0 {
