@@ -2,7 +2,7 @@
 // verifies, stores and delivers them everywhere. It does not move packets; the scheduler does.
 //
 // The replica, in the files that bear its name, verifies, stores and delivers one history. Each other job is a package
-// that knows nothing of this one, and has tests of its own. The Ledger wires them together.
+// that knows nothing of this one. The Ledger wires them together.
 //
 //	facts      keeps the signed statements that say which history is the stream
 //	election   opens terms

@@ -23,7 +23,7 @@ import (
 )
 
 // replica is what every node does: it verifies, keeps and delivers one history. It is told which history that is,
-// and has no way to call the Ledger.
+// and none of its methods calls one of the Ledger's.
 type replica struct {
 	me             *site.Identity
 	folder         vfs.FS

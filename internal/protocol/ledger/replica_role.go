@@ -16,7 +16,7 @@ const (
 	leader    role = "post"
 )
 
-// office is all that a replica sees of the post. Its duties follow from that and the election, and are never stored.
+// office is all that a replica sees of the post. Its role follows from that and the election.
 type office struct {
 	press   *press.Press
 	rescuer *rescue.Rescuer

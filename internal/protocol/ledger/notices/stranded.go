@@ -56,3 +56,9 @@ func (n *Notifier) sendBack(shared uint64, void bool) *StrandedError {
 	}
 	return &StrandedError{Resume: resume, Void: void}
 }
+
+// Shared is how many of the updates up to a cursor are those of the node's history.
+func (n *Notifier) Shared(cursor lineage.Cursor) uint64 {
+	term, _ := n.historyOf(cursor.Term)
+	return min(cursor.Seq, lineage.Share(n.terms.Find(term), n.node.Term()).Updates)
+}

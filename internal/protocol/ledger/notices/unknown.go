@@ -62,9 +62,3 @@ func (n *Notifier) AwaitTerm(now time.Duration, after lineage.Cursor, postIsLive
 	}
 	return &UnknownTermError{lineage.Cursor{Site: n.keys.Me().Site, Term: n.node.Term().Term}}
 }
-
-// Shared is how many of the updates up to a cursor are those of the node's history.
-func (n *Notifier) Shared(cursor lineage.Cursor) uint64 {
-	term, _ := n.historyOf(cursor.Term)
-	return min(cursor.Seq, lineage.Share(n.terms.Find(term), n.node.Term()).Updates)
-}
