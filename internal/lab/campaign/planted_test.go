@@ -68,7 +68,7 @@ var bugs = []struct {
 		"k.standings[g.source] == ended", "false", "prefix", aTheft,
 	},
 	{
-		"a rescue that takes a thief's updates from an honest term", "ledger/replica_withheld.go",
+		"a rescue that takes a thief's updates from an honest term", "ledger/withheld/recovery.go",
 		"origin.Seq > limit.Updates", "limit.Updates > 0 && false", "prefix", aTheft,
 	},
 	{
@@ -80,12 +80,12 @@ var bugs = []struct {
 		"l.post.tally.Witnesses(now) >= quorum.Size", "now+quorum.Size > 0", "its status", anyTrial,
 	},
 	{
-		"a notice that names the old term", "ledger/replica_read.go",
-		"Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}", "l.cursorAt(shared)", "the stranded side would serve", aSplitBrain,
+		"a notice that names the old term", "ledger/notices/stranded.go",
+		"Term: n.node.Term().Term, Seq: shared}", "Term: n.node.Term().AtUpdate(shared).ID(), Seq: shared}", "the stranded side would serve", aSplitBrain,
 	},
 	{
-		"a notice that skips updates", "ledger/replica_read.go",
-		"Term: l.term.Term, Seq: shared}", "Term: l.term.Term, Seq: shared + 1<<20}", "moved its reader on", aSplitBrain,
+		"a notice that skips updates", "ledger/notices/stranded.go",
+		"Seq: shared}", "Seq: shared + 1<<20}", "moved its reader on", aSplitBrain,
 	},
 	{
 		"a reader of the latest that is placed out of touch", "ledger/replica_latest.go",
