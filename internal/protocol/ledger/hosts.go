@@ -95,5 +95,12 @@ func (h host) SaveSoon(now time.Duration) {
 	h.l.choresBy(now + lazyMarkSave)
 }
 
+func (h host) SaveNext(now time.Duration) {
+	h.l.state.stale = true
+	h.l.choresBy(now)
+}
+
+func (h host) ShelvedPacket(branch TermID, n uint64) []byte { return h.l.shelf.Packet(branch, n) }
+
 func (h host) Panel() panel.Members { return h.l.clerk.Newest().Members }
 func (h host) Disk() message.Disk   { return h.l.state.Disk }

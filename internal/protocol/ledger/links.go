@@ -16,7 +16,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	l.neighbours, l.byPort[port] = append(l.neighbours, n), n
 	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.Sum()}, nil), control.Now)
 	l.docket.Joined(port)
-	l.tellDebts(n)
+	l.debts.Joined(port)
 	l.spreadMark(control.Now)
 	l.greetHistory(now, n)
 	if roll := l.history.plan.Greeting(); roll != nil {
@@ -40,6 +40,7 @@ func (l *Ledger) Left(now time.Duration, port control.Port) {
 	l.history.fetcher.Left(now, port)
 	l.shelf.Claims.Left(port)
 	l.neighbours = slices.DeleteFunc(l.neighbours, func(other *neighbour) bool { return other == n })
+	l.debts.Left(port)
 	l.election.Left(port)
 	l.clerk.Left(port)
 	l.takeover.Left(port)
@@ -64,7 +65,7 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 	case message.KindSighting:
 		l.docket.Heard(port, raw)
 	case message.KindDebt:
-		l.heardDebt(now, from, raw)
+		l.debts.Heard(now, port, raw)
 	case message.KindDuty:
 		if l.witness.HeardDuty(port, raw) {
 			l.assignDuties(now)

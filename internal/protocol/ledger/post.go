@@ -272,7 +272,7 @@ func (p *post) Recover(now time.Duration, record packet.Record, share float64) r
 
 func (p *post) MayRenumber(s stretch.Stretch) bool {
 	terms := p.l.terms
-	return !p.alone || len(p.l.outstanding(stretch.Set{s}).Minus(debts.ByMaker(terms, p.l.state.Marked()))) == 0
+	return !p.alone || len(p.l.debts.Outstanding(stretch.Set{s}).Minus(debts.ByMaker(terms, p.l.state.Marked()))) == 0
 }
 
 func (p *post) Knows(now time.Duration, publisher packet.Publisher, counter uint64, end []byte) bool {

@@ -24,7 +24,7 @@ func (p *post) noteDebts(now time.Duration) {
 	if !open || claims.Latest.Count != p.repaidAt {
 		p.repaidAt = claims.Latest.Count
 		// A withheld packet is not repaid, since a ruling may yet admit it.
-		for _, s := range l.outstanding(debts.Admitted(l.terms, p.rescuer.Published())) {
+		for _, s := range l.debts.Outstanding(debts.Admitted(l.terms, p.rescuer.Published())) {
 			l.learn(now, nil, l.keys.SignRepayment(l.term.Term, s, p.rescuer.Numbered[s.Branch]))
 		}
 	}
@@ -32,7 +32,7 @@ func (p *post) noteDebts(now time.Duration) {
 	if len(l.state.Claimed) > 0 {
 		repaid = l.keys.Repaid()
 	}
-	if l.state.Claim(debts.Admitted(l.terms, View{l: &l.replica}.Outside(claims.Claimed)), repaid, open, l.keys.Revocations(), l.lastingClaims) {
+	if l.state.Claim(debts.Admitted(l.terms, l.debts.Outside(claims.Claimed)), repaid, open, l.keys.Revocations(), l.lastingClaims) {
 		l.saveState(nil)
 	}
 	if !open && len(l.state.Claimed) > 0 {

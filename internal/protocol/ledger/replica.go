@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/authority"
+	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/facts"
@@ -49,8 +50,10 @@ type replica struct {
 	state stateFile
 	facts *facts.Set
 	// keys and terms are what the facts add up to.
-	keys   *authority.Keys
-	terms  *lineage.Tree
+	keys  *authority.Keys
+	terms *lineage.Tree
+
+	debts  *debts.Book
 	docket *withheld.Docket
 	// noteUrgent, unless nil, hears of each urgent update that is read.
 	noteUrgent func(Update, Likeness)

@@ -18,8 +18,6 @@ type neighbour struct {
 	marked uint64
 	// mark is its newest, which may count for more once this node knows more.
 	mark []byte
-	// debts has the Debts that it has told of, and that this node cannot judge yet.
-	debts [][]byte
 }
 
 func (n *neighbour) peer() quorum.Peer { return quorum.Peer{Port: n.port, ID: n.id, Key: n.key} }

@@ -103,13 +103,7 @@ func (v View) packet(n uint64) []byte {
 }
 
 // Outside returns the packets of a set that are not of the history.
-func (v View) Outside(set stretch.Set) (outside stretch.Set) {
-	for _, run := range set {
-		run.From = max(run.From, v.shared(run))
-		outside = outside.With(run)
-	}
-	return outside
-}
+func (v View) Outside(set stretch.Set) stretch.Set { return v.l.debts.Outside(set) }
 
 // Branches lists the packets on the shelf.
 func (v View) Branches() stretch.Set { return v.l.shelf.Held() }

@@ -72,7 +72,7 @@ func (h host) BranchWaits() bool {
 	if l.term == nil || !h.CanWrite() {
 		return false
 	}
-	whole, owed := l.log.Missing(l.log.Trimmed()), l.outstanding(l.state.Marked())
+	whole, owed := l.log.Missing(l.log.Trimmed()), l.debts.Outstanding(l.state.Marked())
 	held := slices.Concat(l.shelf.Claims.Claimed, l.shelf.Stranded())
 	if whole < max(l.term.First, l.mark.packets) { // word that a branch is back outruns the new copies
 		if owed = stretch.Join(slices.Concat(owed, l.keys.Repaid())); whole <= l.settledAt {
@@ -85,8 +85,8 @@ func (h host) BranchWaits() bool {
 
 func (h host) HoldsBranch() bool {
 	l := h.l
-	held := debts.Admitted(l.terms, View{l: &l.replica}.Outside(l.shelf.Stranded()))
-	return len(held) > 0 && len(held.Within(stretch.Join(slices.Concat(l.outstanding(l.state.Marked()), l.keys.Repaid())))) > 0
+	held := debts.Admitted(l.terms, l.debts.Outside(l.shelf.Stranded()))
+	return len(held) > 0 && len(held.Within(stretch.Join(slices.Concat(l.debts.Outstanding(l.state.Marked()), l.keys.Repaid())))) > 0
 }
 
 // WhyNoTakeover is empty unless this node has heard no post for some time, and would have taken over if it could.

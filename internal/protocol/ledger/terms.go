@@ -118,7 +118,7 @@ func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 	l.witness.Entered()
 	l.shelf.Enter(now, term)
 	l.docket.Review()
-	l.owe(now, nil, l.state.Mark, l.notifier.Delivered.Seq)
+	l.debts.Owe(now, l.state.Mark, l.notifier.Delivered.Seq)
 	l.rejudgeMarks(now)
 	l.assignDuties(now)
 	l.election.Entered(now)
@@ -141,7 +141,7 @@ func (l *Ledger) learned(now time.Duration) {
 	l.align(now)
 	l.docket.Review()
 	l.shelf.Learned(now)
-	l.reviewDebts(now)
+	l.debts.Review(now)
 	l.takeEarlyMarks(now)
 	l.election.TakeEarlyCalls(now)
 	if l.reviewPostBy(now); l.rosterUntold && l.keys.Appointment != nil {

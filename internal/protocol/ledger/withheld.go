@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/ledger/withheld"
 )
 
@@ -61,14 +60,11 @@ func (p *post) reviewWithheld(now time.Duration) {
 		}
 		p.ReviewBy(now + rollCallGap)
 	} else if l.docket.SettleUnmarked() {
-		l.state.stale = true
-		l.choresBy(now)
+		host{l}.SaveNext(now)
 	}
 }
 
 func (h host) Leads() bool { return h.l.post != nil }
-
-func (h host) Outstanding(set stretch.Set) stretch.Set { return h.l.outstanding(set) }
 
 func (h host) Verified(term TermID, start uint64, packets [][]byte) [][]byte {
 	return h.l.verified(term, start, packets)

@@ -91,7 +91,7 @@ func (c *copier) stillAwaited() stretch.Set {
 	lacking := c.uncopied(awaited)
 	for _, run := range awaited {
 		if c.keys.HasSums(run.Branch) {
-			lacking = append(lacking, c.node.Outstanding(stretch.Set{run}).Minus(c.seen.shelvedOf(run.Branch)).Minus(c.fetched)...)
+			lacking = append(lacking, c.debts.Outstanding(stretch.Set{run}).Minus(c.seen.shelvedOf(run.Branch)).Minus(c.fetched)...)
 		}
 	}
 	return stretch.Join(lacking)

@@ -13,7 +13,6 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/authority"
-	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
@@ -29,8 +28,6 @@ type Node interface {
 	MayLead() bool
 	// Verified returns packets of one block of a term's history up to their last signature, or nil if any fails.
 	Verified(term packet.Term, start uint64, packets [][]byte) [][]byte
-	// Outstanding is the part of some packets that is neither in the history nor repaid.
-	Outstanding(stretch.Set) stretch.Set
 	// CanShelve reports that the disk has room to spare for so many packets.
 	CanShelve(packets uint64) bool
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
@@ -47,6 +44,12 @@ type Shelf interface {
 	Synced(branch packet.Term) (bool, error)
 }
 
+// Debts is a debts.Book, which knows what is stranded and has not come back.
+type Debts interface {
+	Marked() stretch.Set
+	Outstanding(stretch.Set) stretch.Set
+}
+
 // Fetcher is a fetch.Fetcher, which brings what Wants yields to Take.
 type Fetcher interface {
 	Review()
@@ -58,7 +61,7 @@ type parts struct {
 	node    Node
 	keys    *authority.Keys
 	terms   *lineage.Tree
-	account *debts.Account
+	debts   Debts
 	shelf   Shelf
 	fetcher Fetcher
 }
@@ -81,9 +84,9 @@ type Docket struct {
 	allTold bool
 }
 
-// New has seen nothing. The node saves unmarked, and the account is only read.
-func New(node Node, keys *authority.Keys, terms *lineage.Tree, account *debts.Account, unmarked *Unmarked, shelf Shelf, fetcher Fetcher) *Docket {
-	p := &parts{node, keys, terms, account, shelf, fetcher}
+// New has seen nothing. The node saves unmarked.
+func New(node Node, keys *authority.Keys, terms *lineage.Tree, debts Debts, unmarked *Unmarked, shelf Shelf, fetcher Fetcher) *Docket {
+	p := &parts{node, keys, terms, debts, shelf, fetcher}
 	d := &Docket{parts: p, unmarked: unmarked, carried: map[packet.Term]uint64{}, recovered: map[packet.Term]bool{}}
 	d.seen = sightings{p, map[packet.Term]message.Sighting{}}
 	d.copy = copier{

@@ -61,7 +61,7 @@ func (s *sightings) shelvedOf(term packet.Term) (held stretch.Set) {
 
 // marked is how far a term's own packets are known to have been accepted, and are not known to be back. It outlasts a restart.
 func (s *sightings) marked(term *lineage.Term) uint64 {
-	return debts.ByMaker(s.terms, s.account.Marked()).Reach(term.Term, term.First)
+	return debts.ByMaker(s.terms, s.debts.Marked()).Reach(term.Term, term.First)
 }
 
 // sighted is the packets of a term's own that some node is said to keep, and that are not in this one's history.
