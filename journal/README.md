@@ -149,6 +149,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [An export is a log](export-is-a-log.md) | Write a stick with the log's own code, and check it as a neighbour's data. | No second format, and 129 MB a second |
 | [Locks without flock](locks-without-flock.md) | Fall back on a socket's name as the lock. | A node runs on Android's shared storage, and on a read-only card |
 | [The ledger's jobs](ledger-jobs.md) | Give each of the post's jobs a package, with a small interface to its node. | Each is tested alone, at the cost of 472 lines |
+| [Breaking up the replica](breaking-up-the-replica.md) | Move facts, withheld updates, notices and debts out with their state. | 131 methods from 225, with the same frames in 100 trials |
 | [Shedding on proof](shedding-on-proof.md) | What must a tablet know before it deletes a segment? | That the post has just read it, or that three disks claim it. It doubles the bytes of the roll. |
 | [Two proofs and one deadline](two-proofs-and-one-deadline.md) | Shed on two other disks' proofs, within one deadline from the question to the deletion. | One lost disk takes no shed history, where the site has room; three timers fewer |
 
