@@ -30,7 +30,7 @@ var busy = warm.Plan{Fields: map[string]string{
 	"coded.peerWindow": "* stirred> queues@base",
 
 	"ledger.Ledger":      "replica post indexer takeover> desk> keeper>",
-	"ledger.replica":     "me> disk> capacity above election> witness> log> term> shelf> keys> intake mark reading> history telling.pace choresAt filesAt",
+	"ledger.replica":     "me> disk> capacity office election> witness> log> term> shelf> keys> intake mark reading> history notifier> choresAt filesAt",
 	"ledger.history":     "backlog> fetcher> seeker> glances> urgent> shedding",
 	"ledger.arrival":     "* arrivalBody>",
 	"ledger.arrivalBody": "usedAt bytes@",
@@ -38,6 +38,7 @@ var busy = warm.Plan{Fields: map[string]string{
 	"authority.Keys":     "Ballot",
 	"store.Log":          "held> shed trimmed revision synced proofs busy closed tails flushAt scrub losses.lost err",
 	"reading.Stream":     "Packets Updates",
+	"notices.Notifier":   "Delivered telling.pace",
 	"takeover.Watch":     "willing awakeAt stamp lookAt others",
 	"election.Election":  "node poll won",
 	"rescue.Shelf":       "node.Log branches retired.copies unread.files revision dueAt",
