@@ -49,6 +49,7 @@ type round struct {
 	frames, lost, wasted float64
 	size                 float64 // of them all, in frames of data
 	timed, behindOthers  float64
+	batched              float64 // arrived too, but the peer read them with a later one
 	least, most          float64 // of their waits
 	changed              bool    // the meter has had to start afresh
 }
@@ -92,6 +93,9 @@ func (s *sharing) count(frame *departure, size float64) {
 	} else if frame.wasted {
 		s.wasted++
 	}
+	if frame.batched {
+		s.batched++
+	}
 }
 
 // arrived takes in a frame's delay, and reports whether the queue may have been full since the frame before.
@@ -132,7 +136,7 @@ func (s *sharing) endRound(now time.Duration, loss float64) {
 	took := (now - s.from).Seconds()
 	s.signs = max(s.signs-signsFade*took, 0)
 	crowded := s.behindOthers >= crowdedShare*s.timed
-	if own := s.most / took * s.size * s.timed / s.frames; own < mostOwn {
+	if own := s.most / took * s.size * (s.timed + s.batched) / s.frames; own < mostOwn {
 		if crowded && s.lossy(loss) {
 			s.signs += 2
 		} else if crowded && s.changed && s.least > deepWait {

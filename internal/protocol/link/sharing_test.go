@@ -79,3 +79,23 @@ func TestOnlyLongWaitsShowASharedChannelThatDropsNothing(t *testing.T) {
 		}
 	}
 }
+
+// A peer on a busy machine reads frames in batches, and only the last of each is timed. The rest were in the queue too.
+func TestALinksOwnOverflowIsNotTakenForASharedChannelWhenItsPeerReadsLate(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, scenario.Radio{Latency: 2 * ms, Jitter: ms}, 300, seed)
+		a := r.stations[0]
+		a.load = flatOut
+		r.watch = func() {
+			if a.sent.sharing.isShared {
+				t.Fatalf("seed %d: at %v the link is taken to be shared", seed, r.now)
+			}
+		}
+		for r.run(5 * time.Second); r.now < 30*time.Second; {
+			r.stall(2*ms, 60*ms)
+			r.run(7 * time.Second)
+			r.stall(0, 0)
+			r.run(3 * time.Second)
+		}
+	}
+}
