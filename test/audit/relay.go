@@ -3,11 +3,12 @@ package main
 import (
 	"context"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"tidecast/test/audit/stamped"
 )
 
 // The radio of the promises: a frame of any size takes one packet's air time.
@@ -26,9 +27,9 @@ type frame struct {
 
 // connect puts a link between two nodes. Each sees the other as a socket of the audit's.
 func (m *mesh) connect(ctx context.Context, a, b *node, airTime *atomic.Int64) error {
-	var sockets [2]*net.UDPConn
+	var sockets [2]*stamped.Socket
 	for end, n := range []*node{a, b} {
-		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(n.host, 0)))
+		socket, err := stamped.Listen(n.host)
 		if err != nil {
 			return err
 		}
@@ -42,24 +43,24 @@ func (m *mesh) connect(ctx context.Context, a, b *node, airTime *atomic.Int64) e
 }
 
 // carry relays one direction of a link until its sockets close.
-func (m *mesh) carry(from, to *node, in, out *net.UDPConn, airTime *atomic.Int64) {
+func (m *mesh) carry(from, to *node, in, out *stamped.Socket, airTime *atomic.Int64) {
 	inFlight := make(chan frame, 4096)
 	random := rand.New(rand.NewPCG(m.random.Uint64(), 0))
 	go func() {
 		defer close(inFlight)
 		var free time.Time
-		for buffer := make([]byte, 2048); ; {
-			n, err := in.Read(buffer)
+		for {
+			data, sent, err := in.Next()
 			if err != nil {
 				return
 			}
-			now, air := time.Now(), time.Duration(airTime.Load())
-			if free.Before(now) {
-				free = now
+			air := time.Duration(airTime.Load())
+			if free.Before(sent) {
+				free = sent
 			}
-			if free.Sub(now) < queueFrames*air {
+			if free.Sub(sent) < queueFrames*air {
 				free = free.Add(air)
-				inFlight <- frame{slices.Clone(buffer[:n]), free.Add(latency)}
+				inFlight <- frame{slices.Clone(data), free.Add(latency)}
 			}
 		}
 	}()

@@ -3,11 +3,11 @@ package cases
 import (
 	"bytes"
 	"context"
-	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"tidecast/test/audit/stamped"
 )
 
 // air decides which frames arrive.
@@ -19,14 +19,14 @@ type air struct {
 	gap time.Duration
 }
 
-// passes decides on a frame, given the time from which its link is free. That time then includes the frame.
-func (a *air) passes(from, to int, free *time.Time) bool {
+// passes decides on a frame, given when it was sent and the time from which its link is free. That time then includes the frame.
+func (a *air) passes(from, to int, sent time.Time, free *time.Time) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	const burst = 32
-	if now := time.Now(); free.Before(now) {
-		*free = now
-	} else if free.Sub(now) > burst*a.gap {
+	if free.Before(sent) {
+		*free = sent
+	} else if free.Sub(sent) > burst*a.gap {
 		return false
 	}
 	*free = free.Add(a.gap)
@@ -60,10 +60,9 @@ type queued struct {
 // connect shows each node to the other as a socket of the audit's.
 func (s *site) connect(a, b int) {
 	ends := [2]int{a, b}
-	var sockets [2]*net.UDPConn
+	var sockets [2]*stamped.Socket
 	for end, i := range ends {
-		socket := must(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.Host, 0))))
-		check(socket.SetReadBuffer(1 << 20))
+		socket := must(stamped.Listen(s.Host))
 		context.AfterFunc(s.ctx, func() { _ = socket.Close() }) // nothing is buffered
 		sockets[end] = socket
 		s.nodes[i].peers = append(s.nodes[i].peers, socket.LocalAddr().String())
@@ -83,13 +82,13 @@ func (s *site) connect(a, b int) {
 		s.clients.Go(func() {
 			defer close(queue)
 			var free time.Time
-			for buffer := make([]byte, 2048); ; {
-				n, err := sockets[end].Read(buffer)
+			for {
+				frame, sent, err := sockets[end].Next()
 				if err != nil {
 					return
 				}
-				if s.air.passes(from, to, &free) {
-					queue <- queued{bytes.Clone(buffer[:n]), free}
+				if s.air.passes(from, to, sent, &free) {
+					queue <- queued{bytes.Clone(frame), free}
 				}
 			}
 		})
