@@ -43,7 +43,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 699
+## Fixed: 700
 
 | Kind | Bug |
 | --- | --- |
@@ -281,6 +281,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`publish --follow` published old files again from the tenth of a day on](follow-repeats-files-from-the-tenth.md) |
 | wrong | [`publish --follow` published a linked log over and over](follow-through-a-link-repeats-for-ever.md) |
 | wrong | [The readings behind one whose confirmation was lost can come twice too](followers-of-a-forgotten-reading-come-twice.md) |
+| wrong | [The simulator missed a forced term whose post died before leading it](forced-term-that-was-never-led.md) |
 | wrong | [`promote --forget-keys` did nothing while a hole was filling, and said that it had](forget-keys-does-nothing-while-history-comes.md) |
 | wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
 | wrong | [A post that hung for 45 s passed on real processes](frozen-post-passes-in-cluster.md) |

@@ -76,6 +76,22 @@ func (s *Sim) Panel() (posts, voters []int) {
 // noteForced tells the checker when a node opens a term without its panel.
 func (h *host) noteForced() {
 	for ; h.forced < h.node.Ledger().Forced(); h.forced++ {
-		h.record(record.Forced, "")
+		h.recordForced()
 	}
+}
+
+// noteForcedAtStart is for a forced term that an earlier life saved and died before leading. The mesh hears of it only now.
+func (h *host) noteForcedAtStart() {
+	if !h.identity.IsPost() {
+		return
+	}
+	s := h.node.Ledger().Status(h.clock())
+	if s.Post == h.identity.ID && !s.Sure && s.Term.Count > 1 && !slices.Contains(h.forcedEpochs, s.Term.Nonce) {
+		h.recordForced()
+	}
+}
+
+func (h *host) recordForced() {
+	h.forcedEpochs = append(h.forcedEpochs, h.node.Ledger().Epoch())
+	h.record(record.Forced, "")
 }

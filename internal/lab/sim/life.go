@@ -115,6 +115,7 @@ func (h *host) start() {
 		return
 	}
 	h.node, h.scanAt = node, h.end.NextScan(h.now)
+	h.noteForcedAtStart()
 	h.reconnect()
 	h.witness.forget()
 	h.witness.inspect(h) // opening the log syncs it
