@@ -16,5 +16,5 @@ Of 4,314 fresh seeds from 91,000,000 and 92,000,000, 21 failed. None broke `dura
 | 4611686018519389644 | `rate` is 66%, and `delay` is 5.7 s. | [See its entry](subjects-and-a-damaged-post-miss-the-rate.md) |
 | 2305843009305695778 | `rate` is 53% in a crowd. | [See its entry](new-link-slows-a-trickling-crowd.md) |
 
-Five crowds failed at first and pass since other changes, with no cause found. 2305843009305695170 broke `eventual`, and 2305843009305695594 `receipts`.
-2305843009304695650, 2305843009304696330 and 2305843009305695146 broke `admission`.
+Five crowds failed at first and pass since other changes. 2305843009305695594 broke `receipts`. Replayed on 62297e64, it shows the pattern of 92001795: a tablet lost a file 0.3 s before a power cut, and its acknowledgement with it.
+No cause was found for the others: 2305843009305695170 broke `eventual`, and 2305843009304695650, 2305843009304696330 and 2305843009305695146 broke `admission`.
