@@ -301,6 +301,9 @@ func (m *member) read(l *life) {
 		err := l.client.Subscribe(l.ctx, m.cursor, func(updates []tidecast.Update) error {
 			now := m.now()
 			for _, update := range updates {
+				if err := scenario.CheckSender(update.Body, update.Sender, update.Subject, nodeName); err != nil {
+					return fmt.Errorf("number %d: %w", update.Cursor.Seq, err)
+				}
 				m.cursor = update.Cursor
 				hash := record.Hash(update.Body)
 				if m.getter.hear(update); update.Part {

@@ -1,11 +1,13 @@
 package scenario
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -67,6 +69,18 @@ func (s *Scenario) ReportBody(node int, id uint64, length int) []byte {
 	_, _ = s.Random(ForReports, uint64(node), id, 0).Read(body) // never fails
 	copy(body, binary.BigEndian.AppendUint64([]byte(ReportTag), uint64(node)<<32|id))
 	return body
+}
+
+// CheckSender fails if a reader was given the wrong sender for a body, or a crew's subject outside that crew's part of the state.
+func CheckSender(body []byte, sender, subject string, nameOf func(node int) string) error {
+	want := ""
+	if rest, isReport := bytes.CutPrefix(body, []byte(ReportTag)); isReport {
+		want = nameOf(int(binary.BigEndian.Uint32(rest)))
+	}
+	if sender != want || want != "" && subject != "" && !strings.HasPrefix(subject, "crews/"+want+"/") {
+		return fmt.Errorf("it is from %q, and has the sender %q and the subject %q", want, sender, subject)
+	}
+	return nil
 }
 
 // SubjectOf is the subject that readers see, if there is one.

@@ -135,14 +135,9 @@ func (h *host) awaitsReports() bool {
 	return len(waiting) > 0
 }
 
-// checkSender fails a node that gives a reader the wrong sender, or a crew's subject outside that crew's part of the state.
 func (h *host) checkSender(u *ledger.Update) {
-	want := ""
-	if rest, isReport := bytes.CutPrefix(u.Body, reportTag); isReport {
-		want = h.sim.names[binary.BigEndian.Uint32(rest)]
-	}
-	if u.Label.Sender != want || want != "" && u.Label.Subject != "" && !strings.HasPrefix(u.Label.Subject, "crews/"+want+"/") {
-		panic(fmt.Errorf("number %d is from %q, and its label is %+v", u.Cursor.Seq, want, u.Label))
+	if err := scenario.CheckSender(u.Body, u.Label.Sender, u.Label.Subject, func(node int) string { return h.sim.names[node] }); err != nil {
+		panic(fmt.Errorf("number %d: %w", u.Cursor.Seq, err))
 	}
 }
 
