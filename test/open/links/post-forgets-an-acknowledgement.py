@@ -1,0 +1,7 @@
+"""A post that restarts forgets an acknowledgement, and the only disk that has it is dead."""
+import pathlib
+
+from simulated import judge
+
+SEEDS = [95010250, 95011699]
+judge(*((pathlib.Path(__file__).parent / f"trials/{seed}.yaml").read_text() for seed in SEEDS))
