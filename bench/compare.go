@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidecast/bench/internal/trial"
+	"tidecast/internal/lab/checkout"
 )
 
 const (
@@ -38,6 +40,9 @@ func (c *comparison) run(ctx context.Context, paths []string, out string) (*resu
 	all, err := readResults(out, c.terms)
 	if err != nil {
 		return nil, err
+	}
+	if slices.Contains(c.systems, tidecast) {
+		all.Code = checkout.Name(ctx)
 	}
 	rows := make([]*row, len(paths))
 	for i, path := range paths {

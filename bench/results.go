@@ -19,6 +19,7 @@ import (
 // results is the result file, which tools/performance reads.
 type results struct {
 	Method string      `json:"method"`
+	Code   string      `json:"code"` // of tidecast, when it was last measured
 	Terms  trial.Terms `json:"terms"`
 	Tables []table     `json:"tables"`
 	Rows   []*row      `json:"rows"`

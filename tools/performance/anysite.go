@@ -75,22 +75,28 @@ func (s sweep) byShape() string {
 	return t.String()
 }
 
-func anySiteSection(l *lab) (string, error) {
+// everyLoad runs the sweep flat out, at steadyShare, and under uneven loads.
+func (l *lab) everyLoad() ([]sweep, error) {
 	flat, err := l.anySite(0)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	steady, err := l.anySite(steadyShare)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	uneven, err := l.sweepOf(anysite.Days)
+	return []sweep{flat, steady, uneven}, err
+}
+
+func anySiteSection(l *lab) (string, error) {
+	loads, err := l.everyLoad()
 	if err != nil {
 		return "", err
 	}
 	totals := newTable("load", "kept every promise", "share: worst, median, best", "p99: median, worst", "frames per delivery: median, worst")
 	misses := newTable("site that missed", "load", "nodes", "cut", "share", "p99", "promises")
-	for i, s := range []sweep{flat, steady, uneven} {
+	for i, s := range loads {
 		load := []string{"flat out", fmt.Sprintf("%g%% of the cut", 100*steadyShare), "uneven"}[i]
 		worst, median, best := s.spread(byShare)
 		_, usual, slowest := s.spread(byDelay)
@@ -101,8 +107,8 @@ func anySiteSection(l *lab) (string, error) {
 			misses.row(o.Scenario, load, o.Nodes, o.figures().cut(), o.figures().share(), o.figures().p99(), o.promises())
 		}
 	}
-	pieces := []string{totals.String(), "The worst share and p99 of each shape on each radio, flat out:\n", flat.byShape()}
-	if len(flat.misses())+len(steady.misses())+len(uneven.misses()) > 0 {
+	pieces := []string{totals.String(), "The worst share and p99 of each shape on each radio, flat out:\n", loads[0].byShape()}
+	if len(slices.Concat(loads...).misses()) > 0 {
 		pieces = append(pieces, misses.String())
 	}
 	return paragraphs(append(pieces, measuredWith("--seeds %d --first-seed %d", l.seeds, l.firstSeed))...), nil

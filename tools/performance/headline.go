@@ -3,9 +3,10 @@ package main
 import (
 	"fmt"
 	"math"
+	"slices"
 )
 
-// targetNodes is the size of site that the product is built for.
+// targetNodes is the size of the headline's large site.
 const targetNodes = 800
 
 // headlineSection is the README's figures, from the same runs as the page's.
@@ -14,10 +15,11 @@ func headlineSection(l *lab) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	sites, err := l.anySite(0)
+	loads, err := l.everyLoad()
 	if err != nil {
 		return "", err
 	}
+	sites := slices.Concat(loads...)
 	large, err := generate("spread", targetNodes, l.firstSeed, 0.01, target)
 	if err != nil {
 		return "", err
@@ -27,12 +29,12 @@ func headlineSection(l *lab) (string, error) {
 		return "", err
 	}
 	percent := func(o *outcome) string { return number("%.0f%%", math.Floor(100*byShare(o)+1e-6)) }
-	worst, median, best := sites.spread(byShare)
-	_, _, slowest := sites.spread(byDelay)
+	worst, _, _ := sites.spread(byShare)
+	worstFlat, medianFlat, _ := loads[0].spread(byShare)
 	t := newTable("simulated", "result")
-	t.row(fmt.Sprintf("%d small sites of every shape and radio, offered more than they can carry", len(sites)),
-		fmt.Sprintf("The worst tablet gets **%s of the cut on the worst site** (`%s`), %s on the median and %s on the best. The worst p99 delay is %s. %s keep every promise.",
-			percent(worst), worst.Scenario, percent(median), percent(best), slowest.figures().p99(), sites.kept()))
+	t.row(fmt.Sprintf("%d runs of small sites, under steady and uneven loads", len(sites)),
+		fmt.Sprintf("In the worst run a tablet gets **%s** of the cut or load. Flat out, the worst site gets %s and the median %s. %s keep every promise.",
+			percent(worst), percent(worstFlat), percent(medianFlat), sites.kept()))
 	t.row(fmt.Sprintf("%d nodes at %g updates of 1 KB a second", targetNodes, target.PPS),
 		fmt.Sprintf("The worst tablet gets %s, with a p99 delay of %s. Each delivery costs %s radio frames.",
 			percent(outcomes[0]), outcomes[0].figures().p99(), outcomes[0].frames()))

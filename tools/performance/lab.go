@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidecast/internal/lab/checkout"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/protocol/core"
 )
@@ -45,13 +46,14 @@ func (j job) request() request {
 type lab struct {
 	options
 	ctx  context.Context
+	code string // what is measured, named before anything is rewritten
 	free *cores
 	runs sync.Map // a request's JSON to a func() (*outcome, error)
 	log  *log.Logger
 }
 
 func newLab(ctx context.Context, o options, progress io.Writer) *lab {
-	return &lab{options: o, ctx: ctx, free: newCores(o.cores), log: log.New(progress, "", 0)}
+	return &lab{options: o, ctx: ctx, code: checkout.Name(ctx), free: newCores(o.cores), log: log.New(progress, "", 0)}
 }
 
 // measuredWith is the last line of a region.

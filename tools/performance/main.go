@@ -35,9 +35,20 @@ type section struct {
 const headline = "headline"
 
 var sections = []section{
-	{headline, headlineSection}, {"anysite", anySiteSection}, {"scenarios", scenariosSection}, {"policies", policiesSection}, {"failures", failuresSection},
-	{"sweep", sweepSection}, {"growth", growthSection}, {"peers", peersSection},
+	simulated(headline, headlineSection), simulated("anysite", anySiteSection), simulated("scenarios", scenariosSection),
+	simulated("policies", policiesSection), simulated("failures", failuresSection), simulated("sweep", sweepSection), simulated("growth", growthSection),
+	{"peers", peersSection},
 }
+
+// simulated is a section of this program's own runs. It opens by naming their code.
+func simulated(name string, write func(*lab) (string, error)) section {
+	return section{name, func(l *lab) (string, error) {
+		text, err := write(l)
+		return paragraphs(figuresOf(l.code), text), err
+	}}
+}
+
+func figuresOf(code string) string { return "*Figures of " + code + ".*\n" }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidecast/internal/lab/checkout"
 )
 
 func TestMain(m *testing.M) {
@@ -65,14 +67,14 @@ func TestOnlyTheChosenRegionIsRewritten(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantAll(t, text, "Mine.\n<!-- begin scenarios -->\n| scenario", `| a\|b | 3 | 10 | 200 | 10 |`, "all kept", "Also mine.", "untouched")
+	wantAll(t, text, "Mine.\n<!-- begin scenarios -->\n*Figures of "+checkout.Name(t.Context())+".*\n\n| scenario", `| a\|b | 3 | 10 | 200 | 10 |`, "all kept", "Also mine.", "untouched")
 	if kept, _ := filepath.Glob("runs/*.json"); len(kept) != 1 || strings.Contains(text, "old") {
 		t.Errorf("the cache has %v, and the page:\n%s", kept, text)
 	}
 }
 
 func TestPeersGetATableForEachRule(t *testing.T) {
-	text, err := regenerated(t, map[string]string{"bench/results.json": `{"method": "How.",
+	text, err := regenerated(t, map[string]string{"bench/results.json": `{"method": "How.", "code": "commit abc",
 		"rows": [{"scenario": "x", "nodes": 9, "cut_pps": 400, "tree_pps": 100}], "tables": [
 		{"title": "One", "mean": 4, "scores": [{"ratio": 4, "rates": {"tidecast": 400, "A": 100, "B": 50}}]},
 		{"title": "Two", "mean": 1, "scores": [{"ratio": 1, "rates": {"tidecast": 300, "A": 10, "B": 300}}]}]}`,
@@ -80,7 +82,7 @@ func TestPeersGetATableForEachRule(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantAll(t, text, "One: 4.00×", "| 25% of it | 400 | 100 | 50 | 4.00× |", "Two: 1.00×", "| 300 | 10 | 300 | 1.00× |", "(plots/peers.svg)", "How.")
+	wantAll(t, text, "*Figures of commit abc.*", "One: 4.00×", "| 25% of it | 400 | 100 | 50 | 4.00× |", "Two: 1.00×", "| 300 | 10 | 300 | 1.00× |", "(plots/peers.svg)", "How.")
 	if _, err := os.Stat("docs/plots/peers.svg"); err != nil {
 		t.Error(err)
 	}

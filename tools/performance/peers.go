@@ -13,6 +13,7 @@ const product = "tidecast"
 // peerResults is the file that the program in bench/ writes.
 type peerResults struct {
 	Method string `json:"method"`
+	Code   string `json:"code"`
 	Rows   []struct {
 		Scenario string  `json:"scenario"`
 		Nodes    int     `json:"nodes"`
@@ -59,7 +60,7 @@ func peersSection(l *lab) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	var pieces []string
+	pieces := []string{figuresOf(results.Code)}
 	for _, scores := range results.Tables {
 		pieces = append(pieces, fmt.Sprintf("**%s: %.2f×**, as the geometric mean.\n", scores.Title, scores.Mean), results.table(scores))
 	}
