@@ -72,6 +72,9 @@ type search struct {
 	best    lead
 	via     control.Port           // who told best
 	leads   [control.MaxPorts]lead // as each neighbour told it
+	// tolls is each link's cost for the whole round, or 0 before it is first told. A neighbour takes only a cheaper lead than
+	// the last, so if the cost rose it would miss a change of way, and order along one path in the belief that it was another.
+	tolls [control.MaxPorts]float64
 	// below is the end of the nearest held stretch before the packet.
 	below uint64
 	// lack is the post's signed message.Lack, if it has taken part. No packet is called lost that this does not name, from below up to next.
@@ -267,9 +270,10 @@ func (f *Fetcher) spread(now time.Duration, s *search) {
 
 func (f *Fetcher) tellTrail(port control.Port, s *search, stage uint8, l lead) {
 	link := f.outbox.Link(port)
+	s.tolls[port] = cmp.Or(s.tolls[port], linkCost(link))
 	f.tell(port, s.at, message.Encode(message.Trail{
 		Term: s.at.term, From: s.at.n, Round: s.round, Stage: stage, Below: s.below,
-		Start: l.start, End: l.end, Cost: uint32(min(float64(l.cost)+linkCost(link), math.MaxUint32)),
+		Start: l.start, End: l.end, Cost: uint32(min(float64(l.cost)+s.tolls[port], math.MaxUint32)),
 		Trip: uint16(min(int64(l.trip)+link.RoundTrip.Milliseconds(), math.MaxUint16)), Path: l.path*pathHash + uint16(f.id),
 	}, s.lack), control.Soon)
 }
