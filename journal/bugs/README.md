@@ -45,7 +45,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 700
+## Fixed: 702
 
 | Kind | Bug |
 | --- | --- |
@@ -653,8 +653,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The test of a hole could leave a good copy of its packet](hole-test-left-a-good-copy.md) |
 | promise | [`subscribe --json` held back a notice until the next update](idle-stream-holds-back-subscribes-notice.md) |
 | promise | [The manual said that a stick ends a post's wait for a tablet](import-does-not-end-the-wait-for-promote.md) |
+| promise | [A search moves a reader's fast lane to a link that the stream fills](lane-is-moved-to-a-full-link.md) |
 | promise | [After a restart, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-a-restart.md) |
 | promise | [A late map sat through old photos before it showed the present](late-map-behind-photos-shows-old-picture.md) |
+| promise | [On a busy machine, a link takes its own queue for a shared channel](late-peer-looks-like-a-shared-channel.md) |
 | promise | [Every event of a unit with a Latin-1 name was left out](latin1-event-dropped.md) |
 | promise | [`--listen` did not keep a node off the satellite](listen-does-not-keep-off-the-satellite.md) |
 | promise | [A node with `--listen` would not start out of range](listen-out-of-range-stops-the-node.md) |
