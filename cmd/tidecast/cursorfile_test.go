@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -111,6 +112,7 @@ func TestASubscriberStoppedAtAFullPipeRepeatsNothing(t *testing.T) {
 }
 
 func TestABranchThatWasPrintedAndNotSavedIsNotCrossedUnknowingly(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh, cursor := meshtest.Start(t, 5), filepath.Join(t.TempDir(), "cursor")
 	post := mesh.Nodes[0]

@@ -57,6 +57,7 @@ func runPlan(t *testing.T, args ...string) string {
 }
 
 func TestAPlanIsProposedSavedAndConfirmed(t *testing.T) {
+	longtest.Only(t)
 	dir := t.TempDir()
 	file, out := filepath.Join(dir, "places.csv"), filepath.Join(dir, "plan")
 	if err := os.WriteFile(file, []byte("Name;Lat;Lon\nRaft;51,515;-2,6\nHall;51,5;-2,6\nBoat;51,5;-2,601\n"), 0o644); err != nil {

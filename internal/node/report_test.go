@@ -16,6 +16,7 @@ import (
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -86,6 +87,7 @@ func TestADeletedReportIsNamedAndHoldsUpNoOther(t *testing.T) {
 }
 
 func TestASiteFromAnEarlierReleaseTakesReportsOnceTheyAreAllowed(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh, ctx := meshtest.New(t, 3), meshtest.Context(t)
 	authority, err := mesh.Office.Authority()

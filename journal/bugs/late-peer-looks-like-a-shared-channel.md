@@ -30,3 +30,4 @@ On the emulated air, with both ends stalling in six ways at three rates, 13 link
 
 **What is left.** Two of the six failures in the last two rows had [another cause](lane-is-moved-to-a-full-link.md). In the other four the post accepted 234 to 250 a second, where 255 are due, and its reader got 275 or more.
 Its governor had slowed a little. I did not trace why, and saw it only where the nodes had to wait for a core.
+With both causes mended, and thirty copies on six cores of a busy machine, 4 runs of 15 failed. Three were of that kind. In the fourth the reader got 215, as history was slow on both paths.

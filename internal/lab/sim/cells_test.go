@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidecast/internal/lab/check"
+	"tidecast/internal/testkit/longtest"
 )
 
 // twoShelters has a satellite hop to one cell, and an ordinary link from that to another.
@@ -12,6 +13,7 @@ const twoShelters = `nodes: 10, duration: 82s, load: [{pps: 20}], links: [[0, 1,
 	cells: [{nodes: [3, 4, 5, 6], pps: 600, group: {pps: 250}}, {nodes: [7, 8, 9], pps: 900}]`
 
 func TestCellsBeyondASatelliteHopAreJudgedTheSameWithAnyWorkers(t *testing.T) {
+	longtest.Middling(t)
 	t.Parallel()
 	var first *check.Result
 	for _, workers := range []int{1, 3} {

@@ -128,6 +128,7 @@ func TestAMemberThatForgesFoolsNobodyAndTheMeshRecovers(t *testing.T) {
 }
 
 func TestHonestLinksGetTheStreamPastAForgerThatNeverStops(t *testing.T) {
+	longtest.Middling(t)
 	t.Parallel()
 	for name, forge := range forgeries {
 		for seed := range max(*forgerySeeds, 1) {

@@ -57,6 +57,7 @@ func crowdRates(t *testing.T, run *Sim, first int, from, to float64) (read, spok
 }
 
 func TestAFarShelterGetsEachPacketOnceWhoeverBringsIt(t *testing.T) {
+	longtest.Middling(t)
 	t.Parallel()
 	for name, doors := range map[string]string{
 		"one way in":                       "[3,4,400]",

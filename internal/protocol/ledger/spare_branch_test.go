@@ -8,10 +8,12 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/testkit/longtest"
 )
 
 // Both camps have accepted updates. They meet until the west is fenced, and part before it has any of them under a new number.
 func TestABranchComesBackOnASideThatHasNeitherThePostNorItsPanel(t *testing.T) {
+	longtest.Middling(t)
 	const east = 3000 // updates
 	none := func(uint64) bool { return false }
 	for name, meeting := range map[string]struct {

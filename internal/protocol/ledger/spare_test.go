@@ -270,6 +270,7 @@ func TestASpareTakesOverOnTheWordOfMembersThatItsRosterLacks(t *testing.T) {
 
 // Nobody promotes. Whatever a post has marked is in the history of every later term, unless one of them was forced.
 func TestStormsWithNoOperatorStrandNothingUnlessATermIsForced(t *testing.T) {
+	longtest.Middling(t)
 	for seed := range uint64(longtest.Seeds(*seeds)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/longtest"
 )
 
 // shaper is a token bucket with a queue, as the kernel's tbf is. Its sizes are in bytes.
@@ -93,6 +94,7 @@ func TestAMoveFromAShapedLinkToACableIsSoonFound(t *testing.T) {
 
 // The post plans by the rate that the link states, so the load alone never shows that there is room for more.
 func TestAShapedLinkThatGotFasterIsFoundUnderItsOldLoad(t *testing.T) {
+	longtest.Middling(t)
 	for _, by := range []shaper{{100e3, 3600, 40_000}, {400e3, 3600, 40_000}, {500e3, 16_000, 20_000}, {2e6, 4000, 45_000}} {
 		for _, times := range []float64{1, 1.5, 10, 100_000} {
 			t.Run(fmt.Sprint(by, times), func(t *testing.T) {

@@ -105,6 +105,7 @@ func TestLeavesMoveAlongARoadSoThatALoneTabletGetsASlot(t *testing.T) {
 
 // The same towards the post, where the request must go a hub at a time.
 func TestALongRowMovesUpWithinAMinuteAndThenRests(t *testing.T) {
+	longtest.Middling(t)
 	for _, hubs := range []int{5, 9, 12, 15} {
 		p := &plan{load: "20"}
 		p.road(0, hubs)

@@ -1,4 +1,4 @@
-// Package longtest keeps the long cases out of a plain `go test ./...`, which is to take under two minutes on three
+// Package longtest keeps the long cases out of a plain `go test ./...`, which is to take under three minutes on two
 // cores. They run with TIDECAST_LONG=1, which .ci/run sets. It is a variable because `go test ./...` refuses a flag
 // that any one package lacks.
 package longtest
@@ -16,6 +16,14 @@ func Only(t testing.TB) {
 	t.Helper()
 	if !wanted() {
 		t.Skip("a long case: set " + variable + "=1, or name it with -run")
+	}
+}
+
+// Middling is Only for a test in virtual time that CI is to race too. It does so with TIDECAST_LONG=0.
+func Middling(t testing.TB) {
+	t.Helper()
+	if os.Getenv(variable) != "0" {
+		Only(t)
 	}
 }
 

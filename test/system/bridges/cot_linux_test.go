@@ -351,6 +351,7 @@ func TestAfterAHealAClientGetsWhatStandsAndNoOldPositionAsLive(t *testing.T) {
 }
 
 func TestAnSOSOutlastsADeadNodeAndAKilledBridgeAndItsCrewIsTold(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	r := startRow(t)
 	bridge, out := r.cotOut()

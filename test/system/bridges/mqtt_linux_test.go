@@ -68,6 +68,7 @@ func (s mqttSite) awaitWaiting() {
 }
 
 func TestAMessageIsAcknowledgedOnlyOnceTheMeshHasIt(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	s := startMQTTSite(t)
 	s.broker.send("gauges/4", 1, 1, "--retain")
@@ -124,6 +125,7 @@ func TestNoBreakDuringAnOutageRepeatsOrLosesAReading(t *testing.T) {
 }
 
 func TestEqualReadingsAreNotTakenForRepeats(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	s := startMQTTSite(t)
 	bridge := s.subscribe("--topic", "#")

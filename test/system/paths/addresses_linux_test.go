@@ -157,6 +157,7 @@ func TestLinkFollowsANATThatChangesItsAddress(t *testing.T) {
 }
 
 func TestAnswersMayReturnByAnotherCard(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.plainCable("north", 1)
 	s.plainCable("south", 2)
@@ -231,6 +232,7 @@ func TestCardsThatCannotBeListedAndNoDefaultRoute(t *testing.T) {
 }
 
 func TestNodesThatListenOnTheirSecondAddressesFindEachOther(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.plainCable("lan", 1)
 	s.tablet.sh("ip address add 10.0.1.50/24 dev lan")
@@ -281,6 +283,7 @@ func (s *site) twoWaysOut() {
 }
 
 func TestANodeKeepsToTheCardThatItListensOn(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.twoWaysOut()
 	s.post.start()

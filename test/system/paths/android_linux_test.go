@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"tidecast/internal/testkit/denytest"
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestCommandsWorkAndStillExcludeEachOtherWithoutFlock(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.plainCable("lan", 1)
 	s.post.deny(denytest.Flock)

@@ -16,6 +16,7 @@ import (
 	"tidecast/internal/api/bridge/socket"
 	"tidecast/internal/api/cot"
 	"tidecast/internal/testkit/bridgetest"
+	"tidecast/internal/testkit/longtest"
 )
 
 func listenAndCall(t *testing.T, texts ...string) *net.TCPListener {
@@ -104,6 +105,7 @@ func bothEnds(t *testing.T) (sender, connection *net.TCPConn) {
 }
 
 func TestAPingIsNotAnsweredPartWayThroughAnEvent(t *testing.T) {
+	longtest.Only(t)
 	sender, connection := bothEnds(t)
 	event := bridgetest.EventText("marker", "", time.Hour)
 	cut := strings.Index(event, "/>") + 2 // after its point

@@ -315,9 +315,13 @@ func TestOnlyAForgottenReadingComesTwiceAndNotThoseBehindIt(t *testing.T) {
 	}
 }
 
-func TestFoldersTakeTurnsAtABrokerThatAllowsNoNotes(t *testing.T) { takeTurnsWithNoNotes(t, true) }
+func TestFoldersTakeTurnsAtABrokerThatAllowsNoNotes(t *testing.T) {
+	longtest.Middling(t)
+	takeTurnsWithNoNotes(t, true)
+}
 
 func TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo(t *testing.T) {
+	longtest.Middling(t)
 	takeTurnsWithNoNotes(t, false)
 }
 
@@ -339,11 +343,18 @@ func TestEachReadingGoesOnceThoughItsBridgeIsKilledAndItsFolderLost(t *testing.T
 	passOn(t, 1<<30, false)
 }
 
-func TestEqualReadingsGoOnceWhileFoldersTakeTurns(t *testing.T) { passOn(t, 3, false) }
+func TestEqualReadingsGoOnceWhileFoldersTakeTurns(t *testing.T) {
+	longtest.Middling(t)
+	passOn(t, 3, false)
+}
 
-func TestReadingsKeepTheirOrderWhileFoldersTakeTurns(t *testing.T) { passOn(t, 3, true) }
+func TestReadingsKeepTheirOrderWhileFoldersTakeTurns(t *testing.T) {
+	longtest.Middling(t)
+	passOn(t, 3, true)
+}
 
 func TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange(t *testing.T) {
+	longtest.Middling(t)
 	t.Parallel()
 	bridgetest.AtEachStep(t, func(trial *bridgetest.Trial) {
 		r := newRelay(trial)
