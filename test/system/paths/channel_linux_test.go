@@ -175,7 +175,7 @@ func (s *site) offerNoise(perSecond int) {
 			noise := make([]byte, 1001)
 			_, _ = rand.Read(noise) // it never fails
 			noise = bytes.ReplaceAll(bytes.ReplaceAll(noise, []byte("\n"), []byte{0}), []byte("\r"), []byte{1})
-			noise[len(noise)-1] = '\n'
+			noise[0], noise[len(noise)-1] = 'x', '\n' // publish takes a zero after a line end for UTF-16, and refuses it
 			if _, err := lines.Write(noise); err != nil {
 				return
 			}
