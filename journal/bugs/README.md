@@ -46,7 +46,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 702
+## Fixed: 703
 
 | Kind | Bug |
 | --- | --- |
@@ -667,6 +667,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
 | promise | [A long order's acknowledgement did not count for its retry](long-order-acknowledged-at-one-place.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
+| promise | [A test of the map waited for a count that does not last](map-test-awaited-a-passing-count.md) |
 | promise | [One damaged packet kept a tablet in trouble until it restarted](mended-damage-is-trouble-for-good.md) |
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
 | promise | [The metrics lacked figures of the status](metrics-lack-figures-of-the-status.md) |

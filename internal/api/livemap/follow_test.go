@@ -144,7 +144,7 @@ func TestALongHistoryIsReadBehindTheLiveStream(t *testing.T) {
 		node.texts[0], node.texts[1] = unit("shelter", "Shelter", 5, 51), unit("boat", "Boat yesterday", 5.1, 51)
 		node.texts[5000] = unit("call", "Call", 5.1, 51.1)
 		node.texts[2*longHistory-1] = unit("boat", "Boat now", 5.2, 51)
-		node.fetching, node.lacksAfter, node.lacksThrough = 2*longHistory-100, 100, 600
+		node.fetching, node.lacksAfter, node.lacksThrough = 2*longHistory-1, 100, 600
 	})
 	tab := showMap(t, node.address)
 	tab.Await("Features: 1. Live.", "Boat now", "This picture is partial", "still to read: 19,999")
