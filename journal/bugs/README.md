@@ -3,11 +3,13 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 24
+## Open: 26
 
 | Kind | Bug |
 | --- | --- |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
+| security | [A member that lies can cause needless `branch` notices](liar-stretches-a-branch.md) |
+| wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |

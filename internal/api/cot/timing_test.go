@@ -51,3 +51,12 @@ func TestAPositionThatAnAlarmHasJustPassedDoesNotReplaceIt(t *testing.T) {
 		t.Error("a clock that was put back holds the alarm in place")
 	}
 }
+
+// Two runs leave a reader with the same evidence, so no rule can be right in both.
+func TestTwoWrongClocksLookLikeAnEventThatWasPassed(t *testing.T) {
+	// Either the held event is the older and the other passed it, or it is the newer and both clocks were put back between them.
+	first, held := Timing{Arrived: 9000, Sent: 9000}, Timing{Arrived: 5000, Sent: 5000, Held: true}
+	if held.Compare(first, 1) >= 0 {
+		t.Error("the stream's order won against both clocks")
+	}
+}

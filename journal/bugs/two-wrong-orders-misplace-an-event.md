@@ -1,0 +1,20 @@
+# An older event replaces a newer one if two of three orders are wrong
+- State: open
+- Kind: wrong
+- Case: its test
+- Found by: the design
+- Test: `TestTwoWrongClocksLookLikeAnEventThatWasPassed` in `internal/api/cot`
+
+Three things order two events of one unit: their places in the stream, the bridges' clocks and the sender's clock. The stream can be wrong only if one event waited in its bridge, or was stranded by a split.
+ATAK and the map then go by [a vote of the three](../pictures-in-any-order.md). If two are wrong, so is the vote, and the older event is shown until the unit sends another. The stream itself loses and reorders nothing.
+
+**Why no reader can do better with today's stamps.** Take a run in which two orders are wrong about A and B, and exchange the true times of A and B. Every place, stamp and time can stay as it was, and now just the third order is wrong.
+A reader sees the same bytes in both runs. A rule that is right in the first is wrong in the second, which needs only one fault.
+
+| Other design | What it gives up |
+| --- | --- |
+| Trust any one of the three | [One fault](held-cancellation-clears-new-alert.md) is then enough. |
+| Number each unit's events | The senders are other people's programs, and Cursor on Target has no such number. |
+| Have the bridges agree on a clock of their own | Two bridges that start on different sides of a split cannot. They might measure their offset when they meet, but not if one has lost power since. |
+
+**Why it is open.** The last design would narrow the fault, and has not been built. So a second reader accepts "no fix" only for bridges that never share a clock.
