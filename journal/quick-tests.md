@@ -58,3 +58,21 @@ the first two rows are the same tests.
 I moved 70 tests to the long cases. The 60 of them that I timed alone took 96 s. By these figures that is not enough, and no idle machine has timed it.
 What is left is spread thin: the ledger takes 68 s, and of its tests that I timed and kept, only two take over 0.65 s. Next come the bridges on real processes (32 s),
 MQTT's model (29 s), the commands (24 s) and the simulator (24 s).
+
+## Timed on two cores
+
+Each row is one run of `taskset -c A,B go test -count=1 ./...`. Other work had those cores too, with a load of 70 to 350 on 32, so the times by the clock are upper bounds.
+
+| | by the clock | CPU time |
+| --- | --- | --- |
+| Before, with the code compiled | 245 s | 300 s |
+| After | 186 s | 250 s |
+| After, again | 242 s | 251 s |
+| Before, from an empty build cache | 725 s | 616 s |
+| After, from an empty build cache | 378 s | 550 s |
+
+I moved 23 more tests to the long cases. CI races few long tests in virtual time, so the 12 of that kind use `longtest.Middling`, and are still raced.
+
+With the code compiled, two idle cores should now need under three minutes, but none have timed it. An empty cache misses the limit. Compiling, vetting and linking alone took 360 s of CPU.
+In a run that was cut short near its end, compiling our own packages and tests took 158 s, linking 56 s, and compiling the standard library 50 s. No package stood out.
+The dearest tests are the ledger's, at 42 s for 448, and their profile is flat.

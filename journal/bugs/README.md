@@ -48,7 +48,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 703
+## Fixed: 704
 
 | Kind | Bug |
 | --- | --- |
@@ -642,6 +642,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A site can stay at 40 after its shaped links have risen to 400](faster-links-stay-slow.md) |
 | promise | [A replaced post never logged the end of its warnings](fenced-post-never-logs-the-end-of-a-warning.md) |
 | promise | [A tablet kept a gap for good beside neighbours that had it](fetched-end-of-a-block-is-never-taken.md) |
+| promise | [On a busy disk, a box spends the start of its run on making its records](first-records-use-up-a-short-run.md) |
 | promise | [A request that was sent once was called a repeat](first-request-called-a-repeat.md) |
 | promise | [One flipped bit kept the rest of a block off a stick](flipped-bit-costs-a-block-on-a-stick.md) |
 | promise | [`publish --follow` cannot be run again on a log whose counts rise with time](follow-with-rising-counts-cannot-run-again.md) |

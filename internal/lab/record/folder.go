@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidecast/internal/base/bounded"
 	"tidecast/internal/lab/scenario"
 )
@@ -53,11 +55,14 @@ func (r *Run) AppendTo(dir string) error {
 	if !found.SameRun(meta) || found.Box != meta.Box {
 		return fmt.Errorf("%s holds the records of another run or box", dir)
 	}
+	// Syncs that are asked for together share their wait. In turn they can take seconds of a run on a busy disk.
+	var writing errgroup.Group
 	for _, table := range r.tables() {
-		if err := table.appendTo(dir); err != nil {
-			return err
-		}
+		writing.Go(func() error { return table.appendTo(dir) })
 		found.Rows[table.name()] += table.length()
+	}
+	if err := writing.Wait(); err != nil {
+		return err
 	}
 	if err := found.write(filepath.Join(dir, nextMetaFile)); err != nil {
 		return err
