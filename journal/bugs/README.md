@@ -251,6 +251,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A map that was catching up never noticed a branch](catching-up-map-misses-a-branch.md) |
 | wrong | [`check` passed a run whose records were cut short](check-passes-records-that-are-cut-short.md) |
 | wrong | [The checker blamed a notice to a reader from the latest that had read nothing yet](checker-blames-a-notice-before-the-first-update.md) |
+| wrong | [The checker dated a branch before the forced term that made it](checker-dated-a-branch-too-early.md) |
 | wrong | [The checker blamed a post that rightly waited with a shortened log](checker-overlooks-a-shortened-log.md) |
 | wrong | [The checker took an urgent report's routine copy for an order](checker-took-a-reports-copy-for-an-order.md) |
 | wrong | [A promotion of a node that was down was never given](cluster-drops-a-promotion.md) |

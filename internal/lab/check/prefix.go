@@ -46,10 +46,25 @@ func (j *judge) checkNumber(seq uint64, found *breaches) {
 			found.add("number %d was delivered with bytes that nobody published", seq)
 		case slices.ContainsFunc(claims[:i], differs):
 			found.add("number %d holds both update %d and another, with no branch to allow it", seq, c.update.ID)
-		case c.recovered && !c.restates() && !j.isFromALostTail(c) && !j.mayHaveBranched(max(j.stream.born[c.term], j.stream.born[c.origin.term])):
+		case c.recovered && !c.restates() && !j.isFromALostTail(c) && !j.mayHaveBranched(j.stream.branchedBy(c)):
 			found.add("number %d is marked as recovered, with no branch to recover it from", seq)
 		}
 	}
+}
+
+// branchedBy is when the branch of a recovered update must have existed. That can be after both terms began, since a forced term
+// accepts what its parent had left unaccepted, and those updates keep the parent's term.
+func (s *stream) branchedBy(c claim) time.Duration {
+	born, shown := max(s.born[c.term], s.born[c.origin.term]), never
+	for _, origin := range s.claims[c.origin.seq] {
+		if origin.term == c.origin.term && origin.update == c.update {
+			shown = min(shown, origin.at)
+		}
+	}
+	if shown >= c.at {
+		return born
+	}
+	return max(born, shown)
 }
 
 // sampleSlack is how late a loaded box may take a sample.
