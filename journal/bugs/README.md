@@ -29,6 +29,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A crowd on a full channel misses its rate when it changes a link](new-link-slows-a-trickling-crowd.md) |
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
+| promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [A post forgets an acknowledgement that its tablet can no longer repeat](post-forgets-an-acknowledgement.md) |
 | promise | [The post takes over 100 MB for 200,000 subjects](post-passes-100-mb.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
