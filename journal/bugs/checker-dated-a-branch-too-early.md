@@ -11,3 +11,4 @@
 They had a notice of the branch at 7.3 s. The checker asked for a cause by the time that term 1 and the spare's term had both begun.
 
 **Fix.** Where a reader or publisher really had that update at its origin before it was recovered, the cause may be as late as the first such time. A cause is still needed.
+A second reader agreed, and noted that this loosens the check in time for any cause, not only a forced term.
