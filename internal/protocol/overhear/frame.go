@@ -112,10 +112,11 @@ func parseFrame(body []byte) (f frame, ok bool) {
 // A message on a link is its kind, and then its fields.
 type message interface{ kind() byte }
 
-// keyOffer is a group's secret, and the revocations that were known where it was drawn. Serial orders those on one link, from 1.
+// keyOffer is the secret, and the revocations that were known where it was drawn. Serial orders those on one link, from 1.
 type keyOffer struct {
 	Serial          uint64
 	Revoked, Secret [32]byte
+	Started         bool // the link is in a group that uses it
 }
 
 // hearing is a voice's highest number so far, when that came in the listener's microseconds, and how many have.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// keyWait is how long a new link has to bring the group's key, before this node would draw another.
+	// keyWait is how long a new link has to bring the key, before this node would draw another.
 	// It has longKeyWait while frames come that this node cannot read, since a new key would interrupt their speaker.
 	keyWait, longKeyWait = 500 * time.Millisecond, 5 * time.Second
 	// keySpread is how long a new key is given to reach the crowd.
@@ -23,19 +23,19 @@ const (
 	mostVoices = 4096
 )
 
-// groupKey is the secret of one group. It is drawn by, and passes only between, members that know of the same revocations.
+// groupKey is the secret for group frames. It is drawn by, and passes only between, members that know of the same revocations.
 // So a revoked member never gets one that was drawn after its revocation, whatever it offered before. Of two, the lower wins.
+//
+// It passes over every link, and serves all groups. The links within a group need not join it up, and parts with keys of their own
+// would each say the whole stream.
 type groupKey struct {
-	keyOffer
-	held      bool
-	changedAt time.Duration
-	told      [control.MaxPorts]bool
+	revoked, secret [32]byte
+	held            bool
+	changedAt       time.Duration
 
 	epoch  uint64
-	cipher cipher.AEAD // for the secret in that epoch, or nil
-	// Symbols and marks are numbered apart from the rest, so that a gap in them is a loss.
-	speech, asides voice
-	seen           map[uint64]recent // by voice
+	cipher cipher.AEAD       // for the secret in that epoch, or nil
+	seen   map[uint64]recent // by voice
 }
 
 // voice is the nonce of one sender. All share the key, so it is long, and drawn afresh in each life.
@@ -50,52 +50,56 @@ type recent struct {
 	came    uint64
 }
 
-func (g *group) drawKey(now time.Duration) {
+func (a *Air) drawKey(now time.Duration) {
 	var secret [32]byte
-	_, _ = g.Random.Read(secret[:]) // it never fails
-	g.takeKey(now, secret)
+	_, _ = a.Random.Read(secret[:]) // it never fails
+	a.takeKey(now, secret)
 }
 
-func (g *group) takeKey(now time.Duration, secret [32]byte) {
-	k := &g.key
-	k.keyOffer = keyOffer{Serial: k.Serial, Revoked: g.Ledger.RevokedSum(), Secret: secret}
-	k.held, k.changedAt, k.told, k.cipher = true, now, [control.MaxPorts]bool{}, nil
+func (a *Air) takeKey(now time.Duration, secret [32]byte) {
+	a.key = groupKey{revoked: a.Ledger.RevokedSum(), secret: secret, held: true, changedAt: now}
 }
 
-func (g *group) followRevocations(now time.Duration) {
-	if g.key.held && g.key.Revoked != g.Ledger.RevokedSum() {
-		g.drawKey(now)
+// renewKey drops a key that a revoked member may know. Only a node that has a use for one draws another.
+func (a *Air) renewKey(now time.Duration) {
+	if a.key.held && a.key.revoked != a.Ledger.RevokedSum() {
+		a.key = groupKey{}
+	}
+	if !a.key.held && slices.ContainsFunc(a.groups, func(g *group) bool { return g.started }) {
+		a.drawKey(now)
 	}
 }
 
-// tradeKeys also starts the group off: it has no key, and so no group frames, until some node finds its channel shared.
-func (g *group) tradeKeys(now time.Duration, n *neighbour, shared bool) {
-	g.followRevocations(now)
-	k, theirs := &g.key, &n.offered
-	if theirs.Serial > 0 && (!k.held || bytes.Compare(theirs.Secret[:], k.Secret[:]) < 0) && theirs.Revoked == g.Ledger.RevokedSum() {
-		g.takeKey(now, theirs.Secret)
-		k.told[n.port] = true
+// tradeKeys also starts a group off: it has no group frames until some node finds its channel shared.
+func (a *Air) tradeKeys(now time.Duration, n *neighbour, shared bool) {
+	a.renewKey(now)
+	k, g, theirs := &a.key, n.group, n.offered
+	if theirs.Serial > 0 && (!k.held || bytes.Compare(theirs.Secret[:], k.secret[:]) < 0) && theirs.Revoked == a.Ledger.RevokedSum() {
+		a.takeKey(now, theirs.Secret)
+		n.told = theirs
 	}
-	if !k.held && shared && g.crowd >= leastCrowd && now-n.joinedAt > keyWait && (now-g.unreadAt > keyWait || now-n.joinedAt > longKeyWait) {
-		g.drawKey(now)
+	if g != nil && !g.started {
+		waited := now-n.joinedAt > keyWait && (k.held || now-g.unreadAt > keyWait || now-n.joinedAt > longKeyWait)
+		g.started = k.held && theirs.Started || shared && g.crowd >= leastCrowd && waited
+		a.renewKey(now)
 	}
-	if k.held && !k.told[n.port] {
-		k.told[n.port], k.Serial = true, uint64(now-n.joinedAt)+1
-		g.tell(n, k.keyOffer, control.Now)
+	if mine := (keyOffer{n.told.Serial, k.revoked, k.secret, g != nil && g.started}); k.held && mine != n.told {
+		n.told, n.told.Serial = mine, uint64(now-n.joinedAt)+1
+		a.tell(n, n.told, control.Now)
 	}
 }
 
 // usable reports whether group frames may be sent and taken now, and readies the cipher for that.
 func (g *group) usable(now time.Duration) bool {
 	k, epoch := &g.key, g.Ledger.Epoch()
-	if !k.held || epoch == 0 || len(g.neighbours) == 0 || g.distrusts(now) {
+	if !g.started || epoch == 0 || len(g.neighbours) == 0 || g.distrusts(now) {
 		return false
 	}
-	if g.followRevocations(now); k.cipher == nil || k.epoch != epoch {
-		bound := binary.BigEndian.AppendUint64(slices.Concat([]byte("tidecast group frames\x00"), k.Secret[:]), epoch)
+	if g.renewKey(now); k.cipher == nil || k.epoch != epoch {
+		bound := binary.BigEndian.AppendUint64(slices.Concat([]byte("tidecast group frames\x00"), k.secret[:]), epoch)
 		k.cipher, k.epoch, k.seen = g.Cipher(sha256.Sum256(bound)), epoch, map[uint64]recent{}
 	}
-	for _, v := range [...]*voice{&k.speech, &k.asides} {
+	for _, v := range [...]*voice{&g.speech, &g.asides} {
 		if v.voice == 0 || v.number > math.MaxInt32 {
 			*v = voice{voice: g.random.Uint64()>>8 | 1} // the first byte is copyMark
 		}
@@ -110,7 +114,8 @@ func (k *groupKey) seal(buffer []byte, from *voice, f *frame) []byte {
 }
 
 // open works in place. It refuses a frame that has come before, or that this node sent.
-func (k *groupKey) open(sealed []byte) (f frame, ok bool) {
+func (a *Air) open(sealed []byte) (f frame, ok bool) {
+	k := &a.key
 	if len(sealed) <= nonceSize+k.cipher.Overhead() {
 		return f, false
 	}
@@ -120,7 +125,8 @@ func (k *groupKey) open(sealed []byte) (f frame, ok bool) {
 	}
 	f, ok = parseFrame(body)
 	f.from = voice{binary.BigEndian.Uint64(sealed), binary.BigEndian.Uint32(sealed[8:])}
-	return f, ok && f.from.voice != k.speech.voice && f.from.voice != k.asides.voice && k.isNew(f.from)
+	own := slices.ContainsFunc(a.groups, func(g *group) bool { return f.from.voice == g.speech.voice || f.from.voice == g.asides.voice })
+	return f, ok && !own && k.isNew(f.from)
 }
 
 func (k *groupKey) isNew(from voice) bool {

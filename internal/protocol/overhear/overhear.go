@@ -4,7 +4,7 @@
 // the group, and the air has yet to carry. So nobody is elected: whoever has news speaks, and the links serve what is left.
 // docs/design/overhearing.md has the reasons.
 //
-//	key.go      the members of a group agree on a key over their links
+//	key.go      nodes agree on a key over their links
 //	frame.go    group frames, and the messages on links
 //	tally.go    how much of each block the air has carried
 //	speaker.go  what to say next, and when to leave it to another
@@ -81,7 +81,7 @@ type neighbour struct {
 	addr              radio.Addr
 	joinedAt, heardAt time.Duration
 	group             *group   // or nil
-	offered           keyOffer // its latest
+	offered, told     keyOffer // its latest, and this node's
 	witness           witness  // of its speech
 	path              path     // of this node's speech to it
 }
@@ -91,8 +91,8 @@ type group struct {
 	*Air
 	number     int
 	neighbours []*neighbour
-	crowd      int // the others in reach
-	key        groupKey
+	crowd      int           // the others in reach
+	started    bool          // some node has found its channel shared
 	unreadAt   time.Duration // when a frame last came that it could not take
 	tallies    tallies
 	speaker    speaker
@@ -102,6 +102,8 @@ type group struct {
 	wishes     wishes
 	wisher     wisher
 	replayer   replayer
+	// Symbols and marks are numbered apart from the rest, so that a gap in them is a loss.
+	speech, asides voice
 }
 
 // Air is a node's part in all its groups. It is a control.Party, which does nothing until a link is placed in a group.
@@ -110,6 +112,7 @@ type Air struct {
 	random  *rand.Rand
 	ports   [control.MaxPorts]*neighbour
 	groups  []*group
+	key     groupKey
 	inReach int
 	source  *group // of the symbol that Blocks is taking in
 	buffer  []byte
@@ -154,7 +157,13 @@ func (a *Air) group(number int) *group {
 // Place is called often for each joined link, and says whether its frames wait behind others'. The caller has just made sure
 // that the peer is not revoked: keys pass to and from it only here.
 func (a *Air) Place(now time.Duration, port control.Port, peer radio.Addr, shared bool) {
-	n, number := a.ports[port], a.Radio.GroupOf(peer)
+	n := a.ports[port]
+	a.putInGroup(n, peer)
+	a.tradeKeys(now, n, shared)
+}
+
+func (a *Air) putInGroup(n *neighbour, peer radio.Addr) {
+	number := a.Radio.GroupOf(peer)
 	if number == 0 {
 		n.leaveGroup()
 		return
@@ -166,9 +175,8 @@ func (a *Air) Place(now time.Duration, port control.Port, peer radio.Addr, share
 	}
 	if n.group != g {
 		n.leaveGroup()
-		n.group, n.addr, g.neighbours, g.key.told[port] = g, peer, append(g.neighbours, n), false
+		n.group, n.addr, g.neighbours = g, peer, append(g.neighbours, n)
 	}
-	g.tradeKeys(now, n, shared)
 }
 
 // Alive says when a link last brought a frame.
@@ -201,7 +209,7 @@ func (a *Air) Heard(now time.Duration, port control.Port, message []byte) {
 			n.offered = m
 		}
 	case hearing:
-		if g := n.group; g != nil && m.Voice == g.key.speech.voice {
+		if g := n.group; g != nil && m.Voice == g.speech.voice {
 			g.heardOfSpeech(now, n, m)
 		}
 	case timing:
@@ -220,7 +228,7 @@ func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbo
 		g.unreadAt = now
 		return false, false
 	}
-	f, ok := g.key.open(sealed)
+	f, ok := a.open(sealed)
 	if !ok {
 		return false, false
 	}
@@ -276,7 +284,7 @@ func (a *Air) Gained(now time.Duration, block uint64, rank, from int) {
 	for _, g := range a.groups {
 		if g == source && byLink {
 			g.listener.gainedByLink(now)
-		} else if g != source && news && g.key.held && (!a.View.CatchingUp || g.leadsFromBehind(now)) {
+		} else if g != source && news && g.started && (!a.View.CatchingUp || g.leadsFromBehind(now)) {
 			g.learnt(now, block, rank)
 		}
 	}
@@ -292,7 +300,7 @@ func (a *Air) Step(now time.Duration) time.Duration {
 	}
 	due, gapsFrom := control.Never, uint64(noBlock)
 	for _, g := range a.groups {
-		if !g.key.held {
+		if !g.started {
 			continue
 		}
 		if g.usable(now) {

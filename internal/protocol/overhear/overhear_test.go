@@ -109,7 +109,7 @@ func (r *room) say(speaker int, text string) []byte {
 	m := r.members[speaker]
 	g := m.groups[0]
 	g.usable(r.now)
-	g.say(&g.key.speech, &frame{kind: markFrame, content: []byte(text)})
+	g.say(&g.speech, &frame{kind: markFrame, content: []byte(text)})
 	return m.spoken
 }
 
@@ -206,10 +206,10 @@ func FuzzASpeakerKeepsAPaceWhateverAMemberSays(f *testing.F) {
 				t.Fatalf("it is next due in %v, at a pace of %v", due-r.now, g.pace.goodput())
 			}
 			if said, ok := parseFrame(raw); ok {
-				speaker.Overhear(r.now, 1, liar.key.seal(nil, &liar.key.speech, &said))
+				speaker.Overhear(r.now, 1, liar.key.seal(nil, &liar.speech, &said))
 			}
 			if h, ok := parseMessage(raw).(hearing); ok {
-				h.Voice = g.key.speech.voice
+				h.Voice = g.speech.voice
 				raw = appendMessage(nil, h)
 			}
 			speaker.Heard(r.now, 1, raw)

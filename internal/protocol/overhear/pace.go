@@ -102,7 +102,7 @@ func secondsBetween(from, to uint32) float64 { return float64(int32(to-from)) / 
 func (g *group) heardOfSpeech(now time.Duration, n *neighbour, h hearing) {
 	p, was := &g.pace, n.path
 	known := was.last.Voice == h.Voice
-	if p.sentAt == nil || g.key.speech.number-h.Highest >= remembered || p.sentAt[h.Highest%remembered] == 0 || known && h.Highest <= was.last.Highest {
+	if p.sentAt == nil || g.speech.number-h.Highest >= remembered || p.sentAt[h.Highest%remembered] == 0 || known && h.Highest <= was.last.Highest {
 		return
 	}
 	g.trial.answered(h.Others && now-g.speaker.otherAt > speakerMemory)
@@ -116,11 +116,11 @@ func (g *group) heardOfSpeech(now time.Duration, n *neighbour, h hearing) {
 	sent, came := float64(h.Highest-was.last.Highest), float64(h.Came-was.last.Came)
 	p.counted = min(p.counted+sent, max(lossMemory, sent))
 	p.loss = min(max(p.loss+(sent-min(came, 2*sent)-p.loss*sent)/p.counted, 0), mostLoss)
-	if l := h.Lull; g.key.speech.number-l.Before < remembered && l.After-l.Before <= h.Highest-l.Before {
+	if l := h.Lull; g.speech.number-l.Before < remembered && l.After-l.Before <= h.Highest-l.Before {
 		held := float64(l.Length)/1e6 - (p.sentAt[l.After%remembered] - p.sentAt[l.Before%remembered]).Seconds()
 		p.idle += (min(max(held, 0), 2*p.idle+aimedWait) - p.idle) / idleMemory
 		if l.After-l.Before > longestMiss && l.Before > p.overflowed && p.idle > aimedWait {
-			p.ceiling, p.overflowed = max(overflowFall*min(p.rate, p.carried/(1-firstLoss)), p.rate/2), g.key.speech.number
+			p.ceiling, p.overflowed = max(overflowFall*min(p.rate, p.carried/(1-firstLoss)), p.rate/2), g.speech.number
 		}
 		// Of a batch, only the last frame was not held.
 		if last := l.From - microseconds(p.sentAt[l.Before%remembered]); held > aimedWait/2 && secondsBetween(last, n.path.delay) > 0 {

@@ -77,7 +77,7 @@ func (g *group) hearWish(now time.Duration, f *frame) {
 func (g *group) crossedReplay(now time.Duration, block uint64, heard voice) bool {
 	r := &g.replayer
 	return r.left > 0 && r.block == block || slices.ContainsFunc(r.recent, func(old replayed) bool {
-		return old.block == block && now-old.at < wishCover && (heard.voice != g.key.speech.voice || heard.number < old.number)
+		return old.block == block && now-old.at < wishCover && (heard.voice != g.speech.voice || heard.number < old.number)
 	})
 }
 
@@ -117,7 +117,7 @@ func (g *group) volunteer(now time.Duration) time.Duration {
 
 // heardOtherReplay leaves replays to whoever began first, or else to the lower voice.
 func (g *group) heardOtherReplay(now time.Duration, f *frame) {
-	if r := &g.replayer; r.left == 0 || g.key.speech.voice > f.from.voice {
+	if r := &g.replayer; r.left == 0 || g.speech.voice > f.from.voice {
 		r.left, r.otherAt = 0, now
 	}
 }
@@ -154,7 +154,7 @@ func (g *group) nextWish(now time.Duration) (best *wish, pressing bool) {
 	}
 	bestClass, bestPlace := 3, 0.0
 	for _, w := range g.wishes {
-		if len(w.needs) == 0 || w.voice == g.key.asides.voice {
+		if len(w.needs) == 0 || w.voice == g.asides.voice {
 			continue
 		}
 		if class, place := order(w); class < bestClass || class == bestClass && place < bestPlace {
@@ -189,7 +189,7 @@ func (g *group) composeReplay(now time.Duration) frame {
 	s.symbol, _ = g.Blocks.AppendSymbol(now, s.symbol[:0], r.block, -1)
 	if r.left, r.run = r.left-1, r.run+1; r.left == 0 {
 		r.recent = slices.DeleteFunc(r.recent, func(old replayed) bool { return now-old.at >= wishCover })
-		r.recent = append(r.recent, replayed{r.block, g.key.speech.number + 1, now})
+		r.recent = append(r.recent, replayed{r.block, g.speech.number + 1, now})
 	}
 	g.listener.earn(now)
 	return frame{kind: replayFrame, more: r.left > 0, content: s.symbol}

@@ -61,7 +61,7 @@ func TestAWishThatCrossedItsReplayIsNotAnsweredAgain(t *testing.T) {
 	g, f := r.speaking(), wishFor(oldBlock, 1, false)
 	var replays []bool
 	for _, heard := range []uint32{0, 10, 1000} {
-		f.heard = voice{g.key.speech.voice, heard}
+		f.heard = voice{g.speech.voice, heard}
 		g.hearWish(r.now, f)
 		_, all := r.listenTo(g)
 		replays = append(replays, all > 0)
@@ -92,7 +92,7 @@ func TestAnEmptyPromiseSoonLeavesHistoryToTheLinks(t *testing.T) {
 	var left time.Duration
 	for range 300 {
 		r.now += markGap
-		m.Overhear(r.now, 2, poser.key.seal(nil, &poser.key.speech, &frame{kind: markFrame, block: newBlock}))
+		m.Overhear(r.now, 2, poser.key.seal(nil, &poser.speech, &frame{kind: markFrame, block: newBlock}))
 		if m.Step(r.now); m.View.Links[0].Overhears && m.View.Links[0].AirFrom == 0 {
 			left += markGap
 		}

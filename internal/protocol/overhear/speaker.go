@@ -180,8 +180,8 @@ func (g *group) speak(now time.Duration) time.Duration {
 }
 
 func (g *group) sayPaced(now time.Duration, f *frame) {
-	g.say(&g.key.speech, f)
-	g.pace.spend(now, g.key.speech.number)
+	g.say(&g.speech, f)
+	g.pace.spend(now, g.speech.number)
 	g.trial.spoke(now)
 }
 
@@ -213,7 +213,7 @@ func (g *group) compose(now time.Duration, t *tally) frame {
 
 // heardOther keeps this node from saying what another speaker does. Of two that clash, the higher voice gives way.
 func (g *group) heardOther(now time.Duration, t *tally, f *frame, grew bool) {
-	s, junior := &g.speaker, g.key.speech.voice > f.from.voice
+	s, junior := &g.speaker, g.speech.voice > f.from.voice
 	if s.otherAt = now; !s.hasFloor(now) {
 		if junior = true; s.wait < firstWait {
 			s.wait = firstWait + g.within(firstWait)

@@ -109,7 +109,7 @@ func (g *group) try(now time.Duration) time.Duration {
 		return control.Never
 	case t.interrupted:
 		t.train, t.dueAt = (t.train+1)|1, now+knockGap
-		g.say(&g.key.asides, &frame{kind: probeFrame, train: t.train})
+		g.say(&g.asides, &frame{kind: probeFrame, train: t.train})
 	case !t.awaited && now < g.key.changedAt+keySpread:
 		t.dueAt = g.key.changedAt + keySpread + g.within(keySpread)
 	case !t.awaited:
@@ -129,9 +129,9 @@ func (g *group) sendTrain(now time.Duration, train uint8) {
 	f, to := frame{kind: probeFrame, train: train, content: make([]byte, probeSize)}, g.neighbours[g.random.IntN(len(g.neighbours))]
 	for f.place = range uint8(trainFrames) {
 		if train%2 == 1 {
-			g.say(&g.key.asides, &f)
+			g.say(&g.asides, &f)
 		} else {
-			g.buffer = g.key.seal(g.buffer, &g.key.asides, &f)
+			g.buffer = g.key.seal(g.buffer, &g.asides, &f)
 			g.Radio.Send(to.addr, g.buffer)
 		}
 	}
@@ -193,7 +193,7 @@ func (g *group) startAfresh() {
 	}
 	if g.speaker.spokeAt > g.speaker.otherAt {
 		for range farewells {
-			g.say(&g.key.asides, &frame{kind: farewellFrame})
+			g.say(&g.asides, &frame{kind: farewellFrame})
 		}
 		g.listener.credit, g.listener.relies = 0, false
 	}
@@ -217,7 +217,7 @@ func (g *group) checkSpeech(now time.Duration) {
 		t.arrives, t.pays, t.awaited, t.gap, t.dueAt = false, false, false, 0, now
 		t.interrupted = true
 		g.startAfresh()
-	case t.talkedOver > mostTalkedOver+int(g.key.speech.voice>>1%(4*mostTalkedOver)): // two that are deaf should not both stop
+	case t.talkedOver > mostTalkedOver+int(g.speech.voice>>1%(4*mostTalkedOver)): // two that are deaf should not both stop
 		t.deafRest = min(max(2*t.deafRest, deafRest), firstRest)
 		t.restUntil = now + t.deafRest + g.within(t.deafRest)
 		g.startAfresh()
