@@ -94,6 +94,26 @@ func TestAShelterOutlastsItsSpeakers(t *testing.T) {
 	}
 }
 
+// Each cell hangs on two links that together carry about 850 updates a second.
+func TestLinksBetweenCellsAreNotHeldToAShareOfACell(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	cells := []string{cellOf(0, 16, "loss: 0.05"), cellOf(17, 32, "loss: 0.05"), cellOf(33, 48, "loss: 0.05")}
+	for _, pair := range []string{"16, 17", "15, 18", "32, 33", "31, 34"} {
+		cells = append(cells, "{pps: 345, nodes: ["+pair+"]}")
+	}
+	const seeds = 3
+	mean := 0.0
+	for seed := range seeds {
+		site := fmt.Sprintf("seed: %d, nodes: 49, duration: 26s, links: [], load: [{pps: 1}, {at: 6s, pps: max}], cells: [%s]", seed, strings.Join(cells, ", "))
+		read, _ := crowdRates(t, startCells(t, site, nil), 1, 12, 26)
+		mean += read / seeds
+	}
+	if mean < 600 {
+		t.Errorf("the slowest read %.0f updates a second", mean)
+	}
+}
+
 func TestACrowdGetsMostOfItsChannel(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

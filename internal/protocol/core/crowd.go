@@ -102,6 +102,19 @@ func (n *Node) inCrowd(p *port) bool {
 	return radio.SpeakerOf(n.radio).GroupOf(p.addr) == n.crowd.group
 }
 
+// leavesCrowd reports a peer that the radio reaches by another network than its crowd's.
+func (n *Node) leavesCrowd(peer radio.Addr) bool {
+	return n.crowd.peers >= hush.LeastCrowd && radio.SpeakerOf(n.radio).GroupOf(peer) != n.crowd.group
+}
+
+// warningFor keeps the signs of a crowd's full channel from the links that bring it the stream.
+func (n *Node) warningFor(peer radio.Addr) *link.Warning {
+	if n.leavesCrowd(peer) {
+		return &n.warningOutside
+	}
+	return &n.warning
+}
+
 // tally counts the node's links in the crowd, and those that show each sign of a full channel.
 type tally struct{ links, jammed, waiting, warned, resting int }
 

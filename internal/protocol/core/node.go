@@ -75,25 +75,25 @@ var _ [link.MaxParties - partyCount]struct{}
 // After any call into it or its Ledger, a Disk completion included, the driver calls Step; several
 // inputs may share one. It calls Step again at the time that Step returns.
 type Node struct {
-	radio   radio.Radio
-	sealing seal.Config
-	ledger  *ledger.Ledger
-	chooser *peers.Chooser
-	lookout *peers.Lookout
-	parties [partyCount]control.Party
-	policy  schedule.Policy
-	air     *overhear.Air
-	view    schedule.View
-	gauge   *admit.Gauge
-	pacer   *admit.Pacer
-	bulk    bulk
-	waited  func(now time.Duration) time.Duration
-	cushion link.Cushion
-	warning link.Warning
-	crowd   crowd
-	shortBy int // bytes that the ledger's packets lack, if they stand in for full ones
-	bans    map[site.ID]ban
-	ports   []*port // by control.Port; nil where the slot is free
+	radio                   radio.Radio
+	sealing                 seal.Config
+	ledger                  *ledger.Ledger
+	chooser                 *peers.Chooser
+	lookout                 *peers.Lookout
+	parties                 [partyCount]control.Party
+	policy                  schedule.Policy
+	air                     *overhear.Air
+	view                    schedule.View
+	gauge                   *admit.Gauge
+	pacer                   *admit.Pacer
+	bulk                    bulk
+	waited                  func(now time.Duration) time.Duration
+	cushion                 link.Cushion
+	warning, warningOutside link.Warning
+	crowd                   crowd
+	shortBy                 int // bytes that the ledger's packets lack, if they stand in for full ones
+	bans                    map[site.ID]ban
+	ports                   []*port // by control.Port; nil where the slot is free
 
 	now             time.Duration // of the latest input
 	epoch, revision uint64        // the ledger's, as the policy last knew them

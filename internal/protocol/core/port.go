@@ -93,7 +93,7 @@ func (n *Node) Linked(now time.Duration, peer radio.Addr) {
 		if p == nil {
 			n.ports[i] = &port{
 				number: control.Port(i), addr: peer, session: seal.New(now, &n.sealing), stepAt: now,
-				greet: true, sent: link.NewDepartures(now, &n.warning), soonAt: now - soonGap,
+				greet: true, sent: link.NewDepartures(now, n.warningFor(peer)), soonAt: now - soonGap,
 			}
 			n.handshake(n.ports[i])
 			break

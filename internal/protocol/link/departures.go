@@ -93,6 +93,9 @@ func (d *Departures) Goodput() float64 {
 // Shared reports that the link's frames queue with those of others.
 func (d *Departures) Shared() bool { return d.sharing.isShared }
 
+// SetWarning changes the links with which this one may share a channel.
+func (d *Departures) SetWarning(warning *Warning) { d.sharing.warning = warning }
+
 // PeerOnFullChannel has the link count as shared for a while, whatever it has seen itself.
 func (d *Departures) PeerOnFullChannel(now time.Duration) {
 	d.sharing.until = max(d.sharing.until, now+warningTime)

@@ -247,8 +247,10 @@ func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbo
 	}
 	switch f.kind {
 	case newsFrame, spareFrame:
+		g.pace.hearOther(now)
 		return true, g.hearSymbol(now, &f)
 	case replayFrame:
+		g.pace.hearOther(now)
 		return true, g.hearReplay(now, &f)
 	case wishFrame:
 		g.hearWish(now, &f)
@@ -340,7 +342,7 @@ func (a *Air) VoiceOn(now time.Duration, port control.Port) (voice Voice, speaki
 	if g == nil || !g.trial.passed(now) || !g.speaker.hasFloor(now) || !g.listener.relies {
 		return voice, false
 	}
-	voice = Voice{Goodput: g.pace.goodput(), Links: len(g.neighbours)}
+	voice = Voice{Goodput: g.pace.jointGoodput(now, g.trial.groupRate()), Links: len(g.neighbours)}
 	if voice.Pressure.Queue = float64(g.backlog(now)) / voice.Goodput; voice.Pressure.Queue > standingQueue {
 		voice.Pressure.Shortfall = max(1-voice.Goodput/max(a.View.Pace, 1), 0)
 	}

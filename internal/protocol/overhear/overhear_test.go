@@ -20,6 +20,7 @@ import (
 type member struct {
 	*Air
 	number  int
+	outside bool // it is not on the room's channel
 	links   map[int]*member
 	epoch   uint64
 	revoked [32]byte
@@ -29,7 +30,6 @@ type member struct {
 	marks   []string
 }
 
-func (*member) GroupOf(radio.Addr) int             { return 1 }
 func (m *member) Speak(_ radio.Addr, frame []byte) { m.spoken = slices.Clone(frame) }
 func (*member) Send(radio.Addr, []byte)            {}
 func (m *member) Epoch() uint64                    { return m.epoch }
@@ -43,6 +43,13 @@ func (*member) LeaveToAir(uint64, bool)            {}
 func (*member) PeerRank(control.Port, uint64) int  { return 0 }
 func (*member) Wary() bool                         { return false }
 func (*member) Waiting(control.Port) int           { return 0 }
+
+func (m *member) GroupOf(peer radio.Addr) int {
+	if other := m.links[int(peer)]; m.outside || other != nil && other.outside {
+		return 0
+	}
+	return 1
+}
 
 func (m *member) OverheardMark(_ time.Duration, mark []byte) { m.marks = append(m.marks, string(mark)) }
 
@@ -70,15 +77,21 @@ type room struct {
 }
 
 // newRoom links everybody with everybody, on a channel that they find shared.
-func newRoom(size int) *room {
+func newRoom(size int) *room { return roomOf(size, -1, func(int, int) bool { return true }) }
+
+// roomOf links some pairs, each named in rising order.
+func roomOf(size, outsider int, linked func(a, b int) bool) *room {
 	r := &room{}
 	for i := range size {
-		m := &member{number: i, links: map[int]*member{}, epoch: 1, ranks: map[uint64]int{}}
+		m := &member{number: i, outside: i == outsider, links: map[int]*member{}, epoch: 1, ranks: map[uint64]int{}}
 		m.Air = New(Config{
 			Radio: m, Blocks: m, Ledger: m, Outbox: m, View: &schedule.View{Links: make([]schedule.LinkView, size)},
 			Random: rand.NewChaCha8([32]byte{byte(i)}), Cipher: new(seal.Config).Cipher,
 		})
 		for _, other := range r.members {
+			if !linked(other.number, i) {
+				continue
+			}
 			m.links[other.number], other.links[i] = other, m
 			m.Joined(0, control.Port(other.number), site.Member{})
 			other.Joined(0, control.Port(i), site.Member{})
@@ -138,6 +151,21 @@ func TestAGroupFrameIsReadOnceByTheOthersOfItsEpoch(t *testing.T) {
 	}
 	if first, again := r.readers(0, sealed), r.readers(0, sealed); !slices.Equal(first, []int{1, 2, 3}) || again != nil {
 		t.Errorf("it was read by %v, and again by %v", first, again)
+	}
+}
+
+func TestPartsOfAGroupThatAreLinkedOnlyFromOutsideHearEachOther(t *testing.T) {
+	r := roomOf(5, 2, func(a, b int) bool { return b == a+1 })
+	for revocations := range byte(2) {
+		for _, m := range r.members {
+			m.revoked[0] = revocations
+		}
+		for range r.members {
+			r.settle()
+		}
+		if readers := r.readers(0, r.say(0, "news")); !slices.Equal(readers, []int{1, 3, 4}) {
+			t.Errorf("after %d revocations the readers were %v", revocations, readers)
+		}
 	}
 }
 

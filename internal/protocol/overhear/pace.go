@@ -48,6 +48,8 @@ type pace struct {
 	ceiling              float64 // the rate past which held frames overflow their buffer, or 0
 	overflowed           uint32  // the frames up to this number left before it last fell
 	sentAt               []time.Duration
+	others               float64 // frames a second that other speakers had been sending
+	othersAt             time.Duration
 }
 
 // remembered is how many frames' times of sending are kept.
@@ -71,6 +73,19 @@ func (p *pace) timeOf(frames float64) time.Duration {
 
 // goodput is the packets a second that the usual rate brings.
 func (p *pace) goodput() float64 { return p.usual * p.share }
+
+// hearOther counts a symbol of another speaker's.
+func (p *pace) hearOther(now time.Duration) { p.others, p.othersAt = p.othersRate(now)+1, now }
+
+func (p *pace) othersRate(now time.Duration) float64 {
+	return p.others * max(1-(now-p.othersAt).Seconds(), 0)
+}
+
+// jointGoodput is what all the speakers can bring together, since each one's rate is only what the others leave it. measured is a train's rate.
+func (p *pace) jointGoodput(now time.Duration, measured float64) float64 {
+	others := p.othersRate(now)
+	return min(p.usual+others, max(p.usual, others, mostShare*p.believe(measured))) * p.share
+}
 
 // count takes in a frame of the stream and whether more were waiting. A short burst is mostly spares, and does not count.
 func (p *pace) count(news, more bool) {

@@ -29,3 +29,19 @@ func TestATrainThatWasReadAllAtOnceDoesNotSetThePace(t *testing.T) {
 		t.Errorf("in 10 s, %d frames were sent and %d came", sent, heard.Came)
 	}
 }
+
+func TestASpeakerThatSharesTheAirTellsWhatAllOfItBrings(t *testing.T) {
+	const channel, own = 1000, 250
+	r := newRoom(4)
+	speaker, other := r.members[0].groups[0], r.members[1].groups[0]
+	speaker.trial.pays, speaker.trial.rates[1] = true, channel
+	speaker.pace.start(own)
+	for range 4 * (channel - own) {
+		r.now += time.Second / (channel - own)
+		speaker.Overhear(r.now, 1, other.key.seal(nil, &other.speech, &frame{kind: newsFrame, level: 1, content: []byte{0}}))
+	}
+	speaker.speaker.spokeAt = r.now
+	if voice, _ := speaker.VoiceOn(r.now, 1); voice.Goodput < 0.8*channel || voice.Goodput > channel {
+		t.Errorf("it tells of %.0f packets a second", voice.Goodput)
+	}
+}

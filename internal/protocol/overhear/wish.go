@@ -52,7 +52,9 @@ func (ws *wishes) expire(now time.Duration) {
 
 func (ws *wishes) note(w *wish) {
 	ws.expire(w.at)
-	w.dueAt = w.at
+	if w.dueAt = w.at; len(*ws) > 0 { // or all who return together would go ahead of news at once
+		w.dueAt += wishCover
+	}
 	if i := slices.IndexFunc(*ws, func(old *wish) bool { return old.voice == w.voice }); i >= 0 {
 		w.dueAt = (*ws)[i].dueAt
 		*ws = slices.Delete(*ws, i, i+1)
@@ -170,7 +172,7 @@ func (g *group) wish(now time.Duration) {
 	needs := slices.DeleteFunc(slices.Clone(w.needs), func(n need) bool {
 		return n.block == w.replaying && now < w.replayUntil || awaited && n.block < prefix
 	})
-	if len(needs) == 0 {
+	if len(needs) == 0 || awaited && !g.listener.relies && g.replayer.silentFrom < w.wishedAt { // the speaker's knocks will find the air again
 		return
 	}
 	since := now - wishCover
