@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -21,6 +22,8 @@ const (
 	leastBreak = 4 * time.Second
 	// youngTerm is how long all that a post has made counts as new, for a node that only then hears its first stamp.
 	youngTerm = 2 * time.Second
+	// mostLeft is how many earlier epochs a node remembers its moments in.
+	mostLeft = 64
 )
 
 // freshness works out when a node last knew that it had all that the post had accepted. It compares no clocks: each
@@ -30,6 +33,7 @@ type freshness struct {
 	startedAt   time.Duration // stands in for moments that are not known
 	whole, live moment        // see Stale
 	owed        []datedHead   // those that the node cannot deliver yet, oldest first
+	left        []leftEpoch   // oldest first
 
 	// The newest word of any post: when it was made, when it came, and when it lapses.
 	made               moment
@@ -53,6 +57,12 @@ type moment struct {
 	known bool
 }
 
+// leftEpoch is what a node knew as it left an epoch.
+type leftEpoch struct {
+	epoch       uint64
+	whole, live moment
+}
+
 type datedHead struct {
 	at      time.Duration
 	packets uint64
@@ -61,7 +71,7 @@ type datedHead struct {
 // note takes in the post's newest pulse in an epoch, and when its stamp was made. It reports the end of a break.
 func (f *freshness) note(now time.Duration, epoch uint64, pulse *wire.Pulse, madeAt time.Duration) (back bool) {
 	if epoch != f.epoch {
-		f.epoch, f.stamp, f.owed, f.spell = epoch, 0, nil, spell{}
+		f.enter(epoch)
 	}
 	// The gauge takes back a stamp or head that was false.
 	f.stamp = min(f.stamp, pulse.Stamp+uint64(wordLife/admit.StampUnit))
@@ -75,6 +85,16 @@ func (f *freshness) note(now time.Duration, epoch uint64, pulse *wire.Pulse, mad
 		f.owed = append(f.owed, datedHead{madeAt, pulse.Head})
 	}
 	return f.hear(now, pulse, madeAt)
+}
+
+// enter changes the epoch. A node can come back to one whose post went on accepting, and to have been current elsewhere meanwhile says nothing of that.
+func (f *freshness) enter(epoch uint64) {
+	f.left = append(f.left[max(len(f.left)+1-mostLeft, 0):], leftEpoch{f.epoch, f.whole, f.live})
+	if i := slices.IndexFunc(f.left, func(l leftEpoch) bool { return l.epoch == epoch }); i >= 0 {
+		f.whole, f.live = f.left[i].whole, f.left[i].live
+		f.left = slices.Delete(f.left, i, i+1)
+	}
+	f.epoch, f.stamp, f.owed, f.spell = epoch, 0, nil, spell{}
 }
 
 // hear takes in a new word, and reports the end of a break.
