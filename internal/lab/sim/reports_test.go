@@ -309,3 +309,17 @@ func TestOrdinaryStartsPutNoStatementInTheStream(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPieceStarvesWhereManyWaysMeet(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t)
+	run := start(t, `nodes: 48, layout: {kind: levee}, radio: {loss: 0.01}, duration: 1h,
+		reports: [{at: 2s, every: 100ms, until: 20s, bytes: 30000, nodes: [47]}]`, Options{StandIn: true})
+	for at := 5.0; at < 20; at += 5 {
+		runUntil(t, run, at)
+		before := run.Cursor(0).Seq
+		if runUntil(t, run, at+5); run.Cursor(0).Seq < before+5 {
+			t.Errorf("%d reports were published in the 5 s after %v s", run.Cursor(0).Seq-before, at)
+		}
+	}
+}

@@ -158,7 +158,7 @@ func (c *custody) cut(r *kept, index int, after ID, asks bool) *piece {
 		return r.pieces[index]
 	}
 	room := c.notary.room()
-	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks}
+	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Turn: uint32(r.number), Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks}
 	h.Greets = !r.Urgent && !c.known && after == 0 && index == 0
 	return c.notary.seal(h, r.data[index*room:min((index+1)*room, len(r.data))])
 }

@@ -42,7 +42,9 @@ type heading struct {
 	ID ID
 	premise
 	// Since is how many packets the stream had at least, when the report was queued. No hole before that can hide it.
-	Since        uint64
+	Since uint64
+	// Turn rises with each report of a lane. It only tells relays which piece to pass first.
+	Turn         uint32
 	Index, Count uint16
 	Urgent       bool
 	// Asks says that the report may have been sent before, and that the post is to answer.

@@ -52,7 +52,8 @@ type receipt struct {
 
 type parcel struct {
 	*piece
-	from receipt
+	from      receipt
+	overtaken int
 }
 
 // way is an uphill link, as it is just now.
@@ -141,6 +142,8 @@ func (r *relay) released(now time.Duration, port control.Port, serials []byte) {
 	}
 }
 
+// enqueue puts a piece before those of its lane's later reports, which the post cannot use without it. In order of arrival, it would
+// lose half its share wherever two ways meet. No more than a sender's window overtakes a piece, so replays cannot hold it for good.
 func (r *relay) enqueue(now time.Duration, p parcel) {
 	if r.queues == nil {
 		r.queues = map[lane][]parcel{}
@@ -149,7 +152,12 @@ func (r *relay) enqueue(now time.Duration, p parcel) {
 	if r.queues[of] == nil {
 		r.turns = append(r.turns, of)
 	}
-	r.queues[of], r.due = append(r.queues[of], p), now
+	queue := r.queues[of]
+	at := len(queue)
+	for ; at > 0 && queue[at-1].Turn > p.Turn && queue[at-1].overtaken < windowPieces; at-- {
+		queue[at-1].overtaken++
+	}
+	r.queues[of], r.due = slices.Insert(queue, at, p), now
 }
 
 // rounds offers each lane's first piece to take, until it takes no more. A lane that is served goes to the back.

@@ -159,7 +159,7 @@ func (u *Uplink) heardPiece(now time.Duration, port control.Port, body []byte) {
 	if p.wantsAnswer() {
 		u.trails.note(p.name(), port)
 	}
-	u.relay.enqueue(now, parcel{p, from})
+	u.relay.enqueue(now, parcel{piece: p, from: from})
 }
 
 func (u *Uplink) passAnswer(now time.Duration, a answer, message []byte) {
