@@ -3,6 +3,7 @@ package uplink
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	crowded = 1024
 	// releaseGap lets releases share a message.
 	releaseGap = 15 * time.Millisecond
+	// queuedSize is the bytes in which a release says how many pieces wait.
+	queuedSize = 2
 	// Pieces that wait look again after busyPoll for room on a link, and after idlePoll for a way uphill.
 	busyPoll, idlePoll = 5 * time.Millisecond, 100 * time.Millisecond
 )
@@ -28,6 +31,7 @@ type relay struct {
 	links   [control.MaxPorts]*link
 	queues  map[lane][]parcel // none is empty
 	turns   []lane            // the keys of queues, the next first
+	queued  int               // pieces in queues
 	rations rations
 	keys    uint64 // of messages so far
 
@@ -38,6 +42,7 @@ type link struct {
 	serial  uint32
 	lent    map[uint32]*piece // sent, and not yet released
 	backlog map[lane]int      // of lent
+	queued  int               // pieces that waited at the neighbour, by its last release
 
 	recent   []uint32 // serials heard, each at its remainder, since a message may come twice
 	holding  int      // pieces heard and not yet released
@@ -119,15 +124,20 @@ func (r *relay) sendReleases(now time.Duration) {
 		if l == nil {
 			continue
 		}
-		for serials := range slices.Chunk(l.releases, (control.MaxRider-1)/serialSize*serialSize) {
-			r.tell(control.Port(port), append([]byte{kindRelease}, serials...), control.Soon)
+		for serials := range slices.Chunk(l.releases, (control.MaxRider-1-queuedSize)/serialSize*serialSize) {
+			r.tell(control.Port(port), append(binary.BigEndian.AppendUint16([]byte{kindRelease}, uint16(min(r.queued, math.MaxUint16))), serials...), control.Soon)
 		}
 		l.releases = l.releases[:0]
 	}
 }
 
-func (r *relay) released(now time.Duration, port control.Port, serials []byte) {
-	for l := r.links[port]; len(serials) >= serialSize; serials = serials[serialSize:] {
+func (r *relay) released(now time.Duration, port control.Port, body []byte) {
+	if len(body) < queuedSize {
+		return
+	}
+	l, serials := r.links[port], body[queuedSize:]
+	l.queued = int(binary.BigEndian.Uint16(body))
+	for ; len(serials) >= serialSize; serials = serials[serialSize:] {
 		serial := binary.BigEndian.Uint32(serials)
 		if p := l.lent[serial]; p != nil {
 			delete(l.lent, serial)
@@ -152,6 +162,7 @@ func (r *relay) enqueue(now time.Duration, p parcel) {
 	if r.queues[of] == nil {
 		r.turns = append(r.turns, of)
 	}
+	r.queued++
 	queue := r.queues[of]
 	at := len(queue)
 	for ; at > 0 && queue[at-1].Turn > p.Turn && queue[at-1].overtaken < windowPieces; at-- {
@@ -171,6 +182,7 @@ func (r *relay) rounds(now time.Duration, take func(*piece) bool) {
 			r.turns = append(r.turns, of)
 			continue
 		}
+		r.queued--
 		r.release(now, queue[0].from)
 		if queue[0] = (parcel{}); len(queue) == 1 {
 			delete(r.queues, of)
@@ -225,7 +237,7 @@ func (r *relay) pass(now time.Duration, p *piece, ways []way) bool {
 	for i := range ways {
 		w, l := &ways[i], r.links[ways[i].port]
 		wait := float64(1+l.backlog[of]+w.window-w.room) / w.rate
-		if (ahead || w.room > 0) && l.hasRoom(of, 2*w.window, ahead) && (best == nil || wait < least) {
+		if (ahead || w.room > 0) && l.hasRoom(of, 2*w.window, ahead) && (ahead || !r.isPushedBack(l, of)) && (best == nil || wait < least) {
 			best, least = w, wait
 		}
 	}
@@ -239,6 +251,12 @@ func (r *relay) pass(now time.Duration, p *piece, ways []way) bool {
 	}
 	r.tell(best.port, append(binary.BigEndian.AppendUint32([]byte{kindPiece}, r.links[best.port].lend(p)), p.raw...), urgency)
 	return true
+}
+
+// isPushedBack keeps a fast link from pouring pieces into a neighbour that has more waiting than this node.
+// A lane may always have one piece there, whose release brings news. A sender's own backlog is in its outbox, and is not counted.
+func (r *relay) isPushedBack(l *link, of lane) bool {
+	return l.queued > r.queued && l.backlog[of] > 0 && of.Sender != r.Identity.ID
 }
 
 func (l *link) hasRoom(of lane, most int, ahead bool) bool {

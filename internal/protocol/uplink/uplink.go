@@ -67,7 +67,7 @@ type Stream interface {
 // The kinds of message.
 const (
 	kindPiece   = iota + 1 // a serial on that link, and a piece to pass on
-	kindRelease            // serials of pieces that have gone further
+	kindRelease            // how many pieces wait at the node, and the serials of some that it has passed on
 	kindWard               // a piece of the neighbour's own urgent report, to keep
 	kindAnswer
 	kindGeneration // the highest of any rank that the node has heard of
