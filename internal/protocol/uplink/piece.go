@@ -13,7 +13,7 @@ import (
 
 const (
 	// mostPieces is enough for the longest report from the tablet with the longest name.
-	mostPieces = 1280
+	mostPieces = 1288
 	// mostCertificates bounds those that a node remembers having checked.
 	mostCertificates = 8192
 	serialSize       = 4

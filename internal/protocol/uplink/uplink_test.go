@@ -256,7 +256,7 @@ func FuzzHeard(f *testing.F) {
 	r := newRig(f, 0)
 	f.Add(append([]byte{kindPiece, 0, 0, 0, 1}, r.pieceOf(heading{ID: 1, Asks: true}, packet.Label{})...))
 	f.Add(r.notary.sealAnswer(answer{}))
-	f.Add([]byte{kindRelease, 0, 0, 0, 1})
+	f.Add([]byte{kindRelease, 0, 0, 0, 0, 0, 1})
 	f.Add([]byte{kindGeneration, 0, 0, 0, 1})
 	f.Add(append([]byte{kindReminder}, r.pieceOf(heading{ID: 1}, packet.Label{})...))
 	f.Fuzz(func(t *testing.T, message []byte) {
