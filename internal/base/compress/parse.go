@@ -13,6 +13,8 @@ const (
 	window = 2048
 	// tries is how many earlier places with the same hashBytes are compared.
 	tries, hashBytes, hashBits = 8, 4, 15
+	// Only the latest mostOlder places lead on to earlier ones, since each takes four bytes.
+	mostOlder = 1 << 18
 	// A copy of surelyBest bytes is taken without a look at other ways through it.
 	surelyBest = 256
 	// leastRecent is the shortest copy worth trying at a recent distance.
@@ -25,7 +27,8 @@ const (
 type parser struct {
 	// origin is added to each place in newest, so that those of earlier streams lie before this one, and need no clearing.
 	origin int32
-	// newest has the last place in the history with each hash, and older the one before each place.
+	known  int // how many places have been indexed
+	// newest has the last place in the history with each hash, and older is a ring of the one before each place.
 	newest [1 << hashBits]int32
 	older  []int32
 	routes []route
@@ -47,7 +50,7 @@ func hashAt(history []byte, at int) uint32 {
 
 // restart forgets the whole history.
 func (p *parser) restart() {
-	if p.origin, p.older = p.origin+int32(len(p.older)), p.older[:0]; p.origin > math.MaxInt32/2 {
+	if p.origin, p.known = p.origin+int32(p.known), 0; p.origin > math.MaxInt32/2 {
 		p.origin = 0
 		clear(p.newest[:])
 	}
@@ -55,17 +58,30 @@ func (p *parser) restart() {
 
 // index makes the places before end known.
 func (p *parser) index(history []byte, end int) {
-	for at := len(p.older); at < min(end, len(history)-hashBytes+1); at++ {
-		newest := &p.newest[hashAt(history, at)]
-		p.older, *newest = append(p.older, *newest-p.origin), p.origin+int32(at)
+	end = min(end, len(history)-hashBytes+1)
+	if len(p.older) < min(end, mostOlder) {
+		p.older = append(make([]int32, 0, min(2*end, mostOlder)), p.older...)[:min(2*end, mostOlder)]
 	}
+	for at := p.known; at < end; at++ {
+		newest := &p.newest[hashAt(history, at)]
+		p.older[uint(at)%mostOlder], *newest = *newest-p.origin, p.origin+int32(at)
+	}
+	p.known = max(p.known, end)
 }
 
 // forget undoes index for a history that is about to be cut to that length.
 func (p *parser) forget(history []byte, length int) {
-	for at := len(p.older) - 1; at > length-hashBytes; at-- {
-		p.newest[hashAt(history, at)], p.older = p.origin+p.older[at], p.older[:at]
+	for at := p.known - 1; at > length-hashBytes; at-- {
+		p.newest[hashAt(history, at)], p.known = p.origin+p.older[at%mostOlder], at
 	}
+}
+
+// before is the last place before that one with the same hash, or not above 0. Places that were forgotten may have overwritten a window's worth.
+func (p *parser) before(at int32) int32 {
+	if int(at)+mostOlder < p.known+window {
+		return 0
+	}
+	return p.older[uint32(at)%mostOlder]
 }
 
 // parse returns tokens for history from start on. They last until the next call.
@@ -110,7 +126,7 @@ func (p *parser) extend(c *coder, routes []route, history []byte, at int) (longe
 		tryCopy(recentCopy+kind(k), at-int(distance), leastRecent)
 	}
 	if p.index(history, at); at+hashBytes <= len(history) {
-		for source, left := p.newest[hashAt(history, at)]-p.origin, tries; source > 0 && left > 0; source, left = p.older[source], left-1 {
+		for source, left := p.newest[hashAt(history, at)]-p.origin, tries; source > 0 && left > 0; source, left = p.before(source), left-1 {
 			tryCopy(farCopy, int(source), hashBytes)
 		}
 	}

@@ -69,11 +69,6 @@ func appendSubject(to []byte, from int, subject string) []byte {
 	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(to, uint16(from)), uint16(from+len(subject)))
 }
 
-// key is enough of an entry to search by.
-func key(subject string) Entry {
-	return Entry(string(appendSubject(make([]byte, 0, flagsAt), flagsAt, subject)) + subject)
-}
-
 // Subject shares the entry's memory.
 func (e Entry) Subject() string { return string(e[int(e[0])<<8|int(e[1]) : int(e[2])<<8|int(e[3])]) }
 
@@ -130,10 +125,12 @@ func (e Entry) Record() packet.Record {
 	return r
 }
 
-// Weight is about the memory that it takes in a table, and 0 for no entry.
+// Weight is about the most memory that it takes in a table, and 0 for no entry.
 func (e Entry) Weight() int {
 	if e == "" {
 		return 0
 	}
-	return len(e) - bodyAt + Overhead
+	return weightOf(len(e))
 }
+
+func weightOf(length int) int { return length - bodyAt + Overhead }

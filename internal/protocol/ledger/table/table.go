@@ -26,28 +26,29 @@ type Table struct {
 	Changes uint64
 
 	View
-	expiring *btree.BTreeG[Entry]
+	expiring *btree.BTreeG[packed]
 	changed  []string // the subjects of the latest changes
 }
 
 // New returns an empty table.
 func New() *Table {
 	return &Table{
-		View: View{btree.NewG(degree, func(a, b Entry) bool { return a.Subject() < b.Subject() })},
-		expiring: btree.NewG(degree, func(a, b Entry) bool {
-			return cmp.Or(cmp.Compare(a.deadline(), b.deadline()), strings.Compare(a.Subject(), b.Subject())) < 0
+		View: View{btree.NewG(degree, func(a, b packed) bool { return a.subject() < b.subject() }), new(models)},
+		expiring: btree.NewG(degree, func(a, b packed) bool {
+			return cmp.Or(cmp.Compare(a.deadline(), b.deadline()), strings.Compare(a.subject(), b.subject())) < 0
 		}),
 	}
 }
 
 // Put replaces any entry of the same subject.
 func (t *Table) Put(e Entry) {
-	if old, _ := t.entries.ReplaceOrInsert(e); old != e {
+	p := t.models.pack(e)
+	if old, _ := t.entries.ReplaceOrInsert(p); old != p {
 		t.replaced(e.Subject(), old)
 		t.Weight += e.Weight()
 	}
 	if e.deadline() > 0 {
-		t.expiring.ReplaceOrInsert(e)
+		t.expiring.ReplaceOrInsert(p)
 	}
 }
 
@@ -58,9 +59,12 @@ func (t *Table) Delete(subject string) {
 	}
 }
 
-func (t *Table) replaced(subject string, old Entry) {
-	if t.Weight -= old.Weight(); old != "" && old.deadline() > 0 {
-		t.expiring.Delete(old)
+func (t *Table) replaced(subject string, old packed) {
+	if old != "" {
+		deadline, length, _ := old.head()
+		if t.Weight -= weightOf(length); deadline > 0 {
+			t.expiring.Delete(old)
+		}
 	}
 	if len(t.changed) == mostChanges {
 		t.changed = slices.Clone(t.changed[mostChanges/2:]) // watchers may still be reading the old list
@@ -94,10 +98,10 @@ func Search(entries []Entry, subject string) (at int, found bool) {
 
 // Due lists the entries whose time is up by then.
 func (t *Table) Due(by time.Time) (due []Entry) {
-	t.expiring.Ascend(func(e Entry) bool {
-		isDue := e.deadline() <= by.UnixMilli()
+	t.expiring.Ascend(func(p packed) bool {
+		isDue := p.deadline() <= by.UnixMilli()
 		if isDue {
-			due = append(due, e)
+			due = append(due, t.models.unpack(p))
 		}
 		return isDue
 	})
@@ -114,7 +118,7 @@ func (t *Table) NextDue() (time.Time, bool) {
 }
 
 // Snapshot is the table as it is now. It takes no time, and no memory until the table changes.
-func (t *Table) Snapshot() View { return View{t.entries.Clone()} }
+func (t *Table) Snapshot() View { return View{t.entries.Clone(), t.models} }
 
 // Since returns a Snapshot, and how that differs under a prefix from the one taken at so many Changes. It yields each such subject
 // in order, with its entry or "". The work is left to whoever reads them.
@@ -122,7 +126,7 @@ func (t *Table) Since(old View, changes uint64, prefix string) (View, iter.Seq2[
 	now, behind, changed := t.Snapshot(), t.Changes-changes, t.changed
 	return now, func(yield func(string, Entry) bool) {
 		if old.entries == nil {
-			now.under(prefix)(func(e Entry) bool { return yield(e.Subject(), e) })
+			now.unpacked(now.under(prefix))(func(e Entry) bool { return yield(e.Subject(), e) })
 			return
 		}
 		var subjects []string
@@ -141,7 +145,10 @@ func (t *Table) Since(old View, changes uint64, prefix string) (View, iter.Seq2[
 }
 
 // View is a table's entries. The zero value has none.
-type View struct{ entries *btree.BTreeG[Entry] }
+type View struct {
+	entries *btree.BTreeG[packed]
+	models  *models
+}
 
 // Len counts them.
 func (v View) Len() int {
@@ -152,33 +159,40 @@ func (v View) Len() int {
 }
 
 // Get returns a subject's entry, or "".
-func (v View) Get(subject string) (e Entry) {
-	if v.Len() > 0 {
-		e, _ = v.entries.Get(key(subject))
+func (v View) Get(subject string) Entry {
+	if v.Len() == 0 {
+		return ""
 	}
-	return e
+	p, _ := v.entries.Get(key(subject))
+	return v.models.unpack(p)
 }
 
 // After yields the entries that follow a subject. The table must not change meanwhile.
-func (v View) After(subject string) iter.Seq[Entry] { return v.from(subject + "\x00") }
+func (v View) After(subject string) iter.Seq[Entry] { return v.unpacked(v.from(subject + "\x00")) }
 
-func (v View) from(subject string) iter.Seq[Entry] {
+func (v View) unpacked(all iter.Seq[packed]) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
+		all(func(p packed) bool { return yield(v.models.unpack(p)) })
+	}
+}
+
+func (v View) from(subject string) iter.Seq[packed] {
+	return func(yield func(packed) bool) {
 		if v.Len() > 0 {
 			v.entries.AscendGreaterOrEqual(key(subject), yield)
 		}
 	}
 }
 
-func (v View) under(prefix string) iter.Seq[Entry] {
-	return func(yield func(Entry) bool) {
-		v.from(prefix)(func(e Entry) bool { return strings.HasPrefix(e.Subject(), prefix) && yield(e) })
+func (v View) under(prefix string) iter.Seq[packed] {
+	return func(yield func(packed) bool) {
+		v.from(prefix)(func(p packed) bool { return strings.HasPrefix(p.subject(), prefix) && yield(p) })
 	}
 }
 
 func (v View) appendSubjects(to []string, prefix string) []string {
-	for e := range v.under(prefix) {
-		to = append(to, e.Subject())
+	for p := range v.under(prefix) {
+		to = append(to, p.subject())
 	}
 	return to
 }
