@@ -55,6 +55,24 @@ func TestANewTabletGetsTheStateWithoutTheHistory(t *testing.T) {
 	}
 }
 
+func TestATabletThatJoinsAsABurstEndsDoesNotHoldUpTheSweep(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t)
+	for _, joins := range []time.Duration{21 * time.Second, 22 * time.Second, 23 * time.Second, 40 * time.Second} {
+		run := start(t, fmt.Sprintf(`nodes: 4, links: [%s, [2,3,100]], duration: 1h, load: [{pps: 300, subjects: 400}, {at: %[2]v, pps: 12, bytes: 100, subjects: 400}],
+			events: [{at: 1s, do: crash, nodes: [3]}, {at: %[2]v, do: restart, nodes: [3], disk: empty}]`, fastCore, joins), Options{StandIn: true})
+		run.ReadState(3)
+		run.FreezeReader(3, true)
+		r := run.hosts[3].stateReader
+		for run.Now() < joins+15*time.Second && r.recorded.At < joins {
+			runUntil(t, run, run.Now().Seconds()+1)
+		}
+		if t.Logf("after a burst of %v, it was exact in %v", joins, r.recorded.At-joins); r.recorded.At < joins {
+			t.Fail()
+		}
+	}
+}
+
 func TestARecoveredUpdateRevivesNoSubject(t *testing.T) {
 	t.Parallel()
 	run := start(t, `nodes: 6, duration: 25s, load: [{pps: 20, bytes: 50, subjects: 150, removals: 0.5}],

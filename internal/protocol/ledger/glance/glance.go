@@ -187,8 +187,12 @@ func (g *Glances) affords(now time.Duration) bool {
 // Wants yields what the fetcher is to bring.
 func (g *Glances) Wants(yield func(fetch.Want) bool) {
 	for _, s := range g.sought {
+		priority := s.priority
+		if priority == fetch.Pressing && g.backlog.ExpectsSweep() {
+			priority = fetch.Usual
+		}
 		want := func(term packet.Term, from, to uint64) bool {
-			return yield(fetch.Want{Stretch: stretch.Stretch{Branch: term, From: from, To: to}, Priority: s.priority})
+			return yield(fetch.Want{Stretch: stretch.Stretch{Branch: term, From: from, To: to}, Priority: priority})
 		}
 		more, start := true, packet.BlockStart(s.n)
 		if s.wholeBlock {
