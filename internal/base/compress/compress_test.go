@@ -101,3 +101,20 @@ func FuzzExpand(f *testing.F) {
 		}
 	})
 }
+
+func TestAStreamThatOutgrowsTheIndexStillShrinksAndExpands(t *testing.T) {
+	e, d := newPair()
+	for random := rand.New(rand.NewPCG(1, 0)); d.Size() < 2*mostOlder; e.StartSection() {
+		var text []byte
+		for range 300 {
+			text = append(text, reading(random)...)
+		}
+		text = text[:e.Add(text, 500)]
+		if err := d.Expand(e.AppendSection(nil), 1, len(text)); err != nil || !bytes.Equal(d.Piece(d.Pieces()-1), text) || len(text) < 10*500 {
+			t.Fatalf("after %d bytes, a section held %d: %v", d.Size(), len(text), err)
+		}
+	}
+	if cap(e.parser.older) > mostOlder {
+		t.Errorf("the index has room for %d places", cap(e.parser.older))
+	}
+}

@@ -58,7 +58,7 @@ func TestANewTabletGetsTheStateWithoutTheHistory(t *testing.T) {
 func TestATabletThatJoinsAsABurstEndsDoesNotHoldUpTheSweep(t *testing.T) {
 	t.Parallel()
 	longtest.Only(t)
-	for _, joins := range []time.Duration{21 * time.Second, 22 * time.Second, 23 * time.Second, 40 * time.Second} {
+	for _, joins := range []time.Duration{21 * time.Second, 25 * time.Second, 31 * time.Second, 40 * time.Second} {
 		run := start(t, fmt.Sprintf(`nodes: 4, links: [%s, [2,3,100]], duration: 1h, load: [{pps: 300, subjects: 400}, {at: %[2]v, pps: 12, bytes: 100, subjects: 400}],
 			events: [{at: 1s, do: crash, nodes: [3]}, {at: %[2]v, do: restart, nodes: [3], disk: empty}]`, fastCore, joins), Options{StandIn: true})
 		run.ReadState(3)

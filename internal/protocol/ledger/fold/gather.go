@@ -21,6 +21,7 @@ type search struct {
 	// The slots from floor up to next are yet to be looked at. top is the mark when it began, and at is where it has left the keeper's At.
 	floor, next, top, at uint64
 	open                 []candidate
+	arrived              uint64 // the next block from top on that takeArrived is to look at
 	// begun and ended are of the first search. missed says that this one has passed over packets which were out of reach.
 	// cut says that it met a page which went on past the mark.
 	begun, ended, missed, cut bool
@@ -66,7 +67,7 @@ func (k *Keeper) beginSearch(marked uint64) {
 	if s.missed || marked < s.top {
 		floor = 0
 	}
-	*s = search{floor: floor, next: marked, top: marked, at: k.At, begun: true, ended: s.ended && k.used > 0}
+	*s = search{floor: floor, next: marked, top: marked, arrived: packet.BlockStart(marked), at: k.At, begun: true, ended: s.ended && k.used > 0}
 }
 
 func (k *Keeper) gather() {
@@ -74,7 +75,9 @@ func (k *Keeper) gather() {
 		k.beginSearch(marked)
 	}
 	s := &k.search
-	s.sought = 0
+	if s.sought = 0; len(s.open) > 0 {
+		k.takeArrived()
+	}
 	for i := 0; k.work > 0 && i < mostBlocks; {
 		if i == len(s.open) {
 			if s.next <= max(s.floor, k.At) {
@@ -117,11 +120,32 @@ func (k *Keeper) examine(i int) (done bool) {
 	}
 	if s.open[i].end > start {
 		s.cut = s.cut || s.open[i].end >= s.top
-		if page, found := k.readPage(start); found && (!page.Partial || !k.history.Leads()) {
-			k.take(page, start)
-		}
+		k.takeAt(start)
 	}
 	return true
+}
+
+// takeArrived takes the pages that the live stream has brought during a search. They may make the older ones needless.
+func (k *Keeper) takeArrived() {
+	for s := &k.search; k.work > 0 && k.history.Has(s.arrived); s.arrived += packet.BlockSize {
+		end := s.arrived
+		for ; end < s.arrived+packet.BlockSize; end++ {
+			if p, held := k.parsed(end); !held {
+				return
+			} else if !p.Page {
+				break
+			}
+		}
+		if end > s.arrived {
+			k.takeAt(s.arrived)
+		}
+	}
+}
+
+func (k *Keeper) takeAt(start uint64) {
+	if page, found := k.readPage(start); found && (!page.Partial || !k.history.Leads()) {
+		k.take(page, start)
+	}
 }
 
 // seek has some packets fetched, and reports whether the first is absent.
