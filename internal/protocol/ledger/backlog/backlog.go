@@ -13,6 +13,7 @@
 //	gaps.go     lists what is to be fetched, and takes it in
 //	air.go      leaves gaps to a crowd's group frames
 //	readers.go  follows the readers that wait, and finds their place in a gap
+//	sweeps.go   has the reader of the state yield to a live stream that will bring it pages
 //	verdict.go  tells a reader that a gap is lost, once a new search has shown it
 //	remains.go  asks the post for what is left of a block with a hole
 //	cache.go    holds fetched blocks that the log is not to keep
@@ -86,7 +87,8 @@ type history struct {
 	run
 	press
 	readers
-	cache cache
+	sweeps sweeps
+	cache  cache
 	// unproven has the blocks of whose remains nothing could be proved. It lasts as the cache does.
 	unproven []uint64
 	owed     owed

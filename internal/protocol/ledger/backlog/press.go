@@ -21,8 +21,6 @@ const (
 	// bring. By then the post is clearing any shorter backlog, and `rate` is about to be due.
 	liveGrace   = promise.Settle * 4 / 5
 	longBacklog = promise.ShortBacklog * 2 / 3
-	// A post that makes under lullRate packets a second is about to write any sweep of pages that is due. The largest takes about sweepTime.
-	lullRate, sweepTime = 20, time.Minute
 )
 
 type press struct {
@@ -39,8 +37,6 @@ type press struct {
 	leftBehind int
 	// crowdedOut says that the fetcher got almost nothing between the last two looks.
 	crowdedOut bool
-	// sweepUntil is sweepTime after the last look that found a lull.
-	sweepUntil time.Duration
 	// overriding says that the node stays pressing even for such a reader.
 	pressing, overriding bool
 }
@@ -54,9 +50,6 @@ type look struct {
 // Pressing reports that history has the node's links before the live stream.
 func (b *Backlog) Pressing() bool { return b.pressing }
 
-// ExpectsSweep reports that the live stream may be bringing the whole state. Its reader then leaves the links to that, and does not slow the post.
-func (b *Backlog) ExpectsSweep() bool { return b.last.at < b.sweepUntil }
-
 // look starts pressing for a waiting reader if the fetcher is slower than the stream, and stops when another has the better claim.
 func (b *Backlog) look(now time.Duration) {
 	last, w, was := b.last, b.hindmost, b.pressing
@@ -66,9 +59,7 @@ func (b *Backlog) look(now time.Duration) {
 	b.intake += (float64(gained)/span - b.intake) / 3
 	b.crowdedOut = fetched < gained/4
 	b.made = [2]float64{b.made[1], float64(made) / span}
-	if fetched > 0 && float64(made) < lullRate*span {
-		b.sweepUntil = now + sweepTime
-	}
+	b.sweeps.look(now, fetched > 0 && b.made[1] < lullRate, b.isLittle(behind, promise.Delay))
 	if w != nil && w.packet < b.passed && !b.node.Posting() {
 		longest := b.intake * longBacklog.Seconds()
 		w.mostLacking = max(w.mostLacking, float64(w.lacking+behind))

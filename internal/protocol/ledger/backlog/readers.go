@@ -171,7 +171,7 @@ func (b *Backlog) followReaders(now time.Duration) {
 			w.missed, w.missedAt = false, now
 		}
 		b.followQuestion(now, w)
-		if w.forFile || w.seq == onward && b.ExpectsSweep() || now >= w.missedAt+waitSpan || w.missedAt < w.since+waitSpan {
+		if w.forFile || w.seq == onward && b.StateYields(w.packet) || now >= w.missedAt+waitSpan || w.missedAt < w.since+waitSpan {
 			b.expireAt = min(b.expireAt, w.seenAt+readerLife)
 			continue
 		}

@@ -53,7 +53,7 @@ func (b *Backlog) Missing() bool { return b.missing }
 func (b *Backlog) Pass(n uint64) {
 	frontier := b.Frontier()
 	if b.passed = max(b.passed, packet.BlockStart(n)); b.passed > frontier {
-		b.live, b.leftBehind = 0, max(b.live, b.leftBehind)
+		b.live, b.leftBehind, b.sweeps.keepsUp = 0, max(b.live, b.leftBehind), false
 		b.countLacking() // or the governor would miss the new gap
 		b.node.Moved()
 		b.fetcher.Review()

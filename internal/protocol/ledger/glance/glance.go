@@ -188,7 +188,7 @@ func (g *Glances) affords(now time.Duration) bool {
 func (g *Glances) Wants(yield func(fetch.Want) bool) {
 	for _, s := range g.sought {
 		priority := s.priority
-		if priority == fetch.Pressing && g.backlog.ExpectsSweep() {
+		if priority == fetch.Pressing && g.backlog.StateYields(s.n) {
 			priority = fetch.Usual
 		}
 		want := func(term packet.Term, from, to uint64) bool {

@@ -1,0 +1,31 @@
+package backlog
+
+import "time"
+
+// A post that makes under lullRate packets a second is about to write any sweep of pages that is due. The largest takes about sweepTime.
+const lullRate, sweepTime = 20, time.Minute
+
+// sweeps has what shows whether the live stream will bring the whole state by itself.
+type sweeps struct {
+	expectedUntil time.Duration
+	// keepsUp says that the live run has neither jumped nor fallen behind since keepsUpSince.
+	keepsUp      bool
+	keepsUpSince time.Duration
+}
+
+func (s *sweeps) look(now time.Duration, lull, current bool) {
+	if lull {
+		s.expectedUntil = now + sweepTime
+	}
+	if !s.keepsUp {
+		s.keepsUpSince = now
+	}
+	s.keepsUp = current
+}
+
+// StateYields reports that the reader of the state gets packet n only in spare frames, and does not slow the post for it. After a lull
+// it would hold up the sweep that it needs. On a settled tablet that has shed the packet, it would cost every tablet its rate.
+func (b *Backlog) StateYields(n uint64) bool {
+	s := &b.sweeps
+	return b.last.at < s.expectedUntil || n < b.log.Trimmed() && s.keepsUp && b.last.at >= s.keepsUpSince+liveGrace
+}
