@@ -733,6 +733,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A thin line was measured as a cable, and filled with a minute of frames](spare-slow-line-stalls-the-site.md) |
 | promise | [A node at its limit of connections closes requests that it has not read yet](stalled-node-closes-unread-requests.md) |
+| promise | [With the post down, the state waits for packets that nobody in reach has](state-waits-for-packets-that-died-with-the-post.md) |
 | promise | [The post did not warn of tablets on another version with the same wire](status-hides-tablets-not-upgraded.md) |
 | promise | [Every call for the status read the disk](status-reads-the-disk.md) |
 | promise | [An import into a small tablet passed over history in silence](stick-on-a-small-tablet-fills-no-hole.md) |

@@ -99,3 +99,23 @@ func TestAStateIsExactThoughThePostCanAcceptNoMoreOfWhatItHasMade(t *testing.T) 
 		t.Errorf("it is exact at number %d, of %d", late.recorded.Seq, run.Cursor(2).Seq)
 	}
 }
+
+func TestWithThePostDownAStateWaitsOnlyForWhatIsInReach(t *testing.T) {
+	t.Parallel()
+	for name, links := range map[string]string{"none in reach": "[0,3,40], [3,4,400]", "a slow holder": "[0,3,40], [3,4,400], [2,3,40]"} {
+		t.Run(name, func(t *testing.T) {
+			run := start(t, `nodes: 5, links: [`+fastCore+`, `+links+`], duration: 1m, load: [{pps: 300, subjects: 10}],
+				events: [{at: 8s, do: crash, nodes: [0]}]`, Options{StandIn: true, MinRate: 330})
+			runUntil(t, run, 9)
+			run.ReadState(4)
+			r := run.hosts[4].stateReader
+			for run.Now() < time.Minute && r.recorded.At == 0 {
+				runUntil(t, run, run.Now().Seconds()+0.25)
+			}
+			first := r.recorded
+			if runUntil(t, run, 70); first.Seq != run.Cursor(4).Seq {
+				t.Errorf("it was first exact at number %d, of %d", first.Seq, run.Cursor(4).Seq)
+			}
+		})
+	}
+}

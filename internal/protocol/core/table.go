@@ -9,12 +9,18 @@ import (
 // markPatience is how long the latest mark may take to follow the first word from a post or a neighbour.
 const markPatience = 2 * time.Second
 
+// stallTime spares a table that is catching up a search for each packet.
+const stallTime = 2 * time.Second
+
 // TableWatch is the place of a reader of the table of subjects.
 type TableWatch struct {
 	ledger.Watch
 	contact   Contact
 	epoch     uint64
 	settledAt time.Duration
+	// The table has been at update through since movedAt.
+	through uint64
+	movedAt time.Duration
 }
 
 // ReadTable is the ledger's, but keeps a node that has only just started, or found the mesh, from giving yesterday's state for the present one.
@@ -28,5 +34,10 @@ func (n *Node) ReadTable(now time.Duration, w *TableWatch, turnIsOver func() boo
 	}
 	mayHear := now < w.settledAt && (contact != CutOff || n.ledger.MarkedPackets() == 0)
 	w.Unsettled, w.CutOff = !touch.Live && (contact == Searching || mayHear), contact == CutOff
-	return n.ledger.ReadTable(&w.Watch, touch, turnIsOver)
+	w.Stalled = contact == PostSilent && now >= w.movedAt+stallTime
+	news := n.ledger.ReadTable(&w.Watch, touch, turnIsOver)
+	if news.Through != w.through {
+		w.through, w.movedAt = news.Through, now
+	}
+	return news
 }

@@ -5,7 +5,9 @@ package fold
 // A page from beyond a gap keeps the table from being exact until the gap is filled, which may be never on a node that is cut off.
 // A reader that takes only an exact state then gets one from a second table, which ends before the gap. Any other keeps the page's newer values.
 func (k *Keeper) Serve(w *Watch, made uint64, isOver func() bool) (_ News, paused bool) {
-	if paused = k.Advance(isOver); k.cover.latest() <= k.At {
+	paused = k.Advance(isOver)
+	w.CutOff = w.CutOff || w.Stalled && k.awaited > 0 && k.history.Seek(k.awaited-1)
+	if k.cover.latest() <= k.At {
 		k.fallback = nil
 	} else if w.OnlyExact && w.CutOff && !paused && k.At > 0 {
 		if k.fallback == nil {

@@ -46,6 +46,7 @@ type Keeper struct {
 	history History
 	work    int         // what is left of this turn's
 	isOver  func() bool // or nil
+	awaited uint64      // one more than the packet that this turn stopped for, or 0
 	// See bodiesFor.
 	bodies   packet.Reader
 	bodiesAt uint64
@@ -96,7 +97,7 @@ func (k *Keeper) Advance(isOver func() bool) (paused bool) {
 	if mended || lineage.Share(k.term, h.Term()).Packets < k.used {
 		k.startAfresh()
 	}
-	if k.term, k.work, k.isOver = h.Term(), turnWork, isOver; k.term == nil {
+	if k.term, k.work, k.isOver, k.awaited = h.Term(), turnWork, isOver, 0; k.term == nil {
 		return false
 	}
 	if k.gather(); k.search.ended {

@@ -87,6 +87,7 @@ func (k *Keeper) bodiesFor(n uint64) *packet.Reader {
 // isLost has a packet fetched that packet n needs.
 func (k *Keeper) isLost(lacking, n uint64) bool {
 	if k.history.Has(lacking) || !k.history.Await(lacking) {
+		k.awaited = lacking + 1
 		return false
 	}
 	if k.Partial, k.partialAt = true, max(k.partialAt, k.At, n); k.hole == 0 {

@@ -17,6 +17,8 @@ type Watch struct {
 	Unsettled bool
 	// CutOff says that it may never get all that it has heard of, so that what it holds must do.
 	CutOff bool
+	// Stalled says that the post is silent and nothing comes. Serve then sets CutOff if no node in reach has what the table lacks.
+	Stalled bool
 
 	table   *table.Table // of which it has had view, at so many changes
 	view    table.View
