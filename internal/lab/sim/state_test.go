@@ -102,9 +102,9 @@ func TestAStateIsExactThoughThePostCanAcceptNoMoreOfWhatItHasMade(t *testing.T) 
 
 func TestWithThePostDownAStateWaitsOnlyForWhatIsInReach(t *testing.T) {
 	t.Parallel()
-	for name, links := range map[string]string{"none in reach": "[0,3,40], [3,4,400]", "a slow holder": "[0,3,40], [3,4,400], [2,3,40]"} {
+	for name, links := range map[string]string{"none in reach": "", "a slow holder": ", [2,3,40]"} {
 		t.Run(name, func(t *testing.T) {
-			run := start(t, `nodes: 5, links: [`+fastCore+`, `+links+`], duration: 1m, load: [{pps: 300, subjects: 10}],
+			run := start(t, `nodes: 5, links: [`+fastCore+`, [0,3,40], [0,4,40], [3,4,400]`+links+`], duration: 1m, load: [{pps: 300, subjects: 10}],
 				events: [{at: 8s, do: crash, nodes: [0]}]`, Options{StandIn: true, MinRate: 330})
 			runUntil(t, run, 9)
 			run.ReadState(4)
