@@ -156,7 +156,7 @@ func (n *Node) State(ctx context.Context, prefix string) (State, error) {
 	return n.inner().State(ctx, prefix)
 }
 
-// StateBytes is about how much memory the node's copy of the state takes. A tablet has none until somebody asks. Its only error is ErrClosed.
+// StateBytes is about the most memory that the node's copy of the state takes. A tablet has none until somebody asks. Its only error is ErrClosed.
 func (n *Node) StateBytes() (int, error) { return n.inner().StateBytes() }
 
 // StateEvents is State without the memory for all of it: it yields each Value, and ends with Exact or an error.

@@ -20,7 +20,7 @@ const (
 	termAt     = flagsAt + 1
 	nonceAt    = termAt + 4
 	placeAt    = nonceAt + 8
-	numberAt   = placeAt + 8
+	numberAt   = placeAt + 8 // only if it is recovered
 	timeAt     = numberAt + 8
 	deadlineAt = timeAt + 8
 	standingAt = deadlineAt // a report has this instead
@@ -41,7 +41,7 @@ func NewEntry(r packet.Record, n uint64) (Entry, bool) {
 		return "", false
 	}
 	var flags byte
-	number, at, deadline := r.Origin.Seq, uint64(max(r.Time.UnixMilli(), 0)), uint64(0)
+	number, at, deadline := uint64(0), uint64(max(r.Time.UnixMilli(), 0)), uint64(0)
 	if r.Recovered {
 		flags, number = recovered, r.Counter
 	}
@@ -100,7 +100,12 @@ func (e Entry) Rank() packet.Rank {
 }
 
 // Number is the update's number in the stream.
-func (e Entry) Number() uint64 { return e.field(numberAt) }
+func (e Entry) Number() uint64 {
+	if e.Recovered() {
+		return e.field(numberAt)
+	}
+	return e.field(placeAt)
+}
 
 // Recovered reports that it came again from a stranded branch.
 func (e Entry) Recovered() bool { return e[flagsAt]&recovered != 0 }

@@ -13,10 +13,12 @@ const (
 	kinds, generations, renewal = 32, 8, 16
 	longestModel, leastCopy     = 1024, 4
 	hashBits                    = 10
+	// Most copies go on where the last left off, or within nearby bytes, since a number has more or fewer digits. The rest are far.
+	nearby, far, moves = 3, 2*nearby + 1, far + 1
 )
 
 // packed is an entry as a table keeps it: its subject's length in two bytes, the subject, and then uvarints for its deadline, its length and its model.
-// Steps follow, each of a count of bytes, those bytes, and the length and place of a copy from the model.
+// Steps follow. Each has a count of bytes with a move, those bytes, the length of a copy from the model, and its place if the move is far.
 type packed string
 
 // key is enough to search by.
@@ -121,13 +123,20 @@ func (m *model) appendSteps(to []byte, text string) []byte {
 			at++
 			continue
 		}
-		to = appendNumbers(append(appendNumbers(to, at-done), text[done:at]...), length, from)
+		to = appendStep(to, text[done:at], length, from, at+shift)
 		done, at, shift = at+length, at+length, from-at
 	}
 	if done < len(text) {
-		to = appendNumbers(append(appendNumbers(to, len(text)-done), text[done:]...), 0, 0)
+		to = appendStep(to, text[done:], 0, 0, len(text)+shift)
 	}
 	return to
+}
+
+func appendStep(to []byte, own string, length, from, expected int) []byte {
+	if move := from - expected + nearby; 0 <= move && move < far {
+		return appendNumbers(append(appendNumbers(to, len(own)*moves+move), own...), length)
+	}
+	return appendNumbers(append(appendNumbers(to, len(own)*moves+far), own...), length, from)
 }
 
 func appendNumbers(to []byte, numbers ...int) []byte {
@@ -151,10 +160,16 @@ func (ms *models) unpack(p packed) Entry {
 	_, length, rest := p.head()
 	m := ms.all[rest.number()]
 	var e strings.Builder
-	for e.Grow(length); rest != ""; {
-		e.WriteString(rest.take(rest.number()))
-		count, from := rest.number(), rest.number()
+	e.Grow(length)
+	for from := uint64(0); rest != ""; {
+		step := rest.number()
+		e.WriteString(rest.take(step / moves))
+		count := rest.number()
+		if from += step/moves + step%moves - nearby; step%moves == far {
+			from = rest.number()
+		}
 		e.WriteString(m.text[from : from+count])
+		from += count
 	}
 	return Entry(e.String())
 }
