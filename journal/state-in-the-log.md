@@ -47,6 +47,19 @@ Expiry goes by each packet's own time. With the highest time so far, one post wh
 
 A reader of the state waits in a gap as any reader does, so without `--min-rate` the post slows for it. A publisher of 300 packets a second was told twice to retry while such a tablet joined on a link of 400.
 
+## Memory
+
+With 200,000 GeoJSON points published flat out, the post peaked at 134 to 141 MB. Of 81 MB that were live, the entries took 38, their tree 6, and the encoders' indexes 13. The program's own pages add 24 MB.
+
+| change | what it gained | the post's peak after 3 million updates |
+| --- | --- | --- |
+| The encoder follows its chains only 256 KB back | 11 MB | |
+| An entry is kept as its differences from a model of its kind | 19 MB | 97 to 103 MB, in four runs |
+| Each difference takes two bytes less, and the number is not kept twice | 14 of an entry's 79 bytes | 92 to 95 MB, in three |
+
+A change to the table then took 1.3 to 3.5 times as long, in three pairs of runs on an overloaded machine. Random values save only the fields before them.
+Compressed leaves were not built, since each change would expand and compress a whole leaf. A shorter header alone was reckoned to save 9 MB, which is too little.
+
 ## Bridges
 
 A bridge cannot refuse, and cannot know whether the table is full until the post says so. So the post itself drops the label, and a retry counts as the same update if only one of the two has a label.

@@ -33,13 +33,13 @@ func (p *Pager) Reserve(now time.Duration, subject string, size int, optional bo
 	if now >= r[2].began+periodTime && k.At >= min(r[2].head, p.unfolded) || *r == (room{}) {
 		*r = room{r[1], r[2], {began: now, head: p.head, weight: k.Table.Weight}}
 	}
-	held, limit := k.Table.Get(subject), table.Limit
-	if held != "" {
+	held, limit := k.Table.WeightOf(subject), table.Limit
+	if held > 0 {
 		limit += slack
 	} else if optional {
 		limit = optionalLimit
 	}
-	growth := size + table.Overhead - held.Weight()
+	growth := size + table.Overhead - held
 	switch most := max(max(r[0].weight+r[0].growth, r[1].weight)+r[1].growth, r[2].weight) + r[2].growth; {
 	case growth <= 0:
 	case k.Table.Weight+growth > limit:

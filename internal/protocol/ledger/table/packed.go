@@ -39,6 +39,14 @@ func (p packed) deadline() int64 {
 	return deadline
 }
 
+func (p packed) weight() int {
+	if p == "" {
+		return 0
+	}
+	_, length, _ := p.head()
+	return weightOf(length)
+}
+
 type steps string
 
 func (s *steps) number() (n uint64) {
@@ -147,6 +155,10 @@ func appendNumbers(to []byte, numbers ...int) []byte {
 }
 
 func commonStart(a, b string) (length int) {
+	const word = 8
+	for length+word <= min(len(a), len(b)) && a[length:length+word] == b[length:length+word] {
+		length += word
+	}
 	for length < min(len(a), len(b)) && a[length] == b[length] {
 		length++
 	}

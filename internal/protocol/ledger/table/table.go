@@ -60,11 +60,8 @@ func (t *Table) Delete(subject string) {
 }
 
 func (t *Table) replaced(subject string, old packed) {
-	if old != "" {
-		deadline, length, _ := old.head()
-		if t.Weight -= weightOf(length); deadline > 0 {
-			t.expiring.Delete(old)
-		}
+	if t.Weight -= old.weight(); old != "" && old.deadline() > 0 {
+		t.expiring.Delete(old)
 	}
 	if len(t.changed) == mostChanges {
 		t.changed = slices.Clone(t.changed[mostChanges/2:]) // watchers may still be reading the old list
@@ -159,12 +156,16 @@ func (v View) Len() int {
 }
 
 // Get returns a subject's entry, or "".
-func (v View) Get(subject string) Entry {
-	if v.Len() == 0 {
-		return ""
+func (v View) Get(subject string) Entry { return v.models.unpack(v.find(subject)) }
+
+// WeightOf is the Weight of that entry.
+func (v View) WeightOf(subject string) int { return v.find(subject).weight() }
+
+func (v View) find(subject string) (p packed) {
+	if v.Len() > 0 {
+		p, _ = v.entries.Get(key(subject))
 	}
-	p, _ := v.entries.Get(key(subject))
-	return v.models.unpack(p)
+	return p
 }
 
 // After yields the entries that follow a subject. The table must not change meanwhile.
