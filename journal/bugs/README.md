@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 26
+## Open: 24
 
 | Kind | Bug |
 | --- | --- |
@@ -22,7 +22,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | promise | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
-| promise | [A tablet that joins just after a burst can take over 20 s to have the exact state](joining-after-a-burst-is-slow.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in 300](lossy-channel-misses-its-rate.md) |
 | promise | [A post that dies as it takes its role back costs its stand-in the role](lost-hand-back-counts-as-needless.md) |
@@ -31,9 +30,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [A post forgets an acknowledgement that its tablet can no longer repeat](post-forgets-an-acknowledgement.md) |
-| promise | [The post takes over 100 MB for 200,000 subjects](post-passes-100-mb.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
-| promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |
 
 ## No fix possible: 9
 
@@ -49,7 +46,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 704
+## Fixed: 710
 
 | Kind | Bug |
 | --- | --- |
@@ -262,6 +259,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Ctrl-C published half a line](ctrl-c-publishes-half-a-line.md) |
 | wrong | [A slow request with no key outlasted its proxy, and was sent twice](curl-retry-publishes-twice.md) |
 | wrong | [A clean stop cut off a request with no key, which was sent twice](curl-retry-twice-after-a-stop.md) |
+| wrong | [A node said that it had been current, by a term that was undone](current-in-a-term-that-was-undone.md) |
 | wrong | [A post that had been replaced closed an unsure revocation, and undid its successor's term](cut-off-post-closes-an-unsure-revocation.md) |
 | wrong | [A folder that had lost its mark looked empty](cut-state-file-makes-a-folder-look-empty.md) |
 | wrong | [A post with a damaged log marked updates as recovered, with no branch](damaged-post-recovers-with-no-branch.md) |
@@ -659,6 +657,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The test of a hole could leave a good copy of its packet](hole-test-left-a-good-copy.md) |
 | promise | [`subscribe --json` held back a notice until the next update](idle-stream-holds-back-subscribes-notice.md) |
 | promise | [The manual said that a stick ends a post's wait for a tablet](import-does-not-end-the-wait-for-promote.md) |
+| promise | [A tablet that joins just after a burst can take over 20 s to have the exact state](joining-after-a-burst-is-slow.md) |
 | promise | [A search moves a reader's fast lane to a link that the stream fills](lane-is-moved-to-a-full-link.md) |
 | promise | [After a restart, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-a-restart.md) |
 | promise | [A late map sat through old photos before it showed the present](late-map-behind-photos-shows-old-picture.md) |
@@ -694,6 +693,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Six ordinary exports were refused whole](plan-refuses-ordinary-exports.md) |
 | promise | [The plan's own metres were refused as degrees](plan-saves-a-scenario-that-is-refused.md) |
 | promise | [A post of over 8,000 tablets took 30 s to start](poll-drops-answers-past-8000-members.md) |
+| promise | [The post takes over 100 MB for 200,000 subjects](post-passes-100-mb.md) |
 | promise | [`promote` did nothing at a post that was accepting](promote-at-an-accepting-post-is-dropped.md) |
 | promise | [A working post that is promoted is fenced by a spare that has been switched off](promoted-working-post-is-fenced-by-a-stopped-spare.md) |
 | promise | [A promotion was confirmed before it was saved](promotion-is-confirmed-before-it-is-saved.md) |
@@ -740,6 +740,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A stolen post could not be revoked once the spare's folder had been moved](stolen-post-cannot-be-revoked-if-the-spares-folder-was-moved.md) |
 | promise | [A reader of history that had stopped kept the live stream out for 10 s](stopped-reader-holds-the-link.md) |
 | promise | [On a far site, the first seconds of a storm could be over 5 s late](storms-start-late-on-far-sites.md) |
+| promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |
 | promise | [`subscribe` exited at a node that had too many readers](subscribe-exits-at-a-busy-node.md) |
 | promise | [`subscribe` ended when its node restarted behind a proxy](subscribe-exits-behind-nginx.md) |
 | promise | [One step of a sweep held a node up for seconds](sweep-holds-the-loop-on-a-slow-disk.md) |
