@@ -183,6 +183,25 @@ func TestAnUpdateHasTheTimeOfThePacketThatEndsIt(t *testing.T) {
 	}
 }
 
+func TestARestatedReportHasTheTimeOfItsPacket(t *testing.T) {
+	sent := time.Date(2031, 5, 6, 7, 8, 9, 0, time.UTC)
+	for name, c := range map[string]struct {
+		record Record
+		want   time.Time
+	}{
+		"restated":                        {Record{Labelled: true}, sent},
+		"from a branch":                   {Record{Labelled: true, Time: sent.Add(-time.Hour)}, sent.Add(-time.Hour)},
+		"from a branch that had no times": {},
+	} {
+		c.record.Counter, c.record.Recovered, c.record.Body = 1, true, []byte("x")
+		packets := pack(8, 0, []Record{c.record})
+		Stamp(packets[0], sent)
+		if _, got := unpack(t, packets); !got[0].Time.Equal(c.want) {
+			t.Errorf("%s: the time is %v, want %v", name, got[0].Time, c.want)
+		}
+	}
+}
+
 func TestCountAndMeterAgreeWithThePacker(t *testing.T) {
 	records := append(readings(0, 5000), series(0, 20, func(random *rand.Rand) []byte { return noise(random, 700) })...)
 	var meter Meter

@@ -179,6 +179,9 @@ func (p *Packet) readHead(in *fields, piece *Piece) (count int) {
 		piece.Counter, piece.Time = in.number(), timeOf(p.time)
 		if piece.setFlags(byte(flags)); piece.Recovered {
 			piece.Origin, piece.Time = in.origin(), timeOf(in.fixed(timeSize))
+			if piece.Labelled && piece.Time.IsZero() { // a restated report, since labels are newer than times
+				piece.Time = timeOf(p.time)
+			}
 		}
 		if piece.gap = uint64(flagIf(p.version >= versionApart, 1)); flags&recordGap != 0 {
 			if piece.gap = in.number(); piece.gap == 0 && p.HasSkip() {
