@@ -1,6 +1,7 @@
 # A report that its tablet restated had no `time`
 - State: fixed
 - Kind: promise
+- Case: none
 - Found by: an independent tester (a model)
 - Test: `TestARestatedReportHasTheTimeOfItsPacket` in `internal/base/packet`
 
