@@ -711,6 +711,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`republish` succeeded before its copy was on the disk](republish-ends-before-its-copy-is-saved.md) |
 | promise | [`republish` said that the node had what it had only checked](republish-says-copied-but-keeps-4096.md) |
 | promise | [`republish "#1"` meant the tablet named "1"](republish-takes-a-number-for-a-name.md) |
+| promise | [A report that its tablet restated had no `time`](restated-report-has-no-time.md) |
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
 | promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
