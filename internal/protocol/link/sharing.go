@@ -117,7 +117,7 @@ func (s *sharing) arrived(frame *departure, delay float64) (full bool) {
 	if behindOthers {
 		s.behindOthers++
 	}
-	if frame.alone && frame.bytes < typicalBytes/2 && !s.stalls.explain(frame.at) {
+	if frame.alone && frame.bytes < typicalBytes/2 && !s.stalled(frame.at) {
 		s.idled(frame.at, behindOthers)
 	}
 	return behindOthers || s.isShared && max(s.wait, before) > max(s.longest/2, leastWait)
@@ -136,7 +136,7 @@ func (s *sharing) idled(now time.Duration, behindOthers bool) {
 func (s *sharing) endRound(now time.Duration, loss float64) {
 	took := (now - s.from).Seconds()
 	s.signs = max(s.signs-signsFade*took, 0)
-	if s.stalls.explain(now) {
+	if s.stalled(now) {
 		s.signs, s.behindOthers, s.changed = 0, 0, false
 	}
 	crowded := s.behindOthers >= crowdedShare*s.timed

@@ -1,11 +1,14 @@
 package link
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
-	// A machine on the way has stalled if frames that left stallSpan apart arrive that many times closer. On a full channel
-	// others' frames would have come between them.
-	stallSpan, stallSqueeze = 20 * time.Millisecond, 64
+	// A machine on the way has stalled if frames that left stallSpan apart arrive within a tick. A channel's queue that drains
+	// also brings them closer, but leaves a frame's air time between them.
+	stallSpan = 20 * time.Millisecond
 	// For stallWake after that, buffers overflow and the meter is at a loss.
 	stallWake = 2 * time.Second
 )
@@ -28,11 +31,11 @@ func (s *stalls) note(frame *departure, delay, floor float64) {
 		return
 	}
 	apart := frame.at - s.leftAt
-	if apart >= stallSpan && (s.batch || (apart+duration(delay-s.delay)).Abs() < apart/stallSqueeze) {
+	if apart >= stallSpan && (s.batch || math.Abs(apart.Seconds()+delay-s.delay) < 1.5*tick) {
 		s.until = frame.at + duration(max(delay-floor, 0)) + stallWake
 	}
 	s.leftAt, s.delay, s.batch = frame.at, delay, false
 }
 
-// explain reports that frames which left at that time say nothing of the channel.
-func (s *stalls) explain(at time.Duration) bool { return at < s.until }
+// stalled reports that frames which left at that time say nothing of the channel. A crowd's is known to be shared.
+func (s *sharing) stalled(at time.Duration) bool { return at < s.stalls.until && !s.crowding.on }
