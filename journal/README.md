@@ -73,6 +73,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [A deep shared queue](a-deep-shared-queue.md) | Move allowances more gently, and trust no rate that was measured among the frames of others. | 5 to 8% more updates on one channel |
 | [Quiet crowds](quiet-crowds.md) | A node in a crowd spends a fixed part of its share of the channel on frames without data. | A hundred tablets on 10 Mbit/s get 9 updates a second, from none |
 | [One frame for a crowd](one-frame-for-a-crowd.md) | Whoever gains from outside a group speaks it once for all, where that pays. | Among 16, 48 and 100 tablets on 10 Mbit/s, about 920, 900 and 780 updates a second |
+| [Cells among other links](cells-among-other-links.md) | One key serves all groups, and links out of a crowd keep their own rate. | A calm valley with cells went from up to 38 s stale to under 1 s |
 | [History by air](history-by-air.md) | A tablet keeps all that it overhears, and the speaker replays what many lack, once and behind the stream. | While a quarter of 48 catch up, the others get 600 updates a second, from 143 |
 
 ## Real networks and Android

@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 24
+## Open: 25
 
 | Kind | Bug |
 | --- | --- |
@@ -31,6 +31,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [A post forgets an acknowledgement that its tablet can no longer repeat](post-forgets-an-acknowledgement.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
+| promise | [Through a bad hour, a valley with cells is too stale](valley-with-cells-is-stale.md) |
 
 ## No fix possible: 9
 
