@@ -158,11 +158,11 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket, alike bool) bool {
 	}
 	var s repeat.Standing
 	t.seq, s = d.history.FindUpdate(now, t.Record)
-	rival := d.byName.find(t.name(), func(other *ticket) bool { return !other.Recovered }) != nil
+	rival := d.byName.find(t.name(), func(other *ticket) bool { return alike || !other.Recovered }) != nil
 	switch {
 	case s == repeat.Unindexed:
 		d.turnAway(now, t, stillReading)
-	case s == repeat.Present, s == repeat.Different && alike:
+	case s == repeat.Present, alike && t.seq > 0 && s != repeat.Unreadable: // recovered or not
 		d.repaid(now, t)
 		d.awaitAcceptance(now, t)
 	case t.Bulk && (s == repeat.Unreadable || s == repeat.Untraced) && d.node.Mending():
