@@ -59,7 +59,7 @@ func TestAPutThatBothSidesOfASplitAcceptedEndsOnce(t *testing.T) {
 	mesh.StartNode(3)
 	mesh.StartNode(4)
 	mesh.Nodes[3].Await("the branch's end", func(s tidecast.Status) bool {
-		return s.Term == term && s.Delivered >= again.Cursor.Seq && s.StrandedBranches == 0
+		return s.Term == term && s.Delivered >= again.Cursor.Seq && s.Stranded == 0
 	})
 	put(t, post, "last", []byte("c"))
 	for u, err := range post.Subscribe(meshtest.Context(t), again.Cursor) {
@@ -67,7 +67,7 @@ func TestAPutThatBothSidesOfASplitAcceptedEndsOnce(t *testing.T) {
 		case err != nil:
 			t.Fatal(err)
 		case u.Subject == "files/plan":
-			t.Skipf("the open bug shows: the put ends as update %d and again as %d", again.Cursor.Seq, u.Cursor.Seq)
+			t.Fatalf("the put ends as update %d and again as %d", again.Cursor.Seq, u.Cursor.Seq)
 		case u.Subject == "files/last":
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -112,6 +113,15 @@ func (r Record) SameContent(other Record) bool {
 		r.Body, other.Body = body, otherBody
 	}
 	return r.Bulk == other.Bulk && bytes.Equal(r.Body, other.Body)
+}
+
+// FilePrefix starts the subjects of files' manifests.
+const FilePrefix = "files/"
+
+// IsManifest reports that the update ends a file. All under one publisher mean the same, though their parts' numbers may differ.
+func (r Record) IsManifest() bool {
+	l, _, _ := r.CutLabel()
+	return r.Counter == 1 && strings.HasPrefix(l.Subject, FilePrefix) && !l.Removes
 }
 
 func (l Label) isBareEvent() bool { return l.Trailer > 0 && l == l.WithoutSubject() }

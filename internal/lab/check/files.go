@@ -2,6 +2,7 @@ package check
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -59,11 +60,38 @@ func (j *judge) mayRepeat(u *update) int {
 // manifestAt is the entry whose manifest readers of everything got at the place that a row names.
 func (j *judge) manifestAt(row record.File) (entry int, known, isManifest bool) {
 	c, known := j.stream.delivery(row.Term, row.Seq)
-	if !known || c.update == nil || c.update.ID-firstPieceID >= uint64(len(j.stream.pieces)) {
-		return 0, known, false
+	entry, isManifest = j.entryOf(c.update)
+	return entry, known, known && isManifest
+}
+
+// entryOf is the entry whose manifest u is.
+func (j *judge) entryOf(u *update) (entry int, isManifest bool) {
+	if u == nil || u.ID-firstPieceID >= uint64(len(j.stream.pieces)) {
+		return 0, false
 	}
-	offer := j.stream.pieces[c.update.ID-firstPieceID].offer
-	return offer.Entry, true, offer.Step == record.FileManifest
+	offer := j.stream.pieces[u.ID-firstPieceID].offer
+	return offer.Entry, offer.Step == record.FileManifest
+}
+
+// echoedManifest is the manifest that an empty recovered update stands for, or nil. It is the one at its origin. If no reader
+// saw that place, it is one that was stored and never delivered.
+func (j *judge) echoedManifest(content record.Content) *update {
+	if content.Hash != record.Hash(nil) {
+		return nil
+	}
+	if c, known := j.stream.delivery(content.OriginTerm, content.OriginSeq); known {
+		if _, isManifest := j.entryOf(c.update); isManifest {
+			return c.update
+		}
+		return nil
+	}
+	for _, p := range j.stream.pieces {
+		isIt := func(other record.Content) bool { return other.Hash == p.Hash }
+		if p.offer.Step == record.FileManifest && p.delivered == never && len(p.copies) > 0 && !slices.ContainsFunc(j.run.Contents, isIt) {
+			return &p.update
+		}
+	}
+	return nil
 }
 
 // files: a reader gets exactly the bytes of the version that it opened, and gets them all if its node's reader of everything has every part.

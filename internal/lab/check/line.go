@@ -23,7 +23,7 @@ func (j *judge) lineOf(v view) *line {
 	}
 	l := &line{stretches: v.stretches, bytes: []int64{0}, seqOf: make([]uint64, j.stream.count())}
 	j.lines = append(j.lines, l)
-	again := map[*update]int{}
+	again, ended := map[*update]int{}, map[int]bool{}
 	for _, s := range v.stretches {
 		if !s.unrecorded && j.splices(l, s) {
 			j.misread.add("%v's reader crossed to another branch at number %d without notice", oneNode(v.node), s.first)
@@ -40,6 +40,12 @@ func (j *judge) lineOf(v view) *line {
 			l.updates, l.bytes = append(l.updates, c.update), append(l.bytes, l.bytes[seq-1]+c.update.size())
 			if c.update == nil || c.restates() {
 				continue
+			}
+			if entry, isManifest := j.entryOf(c.update); isManifest {
+				if c.echo != ended[entry] {
+					j.misread.add("%v's reader did not get the end of the file %q once, at number %d", oneNode(v.node), j.scenario.Files[entry].Name, seq)
+				}
+				ended[entry] = true
 			}
 			if earlier := l.seqOf[c.update.index]; earlier == 0 {
 				l.seqOf[c.update.index] = seq

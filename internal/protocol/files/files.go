@@ -18,11 +18,13 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"tidecast/internal/base/packet"
 )
 
 const (
 	// Prefix starts the subject of every file.
-	Prefix = "files/"
+	Prefix = packet.FilePrefix
 	// MaxSize is the largest file in bytes, and MaxName the longest name that file systems take.
 	MaxSize int64 = 4 << 30
 	MaxName       = 255

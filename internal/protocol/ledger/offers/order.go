@@ -249,12 +249,17 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, share float64) r
 	owed, told := d.turnedAway[record.Publisher]
 	retrying := told && owed.counter <= record.Counter && now-owed.at < maxWait
 	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now}
-	switch _, s := d.history.FindUpdate(now, record); {
+	seq, s := d.history.FindUpdate(now, record)
+	switch {
 	case s == repeat.Present:
 		return rescue.Taken
 	case (s == repeat.Unreadable || s == repeat.Untraced) && !d.node.HolesAreFinal(now):
 		return rescue.InHole
 	case s == repeat.Unindexed || d.couldPass(t) || retrying && d.awaitsRetry(now) || !d.judgeEcho(now, t):
+		return rescue.Busy
+	case seq > 0 && s != repeat.Unreadable && record.IsManifest():
+		t.Echo = true // another attempt at its put has ended here
+	case d.byName.has(t.name()) && record.IsManifest():
 		return rescue.Busy
 	}
 	d.enqueue(t, d.node.Holds())
