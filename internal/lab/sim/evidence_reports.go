@@ -50,6 +50,9 @@ func (w *witness) examineReport(h *host, n uint64, p packet.Packet, end packet.P
 		return
 	case whole.Bulk || strings.HasPrefix(label.Subject, files.Prefix):
 		h.sim.recorder.File(record.File{At: h.now, Node: h.number, Step: record.FileSynced, Hash: record.Hash(body)})
+		if !whole.Bulk {
+			return // another post may take other bytes under this publisher, so the search goes on
+		}
 	case label.Sender == "":
 		return
 	default:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -62,5 +63,30 @@ func TestFilesSurvivePowerCutsAndATakeoverAndTheCheckerWouldKnow(t *testing.T) {
 		if got, err := check.Judge(run.scenario, records); err != nil || *got.Promises.Files {
 			t.Errorf("a read with %s passes: %v", name, err)
 		}
+	}
+}
+
+func TestAPutThatTwoPostsAcceptEndsOnceAndTheCheckerWouldKnow(t *testing.T) {
+	t.Parallel()
+	puts := "" // one of them ends just as the publisher moves
+	for at := 21700; at < 22000; at += 30 {
+		puts += fmt.Sprintf("{at: %dms, name: f%[1]d, bytes: 1000},", at)
+	}
+	run := start(t, `nodes: 6, spares: [4], links: [[0,1,100], [0,2,100], [1,2,100], [2,3,100], [3,4,100], [3,5,100], [4,5,100]], duration: 50s,
+		load: [{at: 0s, pps: 5}], files: [`+puts+`],
+		events: [{at: 3s, do: partition, nodes: [3, 4, 5]}, {at: 22s, do: promote, spare: 4}, {at: 35s, do: heal}]`, Options{StandIn: true})
+	records := finish(t, run)
+	if got, err := check.Judge(run.scenario, records); err != nil || got.Broken() != nil {
+		t.Fatal(err, got.Broken())
+	}
+	echo := slices.IndexFunc(records.Contents, func(c record.Content) bool { return c.Hash == record.Hash(nil) })
+	if echo < 0 {
+		t.Fatal("no manifest was echoed")
+	}
+	second := &records.Contents[echo]
+	first := slices.IndexFunc(records.Contents, func(c record.Content) bool { return c.Term == second.OriginTerm && c.Seq == second.OriginSeq })
+	second.Hash = records.Contents[first].Hash
+	if got, err := check.Judge(run.scenario, records); err != nil || got.Broken() == nil {
+		t.Errorf("a put that ends twice passes: %v", err)
 	}
 }
