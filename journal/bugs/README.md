@@ -47,7 +47,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 710
+## Fixed: 711
 
 | Kind | Bug |
 | --- | --- |
@@ -423,6 +423,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A segment from an old backup was delivered as the stream](restored-tablet-delivers-an-old-branch.md) |
 | wrong | [The cursor in a notice led back into the branch at another node](resume-cursor-leads-back-into-the-branch.md) |
 | wrong | [The cursor in a notice led back into a thief's branch at another node](resume-leads-back-into-a-void-branch.md) |
+| wrong | [After a branch, a put's retry replaced a newer version of its file](retried-put-after-a-branch.md) |
 | wrong | [A put's own retry could replace a newer version of its file](retried-put-replaces-a-newer-file.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
 | wrong | [A folder that came back gave a new name to the last reading that another bridge had confirmed](returning-folder-renames-the-last-confirmed-reading.md) |
