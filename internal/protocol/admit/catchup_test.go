@@ -226,3 +226,22 @@ func TestAShortBacklogStaysShortThroughNoiseInItsLinksRates(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATabletWithNoBetterLinksToComeBrakesAtOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		slots  int
+		calm   float64
+		brakes bool
+	}{"no other peers": {0, 1, true}, "peers to spare": {4, 1, false}, "they did not help": {4, warmUp + 1, true}} {
+		tablet := catchUp{active: true, links: 1, slots: c.slots}
+		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(100 - c.calm), Pace: 600}
+		var got float64
+		for range time.Second / Period {
+			tablet.gained = 400 * Period.Seconds()
+			got, _ = tablet.update(Period.Seconds(), 24_000, Own{Inflow: 530}, pulse, nil)
+		}
+		if Lower(got, 600) != c.brakes {
+			t.Errorf("%s: it asked for a pace of %.0f", name, got)
+		}
+	}
+}

@@ -43,3 +43,24 @@ func TestADeepSiteRidesOutAStallAndRegainsItsRateAfterALongDip(t *testing.T) {
 		}
 	}
 }
+
+func TestAFarEndThatComesBackIntoHearingIsNoCollapse(t *testing.T) {
+	const load = 600
+	f := newFunnel()
+	f.run(load, 1000, time.Minute)
+	// Every 4 s a lost link hides the far end, and the post hears ever further as depths settle.
+	f.near = func(w *wire.Worst) {
+		further := f.now % (4 * second) * 9 / 10
+		w.Held, w.Echo = w.Held-uint64(load*further.Seconds()), w.Echo-uint64(further/StampUnit)
+		if further > second {
+			w.Held -= 200
+		}
+		w.Standing, w.Gain = 100, load
+	}
+	f.change().run(load, 1000, 4*second)
+	for range 20 {
+		if f.change().run(load, 1000, second); f.pacer.governor.(*governor).reading.carried < 0.9*load || f.pile > 100 {
+			t.Fatalf("at %v the post doubts a load that fits, and %.0f packets wait", f.now, f.pile)
+		}
+	}
+}

@@ -177,6 +177,9 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 			g.catchUp.links++
 		}
 	}
+	if g.catchUp.slots = 0; len(g.scans.peers) > len(g.ports) {
+		g.catchUp.slots = len(g.ports)
+	}
 	ceiling, reach := g.catchUp.update(elapsed.Seconds(), lag, self, own, g.leader(now))
 	own.CatchingUp = g.catchUp.active
 	if g.own = (wire.Worst{Held: unbounded}); own.Stamp > 0 {

@@ -22,8 +22,9 @@ type reading struct {
 	dt      float64 // since the last reading
 	running float64 // since the first packet was admitted
 	// linked is how much of that passed until most of the roster was gathered.
-	linked   float64
-	gathered bool
+	linked    float64
+	gathered  bool
+	inherited bool // from another post, which counts as a change
 
 	pressed bool    // offers are waiting
 	fitting float64 // how long a steady load has gone in without waiting
@@ -32,6 +33,9 @@ type reading struct {
 	// carried is the rate at which the worst tablet's rank grows. Past the cut, that is the cut.
 	carried       float64
 	held, stamped trend
+	// No rank falls, so when the least does, other tablets are being heard. shifting is how much longer that is allowed for.
+	leastRank uint64
+	shifting  float64
 	// No cut is under the narrowest link, or over the bound, which is the least that any node's own links bring it.
 	narrowest, bound float64
 
@@ -84,6 +88,9 @@ func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
 // follow takes in a pulse. proven is a rate that the mesh is known to carry.
 func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pulse) {
 	calm := SecondsBetween(pulse.Changed, pulse.Stamp)
+	if r.inherited {
+		calm = min(calm, r.running-formed)
+	}
 	r.dt, r.calm, r.changed = dt, calm, calm < r.calm
 	if r.unrest += dt; calm > calmTime {
 		r.unrest = 0
@@ -117,13 +124,27 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 	Smooth(&r.unread, float64(pulse.Lag), dt, 1)
 	if pulse.Echo > 0 {
 		gain := r.followWorst(float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), SecondsBetween(pulse.Echo, pulse.Stamp))
-		if r.trip > longTrip { // the far end only echoes what went in long ago, and the tablet with the backlog is often nearer
+		if r.shifting -= dt; held+packet.BlockSize < r.leastRank {
+			r.shifting = calmTime
+		}
+		if r.leastRank = held; r.shifting > 0 {
+			gain = r.followShift(pulse)
+		} else if r.trip > longTrip { // the far end only echoes what went in long ago, and the tablet with the backlog is often nearer
 			gain = max(gain, min(pulse.Gain, max(proven, firstGuess, guessedLinks*r.narrowest)))
 		}
 		Smooth(&r.carried, gain, dt, quick)
 		// When the worst tablet goes, the least rank leaps. That proves no more than was sent.
 		r.carried = min(r.carried, post.Goodput, max(gentle*r.fastest, proven))
 	}
+}
+
+// followShift stands in for the least rank. Each lost link hides all that lies beyond it until depths have settled, so on a deep
+// site the far end keeps coming back into hearing. Its older news is neither a fall in what is carried, nor a backlog.
+func (r *reading) followShift(pulse *wire.Pulse) (gain float64) {
+	if r.trip = max(r.trip, SecondsBetween(pulse.Echo, pulse.Stamp)); pulse.Standing == 0 {
+		return r.made
+	}
+	return pulse.Gain
 }
 
 func (r *reading) followWorst(held, echo, trip float64) (gain float64) {
