@@ -19,9 +19,10 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	switch {
 	case !r.pressed:
 		Smooth(&d.lasting, r.made, r.dt, slow)
-	case share < 1 || r.carried > d.lasting:
+	// Among many tablets the next dip is never far off, so the rate must recover as fast as it falls.
+	case share < 1, r.carried > d.lasting && r.Members >= largeSite:
 		Smooth(&d.lasting, r.carried, r.dt, slow)
-	case !r.travelling(d.lasting):
+	case r.carried > d.lasting || !r.travelling(d.lasting):
 		Smooth(&d.lasting, r.carried, r.dt, 2*dipTime)
 	}
 	measuring := r.calm > calmTime && r.pressed // the search is then the better guide
