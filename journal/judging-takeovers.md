@@ -64,3 +64,16 @@ Each is one run. The publisher asks for the status four times a second, which is
 An hour of 5% churn on 12 nodes had no takeover. Nor had an hour in which each of the post's four links was out for a third of the time, but for one: all four had just been out together, and two had been back in reach for 1.5 s at most.
 
 The audit's first run at full load never got its hand-back. The post was a steady 290 packets behind, and had to stay within 256. It now goes by seconds, and the role came back some 40 s after each restart and 95 s after the thaw, once the post had caught up.
+
+## Measured again for the fifth release
+
+Each is one run on a new seed. No reader got a notice in the first three rows.
+
+| run | result |
+| --- | --- |
+| 800 simulated tablets flat out, from a power loss to the next acceptance: `crews`, `river`, `spread`, `corridor` | 3.5, 3.25, 3.75 and 3.25 s |
+| Eight real processes with `publish --follow`: a kill, a power cut and a freeze, on two seeds | 3.6 to 3.9 s. One seed [never had its last hand-back](bugs/hand-back-waits-for-a-long-backlog.md). |
+| 48 real processes with each of two real feeds: a kill | 3.6 and 3.4 s, and every promise kept |
+| An hour of 5% churn on 48 nodes | No takeover |
+| An hour with each of the post's four links out for a third of the time | Four, each after all four had been out together for 2 to 2.5 s. The checker calls none needless. |
+| The median time to accept at 100 packets/s on three sites of 48 | 91, 97 and 92 ms. cc24e33 took 95, 94 and 93. The second site's p99 rose from 141 to 156 ms. |

@@ -47,7 +47,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 712
+## Fixed: 714
 
 | Kind | Bug |
 | --- | --- |
@@ -618,6 +618,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
 | promise | [The checker missed the death of a box that was back at once](checker-misses-a-box-that-is-back-at-once.md) |
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
+| promise | [A cluster's post refuses a publisher on another machine](cluster-publisher-is-refused-on-another-machine.md) |
 | promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
@@ -736,6 +737,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A thin line was measured as a cable, and filled with a minute of frames](spare-slow-line-stalls-the-site.md) |
 | promise | [A node at its limit of connections closes requests that it has not read yet](stalled-node-closes-unread-requests.md) |
+| promise | [Stalls ratchet a large site's rate down to a trickle](stalls-look-like-a-shared-channel.md) |
 | promise | [With the post down, the state waits for packets that nobody in reach has](state-waits-for-packets-that-died-with-the-post.md) |
 | promise | [The post did not warn of tablets on another version with the same wire](status-hides-tablets-not-upgraded.md) |
 | promise | [Every call for the status read the disk](status-reads-the-disk.md) |
