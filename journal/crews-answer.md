@@ -37,6 +37,26 @@ Two paths, of 40 and 100 packets a second with 1% loss, and two tablets that sen
 
 We had guessed that the way up is idle. It is not: the scheduler sends mixtures uphill whenever a neighbour might use them.
 
+## Larger sites
+
+The 92% did not hold beyond two plain paths. On a levee, a lone sender's third report took about 40 s, and held up all later ones. Each fast rung poured pieces into the row that was nearest the post.
+Relays served a lane in order of arrival, so a piece at the far end of that row lost most of its share at each of ten meetings.
+
+These are shares of the cut on seed 5301, with one sender and with eight, by [this method](../docs/performance.md#reports).
+
+| Change | `levee` | `bridges` | `tight` | `patchy` |
+| --- | --- | --- | --- | --- |
+| None | 0.00, 0.02 | 0.01, 0.07 | 0.56, 0.59 | 0.65, 0.76 |
+| The earliest report's pieces go first | 0.36, 0.20 | 0.39, 0.20 | 0.56, 0.65 | 0.90, 0.75 |
+| **And a neighbour with more waiting gets one piece of each lane** | 0.83, 0.61 | 0.51, 0.44 | 0.56, 0.68 | 0.84, 0.82 |
+| The same, only where there is another way | 0.80, 0.58 | 0.55, 0.27 | 0.56, 0.67 | 0.87, 0.75 |
+| The same everywhere, with backlogs of at least 128 | 0.81, 0.50 | 0.41, 0.43 | 0.51, 0.66 | 0.87, 0.82 |
+
+On 30 runs with new seeds, 7 reach 0.85, where 4 did. Three broke a promise before, and none does now. Three lost up to 0.03.
+It costs 4 bytes in a piece and 2 in a release. In `reports-48`, the reports' p99 went from 15.8, 27.8 and 20.3 s to 16.8, 33.0 and 19.2 s, and the slowest SOS from 3.4, 9.5 and 4.9 s to 3.7, 8.7 and 5.0 s.
+
+No piece wandered. Before the change, a build that logged each hop found that all 125,400 pieces on five layouts made a whole number of trips of their sender's depth. [The rest of the gap is open](bugs/reports-miss-the-cut.md).
+
 ## What else failed
 
 - **A thief's post swallowed reports.** Their senders saw them accepted and deleted them, and the revocation then voided that term. Senders now remember their latest accepted reports, and send again those whose
@@ -61,4 +81,4 @@ One full run of `reports-800` (160 s, `--stand-in`) kept every promise, and publ
 The post's own publisher had a p99 wait of 6.4 s over the whole run. It took 32 core-minutes and over 15 GB, and came before reports' files were marked or kept after acceptance.
 
 Eight real nodes had 14 kills, a split of 10 s and a takeover, in each of three runs of about 1,900 reports. None was lost, repeated, out of order or under the wrong name, apart from about 40 positions a run that newer ones could replace.
-Power cuts were tried only in the simulator. Nothing has been run at 6,000 tablets.
+Later runs added power cuts.

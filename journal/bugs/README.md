@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 25
+## Open: 26
 
 | Kind | Bug |
 | --- | --- |
@@ -30,6 +30,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [A post forgets an acknowledgement that its tablet can no longer repeat](post-forgets-an-acknowledgement.md) |
+| promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [Through a bad hour, a valley with cells is too stale](valley-with-cells-is-stale.md) |
 
@@ -47,7 +48,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 714
+## Fixed: 715
 
 | Kind | Bug |
 | --- | --- |
@@ -632,6 +633,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A `.local` name was never found](dot-local-name-is-never-found.md) |
 | promise | [After a hand-back, `cot-in` publishes one routine event in 40 s](dropped-offer-holds-up-cot-in.md) |
 | promise | [A greeting in a node's first moment made a path that was bound to no card](early-greeting-makes-a-path-with-no-card.md) |
+| promise | [A report's pieces starved where many ways met](early-pieces-starved.md) |
 | promise | [Three kinds of event were served in a form that ATAK drops](events-that-atak-rejects.md) |
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
 | promise | [An export of a running node blamed signatures for a branch that had moved](export-blames-signatures-for-a-branch-that-moved.md) |
