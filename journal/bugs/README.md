@@ -311,6 +311,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
 | wrong | [An import made a post forget when it was promoted](import-erases-the-later-promotion.md) |
 | wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
+| wrong | [A keyed report came twice after a split](keyed-report-comes-twice-after-a-split.md) |
 | wrong | [`subscribe` left a gap if it was killed just after a notice](kill-after-a-notice-leaves-a-gap.md) |
 | wrong | [Events that moved between two spools were sent from both](kill-at-start-doubles-events.md) |
 | wrong | [A kill brought back a dismissed order, and hid the standing one](kill-brings-back-dismissed-order.md) |

@@ -118,10 +118,11 @@ func (r Record) SameContent(other Record) bool {
 // FilePrefix starts the subjects of files' manifests.
 const FilePrefix = "files/"
 
-// IsManifest reports that the update ends a file. All under one publisher mean the same, though their parts' numbers may differ.
-func (r Record) IsManifest() bool {
+// IsAttempt is true of a manifest or a report, whose publisher stands for its content. All under one publisher mean the same,
+// though a retry may have other numbers for its parts, or another time of sending.
+func (r Record) IsAttempt() bool {
 	l, _, _ := r.CutLabel()
-	return r.Counter == 1 && strings.HasPrefix(l.Subject, FilePrefix) && !l.Removes
+	return r.Counter == 1 && (l.Sender != "" || strings.HasPrefix(l.Subject, FilePrefix) && !l.Removes)
 }
 
 func (l Label) isBareEvent() bool { return l.Trailer > 0 && l == l.WithoutSubject() }

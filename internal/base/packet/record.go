@@ -20,7 +20,7 @@ type Record struct {
 	Bulk      bool   // it took only the room that all others left, as a part of a file does
 	// Labelled says that Body starts with a Label. So whatever compares, compresses or recovers bodies does so for labels too.
 	Labelled bool
-	// Echo says that an earlier update has brought its Event, or ended its put, from another side of a split. Readers get it empty.
+	// Echo says that an earlier update from another side of a split has its Event, or is another attempt at it. Readers get it empty.
 	Echo bool
 	// Time is the post's wall clock when it first sent the update's end. It is zero in packets before version 4.
 	Time time.Time

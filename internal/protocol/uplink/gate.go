@@ -162,7 +162,7 @@ func (g *gate) advance(now time.Duration, l *line, a *arrival) {
 
 func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 	offer := ledger.Offer{
-		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0),
+		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0), Alike: true,
 		Body: a.body, Label: a.label, Urgent: l.Urgent && !a.label.Rank.IsStatement(), Streamed: !l.Urgent, New: !a.mayRepeat || g.Stream.HasRead(a.pieces[0].Since),
 		Done: func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
 	}

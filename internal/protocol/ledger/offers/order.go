@@ -257,9 +257,9 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, share float64) r
 		return rescue.InHole
 	case s == repeat.Unindexed || d.couldPass(t) || retrying && d.awaitsRetry(now) || !d.judgeEcho(now, t):
 		return rescue.Busy
-	case seq > 0 && s != repeat.Unreadable && record.IsManifest():
-		t.Echo = true // another attempt at its put has ended here
-	case d.byName.has(t.name()) && record.IsManifest():
+	case seq > 0 && s != repeat.Unreadable && record.IsAttempt():
+		t.Echo = true // readers have another attempt
+	case d.byName.has(t.name()) && record.IsAttempt():
 		return rescue.Busy
 	}
 	d.enqueue(t, d.node.Holds())

@@ -47,8 +47,8 @@ func (x *Indexer) find(now time.Duration, r packet.Record, isWanted func(packet.
 		switch found, _, whole := x.bodies.Update(x.packet, n, p, end); {
 		case !whole:
 			return Unreadable
-		case found.Echo && !r.Recovered && found.IsManifest():
-			return Absent // so a retry is answered with the manifest that readers got
+		case found.Echo && !r.Recovered && found.IsAttempt():
+			return Absent // so a retry is answered with the attempt that readers got
 		case isWanted(found):
 			return Present
 		case found.Recovered:
