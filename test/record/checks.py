@@ -1,0 +1,233 @@
+"""Judges a record by the promises. To judge a saved one again: checks.py record.ndjson
+
+Each check yields a promise's name, whether it was kept in one instance, and the evidence.
+"""
+import collections, datetime, json, math, sys
+
+
+def number(cursor):
+    return int(cursor.split("@")[0])
+
+
+def place(cursor):
+    _, term, nonce = cursor.split(".")
+    return int(term), int(nonce, 16), number(cursor)
+
+
+def seconds(update):
+    return datetime.datetime.fromisoformat(update["time"].replace("Z", "+00:00")).timestamp()
+
+
+def node_of(member):
+    return 0 if member == "post" else int(member.split("-")[1])
+
+
+def grouped(entries, key):
+    groups = collections.defaultdict(list)
+    for entry in entries:
+        groups[entry.get(key)].append(entry)
+    return groups
+
+
+class Record:
+    def __init__(self, entries):
+        self.of = grouped(entries, "kind")
+        self.final = [e["update"] for e in self.of["final"]]
+        self.made = {e["name"]: e for e in self.of["made"]}
+        self.copies = grouped(self.final, "name")
+        self.at_cursor = {u["cursor"]: u for u in [e["update"] for e in self.of["read"]] + self.final}
+        self.branched = bool(self.of["branch"]) or any("origin" in u for u in self.final)
+
+    def answered(self, kind):
+        return [e for e in self.of[kind] if e["code"] == 200]
+
+    def lost_disk(self, node, since, until=math.inf):
+        return any(e["node"] == node and since < e["at"] < until for e in self.of["disk lost"])
+
+    def out_of_reach(self, node, since, until):
+        """Whether the node was stopped, or had no link, for all of that time."""
+        def ended(kind, after):
+            return any(node in e["nodes"] and after < e["at"] < until for e in self.of[kind])
+        return any(node in e["nodes"] and e["at"] < since and not ended(end, e["at"])
+                   for start, end in (("stopped", "started"), ("alone", "joined")) for e in self.of[start])
+
+
+def operation(r):
+    yield "operation", bool(r.final), "the stream is empty"
+    for e in r.of["trouble"] + r.of["hole"]:
+        yield "operation", False, e
+
+
+def stream(r):
+    for seq, u in enumerate(r.final, 1):
+        yield "prefix/consecutive", u["seq"] == seq, u
+    for u in r.at_cursor.values():
+        if u["name"] and not u.get("subject", "").startswith("files/"):
+            made = r.made.get(u["name"], {})
+            yield "prefix/as-sent", all((u.get(f) or None) == (made.get(f) or None) for f in ("sha", "urgent", "subject", "sender")), (u, made)
+            yield "durable/delivered", bool(r.copies[u["name"]]), u
+    for who, events in grouped(sorted(r.of["read"] + r.of["branch"], key=lambda e: e["at"]), "who").items():
+        held = []
+        for e in events:
+            if e["kind"] == "branch":
+                held = [u for u in held if u["seq"] <= number(e["resume"])]
+            else:
+                held.append(e["update"])
+                yield "prefix/one-cursor", e["update"] == r.at_cursor[e["update"]["cursor"]], e
+        held = [u for u in held if u["seq"] <= len(r.final)]
+        due = [u for u in r.final if who.startswith("stream") or u.get("urgent")]
+        yield "prefix/agreement", held == due, (who, len(held), len(due), next(((a, b) for a, b in zip(held, due) if a != b), None))
+
+
+def publishing(r):
+    for e in r.answered("publish"):
+        name = e["key"] if e["key"] in r.made else ""  # a removal has no body
+        if name:
+            yield "durable/once", len(r.copies[name]) == 1, (e, r.copies[name])
+        if u := r.at_cursor.get(e["answer"]["cursor"]):
+            yield "prefix/number", u["name"] == name, (e, u)
+    for tries in grouped(r.of["publish"] + r.of["put"], "key").values():
+        for e in tries:
+            if e["code"] == 200:
+                yield "durable/cut-off-post", not r.out_of_reach(e["node"], tries[0]["began"], e["at"]), e
+
+
+def in_order(promise, updates):
+    updates = [u for u in updates if not u.get("recovered")]
+    for a, b in zip(updates, updates[1:]):
+        yield promise, int(a["name"].split("-")[1]) < int(b["name"].split("-")[1]), (a, b)
+
+
+def following(r):
+    for name in r.made:
+        if name.startswith("line-"):
+            yield "follow/once", len(r.copies[name]) == 1, (name, r.copies[name])
+    yield from in_order("follow/order", [u for u in r.final if u["name"].startswith("line-")])
+
+
+def reports(r):
+    queued = {name: tries[-1] for name, tries in grouped(r.answered("send"), "key").items()}
+    latest = {r.made[name]["subject"]: name for name in queued}
+    for name, e in queued.items():
+        made = r.made[name]
+        copies = [u for u in r.copies[name] if "origin" in u or not u.get("recovered")]  # the others restate a value
+        yield "reports/once", len(copies) <= 1, copies
+        replaceable = made["subject"] and not made["urgent"] and latest[made["subject"]] != name
+        if not replaceable and not r.lost_disk(e["node"], e["began"]):
+            yield "reports/kept", bool(r.copies[name]), e
+    for e in r.answered("await"):
+        if e["answer"]["status"] == "accepted":
+            u = r.at_cursor.get(e["answer"]["cursor"])
+            yield "reports/accepted", bool(r.copies[e["name"]]) and (not u or u["name"] == e["name"]), (e, u)
+    for node in {e["node"] for e in queued.values()}:
+        if not r.lost_disk(node, 0):
+            yield from in_order("reports/order", [u for u in r.final if u["name"].startswith(f"report{node}-")])
+    for e in r.of["state"]:
+        for subject, name in latest.items() if e["end"] else ():
+            if subject and r.copies[name]:
+                yield "reports/latest", e["values"].get(subject) == name, (e["node"], subject, e["values"].get(subject), name)
+
+
+def receipts(r):
+    tries, saved, last = grouped(r.of["ack"], "name"), r.answered("ack"), {}
+    for e in r.answered("roll"):
+        lists, name = e["answer"], e["answer"].get("text", "").split(" ")[0] or r.at_cursor[e["answer"]["cursor"]]["name"]
+        listed = sorted(map(node_of, lists["acknowledged"] + lists["received"] + lists["missing"]))
+        yield "receipts/one-list", listed == [n for n in range(7) if n != e["node"]], e
+        for node in map(node_of, lists["acknowledged"]):
+            yield "receipts/only-acknowledged", any(t["node"] == node and t["began"] < e["at"] and t["code"] != 404 for t in tries[name]), (node, e)
+        for node in map(node_of, lists["received"]):
+            yield "receipts/only-received", not r.out_of_reach(node, r.made[name]["at"], e["at"]), (node, e)
+        if e.get("end"):
+            last[name] = e
+    for name in r.made:
+        if name.startswith("order"):
+            yield "receipts/all-received", name in last and not last[name]["answer"]["missing"], (name, last.get(name))
+    for ack in saved:
+        if (e := last.get(ack["name"])) and e["node"] != ack["node"] and not r.lost_disk(ack["node"], ack["began"]):
+            yield "receipts/all-acknowledged", ack["node"] in map(node_of, e["answer"]["acknowledged"]), (ack, e)
+    first_cursors = {u.get("origin", cursor): u["name"] for cursor, u in r.at_cursor.items()}
+    for e in r.answered("acks"):
+        names = {first_cursors.get(cursor) for cursor in e["answer"]}
+        for ack in saved:
+            if ack["node"] == e["node"] and ack["at"] < e["began"] and not r.lost_disk(e["node"], ack["began"], e["at"]):
+                yield "receipts/remembered", ack["name"] in names, (ack, e["at"])
+
+
+def fold(updates):
+    """The update with the latest place for each subject. Crews' subjects go by another rule."""
+    table = {}
+    for u in updates:
+        if (subject := u.get("subject")) and not subject.startswith("crews/"):
+            table[subject] = max(u, table.get(subject, u), key=lambda v: place(v.get("origin", v["cursor"])))
+    return table
+
+
+def times(updates):
+    return (seconds(u) for u in updates if not u.get("recovered"))
+
+
+def state(r):
+    at_number = grouped(r.at_cursor.values(), "seq")
+    kept = {u["cursor"] for u in r.final}
+    standing = {place(cursor)[0] for cursor in kept} - {place(cursor)[0] for cursor in r.at_cursor.keys() - kept}
+    for e in r.of["state"]:
+        yield "state/whole", not e["partial"], (e["node"], e["at"])
+        seq = number(e["cursor"] or "0")
+        if not r.branched or e["term"] in standing:
+            yield "state/fresh", seq >= e["delivered"], (e["node"], e["at"], e["cursor"], e["delivered"])
+        if e["end"]:
+            yield "state/fresh", seq >= len(r.final), (e["node"], e["cursor"], len(r.final))
+        if not 0 < seq <= len(r.final) or r.final[seq - 1]["cursor"] != e["cursor"]:
+            continue  # it is the state of a branch
+        table = fold(r.final[:seq])
+        # Values expire by packets' times. Readers do not see those of empty packets or recovered updates, so they are only bounded.
+        earliest = next(times(reversed(r.final[:seq])), 0)
+        latest = min(e.get("wall", math.inf), max([next(times(r.final[seq:]), math.inf), *times(at_number[seq + 1])]))
+        for subject in table.keys() | {s for s in e["values"] if not s.startswith("crews/")}:
+            u = table.get(subject, {"removed": True})
+            deadline = seconds(u) + u["expires_s"] if "expires_s" in u else math.inf
+            gone = u.get("removed") or deadline < earliest
+            right = [None] if gone else [u["name"]] + [None] * ("expires_s" in u and deadline <= latest)
+            yield "state/exact", e["values"].get(subject) in right, (e["node"], e["at"], e["cursor"], subject, e["values"].get(subject), u)
+
+
+def files(r):
+    versions, table = grouped(r.of["version"], "file"), fold(r.final)
+    for name, made in versions.items():
+        listed = [u["name"] for u in r.final if u.get("subject") == f"files/{name}"]
+        put = [e["sha"] for e in made]
+        yield "files/once", sorted(listed) == sorted(put), (name, [(s, put.count(s), listed.count(s)) for s in {*put, *listed} if put.count(s) != listed.count(s)])
+        if not r.branched:
+            yield "files/once", listed == put, (name, "out of order")
+    for e in r.answered("put"):
+        u = r.at_cursor.get(e["answer"]["cursor"])
+        yield "files/answer", e["answer"]["sha256"] == e["sha"] and (not u or (u["name"], u.get("subject")) == (e["sha"], f"files/{e['file']}")), (e, u)
+    for e in r.of["get"]:
+        yield "files/kept", e["code"] != 410, e
+        if e["code"] in (200, 206):
+            yield "files/bytes", e["sha"] == e["etag"] and any(v["sha"] == e["sha"] and v["at"] < e["at"] for v in versions[e["file"]]), e
+            if e["end"]:
+                yield "files/latest", e["sha"] == table[f"files/{e['file']}"]["name"], e
+
+
+def report(entries):
+    """Prints how often each promise was judged, and the first evidence against it. Returns those that were broken."""
+    record, judged, broken = Record(entries), collections.Counter(), collections.defaultdict(list)
+    for check in (operation, stream, publishing, following, reports, receipts, state, files):
+        before = judged.total()
+        for promise, kept, evidence in check(record):
+            judged[promise] += 1
+            if not kept:
+                broken[promise].append(evidence)
+        if judged.total() == before:
+            broken["operation"].append(f"{check.__name__} had nothing to judge")
+    for promise, count in sorted(judged.items()):
+        against = broken.get(promise, [])
+        print(f"{promise}: {f'BROKEN {len(against)} of' if against else 'kept'} {count}", *(f"\n    {str(e)[:1200]}" for e in against[:3]))
+    return sorted(broken)
+
+
+if __name__ == "__main__":
+    with open(sys.argv[1]) as lines:
+        sys.exit(bool(report([json.loads(line) for line in lines])))

@@ -1,0 +1,52 @@
+"""One trial, in namespaces of its own: trial.py PROGRAM SEED FOLDER"""
+import collections, glob, json, os, random, shutil, sys, time
+
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../open/kit"))
+from stage import HOME, accepting, finish, mesh, now
+
+import checks
+from clients import Clients
+from faults import Faults
+
+SEED, OUT = int(sys.argv[2]), sys.argv[3]
+POSTS = [0, 1, 4]  # the post and its spares
+LINKS = [(0, 1), (0, 2), (1, 2), (2, 3), (3, 4), (4, 5), (4, 6), (5, 6)]
+SHORTCUTS = [(0, 6), (1, 5), (3, 5), (0, 3), (1, 3), (2, 6)]
+FAULT_SECONDS = 130
+
+rng, record = random.Random(SEED), []
+site = mesh(7, LINKS + rng.sample(SHORTCUTS, rng.randint(1, 3)), rate=rng.choice([200, 400, 400, 0]), spares=POSTS[1:])
+site.padded = False
+
+
+def clock():
+    return now() - site.began
+
+
+def note(kind, **fields):
+    record.append(dict(kind=kind, at=clock(), **fields))
+    if kind == "trouble":
+        site.say(fields["what"], fault=False)
+
+
+site.start(*site.nodes)
+accepting(site)
+clients = Clients(site, POSTS, SEED, note, clock)
+faults = Faults(site, POSTS, rng, note, promotions=SEED % 2 == 0)
+clients.start()
+time.sleep(5)
+faults.back_up(*site.nodes)
+while clock() < FAULT_SECONDS and faults.round():
+    pass
+clients.stop_sending()
+faults.mend()
+clients.read_the_end(faults.post())
+
+record = list(record)
+with open(f"{OUT}/record.ndjson", "w") as file:
+    file.writelines(json.dumps(entry) + "\n" for entry in record)
+for log in glob.glob(f"{HOME}/*.log"):
+    shutil.copy(log, OUT)
+broken = checks.report(record)
+counts = collections.Counter(entry["kind"] for entry in record)
+finish(not broken, f"{site.faults} faults, {counts['final']} updates, {len(record)} entries; broken: {', '.join(broken) or 'none'}")
