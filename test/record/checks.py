@@ -61,6 +61,7 @@ def operation(r):
 def stream(r):
     for seq, u in enumerate(r.final, 1):
         yield "prefix/consecutive", u["seq"] == seq, u
+        yield "prefix/time", "time" in u, u
     for u in r.at_cursor.values():
         if u["name"] and not u.get("subject", "").startswith("files/"):
             made = r.made.get(u["name"], {})
@@ -183,7 +184,7 @@ def state(r):
         table = fold(r.final[:seq])
         # Values expire by packets' times. Readers do not see those of empty packets or recovered updates, so they are only bounded.
         earliest = next(times(reversed(r.final[:seq])), 0)
-        latest = min(e.get("wall", math.inf), max([next(times(r.final[seq:]), math.inf), *times(at_number[seq + 1])]))
+        latest = min(e["wall"], max([next(times(r.final[seq:]), math.inf), *times(at_number[seq + 1])]))
         for subject in table.keys() | {s for s in e["values"] if not s.startswith("crews/")}:
             u = table.get(subject, {"removed": True})
             deadline = seconds(u) + u["expires_s"] if "expires_s" in u else math.inf

@@ -1,0 +1,31 @@
+# The recorded check
+
+Do `publish --follow`, receipts, reports, the state and files keep their promises on real nodes that fail? An independent tester (a model) listed those from the manual, and wrote [the check](../docs/laboratory/record.md) before reading their code.
+
+## What it found
+
+Twenty trials ran on ac139909, on a machine with ten times more work than cores. None lost anything.
+
+- In three, [a retried put ended twice](bugs/retried-put-after-a-branch.md), which could bring back an old file.
+- [Restated reports had no time](bugs/restated-report-has-no-time.md).
+
+Eight more ran with the first of those fixed. In one, [a keyed report came twice](bugs/keyed-report-comes-twice-after-a-split.md).
+
+**One false alarm.** The first check of expiry bounded the state's time by the next update's, even if that was on another branch. A recovered update also keeps its old time. The bound now comes from the next new update, and the time of reading.
+
+**Do the checks bite?** Fourteen wrong answers were planted in a saved record, one at a time. Each was caught by the check meant for it.
+
+## Earlier testers' scripts
+
+164 of the 171 scripts for losses, wrong answers and security passed on 684d1f2a. The other seven are out of date, and each has a Go test in its place.
+
+| Script | Why it fails | With that step ported |
+| --- | --- | --- |
+| `later-promotion-has-the-earlier-place` | It compares places without their nonces. | Passes |
+| `photo-under-limit-dropped` | It reads a large photo as JSON. | Passes |
+| `recovery-lets-in-a-revoked-thief`, `read-stops-at-a-void-term-on-an-upgraded-site` | They count on the old numbering of terms. | Pass |
+| `rerun-puts-old-readings-after-new-ones` | It tries each request once. A split can make the post wait 15 s, as the manual says. | Passed 6 of 7. In the other, a later request that it tries once was not accepted. |
+| `restart-forgets-damage-and-last-copy-is-shed` | The post mends the damage before the script can use it. | Not ported |
+| `flipped-bit-moves-marker` | The spool has a new format. | Not ported |
+
+Seed 17 of an earlier load script fails on the warning "cannot take over". The warning is true. Its split leaves each of two spares with one tablet and no post for 20 s, and all 34 sightings fall between 12 s into that split and 0.3 s after it. The script allows no such warning.
