@@ -40,6 +40,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Trials that passed by luck](trials-that-passed-by-luck.md) | Let less in after a fall of the cut, keep the peak through lumps, and plan more slack while queues stand. | Two trials pass 12 of 12 seeds, from 8 and 9; one that fades passes 7, from 4 |
 | [Riding out dips](riding-out-dips.md) | Each tablet queues its own dips, and the post follows only a backlog that lasts. On a deep site it listens to the nearest one. | A bad hour leaves tablets 2 to 3 s stale, from 15 s |
 | [A deep site under churn](a-deep-site-under-churn.md) | Tablets measure their own gain, and a lost link hides nothing beyond it. Not kept as it stands. | A valley of 55 hops was 5.3 s stale, from 9.6 s, but slow channels got half |
+| [A far end that comes and goes](a-far-end-that-comes-and-goes.md) | When the least rank falls, other tablets are being heard, and the cut has not collapsed. | A valley of 900 is 4.5 to 5.1 s stale, from 5.6 to 8.8; one of 6,000 is 5 s |
 | [Fades and the plan](fades-and-the-plan.md) | Raise a low plan though queues stand, and keep the window steady. No order of service helps. | The trial that fades passes 17 of 20 seeds, from 12 |
 
 ## Choosing links

@@ -1,6 +1,6 @@
 # A deep site under churn
 
-**This is not in the product.** It is kept as [a patch](lost/a-deep-site-under-churn.patch), apart from concluding a search from its highest peak. It halved the rate on slow shared channels, and failed four long tests of the simulator:
+**This is not in the product,** though [some of its parts now are](a-far-end-that-comes-and-goes.md). It is kept as [a patch](lost/a-deep-site-under-churn.patch), apart from concluding a search from its highest peak. It halved the rate on slow shared channels, and failed four long tests of the simulator:
 `TestLossyAndDeepChannelsKeepEveryPromise`, `TestACrowdOfAHundredGetsWhatCopiesCouldCarry`, `TestASpeakerStopsWhileNobodyHearsIt` and `TestABlockOnAFullPathDoesNotHoldUpItsReader`.
 The cause is untraced. Putting back the old condition of the restraint changed none of them. What follows describes the patch.
 
