@@ -29,10 +29,12 @@ These are valleys of 900 on 20 km, for 172 s, with one run of each of three seed
 
 I took the hidden far end for the root, and was wrong. Hearing it is far worse, presumably because the post then follows the worst dip of many more tablets.
 
-J gains nothing alone over the whole run, though it shortened the wait after the first shift on every seed. I kept it because every combination that I measured had it. I and G were not measured alone.
+J gains nothing alone over the whole run, though it shortened the wait after the first shift on every seed. I kept it because every combination that I measured had it. Changes I and G were not measured alone.
 The longest wait in the 20 s with the takeover was 4.0 to 4.3 s without them, and 3.4 to 3.9 s with them.
 
 The earlier patch used a tablet's gain everywhere. B uses it only after the least rank has fallen, which a still site seldom shows.
+
+Change I applies only to rosters of 64 or more. On smaller ones I had measured no gain from it, and it made two kept trials fail. That limit mends neither: [both fail on other seeds](bugs/two-kept-returns-pass-by-luck.md).
 
 ## Results on new seeds
 

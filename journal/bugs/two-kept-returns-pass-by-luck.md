@@ -1,0 +1,16 @@
+# Two kept trials in which a tablet catches up fail on other seeds
+
+- State: open
+- Kind: promise
+- Case: its test
+- Found by: [a change of the governor's timing](../a-far-end-that-comes-and-goes.md), which made both fail on their own seeds
+- Test: `test/open/links/two-kept-returns-pass-by-luck.py`
+
+| trial | other seeds that fail | how |
+| --- | --- | --- |
+| `history-beside-a-trickle` | 4 of 6 | On three, the returning tablet's backlog does not shrink for 20 s. On one, another tablet is 7.6 s late. |
+| `a-second-of-history` | 3 of 24 | A tablet gets as little as 15% of the cut. On two it also lacks 7 and 19 s of the stream, which breaks `admission`. |
+
+Without that change, the first fails on the same four seeds. The second fails on one of the 24, and only just, so the change may have made it worse.
+
+The first has not been traced. On seed 26 of the second, the tablet stops gaining on its backlog at 75 s, though it holds the post to 11 packets/s or less. Why is not known.
