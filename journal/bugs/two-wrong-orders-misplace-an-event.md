@@ -18,3 +18,6 @@ A reader sees the same bytes in both runs. A rule that is right in the first is 
 | Have the bridges agree on a clock of their own | Two bridges that start on different sides of a split cannot. They might measure their offset when they meet, but not if one has lost power since. |
 
 **Why it is open.** The last design would narrow the fault, and has not been built. So a second reader accepts "no fix" only for bridges that never share a clock.
+
+It is no small change. A bridge writes its stamp into an event's body as it takes the event, so one that waits or is stranded is stamped before any offset can be known.
+Readers would need each pair of bridges' offset at that time. That takes a new kind of record, which must also outlast a step of either clock.
