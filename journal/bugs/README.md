@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 26
+## Open: 27
 
 | Kind | Bug |
 | --- | --- |
@@ -49,7 +49,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 715
+## Fixed: 716
 
 | Kind | Bug |
 | --- | --- |
