@@ -113,7 +113,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Crews answer](crews-answer.md) | Leave a report in its sender's custody, carry it uphill in signed pieces, and give each a name of its own. | Reports alone fill 90% of the cut on two paths, and as little as 8% on other sites |
 | [The state is in the log](state-in-the-log.md) | Write the table of subjects into the log as pages, and keep no removals in it. | After 3 million updates, a new tablet on 100 packets/s is exact in 7 to 11 s |
 | [The reader nearest the present goes first](nearest-the-present-first.md) | History gives way to the state, tablets jump to a cursor and over short packets, and the map watches the state. | A slow tablet's map has 20,000 features in 21 s, where it had 15 in a minute |
-| [The state yields to a stream that will bring it](the-state-yields.md) | After a lull, and for what a settled tablet has shed, the reader of the state takes only spare frames. | 200,000 subjects are exact in 38 s, where they took 130 |
+| [The state yields to a stream that will bring it](the-state-yields.md) | After a lull, and for what a settled tablet has shed, the reader of the state takes only spare frames. | 200,000 subjects are exact in 33 to 56 s, where they took 130 |
 | [Files lie in the log](files-in-the-log.md) | Name each part by its hash, and pause for a returning tablet as late as will do. A changed minimum rate is a signed fact. | 200 MB gets 95% of what the stream leaves, whose p99 is 1.2 s |
 
 ## Losing the post

@@ -55,7 +55,7 @@ With 200,000 GeoJSON points published flat out, the post peaked at 134 to 141 MB
 | --- | --- | --- |
 | The encoder follows its chains only 256 KB back | 11 MB | |
 | An entry is kept as its differences from a model of its kind | 19 MB | 97 to 103 MB, in four runs |
-| Each difference takes two bytes less, and the number is not kept twice | 14 of an entry's 79 bytes | 92 to 95 MB, in three |
+| Each difference takes two bytes less, and the number is not kept twice | 14 of an entry's 79 bytes | 92 to 95 MB in four runs, and [more in two](bugs/post-passes-100-mb.md) |
 
 A change to the table then took 1.3 to 3.5 times as long, in three pairs of runs on an overloaded machine. Random values save only the fields before them.
 Compressed leaves were not built, since each change would expand and compress a whole leaf. A shorter header alone was reckoned to save 9 MB, which is too little.

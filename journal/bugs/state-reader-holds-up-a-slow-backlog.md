@@ -1,0 +1,12 @@
+# Behind a slow link, a long backlog stands still beside readers of the state and of orders
+
+- State: open
+- Kind: promise
+- Case: its test
+- Found by: the campaign's seed 1152921504607624043
+- Test: `test/open/links/state-reader-holds-up-a-slow-backlog.py`
+
+Two tablets are 11,500 updates behind, on a link of 40 packets/s. Every third update is urgent. A reader of the state joins on one of them at 65 s, and needs about 550 packets of pages.
+From 74 to 94 s their readers of everything get nothing, and the post's pace falls to between 6 and 29.
+
+It has not been traced. Orders and pages both go before history, which is the likely cause. The state [yields](../the-state-yields.md) only after a lull, or on a tablet that has kept up. The seed also missed `rate` before that change.
