@@ -9,4 +9,6 @@
 Two tablets are 11,500 updates behind, on a link of 40 packets/s. Every third update is urgent. A reader of the state joins on one of them at 65 s, and needs about 550 packets of pages.
 From 74 to 94 s their readers of everything get nothing, and the post's pace falls to between 6 and 29.
 
-It has not been traced. Orders and pages both go before history, which is the likely cause. The state [yields](../the-state-yields.md) only after a lull, or on a tablet that has kept up. The seed also missed `rate` before that change.
+Before the state [yielded after a lull](../the-state-yields.md), the trial got 44% of its cut. That miss has not been traced. Orders and pages both go before history, which is the likely cause.
+
+**That rule made it worse:** with only it taken out, the trial gets 44% again. It seems that the slowed post looks like a lull, so the state crawls, and history gives way to the state all that time.
