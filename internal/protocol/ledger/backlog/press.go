@@ -60,6 +60,9 @@ func (b *Backlog) look(now time.Duration) {
 	b.crowdedOut = fetched < gained/4
 	b.made = [2]float64{b.made[1], float64(made) / span}
 	b.sweeps.look(now, fetched > 0 && b.made[1] < lullRate, b.isLittle(behind, promise.Delay))
+	if w != nil && w.seq != onward { // that reader gives way to the state, so both would crawl
+		b.sweeps.expectedUntil = 0
+	}
 	if w != nil && w.packet < b.passed && !b.node.Posting() {
 		longest := b.intake * longBacklog.Seconds()
 		w.mostLacking = max(w.mostLacking, float64(w.lacking+behind))
