@@ -23,7 +23,7 @@ The first guess was that the post slowed for the gap. It also slowed for the liv
 
 The last row came from the test. With the whole sweep on its disk, a simulated tablet went on fetching the older pages for 7 s. That took 16 s in all, and now takes 8 to 11.
 
-The price is that the picture can be whole later: in 8.8 s for 7.5, where a simulated tablet joins in a lull. And a post that is held back can look like one in a lull, which made [one failing trial worse](bugs/state-reader-holds-up-a-slow-backlog.md).
+The price is that the picture can be whole later: in 8.8 s for 7.5, where a simulated tablet joins in a lull. And a post that is held back can look like one in a lull, which made [one failing trial worse](bugs/state-reader-holds-up-a-slow-backlog.md). So the rule is off while another reader waits in a gap.
 
 ## On a full site
 

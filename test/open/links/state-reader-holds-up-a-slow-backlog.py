@@ -1,4 +1,4 @@
-"""Behind a slow link, a long backlog stands still beside readers of the state and of orders."""
+"""Behind a slow link, a long backlog misses its rate beside readers of the state and of orders."""
 import pathlib
 
 from simulated import judge
