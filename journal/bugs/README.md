@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 29
+## Open: 30
 
 | Kind | Bug |
 | --- | --- |
@@ -32,6 +32,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A post forgets an acknowledgement that its tablet can no longer repeat](post-forgets-an-acknowledgement.md) |
 | promise | [The post can take over 100 MB while 200,000 subjects are published flat out](post-passes-100-mb.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
+| promise | [A row of cells sometimes gets the rate of one link](row-of-cells-loses-a-link.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
 | promise | [Two kept trials in which a tablet catches up fail on other seeds](two-kept-returns-pass-by-luck.md) |
