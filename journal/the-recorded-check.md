@@ -15,6 +15,10 @@ Eight more ran with the first of those fixed. In one, [a keyed report came twice
 
 **Do the checks bite?** Fourteen wrong answers were planted in a saved record, one at a time. Each was caught by the check meant for it.
 
+## After the last fixes
+
+`test/record/run.py` passed all eight trials on ef961c58 in one run, with 183 faults and 53,400 updates. Ten other seeds had passed just before, with all three fixes. The two duplicates needed rare races, so their own tests are the better evidence that they are gone.
+
 ## Earlier testers' scripts
 
 164 of the 171 scripts for losses, wrong answers and security passed on 684d1f2a. The other seven are out of date, and each has a Go test in its place.

@@ -17,4 +17,4 @@ The checker knew manifests by their bytes, so it could not see this. It now coun
 
 **Not taken.** Leaving the second out of the log. A branch's holders look for its very bytes before they delete it, so they would have kept it for good.
 
-**Cost.** Readers get one empty update.
+**Cost.** Readers get one empty update. If no reader saw an echo's origin, the checker takes the first manifest that was never delivered, which may be another put's.
