@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 30
+## Open: 31
 
 | Kind | Bug |
 | --- | --- |
@@ -23,6 +23,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | promise | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
+| promise | [Flat out, the example levee of 800 misses `delay`](long-levee-is-late.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in 300](lossy-channel-misses-its-rate.md) |
 | promise | [A post that dies as it takes its role back costs its stand-in the role](lost-hand-back-counts-as-needless.md) |
 | promise | [A crowd on a full channel misses its rate when it changes a link](new-link-slows-a-trickling-crowd.md) |
