@@ -2,27 +2,37 @@
 
 Each check yields a promise's name, whether it was kept in one instance, and the evidence.
 """
-import collections, datetime, json, math, sys
+import collections
+import datetime
+import json
+import math
+import operator
+import sys
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+Fields = dict[str, Any]
+Verdicts = Iterator[tuple[str, bool, object]]
 
 
-def number(cursor):
+def number(cursor: str) -> int:
     return int(cursor.split("@")[0])
 
 
-def place(cursor):
+def place(cursor: str) -> tuple[int, int, int]:
     _, term, nonce = cursor.split(".")
     return int(term), int(nonce, 16), number(cursor)
 
 
-def seconds(update):
+def seconds(update: Fields) -> float:
     return datetime.datetime.fromisoformat(update["time"].replace("Z", "+00:00")).timestamp()
 
 
-def node_of(member):
+def node_of(member: str) -> int:
     return 0 if member == "post" else int(member.split("-")[1])
 
 
-def grouped(entries, key):
+def grouped(entries: Iterable[Fields], key: str) -> dict[Any, list[Fields]]:
     groups = collections.defaultdict(list)
     for entry in entries:
         groups[entry.get(key)].append(entry)
@@ -30,7 +40,7 @@ def grouped(entries, key):
 
 
 class Record:
-    def __init__(self, entries):
+    def __init__(self, entries: list[Fields]) -> None:
         self.of = grouped(entries, "kind")
         self.final = [e["update"] for e in self.of["final"]]
         self.made = {e["name"]: e for e in self.of["made"]}
@@ -38,27 +48,27 @@ class Record:
         self.at_cursor = {u["cursor"]: u for u in [e["update"] for e in self.of["read"]] + self.final}
         self.branched = bool(self.of["branch"]) or any("origin" in u for u in self.final)
 
-    def answered(self, kind):
+    def answered(self, kind: str) -> list[Fields]:
         return [e for e in self.of[kind] if e["code"] == 200]
 
-    def lost_disk(self, node, since, until=math.inf):
+    def lost_disk(self, node: int, since: float, until: float = math.inf) -> bool:
         return any(e["node"] == node and since < e["at"] < until for e in self.of["disk lost"])
 
-    def out_of_reach(self, node, since, until):
+    def out_of_reach(self, node: int, since: float, until: float) -> bool:
         """Whether the node was stopped, or had no link, for all of that time."""
-        def ended(kind, after):
+        def ended(kind: str, after: float) -> bool:
             return any(node in e["nodes"] and after < e["at"] < until for e in self.of[kind])
         return any(node in e["nodes"] and e["at"] < since and not ended(end, e["at"])
                    for start, end in (("stopped", "started"), ("alone", "joined")) for e in self.of[start])
 
 
-def operation(r):
+def operation(r: Record) -> Verdicts:
     yield "operation", bool(r.final), "the stream is empty"
     for e in r.of["trouble"] + r.of["hole"]:
         yield "operation", False, e
 
 
-def stream(r):
+def stream(r: Record) -> Verdicts:
     for seq, u in enumerate(r.final, 1):
         yield "prefix/consecutive", u["seq"] == seq, u
         yield "prefix/time", "time" in u, u
@@ -67,8 +77,8 @@ def stream(r):
             made = r.made.get(u["name"], {})
             yield "prefix/as-sent", all((u.get(f) or None) == (made.get(f) or None) for f in ("sha", "urgent", "subject", "sender")), (u, made)
             yield "durable/delivered", bool(r.copies[u["name"]]), u
-    for who, events in grouped(sorted(r.of["read"] + r.of["branch"], key=lambda e: e["at"]), "who").items():
-        held = []
+    for who, events in grouped(sorted(r.of["read"] + r.of["branch"], key=operator.itemgetter("at")), "who").items():
+        held: list[Fields] = []
         for e in events:
             if e["kind"] == "branch":
                 held = [u for u in held if u["seq"] <= number(e["resume"])]
@@ -80,7 +90,7 @@ def stream(r):
         yield "prefix/agreement", held == due, (who, len(held), len(due), next(((a, b) for a, b in zip(held, due) if a != b), None))
 
 
-def publishing(r):
+def publishing(r: Record) -> Verdicts:
     for e in r.answered("publish"):
         name = e["key"] if e["key"] in r.made else ""  # a removal has no body
         if name:
@@ -93,20 +103,20 @@ def publishing(r):
                 yield "durable/cut-off-post", not r.out_of_reach(e["node"], tries[0]["began"], e["at"]), e
 
 
-def in_order(promise, updates):
+def in_order(promise: str, updates: list[Fields]) -> Verdicts:
     updates = [u for u in updates if not u.get("recovered")]
     for a, b in zip(updates, updates[1:]):
         yield promise, int(a["name"].split("-")[1]) < int(b["name"].split("-")[1]), (a, b)
 
 
-def following(r):
+def following(r: Record) -> Verdicts:
     for name in r.made:
         if name.startswith("line-"):
             yield "follow/once", len(r.copies[name]) == 1, (name, r.copies[name])
     yield from in_order("follow/order", [u for u in r.final if u["name"].startswith("line-")])
 
 
-def reports(r):
+def reports(r: Record) -> Verdicts:
     queued = {name: tries[-1] for name, tries in grouped(r.answered("send"), "key").items()}
     latest = {r.made[name]["subject"]: name for name in queued}
     for name, e in queued.items():
@@ -129,7 +139,7 @@ def reports(r):
                 yield "reports/latest", e["values"].get(subject) == name, (e["node"], subject, e["values"].get(subject), name)
 
 
-def receipts(r):
+def receipts(r: Record) -> Verdicts:
     tries, saved, last = grouped(r.of["ack"], "name"), r.answered("ack"), {}
     for e in r.answered("roll"):
         lists, name = e["answer"], e["answer"].get("text", "").split(" ")[0] or r.at_cursor[e["answer"]["cursor"]]["name"]
@@ -145,8 +155,8 @@ def receipts(r):
         if name.startswith("order"):
             yield "receipts/all-received", name in last and not last[name]["answer"]["missing"], (name, last.get(name))
     for ack in saved:
-        if (e := last.get(ack["name"])) and e["node"] != ack["node"] and not r.lost_disk(ack["node"], ack["began"]):
-            yield "receipts/all-acknowledged", ack["node"] in map(node_of, e["answer"]["acknowledged"]), (ack, e)
+        if (roll := last.get(ack["name"])) and roll["node"] != ack["node"] and not r.lost_disk(ack["node"], ack["began"]):
+            yield "receipts/all-acknowledged", ack["node"] in map(node_of, roll["answer"]["acknowledged"]), (ack, roll)
     first_cursors = {u.get("origin", cursor): u["name"] for cursor, u in r.at_cursor.items()}
     for e in r.answered("acks"):
         names = {first_cursors.get(cursor) for cursor in e["answer"]}
@@ -155,20 +165,20 @@ def receipts(r):
                 yield "receipts/remembered", ack["name"] in names, (ack, e["at"])
 
 
-def fold(updates):
+def fold(updates: list[Fields]) -> dict[str, Fields]:
     """The update with the latest place for each subject. Crews' subjects go by another rule."""
-    table = {}
+    table: dict[str, Fields] = {}
     for u in updates:
         if (subject := u.get("subject")) and not subject.startswith("crews/"):
             table[subject] = max(u, table.get(subject, u), key=lambda v: place(v.get("origin", v["cursor"])))
     return table
 
 
-def times(updates):
+def times(updates: Iterable[Fields]) -> Iterator[float]:
     return (seconds(u) for u in updates if not u.get("recovered"))
 
 
-def state(r):
+def state(r: Record) -> Verdicts:
     at_number = grouped(r.at_cursor.values(), "seq")
     kept = {u["cursor"] for u in r.final}
     standing = {place(cursor)[0] for cursor in kept} - {place(cursor)[0] for cursor in r.at_cursor.keys() - kept}
@@ -193,17 +203,19 @@ def state(r):
             yield "state/exact", e["values"].get(subject) in right, (e["node"], e["at"], e["cursor"], subject, e["values"].get(subject), u)
 
 
-def files(r):
+def files(r: Record) -> Verdicts:
     versions, table = grouped(r.of["version"], "file"), fold(r.final)
     for name, made in versions.items():
         listed = [u["name"] for u in r.final if u.get("subject") == f"files/{name}"]
         put = [e["sha"] for e in made]
-        yield "files/once", sorted(listed) == sorted(put), (name, [(s, put.count(s), listed.count(s)) for s in {*put, *listed} if put.count(s) != listed.count(s)])
+        miscounted = [(s, put.count(s), listed.count(s)) for s in {*put, *listed} if put.count(s) != listed.count(s)]
+        yield "files/once", sorted(listed) == sorted(put), (name, miscounted)
         if not r.branched:
             yield "files/once", listed == put, (name, "out of order")
     for e in r.answered("put"):
         u = r.at_cursor.get(e["answer"]["cursor"])
-        yield "files/answer", e["answer"]["sha256"] == e["sha"] and (not u or (u["name"], u.get("subject")) == (e["sha"], f"files/{e['file']}")), (e, u)
+        right = e["answer"]["sha256"] == e["sha"] and (not u or (u["name"], u.get("subject")) == (e["sha"], f"files/{e['file']}"))
+        yield "files/answer", right, (e, u)
     for e in r.of["get"]:
         yield "files/kept", e["code"] != 410, e
         if e["code"] in (200, 206):
@@ -212,9 +224,10 @@ def files(r):
                 yield "files/latest", e["sha"] == table[f"files/{e['file']}"]["name"], e
 
 
-def report(entries):
+def report(entries: list[Fields]) -> list[str]:
     """Prints how often each promise was judged, and the first evidence against it. Returns those that were broken."""
-    record, judged, broken = Record(entries), collections.Counter(), collections.defaultdict(list)
+    record, broken = Record(entries), collections.defaultdict(list)
+    judged: collections.Counter[str] = collections.Counter()
     for check in (operation, stream, publishing, following, reports, receipts, state, files):
         before = judged.total()
         for promise, kept, evidence in check(record):

@@ -2,18 +2,33 @@
 
 Each body starts with a name that no other has, such as order-7.
 """
-import base64, glob, hashlib, http.client, itertools, json, os, random, shutil, subprocess, threading, time, traceback
+import base64
+import glob
+import hashlib
+import http.client
+import itertools
+import json
+import os
+import random
+import shutil
+import subprocess
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterator
+from typing import Any
 
-from rig import ERRORS, until
+from checks import Fields
+from rig import ERRORS, Mesh, until
 
 PATIENCE = 90  # seconds for each thing that must happen "in the end"
 
 
-def sha(body):
+def sha(body: bytes) -> str:
     return hashlib.sha256(body).hexdigest()
 
 
-def brief(update):
+def brief(update: Fields) -> Fields:
     """An update, with a name and a hash in place of its body. A file's last update is named by the file's hash."""
     body = update.pop("text", "").encode() or base64.b64decode(update.pop("base64", ""))
     is_file = body and update.get("subject", "").startswith("files/")
@@ -21,19 +36,23 @@ def brief(update):
     return dict(update, name=name, sha=sha(body))
 
 
-def skewed(rng, count):
+def skewed(rng: random.Random, count: int) -> int:
     return int(count * rng.random() ** 3)
 
 
 class Clients:
-    def __init__(self, site, posts, seed, note, clock):
+    def __init__(self, site: Mesh, posts: list[int], seed: int, note: Callable[..., None], clock: Callable[[], float]) -> None:
         self.site, self.posts, self.seed, self.note, self.clock = site, posts, seed, note, clock
-        self.sending, self.senders, self.places, self.last_line, self.names_read = True, [], {}, None, set()
+        self.sending = True
+        self.senders: list[threading.Thread] = []
+        self.places: dict[str, Any] = {}
+        self.last_line: str | None = None
+        self.names_read: set[str] = set()
         self.patience = PATIENCE
 
-    def start(self):
+    def start(self) -> None:
         nodes = self.site.nodes
-        senders = [(self.write_log,), (self.follow_log,), (self.put_by_command,)]
+        senders: list[tuple[Any, ...]] = [(self.write_log,), (self.follow_log,), (self.put_by_command,)]
         senders += [(work, n) for work in (self.give_orders, self.set_values, self.put_files) for n in (0, 4)]
         senders += [(self.send_reports, n) for n in nodes]
         self.senders = [self.spawn(*sender) for sender in senders]
@@ -45,10 +64,10 @@ class Clients:
         for n in (2, 5):
             self.spawn(self.watch_state, n)
 
-    def spawn(self, work, *args):
+    def spawn(self, work: Callable[..., None], *args: object) -> threading.Thread:
         name = f"{work.__name__}{args}"
 
-        def guarded():
+        def guarded() -> None:
             try:
                 work(random.Random(f"{self.seed}{name}"), *args)
             except Exception:
@@ -57,18 +76,19 @@ class Clients:
         thread.start()
         return thread
 
-    def turns(self, rng, mean):
+    def turns(self, rng: random.Random, mean: float) -> Iterator[int]:
         """Counts while the load lasts, in bursts and lulls."""
         for i in itertools.takewhile(lambda _: self.sending, itertools.count()):
             yield i
             time.sleep(min(rng.expovariate(1 / mean) * rng.choice([0.1, 1, 2]), 10))
 
-    def body(self, rng, name, size, **facts):
+    def body(self, rng: random.Random, name: str, size: int, **facts: object) -> bytes:
         body = f"{name} ".encode() + base64.b64encode(rng.randbytes(size))[:size]
         self.note("made", name=name, sha=sha(body), **facts)
         return body
 
-    def call(self, node, method, path, body=None, headers=None):
+    def call(self, node: int, method: str, path: str, body: bytes | None = None,
+             headers: dict[str, str] | None = None) -> tuple[int, http.client.HTTPMessage | dict[str, str], bytes]:
         """Returns the code, the headers and the body. The code is 0 if no whole answer came."""
         connection = http.client.HTTPConnection(self.site.api(node), timeout=15)
         try:
@@ -80,22 +100,23 @@ class Clients:
         finally:
             connection.close()
 
-    def ask(self, kind, node, method, path, body=None, key=None, **facts):
+    def ask(self, kind: str, node: int, method: str, path: str, body: bytes | None = None, key: str | None = None,
+            **facts: object) -> tuple[int, Any]:
         """Makes a request that is answered in JSON, and notes both."""
         began = self.clock()
-        code, _, answer = self.call(node, method, path, body, key and {"Idempotency-Key": key})
-        answer = json.loads(answer) if code else {}
+        code, _, text = self.call(node, method, path, body, {"Idempotency-Key": key} if key else None)
+        answer = json.loads(text) if code else {}
         self.note(kind, began=began, node=node, code=code, answer=answer, key=key, **facts)
         return code, answer
 
-    def insist(self, rng, kind, node, *request, **facts):
+    def insist(self, rng: random.Random, kind: str, node: int, *request: Any, **facts: Any) -> int:
         """Tries the posts until one accepts, and returns that one."""
         while self.ask(kind, node, *request, **facts)[0] != 200:
             node = rng.choice(self.posts)
             time.sleep(0.2)
         return node
 
-    def events(self, node, path, timeout=12):
+    def events(self, node: int, path: str, timeout: float = 12) -> Iterator[Fields]:
         try:
             for line in self.site.ask(node, path, timeout=timeout):
                 if line.startswith((b"data:", b"{")):
@@ -103,14 +124,15 @@ class Clients:
         except ERRORS:
             time.sleep(0.2)
 
-    def command(self, *args):
+    def command(self, *args: str) -> subprocess.Popen[bytes]:
         nodes = ",".join(map(self.site.api, self.posts))
         with open(f"{self.site.home}/{args[0]}.log", "a") as log:
-            return subprocess.Popen([self.site.binary, *args, "--node", nodes, "--patience", "0"], cwd=self.site.home, stdout=subprocess.DEVNULL, stderr=log)
+            return subprocess.Popen([self.site.binary, *args, "--node", nodes, "--patience", "0"],
+                                    cwd=self.site.home, stdout=subprocess.DEVNULL, stderr=log)
 
     # publish --follow
 
-    def write_log(self, rng):
+    def write_log(self, rng: random.Random) -> None:
         os.mkdir(f"{self.site.home}/feed")
         path, numbers = f"{self.site.home}/feed/gauges.log", itertools.count()
         for _ in self.turns(rng, 0.2):
@@ -126,7 +148,7 @@ class Clients:
                     os.rename(f"{path}.{age}" if age else path, f"{path}.{age + 1}")
         self.last_line = names[-1]
 
-    def follow_log(self, rng):
+    def follow_log(self, rng: random.Random) -> None:
         while self.last_line not in self.names_read:
             process = self.command("publish", "--follow", "feed/gauges.log", "--key", "gauges", "--state", "position")
             until(lambda: self.last_line in self.names_read, rng.uniform(1, 30) if self.sending else PATIENCE)
@@ -140,12 +162,13 @@ class Clients:
 
     # Orders, values and reports
 
-    def give_orders(self, rng, home):
+    def give_orders(self, rng: random.Random, home: int) -> None:
         for i in self.turns(rng, 5):
             name = f"order{home}-{i}"
-            self.insist(rng, "publish", home, "POST", "/v1/updates?urgent=true", self.body(rng, name, rng.choice([20, 20, 3000]), urgent=True), key=name)
+            body = self.body(rng, name, rng.choice([20, 20, 3000]), urgent=True)
+            self.insist(rng, "publish", home, "POST", "/v1/updates?urgent=true", body, key=name)
 
-    def set_values(self, rng, home):
+    def set_values(self, rng: random.Random, home: int) -> None:
         node, requests = home, []
         for i in self.turns(rng, 0.1):
             name, subject = f"value{home}-{i}", f"things/{skewed(rng, 200)}"
@@ -157,7 +180,7 @@ class Clients:
             for path, body, key in [requests[-1]] + [rng.choice(requests[-100:])] * (rng.random() < 0.1):
                 node = self.insist(rng, "publish", rng.choice([home] + [node] * 9), "POST", path, body, key=key)
 
-    def send_reports(self, rng, node):
+    def send_reports(self, rng: random.Random, node: int) -> None:
         for i in self.turns(rng, 0.8):
             urgent, subject = rng.random() < 0.12, rng.choice([None, None, "position", "position", "fuel"])
             name = f"{'sos' if urgent else 'report'}{node}-{i}"
@@ -170,22 +193,24 @@ class Clients:
             if rng.random() < 0.2:
                 self.ask("await", node, "GET", f"/v1/outbox/{sent[1]['id']}", name=name)
 
-    def acknowledge(self, rng, node, name, cursor):
+    def acknowledge(self, rng: random.Random, node: int, name: str, cursor: str) -> None:
         time.sleep(rng.choice([0, 0, 2, 10]))
         if self.sending:
             self.ask("ack", node, "POST", f"/v1/orders/{cursor}/ack", b"", name=name)
 
     # Files
 
-    def versions(self, rng):
+    def versions(self, rng: random.Random) -> Iterator[tuple[int, bytes]]:
         """New files, changes in place, and returns to one of the last versions."""
         past = [rng.randbytes(100000)]
         for i in self.turns(rng, 5):
             at = rng.randrange(len(past[-1]) + 1)
-            past.append(rng.choice([rng.randbytes(rng.choice([0, 1, 32768, 70000, 400000])), past[-1][:at] + rng.randbytes(9) + past[-1][at + 9:], rng.choice(past[-3:])]))
+            past.append(rng.choice([rng.randbytes(rng.choice([0, 1, 32768, 70000, 400000])),
+                                    past[-1][:at] + rng.randbytes(9) + past[-1][at + 9:],
+                                    rng.choice(past[-3:])]))
             yield i, past[-1]
 
-    def put_files(self, rng, home):
+    def put_files(self, rng: random.Random, home: int) -> None:
         name, puts = f"plan{home}", []
         for i, content in self.versions(rng):
             puts.append((f"{name}-{i}", content))
@@ -195,16 +220,17 @@ class Clients:
             for key, body in [puts[-1]] + [rng.choice(puts[-4:])] * (rng.random() < 0.5):
                 self.insist(rng, "put", home, "PUT", f"/v1/files/{name}", body, key=key, file=name, sha=sha(body))
 
-    def break_off(self, node, name, key, content):
+    def break_off(self, node: int, name: str, key: str, content: bytes) -> None:
         connection = http.client.HTTPConnection(self.site.api(node), timeout=2)
         try:
-            connection.request("PUT", f"/v1/files/{name}", content[:len(content) * 2 // 3], {"Idempotency-Key": key, "Content-Length": len(content)})
+            connection.request("PUT", f"/v1/files/{name}", content[:len(content) * 2 // 3],
+                               {"Idempotency-Key": key, "Content-Length": str(len(content))})
             time.sleep(0.3)
         except ERRORS:
             pass
         connection.close()
 
-    def put_by_command(self, rng):
+    def put_by_command(self, rng: random.Random) -> None:
         for _, content in self.versions(rng):
             with open(f"{self.site.home}/chart", "wb") as file:
                 file.write(content)
@@ -212,8 +238,8 @@ class Clients:
             if self.command("file", "put", "chart").wait():
                 self.note("trouble", what="file put gave up")
 
-    def get_file(self, node, name, first=0, end=False):
-        code, headers, body = self.call(node, "GET", f"/v1/files/{name}", headers=first and {"Range": f"bytes={first}-"})
+    def get_file(self, node: int, name: str, first: int = 0, end: bool = False) -> bool:
+        code, headers, body = self.call(node, "GET", f"/v1/files/{name}", headers={"Range": f"bytes={first}-"} if first else None)
         if code == 206:
             code, _, start = self.call(node, "GET", f"/v1/files/{name}", headers={"Range": f"bytes=0-{first - 1}", "If-Match": headers["ETag"]})
             body = start + body
@@ -222,7 +248,7 @@ class Clients:
 
     # Readers
 
-    def read_stream(self, rng, who, nodes, urgent):
+    def read_stream(self, rng: random.Random, who: str, nodes: list[int], urgent: bool) -> None:
         cursor = None
         while True:
             node, count = rng.choice(nodes), rng.randint(1, 300) if len(nodes) > 1 else 10**9
@@ -239,8 +265,9 @@ class Clients:
                     time.sleep(0.2)
                 self.places[who] = cursor
 
-    def read_state(self, node, watch=False, end=False):
-        values, exact, due = {}, False, 0
+    def read_state(self, node: int, watch: bool = False, end: bool = False) -> bool:
+        values: dict[str, str] = {}
+        exact, due = False, 0.0
         known = self.site.status(node)
         for event in self.events(node, "/v1/state" + "?watch=true" * watch):
             if event.get("kind") == "reset":
@@ -255,11 +282,11 @@ class Clients:
                 values[event["subject"]] = brief(event)["name"]
         return exact
 
-    def watch_state(self, _, node):
+    def watch_state(self, _: random.Random, node: int) -> None:
         while True:
             self.read_state(node, watch=True)
 
-    def browse(self, rng, node):
+    def browse(self, rng: random.Random, node: int) -> None:
         for _ in self.turns(rng, 1.5):
             self.ask("acks", node, "GET", "/v1/acknowledgements")
             code, orders = self.ask("orders", node, "GET", "/v1/orders")
@@ -270,18 +297,21 @@ class Clients:
 
     # The end
 
-    def expect(self, what, test):
+    def expect(self, what: Callable[[], str], test: Callable[[], bool]) -> None:
         if not until(test, self.patience):
             self.note("trouble", what=f"not within {self.patience} s: {what()}")
             self.patience = 5  # the trial has failed, and must end in time to save its record
 
-    def stop_sending(self):
+    def stop_sending(self) -> None:
         self.sending = False
-        busy = lambda: [thread.name for thread in self.senders if thread.is_alive()]
-        self.expect(lambda: f"{busy()} end", lambda: not busy())
-        self.expect(lambda: "the outboxes empty", lambda: all(self.ask("outbox", n, "GET", "/v1/outbox")[1].get("waiting") == [] for n in self.site.nodes))
 
-    def read_the_end(self, post):
+        def busy() -> list[str]:
+            return [thread.name for thread in self.senders if thread.is_alive()]
+        self.expect(lambda: f"{busy()} end", lambda: not busy())
+        self.expect(lambda: "the outboxes empty",
+                    lambda: all(self.ask("outbox", n, "GET", "/v1/outbox")[1].get("waiting") == [] for n in self.site.nodes))
+
+    def read_the_end(self, post: int) -> None:
         """Reads the stream, and each node's state and files, and then calls the roll for every order."""
         time.sleep(10)  # the last values expire
         final = [brief(u) for u in self.events(post, f"/v1/updates?count={self.site.status(post)['delivered']}", 30)]
@@ -295,11 +325,11 @@ class Clients:
             self.expect(lambda: f"node {n} gives the files", lambda: all(self.get_file(n, name, end=True) for name in ("plan0", "plan4", "chart")))
         self.call_the_roll([u for u in final if u["name"].startswith("order")])
 
-    def call_the_roll(self, orders):
+    def call_the_roll(self, orders: list[Fields]) -> None:
         for n in self.site.nodes:
             self.ask("acks", n, "GET", "/v1/acknowledgements")
 
-        def complete(order):
+        def complete(order: Fields) -> bool:
             answers = [self.ask("roll", n, "GET", f"/v1/orders/{order['cursor']}", end=True) for n in self.posts]
             return any(code == 200 and not lists["missing"] for code, lists in answers)
 

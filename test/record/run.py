@@ -13,7 +13,7 @@ import tempfile
 HERE = pathlib.Path(__file__).resolve().parent
 
 
-def trial(program, seed, out):
+def trial(program: pathlib.Path, seed: int, out: pathlib.Path) -> bool:
     folder = out / str(seed)
     folder.mkdir(parents=True, exist_ok=True)
     with open(folder / "diary.txt", "w") as diary:
@@ -23,7 +23,7 @@ def trial(program, seed, out):
     return code == 0
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("seeds", nargs="*", type=int, default=range(1, 9))
     parser.add_argument("--jobs", type=int, default=8, help="how many trials run at once")

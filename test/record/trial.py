@@ -1,5 +1,12 @@
 """One trial, in namespaces of its own: trial.py PROGRAM SEED FOLDER"""
-import collections, glob, json, os, random, shutil, sys, time
+import collections
+import glob
+import json
+import os
+import random
+import shutil
+import sys
+import time
 
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../open/kit"))
 from stage import HOME, accepting, finish, mesh, now
@@ -14,16 +21,17 @@ LINKS = [(0, 1), (0, 2), (1, 2), (2, 3), (3, 4), (4, 5), (4, 6), (5, 6)]
 SHORTCUTS = [(0, 6), (1, 5), (3, 5), (0, 3), (1, 3), (2, 6)]
 FAULT_SECONDS = 130
 
-rng, record = random.Random(SEED), []
+rng = random.Random(SEED)
+record: list[checks.Fields] = []
 site = mesh(7, LINKS + rng.sample(SHORTCUTS, rng.randint(1, 3)), rate=rng.choice([200, 400, 400, 0]), spares=POSTS[1:])
 site.padded = False
 
 
-def clock():
-    return now() - site.began
+def clock() -> float:
+    return float(now() - site.began)
 
 
-def note(kind, **fields):
+def note(kind: str, **fields: object) -> None:
     record.append(dict(kind=kind, at=clock(), **fields))
     if kind == "trouble":
         site.say(fields["what"], fault=False)
