@@ -50,6 +50,8 @@ Each is one run of 240 s with no operator. None broke a promise, and returning t
 
 The 16.8 s was of seed 1, which is harder than these. I ran only its first 104 s with the changes, and with H. A tablet that loses its links at 20 s stops the post for 3 s, so by the trace it is still about 14 s stale at 30 s.
 
+A whole run of seed 1 on 1920755a gave 6.9 s at the 95th percentile and 12.6 s at worst, and kept every promise. Catching up took 127 s. That build has other changes too, so the gain is not theirs alone for certain.
+
 On 80 small sites flat out and 80 uneven days, the median and the worst stayed as they were.
 
 On four valleys of 80 with two cells, p95 went from 16.1, 14.5, 7.2 and 6.5 s to 17.0, 6.9, 3.3 and 4.0 s. They are noisy: the first gave 40 s with these changes on a slightly earlier build.

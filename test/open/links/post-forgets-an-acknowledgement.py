@@ -3,5 +3,5 @@ import pathlib
 
 from simulated import judge
 
-SEEDS = [95010250, 95011699]
+SEEDS = [95010250, 95011699, 96011192]
 judge(*((pathlib.Path(__file__).parent / f"trials/{seed}.yaml").read_text() for seed in SEEDS))
