@@ -15,7 +15,7 @@ import (
 
 const (
 	// Version is the wire's. It covers all that frames carry: nodes that differ in it cannot link.
-	Version = 6
+	Version = 7
 	// Header is the bytes before a sealed frame's body: a set bit, and the low 15 bits of its number.
 	Header = 2
 	// Overhead is the bytes that sealing adds to a body.
