@@ -42,6 +42,7 @@ type Event struct {
 	Archived bool
 
 	room                            struct{ id, name, sender string } // of a chat message
+	team, role                      string                            // of a device
 	emergency, cancel, chat, device bool
 	timeless                        bool // its Time is made up
 }

@@ -105,6 +105,7 @@ func (c Crew) copyDetails(out *bytes.Buffer, e Event) {
 	var open []string
 	isKept := func() bool { return len(open) > 2 && open[1] == "detail" && slices.Contains(plainDetails, open[2]) }
 	for decoder := xml.NewDecoder(bytes.NewReader(e.XML)); ; {
+		from := decoder.InputOffset()
 		token, err := decoder.RawToken()
 		if err != nil { // which is the end, since Parse has read the same bytes
 			return
@@ -115,7 +116,10 @@ func (c Crew) copyDetails(out *bytes.Buffer, e Event) {
 				c.claim(&tag{StartElement: token}).write(out, ">")
 			}
 		case xml.EndElement:
-			if isKept() {
+			if closesItself := decoder.InputOffset() == from; isKept() && closesItself {
+				out.Truncate(out.Len() - len(">"))
+				out.WriteString("/>")
+			} else if isKept() {
 				out.WriteString("</" + qualified(token.Name) + ">")
 			}
 			open = open[:len(open)-1]

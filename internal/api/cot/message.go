@@ -36,8 +36,11 @@ type Message struct {
 }
 
 // Chat is the bridge's own message, in the room for everybody.
-func Chat(now time.Time, text string) []byte {
-	return Message{From: bridge, ID: rand.Text(), Text: text, Time: now}.InRoom()
+func Chat(now time.Time, text string) []byte { return Notice(rand.Text(), now, text) }
+
+// Notice is a Chat that a client shows once, however often it is sent.
+func Notice(id string, at time.Time, text string) []byte {
+	return Message{From: bridge, ID: id, Text: text, Time: at}.InRoom()
 }
 
 func (m Message) InRoom() []byte {

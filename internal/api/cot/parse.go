@@ -182,8 +182,10 @@ func (r *reading) start(t *tag) {
 		r.startPoint(t)
 	case "event/detail/contact":
 		r.Callsign, r.device = t.get("callsign"), r.device || t.get("endpoint") != ""
-	case "event/detail/takv", "event/detail/__group":
+	case "event/detail/takv":
 		r.device = true
+	case "event/detail/__group":
+		r.device, r.team, r.role = true, t.get("name"), t.get("role")
 	case "event/detail/link":
 		if r.linked = t.get("uid"); r.Type == deleteType {
 			t.set("relation", cmp.Or(t.get("relation"), "none"))

@@ -1,6 +1,7 @@
 package cotout
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 
@@ -8,6 +9,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/cot"
 	"tidecast/internal/api/crew"
+	"tidecast/internal/base/site"
 )
 
 // takClient hears what a client sends.
@@ -16,7 +18,14 @@ type takClient struct {
 	picture *picture
 	watcher *watcher
 	courier *courier
+	chat    teamPost
 	self    cot.Event // the last that it sent of its own position
+}
+
+func newClient(p *picture, courier *courier, w *watcher) *takClient {
+	c := &takClient{Bridge: courier.Bridge, picture: p, watcher: w, courier: courier}
+	c.chat.send = func(e cot.Event) { c.send("Your message", e, "") }
+	return c
 }
 
 func (c *takClient) hear(e cot.Event) {
@@ -31,15 +40,15 @@ func (c *takClient) hear(e cot.Event) {
 	case c.picture.isEcho(e) && !e.IsEmergency(), e.IsServed() && e.IsChat(): // to answer these would start a loop
 		c.Count(1, "a TAK client has sent back the event %q, which is not sent again", e.UID)
 	case e.IsServed():
-		c.courier.refuse("What you shared", "it is another crew's or the post's. Place a marker of your own")
+		c.courier.refuse(&errand{What: "What you shared"}, "it is another crew's or the post's. Place a marker of your own")
 	case e.IsCancel():
 		c.send("Your cancellation", e, subjectOf(e))
 	case e.IsEmergency():
 		c.send("Your emergency alert", e, subjectOf(e))
 	case e.IsChat():
-		c.send("Your message", e, "")
+		c.chat.add(e)
 	case !e.IsOnTheGround() && e.Subject() == e.UID:
-		c.courier.refuse("What you shared", fmt.Sprintf("the mesh carries no files or tasks from ATAK (%.20s). Send a photo with the map", e.Type))
+		c.courier.refuse(&errand{What: "What you shared"}, fmt.Sprintf("the mesh carries no files or tasks from ATAK (%.20s). Send a photo with the map", e.Type))
 	case c.isSelf(e) && e.IsDevice() && c.courier.leads(c, e.UID):
 		c.send("Your position", e, string(crew.Position))
 	default:
@@ -55,7 +64,7 @@ func (c *takClient) isSelf(e cot.Event) bool {
 	if c.self = e; e.IsDevice() {
 		c.picture.greet(c.watcher, e.UID)
 	}
-	c.picture.name(c.watcher, e.UID, e.Callsign)
+	c.picture.name(c.watcher, e.Names()...)
 	return true
 }
 
@@ -74,6 +83,32 @@ func (c *takClient) send(what string, e cot.Event, subject string) {
 	if isRepeat {
 		what = "A repeat of your alert"
 	}
-	report := tidecast.Report{Body: e.XML, Subject: subject, Urgent: e.IsUrgent() && !isRepeat}
-	c.courier.add(&errand{What: what, Emergency: e.IsEmergency() && !isRepeat, Fleeting: isRepeat || subject == string(crew.Position), Report: report})
+	own := c.courier.ownName()
+	report := tidecast.Report{Body: e.XML, Subject: usable(subject, own, len(e.XML)), Urgent: e.IsUrgent() && !isRepeat}
+	added := &errand{What: what, Emergency: e.IsEmergency(), Fleeting: isRepeat || subject == string(crew.Position), Report: report}
+	if report.Urgent && len(e.XML) > tidecast.MaxUrgentReport {
+		c.courier.refuse(added, fmt.Sprintf("it has %d bytes, and an alert or a message may have %d", len(e.XML), tidecast.MaxUrgentReport))
+	} else if served := own.Attribute(e, own.Own(e.Subject()), e.Time); len(served) > cot.MaxEvent {
+		c.courier.refuse(added, fmt.Sprintf("with this crew's name on its parts it has %d bytes, and ATAK takes %d. Share it in shorter pieces", len(served), cot.MaxEvent))
+	} else {
+		c.courier.add(added)
+	}
+}
+
+// ownName is the one that takes most room, until the node has said.
+func (c *courier) ownName() cot.Crew {
+	if name := c.name.Load(); name != nil {
+		return *name
+	}
+	return cot.Crew(strings.Repeat("%", site.MaxName))
+}
+
+// usable gives a subject that the node cannot refuse, since a report that it refuses is tried for good.
+func usable(subject string, own cot.Crew, size int) string {
+	if size > tidecast.MaxValue {
+		return ""
+	} else if len(crew.Subject(string(own), crew.Kind(subject))) > tidecast.MaxSubject || (tidecast.Label{Subject: subject}).Check(size) != nil {
+		return fmt.Sprintf("cot/%.16x", sha256.Sum256([]byte(subject)))
+	}
+	return subject
 }

@@ -26,15 +26,19 @@ type atak struct {
 func startATAK(t *testing.T, node *meshtest.Node, uid string) atak {
 	listener, b := anyPort(t), &bridge.Bridge{Node: client.New(node.HTTP, ""), Notice: func(string) {}}
 	t.Cleanup(bridge.InBackground(t.Context(), func(ctx context.Context) { _ = Run(ctx, b, listener, nil) }))
-	connection, err := net.Dial("tcp", listener.Addr().String())
+	a := connectATAK(t, listener.Addr())
+	a.send(selfOf(uid))
+	return a
+}
+
+func connectATAK(t *testing.T, to net.Addr) atak {
+	connection, err := net.Dial("tcp", to.String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	next, stop := iter.Pull2(cot.Read(connection))
 	t.Cleanup(func() { stop(); _ = connection.Close() })
-	a := atak{t, connection, next}
-	a.send(selfOf(uid))
-	return a
+	return atak{t, connection, next}
 }
 
 func (a atak) send(text string) { _, _ = io.WriteString(a, text) }
@@ -94,23 +98,25 @@ func TestTwoCrewsSeeEachOtherAndReadingAnOrderAcknowledgesIt(t *testing.T) {
 
 func TestWhatAClientSendsHasItsSubjectAndUrgencyAndNothingGoesRound(t *testing.T) {
 	s := newTablet(t)
-	c := &takClient{Bridge: s.Bridge, picture: s.picture, watcher: s.atak, courier: newCourier(s.Bridge, nil, func(text string) { s.picture.tellAll(text) })}
+	c := newClient(s.picture, newCourier(s.Bridge, nil, s.picture.tellAll), s.atak)
 	sent := func(texts ...string) (reports string) {
 		for _, text := range texts {
 			e, _ := cot.Parse([]byte(text))
 			c.hear(e)
 		}
-		for e := c.courier.next(time.Time{}); e != nil; e = c.courier.next(time.Time{}) {
-			if c.courier.waiting.remove(e); e.Report.Urgent {
-				reports += "urgent "
+		for _, l := range c.courier.waiting.lanes() {
+			for _, e := range c.courier.due(time.Time{}, l, false) {
+				if c.courier.waiting.remove(e); e.Report.Urgent {
+					reports += "urgent "
+				}
+				reports += e.Report.Subject + ","
 			}
-			reports += e.Report.Subject + ","
 		}
 		return reports
 	}
 	for _, step := range []struct{ got, want string }{
-		{sent(selfOf("A-2"), fromATAK("m", "a-u-G", ""), deletionOf("m"), chatOf("Cyan", "Cyan", "hi"), sosText()), "urgent ,urgent cot/A-1-9-1-1,cot/m,position,"},
-		{sent(selfOf("A-2"), selfOf("another"), sosText()), "cot/another,cot/A-1-9-1-1,"},
+		{sent(selfOf("A-2"), fromATAK("m", "a-u-G", ""), deletionOf("m"), chatOf("Cyan", "Cyan", "hi"), sosText()), "urgent cot/A-1-9-1-1,urgent ,cot/m,position,"},
+		{sent(selfOf("A-2"), selfOf("another"), sosText()), "cot/A-1-9-1-1,cot/another,"},
 		{sent(sosText(), cancelText(), sosText()), "urgent cot/A-1-9-1-1,urgent cot/A-1-9-1-1,"},
 	} {
 		if step.got != step.want {

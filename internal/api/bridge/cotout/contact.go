@@ -2,8 +2,10 @@ package cotout
 
 import (
 	"fmt"
+	"time"
 
 	"tidecast"
+	"tidecast/internal/api/cot"
 )
 
 // contactLooks is how many looks in a row must agree, so that a link which flaps does not fill a crew's chat.
@@ -52,7 +54,8 @@ func (c *contact) note(s tidecast.Status) (news string, isTrouble bool) {
 
 // announce sends the clients a chat message. One that stands also goes to those that connect before the next.
 func (p *picture) announce(news string, stands bool) {
-	chat := p.tellAll(news)
+	chat := cot.Chat(time.Now(), news)
+	p.tellAll(chat)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.trouble = nil; stands {

@@ -20,7 +20,7 @@ import (
 )
 
 // Run serves the stream's events as a TAK streaming server, until ctx ends. It closes the listener.
-// The node's log is its state. Its folder, if it has one, says what it has served, and has what the node has yet to take.
+// The node's log is its state. Its folder, if it has one, says what it has served, and has what is yet to reach the post.
 // It reads from whichever node answers, and sends only through the first. With a lock it serves only by TLS.
 func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, lock *tls.Config) error {
 	defer b.LastNotices()
@@ -35,12 +35,11 @@ func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, lock 
 	}
 	served := newServed(b)
 	defer served.close()
-	c := newCourier(b, b.Node, func(text string) { p.tellAll(text) })
+	c := newCourier(b, b.Node, p.tellAll)
 	b.Node = append(client.Nodes{b.Node}, b.Spares...).Any()
-	unsent := fmt.Sprint("cot-out-", listener.Addr().(*net.TCPAddr).Port, unsentSuffix)
-	c.load(unsent)
+	c.load(fmt.Sprint("cot-out-", listener.Addr().(*net.TCPAddr).Port))
 	lasting := context.WithoutCancel(ctx) // until the clients have been read
-	defer bridge.InBackground(lasting, func(ctx context.Context) { c.keepSaving(ctx, unsent) })()
+	defer bridge.InBackground(lasting, c.keepSaving)()
 	defer bridge.InBackground(lasting, c.run)()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -67,7 +66,9 @@ func serveClient(ctx context.Context, connection line, p *picture, courier *cour
 		_, _ = connection.socket.CloseWrite(), connection.socket.CloseRead()
 		time.AfterFunc(lastTry, func() { _ = connection.socket.Close() })
 	})
-	c := &takClient{Bridge: courier.Bridge, picture: p, watcher: p.watch(hangUp), courier: courier}
+	var c *takClient
+	courier.retell(func(chat [][]byte) { c = newClient(p, courier, p.watch(hangUp, chat...)) })
+	defer c.chat.flush()
 	defer p.leave(c.watcher)
 	defer courier.leave(c)
 	defer time.AfterFunc(namePatience, func() { p.greet(c.watcher, "") }).Stop()
@@ -78,7 +79,7 @@ func serveClient(ctx context.Context, connection line, p *picture, courier *cour
 		for event, err := range cot.Read(connection) {
 			switch {
 			case err != nil:
-				courier.refuse("Something from ATAK", err.Error())
+				courier.refuse(&errand{What: "Something from ATAK", Fleeting: true}, err.Error())
 			case event.IsPing():
 				p.tell(c.watcher, cot.Pong(time.Now()))
 			case !event.IsControl():

@@ -4,7 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,30 +21,31 @@ import (
 const (
 	// A crew's position goes as often as keeps the whole site's to fixesASecond, within these gaps.
 	fixesASecond, leastFixGap, mostFixGap = 80, 2 * time.Second, 20 * time.Second
-	// An alarm that comes again within repeatLife of its last sending is the same alarm.
-	repeatLife = 2 * time.Minute
-	// A crew hears that something waits after waitPatience. It hears the same news of routine things only once in newsGap.
-	waitPatience, newsGap = 5 * time.Second, time.Minute
+	// One of the last mostAlarms that comes again within repeatLife of its last sending is the same alarm.
+	repeatLife, mostAlarms = 2 * time.Minute, 16
 	// lastTry is how long a bridge that is stopping gives its node to take what waits.
 	lastTry = 2 * time.Second
-	// mostTracked bounds the requests that wait at the node. A crew with more has been told that they wait.
-	mostTracked = 16
+	// orderPatience is how long a node that has lost an order is given to get it again, and take its acknowledgement.
+	orderPatience = 10 * time.Minute
 )
 
-// courier hands the node what the clients send, and tells the crew how that goes. ATAK itself shows everything as sent.
+// courier sees what the clients send into the stream, and tells the crew how that goes. ATAK itself shows everything as sent.
+//
+// It keeps a report, on disk too, until the node says of that very report that it is accepted or replaced. No error of the node's
+// ends one. Whatever the node does not have is sent again under its key, and so is published once.
 type courier struct {
 	*bridge.Bridge
 	// node is this tablet's. Any other would sign reports with its own name.
 	node *client.Client
-	tell func(text string)
-	// members is about how many the site has.
-	members  atomic.Uint32
-	work     chan struct{}
-	tracked  chan struct{}
-	trackers sync.WaitGroup
+	tell func(chat []byte)
+	// members is about how many the site has, and name is this tablet's, once its node has said.
+	members atomic.Uint32
+	name    atomic.Pointer[cot.Crew]
 
 	mu      sync.Mutex
 	waiting errands
+	notices []notice
+	file    courierFile
 	// fix is the newest position, which waits until fixDue.
 	fix    *errand
 	fixDue time.Time
@@ -51,7 +53,6 @@ type courier struct {
 	leader    *takClient
 	leaderUID string
 	alarms    map[string]raised // by subject
-	toldAt    map[string]time.Time
 }
 
 type raised struct {
@@ -59,11 +60,13 @@ type raised struct {
 	at            time.Time
 }
 
-func newCourier(b *bridge.Bridge, node *client.Client, tell func(string)) *courier {
-	return &courier{
-		Bridge: b, node: node, tell: tell, work: make(chan struct{}, 1), tracked: make(chan struct{}, mostTracked),
-		alarms: map[string]raised{}, toldAt: map[string]time.Time{},
+func newCourier(b *bridge.Bridge, node *client.Client, tell func([]byte)) *courier {
+	c := &courier{Bridge: b, node: node, tell: tell, alarms: map[string]raised{}}
+	c.waiting.bySubject, c.file.changed = map[string]*errand{}, make(chan struct{}, 1)
+	for _, l := range c.waiting.lanes() {
+		l.added = make(chan struct{}, 1)
 	}
+	return c
 }
 
 // leads gives the crew's position to the first device that is connected.
@@ -92,7 +95,7 @@ func (c *courier) repeatsAlarm(subject string, e cot.Event) bool {
 	if delete(c.alarms, subject); !e.IsEmergency() || e.IsCancel() {
 		return false
 	}
-	if len(c.alarms) < mostTracked {
+	if len(c.alarms) < mostAlarms {
 		c.alarms[subject] = raised{e.Type, e.Remarks, time.Now()}
 	}
 	return known && last.kind == e.Type && last.remarks == e.Remarks && time.Since(last.at) < repeatLife
@@ -100,141 +103,174 @@ func (c *courier) repeatsAlarm(subject string, e cot.Event) bool {
 
 // add does not wait, since the client's next event may be an alarm.
 func (c *courier) add(e *errand) {
-	e.Report.Key, e.since = rand.Text(), time.Now()
-	c.mu.Lock()
-	taken := true
-	if e.Report.Subject == string(crew.Position) {
-		c.fix = e
-	} else {
-		taken = c.waiting.add(e)
-	}
-	c.mu.Unlock()
-	if sleep.Wake(c.work); !taken {
-		c.fail(e, errors.New("too much is waiting for this tablet's node"))
-	}
-}
-
-// next is nil if nothing is due.
-func (c *courier) next(now time.Time) *errand {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.fix != nil && !now.Before(c.fixDue) && c.waiting.add(c.fix) {
+	l := c.waiting.laneOf(e)
+	switch e.Report.Key = rand.Text(); {
+	case e.Report.Subject == string(crew.Position):
+		c.fix = e
+	case l.bytes > errandsRoom:
+		c.fail(e, "too much is waiting on this tablet")
+	default:
+		c.enter(e)
+	}
+	sleep.Wake(l.added)
+}
+
+func (c *courier) enter(e *errand) {
+	e.reach(untaken, "")
+	replaced := c.waiting.add(e)
+	if replaced != nil && replaced.What == e.What {
+		e.Told = replaced.Told
+	}
+	c.file.note(e)
+	c.end(replaced)
+}
+
+func (c *courier) end(e *errand) (waited bool) {
+	if waited = c.waiting.remove(e); waited {
+		c.file.note(e)
+	}
+	return waited
+}
+
+// due lists a lane's errands that the node has, or those that it has not.
+func (c *courier) due(now time.Time, l *lane, taken bool) []*errand {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l == &c.waiting.routine && c.fix != nil && !now.Before(c.fixDue) {
+		c.enter(c.fix)
 		c.fix, c.fixDue = nil, now.Add(min(max(time.Duration(c.members.Load())*time.Second/fixesASecond, leastFixGap), mostFixGap))
 	}
-	return c.waiting.first()
+	return slices.DeleteFunc(l.all(), func(e *errand) bool { return taken == (e.ID == "") })
 }
 
 // run goes on for a moment after ctx ends, if anything waits.
 func (c *courier) run(ctx context.Context) {
-	defer c.trackers.Wait()
 	trying, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
 	context.AfterFunc(ctx, func() { time.AfterFunc(lastTry, giveUp) })
-	for trying.Err() == nil {
-		stopping := ctx.Err() != nil
-		if e := c.next(time.Now()); e != nil {
-			c.try(trying, e)
-			continue
-		} else if stopping {
+	var lanes sync.WaitGroup
+	defer lanes.Wait()
+	for _, l := range c.waiting.lanes() {
+		lanes.Go(func() {
+			for isLast := false; !isLast; {
+				isLast = ctx.Err() != nil
+				c.askAfter(trying, l)
+				c.handOver(trying, l)
+				select {
+				case <-ctx.Done():
+				case <-l.added:
+				case <-time.After(bridge.RetryGap):
+				}
+			}
+		})
+	}
+	for sleep.For(ctx, bridge.RetryGap) {
+		c.tellOfWaits(time.Now())
+	}
+}
+
+// handOver stops at a report that the node does not take, so that the rest keep their order.
+func (c *courier) handOver(ctx context.Context, l *lane) {
+	for _, e := range c.due(time.Now(), l, false) {
+		var status tidecast.ReportStatus
+		var err error
+		if e.isAcknowledgement() {
+			err = c.node.Acknowledge(ctx, e.Order)
+		} else if status, err = c.node.Send(ctx, e.Report); lacksRoomInState(err) && !e.Fleeting {
+			c.Count(1, "trying an event from ATAK without its subject: %v", err)
+			c.dropSubject(e)
+			status, err = c.node.Send(ctx, e.Report)
+		}
+		if err != nil && c.isHeldUp(e, err) || err == nil && !c.settle(e, status) {
 			return
 		}
-		select {
-		case <-ctx.Done():
-		case <-c.work:
-		case <-time.After(bridge.RetryGap):
-		}
 	}
 }
 
-func (c *courier) try(ctx context.Context, e *errand) {
-	var status tidecast.ReportStatus
-	var err error
-	if e.isAcknowledgement() {
-		err = c.node.Acknowledge(ctx, e.Order)
-	} else {
-		status, err = c.node.Send(ctx, e.Report)
-	}
+func lacksRoomInState(err error) bool {
+	return err != nil && strings.HasPrefix(err.Error(), tidecast.ErrShareOfState.Error())
+}
+
+// dropSubject makes it another report to the node, so it is saved before the node has it.
+func (c *courier) dropSubject(e *errand) {
+	c.mu.Lock()
+	e.Report.Subject = ""
+	c.file.note(e)
+	c.mu.Unlock()
+	c.save()
+}
+
+// isHeldUp takes the node's error, and reports whether the rest of the lane must wait.
+func (c *courier) isHeldUp(e *errand, err error) bool {
+	c.Say("%v; keeping what ATAK has sent", err)
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if errors.Is(err, client.ErrUnreachable) {
-		c.Say("%v; keeping what ATAK has sent", err)
-		sleep.For(ctx, bridge.RetryGap)
-		return
+		return true
 	}
-	c.mu.Lock()
-	again, wasLate := err != nil && e.Report.Subject != "" && !e.Fleeting, e.isLate
-	if again { // the report may be too long for a subject, or the tablet may have too many
-		e.Report.Subject = ""
-	} else {
-		c.waiting.remove(e)
+	if e.reach(refused, err.Error()); e.Fleeting || e.isAcknowledgement() && time.Since(e.since) > orderPatience {
+		c.end(e)
+		c.fail(e, e.reason)
 	}
-	c.mu.Unlock()
-	switch {
-	case again:
-		c.Count(1, "trying an event from ATAK without its subject: %v", err)
-	case err != nil:
-		c.fail(e, err)
-	case !e.isAcknowledgement() && !e.Fleeting:
-		c.track(ctx, e, status.ID, wasLate)
-	}
+	return !e.Fleeting && !e.isAcknowledgement()
 }
 
-// track tells the crew if a report has to wait, and when one that has waited, or an emergency, reaches the post.
-func (c *courier) track(ctx context.Context, e *errand, id string, wasLate bool) {
-	if room := cap(c.tracked) - len(c.tracked); room == 0 || !e.Emergency && room <= mostTracked/2 {
+// askAfter learns what has become of the reports that the node took. One that it has lost or forgotten is left to be sent again,
+// unless it has a later one on that subject, whose place in the state the retry would take.
+func (c *courier) askAfter(ctx context.Context, l *lane) {
+	taken := c.due(time.Now(), l, true)
+	if len(taken) == 0 {
 		return
 	}
-	c.tracked <- struct{}{}
-	c.trackers.Go(func() {
-		defer func() { <-c.tracked }()
-		var reason atomic.Value
-		reason.Store("it is on its way")
-		late := time.AfterFunc(waitPatience, func() {
-			c.Say("what ATAK has sent is waiting: %s", reason.Load())
-			c.news(e, fmt.Sprintf("%s has NOT YET reached the command post: %s. It is saved on this tablet, so do not send it again.", e.What, reason.Load()))
-		})
-		status, err := c.node.AwaitReport(ctx, id, func(why string) { reason.Store(why) })
-		switch wasLate = !late.Stop() || wasLate; {
-		case status.Loss() != nil:
-			c.fail(e, status.Loss())
-		case status.Fate != tidecast.ReportAccepted && (!e.Report.Urgent || !isForgotten(err)):
-		case e.Emergency || wasLate:
-			c.news(e, e.What+" has reached the command post.")
+	outbox, err := c.node.Outbox(ctx)
+	if err != nil {
+		return
+	}
+	listed, forgotten := map[string]tidecast.ReportStatus{}, map[string][]*errand{}
+	for _, status := range outbox.Waiting {
+		listed[status.ID] = status
+	}
+	for _, e := range taken {
+		status, isListed := listed[e.ID]
+		if !isListed {
+			asking, cancel := context.WithTimeout(ctx, lastTry)
+			status, err = c.node.AwaitReport(asking, e.ID, func(string) {})
+			if cancel(); errors.Is(err, client.ErrUnreachable) {
+				return
+			}
 		}
-	})
-}
-
-// isForgotten is the answer of a node that has restarted since a report was accepted or replaced.
-func isForgotten(err error) bool {
-	return err != nil && err.Error() == tidecast.ErrNoSuchReport.Error()
-}
-
-func (c *courier) fail(e *errand, cause error) {
-	if e.Emergency {
-		c.mu.Lock()
-		clear(c.alarms)
-		c.mu.Unlock()
-	}
-	c.Count(1, "NOT SENT from ATAK (%s): %v", e.What, cause)
-	text := fmt.Sprintf("%s was NOT SENT: %v.", e.What, cause)
-	if e.Report.Urgent {
-		c.tell(text + " Use your voice radio.")
-	} else {
-		c.news(e, text)
+		if !c.settle(e, status) {
+			forgotten[e.subject] = append(forgotten[e.subject], e)
+		} else if e.subject != "" {
+			for _, earlier := range forgotten[e.subject] {
+				c.settle(earlier, tidecast.ReportStatus{Fate: tidecast.ReportReplaced})
+			}
+		}
 	}
 }
 
-func (c *courier) refuse(what, why string) { c.fail(&errand{What: what}, errors.New(why)) }
-
-func (c *courier) news(of *errand, text string) {
+// settle takes the node's word on an errand. It reports false if the node does not have it.
+func (c *courier) settle(e *errand, status tidecast.ReportStatus) bool {
 	c.mu.Lock()
-	isNew := of.Emergency || time.Since(c.toldAt[text]) > newsGap
-	if len(c.toldAt) > 4*mostTracked {
-		clear(c.toldAt)
+	defer c.mu.Unlock()
+	switch {
+	case e.isAcknowledgement() || e.Fleeting || status.Fate == tidecast.ReportReplaced:
+		c.end(e)
+	case status.Fate == tidecast.ReportAccepted:
+		if c.end(e) {
+			c.tellOfArrival(e)
+		}
+	case status.Fate == tidecast.ReportQueued:
+		if e.reach(atNode, status.Reason); e.ID != status.ID {
+			e.ID = status.ID
+			c.file.note(e)
+		}
+	default:
+		e.ID = ""
+		e.reach(untaken, "")
+		return false
 	}
-	if isNew {
-		c.toldAt[text] = time.Now()
-	}
-	c.mu.Unlock()
-	if isNew {
-		c.tell(text)
-	}
+	return true
 }

@@ -94,6 +94,9 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *cou
 // identify asks this tablet's own node, which may be down while another is read.
 func (c *courier) identify(ctx context.Context) (_ *translator, isNamed bool) {
 	status, err := c.node.Status(ctx)
+	if err == nil {
+		c.name.Store(new(cot.Crew(status.Name)))
+	}
 	return &translator{Bridge: c.Bridge, own: cot.Crew(status.Name), atPost: status.Role == "post" || status.Role == "spare"}, err == nil
 }
 

@@ -82,6 +82,9 @@ func (t *translator) addressees(e cot.Event) []string {
 
 func (t *translator) chatWords(u tidecast.Update, e cot.Event) []*word {
 	m := cot.Crew(u.Sender).Message(e)
+	if len(e.To) > 0 && e.Partner == "" { // which may come in several reports
+		m.ID = e.MessageID(u.Sender)
+	}
 	if e.Partner == cot.Post.UID {
 		m.Text = "To the command post: " + m.Text
 	}
@@ -97,7 +100,7 @@ func (t *translator) chatWords(u tidecast.Update, e cot.Event) []*word {
 func reportID(u tidecast.Update) string { return crew.ID(u.Sender, u.Sent, u.Body) }
 
 func dated(u tidecast.Update, m cot.Message) cot.Message {
-	if m.ID, m.Time = reportID(u), timeOf(u); u.Time.Sub(u.Sent) > lateAfter {
+	if m.ID, m.Time = cmp.Or(m.ID, reportID(u)), timeOf(u); u.Time.Sub(u.Sent) > lateAfter {
 		m.Text = fmt.Sprintf("(Sent at %s UTC, by its tablet's clock.) %s", u.Sent.UTC().Format("Jan 2 15:04"), m.Text)
 	}
 	return m

@@ -9,12 +9,15 @@ import (
 )
 
 // watch starts a client off with all that is addressed to everybody.
-func (p *picture) watch(hangUp func()) *watcher {
+func (p *picture) watch(hangUp func(), notices ...[]byte) *watcher {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w, now := &watcher{ready: make(chan struct{}, 1), hangUp: hangUp}, time.Now()
 	for _, t := range p.inOrder() {
 		w.show(now, t)
+	}
+	for _, chat := range notices {
+		w.put(chat)
 	}
 	if p.trouble != nil {
 		w.put(p.trouble)
@@ -73,14 +76,12 @@ func (p *picture) tell(w *watcher, event []byte) {
 }
 
 // tellAll sends every client a chat message from the bridge.
-func (p *picture) tellAll(text string) []byte {
+func (p *picture) tellAll(chat []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	chat := cot.Chat(time.Now(), text)
 	for w := range p.watchers {
 		w.put(chat)
 	}
-	return chat
 }
 
 // take leaves out what has gone stale while it waited.
