@@ -216,6 +216,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Named alerts](named-alerts.md) | Every bridge offers an alert at once, under a name made from its content. | It comes once, also across a split |
 | [Judging served terms](judging-served-terms.md) | `cot-out` asks about every term that it has served, and goes by the one that first accepted an event. | Three wrong pictures after a theft are gone |
 | [ATAK both ways](atak-both-ways.md) | Send ATAK's bytes as reports, and put them under the crew's name where they are shown. | An SOS reaches another ATAK in 0.05 s, and no crew can touch another's events |
+| [A courier that keeps everything](a-courier-that-keeps-everything.md) | `cot-out` takes no error of its node as final. | No fault of the node loses an SOS, or sends it twice |
 
 ## Planning and watching
 
