@@ -10,11 +10,16 @@ import (
 
 // Update is one delivery.
 //
-// Fields: Cursor, Body, Label, Sender, Sent, Recovered, Origin, Urgent, Time, Part.
+// Fields: Cursor, Name, Body, Label, Sender, Sent, Recovered, Superseded, Unjudged, Origin, Urgent, Time, Part.
 //
-// Methods: Attributed, Place.
+// Methods: Attributed, Place, Replaces.
 // See [tidecast/internal/node.Update] for what each means.
 type Update = node.Update
+
+// Name names an update for good. Names can be compared with ==, and as text one is 32 hexadecimal digits.
+//
+// Methods: IsZero, MarshalText, String, UnmarshalText.
+type Name = node.Name
 
 // UpdateOf is for tidecast's own commands, which also read logs with no node.
 func UpdateOf(u ledger.Update) Update { return node.UpdateOf(u) }

@@ -505,6 +505,7 @@ components:
       properties:
         seq: {type: integer, format: int64}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        name: {type: string, description: "32 hexadecimal digits, the same for every copy of the update."}
         subject: {type: string}
         removed: {type: boolean}
         expires_s: {type: number}
@@ -514,6 +515,8 @@ components:
         base64: {type: string, format: byte}
         part: {type: boolean, description: This number went to a part of a file. Pass over it.}
         recovered: {type: boolean}
+        superseded: {type: boolean, description: It was recovered when its subject already had a later update.}
+        unjudged: {type: boolean, description: "An earlier release recovered it, and never said whether it is superseded."}
         origin: {$ref: "#/components/schemas/Cursor"}
         urgent: {type: boolean}
         time: {type: string, format: date-time}

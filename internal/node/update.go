@@ -12,37 +12,62 @@ import (
 type Update struct {
 	// Cursor holds the update's number. Save it with your state to resume after this update.
 	Cursor Cursor
-	Body   []byte
+	// Name is the same for every copy of the update: for its retry on either side of a split, its recovered copy, and its value in
+	// the state. A removal that Node.State reports has none.
+	Name Name
+	Body []byte
 	Label
 	// Sender names the tablet whose report this is, and Sent is when that queued it, by its own clock. The post's own updates have neither.
 	Sender string
 	Sent   time.Time
 	// Recovered marks an update that was published again from a stranded branch. It comes late, so it
-	// may be older than updates before it: see Place.
+	// may be older than updates before it: see Replaces.
 	Recovered bool
+	// Superseded marks a recovered update whose subject already had a later one. It changes nothing in the state.
+	// Unjudged marks one that an earlier release recovered, which never said so.
+	Superseded, Unjudged bool
 	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,
 	// and for one that was recovered into a log of format 1.
 	Origin Cursor
 	// Urgent says that it was published as an order or an alarm.
 	Urgent bool
 	// Time is when the post had taken all of the update in and sent it, by the post's own clock. It is zero for an update that
-	// was stored before updates had times. Order comes from Place, never from Time.
+	// was stored before updates had times.
 	Time time.Time
 	// Part says that this number went to a part of a file. It comes with no Body, and is to be passed over: see Node.OpenFile.
 	Part bool
 }
+
+// Name names an update for good. As text it is 32 hexadecimal digits.
+type Name = ledger.Name
 
 // UpdateOf is for tidecast's own commands, which also read logs with no node.
 func UpdateOf(u ledger.Update) Update {
 	if u.Label.Trailer, u.Label.About = 0, 0; u.Bulk {
 		u.Body = []byte{}
 	}
-	return Update{Cursor(u.Cursor), u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Recovered, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk}
+	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Recovered, u.Superseded, u.Unjudged, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk}
 }
 
-// Place is where the update belongs in the order of publication. Where updates replace each other, keep
-// the Place of the one that you hold, and replace it only if update.Place().Compare(held) >= 0.
+// Replaces reports whether u is to be kept in the place of held, which is of the same history and about the same thing.
+// Of held it uses Cursor, Subject, Recovered, Superseded, Unjudged, Origin and Time. The higher number wins, unless that one is
+// Superseded. The post cannot judge a recovered update against one that does not share its subject, so there Time decides.
 // Crews' reports go by their sender's order instead, so take their values from Node.State.
+func (u Update) Replaces(held Update) bool {
+	switch {
+	case u.Superseded || held.Superseded:
+		return !u.Superseded
+	case u.Cursor.Seq < held.Cursor.Seq:
+		return !held.Replaces(u)
+	case u.Unjudged:
+		return u.Place().Compare(held.Place()) >= 0
+	case u.Recovered && (u.Subject == "" || u.Subject != held.Subject):
+		return u.Origin.Term == held.Place().Term && u.Origin.Seq >= held.Place().Seq || u.Origin.Term != held.Place().Term && !u.Time.Before(held.Time)
+	}
+	return true
+}
+
+// Place is the cursor under which the update was first accepted. Terms are not in the order of time, so use Replaces to tell which of two is the later.
 func (u Update) Place() Cursor {
 	if u.Recovered {
 		return u.Origin

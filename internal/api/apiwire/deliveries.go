@@ -70,12 +70,14 @@ func AppendDelivery(out []byte, u tidecast.Update) []byte {
 // AppendLabelledDelivery is AppendDelivery for a reader that has sent LabelsHeader.
 func AppendLabelledDelivery(out []byte, u tidecast.Update) []byte {
 	label := packet.Label{Subject: u.Subject, Removes: u.Removes, Expires: u.Expires, Sender: u.Sender, Sent: u.Sent}
+	label.Name, label.Superseded, label.Unjudged = u.Name, u.Superseded, u.Unjudged
 	var more byte
 	if u.Part {
 		more = partFlag
-	} else if label != (packet.Label{}) {
-		u.Body, _ = label.Prefix(u.Body) // it came out of a packet
-		u.Sender, more = "", labelFlag   // the label has it
+	}
+	if label != (packet.Label{}) {
+		u.Body, _ = label.Prefix(u.Body)    // it came out of a packet
+		u.Sender, more = "", more|labelFlag // the label has it
 	}
 	flags, out := len(out), AppendDelivery(out, u)
 	out[flags] |= more
@@ -191,6 +193,7 @@ func (d *DeliveryReader) readBody(u *tidecast.Update, labelled bool) (err error)
 	}
 	l, body, err := packet.Record{Labelled: labelled, Body: d.bodies[start:len(d.bodies):len(d.bodies)]}.CutLabel()
 	u.Body, u.Label, u.Sender, u.Sent = body, tidecast.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires}, l.Sender, l.Sent
+	u.Name, u.Superseded, u.Unjudged = l.Name, l.Superseded, l.Unjudged
 	return err
 }
 

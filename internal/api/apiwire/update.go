@@ -11,26 +11,30 @@ import (
 
 // Update is a tidecast.Update as JSON. It has Text where the body is UTF-8, and otherwise Base64.
 type Update struct {
-	Seq       uint64          `json:"seq"`
-	Cursor    tidecast.Cursor `json:"cursor"`
-	Subject   string          `json:"subject,omitzero"`
-	Removed   bool            `json:"removed,omitzero"`
-	Expires   float64         `json:"expires_s,omitzero"`
-	Sender    string          `json:"sender,omitzero"`
-	Sent      time.Time       `json:"sent,omitzero"`
-	Text      *string         `json:"text,omitzero"`
-	Base64    []byte          `json:"base64,omitzero"`
-	Recovered bool            `json:"recovered,omitzero"`
-	Origin    tidecast.Cursor `json:"origin,omitzero"`
-	Urgent    bool            `json:"urgent,omitzero"`
-	Time      time.Time       `json:"time,omitzero"`
-	Part      bool            `json:"part,omitzero"`
+	Seq        uint64          `json:"seq"`
+	Cursor     tidecast.Cursor `json:"cursor"`
+	Name       tidecast.Name   `json:"name,omitzero"`
+	Subject    string          `json:"subject,omitzero"`
+	Removed    bool            `json:"removed,omitzero"`
+	Expires    float64         `json:"expires_s,omitzero"`
+	Sender     string          `json:"sender,omitzero"`
+	Sent       time.Time       `json:"sent,omitzero"`
+	Text       *string         `json:"text,omitzero"`
+	Base64     []byte          `json:"base64,omitzero"`
+	Recovered  bool            `json:"recovered,omitzero"`
+	Origin     tidecast.Cursor `json:"origin,omitzero"`
+	Superseded bool            `json:"superseded,omitzero"`
+	Unjudged   bool            `json:"unjudged,omitzero"`
+	Urgent     bool            `json:"urgent,omitzero"`
+	Time       time.Time       `json:"time,omitzero"`
+	Part       bool            `json:"part,omitzero"`
 }
 
 // NewUpdate prepares an update for the wire.
 func NewUpdate(u tidecast.Update) Update {
 	update := Update{Seq: u.Cursor.Seq, Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time.UTC(), Part: u.Part}
 	update.Subject, update.Removed, update.Expires, update.Sender, update.Sent = u.Subject, u.Removes, u.Expires.Seconds(), u.Sender, u.Sent.UTC()
+	update.Name, update.Superseded, update.Unjudged = u.Name, u.Superseded, u.Unjudged
 	if utf8.Valid(u.Body) {
 		update.Text = new(string(u.Body))
 	} else {
@@ -43,6 +47,7 @@ func NewUpdate(u tidecast.Update) Update {
 func (u Update) Native() tidecast.Update {
 	update := tidecast.Update{
 		Cursor: u.Cursor, Body: u.Base64, Sender: u.Sender, Sent: u.Sent, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time, Part: u.Part,
+		Name: u.Name, Superseded: u.Superseded, Unjudged: u.Unjudged,
 		Label: tidecast.Label{Subject: u.Subject, Removes: u.Removed, Expires: time.Duration(math.Round(u.Expires*1000)) * time.Millisecond},
 	}
 	if u.Text != nil {

@@ -28,6 +28,9 @@ type Label struct {
 	Heard Origin
 	// About is a hash of the subject that such an event has had to go without.
 	About uint64
+	// Name is that of the report which a copy restates. A framed delivery has its update's here, and these two of its Record.
+	Name                 Name
+	Superseded, Unjudged bool
 }
 
 // A label is a list of tagged fields. A reader passes over any tag that it does not know.
@@ -43,6 +46,9 @@ const (
 	tagRank
 	tagOver
 	tagAbout
+	tagName
+	tagSuperseded
+	tagUnjudged
 )
 
 // longestExpiry is the most milliseconds in a time.Duration.
@@ -75,6 +81,9 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	if l.About != 0 {
 		add(true, tagAbout, binary.BigEndian.AppendUint64(nil, l.About))
 	}
+	add(!l.Name.IsZero(), tagName, l.Name[:])
+	add(l.Superseded, tagSuperseded, nil)
+	add(l.Unjudged, tagUnjudged, nil)
 	if len(all) == 0 {
 		return r, nil
 	}
@@ -122,7 +131,11 @@ const FilePrefix = "files/"
 // though a retry may have other numbers for its parts, or another time of sending.
 func (r Record) IsAttempt() bool {
 	l, _, _ := r.CutLabel()
-	return r.Counter == 1 && (l.Sender != "" || strings.HasPrefix(l.Subject, FilePrefix) && !l.Removes)
+	return r.Counter == 1 && l.isOfAnAttempt()
+}
+
+func (l Label) isOfAnAttempt() bool {
+	return l.Sender != "" || strings.HasPrefix(l.Subject, FilePrefix) && !l.Removes
 }
 
 func (l Label) isBareEvent() bool { return l.Trailer > 0 && l == l.WithoutSubject() }
@@ -160,6 +173,12 @@ func (l *Label) read(tag uint64, value *fields) {
 		l.Rank.Over, l.Rank.Lift = value.tick(), uint32(value.fixed(4))
 	case tagAbout:
 		l.About = value.fixed(8)
+	case tagName:
+		copy(l.Name[:], value.bytes(uint64(len(l.Name))))
+	case tagSuperseded:
+		l.Superseded = true
+	case tagUnjudged:
+		l.Unjudged = true
 	case tagHeard:
 		l.Heard = value.origin()
 	case tagTrailer:

@@ -82,7 +82,7 @@ func (p *Packer) start(n, before, kind uint64) {
 	}
 	p.quietFrom = min(p.quietFrom, n)
 	skip := kind | min(n-p.quietFrom, longestSkip)
-	header := appendTime(appendTerm(append(p.header[:0], versionWithSkip<<flagBits), p.term), time.Time{})
+	header := appendTime(appendTerm(append(p.header[:0], versionWithNames<<flagBits), p.term), time.Time{})
 	header = binary.AppendUvarint(append(header, byte(skip>>16), byte(skip>>8), byte(skip)), before)
 	if len(p.begun) > 0 {
 		header[0] |= flagContinued
@@ -201,7 +201,7 @@ func (p *Packer) appendName(to []byte, r Record, flags byte, gap uint64) []byte 
 	if p.pieces > 0 && flags&recordContinued == 0 && (p.open != nil) == (flags&recordCompressed != 0) && r.follows(p.previous) {
 		return to
 	}
-	flags |= flagIf(gap > 1 || r.Echo, recordGap)
+	flags |= flagIf(gap > 1 || r.notes() != 0, recordGap)
 	if at, named := p.named[r.Publisher]; named {
 		to = binary.AppendUvarint(append(to, flags|recordNamed), uint64(at))
 	} else {
@@ -210,8 +210,8 @@ func (p *Packer) appendName(to []byte, r Record, flags byte, gap uint64) []byte 
 	if to = binary.AppendUvarint(to, r.Counter); r.Recovered {
 		to = appendTime(appendOrigin(to, r.Origin), r.Time)
 	}
-	if r.Echo {
-		to = append(to, 0)
+	if r.notes() != 0 {
+		to = append(to, 0, r.notes())
 	}
 	if flags&recordGap != 0 {
 		to = binary.AppendUvarint(to, gap)

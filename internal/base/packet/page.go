@@ -15,11 +15,16 @@ type Page struct {
 	Through uint64
 	// Partial says that the table was made across a hole.
 	Partial bool
-	// Entries are labelled updates, in the order of their subjects. Each has its place as its Origin, and no publisher.
-	// The Counter of a recovered one is its number in the stream.
-	Entries []Record
+	// Entries are in the order of their subjects.
+	Entries []Entry
 	// Last says that the range runs on past every subject.
 	Last bool
+}
+
+// Entry is a labelled update, and its number in the stream. Its Origin is its first place, even if it is not recovered. An Early one has no publisher or counter.
+type Entry struct {
+	Record
+	Seq uint64
 }
 
 // Where pages lie. Any other block starts with one only if the block before does.
@@ -47,14 +52,14 @@ type PageWriter struct {
 	Done    bool
 
 	packer *Packer
-	next   func() (Record, bool)
+	next   func() (Entry, bool)
 	body   Record
 	packed int
 }
 
 // StartPage begins a page with that head. next gives each entry once the one before is whole, and false at the table's end.
 // If it is nil the page has an empty range.
-func (p *Packer) StartPage(head Page, next func() (Record, bool)) *PageWriter {
+func (p *Packer) StartPage(head Page, next func() (Entry, bool)) *PageWriter {
 	body := append(binary.AppendUvarint([]byte{pageHead, flagIf(head.Partial, 1)}, head.Through), head.After...)
 	return &PageWriter{packer: p, next: next, body: Record{Publisher: pagePublisher, Counter: 1, Body: body}}
 }
@@ -143,19 +148,27 @@ func (page *Page) read(body []byte, first bool) bool {
 }
 
 // AppendEntry writes one of a page's Entries.
-func AppendEntry(to []byte, e Record) []byte {
-	if to = appendTime(appendOrigin(append(to, e.flags()), e.Origin), e.Time); e.Recovered {
-		to = binary.AppendUvarint(to, e.Counter)
+func AppendEntry(to []byte, e Entry) []byte {
+	if to = append(to, e.flags()|flagIf(!e.Early, recordNamed)); !e.Early {
+		to = binary.AppendUvarint(append(to, e.Publisher[:]...), e.Counter)
+	}
+	if to = appendTime(appendOrigin(to, e.Origin), e.Time); e.Recovered {
+		to = binary.AppendUvarint(to, e.Seq)
 	}
 	return append(to, e.Body...)
 }
 
 // ParseEntry undoes AppendEntry. The body shares raw's memory.
-func ParseEntry(raw []byte) (e Record, sound bool) {
+func ParseEntry(raw []byte) (e Entry, sound bool) {
 	in := fields{rest: raw}
-	e.setFlags(byte(in.fixed(1)))
-	if e.Origin, e.Time = in.origin(), timeOf(in.fixed(timeSize)); e.Recovered {
+	flags := byte(in.fixed(1))
+	e.setFlags(flags)
+	if e.Early = flags&recordNamed == 0; !e.Early {
+		copy(e.Publisher[:], in.bytes(uint64(len(e.Publisher))))
 		e.Counter = in.number()
+	}
+	if e.Origin, e.Time = in.origin(), timeOf(in.fixed(timeSize)); e.Recovered {
+		e.Seq = in.number()
 	}
 	e.Body = in.rest
 	return e, !in.short

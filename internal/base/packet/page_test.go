@@ -11,11 +11,14 @@ import (
 func testPage(entries int) Page {
 	page := Page{After: "gauges/", Through: 9000, Partial: entries%2 == 1, Last: true}
 	for i, r := range readings(0, entries) {
-		entry := Record{Body: r.Body, Urgent: i%9 == 0, Origin: Origin{Term{2, 9}, uint64(7 * i)}, Time: time.UnixMilli(int64(1_800_000_000_000 + i)).UTC()}
-		if i%11 == 0 {
-			entry.Recovered, entry.Counter = true, uint64(5000+i)
+		entry := Entry{Record: Record{Early: i%7 == 0, Body: r.Body, Urgent: i%9 == 0, Origin: Origin{Term{2, 9}, uint64(7 * i)}, Time: time.UnixMilli(int64(1_800_000_000_000 + i)).UTC()}}
+		if !entry.Early {
+			entry.Publisher, entry.Counter = r.Publisher, r.Counter
 		}
-		entry, _ = entry.WithLabel(Label{Subject: fmt.Sprintf("gauges/%04d", i), Removes: i%50 == 0})
+		if i%11 == 0 {
+			entry.Recovered, entry.Seq = true, uint64(5000+i)
+		}
+		entry.Record, _ = entry.WithLabel(Label{Subject: fmt.Sprintf("gauges/%04d", i), Removes: i%50 == 0})
 		page.Entries = append(page.Entries, entry)
 	}
 	return page
@@ -29,7 +32,7 @@ func packPage(p *Packer, start uint64, page Page, compress bool) (packets [][]by
 }
 
 func startPage(p *Packer, page Page) *PageWriter {
-	return p.StartPage(page, func() (e Record, more bool) {
+	return p.StartPage(page, func() (e Entry, more bool) {
 		if more = len(page.Entries) > 0; more {
 			e, page.Entries = page.Entries[0], page.Entries[1:]
 		}
@@ -82,8 +85,12 @@ func TestAnUpdateGoesOnAfterAPageThatIsCutShort(t *testing.T) {
 }
 
 func TestAStoredPageStillReads(t *testing.T) {
-	packets := storedPackets(t, "testdata/page10.txt")
-	if got, _ := new(Reader).Page(packed{packets: packets}.source, 0); !reflect.DeepEqual(got, testPage(101)) || !vouched(packets) {
+	packets, want := storedPackets(t, "testdata/page10.txt"), testPage(101)
+	for i := range want.Entries {
+		e := &want.Entries[i]
+		e.Early, e.Publisher, e.Counter = true, Publisher{}, 0
+	}
+	if got, _ := new(Reader).Page(packed{packets: packets}.source, 0); !reflect.DeepEqual(got, want) || !vouched(packets) {
 		t.Error("it does not read as it was written and signed")
 	}
 }

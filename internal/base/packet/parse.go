@@ -8,7 +8,7 @@ import (
 
 // The high half of a packet's first byte. docs/design/packets.md draws each version.
 const (
-	// Versions 1 to 9 are only read. The recovered records of the first do not say where they were first accepted.
+	// Versions 1 to 11 are only read. The recovered records of the first do not say where they were first accepted.
 	versionWithoutOrigins = 1
 	// versionTimed and the next three have a time, and pieces that take turns.
 	versionTimed = 4
@@ -16,11 +16,13 @@ const (
 	versionWithSection = 6
 	// From versionApart on, each batch is signed apart from the others, and each publisher is compressed apart.
 	versionApart = 8
-	// versionWithSkip is written. It adds skips, pages, labels and padding, and its signatures cover digests.
+	// versionWithSkip adds skips, pages, labels and padding, and its signatures cover digests.
 	versionWithSkip = 10
+	// versionWithNames is written. It adds a record's notes, and the publisher and counter of a page's entry.
+	versionWithNames = 12
 	// versionWithShare, added to any version but the first, says that a share of a signature and its length end the packet.
 	versionWithShare = 1
-	lastVersion      = versionWithSkip | versionWithShare
+	lastVersion      = versionWithNames | versionWithShare
 )
 
 // The low half of a packet's first byte.

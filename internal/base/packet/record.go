@@ -22,6 +22,10 @@ type Record struct {
 	Labelled bool
 	// Echo says that an earlier update from another side of a split has its Event, or is another attempt at it. Readers get it empty.
 	Echo bool
+	// Superseded says that it was recovered when its subject already had a later update.
+	Superseded bool
+	// Early says that an earlier release first logged it, and Unjudged that one recovered it, so that Superseded is not known.
+	Early, Unjudged bool
 	// Time is the post's wall clock when it first sent the update's end. It is zero in packets before version 4.
 	Time time.Time
 }
@@ -51,7 +55,7 @@ func (r *Record) step() {
 
 func (r *Record) follows(before Record) bool {
 	before.step()
-	return r.identity() == before.identity() && r.flags() == before.flags() && r.Echo == before.Echo && r.Time.Equal(before.Time)
+	return r.identity() == before.identity() && r.flags() == before.flags() && r.notes() == before.notes() && r.Time.Equal(before.Time)
 }
 
 // flags are those of the record's name that hold for all its pieces.
@@ -61,6 +65,15 @@ func (r *Record) flags() byte {
 
 func (r *Record) setFlags(flags byte) {
 	r.Recovered, r.Urgent, r.Labelled, r.Bulk = flags&recordRecovered != 0, flags&recordUrgent != 0, flags&recordLabelled != 0, flags&recordBulk != 0
+}
+
+// notes count only in an update's last piece.
+func (r *Record) notes() byte {
+	return flagIf(r.Echo, noteEcho) | flagIf(r.Superseded, noteSuperseded) | flagIf(r.Early, noteEarly)
+}
+
+func (r *Record) setNotes(notes byte) {
+	r.Echo, r.Superseded, r.Early = notes&noteEcho != 0, notes&noteSuperseded != 0, notes&noteEarly != 0
 }
 
 // Piece is as much of an update as one packet holds. It has no Body: a Reader gets that.
@@ -93,15 +106,22 @@ const (
 	recordContinued
 	recordCompressed
 	recordNamed // its publisher is given as a place in the packet's records
-	recordGap   // it says how far back the piece is that it continues, after a zero if it is an echo
+	recordGap   // it says how far back the piece is that it continues, after a zero and its notes if it has any
 	recordLabelled
 	recordBulk
+)
+
+// A record's notes.
+const (
+	noteEcho = 1 << iota
+	noteSuperseded
+	noteEarly
 )
 
 const (
 	// longestRun is the most compressed pieces under one head, which is then one byte.
 	longestRun  = 63
-	longestName = 1 + len(Publisher{}) + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32 + nonceSize + timeSize
+	longestName = 3 + len(Publisher{}) + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32 + nonceSize + timeSize
 )
 
 // Unpacker goes through a packet's pieces without copying them. It stops at one that is cut short or past the limit,
@@ -130,6 +150,9 @@ func (u *Unpacker) Next(p *Packet) bool {
 			p.readOldHead(&u.in, piece)
 		} else {
 			u.left = min(p.readHead(&u.in, piece), maxPieces-int(u.Seq-p.Before-1))
+		}
+		if p.isEarly() {
+			piece.markEarly()
 		}
 	}
 	piece.Unfinished = p.unfinished && u.left == 1 && len(u.in.rest) == 0
@@ -185,7 +208,10 @@ func (p *Packet) readHead(in *fields, piece *Piece) (count int) {
 		}
 		if piece.gap = uint64(flagIf(p.version >= versionApart, 1)); flags&recordGap != 0 {
 			if piece.gap = in.number(); piece.gap == 0 && p.HasSkip() {
-				piece.Echo, piece.gap = true, in.number()
+				if piece.Echo = true; !p.isEarly() {
+					piece.setNotes(byte(in.fixed(1)))
+				}
+				piece.gap = in.number()
 			}
 		}
 	}

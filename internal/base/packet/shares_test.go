@@ -40,7 +40,7 @@ func vouchedFrom(start uint64, packets [][]byte) bool {
 func TestARunSharesItsSignatureEvenly(t *testing.T) {
 	for count := 1; count <= BlockSize; count++ {
 		want := []Record{{Body: bytes.Repeat([]byte{7}, 8*count)}}
-		unsigned, run := pack(8, 0, want), signedRun(versionWithSkip, nil, count)
+		unsigned, run := pack(8, 0, want), signedRun(versionWithNames, nil, count)
 		for i, raw := range run {
 			if added := len(raw) - len(unsigned[i]); added > min((ed25519.SignatureSize+count-1)/count+1, ed25519.SignatureSize) {
 				t.Errorf("packet %d of %d grew by %d bytes", i, count, added)
@@ -59,7 +59,7 @@ func TestARunSharesItsSignatureEvenly(t *testing.T) {
 func TestSignaturesCoverEveryShare(t *testing.T) {
 	longtest.Only(t)
 	var block [][]byte
-	for _, version := range []byte{versionTimed, versionApart, versionWithSkip} {
+	for _, version := range []byte{versionTimed, versionApart, versionWithSkip, versionWithNames} {
 		for _, run := range []struct{ made, kept int }{{3, 3}, {5, 2}, {1, 1}, {2, 1}, {4, 4}} {
 			block = append(block, signedRun(version, block, run.made)[:run.kept]...)
 		}

@@ -47,7 +47,13 @@ func readStored(t *testing.T, path string) {
 	for _, r := range records {
 		got[r.Publisher[0]-1] = append(got[r.Publisher[0]-1], r)
 	}
-	if !reflect.DeepEqual(got, storedUpdates()) {
+	want := storedUpdates()
+	for _, records := range want {
+		for i, r := range records {
+			records[i].Early, records[i].Unjudged = true, r.Recovered
+		}
+	}
+	if !reflect.DeepEqual(got, want) {
 		t.Error("they do not read as they were written")
 	}
 }

@@ -2,7 +2,7 @@ package packet
 
 import "encoding/binary"
 
-// This file reads what only versions 1 to 9 have. Their packets are signed, so they can never be rewritten.
+// This file reads what only versions 1 to 11 have. Their packets are signed, so they can never be rewritten.
 
 // IsOfAnEarlierRelease reports a packet whose post signed no repayments.
 func (p Packet) IsOfAnEarlierRelease() bool { return p.version < versionApart }
@@ -52,3 +52,12 @@ func (d *Digest) addWhole(raw, unsigned, share []byte) {
 	d.hash.Write(unsigned)
 	d.hash.Write(raw[len(unsigned)+len(share):])
 }
+
+// isEarly reports a packet from before updates had names, and before a post judged those that it recovered.
+func (p *Packet) isEarly() bool { return p.version < versionWithNames }
+
+// markEarly completes a record of such a packet.
+func (r *Record) markEarly() { r.Early, r.Unjudged = true, r.Recovered }
+
+// nameByTick is for a report on a subject, since those pages have no publishers. A restated one has the tick of the first.
+func nameByTick(tick Tick) Name { return nameOf(namedByTick, tick.encode(), nil) }

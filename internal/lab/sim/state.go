@@ -133,7 +133,7 @@ func (w *witness) checkPage(n uint64, p packet.Packet, before []byte) {
 	case last.Page && !p.Page:
 		start := packet.BlockStart(n - 1)
 		page, _ := w.bodies.Page(w.synced, start)
-		later := func(e packet.Record) bool { return e.Counter > p.Before || !e.Recovered && e.Origin.Seq > p.Before }
+		later := func(e packet.Entry) bool { return e.Seq > p.Before || !e.Recovered && e.Origin.Seq > p.Before }
 		if page.Through > start || slices.ContainsFunc(page.Entries, later) {
 			panic(fmt.Errorf("the page at packet %d holds what comes after it", start))
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -173,6 +174,23 @@ func (u *Update) fill(record *packet.Record) {
 	if record.Recovered && record.Origin.Seq > 0 {
 		u.Origin = Cursor{Site: u.Cursor.Site, Term: record.Origin.Term, Seq: record.Origin.Seq}
 	}
+	u.Superseded, u.Unjudged = record.Superseded, record.Unjudged
+	first := cmp.Or(u.Origin, u.Cursor)
+	if place := (packet.Origin{Term: first.Term, Seq: first.Seq}); empty {
+		u.Name = packet.NameByPlace(place) // or it could be taken for the attempt that readers got
+	} else if record.Body != nil {
+		u.Name = record.Name(place)
+	}
+}
+
+// NameAt reads all of an accepted update, however long. It is zero if the node cannot.
+func (l *Ledger) NameAt(at Cursor) (name Name) {
+	l.readAt(at.Seq, func(p packet.Packet, record packet.Record) {
+		if p.Term == at.Term {
+			name = updateAt(at, record).Name
+		}
+	})
+	return name
 }
 
 // DeliveredPackets is how far the stream can be read here, and whether no gap lies behind that. What

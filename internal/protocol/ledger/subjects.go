@@ -65,7 +65,7 @@ func (n TableNews) update(subject string, e table.Entry) Update {
 		}
 	}
 	at.Seq = e.Number()
-	return updateAt(at, e.Record())
+	return updateAt(at, e.Record().Record)
 }
 
 // foldHost is the ledger as a fold.History. A post fetches all that it lacks anyway, so there it asks for nothing.

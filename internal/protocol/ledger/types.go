@@ -43,6 +43,7 @@ type Config struct {
 type (
 	PublisherID = packet.Publisher
 	TermID      = packet.Term
+	Name        = packet.Name
 	Cursor      = lineage.Cursor
 	Offer       = offers.Offer
 	Outcome     = offers.Outcome
@@ -54,15 +55,19 @@ const Unknown, Accepted, Refused = offers.Unknown, offers.Accepted, offers.Refus
 
 // Update is one delivery. Its Body is the reader's to keep.
 type Update struct {
-	Cursor    Cursor
+	Cursor Cursor
+	// Name is zero where the node has not read all of the update.
+	Name      Name
 	Body      []byte
 	Label     packet.Label
 	Recovered bool // published again from a stranded branch
 	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,
 	// and for one in a packet of version 1.
 	Origin Cursor
-	Urgent bool
-	Bulk   bool // it is a part of a file
+	// See packet.Record.
+	Superseded, Unjudged bool
+	Urgent               bool
+	Bulk                 bool // it is a part of a file
 	// Time is the post's wall clock when it first sent the update. It is zero where an earlier release logged it.
 	Time time.Time
 }

@@ -10,7 +10,7 @@ import (
 
 // Format is the version of the files that this code writes. It rises with anything in a folder that an older
 // release would misread, the packets and the facts included, since that release would write over it.
-const Format = 3
+const Format = 4
 
 var (
 	// ErrOtherSite means that a folder holds the log of a different site.

@@ -74,7 +74,7 @@ func (f *fortunes) log(i int) table.Entry {
 	r := f.waiting[i]
 	r.number = uint64(len(f.logged) + 1)
 	record, _ := packet.Record{Origin: packet.Origin{Seq: r.number}, Body: encode(r.number)}.WithLabel(r.label)
-	e, _ := table.NewEntry(record, f.packets)
+	e, _ := table.NewEntry(packet.Entry{Record: record}, f.packets)
 	if held := f.state[e.Subject()]; held != "" {
 		e = table.Merge(held, e)
 	}

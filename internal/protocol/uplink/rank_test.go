@@ -33,7 +33,7 @@ func oldReportWins(t *testing.T, urgent bool, restarts int) bool {
 	var entries [2]table.Entry
 	for i, offer := range post.offers {
 		record, _ := packet.Record{Origin: packet.Origin{Seq: uint64(i + 1)}}.WithLabel(offer.Label)
-		entries[i], _ = table.NewEntry(record, 0)
+		entries[i], _ = table.NewEntry(packet.Entry{Record: record}, 0)
 	}
 	return entries[1].After(entries[0]) || !entries[0].After(entries[1])
 }

@@ -90,7 +90,7 @@ func entryOf(u ledger.Update) table.Entry {
 		place = u.Origin
 	}
 	record, _ := packet.Record{Origin: packet.Origin{Term: place.Term, Seq: place.Seq}, Body: u.Body}.WithLabel(u.Label) // it was in a record
-	e, _ := table.NewEntry(record, 0)
+	e, _ := table.NewEntry(packet.Entry{Record: record}, 0)
 	return e
 }
 
@@ -112,7 +112,7 @@ func (c *custody) foldOwn(now time.Duration, u ledger.Update) {
 		c.stateOrder(now, u.Label, false)
 	}
 	if c.restater.held[u.Label.Subject] = winner; contested {
-		c.restate(now, loser.Label, loser.Body, winner.Label.Rank, c.restater.next)
+		c.restate(now, loser, winner.Label.Rank, c.restater.next)
 	} else {
 		c.compareWithFiles(u.Cursor.Seq, u)
 	}
@@ -150,51 +150,53 @@ func (c *custody) compareWithFiles(through uint64, values ...ledger.Update) {
 	for _, u := range values {
 		latest[u.Label.Subject] = u
 	}
-	consider := func(data []byte) {
+	consider := func(id ID, urgent bool, data []byte) {
 		label, body, _ := packet.CutPrefix(data) // this node wrote it
 		if label.Subject = subjectsOf(c.Identity.Name) + label.Subject; !label.Rank.IsStatement() && known.isLater(label.Rank.Tick, latest[label.Subject].Label.Rank.Tick) {
-			latest[label.Subject] = ledger.Update{Label: label, Body: body}
+			publisher := publisherOf(c.Identity.SignKey, name{lane{c.Identity.ID, urgent}, id})
+			latest[label.Subject] = ledger.Update{Name: packet.NameOfReport(c.Identity.Name, publisher, label.Name), Label: label, Body: body}
 		}
 	}
 	for _, r := range c.recall.reports {
 		if r.Cursor.Seq <= through {
-			consider(r.data)
+			consider(r.ID, r.Urgent, r.data)
 		}
 	}
 	archived := slices.DeleteFunc(slices.Clone(c.archive.files), func(f filed) bool { return f.at.Seq > through })
 	c.Disk.Run(func() error {
 		for _, f := range archived {
 			if cover, data, err := readFile(c.FS, f.file); err == nil && !cover.Ward {
-				consider(data)
+				consider(cover.ID, cover.Urgent, data)
 			}
 		}
 		return nil
 	}, func(now time.Duration, _ error) {
 		for _, u := range values {
-			c.restate(now, latest[u.Label.Subject].Label, latest[u.Label.Subject].Body, u.Label.Rank, since)
+			c.restate(now, latest[u.Label.Subject], u.Label.Rank, since)
 		}
 	})
 }
 
 // restate queues a copy of a report, if it is later than the other and their ranks do not show it. Doing so twice makes one copy.
-func (c *custody) restate(now time.Duration, label packet.Label, body []byte, other packet.Rank, since uint64) {
+func (c *custody) restate(now time.Duration, report ledger.Update, other packet.Rank, since uint64) {
+	label := report.Label
 	if label.Rank.Compare(other) >= 0 || !c.ranks.isLater(label.Rank.Tick, other.Tick) {
 		return
 	}
-	label.Rank = label.Rank.Above(other)
-	c.queueCopy(now, label, body, other.Tick, since, false)
+	label.Rank, label.Name = label.Rank.Above(other), report.Name
+	c.queueCopy(now, label, report.Body, other.Tick, since, false)
 }
 
 // stateOrder queues a statement for a report, if its run has since learned that it follows others.
 func (c *custody) stateOrder(now time.Duration, label packet.Label, urgent bool) {
 	if earlier := c.ranks.learnedSince(label.Rank); earlier != "" {
-		label.Rank = packet.Statement(packet.Tick{Run: label.Rank.Run}, earlier)
+		label.Rank, label.Name = packet.Statement(packet.Tick{Run: label.Rank.Run}, earlier), packet.Name{}
 		c.queueCopy(now, label, nil, packet.Tick{}, c.restater.next, urgent)
 	}
 }
 
 func (c *custody) queueCopy(now time.Duration, label packet.Label, body []byte, answers packet.Tick, since uint64, urgent bool) {
-	label = packet.Label{Subject: label.Subject[len(subjectsOf(c.Identity.Name)):], Sent: label.Sent, Rank: label.Rank}
+	label = packet.Label{Subject: label.Subject[len(subjectsOf(c.Identity.Name)):], Sent: label.Sent, Rank: label.Rank, Name: label.Name}
 	data, _ := label.Prefix(body) // a subject leaves room for the rest
 	r := c.own(Report{Key: string(encode(answers)), Body: data}.keyedID(), since, urgent, data)
 	if label.Rank.IsStatement() && c.hasStated(r) {

@@ -64,7 +64,9 @@ func TestASenderRestatesJustWhatItKnowsToBeLater(t *testing.T) {
 		if c.emptied {
 			r.config.FS = vfs.NewSim(2)
 		}
-		live(Report{Subject: "at", Body: []byte("new")})
+		later := Report{Key: "k", Subject: "at", Body: []byte("new")}
+		live(later)
+		named := packet.NameOfReport("a/b", publisherOf(r.config.Identity.SignKey, name{lane{r.config.Identity.ID, false}, later.keyedID()}), packet.Name{})
 		for range c.photos {
 			r.acceptAll(t, []Report{{Body: make([]byte, packet.MaxUpdate)}})
 		}
@@ -87,7 +89,7 @@ func TestASenderRestatesJustWhatItKnowsToBeLater(t *testing.T) {
 		if len(queued) > 1 || len(queued) == 1 != c.restates {
 			t.Errorf("%s: it queued %d copies", about, len(queued))
 		} else if c.restates {
-			if label, body, _ := packet.CutPrefix(queued[0].data); label.Subject != "at" || string(body) != "new" || label.Rank.Compare(old.Rank) <= 0 {
+			if label, body, _ := packet.CutPrefix(queued[0].data); label.Subject != "at" || label.Name != named || string(body) != "new" || label.Rank.Compare(old.Rank) <= 0 {
 				t.Errorf("%s: it queued %q with %+v", about, body, label)
 			}
 		}

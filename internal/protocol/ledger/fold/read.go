@@ -60,10 +60,10 @@ func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, re
 		if !whole && lacks && !k.isLost(lacking, n) {
 			return p, nil, false
 		}
-		if r.Counter = seq; !r.Recovered {
+		if !r.Recovered {
 			r.Origin = packet.Origin{Term: p.Term, Seq: seq}
 		}
-		if e, ok := table.NewEntry(r, n); ok {
+		if e, ok := table.NewEntry(packet.Entry{Record: r, Seq: seq}, n); ok {
 			entries = append(entries, e)
 		}
 		k.work -= len(r.Body)

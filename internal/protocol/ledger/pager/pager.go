@@ -155,17 +155,17 @@ func (p *Pager) startPage(now time.Duration, packer *packet.Packer, n uint64) {
 		return
 	}
 	view := k.Table.Snapshot()
-	page.PageWriter = packer.StartPage(packet.Page{After: p.after, Through: k.At, Partial: k.Partial}, func() (packet.Record, bool) { return page.next(view) })
+	page.PageWriter = packer.StartPage(packet.Page{After: p.after, Through: k.At, Partial: k.Partial}, func() (packet.Entry, bool) { return page.next(view) })
 }
 
-func (page *page) next(view table.View) (packet.Record, bool) {
+func (page *page) next(view table.View) (packet.Entry, bool) {
 	page.whole = page.open
 	for e := range view.After(page.whole) {
 		page.open, page.weight = e.Subject(), page.weight+e.Weight()
 		return e.Paged(), true
 	}
 	page.open = ""
-	return packet.Record{}, false
+	return packet.Entry{}, false
 }
 
 func (p *Pager) endPage(now time.Duration) {

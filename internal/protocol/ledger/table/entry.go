@@ -15,16 +15,18 @@ type Entry string
 
 // Where each field starts.
 const (
-	subjectAt  = 0 // where in the entry the subject starts and ends
-	flagsAt    = subjectAt + 4
-	termAt     = flagsAt + 1
-	nonceAt    = termAt + 4
-	placeAt    = nonceAt + 8
-	numberAt   = placeAt + 8 // only if it is recovered
-	timeAt     = numberAt + 8
-	deadlineAt = timeAt + 8
-	standingAt = deadlineAt // a report has this instead
-	bodyAt     = deadlineAt + 8
+	subjectAt   = 0 // where in the entry the subject starts and ends
+	flagsAt     = subjectAt + 4
+	publisherAt = flagsAt + 1 // and its counter, unless it is early
+	counterAt   = publisherAt + len(packet.Publisher{})
+	termAt      = counterAt + 8
+	nonceAt     = termAt + 4
+	placeAt     = nonceAt + 8
+	numberAt    = placeAt + 8 // only if it is recovered
+	timeAt      = numberAt + 8
+	deadlineAt  = timeAt + 8
+	standingAt  = deadlineAt // a report has this instead
+	bodyAt      = deadlineAt + 8
 )
 
 const (
@@ -32,10 +34,11 @@ const (
 	urgent
 	removes
 	report
+	early
 )
 
-// NewEntry takes a record that ends in packet n, with its place and number as a page has them. It reports false for one with no subject.
-func NewEntry(r packet.Record, n uint64) (Entry, bool) {
+// NewEntry takes an update that ends in packet n. It reports false for one with no subject.
+func NewEntry(r packet.Entry, n uint64) (Entry, bool) {
 	label, _, _ := r.CutLabel()
 	if label.Subject == "" {
 		return "", false
@@ -43,7 +46,10 @@ func NewEntry(r packet.Record, n uint64) (Entry, bool) {
 	var flags byte
 	number, at, deadline := uint64(0), uint64(max(r.Time.UnixMilli(), 0)), uint64(0)
 	if r.Recovered {
-		flags, number = recovered, r.Counter
+		flags, number = recovered, r.Seq
+	}
+	if r.Early {
+		flags, r.Publisher, r.Counter = flags|early, packet.Publisher{}, 0
 	}
 	if r.Urgent {
 		flags |= urgent
@@ -58,7 +64,8 @@ func NewEntry(r packet.Record, n uint64) (Entry, bool) {
 		flags, deadline = flags&^removes|report, n<<rivalsBits
 	}
 	from := bodyAt + bytes.Index(r.Body, []byte(label.Subject))
-	head := binary.BigEndian.AppendUint32(append(appendSubject(make([]byte, 0, bodyAt), from, label.Subject), flags), r.Origin.Term.Count)
+	head := append(append(appendSubject(make([]byte, 0, bodyAt), from, label.Subject), flags), r.Publisher[:]...)
+	head = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(head, r.Counter), r.Origin.Term.Count)
 	for _, field := range [...]uint64{r.Origin.Term.Nonce, r.Origin.Seq, number, at, deadline} {
 		head = binary.BigEndian.AppendUint64(head, field)
 	}
@@ -122,12 +129,13 @@ func (e Entry) deadline() int64 {
 }
 
 // Record undoes NewEntry. Its body is the caller's to keep.
-func (e Entry) Record() packet.Record {
-	r := packet.Record{Labelled: true, Body: []byte(e[bodyAt:e.rivalsAt()]), Origin: e.Place(), Counter: e.Number(), Recovered: e.Recovered(), Urgent: e[flagsAt]&urgent != 0}
+func (e Entry) Record() packet.Entry {
+	r := packet.Record{Labelled: true, Body: []byte(e[bodyAt:e.rivalsAt()]), Origin: e.Place(), Recovered: e.Recovered(), Urgent: e[flagsAt]&urgent != 0}
+	r.Publisher, r.Counter, r.Early = packet.Publisher([]byte(e[publisherAt:counterAt])), e.field(counterAt), e[flagsAt]&early != 0
 	if at := e.field(timeAt); at > 0 {
 		r.Time = time.UnixMilli(int64(at)).UTC()
 	}
-	return r
+	return packet.Entry{Record: r, Seq: e.Number()}
 }
 
 // Weight is about the most memory that it takes in a table, and 0 for no entry.

@@ -124,7 +124,7 @@ func (e Entry) rivals() (rivals []Entry) {
 }
 
 // Paged is the entry as a page has it. A report's rivals and standing follow its bytes.
-func (e Entry) Paged() packet.Record {
+func (e Entry) Paged() packet.Entry {
 	r := e.Record()
 	if e.IsReport() {
 		r.Body = append(append(r.Body, e[e.rivalsAt():]...), e[standingAt:bodyAt]...)
@@ -133,7 +133,7 @@ func (e Entry) Paged() packet.Record {
 }
 
 // FromPage undoes Paged. It reports false for a record that is not an entry.
-func FromPage(r packet.Record) (Entry, bool) {
+func FromPage(r packet.Entry) (Entry, bool) {
 	e, ok := NewEntry(r, 0)
 	if !ok || !e.IsReport() {
 		return e, ok

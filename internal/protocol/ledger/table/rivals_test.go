@@ -10,7 +10,7 @@ import (
 func reportOf(run uint32, earlier packet.Runs, size int) Entry {
 	label := packet.Label{Subject: "crews/a/at", Sender: "a", Rank: packet.Rank{Tick: packet.Tick{Run: run}, Earlier: earlier}}
 	record, _ := packet.Record{Origin: packet.Origin{Seq: uint64(run)}, Body: make([]byte, size)}.WithLabel(label)
-	e, _ := NewEntry(record, 0)
+	e, _ := NewEntry(packet.Entry{Record: record}, 0)
 	return e
 }
 
@@ -40,7 +40,7 @@ func FuzzFromPage(f *testing.F) {
 	first, second := reportOf(1, packet.Runs("").With(2), 1), reportOf(2, packet.Runs("").With(1), 1)
 	f.Add(Merge(first, second).Paged().Body)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if held, ok := FromPage(packet.Record{Labelled: true, Body: body}); ok && held.IsReport() && held.Subject() == first.Subject() {
+		if held, ok := FromPage(packet.Entry{Record: packet.Record{Labelled: true, Body: body}}); ok && held.IsReport() && held.Subject() == first.Subject() {
 			merged := Merge(held, first)
 			if again, _ := FromPage(merged.Paged()); again != merged || merged.Subject() != first.Subject() {
 				t.Errorf("%q came back as %q", merged, again)

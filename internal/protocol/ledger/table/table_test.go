@@ -19,7 +19,7 @@ var noon = time.UnixMilli(1_800_000_000_000)
 func entryOf(seq uint64, label packet.Label, value string) Entry {
 	r, _ := packet.Record{Body: []byte(value), Origin: packet.Origin{Term: packet.Term{Count: 1, Nonce: 0x1122334455667788}, Seq: seq}}.WithLabel(label)
 	r.Time = noon.Add(time.Duration(seq) * time.Millisecond)
-	e, _ := NewEntry(r, 0)
+	e, _ := NewEntry(packet.Entry{Record: r}, 0)
 	return e
 }
 
