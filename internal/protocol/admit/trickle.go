@@ -80,7 +80,8 @@ func (t *trickle) handOver(r reading, c *cut) {
 func (t *trickle) judgeRadios(r reading) {
 	frameAir := 1 / (max(t.flow, leastPace) * max(r.tablets-1, 1)) // if all the copies did fill one channel
 	switch t.judged += r.dt; {
-	case t.toBeat == 0 && r.pressed && t.judged > t.rest && Lower(r.AckSpread, ownSpread*frameAir):
+	// Offers that wait for a tablet to catch up show no queue at the post.
+	case t.toBeat == 0 && r.pressed && (t.on || !r.awaited) && t.judged > t.rest && Lower(r.AckSpread, ownSpread*frameAir):
 		fed := min(t.flow/2, r.carried) // if only some tablets had feeders
 		if t.on {
 			fed = stretch * min(t.flow, r.carried, r.Goodput/2)
