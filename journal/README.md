@@ -155,6 +155,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Breaking up the replica](breaking-up-the-replica.md) | Move facts, withheld updates, notices and debts out with their state. | 131 methods from 225, with the same frames in 100 trials |
 | [Shedding on proof](shedding-on-proof.md) | What must a tablet know before it deletes a segment? | That the post has just read it, or that three disks claim it. It doubles the bytes of the roll. |
 | [Two proofs and one deadline](two-proofs-and-one-deadline.md) | Shed on two other disks' proofs, within one deadline from the question to the deletion. | One lost disk takes no shed history, where the site has room; three timers fewer |
+| [No timer for a second copy](no-timer-for-a-second-copy.md) | Go over a quota, and then refuse updates, rather than leave one copy where there is room for two. | A slow or absent spare costs no copy |
 
 ## Keys
 

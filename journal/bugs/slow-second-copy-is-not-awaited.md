@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: review
-- Test: `TestATabletThatLosesNothingByWaitingWaitsForASecondCopy` and `TestATabletThatThePostCanDoWithoutKeepsTheSecondCopy` in `internal/protocol/ledger/keep`, and `TestFullTabletsKeepWhatSecondCopiesTheyCanAndTheSiteGoesOn` in `internal/protocol/ledger`
+- Test: `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo` in `internal/protocol/ledger/keep`, and `TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn` in `internal/protocol/ledger`
 
 **How it showed.** A spare lacked an old segment, and its disk stalled for a minute. After 15 s a tablet that was one segment over its quota deleted its own copy, though the stream stood still. The post had the only one.
 
@@ -19,3 +19,5 @@ With two tablets no update waited a second. A tablet that has stepped aside save
 | --- | --- |
 | Ask at each look whether the post has stand-ins | All tablets are over their room for a moment at each new segment. The one that had stepped aside then gave way, and no second copy outlived a segment. Now only the post can recall it. |
 | Let it store again whenever it has shed a newer segment | It came and went as a witness, and acceptance paused for 1.6 s at every segment. |
+
+The timer that was left lost updates too, and [has since gone](../no-timer-for-a-second-copy.md).

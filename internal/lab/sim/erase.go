@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -19,8 +18,11 @@ import (
 // read first, and the word of it had still to cross the mesh.
 const proofInFlight = 3 * time.Second
 
+// rollTime is how long a node may take to hear of the room on a disk that has come in reach.
+const rollTime = 5 * time.Second
+
 // watchErasures has the run fail as soon as a node deletes the last readable copy of an accepted packet, or the last
-// but one while no node has chosen that. It needs small segments, since no other is ever shed, and one worker, since it looks at every disk.
+// but one on a site with room for two. It needs small segments, since no other is ever shed, and one worker, since it looks at every disk.
 func (h *host) watchErasures(config ledger.Config) ledger.Config {
 	if config.SegmentPackets = h.sim.options.Storage.SegmentPackets; config.SegmentPackets > 0 && h.sim.options.Workers == 1 {
 		config.FS = watchedDisk{h.disk.files, h}
@@ -43,7 +45,7 @@ func (d watchedDisk) Remove(name string) error {
 	var err error
 	written := h.removedBy(func() { err = d.Sim.Remove(name) }, h.disk.shed, first)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		h.noteShedFromMemory(first, written)
+		maps.Copy(packets, h.shedFromMemory(first, written))
 	}
 	if err != nil {
 		return err
@@ -59,7 +61,6 @@ func (d watchedDisk) Remove(name string) error {
 			}
 		}
 	}
-	h.sim.leftOneCopy = h.sim.leftOneCopy || h.node.Ledger().Status(h.clock()).LeftOneCopy
 	for n := first; n < first+h.sim.options.Storage.SegmentPackets; n++ {
 		p, err := packet.Parse(packets[n])
 		if err != nil || holders[n] >= 2 {
@@ -72,8 +73,8 @@ func (d watchedDisk) Remove(name string) error {
 			}
 		}
 		if holders[n] == 1 {
-			if loss.at == 0 && !h.sim.leftOneCopy && !h.sim.hasBranch() {
-				panic(fmt.Errorf("it has left one copy of packet %d, and takes it for two", n))
+			if loss.at == 0 && h.disk.roomFor > rollTime && h.hasRoomInReach() && h.node.Ledger().InHistory(n, packets[n]) {
+				panic(fmt.Errorf("it has left one copy of packet %d, though the site has room for two", n))
 			}
 			continue
 		}
@@ -97,20 +98,14 @@ type strike struct {
 	updates store.Span
 }
 
-// suppliable returns the marked packets of the node's whole blocks in a segment.
+// suppliable returns the marked packets that the node has synced of a segment.
 func (h *host) suppliable(first uint64) map[uint64][]byte {
 	packets := map[uint64][]byte{}
 	log := h.logIn(h.disk.files.Synced())
 	end := min(first+h.sim.options.Storage.SegmentPackets, h.node.Ledger().Status(h.clock()).Marked)
-	for start := first; start+packet.BlockSize <= end; start += packet.BlockSize {
-		block := make([][]byte, packet.BlockSize)
-		for i := range block {
-			block[i] = log.Read(start+uint64(i), nil)
-		}
-		if !slices.ContainsFunc(block, func(raw []byte) bool { return raw == nil }) {
-			for i, raw := range block {
-				packets[start+uint64(i)] = raw
-			}
+	for n := first; n < end; n++ {
+		if raw := log.Read(n, nil); raw != nil {
+			packets[n] = raw
 		}
 	}
 	return packets
@@ -130,15 +125,4 @@ func (h *host) dropHeld(packets map[uint64][]byte, first uint64, branchesOnly bo
 			}
 		}
 	}
-}
-
-// hasBranch reports that some disk has one. A node that leaves a history deletes its files too, and that is not shedding.
-func (s *Sim) hasBranch() bool {
-	return slices.ContainsFunc(s.hosts, func(h *host) bool {
-		names, _ := h.disk.files.Synced().List() // this view never fails
-		return slices.ContainsFunc(names, func(name string) bool {
-			prefix, _, isSegment := segmentOf(name)
-			return isSegment && prefix != ""
-		})
-	})
 }

@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/base/flow"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/longtest"
 )
@@ -21,7 +22,7 @@ var (
 
 const (
 	segmentPackets = 16384
-	segmentBytes   = segmentPackets * (6 + standInCapacity + packet.MaxOverhead)
+	segmentBytes   = segmentPackets * (6 + standInCapacity + packet.MaxOverhead + digests.PacketBytes)
 )
 
 // giveDisks sets the tablets' disks, in segments, as far as sizes goes and to its last for the rest.

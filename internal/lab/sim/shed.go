@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"slices"
 	"sort"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
@@ -14,12 +14,33 @@ import (
 // Tablets that have no room for three copies shed down to fewer, and say so. Losing a disk can then lose updates,
 // with no promise broken.
 
-// noteScarcity is for runs with small segments, since no other lasts long enough to shed one.
+// noteScarcity is due each second. It is for runs with small segments, since no other lasts long enough to shed one.
 func (s *Sim) noteScarcity() {
-	if s.options.Storage.SegmentPackets == 0 || s.warned {
+	if s.options.Storage.SegmentPackets == 0 {
 		return
 	}
-	s.warned = slices.ContainsFunc(s.hosts, func(h *host) bool { return h.running() && h.node.Ledger().Status(h.clock()).Scarce > 0 })
+	for _, h := range s.hosts {
+		if h.disk.roomFor += time.Second; !h.hasRoomInReach() {
+			h.disk.roomFor = 0
+		}
+		s.warned = s.warned || h.running() && h.node.Ledger().Status(h.clock()).Scarce > 0
+	}
+}
+
+// hasRoomInReach reports that two other nodes of this one's history have no limit to their room.
+func (h *host) hasRoomInReach() bool {
+	if !h.running() {
+		return false
+	}
+	roomy := 0
+	for _, number := range h.sim.islandOf(h.number) {
+		other := h.sim.hosts[number]
+		if _, size := other.disk.files.Space(); other != h && other.running() && size == 0 && h.sim.options.Storage.Quotas[number] == 0 &&
+			other.node.Ledger().Epoch() == h.node.Ledger().Epoch() {
+			roomy++
+		}
+	}
+	return roomy >= 2
 }
 
 // copyOf names a packet in any history.
@@ -70,31 +91,36 @@ func (h *host) noteDelivered(r *reader) {
 	}
 }
 
-// noteShedFromMemory accounts for the part of a segment that a node has delivered, and sheds before it has written it.
-// Only what another disk has synced counts, so the node still answers for a last copy.
-func (h *host) noteShedFromMemory(first uint64, written map[copyOf]store.Span) {
+// shedFromMemory accounts for the part of a segment that a node has delivered, and sheds before it has written it. It returns those
+// packets, which need as many other copies as any that are shed. Only what another disk has synced counts, so the node still answers for a last copy.
+func (h *host) shedFromMemory(first uint64, written map[copyOf]store.Span) map[uint64][]byte {
 	size := h.sim.options.Storage.SegmentPackets
 	if uint64(len(written)) >= size {
-		return
+		return nil
 	}
-	unwritten := map[copyOf]store.Span{}
+	unwritten, content, shed := map[copyOf]store.Span{}, map[copyOf][]byte{}, map[uint64][]byte{}
 	for _, other := range h.sim.hosts {
 		if other == h {
 			continue
 		}
 		log := other.logIn(other.disk.files.Synced())
 		for n := first; n < first+size; n++ {
-			if p, err := packet.Parse(log.Read(n, nil)); err == nil {
-				unwritten[copyOf{p.Term, n}] = store.Span{From: p.Before + 1, To: p.Through() + 2} // the next may begin in it
+			raw := log.Read(n, nil)
+			if p, err := packet.Parse(raw); err == nil {
+				c := copyOf{p.Term, n}
+				unwritten[c], content[c] = store.Span{From: p.Before + 1, To: p.Through() + 2}, raw // the next may begin in it
 			}
 		}
 	}
 	h.dropCopies(unwritten, first)
 	for c, updates := range unwritten {
 		for _, delivered := range h.disk.delivered[c.term].Clip(updates) {
-			h.disk.shed.add(c.term, delivered)
+			if h.disk.shed.add(c.term, delivered); h.node.Ledger().InHistory(c.n, content[c]) {
+				shed[c.n] = content[c]
+			}
 		}
 	}
+	return shed
 }
 
 // dropCopies leaves in a list only what this node lacks.

@@ -31,12 +31,12 @@ func TestAnUpdateThatIsGoneWithNoFaultOfItsOwnIsNotExcused(t *testing.T) {
 	if err := store.Flip(run.Disk(1), 10); err != nil {
 		t.Fatal(err)
 	}
-	expect("update 11 has left the disk with no fault", "broken 1-10; broken 12-64; held 65-400; ")
+	expect("update 11 has left the disk with no fault", "held 1-10; held 12-400; ")
 	if err := run.Rot(1, 150); err != nil {
 		t.Fatal(err)
 	}
-	const damaged = "broken 1-10; broken 12-64; held 65-128; broken 129-150; destroyed 129-193; broken 152-192; held 193-400; "
-	expect("damage excuses only its own block", damaged)
+	const damaged = "held 1-10; held 12-150; destroyed 129-193; held 152-400; "
+	expect("what damage leaves of a block is still held", damaged)
 
 	run.hosts[1].disk.shed.add(run.Cursor(1).Term, store.Span{From: 501, To: 601})
 	run.taken.Add(store.Span{From: 551, To: 601})

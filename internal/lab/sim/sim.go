@@ -83,18 +83,17 @@ type Sim struct {
 	scrutiny  scrutiny
 	freshness freshness
 
-	now         time.Duration
-	calm        time.Duration // when the last event or action is over
-	nextSample  time.Duration
-	nextEvent   int
-	actions     []Action // still to do, in order
-	totals      totals
-	drain       drain
-	warned      bool        // of too few copies
-	taken       store.Spans // the numbers of the updates that faults have destroyed a copy of, which may have been the last
-	usurped     bool
-	err         error // the first node to fail
-	leftOneCopy bool  // as any node has said
+	now        time.Duration
+	calm       time.Duration // when the last event or action is over
+	nextSample time.Duration
+	nextEvent  int
+	actions    []Action // still to do, in order
+	totals     totals
+	drain      drain
+	warned     bool        // of too few copies
+	taken      store.Spans // the numbers of the updates that faults have destroyed a copy of, which may have been the last
+	usurped    bool
+	err        error // the first node to fail
 }
 
 // New starts every node, at time 0.

@@ -39,7 +39,7 @@ func (h *host) ledgerConfig() ledger.Config {
 		_, _ = store.Open(0, store.Config{FS: config.FS, Site: h.identity.Site, MaxPacket: s.maxPacket(), SegmentPackets: storage.SegmentPackets})
 		h.disk.files.SetFault(h.disk.observe)
 	}
-	config.Quota = storage.Quotas[h.number] * (store.SlotOffset(storage.SegmentPackets, s.maxPacket()) + 1)
+	config.Quota = storage.Quotas[h.number] * ledger.SegmentRoom(storage.SegmentPackets, s.maxPacket())
 	return config
 }
 

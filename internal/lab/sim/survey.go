@@ -6,6 +6,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/lab/record"
+	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/store"
 )
 
@@ -63,45 +64,73 @@ func (h *host) rightlyShed() holdings {
 	return shed
 }
 
-// readable sorts the updates that end on the node's disk by whether it has every block that they need, whole and signed.
+// readable sorts the updates that end on the node's disk by whether it has every packet that they need, and a proof of each.
 func (h *host) readable() (whole, broken holdings) {
 	defer h.disk.suspendFaults()()
 	whole, broken = holdings{}, holdings{}
-	main := h.logIn(h.disk.files)
 	for prefix, packets := range h.packets() {
-		if first := packets[0].n; prefix != "" { // a branch shares what came before its fork with the log
-			for first > 0 && first > packet.BlockStart(packets[0].n-packets[0].back) && main.Read(first-1, nil) != nil {
-				first--
+		provable, bodies := h.provable(prefix), new(packet.Reader)
+		for _, stored := range packets {
+			p, err := packet.Parse(provable(stored.n))
+			if err != nil {
+				broken.add(stored.term, stored.ends)
+				continue
 			}
-			packets[0].unbrokenFrom = first
-		}
-		for i := 1; i < len(packets); i++ {
-			if packets[i].n == packets[i-1].n+1 {
-				packets[i].unbrokenFrom = packets[i-1].unbrokenFrom
-			}
-		}
-		signed, holed := false, false
-		for i := len(packets) - 1; i >= 0; i-- {
-			p := packets[i]
-			beforeHole := i+1 < len(packets) && packets[i+1].n > p.n+1
-			signed, holed = p.signed || signed && !beforeHole, (holed || beforeHole) && (p.n+1)%packet.BlockSize != 0
-			if signed && !holed && p.unbrokenFrom <= packet.BlockStart(p.n-p.back) {
-				whole.add(p.term, p.ends)
-			} else {
-				broken.add(p.term, p.ends)
+			for seq, end := range p.Ends() {
+				fate := broken
+				if _, _, ok := bodies.Update(provable, stored.n, p, end); ok {
+					fate = whole
+				}
+				fate.add(p.Term, store.Span{From: seq, To: seq + 1})
 			}
 		}
 	}
 	return whole, broken
 }
 
+// provable has the packets of the log or a branch whose runs are whole, or whose digests are on the disk.
+func (h *host) provable(prefix string) packet.Source {
+	own, main := h.logIn(vfs.Prefixed(h.disk.files, prefix)), h.logIn(h.disk.files)
+	source := func(n uint64) []byte {
+		if raw := own.Read(n, nil); raw != nil {
+			return raw
+		}
+		return main.Read(n, nil) // a branch shares what came before its fork with the log
+	}
+	book := digests.Open(h.disk.files, nil, main.SegmentPackets)
+	var run packet.Digests
+	return func(n uint64) []byte {
+		raw := source(n)
+		if run.First <= n && n < run.End() {
+			return raw
+		}
+		if whole, ok := packet.DigestsOf(ofOneTerm(source, raw), n); ok {
+			run = whole
+			return raw
+		}
+		for range book.Listing(n, raw) {
+			return raw
+		}
+		return nil
+	}
+}
+
+// ofOneTerm leaves of a source the packets of the term that made raw.
+func ofOneTerm(source packet.Source, raw []byte) packet.Source {
+	model, _ := packet.Parse(raw) // a missing packet is of no term
+	return func(n uint64) []byte {
+		other := source(n)
+		if p, err := packet.Parse(other); err != nil || p.Term != model.Term {
+			return nil
+		}
+		return other
+	}
+}
+
 // storedPacket is what the simulator needs to know of a packet on a disk.
 type storedPacket struct {
 	copyOf
-	ends         store.Span // the numbers of the updates that end in it
-	back         uint64
-	signed       bool
-	unbrokenFrom uint64 // the disk has every packet from there to this one
+	ends store.Span // the numbers of the updates that end in it
 }
 
 // packets lists in order those of the node's log and of each stranded branch, by the prefix of their files.
@@ -118,7 +147,7 @@ func (h *host) packets(firsts ...uint64) map[string][]storedPacket {
 		log := h.logIn(vfs.Prefixed(h.disk.files, prefix))
 		for n, size := first, h.disk.sizeOf(name); store.SlotOffset(n-first, h.sim.maxPacket()) < size; n++ {
 			if p, err := packet.Parse(log.Read(n, nil)); err == nil {
-				found[prefix] = append(found[prefix], storedPacket{copyOf{p.Term, n}, store.Span{From: p.Before + 1, To: p.Through() + 1}, p.Back, p.Signed, n})
+				found[prefix] = append(found[prefix], storedPacket{copyOf{p.Term, n}, store.Span{From: p.Before + 1, To: p.Through() + 1}})
 			}
 		}
 	}

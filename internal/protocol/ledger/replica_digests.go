@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
@@ -54,22 +53,12 @@ func (l *replica) verifyEach(term, carrier TermID, start uint64, block *fetch.Bl
 	return block.VerifyEach(start, fetch.Nothing, verified, func(loose *fetch.Block) { l.history.seeker.Sift(term, carrier, start, loose) })
 }
 
-// sweepDigests lets go of those of what the node has shed, and of any that it has no room for. They never cost it a packet.
+// sweepDigests lets go of those of what the node has shed.
 func (l *replica) sweepDigests() {
-	spare := l.shelf.Spare()
-	room := l.budget(spare) - spare - l.log.Allocated()
-	if quota := l.history.quota; quota > 0 && !l.me.IsPost() {
-		room = min(room, quota-l.shelf.Allocated()-l.log.Allocated())
-	}
 	shelved := append(l.shelf.Held(), l.shelf.Unreadable()...)
-	l.digests.Sweep(room-l.log.SegmentBytes()/4, func(segment store.Span) digests.Worth { // the log grows between two looks
-		switch {
-		case slices.ContainsFunc(shelved, func(run stretch.Stretch) bool { return run.From < segment.To && segment.From < run.To }):
-			return digests.Stranded
-		case l.history.backlog.Keeps(segment.From) || l.log.Unreadable(segment.From, segment.To):
-			return digests.Held
-		}
-		return digests.Shed
+	l.digests.Sweep(func(segment store.Span) bool {
+		return l.history.backlog.Keeps(segment.From) || l.log.Unreadable(segment.From, segment.To) ||
+			slices.ContainsFunc(shelved, func(run stretch.Stretch) bool { return run.From < segment.To && segment.From < run.To })
 	})
 }
 

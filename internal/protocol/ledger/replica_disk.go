@@ -39,7 +39,7 @@ func (l *replica) logConfig(folder vfs.FS) store.Config {
 	}
 	config.Clock, _ = l.disk.Disk.(store.Clock) // a tool keeps no time
 	if folder == l.folder {
-		config.Belongs, config.Hurried = l.inHistory, l.outbox != nil
+		config.Belongs, config.Hurried = l.InHistory, l.outbox != nil
 	}
 	return config
 }
@@ -62,8 +62,8 @@ func (l *replica) signedWithin(start uint64, run [][]byte) store.Span {
 	return store.Span{}
 }
 
-// inHistory reports whether a packet may be the log's nth. A node that is in no term has yet to sort its log out.
-func (l *replica) inHistory(n uint64, raw []byte) bool {
+// InHistory reports whether a packet may be the log's nth. A node that is in no term has yet to sort its log out.
+func (l *replica) InHistory(n uint64, raw []byte) bool {
 	p, err := packet.Parse(raw)
 	return l.term == nil || err != nil || p.Term == l.term.AtPacket(n).ID()
 }

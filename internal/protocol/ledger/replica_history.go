@@ -30,7 +30,7 @@ type history struct {
 
 func (l *replica) openHistory(now time.Duration, quota int64) {
 	h := &l.history
-	h.shedding = shedding{plan: l.newKeeper(), quota: quota, shedAt: now + shedGap}
+	h.shedding = shedding{plan: l.newKeeper(), quota: max(l.lessDigests(quota), min(quota, 1)), shedAt: now + shedGap}
 	h.fetcher = fetch.New(l.me.ID, historyHost{l}, l.outbox, l.capacity)
 	h.backlog = backlog.New(l.log, historyHost{l}, h.fetcher, l.outbox)
 	h.seeker = digests.NewSeeker(l.digests, h.fetcher, historyHost{l}.Proves)
@@ -129,6 +129,14 @@ func (h historyHost) Share() []uint32 { return h.l.history.plan.Share() }
 
 func (h historyHost) Verified(term TermID, start uint64, block [][]byte) [][]byte {
 	return h.l.verified(term, start, block)
+}
+
+func (h historyHost) Proven(term TermID, start uint64, loose *fetch.Block) {
+	h.l.proven(term, start, loose)
+}
+
+func (h historyHost) AwaitsDigests(term TermID, start uint64) bool {
+	return h.l.history.seeker.Awaits(term, start)
 }
 
 func (h historyHost) Posting() bool { return h.l.role() != follower }

@@ -10,6 +10,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/backlog"
+	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/longtest"
@@ -19,7 +20,7 @@ const (
 	// smallSegment stands in for 16,384 packets, so that a test can fill many.
 	smallSegment = 1024
 	slotBytes    = 6 + testCapacity + packet.MaxOverhead
-	segmentBytes = smallSegment*slotBytes + 1
+	segmentBytes = smallSegment*(slotBytes+digests.PacketBytes) + 1
 )
 
 // shortOfRoom returns a running site with small segments and no readers, whose tablets have that quota.
@@ -142,7 +143,7 @@ func TestALateTabletLosesOnlyWhatThePostHasLost(t *testing.T) {
 	m.quota = 0
 	m.start(4)
 	p.expectGaps(4, 0, "65-65 lost")
-	if s := m.status(4); s.Lacking != packet.BlockSize {
+	if s := m.status(4); s.Lacking != 1 {
 		t.Errorf("it says that it lacks %d packets", s.Lacking)
 	}
 }
@@ -544,7 +545,15 @@ func TestAPostsWordDoesNotVouchForWhatAnotherKeyMade(t *testing.T) {
 	for n := range uint64(packet.BlockSize - 1) {
 		p.mesh.nodes[5].rewrite(65 + n)
 	}
-	p.expectGaps(4, 0, "65-128 lost")
+	for range 600 {
+		p.mesh.run(100 * time.Millisecond)
+		if updates, _ := p.mesh.nodes[4].ledger.Read(Cursor{Seq: 65}, 1, nil); len(updates) > 0 {
+			t.Fatal("a rewritten update is delivered")
+		}
+	}
+	if p.expectGaps(4, 128); p.mesh.nodes[4].ledger.log.CountWithin(64, 128) > 0 || len(p.readRange(4, 0, 64)) > 0 {
+		t.Error("a rewritten packet is kept, or has cost an earlier one")
+	}
 }
 
 func TestATabletsReaderGetsAllThatAPromotedSpareHas(t *testing.T) {

@@ -131,7 +131,6 @@ func (l *replica) Flush(now time.Duration, done store.Done) {
 	for log := range l.shelf.Logs {
 		log.Sync(now, done)
 	}
-	l.digests.Sync()
 	l.facts.Save()
 	l.saveState(done)
 }

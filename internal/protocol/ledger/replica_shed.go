@@ -3,10 +3,13 @@ package ledger
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/keep"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
@@ -17,27 +20,35 @@ const (
 	mostReserve = 4_000_000_000
 	// A Spare of one part in so many is not worth a last copy, nor a segment of the quota.
 	trifle = 20
-	// One segment's room in so many is left for digests.
-	digestsShare = 32
 	// shedGap is how often a growing log is measured against its disk, which others may be filling.
 	shedGap = 2 * time.Second
-	// reseatTime is how long a post that is short of witnesses has to replace one that has stopped storing.
-	reseatTime = 4 * time.Second
 )
 
 var errLastCopy = errors.New("there is no room, and this tablet keeps old updates that no other disk in reach is known to have, or only one")
 
 type shedding struct {
 	plan   *keep.Keeper
-	quota  int64
+	quota  int64  // less the digests' share
 	grown  uint64 // packets taken since the disk was last measured
 	shedAt time.Duration
-	// shortAt is since when the post has been short of witnesses while this node has not been storing, or control.Never.
-	shortAt time.Duration
+}
+
+// SegmentRoom is what a segment of that shape may take of a quota or a disk, with its digests.
+func SegmentRoom(packets uint64, maxPacket int) int64 {
+	return store.SlotOffset(packets, maxPacket+digests.PacketBytes) + 1
+}
+
+// lessDigests is what some room has for packets.
+func (l *replica) lessDigests(room int64) int64 {
+	whole, packets := SegmentRoom(l.log.SegmentPackets(), l.capacity+packet.MaxOverhead), l.log.SegmentBytes()
+	return room/whole*packets + room%whole*packets/whole
 }
 
 // room is how many segments the node may keep.
-func (l *replica) room() uint32 {
+func (l *replica) room() uint32 { return l.roomWithin(l.history.quota) }
+
+// roomWithin is room under some quota, or 0 for none.
+func (l *replica) roomWithin(quota int64) uint32 {
 	if l.me.IsPost() {
 		return keep.Unlimited
 	}
@@ -45,21 +56,21 @@ func (l *replica) room() uint32 {
 	if l.shelf != nil { // it opens after the log
 		spare, shelved = l.shelf.Spare(), l.shelf.Allocated()
 	}
-	bytes := l.budget(spare) - spare
-	if quota := l.history.quota; quota > 0 { // branches that are still to come back take from it too, as they do from a disk
+	bytes := l.budget(spare, quota) - spare
+	if quota > 0 { // branches that are still to come back take from it too, as they do from a disk
 		bytes = min(bytes, quota-max(shelved-quota/trifle, 0))
 	}
 	segments := bytes / l.log.SegmentBytes()
-	return uint32(min(max(segments-segments/digestsShare, keep.Recent), keep.Unlimited))
+	return uint32(min(max(segments, keep.Recent), keep.Unlimited))
 }
 
-// budget is the room for the log, its digests and the shelf's Spare together.
-func (l *replica) budget(spare int64) int64 {
+// budget is the room for the log and the shelf's Spare together.
+func (l *replica) budget(spare, quota int64) int64 {
 	bytes := int64(math.MaxInt64)
 	if usable, size := l.log.Space(); size > 0 {
-		bytes = usable + spare + l.digests.Bytes() - min(size/10, mostReserve)
+		bytes = l.lessDigests(usable + spare + l.digests.Bytes() - min(size/10, mostReserve))
 	}
-	if quota := l.history.quota; quota > 0 && !l.me.IsPost() {
+	if quota > 0 && !l.me.IsPost() {
 		bytes = min(bytes, quota+min(spare, quota/trifle))
 	}
 	return bytes
@@ -67,7 +78,7 @@ func (l *replica) budget(spare int64) int64 {
 
 // allowance is the most that the shelf's Spare may be. A tablet's log sheds for it, down to half of the budget.
 func (l *replica) allowance(spare int64) int64 {
-	budget, need := l.budget(spare), l.log.Bytes(l.log.End())
+	budget, need := l.budget(spare, l.history.quota), l.log.Bytes(l.log.End())
 	if l.me.IsPost() {
 		need += l.log.SegmentBytes()
 	} else {
@@ -110,9 +121,11 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	l.sweepDigests()
 	h, size := &l.history, l.log.SegmentPackets()
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
-	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiable(l.log.SyncedRuns), Doubtful: l.log.Doubtful()}
-	self.DiskWait = l.log.TrimWait()
-	self.End, self.OnDuty, self.Missed = end, l.witness.OnDuty(), l.isMissed(now)
+	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Doubtful: l.log.Doubtful()}
+	self.DiskWait, self.HasSpare = l.log.TrimWait(), l.hasSpare()
+	for from, to := range l.log.SyncedRuns {
+		self.Held.Add(store.Span{From: from, To: to})
+	}
 	for from, to := range l.log.Runs {
 		self.Present.Add(store.Span{From: from, To: to})
 	}
@@ -140,21 +153,20 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	if handing := l.handOver(now); waiting || handing {
 		h.shedAt = min(h.shedAt, now+shedGap/20)
 	}
-	if l.log.Refuse(nil); stuck {
+	// A quota is not worth a second copy, nor the site's standing still until there is another.
+	if l.log.Refuse(nil); stuck && (!h.plan.PostHasAll() || len(held) > int(l.roomWithin(0))) {
 		l.log.Refuse(errLastCopy)
 	}
 	h.fetcher.Review() // the share may have changed
 }
 
-// isMissed reports that the node has stopped storing, and that the post has found no witness to take its place.
-func (l *replica) isMissed(now time.Duration) bool {
-	short := l.witness.PostIsShort()
-	if l.log.Err() == nil || l.witness.OnDuty() && !short {
-		l.history.shortAt = control.Never
-	} else if short { // the duty comes and goes while the post searches
-		l.history.shortAt = min(l.history.shortAt, now)
+// hasSpare reports that some spare has made itself known, and has not been revoked. A post that was replaced is taken to be lost.
+func (l *replica) hasSpare() bool {
+	spares := l.keys.Appointees()
+	for term := range l.term.Line {
+		spares = slices.DeleteFunc(spares, func(spare site.Member) bool { return spare.ID == term.Holder })
 	}
-	return short && now-reseatTime >= l.history.shortAt
+	return len(spares) > 0
 }
 
 // handOver gets dismissed packets that are in the way to the post, and reports whether there may be more.

@@ -90,20 +90,23 @@ func TestAProofCountsOnlyForWhoSignedIt(t *testing.T) {
 	}
 }
 
-// The spare answers the roll, and so offers its room, but it stores nothing.
-func TestFullTabletsKeepWhatSecondCopiesTheyCanAndTheSiteGoesOn(t *testing.T) {
+// The spare has room for everything, but it stores nothing, or is off.
+func TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn(t *testing.T) {
 	longtest.Only(t)
+	fewest := [][2]int{{0, 1}, {0, 2}, {1, 2}, {2, 3}}
 	for name, c := range map[string]struct {
 		pairs  [][2]int
 		broken []int // the first is the spare
-		kept   int
+		off    bool
 	}{
-		"both tablets are needed":    {[][2]int{{0, 1}, {0, 2}, {1, 2}, {2, 3}}, []int{3}, 0},
-		"two can be done without":    {twoCamps, []int{5}, 2},
-		"the stand-ins cannot write": {twoCamps, []int{5, 3, 4}, 0},
+		"both tablets are needed":    {fewest, []int{3}, false},
+		"the spare is off":           {fewest, []int{3}, true},
+		"two can be done without":    {twoCamps, []int{5}, false},
+		"the stand-ins cannot write": {twoCamps, []int{5, 3, 4}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, p := shortOfRoom(t, c.pairs, 2)
+			m.takeover = true
 			m.makeSpare(c.broken[0])
 			p.publish(10)
 			m.run(5 * time.Second)
@@ -114,6 +117,9 @@ func TestFullTabletsKeepWhatSecondCopiesTheyCanAndTheSiteGoesOn(t *testing.T) {
 					}
 					return nil
 				})
+			}
+			if c.off {
+				m.partition(c.broken...)
 			}
 			var longest time.Duration
 			for range 6 * smallSegment / 16 {
@@ -128,12 +134,34 @@ func TestFullTabletsKeepWhatSecondCopiesTheyCanAndTheSiteGoesOn(t *testing.T) {
 					kept++
 				}
 			}
-			if kept < c.kept || longest > 10*time.Second {
+			if kept < 4 || longest > 10*time.Second {
 				t.Errorf("tablets keep %d old segments, and an update waited %v\n%s", kept, longest, m)
 			}
+			m.partition()
 			for _, n := range m.nodes[1:] {
 				p.expectGaps(n.id, p.total-16)
 			}
 		})
 	}
+}
+
+func TestThePostRefusesBeforeFullDisksLeaveOneCopyAndGoesOnWithTheSpare(t *testing.T) {
+	m, p := shortOfRoom(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {2, 3}}, 0)
+	m.takeover = true
+	m.makeSpare(3)
+	p.publish(10)
+	m.run(5 * time.Second)
+	m.crash(3)
+	for _, n := range m.nodes[1:3] {
+		n.disk.SetCapacity(4 * segmentBytes)
+	}
+	p.total += 10 * smallSegment
+	m.run(2 * time.Minute)
+	for n := range m.status(0).Marked {
+		if !m.nodes[1].ledger.log.Has(n) && !m.nodes[2].ledger.log.Has(n) {
+			t.Fatalf("only the post has packet %d", n)
+		}
+	}
+	m.start(3)
+	p.publish(0)
 }

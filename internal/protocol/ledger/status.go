@@ -68,9 +68,8 @@ type Status struct {
 	// Lacking counts the packets before Held that this node wants and does not have. Scarce is about how
 	// many packets of the site's old history are on fewer than three disks.
 	Lacking, Scarce uint64
-	// Single is about how many of those are on just one. LeftOneCopy says that this node has shed any on a single proof.
-	Single      uint64
-	LeftOneCopy bool
+	// Single is about how many of those are on just one.
+	Single uint64
 	// Wait is the older updates that a reader here is waiting for.
 	Wait backlog.Wait
 	// Witnesses counts the nodes that give a post receipts, and Waiting its offers that are not yet numbered.
@@ -91,7 +90,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 		Role: RoleTablet, State: StateFollowing, Term: l.term.ID(),
 		Delivered: l.Delivered(), Held: l.frontier(), Synced: l.log.Unsynced(l.Floor()), Marked: l.mark.packets,
 		Lacking: l.history.backlog.Lacking(), Wait: l.history.backlog.Waiting(), Scarce: l.history.plan.Scarce(),
-		Single: l.history.plan.Single(), LeftOneCopy: l.history.plan.LeftOneCopy,
+		Single:   l.history.plan.Single(),
 		Stranded: l.shelf.Unsettled(), Bytes: stats.Bytes, Damaged: stats.Damaged, Forged: l.intake.forged,
 	}
 	if l.term != nil {

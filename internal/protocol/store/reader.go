@@ -168,3 +168,6 @@ func ReaderOf(config Config) (*Reader, error) {
 	y, err := newLayout(config.Site, config.MaxPacket, cmp.Or(config.SegmentPackets, defaultSegmentPackets))
 	return newReader(y, config.FS), err
 }
+
+// SegmentPackets is the range of a file.
+func (r *Reader) SegmentPackets() uint64 { return r.files.segmentPackets }

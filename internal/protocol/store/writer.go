@@ -21,6 +21,7 @@ type batch struct {
 	slots    []byte // those packets' slots, end to end
 	complete Spans  // segments that this fills
 	awaited  bool   // somebody waited for it as it began
+	retry    bool   // the last job failed
 
 	// The job leaves these for the loop.
 	vanished Spans // the part of written that the files turned out to lack
@@ -62,6 +63,10 @@ func (w *writer) commit(b *batch) error {
 	if b.refusal != nil && len(b.packets) > 0 {
 		return b.refusal
 	}
+	// What goes with the packets is saved first, so that no crash leaves them without it. A failing disk is spared that at each try.
+	if !b.retry {
+		w.tellWritten(b)
+	}
 	rest := b.slots
 	for next := b.packets.next(0); !next.empty(); {
 		segment := w.segment(next.From)
@@ -90,7 +95,9 @@ func (w *writer) commit(b *batch) error {
 			return err
 		}
 	}
-	w.tellWritten(b)
+	if b.retry {
+		w.tellWritten(b)
+	}
 	return nil
 }
 

@@ -187,9 +187,10 @@ func oldCursors(s *site) {
 func branchBeyondQuotas(s *site) {
 	s.enrol(5, spare)
 	s.limit("40MB", 1, 2, 4, 5)
-	s.start(s.all()...)
-	s.goesOn(s.all()...)
+	s.start(post, 1, 2, 4, 5)
+	s.goesOn(post, 1, 2, 4, 5)
 	s.split(west, east)
+	s.start(spare) // tablets that knew of it would keep a second copy
 	s.promote(spare)
 	s.publish(spare, "east")
 	s.fill(1, 2)

@@ -43,6 +43,8 @@ type Node interface {
 	Share() []uint32
 	// Verified returns as much of a block as a signature vouches for.
 	Verified(term packet.Term, start uint64, block [][]byte) [][]byte
+	// Proven takes out of some packets of a block those that no digests prove, and has their digests fetched.
+	Proven(term packet.Term, start uint64, loose *fetch.Block)
 	// Posting reports that the node is the post, or about to be. The live stream then always comes first.
 	Posting() bool
 	// Witnessing reports that the post wants the node's receipts, which wait until it has refilled.
@@ -61,6 +63,7 @@ type Node interface {
 type Fetcher interface {
 	Review()
 	Absent(term packet.Term, n uint64) (absence fetch.Absence, from, to uint64)
+	HasHole(term packet.Term, start uint64) bool
 	Searches() uint64
 	Doubt(now time.Duration, packets stretch.Stretch, gap time.Duration)
 	CheckedAfter(search uint64, packets stretch.Stretch) bool

@@ -60,6 +60,8 @@ func (promptDisk) Run(work func() error, done func(time.Duration, error)) { done
 func (r *rig) Marked() uint64                                            { return r.marked }
 func (r *rig) Gained() uint64                                            { return uint64(300 * r.now.Seconds()) }
 func (r *rig) Share() []uint32                                           { return r.share }
+func (*rig) HasHole(packet.Term, uint64) bool                            { return false }
+func (*rig) Proven(packet.Term, uint64, *fetch.Block)                    {}
 func (*rig) Verified(_ packet.Term, _ uint64, packets [][]byte) [][]byte { return packets }
 func (*rig) Posting() bool                                               { return false }
 func (*rig) Witnessing() bool                                            { return false }

@@ -15,7 +15,7 @@ const cacheBlocks = 6 * readAhead
 // cache holds verified packets for readers, where the log has shed them or cannot store them. Its blocks are in order.
 type cache []*cached
 
-// cached is the first packets of a block, or its remains, which are nil where one is lost. The last is never nil.
+// cached is some packets of a block, with nil for the others. The last is never nil. isRemains says that the block's remains are among them.
 type cached struct {
 	start     uint64
 	packets   [][]byte
@@ -41,6 +41,17 @@ func (c cache) remains(start uint64) *cached {
 	return nil
 }
 
+func (c *cached) add(more *cached) {
+	all := make([][]byte, max(len(c.packets), len(more.packets)))
+	copy(all, c.packets)
+	for i, raw := range more.packets {
+		if raw != nil {
+			all[i] = raw
+		}
+	}
+	c.packets, c.isRemains = all, c.isRemains || more.isRemains
+}
+
 func (c *cached) end() uint64 { return c.start + uint64(len(c.packets)) }
 
 // search is the index of the first block that has a packet at or after n.
@@ -48,23 +59,20 @@ func (c cache) search(n uint64) int {
 	return sort.Search(len(c), func(i int) bool { return c[i].end() > n })
 }
 
-// remember puts the first packets of a block in the cache, unless that has them all among the block's remains.
-func (b *Backlog) remember(start uint64, packets [][]byte) {
-	if old := b.cache.remains(start); old != nil {
-		if first, end := old.run(start); first == start && end >= start+uint64(len(packets)) {
-			return
-		}
+// remember adds some packets of a block to the cache, in place of the block that is furthest from any reader.
+func (b *Backlog) remember(block *cached) {
+	for len(block.packets) > 0 && block.packets[len(block.packets)-1] == nil {
+		block.packets = block.packets[:len(block.packets)-1]
 	}
-	b.keep(&cached{start: start, packets: packets})
-}
-
-// keep puts a block in the cache, in place of the one that is furthest from any reader.
-func (b *Backlog) keep(block *cached) {
 	if len(block.packets) == 0 {
 		return
 	}
-	b.cache = slices.DeleteFunc(b.cache, func(c *cached) bool { return c.start == block.start })
-	b.cache = slices.Insert(b.cache, b.cache.search(block.start), block)
+	at := b.cache.search(block.start)
+	if at < len(b.cache) && b.cache[at].start == block.start {
+		b.cache[at].add(block)
+		return
+	}
+	b.cache = slices.Insert(b.cache, at, block)
 	if len(b.cache) > cacheBlocks {
 		furthest := slices.MaxFunc(b.cache, func(x, y *cached) int { return cmp.Compare(b.distance(x.start), b.distance(y.start)) })
 		b.cache = slices.DeleteFunc(b.cache, func(c *cached) bool { return c == furthest })
@@ -90,13 +98,9 @@ func (b *Backlog) Shedding(from, to uint64) {
 		}
 		var packets [][]byte
 		for n := start; n < start+packet.BlockSize; n++ {
-			raw := b.log.Read(n, nil)
-			if raw == nil {
-				break
-			}
-			packets = append(packets, raw)
+			packets = append(packets, b.log.Read(n, nil))
 		}
-		b.remember(start, packets)
+		b.remember(&cached{start: start, packets: packets})
 	}
 }
 

@@ -182,18 +182,30 @@ func (b *Backlog) givesWay(w *wait) bool {
 	return !b.overriding && (readsOn || b.node.SeeksPages())
 }
 
-// Take keeps as much of a fetched block as the newest signature vouches for: in the log if it is meant to be
-// there, and otherwise in the cache. It also returns how many packets that is.
+// Take keeps as much of a fetched block as is proved: in the log if it is meant to be there, and otherwise in the cache.
+// It also returns how far into the block that may reach.
 func (b *Backlog) Take(now time.Duration, start uint64, packets *fetch.Block) (verdict fetch.Verdict, kept uint64) {
-	own := func(n uint64) []byte { return b.Packet(n, nil) }
-	good, verdict := packets.Verify(start, own, func(block [][]byte) [][]byte { return b.node.Verified(b.term, start, block) })
+	good, verdict := b.verify(start, packets)
 	if b.failing || !b.Keeps(start) {
-		b.remember(start, good)
+		b.remember(&cached{start: start, packets: good})
 	} else {
 		for i, raw := range good {
-			b.log.Put(now, start+uint64(i), raw)
+			if raw != nil {
+				b.log.Put(now, start+uint64(i), raw)
+			}
 		}
 	}
 	b.moved = true
 	return verdict, uint64(len(good))
+}
+
+// verify waits for a block to come in order, which needs no digests, unless it has a hole.
+func (b *Backlog) verify(start uint64, packets *fetch.Block) ([][]byte, fetch.Verdict) {
+	own := func(n uint64) []byte { return b.Packet(n, nil) }
+	verified := func(first uint64, run [][]byte) [][]byte { return b.node.Verified(b.term, first, run) }
+	if !b.fetcher.HasHole(b.term, start) {
+		return packets.Verify(start, own, func(block [][]byte) [][]byte { return verified(start, block) })
+	}
+	good, verdict := packets.VerifyEach(start, own, verified, func(loose *fetch.Block) { b.node.Proven(b.term, start, loose) })
+	return good[:], verdict
 }

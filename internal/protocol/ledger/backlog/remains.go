@@ -15,7 +15,7 @@ func RemainsOf(term packet.Term) packet.Term {
 	return packet.Term{Count: term.Count, Nonce: ^term.Nonce}
 }
 
-// isLost reports that nobody in reach has the whole of any batch in a gap, though the post is among them.
+// isLost reports that nobody in reach can supply any packet of a gap, though the post is among them.
 func (b *Backlog) isLost(gap Gap) bool {
 	return gap.From < gap.To && b.pastAbsent(gap.From, fetch.Lost) >= gap.To
 }
@@ -39,12 +39,9 @@ func (b *Backlog) unaskedRemains(gap Gap) (start uint64, found bool) {
 
 // TakeRemains keeps for readers what is vouched for of a block, with nil for the rest.
 func (b *Backlog) TakeRemains(start uint64, packets [][]byte) {
-	for len(packets) > 0 && packets[len(packets)-1] == nil {
-		packets = packets[:len(packets)-1]
-	}
-	if len(packets) == 0 {
+	if !slices.ContainsFunc(packets, func(raw []byte) bool { return raw != nil }) {
 		b.unproven = append(b.unproven, start)
 	}
-	b.keep(&cached{start: start, packets: packets, isRemains: true})
+	b.remember(&cached{start: start, packets: packets, isRemains: true})
 	b.moved = true
 }

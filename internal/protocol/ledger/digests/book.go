@@ -5,7 +5,7 @@
 //	proved.go  spares it hashing packets that a check has just hashed
 //	seeker.go  fetches those of packets that have come without the rest of their run
 //
-// Nothing depends on those files but the packets beside a lost one. So nobody waits for them, and a failure to write them is no trouble of the disk's.
+// The job that syncs some packets syncs their digests too. Only the packets beside a lost one depend on them, so a failure to write them is no trouble of the disk's.
 package digests
 
 import (
@@ -19,7 +19,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -38,6 +37,9 @@ const (
 	mostAdded = 64
 )
 
+// PacketBytes is the most that the files take for each packet, which is in runs of two.
+const PacketBytes = 60
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Book is the digests in one node's folder.
@@ -51,12 +53,8 @@ type Book struct {
 
 	proved proved
 
-	// roomless says that the last sweep found no room at all, so that the next would only delete what is written now.
-	roomless atomic.Bool
-
-	// Only the disk's jobs use these. unsigned has the latest packets whose runs a job has left unfinished.
+	// unsigned has the latest packets whose runs a job has left unfinished. Only the disk's jobs use it.
 	unsigned map[uint64][]byte
-	unsynced []uint64
 
 	// Only the loop uses these. read is what the file of readSegment had when it was readSize long.
 	added, read []packet.Digests
@@ -121,9 +119,6 @@ func (b *Book) Bytes() (sum int64) {
 
 // Written is a log's store.Config.Written.
 func (b *Book) Written(packets iter.Seq2[uint64, []byte]) {
-	if b.roomless.Load() {
-		return
-	}
 	buffer := recordBuffers.Get().(*[]byte)
 	defer recordBuffers.Put(buffer)
 	records := (*buffer)[:0]
@@ -131,7 +126,7 @@ func (b *Book) Written(packets iter.Seq2[uint64, []byte]) {
 	latest := make([][]byte, 0, packet.MaxRun) // the packets just before end, which seldom need a place in unsigned
 	for n, raw := range packets {
 		if b.segmentOf(n) != segment {
-			b.write(segment, records, end)
+			b.write(segment, records)
 			segment, records = b.segmentOf(n), records[:0]
 		}
 		if n != end {
@@ -142,7 +137,7 @@ func (b *Book) Written(packets iter.Seq2[uint64, []byte]) {
 		}
 	}
 	b.setAside(latest, end)
-	b.write(segment, records, end)
+	b.write(segment, records)
 	if *buffer = records; len(b.unsigned) > packet.BlockSize {
 		clear(b.unsigned)
 	}
@@ -190,49 +185,24 @@ func appendRecord(to []byte, d packet.Digests) []byte {
 	return to
 }
 
-// write appends records for packets before end. It leaves their syncing to the system until the segment is full, which spares the card.
-func (b *Book) write(segment uint64, records []byte, end uint64) {
-	if len(records) > 0 {
-		b.use(segment, openToWrite, func(file vfs.File, size int64) error {
-			written, err := file.WriteAt(records, size)
-			b.noteSize(segment, size+int64(written))
-			return err
-		})
-		if !slices.Contains(b.unsynced, segment) {
-			b.unsynced = append(b.unsynced, segment)
+// write appends records durably.
+func (b *Book) write(segment uint64, records []byte) {
+	if len(records) == 0 {
+		return
+	}
+	b.use(segment, openToWrite, func(file vfs.File, size int64) error {
+		written, err := file.WriteAt(records, size)
+		if b.noteSize(segment, size+int64(written)); size == 0 {
+			err = errors.Join(err, b.folder.SyncDir())
 		}
-	}
-	if end == segment+b.segmentPackets() {
-		b.sync()
-	}
-}
-
-func (b *Book) sync() {
-	for _, segment := range b.unsynced {
-		b.use(segment, openToWrite, func(file vfs.File, _ int64) error { return file.Sync() })
-	}
-	b.unsynced = nil
-}
-
-func (b *Book) later(work func()) {
-	b.disk.Run(func() error { work(); return nil }, func(time.Duration, error) {})
-}
-
-// Sync makes the files durable before any job that follows.
-func (b *Book) Sync() {
-	b.later(func() {
-		if len(b.unsynced) > 0 {
-			b.sync()
-			_ = b.folder.SyncDir() // as the package's comment says
-		}
+		return errors.Join(err, file.Sync())
 	})
 }
 
 // Add keeps digests that have come from elsewhere, and have proved a packet.
 func (b *Book) Add(d packet.Digests) {
 	b.added = append(b.added[max(len(b.added)+1-mostAdded, 0):], d)
-	b.later(func() { b.write(b.segmentOf(d.First), appendRecord(nil, d), d.First) })
-	b.Sync()
+	b.disk.Run(func() error { b.write(b.segmentOf(d.First), appendRecord(nil, d)); return nil }, func(time.Duration, error) {})
 }
 
 // Listing yields the digests that list raw as packet n. It may read the disk, and checks no signature.
@@ -278,31 +248,12 @@ func parseRecords(data []byte) (all []packet.Digests) {
 	return all
 }
 
-// Worth is what a node has of a segment's packets. Few others have a branch, so its digests go last.
-type Worth int
-
-// The worths, from the least.
-const (
-	Shed Worth = iota
-	Held
-	Stranded
-)
-
-// Sweep forgets what has been read. It deletes the files of shed segments, and then the oldest until the rest take no more than room.
-func (b *Book) Sweep(room int64, worth func(segment store.Span) Worth) {
+// Sweep forgets what has been read, and deletes the files of segments of which the node has nothing left.
+func (b *Book) Sweep(held func(segment store.Span) bool) {
 	b.read, b.readSize = nil, 0
-	b.roomless.Store(room <= 0)
-	sizes, byWorth := b.files(), map[Worth][]uint64{}
-	for _, first := range slices.Sorted(maps.Keys(sizes)) {
-		w := worth(store.Span{From: first, To: first + b.segmentPackets()})
-		byWorth[w], room = append(byWorth[w], first), room-sizes[first]
-	}
-	var spent []uint64
-	for i, first := range slices.Concat(byWorth[Shed], byWorth[Held], byWorth[Stranded]) {
-		if i < len(byWorth[Shed]) || room < 0 {
-			spent, room = append(spent, first), room+sizes[first]
-		}
-	}
+	spent := slices.DeleteFunc(slices.Sorted(maps.Keys(b.files())), func(first uint64) bool {
+		return held(store.Span{From: first, To: first + b.segmentPackets()})
+	})
 	if len(spent) > 0 && !b.removing {
 		b.removing = true
 		b.disk.Run(func() error { b.remove(spent); return nil }, func(time.Duration, error) { b.removing = false })
@@ -314,7 +265,6 @@ func (b *Book) remove(segments []uint64) {
 		if err := b.folder.Remove(nameOf(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return // the next sweep tries again
 		}
-		b.unsynced = slices.DeleteFunc(b.unsynced, func(other uint64) bool { return other == segment })
 		b.mu.Lock()
 		delete(b.sizes, segment)
 		b.mu.Unlock()

@@ -61,17 +61,24 @@ func TestDamageToAFileCostsOnlyTheRunsThatItTouches(t *testing.T) {
 	}
 }
 
-func TestABranchsDigestsAreTheLastToGiveWay(t *testing.T) {
+func TestDigestsGoOnlyWithTheirSegment(t *testing.T) {
 	disk, packets := written()
-	book, worths := open(disk), []Worth{Stranded, Shed, Held}
-	for _, c := range []struct {
-		room int64
-		want store.Spans
-	}{{1 << 20, store.Spans{{From: 0, To: 64}, {From: 128, To: 192}}}, {3000, store.Spans{{From: 0, To: 64}}}, {0, nil}} {
-		book.Sweep(c.room, func(segment store.Span) Worth { return worths[segment.From/packet.BlockSize] })
-		if got := listed(open(disk), packets); !slices.Equal(got, c.want) || book.Bytes() > c.room {
-			t.Errorf("with room for %d bytes, it takes %d and lists %v", c.room, book.Bytes(), got)
+	open(disk).Sweep(func(segment store.Span) bool { return segment.From != packet.BlockSize })
+	if got := listed(open(disk), packets); !slices.Equal(got, store.Spans{{From: 0, To: 64}, {From: 128, To: 192}}) {
+		t.Errorf("it lists %v", got)
+	}
+}
+
+func TestDigestsAreAsDurableAsTheirPackets(t *testing.T) {
+	_, packets := written()
+	disk := vfs.NewSim(1)
+	open(disk).Written(func(yield func(uint64, []byte) bool) {
+		for n, raw := range packets[:runPackets] {
+			yield(uint64(n), raw)
 		}
+	})
+	if got := listed(open(disk.Synced()), packets); !slices.Equal(got, store.Spans{{To: runPackets}}) {
+		t.Errorf("a power cut would leave those of %v", got)
 	}
 }
 

@@ -121,11 +121,11 @@ func TestPacketsAreLostOnlyIfThePostLacksThemToo(t *testing.T) {
 		t.Errorf("a minute of looking took %d messages", trails)
 	}
 	m.link(0, 1)
-	expect(lookGap+2*confirmAfter, 200, Lost, block, 320)
+	expect(lookGap+2*confirmAfter, 200, Lost, 100, 300)
 	expect(0, 0, 0, 0, 0)
 
 	m.cut(0, 1)
-	expect(lookGap+time.Second, 200, OutOfReach, block, 320)
+	expect(lookGap+time.Second, 200, OutOfReach, 100, 300)
 	m.nodes[1].hold(stream, 0, 640)
 	m.await(lookGap + 3*time.Second)
 }

@@ -83,6 +83,8 @@ type Node interface {
 	Keeps(term packet.Term, start uint64) bool
 	// Take hands over what has come of a block. None of it has been verified.
 	Take(now time.Duration, term packet.Term, start uint64, block *Block) Verdict
+	// AwaitsDigests reports that some of a block that was Incomplete may yet be proved without the rest.
+	AwaitsDigests(term packet.Term, start uint64) bool
 }
 
 // place is a packet of a term's history.

@@ -35,6 +35,7 @@ func (l lack) first() place {
 type gathering struct {
 	packets Block
 	have    uint64
+	orphans uint64 // see sortOut
 	lane    *lane
 	lateAt  time.Duration
 }
@@ -53,7 +54,7 @@ func (f *Fetcher) lacks(now time.Duration, w Want, yield func(lack) bool) {
 		from, to := l.block.n, l.block.n+packet.BlockSize
 		l.packets = below(from, w.To) &^ below(from, w.From)
 		for _, loss := range f.losses {
-			if lost := below(l.block.n, loss.To) &^ below(l.block.n, loss.From); loss.Branch == w.Branch && l.packets&lost != 0 {
+			if lost := loss.within(l.block); l.packets&lost != 0 {
 				loss.wantedAt, l.packets = now, l.packets&^lost
 				from, to = min(from, packet.BlockStart(loss.From+packet.BlockSize-1)), max(to, loss.To)
 			}
@@ -212,6 +213,9 @@ func (f *Fetcher) handOver(now time.Duration) {
 		case Taken:
 			delete(f.gathered, block)
 		case Incomplete:
+			if f.holes(block) != 0 {
+				f.sortOut(block, g)
+			}
 		}
 		f.Review()
 		return true

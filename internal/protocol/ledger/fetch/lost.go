@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -32,8 +34,7 @@ const (
 	Lost
 )
 
-// loss is a stretch that nobody in reach could supply. It runs to the end of a block, since the packets
-// after one that is gone cannot be verified without it.
+// loss is a stretch that nobody in reach could supply.
 type loss struct {
 	stretch.Stretch
 	absence Absence
@@ -53,8 +54,9 @@ func (l *loss) lookAt() time.Duration {
 	return l.lookedAt + lookGap
 }
 
+// overlaps goes by whole blocks, since a packet may share its signature with any other of its block.
 func (l *loss) overlaps(s stretch.Stretch) bool {
-	return l.Branch == s.Branch && packet.BlockStart(l.From) < s.To && s.From < l.To
+	return l.Branch == s.Branch && packet.BlockStart(l.From) < s.To && packet.BlockStart(s.From) < l.To
 }
 
 // Searches is the number of the last search that the node has joined.
@@ -75,15 +77,66 @@ func (f *Fetcher) CheckedAfter(search uint64, packets stretch.Stretch) bool {
 	return !slices.ContainsFunc(f.losses, func(l *loss) bool { return l.overlaps(packets) && l.absence == Lost && l.checkedBy <= search })
 }
 
-// Absent returns the packets around n that nobody in reach holds, from the start of their first block,
-// and how sure that is. It returns 0 for a packet that may be on its way.
+// Absent returns the packets around n that nobody in reach can supply, and how sure that is. It returns 0 for a packet that may be on its way.
 func (f *Fetcher) Absent(term packet.Term, n uint64) (absence Absence, from, to uint64) {
+	one, g := stretch.Stretch{Branch: term, From: n, To: n + 1}, f.gathered[place{term, n}.block()]
 	for _, l := range f.losses {
-		if from := packet.BlockStart(l.From); l.Branch == term && from <= n && n < l.To {
-			return l.absence, from, l.To
+		if l.Covers(one) {
+			return l.absence, l.From, l.To
+		}
+		if g != nil && g.orphans>>(n%packet.BlockSize)&1 != 0 && l.overlaps(one) {
+			absence = min(cmp.Or(absence, Lost), l.absence)
 		}
 	}
-	return 0, n, n
+	if absence == 0 {
+		return 0, n, n
+	}
+	return absence, n, n + 1
+}
+
+// HasHole reports that a search has found some packet of a block nowhere. Its neighbours must then be proved one by one.
+func (f *Fetcher) HasHole(term packet.Term, start uint64) bool {
+	return f.holes(place{term, start}) != 0
+}
+
+// holes has a bit for each such packet.
+func (f *Fetcher) holes(block place) (packets uint64) {
+	for _, l := range f.losses {
+		packets |= l.within(block)
+	}
+	return packets
+}
+
+func (l *loss) within(block place) (packets uint64) {
+	if l.Branch != block.term {
+		return 0
+	}
+	return below(block.n, l.To) &^ below(block.n, l.From)
+}
+
+// sortOut follows the handing over of a block with a hole, which may never be complete. It lets go of the packets that the node has kept,
+// and notes those that it never can: they share a signature with an absent one, and no digests have proved them.
+func (f *Fetcher) sortOut(block place, g *gathering) {
+	holes, all := f.holes(block), g.packets
+	for i := range all {
+		if own := f.node.Read(block.term, block.n+uint64(i), nil); own != nil {
+			all[i], g.packets[i], g.have = own, nil, g.have&^(1<<i)
+		}
+	}
+	if f.node.AwaitsDigests(block.term, block.n) {
+		return
+	}
+	var broken uint64
+	for ; holes != 0; holes &= holes - 1 {
+		hole := bits.TrailingZeros64(holes)
+		for i := hole - 1; i >= 0 && all[i] != nil && !packet.IsSigned(all[i]); i-- {
+			broken |= 1 << i
+		}
+		for i := hole + 1; i < len(all) && all[i] != nil && !packet.SignedApart(all[i-1]); i++ {
+			broken |= 1 << i
+		}
+	}
+	g.orphans = broken & g.have
 }
 
 // Retry says that nodes may have come in reach. What the post has said to be lost stands until the next search.
@@ -98,9 +151,7 @@ func (f *Fetcher) Retry() {
 	f.Review()
 }
 
-func (s *search) lossEnd() uint64 {
-	return packet.BlockStart(min(s.best.first, s.next, None-packet.BlockSize) + packet.BlockSize - 1)
-}
+func (s *search) lossEnd() uint64 { return min(s.best.first, s.next, packet.BlockStart(None)) }
 
 // addLoss takes in a search that found nobody.
 func (f *Fetcher) addLoss(now time.Duration, s *search) {
@@ -108,7 +159,8 @@ func (f *Fetcher) addLoss(now time.Duration, s *search) {
 		Stretch: stretch.Stretch{Branch: s.at.term, From: s.below, To: s.lossEnd()},
 		absence: Unfound, post: s.lack != nil, foundAt: now, checkedAt: now, wantedAt: now,
 	})
-	f.Review() // what follows it is next
+	f.HandOverAgain(s.at.term, packet.BlockStart(s.below))
+	f.HandOverAgain(s.at.term, packet.BlockStart(s.lossEnd()))
 }
 
 // recheck takes in the end of a search, which may be another node's. All name a loss by its first packet, and so share one.

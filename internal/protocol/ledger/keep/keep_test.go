@@ -21,11 +21,10 @@ const (
 // member is a disk of whole segments, with a keeper. Member 0 is the post.
 type member struct {
 	*Keeper
-	room   uint32
-	held   []uint32
-	away   bool
-	stuck  bool
-	onDuty bool
+	room  uint32
+	held  []uint32
+	away  bool
+	stuck bool
 	// readOnly keeps it from shedding.
 	readOnly bool
 	// rotten lists the held segments that it would fail to read, which it does not know.
@@ -79,7 +78,7 @@ type camp struct {
 	members       []*member
 	now           time.Duration
 	head          uint32
-	trickled      uint64 // packets beside those that grow adds
+	hasSpare      bool // that all know of
 	lag, distance int
 	random        *rand.Rand
 	mail          [24][]func()
@@ -121,7 +120,7 @@ func (c *camp) run(span time.Duration) {
 }
 
 func (c *camp) tendWithoutFetching(m *member) {
-	self := Self{Epoch: 1, Room: m.room, Head: c.head, End: uint64(c.head)*segmentPackets + c.trickled, OnDuty: m.onDuty}
+	self := Self{Epoch: 1, Room: m.room, Head: c.head, HasSpare: c.hasSpare}
 	for _, segment := range m.held {
 		self.Held.Add(m.packetsOf(segment))
 	}

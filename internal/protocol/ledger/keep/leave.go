@@ -16,9 +16,6 @@ const (
 	// leastLife is the deadline at first. Twice what the last proofs took is then added, but it grows
 	// by no more than mostGrowth at once, since those may have lain in a paused node.
 	leastLife, mostGrowth = time.Second, 8
-	// secondWait, with two turns, is how long an indispensable tablet waits for a second copy that makes no progress.
-	// By then the others have stopped waiting for their turns, and have shed on its proof.
-	secondWait = turnTime + patience
 )
 
 // Leave is for a segment to be deleted, until a deadline.
@@ -34,8 +31,6 @@ type asker struct {
 	waits     map[uint32]wait
 	// longerLife is the deadline, as the last proofs have left it.
 	longerLife time.Duration
-	// recalled says that the post has Missed this tablet since it last had two proofs. So the site pauses once, and not for each segment.
-	recalled bool
 }
 
 // wait is for a segment's second copy.
@@ -43,9 +38,6 @@ type wait struct {
 	since time.Duration
 	head  uint32 // of the stream, at first
 	most  uint64 // of its packets that other disks have claimed together
-	end   uint64 // of the stream, when the wait ran out
-	// spared says that the post had other witnesses then. Only the post can take that back, or all who wait would give way together.
-	spared bool
 }
 
 // life is longer on a large site, whose news is slow.
@@ -56,9 +48,17 @@ func (k *Keeper) allowFor(took time.Duration) {
 	k.longerLife = min(leastLife+2*(took+k.self.DiskWait), mostGrowth*k.life())
 }
 
-// enough is how many other disks must prove a segment. Where the disks in reach have room for two copies it is two, even if the
-// tablet must stop storing meanwhile. Only where that would stop the site does it give up a second copy that is late, and only for new updates.
-func (k *Keeper) enough(now time.Duration, segment uint32) int {
+// enough is how many other disks must prove a segment. Where the site has room for two copies it is two, however long that takes.
+// A disk that could hold everything counts though it has stopped answering, since it may only be restarting or stalled.
+func (k *Keeper) enough(segment uint32) int {
+	if p := k.current(); p.roomForTwo || k.self.HasSpare || len(k.roomy) > 0 || p.copies[segment] >= 2 && !k.mine.holds[segment] {
+		return 2
+	}
+	return 1
+}
+
+// noteWait dates the last progress of a segment's other copies.
+func (k *Keeper) noteWait(now time.Duration, segment uint32) {
 	w, known := k.waits[segment]
 	if !known {
 		w.since, w.head = now, k.self.Head
@@ -70,34 +70,7 @@ func (k *Keeper) enough(now time.Duration, segment uint32) int {
 	if claimed > w.most && w.head == k.self.Head { // so the wait takes the tablet at most one segment further over its room
 		w.since, w.most = now, claimed
 	}
-	p := k.current()
-	wanted := p.roomForTwo || p.copies[segment] >= 2 && !k.mine.holds[segment]
-	longest := secondWait + 2*k.turn()
-	late := wanted && now >= w.since+longest
-	if !late {
-		w.end = k.self.End
-	}
-	w.spared = w.spared || late && k.hasStandIns()
-	givesWay := late && (!w.spared || k.recalled && k.self.OnDuty)
-	if givesWay && k.self.End == w.end && !k.self.Missed {
-		w.since, givesWay = now-longest, false // so it does not count as stuck when the stream goes on
-	}
 	k.waits[segment] = w
-	if wanted && !givesWay {
-		return 2
-	}
-	return 1
-}
-
-// hasStandIns reports that the post should be able to accept if this tablet stopped storing. A spare is no stand-in: one that worked would have made the second copy.
-func (k *Keeper) hasStandIns() bool {
-	storing := 0
-	for _, a := range k.answers {
-		if a.Room != Unlimited && k.fits(a) {
-			storing++
-		}
-	}
-	return !k.self.OnDuty || storing >= Copies-1
 }
 
 // leave returns the deadline by which a segment may go, or 0. hopeful says that one will come if others' claims are true.
@@ -106,7 +79,8 @@ func (k *Keeper) leave(now time.Duration, segment uint32) (by time.Duration, hop
 	if len(provers) == 0 || len(provers) == 1 && provers[0].Room != Unlimited {
 		return 0, false
 	}
-	enough := k.enough(now, segment)
+	k.noteWait(now, segment)
+	enough := k.enough(segment)
 	if provers[0].Room != Unlimited {
 		enough = 2
 	}
@@ -121,8 +95,6 @@ func (k *Keeper) leave(now time.Duration, segment uint32) (by time.Duration, hop
 	}
 	if len(good) >= 2 || len(good) == enough && good[0].trust == Full {
 		if by = k.spend(segment, good); now < by {
-			k.LeftOneCopy = k.LeftOneCopy || len(good) == 1
-			k.recalled = k.recalled && len(good) == 1
 			return by, true
 		}
 	}

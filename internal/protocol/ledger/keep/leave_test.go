@@ -40,25 +40,6 @@ func TestWithRoomForTwoCopiesTwoGoodOnesAreLeft(t *testing.T) {
 	}
 }
 
-func TestASpareThatNeverDeliversStopsNoWitnessThatThePostNeeds(t *testing.T) {
-	c := newCamp(1, Unlimited, 3)
-	c.members[1].later = func(func(time.Duration)) {}
-	tablet := c.members[2]
-	tablet.onDuty = true
-	for i := range 600 {
-		c.trickled++
-		if c.run(tick); i%20 == 0 && i < 300 {
-			c.grow(1, 0)
-		}
-		if tablet.stuck {
-			t.Fatalf("at %v it has stopped storing", c.now)
-		}
-	}
-	if len(tablet.held) != 3 {
-		t.Errorf("it holds %v", tablet.held)
-	}
-}
-
 func TestAProofThatWasHeldUpOnItsWayDoesNotCount(t *testing.T) {
 	c := newCamp(1, Recent+1)
 	c.grow(Recent, time.Second)
@@ -74,33 +55,30 @@ func TestAProofThatWasHeldUpOnItsWayDoesNotCount(t *testing.T) {
 	}
 }
 
-func TestATabletThatLosesNothingByWaitingWaitsForASecondCopy(t *testing.T) {
-	c := newCamp(1, Unlimited, Recent+1)
-	c.grow(Recent, time.Second)
-	spare, tablet := c.members[1], c.members[2]
-	spare.rotten, spare.later = []uint32{0}, func(func(time.Duration)) {}
-	tablet.room, tablet.onDuty = Recent, true
-	if c.run(time.Minute); c.goodCopies(0) < 2 || tablet.stuck {
-		t.Fatalf("the stream stood still, and there are %d copies; stuck: %t", c.goodCopies(0), tablet.stuck)
-	}
-	c.trickled++
-	if c.run(2 * time.Second); len(tablet.held) > Recent {
-		t.Errorf("the stream goes on, and the post's only witness holds %v", tablet.held)
-	}
-}
-
-func TestATabletThatThePostCanDoWithoutKeepsTheSecondCopy(t *testing.T) {
-	for _, rooms := range [][]uint32{{Unlimited, Recent}, {Unlimited, Recent, Recent, Recent}} {
-		c := newCamp(1, rooms...)
-		c.members[1].rotten, c.members[1].later = []uint32{0}, func(func(time.Duration)) {}
-		for _, m := range c.members {
-			m.onDuty = len(rooms) > Copies
-		}
-		c.grow(Recent, time.Second)
-		for range 600 {
-			c.trickled++
-			if c.run(tick); c.goodCopies(0) < 2 {
-				t.Fatalf("with %d tablets, one copy is left at %v", len(rooms)-1, c.now)
+func TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo(t *testing.T) {
+	for name, trouble := range map[string]func(c *camp, roomy *member){
+		"a spare never reads":        func(_ *camp, roomy *member) { roomy.later = func(func(time.Duration)) {} },
+		"a spare has never answered": func(c *camp, roomy *member) { c.hasSpare, roomy.away = true, true },
+		"a large tablet falls silent": func(c *camp, roomy *member) {
+			roomy.room = 100
+			c.grow(1, time.Second)
+			roomy.away = true
+		},
+	} {
+		for tablets := 1; tablets <= 3; tablets++ {
+			c := newCamp(1, append([]uint32{Unlimited}, slices.Repeat([]uint32{Recent}, tablets)...)...)
+			roomy, small := c.members[1], c.members[2:]
+			working := roomy.later
+			trouble(c, roomy)
+			c.grow(6, time.Minute)
+			for segment := range c.head {
+				if !slices.ContainsFunc(small, func(m *member) bool { return slices.Contains(m.held, segment) }) {
+					t.Fatalf("%s, and %d tablets have all shed segment %d", name, tablets, segment)
+				}
+			}
+			roomy.away, roomy.later, roomy.reading = false, working, nil
+			if c.run(time.Minute); slices.ContainsFunc(small, func(m *member) bool { return len(m.held) > Recent }) {
+				t.Errorf("%s and then recovers, but one of %d tablets does not shed", name, tablets)
 			}
 		}
 	}

@@ -66,13 +66,13 @@ func TestOneTabletsLiesMakeNobodyShed(t *testing.T) {
 	}
 }
 
-func TestWithThePostAwayASpareOrTwoTabletsAreEnough(t *testing.T) {
-	for _, rooms := range [][]uint32{{8, Unlimited}, {8, 9, 9}} {
+func TestWithThePostAwayAnyTwoOtherDisksAreEnough(t *testing.T) {
+	for _, rooms := range [][]uint32{{8, Unlimited}, {8, Unlimited, 9}, {8, 9, 9}} {
 		c := newCamp(1, rooms...)
 		c.grow(7, time.Second)
 		c.members[0].away, c.members[1].room = true, Recent
-		if c.run(10 * time.Second); len(c.members[1].held) != Recent {
-			t.Errorf("beside %v it still holds %v", rooms[1:], c.members[1].held)
+		if c.run(10 * time.Second); (len(c.members[1].held) == Recent) != (len(rooms) > 2) {
+			t.Errorf("beside %v it holds %v", rooms[1:], c.members[1].held)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package keep
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ type Self struct {
 	Epoch uint64
 	// Room is how many segments it may keep, and Head the stream's newest.
 	Room, Head uint32
-	// Held is what it has synced, and another node could verify.
+	// Held is what it has synced.
 	Held store.Spans
 	// Present is all that it can read, and Doubtful what its disk has failed to read but may have whole.
 	Present, Doubtful store.Spans
@@ -35,10 +36,8 @@ type Self struct {
 	Post site.ID
 	// DiskWait is how long its last deletion waited for the disk.
 	DiskWait time.Duration
-	// End is the stream's length in packets.
-	End uint64
-	// OnDuty says that the post wants this node's receipts, and Missed that it has looked in vain for another's since this disk stopped storing.
-	OnDuty, Missed bool
+	// HasSpare says that the site has a spare, and so room for a second copy of everything, whether or not that answers.
+	HasSpare bool
 }
 
 // Node is what a Keeper needs of its node.
@@ -87,6 +86,8 @@ type Keeper struct {
 	// own is what this node would answer now, and said what it last did.
 	own, said answer
 	saidAt    time.Duration
+	// roomy has the members of this epoch whose last answers had room for every old segment, and how many that was.
+	roomy map[site.ID]uint32
 
 	shedder
 	proofs
@@ -94,7 +95,7 @@ type Keeper struct {
 
 // New returns a keeper that has heard nothing, for segments of so many packets.
 func New(me site.ID, segment uint64, node Node) *Keeper {
-	return &Keeper{segment: segment, node: node, own: answer{Holding: message.Holding{ID: me}}}
+	return &Keeper{segment: segment, node: node, roomy: map[site.ID]uint32{}, own: answer{Holding: message.Holding{ID: me}}}
 }
 
 // Greeting is what a new neighbour is to be told, or nil. It has no answers: one that was kept is not recent.
@@ -125,6 +126,10 @@ func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) 
 		}
 	}
 	k.enter(now, heard.Round)
+	if _, known := k.roomy[heard.ID]; heard.ID != k.self.Post && (known || len(k.roomy) < maxAnswers) {
+		k.roomy[heard.ID] = heard.Room
+	}
+	heard.Room = usefulRoom(heard)
 	a := answer{heard, decodeRuns(runs, k.segment), control.Never}
 	if heard.Round != k.round {
 		a.dropAt = now + k.answerTime()
@@ -168,8 +173,10 @@ func (k *Keeper) answerTime() time.Duration { return 2*k.turn() + patience }
 func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (due time.Duration) {
 	if self.Epoch != k.self.Epoch {
 		k.proofs, k.questions = proofs{}, nil
+		clear(k.roomy)
 	}
 	k.describe(self)
+	maps.DeleteFunc(k.roomy, func(id site.ID, room uint32) bool { return room < k.own.Old || gone(id) })
 	k.forgetProofs(now, gone)
 	before := len(k.answers)
 	k.answers = slices.DeleteFunc(k.answers, func(a answer) bool { return a.Epoch != self.Epoch || now >= a.dropAt || gone(a.ID) })
@@ -197,14 +204,27 @@ func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (
 	return due
 }
 
-// describe works out what the node would answer. It tells only of old segments, and of no more room than
-// would hold all, so that an answer stands for as long as it can.
+// usefulRoom is no more than would hold all, so that a plan stands for as long as it can.
+func usefulRoom(h message.Holding) uint32 {
+	if h.Room == Unlimited {
+		return Unlimited
+	}
+	return min(h.Room, h.Old+Recent)
+}
+
+// oldRoom is how many old segments the node may keep.
+func (s Self) oldRoom() uint32 {
+	if s.Room == Unlimited {
+		return Unlimited
+	}
+	return s.Room - Recent
+}
+
+// describe works out what the node would answer. It tells only of old segments, so that an answer stands for as long as it can.
 func (k *Keeper) describe(self Self) {
 	k.self = self
-	own := answer{Holding: message.Holding{Epoch: self.Epoch, ID: k.own.ID, Room: self.Room, Old: max(self.Head+1, Recent) - Recent}}
-	if self.Room != Unlimited {
-		own.Room = min(self.Room-Recent, self.Head+1)
-	}
+	own := answer{Holding: message.Holding{Epoch: self.Epoch, ID: k.own.ID, Room: self.oldRoom(), Old: max(self.Head+1, Recent) - Recent}}
+	own.Room = usefulRoom(own.Holding)
 	own.held = self.Held.Clip(store.Span{To: uint64(own.Old) * k.segment})
 	if own.differs(k.own) {
 		k.own, k.plan = own, nil
@@ -218,10 +238,11 @@ func (k *Keeper) answer(now time.Duration) time.Duration {
 	}
 	k.said, k.saidAt = k.own, now
 	k.said.Round = k.round
-	encode := message.Encode
+	holding, encode := k.said.Holding, message.Encode
+	holding.Room = k.self.oldRoom()
 	if k.own.ID == k.self.Post {
 		encode = k.node.Sign
 	}
-	k.node.Flood(uint64(k.own.ID), encode(k.said.Holding, encodeRuns(k.said.held, k.segment, runsRoom)))
+	k.node.Flood(uint64(k.own.ID), encode(holding, encodeRuns(k.said.held, k.segment, runsRoom)))
 	return now + k.turn()
 }

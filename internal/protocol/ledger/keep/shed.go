@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/store"
 )
 
@@ -26,8 +25,6 @@ type shedder struct {
 	share []uint32
 	// Stick is what the stick holds that is being imported.
 	Stick store.Spans
-	// LeftOneCopy says that it has shed a segment on a single proof.
-	LeftOneCopy bool
 
 	// asked is the first round whose answers are recent enough, or 0 while nothing must be shed.
 	asked            uint32
@@ -117,11 +114,10 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 		return nil, false, false
 	}
 	k.call(now)
-	k.recalled = k.recalled || k.self.Missed
 	if now < k.overAt+gatherTime && slices.ContainsFunc(k.answers, func(a answer) bool { return after(k.asked, a.Round) }) {
 		return nil, true, false
 	}
-	proving, waitingSince, spared := 0, now, false
+	proving, waitingSince := 0, now
 	for _, segment := range k.sharedFirst(now, candidates) {
 		if len(shed)+proving == excess {
 			break
@@ -132,7 +128,6 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 			shed = append(shed, Leave{segment, by})
 		} else if hopeful {
 			proving, waitingSince = proving+1, min(waitingSince, k.waits[segment].since)
-			spared = spared || k.waits[segment].spared && !k.recalled
 		}
 	}
 	if len(shed) == excess {
@@ -143,10 +138,7 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 		k.shedAt = now
 	}
 	if len(shed)+proving == excess {
-		if !spared { // a witness that came and went with each segment would hold up the post each time
-			waitingSince = max(waitingSince, k.shedAt)
-		}
-		return shed, true, now >= waitingSince+k.answerTime()+proofTime
+		return shed, true, now >= max(waitingSince, k.shedAt)+k.answerTime()+proofTime
 	}
 	return shed, true, now >= k.shedAt+k.answerTime()
 }
@@ -165,23 +157,21 @@ func (k *Keeper) call(now time.Duration) {
 	}
 }
 
-// replaces reports whether another copy of a segment leaves this node's of no use to anybody. It must have all that this
-// node could supply or may yet read, and also the odd packets that would make a block of its own whole.
+// replaces reports whether another copy of a segment has every packet that this node has, or may yet read.
 func (k *Keeper) replaces(other store.Spans, segment uint32) bool {
 	packets := k.packetsOf(segment)
-	if !includes(other, k.own.held, packets) || !includes(other, k.self.Doubtful, packets) {
-		return false
-	}
-	other, own := other.Clip(packets), k.self.Present.Clip(packets)
-	both := other.With(own)
-	for _, odd := range own.Without(other) {
-		for start := packet.BlockStart(odd.From); start < odd.To; start += packet.BlockSize {
-			if both.Covers(store.Span{From: start, To: start + packet.BlockSize}) {
-				return false
-			}
+	return includes(other, k.own.held, packets) && includes(other, k.self.Present, packets) && includes(other, k.self.Doubtful, packets)
+}
+
+// PostHasAll reports that the post answers, and claims a copy of each old segment of which this node has one.
+func (k *Keeper) PostHasAll() bool {
+	post, _ := k.claimants(0)
+	for segment := uint32(0); post != nil && segment < min(post.Old, k.own.Old); segment++ {
+		if k.counts(k.own.held, segment) && !k.counts(post.held, segment) {
+			return false
 		}
 	}
-	return true
+	return post != nil
 }
 
 // claimants returns the answers that claim all that these sets have of a segment: the post's, or nil, and the others.

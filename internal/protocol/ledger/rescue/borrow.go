@@ -14,13 +14,20 @@ import (
 type loan struct {
 	// wanted is what lies around the sweep's place, as far as the log may lack it.
 	wanted stretch.Stretch
-	blocks map[uint64][][]byte
+	blocks map[uint64]*fetch.Block
+}
+
+func (l *loan) packet(n uint64) []byte {
+	if block := l.blocks[packet.BlockStart(n)]; block != nil {
+		return block[n%packet.BlockSize]
+	}
+	return nil
 }
 
 // history is the node's own as a packet.Source, with what it has borrowed.
 func (s *Shelf) history(n uint64) []byte {
-	if block := s.loan.blocks[packet.BlockStart(n)]; n%packet.BlockSize < uint64(len(block)) {
-		return block[n%packet.BlockSize]
+	if raw := s.loan.packet(n); raw != nil {
+		return raw
 	}
 	if s.isFull() && s.node.Log.Unsynced(n) == n {
 		return nil // a copy in memory says nothing of what any disk has now
@@ -50,21 +57,22 @@ func (s *Shelf) borrow(n, packets uint64) (ready bool) {
 		return true
 	}
 	needed.To = min(packet.BlockStart(min(n+fetchAhead, packets))+packet.BlockSize, unkept)
-	maps.DeleteFunc(s.loan.blocks, func(start uint64, _ [][]byte) bool { return start+fetchAhead < needed.From || start >= needed.To })
+	maps.DeleteFunc(s.loan.blocks, func(start uint64, _ *fetch.Block) bool { return start+fetchAhead < needed.From || start >= needed.To })
 	s.loan.wanted = needed
 	s.node.Fetcher.Review()
 	return false
 }
 
-// unborrowed lists the blocks of a stretch that the node lacks, and that are not known to be lost.
+// unborrowed lists the blocks of a stretch in which the node lacks a packet that is not known to be lost.
 func (s *Shelf) unborrowed(run stretch.Stretch) (lacking stretch.Set) {
-	for start := run.From; start < run.To; start += packet.BlockSize {
-		block := restOfBlock(run.Branch, start)
-		if block.To = min(block.To, run.To); start+uint64(len(s.loan.blocks[start])) >= block.To || s.node.Log.Unsynced(start) >= block.To {
+	for n := s.node.Log.Unsynced(run.From); n < run.To; n = s.node.Log.Unsynced(n + 1) {
+		if s.loan.packet(n) != nil {
 			continue
 		}
-		if absence, _, _ := s.node.Fetcher.Absent(run.Branch, start); absence != fetch.Lost {
-			lacking = lacking.With(block)
+		if absence, _, _ := s.node.Fetcher.Absent(run.Branch, n); absence != fetch.Lost {
+			block := restOfBlock(run.Branch, packet.BlockStart(n))
+			block.To = min(block.To, run.To)
+			lacking, n = lacking.With(block), block.To-1
 		}
 	}
 	return lacking
@@ -93,8 +101,8 @@ func (s *Shelf) Take(now time.Duration, start uint64, block *fetch.Block) {
 		return
 	}
 	if s.loan.blocks == nil {
-		s.loan.blocks = map[uint64][][]byte{}
+		s.loan.blocks = map[uint64]*fetch.Block{}
 	}
-	s.loan.blocks[start], _ = block.Verify(start, s.history, func(all [][]byte) [][]byte { return s.node.Verified(term, start, all) })
+	s.loan.blocks[start], _ = s.verifyWith(term, start, block, s.history)
 	s.tendBy(now + stepRest)
 }

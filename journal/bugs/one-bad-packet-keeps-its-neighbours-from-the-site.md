@@ -1,0 +1,14 @@
+# One bad packet kept those that were signed with it from the site
+- State: fixed
+- Kind: loss
+- Case: `disks/one-bad-packet-keeps-its-neighbours-from-the-site`, N63
+- Found by: an independent tester (a model)
+- Test: `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself` in `internal/protocol/ledger`
+
+**How it showed.** The only holder read 199 of 200 updates. The other nodes called 31 to 44 of them a hole.
+
+**Cause.** As in [the case of single orders](one-bad-packet-hides-the-orders-after-it.md). Besides, digests had only the room that the log left over, so a tablet with a quota of 40MB kept none at all.
+
+**Fix.** The same. A segment's room now includes its digests, which go only when it does.
+
+**Cost.** A segment counts as 19.9 MB of a quota or a disk, and not 18.9. That is the worst case, with two packets to a signature.

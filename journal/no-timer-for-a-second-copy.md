@@ -1,0 +1,26 @@
+# No timer for a second copy
+
+[Two proofs](two-proofs-and-one-deadline.md) were needed only while the second copy made progress, and only while its disk answered the roll. Testers lost over 11,000 accepted updates with one disk,
+once [with a slow spare](bugs/slow-spare-leaves-a-segment-on-one-disk.md) and once [with a stalled one](bugs/stalled-spare-leaves-a-segment-on-one-disk.md).
+
+## What a tablet does while it waits
+
+| option | verdict |
+| --- | --- |
+| A longer timer | Any timer loses to a slower spare. |
+| Stop storing at the quota | With two tablets the site then takes no order and no call for help, with gigabytes free. |
+| Stop storing, and go over the quota only if the post finds no other witness | It needs the old rules for stepping aside and being recalled, which paused acceptance for 1.7 to 7.6 s. |
+| **Go over the quota while the post has its copy and the disk has room, and then stop storing** | Chosen, and the only one built. It deletes those rules. |
+
+## Whose room counts
+
+One proof must still do where the site has no room for two copies ([K8](bugs/K8.md)).
+
+| option | verdict |
+| --- | --- |
+| Members that answer, as before | That is a timer of 3 s. |
+| Every member on the roster | A tablet that never leaves its box would stop a small site for good. |
+| **Also spares that have ever run, and members that had room for everything when they last answered in this term** | Chosen. Spares are known from the signed facts, which outlast restarts. |
+
+A post that was replaced does not count until it answers again. It is usually destroyed, and every takeover would otherwise need a revocation before the tablets could shed.
+An answer to the roll now has the member's true room, so that a remembered one lapses when the stream outgrows it.
