@@ -17,7 +17,10 @@ var (
 	ErrReportUnsaved = node.ErrReportUnsaved
 )
 
-// ErrNoSuchReport means that a report does not wait at this node, and has not ended lately in its present run.
+// ErrReportInDoubt means that the disk failed while it saved a report, which may yet be published. Send it again under its Key.
+var ErrReportInDoubt = node.ErrReportInDoubt
+
+// ErrNoSuchReport means that the node does not know what became of a report. Send it again under its Key.
 var ErrNoSuchReport = node.ErrNoSuchReport
 
 // Report is what a crew sends to the post, which publishes it with the tablet's name as its Sender.

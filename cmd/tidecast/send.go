@@ -122,7 +122,7 @@ func newOutboxCommand() *cobra.Command {
 			notice(cmd, "%v", r.Loss())
 		}
 		for _, last := range outbox.Withheld {
-			notice(cmd, "a revoked post accepted reports of this tablet, and those up to %v are too old to send again: ask the post to run `tidecast republish`", last)
+			notice(cmd, "a revoked post accepted reports of this tablet, and those up to %v may be too old to send again: ask the post to run `tidecast republish`", last)
 		}
 		for _, r := range outbox.WithoutSubject {
 			notice(cmd, "number %d, on %s: %s", r.Seq, r.Subject, r.Warning)

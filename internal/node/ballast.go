@@ -8,10 +8,17 @@ import (
 )
 
 const (
-	// The ballast has room for about a hundred short urgent reports, but takes only a small part of a small disk.
-	mostBallast, ballastShare = 512 << 10, 100
-	refillGap                 = 10 * time.Second
+	// A ballast has room for so many short files. It takes only one part in ballastShare of a small disk whose blocks have usualBlock,
+	// more where they are larger, and never over one part in greatestShare.
+	reportBlocks, wardBlocks, orderBlocks = 128, 32, 8
+	ballastShare, greatestShare           = 100, 5
+	usualBlock                            = 4 << 10
+	orderBytes                            = 256 << 10
+	refillGap                             = 10 * time.Second
 )
+
+// urgentDisks each have their own ballast, so that nothing uses up the room for the crew's SOS.
+type urgentDisks struct{ reports, wards, orders *urgentDisk }
 
 // urgentDisk does the jobs that must not fail for lack of room: saving an urgent report or an acknowledgement.
 type urgentDisk struct {
@@ -21,17 +28,28 @@ type urgentDisk struct {
 	stocked atomic.Bool
 }
 
-func (n *Node) newUrgentDisk(files vfs.FS, quota int64) *urgentDisk {
-	d, size := &urgentDisk{disk: n.disk, ballast: vfs.Ballast{Folder: n.folder, Bytes: mostBallast}}, int64(0)
+func (n *Node) newUrgentDisks(files vfs.FS, quota int64) urgentDisks {
+	block, size := vfs.BlockSize(n.folder), int64(0)
 	if sized, ok := files.(vfs.Sized); ok {
 		_, size = sized.Space()
 	}
-	for _, limit := range []int64{size, quota} {
-		if limit > 0 {
-			d.ballast.Bytes = min(d.ballast.Bytes, limit/ballastShare)
+	with := func(suffix string, bytes int64) *urgentDisk {
+		for _, limit := range []int64{size, quota} {
+			if limit > 0 {
+				bytes = min(bytes, limit/ballastShare*(block/usualBlock), limit/greatestShare)
+			}
+		}
+		return &urgentDisk{disk: n.disk, ballast: vfs.Ballast{Folder: n.folder, Suffix: suffix, Bytes: bytes}}
+	}
+	return urgentDisks{with("", reportBlocks*block), with("-neighbours", wardBlocks*block), with("-orders", max(orderBytes, orderBlocks*block))}
+}
+
+func (d urgentDisks) restock() {
+	for _, one := range []*urgentDisk{d.reports, d.orders, d.wards} {
+		if !one.stocked.Load() {
+			one.restock()
 		}
 	}
-	return d
 }
 
 // Run may do the work several times.
@@ -45,7 +63,7 @@ func (d *urgentDisk) Run(work func() error, done func(time.Duration, error)) {
 	}, done)
 }
 
-func (d *urgentDisk) restock(time.Duration) {
+func (d *urgentDisk) restock() {
 	d.stocked.Store(true)
 	d.disk.Run(d.ballast.Fill, func(_ time.Duration, err error) {
 		if err != nil {
@@ -60,9 +78,7 @@ func (n *Node) keepBallast() {
 		case <-n.life.Done():
 			return
 		case <-time.After(refillGap):
-			if !n.urgentDisk.stocked.Load() {
-				n.turn(n.urgentDisk.restock)
-			}
+			n.urgentDisks.restock()
 		}
 	}
 }

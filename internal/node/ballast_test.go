@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -26,21 +27,26 @@ func (d *fillingDisk) Open(name string, create bool) (vfs.File, error) {
 	return d.FS.Open(name, create)
 }
 
-func TestATabletWithAFullDiskSendsAnSOSAndAcknowledges(t *testing.T) {
-	t.Parallel()
+func fillDisk(t *testing.T, mesh *meshtest.Mesh, node int) disk.Node {
 	const size = 8 << 20
-	mesh, ctx, card := meshtest.Start(t, 4), meshtest.Context(t), new(fillingDisk)
-	boat := mesh.Nodes[3]
+	boat, card := mesh.Nodes[node], new(fillingDisk)
 	boat.Stop()
 	boat.Config.Emulation.Disk = func(folder vfs.FS) vfs.FS { card.FS = folder; return card }
-	mesh.StartNode(3)
+	mesh.StartNode(node)
 	folder := disk.Node(boat.Config.Dir)
 	used, err := folder.Used()
 	if err = errors.Join(err, os.WriteFile(filepath.Join(folder.Log(), "photos"), make([]byte, size-used+64<<10), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	card.full.Store(new(folder.Limit(card.FS, size)))
+	return folder
+}
 
+func TestATabletWithAFullDiskSendsAnSOSAndAcknowledges(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.Start(t, 4), meshtest.Context(t)
+	boat := mesh.Nodes[3]
+	fillDisk(t, mesh, 3)
 	if _, err := boat.Send(ctx, tidecast.Report{Body: []byte("all well")}); !errors.Is(err, tidecast.ErrReportUnsaved) {
 		t.Errorf("a routine report: %v", err)
 	}
@@ -57,4 +63,21 @@ func TestATabletWithAFullDiskSendsAnSOSAndAcknowledges(t *testing.T) {
 		}
 	}
 	mesh.Nodes[0].Await("both calls", func(s tidecast.Status) bool { return s.Delivered == 3 })
+}
+
+func TestAcknowledgementsTakeNoneOfTheRoomForAnSOS(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.Start(t, 4), meshtest.Context(t)
+	boat := mesh.Nodes[3]
+	ballast := filepath.Join(fillDisk(t, mesh, 3).Log(), vfs.BallastName)
+	_, _ = boat.Send(ctx, tidecast.Report{}) // it is refused once the disk has stocked the ballast
+	before, _ := os.ReadFile(ballast)
+	if _, err := mesh.Nodes[0].PublishUrgent(ctx, "", []byte("Evacuate")); err != nil {
+		t.Fatal(err)
+	}
+	boat.Await("the order", func(s tidecast.Status) bool { return s.Delivered == 1 })
+	err := boat.Acknowledge(ctx, tidecast.Cursor{Seq: 1})
+	if after, _ := os.ReadFile(ballast); err != nil || len(after) == 0 || !bytes.Equal(after, before) {
+		t.Errorf("it drew on the ballast of %d bytes; %v", len(before), err)
+	}
 }

@@ -115,10 +115,6 @@ func (n *Node) step(now time.Duration) {
 	counted := n.core.Counters()
 	n.load.Note(now, counted.FramesSent+counted.FramesReceived+n.bytesRead>>10+n.pipelines*threads.RequestWork)
 
-	if _, ended := n.core.Uplink().Ended(); ended != n.reportsEnded {
-		n.reportsEnded = ended
-		n.reportEnded.fire()
-	}
 	n.giveCursor()
 	log := n.core.Ledger()
 	if seen := (progress{log.Delivered(), log.MarkedPackets(), log.UrgentNews(), log.Epoch(), log.Revision(), log.Informed(), log.Listens()}); seen != n.seen {

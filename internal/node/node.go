@@ -37,14 +37,15 @@ var ErrClosed = errors.New("the node is closed")
 
 // Node is one running member of a mesh. It is safe for concurrent use, and a process may hold several.
 type Node struct {
-	identity   *site.Identity
-	dir        string
-	clock      *clock.Clock
-	drift      float64 // of an emulated clock
-	folder     *vfs.Folder
-	alarm      *alarm.Alarm
-	disk       disk
-	urgentDisk *urgentDisk
+	identity    *site.Identity
+	dir         string
+	clock       *clock.Clock
+	drift       float64 // of an emulated clock
+	folder      *vfs.Folder
+	hasFormer   bool // see takeFolder
+	alarm       *alarm.Alarm
+	disk        disk
+	urgentDisks urgentDisks
 
 	life    context.Context // ends when Close begins
 	stop    context.CancelFunc
@@ -54,28 +55,27 @@ type Node struct {
 	readers readerQueues
 
 	// mu is the node's loop: whichever goroutine has an input takes it, and does the work itself.
-	mu           sync.Mutex
-	core         *core.Node // nil once closed
-	radio        radio.Driver
-	roster       []site.Member // empty on a tablet
-	armed        time.Duration // when the alarm will ring
-	restUntil    time.Duration // of the ledger's timers
-	intake       publish.Intake
-	tally        overview.Tally
-	load         threads.Load
-	bytesRead    uint64
-	pipelines    uint64 // opened so far
-	seen         progress
-	changed      signal         // fires when seen does
-	reportEnded  signal         // fires when reportsEnded changes
-	askedCursor  *PendingCursor // until this node is the post
-	reportsEnded uint64
-	toldSaved    signal // see awaitTold
-	second       signal // fires at secondAt
-	secondAt     time.Duration
-	uploads      []*putting
-	searches     files.Searches
-	fileEnds     fileEnds
+	mu          sync.Mutex
+	core        *core.Node // nil once closed
+	radio       radio.Driver
+	roster      []site.Member // empty on a tablet
+	armed       time.Duration // when the alarm will ring
+	restUntil   time.Duration // of the ledger's timers
+	intake      publish.Intake
+	tally       overview.Tally
+	load        threads.Load
+	bytesRead   uint64
+	pipelines   uint64 // opened so far
+	seen        progress
+	changed     signal         // fires when seen does
+	reportEnded signal         // fires when a report ceases to be queued
+	askedCursor *PendingCursor // until this node is the post
+	toldSaved   signal         // see awaitTold
+	second      signal         // fires at secondAt
+	secondAt    time.Duration
+	uploads     []*putting
+	searches    files.Searches
+	fileEnds    fileEnds
 }
 
 // Start opens the node's folder and joins the mesh. It does not wait for links.
@@ -118,20 +118,23 @@ func (n *Node) open(config Config) (err error) {
 	if wrap := config.Emulation.Disk; wrap != nil {
 		files = wrap(files)
 	}
-	n.urgentDisk = n.newUrgentDisk(files, config.Quota)
+	n.urgentDisks = n.newUrgentDisks(files, config.Quota)
 	n.core, err = core.New(n.now(), core.Config{
 		Ledger: ledger.Config{
 			Identity: n.identity, FS: files, Disk: n.disk, Verify: new(verify.Verifier).Verify,
 			Capacity: packet.Capacity, Quota: config.Quota, NoCompression: config.NoCompression, NoTakeover: config.NoTakeover, WallClock: time.Now,
 			InMemory: vfs.InMemory(filepath.Join(config.Dir, site.LogFolder)) && os.Getenv(vfs.InMemoryVariable) != "1",
 		},
-		UrgentDisk: n.urgentDisk, Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
+		UrgentDisk: n.urgentDisks.reports, WardDisk: n.urgentDisks.wards, OrderDisk: n.urgentDisks.orders,
+		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
+		Opened:   func() (err error) { n.hasFormer, err = takeFolder(n.folder, n.identity.Member); return err },
 		PostWait: n.postWait, Room: n.room, Build: build.Version(), AllowReports: config.AllowReports || n.identity.IsPost() && n.identity.Post.Reports,
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", config.Dir, err)
 	}
-	n.urgentDisk.restock(n.now())
+	n.urgentDisks.restock()
+	n.watchReports()
 	n.core.Ledger().TellRoster(n.now(), n.identity.Census)
 	n.intake = publish.Intake{Post: n.core.Ledger(), OnAccept: n.tally.Accepted}
 	return nil

@@ -24,8 +24,11 @@ var (
 	ErrReportUnsaved = uplink.ErrUnsaved
 )
 
-// ErrNoSuchReport means that a report does not wait at this node, and has not ended lately in its present run.
-var ErrNoSuchReport = errors.New("no such report waits at this node: if it was queued here, it has since been accepted or replaced")
+// ErrReportInDoubt means that the disk failed while it saved a report, which may yet be published. Send it again under its Key.
+var ErrReportInDoubt = uplink.ErrInDoubt
+
+// ErrNoSuchReport means that the node does not know what became of a report. Send it again under its Key.
+var ErrNoSuchReport = errors.New("no such report waits at this node, and it is not known whether it was published")
 
 // Report is what a crew sends to the post, which publishes it with the tablet's name as its Sender.
 type Report struct {
@@ -135,6 +138,8 @@ func (n *Node) Outbox() (Outbox, error) {
 	})
 	return outbox, err
 }
+
+func (n *Node) watchReports() { n.core.Uplink().OnEnd(func(uplink.Entry) { n.reportEnded.fire() }) }
 
 func (n *Node) AwaitReport(ctx context.Context, id string) (ReportStatus, error) {
 	for {

@@ -280,6 +280,9 @@ func (n *Node) ownWarnings() (warnings []string) {
 	if lost := n.core.Uplink().Lost(); len(lost) > 0 {
 		add(": %v. `tidecast outbox` lists every lost report (%d).", statusOfReport(lost[len(lost)-1]).Loss(), len(lost))
 	}
+	if n.hasFormer {
+		add(" has set aside another member's reports and acknowledgements, and will not send them. Delete %s/%s* and restart it.", site.LogFolder, formerPrefix)
+	}
 	for _, w := range n.withheld() {
 		warnings = append(warnings, w.String())
 	}

@@ -55,7 +55,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 715
+## Fixed: 744
 
 | Kind | Bug |
 | --- | --- |
@@ -97,22 +97,29 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [The account of what branches owe missed some debts, and could not pay its thirteenth](holder-leaves-and-export-passes.md) |
 | loss | [Holders deleted blocks that a stranded update passed over](holders-delete-the-middle-of-a-stranded-update.md) |
 | loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
+| loss | [A killed cot-out lost an SOS that it had read](killed-cot-out-loses-an-sos.md) |
 | loss | [A tablet shed the last copy a few seconds after the post's file was cut](last-copy-is-shed-after-the-posts-file-is-cut.md) |
 | loss | [A proof that was held up on its way looks fresh](late-proof-looks-fresh.md) |
 | loss | [A promoted post did not list members that it learnt of later](late-roster-leaves-unanswered-short.md) |
 | loss | [`cot-in` took an old update for another bridge's copy of a new event](lone-cot-in-drops-a-new-group-event.md) |
+| loss | [A long route was published, and reached no other ATAK](long-route-reaches-no-other-atak.md) |
 | loss | [A mark could fit a new reading that had the same packet id](mark-fits-a-reused-packet-id.md) |
 | loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
 | loss | [Moving a topic between bridges, or splitting one, lost readings](moved-topic-loses-readings.md) |
+| loss | [A neighbour whose disk is full for a moment drops an SOS](neighbour-with-a-full-disk-drops-an-sos.md) |
 | loss | [A bridge wiped the readings that waited for a stopped neighbour with another user](neighbour-with-another-user-wipes-readings.md) |
 | loss | [Other topics and another folder at once left the old session's readings behind](new-folder-leaves-readings-behind.md) |
+| loss | [A new token made cot-out delete a saved SOS](new-token-throws-away-a-saved-sos.md) |
 | loss | [Adding a topic left the waiting readings in a session that nobody opened again](new-topic-leaves-readings-behind.md) |
 | loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
 | loss | [An event with a zone of +24:00 could not be saved](odd-zone-spoils-a-spool-record.md) |
 | loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
 | loss | [An earlier release's roster could not vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
 | loss | [An older release opened a newer log, and wrote over it](older-release-overwrites-a-newer-log.md) |
+| loss | [One bad packet hid the rest of its block from every other node](one-bad-packet-hides-the-orders-after-it.md) |
+| loss | [One bad packet kept those that were signed with it from the site](one-bad-packet-keeps-its-neighbours-from-the-site.md) |
 | loss | [One flipped bit in the only copy lost the rest of its block](one-flipped-bit-loses-a-block-of-readings.md) |
+| loss | [An overlay in memory counted as one of the three disks](overlay-in-memory-loses-accepted-updates.md) |
 | loss | [A `cot-in` could take its own update for another bridge's copy of an equal event](own-update-cancels-an-equal-group-event.md) |
 | loss | [A paused tablet shed the last copy on a proof that had lain in its socket](paused-tablet-sheds-on-an-old-proof.md) |
 | loss | [A photo that began before the fork was not recovered](photo-across-the-fork-is-lost-on-a-stick.md) |
@@ -122,10 +129,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A ping on a slow link still cost the rest of a file](ping-on-a-slow-link-costs-the-file.md) |
 | loss | [A post that was off until the upgrade ended a warning too soon](post-that-was-off-at-the-upgrade-ends-the-warning.md) |
 | loss | [A post with a dead disk claimed segments, and the last copy was shed](post-with-a-dead-disk-lets-the-last-copy-go.md) |
+| loss | [A power cut took the digests, and one bad packet then cost a branch its batch](power-cut-and-one-bad-packet-lose-a-branchs-batch.md) |
 | loss | [After a power cut, `publish --follow --key` was refused for good, or dropped new lines](power-cut-stops-follow-for-good.md) |
 | loss | [The final export passed though accepted updates were known to be missing](promotion-makes-a-short-export-pass.md) |
 | loss | [A spool that was still locked at the start was never looked at again](quick-restart-strands-events.md) |
 | loss | [Read errors at a start made a node erase or set aside its log](read-error-at-start-deletes-a-branch.md) |
+| loss | [A read-only card made cot-out delete a saved SOS](read-only-card-throws-away-a-saved-sos.md) |
 | loss | [A read-only card gave up all its segments, and deleted them once mended](read-only-card-trims-everything.md) |
 | loss | [A rebuilt post did not list members that it learnt of later](rebuilt-post-lists-no-late-members.md) |
 | loss | [A refilled log passes for the old one if only its middle differs](refilled-log-is-known-only-by-its-ends.md) |
@@ -139,6 +148,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A restarted `cot-in` took its own earlier update for another bridge's copy of a new event](restarted-cot-in-drops-a-repeated-state.md) |
 | loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
 | loss | [An order that both sides of a split logged loses the losing side's acknowledgements](retried-order-loses-acknowledgements.md) |
+| loss | [A retry after a restart drops a newer position](retry-after-a-restart-drops-a-newer-position.md) |
 | loss | [A folder that came back with a long backlog misread another bridge's offers](returning-folder-misreads-anothers-offers.md) |
 | loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |
 | loss | [A revocation ended the debt of a branch that an earlier release had shelved](revocation-ends-the-debt-of-a-branch-shelved-before-the-upgrade.md) |
@@ -156,18 +166,22 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A limit on messages that the broker does not announce broke every connection](size-limit-breaks-every-connection.md) |
 | loss | [A deletion that waited behind a stalled sync took the last copy](slow-card-sheds-on-an-old-proof.md) |
 | loss | [A tablet shed on one proof when the second copy was slow, though the site had room for it](slow-second-copy-is-not-awaited.md) |
+| loss | [Tablets shed down to one copy while a slow spare was still fetching](slow-spare-leaves-a-segment-on-one-disk.md) |
 | loss | [A small tablet deleted the last copy of a branch on the post's old word](small-tablet-deletes-the-last-copy-of-a-branch.md) |
+| loss | [No neighbour keeps an SOS that waits behind a backlog](sos-behind-a-backlog-is-kept-by-no-neighbour.md) |
 | loss | [What a post accepted after an upgrade was not owed, if the split was older](split-across-an-upgrade-leaves-no-debt.md) |
 | loss | [A split from before the first update left no debt across an upgrade](split-before-the-first-update-leaves-no-debt.md) |
 | loss | [While both posts of a split accepted, their bridges took one session from each other](split-bridges-take-each-others-session.md) |
 | loss | [A bridge that was split in two dropped the other half's waiting readings](splitting-a-bridge-loses-readings.md) |
 | loss | [A card that stalls in the job that deletes can still take the last copy](stalled-header-sheds-on-an-old-proof.md) |
+| loss | [Tablets shed down to one copy as soon as the spare fell silent](stalled-spare-leaves-a-segment-on-one-disk.md) |
 | loss | [A start destroyed a segment that a repair of the disk had brought back](stand-in-replaces-a-repaired-segment.md) |
 | loss | [A bridge that stood by kept the readings that only it had](standby-keeps-qos0-readings.md) |
 | loss | [Readings that the broker had lost were not saved at a stop](stop-does-not-save-readings.md) |
 | loss | [A busy `cot-in` dropped what its sockets held three seconds after a stop](stop-drops-events-already-received.md) |
 | loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
+| loss | [A tablet shed the last copy of 57 orders beside a bad packet](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md) |
 | loss | [Tablets shed a segment that the post had lost without knowing](tablets-shed-what-the-post-has-lost.md) |
 | loss | [Tablets that shed together left a segment at the post alone](tablets-that-shed-together-leave-one-copy.md) |
 | loss | [A takeover could lose equal readings with neither notes nor a witness](takeover-with-no-notes-and-no-witness.md) |
@@ -191,6 +205,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A `republish` that was refused was sent again, and overruled a `--dismiss`](dismiss-is-undone-by-a-waiting-republish.md) |
 | security | [Two `republish` commands at a cut-off spare overruled a later `--dismiss`](dismiss-is-undone-by-an-earlier-republish-at-a-spare.md) |
 | security | [An interrupted `republish` overruled a later `--dismiss`](dismiss-is-undone-by-an-interrupted-republish.md) |
+| security | [Enrolling a device again publishes its thief's reports](enrolling-again-publishes-the-thiefs-reports.md) |
 | security | [A false report of withheld updates stretched what `republish` admitted](false-sighting-stretches-a-ruling.md) |
 | security | [An import before the upgraded post's first start let a thief's updates in](import-at-the-upgrade-lets-in-a-thief.md) |
 | security | [An import still let a thief in, at a post that the first release had made](import-into-a-post-with-its-first-key-file-lets-in-a-thief.md) |
@@ -343,6 +358,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A long backlog comes twice in silence at a broker that allows no notes](long-backlog-with-no-seal-repeats.md) |
 | wrong | [`cot-out` cancelled a true emergency whose recovered copy it had yet to read](long-branch-cancels-a-true-alarm.md) |
 | wrong | [A post that loses its index on a failing disk publishes a retry twice](lost-index-skips-unread-packets.md) |
+| wrong | [An SOS that the node had lost was said to have arrived](lost-sos-is-said-to-have-arrived.md) |
 | wrong | [The map and ATAK judge expiry by the tablet's clock](map-expires-by-the-tablets-clock.md) |
 | wrong | [A late update brought back a feature whose removal the map had forgotten](map-forgets-a-removal.md) |
 | wrong | [The map and ATAK keep what a subject no longer says](map-ignores-remove-and-expires.md) |
@@ -357,6 +373,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A new tablet showed its uptime as its lag](new-tablet-shows-its-uptime-as-its-lag.md) |
 | wrong | [A reading at QoS 0 passed an earlier one between two turns](new-turn-reorders-a-topic.md) |
 | wrong | [A reading at QoS 0 gave way on the map to an older one at QoS 1](newer-qos0-reading-gives-way-on-the-map.md) |
+| wrong | [A restart of the node made cot-out send an SOS twice](node-restart-makes-cot-out-send-an-sos-twice.md) |
 | wrong | [An earlier release's backup that was copied over the post's folder gave out used numbers](old-backup-copied-over-gives-used-numbers.md) |
 | wrong | [An old echo made a cut-off post say that it accepts](old-echo-revives-a-witness.md) |
 | wrong | [The old post's page pointed publishers at a dead spare](old-post-points-at-a-dead-spare.md) |
@@ -404,6 +421,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A true SOS that a stolen spare had accepted read WITHDRAWN, beside its second copy](real-sos-is-marked-withdrawn.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
+| wrong | [A refused report is published after a restart](refused-report-is-published-after-a-restart.md) |
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
@@ -434,6 +452,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The cursor in a notice led back into a thief's branch at another node](resume-leads-back-into-a-void-branch.md) |
 | wrong | [After a branch, a put's retry replaced a newer version of its file](retried-put-after-a-branch.md) |
 | wrong | [A put's own retry could replace a newer version of its file](retried-put-replaces-a-newer-file.md) |
+| wrong | [A retried report lets others overtake](retried-report-lets-others-overtake.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
 | wrong | [A folder that came back gave a new name to the last reading that another bridge had confirmed](returning-folder-renames-the-last-confirmed-reading.md) |
 | wrong | [An update was refused as a reuse of its key, and then came back with a branch](reused-key-is-refused-and-comes-back.md) |
@@ -508,6 +527,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
 | wrong | [An upgraded bridge that had never stood by repeated what a spare had published](upgraded-bridge-repeats-without-standing-by.md) |
 | wrong | [A change of topics behind an urgent backlog published messages twice](urgent-backlog-doubles-a-changed-topic.md) |
+| wrong | [A long backlog of urgent reports loses its order](urgent-backlog-loses-its-order.md) |
 | wrong | [An order in JSON with a `topic` was shown as a photo](urgent-json-with-topic-shown-as-photo.md) |
 | wrong | [An order with one Latin-1 accent was shown as a photo](urgent-latin1-shown-as-photo.md) |
 | wrong | [An urgent removal read just like the call that it closed](urgent-removal-reads-as-new-call.md) |
@@ -565,12 +585,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
 | hang | [A page from beyond a gap kept a cut-off node from giving any exact state](page-beyond-a-gap-withholds-the-state.md) |
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
+| hang | [A report in doubt holds up every later SOS](post-without-old-history-holds-up-every-sos-of-a-boat.md) |
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
 | hang | [After a failover, a reused key was answered `unknown` for good](publisher-gets-unknown-for-good.md) |
 | hang | [While its disk failed reads, the post answered nothing for half a minute at a time](read-errors-hold-the-posts-loop.md) |
 | hang | [One reader froze a node whose disk was slow to fail its reads](reader-holds-the-loop-on-a-failing-disk.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
 | hang | [A recovered branch kept its room on the disk for good](recovered-branch-never-frees-its-room.md) |
+| hang | [Recovered reports hold up an outbox for minutes](recovered-reports-hold-up-an-outbox-for-minutes.md) |
 | hang | [Removing a topic behind a backlog held up all orders](removed-topic-holds-up-orders.md) |
 | hang | [One missed repeat held up all that only the second `cot-in` had heard](repeated-event-holds-second-bridges-markers.md) |
 | hang | [`republish` filled the post's disk for good](republish-fills-the-post-for-good.md) |
@@ -590,6 +612,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
 | hang | [A subscriber waited for ever behind a tunnel whose far end had died](subscriber-ignores-a-silent-tunnel.md) |
+| hang | [One line to a team held up an SOS for minutes](team-message-holds-up-an-sos.md) |
 | hang | [Making a topic urgent held up all orders while gauges kept sending](topic-made-urgent-holds-up-all-orders.md) |
 | hang | [The unfinished photos of past splits filled a tablet](unfinished-photos-of-past-splits-fill-a-tablet.md) |
 | hang | [A post that could not read `ledger.state` at its start waited for every tablet, though its disk recovered](unread-record-keeps-a-post-waiting.md) |
@@ -628,6 +651,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The checker missed the death of a box that was back at once](checker-misses-a-box-that-is-back-at-once.md) |
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
 | promise | [A cluster's post refuses a publisher on another machine](cluster-publisher-is-refused-on-another-machine.md) |
+| promise | [After a restart, cot-out never said that an SOS had arrived](crew-is-never-told-that-its-sos-arrived.md) |
 | promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
@@ -660,6 +684,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [One flipped bit kept the rest of a block off a stick](flipped-bit-costs-a-block-on-a-stick.md) |
 | promise | [`publish --follow` cannot be run again on a log whose counts rise with time](follow-with-rising-counts-cannot-run-again.md) |
 | promise | [A frozen ATAK stayed connected, and then read minutes of old positions](frozen-atak-is-not-dropped.md) |
+| promise | [A full memory card takes few SOS](full-memory-card-takes-few-sos.md) |
 | promise | [A post with no link to spare was said to be out of reach](full-post-is-called-out-of-reach.md) |
 | promise | [A half-full map refused its first feature with no id](half-full-map-refuses-feature-without-id.md) |
 | promise | [Leaving the Wi-Fi for mobile data lost the link](handover-to-mobile-loses-the-link.md) |
@@ -697,15 +722,18 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [One empty file made a whole stick unreadable](one-cut-file-makes-a-whole-stick-unreadable.md) |
 | promise | [One reader of old photos on a slow card held up orders for 11 s](one-history-reader-stalls-orders.md) |
+| promise | [One unreadable report refuses an SOS at every start](one-unreadable-report-refuses-an-sos-at-every-start.md) |
 | promise | [The only post could be revoked once any tablet's folder had been moved](only-post-is-revoked-if-a-tablets-folder-was-moved.md) |
 | promise | [The one spare could not be revoked once the post's folder had been moved](only-spare-cannot-be-revoked.md) |
 | promise | [Orders waited up to 17 s behind a photo on a shaped link](order-waits-behind-a-photo.md) |
+| promise | [Other crews' alarms use up the room for an SOS](others-alarms-use-up-the-room-for-an-sos.md) |
 | promise | [Overlapping topics were widened into one that the broker refused](overlapping-topics-refused-by-broker.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
 | promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
 | promise | [Six ordinary exports were refused whole](plan-refuses-ordinary-exports.md) |
 | promise | [The plan's own metres were refused as degrees](plan-saves-a-scenario-that-is-refused.md) |
 | promise | [A post of over 8,000 tablets took 30 s to start](poll-drops-answers-past-8000-members.md) |
+| promise | [The post took ten seconds to regain its pace after a tablet had caught up](post-crawls-after-a-tablet-has-caught-up.md) |
 | promise | [`promote` did nothing at a post that was accepting](promote-at-an-accepting-post-is-dropped.md) |
 | promise | [A working post that is promoted is fenced by a spare that has been switched off](promoted-working-post-is-fenced-by-a-stopped-spare.md) |
 | promise | [A promotion was confirmed before it was saved](promotion-is-confirmed-before-it-is-saved.md) |
@@ -752,6 +780,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Every call for the status read the disk](status-reads-the-disk.md) |
 | promise | [An import into a small tablet passed over history in silence](stick-on-a-small-tablet-fills-no-hole.md) |
 | promise | [A stolen post could not be revoked once the spare's folder had been moved](stolen-post-cannot-be-revoked-if-the-spares-folder-was-moved.md) |
+| promise | [A stolen post's reports on a subject are dropped in silence](stolen-posts-reports-on-a-subject-are-not-sent-again.md) |
 | promise | [A reader of history that had stopped kept the live stream out for 10 s](stopped-reader-holds-the-link.md) |
 | promise | [On a far site, the first seconds of a storm could be over 5 s late](storms-start-late-on-far-sites.md) |
 | promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |

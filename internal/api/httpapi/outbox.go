@@ -19,7 +19,7 @@ func (s *Server) send(w http.ResponseWriter, r *http.Request) {
 	switch status, err := s.node.Send(r.Context(), tidecast.Report{Body: body, Subject: r.URL.Query().Get("subject"), Urgent: isUrgent(r), Key: key}); {
 	case err == nil:
 		reply(w, http.StatusOK, status)
-	case r.Context().Err() != nil || errors.Is(err, tidecast.ErrClosed):
+	case r.Context().Err() != nil || errors.Is(err, tidecast.ErrClosed) || errors.Is(err, tidecast.ErrReportInDoubt):
 		fail(w, http.StatusGatewayTimeout, err)
 	default:
 		refuse(w, err)

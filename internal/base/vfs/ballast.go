@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// BallastName is the file of a folder's Ballast.
+	// BallastName begins the name of each Ballast's file.
 	BallastName = "ballast"
 	ballastStep = 16 << 10
 )
@@ -15,13 +15,15 @@ const (
 // Ballast is a file that only takes room, so that there is some to give when others have filled the disk.
 type Ballast struct {
 	Folder FS
+	// Suffix sets it apart from others in the folder.
+	Suffix string
 	Bytes  int64
 }
 
 // Fill takes as much as it can get. The bytes are random, since a file system may compress.
 func (b Ballast) Fill() error {
 	return b.change(true, func(file File, size int64) (err error) {
-		for noise := make([]byte, pageSize); size < b.Bytes && err == nil; size += pageSize {
+		for noise := make([]byte, BlockSize(b.Folder)); size < b.Bytes && err == nil; size += int64(len(noise)) {
 			_, _ = rand.Read(noise) // never fails
 			_, err = file.WriteAt(noise, size)
 		}
@@ -32,7 +34,7 @@ func (b Ballast) Fill() error {
 // Lend does some work, and again with more room for as long as it finds the disk full. It then takes back what is left.
 func (b Ballast) Lend(work func() error) (lent bool, _ error) {
 	err := work()
-	for step := int64(ballastStep); isAny(err, syscall.ENOSPC, syscall.EDQUOT) && b.shrink(step) == nil; step *= 2 {
+	for step := max(ballastStep, BlockSize(b.Folder)); IsFull(err) && b.shrink(step) == nil; step *= 2 {
 		lent, err = true, work()
 	}
 	if lent {
@@ -51,7 +53,7 @@ func (b Ballast) shrink(by int64) error {
 }
 
 func (b Ballast) change(create bool, do func(file File, size int64) error) error {
-	file, err := b.Folder.Open(BallastName, create)
+	file, err := b.Folder.Open(BallastName+b.Suffix, create)
 	if err != nil {
 		return err
 	}

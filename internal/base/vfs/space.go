@@ -34,6 +34,19 @@ func (s *Sim) Space() (free, size int64) {
 	return max(0, s.capacity-s.used()), s.capacity
 }
 
+// BlockSize is the least room that a file with any bytes takes in a folder.
+func BlockSize(folder FS) int64 {
+	const most = 512 << 10 // network file systems claim more, which is only their size for a transfer
+	var disk unix.Statfs_t
+	if f, onDisk := folder.(*Folder); onDisk && unix.Statfs(f.path, &disk) == nil {
+		return min(max(blockSize(&disk), pageSize), most)
+	}
+	return pageSize
+}
+
+// IsFull reports that an error is for lack of room.
+func IsFull(err error) bool { return isAny(err, unix.ENOSPC, unix.EDQUOT) }
+
 // Allocated is the room that a file takes on its disk: less than its length if it has holes, and more if room is set aside.
 func Allocated(file File) int64 {
 	if f, ok := file.(interface{ allocated() int64 }); ok {

@@ -21,9 +21,7 @@ type reporter struct {
 	sent   uint64
 	ids    map[uplink.ID]uint64 // of those that wait
 	queued map[uplink.ID]uint64 // of all but those that are lost
-	// ended is how many ends it has heard of from that uplink.
-	uplink *uplink.Uplink
-	ended  uint64
+	uplink *uplink.Uplink       // that it listens to
 }
 
 func newReporter(s *scenario.Scenario, node int) (r reporter) {
@@ -68,16 +66,12 @@ func (r *reporter) noteEnds(h *host) {
 		return
 	}
 	if r.uplink != h.node.Uplink() {
-		r.uplink, r.ended = h.node.Uplink(), 0
+		r.uplink = h.node.Uplink()
+		r.uplink.OnEnd(func(e uplink.Entry) { h.noteReportEnd(r.ids, e) })
 	}
 	for _, e := range r.uplink.Lost() {
 		h.noteReportEnd(r.queued, e)
 	}
-	latest, count := r.uplink.Ended()
-	for _, e := range latest[max(len(latest)-int(count-r.ended), 0):] {
-		h.noteReportEnd(r.ids, e)
-	}
-	r.ended = count
 }
 
 func (h *host) noteReportEnd(ids map[uplink.ID]uint64, e uplink.Entry) {

@@ -13,9 +13,15 @@ import (
 // reportsAt lists the crews' reports in a node's stream.
 func reportsAt(t *testing.T, run *Sim, node int) []ledger.Update {
 	t.Helper()
-	updates, err := run.hosts[node].node.Ledger().Read(ledger.Cursor{}, 1<<20, nil)
-	if err != nil {
-		t.Fatal(err)
+	var updates []ledger.Update
+	for after := (ledger.Cursor{}); ; after = updates[len(updates)-1].Cursor {
+		more, err := run.hosts[node].node.Ledger().Read(after, 1<<20, nil)
+		if err != nil {
+			t.Fatal(err)
+		} else if len(more) == 0 {
+			break
+		}
+		updates = append(updates, more...)
 	}
 	return slices.DeleteFunc(updates, func(u ledger.Update) bool { return u.Label.Sender == "" })
 }

@@ -4,6 +4,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -37,8 +38,10 @@ type Config struct {
 	MinRate float64
 	// AllowReports has the node publish tablets' reports while it is the post.
 	AllowReports bool
-	// UrgentDisk, if set, saves urgent reports and acknowledgements, in turn with the ledger's jobs. It finds room on a full disk.
-	UrgentDisk ledger.Disk
+	// These, if set, save the node's urgent reports, its neighbours', and acknowledgements, in turn with the ledger's jobs. They find room on a full disk.
+	UrgentDisk, WardDisk, OrderDisk ledger.Disk
+	// Opened, if set, is called once the ledger has accepted the folder, before reports and acknowledgements are read.
+	Opened func() error
 	// Build is the program's version, which neighbours show to people.
 	Build string
 	// Primitives replaces the links' cryptography in a large simulation, and is otherwise nil.
@@ -145,6 +148,11 @@ func New(now time.Duration, config Config) (*Node, error) {
 	var err error
 	if n.ledger, err = ledger.Open(now, config.Ledger, outbox{n, ledgerParty}); err != nil {
 		return nil, err
+	}
+	if config.Opened != nil {
+		if err := config.Opened(); err != nil {
+			return nil, errors.Join(err, n.ledger.Close(now))
+		}
 	}
 	n.chooser = peers.New(now, peers.Config{
 		Identity: identity, MaxLinks: config.MaxLinks, Random: random, Radio: chooserRadio{config.Radio, n}, Host: host{n},

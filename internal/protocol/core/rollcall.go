@@ -12,7 +12,7 @@ func (n *Node) RollCall() *rollcall.RollCall { return n.parties[rollCallParty].(
 
 func (n *Node) newRollCall(config Config) *rollcall.RollCall {
 	return rollcall.New(rollcall.Config{
-		Identity: config.Ledger.Identity, FS: config.Ledger.FS, Disk: cmp.Or(config.UrgentDisk, config.Ledger.Disk), Verify: config.Ledger.Verify,
+		Identity: config.Ledger.Identity, FS: config.Ledger.FS, Disk: cmp.Or(config.OrderDisk, config.Ledger.Disk), Verify: config.Ledger.Verify,
 		Stream: n.ledger, Uphill: n.wayToPost, Outbox: outbox{n, rollCallParty},
 		Roster: func() []site.Member { return n.ledger.Keys().Members(n.ledger.Keys().Roster...) },
 	})

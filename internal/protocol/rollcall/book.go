@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -29,6 +30,9 @@ const (
 
 // bookNames are two values that each have the whole book, since no other disk has this node's acknowledgements.
 var bookNames = [2]string{"orders", "orders-copy"}
+
+// IsMembersOwn reports that a file speaks for the member that saved it.
+func IsMembersOwn(name string) bool { return strings.HasPrefix(name, bookNames[0]) }
 
 // Why an order cannot be acknowledged or asked about.
 var (

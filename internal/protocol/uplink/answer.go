@@ -26,6 +26,7 @@ const (
 	barred                         // the post keeps none of it, and the detail says why
 	renumbered                     // the post keeps none of it, and the detail is a renumbering
 	dated                          // it is an inquiry, and the detail is a dating
+	doubted                        // held, but the post cannot tell whether it has published it before, so later urgent ones may pass
 )
 
 type verdict struct {

@@ -10,18 +10,15 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
-const (
-	// The archive's files take no more than a full outbox's, nor than one part in archiveShare of the disk.
-	archiveBytes, archiveShare = 2 * MaxWaitingBytes, 20
-	diskBlock                  = 4096
-)
+// The archive's files take no more than a full outbox's, nor than one part in archiveShare of the disk.
+const archiveBytes, archiveShare = 2 * MaxWaitingBytes, 20
 
 // archive has the accepted reports that are too old for recall. They are read only if the stream leaves their branch.
 // A report leaves it only to be sent again, or for an empty file that stands for it.
 type archive struct {
 	files []filed // oldest first
 	bytes int64
-	// gone has, of each term, the last report for which there was no more room.
+	// gone has, of each term, the last report whose file was given up.
 	gone    []filed
 	reading int // jobs on the disk
 }
@@ -49,15 +46,39 @@ func (c *custody) putAway(f filed) {
 		c.noteGone(f)
 		return
 	}
-	a := &c.archive
-	f.bytes = (f.bytes/diskBlock + 1) * diskBlock
+	a, block := &c.archive, vfs.BlockSize(c.FS)
+	f.bytes = (f.bytes/block + 1) * block
 	a.files, a.bytes, c.recall.archived = append(a.files, f), a.bytes+f.bytes, max(c.recall.archived, f.at.Seq)
-	for room := c.archiveRoom(); a.bytes > room; a.files = a.files[1:] {
-		oldest, from := a.files[0], a.files[0].file
-		oldest.file, a.bytes = from+goneMark, a.bytes-oldest.bytes
-		c.Disk.Run(func() error { return emptyFile(c.FS, from, oldest.file, oldest.receipt) }, func(time.Duration, error) {})
-		c.noteGone(oldest)
+	for room := c.archiveRoom(); a.bytes > room; {
+		c.makeRoom()
 	}
+}
+
+// makeRoom gives up the file of the oldest accepted report, and reports whether there was one.
+func (c *custody) makeRoom() bool {
+	if a := &c.archive; len(a.files) > 0 {
+		oldest := a.files[0]
+		a.files, a.bytes = a.files[1:], a.bytes-oldest.bytes
+		c.giveUp(oldest, false)
+		return true
+	}
+	at := slices.IndexFunc(c.recall.reports, func(r *kept) bool { return r.file != "" })
+	if at >= 0 {
+		c.giveUp(c.recall.reports[at].takeFile(), false)
+	}
+	return at >= 0
+}
+
+// giveUp empties an accepted report's file. The disk still has its fate, and that a report of its term cannot be sent again.
+func (c *custody) giveUp(f filed, outdated bool) {
+	if _, e, own := readReceipt(f.receipt); own {
+		e.Cursor = f.at
+		c.recordFate(e, outdated)
+	}
+	from, to, receipt := f.file, f.file+goneMark, f.receipt
+	c.Disk.Run(func() error { return emptyFile(c.FS, from, to, receipt) }, func(time.Duration, error) {})
+	f.file = to
+	c.noteGone(f)
 }
 
 func emptyFile(folder vfs.FS, from, to, receipt string) error {
@@ -68,7 +89,7 @@ func emptyFile(folder vfs.FS, from, to, receipt string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Truncate(0), file.Sync(), file.Close(), folder.Rename(from, to), folder.SyncDir())
+	return errors.Join(file.Truncate(0), file.Close(), folder.Rename(from, to), folder.SyncDir())
 }
 
 func (c *custody) noteGone(f filed) {
@@ -110,13 +131,8 @@ func (c *custody) recallArchived() {
 		a.reading, c.due = a.reading-1, now
 		for i, f := range stranded {
 			if failures[i] != nil {
-				c.damaged = append(c.damaged, f.file)
-				if f.receipt != "" {
-					c.lost = append(c.lost, f.receipt)
-				}
-			} else if r := c.restore(covers[i], contents[i]); r != nil {
-				r.number, r.file, r.receipt, r.left = f.number, f.file, f.receipt, true
-				r.saved = true
+				c.noteDamaged(f)
+			} else if r := c.restore(f, covers[i], contents[i]); r != nil {
 				c.queueAgain(now, r)
 			}
 		}

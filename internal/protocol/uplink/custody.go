@@ -2,33 +2,27 @@ package uplink
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
 )
-
-// rereadGap is the pause before a disk that failed is read again. After mostRereads, a file that still fails counts as damaged.
-const rereadGap, mostRereads = time.Second, 30
 
 // custody has the reports for which this node answers: its own, and its neighbours' urgent ones.
 type custody struct {
 	*Config
 	notary *notary
-	share  func(*kept) // gives an urgent report to the neighbours
 
 	queues      []*queue
 	files       uint64 // the highest number that one has had
-	unread      error  // why the disk's reports are not among those yet
-	rereads     int
+	urgentAdded uint64 // goes up when there may be something new to share or to keep
 	damaged     []string
 	lost        []string // receipts
-	ended       []Entry
-	endings     uint64
+	fates       fates
 	due         time.Duration
 	run         uint32 // see premise
 	known       bool   // a post has taken that for the latest
@@ -40,6 +34,7 @@ type custody struct {
 	generations generations
 	horizon     horizon
 	reminders   []packet.Label // that wait until the disk has been read
+	loading
 	lookout
 }
 
@@ -66,12 +61,18 @@ type kept struct {
 	pieces    []*piece // of a neighbour's
 	count     int      // of pieces
 
-	saved  bool
+	saved  bool // or a neighbour's, which does not wait for that
+	unread bool // only its receipt has been read
 	left   bool // some of it may be on its way
 	marked bool // the disk says that none is
 	doomed bool // a report that replaces it is being saved
 	// unranked waits for the horizon. If that has changed its rank, the file has yet to follow.
 	unranked, reranked bool
+	// passes says that it is short, and does not wait for the long ones before it.
+	passes bool
+	// shared has the links on which it has gone to a keeper, and copied says that one has saved it.
+	shared [control.MaxPorts]bool
+	copied bool
 	flight
 	retries []func(Entry, error) // that came while it was being saved
 }
@@ -95,7 +96,7 @@ func (c *custody) own(id ID, since uint64, urgent bool, data []byte) *kept {
 }
 
 func ward(pieces []*piece) *kept {
-	return &kept{Entry: Entry{ID: pieces[0].ID, Fate: Queued, Urgent: true}, lane: pieces[0].name().Lane, pieces: pieces, count: len(pieces)}
+	return &kept{Entry: Entry{ID: pieces[0].ID, Fate: Queued, Urgent: true}, lane: pieces[0].name().Lane, pieces: pieces, count: len(pieces), saved: true}
 }
 
 func (c *custody) findQueue(of lane) int {
@@ -125,9 +126,23 @@ func (c *custody) find(n name) *kept {
 	return nil
 }
 
+// add goes by the order of sending.
 func (c *custody) add(r *kept) {
 	q := c.queueOf(r.lane)
-	q.reports, q.bytes = append(q.reports, r), q.bytes+r.Bytes
+	at := len(q.reports)
+	for at > 0 && q.reports[at-1].follows(r) {
+		at--
+	}
+	if q.reports, q.bytes = slices.Insert(q.reports, at, r), q.bytes+r.Bytes; r.Urgent {
+		c.urgentAdded++
+	}
+}
+
+func (r *kept) follows(other *kept) bool {
+	if r.pieces != nil && other.pieces != nil && r.pieces[0].Run == other.pieces[0].Run {
+		return r.pieces[0].Turn > other.pieces[0].Turn
+	}
+	return other.number > 0 && r.number > other.number
 }
 
 func (c *custody) remove(r *kept) {
@@ -138,145 +153,61 @@ func (c *custody) remove(r *kept) {
 	}
 }
 
-// load takes all of the disk's reports or none, so that they keep their order. Even a marked one may repeat, if the disk is an old copy.
-func (c *custody) load(now time.Duration) {
-	found, older, err := c.readAll()
-	if c.unread = err; err != nil {
-		c.rereads, c.due = c.rereads+1, now+rereadGap
-		return
-	}
-	c.recall.epoch = 0
-	for _, f := range slices.Backward(older) {
-		c.putAway(f)
-	}
-	for _, r := range slices.Backward(found) {
-		r.marked = strings.HasSuffix(r.file, unsentMark)
-		r.left, r.mayRepeat, c.due = !r.marked, true, now
-		r.saved = true
-		c.ranks.raise(r.clock)
-		label, _, _ := packet.CutPrefix(r.data) // a neighbour's has none
-		if c.ranks.see(label.Rank); r.pieces != nil {
-			label = r.pieces[0].label()
-		}
-		c.generations.note(label.Rank)
-		if at, accepted := c.placeOf(r.file); accepted {
-			r.Fate, r.Cursor = Accepted, at
-			c.remember(r)
-		} else {
-			c.add(r)
-		}
-	}
-	c.ranks.begin(c.Random)
-	if c.saveRuns(); slices.ContainsFunc(c.ranks.runs, knownRun.hasReported) {
-		c.watchSubjectsFrom(max(c.storedPackets(), lookBack) - lookBack)
-	}
-}
-
-// readAll lists the newest first. Accepted reports that recall has no room for, or that cannot be read just now, are left for the archive.
-func (c *custody) readAll() (found []*kept, older []filed, _ error) {
-	names, err := c.FS.List()
-	if err == nil {
-		err = c.readRuns(names)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	room := recallPieces
-	c.damaged = nil
-	for _, file := range slices.Backward(names) {
-		var number uint64
-		if _, err := fmt.Sscanf(file, fileName, &number); err != nil {
-			continue
-		}
-		c.files = max(c.files, number)
-		at, accepted := c.placeOf(file)
-		r, err := (*kept)(nil), errUnread
-		if !accepted || room > 0 && !strings.HasSuffix(file, goneMark) {
-			r, err = c.read(file)
-		}
-		switch {
-		case accepted && err != nil:
-			older = append(older, filed{file, "", number, at, sizeOf(c.FS, file)})
-		case errors.Is(err, errDamaged) || err != nil && c.rereads >= mostRereads:
-			c.damaged = append(c.damaged, file)
-		case err != nil:
-			return nil, nil, err
-		case r == nil:
-			c.erase(file)
-		default:
-			if r.number, r.file, found = number, file, append(found, r); accepted {
-				room -= r.count
-			}
-		}
-	}
-	c.matchReceipts(names, found, older)
-	return found, older, nil
-}
-
-func (c *custody) read(file string) (*kept, error) {
-	cover, content, err := readFile(c.FS, file)
-	if err != nil {
-		return nil, err
-	}
-	r := c.restore(cover, content)
-	if r != nil {
-		r.clock = cover.Clock
-	}
-	return r, nil
-}
-
-// restore returns nil for the report of a neighbour that is revoked.
-func (c *custody) restore(cover cover, content []byte) *kept {
-	if !cover.Ward {
-		return c.own(cover.ID, cover.Since, cover.Urgent, content)
-	}
-	if pieces := c.notary.splitPieces(content); pieces != nil {
-		return ward(pieces)
-	}
-	return nil
-}
-
-// save adds a report, in place of old unless that is nil. The old file goes before the new report can leave,
-// or a power cut could bring it back behind its successor.
-func (c *custody) save(r, old *kept, done func(error)) {
+// newFile names a report's files, and returns the job that writes them.
+func (c *custody) newFile(r *kept) (write func() error) {
 	c.files++
 	r.clock = c.ranks.last
 	if r.number, r.file = c.files, fmt.Sprintf(fileName, c.files); r.marked {
 		r.file += unsentMark
 	}
-	if c.add(r); old != nil {
-		old.doomed = true
-	}
 	r.nameReceipt()
-	replaced, cover, content := false, r.cover(), append(joinPieces(r.pieces), r.data...)
-	disk := c.Disk
-	if r.Urgent && r.pieces == nil {
+	file, receipt, cover, content := r.file, r.receipt, r.cover(), append(joinPieces(r.pieces), r.data...)
+	mayStay := false // the job may be done several times
+	return func() error { return writeFile(c.FS, file, receipt, cover, content, &mayStay) }
+}
+
+// save adds a report of the node's own, in place of old unless that is nil. The old file goes before the new report can leave,
+// or a power cut could bring it back behind its successor.
+func (c *custody) save(r, old *kept, done func(error)) {
+	write, disk := c.newFile(r), c.Disk
+	if c.add(r); r.Urgent {
 		disk = cmp.Or(c.UrgentDisk, disk)
 	}
-	disk.Run(func() error {
-		err := writeFile(c.FS, r.file, r.receipt, cover, content)
-		replaced = err == nil && old != nil && removeReceipt(c.FS, old.receipt) == nil && removeFile(c.FS, old.file) == nil
+	var replacement fateRecord
+	if old != nil {
+		old.doomed, replacement = true, c.fates.nextRecord(old.Entry, true)
+	}
+	replaced := false
+	job := func() error {
+		err := write()
+		replaced = err == nil && old != nil && replacement.write(c.FS) == nil && removeReceipt(c.FS, old.receipt) == nil && removeFile(c.FS, old.file) == nil
 		return err
-	}, func(now time.Duration, err error) {
+	}
+	var finish func(time.Duration, error)
+	finish = func(now time.Duration, err error) {
+		if r.Urgent && vfs.IsFull(err) && c.makeRoom() {
+			disk.Run(job, finish)
+			return
+		}
 		if c.due = now; old != nil {
 			old.doomed = false
 		}
-		if err != nil {
-			c.remove(r)
-			done(fmt.Errorf("%w: %w", ErrUnsaved, err))
-			return
-		}
-		if r.saved = true; replaced && old.saved {
-			c.end(old, Replaced, ledger.Cursor{}, "")
-		}
-		if r.pieces == nil {
+		if r.saved = err == nil; r.saved {
 			c.forgetLoss(r.ID)
+			delete(c.fates.byID, r.ID)
+		} else {
+			c.remove(r)
 		}
-		if r.Urgent && r.pieces == nil {
-			c.share(r)
+		if replaced && old.saved {
+			c.end(old, Replaced, ledger.Cursor{}, "")
+			c.fates.enter(replacement)
 		}
-		done(nil)
-	})
+		if r.Urgent {
+			c.urgentAdded++
+		}
+		done(err)
+	}
+	disk.Run(job, finish)
 }
 
 func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectless bool) {
@@ -304,12 +235,7 @@ func (c *custody) dropRevoked() {
 
 // erase may fail: the post will say again that it has the report.
 func (c *custody) erase(file string) {
-	c.Disk.Run(func() error { return c.FS.Remove(file) }, func(time.Duration, error) {})
-}
-
-func (c *custody) end(r *kept, fate Fate, at ledger.Cursor, warning string) {
-	if c.remove(r); r.pieces == nil {
-		r.Fate, r.Cursor, r.Why, r.Warning = fate, at, "", warning
-		c.ended, c.endings = append(c.ended[max(len(c.ended)+1-mostRemembered, 0):], r.Entry), c.endings+1
+	if file != "" {
+		c.Disk.Run(func() error { return c.FS.Remove(file) }, func(time.Duration, error) {})
 	}
 }

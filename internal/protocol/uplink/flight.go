@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,10 @@ import (
 const (
 	// A lane has this many pieces and reports on their way. One photo can then travel while another is published.
 	windowPieces, windowReports = 3 * mostPieces, 1024
+	// urgentWindow is the pieces of an urgent lane on their way, which its ration lets through in about 30 s.
+	urgentWindow = 4 * mostUrgentPieces
+	// shortPieces is enough for any call for help in words.
+	shortPieces = 4
 	// feed is how many of a lane's pieces wait at the node's own relay. The rest can still be replaced.
 	feed = 16
 	// The stream has firstPatience to show a report before its sender asks. That doubles, up to longestPatience.
@@ -25,6 +30,7 @@ type flight struct {
 	begun     bool
 	mayRepeat bool  // an earlier life, or its own sender, may have sent it
 	barred    bool  // by the post's last answer
+	doubted   bool  // likewise
 	unsent    []int // pieces
 	asks      bool  // the last of those does
 	patience  time.Duration
@@ -36,10 +42,8 @@ func (r *kept) startAgain() { r.flight = flight{mayRepeat: r.left || r.mayRepeat
 
 // send feeds the relay with what is due. Nothing leaves a node that has no way to the post.
 func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
-	if c.due = control.Never; c.unread != nil {
-		c.load(now)
-		c.recallStranded(now)
-	}
+	c.due = control.Never
+	c.reread(now)
 	if c.archive.reading > 0 {
 		return
 	}
@@ -58,11 +62,61 @@ func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
 	}
 }
 
+func (r *kept) isShort() bool { return r.count <= shortPieces }
+
+// turn is a report, its place in its lane, and the one that it must follow.
+type turn struct {
+	*kept
+	place int
+	after ID
+}
+
+// inTurn goes through a lane. Each report follows the one before it, but short urgent ones pass long ones that fill more than
+// a window. Short ones always keep their order among themselves.
+func inTurn(reports []*kept) iter.Seq[turn] {
+	return func(yield func(turn) bool) {
+		var last, lastShort ID
+		long, passing := 0, false
+		for place, r := range reports {
+			if r.Urgent && r.isShort() {
+				passing = passing || r.passes || long > urgentWindow || r.pieces != nil // a keeper may lack the long ones
+				r.passes = passing
+			}
+			t := turn{r, place, lastShort}
+			if !r.passes {
+				t.after, last = last, r.ID
+			}
+			if r.isShort() {
+				lastShort = r.ID
+			} else {
+				long += r.count
+			}
+			if !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+// sendLane gives the urgent reports that pass others, and those that may be passed, windows of their own.
 func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
-	var after ID
-	pieces := 0
-	for i, r := range q.reports {
-		if pieces += r.count; !r.saved || r.doomed || i >= windowReports || pieces > windowPieces || i > 0 && q.reports[0].barred {
+	if !q.Urgent {
+		c.sendWindow(now, q, to, windowPieces, func(*kept) bool { return true })
+		return
+	}
+	c.sendWindow(now, q, to, urgentWindow, func(r *kept) bool { return !r.doubted && r.passes })
+	c.sendWindow(now, q, to, urgentWindow, func(r *kept) bool { return !r.doubted && !r.passes })
+	c.sendWindow(now, q, to, urgentWindow, func(r *kept) bool { return r.doubted })
+}
+
+func (c *custody) sendWindow(now time.Duration, q *queue, to *relay, room int, includes func(*kept) bool) {
+	i := -1
+	for t := range inTurn(q.reports) {
+		r := t.kept
+		if !includes(r) {
+			continue
+		}
+		if i, room = i+1, room-r.count; !r.saved || r.unread || r.doomed || i >= windowReports || room < 0 || t.place > 0 && q.reports[0].barred {
 			return
 		}
 		if !r.begun && len(to.queues[q.lane]) < feed {
@@ -70,7 +124,7 @@ func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
 				return
 			}
 			if r.marked {
-				c.unmark(q.reports[i:])
+				c.unmark(q.reports[t.place:])
 				return
 			}
 			c.begin(now, r)
@@ -79,14 +133,14 @@ func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
 			r.unsent, r.asks, r.patience = []int{r.count - 1}, true, min(2*r.patience, longestPatience)
 		}
 		for ; len(r.unsent) > 0 && len(to.queues[q.lane]) < feed; r.unsent = r.unsent[1:] {
-			to.enqueue(now, parcel{piece: c.cut(r, r.unsent[0], after, r.asks && len(r.unsent) == 1)})
+			to.enqueue(now, parcel{piece: c.cut(r, r.unsent[0], t.after, r.asks && len(r.unsent) == 1)})
 			r.askAt = now + r.patience
 		}
 		if !r.begun || len(r.unsent) > 0 {
 			c.due = min(c.due, now+busyPoll)
 			return
 		}
-		if after = r.ID; i < mostAsking {
+		if i < mostAsking {
 			c.due = min(c.due, max(r.askAt, q.quietUntil))
 		}
 	}
@@ -182,14 +236,14 @@ func (c *custody) answered(now time.Duration, a answer) {
 			later.startAgain()
 		}
 	}
-	switch r.barred, r.Why, c.due = a.Standing == barred, "", now; a.Standing {
+	switch r.barred, r.doubted, r.Why, c.due = a.Standing == barred, a.Standing == doubted, "", now; a.Standing {
 	case published:
 		c.accept(now, r, a.Cursor, string(a.detail) == noSubject)
 	case incomplete:
 		if len(r.unsent) == 0 {
 			r.unsent, r.asks, r.patience = a.lacking(r.count), false, firstPatience
 		}
-	case held, barred:
+	case held, barred, doubted:
 		r.Why = string(a.detail)
 	}
 }

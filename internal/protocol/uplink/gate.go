@@ -15,7 +15,7 @@ const (
 	lanePieces, gatePieces = 2 * windowPieces, 1 << 17
 	// abandoned is how long it holds a report of which it hears no more. A sender asks far more often.
 	abandoned = 4 * longestPatience
-	// orphanPatience is how long an urgent report waits for one before it that nobody may have any more.
+	// orphanPatience is how long an urgent report waits for one before it that nobody may have any more, or that is in doubt.
 	orphanPatience = 30 * time.Second
 	// reviewGap is the pause before a report that must wait is tried again.
 	reviewGap = 250 * time.Millisecond
@@ -37,6 +37,7 @@ type gate struct {
 	pieces   int     // that all arrivals have or will have
 	rations  rations
 	runs     runs
+	passed   map[lane][]passage
 	marks    marks
 	subjects subjectShares
 	due      time.Duration
@@ -49,6 +50,8 @@ type line struct {
 	arrivals []*arrival
 	byID     map[ID]*arrival
 	pieces   int
+	// The ledger has had doubts about some of them from the first time to the second.
+	doubtedSince, doubtedAt time.Duration
 }
 
 type arrival struct {
@@ -59,10 +62,11 @@ type arrival struct {
 	body      []byte
 	mayRepeat bool
 	offered   bool // the ledger has it, and has yet to answer
+	doubted   bool // by its last answer
 	why       string
 	review    uint64 // the last that came to it
 
-	heardAt, wholeAt, retryAt time.Duration
+	heardAt, wholeAt, orphanedAt, retryAt time.Duration
 }
 
 // take returns how the piece's report then stands. That is zero for one whose sender will start again anyway, when it hears of this term.
@@ -84,12 +88,18 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 	}
 	l := g.lineOf(now, p)
 	a := l.byID[p.ID]
-	if a == nil {
-		if p.Asks || p.Count > 1 { // otherwise the offer finds that out
-			if cursor, found := g.locate(now, l, p.ID); found {
-				return g.publishedAt(p.name(), cursor)
+	if a == nil && p.Count > 1 || p.Asks && (a == nil || !a.offered) { // otherwise the offer finds that out
+		if cursor, found := g.locate(now, l, p.ID); found {
+			if g.holds(l, p.premise) && g.hasPassed(l, p.premise) && !g.isRecovered(cursor) {
+				g.notePassed(l, p.ID, p.Run)
 			}
+			if a != nil {
+				g.drop(l, a)
+			}
+			return g.publishedAt(p.name(), cursor)
 		}
+	}
+	if a == nil {
 		if !g.Allowed {
 			return says(barred, []byte(notAllowed))
 		}
@@ -105,12 +115,15 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		a.premise = p.premise
 	}
 	if a.add(p) {
-		a.wholeAt, g.tries = now, turnReports
+		a.wholeAt, a.orphanedAt, g.tries = now, now, turnReports
 		a.label, a.body = g.subjects.read(p.sender, a.pieces)
 		g.advance(now, l, a)
 	}
 	if a.lacking > 0 && p.Asks {
 		return says(incomplete, a.lacks())
+	}
+	if a.doubted {
+		return says(doubted, []byte(a.why))
 	}
 	return says(held, []byte(a.why))
 }
@@ -176,10 +189,18 @@ func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 
 func (g *gate) settle(now time.Duration, l *line, a *arrival, outcome ledger.Outcome) {
 	a.offered, a.why, a.retryAt = false, outcome.Reason, now+max(outcome.RetryAfter, reviewGap)
-	switch {
-	case outcome.Verdict == ledger.Accepted:
+	if outcome.Verdict == ledger.Accepted {
+		g.notePassed(l, a.id, a.Run)
 		g.drop(l, a)
-	case outcome.RetryAfter == 0:
+		return
+	}
+	if a.doubted = !outcome.Busy(); a.doubted {
+		if l.doubtedAt == 0 || now-l.doubtedAt > longestPatience {
+			l.doubtedSince = now
+		}
+		l.doubtedAt = now
+	}
+	if outcome.RetryAfter == 0 {
 		a.label.Subject = "" // the state has no room for it, which must not silence a crew; its sender sees that
 	}
 }
@@ -228,9 +249,13 @@ func (g *gate) reviewLine(now time.Duration, l *line) bool {
 			return false
 		}
 		a.review, g.tries = g.reviews+1, g.tries-1
-		if closed || now-a.heardAt > abandoned || a.retryAt > 0 && g.has(now, l, a.id) {
+		switch {
+		case closed || now-a.heardAt > abandoned:
 			g.drop(l, a)
-		} else {
+		case a.retryAt > 0 && g.has(now, l, a.id):
+			g.notePassed(l, a.id, a.Run)
+			g.drop(l, a)
+		default:
 			g.advance(now, l, a)
 		}
 	}
@@ -240,4 +265,10 @@ func (g *gate) reviewLine(now time.Duration, l *line) bool {
 func (g *gate) has(now time.Duration, l *line, id ID) bool {
 	_, found := g.locate(now, l, id)
 	return found
+}
+
+// isRecovered is true of a report that a rescue has brought. That is about to bring those behind it, in their branch's order.
+func (g *gate) isRecovered(at ledger.Cursor) bool {
+	u, _ := g.Stream.UpdateAt(at.Seq)
+	return u.Recovered
 }

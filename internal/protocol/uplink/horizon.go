@@ -199,11 +199,11 @@ func (c *custody) followClock(now time.Duration, hasWay bool) {
 	}
 }
 
-// leavesRoomForAnSOS reports that a neighbour would keep the longest one after another statement.
+// leavesRoomForAnSOS reports that the longest one could leave at once after another statement.
 func (c *custody) leavesRoomForAnSOS() bool {
 	pieces := len(c.restater.unsaved) + 1
 	for _, r := range c.reportsOf(lane{c.Identity.ID, true}) {
 		pieces += r.count
 	}
-	return pieces+mostUrgentPieces <= wardPieces
+	return pieces+mostUrgentPieces <= urgentWindow
 }

@@ -2,7 +2,10 @@ package uplink
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
+
+	"tidecast/internal/base/control"
 )
 
 // The gate offers a report only when its own history has each earlier one that the sender still answers for, and it offers none
@@ -49,29 +52,48 @@ func (r *runs) meet(p *piece) *renumbering {
 	return nil
 }
 
-// isNext lets an urgent report go on in the end, since its sender may have died with the one before it.
+// isNext lets an urgent report go on in the end, since its sender may have died with the one before it, or that may stay in doubt.
 func (g *gate) isNext(now time.Duration, l *line, a *arrival) bool {
-	if l.Urgent && now < g.rations.nextAt(l.Sender) {
-		a.why = "this tablet has used its share of the lane for urgent updates"
-		return false
+	// A long report waits until the ration covers all of it, which leaves enough for a short one at any time.
+	if ration := g.rations[l.Sender]; l.Urgent && now < ration.coversAt(mostUrgentPieces*control.MaxMessage) {
+		a.heardAt, a.orphanedAt = now, now // the lane is busy, so nothing in it is abandoned or overdue
+		if now < ration.coversAt(a.bytes()) {
+			a.why = "this tablet has used its share of the lane for urgent updates"
+			return false
+		}
 	}
 	before := l.byID[a.After]
 	whole := before != nil && before.lacking == 0
-	if whole && !before.offered {
-		return false
+	if a.why == "" {
+		a.why = "the post waits for an earlier report of this tablet"
 	}
-	return g.holds(l, a.premise) && (a.After == 0 || whole || g.tookItsTurn(now, l, a.After)) || l.Urgent && now-a.wholeAt >= orphanPatience
+	if whole && !before.offered {
+		return l.Urgent && before.doubted && !a.doubted && l.doubtedAt >= max(a.wholeAt, l.doubtedSince+orphanPatience)
+	}
+	return g.holds(l, a.premise) && (whole || g.hasPassed(l, a.premise)) || l.Urgent && now-a.orphanedAt >= orphanPatience
 }
 
-// tookItsTurn is true of an accepted report that vouches for those before it. A recovered one does not, since a rescue waits for no sender.
-// Its sender will see it accepted, and then name another.
-func (g *gate) tookItsTurn(now time.Duration, l *line, id ID) bool {
-	at, found := g.locate(now, l, id)
-	if !found {
-		return false
+// passage is a report that has had its turn, and so vouches for those before it. Being in the log is not enough:
+// a rescue waits for no sender, and a retry is there since an earlier run.
+type passage struct {
+	id    ID
+	run   uint32
+	epoch uint64
+}
+
+// notePassed keeps only the latest. A sender that sees one accepted ceases to name it.
+func (g *gate) notePassed(l *line, id ID, run uint32) {
+	if g.passed == nil {
+		g.passed = map[lane][]passage{}
 	}
-	u, known := g.Stream.UpdateAt(at.Seq)
-	return known && !u.Recovered
+	if p, known := (passage{id, run, g.Stream.Epoch()}), g.passed[l.lane]; !slices.Contains(known, p) {
+		g.passed[l.lane] = append(known[max(len(known)+1-mostAsking, 0):], p)
+	}
+}
+
+// hasPassed reports that the report which a premise names has had its turn, if it names one.
+func (g *gate) hasPassed(l *line, p premise) bool {
+	return p.After == 0 || slices.Contains(g.passed[l.lane], passage{p.After, p.Run, g.Stream.Epoch()})
 }
 
 // holds asks less of an urgent report, which a neighbour may bring for a sender that is dead.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
@@ -58,5 +59,71 @@ func TestTheLongestReportsFitTheirPieces(t *testing.T) {
 	room := (&notary{Config: &Config{Identity: &site.Identity{Certificate: make([]byte, math.MaxUint8)}}}).room()
 	if label := 2 * packet.MaxSubject; room*mostPieces < packet.MaxUpdate+label || room*mostUrgentPieces < MaxUrgent+label {
 		t.Errorf("a piece has room for %d bytes", room)
+	}
+}
+
+// loggedStream has some of the first tablet's reports, and cannot tell of others.
+type loggedStream struct {
+	*rig
+	logged, doubted map[ledger.PublisherID]bool
+}
+
+func (r *rig) withLog() loggedStream {
+	s := loggedStream{r, map[ledger.PublisherID]bool{}, map[ledger.PublisherID]bool{}}
+	r.config.Stream = s
+	return s
+}
+
+func (s loggedStream) of(id ID, urgent bool) ledger.PublisherID {
+	return publisherOf(s.members[1].SignKey, name{lane{s.members[1].ID, urgent}, id})
+}
+
+func (s loggedStream) UpdateAt(uint64) (ledger.Update, bool) { return ledger.Update{}, true }
+
+func (s loggedStream) Locate(_ time.Duration, p ledger.PublisherID) (ledger.Cursor, bool) {
+	return ledger.Cursor{Seq: 1}, s.logged[p]
+}
+
+func (s loggedStream) Offer(now time.Duration, offer ledger.Offer) {
+	if s.doubted[offer.Publisher] {
+		offer.Done(now, ledger.Outcome{Untaken: true, RetryAfter: time.Second})
+	} else {
+		s.rig.Offer(now, offer)
+	}
+}
+
+func TestARetryThatIsInTheLogVouchesForNoReportBeforeIt(t *testing.T) {
+	r := newRig(t, 0)
+	s := r.withLog()
+	s.logged[s.of(2, false)] = true
+	r.hear(r.pieceOf(heading{ID: 2, premise: premise{After: 1}, Asks: true}, packet.Label{}))
+	if r.hear(r.pieceOf(heading{ID: 3, premise: premise{After: 2}}, packet.Label{})); len(r.offers) > 0 {
+		t.Error("the third passed the first")
+	}
+}
+
+func TestAQuestionFindsAWaitingReportThatARescueHasPublished(t *testing.T) {
+	r := newRig(t, 0)
+	s, question := r.withLog(), r.notary.open(r.pieceOf(heading{ID: 2, premise: premise{After: 1}, Asks: true}, packet.Label{}))
+	r.gate.take(0, question)
+	s.logged[s.of(2, false)] = true
+	if got := r.gate.take(0, question); got.Standing != published {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAnSOSPassesReportsThatStayInDoubt(t *testing.T) {
+	r := newRig(t, 0)
+	s := r.withLog()
+	s.doubted[s.of(1, true)], s.doubted[s.of(2, true)] = true, true
+	for id := range ID(3) {
+		r.hear(r.pieceOf(heading{ID: id + 1, premise: premise{After: id}, Urgent: true}, packet.Label{}))
+	}
+	now := time.Duration(0)
+	for ; len(r.offers) == 0 && now < abandoned; now += reviewGap {
+		r.Wake(now)
+	}
+	if now < orphanPatience || now > orphanPatience+2*time.Second {
+		t.Errorf("it waited for %v", now)
 	}
 }

@@ -19,8 +19,6 @@ const (
 	mostUrgentPieces = 42
 	// MaxWaiting and MaxWaitingBytes bound a node's routine reports. Its urgent ones have as much again.
 	MaxWaiting, MaxWaitingBytes = 4096, 64 << 20
-	// mostRemembered is how many reports' ends can still be asked for.
-	mostRemembered = 2 * MaxWaiting
 )
 
 // The refusals that a caller can act on.
@@ -30,6 +28,9 @@ var (
 	ErrTooLong = errors.New("the report is too long")
 	ErrUnsaved = errors.New("the report cannot be saved")
 )
+
+// ErrInDoubt says that the disk failed while it saved a report, and that a restart may yet find that.
+var ErrInDoubt = errors.New("not known whether queued")
 
 // Report is what a crew sends.
 type Report struct {
@@ -68,6 +69,9 @@ type Entry struct {
 // Send queues a copy of a report. done hears once that is synced, or why it was refused, perhaps before Send returns.
 func (u *Uplink) Send(now time.Duration, report Report, done func(Entry, error)) {
 	c := &u.custody
+	if c.unread != nil && report.Urgent {
+		c.load(now, true)
+	}
 	r, err := c.prepare(report)
 	if err != nil {
 		done(Entry{}, err)
@@ -109,18 +113,18 @@ func (r Report) keyedID() ID {
 	return ID(binary.BigEndian.Uint64(sum[:]))
 }
 
-// answerRetry reports whether the node knows of that report, and if so has done told how it stands.
+// answerRetry reports whether the node knows of that report, and if so has done told how it stands. One that is lost goes again.
 func (c *custody) answerRetry(r *kept, done func(Entry, error)) bool {
-	switch first, ended := c.find(name{r.lane, r.ID}), c.findEnded(r.ID); {
-	case first != nil && !first.saved:
+	if first := c.findOwn(r.ID); first != nil && !first.saved {
 		first.retries = append(first.retries, done)
-	case first != nil:
-		done(first.Entry, nil)
-	case ended.Fate != "":
-		done(ended, nil)
-	default:
+		return true
+	}
+	e := c.fateOf(r.ID)
+	if e.Fate == "" || e.Fate == Lost {
 		return false
 	}
+	e.Subject = r.Subject
+	done(e, nil)
 	return true
 }
 
@@ -169,38 +173,21 @@ func (u *Uplink) WithoutSubject() []Entry { return slices.Clone(u.custody.subjec
 func (u *Uplink) describe(r *kept) Entry {
 	entry := r.Entry
 	if !u.hasWay() {
-		entry.Why = "this tablet has no way to the post"
+		if entry.Why = "this tablet has no way to the post"; r.Urgent && !r.copied {
+			entry.Why += ", and no neighbour is known to have a copy"
+		}
 	}
 	return entry
 }
 
-// Ended lists the latest of the node's own reports to have been accepted or replaced since it started, and counts all of them.
-// The list is valid until the next call into the node.
-func (u *Uplink) Ended() (latest []Entry, count uint64) { return u.custody.ended, u.custody.endings }
+// OnEnd has note hear of each of the node's own reports that ceases to be queued. It must not call the node.
+func (u *Uplink) OnEnd(note func(Entry)) { u.custody.fates.onEnd = note }
 
-// Find describes the report whose ID has that text. It is zero unless that waits, or is among those that Ended or Lost lists.
+// Find describes the report whose ID has that text. It is zero if the node does not know what became of that.
 func (u *Uplink) Find(text string) Entry {
 	number, _ := strconv.ParseUint(text, 16, 64) // other text names none
-	id := ID(number)
-	for _, urgent := range []bool{true, false} {
-		if r := u.custody.find(name{lane{u.config.Identity.ID, urgent}, id}); r != nil {
-			return u.describe(r)
-		}
+	if r := u.custody.findOwn(ID(number)); r != nil {
+		return u.describe(r)
 	}
-	for _, e := range u.Lost() {
-		if e.ID == id {
-			return e
-		}
-	}
-	return u.custody.findEnded(id)
-}
-
-// findEnded gives the last end of a report, which has several if a branch had accepted it.
-func (c *custody) findEnded(id ID) Entry {
-	for _, e := range slices.Backward(c.ended) {
-		if e.ID == id {
-			return e
-		}
-	}
-	return Entry{}
+	return u.custody.fateOf(ID(number))
 }

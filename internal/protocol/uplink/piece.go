@@ -165,3 +165,11 @@ func (a *assembly) add(p *piece) bool {
 	a.lacking--
 	return a.lacking == 0
 }
+
+// bytes is the size of a whole report on the air.
+func (a *assembly) bytes() (size int) {
+	for _, p := range a.pieces {
+		size += len(p.raw)
+	}
+	return size
+}

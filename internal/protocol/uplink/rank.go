@@ -172,7 +172,7 @@ func (c *custody) readRuns(names []string) error {
 		c.ranks.runs = make([]knownRun, len(content)/binary.Size(knownRun{}))
 		decode(content, c.ranks.runs)
 	}
-	if errors.Is(err, errDamaged) || c.rereads >= mostRereads {
+	if errors.Is(err, errDamaged) {
 		return nil
 	}
 	return err

@@ -58,8 +58,8 @@ func TestWhatARunHasHeardOrdersItAfterALostDisk(t *testing.T) {
 			}
 			last, r.heard = r.custody.ranks.last, packet.Origin{}
 		}
-		if files, _ := r.config.FS.List(); len(files) != 3 {
-			t.Errorf("one report, its receipt and the runs take %q", files)
+		if files, _ := r.config.FS.List(); len(files) != 4 {
+			t.Errorf("one report, its receipt, the fates and the runs take %q", files)
 		}
 	}
 }

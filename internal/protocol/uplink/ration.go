@@ -12,15 +12,25 @@ const (
 	rationBurst = 16 * time.Second
 )
 
-// rations has the time by which each sender will have earned all that it has spent.
-type rations map[site.ID]time.Duration
+// ration is the time by which a sender will have earned all that it has spent.
+type ration time.Duration
 
-// nextAt is when the sender may next go ahead of others.
-func (r *rations) nextAt(sender site.ID) time.Duration { return (*r)[sender] - rationBurst }
+func timeToEarn(bytes int) time.Duration { return time.Duration(bytes) * time.Second / rationRate }
+
+// coversAt is when that many bytes may next go ahead of others.
+func (r ration) coversAt(bytes int) time.Duration {
+	return time.Duration(r) + timeToEarn(bytes) - rationBurst
+}
+
+func (r ration) spend(now time.Duration, bytes int) ration {
+	return ration(max(time.Duration(r), now) + timeToEarn(bytes))
+}
+
+type rations map[site.ID]ration
 
 func (r *rations) spend(now time.Duration, sender site.ID, bytes int) {
 	if *r == nil {
 		*r = rations{}
 	}
-	(*r)[sender] = max((*r)[sender], now) + time.Duration(bytes)*time.Second/rationRate
+	(*r)[sender] = (*r)[sender].spend(now, bytes)
 }

@@ -2,8 +2,6 @@ package uplink
 
 import (
 	"fmt"
-	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -27,9 +25,12 @@ type recall struct {
 // keepAccepted need not sync: a report whose file has its old name asks the post. Of a tablet's positions only the last keeps its file.
 func (c *custody) keepAccepted(r *kept) {
 	for _, old := range c.recall.reports {
-		if r.Subject != "" && !r.Urgent && old.lane == r.lane && old.Subject == r.Subject && old.file < r.file {
-			c.dropFile(old)
+		if r.Subject != "" && !r.Urgent && old.lane == r.lane && old.Subject == r.Subject && old.file != "" && old.file < r.file {
+			c.giveUp(old.takeFile(), true)
 		}
+	}
+	if r.file == "" && r.pieces == nil { // it has been sent again from memory
+		c.recordFate(r.Entry, c.fates.byID[r.ID].outdated)
 	}
 	r.file, r.receipt = c.addPlace(r.file, r.Cursor), c.addPlace(r.receipt, r.Cursor)
 	c.remember(r)
@@ -51,6 +52,13 @@ func (c *custody) placeOf(file string) (at ledger.Cursor, accepted bool) {
 	_, marks, _ := strings.Cut(file, ".")
 	_, err := fmt.Sscanf("."+marks, placeMark, &at.Term.Count, &at.Term.Nonce, &at.Seq)
 	return at, err == nil
+}
+
+// takeFile leaves the report only in memory.
+func (r *kept) takeFile() filed {
+	f := filed{r.file, r.receipt, r.number, r.Cursor, int64(2 * (len(r.data) + len(joinPieces(r.pieces))))}
+	r.file, r.receipt = "", ""
+	return f
 }
 
 func (c *custody) dropFile(r *kept) {
@@ -75,7 +83,7 @@ func (c *custody) remember(r *kept) {
 	m.reports, m.pieces = append(m.reports, r), m.pieces+r.count
 	for ; m.pieces > recallPieces; m.reports = m.reports[1:] {
 		if old := m.reports[0]; old.file != "" {
-			c.putAway(filed{old.file, old.receipt, old.number, old.Cursor, int64(2 * (len(old.data) + len(joinPieces(old.pieces))))})
+			c.putAway(old.takeFile())
 		}
 		m.pieces, m.reports[0] = m.pieces-m.reports[0].count, nil
 	}
@@ -102,7 +110,6 @@ func (c *custody) recallStranded(now time.Duration) {
 	}
 }
 
-// queueAgain goes by the order of sending, since a sender can hear of acceptances in any order.
 func (c *custody) queueAgain(now time.Duration, r *kept) {
 	if c.find(name{r.lane, r.ID}) != nil {
 		c.dropFile(r)
@@ -110,7 +117,6 @@ func (c *custody) queueAgain(now time.Duration, r *kept) {
 	}
 	r.startAgain()
 	r.Fate, r.Cursor, r.Warning = Queued, ledger.Cursor{}, ""
-	q := c.queueOf(r.lane)
-	at := sort.Search(len(q.reports), func(i int) bool { return q.reports[i].number > r.number })
-	q.reports, q.bytes, c.due = slices.Insert(q.reports, at, r), q.bytes+r.Bytes, now
+	c.add(r)
+	c.due = now
 }

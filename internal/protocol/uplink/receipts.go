@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
 )
 
 // Each of the node's own reports has a receipt: an empty file whose name describes it. It is made after the report's
@@ -52,27 +53,11 @@ func removeReceipt(folder vfs.FS, name string) error {
 	return folder.SyncDir()
 }
 
-// matchReceipts takes the folder's names, and the reports that were found among them.
-func (c *custody) matchReceipts(names []string, found []*kept, accepted []filed) {
-	byNumber := map[uint64]*string{}
-	for _, r := range found {
-		byNumber[r.number] = &r.receipt
-	}
-	for i, f := range accepted {
-		byNumber[f.number] = &accepted[i].receipt
-	}
-	c.lost = nil
-	for _, file := range names {
-		number, _, ok := readReceipt(file)
-		if !ok {
-			continue
-		}
-		c.files = max(c.files, number)
-		if receipt := byNumber[number]; receipt != nil {
-			*receipt = file
-		} else {
-			c.lost = append(c.lost, file)
-		}
+// noteAccepted is for a report of which only the receipt is read, if it has one.
+func (c *custody) noteAccepted(receipt string, at ledger.Cursor) {
+	if _, e, own := readReceipt(receipt); own {
+		e.Fate, e.Cursor = Accepted, at
+		c.fates.note(e)
 	}
 }
 
@@ -94,9 +79,11 @@ func (c *custody) forgetLoss(id ID) {
 }
 
 // Lost lists the node's own reports that it should send, and whose files are gone or spoilt. Their subjects are not known.
-func (u *Uplink) Lost() (entries []Entry) {
-	for _, receipt := range u.custody.lost {
-		if at, accepted := u.custody.placeOf(receipt); !accepted || u.config.Stream.HasLeft(at) {
+func (u *Uplink) Lost() []Entry { return u.custody.losses() }
+
+func (c *custody) losses() (entries []Entry) {
+	for _, receipt := range c.lost {
+		if at, accepted := c.placeOf(receipt); !accepted || c.Stream.HasLeft(at) {
 			_, e, _ := readReceipt(receipt)
 			entries = append(entries, e)
 		}

@@ -231,7 +231,7 @@ func (r *relay) forward(now time.Duration) {
 // pass sends a piece by the best way that has room for it, if any has.
 func (r *relay) pass(now time.Duration, p *piece, ways []way) bool {
 	of := p.name().Lane
-	ahead := of.Urgent && r.rations.nextAt(of.Sender) <= now
+	ahead := of.Urgent && r.rations[of.Sender].coversAt(0) <= now
 	var best *way
 	var least float64
 	for i := range ways {

@@ -208,7 +208,7 @@ func (c *custody) queueCopy(now time.Duration, label packet.Label, body []byte, 
 
 // hasStated reports that the same statement has been accepted, or is on its way with the urgent reports.
 func (c *custody) hasStated(r *kept) bool {
-	return c.findEnded(r.ID).Fate == Accepted || c.find(name{lane{c.Identity.ID, true}, r.ID}) != nil ||
+	return c.fates.byID[r.ID].Fate == Accepted || c.find(name{lane{c.Identity.ID, true}, r.ID}) != nil ||
 		slices.ContainsFunc(c.restater.unsaved, func(other *kept) bool { return other.Urgent && other.ID == r.ID })
 }
 

@@ -3,6 +3,7 @@ package uplink
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"slices"
@@ -29,7 +30,7 @@ const (
 	longestFile = 4 << 20
 )
 
-var errDamaged, errUnread = errors.New("damaged on disk"), errors.New("not read")
+var errDamaged = errors.New("damaged on disk")
 
 type cover struct {
 	Format       uint8
@@ -40,19 +41,33 @@ type cover struct {
 	Clock packet.Tick
 }
 
-func writeFile(folder vfs.FS, name, receipt string, c cover, content []byte) error {
-	err := replaceFile(folder, name, c, content)
+// writeFile says ErrUnsaved only if no restart can find the report. mayStay is whether one might, after the tries so far.
+func writeFile(folder vfs.FS, name, receipt string, c cover, content []byte, mayStay *bool) error {
+	err := writeDraft(folder, c, content)
 	if err == nil {
-		err = errors.Join(writeReceipt(folder, receipt), folder.SyncDir())
+		if err = folder.Rename(draftName, name); err == nil {
+			err = errors.Join(writeReceipt(folder, receipt), folder.SyncDir())
+		}
+		if err == nil {
+			return nil
+		}
+		*mayStay = errors.Join(removeReceipt(folder, receipt), removeFile(folder, name)) != nil
 	}
-	if err != nil { // a report that was refused should not go out after a restart
-		_, _, _ = removeReceipt(folder, receipt), removeFile(folder, draftName), removeFile(folder, name)
+	if _ = folder.Remove(draftName); *mayStay { // a draft only takes room
+		return fmt.Errorf("%w: %w", ErrInDoubt, err)
 	}
-	return err
+	return fmt.Errorf("%w: %w", ErrUnsaved, err)
 }
 
 // replaceFile leaves the folder unsynced.
 func replaceFile(folder vfs.FS, name string, c cover, content []byte) error {
+	if err := writeDraft(folder, c, content); err != nil {
+		return err
+	}
+	return folder.Rename(draftName, name)
+}
+
+func writeDraft(folder vfs.FS, c cover, content []byte) error {
 	one := encode(c, content)
 	one = encode(uint32(lengthSize+crc32.Size+len(one)), encode(crc32.ChecksumIEEE(one), one))
 	file, err := folder.Open(draftName, true)
@@ -62,10 +77,7 @@ func replaceFile(folder vfs.FS, name string, c cover, content []byte) error {
 	if _, err = file.WriteAt(slices.Concat(one, one), 0); err == nil {
 		err = errors.Join(file.Truncate(int64(2*len(one))), file.Sync())
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = folder.Rename(draftName, name)
-	}
-	return err
+	return errors.Join(err, file.Close())
 }
 
 func removeFile(folder vfs.FS, name string) error {

@@ -1,6 +1,7 @@
 // Package uplink carries tablets' reports to the post, which publishes them like any update.
 //
 //	custody.go  the sender keeps a report, on its disk (spool.go), until it sees it in the stream
+//	fates.go    it then remembers how that ended, also after a restart (load.go)
 //	wards.go    its neighbours do the same for an urgent one
 //	relay.go    back-pressure moves its signed pieces (piece.go) uphill
 //	gate.go     the post puts them together, and offers each sender's reports in order (order.go)
@@ -29,8 +30,8 @@ type Config struct {
 	FS       vfs.FS
 	Disk     ledger.Disk
 	Random   io.Reader
-	// UrgentDisk, if set, saves the node's own urgent reports.
-	UrgentDisk ledger.Disk
+	// UrgentDisk, if set, saves the node's own urgent reports, and WardDisk its neighbours'.
+	UrgentDisk, WardDisk ledger.Disk
 	// Verify is ed25519.Verify if nil.
 	Verify site.Verifier
 	// Allowed says that this node publishes reports while it is the post.
@@ -72,6 +73,7 @@ const (
 	kindAnswer
 	kindGeneration // the highest of any rank that the node has heard of
 	kindReminder   // the first piece of one of the neighbour's own reports
+	kindKeeping    // what has become of a ward
 )
 
 // Uplink is one node's part in carrying reports. It is a control.Party.
@@ -95,17 +97,17 @@ func New(now time.Duration, config Config) *Uplink {
 	u.relay = relay{Config: &u.config, due: control.Never, releaseAt: control.Never}
 	u.gate = gate{Config: &u.config, due: control.Never}
 	u.custody = custody{Config: &u.config, notary: &u.notary, horizon: newHorizon(now), due: control.Never}
-	u.wards = wards{Config: &u.config, custody: &u.custody}
+	u.wards = wards{Config: &u.config, custody: &u.custody, shareAt: control.Never, saveAt: control.Never}
 	u.custody.generations = generations{tellAt: control.Never, saveAt: control.Never, savedAt: now - generationSaveGap}
-	u.custody.share = u.wards.shareWithAll
-	u.custody.load(now)
+	u.custody.fates = fates{byID: map[ID]ending{}, slots: map[uint64]ID{}, onEnd: func(Entry) {}}
+	u.custody.load(now, false)
 	return u
 }
 
 // Joined implements control.Party.
 func (u *Uplink) Joined(now time.Duration, port control.Port, peer site.Member) {
 	u.relay.joined(now, port)
-	u.wards.joined(port, peer.ID)
+	u.wards.joined(now, port, peer.ID)
 	u.tellUntold(now)
 	u.tellGeneration(port)
 	u.remindOfAll(port)
@@ -129,8 +131,12 @@ func (u *Uplink) Heard(now time.Duration, port control.Port, message []byte) {
 		u.relay.released(now, port, body)
 	case kindWard:
 		if p := u.openPiece(port, body); p != nil {
-			u.wards.heard(port, p)
+			u.wards.heard(now, port, p)
 		}
+	case kindKeeping:
+		var word keeping
+		decode(body, &word)
+		u.wards.heardKeeping(now, port, word)
 	case kindGeneration:
 		var generation uint32
 		decode(body, &generation)
@@ -175,7 +181,7 @@ func (u *Uplink) Deadline() time.Duration {
 		u.custody.canPassHorizon() || u.gate.marks.lacksNews(u.config.Stream) {
 		return 0
 	}
-	return min(u.custody.due, u.custody.stateDue(), u.custody.horizon.followAt, u.custody.generations.due(), u.relay.due, u.relay.releaseAt, u.gate.due)
+	return min(u.custody.due, u.custody.stateDue(), u.custody.horizon.followAt, u.custody.generations.due(), u.wards.due(), u.relay.due, u.relay.releaseAt, u.gate.due)
 }
 
 // Wake implements control.Party.
@@ -192,6 +198,7 @@ func (u *Uplink) Wake(now time.Duration) {
 	if u.custody.due <= now {
 		u.custody.send(now, &u.relay, u.hasWay())
 	}
+	u.wards.wake(now)
 	if leads {
 		u.relay.drain(now, func(p *piece) { u.takeAtPost(now, p) })
 	} else if u.relay.due <= now {

@@ -136,6 +136,7 @@ func TestOneSenderCannotFillTheState(t *testing.T) {
 
 func TestThePostsAnswerSaysThatASubjectWasLost(t *testing.T) {
 	r := newRig(t, 2)
+	r.config.Stream = steadyStream{r}
 	if err := r.send(Report{Subject: "at"}); err != nil {
 		t.Fatal(err)
 	}
@@ -167,7 +168,8 @@ func (r *rig) acceptOnABranch(t *testing.T, reports ...Report) []Entry {
 	}
 	restarted.Wake(0)
 	waiting, _ := restarted.Waiting()
-	if files, _ := r.config.FS.List(); len(files) != 2*len(waiting)+min(len(r.custody.ranks.runs), 1) { // each has a receipt
+	// Each has a receipt. Those that were given up leave one mark between them, and the file of fates.
+	if files, _ := r.config.FS.List(); len(files) != 2*len(waiting)+1+2*min(len(reports)-len(waiting), 1) {
 		t.Errorf("it keeps %q for %d reports", files, len(waiting))
 	}
 	return waiting
@@ -202,7 +204,7 @@ func TestASenderTellsOfWithheldReportsThatItHadNoRoomToKeep(t *testing.T) {
 	for _, u := range []*Uplink{r.Uplink, restarted} {
 		u.Wake(0)
 		files, _ := r.config.FS.List()
-		if waiting, _ := u.Waiting(); len(waiting) != 4 || len(u.Withheld()) != 1 || u.Withheld()[0].Seq != 3 || len(files) != 2*4+2 {
+		if waiting, _ := u.Waiting(); len(waiting) != 4 || len(u.Withheld()) != 1 || u.Withheld()[0].Seq != 3 || len(files) != 2*4+3 {
 			t.Errorf("%d wait, %v are withheld, and it keeps %q", len(waiting), u.Withheld(), files)
 		}
 	}

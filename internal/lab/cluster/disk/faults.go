@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"tidecast/internal/base/vfs"
 )
@@ -40,10 +41,13 @@ func (n Node) Restore() error {
 // Corrupt damages bytes, each at a random place in the log of a node that is not running.
 func (n Node) Corrupt(random *rand.Rand, places int) error {
 	files, total, err := n.files()
-	if at := slices.IndexFunc(files, func(f fs.FileInfo) bool { return f.Name() == vfs.BallastName }); at >= 0 { // damage there would test nothing
-		total -= files[at].Size()
-		files = slices.Delete(files, at, at+1)
-	}
+	files = slices.DeleteFunc(files, func(f fs.FileInfo) bool {
+		isBallast := strings.HasPrefix(f.Name(), vfs.BallastName) // damage there would test nothing
+		if isBallast {
+			total -= f.Size()
+		}
+		return isBallast
+	})
 	for ; err == nil && total > 0 && places > 0; places-- {
 		offset, i := random.Int64N(total), 0
 		for ; offset >= files[i].Size(); i++ {

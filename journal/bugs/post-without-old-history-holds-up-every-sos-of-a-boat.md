@@ -1,0 +1,10 @@
+# A report in doubt holds up every later SOS
+- State: fixed
+- Kind: hang
+- Case: `crews/post-without-old-history-holds-up-every-sos-of-a-boat`
+- Found by: a tester (a model), on real processes
+- Test: `TestAnSOSPassesReportsThatStayInDoubt` in `internal/protocol/uplink`
+
+A post that lacked old history could not tell whether it had published a note. The limit of 30 s covered only a report that was missing, so an SOS waited behind the note for ever.
+
+The limit now covers a report in doubt too, and the sender keeps those out of its window. The note itself still waits, since to publish it could repeat it. It may then follow the SOS in the stream; its subject goes by its rank.
