@@ -37,8 +37,8 @@ const (
 	mostAdded = 64
 )
 
-// PacketBytes is the most that the files take for each packet, which is in runs of two.
-const PacketBytes = 60
+// PacketBytes is what the files take for each packet in runs of three. Only a stream that has hardly any but runs of two takes more, by 1% of its log.
+const PacketBytes = 48
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
