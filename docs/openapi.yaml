@@ -25,6 +25,7 @@ paths:
         - $ref: "#/components/parameters/prefix"
         - {name: format, in: query, schema: {type: string, enum: [framed3]}, description: Send binary in place of events.}
         - {name: Tidecast-Place, in: header, schema: {type: string, enum: [record]}, description: Send the place of a reader from latest in binary too.}
+        - {name: Tidecast-Notices, in: header, schema: {type: string, enum: ["true"]}, description: Send every place and the last error in binary too.}
         - {name: Tidecast-Labels, in: header, schema: {type: string, enum: ["true"]}, description: Send subjects in binary too.}
       responses:
         "200":

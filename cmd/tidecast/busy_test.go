@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tidecast"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -39,4 +40,12 @@ func TestNoCommandTakesABusyNodeForARefusalOrForNoNode(t *testing.T) {
 	if _, err := runSite(t, string(mesh.Office), "add", "Boat 31", "--node", busy.HTTP); err == nil || !strings.Contains(err.Error(), "too many connections") {
 		t.Errorf("site add went on without its check: %v", err)
 	}
+}
+
+func TestAReaderTurnsFromAProxyWhoseNodeIsDown(t *testing.T) {
+	t.Parallel()
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer proxy.Close()
+	spare := scriptedNode(t, map[tidecast.Cursor][]any{{}: {updateIn(1, 1, "order")}})
+	use(t, &meshtest.Node{HTTP: proxy.Listener.Addr().String() + "," + spare.HTTP}, newSubscribeCommand(), "", "order\n", "--count=1")
 }

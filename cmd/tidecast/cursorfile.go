@@ -29,7 +29,7 @@ const (
 // cursorFile is where `subscribe` keeps its place, in the stream and in its output. It says what is about to be printed
 // before any of it is, so a later run knows all that this one may have printed.
 type cursorFile struct {
-	file      *os.File
+	file      placeFile
 	lock      io.Closer
 	output    *output
 	leftovers *leftovers // nil where the output cannot be mended
@@ -42,6 +42,14 @@ type cursorFile struct {
 	printingBytes byteRange
 	// rewinding is a notice that may or may not have been printed, or nil.
 	rewinding *tidecast.BranchError
+}
+
+// placeFile is what a cursorFile needs of an *os.File.
+type placeFile interface {
+	io.ReadCloser
+	io.WriterAt
+	Name() string
+	Sync() error
 }
 
 // openCursorFile locks the file, and has it follow each write to out. It sets after to what the file holds, unless it is new.
@@ -150,13 +158,14 @@ func (c *cursorFile) announce(last tidecast.Cursor, length int) error {
 			return err
 		}
 	}
-	c.printing, c.printingBytes = last, byteRange{}
-	if c.leftovers == nil {
-		return c.write()
+	if c.printingBytes = (byteRange{}); last.Seq > c.printing.Seq { // an earlier run may have got further
+		c.printing = last
 	}
-	end, err := c.leftovers.mark()
-	if c.printingBytes = (byteRange{end.size, end.size + int64(length)}); err != nil {
-		return err
+	if c.leftovers != nil {
+		end, err := c.leftovers.mark()
+		if c.printingBytes = (byteRange{end.size, end.size + int64(length)}); err != nil {
+			return err
+		}
 	}
 	return errors.Join(c.write(), c.file.Sync())
 }
@@ -181,26 +190,23 @@ func (c *cursorFile) moveTo(resume tidecast.Cursor) (err error) {
 	return errors.Join(err, c.save(resume))
 }
 
-// firstStray finds an update that differs from one which an earlier run may have printed under its number, or gives -1.
+// passTo saves a place that the node has moved the reader to, unless an earlier run's last write is still in doubt.
+func (c *cursorFile) passTo(place tidecast.Cursor) error {
+	if c.printing.Seq > 0 {
+		return nil
+	}
+	return c.save(place)
+}
+
+// firstStray finds an update that may be of another history than an earlier run's last write, or gives -1.
 func (c *cursorFile) firstStray(updates []tidecast.Update) int {
 	if c == nil {
 		return -1
 	}
-	return slices.IndexFunc(updates, func(u tidecast.Update) bool {
-		return u.Cursor.Seq <= c.printing.Seq && u.Cursor.Term != c.printing.Term
-	})
-}
-
-// adoptPrinted takes for its place the end of an earlier run's last write, unless the output shows that no more of it was made.
-func (c *cursorFile) adoptPrinted() (adopted bool, err error) {
-	printed := c.printing
-	if c.printing = (tidecast.Cursor{}); c.leftovers != nil && !c.leftovers.remain() {
-		return false, nil
+	if c.leftovers != nil && !c.leftovers.remain() { // the output shows that no more of that write was made
+		c.printing = tidecast.Cursor{}
 	}
-	if c.leftovers != nil {
-		err = c.leftovers.abandon()
-	}
-	return true, errors.Join(err, c.save(printed))
+	return slices.IndexFunc(updates, func(u tidecast.Update) bool { return c.printing.Seq > 0 && u.Cursor.Term != c.printing.Term })
 }
 
 // save syncs the output first, so that a power cut never skips an update.

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/api/apiwire"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -131,5 +135,109 @@ func TestABranchThatWasPrintedAndNotSavedIsNotCrossedUnknowingly(t *testing.T) {
 	use(t, post, newSubscribeCommand(), "", "error: ", "--cursor", cursor, "--count=1")
 	if got := use(t, post, newSubscribeCommand(), "", "winner", "--cursor", cursor, "--count=1", "--json", "--cross-branch"); strings.Count(got, `"kind":"branch"`) != 1 {
 		t.Errorf("it printed %s", got)
+	}
+}
+
+// scriptedNode answers each request with what the script has for its cursor, a problem or updates, in turn. The last answer stays.
+func scriptedNode(t *testing.T, script map[tidecast.Cursor][]any) *meshtest.Node {
+	var mu sync.Mutex
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		after, _ := tidecast.ParseCursor(r.URL.Query().Get("after"))
+		answers := script[after]
+		if len(answers) == 0 {
+			return
+		} else if len(answers) > 1 {
+			script[after] = answers[1:]
+		}
+		switch answer := answers[0].(type) {
+		case error:
+			w.WriteHeader(http.StatusConflict)
+			_, _ = w.Write(jsonLine(apiwire.NewProblem(answer)))
+		case tidecast.Update:
+			_, _ = w.Write(apiwire.AppendDelivery(nil, answer))
+		}
+	}))
+	t.Cleanup(server.Close)
+	return &meshtest.Node{HTTP: server.Listener.Addr().String()}
+}
+
+func updateIn(term uint32, seq uint64, text string) tidecast.Update {
+	u := tidecast.Update{Cursor: tidecast.Cursor{Site: [16]byte{1}, Seq: seq}, Body: []byte(text)}
+	u.Cursor.Term.Count = term
+	return u
+}
+
+func TestWhatWasOnlyAboutToBePrintedIsNotSkippedOnTheOtherSideOfASplit(t *testing.T) {
+	t.Parallel()
+	shared, order, stranded := updateIn(1, 1, "shared"), updateIn(2, 2, "order"), updateIn(1, 2, "stranded")
+	node := scriptedNode(t, map[tidecast.Cursor][]any{
+		shared.Cursor: {order, stranded, order},
+		order.Cursor:  {updateIn(2, 3, "later")},
+	})
+	cursor, pipe := saveFile(t, shared.Cursor.String()), new(stoppingPipe)
+	if err := subscribeInto(t, pipe, node, "--cursor", cursor); !errors.Is(err, io.ErrClosedPipe) {
+		t.Fatal(err)
+	}
+	pipe.writes = 1
+	if err := subscribeInto(t, pipe, node, "--cursor", cursor, "--count=1"); err != nil || pipe.String() != "order\n" {
+		t.Errorf("it printed %q: %v", pipe, err)
+	}
+}
+
+func TestAFilteredSubscriberStopsAtABranchThatItPrintedAndDidNotSave(t *testing.T) {
+	t.Parallel()
+	shared, stranded := updateIn(1, 1, "shared"), updateIn(1, 2, "stranded")
+	node := scriptedNode(t, map[tidecast.Cursor][]any{
+		shared.Cursor:   {stranded, updateIn(2, 6, "winner")},
+		stranded.Cursor: {&tidecast.BranchError{Resume: shared.Cursor}},
+	})
+	cursor, pipe := saveFile(t, shared.Cursor.String()), &stoppingPipe{losesReply: true}
+	if err := subscribeInto(t, pipe, node, "--urgent", "--cursor", cursor); !errors.Is(err, io.ErrClosedPipe) {
+		t.Fatal(err)
+	}
+	pipe.writes = 1
+	if err := subscribeInto(t, pipe, node, "--urgent", "--cursor", cursor, "--count=1"); !errors.As(err, new(*tidecast.BranchError)) {
+		t.Errorf("it printed %q: %v", pipe, err)
+	}
+}
+
+// powerCut is a cursor file that knows what a power cut would leave of it, and a pipe that would then have too much printed again.
+type powerCut struct {
+	placeFile
+	written, synced string
+	lines, repeats  uint64
+}
+
+func (p *powerCut) WriteAt(text []byte, _ int64) (int, error) {
+	p.written = string(text)
+	return len(text), nil
+}
+
+func (p *powerCut) Sync() error {
+	p.synced = p.written
+	return nil
+}
+
+func (p *powerCut) Write(text []byte) (int, error) {
+	kept, _ := tidecast.ParseCursor(strings.Fields(p.synced + " 0")[0])
+	p.lines++
+	p.repeats = max(p.repeats, p.lines-kept.Seq)
+	return len(text), nil
+}
+
+func TestAPowerCutRepeatsOneWriteToAPipeAtMost(t *testing.T) {
+	cut := new(powerCut)
+	out := newOutput(cut)
+	place, err := openCursorFile(filepath.Join(t.TempDir(), "cursor"), new(tidecast.Cursor), out, nil)
+	noError(t, err)
+	defer place.close()
+	cut.placeFile, place.file = place.file, cut
+	for seq := range uint64(10) {
+		out.addUpdate(make([]byte, atomicWrite), updateIn(1, seq+1, "").Cursor)
+	}
+	if noError(t, out.flush()); cut.lines != 10 || cut.repeats != 1 {
+		t.Errorf("of %d writes, %d could come again", cut.lines, cut.repeats)
 	}
 }

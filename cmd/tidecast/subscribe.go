@@ -1,11 +1,12 @@
 package main
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -73,8 +74,11 @@ comes late, and a line on standard error says so.`,
 
 var (
 	errCounted = errors.New("enough updates")
-	errMoved   = errors.New("the place has moved")
+	errStray   = errors.New("an earlier run may have printed a branch")
 )
+
+// judgeTime is how long a node is left to judge one cursor, before its stream is looked at again.
+const judgeTime = 10 * time.Second
 
 // subscription is one run of the command.
 type subscription struct {
@@ -85,6 +89,8 @@ type subscription struct {
 	place   *cursorFile // or nil
 	after   tidecast.Cursor
 	printed uint64
+
+	saidInDoubt bool
 }
 
 func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err error) {
@@ -98,7 +104,7 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 			return err
 		}
 		defer s.place.close()
-		node.Placed = s.place.save
+		node.Placed = s.place.passTo
 		// If an earlier run printed it, its reader has gone back, even if the old place is in the stream again.
 		if owed := s.place.rewinding; owed != nil {
 			if err := s.cross(owed); err != nil {
@@ -112,15 +118,38 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 		subscribe = node.SubscribeUrgent
 	}
 	for {
-		switch err := subscribe(cmd.Context(), s.after, s.deliver); {
+		err := subscribe(cmd.Context(), s.after, s.deliver)
+		if errors.Is(err, errStray) {
+			s.after, err = s.place.cursor, s.judgePrinted(*node)
+		}
+		switch {
+		case err == nil:
 		case errors.Is(err, errCounted) || errors.Is(err, cmd.Context().Err()):
 			return nil
-		case !errors.Is(err, errMoved):
+		default:
 			if err := s.goPast(err); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// judgePrinted asks the node about the last update that an earlier run may have printed. That never becomes the reader's place,
+// since it may not have been. Until the node has read on from there, or refused to, the doubt stays.
+func (s *subscription) judgePrinted(node client.Client) error {
+	ctx, cancel := context.WithTimeout(s.cmd.Context(), judgeTime)
+	defer cancel()
+	node.Subject, node.Placed, node.Trouble = "", nil, nil
+	switch err := node.Subscribe(ctx, s.place.printing, func([]tidecast.Update) error { return errCounted }); {
+	case errors.Is(err, errCounted) || errors.As(err, new(*tidecast.HoleError)):
+		s.place.printing = tidecast.Cursor{}
+	case !errors.Is(err, context.DeadlineExceeded):
+		return err
+	case !s.saidInDoubt:
+		s.saidInDoubt = true
+		notice(s.cmd, "an earlier run may have printed update %v, which this node does not know of; waiting until it does", s.place.printing)
+	}
+	return nil
 }
 
 // tellOfBreaks is a client.Client's Trouble.
@@ -146,11 +175,7 @@ func (s *subscription) deliver(updates []tidecast.Update) error {
 		}
 		return s.deliver(updates[stray:])
 	} else if stray == 0 {
-		// An earlier run may have printed a branch, and died before it saved that place. From there the node will say so.
-		if adopted, err := s.place.adoptPrinted(); adopted {
-			s.after = s.place.cursor
-			return cmp.Or(err, errMoved)
-		}
+		return errStray
 	}
 	if err := s.show(updates); err != nil {
 		return err

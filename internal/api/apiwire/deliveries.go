@@ -2,7 +2,9 @@ package apiwire
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
+	"encoding/json"
 	"io"
 	"time"
 
@@ -19,6 +21,8 @@ const (
 	PlaceHeader = "Tidecast-Place"
 	// LabelsHeader asks for labels in the same way. A reader that does not know of them would take them for a part of the update.
 	LabelsHeader = "Tidecast-Labels"
+	// NoticesHeader asks for the error that ends the answer as a record, and for the place of a filtered reader as that moves.
+	NoticesHeader = "Tidecast-Notices"
 )
 
 // Framed3 is the binary format of deliveries.
@@ -44,6 +48,8 @@ const (
 	Heartbeat = 128
 	// So are these, which go only to a reader of urgent updates that has asked for them.
 	caughtUpByte, fetchingByte = 129, 130
+	// problemByte is followed by a frame that holds a Problem, and ends the answer.
+	problemByte = 131
 )
 
 // AppendDelivery appends one delivery in the Framed3 format.
@@ -84,9 +90,15 @@ func AppendLabelledDelivery(out []byte, u tidecast.Update) []byte {
 	return out
 }
 
-// AppendPlaced appends the record that tells a reader of the latest where it stands.
+// AppendPlaced appends the record that tells a reader where it stands.
 func AppendPlaced(out []byte, place tidecast.Cursor) []byte {
 	return appendPlace(append(append(out, placeFlag), place.Site[:]...), place)
+}
+
+// AppendProblem appends the record that tells a reader why it gets no more.
+func AppendProblem(out []byte, problem Problem) []byte {
+	text, _ := json.Marshal(problem) // always encodes
+	return AppendFrame(append(out, problemByte), text)
 }
 
 // AppendCaughtUp appends what tidecast.Reader.CaughtUp has heard.
@@ -152,6 +164,7 @@ func NewDeliveryReader(r io.Reader) *DeliveryReader {
 }
 
 // Next waits for one delivery, and adds those that have already arrived whole. They are valid until its next call.
+// The error of a record that AppendProblem made is the node's own.
 func (d *DeliveryReader) Next() ([]tidecast.Update, error) {
 	d.updates, d.bodies = d.updates[:0], d.bodies[:0]
 	for len(d.updates) == 0 || d.wholeBuffered() {
@@ -159,7 +172,9 @@ func (d *DeliveryReader) Next() ([]tidecast.Update, error) {
 		if err != nil {
 			return nil, err
 		}
-		if flags[0] >= Heartbeat {
+		if flags[0] == problemByte {
+			return nil, d.readProblem()
+		} else if flags[0] >= Heartbeat {
 			if flags[0] != Heartbeat && d.CaughtUp != nil {
 				d.CaughtUp(flags[0] == caughtUpByte)
 			}
@@ -195,6 +210,16 @@ func (d *DeliveryReader) readBody(u *tidecast.Update, labelled bool) (err error)
 	u.Body, u.Label, u.Sender, u.Sent = body, tidecast.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires}, l.Sender, l.Sent
 	u.Name, u.Superseded, u.Unjudged = l.Name, l.Superseded, l.Unjudged
 	return err
+}
+
+func (d *DeliveryReader) readProblem() error {
+	_, _ = d.source.Discard(1) // it is buffered
+	var problem Problem
+	text, err := readFrame(d.source, nil, false)
+	if err = cmp.Or(err, json.Unmarshal(text, &problem)); err != nil {
+		return err
+	}
+	return problem.Native()
 }
 
 func (d *DeliveryReader) placed(place tidecast.Cursor) error {

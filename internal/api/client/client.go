@@ -47,8 +47,8 @@ func silentFor(wait time.Duration) error { return fmt.Errorf("%w for %v", errSil
 type Client struct {
 	// Trouble, if set, hears why Subscribe is about to reconnect, and nil once it has connected.
 	Trouble func(error)
-	// Placed, if set, hears where a Subscribe from tidecast.Latest stands, before it delivers anything. A
-	// subscriber that starts from there later misses nothing. An error ends the Subscribe.
+	// Placed, if set, hears where a Subscribe stands, whenever that is not at an update that it delivered: as it starts
+	// from tidecast.Latest, and as it passes over other subjects. One that starts from there later misses nothing. An error ends the Subscribe.
 	Placed func(tidecast.Cursor) error
 	// CaughtUp, if set, hears true when a SubscribeUrgent has delivered all that the node knows to be accepted, and false
 	// when it must wait for more of that to be fetched, or has lost the node.
@@ -90,8 +90,17 @@ func (c *Client) open(ctx context.Context, method, path string, body io.Reader) 
 	return response.Body, nil
 }
 
+// request turns to the next address after any failure but a node's own refusal.
 func (c *Client) request(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
 	turns := c.contact.turns.Load()
+	response, err := c.requestOnce(ctx, method, path, body)
+	if errors.Is(err, ErrUnreachable) && !errors.Is(err, context.Canceled) {
+		c.contact.turns.CompareAndSwap(turns, turns+1)
+	}
+	return response, err
+}
+
+func (c *Client) requestOnce(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address()+path, body)
 	if err != nil {
 		return nil, err
@@ -100,7 +109,7 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 		request.ContentLength = section.Size()
 	}
 	maps.Copy(request.Header, c.conditions)
-	request.Header.Set(apiwire.PlaceHeader, "record")
+	request.Header.Set(apiwire.NoticesHeader, "true")
 	request.Header.Set(apiwire.LabelsHeader, "true")
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
@@ -113,10 +122,7 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	}
 	response, err := roundTrip(request)
 	if err != nil {
-		if err = c.unreachable(ctx, err); !errors.Is(err, context.Canceled) {
-			c.contact.turns.CompareAndSwap(turns, turns+1)
-		}
-		return nil, err
+		return nil, c.unreachable(ctx, err)
 	}
 	// A stream's answer holds its outcomes, whatever the code.
 	if response.StatusCode == http.StatusOK || response.Header.Get("Content-Type") == apiwire.OutcomeLines || c.conditions != nil && slices.Contains(conditionalCodes, response.StatusCode) {
@@ -127,7 +133,7 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&problem) != nil || problem.Reason == "" {
 		if code := response.StatusCode; code == http.StatusTooManyRequests || code == http.StatusRequestTimeout {
 			return nil, fmt.Errorf("%w at %s (a proxy answered %q)", ErrBusy, c.address(), response.Status)
-		} else if code >= http.StatusBadGateway && code <= http.StatusGatewayTimeout {
+		} else if code >= http.StatusInternalServerError {
 			return nil, c.unreachable(ctx, fmt.Errorf("a proxy answered %q", response.Status))
 		}
 		return nil, fmt.Errorf("%s answered %q, which no tidecast node would", c.address(), response.Status)

@@ -11,6 +11,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/host/sleep"
 )
 
 // Subscribe hands deliver the updates that follow after, in batches that are valid only during the
@@ -26,40 +27,49 @@ func (c *Client) SubscribeUrgent(ctx context.Context, after tidecast.Cursor, del
 }
 
 func (c *Client) subscribe(ctx context.Context, filter string, after tidecast.Cursor, deliver func([]tidecast.Update) error) error {
-	for {
-		var callerErr error
-		placed := func(place tidecast.Cursor) error {
-			if place == after {
-				return nil
-			}
-			if after = place; c.Placed != nil {
-				callerErr = c.Placed(place)
-			}
-			return callerErr
+	var callerErr error
+	given := after // the last place that the caller's own data depends on
+	placed := func(place tidecast.Cursor) error {
+		if given == tidecast.Latest {
+			given = place
 		}
+		if place != after && c.Placed != nil {
+			callerErr = c.Placed(place)
+		}
+		after = place
+		return callerErr
+	}
+	for {
 		err := c.follow(ctx, startAt(after)+filter+subjectFilter(c.Subject), placed, func(updates []tidecast.Update) bool {
 			after, callerErr = updates[len(updates)-1].Cursor, deliver(updates)
+			given = after
 			return callerErr == nil
 		})
 		_, unknown := errors.AsType[*tidecast.UnknownTermError](err)
-		switch {
+		switch branch, _ := errors.AsType[*tidecast.BranchError](err); {
 		case callerErr != nil:
 			return callerErr
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case c.Subject != "" && branch != nil && branch.Resume.Seq >= given.Seq: // it passed over the whole of that branch
+			if placed(branch.Resume) != nil {
+				return callerErr
+			}
+			continue
+		case unknown && after != given:
+			if placed(given) != nil {
+				return callerErr
+			}
+			continue
 		case !errors.Is(err, ErrUnreachable) && (!unknown || c.StopAtUnknownTerm):
 			return err
 		}
 		c.trouble(err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(reconnectTime):
-		}
+		sleep.For(ctx, reconnectTime)
 	}
 }
 
-// follow reads one connection. A node that can serve a cursor no further just hangs up, and gives
-// its reason in answer to the next request.
+// follow reads one connection.
 func (c *Client) follow(ctx context.Context, query string, placed func(tidecast.Cursor) error, deliver func([]tidecast.Update) bool) error {
 	return c.listen(ctx, "/v1/updates?format=framed3&"+query, func(header http.Header, body io.Reader) error {
 		if place, err := tidecast.ParseCursor(header.Get(apiwire.ResumeHeader)); err == nil && placed(place) != nil {
@@ -70,7 +80,7 @@ func (c *Client) follow(ctx context.Context, query string, placed func(tidecast.
 	})
 }
 
-// listen has read take an answer that may go on for ever. Any error of read's is taken for a break in the connection.
+// listen has read take an answer that may go on for ever. Any error of read's but a node's notice is taken for a break in the connection.
 func (c *Client) listen(ctx context.Context, path string, read func(http.Header, io.Reader) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -82,10 +92,10 @@ func (c *Client) listen(ctx context.Context, path string, read func(http.Header,
 	defer func() { _ = answer.Body.Close() }()
 	silent := time.AfterFunc(longestSilence, func() { stop(silentFor(longestSilence)) })
 	defer silent.Stop()
-	if err := read(answer.Header, watched{answer.Body, silent, longestSilence}); err != nil {
+	if err = read(answer.Header, watched{answer.Body, silent, longestSilence}); err != nil && apiwire.NewProblem(err).Kind == "" {
 		return c.unreachable(ctx, err)
 	}
-	return nil
+	return err
 }
 
 func (c *Client) readDeliveries(body io.Reader, placed func(tidecast.Cursor) error, deliver func([]tidecast.Update) bool) error {

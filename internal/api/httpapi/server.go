@@ -39,7 +39,6 @@ type Server struct {
 	token     string
 	origins   []Origin
 	challenge challenge
-	owed      owedRefusals
 
 	keylessPatience time.Duration
 }

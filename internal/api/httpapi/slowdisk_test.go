@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/api/apiwire"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
@@ -81,6 +83,7 @@ func TestHeadersAndRefusalsDoNotWaitForTheDisk(t *testing.T) {
 		defer disk.Unlock()
 		wait()
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+tablet.HTTP+"/v1/updates?format=framed3&"+query, nil)
+		request.Header.Set(apiwire.NoticesHeader, "true")
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			t.Fatal(err)
@@ -99,11 +102,10 @@ func TestHeadersAndRefusalsDoNotWaitForTheDisk(t *testing.T) {
 	}
 
 	response = headers("after="+foreign.String(), stallLoop(400))
-	if _, err := io.ReadAll(response.Body); response.Body.Close() != nil || err == nil {
-		t.Errorf("a refusal that came too late for the headers gave %s, and a whole answer", response.Status)
+	if _, err := apiwire.NewDeliveryReader(response.Body).Next(); !errors.Is(err, tidecast.ErrOtherSite) {
+		t.Errorf("a refusal that came too late for the headers gave %v, and not the reason", err)
 	}
-	response = headers("after="+foreign.String(), stallLoop(100))
-	if _ = response.Body.Close(); response.StatusCode != http.StatusConflict {
-		t.Errorf("the next request got %s, and not the reason", response.Status)
+	if _, err := io.ReadAll(response.Body); response.Body.Close() != nil || err == nil {
+		t.Errorf("it gave %s, and a whole answer", response.Status)
 	}
 }

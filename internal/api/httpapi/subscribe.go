@@ -18,6 +18,8 @@ const (
 	heartbeat = 10 * time.Second
 	// headerWait is how long the headers wait for a reader's place, or for the disk. Clients take a longer silence for a frozen node.
 	headerWait = 2 * time.Second
+	// placeGap is how often a filtered reader hears of what it has passed over, so that it need not read that again after a break.
+	placeGap = time.Second
 )
 
 // encoding is one format of the stream of updates.
@@ -25,11 +27,27 @@ type encoding struct {
 	contentType  string
 	appendUpdate func([]byte, tidecast.Update) []byte
 	heartbeat    []byte
+	// appendNotice appends where the reader stands, or the error that stops it there.
+	appendNotice func([]byte, tidecast.Cursor, error) []byte
 }
 
 var encodings = map[apiwire.Format]encoding{
-	"":              {eventStream, appendUpdateEvent, []byte(":\n\n")},
-	apiwire.Framed3: {"application/octet-stream", apiwire.AppendDelivery, []byte{apiwire.Heartbeat}},
+	"":              {eventStream, appendUpdateEvent, []byte(":\n\n"), appendNoticeEvent},
+	apiwire.Framed3: {"application/octet-stream", apiwire.AppendDelivery, []byte{apiwire.Heartbeat}, appendNoticeRecord},
+}
+
+func appendNoticeEvent(out []byte, place tidecast.Cursor, err error) []byte {
+	if err != nil {
+		return appendProblemEvent(out, err, place)
+	}
+	return appendPlaceEvent(out, place)
+}
+
+func appendNoticeRecord(out []byte, place tidecast.Cursor, err error) []byte {
+	if err != nil {
+		return apiwire.AppendProblem(out, apiwire.NewProblem(err))
+	}
+	return apiwire.AppendPlaced(out, place)
 }
 
 func (e encoding) setHeaders(w http.ResponseWriter) {
@@ -62,11 +80,11 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.door.readerLeft()
-	reader, asked := s.node.NewReader(after), start{after: after, urgent: isUrgent(r), subject: r.URL.Query().Get("subject")}
+	reader, takesNotices := s.node.NewReader(after), format == "" || r.Header.Get(apiwire.NoticesHeader) != ""
 	if after != tidecast.Latest && after == (tidecast.Cursor{Seq: after.Seq}) && savedCursor(r) != "" {
-		reader, asked.resumed = s.node.ResumeReader(after.Seq), true
+		reader = s.node.ResumeReader(after.Seq)
 	}
-	if reader.OnlySubjects(asked.subject); asked.urgent {
+	if reader.OnlySubjects(r.URL.Query().Get("subject")); isUrgent(r) {
 		reader.OnlyUrgent()
 	}
 	var updates []tidecast.Update
@@ -74,7 +92,7 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	if after == tidecast.Latest {
 		err = placeBriefly(r.Context(), reader)
 		w.Header().Set(apiwire.ResumeHeader, reader.Cursor().String())
-	} else if err = s.owed.take(asked); err == nil {
+	} else {
 		updates, late, err = peekBriefly(r.Context(), reader)
 	}
 	_, unknown := errors.AsType[*tidecast.UnknownTermError](err)
@@ -99,10 +117,8 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 			out.send(nil)
 		}
 		// A reader that asked for the latest again after a break would miss what came meanwhile.
-		if after, err = reader.Place(r.Context()); format == "" {
-			batch = appendPlaceEvent(nil, after)
-		} else if r.Header.Get(apiwire.PlaceHeader) != "" {
-			batch = apiwire.AppendPlaced(nil, after)
+		if after, err = reader.Place(r.Context()); takesNotices || r.Header.Get(apiwire.PlaceHeader) != "" {
+			batch = encoding.appendNotice(nil, after, nil)
 		}
 	} else if format == "" && lastEventID(r) != "" && (len(updates) == 0 || left == 0) {
 		out.send(appendID(nil, after))
@@ -110,11 +126,13 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	if late != nil {
 		out.send(nil)
 		first := <-late
-		if updates, err = first.updates, first.err; err != nil && apiwire.NewProblem(err).Kind != "" {
-			s.owed.add(asked, err)
-		}
+		updates, err = first.updates, first.err
 	}
-	for ; err == nil; updates, err = reader.Read(r.Context()) {
+	for ; err == nil; updates, err = readBriefly(r.Context(), reader) {
+		if len(updates) == 0 && takesNotices && reader.Cursor() != after {
+			after = reader.Cursor()
+			batch = encoding.appendNotice(batch, after, nil)
+		}
 		updates = updates[:min(uint64(len(updates)), left)]
 		left -= uint64(len(updates))
 		for _, update := range updates {
@@ -128,11 +146,8 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	if (asked.urgent || asked.subject != "") && errors.As(err, new(*tidecast.HoleError)) {
-		s.owed.add(asked, err) // a new reader may have to fetch some packets before it meets the hole
-	}
-	if err != nil && format == "" {
-		out.send(appendProblemEvent(nil, err, after))
+	if err != nil && takesNotices {
+		out.send(encoding.appendNotice(nil, after, err))
 	}
 	out.cut()
 }
@@ -152,6 +167,18 @@ func (s *Server) admitReader(w http.ResponseWriter, r *http.Request, events bool
 		fail(w, http.StatusTooManyRequests, err)
 	}
 	return false
+}
+
+// readBriefly returns no updates only if the reader has passed over some.
+func readBriefly(ctx context.Context, reader *tidecast.Reader) ([]tidecast.Update, error) {
+	for before := reader.Cursor(); reader.Cursor() == before; {
+		brief, cancel := context.WithTimeout(ctx, placeGap)
+		updates, err := reader.Read(brief)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return updates, err
+		}
+	}
+	return nil, nil
 }
 
 // placeBriefly lets a node that has only just started, or changed its post, give a cursor with its headers.
