@@ -33,6 +33,10 @@ func checkUpToDate(ctx context.Context, office enrol.Office, node *client.Client
 		return 0, fmt.Errorf("%s is an old copy: it lacks %s, which %s knows of; use the folder that enrolled it", office, lacked, status.Name)
 	}
 	for _, m := range known {
+		// The new roster would strike it off and leave it in the mesh, on none of the post's lists.
+		if m.Listed && !m.Revoked && authority.Revoked(site.ID(m.Number)) {
+			return 0, fmt.Errorf("%s has not been told that %q is revoked: first run `tidecast site revoke %[2]q` again", status.Name, m.Name)
+		}
 		used = max(used, int(m.Number)+1)
 	}
 	return used, nil

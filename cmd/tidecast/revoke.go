@@ -32,13 +32,15 @@ func siteRevoke(office *enrol.Office) *cobra.Command {
 		Example: `  tidecast site revoke "Boat 5"`,
 		Args:    arguments(1, 1),
 	}
-	return asClient(cmd, func(node *client.Client, args []string) error {
-		member, authority, err := office.Revoke(args[0])
-		if errors.Is(err, enrol.ErrOnlyPost) {
-			if status, unreached := node.Status(cmd.Context()); unreached == nil {
-				member, authority, err = office.RevokeUnder(status.Post, args[0])
-			}
+	return asClientOfOne(cmd, func(node *client.Client, args []string) error {
+		status, err := node.Status(cmd.Context())
+		if err != nil {
+			return fmt.Errorf("%q is NOT revoked, since the mesh has not been told; run this again with a node in reach: %w", args[0], err)
 		}
+		if site.SameName(status.Name, args[0]) {
+			return fmt.Errorf("that node is %s itself, whose word on its own updates cannot be trusted: name another with --node", status.Name)
+		}
+		member, authority, err := office.RevokeUnder(status.Post, args[0])
 		if err != nil {
 			return err
 		}
@@ -56,7 +58,7 @@ func siteUpgrade(office *enrol.Office) *cobra.Command {
 		Short: "Give the post and each spare of an older site a key of its own, through any running node",
 		Args:  arguments(0, 0),
 	}
-	return asClient(cmd, func(node *client.Client, _ []string) error {
+	return asClientOfOne(cmd, func(node *client.Client, _ []string) error {
 		authority, err := office.Authority()
 		if err != nil {
 			return err
@@ -108,7 +110,7 @@ func (r *revoker) revokeMember(member site.Member) error {
 		status, err = r.node.Status(r.cmd.Context())
 	}
 	if err == nil {
-		err = r.revoke(member, tenure) // last, since revoking the node itself ends its links
+		err = r.revoke(member, tenure)
 	}
 	if err != nil {
 		return fmt.Errorf("%q is off the roster, but the mesh has not been told; run this again with a node in reach: %w", member.Name, err)

@@ -387,7 +387,8 @@ func TestRevokingThroughANodeThatCanTellNobodySaysSo(t *testing.T) {
 	if out, err := revoke("tablet-2"); err != nil || !strings.Contains(out, "nobody has been told") || strings.Contains(out, "is telling") {
 		t.Errorf("with no link: %v: %s", err, out)
 	}
-	mustRunSite(t, string(mesh.Office), "revoke", "tablet-1", "--node", mesh.Nodes[1].HTTP)
+	member, authority, err := mesh.Office.Revoke("tablet-1")
+	noError(t, err, mesh.Nodes[1].Revoke(authority.Revoke(member.ID)))
 	if out, err := revoke("tablet-3"); err == nil || !strings.Contains(out, "is itself revoked") {
 		t.Errorf("through a revoked node: %v: %s", err, out)
 	}
@@ -402,5 +403,26 @@ func TestRevokingThroughNodesThatHearNoPostSaysSo(t *testing.T) {
 	out, err := program(t, "site", "revoke", "tablet-2", "--dir", string(mesh.Office), "--node", mesh.Nodes[0].HTTP).CombinedOutput()
 	if err != nil || !strings.Contains(string(out), "through a node that is in the mesh") {
 		t.Errorf("%v: %s", err, out)
+	}
+}
+
+func TestARevocationGoesThroughOneNodeThatItDoesNotRevokeOrIsNotBegun(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 4)
+	mesh.StartNode(0)
+	mesh.StartNode(1)
+	dir, post, stolen := string(mesh.Office), mesh.Nodes[0].HTTP, mesh.Nodes[1].HTTP
+	for nodes, want := range map[string]string{post + "," + stolen: "one node", stolen: "itself", mesh.Nodes[2].HTTP: "NOT revoked"} {
+		if _, err := runSite(t, dir, "revoke", "Tablet 1", "--node", nodes); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	if list := mustRunSite(t, dir, "list"); strings.Contains(list, "\trevoked") {
+		t.Errorf("the list is\n%s", list)
+	}
+	_, _, err := mesh.Office.Revoke("tablet-1") // as by a command that was killed
+	noError(t, err)
+	if _, err := runSite(t, dir, "add", "Boat 31", "--node", post); err == nil || !strings.Contains(err.Error(), `revoke "tablet-1"`) {
+		t.Errorf("the post was given a roster that only strikes it off: %v", err)
 	}
 }

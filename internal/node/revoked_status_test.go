@@ -67,3 +67,18 @@ func TestAPromotionIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
 	}
 	node.Await("a working disk", func(tidecast.Status) bool { return node.Promote() == nil })
 }
+
+func TestASpareThatWasRevokedWhileAwayIsToldWhenItCalls(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 4)
+	_, spareErr := mesh.Office.Spare("tablet-3")
+	member, authority, err := mesh.Office.Revoke("tablet-3")
+	mesh.StartNode(0)
+	if err := errors.Join(spareErr, err, mesh.Nodes[0].Revoke(authority.Revoke(member.ID))); err != nil {
+		t.Fatal(err)
+	}
+	mesh.StartNode(3)
+	mesh.Nodes[3].Await("the news", func(s tidecast.Status) bool {
+		return slices.Contains(s.Revoked, "tablet-3") && strings.Contains(strings.Join(s.Warnings, ""), "revoked")
+	})
+}

@@ -32,7 +32,7 @@ func (n *Node) Receive(now time.Duration, peer radio.Addr, sealed []byte) {
 	}
 	if !p.joined {
 		if !n.welcomes(p.session) {
-			n.reject(p)
+			n.turnAway(p)
 			return
 		}
 		n.join(p)

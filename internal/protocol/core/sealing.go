@@ -1,6 +1,7 @@
 package core
 
 import (
+	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/peers"
 	"tidecast/internal/protocol/seal"
@@ -26,6 +27,15 @@ func (n *Node) welcomes(session *seal.Session) bool {
 	}
 	n.lookout.Linked(peer.ID)
 	return true
+}
+
+// turnAway lets go of a peer that is not welcome. One that is revoked is told so, or it would go on serving its own programs.
+func (n *Node) turnAway(p *port) {
+	if fact := n.ledger.RevocationOf(p.session.Peer()); fact != nil {
+		p.outbox.Put(n.now, ledgerParty, 0, fact, control.Now)
+		n.send(p, nil, 0)
+	}
+	n.reject(p)
 }
 
 // Strangers lists the members in reach whose programs cannot link with this one.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"tidecast/internal/base/site"
@@ -22,6 +23,19 @@ func (l *Ledger) Revoke(now time.Duration, statement []byte) error {
 		return err
 	}
 	l.learn(now, nil, message.Encode(message.Revocation{}, statement))
+	return nil
+}
+
+// RevocationOf is the fact that shuts a member out, or nil.
+func (l *Ledger) RevocationOf(m *site.Member) []byte {
+	wasChecked := func(ed25519.PublicKey, []byte, []byte) bool { return true }
+	for _, fact := range l.facts.All() {
+		if _, statement, is := message.Decode[message.Revocation](fact); is {
+			if r, err := l.me.CheckRevocation(statement, wasChecked); err == nil && (m.SignKey.Equal(r.Key) || r.Key == nil && r.ID == m.ID) {
+				return fact
+			}
+		}
+	}
 	return nil
 }
 
