@@ -2,9 +2,11 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -24,7 +26,8 @@ func newReadCommand() *cobra.Command {
 		Use:   "read EXPORT",
 		Short: "Print the updates on a USB stick, with their times; no node or key is needed",
 		Long: `Print each update of an export, or of a node's folder, on a line. The columns, separated by tabs, are its
-number, its time in UTC by the post's clock, whether it is urgent or recovered, and its text.
+number, its time in UTC by the post's clock, whether it is urgent, recovered or a removal, its text,
+and its subject if it has one.
 It exits 1 if an accepted update is or may be missing. To check the post's signatures too,
 import the export into a tablet's folder, and read that.`,
 		Example: "  tidecast read /media/usb/stream\n  tidecast read --json /media/usb/stream > incident.ndjson",
@@ -33,11 +36,13 @@ import the export into a tablet's folder, and read that.`,
 	from := cmd.Flags().Uint64("from", 1, "`number` of the first update")
 	count := cmd.Flags().Uint64("count", 0, "stop after this `many` updates; 0 is all")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, as subscribe does")
+	folder := cmd.Flags().String("files", "", "also save every version of every file in this `folder`, as NUMBER/NAME")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		out := bufio.NewWriter(cmd.OutOrStdout())
+		out, hasFiles := bufio.NewWriter(cmd.OutOrStdout()), false
 		withheld, err := stick.Read(cmd.Context(), args[0], stick.Reading{
 			After: max(*from, 1) - 1, Count: *count,
 			Update: func(stored ledger.Update) error {
+				hasFiles = hasFiles || stick.IsFile(stored)
 				return printStored(out, tidecast.UpdateOf(stored), *asJSON)
 			},
 			Gap: func(first, last uint64) {
@@ -47,6 +52,13 @@ import the export into a tablet's folder, and read that.`,
 		})
 		if err = errors.Join(out.Flush(), err); withheld > 0 {
 			notice(cmd, "%d packets that were published under a revoked key are withheld, and not shown", withheld)
+		}
+		if *folder != "" {
+			saved, filesErr := stick.SaveFiles(cmd.Context(), args[0], *folder)
+			notice(cmd, "files saved in %s: %d", *folder, saved)
+			return errors.Join(err, filesErr)
+		} else if hasFiles {
+			notice(cmd, "the bytes of files are not shown: save them with --files FOLDER")
 		}
 		return err
 	}
@@ -58,24 +70,46 @@ func printStored(out io.Writer, u tidecast.Update, asJSON bool) error {
 		_, err := out.Write(jsonLine(apiwire.NewUpdate(u)))
 		return err
 	}
-	when, text := "-", string(u.Attributed())
+	when := "-"
 	if !u.Time.IsZero() {
 		when = u.Time.UTC().Format(timeLayout)
 	}
-	if !isPlainText(u.Body) || strings.HasPrefix(text, `"`) {
-		text = strconv.Quote(text)
+	row := []string{strconv.FormatUint(u.Cursor.Seq, 10), when, marksOf(u), cell(string(u.Attributed()))}
+	if u.Subject != "" {
+		row = append(row, cell(u.Subject))
 	}
-	marks := "-"
-	switch {
-	case u.Part:
-		marks = "part"
-	case u.Urgent && u.Recovered:
-		marks = "urgent,recovered"
-	case u.Urgent:
-		marks = "urgent"
-	case u.Recovered:
-		marks = "recovered"
-	}
-	_, err := fmt.Fprintf(out, "%d\t%s\t%s\t%s\n", u.Cursor.Seq, when, marks, text)
+	_, err := fmt.Fprintln(out, strings.Join(row, "\t"))
 	return err
+}
+
+func marksOf(u tidecast.Update) string {
+	var marks []string
+	mark := func(holds bool, name string) {
+		if holds {
+			marks = append(marks, name)
+		}
+	}
+	mark(u.Part, "part")
+	mark(u.Urgent, "urgent")
+	mark(u.Recovered && !u.Part, "recovered")
+	mark(u.Removes, "removed")
+	return cmp.Or(strings.Join(marks, ","), "-")
+}
+
+var (
+	// A text that starts with apostrophes gets another too, so that the first can always be taken off.
+	formulaStart = regexp.MustCompile(`^'* *[-+=@]`)
+	signedNumber = regexp.MustCompile(`^-\d+(\.\d+)?$`)
+)
+
+// cell is text on one line, which a spreadsheet takes for one cell and never for a formula.
+func cell(text string) string {
+	if formulaStart.MatchString(text) && !signedNumber.MatchString(text) {
+		text = "'" + text
+	}
+	if isPlainText([]byte(text)) && !strings.HasPrefix(strings.TrimLeft(text, " "), `"`) {
+		return text
+	}
+	quoted := strconv.Quote(text)
+	return `"` + strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `""`) + `"`
 }

@@ -1,9 +1,14 @@
 package main
 
 import (
+	"bytes"
+	"encoding/csv"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -81,5 +86,75 @@ func TestReadGoesPastDamageAndSaysSo(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "damaged") || !strings.Contains(notices, "are not in") ||
 		!strings.HasPrefix(out, "1\t") || !strings.Contains(out, "\n600\t") {
 		t.Errorf("it printed %d lines and %q, and ended with %v", strings.Count(out, "\n"), notices, err)
+	}
+}
+
+func TestAStickGivesBackEveryFileAndSubject(t *testing.T) {
+	t.Parallel()
+	mesh, export, folder := meshtest.Start(t, 3), filepath.Join(t.TempDir(), "stick"), t.TempDir()
+	post, versions := mesh.Nodes[0], map[string][]byte{}
+	for i, size := range []int{100_000, 0, 10, 100_000} {
+		content := meshtest.Noise(byte(i%3), size)
+		file, err := post.PutFile(meshtest.Context(t), tidecast.Upload{Name: "plan.pdf", Content: bytes.NewReader(content)})
+		noError(t, err)
+		versions[filepath.Join(folder, fmt.Sprint(file.Cursor.Seq), file.Name)] = content
+	}
+	use(t, post, newPublishCommand(), "", "\n", "--subject=roads/b4", "closed")
+	use(t, post, newPublishCommand(), "", "\n", "--subject=roads/b4", "--remove")
+	for _, node := range mesh.Nodes {
+		node.Stop()
+	}
+	_, _, err := run(t, "export", post.Config.Dir, export)
+	noError(t, err, os.RemoveAll(string(mesh.Office)))
+	if out, notices, err := run(t, "read", export); err != nil || !strings.Contains(notices, "--files") ||
+		!strings.Contains(out, "\t-\tclosed\troads/b4\n") || !strings.HasSuffix(out, "\tremoved\t\troads/b4\n") {
+		t.Errorf("it gave %q, %q, %v", out, notices, err)
+	}
+	_, _, err = run(t, "read", export, "--files", folder)
+	noError(t, err)
+	for path, content := range versions {
+		if contentOf(t, path) != string(content) {
+			t.Errorf("%s is not what was put", path)
+		}
+	}
+	segment := filepath.Join(export, "000000000000.seg")
+	whole := contentOf(t, segment)
+	rewrite(t, segment, whole[:50_000]+"rot"+whole[50_003:])
+	if _, _, err := run(t, "read", export, "--files", t.TempDir()); err == nil || !strings.Contains(err.Error(), `"files/plan.pdf" of update`) {
+		t.Errorf("with a part damaged it gave %v", err)
+	}
+}
+
+func FuzzACellIsOneCellOfTextInASpreadsheet(f *testing.F) {
+	for _, text := range []string{`"09:00",3,"NAN"`, `"Do not cross"`, ` "a`, "=1+1", " @SUM(A1)", "'=1", "-3.5", "-3+A1", "two\nlines \\\"", "\xfc\t", `{"a":1}`} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		written := cell(text)
+		sheet := csv.NewReader(strings.NewReader("1\t" + written + "\n2\tnext\n"))
+		sheet.Comma, sheet.LazyQuotes = '\t', !strings.HasPrefix(strings.TrimLeft(written, " "), `"`)
+		rows, err := sheet.ReadAll()
+		if err != nil || len(rows) != 2 || strings.Contains(written, "\n") {
+			t.Fatalf("%q gave %q: %v", written, rows, err)
+		}
+		got := rows[0][1]
+		if _, err := strconv.ParseFloat(got, 64); errors.Is(err, strconv.ErrSyntax) && strings.IndexAny(strings.TrimLeft(got, " "), "=+-@") == 0 {
+			t.Errorf("%q is a formula", got)
+		}
+		if strings.HasPrefix(written, `"`) {
+			got, _ = strconv.Unquote(`"` + strings.ReplaceAll(got, `"`, `\"`) + `"`)
+		}
+		if got != text && got != "'"+text {
+			t.Errorf("%q came back as %q", text, got)
+		}
+	})
+}
+
+func TestQuotesAndFormulasStayTextInTheRecord(t *testing.T) {
+	for text, want := range map[string]string{`"weir","NAN"`: `"""weir"",""NAN"""`, "=1+1": "'=1+1", "-3.5": "-3.5", `{"a":1}`: `{"a":1}`} {
+		var row strings.Builder
+		if noError(t, printStored(&row, tidecast.Update{Body: []byte(text)}, false)); row.String() != "0\t-\t-\t"+want+"\n" {
+			t.Errorf("%s gave the row %q", text, &row)
+		}
 	}
 }
