@@ -13,13 +13,13 @@
  * @property {string} [origin] where a recovered update first stood
  *
  * @typedef {{kind: "branch", cursor: string, seq: number, void: boolean}} Branch Undo every update whose number is above seq.
- * @typedef {{kind: "place", cursor: string}} Place Where a reader from "latest" starts.
+ * @typedef {{kind: "place", cursor: string}} Place Where a reader from "latest" starts, or one of a subject has got to.
  * @typedef {{kind: "waiting", cursor: string, reason: string}} Waiting Nothing can be read just now. The client keeps trying.
  * @typedef {{reason: string, kind?: string, resume?: string, void?: boolean, verdict?: string}} Problem
  */
 
 // A node is never silent for longer than 10 s.
-const silenceMs = 30_000, retryMs = 1000;
+const silenceMs = 30_000, retryMs = 1000, slowestBytesPerMs = 1;
 
 /** Trying again would not help. After a problem of kind "hole", follow from its resume to skip the lost updates. */
 export class Refusal extends Error {
@@ -53,15 +53,22 @@ export class Client {
     if (!key.trim()) throw new TypeError("the key is empty, so a second attempt could publish twice");
     const headers = new Headers(this.headers), deadline = performance.now() + patienceMs;
     headers.set("Idempotency-Key", key);
-    for (;; await pause()) {
+    // fetch cannot tell a slow upload from silence, so an attempt gets the time that its body needs on the slowest line.
+    const attemptMs = silenceMs + Math.ceil(new Blob([body]).size / slowestBytesPerMs);
+    for (let inDoubt = false; ; await pause()) {
+      let outcome, tookNothing = false;
       try {
-        const answer = await fetch(`${this.url}?${new URLSearchParams(parameters)}`, {method: "POST", body, headers, signal: AbortSignal.timeout(silenceMs)});
-        const outcome = await answer.json();
-        if (answer.ok) return outcome;
-        throw answer.headers.has("Retry-After") ? new Error(outcome.reason) : new Refusal(outcome);
-      } catch (error) {
-        if (error instanceof Refusal || performance.now() > deadline) throw error;
+        const answer = await fetch(`${this.url}?${new URLSearchParams(parameters)}`, {method: "POST", body, headers, signal: AbortSignal.timeout(attemptMs)});
+        outcome = await fields(answer);
+        if (outcome.verdict === "accepted") return outcome;
+        tookNothing = outcome.verdict ? outcome.verdict === "refused" : answer.status >= 400 && answer.status < 500;
+        if (answer.headers.has("Retry-After") || !outcome.verdict && mayPass(answer)) throw new Error(outcome.reason);
+      } catch (/** @type {any} */ error) {
+        inDoubt ||= !tookNothing && error.cause?.code !== "ECONNREFUSED";
+        if (performance.now() > deadline) throw error;
+        continue;
       }
+      throw tookNothing && !inDoubt ? new Refusal(outcome) : new Error(`not known whether accepted: ${outcome.reason}`);
     }
   }
 
@@ -96,6 +103,18 @@ export class Client {
 /** @returns {Promise<void>} */
 const pause = () => new Promise(resolve => setTimeout(resolve, retryMs));
 
+/** @param {Response} answer */
+const mayPass = answer => answer.status >= 500 || [408, 429].includes(answer.status);
+
+/**
+ * @param {Response} answer
+ * @returns {Promise<any>}
+ */
+async function fields(answer) {
+  const found = await answer.json().catch(() => null);
+  return found?.verdict || found?.reason ? found : {reason: `the answer was ${answer.status}`}; // as from a proxy
+}
+
 /**
  * Yields the kind and data of one connection's events, or of its refusal. An EventSource could neither read that nor send a token.
  * @param {string} url
@@ -112,8 +131,8 @@ async function* events(url, headers) {
   try {
     const answer = await inTime(fetch(url, {headers, signal: connection.signal}));
     if (!answer.ok || !answer.body) {
-      const problem = await inTime(answer.json()).catch(() => ({reason: `the answer was ${answer.status}`}));
-      yield [problem.kind ?? (answer.status < 500 ? "refused" : "busy"), problem];
+      const problem = await inTime(fields(answer));
+      yield [problem.kind ?? (mayPass(answer) ? "busy" : "refused"), problem];
       return;
     }
     const reader = answer.body.pipeThrough(new TextDecoderStream()).getReader();

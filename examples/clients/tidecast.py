@@ -3,7 +3,8 @@ import json
 import time
 from contextlib import closing, contextmanager
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from typing import Any, Iterator, Optional
+from io import BytesIO
+from typing import Any, Iterator
 from urllib.parse import urlencode, urlsplit
 
 Fields = dict[str, Any]  # docs/openapi.yaml lists them
@@ -31,18 +32,24 @@ class Client:
         """Publishes once, however many attempts that takes. After any error but a Refusal, call it again with the same key."""
         if not key.strip():
             raise ValueError("the key is empty, so a second attempt could publish twice")
-        deadline = time.monotonic() + patience_s
+        deadline, in_doubt = time.monotonic() + patience_s, False
         while True:
+            took_nothing = False
             try:
                 with self._ask("POST", parameters, {"Idempotency-Key": key}, body) as answer:
                     outcome = _fields(answer)
-                    if answer.status == 200:
-                        return outcome
-                    raise ConnectionError(outcome["reason"]) if answer.getheader("Retry-After") else Refusal(outcome)
-            except (OSError, HTTPException):
+                if outcome.get("verdict") == "accepted":
+                    return outcome
+                took_nothing = outcome.get("verdict", "refused" if 400 <= answer.status < 500 else "unknown") == "refused"
+                if answer.getheader("Retry-After") or "verdict" not in outcome and _may_pass(answer):
+                    raise ConnectionError(outcome["reason"])
+            except (OSError, HTTPException) as error:
+                in_doubt = in_doubt or not (took_nothing or isinstance(error, ConnectionRefusedError))
                 if time.monotonic() > deadline:
                     raise
-            time.sleep(RETRY_S)
+                time.sleep(RETRY_S)
+            else:
+                raise Refusal(outcome) if took_nothing and not in_doubt else ConnectionError("not known whether accepted: " + outcome["reason"])
 
     def follow(self, cursor: str = "0", **parameters: str) -> Iterator[Fields]:
         """Yields what comes after a cursor, or after "latest", for ever.
@@ -51,7 +58,7 @@ class Client:
 
         update   Apply it. One that is "recovered" may be older than updates that came before it.
         branch   Undo every update whose number is above its "seq".
-        place    A reader from "latest" starts here.
+        place    A reader from "latest" starts here, or one of a subject has got here.
         waiting  Nothing can be read just now, for its "reason". The client keeps trying.
         """
         while True:
@@ -74,7 +81,7 @@ class Client:
         with self._ask("GET", parameters, {}) as answer:
             if answer.status != 200:
                 problem = _fields(answer)
-                yield problem.get("kind", "refused" if answer.status < 500 else "busy"), problem
+                yield problem.get("kind", "busy" if _may_pass(answer) else "refused"), problem
                 return
             block: dict[bytes, bytes] = {}
             for line in answer:
@@ -86,15 +93,23 @@ class Client:
                     block = {}
 
     @contextmanager
-    def _ask(self, method: str, parameters: dict[str, str], headers: dict[str, str], body: Optional[bytes] = None) -> Iterator[HTTPResponse]:
+    def _ask(self, method: str, parameters: dict[str, str], headers: dict[str, str], body: bytes = b"") -> Iterator[HTTPResponse]:
         connect = HTTPSConnection if self._url.scheme == "https" else HTTPConnection
         with closing(connect(self._url.netloc, timeout=SILENCE_S)) as connection:
-            connection.request(method, f"{self._url.path.rstrip('/')}/v1/updates?{urlencode(parameters)}", body, self._headers | headers)
+            # A file is sent in pieces, so the timeout is for silence and not for the whole of a slow upload.
+            connection.request(method, f"{self._url.path.rstrip('/')}/v1/updates?{urlencode(parameters)}", BytesIO(body),
+                               self._headers | headers | {"Content-Length": str(len(body))})
             with connection.getresponse() as answer:
                 yield answer
 
 
+def _may_pass(answer: HTTPResponse) -> bool:
+    return answer.status >= 500 or answer.status in (408, 429)
+
+
 def _fields(answer: HTTPResponse) -> Fields:
-    if answer.getheader("Content-Type") != "application/json":  # as from a proxy
-        return {"reason": f"the answer was {answer.status}"}
-    return dict(json.load(answer))
+    try:
+        fields = dict(json.load(answer))
+    except (ValueError, TypeError):
+        fields = {}
+    return fields if "verdict" in fields or "reason" in fields else {"reason": f"the answer was {answer.status}"}  # as from a proxy

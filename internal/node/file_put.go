@@ -65,6 +65,10 @@ func (u Upload) Check() error {
 	return CheckFileName(u.Name)
 }
 
+// OnlyLastPartIsLeft reports that, with so many bytes accepted, the post reads the end of the content. It does so no sooner, so that
+// a source which has changed meanwhile can still fail the put.
+func (u Upload) OnlyLastPartIsLeft(accepted int64) bool { return u.Size-accepted <= files.PartSize }
+
 func (n *Node) PutFile(ctx context.Context, upload Upload) (File, error) {
 	if err := upload.Check(); err != nil {
 		return File{}, err
@@ -126,11 +130,12 @@ func (p *putting) advance(ctx context.Context) error {
 	running := n.turn(func(now time.Duration) {
 		give()
 		due := p.put.Step(now, n.core.Ledger())
-		if p.seen, answered = p.put.Progress, p.answered.next(); due == control.Never || p.seen.Accepted > before {
+		if p.seen, answered = p.put.Progress, p.answered.next(); due == control.Never && p.seen.Outcome.RetryAfter == 0 || p.seen.Accepted > before {
 			p.goingAt = now
 		}
 		wait, stuck = min(due-now, time.Second), now-p.goingAt
-		p.hasRoom = p.put.HasRoom() && p.Content != nil
+		endWaits := p.read < p.Size && p.OnlyLastPartIsLeft(p.read) && p.seen.Accepted < p.read
+		p.hasRoom = p.put.HasRoom() && p.Content != nil && !endWaits
 	})
 	if p.Progress != nil {
 		p.Progress(p.seen.Accepted)

@@ -140,7 +140,7 @@ func TestASurveyPrefersTheLaterPostAndRefusesTwoSites(t *testing.T) {
 		t.Error("it took two sites for one")
 	}
 	for lastTerm, awaited := range []bool{false, true} {
-		if nodes[1].contact.term.Store(uint32(lastTerm)); nodes.isSettled([]*answer{old, nil}) == awaited {
+		if nodes[1].contact.term.Store(uint32(lastTerm)); nodes.isSettled([]*answer{old, nil}, askGap) == awaited {
 			t.Errorf("a silent node that was last in term %d is awaited: %t", lastTerm, !awaited)
 		}
 	}

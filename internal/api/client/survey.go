@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -12,8 +13,10 @@ import (
 )
 
 const (
-	// SurveyTime is the longest that a survey waits for a node.
+	// SurveyTime is the longest that a survey waits for a node which has never answered, once another is the post.
 	SurveyTime = 2 * time.Second
+	// longestSurvey is for a node that is needed: a connection and then an answer, each as slow as a call may be.
+	longestSurvey = 2 * callTime
 	// askGap is how often a node is asked whether it has become the post, while somebody waits for one.
 	askGap = 200 * time.Millisecond
 )
@@ -55,7 +58,7 @@ func (n Nodes) Survey(ctx context.Context) (Survey, error) {
 	}
 	again := time.NewTicker(askGap)
 	defer again.Stop()
-	for hasWaited := false; slices.Contains(latest, nil) && (!hasWaited || !n.isSettled(latest)); {
+	for began := time.Now(); slices.Contains(latest, nil) && !n.isSettled(latest, time.Since(began)); {
 		select {
 		case a := <-answers:
 			latest[a.node], idle = &a, append(idle, a.node)
@@ -63,7 +66,7 @@ func (n Nodes) Survey(ctx context.Context) (Survey, error) {
 			for _, i := range idle {
 				go n[i].answerInto(ctx, i, answers)
 			}
-			hasWaited, idle = true, nil
+			idle = nil
 		case <-ctx.Done():
 			return Survey{Failures: []error{n[0].unreachable(ctx, nil)}}, nil
 		}
@@ -89,19 +92,20 @@ func (n Nodes) seek(ctx context.Context, waited time.Duration) (Survey, error) {
 
 // answerInto outlives its survey, so that the next one waits for a node that is merely slow.
 func (c *Client) answerInto(ctx context.Context, node int, answers chan<- answer) {
-	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), SurveyTime, silentFor(SurveyTime))
+	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), longestSurvey, silentFor(longestSurvey))
 	defer cancel()
-	status, err := c.Status(ctx)
+	var status tidecast.Status
+	err := c.await(ctx, http.MethodGet, "/v1/status", nil, &status)
 	c.contact.term.Store(status.Term)
 	answers <- answer{node, status, err}
 }
 
-func (n Nodes) isSettled(latest []*answer) bool {
+func (n Nodes) isSettled(latest []*answer, waited time.Duration) bool {
 	var accepting, awaited uint32 // terms
 	for i, a := range latest {
 		if a == nil {
 			awaited = max(awaited, n[i].contact.term.Load())
-		} else if a.status.Accepting {
+		} else if a.status.Accepting && waited >= askGap || a.status.Role == "post" && waited >= SurveyTime {
 			accepting = max(accepting, a.status.Term)
 		}
 	}

@@ -111,11 +111,11 @@ func (d *door) turnAway(connection net.Conn) {
 	_ = connection.Close()
 }
 
-// keepRoomForUrgent refuses other requests before they hold every connection.
+// keepRoomForUrgent refuses other requests before they hold every connection. An order needs the status to find the post.
 func (d *door) keepRoomForUrgent(next http.Handler) http.HandlerFunc {
 	most := int64(d.connections - d.connections/urgentPart)
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !isUrgent(r) {
+		if !isUrgent(r) && r.URL.Path != "/v1/status" {
 			defer d.serving.Add(-1)
 			if d.serving.Add(1) > most {
 				refuseUnread(w, r, fmt.Errorf("%w with its limit of %d requests at once", errBusy, most))

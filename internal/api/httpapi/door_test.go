@@ -60,8 +60,11 @@ func TestADoorKeepsRoomForUrgentRequests(t *testing.T) {
 	}
 	// Each request stays open while the next is made.
 	handler = d.keepRoomForUrgent(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if served++; !isUrgent(r) && ask("/") == http.StatusServiceUnavailable && ask("/?urgent=true") != http.StatusOK {
-			t.Error("the urgent request was refused")
+		if r.URL.Path == "/v1/status" {
+			return
+		}
+		if served++; !isUrgent(r) && ask("/") == http.StatusServiceUnavailable && (ask("/?urgent=true") != http.StatusOK || ask("/v1/status") != http.StatusOK) {
+			t.Error("the urgent request was refused, or the one by which it finds the post")
 		}
 	}))
 	if ask("/"); served != d.connections-1 || d.serving.Load() != 0 {

@@ -3,8 +3,10 @@ package httpapi
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -15,6 +17,8 @@ import (
 
 // progressGap is the least time between the lines of a put's progress.
 const progressGap = 200 * time.Millisecond
+
+var emptyTail = regexp.MustCompile(`([=,]\s*)-\s*0+\b`)
 
 func (s *Server) listFiles(w http.ResponseWriter, r *http.Request) {
 	if !s.admitReader(w, r, false, tidecast.Cursor{}) {
@@ -59,6 +63,12 @@ func (s *Server) getFile(w http.ResponseWriter, r *http.Request, name string) {
 	// A file must never run as a page of this origin.
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Disposition", "attachment")
+	// net/http would answer a range of no bytes with one that ends before it starts.
+	if file.Size == 0 {
+		r.Header.Del("Range")
+	} else if ranges := r.Header.Get("Range"); ranges != "" {
+		r.Header.Set("Range", emptyTail.ReplaceAllString(ranges, fmt.Sprintf("${1}%d-", file.Size)))
+	}
 	// With no date, a client that resumes cannot take two versions of the same second for one.
 	d := &download{ResponseWriter: w, ReadSeeker: file}
 	http.ServeContent(d, r, "", time.Time{}, d)
@@ -128,7 +138,7 @@ func (s *Server) putWithProgress(w http.ResponseWriter, r *http.Request, upload 
 		_, _, toldAt = json.NewEncoder(w).Encode(last), http.NewResponseController(w).Flush(), time.Now()
 	}
 	upload.Progress = func(accepted int64) {
-		if last.Accepted = accepted; time.Since(toldAt) >= progressGap {
+		if last.Accepted = accepted; time.Since(toldAt) >= progressGap || upload.Size > 0 && upload.OnlyLastPartIsLeft(accepted) {
 			tell()
 		}
 	}

@@ -63,6 +63,9 @@ func TestFilesOverHTTP(t *testing.T) {
 
 	answers(post, "PUT /v1/files/empty", "", 200, `"size":0`)
 	answers(post, "GET /v1/files/empty", "", 200, "")
+	answers(post, "GET /v1/files/empty", "", 200, "", "Range", "bytes=-100")
+	answers(post, "GET "+path, "", 416, "", "Range", "bytes=-0")
+	answers(post, "GET "+path, "", 206, content[99_995:], "Range", "bytes=-05")
 	answers(post, "GET /v1/files/emp", "", 404, "no_file")
 	answers(post, "PUT /v1/files/a/b", "x", 400, "slash")
 	answers(post, "PUT /v1/files/a%0Ab", "x", 400, "control")

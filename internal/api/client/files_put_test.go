@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/api/client"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func TestAFileThatGrowsDuringItsPutIsNotPut(t *testing.T) {
+	t.Parallel()
+	post, ctx := meshtest.Start(t, 3).Nodes[0], meshtest.Context(t)
+	file, err := os.Create(filepath.Join(t.TempDir(), "map"))
+	if _, writeErr := file.Write(meshtest.Noise(1, 100_000)); errors.Join(err, writeErr) != nil {
+		t.Fatal(err, writeErr)
+	}
+	grow := sync.OnceValues(func() (int, error) { return file.WriteString("more") })
+	_, err = client.Nodes{client.New(post.HTTP, "")}.PutFile(ctx, client.Upload{Name: "map", Content: file, Size: 100_000, Progress: func(accepted int64) {
+		if accepted > 0 {
+			_, _ = grow()
+		}
+	}})
+	if listed, listErr := post.Files(ctx); err == nil || !strings.Contains(err.Error(), "still being written") || len(listed) > 0 || errors.Join(listErr, file.Close()) != nil {
+		t.Errorf("it gave %v, and the post lists %v: %v", err, listed, listErr)
+	}
+}
+
+func postThat(t *testing.T, status string, put http.HandlerFunc) client.Nodes {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, status) })
+	routes.HandleFunc("/v1/files/", func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("Content-Type", apiwire.OutcomeLines)
+		put(w, r)
+	})
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+	return client.Nodes{client.New(server.Listener.Addr().String(), "")}
+}
+
+func TestAPutsPatienceIsForTimeWithNoWorkingPost(t *testing.T) {
+	t.Parallel()
+	upload := client.Upload{Name: "plan", Content: bytes.NewReader([]byte("x")), Size: 1, Patience: 50 * time.Millisecond}
+	cutOff := postThat(t, `{"role":"post","reason":"fewer than two"}`, func(w http.ResponseWriter, r *http.Request) {
+		for ; r.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			_, _ = io.WriteString(w, "{}\n")
+			_ = http.NewResponseController(w).Flush()
+		}
+	})
+	if _, err := cutOff.PutFile(meshtest.Context(t), upload); err == nil || !strings.Contains(err.Error(), "fewer than two") {
+		t.Errorf("at a post that is cut off: %v", err)
+	}
+	var attempts atomic.Int64
+	busy := postThat(t, `{"role":"post","accepting":true}`, func(w http.ResponseWriter, _ *http.Request) {
+		answer := `{"failure":{"verdict":"refused","reason":"at most 8 files","retry_after_s":1}}`
+		if attempts.Add(1) > 2 {
+			answer = `{"file":{"name":"plan"}}`
+		}
+		_, _ = io.WriteString(w, answer)
+	})
+	if _, err := busy.PutFile(meshtest.Context(t), upload); err != nil {
+		t.Errorf("at a post that has other files to put: %v", err)
+	}
+}
