@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -17,13 +16,8 @@ func addLabelFlags(cmd *cobra.Command, l *tidecast.Labelling) {
 	flags.DurationVar(&l.Expires, "expires", 0, "take each subject out of the state after this long with no newer update, such as 10m")
 }
 
-// chooseLabels refuses at once what no input could make right. An empty flag is often a variable that was never set.
+// chooseLabels refuses at once what no input could make right.
 func (o *publishOptions) chooseLabels(cmd *cobra.Command, args []string) (err error) {
-	for _, name := range []string{"subject", "subject-from"} {
-		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
-			return fmt.Errorf("--%s is empty", name)
-		}
-	}
 	switch l := o.labelling; {
 	case cmd.Flags().Changed("expires") && l.Expires <= 0:
 		return errors.New("--expires must be above zero")

@@ -49,13 +49,17 @@ func awaitLine(t *testing.T, cmd *exec.Cmd, open func() (io.ReadCloser, error), 
 func TestMistypedCommandsNameTheCause(t *testing.T) {
 	utf16 := saveFile(t, "\xff\xfe"+strings.Repeat("a\x00", 20))
 	for args, want := range map[string]string{
-		"export site/post":                   "missing; usage: tidecast export FOLDER DESTINATION",
-		"site revoke Boat 5":                 `"5" is one argument too many`,
-		"node absent --quota 1,5GB":          "no comma",
-		"import absent stick --quota 20":     "40MB or more",
-		"node absent --max-links 0":          "1 or more",
-		"node absent --token-file " + utf16:  "one line of ASCII",
-		"subscribe --node 127.0.0.1:9999999": "not a host[:port]",
+		"export site/post":                               "missing; usage: tidecast export FOLDER DESTINATION",
+		"site revoke Boat 5":                             `"5" is one argument too many`,
+		"node absent --quota 1,5GB":                      "no comma",
+		"import absent stick --quota 20":                 "40MB or more",
+		"node absent --max-links 0":                      "1 or more",
+		"node absent --token-file " + utf16:              "one line of ASCII",
+		"subscribe --node 127.0.0.1:9999999":             "not a host[:port]",
+		"publish --key= --node :0 text":                  "--key is empty",
+		"site list --dir=":                               "--dir is empty",
+		"node absent --peer=":                            "--peer is empty",
+		"publish --subject a --subject b --node :0 text": "only once",
 	} {
 		root := newRootCommand()
 		root.SetArgs(strings.Fields(args))

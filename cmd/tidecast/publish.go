@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
@@ -269,6 +270,9 @@ func readUpdateFile(source io.Reader, path string) ([]byte, error) {
 // hintAtHyphens is for a command whose argument, such as a negative number, may look like a flag.
 func hintAtHyphens(cmd *cobra.Command, argument string) {
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		if errors.As(err, new(*pflag.InvalidValueError)) {
+			return err
+		}
 		return fmt.Errorf("%w (put -- before %s that starts with a hyphen)", err, argument)
 	})
 }

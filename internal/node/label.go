@@ -132,6 +132,9 @@ func (l Labelling) Of(body []byte) (Label, error) {
 	if name == "" {
 		return Label{}, fmt.Errorf("the update %.60q has no text or number in a field %q for its subject", body, l.SubjectFrom)
 	}
+	if strings.ContainsRune(name, utf8.RuneError) { // in place of any bad byte, so that different names would share one subject
+		return Label{}, fmt.Errorf("the field %q of the update %.60q is not UTF-8 text: save or send it as UTF-8", l.SubjectFrom, body)
+	}
 	l.Subject += name
 	return l.Label, l.Check(len(body))
 }
