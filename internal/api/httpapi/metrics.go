@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"strings"
@@ -32,12 +33,17 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	var labels prometheus.Labels
+	// One repeat would fail the whole scrape. A restarted peer may hold two links for a moment, and two revoked members may share a name.
+	added := map[string]bool{}
 	add := func(name, help string, value float64) {
 		kind := prometheus.GaugeValue
 		if strings.HasSuffix(name, "_total") {
 			kind = prometheus.CounterValue
 		}
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidecast_"+name, help, nil, labels), kind, value)
+		if series := fmt.Sprint(name, labels); !added[series] {
+			added[series] = true
+			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidecast_"+name, help, nil, labels), kind, value)
+		}
 	}
 	add("delivered_updates", "The number of the last update that can be read here.", float64(s.Delivered))
 	add("stale_seconds", "Time since this node last knew that it had all that the post had accepted.", s.Stale)
@@ -117,12 +123,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 
-	listed := map[string]bool{} // a restarted peer may hold two links for a moment
 	for _, link := range s.Links {
-		if listed[link.Peer] {
-			continue
-		}
-		listed[link.Peer], labels = true, prometheus.Labels{"peer": link.Peer}
+		labels = prometheus.Labels{"peer": link.Peer}
 		add("link_send_rate_frames_per_second", "Frames that can get through to the peer.", link.SendRate)
 		add("link_useful_packets_per_second", "Packets from the peer that were new here.", link.UsefulIn)
 		add("link_round_trip_seconds", "The link's round trip.", link.RoundTrip)

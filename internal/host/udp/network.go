@@ -203,7 +203,8 @@ func (d *driver) trouble(now time.Duration) (all []string) {
 		all = append(all, "cannot "+d.lastRefusal.Error())
 	}
 	if len(d.sightings) > 0 && now-d.shutOutSince > shutOutTime {
-		all = append(all, "other nodes answer, but none has taken a link, as when all theirs are in use: name more nodes with --peer, or raise their --max-links")
+		all = append(all, "other nodes are heard, but none has taken a link. Either they do not hear this one: check their firewalls. "+
+			"Or all their links are in use: name more nodes with --peer, or raise their --max-links")
 	}
 	all = append(all, d.lan.filterTrouble(len(d.sightings) > 0)...)
 	if d.discovery == nil || len(d.sightings) > 0 {

@@ -25,7 +25,8 @@ func TestPeersThatNoLookupCouldMendAreRefused(t *testing.T) {
 
 func TestANodeThatIsAnsweredAndGetsNoLinkSaysSo(t *testing.T) {
 	d := &driver{Radio: &Radio{sightings: make([]radio.Sighting, 1)}, Socket: new(Socket)}
-	if early, late := d.trouble(time.Second), d.trouble(time.Minute); early != nil || len(late) != 1 || !strings.Contains(late[0], "none has taken a link") {
+	if early, late := d.trouble(time.Second), d.trouble(time.Minute); early != nil || len(late) != 1 || !strings.Contains(late[0], "none has taken a link") ||
+		strings.Contains(late[0], "answer") || !strings.Contains(late[0], "firewall") {
 		t.Errorf("it says %q, and then %q", early, late)
 	}
 }

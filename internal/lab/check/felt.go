@@ -58,7 +58,7 @@ func (j *judge) felt() *Felt {
 	if ages = slices.DeleteFunc(ages, func(ofOne []time.Duration) bool { return ofOne == nil }); len(ages) == 0 {
 		return nil
 	}
-	felt := &Felt{PauseS: up(longestPause(rows, until).Seconds())}
+	felt := &Felt{PauseS: up(longestPause(rows, j.run.Updates, until).Seconds())}
 	for _, ofOne := range ages {
 		slices.Sort(ofOne)
 		at := func(share float64) float64 { return up(ofOne[int(share*float64(len(ofOne)-1))].Seconds()) }
@@ -109,11 +109,19 @@ func (j *judge) lastReturns() []time.Duration {
 	return back
 }
 
-func longestPause(rows []record.Accepted, until time.Duration) (longest time.Duration) {
+// longestPause also counts one that has not ended by until.
+func longestPause(rows []record.Accepted, offers []record.Update, until time.Duration) (longest time.Duration) {
 	rows = slices.SortedStableFunc(slices.Values(rows), func(a, b record.Accepted) int { return cmp.Compare(a.At, b.At) })
+	unaccepted := record.Accepted{Offered: until, At: until}
+	for _, offer := range offers {
+		if offer.Offered > rows[len(rows)-1].Offered {
+			unaccepted.Offered = min(unaccepted.Offered, offer.Offered)
+		}
+	}
+	rows = append(rows, unaccepted)
 	for i, row := range rows[1:] {
-		if feltFrom <= row.At && row.At <= until {
-			longest = max(longest, row.At-max(row.Offered, rows[i].At))
+		if feltFrom <= row.At {
+			longest = max(longest, min(row.At, until)-max(row.Offered, rows[i].At))
 		}
 	}
 	return longest

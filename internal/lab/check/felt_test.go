@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"tidecast/internal/lab/record"
 )
 
 func TestStalenessIsThatOfTheWorstTabletThatStayed(t *testing.T) {
@@ -40,5 +42,15 @@ func TestATabletIsNotStaleWhenNothingIsOffered(t *testing.T) {
 func TestALoadThatIsFlatOutHasNoStaleness(t *testing.T) {
 	if felt := newStory(t, twoBridges+flatOut, 100).judge().Felt; felt != nil {
 		t.Errorf("got %+v", felt)
+	}
+}
+
+func TestAPauseThatOutlastsTheLoadIsCounted(t *testing.T) {
+	before := []record.Accepted{{Offered: 39 * sec, At: 39 * sec}, {Offered: 40 * sec, At: 40 * sec}}
+	offers := []record.Update{{Offered: 39 * sec}, {Offered: 40 * sec}, {Offered: 41 * sec}}
+	for _, rows := range [][]record.Accepted{before, append(before, record.Accepted{Offered: 41 * sec, At: 125 * sec})} {
+		if pause := longestPause(rows, offers, 120*sec); pause != 79*sec {
+			t.Errorf("with %d accepted, the pause is %v", len(rows), pause)
+		}
 	}
 }

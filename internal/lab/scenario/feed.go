@@ -3,9 +3,11 @@ package scenario
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/json"
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 
 	"tidecast/internal/base/bounded"
 	"tidecast/internal/base/packet"
@@ -86,9 +88,10 @@ func (f *Feed) Open() error {
 		return fmt.Errorf("%s unzips to more than the limit of %d MiB", f.Name, MaxFeedBytes>>20)
 	}
 	var lines [][]byte
-	number := 0
-	for line := range bytes.Lines(bytes.TrimPrefix(text, []byte("\ufeff"))) {
-		if number, line = number+1, bytes.TrimRight(line, "\r\n"); len(line) > packet.MaxUpdate {
+	for rest := bytes.TrimPrefix(text, []byte("\ufeff")); len(rest) > 0; {
+		var line []byte
+		if line, rest = cutUpdate(rest); len(line) > packet.MaxUpdate {
+			number := bytes.Count(text[:len(text)-len(rest)-1], []byte("\n")) + 1
 			return fmt.Errorf("%s: line %d is %d bytes, and the limit for an update is %d", f.Name, number, len(line), packet.MaxUpdate)
 		}
 		if len(bytes.TrimSpace(line)) > 0 {
@@ -99,6 +102,25 @@ func (f *Feed) Open() error {
 		return fmt.Errorf("%s has no updates", f.Name)
 	}
 	return nil
+}
+
+// cutUpdate takes a line, or JSON that is spread over several. A line of `tidecast subscribe --json` stands for the update in it.
+func cutUpdate(text []byte) (update, rest []byte) {
+	var value json.RawMessage
+	if bytes.IndexByte([]byte("{["), text[0]) >= 0 {
+		_ = json.NewDecoder(bytes.NewReader(text)).Decode(&value) // what is not JSON is a line
+	}
+	end, rest, _ := bytes.Cut(text[len(value):], []byte("\n"))
+	var printed struct {
+		Seq    uint64
+		Cursor string
+		Text   string
+		Base64 []byte
+	}
+	if json.Unmarshal(value, &printed) == nil && strings.HasPrefix(printed.Cursor, fmt.Sprint(printed.Seq, "@")) {
+		return append(printed.Base64, printed.Text...), rest
+	}
+	return bytes.TrimRight(text[:len(value)+len(end)], "\r"), rest
 }
 
 // Packets is what the updates of an open file make, once through, when every packet is filled.
