@@ -183,6 +183,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Knowing that one is current](knowing-that-one-is-current.md) | Date each word from the post by the node's own clock. | A tablet that is cut off knows it, with no clocks that agree |
 | [The age of news](the-age-of-news.md) | Relays add up the age of the post's word, and neighbours say who is silent. | No node claims to be fresher than it is, at 100 hops |
 | [Finding the post](finding-the-post.md) | While a stream is stalled, ask the other nodes, and move on the word of a later term. | A client follows a takeover in under 0.3 s, even past a frozen post |
+| [Which failures are final](which-failures-are-final.md) | Only a refusal with no attempt in doubt. Patience is time with no working post. | Round trips of up to 5 s, where 1 s was the limit |
+| [Who moves a reader's cursor](who-moves-a-cursor.md) | Only the node, in that reader's own stream. | Four cases of lost or repeated updates ended. |
 | [Following a log](following-a-log.md) | Know files by their text, save a position, and ask the post what came after it. | Any ordinary rotation, and under 1% of a core when idle |
 | [Web apps and clients](web-apps-and-clients.md) | Let in exact origins only, and compare a hand-kept OpenAPI file with the server. | A page, Python and JavaScript can publish and read. The clients follow a cursor through a branch. |
 

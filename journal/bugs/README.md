@@ -55,7 +55,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 744
+## Fixed: 768
 
 | Kind | Bug |
 | --- | --- |
@@ -82,8 +82,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [An export under a void mark was empty](export-under-a-void-mark-leaves-out-the-whole-stream.md) |
 | loss | [After a failing disk, new equal readings were taken for repeats](failed-spool-takes-readings-for-repeats.md) |
 | loss | [A fenced post with no panel in reach keeps its branch to itself](fenced-side-with-no-panel-keeps-its-branch.md) |
+| loss | [One reader's hole was given to the next, which skipped all before it](filtered-reader-skips-all-before-a-hole.md) |
 | loss | [A restart made a post forget whom its promotion had gone without](final-export-after-a-promotion-lacks-accepted-updates.md) |
 | loss | [The final export passed while a branch was still coming back](final-export-during-a-rescue-passes-every-check.md) |
+| loss | [The final record gave no file back, and had no subjects](final-record-gives-no-file-back.md) |
 | loss | [Reads that fail now and then erase part of a branch](flaky-reads-erase-part-of-a-branch.md) |
 | loss | [A flipped bit in a branch's last packet lost its whole batch](flipped-bit-in-a-branchs-last-packet.md) |
 | loss | [One flipped bit lost a whole spool, moved a marker, or crashed every start](flipped-bit-loses-whole-spool.md) |
@@ -152,6 +154,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A folder that came back with a long backlog misread another bridge's offers](returning-folder-misreads-anothers-offers.md) |
 | loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |
 | loss | [A revocation ended the debt of a branch that an earlier release had shelved](revocation-ends-the-debt-of-a-branch-shelved-before-the-upgrade.md) |
+| loss | [A revoked spare drew the publishers, or blocked them](revoked-spare-blocks-the-publishers.md) |
 | loss | [Revoking the post made its successor forget the tablets that it had enrolled](revoking-the-post-forgets-late-tablets.md) |
 | loss | [Revoking through a tablet that had been off took accepted updates out of the stream](revoking-through-a-stale-tablet-undoes-accepted-updates.md) |
 | loss | [Revoking the post with an old `site.key` forgot the tablets that it lacks](revoking-with-the-backup-stick-forgets-late-tablets.md) |
@@ -181,6 +184,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A busy `cot-in` dropped what its sockets held three seconds after a stop](stop-drops-events-already-received.md) |
 | loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
+| loss | [`subscribe` skipped updates that it had only been about to print](subscribe-skips-what-it-never-printed.md) |
 | loss | [A tablet shed the last copy of 57 orders beside a bad packet](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md) |
 | loss | [Tablets shed a segment that the post had lost without knowing](tablets-shed-what-the-post-has-lost.md) |
 | loss | [Tablets that shed together left a segment at the post alone](tablets-that-shed-together-leave-one-copy.md) |
@@ -222,6 +226,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Republishing one member let in another who was dismissed](republishing-one-spare-lets-in-a-dismissed-thief.md) |
 | security | [`cot-out` could not take back a thief's events that it had served before its last start](restart-leaves-a-thiefs-events-in-atak.md) |
 | security | [`site revoke` said that it was done before the node had saved it](revocation-is-confirmed-before-it-is-saved.md) |
+| security | [`site revoke` went through the spare that it was revoking](revoke-goes-through-the-stolen-spare.md) |
 | security | [A revoked post's false positions stayed in ATAK for good](revoked-events-stay-in-atak.md) |
 | security | [A revoked post's key could by itself undo a term with no heir](revoked-key-alone-undoes-its-term.md) |
 | security | [A revoked post that was restarted could still add to the stream](revoked-post-goes-on-publishing.md) |
@@ -292,6 +297,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Degrees were taken for metres if the radio's table began at 0](degrees-are-taken-for-metres.md) |
 | wrong | [Tablets whose reports must go a longer way are Silent for a while](detour-calls-working-tablets-silent.md) |
 | wrong | [Eight trials broke a promise, and were not traced](eight-trials-are-untraced.md) |
+| wrong | [An empty or repeated flag was misread in silence](empty-or-repeated-flag-is-misread.md) |
 | wrong | [One expired reading doubled the backlog behind it](expired-reading-doubles-the-backlog.md) |
 | wrong | [An export from a card whose writes fail is short, and exits 0](export-from-a-failing-card-is-silently-short.md) |
 | wrong | [An export from a node on a read-only card was short, and did not say so](export-from-a-read-only-card-is-silently-short.md) |
@@ -301,6 +307,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a failover, numbers that nobody had delivered were called a branch](failover-calls-unaccepted-numbers-a-branch.md) |
 | wrong | [A far tablet of an idle site says that it was current later than it was](far-tablet-says-current-without-an-order.md) |
 | wrong | [A call with a 0, 0 point among its properties vanished at a restart](feature-vanishes-on-restart.md) |
+| wrong | [A file that grew during its put was put cut short](file-that-grows-is-put-cut-short.md) |
+| wrong | [A filtered subscriber crossed a branch with no notice](filtered-subscriber-crosses-a-branch-unknowingly.md) |
+| wrong | [A firewall was blamed on full links](firewall-is-blamed-on-full-links.md) |
 | wrong | [A takeover repeats the first readings after a change of topics or an upgrade](first-takeover-after-a-change-repeats-readings.md) |
 | wrong | [Under the load `max`, poor links lowered the target](flat-out-load-flatters-poor-links.md) |
 | wrong | [One flipped bit in the saved map moved a shelter 69 km](flipped-bit-in-state-moves-feature.md) |
@@ -318,6 +327,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post with a full disk was blamed for its rate](full-disk-is-blamed-on-the-mesh.md) |
 | wrong | [An update that was never sent was said to have no answer](full-window-is-blamed-on-admission.md) |
 | wrong | [A file whose last line was half written was refused for good](growing-file-is-refused-for-good.md) |
+| wrong | [A tablet was struck off and not revoked, and so was on no list](half-revoked-tablet-is-on-no-list.md) |
 | wrong | [A tablet said that it was current while the post could not read its disk](head-below-the-mark.md) |
 | wrong | [An older event replaced a newer one after a change of post](held-cancellation-clears-new-alert.md) |
 | wrong | [A holder warned for good of updates that were back in the stream](holder-counts-what-is-back.md) |
@@ -353,6 +363,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reader of the latest that reconnected before its first update got a backlog](latest-replays-old-updates.md) |
 | wrong | [A reader of the latest was moved on after it had been given its place](latest-skips-after-a-break.md) |
 | wrong | [Common EventSource clients lost their place, and skipped an update in silence](latest-skips-with-nodes-eventsource.md) |
+| wrong | [Names that were not UTF-8 shared one subject](latin1-ids-share-one-subject.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
 | wrong | [A long backlog comes twice in silence at a broker that allows no notes](long-backlog-with-no-seal-repeats.md) |
@@ -366,6 +377,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Under `--min-rate` the map jumped over orders, and said "Live"](map-says-live-past-an-order.md) |
 | wrong | [The map withdraws a true order that a thief had recovered](map-withdraws-what-a-thief-recovered.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
+| wrong | [`/metrics` failed for good once two revoked members shared a name](metrics-fail-for-good-after-a-revocation.md) |
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
 | wrong | [A unit's second alarm was taken for a repeat of one that had been dismissed](new-alarm-after-deleted-one-is-not-shown.md) |
@@ -393,9 +405,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bridge that woke from a pause stamped old readings as new](paused-bridge-moves-a-boat-back.md) |
 | wrong | [A bridge that woke from a pause published what its successor already had](paused-mqtt-bridge-repeats-old-readings.md) |
 | wrong | [A clean stop repeated up to 64 KB into a pipe](pipe-repeats-after-sigterm.md) |
+| wrong | [After a power cut, a pipe got thousands of updates again](pipe-repeats-thousands-after-a-power-cut.md) |
 | wrong | [The plan said that a site of two tablets could lose one](plan-forgets-the-three-disks.md) |
 | wrong | [A unit, a datum and a column of hemispheres were ignored](plan-ignores-a-hemisphere-column-and-a-unit.md) |
 | wrong | [The plan ignored a shared channel](plan-ignores-a-shared-channel.md) |
+| wrong | [The planner took each line of an update for an update](plan-is-too-thin-for-updates-of-several-lines.md) |
 | wrong | [Positions rounded to one decimal were planned for](plan-trusts-rounded-positions.md) |
 | wrong | [A reader was told of a hole that the post had only failed to read](post-calls-unread-packets-lost.md) |
 | wrong | [A post that was fetching its own newest updates said that it was current](post-that-refetches-says-it-is-current.md) |
@@ -408,6 +422,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`promote` did nothing at a post that was cut off and replaced](promote-says-a-fenced-post-needs-no-promotion.md) |
 | wrong | [`promote` said that every tablet had answered, when two had not](promote-says-every-tablet-has-answered.md) |
 | wrong | [A publisher is told to skip updates that a neighbour has, or that were never accepted](publisher-skips-what-a-neighbour-has.md) |
+| wrong | [The Python and JavaScript clients called a delivered order refused](python-client-gives-up-behind-nginx.md) |
 | wrong | [A message at QoS 0 passes the backlog of a topic that has been made urgent](qos0-swaps-a-moved-topic.md) |
 | wrong | [`read` failed for good over a thief's withheld updates](read-asks-to-import-a-thiefs-updates.md) |
 | wrong | [A read error made an export drop a stick's mark](read-error-makes-export-drop-a-sticks-mark.md) |
@@ -420,6 +435,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reading that comes in the middle of a switch of topics is published twice](reading-in-a-switch-comes-twice.md) |
 | wrong | [A true SOS that a stolen spare had accepted read WITHDRAWN, beside its second copy](real-sos-is-marked-withdrawn.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
+| wrong | [The record lost rows in a spreadsheet](record-loses-rows-in-a-spreadsheet.md) |
 | wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
 | wrong | [A refused report is published after a restart](refused-report-is-published-after-a-restart.md) |
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
@@ -479,6 +495,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A short fade of the post's links doubled a group's backlog](short-cut-doubles-a-groups-backlog.md) |
 | wrong | [An ATAK that froze for under 25 s was sent stale positions](short-freeze-gives-atak-stale-positions.md) |
 | wrong | [A short pause of one `cot-in` doubled a group's backlog](short-pause-doubles-a-groups-backlog.md) |
+| wrong | [The simulator left out a pause that outlasted the load](sim-calls-an-endless-pause-zero.md) |
 | wrong | [The simulator held a replaced post to an update that its successor had accepted](simulator-charged-an-update-to-the-wrong-post.md) |
 | wrong | [The simulator called a true status false, after a post had led for under a quarter of a second](simulator-misses-a-short-reign.md) |
 | wrong | [`site add` gave out a number that the post knew to be used](site-add-gives-a-number-the-post-knows-is-used.md) |
@@ -565,6 +582,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [An empty term kept dismissed updates from being republished](empty-term-keeps-dismissed-updates-out.md) |
 | hang | [A post whose reads had failed for a while doubted its log for good](failed-reads-leave-a-post-in-doubt.md) |
 | hang | [A reader of the state waited for ever for packets that had come](fetched-packets-never-proved.md) |
+| hang | [A post that was over a second away was taken for dead](follow-never-starts-over-a-satellite.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
 | hang | [A tablet whose disk had hung stood still when a split healed](hung-disk-freezes-a-holder.md) |
@@ -579,6 +597,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A post took its own old ballots for a rival](much-restarted-post-is-fenced-by-itself.md) |
 | hang | [A new site's post took its log for lost while its files failed to open](new-site-takes-its-log-for-lost.md) |
 | hang | [Eight or nine photos held up every order](nine-photos-hold-up-an-order.md) |
+| hang | [`file put` gave up at a working post, and never at one that was cut off](ninth-put-gives-up.md) |
 | hang | [A disk with no room for both copies of a branch stayed full for good](old-post-never-clears-its-branch.md) |
 | hang | [One unfinished photo kept every later block of a branch](one-unproven-update-keeps-a-whole-branch.md) |
 | hang | [A crew that heard deaf peers never bid for a place in the site](one-way-peers-keep-a-crew-out.md) |
@@ -611,6 +630,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
 | hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
+| hang | [A reader never turned from a proxy whose node was down](subscribe-never-turns-to-the-spare.md) |
 | hang | [A subscriber waited for ever behind a tunnel whose far end had died](subscriber-ignores-a-silent-tunnel.md) |
 | hang | [One line to a team held up an SOS for minutes](team-message-holds-up-an-sos.md) |
 | hang | [Making a topic urgent held up all orders while gauges kept sending](topic-made-urgent-holds-up-all-orders.md) |
@@ -649,6 +669,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The checker asked for a state and a report that no disk in reach still had](checker-asks-for-what-a-disk-has-lost.md) |
 | promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
 | promise | [The checker missed the death of a box that was back at once](checker-misses-a-box-that-is-back-at-once.md) |
+| promise | [The clients could not send a photo over a slow line](clients-cannot-send-a-photo-over-a-slow-line.md) |
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
 | promise | [A cluster's post refuses a publisher on another machine](cluster-publisher-is-refused-on-another-machine.md) |
 | promise | [After a restart, cot-out never said that an SOS had arrived](crew-is-never-told-that-its-sos-arrived.md) |
@@ -725,6 +746,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [One unreadable report refuses an SOS at every start](one-unreadable-report-refuses-an-sos-at-every-start.md) |
 | promise | [The only post could be revoked once any tablet's folder had been moved](only-post-is-revoked-if-a-tablets-folder-was-moved.md) |
 | promise | [The one spare could not be revoked once the post's folder had been moved](only-spare-cannot-be-revoked.md) |
+| promise | [An order never reached a busy post when spares were named](order-never-goes-when-spares-are-named.md) |
 | promise | [Orders waited up to 17 s behind a photo on a shaped link](order-waits-behind-a-photo.md) |
 | promise | [Other crews' alarms use up the room for an SOS](others-alarms-use-up-the-room-for-an-sos.md) |
 | promise | [Overlapping topics were widened into one that the broker refused](overlapping-topics-refused-by-broker.md) |
@@ -783,12 +805,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A stolen post's reports on a subject are dropped in silence](stolen-posts-reports-on-a-subject-are-not-sent-again.md) |
 | promise | [A reader of history that had stopped kept the live stream out for 10 s](stopped-reader-holds-the-link.md) |
 | promise | [On a far site, the first seconds of a storm could be over 5 s late](storms-start-late-on-far-sites.md) |
+| promise | [A reader of one subject went back to its last match at each break](subject-reader-starts-over-after-a-restart.md) |
 | promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |
 | promise | [`subscribe` exited at a node that had too many readers](subscribe-exits-at-a-busy-node.md) |
 | promise | [`subscribe` ended when its node restarted behind a proxy](subscribe-exits-behind-nginx.md) |
 | promise | [One step of a sweep held a node up for seconds](sweep-holds-the-loop-on-a-slow-disk.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
+| promise | [A range of no bytes got an answer that HTTP does not allow](tail-of-an-empty-file-has-a-broken-range.md) |
 | promise | [A test allowed for less than the spoilt clock can jump](test-misjudged-the-spoilt-clocks-jumps.md) |
 | promise | [A thief's flood kept the post from copying another member's withheld updates](thiefs-flood-crowds-out-another-members-copy.md) |
 | promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |
