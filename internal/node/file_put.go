@@ -65,10 +65,6 @@ func (u Upload) Check() error {
 	return CheckFileName(u.Name)
 }
 
-// OnlyLastPartIsLeft reports that, with so many bytes accepted, the post reads the end of the content. It does so no sooner, so that
-// a source which has changed meanwhile can still fail the put.
-func (u Upload) OnlyLastPartIsLeft(accepted int64) bool { return u.Size-accepted <= files.PartSize }
-
 func (n *Node) PutFile(ctx context.Context, upload Upload) (File, error) {
 	if err := upload.Check(); err != nil {
 		return File{}, err
@@ -134,7 +130,7 @@ func (p *putting) advance(ctx context.Context) error {
 			p.goingAt = now
 		}
 		wait, stuck = min(due-now, time.Second), now-p.goingAt
-		endWaits := p.read < p.Size && p.OnlyLastPartIsLeft(p.read) && p.seen.Accepted < p.read
+		endWaits := p.read < p.Size && files.OnlyLastPartIsLeft(p.Size, p.read) && p.seen.Accepted < p.read
 		p.hasRoom = p.put.HasRoom() && p.Content != nil && !endWaits
 	})
 	if p.Progress != nil {

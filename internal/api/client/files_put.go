@@ -17,6 +17,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/host/sleep"
+	"tidecast/internal/protocol/files"
 )
 
 // putSilence is how long a post may go without a word of a put's progress, which it gives each second.
@@ -134,7 +135,7 @@ func (c *Client) putFile(ctx context.Context, u Upload, query string, unchanged 
 	defer silent.Stop()
 	told := make(chan int64, 1)
 	body := guardedEnd{u.Content, u.Size, func() error {
-		awaitLastPart(ctx, tidecast.Upload{Size: u.Size}, told)
+		awaitLastPart(ctx, u.Size, told)
 		if err := unchanged(); err != nil {
 			stop(err)
 		}
@@ -168,8 +169,8 @@ func (c *Client) putFile(ctx context.Context, u Upload, query string, unchanged 
 	}
 }
 
-func awaitLastPart(ctx context.Context, upload tidecast.Upload, told <-chan int64) {
-	for accepted := int64(0); !upload.OnlyLastPartIsLeft(accepted); {
+func awaitLastPart(ctx context.Context, size int64, told <-chan int64) {
+	for accepted := int64(0); !files.OnlyLastPartIsLeft(size, accepted); {
 		select {
 		case accepted = <-told:
 		case <-time.After(proxySilence):

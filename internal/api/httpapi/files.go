@@ -13,6 +13,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/protocol/files"
 )
 
 // progressGap is the least time between the lines of a put's progress.
@@ -138,7 +139,7 @@ func (s *Server) putWithProgress(w http.ResponseWriter, r *http.Request, upload 
 		_, _, toldAt = json.NewEncoder(w).Encode(last), http.NewResponseController(w).Flush(), time.Now()
 	}
 	upload.Progress = func(accepted int64) {
-		if last.Accepted = accepted; time.Since(toldAt) >= progressGap || upload.Size > 0 && upload.OnlyLastPartIsLeft(accepted) {
+		if last.Accepted = accepted; time.Since(toldAt) >= progressGap || upload.Size > 0 && files.OnlyLastPartIsLeft(upload.Size, accepted) {
 			tell()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,7 +29,10 @@ func startMQTTSite(t *testing.T) mqttSite {
 
 // subscribe starts a bridge, and waits until it has subscribed.
 func (s mqttSite) subscribe(flags ...string) *process {
-	bridge := s.bridge("mqtt", append([]string{"--broker", s.broker.address}, flags...)...)
+	if !slices.Contains(flags, "--broker") {
+		flags = append([]string{"--broker", s.broker.address}, flags...)
+	}
+	bridge := s.bridge("mqtt", flags...)
 	bridge.await(`subscribed(,| in)`)
 	return bridge
 }
