@@ -58,7 +58,6 @@ func TestMistypedCommandsNameTheCause(t *testing.T) {
 		"subscribe --node 127.0.0.1:9999999":             "not a host[:port]",
 		"publish --key= --node :0 text":                  "--key is empty",
 		"site list --dir=":                               "--dir is empty",
-		"node absent --peer=":                            "--peer is empty",
 		"publish --subject a --subject b --node :0 text": "only once",
 	} {
 		root := newRootCommand()

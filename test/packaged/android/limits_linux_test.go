@@ -49,7 +49,7 @@ func TestAShiftWithinAndroidsLimits(t *testing.T) {
 		t.Fatalf("it may call statx: %s", output)
 	}
 	// No peer is listed, so the tablet must find the post without netlink.
-	newTablet(t, libraries).workAShift("0.0.0.0:7379", "--listen", ":0")
+	newTablet(t, libraries).workAShift("0.0.0.0:7379", ":0")
 }
 
 // raiseCards gives the machine, which has no way out, loopback and a card that hears its own broadcasts.

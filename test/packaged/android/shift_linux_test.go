@@ -29,19 +29,19 @@ func TestAShiftUnderTheShellsCore(t *testing.T) {
 	run(t, "", "go", "build", "-ldflags=-w", "-o", filepath.Join(a.libraries, "libtidecastmap.so"), "tidecast/cmd/tidecast-map")
 	post := porttest.Reserve(t)
 	a.set("peers", post)
-	a.workAShift(post, "--no-discovery", "--listen", "127.0.0.1:0")
+	a.workAShift(post, "127.0.0.1:0", "--no-discovery")
 }
 
-// workAShift gives every node the flags, and the post its address.
-func (a *tablet) workAShift(postAddress string, flags ...string) {
+// workAShift gives every node the flags, the post its address, and the rest theirs.
+func (a *tablet) workAShift(postAddress, address string, flags ...string) {
 	site, post := newSite(a.T, "Bööt 7", "relay"), porttest.Reserve(a.T)
-	for name, own := range map[string][]string{"post": {"--http", post, "--listen", postAddress}, "relay": {"--http", "127.0.0.1:0", "--peer", strings.Replace(postAddress, "0.0.0.0", "127.0.0.1", 1)}} {
+	for name, own := range map[string][]string{"post": {"--http", post, "--listen", postAddress}, "relay": {"--listen", address, "--http", "127.0.0.1:0", "--peer", strings.Replace(postAddress, "0.0.0.0", "127.0.0.1", 1)}} {
 		node := exec.Command(program, append(append([]string{"node", filepath.Join(site, name)}, flags...), own...)...)
 		node.Stderr = a.Output()
 		must(a.T, node.Start())
 		a.Cleanup(func() { _, _ = node.Process.Kill(), node.Wait() })
 	}
-	a.start(flags...)
+	a.start(append(flags, "--listen", address)...)
 	a.shows("status", "not enrolled")
 	a.offerKey(read(a.T, site, "bööt-7", "identity.key"))
 	a.shows("name", "Bööt 7")
