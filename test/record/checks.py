@@ -166,11 +166,11 @@ def receipts(r: Record) -> Verdicts:
 
 
 def fold(updates: list[Fields]) -> dict[str, Fields]:
-    """The update with the latest place for each subject. Crews' subjects go by another rule."""
+    """The last update of each subject that is not superseded. Crews' subjects go by another rule."""
     table: dict[str, Fields] = {}
     for u in updates:
-        if (subject := u.get("subject")) and not subject.startswith("crews/"):
-            table[subject] = max(u, table.get(subject, u), key=lambda v: place(v.get("origin", v["cursor"])))
+        if (subject := u.get("subject")) and not subject.startswith("crews/") and not u.get("superseded"):
+            table[subject] = u
     return table
 
 
@@ -178,10 +178,25 @@ def times(updates: Iterable[Fields]) -> Iterator[float]:
     return (seconds(u) for u in updates if not u.get("recovered"))
 
 
+def late_updates(r: Record) -> Verdicts:
+    """The nodes share a clock. A retry is as old as its first copy, so a later time alone proves nothing if a branch had that update too."""
+    table: dict[str, Fields] = {}
+    kept = {u["cursor"] for u in r.final}
+    stranded = {u["name"] for cursor, u in r.at_cursor.items() if cursor not in kept}
+    for u in r.final:
+        held = table.get(u.get("subject", ""))
+        if u.get("superseded"):
+            yield "state/exact", held is not None and seconds(held) >= seconds(u), ("superseded by an older one", u, held)
+        elif held and "origin" in u and held["name"] not in stranded:
+            yield "state/exact", seconds(u) >= seconds(held), ("replaced a newer one", u, held)
+        table |= fold([u])
+
+
 def state(r: Record) -> Verdicts:
     at_number = grouped(r.at_cursor.values(), "seq")
     kept = {u["cursor"] for u in r.final}
     standing = {place(cursor)[0] for cursor in kept} - {place(cursor)[0] for cursor in r.at_cursor.keys() - kept}
+    yield from late_updates(r)
     for e in r.of["state"]:
         yield "state/whole", not e["partial"], (e["node"], e["at"])
         seq = number(e["cursor"] or "0")

@@ -15,6 +15,8 @@ type Page struct {
 	Through uint64
 	// Partial says that the table was made across a hole.
 	Partial bool
+	// Holes is then a checksum of the packets that it lacked, or 0 if that is not known.
+	Holes uint32
 	// Entries are in the order of their subjects.
 	Entries []Entry
 	// Last says that the range runs on past every subject.
@@ -45,6 +47,12 @@ const (
 	pageEnd
 )
 
+// The flags of a head.
+const (
+	headPartial = 1 << iota
+	headHoles
+)
+
 // PageWriter makes one page, a packet at a time. Its packer must make no other packet until Stop.
 type PageWriter struct {
 	// Entries counts those that are whole. Done says that the end is too.
@@ -60,7 +68,11 @@ type PageWriter struct {
 // StartPage begins a page with that head. next gives each entry once the one before is whole, and false at the table's end.
 // If it is nil the page has an empty range.
 func (p *Packer) StartPage(head Page, next func() (Entry, bool)) *PageWriter {
-	body := append(binary.AppendUvarint([]byte{pageHead, flagIf(head.Partial, 1)}, head.Through), head.After...)
+	body := []byte{pageHead, flagIf(head.Partial, headPartial) | flagIf(head.Holes != 0, headHoles)}
+	if head.Holes != 0 {
+		body = binary.BigEndian.AppendUint32(body, head.Holes)
+	}
+	body = append(binary.AppendUvarint(body, head.Through), head.After...)
 	return &PageWriter{packer: p, next: next, body: Record{Publisher: pagePublisher, Counter: 1, Body: body}}
 }
 
@@ -133,7 +145,11 @@ func (page *Page) read(body []byte, first bool) bool {
 	case first != (kind == pageHead) || kind > pageEnd || page.Last:
 		return false
 	case kind == pageHead:
-		next.Partial, next.Through = in.fixed(1)&1 != 0, in.number()
+		flags := in.fixed(1)
+		if flags&headHoles != 0 {
+			next.Holes = uint32(in.fixed(4))
+		}
+		next.Partial, next.Through = flags&headPartial != 0, in.number()
 		next.After = string(in.rest)
 	case kind == pageEntry:
 		e, sound := ParseEntry(in.rest)

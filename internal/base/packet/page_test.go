@@ -9,7 +9,7 @@ import (
 )
 
 func testPage(entries int) Page {
-	page := Page{After: "gauges/", Through: 9000, Partial: entries%2 == 1, Last: true}
+	page := Page{After: "gauges/", Through: 9000, Partial: entries%2 == 1, Holes: uint32(entries % 2 * 0xabcdef), Last: true}
 	for i, r := range readings(0, entries) {
 		entry := Entry{Record: Record{Early: i%7 == 0, Body: r.Body, Urgent: i%9 == 0, Origin: Origin{Term{2, 9}, uint64(7 * i)}, Time: time.UnixMilli(int64(1_800_000_000_000 + i)).UTC()}}
 		if !entry.Early {
@@ -86,6 +86,7 @@ func TestAnUpdateGoesOnAfterAPageThatIsCutShort(t *testing.T) {
 
 func TestAStoredPageStillReads(t *testing.T) {
 	packets, want := storedPackets(t, "testdata/page10.txt"), testPage(101)
+	want.Holes = 0
 	for i := range want.Entries {
 		e := &want.Entries[i]
 		e.Early, e.Publisher, e.Counter = true, Publisher{}, 0

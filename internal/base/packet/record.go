@@ -151,7 +151,7 @@ func (u *Unpacker) Next(p *Packet) bool {
 		} else {
 			u.left = min(p.readHead(&u.in, piece), maxPieces-int(u.Seq-p.Before-1))
 		}
-		if p.isEarly() {
+		if p.IsEarly() {
 			piece.markEarly()
 		}
 	}
@@ -208,7 +208,7 @@ func (p *Packet) readHead(in *fields, piece *Piece) (count int) {
 		}
 		if piece.gap = uint64(flagIf(p.version >= versionApart, 1)); flags&recordGap != 0 {
 			if piece.gap = in.number(); piece.gap == 0 && p.HasSkip() {
-				if piece.Echo = true; !p.isEarly() {
+				if piece.Echo = true; !p.IsEarly() {
 					piece.setNotes(byte(in.fixed(1)))
 				}
 				piece.gap = in.number()

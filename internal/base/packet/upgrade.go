@@ -53,8 +53,8 @@ func (d *Digest) addWhole(raw, unsigned, share []byte) {
 	d.hash.Write(raw[len(unsigned)+len(share):])
 }
 
-// isEarly reports a packet from before updates had names, and before a post judged those that it recovered.
-func (p *Packet) isEarly() bool { return p.version < versionWithNames }
+// IsEarly reports a packet from before updates had names, and before a post judged those that it recovered.
+func (p *Packet) IsEarly() bool { return p.version < versionWithNames }
 
 // markEarly completes a record of such a packet.
 func (r *Record) markEarly() { r.Early, r.Unjudged = true, r.Recovered }

@@ -10,7 +10,7 @@ import (
 	"tidecast/internal/lab/record"
 )
 
-// Every exact state is the fold of the log up to its cursor: for each subject the update with the latest place, unless
+// Every exact state is the fold of the log up to its cursor: for each subject the last update that is not superseded, unless
 // that is a removal or has expired. The log is what readers of everything got, and the labels are the publisher's.
 // A crew's subject has the report that was sent last, wherever that is in the log.
 
@@ -20,9 +20,10 @@ func (p place) compare(other place) int {
 
 // fold has the latest update of each subject among the first so many of a view, removals too.
 type fold struct {
-	view    view
-	through uint64
-	latest  map[string]folded
+	view       view
+	through    uint64
+	latest     map[string]folded
+	superseded map[place]bool
 	// crews has the reports that each subject may have. That is one, unless the log cannot show the order of two.
 	crews map[string]map[folded]*report
 }
@@ -32,6 +33,7 @@ type folded struct {
 	place     place
 	seq, hash uint64
 	restates  bool
+	made      time.Duration
 }
 
 func (j *judge) readStates() {
@@ -50,13 +52,19 @@ func (j *judge) readStates() {
 	for _, stamp := range j.run.Stamps {
 		stamps[place{stamp.Term, stamp.Seq}] = stamp.Time
 	}
+	superseded := map[place]bool{}
+	for _, content := range j.run.Contents {
+		if content.Superseded {
+			superseded[place{content.Term, content.Seq}] = true
+		}
+	}
 	for _, got := range slices.SortedStableFunc(slices.Values(j.run.States), func(a, b record.State) int { return cmp.Compare(a.Seq, b.Seq) }) {
 		at := slices.IndexFunc(j.views, func(v view) bool { return got.Seq == 0 || v.termAt(got.Seq) == got.Term })
 		if got.Joined || got.Partial || at < 0 {
 			continue
 		}
 		if folds[at] == nil {
-			folds[at] = &fold{view: j.views[at], latest: map[string]folded{}, crews: map[string]map[folded]*report{}}
+			folds[at] = &fold{view: j.views[at], latest: map[string]folded{}, superseded: superseded, crews: map[string]map[folded]*report{}}
 		}
 		if !folds[at].extend(j, labels, got.Seq) {
 			continue // no reader got across a hole that pages did
@@ -94,14 +102,32 @@ func (f *fold) extend(j *judge, labels map[uint64]record.Label, seq uint64) bool
 		if !known || c.update == nil {
 			return false
 		}
-		next := folded{labels[c.update.ID], cmp.Or(c.origin, at), at.seq, c.update.Hash, c.restates()}
+		next := folded{labels[c.update.ID], cmp.Or(c.origin, at), at.seq, c.update.Hash, c.restates(), c.update.Offered}
 		if next.Subject != "" && c.update.ID >= firstReportID {
 			f.addReport(j, j.stream.reports[c.update.ID-firstReportID], next)
-		} else if next.Subject != "" && next.place.compare(f.latest[next.Subject].place) >= 0 {
+		} else if next.Subject != "" && j.takesSubject(next, f.latest[next.Subject], f.superseded[at]) {
 			f.latest[next.Subject] = next
 		}
 	}
 	return true
+}
+
+// takesSubject goes by the post's word, and holds that against the true order of the two updates.
+func (j *judge) takesSubject(next, held folded, superseded bool) bool {
+	switch {
+	case superseded && (held.seq == 0 || j.precedes(held, next)):
+		j.misread.add("number %d is called superseded, but nothing later had its subject", next.seq)
+	case !superseded && held.seq > 0 && j.precedes(next, held):
+		j.misread.add("number %d came late, and replaced number %d, which is newer", next.seq, held.seq)
+	}
+	return !superseded
+}
+
+// precedes reports that one update had its first place before the other was made. Times in the log are whole milliseconds.
+func (j *judge) precedes(first, second folded) bool {
+	return slices.ContainsFunc(j.stream.claims[first.place.seq], func(c claim) bool {
+		return c.term == first.place.term && c.at+2*time.Millisecond < second.made
+	})
 }
 
 func (f *fold) addReport(j *judge, r *report, next folded) {

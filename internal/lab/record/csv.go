@@ -10,7 +10,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -68,7 +67,7 @@ func (t tableOf[T]) load(dir string) (err error) {
 	in := csv.NewReader(rest)
 	in.ReuseRecord = true
 	header, err := in.Read()
-	if older, _, _ := strings.Cut(t.header, ";"); err != nil || !slices.Equal(header, t.columns()) && strings.Join(header, ",") != older {
+	if err != nil || !t.wasOnce(header) {
 		return fmt.Errorf("%s: the first line is not %q", file.Name(), strings.Join(t.columns(), ","))
 	}
 	var row T

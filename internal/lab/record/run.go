@@ -131,6 +131,8 @@ type Recovery struct {
 	// OriginTerm and OriginSeq are the place that it first had.
 	OriginTerm Term
 	OriginSeq  uint64
+	// Superseded says that its subject already had a later update.
+	Superseded bool
 }
 
 // NoticeKind is why a reader's cursor moved without a delivery.

@@ -31,7 +31,13 @@ func (t tableOf[T]) name() string { return t.file }
 func (t tableOf[T]) length() int { return len(*t.rows) }
 
 func (t tableOf[T]) columns() []string {
-	return strings.Split(strings.Replace(t.header, ";", ",", 1), ",")
+	return strings.Split(strings.ReplaceAll(t.header, ";", ","), ",")
+}
+
+// wasOnce reports whether those are the table's columns, or all of them up to a semicolon.
+func (t tableOf[T]) wasOnce(header []string) bool {
+	columns := t.columns()
+	return len(header) <= len(columns) && slices.Equal(header, columns[:len(header)]) && (t.header + ";")[len(strings.Join(header, ","))] == ';'
 }
 
 func (t tableOf[T]) sort() {
@@ -54,10 +60,10 @@ func (r *Run) tables() []table {
 		tableOf[Accepted]{"accepted.csv", "seq,offered_s,taken_s,accepted_s", &r.Accepted,
 			func(a *Accepted) []any { return []any{&a.Seq, &a.Offered, &a.Taken, &a.At} },
 			func(a, b Accepted) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.At, b.At)) }},
-		tableOf[Content]{"contents.csv", "term,nonce,seq,hash,recovered,first_s,more,digest;origin_term,origin_nonce,origin_seq", &r.Contents,
+		tableOf[Content]{"contents.csv", "term,nonce,seq,hash,recovered,first_s,more,digest;origin_term,origin_nonce,origin_seq;superseded", &r.Contents,
 			func(c *Content) []any {
 				return []any{&c.Term.Count, &c.Term.Nonce, &c.Seq, &c.Hash, &c.Recovered, &c.At, &c.More, &c.Digest,
-					&c.OriginTerm.Count, &c.OriginTerm.Nonce, &c.OriginSeq}
+					&c.OriginTerm.Count, &c.OriginTerm.Nonce, &c.OriginSeq, &c.Superseded}
 			},
 			func(a, b Content) int {
 				return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.At, b.At), cmp.Compare(a.Term.Count, b.Term.Count),

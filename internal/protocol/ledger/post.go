@@ -257,7 +257,7 @@ func (p *post) Load() rescue.Load {
 	return load
 }
 
-func (p *post) Recover(now time.Duration, record packet.Record, share float64) rescue.Fate {
+func (p *post) Recover(now time.Duration, record packet.Record, knownAt uint64, share float64) rescue.Fate {
 	if !p.l.docket.MayRecover(record.Origin) {
 		return rescue.Taken // a ruling has the rescuer start afresh
 	}
@@ -265,7 +265,7 @@ func (p *post) Recover(now time.Duration, record packet.Record, share float64) r
 		p.l.learn(now, nil, fact)
 	}
 	before := p.l.indexer.Searched
-	fate := p.l.desk.Recover(now, record, share)
+	fate := p.l.desk.Recover(now, record, knownAt, share)
 	p.searched += p.l.indexer.Searched - before
 	return fate
 }

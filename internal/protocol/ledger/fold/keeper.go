@@ -4,7 +4,7 @@
 //	gather.go  takes pages, the newest first
 //	cover.go   remembers up to which packet each range of subjects is known
 //	read.go    reads on from there
-//	doubt.go   finds out whether a recovered update's subject has since been removed
+//	upgrade.go judges the updates that an earlier release recovered
 //	watch.go   tells a reader what has changed, from a second table (fallback.go) if a gap keeps this one from being exact
 package fold
 

@@ -15,7 +15,7 @@ func (k *Keeper) readOn() {
 		}
 		for _, e := range entries {
 			if !k.cover.has(e.Subject(), n) {
-				k.apply(e)
+				k.apply(e, &p)
 			}
 		}
 		if k.At++; !p.Term.IsZero() {
@@ -46,7 +46,7 @@ func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, re
 		return p, nil, k.isLost(n, n)
 	}
 	for seq, end := range p.Ends() {
-		if !end.Labelled || end.Echo {
+		if !end.Labelled || end.Echo || end.Superseded {
 			continue
 		}
 		lacking, lacks := n, false
@@ -97,24 +97,20 @@ func (k *Keeper) isLost(lacking, n uint64) bool {
 	return true
 }
 
-// apply keeps whichever update of the subject is the later.
-func (k *Keeper) apply(e table.Entry) {
+// apply takes the next update of a subject, which ends in p.
+func (k *Keeper) apply(e table.Entry, p *packet.Packet) {
 	subject := e.Subject()
-	held, doubted := k.Table.Get(subject), k.doubts.Get(subject)
-	switch {
+	switch held := k.Table.Get(subject); {
 	case e.IsReport() && held != "" && held.IsReport():
 		k.Table.Put(table.Merge(held, e))
-	case e.Rank().IsStatement(), held != "" && held.After(e), doubted != "" && doubted.After(e):
+	case e.Rank().IsStatement(), e.Recovered() && p.IsEarly() && k.holdsBack(e, held):
+		return
 	case e.Removes():
 		k.Table.Delete(subject)
-		k.doubts.Delete(subject)
-	case e.Recovered() && held == "" && !e.IsReport():
-		k.doubt(e)
 	default:
-		if k.Table.Put(e); doubted != "" {
-			k.doubts.Delete(subject)
-		}
+		k.Table.Put(e)
 	}
+	k.doubts.Delete(subject)
 }
 
 // expire goes by each packet's own time, so a post whose clock was wrong spoils nothing that is published after it.

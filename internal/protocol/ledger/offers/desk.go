@@ -33,6 +33,7 @@ type Node interface {
 	Obstacle(now time.Duration) string
 	// Holds is how many bytes of updates a packet has lately held.
 	Holds() int
+	TimeOfDay() time.Time
 	// Mending reports that a node in reach may fill a hole in the log, and HolesAreFinal that no tablet at all can.
 	Mending() bool
 	HolesAreFinal(now time.Duration) bool
@@ -48,7 +49,7 @@ type History interface {
 	FindCounter(now time.Duration, publisher packet.Publisher, counter uint64) repeat.Standing
 	Add(publisher packet.Publisher, counter, block uint64)
 	AddBroken(publisher packet.Publisher, counter uint64)
-	Events() *repeat.Events
+	Events(timeOfDay func() time.Time) *repeat.Events
 }
 
 // Desk is where offers wait: for admission, and then for their receipts.
@@ -87,6 +88,7 @@ type ticket struct {
 	offeredAt, takenAt time.Duration
 	heard              packet.Origin // see packet.Label
 	seq                uint64
+	knownAt            uint64  // see rescue.Post
 	queue              *queue  // while it waits
 	namesake           *ticket // see names
 	packed             int     // bytes of Body that are in packets already
@@ -205,6 +207,8 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 		if t.packed == 0 {
 			t.takenAt, t.firstPacket = now, n // with its first piece, or the time that a large update takes to send would be hidden
 		}
+		// Judged with its last piece, since a new update of its subject may pass it while it waits.
+		t.Superseded = t.Recovered && d.echoes.events.Supersedes(t.Record, t.knownAt)
 		record := t.Record
 		record.Recovered = t.Recovered || t.restates
 		taken, used, seq := add(record, t.packed, t.awaited || t.Urgent)

@@ -33,16 +33,17 @@ func newOffice(count uint32) *office {
 	return o
 }
 
-func (o *office) NotLeading() Outcome                  { return Outcome{Verdict: Refused, Reason: "not the post"} }
-func (o *office) Obstacle(time.Duration) string        { return o.obstacle }
-func (o *office) Holds() int                           { return capacity }
-func (o *office) Mending() bool                        { return !o.final }
-func (o *office) HolesAreFinal(time.Duration) bool     { return o.final }
-func (o *office) AwaitsBranch(time.Duration) bool      { return false }
-func (o *office) KnownBranches() (bool, uint64)        { return false, 0 }
-func (o *office) Add(packet.Publisher, uint64, uint64) {}
-func (o *office) Events() *repeat.Events               { return nil }
-func (o *office) AddBroken(packet.Publisher, uint64)   {}
+func (o *office) NotLeading() Outcome                    { return Outcome{Verdict: Refused, Reason: "not the post"} }
+func (o *office) Obstacle(time.Duration) string          { return o.obstacle }
+func (o *office) Holds() int                             { return capacity }
+func (o *office) Mending() bool                          { return !o.final }
+func (o *office) HolesAreFinal(time.Duration) bool       { return o.final }
+func (o *office) AwaitsBranch(time.Duration) bool        { return false }
+func (o *office) KnownBranches() (bool, uint64)          { return false, 0 }
+func (o *office) Add(packet.Publisher, uint64, uint64)   {}
+func (o *office) TimeOfDay() time.Time                   { return time.Time{} }
+func (o *office) Events(func() time.Time) *repeat.Events { return nil }
+func (o *office) AddBroken(packet.Publisher, uint64)     {}
 
 func (o *office) FindUpdate(_ time.Duration, r packet.Record) (uint64, repeat.Standing) {
 	at := slices.IndexFunc(o.log, func(old packet.Record) bool { return old.Publisher == r.Publisher && old.Counter == r.Counter })
@@ -205,7 +206,7 @@ func TestNothingThatAHoleMayHoldIsTakenWhileItCouldBeMended(t *testing.T) {
 		if taken != want.taken || outcome.Untaken == taken || outcome.Verdict != Unknown {
 			t.Errorf("%+v: %+v", want, outcome)
 		}
-		if fate := o.Recover(0, packet.Record{Publisher: packet.Publisher{'r'}, Counter: 1}, 0.5); fate != want.whenRecovered {
+		if fate := o.Recover(0, packet.Record{Publisher: packet.Publisher{'r'}, Counter: 1}, 0, 0.5); fate != want.whenRecovered {
 			t.Errorf("%+v: a stranded update's fate is %v", want, fate)
 		}
 	}

@@ -34,9 +34,9 @@ type waitingEvent struct {
 func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
 	e := &d.echoes
 	if !t.Recovered && !e.mayFollowRescue(t, d.term.Term) {
-		if now >= e.until {
+		if now >= e.until && d.recovered == 0 {
 			*e = echoes{rescued: e.rescued}
-		} else {
+		} else if e.events != nil {
 			e.wait(t)
 		}
 		return true
@@ -78,11 +78,11 @@ func (e *echoes) mayFollowRescue(t *ticket, term packet.Term) bool {
 	return t.heard.Term != term || t.heard.Seq < e.rescued || slices.ContainsFunc(e.waiting[event.About], isStranded)
 }
 
-// readEvents reports whether all that an event could repeat has been read.
+// readEvents reports whether all that t could repeat, or be superseded by, has been read.
 func (d *Desk) readEvents(now time.Duration, t *ticket) bool {
 	e := &d.echoes
 	if e.until = now + indexLife; e.events == nil {
-		e.events, e.waiting = d.history.Events(), map[uint64][]waitingEvent{}
+		e.events, e.waiting = d.history.Events(d.node.TimeOfDay), map[uint64][]waitingEvent{}
 		for _, other := range d.queued() {
 			e.wait(other)
 		}

@@ -238,8 +238,8 @@ func (t *ticket) share(again *ticket) {
 
 // Recover queues an update of a stranded branch, unless the post has it already or cannot tell. Against busy
 // publishers, those so queued get that share of the pace.
-func (d *Desk) Recover(now time.Duration, record packet.Record, share float64) rescue.Fate {
-	record.Recovered, record.Echo, d.rescueShare = true, false, share
+func (d *Desk) Recover(now time.Duration, record packet.Record, knownAt uint64, share float64) rescue.Fate {
+	record.Recovered, record.Echo, record.Superseded, record.Unjudged, d.rescueShare = true, false, false, false, share
 	if t := d.findWaiting(record); t != nil && t.Recovered {
 		return rescue.Taken
 	} else if t != nil {
@@ -248,17 +248,23 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, share float64) r
 	// A publisher that is retrying its way up to this update brings it itself, in order and as a new one.
 	owed, told := d.turnedAway[record.Publisher]
 	retrying := told && owed.counter <= record.Counter && now-owed.at < maxWait
-	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now}
+	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now, knownAt: knownAt}
+	_, hasSubject := repeat.SubjectOf(record)
+	if hasSubject && !d.readEvents(now, t) {
+		return rescue.Busy
+	}
 	seq, s := d.history.FindUpdate(now, record)
 	switch {
 	case s == repeat.Present:
+		d.echoes.events.Repeats(seq, record)
 		return rescue.Taken
-	case (s == repeat.Unreadable || s == repeat.Untraced) && !d.node.HolesAreFinal(now):
+	case (s == repeat.Unreadable || s == repeat.Untraced || d.echoes.events.MayHide(record)) && !d.node.HolesAreFinal(now):
 		return rescue.InHole
 	case s == repeat.Unindexed || d.couldPass(t) || retrying && d.awaitsRetry(now) || !d.judgeEcho(now, t):
 		return rescue.Busy
 	case seq > 0 && s != repeat.Unreadable && record.IsAttempt():
 		t.Echo = true // readers have another attempt
+		d.echoes.events.Repeats(seq, record)
 	case d.byName.has(t.name()) && record.IsAttempt():
 		return rescue.Busy
 	}

@@ -26,7 +26,8 @@ func TestEveryExactTableIsTheFoldOfTheLog(t *testing.T) {
 		random, s := rand.New(rand.NewPCG(seed, 0)), newSite(t)
 		subjects, follower, seldom := []int{5, 80, 900}[seed%3], s.newNode(), s.newNode()
 		var stranded []packet.Record
-		for range 40 {
+		for step := range 40 {
+			s.early = seed%2 == 0 && step < 20+10*int(seed%3)
 			switch random.IntN(8) {
 			case 0:
 				fork := len(s.log) - random.IntN(min(len(s.log), 400)+1)
@@ -35,7 +36,7 @@ func TestEveryExactTableIsTheFoldOfTheLog(t *testing.T) {
 			case 1: // in any order, as from several branches
 				random.Shuffle(len(stranded), func(a, b int) { stranded[a], stranded[b] = stranded[b], stranded[a] })
 				for ; len(stranded) > 0 && random.IntN(100) > 0; stranded = stranded[1:] {
-					stranded[0].Recovered = true
+					stranded[0].Recovered, stranded[0].Superseded = true, !s.early && s.hasLater(stranded[0])
 					s.add(stranded[0])
 				}
 			case 2:
@@ -277,5 +278,21 @@ func TestWhatAPageShowsToBeGoneIsNotShownOnTheWayToIt(t *testing.T) {
 	tablet := s.newNode()
 	if tablet.expectFold(); tablet.ever[gone] {
 		t.Error("it came back for a moment")
+	}
+}
+
+func TestARecoveredUpdateSendsNoNewTabletBackToItsFork(t *testing.T) {
+	s := newSite(t)
+	s.publish(packet.Label{Subject: "stranded"}, 10)
+	stranded := slices.Concat(s.ends...)[0]
+	s.open(0)
+	for range 8 * packet.PageGap {
+		s.publish(packet.Label{Subject: "other"}, 10)
+	}
+	stranded.Recovered = true
+	s.add(stranded)
+	n := s.newNode()
+	if n.expectFold(); len(n.got) > packet.PageGap {
+		t.Errorf("it fetched %d packets for two subjects", len(n.got))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 
 // site is a post with no mesh, whose every packet is marked at once.
 type site struct {
-	unmarkedFrom int // or 0
+	unmarkedFrom int  // or 0
+	early        bool // the post is of an earlier release, which marks nothing as superseded
 
 	*testing.T
 	terms   lineage.Tree
@@ -83,7 +85,9 @@ func (s *site) next(fill func() []packet.Record) {
 		}
 		s.pager.Ended(n, r)
 	}
-	packet.Stamp(raw, s.wall)
+	if packet.Stamp(raw, s.wall); s.early {
+		raw[0] = 10<<4 | raw[0]&0xf
+	}
 	s.log, s.ends = append(s.log, raw), append(s.ends, ends)
 	s.pass(10 * time.Millisecond)
 }
@@ -124,6 +128,20 @@ func (s *site) pagePackets(from int) (count int) {
 	return count
 }
 
+func (s *site) hasLater(late packet.Record) bool {
+	label, _, _ := late.CutLabel()
+	return slices.ContainsFunc(s.ends, func(ends []packet.Record) bool {
+		return slices.ContainsFunc(ends, func(r packet.Record) bool {
+			other, _, _ := r.CutLabel()
+			return other.Subject == label.Subject && isBefore(late.Origin, r.Origin)
+		})
+	})
+}
+
+func isBefore(a, b packet.Origin) bool {
+	return cmp.Or(a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq)) < 0
+}
+
 // fold keeps every removal, as a table does not.
 func (s *site) fold() map[string]string {
 	places, values, deadlines := map[string]packet.Origin{}, map[string]string{}, map[string]time.Time{}
@@ -131,7 +149,7 @@ func (s *site) fold() map[string]string {
 		for _, r := range ends {
 			label, body, _ := r.CutLabel()
 			subject, held := label.Subject, places[label.Subject]
-			if subject == "" || cmp.Or(r.Origin.Term.Compare(held.Term), cmp.Compare(r.Origin.Seq, held.Seq)) < 0 {
+			if subject == "" || isBefore(r.Origin, held) {
 				continue
 			}
 			if places[subject], values[subject] = r.Origin, string(body); label.Removes {

@@ -1,7 +1,6 @@
 package repeat
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -19,24 +18,29 @@ const (
 	mostCopies = 256
 	// eventStep is how many updates are read at a time. A packet counts as packetCost of them.
 	eventStep, packetCost = 8192, 8
+	// rereadGap is the rest before packets that could not be read are tried again.
+	rereadGap = 5 * time.Second
 )
 
-// Events finds, by content, the events of the post's history since a fork. It exists only around a rescue or a change of term, so that
-// an unbroken stream pays nothing. What it cannot read counts as absent, and the event then comes twice.
+// Events has the events of the post's history since a fork, by content, and the latest update of each subject there. It exists only around a
+// rescue or a change of term, so that an unbroken stream pays nothing. An event that it cannot read counts as absent, and then comes twice.
 type Events struct {
-	x *Indexer
-	// It has been given all that ends from packet from on, but for unread.
-	from   uint64
-	unread store.Spans
+	x         *Indexer
+	timeOfDay func() time.Time
+	// It has been given all that ends from packet from on, but for what is unread, or was missed for a hole.
+	from           uint64
+	unread, missed store.Spans
+	rereadAt       time.Duration
 	// It has looked for rescues back to packet looked, which has lookedAfter updates before it.
 	looked, lookedAfter uint64
-	// latest has, by a hash of the subject, the last place of an event that readers get.
-	latest map[uint64]packet.Origin
+	// By a hash of the subject, these have the update that holds it, even if that is a removal, and the latest event that readers get.
+	subjects, latest map[uint64]version
 }
 
 // Events is for the post, which must Add each update that it numbers from now on.
-func (x *Indexer) Events() *Events {
-	return &Events{x: x, from: x.unreleased().To, looked: x.unreleased().To, lookedAfter: math.MaxUint64, latest: map[uint64]packet.Origin{}}
+func (x *Indexer) Events(timeOfDay func() time.Time) *Events {
+	end := x.unreleased().To
+	return &Events{x: x, timeOfDay: timeOfDay, from: end, looked: end, lookedAfter: math.MaxUint64, subjects: map[uint64]version{}, latest: map[uint64]version{}}
 }
 
 // nameOf stands in the index for a publisher, whose one update has packets in the place of blocks.
@@ -45,43 +49,22 @@ func nameOf(event packet.Event) (name packet.Publisher) {
 	return name
 }
 
-func placeOf(r packet.Record, term packet.Term, seq uint64) packet.Origin {
-	if r.Recovered {
-		return r.Origin
-	}
-	return packet.Origin{Term: term, Seq: seq}
-}
-
-// nextPlace is for an update that has no number yet.
-func (e *Events) nextPlace(r packet.Record) packet.Origin {
-	return placeOf(r, e.x.term.Term, math.MaxUint64)
-}
-
-func isAfter(a, b packet.Origin) bool {
-	return cmp.Or(a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq)) > 0
-}
-
-// onOneSide reports that one history has both places.
-func (e *Events) onOneSide(a, b packet.Origin) bool {
-	if isAfter(a, b) {
-		a, b = b, a
-	}
-	return a.Term == b.Term || a.Seq <= lineage.Share(e.x.terms.Find(a.Term), e.x.terms.Find(b.Term)).Updates
-}
-
 // Add takes an update that ends in packet n, as a term's number seq.
 func (e *Events) Add(r packet.Record, n uint64, term packet.Term, seq uint64) {
-	if event, ok := r.Event(); ok {
+	event, isEvent := r.Event()
+	if isEvent {
 		e.x.Add(nameOf(event), 1, n)
-		if !r.Echo {
-			e.show(event, placeOf(r, term, seq))
-		}
 	}
-}
-
-func (e *Events) show(event packet.Event, at packet.Origin) {
-	if isAfter(at, e.latest[event.About]) {
-		e.latest[event.About] = at
+	if !r.Labelled || r.Echo || r.Superseded {
+		return
+	}
+	v := e.versionOf(r, n, term, seq)
+	if isEvent {
+		e.latest[event.About] = e.laterOf(e.latest[event.About], v)
+	}
+	if subject, has := SubjectOf(r); has {
+		v.judged = !r.Unjudged
+		e.subjects[subject] = e.laterOf(e.subjects[subject], v)
 	}
 }
 
@@ -137,13 +120,22 @@ func (e *Events) reachForkOf(r packet.Record) {
 
 func (e *Events) readOn(now time.Duration) bool {
 	x := e.x
+	if now >= e.rereadAt {
+		e.unread, e.missed = e.unread.With(e.missed), nil
+	}
 	for cost := 0; len(e.unread) > 0 && cost < eventStep; cost += packetCost {
-		n := e.unread[0].From
-		e.unread.Remove(store.Span{From: n, To: n + 1})
-		e.read(n, func(found packet.Record, p packet.Packet, seq uint64) {
+		n, end := e.unread[0].From, e.unread[0].From+1
+		whole := e.read(n, func(found packet.Record, p packet.Packet, seq uint64) {
 			e.Add(found, n, p.Term, seq)
 			cost += 1 + len(found.Body)/packet.Capacity
 		})
+		if !whole {
+			held, _ := x.node.Log.NextHeld(end)
+			end = min(max(end, held), e.unread[0].To)
+			e.missed.Add(store.Span{From: n, To: end})
+		}
+		e.unread.Remove(store.Span{From: n, To: end})
+		e.rereadAt = now + rereadGap
 	}
 	if x.Full() {
 		x.save(now)
@@ -151,67 +143,72 @@ func (e *Events) readOn(now time.Duration) bool {
 	return len(e.unread) == 0
 }
 
-// read gives the labelled updates that end in packet n.
-func (e *Events) read(n uint64, take func(r packet.Record, p packet.Packet, seq uint64)) {
+// read gives the labelled updates that end in packet n, and reports whether it could read them all.
+func (e *Events) read(n uint64, take func(r packet.Record, p packet.Packet, seq uint64)) (all bool) {
 	x := e.x
 	if n >= x.unreleased().To { // the index may name a packet of another history
-		return
+		return true
 	}
 	x.tail.Seal(n) // a packet must not grow once it has been expanded
-	p, _ := packet.Parse(x.packet(n))
+	x.Searched++
+	p, err := packet.Parse(x.packet(n))
+	all = err == nil
 	for seq, end := range p.Ends() {
 		if !end.Labelled {
 			continue
 		}
-		if found, _, whole := x.bodies.Update(x.packet, n, p, end); whole {
+		found, _, whole := x.bodies.Update(x.packet, n, p, end)
+		if all = all && whole; whole {
 			take(found, p, seq)
 		}
 	}
+	return all
 }
 
 // Admit judges an update that is about to wait for its number, behind some others of the same event.
 // It is an echo if readers get that event from other sides of a split more often than its own side has had it so far.
 // A copy that the history had before a new update was heard is of an earlier sending, and does not count.
 func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, heard packet.Origin, waiting []packet.Record) (isEcho bool) {
-	place, surplus, shownAt := e.nextPlace(r), 0, packet.Origin{}
-	count := func(other packet.Record, at packet.Origin, mayBeSame bool) {
-		if e.onOneSide(at, place) {
+	own, surplus, shown := e.waitingVersion(r), 0, version{}
+	count := func(other packet.Record, v version, mayBeSame bool) {
+		if e.onOneSide(v.place, own.place) {
 			surplus--
 		}
-		isOtherSending := other.Publisher == r.Publisher && other.Counter != r.Counter && !e.onOneSide(at, place) // by a bridge that changed sides
+		isOtherSending := other.Publisher == r.Publisher && other.Counter != r.Counter && !e.onOneSide(v.place, own.place) // by a bridge that changed sides
 		if mayBeSame && !isOtherSending && !other.Echo && (other.Urgent || !r.Urgent) {
-			if surplus++; isAfter(at, shownAt) {
-				shownAt = at
-			}
+			surplus, shown = surplus+1, e.laterOf(shown, v)
 		}
 	}
 	for _, other := range waiting {
-		count(other, e.nextPlace(other), true)
+		count(other, e.waitingVersion(other), true)
 	}
 	packets, err := e.x.Blocks(nameOf(event), 1, nil)
 	e.x.rereadIfLost(now, err)
 	slices.Sort(packets)
 	if packets = slices.Compact(packets); err == nil && len(packets) <= mostCopies {
 		for _, n := range packets {
-			e.x.Searched++
 			e.read(n, func(found packet.Record, p packet.Packet, seq uint64) {
 				if other, ok := found.Event(); ok && other.StandsFor(event) {
-					count(found, placeOf(found, p.Term, seq), r.Recovered || !found.Recovered || e.isRecoveredSince(heard, found.Origin, seq))
+					count(found, e.versionOf(found, n, p.Term, seq), r.Recovered || !found.Recovered || e.isRecoveredSince(heard, found.Origin, seq))
 				}
 			})
 		}
-		isEcho = surplus > 0 && !e.needsPlace(event, shownAt, place, r.Urgent && !r.Recovered)
+		isEcho = surplus > 0 && !e.needsPlace(event, shown, own, r.Urgent && !r.Recovered)
 	}
-	if !isEcho && r.Recovered { // it is never refused
-		e.show(event, place)
+	switch {
+	case !r.Recovered:
+	case !isEcho: // it is never refused
+		e.latest[event.About] = e.laterOf(e.latest[event.About], own)
+	case !r.Urgent: // an alarm may have been raised again
+		e.Repeats(shown.seq, r)
 	}
 	return isEcho
 }
 
-// needsPlace reports that a reader who goes by places would keep an older update of the subject, but for the event's later place.
+// needsPlace reports that readers would keep an older update of the subject, unless they got this copy of the event too.
 // If it may be an alarm that is raised again, even what followed its first copy counts as older.
-func (e *Events) needsPlace(event packet.Event, shownAt, place packet.Origin, mayBeRaisedAgain bool) bool {
+func (e *Events) needsPlace(event packet.Event, shown, own version, mayBeRaisedAgain bool) bool {
 	latest := e.latest[event.About]
-	mayBeLatest := isAfter(place, latest) || event.About == 0 && isAfter(place, shownAt)
-	return mayBeLatest && isAfter(latest, shownAt) && (mayBeRaisedAgain || !e.onOneSide(latest, shownAt))
+	mayBeLatest := !own.recovered || event.About != 0 && e.follows(own, latest)
+	return mayBeLatest && latest.seq > 0 && latest.place != shown.place && (mayBeRaisedAgain || !e.onOneSide(latest.place, shown.place))
 }

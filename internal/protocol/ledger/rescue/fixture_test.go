@@ -213,7 +213,7 @@ func (n *node) Knows(_ time.Duration, _ packet.Publisher, counter uint64, _ []by
 	return slices.Contains(n.counters(), counter)
 }
 
-func (n *node) Recover(_ time.Duration, record packet.Record, _ float64) Fate {
+func (n *node) Recover(_ time.Duration, record packet.Record, _ uint64, _ float64) Fate {
 	n.searched++
 	if n.fate != nil && n.fate(record) != Taken {
 		return n.fate(record)

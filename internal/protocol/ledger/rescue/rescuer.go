@@ -32,8 +32,9 @@ const (
 // Post is the node in the term that it leads.
 type Post interface {
 	Load() Load
-	// Recover queues an update. Against busy publishers, those so queued get that share of the pace.
-	Recover(now time.Duration, record packet.Record, share float64) Fate
+	// Recover queues an update, of whose packet the post had heard before it made its own packet knownAt.
+	// Against busy publishers, those so queued get that share of the pace.
+	Recover(now time.Duration, record packet.Record, knownAt uint64, share float64) Fate
 	// MayRenumber is false for packets that no mark covers, at a post that has no witnesses for them.
 	MayRenumber(packets stretch.Stretch) bool
 	// Knows reports whether the log has an update under that publisher and counter, whose body ends with those bytes.
@@ -85,7 +86,10 @@ type Rescuer struct {
 	// Each whole update that ends in done is in the log, in the waiting room or ready. Those that are ready end in block.
 	done  stretch.Set
 	block stretch.Stretch
-	ready []packet.Record
+	ready []stranded
+	// news has what was first claimed at each time, and heard all of that.
+	news  []news
+	heard stretch.Set
 	// searched is the Load's at the last rest, which lasts until restUntil.
 	searched  uint64
 	restUntil time.Duration
@@ -113,6 +117,16 @@ type Rescuer struct {
 	damage   uint32
 }
 
+type stranded struct {
+	packet.Record
+	knownAt uint64
+}
+
+type news struct {
+	claimed stretch.Set
+	head    uint64
+}
+
 // NewRescuer returns a rescuer with nothing to do yet.
 func NewRescuer(shelf *Shelf, post Post, fetcher Fetcher) *Rescuer {
 	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher, Numbered: map[packet.Term]uint64{}, blocks: map[place]*fetch.Block{}, startedAt: control.Never, revision: shelf.grounds()}
@@ -121,6 +135,7 @@ func NewRescuer(shelf *Shelf, post Post, fetcher Fetcher) *Rescuer {
 // Review does what can be done just now, and returns when to look again. Call it also after the shelf has
 // heard or done anything, and when the post stops being blocked.
 func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
+	rs.noteClaims()
 	if rs.doubtDone(); len(rs.shelf.Claims.Claimed)+len(rs.fetched) == 0 && !rs.takesBack() || rs.post.Load().Blocked {
 		rs.startedAt = control.Never
 		return control.Never
@@ -147,6 +162,22 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 	}
 	rs.startedAt = control.Never
 	return rs.retryAt
+}
+
+func (rs *Rescuer) noteClaims() {
+	if more := rs.shelf.Claims.Claimed.Minus(rs.heard); len(more) > 0 {
+		rs.news, rs.heard = append(rs.news, news{more, rs.post.Load().Head}), stretch.Join(slices.Concat(rs.heard, more))
+	}
+}
+
+// knownAt counts the packets that the post had made when it first heard of a stranded one. Any that it has made since is the later, whatever the clocks say.
+func (rs *Rescuer) knownAt(branch packet.Term, n uint64) uint64 {
+	for _, news := range rs.news {
+		if news.claimed.Reach(branch, n) > n {
+			return news.head
+		}
+	}
+	return rs.post.Load().Head
 }
 
 // doubtDone forgets what is done once the log has lost packets, which may have been the new copies, or a ruling
@@ -229,7 +260,7 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 			if !record.Recovered {
 				record.Origin = packet.Origin{Term: p.Term, Seq: seq}
 			}
-			rs.ready = append(rs.ready, record)
+			rs.ready = append(rs.ready, stranded{record, rs.knownAt(branch, n)})
 		}
 	}
 }
@@ -276,7 +307,7 @@ func (rs *Rescuer) queueReady(now time.Duration) bool {
 		if load.Waiting >= share*float64(load.Room) || now < rs.restUntil {
 			return false
 		}
-		switch rs.post.Recover(now, rs.ready[0], share) {
+		switch rs.post.Recover(now, rs.ready[0].Record, rs.ready[0].knownAt, share) {
 		case Busy:
 			return false
 		case InHole:

@@ -288,7 +288,9 @@ func TestABranchThatTheLogHasAlreadyIsLookedUpInShortTurns(t *testing.T) {
 		lookups[post.now]++
 		return Taken
 	}
-	post.rescuer.ready = branch.updates // as from one block of short updates
+	for _, r := range branch.updates { // as from one block of short updates
+		post.rescuer.ready = append(post.rescuer.ready, stranded{Record: r})
+	}
 	post.supply(branch, part(0, 1))
 	post.run(time.Second)
 	for _, count := range lookups {

@@ -6,9 +6,22 @@ import (
 	"tidecast/internal/protocol/ledger/table"
 )
 
-// A table keeps nothing of a subject that was removed or has expired, so those cannot fill it. Only a recovered update
-// could be older than such an end. So one whose subject has no entry is held back, while the log is read again
-// from where its branch parted, for any update of that subject with a later place.
+// An earlier release never said whether an update that it recovered is superseded. Its pages went by first places, and so must any fold of its packets.
+//
+// A table keeps nothing of a subject that was removed or has expired. So such an update whose subject has no entry is held back,
+// while the log is read again from where its branch parted, for any update of that subject with a later place.
+
+// holdsBack reports whether an unjudged update is to change nothing just now.
+func (k *Keeper) holdsBack(e, held table.Entry) bool {
+	if doubted := k.doubts.Get(e.Subject()); held != "" && held.After(e) || doubted != "" && doubted.After(e) {
+		return true
+	}
+	if held == "" && !e.Removes() && !e.IsReport() {
+		k.doubt(e)
+		return true
+	}
+	return false
+}
 
 type doubts struct {
 	*table.Table

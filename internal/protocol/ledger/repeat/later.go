@@ -1,0 +1,144 @@
+package repeat
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/store"
+)
+
+// This file alone decides whether a recovered update is later than what the stream has. See journal/superseded-updates.md.
+
+const (
+	// clockSlack is how far two posts' clocks may be seen to differ, and still be used.
+	clockSlack = 10 * time.Second
+	// unnumbered stands for the number and the packet of an update that has neither yet.
+	unnumbered = math.MaxUint64
+)
+
+// version is as much of an update as orders it among others about the same thing.
+type version struct {
+	publisher packet.Publisher
+	counter   uint64
+	// It is number seq of the post's history, and ends in packet n.
+	seq, n uint64
+	// place and time are where and when it was first accepted. If it repeats a stranded update, twin is the place of that.
+	place, twin packet.Origin
+	time        time.Time
+	// The post had heard of a recovered one before it made packet knownAt.
+	knownAt                     uint64
+	recovered, judged, unjudged bool
+}
+
+// versionOf takes an update that ends in packet n, as a term's number seq.
+func (e *Events) versionOf(r packet.Record, n uint64, term packet.Term, seq uint64) version {
+	v := version{publisher: r.Publisher, counter: r.Counter, seq: seq, n: n, place: r.Origin, time: r.Time, knownAt: n, recovered: r.Recovered, unjudged: r.Unjudged}
+	if !r.Recovered {
+		if v.place = (packet.Origin{Term: term, Seq: seq}); v.time.IsZero() {
+			v.time = e.timeOfDay() // its packet is yet to be stamped
+		}
+	}
+	return v
+}
+
+func (e *Events) waitingVersion(r packet.Record) version {
+	return e.versionOf(r, unnumbered, e.x.term.Term, unnumbered)
+}
+
+// SubjectOf is a hash of an update's subject. It reports false if there is none, and for a crew's report, which goes by its rank.
+func SubjectOf(r packet.Record) (hash uint64, has bool) {
+	label, _, _ := r.CutLabel()
+	return xxhash.Sum64String(label.Subject), label.Subject != "" && label.Sender == ""
+}
+
+// Supersedes reports that the subject of a stranded update has a later one. It follows ReadFor.
+func (e *Events) Supersedes(r packet.Record, knownAt uint64) bool {
+	subject, has := SubjectOf(r)
+	if !has {
+		return false
+	}
+	late := e.waitingVersion(r)
+	late.knownAt = knownAt
+	return !e.follows(late, e.subjects[subject])
+}
+
+// MayHide reports that packets which cannot be read may hold such a later one.
+func (e *Events) MayHide(r packet.Record) bool {
+	subject, has := SubjectOf(r)
+	return has && e.missed.Within(store.Span{From: max(e.subjects[subject].n, e.x.firstPlaceFor(r)), To: unnumbered}) > 0
+}
+
+// Repeats says that number seq is another copy of a stranded update. A retry is as old as its first copy.
+func (e *Events) Repeats(seq uint64, r packet.Record) {
+	subject, has := SubjectOf(r)
+	if !has {
+		return
+	}
+	for _, versions := range []map[uint64]version{e.subjects, e.latest} {
+		if held := versions[subject]; held.seq == seq {
+			if held.twin = r.Origin; r.Time.Before(held.time) {
+				held.time = r.Time
+			}
+			versions[subject] = held
+		}
+	}
+}
+
+// laterOf takes two versions in either order.
+func (e *Events) laterOf(first, second version) version {
+	if first.place != second.place && first.seq > second.seq {
+		first, second = second, first
+	}
+	if second.judged || e.follows(second, first) {
+		return second
+	}
+	return first
+}
+
+// follows reports whether an update that comes after held in the stream is the later too. Clocks count only where nothing else does.
+func (e *Events) follows(late, held version) bool {
+	if !late.recovered || held.seq == 0 {
+		return true
+	}
+	fork := lineage.Share(e.x.terms.Find(late.place.Term), e.x.term)
+	switch first := cmp.Or(held.twin, held.place); {
+	case late.unjudged:
+		return isAfter(late.place, held.place) // as the state has it
+	case held.seq <= min(fork.Updates, late.place.Seq):
+		return true
+	case late.publisher == held.publisher && late.counter != held.counter:
+		return late.counter > held.counter
+	case e.onOneSide(late.place, first):
+		return late.place.Seq >= first.Seq
+	case !held.recovered && first == held.place && held.n >= late.knownAt:
+		return false
+	}
+	return late.time.After(held.time) && e.clocksAgree(fork.Packets, late.time, held.time)
+}
+
+// clocksAgree is false if the times show that the branch's clock was ahead of this history's: the stranded update is from
+// the future, or time ran backwards at the fork.
+func (e *Events) clocksAgree(fork uint64, late, held time.Time) bool {
+	before, _ := packet.Parse(e.x.packet(max(fork, 1) - 1))
+	if after, err := packet.Parse(e.x.packet(fork)); err == nil && !after.Time().IsZero() && after.Time().Before(held) {
+		held = after.Time()
+	}
+	return late.Sub(e.timeOfDay()) < clockSlack && before.Time().Sub(held) < clockSlack
+}
+
+func isAfter(a, b packet.Origin) bool {
+	return cmp.Or(a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq)) > 0
+}
+
+// onOneSide reports that one history has both places.
+func (e *Events) onOneSide(a, b packet.Origin) bool {
+	if isAfter(a, b) {
+		a, b = b, a
+	}
+	return a.Term == b.Term || a.Seq <= lineage.Share(e.x.terms.Find(a.Term), e.x.terms.Find(b.Term)).Updates
+}

@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/testkit/longtest"
+)
+
+const losingPost, winningPost = 0, 3
+
+// twoPosts has a post on each of two islands. The clock is ahead by what the result points to.
+func twoPosts(t *testing.T) (*story, *time.Duration) {
+	s, ahead := threeIslands(t), new(time.Duration)
+	s.wallClock = func() time.Time { return s.trueClock().Add(*ahead) }
+	s.partition()
+	s.takeOver(losingPost)
+	s.say(losingPost, valueOf(0, 1, "a", "shared"))
+	s.run(time.Second)
+	s.meet()
+	s.takeOver(winningPost)
+	return s, ahead
+}
+
+func (s *story) heal() {
+	s.partition()
+	s.run(20 * time.Second)
+}
+
+// expectValue also folds the stream as a reader does.
+func (s *story) expectValue(subject, want string) {
+	s.t.Helper()
+	var read string
+	for _, u := range s.streamAt(1) {
+		if u.Label.Subject == subject && !u.Superseded {
+			read = string(u.Body)
+		}
+	}
+	if state := string(s.stateAt(1)[subject].Body); state != want || read != want {
+		s.t.Errorf("%s is %q in the state and %q in the stream, not %q", subject, state, read, want)
+	}
+}
+
+func TestABranchReplacesOnlyWhatIsOlder(t *testing.T) {
+	type saying struct {
+		post int
+		Offer
+		clockAhead time.Duration
+	}
+	loser := func(publisher byte, counter uint64, value string) saying {
+		return saying{post: losingPost, Offer: valueOf(publisher, counter, "a", value)}
+	}
+	winner := func(publisher byte, counter uint64, value string) saying {
+		return saying{post: winningPost, Offer: valueOf(publisher, counter, "a", value)}
+	}
+	put := func(s saying) saying { s.Label.Subject, s.Alike = packet.FilePrefix+"a", true; return s }
+	ahead := func(s saying, by time.Duration) saying { s.clockAhead = by; return s }
+	for about, c := range map[string]struct {
+		sayings []saying
+		want    string
+	}{
+		"an older value":                {[]saying{loser(1, 1, "old"), winner(2, 1, "new")}, "new"},
+		"a newer value":                 {[]saying{winner(2, 1, "old"), loser(1, 1, "new")}, "new"},
+		"a value before a removal":      {[]saying{loser(1, 1, "old"), winner(2, 1, "")}, ""},
+		"an older removal":              {[]saying{loser(1, 1, ""), winner(2, 1, "new")}, "new"},
+		"a newer removal":               {[]saying{winner(2, 1, "old"), loser(1, 1, "")}, ""},
+		"a rerun that is half done":     {[]saying{loser(1, 1, "old"), loser(1, 2, "new"), winner(1, 1, "old")}, "new"},
+		"another publisher's retry":     {[]saying{loser(1, 1, "old"), loser(2, 1, "new"), winner(1, 1, "old")}, "new"},
+		"a put that is tried again":     {[]saying{put(loser(1, 1, "old")), put(loser(2, 1, "new")), put(winner(1, 1, "old too"))}, "new"},
+		"one publisher, by any clock":   {[]saying{ahead(winner(1, 1, "old"), time.Hour), loser(1, 2, "new")}, "new"},
+		"a branch from the future":      {[]saying{ahead(loser(1, 1, "old"), time.Hour), winner(2, 1, "new")}, "new"},
+		"a winner whose clock was slow": {[]saying{loser(1, 1, "old"), ahead(winner(2, 1, "new"), -time.Hour)}, "new"},
+	} {
+		t.Run(about, func(t *testing.T) {
+			s, ahead := twoPosts(t)
+			for _, saying := range c.sayings {
+				*ahead = saying.clockAhead
+				s.say(saying.post, saying.Offer)
+			}
+			*ahead = 0
+			s.heal()
+			s.expectValue(c.sayings[0].Label.Subject, c.want)
+		})
+	}
+}
+
+func TestWhatIsSaidWhileABranchComesBackBeatsItByAnyClock(t *testing.T) {
+	s, ahead := twoPosts(t)
+	for counter := range uint64(3 * packet.BlockSize) {
+		s.say(losingPost, valueOf(1, counter+1, "a", "old"))
+	}
+	*ahead = 8 * time.Second
+	s.say(losingPost, valueOf(2, 1, "a", "last of the old"))
+	*ahead = 0
+	s.partition()
+	s.await("a rescue", time.Minute, func() bool { return s.status(winningPost).Stranded > 0 })
+	s.run(2 * claimGap)
+	said := s.say(winningPost, valueOf(3, 1, "a", "new"))
+	if s.heal(); said.Cursor.Seq == s.status(winningPost).Delivered {
+		t.Fatal("the branch was back first")
+	}
+	s.expectValue("a", "new")
+}
+
+func TestThreeSidesEndWithTheLastValueOfEachSubject(t *testing.T) {
+	for seed := range longtest.Seeds(uint64(40)) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s, _ := twoPosts(t)
+		s.takeOver(6)
+		want, said := map[string]string{}, byte(0)
+		for _, meeting := range [][]int{{0, 1}, {0, 2}, {1, 2}, {}}[seed%4:] {
+			for range 8 {
+				posts := slices.DeleteFunc([]int{0, 3, 6}, func(id int) bool { return !s.accepting(id) })
+				said++
+				subject, value := fmt.Sprint(random.IntN(4)), []string{fmt.Sprint(said), ""}[random.IntN(4)/3]
+				s.say(posts[random.IntN(len(posts))], valueOf(said, 1, subject, value))
+				want[subject] = value
+			}
+			s.meet(meeting...)
+		}
+		s.heal()
+		for subject, value := range want {
+			s.expectValue(subject, value)
+		}
+		if t.Failed() {
+			t.Fatalf("with seed %d", seed)
+		}
+	}
+}
+
+func TestARepublishedUpdateYieldsToAnyNewerOne(t *testing.T) {
+	s, _ := twoPosts(t)
+	for i, subject := range []string{"a", "b", "c"} {
+		s.say(3, valueOf(1, uint64(i+1), subject, "the spare's"))
+	}
+	s.run(time.Second)
+	s.crash(3)
+	s.say(0, valueOf(2, 1, "a", ""))
+	s.revokeAt(0, 3)
+	s.heal()
+	must(t, s.rule(0, 3, true))
+	s.heal()
+	s.say(0, valueOf(2, 2, "b", "the post's"))
+	s.run(time.Second)
+	for subject, want := range map[string]string{"a": "", "b": "the post's", "c": "the spare's"} {
+		s.expectValue(subject, want)
+	}
+}
