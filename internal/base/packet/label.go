@@ -113,9 +113,13 @@ func (r Record) CutLabel() (l Label, body []byte, err error) {
 	return l, whole.rest, nil
 }
 
-// SameContent reports whether two records have the same bytes from their publisher, and the same label if both have one.
-// An update may have gone without its label, because a table was full or an earlier release sent it.
+// SameContent reports whether two records have the same label and bytes.
 func (r Record) SameContent(other Record) bool {
+	return r.Labelled == other.Labelled && r.Bulk == other.Bulk && bytes.Equal(r.Body, other.Body)
+}
+
+// SameButForLabel is SameContent where either may have gone without its label, because a table was full.
+func (r Record) SameButForLabel(other Record) bool {
 	mine, body, _ := r.CutLabel()
 	theirs, otherBody, _ := other.CutLabel()
 	if r.Labelled != other.Labelled || mine.isBareEvent() || theirs.isBareEvent() {

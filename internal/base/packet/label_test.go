@@ -75,7 +75,7 @@ func TestACopyThatLostItsSubjectIsTheSameEventButStandsForNoneThatHasOne(t *test
 	if !boat.StandsFor(bare) || !bare.StandsFor(bare) || bare.StandsFor(boat) || boat.StandsFor(raft) {
 		t.Error("a copy stands for the wrong ones")
 	}
-	if !bareRecord.SameContent(boatsRecord) || boatsRecord.SameContent(raftsRecord) {
+	if !bareRecord.SameButForLabel(boatsRecord) || boatsRecord.SameButForLabel(raftsRecord) {
 		t.Error("a retry is not told from another update")
 	}
 }

@@ -188,6 +188,10 @@ func TestLaterCounterWaitsForARefusedOne(t *testing.T) {
 			}
 			m.awaitState(0, StateAccepting)
 		}
+		if outcome := m.offer(0, name, 2, nil); outcome.Verdict != Refused || outcome.RetryAfter == 0 {
+			t.Fatalf("before the tablets have been asked: %+v", outcome)
+		}
+		m.run(time.Second)
 		if outcome := m.offer(0, name, 2, nil); outcome.Verdict != Refused || restart != (outcome.RetryAfter > 0) {
 			t.Fatalf("out of order: %+v", outcome)
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -47,6 +48,18 @@ func (h host) AwaitsBranch(now time.Duration) bool {
 
 func (h host) KnownBranches() (coming bool, unclaimed uint64) {
 	return h.l.post.rescuer.Stranded() > 0, h.l.Unclaimed()
+}
+
+func (h host) HeardAllSince(now, since time.Duration) bool {
+	if p := h.l.post; p.calledAt < since {
+		p.calledAt = now
+		h.l.election.ForgetAnswers()
+	}
+	return h.l.election.AllHaveEntered(now)
+}
+
+func (h host) Rivals() (spare, revoked bool) {
+	return slices.ContainsFunc(h.l.keys.Appointees(), func(m site.Member) bool { return m.ID != h.l.me.ID }), h.l.keys.Revocations() > 0
 }
 
 func (h host) TimeOfDay() time.Time {

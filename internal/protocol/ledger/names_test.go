@@ -26,7 +26,7 @@ func (s *story) say(post int, offer Offer) Outcome {
 }
 
 func valueOf(publisher byte, counter uint64, subject, value string) Offer {
-	return Offer{Publisher: PublisherID{'v', publisher}, Counter: counter, Resumes: true, Body: []byte(value), Label: packet.Label{Subject: subject, Removes: value == ""}}
+	return Offer{Publisher: PublisherID{'v', publisher}, Counter: counter, Resumes: true, Skips: true, Body: []byte(value), Label: packet.Label{Subject: subject, Removes: value == ""}}
 }
 
 // stateAt is a node's exact state, by subject.

@@ -42,9 +42,10 @@ type post struct {
 	blocked  bool // whether there was an obstacle at the last look
 	reviewAt time.Duration
 
-	witnessed, wasWitnessed bool   // at the last look, and ever in this term
-	searched                uint64 // see rescue.Load
-	repaidAt                uint32 // the round of claims
+	witnessed, wasWitnessed bool          // at the last look, and ever in this term
+	searched                uint64        // see rescue.Load
+	repaidAt                uint32        // the round of claims
+	calledAt                time.Duration // see HeardAllSince
 	// See dropRevokedClaims.
 	callingClaimants  bool
 	claimantsSilentAt time.Duration

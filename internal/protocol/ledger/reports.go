@@ -3,10 +3,12 @@ package ledger
 import (
 	"crypto/ed25519"
 	"iter"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/store"
 )
 
 // These are for the uplink, which brings tablets' reports to the post and looks for them in the stream.
@@ -19,9 +21,11 @@ func (l *Ledger) Locate(now time.Duration, publisher PublisherID) (at Cursor, fo
 	return at, false
 }
 
-// HasRead reports that this is the post, and that it knows all the accepted updates from that packet on.
+// HasRead reports that this is the post, and that it knows all the accepted updates from that packet on. It must also know those that its disk has
+// only failed to read: a report that is sent again under its key may be older than its sender knows.
 func (l *Ledger) HasRead(from uint64) bool {
-	return l.post != nil && !l.index().Unread(min(from, l.mark.packets), l.mark.packets)
+	isUnread := func(s store.Span) bool { return l.index().Unread(s.From, s.To) }
+	return l.post != nil && !slices.ContainsFunc(l.log.Doubtful(), isUnread) && !l.index().Unread(min(from, l.mark.packets), l.mark.packets)
 }
 
 // LastMark is the term and the count of packets in the latest mark that the node has heard, however few of those it holds.

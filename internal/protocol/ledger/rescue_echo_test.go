@@ -100,7 +100,7 @@ func TestAnEventThatBothSidesOfASplitHeardIsReadOnce(t *testing.T) {
 			s.expectEmptyShelves()
 			winner.hear(c.backlog)
 			first := strings.Fields(c.loser)[0]
-			s.nodes[3].ledger.Offer(s.now, Offer{Publisher: PublisherID{'h'}, Counter: 1, Body: []byte(first + "@0"), Done: func(_ time.Duration, o Outcome) {
+			s.nodes[3].ledger.Offer(s.now, Offer{Publisher: PublisherID{'h'}, Counter: 1, Body: []byte(first + "@0"), MayLoseLabel: true, Done: func(_ time.Duration, o Outcome) {
 				if o.Verdict != Accepted || !o.Repeat {
 					t.Errorf("the loser's retry: %+v", o)
 				}

@@ -136,9 +136,8 @@ func (p *Pipeline) offer(now time.Duration) {
 }
 
 func (p *Pipeline) submit(now time.Duration, o ledger.Offer) {
-	if p.Labelled {
+	if o.MayLoseLabel = p.MayLoseLabel; p.Labelled {
 		var err error
-		o.MayLoseLabel = p.MayLoseLabel
 		if o.Label, o.Body, err = packet.CutPrefix(o.Body); err != nil {
 			o.Done(now, ledger.Outcome{Verdict: ledger.Refused, Reason: "in a labelled stream, each update comes after its label"})
 			return

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -57,14 +58,14 @@ type line struct {
 type arrival struct {
 	assembly
 	premise
-	id        ID
-	label     packet.Label
-	body      []byte
-	mayRepeat bool
-	offered   bool // the ledger has it, and has yet to answer
-	doubted   bool // by its last answer
-	why       string
-	review    uint64 // the last that came to it
+	id      ID
+	label   packet.Label
+	body    []byte
+	since   uint64
+	offered bool // the ledger has it, and has yet to answer
+	doubted bool // by its last answer
+	why     string
+	review  uint64 // the last that came to it
 
 	heardAt, wholeAt, orphanedAt, retryAt time.Duration
 }
@@ -106,11 +107,13 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		if need := l.pieces + int(p.Count); need > lanePieces || g.pieces > gatePieces && need > mostUrgentPieces {
 			return says(barred, []byte(gateIsFull))
 		}
-		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, premise: p.premise}
+		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, premise: p.premise, since: math.MaxUint64}
 		l.arrivals, l.byID[p.ID] = append(l.arrivals, a), a
 		l.pieces, g.pieces = l.pieces+len(a.pieces), g.pieces+len(a.pieces)
 	}
-	a.heardAt, a.mayRepeat = now, a.mayRepeat || p.Asks && a.lacking > 0
+	if a.heardAt = now; a.lacking > 0 {
+		a.since = min(a.since, g.since(now, p))
+	}
 	if current || !g.holds(l, a.premise) {
 		a.premise = p.premise
 	}
@@ -176,7 +179,7 @@ func (g *gate) advance(now time.Duration, l *line, a *arrival) {
 func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 	offer := ledger.Offer{
 		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0), Alike: true,
-		Body: a.body, Label: a.label, Urgent: l.Urgent && !a.label.Rank.IsStatement(), Streamed: !l.Urgent, New: !a.mayRepeat || g.Stream.HasRead(a.pieces[0].Since),
+		Body: a.body, Label: a.label, Urgent: l.Urgent && !a.label.Rank.IsStatement(), Streamed: !l.Urgent, New: g.Stream.HasRead(a.since),
 		Done: func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
 	}
 	a.offered, a.why = true, ""
@@ -185,6 +188,15 @@ func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 			g.rations.spend(now, l.Sender, len(p.raw))
 		}
 	}
+}
+
+// since is the first packet that could hold an earlier copy. A piece may wait at a relay for any time, so a first sending
+// proves only that the report is no older than the term for which it was sent.
+func (g *gate) since(now time.Duration, p *piece) uint64 {
+	if g.marks.note(now, g.Stream); p.Asks || p.Epoch != g.Stream.Epoch() {
+		return p.Since
+	}
+	return max(p.Since, g.marks[0].mark.Seq)
 }
 
 func (g *gate) settle(now time.Duration, l *line, a *arrival, outcome ledger.Outcome) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger"
 )
@@ -53,6 +54,7 @@ func TestOneTurnOfTheGateDoesNotSearchForEveryRefusedReport(t *testing.T) {
 type takingStream struct{ searchedStream }
 
 func (*takingStream) Epoch() uint64                       { return 0 }
+func (*takingStream) HasRead(uint64) bool                 { return true }
 func (s *takingStream) Offer(time.Duration, ledger.Offer) { s.searches++ }
 
 func TestOneSendersBacklogIsOfferedInShortTurns(t *testing.T) {
@@ -70,5 +72,36 @@ func TestOneSendersBacklogIsOfferedInShortTurns(t *testing.T) {
 	}
 	if !l.byID[windowReports].offered {
 		t.Error("one review did not come to the last report")
+	}
+}
+
+// lackingStream is a post whose term began at packet 100, and which lacks all before that.
+type lackingStream struct {
+	takingStream
+	last ledger.Offer
+}
+
+func (*lackingStream) LastMark() packet.Origin                 { return packet.Origin{Seq: 100} }
+func (*lackingStream) Missing(from uint64) uint64              { return from }
+func (*lackingStream) HasRead(from uint64) bool                { return from >= 100 }
+func (*lackingStream) Continues(_, _ uint64) bool              { return true }
+func (s *lackingStream) Offer(_ time.Duration, o ledger.Offer) { s.last = o }
+
+func TestAReportIsNewOnlyIfNoHoleCanHideIt(t *testing.T) {
+	for about, c := range map[string]struct {
+		heading
+		isNew bool
+	}{
+		"first sent in this term":       {heading{Since: 5}, true},
+		"kept by a relay since another": {heading{Since: 5, premise: premise{Epoch: 7}}, false},
+		"sent again":                    {heading{Since: 5, Asks: true}, false},
+		"queued after the hole":         {heading{Since: 100, Asks: true}, true},
+	} {
+		stream := new(lackingStream)
+		g := gate{Config: &Config{Stream: stream, Allowed: true}}
+		c.ID, c.Count, c.Urgent = 1, 1, true
+		if g.take(0, &piece{heading: c.heading, sender: new(site.Member), data: []byte{0}}); stream.last.Counter != 1 || stream.last.New != c.isNew {
+			t.Errorf("%s: it is offered as %+v", about, stream.last)
+		}
 	}
 }

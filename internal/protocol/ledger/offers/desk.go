@@ -41,11 +41,16 @@ type Node interface {
 	AwaitsBranch(now time.Duration) bool
 	// KnownBranches reports whether any is being recovered, and counts the packets that are owed though no node in reach claims them.
 	KnownBranches() (coming bool, unclaimed uint64)
+	// HeardAllSince reports that every tablet has answered from within this term since then, so that all earlier branches are known. Each call until then asks them.
+	HeardAllSince(now, since time.Duration) bool
+	// Rivals reports whether the site has a spare, and whether it has revoked a member, which may have been a post and will never answer.
+	Rivals() (spare, revoked bool)
 }
 
 // History is the updates that the stream has already. See repeat.Indexer.
 type History interface {
 	FindUpdate(now time.Duration, r packet.Record) (uint64, repeat.Standing)
+	Find(now time.Duration, r packet.Record, isWanted func(packet.Record) bool) (uint64, repeat.Standing)
 	FindCounter(now time.Duration, publisher packet.Publisher, counter uint64) repeat.Standing
 	Add(publisher packet.Publisher, counter, block uint64)
 	AddBroken(publisher packet.Publisher, counter uint64)
@@ -69,10 +74,11 @@ type inTerm struct {
 	Subjects Subjects
 	Bulk     Bulk
 	waitingRoom
-	taken    []*ticket // numbered and not yet accepted, by number
-	skipping []*ticket // see laterWaits
-	accepted uint64
-	echoes   echoes
+	taken     []*ticket     // numbered and not yet accepted, by number
+	skipping  []*ticket     // see laterWaits
+	skippedAt time.Duration // when the last of those was numbered
+	accepted  uint64
+	echoes    echoes
 
 	retriesUntil, retriesForgottenAt time.Duration
 	// unclaimed is as the node last gave it, and has been so since unclaimedAt.
@@ -95,11 +101,17 @@ type ticket struct {
 	firstPacket        uint64  // of those
 	awaited            bool    // its publisher does nothing until it is answered
 	mayRepeat          bool    // an earlier post may have taken it
-	resumes            bool    // see Offer
-	skips              bool    // the post does not have its publisher's update before
-	repeat             bool    // of an update that another offer brought
-	unlabelled         string  // why it has lost its label
-	restates           bool    // an earlier report, so it is marked as recovered, though it takes its turn as a new one
+	mayLoseLabel       bool
+	resumes            bool   // see Offer
+	skips              bool   // the post does not have its publisher's update before
+	repeat             bool   // of an update that another offer brought
+	unlabelled         string // why it has lost its label
+	restates           bool   // an earlier report, so it is marked as recovered, though it takes its turn as a new one
+}
+
+// repeats takes another record under t's publisher and counter.
+func (t *ticket) repeats(other packet.Record) bool {
+	return t.SameContent(other) || t.mayLoseLabel && t.SameButForLabel(other)
 }
 
 // NewDesk is for packets of that capacity. It turns offers away until Lead.
@@ -163,7 +175,7 @@ func (d *Desk) busy(reason string) Outcome {
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
-	t.restates = offer.Label.Rank.IsCopy()
+	t.restates, t.mayLoseLabel = offer.Label.Rank.IsCopy(), offer.MayLoseLabel || offer.Alike
 	t.heard, offer.Label.Heard = offer.Label.Heard, packet.Origin{}
 	var err error
 	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Bulk: offer.Bulk, Body: offer.Body}.WithLabel(offer.Label)
@@ -227,6 +239,7 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 		t.Body = nil
 		if d.history.Add(t.Publisher, t.Counter, n/packet.BlockSize); t.skips {
 			d.history.AddBroken(t.Publisher, t.Counter)
+			d.skippedAt = now
 		}
 		d.taken = append(d.taken, t)
 	}

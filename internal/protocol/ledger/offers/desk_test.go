@@ -56,6 +56,13 @@ func (o *office) FindUpdate(_ time.Duration, r packet.Record) (uint64, repeat.St
 	return uint64(at + 1), repeat.Present
 }
 
+func (o *office) HeardAllSince(_, _ time.Duration) bool { return o.final }
+func (o *office) Rivals() (spare, revoked bool)         { return false, false }
+
+func (o *office) Find(now time.Duration, r packet.Record, _ func(packet.Record) bool) (uint64, repeat.Standing) {
+	return o.FindUpdate(now, r)
+}
+
 func (o *office) FindCounter(now time.Duration, publisher packet.Publisher, counter uint64) repeat.Standing {
 	_, s := o.FindUpdate(now, packet.Record{Publisher: publisher, Counter: counter})
 	return s
@@ -137,6 +144,7 @@ func TestALaterCounterNeverPassesARefusedOneEvenInTheNextTerm(t *testing.T) {
 func TestACounterWithNoneBeforeItIsAMistakeOnlyInASitesFirstTerm(t *testing.T) {
 	for count, taken := range map[uint32]int{1: 0, 2: 1} {
 		o := newOffice(count)
+		o.final = true
 		if outcome := o.insist('a', 7, "x"); o.Len() != taken || outcome.RetryAfter > 0 {
 			t.Errorf("in term %d: %+v", count, outcome)
 		}
@@ -238,7 +246,7 @@ func TestAnEventThatAFullStateRefusesStillTellsWhatItIsAbout(t *testing.T) {
 	o.number()
 	offered, _ := packet.Record{Body: body}.WithLabel(label)
 	whole, _ := offered.Event()
-	if logged, _ := o.log[0].Event(); logged.About != whole.About || !whole.StandsFor(logged) || logged.StandsFor(whole) || !offered.SameContent(o.log[0]) {
+	if logged, _ := o.log[0].Event(); logged.About != whole.About || !whole.StandsFor(logged) || logged.StandsFor(whole) || !offered.SameButForLabel(o.log[0]) {
 		t.Errorf("%+v was logged as %+v", whole, logged)
 	}
 }

@@ -118,22 +118,41 @@ func (d *Desk) refuseOutOfOrder(now time.Duration, t *ticket, maySkip bool) bool
 	return true
 }
 
+// isProvedAbsent reports that an update which the log lacks was on no tablet at that time either, unless a known branch has it.
+// Older answers prove nothing, since a tablet may have followed another post after giving one.
+func (d *Desk) isProvedAbsent(now, since time.Duration) bool {
+	return d.node.HeardAllSince(now, since) && d.node.HolesAreFinal(now)
+}
+
 // refuseGap is refuseOutOfOrder where nothing but the publisher's word shows that the update before t was ever taken.
+// That word is believed only if something could explain the gap, and refused for good only once nothing can.
 func (d *Desk) refuseGap(now time.Duration, t *ticket, hasHole bool) bool {
-	lacking, wait := fmt.Sprintf("the post has no update %d of this publisher", t.Counter-1), unlikelyGapWait
+	since := now
+	if lowest, told := d.owedBy(now, t.Publisher); told && lowest == t.Counter {
+		since = min(now, d.turnedAway[t.Publisher].gapAt)
+	}
 	// Sure terms have every update that their forerunners accepted, so only a rival's branch could hold this one.
 	forced := !d.term.SureSince(packet.Term{Count: 1, Nonce: math.MaxUint64})
-	if coming, unclaimed := d.node.KnownBranches(); hasHole || coming || unclaimed > 0 || forced && d.node.AwaitsBranch(now) {
+	coming, unclaimed := d.node.KnownBranches()
+	spare, revoked := d.node.Rivals()
+	lacking, wait := fmt.Sprintf("the post has no update %d of this publisher", t.Counter-1), control.Never
+	switch {
+	case hasHole || coming || unclaimed > 0 || forced && d.node.AwaitsBranch(now):
 		wait = likelyGapWait
-	}
-	switch lowest, told := d.owedBy(now, t.Publisher); {
-	case !hasHole && d.term.Term.Count == 1:
+	case forced || revoked:
+		wait = unlikelyGapWait
+	case !d.isProvedAbsent(now, since):
+		if spare {
+			wait = unlikelyGapWait
+		}
+	case d.term.Term.Count == 1 || now-since >= unlikelyGapWait: // after a restart, the earlier update may be among the retries
 		d.refuseForGood(now, t, Outcome{Reason: lacking + ": check its name, and how many it has sent"})
-	case t.resumes && told && lowest == t.Counter && d.turnedAway[t.Publisher].gapAt <= now-wait:
-		return false
-	default:
-		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: lacking + ": send that first, or keep trying if it was accepted", RetryAfter: SlowRetry})
+		return true
 	}
+	if t.resumes && now-since >= wait {
+		return false
+	}
+	d.turnAway(now, t, Outcome{Verdict: Refused, Reason: lacking + ": send that first, or keep trying if it was accepted", RetryAfter: SlowRetry})
 	return true
 }
 
@@ -151,13 +170,13 @@ var (
 // joinEarlier reports whether t's publisher and counter are or may be taken. If so it gives t the
 // fate of the first, or refuses it where their contents differ.
 func (d *Desk) joinEarlier(now time.Duration, t *ticket, alike bool) bool {
-	if first := d.findWaiting(t.Record); first != nil {
+	if first := d.findWaiting(t); first != nil {
 		d.repaid(now, t)
 		first.share(t)
 		return true
 	}
 	var s repeat.Standing
-	t.seq, s = d.history.FindUpdate(now, t.Record)
+	t.seq, s = d.history.Find(now, t.Record, t.repeats)
 	rival := d.byName.find(t.name(), func(other *ticket) bool { return alike || !other.Recovered }) != nil
 	switch {
 	case s == repeat.Unindexed:
@@ -175,7 +194,7 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket, alike bool) bool {
 		d.turnAway(now, t, earlierTry)
 	case rival:
 		d.refuseForGood(now, t, Outcome{Reason: fmt.Sprintf(nameReused, "which is waiting")})
-	case s == repeat.Passed && !d.node.HolesAreFinal(now):
+	case s == repeat.Passed && !d.isProvedAbsent(now, d.skippedAt):
 		t.done(now, passed)
 	case s == repeat.Passed:
 		d.refuseForGood(now, t, Outcome{Reason: "this publisher has gone on without this update, which is not in the stream: send it under a new name"})
@@ -240,15 +259,15 @@ func (t *ticket) share(again *ticket) {
 // publishers, those so queued get that share of the pace.
 func (d *Desk) Recover(now time.Duration, record packet.Record, knownAt uint64, share float64) rescue.Fate {
 	record.Recovered, record.Echo, record.Superseded, record.Unjudged, d.rescueShare = true, false, false, false, share
-	if t := d.findWaiting(record); t != nil && t.Recovered {
+	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now, knownAt: knownAt, mayLoseLabel: true}
+	if first := d.findWaiting(t); first != nil && first.Recovered {
 		return rescue.Taken
-	} else if t != nil {
+	} else if first != nil {
 		return rescue.Busy // a retry may yet be refused
 	}
 	// A publisher that is retrying its way up to this update brings it itself, in order and as a new one.
 	owed, told := d.turnedAway[record.Publisher]
 	retrying := told && owed.counter <= record.Counter && now-owed.at < maxWait
-	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now, knownAt: knownAt}
 	_, hasSubject := repeat.SubjectOf(record)
 	if hasSubject && !d.readEvents(now, t) {
 		return rescue.Busy

@@ -133,8 +133,8 @@ func (w *waitingRoom) couldPass(t *ticket) bool {
 }
 
 // findWaiting returns the ticket of that very update, or nil.
-func (w *waitingRoom) findWaiting(r packet.Record) *ticket {
-	return w.byName.find(name{r.Publisher, r.Counter}, func(t *ticket) bool { return t.SameContent(r) })
+func (w *waitingRoom) findWaiting(again *ticket) *ticket {
+	return w.byName.find(again.name(), func(t *ticket) bool { return again.repeats(t.Record) })
 }
 
 // enqueue expects a new queue's updates to shrink until a packet holds so many of their bytes.

@@ -8,7 +8,7 @@ import (
 
 // Body is the update that a publisher's counter stands for, if that is Present.
 func (x *Indexer) Body(now time.Duration, publisher packet.Publisher, counter uint64) (body []byte, seq uint64, s Standing) {
-	seq, s = x.find(now, packet.Record{Publisher: publisher, Counter: counter}, func(found packet.Record) bool {
+	seq, s = x.Find(now, packet.Record{Publisher: publisher, Counter: counter}, func(found packet.Record) bool {
 		if body == nil || !found.Recovered {
 			_, body, _ = found.CutLabel()
 		}

@@ -24,6 +24,8 @@ const (
 	// more than one part in saveShare of the disk's time.
 	PostSaveGap, SpareSaveGap = 2 * time.Second, 20 * time.Second
 	saveShare, mostSaveGap    = 50, 5 * time.Minute
+	// mostReached bounds Indexer.reached.
+	mostReached = 1 << 14
 	// diskRetry is how long after a failed write the next is tried.
 	diskRetry = time.Second
 )
@@ -60,7 +62,8 @@ type Indexer struct {
 	terms     *lineage.Tree
 	tail      Tail // nil unless the node is the post
 	bodies    packet.Reader
-	lastFound uint64 // the packet in which a search last ended
+	reached   map[packet.Publisher]uint64 // the last counter read of each recent publisher, which saves a search
+	lastFound uint64                      // the packet in which a search last ended
 
 	covered         Coverage
 	unsaved         bool          // it covers more than the last save did
@@ -79,7 +82,7 @@ func (x *Indexer) Enter(term *lineage.Term, terms *lineage.Tree) {
 	x.term, x.terms = term, terms
 	if c := &x.covered; c.Term != term.ID() {
 		c.Term, c.End = term.ID(), terms.Reach(term, c.Term, c.End)
-		c.Waived = min(c.Waived, c.End)
+		c.Waived, x.reached = min(c.Waived, c.End), nil
 		c.Gaps.Remove(store.Span{From: c.End, To: math.MaxUint64})
 	}
 }
@@ -189,27 +192,26 @@ func (x *Indexer) read(now time.Duration, from, to uint64) (cost uint64) {
 		x.addPacket(n, p)
 		x.covered.Gaps.Remove(store.Span{From: n, To: n + 1})
 		x.unsaved = true
-		x.rereadIfLost(now, x.noteBreaks(p, beyondHole))
+		x.noteBreaks(now, p, beyondHole)
 	}
 	return to - from
 }
 
 // noteBreaks remembers each publisher whose updates go on in a packet with the one before unknown. All its earlier
 // ones were taken, in a hole or on a branch, so a retry of one is not new.
-func (x *Indexer) noteBreaks(p packet.Packet, beyondHole bool) error {
-	var last packet.Piece
-	for _, r := range p.Ends() {
-		follows := r.Publisher == last.Publisher && r.Counter == last.Counter+1
-		if last = r; r.Counter == 1 || follows || r.Recovered && !beyondHole {
-			continue
-		}
-		if blocks, err := x.Blocks(r.Publisher, r.Counter-1, nil); errors.Is(err, ErrLost) {
-			return err
-		} else if len(blocks) == 0 {
-			x.AddBroken(r.Publisher, r.Counter)
-		}
+func (x *Indexer) noteBreaks(now time.Duration, p packet.Packet, beyondHole bool) {
+	if x.reached == nil || len(x.reached) > mostReached {
+		x.reached = map[packet.Publisher]uint64{}
 	}
-	return nil
+	for seq, r := range p.Ends() {
+		if r.Counter > 1 && x.reached[r.Publisher] != r.Counter-1 && (beyondHole || !r.Recovered) {
+			// The index may still name the blocks of a stranded branch, so only the log can show the one before.
+			if before, s := x.searchBlocks(now, r.Publisher, r.Counter-1, anyContent); s != Present || before > seq {
+				x.AddBroken(r.Publisher, r.Counter)
+			}
+		}
+		x.reached[r.Publisher] = r.Counter
+	}
 }
 
 // save starts a save if one is due, and moves it on by one job.

@@ -33,10 +33,11 @@ const (
 
 // FindUpdate looks for an update in the log, and returns the number of the one that it has found.
 func (x *Indexer) FindUpdate(now time.Duration, r packet.Record) (seq uint64, s Standing) {
-	return x.find(now, r, r.SameContent)
+	return x.Find(now, r, r.SameButForLabel)
 }
 
-func (x *Indexer) find(now time.Duration, r packet.Record, isWanted func(packet.Record) bool) (seq uint64, s Standing) {
+// Find is FindUpdate, for any content under r's publisher and counter that is wanted.
+func (x *Indexer) Find(now time.Duration, r packet.Record, isWanted func(packet.Record) bool) (seq uint64, s Standing) {
 	since := x.firstPlaceFor(r)
 	// It is marked as late, too, so it may come after its publisher's later ones.
 	mayBeLate := r.Recovered && x.covered.Gaps.End() <= since
