@@ -19,3 +19,19 @@ A program can give that word wrongly, as by two requests that race. So the post 
 for which a pipeline retries by itself, so a publisher that moves after a promotion sees no refusal.
 
 The word is never repeated back as a fact. An offer from within the gap gets `unknown` until its branch comes, or every tablet has said that it has none. It is then refused.
+
+## Proof in place of the term's count
+
+Testers broke that in three ways. A post in its first term refused for good what a promoted spare had accepted. A later one believed a false word, though no branch could exist. And "every tablet has said" went by answers from before the split.
+
+Now a gap has the post ask every tablet afresh, and only answers from within its term count.
+
+| the post knows | the word is |
+| --- | --- |
+| A hole or a branch, or a promotion since which not all have answered | Believed after 0.5 s |
+| An earlier promotion, or a revocation, so that disks may be gone | Believed after 10 s |
+| That all have answered, and have no branch | Refused for good |
+| That some are silent, and that the site has a spare | Believed after 10 s |
+| That some are silent, and of no spare | Neither. The publisher keeps trying. |
+
+The last row costs availability: a feed that comes from a spare of which this post has never heard waits until the sides meet.

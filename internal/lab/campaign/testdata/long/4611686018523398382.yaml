@@ -1,3 +1,4 @@
+# The post had lost its index to failing reads, and took a report that was sent again under its key for a new one.
 name: "campaign-4611686018523398382"
 seed: 96010478
 duration: 23.8541s

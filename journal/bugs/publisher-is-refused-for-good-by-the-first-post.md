@@ -1,0 +1,12 @@
+# A publisher is refused for good by the first post
+- State: fixed
+- Kind: promise
+- Case: takeover/publisher-is-refused-for-good-by-the-first-post
+- Found by: an independent tester (a model)
+- Test: `TestAPostThatKnowsOfNoRivalNeverCallsItsUpdatesUnpublished`
+
+In a split, `publish --patience 0` went to the promoted spare, and back to the post when that stopped. It was told to check its name, and exited.
+
+**Cause.** A post in the site's first term took it that no other post could exist.
+
+**Fix.** [The post asks every tablet afresh](../gaps-in-a-publishers-counters.md). It refuses for good only once all have answered, so a wrong `sent` is refused a round trip later.

@@ -1,0 +1,34 @@
+# The post decides whether a recovered update is superseded
+
+**Problem.** "Newer" meant the higher term, and then the higher number, in the state and in four readers. But terms count elections. They jump by a thousand or a million to win one, and say nothing of time.
+Testers showed seven ways in which an old value beat a newer one for good: by a rerun, a retry, a late `promote`, and `republish`, after which the post could never change the subject again.
+
+Only the last option was built, so the others have no figures.
+
+| option | verdict |
+| --- | --- |
+| Open a higher term before `republish` | Mends one of the seven. |
+| What the stream has always wins | Needs no clock. But a rerun that is half done keeps reading 12 of 40, and all that the losing side learned later is lost to the state. |
+| Times alone | A retry is stamped later than what followed its first copy, and one wrong clock freezes a subject. |
+| Each node decides, as it did for removed subjects | Every new tablet needs all packets since the fork: 41,218 for three subjects in the testers' case. |
+| **The post decides once, and marks the record** | Chosen. Readers go by the mark and by numbers. |
+
+**The rule** is `follows` in `ledger/repeat/later.go`. The recovered update is compared with the one that holds its subject, which may be a removal. The first of these that applies decides:
+
+1. The holder is from before the fork.
+2. They have one publisher, whose counter orders them.
+3. One history had both. A retry counts at the place of its first copy.
+4. The post accepted the holder after it had heard of the stranded packet.
+5. Their times. If the stranded one is from the future, or time ran backwards at the fork, by over 10 s, the holder stays.
+
+**Wrong guesses.**
+
+- *Judge it as it joins the waiting room.* A new update of its subject can pass it there. It is judged as its last piece is packed.
+- *Echoes need no change.* With times in play, a recovered event can now beat the winner's later one. Its successor must then not be an echo, so echoes use the same rule.
+- *The old doubts can go.* Pages of earlier releases hold the old rule's results, and a fold of their packets must agree with those. It stays in `fold/upgrade.go`, for those packets alone.
+
+**Cost.** The post reads its log since the fork before it recovers an update with a subject, 1,024 packets each 30 ms, and keeps about 150 bytes for each subject there. Neither was measured.
+If a hole there could hide a later update, the stranded one waits until the hole is mended or no tablet can mend it.
+
+**Limits.** Clocks that differ by less than they can be seen to decide wrongly between updates that nothing else orders. What rules 3 and 4 know of retries and claims is in memory, so after a restart in the
+middle of a rescue times may decide those too. A spare could measure its clock against the post's while it follows, and put that in its opening. That was not built.
