@@ -216,6 +216,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | Entry | Decision | Gain |
 | --- | --- | --- |
 | [What ATAK needs](what-atak-needs.md) | Follow ATAK's source, and mend events that it would drop. | Deletes, alarms and chat behave as its users expect |
+| [Names](names-of-updates.md) | Each node works out one name for an update as it reads. | It survives retries and recovery |
+| [Superseded updates](superseded-updates.md) | The post decides once whether a recovered update is older than its subject's value. | Readers go by numbers, not by terms |
 | [Echoes](echoes.md) | The second copy of an event that both sides of a split heard is logged whole, and read empty. | It comes once, for 3 bytes before compression |
 | [Named alerts](named-alerts.md) | Every bridge offers an alert at once, under a name made from its content. | It comes once, also across a split |
 | [Judging served terms](judging-served-terms.md) | `cot-out` asks about every term that it has served, and goes by the one that first accepted an event. | Three wrong pictures after a theft are gone |

@@ -3,13 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 33
+## Open: 32
 
 | Kind | Bug |
 | --- | --- |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [A member that lies can cause needless `branch` notices](liar-stretches-a-branch.md) |
-| wrong | [A report comes twice after the post returns on an old disk whose reads fail](report-comes-twice-after-an-old-disk.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
@@ -55,7 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 768
+## Fixed: 783
 
 | Kind | Bug |
 | --- | --- |
@@ -254,6 +253,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Repeats from before a restart were counted as offered](P8.md) |
 | wrong | [A new term made healthy tablets behind or silent](P9.md) |
 | wrong | [A neighbour that missed a newer report brings the old one unmarked](absent-keeper-brings-an-old-report-unmarked.md) |
+| wrong | [An accepted update is called unpublished](accepted-update-is-called-unpublished.md) |
 | wrong | [The loss of one file lost a crew's acknowledgements](acknowledgement-had-one-file.md) |
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
@@ -304,6 +304,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second export moved a stick's record into a branch](export-from-a-returned-tablet-strands-the-sticks-record.md) |
 | wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
 | wrong | [Events whose sync had failed came again after a clean restart](failed-sync-repeats-events-later.md) |
+| wrong | [Failing reads publish a retried report twice](failing-reads-publish-a-retried-report-twice.md) |
 | wrong | [After a failover, numbers that nobody had delivered were called a branch](failover-calls-unaccepted-numbers-a-branch.md) |
 | wrong | [A far tablet of an idle site says that it was current later than it was](far-tablet-says-current-without-an-order.md) |
 | wrong | [A call with a 0, 0 point among its properties vanished at a restart](feature-vanishes-on-restart.md) |
@@ -357,6 +358,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The last post could be revoked if it was a spare whose folder had been moved](last-spare-is-revoked-if-its-folder-was-moved.md) |
 | wrong | [After an upgrade, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-an-upgrade.md) |
 | wrong | [A fault in the last second hid 199 s of missed rate](late-event-hides-a-broken-rate.md) |
+| wrong | [A late update replaces a newer one](late-update-replaces-a-newer-one.md) |
+| wrong | [A late update replaces its own publisher's newer one](late-update-replaces-its-publishers-newer-one.md) |
 | wrong | [An older update could have the later place after two promotions made apart](later-promotion-has-the-earlier-place.md) |
 | wrong | [A cut-off tablet gave a short backlog of old orders as new](latest-gives-old-orders-after-a-short-backlog.md) |
 | wrong | [A reader of the latest was told of a branch, though nothing had been stranded](latest-reader-is-placed-on-unmarked-packets.md) |
@@ -444,13 +447,18 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a split, removed markers came back to ATAK for good](removed-marker-returns-to-atak.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
+| wrong | [A report comes twice after the post returns on an old disk whose reads fail](report-comes-twice-after-an-old-disk.md) |
 | wrong | [A report followed a recovered one, and passed earlier ones](report-follows-a-recovered-one-out-of-turn.md) |
 | wrong | [A late report from a run that its sender has forgotten takes its subject](report-of-a-forgotten-run-takes-its-subject.md) |
 | wrong | [Three trials with reports, failing disks and a promotion broke a promise](reports-beside-a-promotion.md) |
 | wrong | [A tablet's reports changed order after a branch](reports-change-order-after-a-branch.md) |
 | wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
+| wrong | [`republish` freezes subjects and files](republish-freezes-subjects-and-files.md) |
 | wrong | [The map called a republished order withdrawn](republished-order-is-withdrawn-again.md) |
+| wrong | [A rerun at the losing post brings back old readings](rerun-at-the-losing-post-brings-back-old-readings.md) |
+| wrong | [A rerun across a split leaves an old value in the state](rerun-leaves-an-old-value-in-the-state.md) |
 | wrong | [A rerun put old readings after new ones, as new updates](rerun-puts-old-readings-after-new-ones.md) |
+| wrong | [A rerun with subjects is accepted and dropped](rerun-with-subjects-is-accepted-and-dropped.md) |
 | wrong | [An order that was sent again stayed NOT CONFIRMED for good](resent-order-stays-not-confirmed.md) |
 | wrong | [A post whose clock was reset beat a later promotion](reset-clock-makes-the-earlier-promotion-stand.md) |
 | wrong | [A restart of one `cot-in` doubled a group's backlog](restart-doubles-a-groups-backlog.md) |
@@ -469,8 +477,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a branch, a put's retry replaced a newer version of its file](retried-put-after-a-branch.md) |
 | wrong | [A put's own retry could replace a newer version of its file](retried-put-replaces-a-newer-file.md) |
 | wrong | [A retried report lets others overtake](retried-report-lets-others-overtake.md) |
+| wrong | [A retry across a split restores an old file](retry-across-a-split-restores-an-old-file.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
 | wrong | [A folder that came back gave a new name to the last reading that another bridge had confirmed](returning-folder-renames-the-last-confirmed-reading.md) |
+| wrong | [A returning relay publishes an old SOS again](returning-relay-publishes-an-old-sos-again.md) |
 | wrong | [An update was refused as a reuse of its key, and then came back with a branch](reused-key-is-refused-and-comes-back.md) |
 | wrong | [A revocation had ATAK withdraw the true post's events](revocation-withdraws-the-true-posts-events.md) |
 | wrong | [On an upgraded site, a false claim kept `export` failing after its maker was revoked](revoked-liars-claim-keeps-export-failing.md) |
@@ -738,8 +748,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The model of authority and the code differ on an adoption that no heir has repeated](model-and-code-differ-on-an-unrepeated-adoption.md) |
 | promise | [A tablet falls far behind where its neighbours keep under a second of the stream](neighbours-shed-what-a-tablet-still-needs.md) |
 | promise | [A new base map blanked a slow tablet that had all of the old one](new-base-map-blanks-a-slow-tablet.md) |
+| promise | [A new tablet needs all history after a split](new-tablet-needs-all-history-after-a-split.md) |
 | promise | [A ninth publisher starved beside eight cameras](ninth-publisher-starves.md) |
 | promise | [After churn, noise in the signal counted as a change for minutes](noise-keeps-a-site-changing.md) |
+| promise | [The old post ends a patient publisher](old-post-ends-a-patient-publisher.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [One empty file made a whole stick unreadable](one-cut-file-makes-a-whole-stick-unreadable.md) |
 | promise | [One reader of old photos on a slow card held up orders for 11 s](one-history-reader-stalls-orders.md) |
@@ -759,9 +771,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`promote` did nothing at a post that was accepting](promote-at-an-accepting-post-is-dropped.md) |
 | promise | [A working post that is promoted is fenced by a spare that has been switched off](promoted-working-post-is-fenced-by-a-stopped-spare.md) |
 | promise | [A promotion was confirmed before it was saved](promotion-is-confirmed-before-it-is-saved.md) |
+| promise | [A publisher is refused for good by the first post](publisher-is-refused-for-good-by-the-first-post.md) |
 | promise | [A quiet gauge got a sixth of its readings through beside sixty busy publishers](quiet-gauge-starves-among-many-publishers.md) |
 | promise | [A window that a backlog had opened let a later burst past the turn-taking](quiet-gauge-waits-behind-busy-one.md) |
 | promise | [A tablet stayed over its quota after a split](quota-is-exceeded-after-a-split.md) |
+| promise | [Racing requests leave updates out for good](racing-requests-leave-updates-out-for-good.md) |
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
 | promise | [A reader of the whole history delays a new tablet's exact state](reader-of-history-holds-up-the-state.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
