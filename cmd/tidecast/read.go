@@ -43,8 +43,9 @@ import the export into a tablet's folder, and read that.`,
 			After: max(*from, 1) - 1, Count: *count,
 			Update: func(stored ledger.Update) error {
 				hasFiles = hasFiles || stick.IsFile(stored)
-				return printStored(out, tidecast.UpdateOf(stored), *asJSON)
+				return printStored(out, tidecast.UpdateOf(stored), false, *asJSON)
 			},
+			Stranded: func(stored ledger.Update) error { return printStored(out, tidecast.UpdateOf(stored), true, *asJSON) },
 			Gap: func(first, last uint64) {
 				_ = out.Flush() // the next write reports it
 				notice(cmd, "updates %d to %d are not in %s", first, last, args[0])
@@ -65,16 +66,19 @@ import the export into a tablet's folder, and read that.`,
 	return cmd
 }
 
-func printStored(out io.Writer, u tidecast.Update, asJSON bool) error {
+func printStored(out io.Writer, u tidecast.Update, stranded, asJSON bool) error {
 	if asJSON {
-		_, err := out.Write(jsonLine(apiwire.NewUpdate(u)))
+		_, err := out.Write(jsonLine(struct {
+			apiwire.Update
+			Stranded bool `json:"stranded,omitzero"`
+		}{apiwire.NewUpdate(u), stranded}))
 		return err
 	}
 	when := "-"
 	if !u.Time.IsZero() {
 		when = u.Time.UTC().Format(timeLayout)
 	}
-	row := []string{strconv.FormatUint(u.Cursor.Seq, 10), when, marksOf(u), cell(string(u.Attributed()))}
+	row := []string{strconv.FormatUint(u.Cursor.Seq, 10), when, marksOf(u, stranded), cell(string(u.Attributed()))}
 	if u.Subject != "" {
 		row = append(row, cell(u.Subject))
 	}
@@ -82,7 +86,7 @@ func printStored(out io.Writer, u tidecast.Update, asJSON bool) error {
 	return err
 }
 
-func marksOf(u tidecast.Update) string {
+func marksOf(u tidecast.Update, stranded bool) string {
 	var marks []string
 	mark := func(holds bool, name string) {
 		if holds {
@@ -93,6 +97,8 @@ func marksOf(u tidecast.Update) string {
 	mark(u.Urgent, "urgent")
 	mark(u.Recovered && !u.Part, "recovered")
 	mark(u.Removes, "removed")
+	mark(u.Superseded, "superseded")
+	mark(stranded, "stranded")
 	return cmp.Or(strings.Join(marks, ","), "-")
 }
 

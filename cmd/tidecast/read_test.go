@@ -15,6 +15,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -153,8 +154,27 @@ func FuzzACellIsOneCellOfTextInASpreadsheet(f *testing.F) {
 func TestQuotesAndFormulasStayTextInTheRecord(t *testing.T) {
 	for text, want := range map[string]string{`"weir","NAN"`: `"""weir"",""NAN"""`, "=1+1": "'=1+1", "-3.5": "-3.5", `{"a":1}`: `{"a":1}`} {
 		var row strings.Builder
-		if noError(t, printStored(&row, tidecast.Update{Body: []byte(text)}, false)); row.String() != "0\t-\t-\t"+want+"\n" {
+		if noError(t, printStored(&row, tidecast.Update{Body: []byte(text)}, false, false)); row.String() != "0\t-\t-\t"+want+"\n" {
 			t.Errorf("%s gave the row %q", text, &row)
 		}
+	}
+}
+
+func TestAStickWithBothSidesOfASplitGivesBoth(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh, export := meshtest.Start(t, 5), filepath.Join(t.TempDir(), "stick")
+	post := mesh.Nodes[0]
+	mesh.Nodes[3].Stop()
+	mesh.Nodes[4].Stop()
+	use(t, post, newPublishCommand(), "", "1\n", "loser")
+	_, _, err := run(t, "export", post.Config.Dir, export)
+	noError(t, err)
+	mesh.Strand(3, 4)
+	use(t, post, newPublishCommand(), "", "1\n", "winner")
+	_, _, err = run(t, "export", post.Config.Dir, export)
+	noError(t, err)
+	if out, _, err := run(t, "read", export); !strings.Contains(out, "\t-\twinner\n") || !strings.HasSuffix(out, "\tstranded\tloser\n") || err == nil {
+		t.Errorf("it gave %q, %v", out, err)
 	}
 }

@@ -54,7 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 783
+## Fixed: 784
 
 | Kind | Bug |
 | --- | --- |
@@ -493,6 +493,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The simulator judged the record before a node was due to mend a state file](run-ends-before-a-cut-file-is-mended.md) |
 | wrong | [An alarm with a long life hid the next one for up to 70 minutes](second-alarm-after-silence-is-not-shown.md) |
 | wrong | [An event that both sides heard comes twice if its cursor is late, or it has no subject](second-copy-is-sometimes-given-whole.md) |
+| wrong | [A second export hid updates that the stick had given](second-export-hides-the-sticks-updates.md) |
 | wrong | [After a second fork, a bare number was not sent back far enough](second-fork-sends-a-bare-number-back-too-little.md) |
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
 | wrong | [A second branch made `subscribe` forget a notice that it had printed](second-notice-cancels-the-owed-one.md) |

@@ -20,6 +20,8 @@ type Reading struct {
 	// After is the update before the first that is wanted. Count is how many are, or 0 for all.
 	After, Count uint64
 	Update       func(ledger.Update) error
+	// Stranded, if set, hears at the end of the updates of any branch that the stream has yet to take in.
+	Stranded func(ledger.Update) error
 	// Gap hears of the missing updates that come before the next.
 	Gap func(first, last uint64)
 }
@@ -61,6 +63,13 @@ func (s *Source) Read(ctx context.Context, r Reading) error {
 		} else {
 			faults = append(faults, fmt.Errorf("the end is missing: accepted updates follow number %d", last))
 		}
+		if r.Stranded != nil {
+			for update := range s.view.StrandedUpdates {
+				if err := errors.Join(r.Stranded(update), context.Cause(ctx)); err != nil {
+					return err
+				}
+			}
+		}
 		faults = append(faults, s.unread(), s.owed())
 	}
 	if missing > 0 {
@@ -80,7 +89,7 @@ func (s *Source) unread() error {
 			"export this and a node that is up to date to one stick, and read that", count))
 	}
 	if count := s.view.Stranded(); count > 0 {
-		faults = append(faults, fmt.Errorf("%d updates of a stranded branch are not shown: import them into a node, and the post publishes them", count))
+		faults = append(faults, fmt.Errorf("%d updates of a stranded branch are not in the stream, and can be shown only after it: import them into a node, and the post publishes them", count))
 	}
 	return errors.Join(faults...)
 }

@@ -60,23 +60,48 @@ func (v View) Lacks(other View) uint64 {
 
 // Stranded counts the updates of branches that Stored does not have. It leaves out those that are withheld.
 func (v View) Stranded() (updates uint64) {
-	// The sum of an update that cannot be read whole is zero, and its name must do.
-	sought, fork := map[updateName][][sha256.Size]byte{}, v.Accepted
+	for _, sums := range v.unrecovered() {
+		updates += uint64(len(sums))
+	}
+	return updates
+}
+
+// StrandedUpdates yields those of them that are whole, once each, and with the cursors that they have on their branches.
+func (v View) StrandedUpdates(yield func(Update) bool) {
+	sought := v.unrecovered()
+	for e := range v.branchEndings {
+		if at := slices.Index(sought[e.name], e.sum()); at >= 0 && e.whole {
+			if sought[e.name] = slices.Delete(sought[e.name], at, at+1); !yield(v.l.update(e.in, e.seq, e.record)) {
+				return
+			}
+		}
+	}
+}
+
+// branchEndings yields the updates of the branches that are to be recovered, each with the packet at which its branch forks.
+func (v View) branchEndings(yield func(e ending, fork uint64) bool) {
 	for _, run := range v.toRecover() {
-		fork = min(fork, v.shared(run))
+		fork := v.shared(run)
 		read := func(n uint64) []byte {
-			if raw := v.l.shelf.Packet(run.Branch, n); raw != nil || n >= v.shared(run) {
+			if raw := v.l.shelf.Packet(run.Branch, n); raw != nil || n >= fork {
 				return raw
 			}
 			return v.packet(n)
 		}
 		for e := range v.endings(stretch.Set{run}, read, 0) {
-			if limit, _ := v.l.terms.Limit(e.record.Origin.Term); e.record.Recovered && e.record.Origin.Seq > limit.Updates {
-				continue
+			if limit, _ := v.l.terms.Limit(e.record.Origin.Term); (!e.record.Recovered || e.record.Origin.Seq <= limit.Updates) && !yield(e, fork) {
+				return
 			}
-			if sum := e.sum(); !slices.Contains(sought[e.name], sum) {
-				sought[e.name] = append(sought[e.name], sum)
-			}
+		}
+	}
+}
+
+func (v View) unrecovered() map[updateName][][sha256.Size]byte {
+	// The sum of an update that cannot be read whole is zero, and its name must do.
+	sought, fork := map[updateName][][sha256.Size]byte{}, v.Accepted
+	for e, from := range v.branchEndings {
+		if fork = min(fork, from); !slices.Contains(sought[e.name], e.sum()) {
+			sought[e.name] = append(sought[e.name], e.sum())
 		}
 	}
 	for e := range v.endings(v.accepted(fork), v.packet, 0) {
@@ -84,10 +109,7 @@ func (v View) Stranded() (updates uint64) {
 			sought[e.name] = slices.DeleteFunc(sums, func(sum [sha256.Size]byte) bool { return sum == e.sum() || sum == [sha256.Size]byte{} })
 		}
 	}
-	for _, sums := range sought {
-		updates += uint64(len(sums))
-	}
-	return updates
+	return sought
 }
 
 func (e ending) sum() (sum [sha256.Size]byte) {
