@@ -95,7 +95,9 @@ func (h *history[U]) Read(ctx context.Context, step Span) error {
 }
 
 func (h *history[U]) passOn() {
-	h.addBackward(h.found)
+	for _, u := range slices.Backward(h.found) {
+		h.Picture.Early(u)
+	}
 	h.found, h.foundBytes = nil, 0
 }
 

@@ -29,21 +29,27 @@ func (f Follower[U]) readUrgent(ctx context.Context, at Orders, reached func(Ord
 	defer gatherer.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	add := f.Picture.Early
+	add := func(found ...urgent[U]) {
+		for _, one := range slices.Backward(found) {
+			if one.Urgent {
+				f.Picture.Early(one.Update)
+			}
+		}
+		reached(found[len(found)-1].at)
+	}
+	take := add
 	if f.PassesOn {
-		found := mailbox.New[U]()
-		add = func(u U) { found.Put(u) }
-		gatherer.Go(func() { f.gather(ctx, found) })
+		found := mailbox.New[urgent[U]]()
+		take = func(one ...urgent[U]) { found.Put(one[0]) }
+		gatherer.Go(func() { gather(ctx, found, add) })
 	}
 	for ; ctx.Err() == nil; rest(ctx, 1) {
 		hole, err := f.read(ctx, cmp.Or(at.Cursor, "0"), true, func(e Event[U]) bool {
-			if e.Urgent {
-				add(e.Update)
-			} else if e.Kind == CaughtUp || e.Kind == Behind {
+			if e.Kind == CaughtUp || e.Kind == Behind {
 				caughtUp(e.Kind == CaughtUp)
 			}
 			at.Cursor = cmp.Or(e.Cursor, at.Cursor)
-			reached(at)
+			take(urgent[U]{e, at})
 			return true
 		})
 		if caughtUp(false); err != nil {
@@ -55,7 +61,13 @@ func (f Follower[U]) readUrgent(ctx context.Context, at Orders, reached func(Ord
 	return nil
 }
 
-func (f Follower[U]) gather(ctx context.Context, found *mailbox.Box[U]) {
+// urgent is an event of a reader of urgent updates, and where that leaves the reader.
+type urgent[U any] struct {
+	Event[U]
+	at Orders
+}
+
+func gather[T any](ctx context.Context, found *mailbox.Box[T], add func(...T)) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -64,12 +76,8 @@ func (f Follower[U]) gather(ctx context.Context, found *mailbox.Box[U]) {
 		if !sleep.For(ctx, ordersGap) {
 			return
 		}
-		f.addBackward(found.Take(nil))
-	}
-}
-
-func (f Follower[U]) addBackward(updates []U) {
-	for _, u := range slices.Backward(updates) {
-		f.Picture.Early(u)
+		if all := found.Take(nil); len(all) > 0 {
+			add(all...)
+		}
 	}
 }

@@ -165,3 +165,6 @@ func (c Crew) Message(e Event) Message {
 	}
 	return m
 }
+
+// IsAboutCrew reports that its Subject is a uid which a crew's event is served under.
+func (e Event) IsAboutCrew() bool { return strings.HasPrefix(e.Subject(), crewPrefix) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -77,4 +78,27 @@ func (c Contact) alert(uid, kind string, at Point, since time.Time, life time.Du
 // Cancellation ends the alarm with that uid.
 func Cancellation(uid string, since time.Time) []byte {
 	return compose(uid, cancelType, since, time.Minute, func(out *bytes.Buffer) { newTag("emergency", "cancel", "true").write(out, "/>") })
+}
+
+// Form tells apart the things that a client will not turn into each other: a marker, and each type of drawing or route. It is empty for any other event.
+func (e Event) Form() string {
+	if strings.HasPrefix(e.Type, "u-") || e.Type == "b-m-r" {
+		return e.Type
+	} else if e.IsOnTheGround() && !e.IsEmergency() {
+		return "marker"
+	}
+	return ""
+}
+
+// Deletion takes off a client's map whatever has an event's uid.
+func Deletion(now time.Time, e Event) []byte { return deletion(now, e, true) }
+
+// MovedTo is the event at another place.
+func (e Event) MovedTo(at Point) Event {
+	e.Lat, e.Lon, e.XML = at.Lat, at.Lon, replaceElement(e.XML, "event/point", func(point *tag, out *bytes.Buffer) {
+		point.set("lat", degrees(at.Lat))
+		point.set("lon", degrees(at.Lon))
+		point.write(out, "/>")
+	})
+	return e
 }

@@ -2,13 +2,10 @@
 package crew
 
 import (
-	"crypto/sha256"
 	"encoding/json"
-	"fmt"
 	"math"
 	"strconv"
 	"strings"
-	"time"
 )
 
 // Kind says what a report is.
@@ -67,11 +64,6 @@ func (r Report) Encode() []byte {
 	}
 	body, _ := json.Marshal(f) // its numbers are finite
 	return body
-}
-
-// ID is the same however often a report is published.
-func ID(sender string, sent time.Time, body []byte) string {
-	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", sender, sent.UnixMilli(), body)))
 }
 
 // Subject is that of a crew's report, as readers see it.

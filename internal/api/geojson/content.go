@@ -16,6 +16,8 @@ import (
 // NotText stands for a photo or the like.
 const NotText = "It is a photo, or some other file that the map cannot show."
 
+const cleared = "This topic has been cleared."
+
 // Content is what an update has to draw.
 type Content struct {
 	Features []json.RawMessage
@@ -23,6 +25,8 @@ type Content struct {
 	Words string
 	// Envelope is set if the update is from the MQTT bridge.
 	Envelope *Envelope
+	// Unplaced is the topic of such a message, if no position can be read in it. It outdates the point that has that id.
+	Unplaced string
 }
 
 // Envelope is what the MQTT bridge says of a message.
@@ -75,13 +79,14 @@ func Read(text string) (c Content, drawn bool) {
 	if c.Features, ok = members(payload); ok {
 		return c, true
 	}
-	c.Words = topic + ": " + cmp.Or(payload, NotText)
+	c.Words = topic + ": " + cmp.Or(payload, cleared)
 	var reading Object
 	if nesting([]byte(payload)) < Deepest {
-		_ = json.Unmarshal([]byte(payload), &reading) // anything but an object has no position
+		_ = json.Unmarshal([]byte(strict(payload)), &reading) // anything but an object has no position
 	}
-	lat, lon := reading.first("lat", "latitude"), reading.first("lon", "lng", "longitude")
+	lat, lon := degrees(reading.first("lat", "latitude")), degrees(reading.first("lon", "lng", "longitude"))
 	if lat == nil || lon == nil {
+		c.Unplaced = topic
 		return c, false
 	}
 	if reading["name"] == nil {
@@ -107,11 +112,11 @@ func openEnvelope(text string, stamps *Envelope) (topic, payload string, ok bool
 		return topic, string(message["json"]), true
 	case len(message) != 2:
 	case message["bytes"] != nil:
-		return topic, strings.TrimPrefix(rest, "\n"), true
+		return topic, cmp.Or(strings.TrimPrefix(rest, "\n"), NotText), true
 	case json.Unmarshal(message["text"], &payload) == nil:
 		return topic, payload, true
 	case json.Unmarshal(message["base64"], &raw) == nil:
-		return topic, Legible(raw), true
+		return topic, cmp.Or(Legible(raw), NotText), true
 	}
 	return "", "", false
 }

@@ -45,7 +45,7 @@ var ErrNoFix = errors.New("it is at 0, 0, as from a device with no GPS fix")
 
 // members returns the features of a Feature or FeatureCollection, and false for any other text.
 func members(text string) ([]json.RawMessage, bool) {
-	raw := []byte(strings.TrimPrefix(text, "\ufeff"))
+	raw := []byte(strict(text))
 	var whole Object
 	if nesting(raw) > Deepest || json.Unmarshal(raw, &whole) != nil {
 		return nil, false

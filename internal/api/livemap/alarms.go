@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tidecast/internal/api/standing"
 )
 
 const (
@@ -34,11 +36,11 @@ func (b *board) hear(id string, word alert) {
 	latest := b.alerts[alarmKey+id]
 	record := *cmp.Or(latest.Alarm, new(alarm))
 	other := word
-	if !word.before(latest.mark) {
+	if !word.Before(latest.mark) {
 		word.Dropped = latest.Dropped && word.Place == latest.Place
 		latest, other = word, latest
 	}
-	if other.Text != latest.Text && other.Place != latest.Place && record.Break.before(other.mark) {
+	if other.Text != latest.Text && other.Place != latest.Place && record.Break.Before(other.mark) {
 		record.Break = other.mark
 	}
 	record.note(word.mark, latest.mark)
@@ -46,8 +48,8 @@ func (b *board) hear(id string, word alert) {
 	if latest.Dismissed = record.wasSeen(latest); latest.Dismissed {
 		latest.Dropped = false
 	}
-	if left, found := b.alerts[astrayKey+id]; found && left.stands() && (!word.before(left.mark) || word.isCopyOf(left)) && (word.Place == left.Place || left.Astray == unconfirmed) {
-		b.put(left.dismissed())
+	if left, found := b.alerts[astrayKey+id]; found && left.Astray != "" && (!word.Before(left.mark) || word.isCopyOf(left)) && (word.Place == left.Place || left.Astray == unconfirmed) {
+		b.put(alert{Key: left.Key, Dismissed: true})
 	}
 	b.show(latest)
 }
@@ -60,7 +62,7 @@ func (r *alarm) note(word, latest mark) {
 
 func (r *alarm) wasSeen(latest alert) bool {
 	then, now := r.Seen.Timing, latest.Timing
-	return r.SeenText == latest.Text && r.Break.before(r.Seen) && r.Arrived.join(then.Arrived, now.Arrived) && r.Sent.join(then.Sent, now.Sent)
+	return r.SeenText == latest.Text && r.Break.Before(r.Seen) && r.Arrived.join(then.Arrived, now.Arrived) && r.Sent.join(then.Sent, now.Sent)
 }
 
 func (r *alarm) seen(latest alert) *alarm {
@@ -75,10 +77,13 @@ func (b *board) strandAlarm(a alert, shared uint64) {
 	if record.Break.Seq > shared || a.Seq > shared {
 		record.Break = mark{}
 	}
+	if record.Seen.Seq > shared {
+		record.Seen.Strand()
+	}
 	if a.Seq > shared {
-		if left := a; a.stands() {
+		if left := a; a.Fate == standing.Stands {
 			left.Key, left.Astray, left.Alarm = astrayKey+a.Key[len(alarmKey):], unconfirmed, nil
-			left.Timing.Stranded = true
+			left.Strand()
 			b.put(left)
 		}
 		a = alert{Key: a.Key, Dismissed: true}

@@ -55,8 +55,8 @@ func TestADismissedAlarmHidesOnlyItsRepeatsInAnyOrderOfReading(t *testing.T) {
 				a.merge(updates[i])
 				unseen.merge(updates[i])
 			}
-			if got := standing(a); !slices.Equal(got, want) || want != nil && !slices.Equal(standing(unseen), want) {
-				t.Fatalf("%s, with seed %d, shows %q, and %q to a crew that dismissed nothing", story, seed, got, standing(unseen))
+			if got := sounding(a); !slices.Equal(got, want) || want != nil && !slices.Equal(sounding(unseen), want) {
+				t.Fatalf("%s, with seed %d, shows %q, and %q to a crew that dismissed nothing", story, seed, got, sounding(unseen))
 			}
 		}
 	}
@@ -68,7 +68,7 @@ func TestACancellationThatWaitedInItsBridgeEndsNoLaterAlarm(t *testing.T) {
 	for _, i := range []int{0, 2, 1} {
 		a.apply(u[i])
 	}
-	if got := standing(a); !slices.Equal(got, []string{sosRaised}) || a.drawn != 1 {
+	if got := sounding(a); !slices.Equal(got, []string{sosRaised}) || a.drawn != 1 {
 		t.Errorf("the panel has %q, and %d are drawn", got, a.drawn)
 	}
 }
@@ -86,11 +86,11 @@ func TestNeitherABranchsWordOnAnAlarmNorTheStreamsHidesTheOther(t *testing.T) {
 			a.withdraw(branch.Cursor, shared.Seq)
 		}
 		a.fill(shared)
-		if got := standing(a); !slices.Equal(got, c.want) || (a.board.panel()[1].Astray == withdrawn) != c.void {
+		if got := sounding(a); !slices.Equal(got, c.want) || (a.board.panel()[1].Astray == withdrawn) != c.void {
 			t.Errorf("after %s the panel is %+v", c.story, a.board.panel())
 		}
 		branch.Recovered, branch.Origin, branch.Cursor = true, branch.Cursor, cursorAt(2, 10)
-		if a.apply(branch); !slices.Equal(standing(a), c.want[1:]) || a.board.panel()[0].Astray != "" {
+		if a.apply(branch); !slices.Equal(sounding(a), c.want[1:]) || a.board.panel()[0].Astray != "" {
 			t.Errorf("once it is recovered the panel is %+v", a.board.panel())
 		}
 	}
@@ -105,7 +105,7 @@ func TestSilenceEndsAnAlarmHoweverLongItsLife(t *testing.T) {
 				`<event version="2.0" uid="sos" type="b-a-o-tbl" time=%q start=%[1]q stale=%q><point lat="51" lon="5"/>`+
 					`<detail><emergency type="911 Alert">Boat 7</emergency></detail></event>`, at.Format(time.RFC3339), at.Add(time.Hour).Format(time.RFC3339))})
 		}
-		if got := standing(a); !slices.Equal(got, want) {
+		if got := sounding(a); !slices.Equal(got, want) {
 			t.Errorf("after %v the panel has %q", silence, got)
 		}
 	}

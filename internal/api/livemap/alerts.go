@@ -1,15 +1,15 @@
 package livemap
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
+
+	"tidecast/internal/api/standing"
 )
 
 const (
-	mostAlerts = 200
 	// mostBoardBytes is room to remember some 50,000 alerts that are out of the panel, which history may bring again.
 	mostBoardBytes = 12 << 20
 	alertBytes     = 200
@@ -19,12 +19,11 @@ const (
 const (
 	unconfirmed = "unconfirmed" // it is to come again
 	withdrawn   = "withdrawn"   // its post's key is revoked
-	superseded  = "superseded"  // a later post has sent the same words, so it is out of the panel unless it comes again
 )
 
 // alert is an urgent update, which the page shows until somebody dismisses it.
 type alert struct {
-	// Key is the same for an alarm and its repeats, for an update and its recovered copy, and for a report that is sent again.
+	// Key is its update's name, but is the same for an alarm and its repeats, and for the copies of a chat message.
 	Key  string `json:"key"`
 	Text string `json:"text,omitzero"`
 	mark
@@ -34,31 +33,39 @@ type alert struct {
 	Feature   string    `json:"feature,omitzero"` // the key of the first that it draws
 	Astray    string    `json:"astray,omitzero"`
 	Dismissed bool      `json:"dismissed,omitzero"`
-	// Owed is the cursor of one that the user has dismissed, until the node has acknowledged that.
+	// Owed is the number of one that the user has dismissed, until the node has acknowledged that.
 	Owed    string  `json:"owed,omitzero"`
 	Receipt receipt `json:"receipt,omitzero"`
 	// Sender is empty for the post's own.
 	Sender string `json:"sender,omitzero"`
-	// Removal says that it cancels the order on its subject.
+	// Removal says that it cancels an order.
 	Removal bool `json:"removal,omitzero"`
-	// Dropped says that the panel had no room for it.
-	Dropped bool   `json:"dropped,omitzero"`
-	Alarm   *alarm `json:"alarm,omitzero"`
-	// Replaced and Expired say how its tenure has ended.
-	Replaced bool `json:"replaced,omitzero"`
-	Expired  bool `json:"expired,omitzero"`
+	// Chat says that the post only heard it from ATAK. Own says that this screen's dispatcher sent it.
+	Chat bool `json:"chat,omitzero"`
+	Own  bool `json:"own,omitzero"`
+	// Dropped says that there was no room even to keep it.
+	Dropped bool          `json:"dropped,omitzero"`
+	Alarm   *alarm        `json:"alarm,omitzero"`
+	Fate    standing.Fate `json:"fate,omitzero"`
 }
 
-func (a alert) stands() bool { return !a.Dismissed && !a.Dropped && !a.Replaced && !a.Expired }
+func (a alert) stands() bool { return !a.Dismissed && !a.Dropped && a.Fate == standing.Stands }
 
-func (a alert) size() int { return alertBytes + len(a.Key) + len(a.Subject) + len(a.Text) }
+func (a alert) size() int {
+	if a.Dropped { // and so is the first to be forgotten
+		return 0
+	}
+	return alertBytes + len(a.Key) + len(a.Subject) + len(a.Text)
+}
 
 // board has every alert that the map has read. Like the features, they do not depend on the order of reading.
 type board struct {
 	alerts   map[string]alert
 	standing map[string]bool
-	dropped  int
-	bytes    int
+	// shown is the panel, or nil after a change.
+	shown   []alert
+	dropped int
+	bytes   int
 	// cursor is that of the last update that it has an alert from.
 	cursor  string
 	version boardVersion
@@ -78,40 +85,16 @@ func newBoard() board {
 	return board{alerts: map[string]alert{}, standing: map[string]bool{}, mostStanding: mostAlerts}
 }
 
-// panel is the alerts that stand, the newest first, and those of a branch last.
-func (b *board) panel() []alert {
-	panel := make([]alert, 0, len(b.standing))
-	for key := range b.standing {
-		panel = append(panel, b.alerts[key])
-	}
-	slices.SortFunc(panel, func(a, b alert) int {
-		return cmp.Or(cmp.Compare(a.Astray, b.Astray), b.Place.compare(a.Place), cmp.Compare(a.Key, b.Key))
-	})
-	return panel
-}
-
-// raise takes an urgent update that is no alarm.
+// raise takes an urgent update that is no alarm. One that comes again after a branch is acknowledged again, since it has another post.
 func (b *board) raise(fresh alert) {
-	fresh.Key = cmp.Or(fresh.Key, fmt.Sprint(fresh.Place))
-	b.supersede(fresh)
-	if old, known := b.alerts[fresh.Key]; known {
-		if old.Seq == fresh.Seq && old.Astray == "" {
-			return
+	if old, known := b.alerts[fresh.Key]; known && old.Astray == "" && old.Seq <= fresh.Seq {
+		return
+	} else if known && old.Astray != withdrawn {
+		if fresh.Dismissed, fresh.Own = fresh.Dismissed || old.Dismissed, fresh.Own || old.Own; old.Owed != "" || old.Receipt != "" {
+			fresh.Owed = strconv.FormatUint(fresh.Seq, 10)
 		}
-		fresh.Dismissed, fresh.Owed = fresh.Dismissed || old.Dismissed && old.Astray != withdrawn && old.Astray != superseded, old.Owed
-		fresh.Receipt = old.Receipt
 	}
 	b.show(fresh)
-}
-
-// supersede takes down a branch's copy of an order that was sent again. Under the same key, it will never be recovered.
-func (b *board) supersede(fresh alert) {
-	for key := range b.standing {
-		if a := b.alerts[key]; a.Astray == unconfirmed && a.Text == fresh.Text && slices.Compare(a.Place[:2], fresh.Place[:2]) < 0 {
-			a.Astray = superseded
-			b.put(a.dismissed())
-		}
-	}
 }
 
 func (b *board) reach(cursor string) {
@@ -120,15 +103,9 @@ func (b *board) reach(cursor string) {
 	}
 }
 
-// show makes room by dropping the last of the panel, which the page then owns up to.
 func (b *board) show(a alert) {
-	if b.put(a); len(b.standing) > b.mostStanding {
-		last := b.panel()[b.mostStanding]
-		last.Dropped = true
-		b.put(last)
-	}
-	if b.bytes > mostBoardBytes {
-		b.forgetOldest()
+	if b.put(a); b.bytes > mostBoardBytes {
+		b.makeRoom()
 	}
 }
 
@@ -147,6 +124,7 @@ func (b *board) put(a alert) {
 
 // forget is saved only if all the board is.
 func (b *board) forget(key string) {
+	b.shown = nil
 	if old, known := b.alerts[key]; known {
 		delete(b.alerts, key)
 		delete(b.standing, key)
@@ -156,28 +134,13 @@ func (b *board) forget(key string) {
 	}
 }
 
-// forgetOldest first gives up the words that are kept only to be looked up. It errs towards showing an old alert again.
-func (b *board) forgetOldest() {
-	oldest := slices.SortedFunc(maps.Values(b.alerts), func(a, b alert) int { return cmp.Compare(a.Seq, b.Seq) })
-	for _, a := range oldest {
-		if b.bytes > mostBoardBytes*3/4 && (a.Dismissed || a.Dropped || a.Replaced) && a.Alarm == nil {
-			a.Text, a.Feature = "", ""
-			b.put(a)
-		}
-	}
-	for _, a := range oldest {
-		if b.bytes > mostBoardBytes*3/4 && !a.stands() {
-			b.forget(a.Key)
-		}
-	}
-	b.changed = nil
-}
-
 // dismiss leaves up an alert whose text has changed since the user saw it. The count of dropped ones goes with the last.
 func (b *board) dismiss(seen map[string]string) {
 	for key, text := range seen {
 		if a := b.alerts[key]; b.standing[key] && a.Text == text {
-			a.Owed = a.Place.cursor(b.cursor)
+			if a.Astray != withdrawn {
+				a.Owed = strconv.FormatUint(a.Seq, 10)
+			}
 			b.put(a.dismissed())
 		}
 	}
@@ -185,7 +148,7 @@ func (b *board) dismiss(seen map[string]string) {
 		return
 	}
 	for _, a := range slices.Collect(maps.Values(b.alerts)) {
-		if !a.Dismissed {
+		if a.Dropped {
 			b.put(a.dismissed())
 		}
 	}
@@ -204,13 +167,23 @@ func (b *board) strand(shared string) {
 	b.cursor, b.changed = shared, nil
 	b.version.Rewinds++
 	for _, a := range slices.Collect(maps.Values(b.alerts)) {
+		isLeft := a.Seq > seq || a.Astray != ""
+		// The branch may have ended what the stream shares, and the stream's state knows nothing of the branch.
+		if a.Fate == standing.Absent || !isLeft && a.Fate != standing.Expired {
+			if a.Fate = standing.Stands; !isLeft && !a.Dismissed && b.alerts[a.Key].Fate != standing.Stands {
+				a.Dropped = true
+			}
+		}
 		switch {
-		case !a.stands() && !a.Dismissed: // there may be room for it now, or the branch may have ended it
+		case a.Dropped: // it is read again
 			b.forget(a.Key)
 		case a.Alarm != nil:
 			b.strandAlarm(a, seq)
-		case a.Seq > seq && a.Astray != superseded: // a dismissed one can still be looked up
+		case isLeft:
 			a.Astray = max(a.Astray, unconfirmed)
+			a.Strand()
+			b.put(a)
+		default:
 			b.put(a)
 		}
 	}

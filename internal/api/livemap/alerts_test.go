@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidecast"
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
@@ -20,7 +21,7 @@ func addUrgent(a *atlas, text string) *atlas {
 	return a
 }
 
-func standing(a *atlas) (texts []string) {
+func sounding(a *atlas) (texts []string) {
 	for _, alert := range a.changes("", 0).Alerts {
 		if !alert.Dismissed {
 			texts = append(texts, alert.Text)
@@ -44,7 +45,7 @@ func TestAnUrgentUpdateIsPutInWords(t *testing.T) {
 		"{\"topic\":\"siren\",\"bytes\":2}\nGo":                                                                   "siren: Go",
 		event("c", "b-t-f", nowhere, `<__chat senderCallsign="HQ" chatroom="Boat 7"/><remarks>Come in</remarks>`): "HQ to Boat 7: Come in",
 	} {
-		if got := standing(addUrgent(newAtlas(), text)); !slices.Equal(got, []string{want}) {
+		if got := sounding(addUrgent(newAtlas(), text)); !slices.Equal(got, []string{want}) {
 			t.Errorf("%q is shown as %q", text, got)
 		}
 	}
@@ -55,7 +56,7 @@ func TestTextThatIsNotUTF8IsStillRead(t *testing.T) {
 	for i, raw := range []string{"Leave the caf\xe9", strings.ReplaceAll(unit("cafe", "Café", 5, 51), "é", "\xe9"), "\xff\xd8\xff\xe0\x00\x10JFIF"} {
 		a.apply(update{Seq: uint64(i + 1), Cursor: cursorAt(uint64(i+1), 1), Bytes: []byte(raw), Urgent: true})
 	}
-	if got := standing(a); !slices.Equal(got, []string{geojson.NotText, "Café", "Leave the café"}) || a.drawn != 1 {
+	if got := sounding(a); !slices.Equal(got, []string{geojson.NotText, "Café", "Leave the café"}) || a.drawn != 1 {
 		t.Errorf("the panel has %q, and %d are drawn", got, a.drawn)
 	}
 }
@@ -74,7 +75,7 @@ func TestABranchBringsBackNoDismissedOrderAndEachThatItCrowdedOut(t *testing.T) 
 	a.rewind(cursorAt(6, 1))
 	a.withdraw(cursorAt(8, 2), 6)
 	catchUp(a, shared[:6])
-	if panel := a.board.panel(); !slices.Equal(standing(a), []string{"6", "8"}) || panel[0].Astray != "" || panel[1].Astray != withdrawn {
+	if panel := a.board.panel(); !slices.Equal(sounding(a), []string{"6", "8"}) || panel[0].Astray != "" || panel[1].Astray != withdrawn {
 		t.Errorf("the panel is %+v", panel)
 	}
 }
@@ -83,19 +84,19 @@ func TestAnAlarmIsOneAlertHoweverOftenItIsRepeated(t *testing.T) {
 	const raised, over = "911 Alert from Boat 7.", "The alarm from Boat 7 is cancelled."
 	sos := event("b7-9-1-1", "b-a-o-tbl", here, `<emergency type="911 Alert">Boat 7</emergency>`)
 	a := add(newAtlas(), sos, sos)
-	if got := standing(a); !slices.Equal(got, []string{raised}) || a.drawn != 1 {
+	if got := sounding(a); !slices.Equal(got, []string{raised}) || a.drawn != 1 {
 		t.Errorf("raised, it is %q", got)
 	}
 	a.dismiss(map[string]string{"alarm b7-9-1-1": raised})
-	if got := standing(add(a, sos)); got != nil {
+	if got := sounding(add(a, sos)); got != nil {
 		t.Errorf("dismissed, it is %q", got)
 	}
 	add(a, event("b7-9-1-1", "b-a-o-can", here, `<emergency cancel="true">Boat 7</emergency>`))
 	a.dismiss(map[string]string{"alarm b7-9-1-1": raised})
-	if got := standing(a); !slices.Equal(got, []string{over}) || a.drawn != 0 {
+	if got := sounding(a); !slices.Equal(got, []string{over}) || a.drawn != 0 {
 		t.Errorf("cancelled, it is %q", got)
 	}
-	if got := standing(add(a, strings.Replace(sos, here, nowhere, 1))); !slices.Equal(got, []string{raised}) || a.drawn != 0 {
+	if got := sounding(add(a, strings.Replace(sos, here, nowhere, 1))); !slices.Equal(got, []string{raised}) || a.drawn != 0 {
 		t.Errorf("raised again with no fix, it is %q", got)
 	}
 }
@@ -107,7 +108,7 @@ func TestASecondAlarmIsShownThoughTheEndOfTheFirstIsReadAfterIt(t *testing.T) {
 	a := newAtlas()
 	read := func(seq uint64, text string) []string {
 		a.merge(update{Seq: seq, Cursor: cursorAt(seq, 1), Text: text})
-		return standing(a)
+		return sounding(a)
 	}
 	read(10, sos)
 	a.dismiss(map[string]string{"alarm b7-9-1-1": raised})
@@ -125,8 +126,8 @@ func TestTheNewestAlertsAreKeptAndTheRestCounted(t *testing.T) {
 	for i := range mostAlerts + 5 {
 		addUrgent(a, fmt.Sprint(i))
 	}
-	if got := standing(a); len(got) != mostAlerts || got[0] != fmt.Sprint(mostAlerts+4) || a.board.dropped != 5 {
-		t.Errorf("%d stand, from %s, and %d were dropped", len(got), got[0], a.board.dropped)
+	if got := sounding(a); len(got) != mostAlerts || got[0] != fmt.Sprint(mostAlerts+4) || a.board.waiting() != 5 {
+		t.Errorf("%d stand, from %s, and %d were dropped", len(got), got[0], a.board.waiting())
 	}
 }
 
@@ -147,7 +148,7 @@ func TestAnotherWebPageCannotDismissAnAlert(t *testing.T) {
 	a := addUrgent(newAtlas(), "Go")
 	request := httptest.NewRequest(http.MethodPost, "http://localhost/dismiss", strings.NewReader(fmt.Sprintf(`{%q:"Go"}`, a.board.panel()[0].Key)))
 	request.Header.Set("Sec-Fetch-Site", "cross-site")
-	if routes(a, &health{}, func() {}).ServeHTTP(httptest.NewRecorder(), request); standing(a) == nil {
+	if routes(a, &health{}, func() {}).ServeHTTP(httptest.NewRecorder(), request); sounding(a) == nil {
 		t.Error("it was dismissed")
 	}
 }
@@ -179,7 +180,7 @@ func TestAnUrgentUpdateStaysUpUntilItIsDismissed(t *testing.T) {
 
 func TestAnOrderThatIsSentAgainSettlesItsUnconfirmedCopy(t *testing.T) {
 	order := func(seq, term uint64) update {
-		return update{Seq: seq, Cursor: cursorAt(seq, term), Text: "Go", Urgent: true}
+		return update{Seq: seq, Cursor: cursorAt(seq, term), Name: tidecast.Name{byte(seq)}, Text: "Go", Urgent: true}
 	}
 	a := newAtlas()
 	shows := func(want ...string) {
@@ -196,7 +197,7 @@ func TestAnOrderThatIsSentAgainSettlesItsUnconfirmedCopy(t *testing.T) {
 	shows(unconfirmed)
 	a.apply(order(2, 2))
 	shows("")
-	// It was another order with the same words after all.
+	// Another order has the same words.
 	recovered := order(3, 2)
 	recovered.Recovered, recovered.Origin = true, cursorAt(2, 1)
 	a.apply(recovered)

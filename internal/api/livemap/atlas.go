@@ -7,13 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"tidecast/internal/api/backfill"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/api/standing"
 )
 
 // atlas is the map: for each id, the feature that was accepted last. That does not depend on the order
@@ -22,12 +21,15 @@ type atlas struct {
 	mu    sync.Mutex
 	state state
 	board board
-	crews crews
+	judge *standing.Judge
 	// name is that of this tablet, once its node has said.
 	name string
+	// isCrew says that its node hears another as the post, which then awaits its acknowledgements.
+	isCrew bool
+	// own has the labels of the orders that this screen's dispatcher is sending.
+	own map[ownOrder]bool
 	room
-	// bySubject has the keys of the features that each subject has given.
-	bySubject map[string]map[string]bool
+	index index
 	// owedAt has when the node last awaited each term's stranded updates.
 	owedAt map[[2]uint64]time.Time
 	// revision counts changes. Those up to forgottenAt cannot be told one by one, since features have been forgotten.
@@ -43,7 +45,8 @@ type state struct {
 	backfill.Place
 	Tips tips `json:"tips,omitzero"`
 
-	Clock cot.PostClock `json:"clock,omitzero"`
+	// Clock is the judge's, as it is saved and shown.
+	Clock standing.Clock `json:"clock,omitzero"`
 
 	Skipped uint64 `json:"skipped"`           // updates that were not GeoJSON features
 	Bad     uint64 `json:"bad,omitzero"`      // features that could not be drawn
@@ -63,8 +66,11 @@ type state struct {
 type entry struct {
 	mark
 	tenure
-	Recovered bool `json:"recovered,omitzero"`
-	Removed   bool `json:"removed,omitzero"`
+	// Removed says that it is not drawn: it is a removal, has met its Fate, or gives way to another entry.
+	Removed bool          `json:"removed,omitzero"`
+	Fate    standing.Fate `json:"fate,omitzero"`
+	// Behind is set for the copy of an alarm, which is drawn once its sender has put something else under that key.
+	Behind string `json:"behind,omitzero"`
 	// Feature is nil if there was no room for it, or only a doubt is known.
 	Feature json.RawMessage `json:"feature,omitzero"`
 	Doubt   *doubt          `json:"doubt,omitzero"`
@@ -77,11 +83,17 @@ type entry struct {
 	revision uint64
 }
 
+func (e entry) isRemoval() bool {
+	return e.Removed && e.Fate == standing.Stands && e.Behind == "" && e.Report == nil
+}
+
 func newAtlas() *atlas {
-	return &atlas{
-		edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), crews: newCrews(), room: newRoom(),
-		bySubject: map[string]map[string]bool{}, owedAt: map[[2]uint64]time.Time{},
+	a := &atlas{
+		edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), room: newRoom(),
+		index: index{}, own: map[ownOrder]bool{}, owedAt: map[[2]uint64]time.Time{},
 	}
+	a.judge = standing.NewJudge(a, 0)
+	return a
 }
 
 // position is the last update of the live stream that the map has.
@@ -101,49 +113,20 @@ func (a *atlas) apply(u update) {
 
 func (a *atlas) merge(u update) {
 	a.revision++
-	if a.state.Tips.note(u.Cursor); !u.Recovered {
-		a.state.Clock.Note(u.Seq, u.Time)
-	}
+	a.state.Tips.note(u.Cursor)
+	native := u.native()
+	a.judge.Read(native)
 	c, drawn := u.content()
-	lasts, replaces := tenureOf(u, c)
-	m := markOf(u, c)
-	// The end of an alarm may have been read before anything showed that its id was an alarm's.
-	if e := a.state.Features[geojson.KeyOf(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && e.Removed && e.Feature != nil {
-		a.board.hear(c.alarm, alert{mark: e.mark, Text: c.alarm + geojson.TakenOff})
-	}
-	before, first := a.board.version, ""
-	for i, raw := range c.features {
-		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), entry{mark: m, tenure: lasts, Recovered: u.Recovered, Urgent: u.Urgent || c.alarm != ""})
-		if id, named := strings.CutPrefix(f.Key, geojson.KeyOf("")); named && f.Removes && id != c.alarm && a.board.knows(id) {
-			a.board.hear(id, alert{mark: m, Text: id + geojson.TakenOff, Carrier: u.carrier(), Time: u.Time})
-		}
-		first = cmp.Or(first, f.Key)
-	}
+	m, lasts, ends := standing.Of(native, c.event, c.envelope)
+	before, first := a.board.version, a.draw(u, c, entry{mark: m, tenure: lasts, Urgent: u.Urgent || c.alarm != ""})
 	if u.Sender != "" {
-		first = a.addReport(u)
+		first, lasts = a.addReport(native), standing.OfWords(native)
+	} else if ends {
+		a.endEarlier(u.Subject, m)
 	}
-	if c.doubted != "" {
-		a.addDoubt(geojson.KeyOf(c.doubted), doubt{c.why, m})
-	}
-	if replaces {
-		a.endEarlier(u)
-	}
-	order := func() alert {
-		return alert{
-			mark: m, Text: wordsOf(u.text(), c), Carrier: u.carrier(), Time: u.Time, Feature: first, Sender: u.Sender, Removal: u.Removed, Dismissed: u.Sender != "" && u.Sender == a.name,
-			tenure: lasts, Replaced: a.isReplaced(lasts.Subject, m), Expired: a.state.Clock.HasPassed(lasts.Until),
-		}
-	}
-	switch {
-	case c.alarm != "":
-		a.board.hear(c.alarm, order())
-	case u.Urgent && u.Sender != "":
-		call := order()
-		call.Key = reportKey + u.reportID()
-		a.board.raise(call)
-	case u.Urgent:
-		a.board.raise(order())
-	case !drawn:
+	if c.alarm != "" || u.Urgent {
+		a.sound(u, c, alert{mark: m, tenure: lasts, Text: wordsOf(u.text(), c), Carrier: u.carrier(), Time: u.Time, Feature: first, Sender: u.Sender})
+	} else if isFiller := u.Recovered && u.text() == ""; !drawn && !isFiller {
 		a.state.Skipped++
 	}
 	if a.board.version != before {
@@ -151,6 +134,48 @@ func (a *atlas) merge(u update) {
 		a.alertsRevision = a.revision
 	}
 	a.forgetRemovals()
+}
+
+// draw returns the key of the update's first feature.
+func (a *atlas) draw(u update, c content, e entry) (first string) {
+	// The end of an alarm may have been read before anything showed that its id was an alarm's.
+	if end := a.state.Features[geojson.KeyOf(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && end.isRemoval() && end.Feature != nil {
+		a.board.hear(c.alarm, alert{mark: end.mark, Text: c.alarm + geojson.TakenOff})
+	}
+	for i, raw := range c.features {
+		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), e)
+		if f.Removes && f.ID() != c.alarm && a.board.knows(f.ID()) {
+			a.board.hear(f.ID(), alert{mark: e.mark, Text: f.ID() + geojson.TakenOff, Carrier: u.carrier(), Time: u.Time})
+		} else if f.Removes && isCrewsSubject(f.ID()) {
+			a.reviewReports()
+		}
+		if key := alarmKey + c.alarm; c.alarm != "" && f.Key != "" && !f.Unfixed && !e.Before(a.state.Features[key].mark) {
+			behind := entry{mark: e.mark, Removed: true}
+			if !f.Removes {
+				behind = a.judged(entry{mark: e.mark, tenure: e.tenure, Urgent: true, Feature: f.JSON, Behind: f.Key})
+			}
+			a.put(key, behind)
+		}
+		first = cmp.Or(first, f.Key)
+	}
+	if c.doubted != "" {
+		a.addDoubt(geojson.KeyOf(c.doubted), doubt{c.why, e.mark})
+	}
+	return first
+}
+
+func (a *atlas) sound(u update, c content, fresh alert) {
+	fresh.Removal, fresh.Chat, fresh.Dismissed = u.Removed || standing.IsEnding(u.Subject), c.event != nil && c.event.IsChat(), u.Sender != "" && u.Sender == a.name
+	if label := (ownOrder{u.Subject, u.Removed}); a.own[label] {
+		delete(a.own, label)
+		fresh.Own, fresh.Dismissed = true, !a.isCrew
+	}
+	if fresh.Fate = a.fateOf(fresh); c.alarm != "" {
+		a.board.hear(c.alarm, fresh)
+		return
+	}
+	fresh.Key = cmp.Or(c.message, a.board.keyOf(fresh.mark))
+	a.board.raise(fresh)
 }
 
 // add puts a feature on the map under its id, or under key if it has none. It returns it with the key that it used.
@@ -167,17 +192,14 @@ func (a *atlas) add(raw json.RawMessage, key string, e entry) geojson.Feature {
 	key, e.Feature, e.Removed = cmp.Or(f.Key, key), f.JSON, f.Removes
 	old, known := a.state.Features[key]
 	isDrawn := known && !old.Removed
-	if e.Doubt = old.Doubt.outlasting(e.mark); a.isReplaced(e.Subject, e.lastWord()) {
-		e.Feature, e.Removed = nil, true
-	}
-	if e.Removed {
+	if e.Doubt = old.Doubt.outlasting(e.mark); e.Removed {
 		e.tenure = tenure{}
 	}
-	ended := e.Removed
-	switch e.Removed = ended || a.state.Clock.HasPassed(e.Until); {
+	e = a.judged(e)
+	switch ended := e.isRemoval(); {
 	case f.Unfixed:
 		a.addDoubt(key, doubt{noFix, e.mark})
-	case known && e.before(old.mark) || ended && f.Key == "":
+	case known && e.Before(old.mark) || ended && f.Key == "":
 	case e.Removed || a.hasRoom(f, isDrawn):
 		if a.put(key, e); (f.Key != "" || e.Subject != "") && !ended && !isDrawn {
 			a.state.Forgotten.drawn(e.mark)
@@ -194,23 +216,21 @@ func (a *atlas) add(raw json.RawMessage, key string, e entry) geojson.Feature {
 }
 
 func (a *atlas) put(key string, e entry) {
-	a.forget(key)
+	old, known := a.state.Features[key]
+	if known {
+		a.count(key, old, -1)
+	}
 	e.revision = a.revision
 	a.state.Features[key] = e
-	if a.count(key, e, 1); a.bySubject[e.Subject] != nil {
-		a.bySubject[e.Subject][key] = true
-	} else if e.Subject != "" {
-		a.bySubject[e.Subject] = map[string]bool{key: true}
-	}
+	a.count(key, e, 1)
+	a.index.move(key, old, e)
 }
 
 func (a *atlas) forget(key string) {
 	if old, known := a.state.Features[key]; known {
 		delete(a.state.Features, key)
 		a.count(key, old, -1)
-		if delete(a.bySubject[old.Subject], key); len(a.bySubject[old.Subject]) == 0 {
-			delete(a.bySubject, old.Subject)
-		}
+		a.index.move(key, old, entry{})
 	}
 }
 
@@ -222,7 +242,10 @@ func (a *atlas) rewind(shared string) {
 	a.state.Tips.cut(seqOf(shared))
 	a.readAgain(shared)
 	for key, e := range a.state.Features {
-		if e.Seq > a.state.Seq {
+		if isCrewsSubject(key) { // which the state gives again
+			e.Fate = standing.Stands
+			a.put(key, e)
+		} else if e.Seq > a.state.Seq {
 			a.forget(key)
 		} else if e.Doubt != nil && e.Doubt.Seq > a.state.Seq {
 			e.Doubt = nil
@@ -230,7 +253,7 @@ func (a *atlas) rewind(shared string) {
 		}
 	}
 	a.board.strand(shared)
-	a.crews.dropEarly(a.revision, func(seq uint64) bool { return seq > a.state.Seq })
+	a.judge.Strand()
 	a.edition = rand.Text()
 }
 
@@ -264,19 +287,23 @@ type changes struct {
 	Whole bool `json:"whole,omitzero"`
 	// Alerts is those that stand. It is left out of changes that have not touched them.
 	Alerts        []alert `json:"alerts,omitzero"`
-	AlertsDropped int     `json:"alerts_dropped,omitzero"` // that there was no room for, and nobody had dismissed
+	AlertsDropped int     `json:"alerts_dropped,omitzero"` // that there is no room for, and nobody had dismissed
 	// Receipts comes with Alerts.
 	Receipts map[receipt]int `json:"receipts,omitzero"`
 
 	board boardVersion
+	// ticks says that something is yet to expire.
+	ticks bool
 }
 
 // changes returns the features that changed after a revision, or all of them for another edition.
 func (a *atlas) changes(edition string, after uint64) changes {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.expire()
-	c := changes{state: a.state, Edition: a.edition, Revision: a.revision, AlertsDropped: a.board.dropped, board: a.board.version}
+	a.review()
+	a.judge.Clock.Advance()
+	a.state.Clock = a.judge.Clock
+	c := changes{state: a.state, Edition: a.edition, Revision: a.revision, AlertsDropped: a.board.waiting(), board: a.board.version, ticks: a.awaitsExpiry()}
 	c.Gaps, c.Tips, c.Whole = slices.Clone(c.Gaps), maps.Clone(c.Tips), edition != a.edition || after < a.forgottenAt
 	if c.Whole || a.alertsRevision > after {
 		c.Alerts, c.Receipts = a.board.panel(), a.board.receipts()

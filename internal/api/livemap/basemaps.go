@@ -21,6 +21,7 @@ import (
 
 const (
 	baseMapSuffix  = ".pmtiles"
+	draftSuffix    = ".new"
 	baseMapOpening = "PMTiles\x03"
 	// spareBytes of the disk are left to the node.
 	spareBytes = 256 << 20
@@ -98,7 +99,7 @@ func (b *baseMaps) list(w http.ResponseWriter, r *http.Request) {
 	}
 	var listed struct{ Files []file }
 	answer.Partial = b.node.briefly(r.Context(), http.MethodGet, "/v1/files", &listed) != nil
-	slices.SortFunc(listed.Files, func(x, y file) int { return placeOf(y.Cursor).compare(placeOf(x.Cursor)) })
+	slices.SortFunc(listed.Files, func(x, y file) int { return cmp.Compare(seqOf(y.Cursor), seqOf(x.Cursor)) })
 	for _, f := range listed.Files {
 		if isBaseMap(f.Name) {
 			answer.Maps = append(answer.Maps, baseMap{f.Name, "files/" + f.Name, f.Size, f.SHA256})
@@ -147,6 +148,17 @@ func (b *baseMaps) copy(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// removeDrafts frees the room of copies that an earlier run did not finish.
+func (b *baseMaps) removeDrafts() {
+	_ = os.Remove(b.copied + draftSuffix) // there is seldom one
+	kept, _ := os.ReadDir(b.kept.folder)
+	for _, file := range kept {
+		if strings.HasSuffix(file.Name(), draftSuffix) {
+			_ = b.kept.drop(file.Name())
+		}
+	}
+}
+
 func checkRoom(folder string, bytes int64) error {
 	if free, size := vfs.Space(folder); size > 0 && bytes > free-spareBytes {
 		return fmt.Errorf("it has %s, and this tablet has room for %s", humanize.Bytes(uint64(bytes)), humanize.Bytes(uint64(max(free-spareBytes, 0))))
@@ -155,7 +167,7 @@ func checkRoom(folder string, bytes int64) error {
 }
 
 func replaceFile(name string, content io.Reader) error {
-	file, err := os.Create(name + ".new")
+	file, err := os.Create(name + draftSuffix)
 	if err != nil {
 		return err
 	}

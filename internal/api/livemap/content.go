@@ -16,6 +16,8 @@ type content struct {
 	words string
 	// alarm is the id of an emergency that the update raises, repeats or cancels.
 	alarm string
+	// message is the same for the copies of a chat message that its addressees get.
+	message string
 	// event is the update, if it is Cursor on Target.
 	event *cot.Event
 	// envelope is set if the update is from the MQTT bridge.
@@ -29,5 +31,5 @@ func contentOf(text string) (c content, drawn bool) {
 		c, _ = eventContent(text)
 		return c, c.features != nil || c.doubted != ""
 	}
-	return content{features: read.Features, words: read.Words, envelope: read.Envelope}, drawn
+	return content{features: read.Features, words: read.Words, envelope: read.Envelope, doubted: read.Unplaced, why: unplaced}, drawn
 }

@@ -8,11 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"tidecast"
 	"tidecast/internal/api/crew"
 )
 
 func reported(seq uint64, sender, subject, text string) update {
-	u := update{Seq: seq, Cursor: cursorAt(seq, 1), Sender: sender, Text: text, Sent: time.Unix(int64(seq), 0)}
+	u := update{Name: place{2: seq}.Name(), Seq: seq, Cursor: cursorAt(seq, 1), Sender: sender, Text: text, Sent: time.Unix(int64(seq), 0)}
 	if subject != "" {
 		u.Subject, u.Urgent = crew.Prefix+sender+"/"+subject, subject == "sos"
 	}
@@ -22,7 +23,6 @@ func reported(seq uint64, sender, subject, text string) update {
 func expectCrews(t *testing.T, a *atlas, when string, want ...string) {
 	t.Helper()
 	c := a.changes("", 0)
-	a.addCrews(c, 0)
 	var got []string
 	for _, key := range slices.Sorted(maps.Keys(c.Features)) {
 		if e := c.Features[key]; !e.Removed {
@@ -38,9 +38,9 @@ func expectCrews(t *testing.T, a *atlas, when string, want ...string) {
 
 func TestCrewsAreWhereTheStateSaysAndACallDoesNotWaitForIt(t *testing.T) {
 	a := newAtlas()
-	value := func(u update) { a.takeCrews(nodeEvent{update: u}) }
-	event := func(kind string, seq uint64) {
-		a.takeCrews(nodeEvent{refusal: refusal{Kind: kind}, update: update{Cursor: cursorAt(seq, 1)}})
+	value := func(u update) { a.judge.Take(tidecast.Event{Kind: tidecast.Value, Update: u.native()}) }
+	event := func(kind tidecast.EventKind, seq uint64) {
+		a.judge.Take(tidecast.Event{Kind: kind, Update: tidecast.Update{Cursor: tidecast.Cursor{Seq: seq}}})
 	}
 	call := reported(3, "Boat", "sos", string(crew.Report{Kind: crew.SOS}.Encode()))
 	value(reported(1, "Boat", "position", "51,5"))
@@ -55,10 +55,10 @@ func TestCrewsAreWhereTheStateSaysAndACallDoesNotWaitForIt(t *testing.T) {
 	before := a.changes("", 0)
 	value(reported(4, "Boat", "position", "52,6"))
 	since := a.changes(before.Edition, before.Revision)
-	if a.addCrews(since, before.Revision); len(since.Features) != 2 {
+	if len(since.Features) != 2 {
 		t.Errorf("a page that is open is told only of %v", since.Features)
 	}
-	event(reset, 0)
+	a.judge.Strand()
 	expectCrews(t, a, "once it has drifted, and the state is reset,", "Boat position 6,52?", "Boat sos 6,52?")
 	value(reported(1, "Boat", "position", "51,5"))
 	event(exact, 2)
@@ -72,12 +72,13 @@ func TestCrewsAreWhereTheStateSaysAndACallDoesNotWaitForIt(t *testing.T) {
 
 func TestWhatCrewsSendIsQuotedWhateverItsForm(t *testing.T) {
 	for text, want := range map[string]string{
-		"Evacuate\nnow": `note: From the crew "Boat": "Evacuate\nnow"`,
-		string(crew.Report{Kind: crew.Safe}.Encode()):                                  `safe: The crew "Boat" has ended its SOS`,
+		"Evacuate\nnow":                               `note: From the crew "Boat": "Evacuate now"`,
+		"a\u200cb\u00a0\"c\"\u202e":                   "note: From the crew \"Boat\": \"a\u200cb\u00a0'c'\"",
+		string(crew.Report{Kind: crew.Safe}.Encode()): `safe: The crew "Boat" has ended its SOS`,
 		event("b7", "b-a-o-tbl", here, `<emergency type="911 Alert">Post</emergency>`): `sos: SOS from the crew "Boat": "911 Alert from Post."`,
 		unit("shelter", "Closed", 5, 51):                                               `marker: From the crew "Boat": "Closed"`,
 	} {
-		if r := reportOf(reported(1, "Boat", "x", text)); fmt.Sprint(r.Kind, ": ", r.words()) != want {
+		if r := reportOf(reported(1, "Boat", "x", text).native()); fmt.Sprint(r.Kind, ": ", r.words()) != want {
 			t.Errorf("%s gave %s: %s", text, r.Kind, r.words())
 		}
 	}
@@ -88,15 +89,16 @@ func TestATalkativeCrewCrowdsOutNeitherOthersNorThePost(t *testing.T) {
 	name := holding(t, "")
 	f := open(t, name)
 	f.atlas.mostDrawn = 2
-	f.atlas.apply(reported(1, "Quiet", "", "The levee is giving way"))
+	quiet := reported(1, "Quiet", "", "The levee is giving way")
+	f.atlas.apply(quiet)
 	for seq := range uint64(2 * mostReports) {
-		f.atlas.apply(reported(seq+2, "Loud", "", unit("shelter", "Closed", 5, 51)))
+		f.atlas.apply(reported(seq+2, "Loud", "", unit(fmt.Sprintf("shelter%.d", seq), "Closed", 5, 51)))
 	}
 	f.atlas.apply(update{Seq: 9000, Cursor: cursorAt(9000, 1), Text: unit("shelter", "Open", 5, 51)})
 	saved(t, f)
 	f.close()
 	a := open(t, name).atlas
-	if a.state.Features[reportKey+fmt.Sprint(placeOf(cursorAt(1, 1)))].Report == nil || a.reports > mostReports || a.drawn != 1 || !a.state.OldReportsGone {
+	if a.state.Features[reportKey+reportOf(quiet.native()).ID].Report == nil || a.reports > mostReports || a.drawn != 1 || !a.state.OldReportsGone {
 		t.Errorf("it has %d reports and %d features, or lacks the quiet crew's", a.reports, a.drawn)
 	}
 }
@@ -109,7 +111,6 @@ func FuzzReports(f *testing.F) {
 		a.apply(reported(1, "Boat", "", text))
 		a.apply(reported(2, "Boat", "sos", text))
 		c := a.changes("", 0)
-		a.addCrews(c, 0)
 		if _, err := appendLine(nil, c); err != nil || a.drawn > 0 || !strings.Contains(c.Alerts[0].Text, `crew "Boat"`) {
 			t.Errorf("%v, with %d of the post's features and the alerts %v", err, a.drawn, c.Alerts)
 		}
@@ -119,18 +120,19 @@ func FuzzReports(f *testing.F) {
 func TestThePostRemovesWhatACrewHasSentUntilItSendsAgain(t *testing.T) {
 	a := newAtlas()
 	mark := func(seq uint64) {
-		a.takeCrews(nodeEvent{update: reported(seq, "Boat", "cot/m1", event("m1", "a-u-G", `lat="51" lon="5"`, ""))})
+		a.judge.Take(tidecast.Event{Kind: tidecast.Value, Update: reported(seq, "Boat", "cot/m1", event("m1", "a-u-G", `lat="51" lon="5"`, "")).native()})
 	}
 	mark(1)
 	a.apply(reported(2, "Boat", "", unit("tree", "Tree", 6, 52)))
-	for i, target := range []string{"crews/Boat/cot/m1", reportKey + fmt.Sprint(placeOf(cursorAt(2, 1)))} {
+	for i, target := range []string{"crews/Boat/cot/m1", reportKey + "crews/Boat/tree"} {
 		before, seq := a.changes("", 0), uint64(3+i)
-		if id := a.idOf(target); id != []string{"crews/Boat/m1", "crews/Boat/tree"}[i] {
+		id := before.Features[target].Report.ID
+		if id != []string{"crews/Boat/m1", "crews/Boat/tree"}[i] {
 			t.Errorf("ATAK does not know %s as %q", target, id)
 		}
-		a.apply(update{Seq: seq, Cursor: cursorAt(seq, 1), Text: withGeometry(a.idOf(target), "null")})
+		a.apply(update{Seq: seq, Cursor: cursorAt(seq, 1), Text: withGeometry(id, "null")})
 		since := a.changes(before.Edition, before.Revision)
-		if a.addCrews(since, before.Revision); !since.Features[target].Removed {
+		if !since.Features[target].Removed {
 			t.Errorf("a page that is open keeps %s", target)
 		}
 	}

@@ -94,7 +94,7 @@ func TestADismissalIsSavedBeforeItIsAnswered(t *testing.T) {
 	addUrgent(f.atlas, "Stay")
 	answer, body := httptest.NewRecorder(), fmt.Sprintf(`{%q:"Go"}`, f.atlas.board.panel()[1].Key)
 	routes(f.atlas, &health{}, func() { _ = f.saveAlerts() }).ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "http://localhost/dismiss", strings.NewReader(body)))
-	if got := standing(open(t, f.name).atlas); !slices.Equal(got, []string{"Stay"}) || answer.Header().Get("Cache-Control") != "no-store" {
+	if got := sounding(open(t, f.name).atlas); !slices.Equal(got, []string{"Stay"}) || answer.Header().Get("Cache-Control") != "no-store" {
 		t.Errorf("after a kill the panel has %q; the answer was %v", got, answer.Header())
 	}
 }
@@ -135,8 +135,8 @@ func TestTheThirdReleasesFileOpensWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	a := reopened(t, string(data))
-	if !slices.Equal(standing(a), []string{"order: leave sector 4"}) || a.drawn != 1 || a.state.Seq != 306 || a.state.Skipped != 304 || len(a.gaps()) > 0 {
-		t.Errorf("the map is %+v, with %q", a.state, standing(a))
+	if !slices.Equal(sounding(a), []string{"order: leave sector 4"}) || a.drawn != 1 || a.state.Seq != 306 || a.state.Skipped != 304 || len(a.gaps()) > 0 {
+		t.Errorf("the map is %+v, with %q", a.state, sounding(a))
 	}
 }
 
@@ -146,8 +146,8 @@ func TestWhatTheThirdReleaseDismissedStaysSo(t *testing.T) {
 		`{"key":"alarm sos","text":%q,"seq":1,"place":[1,31,1],"time":"2030-01-31T06:05:00Z","dismissed":true,"seen":[1,31,1]}],"alerts_dropped":2,"features":{},"format":2}`+"\n",
 		cursorAt(3, 1), sosRaised))
 	a.merge(words[1])
-	if a.merge(update{Seq: 3, Cursor: cursorAt(3, 1), Text: "Go", Urgent: true}); standing(a) != nil || a.board.dropped != 2 {
-		t.Errorf("the panel has %q, and %d were dropped", standing(a), a.board.dropped)
+	if a.merge(update{Seq: 3, Cursor: cursorAt(3, 1), Text: "Go", Urgent: true}); sounding(a) != nil || a.board.dropped != 2 {
+		t.Errorf("the panel has %q, and %d were dropped", sounding(a), a.board.dropped)
 	}
 }
 

@@ -1,6 +1,7 @@
 package livemap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,19 +11,23 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"tidecast"
 	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/api/standing"
 	"tidecast/internal/host/sleep"
 )
 
 const (
-	orderSubjects, markerSubjects = "orders/", "markers/"
-	longestName                   = 200 // letters
-	longestExpiry                 = 30 * 24 * 60 * 60
+	orderSubjects, markerSubjects, removalSubjects = "orders/", "markers/", "removed/"
+	longestName                                    = 200 // letters
+	longestExpiry                                  = 30 * 24 * 60 * 60
 )
 
 // isKey knows the keys with which the page makes its requests safe to repeat.
 var isKey = regexp.MustCompile(`^[0-9A-Za-z-]{1,64}$`).MatchString
+
+var errNotAccepted = errors.New("the post has yet to accept it")
 
 var markerColours = map[string]string{"call": alarmColour, "hazard": "#e07b00", "shelter": "#1d7a3e", "place": "#1f6fd0"}
 
@@ -54,6 +59,8 @@ func (d dispatcher) order(ctx context.Context, o newOrder) error {
 	switch {
 	case text == "" || utf8.RuneCountInString(text) > longestAlert:
 		return fmt.Errorf("an order has 1 to %d letters", longestAlert)
+	case d.atlas.hasEnded(orderSubjects + o.Key):
+		return errSpent
 	case o.Expires > longestExpiry:
 		return errors.New("an order expires within 30 days, or never")
 	case o.Expires > 0:
@@ -62,19 +69,22 @@ func (d dispatcher) order(ctx context.Context, o newOrder) error {
 	return d.publish(ctx, o.Key, query, []byte(text))
 }
 
-// removal names an alert or a feature by its key.
+// removal names an alert or a feature by its key. A crew's next report takes the same key, so Name says which the dispatcher saw.
 type removal struct {
-	Key    string `json:"key"`
-	Target string `json:"target"`
+	Key    string        `json:"key"`
+	Target string        `json:"target"`
+	Name   tidecast.Name `json:"name"`
 }
 
-// cancel tells the crews, who may be acting on the order. One that has no subject can only be answered in words.
+// cancel tells the crews, who may be acting on the order. It takes the order's subject out of the state, if that has only this order.
 func (d dispatcher) cancel(ctx context.Context, r removal) error {
-	switch order := d.atlas.alertAt(r.Target); {
+	switch order, isCancelled := d.atlas.orderAt(r.Target); {
 	case !order.isOrder() || order.Removal:
 		return errors.New("the map has no such order")
-	case order.Subject == "":
-		return d.publish(ctx, r.Key, url.Values{"urgent": {"true"}}, []byte("CANCELLED: "+order.Text))
+	case isCancelled:
+		return nil
+	case order.Subject == "" || order.Shared || order.Fate != standing.Stands:
+		return d.publish(ctx, r.Key, url.Values{"urgent": {"true"}, "subject": {standing.EndingOf(order.Name)}}, []byte("CANCELLED: "+order.Text))
 	default:
 		return d.publish(ctx, r.Key, url.Values{"urgent": {"true"}, "subject": {order.Subject}, "remove": {"true"}}, nil)
 	}
@@ -93,19 +103,31 @@ func (d dispatcher) mark(ctx context.Context, m newMarker) error {
 		return fmt.Errorf("a marker's name has 1 to %d letters", longestName)
 	} else if markerColours[m.Kind] == "" || !m.IsValid() {
 		return errors.New("a marker needs a known kind, and a place in degrees")
+	} else if d.atlas.hasEnded(subject) {
+		return errSpent
 	}
 	properties := map[string]string{"name": name, "kind": m.Kind, "color": markerColours[m.Kind]}
 	return d.publish(ctx, m.Key, url.Values{"subject": {subject}}, geojson.NewFeature(subject, properties, geojson.GeometryOf("Point", [2]float64{m.Lon, m.Lat}))[0])
 }
 
-// remove takes a feature's subject out of the state too, unless other features would go with it.
+// remove takes a feature's subject out of the state too, unless something else would go with it.
 func (d dispatcher) remove(ctx context.Context, r removal) error {
-	if subject := d.atlas.ownSubject(r.Target); subject != "" {
-		return d.publish(ctx, r.Key, url.Values{"subject": {subject}, "remove": {"true"}}, nil)
-	} else if id := d.atlas.idOf(r.Target); id != "" {
-		return d.publish(ctx, r.Key, nil, geojson.NewFeature(id, nil, nil)[0])
+	e, ownsSubject := d.atlas.entryAt(r.Target)
+	id, isNamed := strings.CutPrefix(cmp.Or(e.Behind, r.Target), geojson.KeyOf(""))
+	subject := removalSubjects + digest([]byte(id))[:32]
+	switch {
+	case e.Report != nil:
+		id, subject = e.Report.ID, standing.EndingOf(cmp.Or(r.Name, e.Name))
+	case e.Removed:
+		return nil
+	case e.Behind != "":
+		subject = standing.EndingOf(e.Name)
+	case ownsSubject:
+		return d.publish(ctx, r.Key, url.Values{"subject": {e.Subject}, "remove": {"true"}}, nil)
+	case !isNamed:
+		return errors.New("it has no id, and no subject of its own, so nothing can take it off the map")
 	}
-	return errors.New("it has no id, and no subject of its own, so nothing can take it off the map")
+	return d.publish(ctx, r.Key, url.Values{"subject": {subject}}, geojson.NewFeature(id, nil, nil)[0])
 }
 
 func (d dispatcher) publish(ctx context.Context, key string, query url.Values, body []byte) error {
@@ -114,64 +136,85 @@ func (d dispatcher) publish(ctx context.Context, key string, query url.Values, b
 	}
 	ctx, cancel := context.WithTimeout(ctx, sendPatience)
 	defer cancel()
+	label := ownOrder{query.Get("subject"), query.Has("remove")}
+	d.atlas.expect(label, query.Has("urgent"))
 	// A post that is busy, or is waiting for its witnesses, is asked again.
+	var lastAnswer error
 	for unsettled := false; ; {
-		var accepted struct{ Cursor string }
-		err := d.node.exchange(ctx, http.MethodPost, "/v1/updates?"+query.Encode(), "map "+key, body, &accepted)
+		err := d.node.exchange(ctx, http.MethodPost, "/v1/updates?"+query.Encode(), "map "+key, body, new(struct{}))
 		if err == nil {
-			if query.Has("urgent") {
-				d.atlas.own(placeOf(accepted.Cursor))
-			}
 			return nil
 		}
 		f, answered := errors.AsType[*failure](err)
+		if answered {
+			lastAnswer = err
+		} else if ctx.Err() != nil {
+			err = cmp.Or(lastAnswer, errNotAccepted)
+		}
 		switch unsettled = unsettled || !answered || f.Verdict == "unknown"; {
 		case answered && f.code >= http.StatusInternalServerError && sleep.For(ctx, retryGap):
 		case unsettled:
 			return fmt.Errorf("%w: %w", errUnsettled, err)
 		default:
+			d.atlas.expect(label, false)
 			return err
 		}
 	}
 }
 
-func (a *atlas) alertAt(key string) alert {
+// orderAt also reports whether the crews have been told that it is cancelled.
+func (a *atlas) orderAt(key string) (order alert, isCancelled bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.board.alerts[key]
+	a.review()
+	order = a.board.alerts[key]
+	latest := a.Latest(order.Subject)
+	return order, a.Latest(standing.EndingOf(order.Name)).Seq > 0 || order.Before(latest) && a.board.alerts[a.board.keyOf(latest)].Removal
 }
 
-// ownSubject is that of a feature, if no other has it.
-func (a *atlas) ownSubject(key string) string {
+// entryAt also reports whether its subject shows nothing else.
+func (a *atlas) entryAt(key string) (e entry, ownsSubject bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if subject := a.state.Features[key].Subject; len(a.bySubject[subject]) == 1 {
-		return subject
+	a.review()
+	e = a.state.Features[key]
+	for other := range a.index[e.Subject] {
+		if beside := a.state.Features[other]; other != key && (beside.Behind == "" || !beside.Removed) {
+			return e, false
+		}
 	}
-	return ""
+	for _, other := range a.board.alerts {
+		if other.Subject == e.Subject && other.Seq != e.Seq && other.Fate == standing.Stands {
+			return e, false
+		}
+	}
+	return e, e.Subject != ""
 }
 
-// idOf is that of a feature or a crew's report, if it has one.
-func (a *atlas) idOf(key string) string {
+// hasEnded reports that a subject of the dispatcher's own has been published, and has since been removed or has expired.
+func (a *atlas) hasEnded(subject string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	e := a.state.Features[key]
-	if a.crews.bySubject[key] != nil {
-		e = a.crews.shown(key)
+	a.review()
+	for _, order := range a.board.alerts {
+		if order.Subject == subject && order.Fate != standing.Stands {
+			return true
+		}
 	}
-	if id, named := strings.CutPrefix(key, geojson.KeyOf("")); named {
-		return id
-	} else if e.Report != nil {
-		return e.Report.ID
-	}
-	return ""
+	return a.state.Features[geojson.KeyOf(subject)].Removed
 }
 
-// own keeps an order from sounding for its author, whether or not the map has read it yet.
-func (a *atlas) own(p place) {
+// ownOrder is the label of an order or a cancellation.
+type ownOrder struct {
+	subject string
+	removes bool
+}
+
+// expect keeps an order from sounding for its author, whenever it comes.
+func (a *atlas) expect(label ownOrder, isExpected bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	order := a.board.alerts[fmt.Sprint(p)]
-	order.Key = fmt.Sprint(p)
-	a.changeAlert(order.dismissed())
+	if delete(a.own, label); isExpected {
+		a.own[label] = true
+	}
 }

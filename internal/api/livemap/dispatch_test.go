@@ -81,7 +81,7 @@ func TestTheDispatcherRemovesOnlyWhatWasChosen(t *testing.T) {
 			got = r.URL.RawQuery + string(body)
 			reply(w, struct{}{})
 		}))
-		if err := (dispatcher{follower{node: sourceAt("127.0.0.1:0"), atlas: a}}).remove(ctx, removal{"k", target}); !strings.Contains(fmt.Sprint(got, err), want) {
+		if err := (dispatcher{follower{node: sourceAt("127.0.0.1:0"), atlas: a}}).remove(ctx, removal{Key: "k", Target: target}); !strings.Contains(fmt.Sprint(got, err), want) {
 			t.Errorf("for %s it sent %q, %v", target, got, err)
 		}
 	}
@@ -115,7 +115,10 @@ func TestTheAppIsToldOfOrdersUntilTheyAreAcknowledgedOrExpire(t *testing.T) {
 			want   string
 		}{
 			{func() {}, "200 0 "},
-			{func() { a.own(placeOf(cursorAt(1, 1))); a.apply(labelled(t, 1, `"urgent":true`, "Mine")) }, "304  "},
+			{func() {
+				a.expect(ownOrder{subject: "mine"}, true)
+				a.apply(labelled(t, 1, `"urgent":true,"subject":"mine"`, "Mine"))
+			}, "304  "},
 			{func() { a.apply(labelled(t, 2, `"urgent":true,"subject":"s"`, "<b>Go</b>")) }, "200 1 <b>Go</b>"},
 			{func() { a.apply(labelled(t, 3, `"urgent":true,"subject":"s","removed":true`, "")) }, "200 1 CANCELLED: <b>Go</b>"},
 			{func() { dismissAll(a) }, "200 0 "},
@@ -139,7 +142,7 @@ func TestWordsThatAreKeptToBeLookedUpBringBackNoOrder(t *testing.T) {
 	t.Parallel()
 	a := newAtlas()
 	order := func(seq uint64) alert {
-		return alert{mark: mark{Seq: seq, Place: place{1, 1, seq}}, Text: fmt.Sprint("Order ", seq, strings.Repeat(".", longestAlert))}
+		return alert{Key: fmt.Sprint(seq), mark: mark{Seq: seq, Place: place{1, 1, seq}}, Text: fmt.Sprint("Order ", seq, strings.Repeat(".", longestAlert))}
 	}
 	const count = 2 * mostBoardBytes / longestAlert
 	for seq := range uint64(count) {

@@ -4,6 +4,7 @@ package livemap
 const (
 	disconnected = "disconnected"
 	noFix        = "no GPS fix"
+	unplaced     = "not its latest reading"
 )
 
 // doubt is word, later than a feature, that it may have moved. A crew that has dropped out is the one
@@ -16,16 +17,16 @@ type doubt struct {
 // addDoubt notes it even of a feature that is not known, since that may come later with the history.
 func (a *atlas) addDoubt(key string, d doubt) {
 	e, known := a.state.Features[key]
-	if d.before(e.mark) || e.Doubt != nil && d.before(e.Doubt.mark) {
+	if d.Before(e.mark) || e.Doubt != nil && d.Before(e.Doubt.mark) {
 		return
 	}
 	e.Doubt, e.Removed = &d, e.Removed || !known
-	a.put(key, e)
+	a.put(key, a.judged(e))
 }
 
 // outlasting returns the doubt if it is later than an update, and otherwise nil.
 func (d *doubt) outlasting(m mark) *doubt {
-	if d == nil || !m.before(d.mark) {
+	if d == nil || !m.Before(d.mark) {
 		return nil
 	}
 	return d

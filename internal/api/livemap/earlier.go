@@ -4,6 +4,12 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/runes"
+	"golang.org/x/text/unicode/norm"
+
+	"tidecast/internal/api/standing"
 )
 
 // mostEarlier is how many alerts are listed at a time. A search finds the others.
@@ -13,7 +19,7 @@ const mostEarlier = 200
 func (b *board) newest(most int, chosen func(alert) bool) []alert {
 	found := []alert{}
 	for _, a := range b.alerts {
-		at, _ := slices.BinarySearchFunc(found, a, func(x, y alert) int { return cmp.Or(y.Place.compare(x.Place), cmp.Compare(x.Key, y.Key)) })
+		at, _ := slices.BinarySearchFunc(found, a, func(x, y alert) int { return cmp.Or(y.Untimed().Compare(x.Untimed()), cmp.Compare(x.Key, y.Key)) })
 		if at < most && chosen(a) {
 			found = slices.Insert(found, at, a)
 			found = found[:min(len(found), most)]
@@ -27,8 +33,11 @@ type listed struct {
 	alert
 	// Cursor is where it was first accepted.
 	Cursor string `json:"cursor"`
-	// Cancels has the words of the order that it cancels.
+	// Cancels has the words of the orders that it cancels.
 	Cancels string `json:"cancels,omitzero"`
+	// Replaced and Expired say how it has ended.
+	Replaced bool `json:"replaced,omitzero"`
+	Expired  bool `json:"expired,omitzero"`
 }
 
 func (a *atlas) list(alerts []alert) []listed {
@@ -37,26 +46,24 @@ func (a *atlas) list(alerts []alert) []listed {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	cancelled := map[string][]alert{}
+	cancelled := map[string][]standing.Order{}
 	for _, one := range alerts {
 		if one.Removal {
 			cancelled[one.Subject] = nil
 		}
 	}
 	for _, one := range a.board.alerts {
-		if others, wanted := cancelled[one.Subject]; wanted && !one.Removal {
-			cancelled[one.Subject] = append(others, one)
+		if others, wanted := cancelled[one.Subject]; wanted {
+			cancelled[one.Subject] = append(others, standing.Order{Mark: one.mark, Text: one.Text, Shared: one.Shared, Removes: one.Removal})
 		}
 	}
 	all := make([]listed, len(alerts))
 	for i, one := range alerts {
-		var last alert
-		for _, order := range cancelled[one.Subject] {
-			if one.Removal && order.before(one.mark) && last.before(order.mark) {
-				last = order
-			}
+		isExpired := one.Fate == standing.Expired
+		all[i] = listed{alert: one, Cursor: a.cursorAt(one.Place), Replaced: one.Fate != standing.Stands && !isExpired, Expired: isExpired}
+		if one.Removal {
+			all[i].Cancels = standing.Cancelled(one.mark, cancelled[one.Subject])
 		}
-		all[i] = listed{one, one.Place.cursor(a.board.cursor), last.Text}
 	}
 	return all
 }
@@ -65,13 +72,14 @@ func (a *atlas) list(alerts []alert) []listed {
 func (a *atlas) earlier(words string) []alert {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.expireAlerts()
-	words = strings.ToLower(strings.TrimSpace(words))
-	found := a.board.newest(mostEarlier, func(one alert) bool {
-		return one.Text != "" && one.Astray != superseded && strings.Contains(strings.ToLower(one.Text), words)
+	a.review()
+	words = plain(strings.TrimSpace(words))
+	return a.board.newest(mostEarlier, func(one alert) bool {
+		return one.Text != "" && strings.Contains(plain(one.Text), words)
 	})
-	for i, one := range found {
-		found[i].Replaced = one.Replaced || a.isReplaced(one.Subject, one.mark)
-	}
-	return found
+}
+
+// plain has neither capitals nor accents.
+func plain(text string) string {
+	return strings.ToLower(runes.Remove(runes.In(unicode.Mn)).String(norm.NFD.String(text)))
 }

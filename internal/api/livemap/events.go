@@ -23,7 +23,10 @@ const (
 type detail struct {
 	Links []struct {
 		Point string `xml:"point,attr"`
+		// Line is a stroke of a freehand drawing, which is an event of its own.
+		Line string `xml:"line,attr"`
 	} `xml:"detail>link"`
+	shapes
 	Emergency struct {
 		Type     string `xml:"type,attr"`
 		Callsign string `xml:",chardata"`
@@ -62,8 +65,13 @@ func eventContent(text string) (c content, isEvent bool) {
 	case e.IsCancel():
 		c.features, c.words = geojson.NewFeature(e.UID, nil, nil), fmt.Sprintf("The alarm from %s is cancelled.", name)
 	case e.IsChat():
+		if len(e.To) > 0 && e.Partner == "" {
+			c.message = e.MessageID("")
+		}
 		c.words = fmt.Sprintf("%s to %s: %s", cmp.Or(d.Chat.Sender, name), cmp.Or(d.Chat.Room, "all"), remarks)
 	case !e.IsOnTheGround():
+	case len(path) < 2 && !e.IsPosition() && !e.IsEmergency() && d.outline(e) != nil:
+		c.features = geojson.NewFeature(e.UID, properties, d.outline(e))
 	case len(path) < 2 || e.IsPosition():
 		if e.Type != routeType {
 			c.features = geojson.NewFeature(e.UID, properties, geojson.GeometryOf("Point", [2]float64{e.Lon, e.Lat}))

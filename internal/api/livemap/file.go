@@ -23,7 +23,9 @@ const (
 	saveGap     = 2 * time.Second
 	saveRate    = 50_000
 	largestFile = 8 * mostBytes
-	fileFormat  = 5
+	fileFormat  = 6
+	// clockGap is how often the post's time is saved while only that changes, and something is yet to expire.
+	clockGap = 10 * time.Second
 )
 
 var (
@@ -47,6 +49,7 @@ type stateFile struct {
 	// edition and revision are what the file holds.
 	edition  string
 	revision uint64
+	reached  time.Time // by the post's clock
 
 	// sent belongs to the outbox, which starts with the messages that it had.
 	sent        journal
@@ -129,9 +132,11 @@ func (a *atlas) restore(r savedRecord) {
 	saved := r.Features
 	r.Features = a.state.Features
 	a.state = r.state
-	a.state.Clock.Advance()
+	a.judge.Clock = r.Clock
+	a.judge.Clock.Advance()
 	for key, e := range saved {
 		if key, e, kept := a.convertEntry(&r, key, e); kept {
+			e.Unsure = e.Report != nil && isCrewsSubject(key)
 			a.put(key, e)
 		}
 	}
@@ -168,7 +173,7 @@ func (f *stateFile) save() (wait time.Duration, err error) {
 	}
 	c := f.atlas.changes(edition, f.revision)
 	// The cursor must never be saved beyond an alert that is not.
-	if err := f.saveAlerts(); err != nil || f.sound && c.Revision == f.revision {
+	if err := f.saveAlerts(); err != nil || f.sound && c.Revision == f.revision && (!c.ticks || c.Clock.Reached.Sub(f.reached) < clockGap) {
 		return saveGap, err
 	}
 	line, err := appendLine(nil, record{c.state, c.board, fileFormat})
@@ -176,7 +181,14 @@ func (f *stateFile) save() (wait time.Duration, err error) {
 		err = f.write(line, c.Whole)
 	}
 	if err == nil {
-		f.edition, f.revision = c.Edition, c.Revision
+		f.edition, f.revision, f.reached = c.Edition, c.Revision, c.Clock.Reached
 	}
 	return max(saveGap, time.Duration(len(line))*time.Second/saveRate), err
+}
+
+// saveLast saves the post's time too, however little that has moved.
+func (f *stateFile) saveLast() error {
+	f.reached = time.Time{}
+	_, err := f.save()
+	return err
 }

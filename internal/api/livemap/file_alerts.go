@@ -42,7 +42,7 @@ func (f *stateFile) loadAlerts(wanted boardVersion) {
 		case r.Cursor != nil:
 			b.cursor = *r.Cursor
 		case r.Alert != nil:
-			b.put(*r.Alert)
+			b.put(convertAlert(*r.Alert, line))
 		case r.Version != nil:
 			saved, cutShort = *r.Version, false
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidecast/internal/api/backfill"
+	"tidecast/internal/api/standing"
 	"tidecast/internal/host/sleep"
 )
 
@@ -34,6 +35,7 @@ func (f follower) follow(ctx context.Context) error {
 		readers.Go(func() error {
 			return backfill.Follower[update]{Node: f, Picture: f, Chore: f.lookForRemovals}.Run(reading)
 		})
+		readers.Go(func() error { standing.Follow(reading, f.node, f.atlas.withJudge); return nil })
 		readers.Go(func() error { return f.keepAsking(reading) })
 		switch r, refused := errors.AsType[*refusal](readers.Wait()); {
 		case !refused:

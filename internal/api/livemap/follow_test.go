@@ -90,7 +90,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			now.news, len(now.texts), now.behind, now.postWait, now.heldUp)
 		return
 	case r.URL.Path == "/v1/state":
-		n.serveState(w, now.texts)
+		n.serveState(w, r, now.texts)
 		return
 	case r.FormValue("urgent") == "true":
 		n.serveOrders(w, r, after)

@@ -7,33 +7,21 @@ import (
 
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/api/standing"
 	"tidecast/internal/host/sleep"
 )
 
 // forgotten bounds the removals that the map had no room for. The stream still has them, so when an update
 // that may be older than one of them draws something, they are looked up there.
 type forgotten struct {
-	// Seq, Place and Arrived are each the highest of any.
-	Seq     uint64 `json:"seq"`
-	Place   place  `json:"place"`
-	Arrived int64  `json:"arrived,omitzero"`
-	// Stranded says that one was first accepted on a branch.
-	Stranded bool `json:"stranded,omitzero"`
+	standing.Forgotten
 	// LookAfter is the cursor that the look has reached, or empty if none is due.
 	LookAfter string `json:"look_after,omitzero"`
 }
 
-func (f *forgotten) add(removal mark) {
-	if f.Place.compare(removal.Place) < 0 {
-		f.Place = removal.Place
-	}
-	f.Seq, f.Arrived, f.Stranded = max(f.Seq, removal.Seq), max(f.Arrived, removal.Timing.Arrived), f.Stranded || removal.Timing.Stranded
-}
-
 // drawn takes the mark of a feature that was not on the map.
 func (f *forgotten) drawn(m mark) {
-	goesByTime := m.Timing.Arrived != 0 && (m.Timing.Held || m.Timing.Stranded || f.Stranded)
-	if m.Place.compare(f.Place) < 0 || goesByTime && m.Timing.Arrived < f.Arrived || m.Timing.Arrived != 0 && m.Seq < f.Seq {
+	if f.MayOutrank(m) {
 		f.LookAfter = "0"
 	}
 }
@@ -59,14 +47,14 @@ func (a *atlas) lookAt(after string, u update) bool {
 	a.revision++
 	a.state.Tips.note(u.Cursor)
 	c, _ := u.content()
-	if _, replaces := tenureOf(u, c); replaces && a.bySubject[u.Subject] != nil {
-		a.endEarlier(u)
-		a.alertsRevision = a.revision
+	m, _, ends := standing.Of(u.native(), c.event, c.envelope)
+	if ends && a.index[u.Subject] != nil {
+		a.endEarlier(u.Subject, m)
 	}
 	for _, raw := range c.features {
 		f, err := geojson.Parse(raw)
 		if e, known := a.state.Features[f.Key]; err == nil && f.Removes && known && !e.Removed {
-			a.add(raw, f.Key, entry{mark: markOf(u, c), Recovered: u.Recovered})
+			a.add(raw, f.Key, entry{mark: m})
 		}
 	}
 	if look.LookAfter = u.Cursor; u.Seq >= look.Seq {

@@ -55,7 +55,7 @@ func (h *health) watch(ctx context.Context, node node, atlas *atlas) {
 	for more := true; more; more = sleep.For(ctx, statusGap) {
 		asked := time.Now()
 		status, err := node.status(ctx)
-		atlas.noteTime(status)
+		atlas.noteStatus(status)
 		_, seq := atlas.position()
 		h.mu.Lock()
 		h.settle(seq)

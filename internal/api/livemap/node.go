@@ -110,6 +110,7 @@ type nodeEvent struct {
 	update
 	refusal
 	CaughtUp *bool `json:"caught_up"`
+	Partial  bool  `json:"partial"`
 }
 
 func eachUpdate(events io.ReadCloser, take func(update) bool) error {
@@ -159,6 +160,7 @@ type postNews struct {
 	Name         string  `json:"name,omitzero"`
 	Contact      string  `json:"post_contact,omitzero"`
 	Post         string  `json:"post,omitzero"`
+	Reason       string  `json:"reason,omitzero"` // why a post accepts nothing
 	PreviousPost string  `json:"previous_post,omitzero"`
 	PostChanged  float64 `json:"post_changed_s"`
 }

@@ -55,7 +55,7 @@ func TestAMapThatIsFarBehindShowsEveryOrderOnceAndIsNotLiveBefore(t *testing.T) 
 			var page condition
 			answer := httptest.NewRecorder()
 			routes(a, h, nil).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "http://localhost/changes", nil))
-			if err := json.Unmarshal(answer.Body.Bytes(), &page); err != nil || (page.Stale != nil && *page.Stale < 5) != live || !slices.Equal(standing(a), orders) {
+			if err := json.Unmarshal(answer.Body.Bytes(), &page); err != nil || (page.Stale != nil && *page.Stale < 5) != live || !slices.Equal(sounding(a), orders) {
 				t.Fatalf("expected the orders %q, and live to be %v: %s", orders, live, answer.Body)
 			}
 		}

@@ -65,12 +65,22 @@ type outbox struct {
 	mu       sync.Mutex
 	messages []message // the oldest first
 	// save is given them all, and the one that has changed.
-	save  func(all []message, changed message)
-	added chan struct{}
+	save    func(all []message, changed message) error
+	unsaved error
+	added   chan struct{}
 }
 
-func newOutbox(saved []message, save func([]message, message)) *outbox {
+func newOutbox(saved []message, save func([]message, message) error) *outbox {
 	return &outbox{messages: saved, save: save, added: make(chan struct{}, 1)}
+}
+
+// saveAgain is for a disk that may have room again.
+func (o *outbox) saveAgain() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.unsaved != nil {
+		o.unsaved = o.save(o.messages, o.messages[0])
+	}
 }
 
 // draft is a message as the page gives it.
@@ -121,7 +131,7 @@ func (o *outbox) add(m message) error {
 		return fmt.Errorf("%d messages are still waiting to leave this tablet", waiting)
 	}
 	o.messages = withoutOldest(append(o.messages, m))
-	o.save(o.messages, m)
+	o.unsaved = o.save(o.messages, m)
 	sleep.Wake(o.added)
 	return nil
 }
@@ -171,7 +181,7 @@ func (o *outbox) note(key string, index int, now progress) {
 			p.Body = nil
 		}
 		if before.ID != now.ID || before.Fate != now.Fate {
-			o.save(o.messages, m)
+			o.unsaved = o.save(o.messages, m)
 		}
 	}
 }

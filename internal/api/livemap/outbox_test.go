@@ -69,7 +69,7 @@ func (n *fakeOutbox) after(wait time.Duration, change func()) []string {
 
 func TestAMessageHasGotThroughOnlyWhenTheNodeSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fake, o := &fakeOutbox{fates: map[string]tidecast.Fate{}, routineFull: true}, newOutbox(nil, func([]message, message) {})
+		fake, o := &fakeOutbox{fates: map[string]tidecast.Fate{}, routineFull: true}, newOutbox(nil, func([]message, message) error { return nil })
 		go o.deliver(servedBy(t.Context(), fake), sourceAt("127.0.0.1:0"))
 		add := func(key string, kind crew.Kind) {
 			if err := (server{outbox: o, locator: &locator{}}).send(t.Context(), draft{Key: key, Kind: kind, Text: "x"}); err != nil {
@@ -105,10 +105,11 @@ func TestAMessageHasGotThroughOnlyWhenTheNodeSaysSo(t *testing.T) {
 func TestMessagesOutlastARestartAndDamageIsToldOf(t *testing.T) {
 	name := holding(t, "")
 	f := open(t, name)
-	o := newOutbox(nil, func(all []message, changed message) {
+	o := newOutbox(nil, func(all []message, changed message) error {
 		if err := f.saveMessages(all, changed); err != nil {
 			t.Fatal(err)
 		}
+		return nil
 	})
 	for _, key := range []string{"a", "b"} {
 		if m, err := (draft{Key: key, Kind: crew.SOS, Text: "Help " + key}).message(fix{}); err != nil || o.add(m) != nil {

@@ -18,6 +18,7 @@ declare global {
 
   interface Entry {
     seq: number;
+    name?: string;
     feature?: GeoJSON.Feature;
     removed?: boolean;
     recovered?: boolean;
@@ -37,6 +38,7 @@ declare global {
     feature?: string;
     sender?: string;
     cancels?: string;
+    own?: boolean;
     removal?: boolean;
     astray?: "unconfirmed" | "withdrawn";
     dismissed?: boolean;
@@ -93,6 +95,7 @@ declare global {
     sent_damaged?: boolean;
     name?: string;
     post?: string;
+    reason?: string;
     post_contact?: string;
     previous_post?: string;
     post_changed_s: number;
@@ -109,6 +112,7 @@ declare global {
   interface Receipts {
     seq: number;
     counts: {acknowledged: number, received: number, missing: number};
+    gathering?: boolean;
     received?: string[];
     missing?: string[];
   }

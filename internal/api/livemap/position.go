@@ -76,7 +76,11 @@ func (l *locator) take(w http.ResponseWriter, r *http.Request) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.place, l.at = place, time.Now()
+	if age, err := time.ParseDuration(r.FormValue("age_s") + "s"); err != nil {
+		l.place, l.at = place, time.Now()
+	} else if l.at.IsZero() { // the page has it from before a restart
+		l.place, l.at = place, time.Now().Add(-age.Abs())
+	}
 	w.WriteHeader(http.StatusNoContent)
 }
 

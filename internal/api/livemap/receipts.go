@@ -3,13 +3,11 @@ package livemap
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log"
 	"net/http"
-	"strconv"
-	"strings"
 	"time"
 
+	"tidecast/internal/api/standing"
 	"tidecast/internal/host/sleep"
 )
 
@@ -17,8 +15,6 @@ const (
 	acknowledgeGap = time.Second
 	// mostRefusals gives a node that has lost an order ten minutes to get it again.
 	mostRefusals = 600
-	// calledOrders is how many of its latest orders a post asks about by itself.
-	calledOrders = 16
 )
 
 // receipt is how far an acknowledgement has got, once the node has answered.
@@ -74,7 +70,7 @@ func (a *atlas) dismissAcknowledged(cursors []string) (some bool) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, shown := range a.board.panel() {
+	for _, shown := range a.board.byClaim() {
 		if places[shown.Place] && shown.Astray == "" && shown.Receipt == "" && shown.Owed == "" {
 			shown.Receipt, some = onNode, true
 			a.changeAlert(shown.dismissed())
@@ -90,14 +86,9 @@ func (a *atlas) owed() map[string]string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	cursors := map[string]string{}
-	for _, order := range a.board.newest(calledOrders, alert.isOrder) {
-		if order.Receipt == onNode {
-			cursors[order.Key] = order.Place.cursor(a.board.cursor)
-		}
-	}
-	for key, alert := range a.board.alerts {
-		if alert.Owed != "" {
-			cursors[key] = alert.Owed
+	for key, order := range a.board.alerts {
+		if (order.Owed != "" || order.Receipt == onNode && order.isOrder()) && a.cursorAt(order.Place) != "" {
+			cursors[key] = a.cursorAt(order.Place)
 		}
 	}
 	return cursors
@@ -112,24 +103,17 @@ func (a *atlas) settle(key string, reached receipt) {
 	}
 }
 
-// receipts counts the acknowledgements of the orders that the post asks about.
+// receipts counts the acknowledgements of all orders. One that was refused counts for as long as its order is in force.
 func (b *board) receipts() map[receipt]int {
 	counts := map[receipt]int{}
-	for _, order := range b.newest(calledOrders, alert.isOrder) {
-		if order.Owed != "" {
+	for _, order := range b.alerts {
+		switch {
+		case !order.isOrder(), order.Receipt == notTaken && order.Fate != standing.Stands:
+		case order.Owed != "":
 			counts[onNode]++
-		} else if order.Receipt != "" {
+		case order.Receipt != "":
 			counts[order.Receipt]++
 		}
 	}
 	return counts
-}
-
-// cursor undoes placeOf, with the site from another cursor.
-func (p place) cursor(other string) string {
-	_, history, _ := strings.Cut(other, "@")
-	if site, _, _ := strings.Cut(history, "."); p[0] > 0 {
-		return fmt.Sprintf("%d@%s.%d.%x", p[2], site, p[0], p[1])
-	}
-	return strconv.FormatUint(p[2], 10)
 }

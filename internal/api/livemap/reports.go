@@ -8,13 +8,16 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
+	"tidecast"
 	"tidecast/internal/api/cot"
 	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/api/standing"
 )
 
 const (
@@ -40,38 +43,40 @@ type report struct {
 	Cursor string `json:"cursor,omitzero"`
 
 	geometry any
+	message  string // as in content
 }
 
 // reportOf reads the map's own reports, ATAK's events, GeoJSON, photos and text. One that says nothing has no Kind.
-func reportOf(u update) report {
+func reportOf(u tidecast.Update) report {
 	r := report{Sender: u.Sender, Time: u.Time, Sent: u.Sent}
 	var ownID string
-	if own, ok := crew.Parse(u.Subject, []byte(u.Text)); ok {
+	if own, ok := crew.Parse(u.Subject, u.Body); ok {
 		if r.Report = own; own.At.IsValid() {
 			r.geometry = geojson.GeometryOf("Point", [2]float64{own.At.Lon, own.At.Lat})
 		}
 		r.Photo = fmt.Sprintf("%.*s", 2*sha256.Size, r.Photo)
-		if r.Kind == crew.SOS {
+		if r.Kind == crew.SOS || r.Kind == crew.Safe {
 			ownID = string(crew.SOS)
 		}
-	} else if isPhoto(u.Bytes) {
-		r.Kind, r.Photo, r.Cursor = photo, digest(u.Bytes), u.Cursor
-	} else if u.Text != "" || len(u.Bytes) > 0 {
-		c, _ := contentOf(u.text())
-		if r.geometry, ownID = onlyFeature(c.features); ownID == "" {
-			ownID = cot.MadeUp(u.reportID() + "-0")
+	} else if !utf8.Valid(u.Body) && isPhoto(u.Body) {
+		r.Kind, r.Photo, r.Cursor = photo, digest(u.Body), u.Cursor.String()
+	} else if len(u.Body) > 0 {
+		c, _ := contentOf(textOf(u.Body))
+		if r.geometry, ownID = onlyFeature(c.features); c.event != nil && len(c.features) > 0 {
+			ownID = c.event.Subject()
+		} else if ownID == "" {
+			ownID = cot.MadeUp(standing.ID(u) + "-0")
 		}
-		r.Kind, r.Text = kindOf(c, r.geometry != nil), wordsOf(u.text(), c)
+		if c.message != "" {
+			r.message = c.event.MessageID(u.Sender)
+		}
+		r.Kind, r.Text = kindOf(c, r.geometry != nil), wordsOf(textOf(u.Body), c)
 	}
 	from := cot.Crew(u.Sender)
 	if r.Text, r.ID = shortened(r.Text), from.Contact("").UID; r.Kind != crew.Position {
-		r.ID = from.Own(cmp.Or(ownID, u.reportID()))
+		r.ID = from.Own(cmp.Or(ownID, standing.ID(u)))
 	}
 	return r
-}
-
-func (u update) reportID() string {
-	return crew.ID(u.Sender, u.Sent, append([]byte(u.Text), u.Bytes...))
 }
 
 func kindOf(c content, drawn bool) crew.Kind {
@@ -112,7 +117,7 @@ func digest(data []byte) string {
 
 // words quote the crew's own, which can then not pass for an order.
 func (r report) words() string {
-	who := strconv.Quote(r.Sender)
+	who := quoted(r.Sender)
 	words := "From the crew " + who
 	switch r.Kind {
 	case crew.SOS:
@@ -123,34 +128,47 @@ func (r report) words() string {
 		words = "A photo from the crew " + who
 	}
 	if r.Text != "" {
-		return words + ": " + strconv.Quote(r.Text)
+		return words + ": " + quoted(r.Text)
 	}
 	return words
 }
 
+// quoted keeps words on one line, and lets none of them close the quotation or turn what follows it around.
+func quoted(words string) string {
+	return `"` + strings.Map(func(r rune) rune {
+		switch {
+		case r == '"':
+			return '\''
+		case unicode.Is(unicode.Bidi_Control, r) && r > '\u200f': // the marks only join a letter's side
+			return -1
+		case unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp):
+			return ' '
+		}
+		return r
+	}, words) + `"`
+}
+
 // entry has none of the crew's own properties: the page names and colours it by its sender and its kind.
-func (r report) entry(u update) entry {
-	e := entry{mark: mark{Seq: u.Seq, Place: u.place()}, Recovered: u.Recovered, Report: &r}
+func (r report) entry(u tidecast.Update) entry {
+	e := entry{mark: standing.MarkOf(u), Report: &r}
 	if r.geometry != nil {
 		e.Feature = geojson.NewFeature(r.Sender, geojson.Object{}, r.geometry)[0]
 	}
 	return e
 }
 
-// addReport returns the key under which the page has it.
-func (a *atlas) addReport(u update) (key string) {
+// addReport returns the key under which the page has it. The judge says which to show of those that have a subject.
+func (a *atlas) addReport(u tidecast.Update) (key string) {
 	if u.Subject != "" {
-		if u.Urgent {
-			a.crews.takeEarly(u, a.revision)
-		}
 		return u.Subject
 	}
-	key = reportKey + fmt.Sprint(u.place())
-	if r := reportOf(u); r.Kind != "" {
-		if r.Kind == crew.Position || r.Kind == crew.SOS { // nothing could ever replace it
-			r.Kind, r.Text = crew.Note, strings.TrimSpace(strings.ToUpper(string(r.Kind))+" "+r.Text)
-		}
-		a.put(key, r.entry(u))
+	r := reportOf(u)
+	if r.Kind == crew.Position { // nothing could ever replace it
+		r.Kind, r.Text, r.ID = crew.Note, strings.TrimSpace("POSITION "+r.Text), cot.Crew(u.Sender).Own(standing.ID(u))
+	}
+	key = reportKey + r.ID
+	if e := r.entry(u); len(u.Body) > 0 && !e.Before(a.state.Features[key].mark) {
+		a.putReport(key, e)
 	}
 	if a.reports > mostReports {
 		a.forgetReports()
@@ -164,7 +182,7 @@ func (a *atlas) learnName(name string) {
 		return
 	}
 	a.name = name
-	for _, call := range a.board.panel() {
+	for _, call := range a.board.byClaim() {
 		if call.Sender == name {
 			a.changeAlert(call.dismissed())
 		}
@@ -175,11 +193,11 @@ func (a *atlas) learnName(name string) {
 func (a *atlas) forgetReports() {
 	var keys []string
 	for key, e := range a.state.Features {
-		if e.Report != nil {
+		if e.Report != nil && !isCrewsSubject(key) {
 			keys = append(keys, key)
 		}
 	}
-	slices.SortFunc(keys, func(x, y string) int { return a.state.Features[y].Place.compare(a.state.Features[x].Place) })
+	slices.SortFunc(keys, func(x, y string) int { return cmp.Compare(a.state.Features[y].Seq, a.state.Features[x].Seq) })
 	sent, newer := map[string]int{}, map[string]int{}
 	for _, key := range keys {
 		sender := a.state.Features[key].Report.Sender

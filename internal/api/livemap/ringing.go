@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,7 +18,8 @@ const ringingPatience = 25 * time.Second
 func (a *atlas) ringing() []alert {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.DeleteFunc(a.board.panel(), func(one alert) bool { return a.state.Clock.HasPassed(one.Until) })
+	a.review()
+	return a.board.panel()
 }
 
 // serveRinging lets the Android app sound for orders while no page runs. It answers once they differ from what the app knows.

@@ -32,7 +32,9 @@ func newRoom() room { return room{mostDrawn: mostFeatures, mostRemovedBytes: mos
 func (r *room) count(key string, e entry, sign int) {
 	bytes := sign * (len(key) + len(e.Subject) + len(e.Feature) + entryBytes)
 	if e.Report != nil {
-		r.reports, r.reportBytes = r.reports+sign, r.reportBytes+bytes+sign*len(e.Report.Text)
+		if r.reportBytes += bytes + sign*len(e.Report.Text); !isCrewsSubject(key) {
+			r.reports += sign
+		}
 		return
 	}
 	if r.bytes += bytes; e.Removed {
@@ -69,7 +71,7 @@ func (a *atlas) forgetRemovals() {
 	}
 	var removals []removal
 	for key, e := range a.state.Features {
-		if e.Removed {
+		if e.Removed && e.Report == nil {
 			removals = append(removals, removal{key, max(e.Seq, cmp.Or(e.Doubt, new(doubt)).Seq)})
 		}
 	}
@@ -77,7 +79,7 @@ func (a *atlas) forgetRemovals() {
 	var last uint64
 	for _, r := range removals {
 		if a.removedBytes > a.mostRemovedBytes*3/4 {
-			a.state.Forgotten.add(a.state.Features[r.key].mark)
+			a.state.Forgotten.Add(a.state.Features[r.key].mark)
 			a.forget(r.key)
 			last = r.seq
 		}

@@ -18,6 +18,9 @@ var page embed.FS
 
 var errUnsettled = errors.New("it may have been sent, and trying again will not send it twice")
 
+// errSpent has the page try again under a new key.
+var errSpent = errors.New("what was sent under that key has since ended")
+
 // server answers the page, and the Android app.
 type server struct {
 	follower
@@ -64,7 +67,6 @@ func (s server) routes() http.Handler {
 func (s server) changes(w http.ResponseWriter, r *http.Request) {
 	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64) // 0 asks for everything
 	c := s.atlas.changes(r.FormValue("edition"), after).forPage()
-	s.atlas.addCrews(c, after)
 	reply(w, struct {
 		changes
 		condition
@@ -100,6 +102,8 @@ func action[T any](do func(context.Context, T) error) http.HandlerFunc {
 		}
 		if errors.Is(err, errUnsettled) {
 			http.Error(w, err.Error(), http.StatusGatewayTimeout)
+		} else if errors.Is(err, errSpent) {
+			http.Error(w, err.Error(), http.StatusConflict)
 		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 		}

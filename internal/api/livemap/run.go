@@ -1,7 +1,7 @@
 // Package livemap follows a node's stream onto a map, and serves that to a browser on the same tablet.
 //
-// It saves its cursor in the same file as its features, and orders changes by where they were first accepted,
-// so that a recovered update never replaces a newer one. It uses only the node's HTTP API.
+// It saves its cursor in the same file as its features, and lets a standing.Judge say which of them
+// still stand. It uses only the node's HTTP API.
 package livemap
 
 import (
@@ -50,7 +50,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	log.Printf("on the post, the dispatcher's screen is at %s", keys.dispatchersLink(listener.Addr().String()))
 	if err := serve(ctx, config, keys, file, listener); errors.Is(err, errOtherSite) {
 		return fmt.Errorf("%s: %w", config.State, err)
-	} else if _, unsaved := file.save(); err != nil || unsaved != nil {
+	} else if unsaved := file.saveLast(); err != nil || unsaved != nil {
 		return errors.Join(err, unsaved)
 	}
 	return nil
@@ -59,12 +59,19 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 func serve(ctx context.Context, config Config, keys keys, file *stateFile, listener net.Listener) (err error) {
 	f := follower{node{config.Node, config.Token}, file.atlas, &health{sentDamaged: file.sentDamaged}}
 	saveAlerts := func() { f.health.saved(alertsSuffix, file.saveAlerts()) }
-	saveMessages := func(all []message, changed message) { f.health.saved(sentSuffix, file.saveMessages(all, changed)) }
+	saveMessages := func(all []message, changed message) error {
+		err := file.saveMessages(all, changed)
+		f.health.saved(sentSuffix, err)
+		return err
+	}
 	dismissed := make(chan struct{}, 1)
 	s := server{
 		follower: f, keys: keys, outbox: newOutbox(file.messages, saveMessages), locator: &locator{},
 		baseMaps:       newBaseMaps(f.node, config),
 		afterDismissal: func() { saveAlerts(); sleep.Wake(dismissed) },
+	}
+	if file.lock != nil {
+		s.baseMaps.removeDrafts()
 	}
 	web := &http.Server{Handler: s.routes(), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
 	group, ctx := errgroup.WithContext(ctx)
@@ -73,7 +80,6 @@ func serve(ctx context.Context, config Config, keys keys, file *stateFile, liste
 		return web.Close()
 	})
 	group.Go(func() error { return f.follow(ctx) })
-	group.Go(func() error { f.watchCrews(ctx); return nil })
 	group.Go(func() error { f.acknowledge(ctx, dismissed); return nil })
 	group.Go(func() error { f.followBook(ctx, dismissed); return nil })
 	group.Go(func() error { s.outbox.deliver(ctx, f.node); return nil })
@@ -82,7 +88,9 @@ func serve(ctx context.Context, config Config, keys keys, file *stateFile, liste
 	group.Go(func() error {
 		for sleep.For(ctx, alertsGap) {
 			saveAlerts()
+			s.outbox.saveAgain()
 		}
+		s.outbox.saveAgain()
 		return nil
 	})
 	group.Go(func() error {

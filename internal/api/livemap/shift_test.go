@@ -63,6 +63,7 @@ func (s *screen) press(selector string) {
 	selector += ":not(:disabled)"
 	s.Value(fmt.Sprintf(`window.pressed = "", window.wanted = %q, window.listening = window.listening || !addEventListener("click", event => {
 		pressed = event.target.closest(wanted) ? "it" : "another";
+		window.pressedWords = event.target.textContent;
 		if (pressed !== "it") event.stopPropagation(), event.preventDefault();
 	}, true)`, selector))
 	for s.Value("pressed") != "it" {
@@ -70,6 +71,14 @@ func (s *screen) press(selector string) {
 		s.TapAt("[spot.x + spot.width / 2, spot.y + spot.height / 2]")
 		s.Value(`window.waited = false, clearTimeout(window.timer), window.timer = setTimeout(() => waited = true, 5000)`)
 		s.Until(`pressed === "it" || waited`)
+	}
+}
+
+// confirm taps twice in a row. A tap that misses has the page forget the first.
+func (s *screen) confirm(selector string) {
+	s.press(selector)
+	for s.press(selector); !strings.HasPrefix(s.Value("pressedWords"), "Tap again"); {
+		s.press(selector)
 	}
 }
 
@@ -177,8 +186,7 @@ func (s shift) markers() {
 	}
 	s.post.Type("#search", "img id")
 	s.post.press("#found button")
-	s.post.press(".details .remove")
-	s.post.press(".details .remove")
+	s.post.confirm(".details .remove")
 	s.crew.Until("!" + named(markup))
 	s.post.press("#fit")
 }
@@ -198,8 +206,7 @@ func (s shift) orders() {
 	s.post.Picture("dispatcher")
 	s.mesh.StartNode(3)
 
-	s.post.press("#order-list .cancel")
-	s.post.press("#order-list .cancel")
+	s.post.confirm("#order-list .cancel")
 	s.crew.shows("#alerts", "CANCELLED: "+order)
 }
 
@@ -253,8 +260,7 @@ func (s shift) end() {
 	}
 	s.crew.shows("#sos-fate", "Removed by the post")
 
-	s.crew.press("#end-sos")
-	s.crew.press("#end-sos")
+	s.crew.confirm("#end-sos")
 	s.post.acknowledge("has ended its SOS")
 	s.post.Until("!" + named("SOS: tablet-1"))
 	s.crew.shows("#sos-fate", "Call for help")

@@ -15,7 +15,7 @@ import (
 // subjectEnd parts a subject from its text, for a fakeNode.
 const subjectEnd = " is the subject of "
 
-func (n *fakeNode) serveState(w http.ResponseWriter, texts []string) {
+func (n *fakeNode) serveState(w http.ResponseWriter, r *http.Request, texts []string) {
 	n.change(func() { n.watches++ })
 	latest := map[string]int{}
 	for i, text := range texts {
@@ -28,6 +28,9 @@ func (n *fakeNode) serveState(w http.ResponseWriter, texts []string) {
 		sendUpdate(w, uint64(i+1), texts[i])
 	}
 	fmt.Fprintf(w, "event: exact\ndata:{\"kind\":\"exact\",\"cursor\":%q}\n\n", cursorAt(uint64(len(texts)), 1))
+	if r.FormValue("watch") == "true" && http.NewResponseController(w).Flush() == nil {
+		<-r.Context().Done()
+	}
 }
 
 func TestALateMapShowsEverySubjectBeforeItsHistoryComes(t *testing.T) {
@@ -52,7 +55,7 @@ func TestALateMapShowsEverySubjectBeforeItsHistoryComes(t *testing.T) {
 			t.Errorf("in the end it has %s, and %d other updates", seen(a), a.changes("", 0).Skipped)
 		}
 		node.change(func() {
-			if node.watches != 1 {
+			if node.watches != 2 { // for its judge, and for what it has passed over
 				t.Errorf("it read the state %d times", node.watches)
 			}
 		})

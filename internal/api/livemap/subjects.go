@@ -2,101 +2,153 @@ package livemap
 
 import (
 	"strings"
-	"time"
+
+	"tidecast"
+	"tidecast/internal/api/geojson"
+	"tidecast/internal/api/standing"
 )
+
+// An atlas is the Screen of its standing.Judge.
 
 // subjectKey begins the key of a subject's latest update, which is kept as a removal of all that the earlier ones showed.
 const subjectKey = "subject "
 
-// tenure says how long a feature or an alert lasts: until its subject's next update, or its expiry.
-type tenure struct {
-	Subject string    `json:"subject,omitzero"`
-	Until   time.Time `json:"until,omitzero"`
+func (a *atlas) Latest(subject string) mark { return a.state.Features[subjectKey+subject].mark }
+
+func (a *atlas) Removal(uid string) mark {
+	if e := a.state.Features[geojson.KeyOf(uid)]; e.isRemoval() {
+		return e.mark
+	}
+	return mark{}
 }
 
-// tenureOf also reports whether the update ends its subject's earlier ones. A bridge's does not, and never expires:
-// one topic may carry many features, and a silent unit's last place is needed. Nor may a crew's next report hide its SOS.
-func tenureOf(u update, c content) (t tenure, replaces bool) {
-	if u.Subject == "" || u.Sender != "" {
-		return t, false
-	}
-	bridged := c.event != nil && strings.HasPrefix(u.Subject, "cot/"+c.event.Subject()) || c.envelope != nil && strings.HasPrefix(u.Subject, "mqtt/")
-	if t.Subject = u.Subject; u.Expires > 0 && !bridged {
-		t.Until = u.Time.Add(time.Duration(u.Expires * float64(time.Second)))
-	}
-	return t, !bridged
+func (a *atlas) withJudge(use func(*standing.Judge)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	use(a.judge)
 }
 
-func (a *atlas) isReplaced(subject string, m mark) bool {
-	return subject != "" && m.Place.compare(a.state.Features[subjectKey+subject].Place) < 0
+func (a *atlas) noteStatus(s nodeStatus) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.judge.Clock.NoteStatus(s.Delivered, s.PostTime, s.Stale)
+	a.learnName(s.Name)
+	wasCrew := a.isCrew
+	if a.isCrew = s.Contact == tidecast.PostHeard && s.Post != s.Name; wasCrew || !a.isCrew {
+		return
+	}
+	for _, order := range a.board.alerts {
+		if order.Own && order.Dismissed && order.Owed == "" && order.Receipt == "" && order.Text != "" {
+			order.Dismissed = false
+			a.changeAlert(order)
+		}
+	}
 }
 
 // lastWord lets a unit keep its last place when its subject's next update has no GPS fix.
 func (e entry) lastWord() mark {
-	if e.Doubt != nil && e.Doubt.Why == noFix {
+	if e.Doubt != nil && e.Doubt.Why == noFix && !e.Shared {
 		return e.Doubt.mark
 	}
 	return e.mark
 }
 
 // endEarlier takes away what the updates of a subject before this one showed.
-func (a *atlas) endEarlier(u update) {
-	if m := (mark{Seq: u.Seq, Place: u.place()}); !a.isReplaced(u.Subject, m) {
-		a.put(subjectKey+u.Subject, entry{mark: m, Removed: true})
+func (a *atlas) endEarlier(subject string, m mark) {
+	if m = m.Untimed(); !m.Superseded && !m.Before(a.Latest(subject)) {
+		a.put(subjectKey+subject, entry{mark: m, Removed: true})
 	}
-	for key := range a.bySubject[u.Subject] {
-		if e := a.state.Features[key]; a.isReplaced(u.Subject, e.lastWord()) {
-			a.put(key, entry{mark: e.mark, Removed: true})
-		}
+	a.reviewAll(a.index[subject])
+}
+
+// judged has Removed say whether an entry is hidden now.
+func (a *atlas) judged(e entry) entry {
+	switch {
+	case e.Report != nil:
+		return a.judgedReport(e)
+	case e.isRemoval():
+		return e
 	}
-	for key := range a.board.standing {
-		if order := a.board.alerts[key]; order.Subject == u.Subject && order.Astray != withdrawn && a.isReplaced(u.Subject, order.mark) {
-			order.Replaced = true
-			a.board.put(order)
-		}
+	if e.Fate = a.judge.Fate(e.lastWord(), e.tenure, e.Fate); e.Fate == standing.Replaced {
+		return entry{mark: e.mark, Removed: true, Doubt: e.Doubt}
+	}
+	front := a.state.Features[e.Behind]
+	e.Removed = e.Fate != standing.Stands || e.Behind != "" && (front.Removed || !e.Before(front.mark))
+	return e
+}
+
+func (a *atlas) reviewAll(keys map[string]bool) {
+	for key := range keys {
+		a.reviewOne(key, a.state.Features[key])
 	}
 }
 
-func (a *atlas) noteTime(s nodeStatus) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.state.Clock.Note(s.Delivered, s.PostTime)
-	a.learnName(s.Name)
+func (a *atlas) reviewOne(key string, old entry) {
+	e := a.judged(old)
+	hasRoom := e.Removed || !old.Removed || e.Report != nil || a.drawn < a.mostDrawn
+	if hasRoom && (e.Removed != old.Removed || e.Fate != old.Fate || e.Report != nil && string(e.Feature) != string(old.Feature)) {
+		a.revision++
+		a.put(key, e)
+	}
 }
 
-// expire also brings back what a post's wrong clock took away.
-func (a *atlas) expire() {
-	for key, e := range a.state.Features {
-		if !e.Until.IsZero() && e.Feature != nil && e.Removed != a.state.Clock.HasPassed(e.Until) && (!e.Removed || a.drawn < a.mostDrawn) {
-			a.revision++
-			e.Removed = !e.Removed
-			a.put(key, e)
+// review brings the map up to date with its judge. It is due before anything is shown.
+func (a *atlas) review() {
+	due := a.judge.TakeChanges()
+	for subject := range due.Reports {
+		a.refreshReport(subject)
+	}
+	for subject := range due.Subjects {
+		a.reviewAll(a.index[subject])
+	}
+	if a.reviewAll(a.index[restless]); due.All {
+		for key, e := range a.state.Features {
+			if e.Unsure {
+				a.refreshReport(key)
+			} else {
+				a.reviewOne(key, e)
+			}
 		}
 	}
-	a.expireAlerts()
+	for _, old := range a.board.alerts {
+		if fate := a.fateOf(old); fate != old.Fate {
+			old.Fate = fate
+			a.changeAlert(old)
+		}
+	}
 	a.forgetRemovals()
 }
 
-func (a *atlas) expireAlerts() {
-	for _, order := range a.board.alerts {
-		if order.Expired != a.state.Clock.HasPassed(order.Until) {
-			a.revision++
-			order.Expired, a.alertsRevision = !order.Expired, a.revision
-			order.Replaced = order.Replaced || a.isReplaced(order.Subject, order.mark)
-			a.board.show(order)
-		}
+// fateOf lets nothing but time end the warning about a thief's order.
+func (a *atlas) fateOf(shown alert) standing.Fate {
+	if shown.Astray == withdrawn {
+		return a.judge.Fate(mark{}, tenure{Until: shown.Until}, shown.Fate)
 	}
+	return a.judge.Fate(shown.mark, shown.tenure, shown.Fate)
 }
 
 // forPage leaves out what only the file needs.
 func (c changes) forPage() changes {
 	for key, e := range c.Features {
-		if strings.HasPrefix(key, subjectKey) {
+		if strings.HasPrefix(key, subjectKey) || e.Seq == 0 && e.Doubt != nil || c.Whole && e.Removed && e.Behind != "" {
 			delete(c.Features, key)
-		} else if e.Removed && !e.Until.IsZero() {
-			e.Feature = nil
-			c.Features[key] = e
+		} else if e.Removed && !e.isRemoval() {
+			c.Features[key] = entry{mark: e.mark, Removed: true}
 		}
 	}
 	return c
+}
+
+func (a *atlas) awaitsExpiry() bool {
+	for key := range a.board.standing {
+		if !a.board.alerts[key].Until.IsZero() {
+			return true
+		}
+	}
+	for key := range a.index[restless] {
+		if e := a.state.Features[key]; !e.Removed && !e.Until.IsZero() {
+			return true
+		}
+	}
+	return false
 }

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidecast"
 )
 
 // labelled is an update of this moment, with more members as the node gives them.
@@ -25,12 +27,21 @@ func labelled(t *testing.T, seq uint64, members, text string) update {
 func seen(a *atlas) string {
 	var drawn []uint64
 	for _, e := range a.changes("", 0).Features {
-		if !e.Removed {
+		if !e.Removed && e.Report == nil {
 			drawn = append(drawn, e.Seq)
 		}
 	}
 	slices.Sort(drawn)
-	return fmt.Sprint(drawn, standing(a))
+	return fmt.Sprint(drawn, sounding(a))
+}
+
+// exactly tells the map that its node's state has just those values.
+func exactly(a *atlas, values ...update) {
+	a.judge.Take(tidecast.Event{Kind: tidecast.Reset})
+	for _, u := range values {
+		a.judge.Take(tidecast.Event{Kind: tidecast.Value, Update: u.native()})
+	}
+	a.judge.Take(tidecast.Event{Kind: tidecast.Exact, Update: tidecast.Update{Cursor: tidecast.Cursor{Seq: a.state.Seq}}})
 }
 
 func TestWhatASubjectShowedGoesWithItInAnyOrderAndAcrossRestarts(t *testing.T) {
@@ -108,10 +119,12 @@ func TestExpiryGoesByThePostsClockWhateverTheTabletsSays(t *testing.T) {
 			late := newAtlas()
 			late.apply(u)
 			want(late, "before any live update", "[1] [A]")
-			late.noteTime(nodeStatus{Delivered: 1, PostTime: u.Time.Add(time.Minute)})
+			late.noteStatus(nodeStatus{Delivered: 1, PostTime: u.Time.Add(time.Minute)})
 			want(late, "once an idle post has said that the time is up", "[] []")
-			late.noteTime(nodeStatus{Delivered: 2, PostTime: u.Time.Add(time.Second)})
-			want(late, "once the post's clock is set back", "[1] [A]")
+			late.noteStatus(nodeStatus{Delivered: 2, PostTime: u.Time.Add(time.Second), Stale: new(0.1)})
+			want(late, "once the post's clock is set back", "[] []")
+			exactly(late, u)
+			want(late, "if the state still has it", "[1] [A]")
 
 			path := filepath.Join(t.TempDir(), "map.json")
 			cutOff, err := openState(path)
@@ -127,7 +140,7 @@ func TestExpiryGoesByThePostsClockWhateverTheTabletsSays(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer cutOff.close()
-			cutOff.atlas.noteTime(nodeStatus{Delivered: 1, PostTime: u.Time})
+			cutOff.atlas.noteStatus(nodeStatus{Delivered: 1, PostTime: u.Time})
 			want(cutOff.atlas, "after a minute out of reach and a restart", "[] []")
 		})
 	}

@@ -38,7 +38,7 @@ func (t tips) cursors() (cursors []string) {
 		cursors = append(cursors, strconv.FormatUint(t[term], 10)+"@"+term)
 	}
 	slices.SortStableFunc(cursors, func(a, b string) int {
-		return cmp.Or(cmp.Compare(seqOf(a), seqOf(b)), placeOf(a).compare(placeOf(b)))
+		return cmp.Or(cmp.Compare(seqOf(a), seqOf(b)), cursorOf(a).Compare(cursorOf(b)))
 	})
 	return cursors
 }

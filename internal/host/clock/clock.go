@@ -46,3 +46,9 @@ func (c *Clock) at(monotonic, wall time.Duration) time.Duration {
 	}
 	return monotonic + time.Duration(c.slept.Load())
 }
+
+// Slept is the part of Now for which the device was suspended.
+func (c *Clock) Slept() time.Duration {
+	c.Now()
+	return time.Duration(c.slept.Load())
+}

@@ -7,10 +7,24 @@ import (
 	"tidecast"
 )
 
+// mostEarlyReceipts are kept for orders that the picture has yet to read, as after a restart.
+const mostEarlyReceipts = 1024
+
 // noteAcknowledged asks this tablet's own node what its crew has read, here or in any other program.
 func (c *courier) noteAcknowledged(ctx context.Context, p *picture) {
 	if places, err := c.node.Acknowledgements(ctx); err == nil { // otherwise an order is served again, which is safe
 		p.noteAcknowledged(places)
+	}
+	c.acknowledge(p)
+}
+
+func (c *courier) acknowledge(p *picture) {
+	p.mu.Lock()
+	read := p.justRead
+	p.justRead = nil
+	p.mu.Unlock()
+	for _, order := range read {
+		c.add(&errand{What: "Your acknowledgement of an order", Order: order})
 	}
 }
 
@@ -29,5 +43,37 @@ func (p *picture) noteAcknowledged(places []tidecast.Cursor) {
 }
 
 func (p *picture) markIfRead(w *word) {
+	if w.private != nil && slices.Contains(p.earlyReceipts, w.private.ID) {
+		p.markRead(w)
+	}
 	w.read = w.read || w.urgent && w.IsChat() && slices.Contains(p.acknowledged, w.place)
+}
+
+func (p *picture) markRead(w *word) {
+	if w.urgent && !w.read {
+		p.justRead = append(p.justRead, w.cursor)
+	}
+	w.read = true
+}
+
+// noteRead takes a client's receipt for a private message, which is then not sent again. ATAK sends one for the last line of
+// a conversation that the crew opens, and means all above it too.
+func (p *picture) noteRead(client *watcher, id string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	last := slices.IndexFunc(client.unread, func(w *word) bool { return w.private.ID == id })
+	for _, w := range client.unread[:last+1] {
+		if w.private.From.UID == client.unread[last].private.From.UID {
+			p.markRead(w)
+		}
+	}
+	if client.unread = slices.DeleteFunc(client.unread, func(w *word) bool { return w.read }); last >= 0 {
+		return
+	}
+	p.earlyReceipts = append(p.earlyReceipts[max(len(p.earlyReceipts)+1-mostEarlyReceipts, 0):], id)
+	for _, t := range p.things {
+		for _, w := range t.words {
+			p.markIfRead(w)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/api/crew"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -41,9 +42,14 @@ func TestAnOrderThatIsAcknowledgedElsewhereIsNotServedToTheNextClient(t *testing
 
 func TestACrewIsToldThatThePostHasRemovedItsSOS(t *testing.T) {
 	s := newTablet(t)
-	for uid, isOwnCall := range map[string]bool{"crews/Boat 2/sos": true, "crews/Boat 2/A-2-9-1-1": true, "crews/Boat 2/tree": false, "crews/Boat 1/sos": false} {
+	s.deliver(s.next("Boat 2", "sos", true, string(crew.Report{Kind: crew.SOS}.Encode())))
+	s.deliver(s.next("Boat 2", "cot/a", true, sosText()))
+	s.picture.take(s.atak)
+	for uid, isOwnCall := range map[string]bool{"crews/Boat 2/sos": true, "crews/Boat 2/A-1-9-1-1": true, "crews/Boat 2/tree": false, "crews/Boat 1/sos": false} {
 		s.deliver(s.next("", "", false, `{"type":"Feature","id":"`+uid+`","geometry":null}`))
-		if isOwnCall {
+		if uid == "crews/Boat 2/sos" { // which this client is shown, and so must cancel too
+			s.expect("ends "+uid, "ends "+uid, "tidecast-post to A-2: "+callRemoved)
+		} else if isOwnCall {
 			s.expect("ends "+uid, "tidecast-post to A-2: "+callRemoved)
 		} else {
 			s.expect("ends " + uid)

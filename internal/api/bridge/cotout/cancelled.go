@@ -1,10 +1,13 @@
 package cotout
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"tidecast"
+	"tidecast/internal/api/standing"
 )
 
 const keptOrders, keptLetters = 4096, 500
@@ -16,26 +19,27 @@ type recentOrders struct {
 }
 
 type givenOrder struct {
-	subject, text string
-	seq           uint64
+	standing.Order
+	subject string
 }
 
-func (r *recentOrders) note(u tidecast.Update, text string) {
+func (r *recentOrders) note(m standing.Mark, t standing.Tenure, removes bool, text string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if u.Subject != "" {
-		r.orders = append(r.orders[max(len(r.orders)+1-keptOrders, 0):], givenOrder{u.Subject, fmt.Sprintf("%.*s", keptLetters, text), u.Cursor.Seq})
+	if t.Subject != "" && !slices.ContainsFunc(r.orders, func(o givenOrder) bool { return o.Seq == m.Seq }) {
+		order := standing.Order{Mark: m, Text: fmt.Sprintf("%.*s", keptLetters, text), Shared: t.Shared, Removes: removes}
+		r.orders = append(r.orders[max(len(r.orders)+1-keptOrders, 0):], givenOrder{order, t.Subject})
 	}
 }
 
 func (r *recentOrders) cancellation(u tidecast.Update) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	last := givenOrder{text: fmt.Sprintf("%q no longer stands.", u.Subject)}
+	var orders []standing.Order
 	for _, order := range r.orders {
-		if order.subject == u.Subject && last.seq <= order.seq && order.seq < u.Cursor.Seq {
-			last = order
+		if order.subject == u.Subject {
+			orders = append(orders, order.Order)
 		}
 	}
-	return "CANCELLED: " + last.text
+	return "CANCELLED: " + cmp.Or(standing.Cancelled(standing.MarkOf(u), orders), fmt.Sprintf("%q no longer stands.", u.Subject))
 }

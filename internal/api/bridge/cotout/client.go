@@ -31,11 +31,9 @@ func newClient(p *picture, courier *courier, w *watcher) *takClient {
 func (c *takClient) hear(e cot.Event) {
 	switch {
 	case e.IsReceipt():
-		if !e.IsReadReceipt() {
-			return
-		}
-		if order, found := c.picture.noteRead(e.UID); found {
-			c.courier.add(&errand{What: "Your acknowledgement of an order", Order: order})
+		if e.IsReadReceipt() {
+			c.picture.noteRead(c.watcher, e.UID)
+			c.courier.acknowledge(c.picture)
 		}
 	case c.picture.isEcho(e) && !e.IsEmergency(), e.IsServed() && e.IsChat(): // to answer these would start a loop
 		c.Count(1, "a TAK client has sent back the event %q, which is not sent again", e.UID)

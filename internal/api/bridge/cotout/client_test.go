@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
@@ -76,18 +75,16 @@ func TestTwoCrewsSeeEachOtherAndReadingAnOrderAcknowledgesIt(t *testing.T) {
 	two.await("NOT SENT: it is another crew's")
 
 	post := client.New(mesh.Nodes[0].HTTP, "")
-	bodies := make(chan []byte, 1)
-	bodies <- []byte("Evacuate")
-	close(bodies)
-	if err := post.Publish(ctx, client.Stream{Publisher: tidecast.Publisher{Urgent: true}, Bodies: bodies}); err != nil {
+	order, err := mesh.Nodes[0].PublishUrgent(ctx, "", []byte("Evacuate"))
+	if err != nil {
 		t.Fatal(err)
 	}
 	uid := two.await("tidecast-post to A-2: Evacuate").UID
 	id := uid[strings.LastIndex(uid, ".")+1:]
 	one.send(fromATAK(id, "b-t-f-d", "<__chatreceipt/>"))
 	two.send(fromATAK(id, "b-t-f-r", "<__chatreceipt/>"))
-	for order, _ := cursorIn(id); ; {
-		receipts, err := post.Receipts(ctx, order)
+	for {
+		receipts, err := post.Receipts(ctx, order.Cursor)
 		if strings.Join(receipts.Acknowledged, ",") == "tablet-2" {
 			break
 		} else if !sleep.For(ctx, bridge.SaveGap) {

@@ -56,8 +56,8 @@ func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, lock 
 	return group.Wait()
 }
 
-// namePatience is how long orders wait for a client to say who it is, as ATAK does at once.
-const namePatience = time.Second
+// namePatience is how long orders wait for a client to say who it is, as ATAK does at the next tick of a timer of 1 s.
+const namePatience = 2 * time.Second
 
 // serveClient reads all that a client has sent, even if that has gone since.
 func serveClient(ctx context.Context, connection line, p *picture, courier *courier) {

@@ -14,10 +14,11 @@ import (
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/standing"
 	"tidecast/internal/host/sleep"
 )
 
-const lookGap = time.Second
+const lookGap, reviewGap = time.Second, 100 * time.Millisecond
 
 var errReadAgain = errors.New("the picture may lack a part of what has been read")
 
@@ -31,10 +32,12 @@ type follower struct {
 	present present
 	mu      sync.Mutex
 	place   backfill.Place
+	// liveFrom is the update after which the live stream has been read without a gap.
+	liveFrom uint64
 	// newestTerm is that of the last update that has been read onward, or nil.
 	newestTerm atomic.Pointer[tidecast.Cursor]
 	translator *translator
-	crews      *latestReports
+	judging    sync.Mutex
 	courier    *courier
 }
 
@@ -55,9 +58,10 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *cou
 		} else {
 			c.noteAcknowledged(ctx, p)
 		}
-		f.crews = newLatestReports(f.addReport)
+		p.setOwn(f.translator.own)
 		f.present.start(time.Now(), status)
 		f.place = placeAt(status.Delivered)
+		f.liveFrom = f.place.Seq
 		readers.Go(func() error { return f.judgeTerms(reading) })
 		readers.Go(func() error {
 			for sleep.For(reading, bridge.RetryGap) {
@@ -71,8 +75,14 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *cou
 			}
 			return nil
 		})
-		readers.Go(func() error { return f.watchCrews(reading) })
-		readers.Go(func() error { return f.reviewCrews(reading) })
+		readers.Go(func() error { standing.Follow(reading, b.Node, f.withJudge); return nil })
+		readers.Go(func() error {
+			for sleep.For(reading, reviewGap) {
+				p.reviewAll()
+				f.release()
+			}
+			return nil
+		})
 		readers.Go(func() error { return f.keepSearching(reading) })
 		readers.Go(func() error {
 			return backfill.Follower[tidecast.Update]{Node: f, Picture: f, PassesOn: true}.Run(reading)
@@ -124,7 +134,7 @@ func (f *follower) WithPlace(use func(*backfill.Place)) {
 }
 
 func (f *follower) Skip(cursor string, gone bool) {
-	f.WithPlace(func(p *backfill.Place) { p.Skip(cursor, gone) })
+	f.WithPlace(func(p *backfill.Place) { p.Skip(cursor, gone); f.liveFrom = p.Seq })
 }
 
 func (f *follower) Live(u tidecast.Update) {
@@ -133,6 +143,19 @@ func (f *follower) Live(u tidecast.Update) {
 	}
 	f.add(u, true)
 	f.WithPlace(func(p *backfill.Place) { p.Cursor, p.Seq = u.Cursor.String(), u.Cursor.Seq })
+	if u.Urgent {
+		f.release()
+	}
+}
+
+func (f *follower) release() {
+	var through uint64
+	f.WithPlace(func(p *backfill.Place) {
+		if through = backfill.SeqOf(p.Orders.Cursor); through >= f.liveFrom {
+			through = max(through, p.Seq)
+		}
+	})
+	f.picture.release(through)
 }
 
 func (f *follower) Fill(u tidecast.Update) (isNext bool) {
@@ -147,15 +170,18 @@ func (f *follower) HasOrders(bool) {}
 // add leaves to the state what a report on a subject puts on the map, but not what it says in chat.
 func (f *follower) add(u tidecast.Update, mayBeLive bool) {
 	isValue := u.Sender != "" && u.Subject != ""
-	if isValue && !u.Urgent {
+	if u.Urgent && u.Sender != "" && u.Sender == string(f.translator.own) {
+		f.picture.noteOwnCall(standing.OfWords(u).Call)
+	}
+	if f.withJudge(func(j *standing.Judge) { j.Read(u) }); isValue && !u.Urgent {
 		return
-	} else if isValue {
-		f.crews.takeEarly(u)
 	}
 	for _, w := range f.translator.wordsIn(u) {
 		if !isValue || w.IsChat() {
 			f.served.note(u, w.Event)
 			f.picture.add(w, mayBeLive && f.present.has(time.Now(), u, w.Event))
+		} else {
+			f.picture.noteReturn(w)
 		}
 	}
 }
@@ -163,12 +189,8 @@ func (f *follower) add(u tidecast.Update, mayBeLive bool) {
 // addReport takes the latest on a crew's subject.
 func (f *follower) addReport(u tidecast.Update) {
 	isLive := func(w *word) bool { return f.present.has(time.Now(), u, w.Event) }
-	var words []*word
-	if !u.Removes {
-		words = f.translator.reportWords(u)
-	}
 	var things, messages []*word
-	for _, w := range words {
+	for _, w := range f.translator.reportWords(u) {
 		if f.served.note(u, w.Event); w.IsChat() {
 			messages = append(messages, w)
 		} else {

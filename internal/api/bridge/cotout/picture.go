@@ -10,6 +10,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/standing"
 )
 
 // The limits of a picture, and of what waits for one client.
@@ -18,6 +19,9 @@ const (
 	maxPictureBytes = 64 << 20
 	maxTombstones   = 400_000
 )
+
+// exactPatience is how long crews' reports are held back that the state may yet replace. On a slow link it is never exact.
+const exactPatience = 3 * time.Second
 
 // picture is the latest word on each uid, and the clients that watch it. The same events give the same picture,
 // in whatever order and however often they are added.
@@ -28,10 +32,20 @@ type picture struct {
 	// tombstones keep out what is older than a word that was forgotten for room. They are by the word's key.
 	tombstones                   map[uint64]tombstone
 	seed                         maphash.Seed
-	forgotten, forgottenRemovals forgotten
+	forgotten, forgottenRemovals standing.Forgotten
 	// labelled has the uids that each label shows, and reported those of each crew's subject.
-	labelled, reported map[string][]string
-	clock              cot.PostClock
+	labelled map[string]map[string]bool
+	reported map[string][]string
+	judge    *standing.Judge
+	// allDue says that the judge must be asked about every word.
+	allDue bool
+	// own is this tablet. ownCalls has the uids of its calls for help, each with any message that the post has removed it.
+	own      cot.Crew
+	ownCalls map[string]*word
+	// unplaced has, by crew, the uids of the calls for help that had no fix.
+	unplaced map[string][]string
+	// waiting has the messages that wait for earlier ones.
+	waiting []*word
 	// searches counts those that have begun, and hasDoubts says that another is due.
 	searches  int
 	hasDoubts bool
@@ -39,6 +53,9 @@ type picture struct {
 	onFull    func()
 	// acknowledged has the places of the orders that the node says are so.
 	acknowledged []tidecast.Cursor
+	// justRead has the orders that are yet to be acknowledged, and earlyReceipts the ids of messages that a client has read before the picture had them.
+	justRead      []tidecast.Cursor
+	earlyReceipts []string
 	// trouble is a chat message on why nothing new is coming, or nil.
 	trouble []byte
 
@@ -46,17 +63,26 @@ type picture struct {
 }
 
 type tombstone struct {
-	rank
+	standing.Mark
 	// removal says that its word took something off the map, which would otherwise be likely to come back.
 	removal bool
-	seq     uint64 // of a label's update
 }
 
 func newPicture(onFull func()) *picture {
-	return &picture{
+	p := &picture{
 		things: map[string]*thing{}, tombstones: map[uint64]tombstone{}, seed: maphash.MakeSeed(), watchers: map[*watcher]bool{},
-		labelled: map[string][]string{}, reported: map[string][]string{}, onFull: onFull, mostUIDs: maxUIDs, mostTombstones: maxTombstones,
+		labelled: map[string]map[string]bool{}, reported: map[string][]string{}, ownCalls: map[string]*word{}, unplaced: map[string][]string{},
+		onFull: onFull, mostUIDs: maxUIDs, mostTombstones: maxTombstones,
 	}
+	p.judge = standing.NewJudge(p, exactPatience)
+	return p
+}
+
+func (p *picture) thingOf(uid string) *thing {
+	if p.things[uid] == nil {
+		p.things[uid] = &thing{uid: uid}
+	}
+	return p.things[uid]
 }
 
 // key is the same for words that replace each other.
@@ -72,14 +98,10 @@ func (p *picture) key(w *word) uint64 {
 // addEvent brings the clients up to date with an event. One that is live goes to them whatever the tablet's
 // clock says. Others go only if they stand, since ATAK times an event's life from its arrival.
 func (p *picture) addEvent(added *word, live bool) {
-	if later, found := p.tombstones[p.key(added)]; found && added.report == "" && added.compare(later.rank) <= 0 {
+	if later, found := p.tombstones[p.key(added)]; found && added.report == "" && !later.Before(added.mark) {
 		return
 	}
-	now, t := time.Now(), p.things[added.Subject()]
-	if t == nil {
-		t = &thing{uid: added.Subject()}
-		p.things[t.uid] = t
-	}
+	now, t := time.Now(), p.thingOf(added.Subject())
 	size, wasShown := t.size(), now.Before(t.shownUntil)
 	if added.UID == t.uid && !added.IsCancel() && added.until().After(t.shownUntil) {
 		t.shownUntil = added.until()
@@ -93,14 +115,34 @@ func (p *picture) addEvent(added *word, live bool) {
 	}
 	p.undoBelied(now, t, added)
 	p.doubt(t, added)
-	t.keep(added)
+	type sight struct {
+		latest, behind *word
+		hadEnded       bool
+	}
+	look := func(w *watcher) sight {
+		latest, _ := t.latestFor(w.names)
+		return sight{latest, t.alertBehind(w.names), latest != nil && latest.hasEnded()}
+	}
+	before := map[*watcher]sight{}
 	for w := range p.watchers {
+		before[w] = look(w)
+	}
+	reshapes := !t.reshaped && t.form != "" && added.Form() != "" && added.Form() != t.form
+	t.form, t.reshaped = cmp.Or(t.form, added.Form()), t.reshaped || reshapes
+	if t.keep(added, live) == added && added.urgent && added.IsChat() {
+		added.waitsSince, p.waiting = now, append(p.waiting, added)
+	}
+	for w := range p.watchers {
+		was, is := before[w], look(w)
 		switch latest, notice := t.latestFor(w.names); {
 		case added == notice && (live || latest != nil):
 			w.put(notice.XML)
 		case added == latest && live:
-			w.putUntil(latest, now.Add(max(latest.Stale.Sub(latest.Time), stallTime)))
-		case added == latest, latest != nil && !latest.hasEnded() && !latest.stands(now) && !wasShown:
+			if added.Deletes != "" {
+				w.showAlertBehind(now, t)
+			}
+			w.putUntil(t, latest, now.Add(max(latest.Stale.Sub(latest.Time), stallTime)))
+		case was != is || reshapes, latest != nil && !latest.hasEnded() && !latest.stands(now) && !wasShown:
 			w.show(now, t)
 		}
 	}
@@ -132,7 +174,7 @@ func (p *picture) makeRoom(now time.Time) {
 			break
 		}
 		for _, w := range t.words {
-			p.tombstones[p.key(w)] = tombstone{rank: w.rank, removal: w.Deletes != "" || w.IsCancel()}
+			p.tombstones[p.key(w)] = tombstone{Mark: w.mark, removal: w.Deletes != "" || w.IsCancel()}
 		}
 		delete(p.things, t.uid)
 		p.bytes -= t.size()
@@ -142,12 +184,12 @@ func (p *picture) makeRoom(now time.Time) {
 
 // thinTombstones drops the oldest quarter, and those of removals last.
 func (p *picture) thinTombstones() {
-	keys := slices.SortedFunc(maps.Keys(p.tombstones), func(a, b uint64) int { return p.tombstones[a].place.Compare(p.tombstones[b].place) })
+	keys := slices.SortedFunc(maps.Keys(p.tombstones), func(a, b uint64) int { return cmp.Compare(p.tombstones[a].Seq, p.tombstones[b].Seq) })
 	for _, removal := range []bool{false, true} {
 		for _, key := range keys {
 			if len(p.tombstones) > p.mostTombstones*3/4 && p.tombstones[key].removal == removal {
-				if p.forgotten.add(p.tombstones[key].rank); removal {
-					p.forgottenRemovals.add(p.tombstones[key].rank)
+				if p.forgotten.Add(p.tombstones[key].Mark); removal {
+					p.forgottenRemovals.Add(p.tombstones[key].Mark)
 				}
 				delete(p.tombstones, key)
 			}
@@ -156,7 +198,7 @@ func (p *picture) thinTombstones() {
 }
 
 func (p *picture) inOrder() []*thing {
-	return slices.SortedFunc(maps.Values(p.things), func(a, b *thing) int { return a.place().Compare(b.place()) })
+	return slices.SortedFunc(maps.Values(p.things), func(a, b *thing) int { return cmp.Compare(a.seq(), b.seq()) })
 }
 
 // thingsOf leaves out those that have been forgotten.
@@ -174,15 +216,24 @@ func (p *picture) strand(shared uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	clear(p.tombstones)
-	p.clock = cot.PostClock{}
-	p.forgotten, p.forgottenRemovals = forgotten{}, forgotten{}
+	p.judge.Strand()
+	for w := range p.watchers {
+		if w.lastOrder.Seq > shared {
+			w.lastOrder.Strand()
+		}
+	}
+	p.forgotten, p.forgottenRemovals = standing.Forgotten{}, standing.Forgotten{}
 	for _, t := range p.things {
+		if t.unfixed.Seq > shared {
+			t.unfixed = standing.Mark{}
+		}
 		for _, w := range t.words {
 			if w.cursor.Seq > shared {
-				w.astray, w.timing.Stranded, w.unvouched = true, true, w.unvouched || shared == 0
+				w.mark.Strand()
+				w.unvouched = w.unvouched || shared == 0
 			}
-			if w.replacedBy > shared && !w.astray {
-				w.replacedBy = 0
+			if w.fate == standing.Replaced && w.endedBy > shared && !w.mark.Stranded {
+				w.fate = standing.Stands
 				p.listByLabel(w)
 				p.showAgain(t, w)
 			}
@@ -239,7 +290,7 @@ func (p *picture) takeBack(events []cot.Event) {
 			continue
 		}
 		p.bytes -= t.size()
-		t.retract(cot.Retraction(now, e), e.To)
+		t.retract(now, e)
 		p.bytes += t.size()
 		for w := range p.watchers {
 			w.show(now, t)
@@ -259,21 +310,22 @@ func (p *picture) dropVoid(isVoid func(*word) bool) (dropped bool) {
 		}
 		dropped, p.bytes = true, p.bytes-t.size()
 		for _, w := range t.words {
-			if !isVoid(w) {
-				continue
-			} else if undoing := cot.Retraction(now, w.Event); undoing != nil {
-				t.retract(undoing, w.To)
+			if isVoid(w) {
+				t.retract(now, w.Event)
 			}
 		}
 		t.words = slices.DeleteFunc(t.words, isVoid)
 		p.bytes += t.size()
 		for w := range p.watchers {
+			if latest, _ := t.latestFor(w.names); latest != nil && t.retractionFor(w.names) != nil {
+				w.put(t.retraction.XML)
+			}
 			w.show(now, t)
 		}
 	}
 	if dropped {
 		clear(p.tombstones)
-		p.forgotten, p.forgottenRemovals = forgotten{}, forgotten{}
+		p.forgotten, p.forgottenRemovals = standing.Forgotten{}, standing.Forgotten{}
 	}
 	return dropped
 }

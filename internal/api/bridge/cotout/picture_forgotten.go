@@ -2,6 +2,7 @@ package cotout
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,30 +15,15 @@ import (
 // A picture has room for only so many tombstones, but the stream still has their words. So a word that may be older than one
 // which is forgotten is in doubt. The stream is searched for a later one. If that may be a removal, the clients wait for the search.
 
-// forgotten bounds the ranks of the tombstones that have been dropped.
-type forgotten struct {
-	place    tidecast.Cursor
-	arrived  int64
-	stranded bool
-}
-
-func (f *forgotten) add(r rank) {
-	f.place, f.arrived, f.stranded = laterOf(f.place, r.place), max(f.arrived, r.timing.Arrived), f.stranded || r.timing.Stranded
-}
-
-func (f *forgotten) mayOutrank(r rank) bool {
-	return r.place.Compare(f.place) < 0 || (f.stranded || r.timing.Stranded || r.timing.Held) && r.timing.Arrived != 0 && r.timing.Arrived < f.arrived
-}
-
 // doubt judges a word before it is kept. One that replaces another is as sure as that was.
 func (p *picture) doubt(t *thing, w *word) {
-	if w.search, w.hidden = 0, false; w.sender != "" || !p.forgotten.mayOutrank(w.rank) {
+	if w.search, w.hidden = 0, false; w.sender != "" || !p.forgotten.MayOutrank(w.mark) {
 		return
 	}
 	if i := t.indexOfKind(w); i >= 0 {
 		w.search, w.hidden = t.words[i].search, t.words[i].hidden
 	} else {
-		w.search, w.hidden = p.searches+1, p.forgottenRemovals.mayOutrank(w.rank)
+		w.search, w.hidden = p.searches+1, p.forgottenRemovals.MayOutrank(w.mark)
 	}
 	// An alarm cannot wait. The search takes it back if it was cancelled.
 	w.hidden, p.hasDoubts = w.hidden && !w.IsAlarm(), p.hasDoubts || w.search > p.searches
@@ -55,7 +41,7 @@ func (p *picture) beginSearch() (isDue bool) {
 func (p *picture) isInDoubtOf(w *word) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.ContainsFunc(append(p.thingsOf(p.labelled[w.label]), p.things[w.Subject()]), func(t *thing) bool {
+	return slices.ContainsFunc(append(p.thingsOf(slices.Collect(maps.Keys(p.labelled[w.tenure.Subject]))), p.things[w.Subject()]), func(t *thing) bool {
 		return t != nil && slices.ContainsFunc(t.words, func(held *word) bool { return held.search > 0 })
 	})
 }

@@ -1,13 +1,11 @@
 package cotout
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 	"time"
 
-	"tidecast"
 	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
 )
 
 // crewsShare is the bytes beyond which a crew's events are the first to be forgotten, so that it cannot crowd out the others'.
@@ -21,8 +19,9 @@ func (p *picture) addReport(subject string, words []*word, isLive func(*word) bo
 	for _, w := range words {
 		w.report, uids = subject, append(uids, w.Subject())
 		p.locate(w)
-		p.addEvent(w, isLive(w))
-		p.followWithCall(cot.Crew(w.sender))
+		p.review(p.thingOf(w.Subject()), w)
+		p.addEvent(w, isLive(w) && !w.hasEnded())
+		p.followWithCall(w.sender)
 	}
 	for _, t := range p.thingsOf(p.reported[subject]) {
 		for _, w := range t.words {
@@ -39,46 +38,48 @@ func (p *picture) addReport(subject string, words []*word, isLive func(*word) bo
 
 // locate reports whether it has moved a call with no fix to its crew's last position.
 func (p *picture) locate(call *word) bool {
-	unit := p.things[cot.Crew(call.sender).Contact("").UID]
-	if call.movedTo == nil || unit == nil {
+	if call.sender != "" && call.IsAlarm() && call.Lat == 0 && call.Lon == 0 {
+		if call.hadNoFix = true; !slices.Contains(p.unplaced[call.sender], call.UID) {
+			p.unplaced[call.sender] = append(p.unplaced[call.sender], call.UID)
+		}
+	}
+	if !call.hadNoFix {
 		return false
 	}
-	at, _ := unit.latestFor(nil)
+	at, _ := cmp.Or(p.things[cot.Crew(call.sender).Contact("").UID], new(thing)).latestFor(nil)
 	if at == nil || !at.IsPosition() || at.Lat == call.Lat && at.Lon == call.Lon || at.Lat == 0 && at.Lon == 0 {
 		return false
 	}
-	moved, err := cot.Parse(call.movedTo(cot.Point{Lat: at.Lat, Lon: at.Lon}))
-	if err == nil {
-		call.Event = moved
-	}
-	return err == nil
+	call.Event = call.MovedTo(cot.Point{Lat: at.Lat, Lon: at.Lon})
+	return true
 }
 
-func (p *picture) followWithCall(from cot.Crew) {
-	for _, t := range p.thingsOf([]string{from.Own(string(crew.SOS))}) {
+func (p *picture) followWithCall(sender string) {
+	for _, t := range p.thingsOf(p.unplaced[sender]) {
 		size := t.size()
 		if call, _ := t.latestFor(nil); call != nil && !call.hasEnded() && p.locate(call) {
 			p.bytes += t.size() - size
-			for w := range p.watchers {
-				w.show(time.Now(), t)
-			}
+			p.showAgain(t, call)
 		}
 	}
 }
 
-// succeeds reports that the state's word on a crew's subject is to be shown in place of another. It is not if that one was
-// sent later and may be on a stranded branch, since it will come again.
-func (w *word) succeeds(held *word) bool {
-	return !held.astray && !held.mayBeAstray || held.dropped || w.cursor.Compare(held.cursor) > 0 || !w.sent.Before(held.sent)
-}
-
-// doubtReports is for a state that starts afresh, as it does when the stream has left a branch.
-func (p *picture) doubtReports() {
+// noteReturn takes a word of a report in the stream. If it was stranded, the state alone now says whether it is shown.
+func (p *picture) noteReturn(back *word) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, t := range p.things {
-		for _, w := range t.words {
-			w.mayBeAstray = true
+	for _, t := range p.thingsOf([]string{back.Subject()}) {
+		at := slices.IndexFunc(t.words, func(w *word) bool { return w.mark.Stranded && w.mark.Name == back.mark.Name })
+		if at < 0 {
+			continue
+		} else if held := t.words[at]; !slices.ContainsFunc(t.words, func(w *word) bool { return w != held && w.report == held.report }) {
+			held.mark, held.cursor = back.mark, back.cursor
+			continue
+		}
+		p.bytes -= len(t.words[at].XML)
+		t.words = slices.Delete(t.words, at, at+1)
+		for w := range p.watchers {
+			w.show(time.Now(), t)
 		}
 	}
 }
@@ -104,18 +105,4 @@ func (p *picture) isEcho(e cot.Event) bool {
 	return t != nil && slices.ContainsFunc(t.words, func(w *word) bool {
 		return w.Type == e.Type && w.Time.Sub(e.Time).Abs() < time.Millisecond && w.Lat == e.Lat && w.Lon == e.Lon && w.Remarks == e.Remarks
 	})
-}
-
-// noteRead returns the urgent update that brought a chat message, which is then not sent again.
-func (p *picture) noteRead(id string) (_ tidecast.Cursor, found bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	suffix := "." + id
-	for uid, t := range p.things {
-		if strings.HasSuffix(uid, suffix) && len(t.words) > 0 && t.words[0].IsChat() {
-			t.words[0].read = true
-			return t.words[0].cursor, t.words[0].urgent
-		}
-	}
-	return cursorIn(id)
 }

@@ -1,36 +1,59 @@
 package cotout
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"time"
 
 	"tidecast"
+	"tidecast/internal/api/standing"
 )
 
-// An event lasts until the next update of its subject in the state, or its expiry. That subject is called its label here, since
-// an event's Subject is a uid. A label's latest update is kept as a tombstone for the earlier ones.
+// A picture is the Screen of its standing.Judge. An update's subject in the state is called its label here, since an event's
+// Subject is a uid. A label's latest update is kept as a tombstone for the earlier ones.
 
 func (p *picture) labelKey(label string) uint64 { return maphash.String(p.seed, label) }
+
+func (p *picture) Latest(label string) standing.Mark { return p.tombstones[p.labelKey(label)].Mark }
+
+func (p *picture) Removal(uid string) (last standing.Mark) {
+	for _, t := range p.thingsOf([]string{uid}) {
+		for _, w := range t.words {
+			if w.Deletes != "" && w.sender == "" && last.Before(w.mark) {
+				last = w.mark
+			}
+		}
+	}
+	return last
+}
 
 // add brings the clients up to date with an update.
 func (p *picture) add(added *word, live bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if added.place == added.cursor {
-		p.clock.Note(added.cursor.Seq, added.published)
+	label := added.tenure.Subject
+	if m := added.mark.Untimed(); added.ends && !m.Superseded && !m.Before(p.Latest(label)) {
+		p.tombstones[p.labelKey(label)] = tombstone{m, added.removes}
 	}
-	if key := p.labelKey(added.label); added.replaces && added.place.Compare(p.tombstones[key].place) >= 0 {
-		p.tombstones[key] = tombstone{rank: rank{place: added.place}, seq: added.cursor.Seq, removal: added.removes}
+	for _, uid := range added.unfixed {
+		if t := p.thingOf(uid); t.unfixed.Before(added.mark) {
+			t.unfixed = added.mark
+		}
 	}
 	if added.isEvent() {
+		// The state may be a moment ahead of the live stream, all of which a client gets.
+		if p.review(cmp.Or(p.things[added.Subject()], new(thing)), added); live && added.fate == standing.Absent && added.sender == "" {
+			added.fate = standing.Stands
+		}
+		p.locate(added)
 		p.markIfRead(added)
-		p.review(added)
 		p.listByLabel(added)
 		p.addEvent(added, live && !added.hasEnded())
+		p.allDue = p.allDue || added.Deletes != "" && added.sender == "" && added.IsAboutCrew()
 	}
-	if added.replaces {
-		p.settle(added.label)
+	if added.ends {
+		p.settle(label)
 	}
 	if len(p.tombstones) > p.mostTombstones {
 		p.thinTombstones()
@@ -39,49 +62,62 @@ func (p *picture) add(added *word, live bool) {
 
 // listByLabel is due for every word that has not been replaced, or the label's next update could not find it.
 func (p *picture) listByLabel(w *word) {
-	if w.label != "" && w.replacedBy == 0 && !slices.Contains(p.labelled[w.label], w.Subject()) {
-		p.labelled[w.label] = append(p.labelled[w.label], w.Subject())
+	if label := w.tenure.Subject; label != "" && w.fate != standing.Replaced {
+		if p.labelled[label] == nil {
+			p.labelled[label] = map[string]bool{}
+		}
+		p.labelled[label][w.Subject()] = true
 	}
 }
 
 func (p *picture) noteTime(s tidecast.Status) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.clock.Note(s.Delivered, s.PostTime)
+	p.judge.Clock.NoteStatus(s.Delivered, s.PostTime, s.LiveStale)
 }
 
-// review reports whether a word has just ended, or come back since the clock was wrong.
-func (p *picture) review(w *word) (changed bool) {
-	hadEnded := w.hasEnded()
-	if latest := p.tombstones[p.labelKey(w.label)]; w.replacedBy == 0 && w.place.Compare(latest.place) < 0 {
-		w.replacedBy = latest.seq
+// review reports whether a word has just ended, or come back. A unit keeps its last place when its label's next update has no GPS fix.
+func (p *picture) review(t *thing, w *word) (changed bool) {
+	hadEnded, last := w.hasEnded(), w.mark
+	if !w.tenure.Shared && last.Before(t.unfixed) {
+		last = t.unfixed
 	}
-	w.expired = p.clock.HasPassed(w.expires)
+	was := w.fate
+	if w.fate = p.judge.Fate(last, w.tenure, was); w.fate == standing.Replaced && was != w.fate {
+		w.endedBy = max(p.Latest(w.tenure.Subject).Seq, p.Latest(standing.EndingOf(w.mark.Name)).Seq)
+	}
+	w.isOwn = w.isOwn || w.fate == standing.Over && p.own != "" && p.judge.TwinsCrew(w.mark, w.tenure) == string(p.own)
 	return w.hasEnded() != hadEnded
+}
+
+func (p *picture) reviewThing(t *thing) {
+	for _, w := range t.words {
+		if p.review(t, w) {
+			p.showAgain(t, w)
+		}
+	}
 }
 
 // settle takes back what a label no longer shows, and forgets the uids that it cannot show again.
 func (p *picture) settle(label string) {
-	uids := slices.DeleteFunc(p.labelled[label], func(uid string) bool {
+	uids := p.labelled[label]
+	for uid := range uids {
 		t := p.things[uid]
-		if t == nil {
-			return true
+		if t != nil {
+			p.reviewThing(t)
 		}
-		for _, w := range t.words {
-			if p.review(w) {
-				p.showAgain(t, w)
-			}
+		if t == nil || !slices.ContainsFunc(t.words, func(w *word) bool { return w.tenure.Subject == label && w.fate != standing.Replaced }) {
+			delete(uids, uid)
 		}
-		return !slices.ContainsFunc(t.words, func(w *word) bool { return w.label == label && w.replacedBy == 0 })
-	})
-	if p.labelled[label] = uids; len(uids) == 0 {
+	}
+	if len(uids) == 0 {
 		delete(p.labelled, label)
 	}
 }
 
 func (p *picture) showAgain(t *thing, changed *word) {
 	for w := range p.watchers {
-		if latest, _ := t.latestFor(w.names); latest == changed || changed.Disconnects != "" {
+		if latest, _ := t.latestFor(w.names); latest == changed || changed.Disconnects != "" || t.alertBehind(w.names) == changed {
 			w.show(time.Now(), t)
 		}
 	}
@@ -92,12 +128,25 @@ func (p *picture) expire() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for label, uids := range p.labelled {
-		mayEnd := func(uid string) bool {
-			t := p.things[uid]
-			return t == nil || slices.ContainsFunc(t.words, func(w *word) bool { return w.label != label || !w.expires.IsZero() })
-		}
-		if slices.ContainsFunc(uids, mayEnd) {
-			p.settle(label)
+		for uid := range uids {
+			if t := p.things[uid]; t == nil || slices.ContainsFunc(t.words, func(w *word) bool { return w.tenure.Subject != label || !w.tenure.Until.IsZero() }) {
+				p.settle(label)
+				break
+			}
 		}
 	}
+}
+
+// reviewAll looks at every word if any may have ended. That takes long, so it is not done at each change.
+func (p *picture) reviewAll() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.allDue {
+		return
+	}
+	p.allDue = false
+	for _, t := range p.things {
+		p.reviewThing(t)
+	}
+	p.tellOfRemovedCalls()
 }

@@ -21,9 +21,8 @@ func labelled(label tidecast.Label, uid, kind string) tidecast.Update {
 
 func (s *story) read(seq int, u tidecast.Update, live bool) {
 	u.Cursor = bridgetest.Place(1, uint64(seq))
-	if w := wordIn(u); w != nil {
-		s.add(w, live)
-	}
+	s.judge.Read(u)
+	s.add(wordIn(u), live)
 }
 
 func TestWhatASubjectShowedGoesWithIt(t *testing.T) {

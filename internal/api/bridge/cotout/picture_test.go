@@ -110,7 +110,7 @@ func trueScreen(stream []told) screen {
 	return s
 }
 
-func isAstray(w *word) bool { return w.astray }
+func isAstray(w *word) bool { return w.mark.Stranded }
 
 // A thief's branch is read and then left. With tiny limits a new client may lack things, but has nothing false.
 func TestThePictureIsTheSameInAnyOrderOfReading(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/cot"
 	"tidecast/internal/api/crew"
+	"tidecast/internal/api/standing"
 	"tidecast/internal/testkit/bridgetest"
 )
 
@@ -67,7 +68,7 @@ type tablet struct {
 func newTablet(t *testing.T) *tablet {
 	b := &bridge.Bridge{Notice: func(string) {}}
 	f := &follower{Bridge: b, picture: newPicture(func() {}), served: newServed(b), translator: &translator{Bridge: b, own: "Boat 2"}}
-	f.crews = newLatestReports(f.addReport)
+	f.picture.own = "Boat 2"
 	s := &tablet{follower: f, t: t, atak: f.picture.watch(func() {})}
 	f.picture.greet(s.atak, "A-2")
 	f.picture.take(s.atak)
@@ -84,18 +85,21 @@ func (s *tablet) next(sender, subject string, urgent bool, body string) tidecast
 	return u
 }
 
+func (s *tablet) hear(e tidecast.Event) { s.withJudge(func(j *standing.Judge) { j.Take(e) }) }
+
 // state gives the values that have changed, and is then exact.
 func (s *tablet) state(values ...tidecast.Update) {
 	for _, u := range values {
-		s.crews.take(time.Now(), tidecast.Event{Kind: tidecast.Value, Update: u})
+		s.hear(tidecast.Event{Kind: tidecast.Value, Update: u})
 	}
-	s.crews.take(time.Now(), tidecast.Event{Kind: tidecast.Exact, Update: tidecast.Update{Cursor: bridgetest.Place(1, s.seq)}})
+	s.hear(tidecast.Event{Kind: tidecast.Exact, Update: tidecast.Update{Cursor: bridgetest.Place(1, s.seq)}})
 }
 
 func (s *tablet) deliver(u tidecast.Update) {
-	if s.Live(u); u.Sender != "" && u.Subject != "" {
+	if s.Live(u); u.Subject != "" {
 		s.state(u)
 	}
+	s.picture.reviewAll()
 }
 
 func (s *tablet) expect(want ...string) {
@@ -166,13 +170,19 @@ func TestTheStateDecidesBetweenACrewsReportsButAnAlarmDoesNotWaitForIt(t *testin
 	old, alarm := s.next("Boat 1", "a", true, cancelText()), s.next("Boat 1", "a", true, sosText())
 	s.Early(alarm)
 	s.expect(raised1)
-	s.crews.take(time.Now(), tidecast.Event{Kind: tidecast.Value, Update: old})
-	s.crews.review(time.Now().Add(time.Hour))
+	s.hear(tidecast.Event{Kind: tidecast.Value, Update: old})
+	s.hear(tidecast.Event{Kind: tidecast.Whole})
 	s.state(alarm)
 	s.expect()
 
-	s.Live(s.next("Boat 1", "a", true, cancelText())) // an old one, which a neighbour has brought
-	s.crews.takeState(s.crews.review(time.Now()), tidecast.State{Values: []tidecast.Update{alarm}, Cursor: bridgetest.Place(1, s.seq)})
+	late := s.next("Boat 1", "a", true, cancelText()) // an old one, which a neighbour has brought
+	late.Sent = old.Sent
+	s.Live(late)
+	s.expect()
+	s.Live(s.next("Boat 1", "a", true, cancelText())) // and one whose clock hides that
+	s.withJudge(func(j *standing.Judge) {
+		j.TakeAnswer(alarm.Subject, tidecast.State{Values: []tidecast.Update{alarm}, Cursor: bridgetest.Place(1, s.seq)})
+	})
 	s.expect(ended1, raised1)
 }
 
@@ -180,7 +190,7 @@ func TestACrewsAlarmOnAStrandedBranchStays(t *testing.T) {
 	s := newTablet(t)
 	old := s.next("Boat 1", "a", true, cancelText())
 	s.deliver(s.next("Boat 1", "a", true, sosText()))
-	s.picture.doubtReports()
+	s.picture.strand(1)
 	s.state(old)
 	s.expect(raised1)
 }

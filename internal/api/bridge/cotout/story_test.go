@@ -9,6 +9,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/standing"
 	"tidecast/internal/testkit/bridgetest"
 )
 
@@ -50,7 +51,7 @@ func TestAnEarlierEventNeverReplacesALater(t *testing.T) {
 	if got := remarksOf(t, p.take(live)...); !slices.Equal(got, []string{"closed", "expired", "tent gone", "greys raft", "only word"}) {
 		t.Errorf("a connected client got %q", got)
 	}
-	if got := remarksOf(t, p.take(p.watch(nil))...); !slices.Equal(got, []string{"only word", "closed", "greys raft", "tent gone"}) {
+	if got := remarksOf(t, p.take(p.watch(nil))...); !slices.Equal(got, []string{"closed", "greys raft", "tent gone", "only word"}) {
 		t.Errorf("a new client got %q", got)
 	}
 }
@@ -112,9 +113,9 @@ func TestAFullPictureSaysSoAndLetsNothingOutdatedBackIn(t *testing.T) {
 	forgotten, later := 0, time.Now().Add(time.Hour)
 	p := newPicture(func() { forgotten++ })
 	for n := range maxUIDs + 1 {
-		p.add(&word{Event: cot.Event{UID: fmt.Sprint(n), Stale: later, XML: []byte("x")}, rank: rank{place: bridgetest.Place(1, uint64(10+n))}}, true)
+		p.add(&word{Event: cot.Event{UID: fmt.Sprint(n), Stale: later, XML: []byte("x")}, mark: standing.Mark{Seq: uint64(10 + n)}}, true)
 	}
-	p.add(&word{Event: cot.Event{UID: "0", Stale: later, XML: []byte("outdated")}, rank: rank{place: bridgetest.Place(1, 1)}}, false)
+	p.add(&word{Event: cot.Event{UID: "0", Stale: later, XML: []byte("outdated")}, mark: standing.Mark{Seq: 1}}, false)
 	if _, back := p.things["0"]; back || len(p.things) != maxUIDs*3/4 || p.bytes != len(p.things) || forgotten != maxUIDs/4+1 {
 		t.Errorf("%d entries of %d bytes, %d forgotten, and the outdated one is back: %v", len(p.things), p.bytes, forgotten, back)
 	}

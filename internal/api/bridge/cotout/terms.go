@@ -43,7 +43,7 @@ func (b *leftAt) voids(cursor, place tidecast.Cursor) bool {
 	return b.Void && (!b.Honest && b.covers(place) || b.overdue && b.covers(cursor) && !b.owed[termOf(place)] && (!b.Honest || place.Term.IsZero()))
 }
 
-func (b *leftAt) voidsWord(w *word) bool { return w.astray && b.voids(w.cursor, w.place) }
+func (b *leftAt) voidsWord(w *word) bool { return w.mark.Stranded && b.voids(w.cursor, w.place) }
 
 // judgeTerms runs until ctx ends.
 func (f *follower) judgeTerms(ctx context.Context) error {
@@ -84,7 +84,7 @@ func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
 		if left.overdue = time.Since(began) >= recallGap; left.Void {
 			left.owed = f.owedOrigins(ctx, term, owedAt)
 		}
-		if f.picture.has(func(w *word) bool { return !w.astray && left.covers(w.cursor) }) {
+		if f.picture.has(func(w *word) bool { return !w.mark.Stranded && left.covers(w.cursor) }) {
 			return left
 		} else if f.picture.dropVoid(left.voidsWord) {
 			return errReadAgain
@@ -95,7 +95,7 @@ func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
 		}
 		if isThiefs := left.Void && !left.Honest; left.overdue {
 			f.picture.warnOf(func(w *word) bool {
-				return left.covers(w.cursor) && (w.IsAlarm() && w.unvouched && left.Resume.Seq == 0 || w.astray && isThiefs)
+				return left.covers(w.cursor) && (w.IsAlarm() && w.unvouched && left.Resume.Seq == 0 || w.mark.Stranded && isThiefs)
 			})
 			if !isThiefs {
 				wait = recallGap

@@ -4,35 +4,27 @@ import (
 	"cmp"
 	"hash/maphash"
 	"slices"
-	"strings"
 	"time"
 
 	"tidecast"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/standing"
 )
 
 // messageLife is how long an alarm that nobody cancels, or a chat message, is still served.
 const messageLife = 24 * time.Hour
 
-// rank is all that orders the events of one uid.
-type rank struct {
-	place  tidecast.Cursor
-	timing cot.Timing
-}
-
-func (r rank) compare(other rank) int {
-	return r.timing.Compare(other.timing, r.place.Compare(other.place))
-}
-
 // word is an event in the stream, or another update that may end one.
 type word struct {
 	cot.Event
-	rank
-	cursor tidecast.Cursor // of its update, which for a recovered one is not its place
-	sum    uint64          // of that update's body
-	// astray says that the stream has left its branch, and has yet to bring it again.
-	astray bool
-	// unvouched says that the node cannot even say whose that branch was.
+	mark    standing.Mark
+	tenure  standing.Tenure
+	fate    standing.Fate
+	endedBy uint64 // the number of the update that has replaced it
+	// cursor is that of its update, and place is where that was first accepted.
+	cursor, place tidecast.Cursor
+	sum           uint64 // of that update's body
+	// unvouched says that the node cannot even say whose branch it is stranded on.
 	unvouched bool
 	// warning tells clients that it is not confirmed. A marker is renamed instead.
 	renamed bool
@@ -41,59 +33,54 @@ type word struct {
 	search int
 	hidden bool
 
-	// label is its update's subject in the state. replaces says that it ends that one's earlier words, and removes that it does no more.
-	label              string
-	replaces, removes  bool
-	published, expires time.Time
-	replacedBy         uint64 // the number of an update, or zero
-	expired            bool
+	// ends says that its update ends its label's earlier words, and removes that it does no more. unfixed has the uids that it gives no place.
+	ends, removes bool
+	unfixed       []string
 
-	// movedTo makes anew a call for help that had no fix, and so is shown wherever its crew is.
-	movedTo func(cot.Point) []byte
+	// hadNoFix says that it is a call for help which is shown wherever its crew is.
+	hadNoFix bool
+	// isOwn says that it is this crew's own alarm, as the post heard that. To take it back would cancel the true one.
+	isOwn bool
+	// waitsSince is set while a message waits for earlier ones.
+	waitsSince time.Time
+	// reword gives a cancellation its text when it is sent, since its order may be read after it.
+	reword func() string
 	// private is a chat message that each device gets in its own conversation with the sender. read says that one has been shown it.
 	private      *cot.Message
 	read, urgent bool
 	// sender and sent are those of a crew's report, and report its subject. dropped says that this has since shown something else.
-	sender, report       string
-	sent                 time.Time
-	dropped, mayBeAstray bool
+	sender, report string
+	sent           time.Time
+	dropped        bool
 }
 
 func (w *word) isEvent() bool { return w.XML != nil }
 
 // belies reports that a word from a branch has named this one's place for other bytes, as only a thief would.
 func (w *word) belies(held *word) bool {
-	return held.astray && held.place == w.place && held.sum != w.sum && !w.place.Term.IsZero()
+	return held.mark.Stranded && held.place == w.place && held.sum != w.sum && !w.place.Term.IsZero()
 }
 
-func (w *word) hasEnded() bool { return w.replacedBy != 0 || w.expired || w.dropped }
+func (w *word) hasEnded() bool { return w.fate != standing.Stands || w.dropped }
 
 var sumSeed = maphash.MakeSeed()
 
 func sumOf(u tidecast.Update) uint64 { return maphash.Bytes(sumSeed, u.Body) }
 
 func newWord(u tidecast.Update, event cot.Event, sum uint64) *word {
-	// Updates that were recovered with no origin are before all others, and in order among themselves.
 	place := cmp.Or(u.Place(), tidecast.Cursor{Seq: u.Cursor.Seq})
-	return &word{Event: event, rank: rank{place, event.Timing(u.Time, u.Recovered)}, cursor: u.Cursor, sum: sum, published: u.Time, urgent: u.Urgent, sender: u.Sender, sent: u.Sent}
+	return &word{Event: event, mark: standing.MarkOf(u), cursor: u.Cursor, place: place, sum: sum, urgent: u.Urgent, sender: u.Sender, sent: u.Sent}
 }
 
-// wordIn takes one of the post's own updates as it is. It returns nil if that is no event, and can end none.
+// wordIn takes one of the post's own updates as it is.
 func wordIn(u tidecast.Update) *word {
-	event, err := cot.Parse(u.Body)
-	if err != nil || event.IsControl() {
-		event = cot.Event{}
+	w := newWord(u, cot.Event{}, sumOf(u))
+	var body *cot.Event
+	if event, err := cot.Parse(u.Body); err == nil && !event.IsControl() {
+		w.Event, body = event, &event
 	}
-	if event.XML == nil && u.Subject == "" {
-		return nil
-	}
-	w := newWord(u, event, sumOf(u))
-	w.label, w.removes = u.Subject, u.Removes
-	// The labels that cot-in gives only repeat what its events say, and know less of their order.
-	bridged := w.isEvent() && strings.HasPrefix(u.Subject, "cot/"+event.Subject())
-	if w.replaces = u.Subject != "" && !bridged; w.replaces && u.Expires > 0 {
-		w.expires = u.Time.Add(u.Expires)
-	}
+	w.mark, w.tenure, w.ends = standing.Of(u, body, nil)
+	w.removes = u.Removes
 	return w
 }
 
@@ -106,7 +93,7 @@ func (w *word) until() time.Time {
 	case w.Deletes != "" || w.IsCancel() || w.Archived || w.private != nil && w.sender == "": // no clock may hide an order
 		return endOfTime
 	case w.IsAlarm() || w.IsChat(): // a sender whose clock is behind must be heard too
-		return time.UnixMilli(max(w.Stale.UnixMilli(), w.timing.Arrived)).Add(messageLife)
+		return time.UnixMilli(max(w.Stale.UnixMilli(), w.Timing(time.UnixMilli(w.mark.At), false).Arrived)).Add(messageLife)
 	}
 	return w.Stale
 }
@@ -116,12 +103,19 @@ func (w *word) stands(now time.Time) bool { return now.Before(w.until()) }
 // thing is one uid. It outlives its events, so that an older one with a later stale time does not come back.
 type thing struct {
 	uid string
-	// words has the latest event, and the latest notice of a lost connection, for each list of addressees.
+	// words has, for each list of addressees, the latest alert or cancellation, notice of a lost connection, and other event. Beside them are later ones that are stranded.
 	words []*word
 	// retraction undoes an event that has left the stream, on a client that gets nothing in its place.
 	retraction *cot.Event
+	// falseAlarm cancels such an alarm, which only another alert would replace.
+	falseAlarm []byte
 	// shownUntil is how long a client may be showing one of its events as live.
 	shownUntil time.Time
+	// unfixed is its last update that had no GPS fix.
+	unfixed standing.Mark
+	// form is that of one of its events. reshaped says that another's differs, so that a client may hold what refuses the latest.
+	form     string
+	reshaped bool
 }
 
 // latestFor returns the last event that a client may see, and the notice that greys it out, if that is later.
@@ -131,18 +125,24 @@ func (t *thing) latestFor(names []string) (event, notice *word) {
 		if w.Disconnects != "" {
 			latest = &notice
 		}
-		if !w.hidden && (w.Disconnects == "" || !w.hasEnded()) && cot.IsFor(w.To, names) && (*latest == nil || w.compare((*latest).rank) > 0) {
+		if !w.hidden && (w.Disconnects == "" || !w.hasEnded()) && cot.IsFor(w.To, names) && (*latest == nil || (*latest).mark.Before(w.mark)) {
 			*latest = w
 		}
 	}
-	if event != nil && notice != nil && notice.compare(event.rank) < 0 {
+	if event != nil && notice != nil && notice.mark.Before(event.mark) {
 		return event, nil
 	}
 	return event, notice
 }
 
 // retract has one retraction serve for all, which goes to everybody if the addressees differ.
-func (t *thing) retract(xml []byte, to []string) {
+func (t *thing) retract(now time.Time, e cot.Event) {
+	xml, to := cot.Retraction(now, e), e.To
+	if xml == nil {
+		return
+	} else if e.IsAlarm() {
+		t.falseAlarm = xml
+	}
 	if t.retraction != nil && !slices.Equal(t.retraction.To, to) {
 		to = nil
 	}
@@ -156,34 +156,66 @@ func (t *thing) retractionFor(names []string) *cot.Event {
 	return t.retraction
 }
 
-func (t *thing) indexOfKind(w *word) int {
-	return slices.IndexFunc(t.words, func(held *word) bool { return held.Disconnects == w.Disconnects && slices.Equal(held.To, w.To) })
+// alertBehind is the last alert or cancellation, if an event of another kind is later. Some trackers raise an alarm under their own uid, and go on reporting.
+func (t *thing) alertBehind(names []string) (alert *word) {
+	for _, w := range t.words {
+		if w.IsEmergency() && !w.hidden && cot.IsFor(w.To, names) && (alert == nil || alert.mark.Before(w.mark)) {
+			alert = w
+		}
+	}
+	if latest, _ := t.latestFor(names); latest == alert {
+		return nil
+	}
+	return alert
 }
 
-// keep does nothing if a later word of the same kind is known. One that nobody vouches for hides nothing of the stream's, unless it calls for help.
-func (t *thing) keep(w *word) {
-	i := t.indexOfKind(w)
-	if i < 0 {
-		t.words = append(t.words, w)
-	} else if held := t.words[i]; w.place == held.place && held.renamed || w.belies(held) {
-		t.words[i] = w
-	} else if w.place == held.place && !held.dropped {
-		held.rank, held.cursor, held.astray, held.mayBeAstray, held.unvouched, held.warning = w.rank, w.cursor, false, false, false, nil
-	} else if w.report != "" && w.report == held.report {
-		if w.succeeds(held) {
-			t.words[i] = w
+func (w *word) isLike(other *word) bool {
+	return w.Disconnects == other.Disconnects && w.IsEmergency() == other.IsEmergency() && slices.Equal(w.To, other.To)
+}
+
+func (t *thing) indexOfKind(w *word) int {
+	return slices.IndexFunc(t.words, func(held *word) bool {
+		return w.isLike(held) && !held.mark.Stranded
+	})
+}
+
+// keep does nothing if a later word of the same kind is known. It returns the word that stands for this one, which is another if it has had that update before.
+func (t *thing) keep(w *word, live bool) *word {
+	if at := slices.IndexFunc(t.words, func(held *word) bool { return w.isLike(held) && held.mark.Name == w.mark.Name || w.belies(held) }); at >= 0 {
+		held := t.words[at]
+		if t.words = slices.Delete(t.words, at, at+1); !held.renamed && !held.dropped && !w.belies(held) {
+			held.mark, held.tenure, held.fate, held.cursor, held.place = w.mark, w.tenure, w.fate, w.cursor, w.place
+			held.unvouched, held.warning, w = false, nil, held
 		}
-	} else if w.compare(held.rank) > 0 || held.unvouched && !held.IsAlarm() {
+	}
+	t.words = slices.DeleteFunc(t.words, func(held *word) bool {
+		isOutdated := w.outdates(held, live)
+		if isOutdated && held.IsAlarm() && !w.IsEmergency() {
+			t.falseAlarm = cot.Cancellation(t.uid, time.Now())
+		}
+		return isOutdated
+	})
+	if i := t.indexOfKind(w); i < 0 {
+		t.words = append(t.words, w)
+	} else if t.words[i].mark.Before(w.mark) {
 		t.words[i] = w
 	}
+	return w
 }
 
-// place is that of its last word.
-func (t *thing) place() (last tidecast.Cursor) {
+// outdates reports that a word of the stream does away with a stranded one, or with the last on its crew's subject. A stranded
+// one that a crew sent, or that nobody vouches for, hides nothing of the stream's unless it calls for help.
+func (w *word) outdates(held *word, live bool) bool {
+	if w.report != "" && w.report == held.report {
+		return !held.mark.Stranded || !held.urgent || !held.IsAlarm() || !w.sent.Before(held.sent) || held.mark.Before(w.mark)
+	}
+	return held.mark.Stranded && w.isLike(held) && (live || held.mark.Before(w.mark) || held.unvouched && !held.IsAlarm())
+}
+
+// seq is the number of its last word.
+func (t *thing) seq() (last uint64) {
 	for _, w := range t.words {
-		if w.place.Compare(last) > 0 {
-			last = w.place
-		}
+		last = max(last, w.mark.Seq)
 	}
 	return last
 }
@@ -193,18 +225,18 @@ type worth int
 
 const (
 	expired worth = iota
-	standing
+	current
 	alarming
 )
 
 func (t *thing) worth(now time.Time, greedy map[string]bool) (most worth) {
 	if t.retraction != nil {
-		most = standing
+		most = current
 	}
 	for _, w := range t.words {
 		if !w.stands(now) || greedy[w.sender] {
 			continue
-		} else if most = standing; w.IsAlarm() {
+		} else if most = current; w.IsAlarm() {
 			return alarming
 		}
 	}

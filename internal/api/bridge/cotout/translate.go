@@ -5,15 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/api/standing"
 )
 
 // translator turns updates of any kind into the events that this tablet's clients get.
@@ -35,46 +34,35 @@ func (t *translator) wordsIn(u tidecast.Update) []*word {
 		return t.reportWords(u)
 	}
 	plain := wordIn(u)
-	if plain != nil && plain.isEvent() {
+	if plain.isEvent() {
 		return []*word{plain}
 	}
 	text := geojson.Legible(u.Body)
 	content, drawn := geojson.Read(text)
-	words := t.compose(u, t.markers(u, content.Features)...)
-	for _, w := range words {
-		if w.timing = (cot.Timing{}); content.Envelope != nil {
-			w.timing = content.Envelope.Timing(u.Time)
-		}
+	if standing.IsEnding(u.Subject) {
+		content.Features = nil
 	}
-	switch {
-	case slices.ContainsFunc(words, t.removesOwnCall):
-		words = append(words, t.order(u, callRemoved)...)
+	var events [][]byte
+	events, plain.unfixed = t.markers(u, content.Features)
+	words := t.compose(u, events...)
+	switch plain.mark, plain.tenure, plain.ends = standing.Of(u, nil, content.Envelope); {
 	case u.Urgent && u.Removes:
-		words = append(words, t.order(u, t.recent.cancellation(u))...)
+		t.recent.note(plain.mark, plain.tenure, true, "")
+		words = t.order(u, t.recent.cancellation(u))
+		for _, w := range words {
+			w.reword = func() string { return t.recent.cancellation(u) }
+		}
 	case u.Urgent && len(u.Body) > 0:
 		text = cmp.Or(content.Describe(text), notText(u))
-		t.recent.note(u, text)
+		t.recent.note(plain.mark, plain.tenure, false, text)
 		words = append(words, t.order(u, text)...)
 	case !drawn && len(u.Body) > 0:
 		t.leaveOut(u)
 	}
 	for _, w := range words {
-		if w.label = u.Subject; u.Expires > 0 {
-			w.expires = u.Time.Add(u.Expires)
-		}
+		w.mark, w.tenure = plain.mark, plain.tenure
 	}
-	if plain != nil {
-		words = append(words, plain)
-	}
-	return words
-}
-
-const callRemoved = "The command post has taken your SOS off every map. Send it again if you still need help."
-
-// removesOwnCall knows an SOS by the uid that the map or ATAK gives it.
-func (t *translator) removesOwnCall(w *word) bool {
-	uid, isOwn := strings.CutPrefix(w.Deletes, t.own.Own(""))
-	return isOwn && (uid == string(crew.SOS) || strings.HasSuffix(uid, "-9-1-1"))
+	return append(words, plain)
 }
 
 func notText(u tidecast.Update) string {
@@ -90,16 +78,6 @@ func (t *translator) leaveOut(u tidecast.Update) {
 // timeOf makes one up for a log from before updates had times.
 func timeOf(u tidecast.Update) time.Time { return cmp.Or(u.Time, time.Now()) }
 
-// idOf is the same when an update is recovered. It has no dot, and cursorIn reads it.
-func idOf(u tidecast.Update) string {
-	return strings.ReplaceAll(cmp.Or(u.Place(), u.Cursor).String(), ".", "_")
-}
-
-func cursorIn(id string) (_ tidecast.Cursor, found bool) {
-	cursor, err := tidecast.ParseCursor(strings.ReplaceAll(id, "_", "."))
-	return cursor, err == nil && !cursor.Term.IsZero()
-}
-
 func (t *translator) compose(u tidecast.Update, events ...[]byte) (words []*word) {
 	sum := sumOf(u)
 	for _, xml := range events {
@@ -113,7 +91,7 @@ func (t *translator) compose(u tidecast.Update, events ...[]byte) (words []*word
 }
 
 func (t *translator) order(u tidecast.Update, text string) []*word {
-	m := cot.Message{From: cot.Post, ID: idOf(u), Text: text, Time: timeOf(u)}
+	m := cot.Message{From: cot.Post, ID: standing.ID(u), Text: text, Time: timeOf(u)}
 	words := t.compose(u, m.InRoom())
 	for _, w := range words {
 		w.private = &m
@@ -122,15 +100,14 @@ func (t *translator) order(u tidecast.Update, text string) []*word {
 }
 
 // markers has only the last of the features that share an id. One that cannot be drawn removes what had its id.
-func (t *translator) markers(u tidecast.Update, features []json.RawMessage) (events [][]byte) {
-	seen, source := map[string]bool{}, idOf(u)
-	if u.Sender != "" {
-		source = reportID(u) // as the map has it
-	}
+func (t *translator) markers(u tidecast.Update, features []json.RawMessage) (events [][]byte, unfixed []string) {
+	seen, source := map[string]bool{}, standing.ID(u)
 	for i, raw := range slices.Backward(features) {
 		f, err := geojson.Parse(raw)
 		if err == nil && f.Unfixed {
-			err = geojson.ErrNoFix
+			if err = geojson.ErrNoFix; f.ID() != "" {
+				unfixed = append(unfixed, f.ID())
+			}
 		}
 		if err != nil {
 			t.Count(1, "left out a feature of update %d: %v", u.Cursor.Seq, err)
@@ -151,5 +128,5 @@ func (t *translator) markers(u tidecast.Update, features []json.RawMessage) (eve
 		events = append(events, event)
 	}
 	slices.Reverse(events)
-	return events
+	return events, unfixed
 }

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/api/cot"
 	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/api/standing"
 )
 
 const (
@@ -35,7 +36,8 @@ func (t *translator) reportWords(u tidecast.Update) (words []*word) {
 	text := geojson.Legible(u.Body)
 	content, drawn := geojson.Read(text)
 	var events [][]byte
-	for _, w := range t.compose(u, t.markers(u, content.Features)...) {
+	markers, _ := t.markers(u, content.Features)
+	for _, w := range t.compose(u, markers...) {
 		events = append(events, from.Attribute(w.Event, from.Own(w.Subject()), timeOf(u)))
 	}
 	switch words = t.compose(u, events...); {
@@ -97,17 +99,19 @@ func (t *translator) chatWords(u tidecast.Update, e cot.Event) []*word {
 	return words
 }
 
-func reportID(u tidecast.Update) string { return crew.ID(u.Sender, u.Sent, u.Body) }
-
 func dated(u tidecast.Update, m cot.Message) cot.Message {
-	if m.ID, m.Time = cmp.Or(m.ID, reportID(u)), timeOf(u); u.Time.Sub(u.Sent) > lateAfter {
+	if m.ID, m.Time = cmp.Or(m.ID, standing.ID(u)), timeOf(u); u.Time.Sub(u.Sent) > lateAfter {
 		m.Text = fmt.Sprintf("(Sent at %s UTC, by its tablet's clock.) %s", u.Sent.UTC().Format("Jan 2 15:04"), m.Text)
 	}
 	return m
 }
 
 func (t *translator) say(u tidecast.Update, m cot.Message) []*word {
-	return t.compose(u, dated(u, m).InRoom())
+	words := t.compose(u, dated(u, m).InRoom())
+	for _, w := range words {
+		w.tenure = standing.OfWords(u)
+	}
+	return words
 }
 
 // mapWords are for what the map sends, and for a position from `tidecast send`.
@@ -129,17 +133,13 @@ func (t *translator) mapWords(u tidecast.Update, r crew.Report) (words []*word) 
 	case crew.SOS:
 		if words = t.compose(u, unit.Alarm(call, at, timeOf(u), r.Text)); !r.At.IsValid() {
 			r.Text += " (It has no GPS fix.)"
-			remarks := r.Text
-			for _, w := range words {
-				w.movedTo = func(at cot.Point) []byte { return unit.Alarm(call, at, timeOf(u), remarks) }
-			}
 		}
 		r.Text = "SOS. " + r.Text
 	case crew.Safe:
 		words, r.Text = t.compose(u, cot.Cancellation(call, timeOf(u))), "Our SOS is over. "+r.Text
 	default:
 		if r.At.IsValid() {
-			note := cot.Marker{UID: from.Own(reportID(u)), Name: from.Contact("note").Callsign, Remarks: r.Text, Path: []cot.Point{at}, Colour: geojson.UsualColour, Time: timeOf(u)}
+			note := cot.Marker{UID: from.Own(standing.ID(u)), Name: from.Contact("note").Callsign, Remarks: r.Text, Path: []cot.Point{at}, Colour: geojson.UsualColour, Time: timeOf(u)}
 			words = t.compose(u, note.Event())
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/standing"
 	"tidecast/internal/host/sleep"
 )
 
@@ -26,7 +27,8 @@ func (p *picture) watch(hangUp func(), notices ...[]byte) *watcher {
 	return w
 }
 
-// greet sends a client the orders and private messages, which have waited for its device's uid. With none they go to the room for everybody.
+// greet sends a client the orders and private messages, which have waited for its device's uid. With none they go to the room for everybody,
+// where a client sends no receipts, so they go again once it gives one.
 func (p *picture) greet(w *watcher, device string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -34,11 +36,10 @@ func (p *picture) greet(w *watcher, device string) {
 	if device != "" && w.device == "" { // it can answer only a contact that it knows
 		w.device = device
 		w.put(cot.Post.Position(cot.Point{}, now, cot.ForGood))
-	}
-	if w.greeted {
+	} else if w.greeted {
 		return
 	}
-	w.greeted = true
+	w.greeted, w.lastOrder = true, standing.Mark{}
 	for _, t := range p.inOrder() {
 		if latest, _ := t.latestFor(w.names); latest != nil && latest.private != nil {
 			w.show(now, t)
@@ -119,22 +120,27 @@ type watcher struct {
 	names   []string
 	device  string
 	greeted bool
-	ready   chan struct{}
-	hangUp  func()
-	events  []queued
-	bytes   int
+	// unread has the private messages that it has been sent, in that order. lastOrder is the latest of the post's.
+	unread    []*word
+	lastOrder standing.Mark
+	ready     chan struct{}
+	hangUp    func()
+	events    []queued
+	bytes     int
 }
 
 // show sends what makes a thing right on a client, whatever that has held before.
 func (w *watcher) show(now time.Time, t *thing) {
+	w.showAlertBehind(now, t)
 	switch latest, notice := t.latestFor(w.names); {
+	case latest != nil && latest.isOwn:
 	case latest != nil && latest.hasEnded():
 		if undoing := cot.Retraction(now, latest.Event); undoing != nil && !latest.IsChat() { // a client cannot forget a message
 			w.put(undoing)
 		}
 	case latest != nil && latest.read && latest.warning == nil:
 	case latest != nil && latest.stands(now):
-		if w.putUntil(latest, latest.until()); notice != nil {
+		if w.putUntil(t, latest, latest.until()); notice != nil {
 			w.put(notice.XML)
 		}
 		if latest.warning != nil {
@@ -147,16 +153,44 @@ func (w *watcher) show(now time.Time, t *thing) {
 	}
 }
 
+// showAlertBehind cancels an alarm that is over or deleted, since a client's list of emergencies heeds nothing else.
+func (w *watcher) showAlertBehind(now time.Time, t *thing) {
+	latest, _ := t.latestFor(w.names)
+	switch alert := t.alertBehind(w.names); {
+	case alert == nil:
+		if t.falseAlarm != nil && latest != nil && !latest.IsEmergency() {
+			w.put(t.falseAlarm)
+		}
+	case alert.isOwn:
+	case alert.hasEnded() || latest.Deletes != "":
+		w.put(cot.Cancellation(t.uid, now))
+	case alert.stands(now):
+		w.put(alert.XML)
+	}
+}
+
 // putUntil is for an event that a client would show as fresh, however late it read it.
-func (w *watcher) putUntil(event *word, staleAt time.Time) {
+func (w *watcher) putUntil(t *thing, event *word, staleAt time.Time) {
+	if !event.waitsSince.IsZero() || event.private != nil && !w.greeted {
+		return
+	} else if t.reshaped && event.Form() != "" {
+		w.put(cot.Deletion(time.Now(), event.Event))
+	}
 	before, xml := len(w.events), event.XML
 	switch {
 	case event.renamed:
 		xml = cot.Unconfirmed(event.Event)
-	case event.private != nil && !w.greeted:
-		return
 	case event.private != nil && w.device != "":
-		xml = event.private.To(w.device)
+		if xml = event.private.To(w.device); !slices.Contains(w.unread, event) {
+			w.unread = append(w.unread, event)
+		}
+	case event.private != nil:
+		public := *event.private
+		public.ID += "-all" // or the client would drop the private copy
+		xml = public.InRoom()
+	}
+	if event.private != nil && event.sender == "" && event.urgent {
+		defer w.noteOrder(event)
 	}
 	if w.put(xml); len(w.events) > before && event.until().Equal(event.Stale) {
 		w.events[before].word, w.events[before].staleAt = event, staleAt

@@ -1,5 +1,5 @@
 // Urgent updates, which stay up and sound until somebody acknowledges them. The program keeps which have been.
-import {ask} from "./ask.js";
+import {ask, isDispatcher} from "./ask.js";
 import {placeOfCrew} from "./crews.js";
 import {goTo} from "./details.js";
 import {features} from "./features.js";
@@ -77,7 +77,8 @@ function drawItem(item, alert) {
 }
 
 /** @param {Changes} changes has the alerts only when they have changed. */
-export function refreshAlerts({alerts = standing, alerts_dropped: dropped}) {
+export function refreshAlerts({alerts: listed = standing, alerts_dropped: dropped}) {
+  const alerts = listed.filter(alert => !isDispatcher || !alert.own);
   const hasNewer = alerts.length > 0 && standing.length > 0 && alerts[0].seq > standing[0].seq;
   fill(list, standing = alerts, newItem, drawItem);
   if (hasNewer) list.scrollTop = 0;

@@ -27,6 +27,7 @@ export async function openArchive(source, size) {
   const archive = new pmtiles.PMTiles(source), header = await archive.getHeader();
   if (header.tileDataOffset + (header.tileDataLength || 0) > size) throw new Error("it is cut short, so copy it again");
   if (header.tileType < vector || header.tileType > lastKnownType) throw new Error("its tiles are not MVT, PNG, JPEG, WebP or AVIF");
+  if (header.tileType === vector && header.maxZoom === 0) throw new Error("it has only one tile, for the whole world");
   if (header.tileCompression > gzip) throw new Error("its tiles are compressed with something other than gzip");
   /** @type {{attribution?: unknown, vector_layers?: {id: string}[]}} */
   const metadata = header.jsonMetadataLength > 0 && await archive.getMetadata() || {};

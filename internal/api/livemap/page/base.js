@@ -4,7 +4,7 @@ import {ask, read, reasonOf} from "./ask.js";
 import {map} from "./chart.js";
 import {Choices, find, make, tell, write} from "./lists.js";
 import {isolate} from "./names.js";
-import {styleFor} from "./style.js";
+import {layersIn, styleFor, usualLayers} from "./style.js";
 import {suggest} from "./view.js";
 
 const lookGapMs = 3000, longestCredit = 200, choiceName = "base map", none = "none";
@@ -15,7 +15,7 @@ let offered = [];
 let kept;
 /** @type {BaseMap | undefined} */
 let awaited;
-/** @typedef {{version: string, dropped: AbortController, layer?: L.Layer, failed?: boolean}} Showing */
+/** @typedef {{version: string, dropped: AbortController, layer?: L.Layer, failed?: boolean, unlisted?: boolean, leastZoom?: number}} Showing */
 /** @type {Showing} */
 let shown = {version: "", dropped: new AbortController()};
 let wanted = "", missing = "", broken = "";
@@ -25,7 +25,10 @@ try {
   // A WebView may have no storage.
 }
 
-const explain = () => tell(hint, broken || missing || (awaited ? `The base map ${isolate(awaited.name)} is on its way. This is the last one.` : ""));
+const lacking = () => map.getZoom() < (shown.leastZoom || 0) ? "Zoom in to see the base map."
+  : shown.unlisted ? "The base map does not list its layers, so some of it may not be drawn." : "";
+const explain = () => tell(hint, broken || missing || (awaited ? `The base map ${isolate(awaited.name)} is on its way. This is the last one.` : lacking()));
+map.on("zoomend", explain);
 
 /** Leaflet takes HTML, which the file's author must not be able to write. @param {unknown} credit */
 function asPlainCredit(credit) {
@@ -47,9 +50,12 @@ async function addLayer(baseMap, showing) {
     const getTile = archive.getZxy.bind(archive), options = {attribution: asPlainCredit(metadata.attribution), maxZoom: map.getMaxZoom()};
     archive.getZxy = (...tile) => getTile(...tile).catch(error => Promise.reject((fail(error), error))); // the libraries would only log it
     const bounds = L.latLngBounds([header.minLat, header.minLon], [header.maxLat, header.maxLon]);
+    const layers = layersIn(metadata);
+    showing.unlisted = header.tileType === vector && !layers;
+    showing.leastZoom = header.minZoom && header.minZoom + (header.tileType === vector ? 1 : -2);
     // Far below a picture's own zooms, the view would hold thousands of its tiles.
     showing.layer = /** @type {L.Layer} */ (header.tileType === vector
-      ? protomapsL.leafletLayer({...options, ...styleFor((metadata.vector_layers || []).map(layer => layer.id)), url: /** @type {any} */ (archive), maxDataZoom: header.maxZoom})
+      ? protomapsL.leafletLayer({...options, ...styleFor(layers || usualLayers), url: /** @type {any} */ (archive), maxDataZoom: header.maxZoom})
       : pmtiles.leafletRasterLayer(archive, {...options, maxNativeZoom: header.maxZoom, minNativeZoom: header.minZoom, minZoom: header.minZoom - 2}));
     suggest(bounds);
     showing.layer.addTo(map);

@@ -1,5 +1,5 @@
 // What the crews have reported, the calls for help first and then the newest.
-import {goTo, timesOf} from "./details.js";
+import {goTo, removeButton, timesOf} from "./details.js";
 import {features} from "./features.js";
 import {drawCard, fill, find, make, newCard, showFate, write} from "./lists.js";
 import {isolate} from "./names.js";
@@ -7,7 +7,7 @@ import {onOpen, opened} from "./panel.js";
 import {photos, showPhoto} from "./photos.js";
 import {counted} from "./words.js";
 
-/** @typedef {{key: string, seq: number, report: CrewReport}} Listed */
+/** @typedef {{key: string, seq: number, name?: string, report: CrewReport}} Listed */
 
 const pageReports = 50, more = find("button", "#more-reports");
 /** @type {Map<string, Listed>} */
@@ -41,12 +41,16 @@ function drawReport(card, {key, report}) {
   show.onclick = () => goTo(key);
 }
 
+/** @param {Listed} listed */
+const newReport = ({key}) => newCard(make("button", {className: "show", textContent: "Show"}), removeButton(() => ({target: key, name: (reports.get(key) || {}).name})),
+  make("span", {className: "photo"}), make("p", {className: "outcome"}));
+
 function drawList() {
   const all = listed(), calls = all.filter(isCall).length, placed = [...positions.values()].filter(key => features.has(key)).length;
   showFate(find("small", "#crew-count"), calls > 0 ? ["failed", `${counted(calls, "call")} for help`] : ["", `${placed} on the map, ${counted(all.length, "report")}`]);
   if (opened !== "reports") return;
   all.sort((a, b) => Number(isCall(b)) - Number(isCall(a)) || b.seq - a.seq);
-  fill(find("ul", "#report-list"), all.slice(0, most), () => newCard(make("button", {className: "show", textContent: "Show"}), make("span", {className: "photo"})), drawReport);
+  fill(find("ul", "#report-list"), all.slice(0, most), newReport, drawReport);
   more.hidden = all.length <= most;
   write(find("p", "#report-note"), someAreGone ? "The map has had no room for some older ones." : all.length === 0 ? "No crew has sent a note or a call for help." : "");
 }
@@ -56,12 +60,12 @@ export function refreshCrews(changes) {
   if (changes.whole) [reports, positions, photos].forEach(known => known.clear());
   let changed = !!changes.whole;
   for (const key in changes.features) {
-    const {report, seq} = changes.features[key];
-    if (!report && !key.startsWith("crews/")) continue;
+    const {report, seq, name} = changes.features[key];
+    if (!report && !reports.has(key) && !key.startsWith("crews/")) continue;
     changed = true;
     reports.delete(key);
     if (report && report.kind === "position") positions.set(report.sender, key);
-    else if (report) reports.set(key, {key, seq, report});
+    else if (report) reports.set(key, {key, seq, name, report});
     if (report && report.photo && report.cursor) photos.set(report.photo, report.cursor);
   }
   someAreGone = !!changes.old_reports_gone;

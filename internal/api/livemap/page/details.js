@@ -15,7 +15,7 @@ import {asText, span, when} from "./words.js";
 const longestText = 20000, closeZoom = 16, lateSeconds = 60;
 const title = make("h2"), lines = make("div", {className: "lines"}), photo = make("div", {className: "photo"}), note = make("p", {className: "help"});
 const count = make("p", {className: "help"}), others = new Choices(make("div", {className: "choices"}), choose), outcome = make("p", {className: "outcome"});
-const remove = onSecondTap(make("button", {className: "remove", textContent: "Remove"}), "Tap again to take it off every map", () => sendOnce("dispatch/remove", {target: chosen}));
+const remove = removeButton(() => ({target: chosen, name: (features.get(chosen || "") || {entry: {name: undefined}}).entry.name}));
 const about = make("div", {className: "about"}, title, lines, photo, note), content = make("div", {className: "details"}, about, remove, outcome, count, others.list);
 const popup = L.popup({maxWidth: 400, offset: [0, -2], autoPanPaddingTopLeft: [8, 12], autoPanPaddingBottomRight: [64, 12]}).setContent(content);
 content.addEventListener("click", event => event.stopPropagation()); // or two quick taps on its buttons would zoom the map
@@ -23,6 +23,18 @@ content.addEventListener("click", event => event.stopPropagation()); // or two q
 let chosen = null;
 // The spot is where the user tapped, until the chosen unit leaves it. A line's or an area's popup stays there.
 let spot = L.latLng(0, 0);
+
+/**
+ * removeButton removes what was shown at the first tap, and not a newer report that has taken its place since.
+ * @param {() => {target: string | null, name?: string}} shown
+ */
+export function removeButton(shown) {
+  const words = "Remove", button = make("button", {className: "remove", textContent: words, hidden: !isDispatcher});
+  /** @type {Record<string, unknown>} */
+  let meant = {};
+  button.addEventListener("click", () => meant = button.textContent === words ? shown() : meant);
+  return onSecondTap(button, "Tap again to take it off every map", () => sendOnce("dispatch/remove", meant));
+}
 
 /** @param {Feature} feature */
 const isUnit = feature => feature.rank === point && feature.parts.length === 1;

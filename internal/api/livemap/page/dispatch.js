@@ -10,13 +10,16 @@ const pin = L.circleMarker([0, 0], {radius: 12, color: "#17212e", weight: 3, das
 let locked = false;
 
 /** obstacle is why this screen can send nothing, if it cannot. @param {Changes} changes */
-export function obstacle({name, post}) {
+export function obstacle({name, post, reason}) {
   if (locked) return "The dispatcher's screen is locked. Open the link that the map's program printed when it started.";
+  if (isDispatcher && reason && name === post) return `The post cannot accept anything now: ${reason}.`;
   return isDispatcher && name && name !== post ? `This node is not the command post, so it can send no order or marker.${post ? ` The post is ${isolate(post)}.` : ""}` : "";
 }
 
+/** typedPlace takes a comma between two digits for a decimal one, unless there is a decimal point. */
 function typedPlace() {
-  const numbers = /^\s*(-?\d+(?:\.\d+)?)[\s,;]+(-?\d+(?:\.\d+)?)\s*$/.exec(place.value);
+  const typed = place.value.includes(".") ? place.value : place.value.replace(/(\d),(?=\d)/g, "$1.");
+  const numbers = /^\s*(-?\d+(?:\.\d+)?)[\s,;]+(-?\d+(?:\.\d+)?)\s*$/.exec(typed);
   return numbers && L.latLng(Number(numbers[1]), Number(numbers[2]));
 }
 
@@ -41,8 +44,11 @@ onSubmit("marker", async () => {
 });
 onSubmit("order", async () => {
   await sendOnce("dispatch/order", {text: find("textarea", "#order-text").value, expires_s: Number(find("select", "#expiry").value)});
+  find("input", "#order-words").value = "";
   open("orders");
 });
 
 document.body.classList.toggle("dispatcher", isDispatcher);
-if (isDispatcher) read("dispatch/receipts").catch(error => locked = error instanceof Refusal && error.status === 401);
+const tryKey = () => isDispatcher && read("dispatch/receipts").then(() => locked = false, error => locked = error instanceof Refusal && error.status === 401);
+addEventListener("hashchange", tryKey);
+tryKey();

@@ -11,8 +11,20 @@ const dot = L.marker([0, 0], {icon: L.divIcon({className: "here", html: words, i
 const halo = L.circle([0, 0], {radius: 0, color: "#0a84ff", weight: 1, opacity: 0.4, fillOpacity: 0.1, interactive: false});
 let lack = "No GPS fix yet", watching = 0, timer = 0;
 
+/** @type {{fix: Fix, at: number} | undefined} */
+let known;
+
+/** remind gives a program that has restarted the last position that it had. */
+export async function remind() {
+  if (!known) return;
+  const {lat, lon, accuracy_m: accuracy = 0, age_s: age} = known.fix;
+  await ask(`position?lat=${lat}&lon=${lon}&accuracy_m=${accuracy}&age_s=${Math.round(age + (Date.now() - known.at) / 1000)}`, {method: "POST"}).catch(() => {}); // the bar says why
+}
+
 /** @param {Changes} changes */
 export function refreshHere({here}) {
+  if (here) known = {fix: here, at: Date.now()};
+  else remind();
   locate.disabled = !here;
   if (!here) return tell(hint, `${lack}, so nobody can see where you are.`);
   const place = L.latLng(here.lat, here.lon < map.getCenter().lng - 180 ? here.lon + 360 : here.lon), isOld = here.age_s > freshSeconds;

@@ -31,7 +31,7 @@ const lostContacts = {
   "silent": "The command post is silent. This tablet is not cut off, so moving will not help.",
   "cut off": "This tablet is cut off from the command post. Move towards a crew that is not.",
 };
-const lostContact = () => lostContacts[last.post_contact || ""];
+const lostContact = () => lostContacts[last.post_contact || ""] && last.name && last.name === last.post ? `The post reaches ${last.post_contact === "cut off" ? "no" : "too few"} tablets.` : lostContacts[last.post_contact || ""];
 const isStale = () => last.stale_s === null || last.stale_s >= freshSeconds;
 const isCatchingUp = () => !!last.backlog && !lostContact() && isStale();
 
@@ -60,7 +60,7 @@ function notices() {
     unread + gone > 0 && `This picture is partial: features ${lacksOrders ? "and urgent updates " : ""}may be missing or out of date.` +
       (unread ? ` Earlier updates still to read: ${whole(unread)}.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : "") +
       " They may change what is faded.",
-    last.previous_post && last.post_changed_s < newPostSeconds && `The command post is now ${isolate(last.post || "")}, in place of ${isolate(last.previous_post)}.`,
+    last.previous_post && last.post_changed_s < newPostSeconds && `The command post is now ${isolate(last.post || "")}${/^#\d+$/.test(last.previous_post) ? "" : `, in place of ${isolate(last.previous_post)}`}.`,
     last.held_up && "Another program on this tablet is reading old updates, and the radio cannot bring new ones too. Stop it to get them now.",
     last.left_out && `This picture is partial: the map was full. Features left out: ${whole(last.left_out)}.`,
     strays.length > 0 && `Far from the rest: ${strays.slice(0, 3).map(f => isolate(nameOf(f).slice(0, 40))).join(", ")}` +

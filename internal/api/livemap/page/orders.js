@@ -30,10 +30,10 @@ export function refreshReceipts({alerts, receipts: {saved, confirmed, refused} =
 
 /** @param {Alert} order @returns {Fate} */
 function fateOf(order) {
-  const known = receipts.get(order.seq), receipt = order.owed ? "saved" : order.receipt;
+  const known = !order.astray && receipts.get(order.seq), receipt = order.owed ? "saved" : order.receipt;
   if (known) {
     const {acknowledged, received, missing} = known.counts;
-    return [received + missing > 0 ? "waiting" : "through", `${whole(acknowledged)} of ${whole(acknowledged + received + missing)} have acknowledged.`];
+    return [received + missing > 0 ? "waiting" : "through", `${whole(acknowledged)} of ${whole(acknowledged + received + missing)} have acknowledged.${known.gathering ? " The post is still asking." : ""}`];
   }
   return isDispatcher || order.sender ? ["", ""] : receipt ? receiptFates[receipt] : ["waiting", order.dismissed ? "" : "Not acknowledged."];
 }
@@ -62,7 +62,7 @@ function drawOrder(card, order) {
   const ending = order.replaced ? "CANCELLED OR REPLACED" : order.expired ? "EXPIRED" : "", isOwn = isDispatcher && !order.sender && !order.astray;
   drawCard(card, {title: warnings[order.astray || ""] || ending, words: wordsOf(order), small: originOf(order), fate: fateOf(order)});
   card.className = ending ? "ended" : "";
-  write(find("p", ".names", card), namesOf(receipts.get(order.seq)));
+  write(find("p", ".names", card), order.astray ? "" : namesOf(receipts.get(order.seq)));
   offerPlace(find("button", ".show", card), order);
   find("button", ".who", card).hidden = !isOwn;
   find("button", ".cancel", card).hidden = !isOwn || !!ending || !!order.removal;

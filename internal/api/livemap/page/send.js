@@ -1,6 +1,7 @@
 // This crew's SOS and notes, and whether each has got through.
-import {reasonOf, sendOnce} from "./ask.js";
+import {reasonOf, sendOnce, spend} from "./ask.js";
 import {isCalling} from "./crews.js";
+import {remind} from "./here.js";
 import {drawCard, fill, find, make, newCard, showFate, write} from "./lists.js";
 import {onSecondTap, onSubmit} from "./panel.js";
 import {shrunk} from "./photos.js";
@@ -12,6 +13,7 @@ const picker = find("input", "#photo"), preview = find("div", "#preview"), dropP
 const titles = {sos: "SOS", safe: "End of SOS", note: "Note"};
 /** The photo to send, as a data: address, or nothing. */
 let photo = Promise.resolve("");
+let lastCall = "";
 
 /** @param {Message} message @param {boolean} withReason @returns {Fate} */
 function fateOf({parts}, withReason) {
@@ -41,6 +43,7 @@ function showRemoval() {
 export function refreshSent({sent = [], name, sos_removed: isRemoved}) {
   const newest = [...sent].reverse(), notes = newest.filter(message => message.kind === "note").map(message => fateOf(message, false));
   const call = newest.find(message => message.kind !== "note");
+  if (call && call.key !== lastCall) spend(lastCall = call.key);
   if (isRemoved && (!call || call.kind === "sos" && fateOf(call, false)[0] === "through")) showRemoval();
   else showCall(call);
   endCall.hidden = call ? call.kind !== "sos" : !isCalling(name);
@@ -62,9 +65,12 @@ function choosePhoto(file) {
 picker.onchange = () => picker.files && picker.files[0] && choosePhoto(picker.files[0]);
 dropPhoto.onclick = () => choosePhoto();
 
-onSubmit("sos", () => sendOnce("send", {kind: "sos", text: find("textarea", "#sos-text").value}));
-onSecondTap(endCall, "Tap again if you need no help", () => sendOnce("send", {kind: "safe"}));
+/** @param {Record<string, unknown>} message */
+const send = message => remind().then(() => sendOnce("send", message));
+
+onSubmit("sos", () => send({kind: "sos", text: find("textarea", "#sos-text").value}));
+onSecondTap(endCall, "Tap again if you need no help", () => send({kind: "safe"}));
 onSubmit("note", async () => {
-  await sendOnce("send", {kind: "note", text: find("textarea", "#note-text").value, photo: (await photo).split(",")[1]});
+  await send({kind: "note", text: find("textarea", "#note-text").value, photo: (await photo).split(",")[1]});
   choosePhoto();
 });

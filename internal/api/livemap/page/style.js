@@ -21,6 +21,20 @@ function stroke(color, width, edge = 0) {
   return new LineSymbolizer({color, width: zoom => widthAt(zoom) + edge, lineCap: "round", lineJoin: "round"});
 }
 
+export const usualLayers = `water waterway ocean water_polygons water_lines roads transportation transportation_name streets landcover landuse park natural sites
+  building buildings place places boundary boundaries`.split(/\s+/);
+
+/**
+ * layersIn also looks where converters leave MBTiles' list.
+ * @param {any} metadata @returns {string[] | undefined}
+ */
+export function layersIn({vector_layers: listed, json}) {
+  /** @param {unknown} value */
+  const parsed = value => typeof value === "string" ? JSON.parse(value) : value;
+  const layers = parsed(listed || (parsed(json) || {}).vector_layers);
+  return Array.isArray(layers) && layers.length > 0 ? layers.map(layer => String(layer.id)) : undefined;
+}
+
 /** @param {string[]} layers the names of those in the file */
 export function styleFor(layers) {
   const unknown = {test: (/** @type {string} */ name) => ![water, roads, cover, buildings, places, borders, unused].some(known => known.test(name))};

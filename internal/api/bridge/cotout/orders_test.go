@@ -1,0 +1,140 @@
+package cotout
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/cot"
+)
+
+const fromPost = "tidecast-post to A-2: "
+
+func TestMissedOrdersComeInOrderOrTheCrewIsTold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTablet(t)
+		var orders []tidecast.Update
+		for n := range 5 {
+			orders = append(orders, s.next("", "", true, fmt.Sprint(n+1)))
+		}
+		s.Skip("2", false)
+		s.Live(orders[2])
+		s.Early(orders[1])
+		s.Early(orders[0])
+		s.place.Orders.Cursor = "2"
+		s.release()
+		s.expect(fromPost+"1", fromPost+"2", fromPost+"3")
+
+		s.Skip("4", false)
+		s.Live(orders[4])
+		time.Sleep(turnPatience)
+		s.release()
+		s.expect(fromPost + "5")
+		s.Early(orders[3])
+		s.place.Orders.Cursor = "4"
+		s.release()
+		s.expect(fromPost+"4", "tidecast to All Chat Rooms: The order that has just come was given at Jan 1 00:00 UTC, BEFORE one that is above it in your chat. Go by the later one.")
+	})
+}
+
+func (s *tablet) messageIDs() (ids []string) {
+	for _, text := range s.picture.take(s.atak) {
+		if e, _ := cot.Parse(text); e.IsChat() {
+			ids = append(ids, e.UID[strings.LastIndex(e.UID, ".")+1:])
+		}
+	}
+	return ids
+}
+
+func TestAReceiptCoversTheOrdersAboveItAndNoOthers(t *testing.T) {
+	s := newTablet(t)
+	for range 3 {
+		s.deliver(s.next("", "", true, "go"))
+	}
+	c := s.client()
+	hearAll(c, fromATAK(s.messageIDs()[1], "b-t-f-r", "<__chatreceipt/>"))
+	if sent := c.courier.waiting.all(); len(sent) != 2 || sent[0].Order.Seq != 1 || sent[1].Order.Seq != 2 {
+		t.Errorf("%d orders are acknowledged", len(sent))
+	}
+}
+
+func TestAClientThatIsSlowToSayWhoItIsCanStillAcknowledge(t *testing.T) {
+	s := newTablet(t)
+	s.deliver(s.next("", "", true, "go"))
+	s.atak = s.picture.watch(nil)
+	s.picture.greet(s.atak, "")
+	s.picture.greet(s.atak, "A-2")
+	if ids := s.messageIDs(); len(ids) != 2 || ids[0] == ids[1] {
+		t.Errorf("it got the messages %q", ids)
+	}
+}
+
+func TestAnOrderThatIsRetriedAtTheNextPostComesOnce(t *testing.T) {
+	s := newTablet(t)
+	order := s.next("", "", true, "go")
+	order.Name = tidecast.Name{1}
+	s.deliver(order)
+	s.picture.strand(0)
+	order.Cursor.Term.Count++
+	s.deliver(order)
+	s.expect(fromPost + "go")
+}
+
+func TestATopicsNextMessageEndsNoOrderAndNoMarker(t *testing.T) {
+	s := newTablet(t)
+	for _, payload := range []string{`"text":"one"`, `"text":"two"`} {
+		s.deliver(s.next("", "mqtt/t", true, `{"topic":"t",`+payload+`}`))
+	}
+	for _, payload := range []string{`{"lat":51,"lon":5}`, `{"lat":0,"lon":0}`, `{"lat":50,"lon":5},"arrived":"2001-01-01T00:00:00.000Z"`} {
+		s.deliver(s.next("", "mqtt/t", false, `{"topic":"t","json":`+payload+`}`))
+	}
+	s.atak = s.picture.watch(nil)
+	s.expect(`b-m-p-s-m t "t" at 51`)
+	s.picture.greet(s.atak, "")
+	s.expect("tidecast-post to All Chat Rooms: t: one", "tidecast-post to All Chat Rooms: t: two")
+}
+
+func TestAMarkerIsDeletedBeforeItBecomesAnArea(t *testing.T) {
+	s := newTablet(t)
+	for _, geometry := range []string{`"Point","coordinates":[5,51]`, `"Polygon","coordinates":[[[5,52],[6,52],[6,53],[5,52]]]`} {
+		s.deliver(s.next("", "", false, `{"type":"Feature","id":"leak","geometry":{"type":`+geometry+`}}`))
+	}
+	s.expect(`b-m-p-s-m leak "leak" at 51`, "ends leak", `u-d-f leak "leak" at 52`)
+	s.atak = s.picture.watch(nil)
+	s.expect("ends leak", `u-d-f leak "leak" at 52`)
+}
+
+func TestATrackersNextPositionLeavesItsAlarmStanding(t *testing.T) {
+	s := story{t: t, picture: newPicture(nil)}
+	s.send("phone", "b-a-o-tbl", "alarm", "", time.Hour)
+	s.send("phone", "a-f-G", "moved", "", time.Hour)
+	s.expect(s.watch(nil), "alarm", "moved")
+	s.send("phone", "b-a-o-can", "over", "", time.Hour)
+	s.send("phone", "a-f-G", "moved", "", time.Hour)
+	s.expect(s.watch(nil), "over", "moved")
+}
+
+func TestAnAlarmThatThePostHeardTooIsTheCrews(t *testing.T) {
+	s, alarm := newTablet(t), sosText()
+	s.deliver(s.next("", "cot/A-1-9-1-1", true, alarm))
+	s.deliver(s.next("Boat 1", "cot/a", true, alarm))
+	s.expect(`b-a-o-tbl A-1-9-1-1 "OTTER-Alert" at 51.5`, raised1, "ends A-1-9-1-1")
+
+	other := strings.ReplaceAll(alarm, "A-1", "A-9")
+	s.deliver(s.next("", "cot/A-9-9-1-1", true, other))
+	copied := s.next("Boat 1", "cot/b", true, other)
+	copied.Time = copied.Time.Add(time.Minute)
+	s.deliver(copied)
+	s.expect(`b-a-o-tbl A-9-9-1-1 "OTTER-Alert" at 51.5`, strings.ReplaceAll(raised1, "A-1", "A-9"))
+}
+
+func TestAnAlarmFromATAKWithNoFixFollowsItsCrew(t *testing.T) {
+	s := newTablet(t)
+	s.deliver(s.next("Boat 1", "cot/a", true, strings.Replace(sosText(), `lat="51.5" lon="5.25"`, `lat="0" lon="0"`, 1)))
+	s.picture.take(s.atak)
+	s.deliver(s.next("Boat 1", "position", false, selfOf("A-1")))
+	s.expect(`a-f-G-U-C crews/Boat 1 "Boat 1: OTTER" at 51.5`, raised1)
+}

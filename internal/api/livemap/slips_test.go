@@ -1,0 +1,225 @@
+package livemap
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"tidecast"
+	"tidecast/internal/api/crew"
+	"tidecast/internal/testkit/longtest"
+	"tidecast/internal/testkit/meshtest"
+)
+
+// loseAnswers has the page's requests carried out, while it hears that they failed.
+func (s *screen) loseAnswers() {
+	s.Value(`window.trueFetch = fetch, window.fetch = (path, options) => trueFetch(path, options).then(answer => options.method === "POST" ? Promise.reject(new TypeError()) : answer)`)
+}
+
+func (s *screen) tryOrder(words string) {
+	s.open("order")
+	s.Until(`!document.querySelector("#send-order").disabled`)
+	s.Type("#order-text", words)
+	s.press("#send-order")
+	s.shows("#order .outcome", "Try again")
+}
+
+// bounce taps twice. The page itself makes the second tap, as soon as the first has had its effect, since a busy machine could make the test's own late.
+func (s *screen) bounce(selector, effect string) {
+	s.Until(fmt.Sprintf(`window.target = document.querySelector(window.wanted = %q), target.checkVisibility() && !target.disabled`, selector))
+	s.Value(`window.bounced = false, (async () => {
+		const [timer, held] = [setTimeout, []];
+		window.setTimeout = (...call) => void held.push(call);
+		target.click();
+		do await new Promise(resolve => timer(resolve)); while (!(` + effect + `));
+		target.click();
+		window.setTimeout = timer, held.forEach(call => timer(...call)), window.bounced = true;
+	})()`)
+	s.Until("bounced")
+}
+
+func (s *screen) isInSight(selector string) {
+	s.Until(fmt.Sprintf(`(e => (r => [0.1, 0.9].every(f => document.elementFromPoint(r.x + r.width / 2, r.y + f * r.height) === e))(e.getBoundingClientRect()))(document.querySelector(%q))`, selector))
+}
+
+func (s *screen) count(selector string, want int) {
+	s.Until(fmt.Sprintf(`document.querySelectorAll(%q).length === %d`, selector, want))
+}
+
+// eachSlip runs stories, each on a site of its own, with a screen on one of its nodes.
+func eachSlip(t *testing.T, at int, link func(keys, string) string, stories map[string]func(*testing.T, *meshtest.Mesh, *screen)) {
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			mesh := meshtest.Start(t, 3)
+			s := openScreen(t, mesh.Nodes[at], "", link, lonLat{5, 51})
+			s.Slow(1)
+			story(t, mesh, s)
+		})
+	}
+}
+
+func sendReport(t *testing.T, from *meshtest.Node, report tidecast.Report) {
+	if _, err := from.Send(t.Context(), report); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func callOf(r crew.Report) tidecast.Report {
+	return tidecast.Report{Subject: "sos", Urgent: true, Body: r.Encode()}
+}
+
+const noAlerts = `document.querySelector("#alerts").hidden`
+
+func TestTheDispatchersScreenSurvivesSlips(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	eachSlip(t, 0, keys.dispatchersLink, map[string]func(*testing.T, *meshtest.Mesh, *screen){
+		"the words of a cancelled order are a new one": func(_ *testing.T, _ *meshtest.Mesh, s *screen) {
+			s.loseAnswers()
+			s.tryOrder("Go")
+			s.Value("window.fetch = trueFetch")
+			s.open("orders")
+			s.confirm("#order-list .cancel")
+			s.shows("#order-list", "CANCELLED: Go")
+			s.Type("#order-words", "nothing")
+			s.sendOrder("Go", "0")
+			s.count("#order-list li", 3)
+			s.Until(noAlerts)
+		},
+		"an order is sent once through another and a reload": func(_ *testing.T, _ *meshtest.Mesh, s *screen) {
+			s.loseAnswers()
+			s.tryOrder("Go")
+			s.tryOrder("Stay")
+			s.Do(chromedp.Navigate("http://" + s.address + "/?dispatch&again"))
+			s.open("order")
+			s.Type("#order-text", "Go")
+			s.press("#send-order")
+			s.shows("#order-list", "Go")
+			s.sendOrder("Last", "0")
+			s.count("#order-list li", 3)
+		},
+		"a form is locked while it is sent": func(_ *testing.T, mesh *meshtest.Mesh, s *screen) {
+			mesh.Nodes[1].Stop()
+			mesh.Nodes[2].Stop()
+			s.open("order")
+			s.Type("#order-text", "Go")
+			s.press("#send-order")
+			s.Until(`document.querySelector("#order-text").disabled && document.querySelector("#order .outcome").textContent === "Sending…"`)
+			s.shows("#verdict", "The post reaches no tablets.")
+		},
+		"a call with no place is removed": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			sendReport(t, mesh.Nodes[1], callOf(crew.Report{Kind: crew.SOS, Text: "می\u200cرویم"}))
+			s.shows("#alerts", "می\u200cرویم")
+			s.removeFirstReport()
+			s.Until(noAlerts)
+		},
+		"a note goes with its photo": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			picture := []byte("\xff\xd8\xff\xe0\x00\x10JFIF")
+			sendReport(t, mesh.Nodes[1], tidecast.Report{Body: crew.Report{Kind: crew.Note, Text: "Levee", Photo: digest(picture)}.Encode()})
+			sendReport(t, mesh.Nodes[1], tidecast.Report{Body: picture})
+			s.open("reports")
+			s.shows("#report-list", "See the photo")
+			s.removeFirstReport()
+		},
+		"the right link unlocks it": func(t *testing.T, _ *meshtest.Mesh, s *screen) {
+			s.Until(`localStorage.length > 0`)
+			s.Value(`localStorage.clear()`)
+			s.Do(chromedp.Navigate("http://" + s.address + "/?dispatch&again"))
+			s.shows("#notice", "is locked")
+			keys, _ := newKeys(s.config)
+			s.Value(`location.hash = "key=` + keys.dispatcher + `"`)
+			s.Until(`!document.body.innerText.includes("is locked")`)
+		},
+		"half a place is refused": func(_ *testing.T, _ *meshtest.Mesh, s *screen) {
+			s.open("marker")
+			s.Type("#marker-name", "Tent")
+			s.Type("#marker-place", "51,82")
+			s.press("#send-marker")
+			s.shows("#marker .outcome", "NOT SENT")
+			s.Type("#marker-place", "51,82 5,06")
+			s.press("#send-marker")
+			s.Until(named("Tent") + "?.source.geometry.coordinates.join() === '5.06,51.82'")
+		},
+	})
+}
+
+func (s *screen) removeFirstReport() {
+	s.open("reports")
+	s.confirm("#report-list .remove")
+	s.count("#report-list li", 0)
+}
+
+func TestACrewsMapSurvivesSlips(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	eachSlip(t, 1, keys.crewsLink, map[string]func(*testing.T, *meshtest.Mesh, *screen){
+		"a bounce does nothing": func(_ *testing.T, _ *meshtest.Mesh, s *screen) {
+			s.bounce("[data-opens=sos]", "true")
+			s.Type("#sos-text", "Water")
+			s.bounce("#send-sos", `!document.querySelector("#sos-text").value`)
+			s.bounce("#end-sos", "true")
+			s.open("note")
+			s.Type("#note-text", "Tree")
+			s.bounce("#send-note", `!document.querySelector("#note-text").value`)
+			s.shows("#sent li:first-child", "Tree", "Got through")
+			s.count("#sent li", 2)
+			s.Until(`!document.querySelector("#note .outcome").textContent`)
+		},
+		"an ended call stops ringing as a call": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			sendReport(t, mesh.Nodes[2], callOf(crew.Report{Kind: crew.SOS}))
+			sendReport(t, mesh.Nodes[2], callOf(crew.Report{Kind: crew.Safe}))
+			s.shows("#alert-list li:only-child", "has ended its SOS")
+		},
+		"a phone has its buttons in sight": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			for range 2 {
+				if _, err := mesh.Nodes[0].PublishUrgent(t.Context(), "", []byte(strings.Repeat("Leave now ", 25))); err != nil {
+					t.Fatal(err)
+				}
+			}
+			s.count("#alert-list li", 2)
+			for _, size := range [][2]int64{{360, 640}, {844, 390}} {
+				s.Touchscreen(size[0], size[1])
+				s.isInSight("#alerts .dismiss")
+				s.open("sos")
+				s.isInSight("#send-sos")
+				s.Picture(fmt.Sprint("phone-sos-", size[0]))
+				s.press("#close")
+				s.Picture(fmt.Sprint("phone-orders-", size[0]))
+			}
+		},
+		"a restart keeps the calls and the position": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			sendReport(t, mesh.Nodes[2], callOf(crew.Report{Kind: crew.SOS, At: crew.Place{Lat: 51, Lon: 5}}))
+			s.Until(named("SOS: tablet-2"))
+			s.Await("You are here")
+			s.Value(`navigator.geolocation.watchPosition = () => 0`)
+			s.stop()
+			mesh.Nodes[1].Stop()
+			startWith(t, s.config, s.address)
+			s.open("sos")
+			s.press("#send-sos")
+			s.shows("#sos-state", "Not through yet")
+			s.Until(named("SOS: tablet-2") + `?.unsure && !document.body.innerText.includes("It has no position")`)
+		},
+	})
+}
+
+func TestABaseMapIsDrawnWhereverItListsItsLayers(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh, country := meshtest.Start(t, 3), madeUpCountry()
+	for _, about := range []map[string]any{{"json": `{"vector_layers":[{"id":"water"}]}`}, {}} {
+		stick := fileWith(t, "country.pmtiles", archive(1, about, func(zoom, x, y int) []byte { return vectorTile(country, zoom, x, y) }))
+		openScreen(t, mesh.Nodes[0], stick, keys.dispatchersLink, lonLat{5, 51}).Until(hasRiver)
+	}
+}
+
+func TestAnOrderSoundsForItsOwnTabletOnceThatIsACrewsAgain(t *testing.T) {
+	a := newAtlas()
+	a.expect(ownOrder{subject: "orders/a"}, true)
+	a.apply(labelled(t, 1, `"urgent":true,"subject":"orders/a"`, "Go"))
+	expectPanel(t, a)
+	a.noteStatus(nodeStatus{postNews: postNews{Name: "spare", Post: "post", Contact: tidecast.PostHeard}})
+	expectPanel(t, a, "Go:")
+}

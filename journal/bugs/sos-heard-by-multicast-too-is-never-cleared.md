@@ -1,0 +1,10 @@
+# An SOS that the post also heard by multicast was never cleared
+- State: fixed
+- Kind: wrong
+- Case: `connectors/sos-heard-by-multicast-too-is-never-cleared`
+- Found by: a tester
+- Test: `TestAnAlarmThatThePostHeardTooIsTheCrews` in `internal/api/bridge/cotout`
+
+Nothing tied `cot-in`'s copy to the crew's report. Now [the judge](../one-judge-for-the-screens.md) ends the post's copy of an alarm if a crew reports one with the same uid, type and time, no more than 30 s later.
+
+The cost: a stolen tablet that copies a tracker's alarm within those 30 s makes it its own, and can cancel it. Both steps show under its name on every map.
