@@ -223,6 +223,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Judging served terms](judging-served-terms.md) | `cot-out` asks about every term that it has served, and goes by the one that first accepted an event. | Three wrong pictures after a theft are gone |
 | [ATAK both ways](atak-both-ways.md) | Send ATAK's bytes as reports, and put them under the crew's name where they are shown. | An SOS reaches another ATAK in 0.05 s, and no crew can touch another's events |
 | [A courier that keeps everything](a-courier-that-keeps-everything.md) | `cot-out` takes no error of its node as final. | No fault of the node loses an SOS, or sends it twice |
+| [One judge for the screens](one-judge-for-the-screens.md) | One package says what still stands, by the state, and an ending names what it ends. | The map and ATAK end with the same picture in any order of reading |
 
 ## Planning and watching
 

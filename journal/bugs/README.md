@@ -54,7 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 784
+## Fixed: 822
 
 | Kind | Bug |
 | --- | --- |
@@ -106,6 +106,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A long route was published, and reached no other ATAK](long-route-reaches-no-other-atak.md) |
 | loss | [A mark could fit a new reading that had the same packet id](mark-fits-a-reused-packet-id.md) |
 | loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
+| loss | [Of several missed orders on one topic, ATAK got only the last](missed-orders-of-one-topic-never-reach-atak.md) |
 | loss | [Moving a topic between bridges, or splitting one, lost readings](moved-topic-loses-readings.md) |
 | loss | [A neighbour whose disk is full for a moment drops an SOS](neighbour-with-a-full-disk-drops-an-sos.md) |
 | loss | [A bridge wiped the readings that waited for a stopped neighbour with another user](neighbour-with-another-user-wipes-readings.md) |
@@ -198,6 +199,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [After the post's disk was emptied, small tablets had none of the first updates](wiped-post-finds-its-first-updates-shed.md) |
 | loss | [A tablet shed the last copy of a packet that it had once failed to read](written-off-last-copy-is-shed.md) |
 | security | [One member could make others shed a last copy, or report a false hole](K4.md) |
+| security | [A crew that had acknowledged a thief's order was never warned](acknowledged-order-of-a-thief-is-never-withdrawn.md) |
 | security | [Any program on a spare could republish a thief's updates](any-program-on-a-spare-lets-in-a-thief.md) |
 | security | [Any app could act as the crew through `cot-out`, though the node had a token](cot-out-undoes-the-token.md) |
 | security | [A state file that had lost its padding was taken for empty](cut-state-file-forgets-a-revocation.md) |
@@ -257,6 +259,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The loss of one file lost a crew's acknowledgements](acknowledgement-had-one-file.md) |
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
+| wrong | [A cut-off crew was told that its answer had got through](answer-shown-as-through-while-cut-off.md) |
+| wrong | [ATAK's circle was drawn as a dot](ataks-circle-is-drawn-as-a-dot.md) |
 | wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |
 | wrong | [A backup of a spare kept a promotion that had been used](backup-keeps-an-old-promotion.md) |
 | wrong | [Where files have no time of birth, a restored post gave out used numbers](backup-without-birth-times-uses-numbers-again.md) |
@@ -275,16 +279,19 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [With no subscription identifiers, orders that waited during a stop came twice](broker-without-ids-doubles-orders.md) |
 | wrong | [A call whose removal lay in a hole was drawn at full strength](call-removed-in-hole-stays-unfaded.md) |
 | wrong | [ATAK was told that an order was cancelled, but not which](cancellation-in-atak-names-no-order.md) |
+| wrong | [Cancelling one order of an MQTT topic cancelled them all](cancelling-one-mqtt-order-cancels-another.md) |
 | wrong | [A map that was catching up never noticed a branch](catching-up-map-misses-a-branch.md) |
 | wrong | [`check` passed a run whose records were cut short](check-passes-records-that-are-cut-short.md) |
 | wrong | [The checker blamed a notice to a reader from the latest that had read nothing yet](checker-blames-a-notice-before-the-first-update.md) |
 | wrong | [The checker dated a branch before the forced term that made it](checker-dated-a-branch-too-early.md) |
 | wrong | [The checker blamed a post that rightly waited with a shortened log](checker-overlooks-a-shortened-log.md) |
 | wrong | [The checker took an urgent report's routine copy for an order](checker-took-a-reports-copy-for-an-order.md) |
+| wrong | [A cleared topic sounded as a photo](cleared-topic-sounds-as-a-photo.md) |
 | wrong | [A promotion of a node that was down was never given](cluster-drops-a-promotion.md) |
 | wrong | [A confirmed plan failed with other seeds](confirmed-plan-fails-on-other-days.md) |
 | wrong | [Events that were sent over one connection each changed places](connection-per-event-loses-order.md) |
 | wrong | [`cot-out` can miss a branch that its node leaves just as the bridge starts](cot-out-misses-a-branch-as-it-starts.md) |
+| wrong | [A crew's map took a bounce for a second tap, and lost things at a restart](crews-map-slips.md) |
 | wrong | [Ctrl-C published half a line](ctrl-c-publishes-half-a-line.md) |
 | wrong | [A slow request with no key outlasted its proxy, and was sent twice](curl-retry-publishes-twice.md) |
 | wrong | [A clean stop cut off a request with no key, which was sent twice](curl-retry-twice-after-a-stop.md) |
@@ -296,8 +303,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Old reports made dead tablets current after the post had been paused](dead-tablet-shown-current-after-the-post-wakes.md) |
 | wrong | [Degrees were taken for metres if the radio's table began at 0](degrees-are-taken-for-metres.md) |
 | wrong | [Tablets whose reports must go a longer way are Silent for a while](detour-calls-working-tablets-silent.md) |
+| wrong | [The dispatcher's screen lost, doubled or could not end what was sent](dispatchers-screen-slips.md) |
 | wrong | [Eight trials broke a promise, and were not traced](eight-trials-are-untraced.md) |
 | wrong | [An empty or repeated flag was misread in silence](empty-or-repeated-flag-is-misread.md) |
+| wrong | [A busy crew's SOS was drawn as a note, and outlived its end](ended-sos-of-a-busy-crew-stays-on-the-map.md) |
+| wrong | [Expired orders sounded again under a spare with a slow clock](expired-orders-sound-again-under-a-spare-with-a-slow-clock.md) |
 | wrong | [One expired reading doubled the backlog behind it](expired-reading-doubles-the-backlog.md) |
 | wrong | [An export from a card whose writes fail is short, and exits 0](export-from-a-failing-card-is-silently-short.md) |
 | wrong | [An export from a node on a read-only card was short, and did not say so](export-from-a-read-only-card-is-silently-short.md) |
@@ -358,6 +368,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The last post could be revoked if it was a spare whose folder had been moved](last-spare-is-revoked-if-its-folder-was-moved.md) |
 | wrong | [After an upgrade, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-an-upgrade.md) |
 | wrong | [A fault in the last second hid 199 s of missed rate](late-event-hides-a-broken-rate.md) |
+| wrong | [A late reading deleted a boat from ATAK](late-reading-deletes-a-boat-from-atak.md) |
 | wrong | [A late update replaces a newer one](late-update-replaces-a-newer-one.md) |
 | wrong | [A late update replaces its own publisher's newer one](late-update-replaces-its-publishers-newer-one.md) |
 | wrong | [An older update could have the later place after two promotions made apart](later-promotion-has-the-earlier-place.md) |
@@ -379,9 +390,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [With under 1,000 packets to fetch, the map replayed the past and did not say so](map-replays-a-short-backlog.md) |
 | wrong | [Under `--min-rate` the map jumped over orders, and said "Live"](map-says-live-past-an-order.md) |
 | wrong | [The map withdraws a true order that a thief had recovered](map-withdraws-what-a-thief-recovered.md) |
+| wrong | [A marker that was sent to one crew was drawn for ever](marker-sent-to-one-crew-is-drawn-for-ever.md) |
+| wrong | [A marker that became an area stayed a marker in ATAK](marker-that-becomes-an-area-stays-a-marker.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
 | wrong | [`/metrics` failed for good once two revoked members shared a name](metrics-fail-for-good-after-a-revocation.md) |
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
+| wrong | [Missed orders reached ATAK backwards](missed-orders-reach-atak-backwards.md) |
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
 | wrong | [A unit's second alarm was taken for a repeat of one that had been dismissed](new-alarm-after-deleted-one-is-not-shown.md) |
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
@@ -391,6 +405,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A restart of the node made cot-out send an SOS twice](node-restart-makes-cot-out-send-an-sos-twice.md) |
 | wrong | [An earlier release's backup that was copied over the post's folder gave out used numbers](old-backup-copied-over-gives-used-numbers.md) |
 | wrong | [An old echo made a cut-off post say that it accepts](old-echo-revives-a-witness.md) |
+| wrong | [An old "We are safe" took down a new SOS](old-end-of-sos-takes-down-a-new-sos.md) |
 | wrong | [The old post's page pointed publishers at a dead spare](old-post-points-at-a-dead-spare.md) |
 | wrong | [Both posts' bridges published the multicast events that they heard](old-post-publishes-multicast-again.md) |
 | wrong | [Readings that an old post's bridge had kept moved a boat back on the map](old-posts-readings-move-a-boat-back.md) |
@@ -398,9 +413,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post with an old roster took its answers for everybody's](old-roster-leaves-out-late-tablets.md) |
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
 | wrong | [An old urgent report took its subject back from a newer one](old-urgent-report-retakes-its-subject.md) |
+| wrong | [One crew's reports pushed an order off every map](one-crew-pushes-an-order-off-every-map.md) |
+| wrong | [One NaN froze a gauge on the map](one-nan-freezes-a-gauge-on-the-map.md) |
 | wrong | [A change of topics repeated the saved readings at a broker that names its clients](one-session-broker-repeats-at-a-change-of-topics.md) |
+| wrong | [Orders expired as they arrived, after the post's clock had lost time](order-expires-on-arrival-after-the-posts-power-cut.md) |
 | wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
 | wrong | [An order with one control character reached ATAK as a photo](order-reaches-atak-as-a-photo.md) |
+| wrong | [After a theft, the Orders button never said that an answer was through](orders-button-never-says-through-after-a-theft.md) |
+| wrong | [Of orders that were read together, only the last was acknowledged](orders-read-together-are-not-acknowledged.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
 | wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |
@@ -444,7 +464,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
+| wrong | [The removal of an old SOS took a new one off every map](removal-of-an-old-sos-takes-a-new-one.md) |
 | wrong | [After a split, removed markers came back to ATAK for good](removed-marker-returns-to-atak.md) |
+| wrong | [A removed order sounded on a late tablet](removed-order-sounds-on-a-late-tablet.md) |
+| wrong | [A removed SOS came back when a split healed](removed-sos-comes-back-when-a-split-heals.md) |
+| wrong | [A removed SOS was drawn on a late tablet](removed-sos-is-drawn-on-a-late-tablet.md) |
+| wrong | [A removed SOS kept its alert in ATAK](removed-sos-keeps-its-alert-in-atak.md) |
+| wrong | [A removed SOS sounded on every later map](removed-sos-sounds-on-every-later-map.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
 | wrong | [A report comes twice after the post returns on an old disk whose reads fail](report-comes-twice-after-an-old-disk.md) |
@@ -467,6 +493,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a restart, the earlier of two promotions stood](restart-makes-the-earlier-promotion-stand.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [A restart just after a topic is made urgent swaps its messages](restart-swaps-a-moved-topic.md) |
+| wrong | [A restart out of reach gave an order its time again](restart-while-cut-off-revives-an-orders-time.md) |
 | wrong | [A cot-out that started again served old positions from the state](restarted-cot-out-serves-old-values.md) |
 | wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
@@ -474,6 +501,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A segment from an old backup was delivered as the stream](restored-tablet-delivers-an-old-branch.md) |
 | wrong | [The cursor in a notice led back into the branch at another node](resume-cursor-leads-back-into-the-branch.md) |
 | wrong | [The cursor in a notice led back into a thief's branch at another node](resume-leads-back-into-a-void-branch.md) |
+| wrong | [An order that was retried at the next post showed twice in ATAK](retried-order-shows-twice-in-atak.md) |
 | wrong | [After a branch, a put's retry replaced a newer version of its file](retried-put-after-a-branch.md) |
 | wrong | [A put's own retry could replace a newer version of its file](retried-put-replaces-a-newer-file.md) |
 | wrong | [A retried report lets others overtake](retried-report-lets-others-overtake.md) |
@@ -513,6 +541,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
+| wrong | [An SOS from ATAK with no fix was never placed](sos-from-atak-with-no-fix-is-never-placed.md) |
+| wrong | [An SOS that the post also heard by multicast was never cleared](sos-heard-by-multicast-too-is-never-cleared.md) |
+| wrong | [An SOS mark stayed behind after its tablet's clock was corrected](sos-mark-stays-behind-after-a-clock-is-corrected.md) |
+| wrong | [An SOS that was sent on a full disk could not be ended after a restart](sos-sent-on-a-full-disk-cannot-be-ended.md) |
 | wrong | [An SOS with no fix was drawn at latitude 0 in ATAK](sos-with-no-fix-is-at-latitude-0.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
 | wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
@@ -536,10 +568,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A takeover behind a slow link to the broker repeated the backlog](takeover-on-a-slow-link-repeats-the-backlog.md) |
 | wrong | [A reading that was on its way when the post was lost came twice](takeover-repeats-readings-in-flight.md) |
 | wrong | [A spare's bridge repeated every reading that had passed a photo](takeover-repeats-readings.md) |
+| wrong | [A team's message sounded once for each member](team-message-sounds-once-for-each-member.md) |
 | wrong | [A revoked thief's alarm stays in ATAK once its node has forgotten his term](thiefs-alarm-stays-once-its-term-is-forgotten.md) |
 | wrong | [A thief's order stayed "not confirmed" if the revocation came after the branch](thiefs-order-is-never-withdrawn.md) |
 | wrong | [Making a topic urgent swapped its orders](topic-made-urgent-swaps-orders.md) |
 | wrong | [A torn batch was counted as a stranded branch for good](torn-batch-is-stranded-for-good.md) |
+| wrong | [A tracker that lost its fix vanished from ATAK](tracker-with-no-fix-vanishes-from-atak.md) |
+| wrong | [A tracker's next position wiped its alarm](trackers-next-position-wipes-its-alarm.md) |
 | wrong | [A replaced post's refusal renamed offers that the new post had taken](turn-back-to-old-post-doubles-events.md) |
 | wrong | [A datagram that came over two interfaces was published twice](two-interfaces-double-multicast.md) |
 | wrong | [Two maps with one state file lost features for good](two-maps-with-one-file-lose-features.md) |
@@ -683,6 +718,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The clients could not send a photo over a slow line](clients-cannot-send-a-photo-over-a-slow-line.md) |
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
 | promise | [A cluster's post refuses a publisher on another machine](cluster-publisher-is-refused-on-another-machine.md) |
+| promise | [A converted base map was blank](converted-base-map-is-blank.md) |
 | promise | [After a restart, cot-out never said that an SOS had arrived](crew-is-never-told-that-its-sos-arrived.md) |
 | promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
@@ -727,6 +763,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The test of a hole could leave a good copy of its packet](hole-test-left-a-good-copy.md) |
 | promise | [`subscribe --json` held back a notice until the next update](idle-stream-holds-back-subscribes-notice.md) |
 | promise | [The manual said that a stick ends a post's wait for a tablet](import-does-not-end-the-wait-for-promote.md) |
+| promise | [An interrupted copy of a base map blocked the next](interrupted-copy-of-a-base-map-blocks-the-next.md) |
 | promise | [A tablet that joins just after a burst can take over 20 s to have the exact state](joining-after-a-burst-is-slow.md) |
 | promise | [A search moves a reader's fast lane to a link that the stream fills](lane-is-moved-to-a-full-link.md) |
 | promise | [After a restart, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-a-restart.md) |
@@ -759,6 +796,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [One unreadable report refuses an SOS at every start](one-unreadable-report-refuses-an-sos-at-every-start.md) |
 | promise | [The only post could be revoked once any tablet's folder had been moved](only-post-is-revoked-if-a-tablets-folder-was-moved.md) |
 | promise | [The one spare could not be revoked once the post's folder had been moved](only-spare-cannot-be-revoked.md) |
+| promise | [An ATAK that was slow to give its position could not acknowledge](order-cannot-be-acknowledged-after-a-slow-hello.md) |
 | promise | [An order never reached a busy post when spares were named](order-never-goes-when-spares-are-named.md) |
 | promise | [Orders waited up to 17 s behind a photo on a shaped link](order-waits-behind-a-photo.md) |
 | promise | [Other crews' alarms use up the room for an SOS](others-alarms-use-up-the-room-for-an-sos.md) |
