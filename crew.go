@@ -71,7 +71,7 @@ var (
 
 // Order is an urgent update, with how many tablets are on each of the lists in its Receipts.
 //
-// Fields: Seq, Cursor, Time, Text, Sender, Asked, Counts.
+// Fields: Seq, Cursor, Time, Text, Sender, Asked, Gathering, Counts.
 // See [tidecast/internal/node.Order] for what each means.
 type Order = node.Order
 
@@ -93,8 +93,7 @@ func (n *Node) Acknowledge(ctx context.Context, order Cursor) error {
 	return n.inner().Acknowledge(ctx, order)
 }
 
-// AcknowledgementConfirmed reports that the present post has confirmed this node's acknowledgement of an order.
-// It is false for one that the post does not ask about, or no longer does.
+// AcknowledgementConfirmed reports that a post has saved this node's acknowledgement of an order, so that later posts get it too.
 func (n *Node) AcknowledgementConfirmed(order Cursor) bool {
 	return n.inner().AcknowledgementConfirmed(order)
 }

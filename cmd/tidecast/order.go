@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A post that has only just asked is given firstAnswers to hear from everyone. Until lateAnswers, more may be on their way.
-	firstAnswers, lateAnswers = 3 * time.Second, 30 * time.Second
-	answersPoll               = 200 * time.Millisecond
+	// A post that has only just asked is given firstAnswers to hear from everyone.
+	firstAnswers = 3 * time.Second
+	answersPoll  = 200 * time.Millisecond
 )
 
 func newOrderCommand() *cobra.Command {
@@ -61,7 +61,7 @@ func orderStatus() *cobra.Command {
 			return err
 		}
 		receipts, err := node.Receipts(cmd.Context(), order)
-		for until := time.Now().Add(firstAnswers); err == nil && awaits(receipts, firstAnswers) && time.Now().Before(until); {
+		for until := time.Now().Add(firstAnswers); err == nil && receipts.Gathering && receipts.Asked < firstAnswers.Seconds() && time.Now().Before(until); {
 			time.Sleep(answersPoll)
 			receipts, err = node.Receipts(cmd.Context(), order)
 		}
@@ -72,10 +72,6 @@ func orderStatus() *cobra.Command {
 		}
 		return printReceipts(cmd, receipts)
 	})
-}
-
-func awaits(r tidecast.Receipts, patience time.Duration) bool {
-	return len(r.Missing) > 0 && r.Asked < patience.Seconds()
 }
 
 // printReceipts puts the missing last, so that they stay on the screen.
@@ -100,7 +96,7 @@ func printReceipts(cmd *cobra.Command, r tidecast.Receipts) error {
 	if err := out.flush(); err != nil {
 		return err
 	}
-	if awaits(r, lateAnswers) {
+	if r.Gathering {
 		notice(cmd, "this post began to ask %.0f s ago, so more receipts may be on their way", r.Asked)
 	}
 	return nil

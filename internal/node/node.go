@@ -166,6 +166,7 @@ func (n *Node) shutDown() error {
 	}
 	n.workers.Wait()
 	if closing != nil {
+		closing.RollCall().Flush(n.now())
 		errs = append(errs, n.closeLedger(closing.Ledger()))
 	}
 	if n.folder != nil {

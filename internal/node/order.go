@@ -2,12 +2,11 @@ package node
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"strings"
 	"time"
 	"unicode"
 
-	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/rollcall"
 )
@@ -28,8 +27,10 @@ type Order struct {
 	Text   string `json:"text,omitzero"`
 	Sender string `json:"sender,omitzero"`
 	// Asked is for how many seconds this post has been asking. In the first few, receipts are still on their way.
-	Asked  float64     `json:"asked_s"`
-	Counts OrderCounts `json:"counts"`
+	Asked float64 `json:"asked_s"`
+	// Gathering says that the lists are not complete yet: some of the missing may not have had time to answer.
+	Gathering bool        `json:"gathering,omitzero"`
+	Counts    OrderCounts `json:"counts"`
 }
 
 // OrderCounts counts each tablet once.
@@ -45,7 +46,7 @@ type Receipts struct {
 	Acknowledged []string `json:"acknowledged"`
 	// Received are those that have the order, and have not acknowledged it.
 	Received []string `json:"received"`
-	// Missing are those from which this post has had no receipt since it started.
+	// Missing are those that have not acknowledged it, and from which this post has had no receipt since it started.
 	Missing []string `json:"missing"`
 }
 
@@ -85,52 +86,59 @@ func (n *Node) Acknowledgements() ([]Cursor, error) {
 
 func (n *Node) Receipts(order Cursor) (Receipts, error) {
 	var roll rollcall.Roll
-	var unlisted []site.ID
-	err := n.try(func(now time.Duration) (err error) {
-		roll, err = n.core.RollCall().Ask(now, ledger.Cursor(order))
-		unlisted = n.unlistedMembers()
-		return err
-	})
-	if err != nil {
-		return Receipts{}, err
+	var search ledger.OrderSearch
+	for until := n.now() + rollcall.FindPatience; ; time.Sleep(rollcall.FindGap) {
+		err := n.try(func(now time.Duration) (err error) {
+			roll, err = n.core.RollCall().Ask(now, &search, ledger.Cursor(order))
+			return err
+		})
+		if err == nil {
+			return n.receiptsOf(roll), nil
+		} else if !errors.Is(err, rollcall.ErrNotFetched) || n.now() >= until {
+			return Receipts{}, err
+		}
 	}
-	return n.receiptsOf(roll, unlisted), nil
 }
 
 func (n *Node) Orders() ([]Order, error) {
 	var rolls []rollcall.Roll
-	var unlisted []site.ID
-	err := n.look(func(time.Duration) error {
-		rolls, unlisted = n.core.RollCall().Newest(), n.unlistedMembers()
-		return nil
-	})
+	for searching := true; searching; {
+		err := n.try(func(now time.Duration) error {
+			if searching = n.core.RollCall().Search(now); !searching {
+				rolls = n.core.RollCall().Newest(now)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	orders := make([]Order, len(rolls))
 	for i, roll := range rolls {
-		orders[i] = n.receiptsOf(roll, unlisted).Order
+		orders[i] = n.receiptsOf(roll).Order
 	}
-	return orders, err
+	return orders, nil
 }
 
-// unlistedMembers are those that were enrolled after this node's roster was made.
-func (n *Node) unlistedMembers() []site.ID {
-	keys := n.core.Ledger().Keys()
-	return slices.Clone(keys.Roster[len(keys.Roster)-keys.Unlisted():])
+// noteOrder is for an update that a reader gets from the state. The ledger itself tells of those in the stream.
+func (n *Node) noteOrder(u ledger.Update) {
+	if u.Urgent {
+		n.turn(func(time.Duration) { n.core.RollCall().NoteRead(u) })
+	}
 }
 
-func (n *Node) receiptsOf(roll rollcall.Roll, unlisted []site.ID) Receipts {
+func (n *Node) receiptsOf(roll rollcall.Roll) Receipts {
 	names := [...][]string{rollcall.Missing: {}, rollcall.Received: {}, rollcall.Acknowledged: {}}
 	for i, tablet := range roll.Tablets {
-		names[roll.States[i]] = append(names[roll.States[i]], tablet.Name)
-	}
-	for _, id := range unlisted {
-		if !roll.Has(id) && id != n.identity.ID {
-			names[rollcall.Missing] = append(names[rollcall.Missing], bareName(id))
+		if tablet.Name == "" {
+			tablet.Name = bareName(tablet.ID)
 		}
+		names[roll.States[i]] = append(names[roll.States[i]], tablet.Name)
 	}
 	r := Receipts{Acknowledged: names[rollcall.Acknowledged], Received: names[rollcall.Received], Missing: names[rollcall.Missing]}
 	r.Order = Order{
 		Seq: roll.Cursor.Seq, Cursor: Cursor(roll.Cursor), Time: roll.Time.UTC(), Text: printableLine(roll.Body), Sender: roll.Label.Sender,
-		Asked: (n.now() - roll.AskedAt).Round(time.Second / 10).Seconds(), Counts: OrderCounts{len(r.Acknowledged), len(r.Received), len(r.Missing)},
+		Asked: (n.now() - roll.AskedAt).Round(time.Second / 10).Seconds(), Gathering: roll.Gathering, Counts: OrderCounts{len(r.Acknowledged), len(r.Received), len(r.Missing)},
 	}
 	return r
 }

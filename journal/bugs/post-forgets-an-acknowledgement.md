@@ -1,14 +1,12 @@
 # A post forgets an acknowledgement that its tablet can no longer repeat
-- State: open
-- Kind: promise
-- Case: campaign seeds 95010250 and 95011699
-- Found by: the campaign
-- Test: `test/open/links/post-forgets-an-acknowledgement.py`
+- State: fixed
+- Kind: wrong
+- Case: `history/dead-disk-takes-back-an-acknowledgement`, N5, N54, and campaign seeds 95010250, 95011699, 96011192 and 4611686018436220205
+- Found by: the campaign, and a tester (a model) on real processes
+- Test: `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart` in `internal/node`, and those seeds in `TestTrialsThatOnceBrokeAPromise`
 
-In both, a crew acknowledges an order and the post lists that. Then the tablet's disk dies for good, and every node loses power. The post asks again, and lists the order as only received. It says less than the truth, never more.
+A crew acknowledges an order and the post lists that. Then the tablet's disk dies for good, and it restarts, and the post restarts or is replaced. The post asks again, and lists the order as only received.
 
-Seed 96011192 has the same faults and the same verdict. It is in the test, and has not been traced.
+The post kept its lists only in memory. Excusing every node that restarts on a dead disk was tried, and a second reader refused it: the post had these acknowledgements, so a better system could keep them.
 
-The post keeps its lists only in memory. To pass, it would have to save them, by each order's likeness, and hand them to any spare that takes over. That is not built.
-
-Excusing every node that restarts on a dead disk was tried, and a second reader refused it: the post had these acknowledgements, so a better system could keep them.
+The post and its neighbours now save them, and hand them to every later post. That costs each of those a sync a second while acknowledgements come in, and delays a confirmation by up to a second. See [the design](../saving-acknowledgements.md).

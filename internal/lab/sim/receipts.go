@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -21,6 +22,8 @@ var listedAs = [...]record.ReceiptStep{
 // acknowledger is the crew that looks at a node's orders, and acknowledges half of those that it sees.
 type acknowledger struct {
 	readAt map[packet.Origin]time.Duration
+	// copyReadAt is the same for orders that another term may log too.
+	copyReadAt map[orderCopy]time.Duration
 	// passed is the last number that the node could deliver while its reader was frozen, or stood at a gap.
 	passed uint64
 	// readyIn is the last number that it could deliver in each term which its reader had left for a later one.
@@ -31,6 +34,11 @@ type acknowledger struct {
 	listed map[packet.Origin]rollcall.State
 	// acknowledged has the orders by how their bodies begin.
 	acknowledged map[string]*acknowledgement
+}
+
+type orderCopy struct {
+	name      ledger.Name
+	beginning string
 }
 
 type acknowledgement struct {
@@ -60,17 +68,18 @@ func (a *acknowledger) noteRead(h *host, u *ledger.Update) {
 		return
 	}
 	if a.readAt == nil {
-		a.readAt = map[packet.Origin]time.Duration{}
+		a.readAt, a.copyReadAt = map[packet.Origin]time.Duration{}, map[orderCopy]time.Duration{}
 	}
 	if _, again := a.readAt[u.FirstPlace()]; !again {
-		a.readAt[u.FirstPlace()] = h.now
+		same := orderCopy{u.Name, beginningOf(u)}
+		a.readAt[u.FirstPlace()], a.copyReadAt[same] = h.now, cmp.Or(a.copyReadAt[same], h.now)
 		a.noteRetry(h, u)
 	}
 	if a.unseen == nil {
 		a.lookAt = h.now + acknowledgeGap
 	}
 	if u.Label.Sender == "" {
-		a.unseen = &ledger.Update{Cursor: u.Cursor, Origin: u.Origin, Body: []byte(beginningOf(u))}
+		a.unseen = &ledger.Update{Cursor: u.Cursor, Name: u.Name, Origin: u.Origin, Body: []byte(beginningOf(u))}
 	}
 }
 
@@ -123,7 +132,7 @@ func (s *Sim) eachListing(post *host, visit func(tablet *host, order *ledger.Upd
 	if !post.running() {
 		return
 	}
-	for _, roll := range post.node.RollCall().Newest() {
+	for _, roll := range post.node.RollCall().Newest(post.clock()) {
 		for i, tablet := range roll.Tablets {
 			visit(s.hosts[tablet.ID], &roll.Update, roll.States[i])
 		}
@@ -155,7 +164,7 @@ func (s *Sim) noteListing(h *host, order *ledger.Update, state rollcall.State) {
 
 func (s *Sim) noteHad(h *host, order *ledger.Update) {
 	name := order.FirstPlace()
-	if at, read := h.acknowledger.readAt[name]; read {
+	if at := cmp.Or(h.acknowledger.readAt[name], h.acknowledger.copyReadAt[orderCopy{order.Name, beginningOf(order)}]); at > 0 {
 		h.recordReceipt(at, record.OrderHad, name, false)
 	} else if h.acknowledger.passed >= min(name.Seq, order.Cursor.Seq) || h.acknowledger.readyIn[order.Cursor.Term] >= order.Cursor.Seq {
 		h.recordReceipt(s.now, record.OrderHad, name, false)
@@ -175,7 +184,7 @@ func (s *Sim) noteFinalListings() {
 // awaitsReceipts reports that the post's lists lag behind some running node.
 func (s *Sim) awaitsReceipts() (awaits bool) {
 	s.eachListing(s.publisher.post, func(h *host, order *ledger.Update, state rollcall.State) {
-		awaits = awaits || h.running() && state < max(h.node.RollCall().State(order.FirstPlace()), rollcall.Received)
+		awaits = awaits || h.running() && state < max(h.node.RollCall().State(order.Name), rollcall.Received)
 	})
 	return awaits
 }

@@ -31,7 +31,7 @@ func TestAReceiptThatDiesWithARelayIsSentAgain(t *testing.T) {
 		Options{StandIn: true, UrgentEvery: 5})
 	runUntil(t, run, 9)
 	boat := run.hosts[5]
-	for _, roll := range run.hosts[0].node.RollCall().Newest() {
+	for _, roll := range run.hosts[0].node.RollCall().Newest(0) {
 		boat.acknowledge(&roll.Update)
 	}
 	boat.stir()
@@ -48,7 +48,7 @@ func TestThePostAsksAboutAnOldOrderWhenSomebodyDoes(t *testing.T) {
 		runUntil(t, run, float64(20+3*i))
 		post := run.hosts[0]
 		first, _ := post.node.Ledger().ReadPastNumber(&ledger.Progress{OnlyUrgent: true}, 0, ledger.Cursor{}, 1)
-		if roll, err := post.node.RollCall().Ask(post.clock(), first[0].Cursor); err != nil || roll.States[4] != want {
+		if roll, err := post.node.RollCall().Ask(post.clock(), new(ledger.OrderSearch), first[0].Cursor); err != nil || roll.States[4] != want {
 			t.Errorf("asked %d times before, the post has %v, %v", i, roll.States, err)
 		}
 		post.stir()
@@ -72,18 +72,18 @@ func TestATabletAnswersForOrdersThatItShedAndForgotInAPowerCut(t *testing.T) {
 		events: [{at: 9s, do: power_loss, nodes: [0, 4]}, {at: 10s, do: restart, nodes: [0, 4]}]`, options)
 	run.hosts[4].acknowledger = acknowledger{unseen: new(ledger.Update), lookAt: time.Hour} // an acknowledgement would save the book
 	runUntil(t, run, 8.9)
-	orders := run.hosts[0].node.RollCall().Newest()
+	orders := run.hosts[0].node.RollCall().Newest(0)
 	runUntil(t, run, 10.01)
 	tablet := run.hosts[4].node
 	if !slices.ContainsFunc(orders, func(roll rollcall.Roll) bool {
 		_, held := tablet.Ledger().OrderAt(roll.Cursor.Seq)
-		return !held && tablet.RollCall().State(roll.FirstPlace()) == rollcall.Missing
+		return !held && tablet.RollCall().State(roll.Name) == rollcall.Missing
 	}) {
 		t.Fatalf("the tablet has lost none of %d orders", len(orders))
 	}
 	keepsPromises(t, run, 250)
 	for _, roll := range orders {
-		if tablet.RollCall().State(roll.FirstPlace()) == rollcall.Missing {
+		if tablet.RollCall().State(roll.Name) == rollcall.Missing {
 			t.Errorf("the tablet does not answer for order %d", roll.Cursor.Seq)
 		}
 	}
@@ -106,7 +106,7 @@ func TestALongOrderThatIsAcknowledgedAfterAPowerCutCountsForItsRetryToo(t *testi
 	runUntil(t, run, 18)
 	run.RetryOld()
 	keepsPromises(t, run, 2)
-	if rolls := run.hosts[3].node.RollCall().Newest(); !slices.ContainsFunc(rolls, func(r rollcall.Roll) bool { return r.FirstPlace().Term != order.Cursor.Term }) {
+	if rolls := run.hosts[3].node.RollCall().Newest(0); !slices.ContainsFunc(rolls, func(r rollcall.Roll) bool { return r.FirstPlace().Term != order.Cursor.Term }) {
 		t.Error("the order was not logged again")
 	}
 }
@@ -116,7 +116,7 @@ func TestARunningTabletSavesItsDeletedAcknowledgementsAgain(t *testing.T) {
 	run := start(t, `nodes: 4, links: [[0,1,400], [0,2,400], [1,2,400], [2,3,400]], duration: 30s, load: [{pps: 1}, {at: 3s, pps: 0}],
 		events: [{at: 27s, do: power_loss, nodes: [3]}, {at: 28s, do: restart, nodes: [3]}]`, Options{UrgentEvery: 1})
 	runUntil(t, run, 15)
-	tablet, order := run.hosts[3], run.hosts[0].node.RollCall().Newest()[0].Update
+	tablet, order := run.hosts[3], run.hosts[0].node.RollCall().Newest(0)[0].Update
 	tablet.acknowledge(&order)
 	tablet.stir()
 	runUntil(t, run, 16)
@@ -124,7 +124,7 @@ func TestARunningTabletSavesItsDeletedAcknowledgementsAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	runUntil(t, run, 29)
-	if tablet.node.RollCall().State(order.FirstPlace()) != rollcall.Acknowledged {
+	if tablet.node.RollCall().State(order.Name) != rollcall.Acknowledged {
 		t.Error("the acknowledgement is lost")
 	}
 }
@@ -136,7 +136,7 @@ func TestAcknowledgementsOutliveTheLossOfEachFileInTurnWhileTheTabletIsOff(t *te
 			events: [{at: 6s, do: power_loss, nodes: [3]}, {at: 7500ms, do: restart, nodes: [3]}, {at: 8500ms, do: power_loss, nodes: [3]},
 			{at: 9500ms, do: restart, nodes: [3]}, {at: 10500ms, do: power_loss, nodes: [3]}, {at: 11500ms, do: restart, nodes: [3]}]`, Options{UrgentEvery: 1})
 		runUntil(t, run, 5)
-		tablet, order := run.hosts[3], run.hosts[0].node.RollCall().Newest()[0].Update
+		tablet, order := run.hosts[3], run.hosts[0].node.RollCall().Newest(0)[0].Update
 		tablet.acknowledge(&order)
 		tablet.stir()
 		for i, file := range []string{firstBook, secondBook, firstBook} {
@@ -145,7 +145,7 @@ func TestAcknowledgementsOutliveTheLossOfEachFileInTurnWhileTheTabletIsOff(t *te
 				t.Fatal(err)
 			}
 			runUntil(t, run, float64(8+2*i))
-			if tablet.node.RollCall().State(order.FirstPlace()) != rollcall.Acknowledged {
+			if tablet.node.RollCall().State(order.Name) != rollcall.Acknowledged {
 				t.Fatalf("the acknowledgement is lost when %s is cut to %v of its length", file, share)
 			}
 		}

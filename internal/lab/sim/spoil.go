@@ -8,6 +8,7 @@ import (
 
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/lab/record"
+	"tidecast/internal/protocol/rollcall"
 	"tidecast/internal/protocol/store"
 )
 
@@ -35,14 +36,16 @@ func (s *Sim) FailOpens(node int, fault func() error) { s.hosts[node].disk.openF
 
 // CutFile leaves one of a node's files that share of its length, or with 0 deletes it. place, from 0 up to 1, picks among
 // the segments, and from 1 up to 2 among the other files. -1 is the newest segment, -2 the one before, and so on.
-// Any file but a segment takes the list of runs with it. The two files of orders count as one: odd nodes lose the second.
+// Any file but a segment takes the lists of runs, fates and sheets with it. The two files of orders count as one: odd nodes lose the second.
 func (s *Sim) CutFile(node int, place, share float64) (err error) {
 	h := s.hosts[node]
 	defer h.disk.suspendFaults()()
 	files := h.disk.files
 	names, _ := files.List() // that never fails
-	// Reports' receipts, which are empty, and the list of runs would draw half of the faults away from the reports.
-	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "receipt-") || strings.HasPrefix(name, "run-") })
+	// Reports' receipts, which are empty, and the lists of runs, fates and sheets would draw half of the faults away from the reports.
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, "receipt-") || strings.HasPrefix(name, "run-") || name == rollcall.ShelfName
+	})
 	hasBothBooks := slices.Contains(names, firstBook) && slices.Contains(names, secondBook)
 	names = slices.DeleteFunc(names, func(name string) bool { return hasBothBooks && name == secondBook })
 	if names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") != (place < 1) }); len(names) == 0 {
@@ -65,7 +68,9 @@ func (s *Sim) CutFile(node int, place, share float64) (err error) {
 	h.noteReportCut(name, share)
 	h.damage(func() {
 		if err = shorten(files, name, share); place >= 1 {
-			_ = shorten(files, "run-order", share) // an earlier fault may have deleted it
+			for _, list := range []string{"run-order", "run-fates", rollcall.ShelfName} {
+				_ = shorten(files, list, share) // an earlier fault may have deleted it
+			}
 		}
 	})
 	return err

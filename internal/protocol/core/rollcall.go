@@ -1,8 +1,6 @@
 package core
 
 import (
-	"cmp"
-
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/rollcall"
 )
@@ -12,8 +10,9 @@ func (n *Node) RollCall() *rollcall.RollCall { return n.parties[rollCallParty].(
 
 func (n *Node) newRollCall(config Config) *rollcall.RollCall {
 	return rollcall.New(rollcall.Config{
-		Identity: config.Ledger.Identity, FS: config.Ledger.FS, Disk: cmp.Or(config.OrderDisk, config.Ledger.Disk), Verify: config.Ledger.Verify,
+		Identity: config.Ledger.Identity, FS: config.Ledger.FS, Disk: config.Ledger.Disk, BookDisk: config.OrderDisk, Verify: config.Ledger.Verify,
 		Stream: n.ledger, Uphill: n.wayToPost, Outbox: outbox{n, rollCallParty},
-		Roster: func() []site.Member { return n.ledger.Keys().Members(n.ledger.Keys().Roster...) },
+		Roster:   func() []site.Member { return n.ledger.Keys().Members(n.ledger.Keys().Roster...) },
+		Unlisted: func() []site.ID { keys := n.ledger.Keys(); return keys.Roster[len(keys.Roster)-keys.Unlisted():] },
 	})
 }

@@ -2,41 +2,35 @@ package ledger
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
+	"crypto/ed25519"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/reading"
 )
 
 // These are for the roll call, which finds out who has an urgent update.
 
-// Order is an accepted urgent update. One that is long, or partly missing, has no Body or Label.
+// Order is an accepted urgent update.
 type Order struct {
 	Update
 	// A node that holds the packets From up to To can read it.
 	From, To uint64
-	// Likeness is zero where the order has no Body.
-	Likeness Likeness
 }
 
-// Likeness is the same for an update and its retry. Each side of a split may log one of those, at a first place of its own.
-type Likeness [8]byte
-
-func likenessOf(r packet.Record) Likeness {
-	sum := sha256.New()
-	sum.Write(binary.BigEndian.AppendUint64(r.Publisher[:], r.Counter))
-	sum.Write(r.Body)
-	return Likeness(sum.Sum(nil))
+// TermID is the term that the node follows, or zero.
+func (l *Ledger) TermID() (id TermID) {
+	if l.term != nil {
+		id = l.term.Term
+	}
+	return id
 }
 
-// LikenessAt reads all of an accepted update, however long. It is zero if the node cannot.
-func (l *Ledger) LikenessAt(at Cursor) (likeness Likeness) {
-	l.readAt(at.Seq, func(p packet.Packet, record packet.Record) {
-		if p.Term == at.Term {
-			likeness = likenessOf(record)
-		}
-	})
-	return likeness
+// HonestKey is the key of a term's post. It is nil if that is unknown or revoked.
+func (l *Ledger) HonestKey(term TermID) ed25519.PublicKey {
+	if l.keys.Ended(term) {
+		return nil
+	}
+	return l.keys.PostKey(term)
 }
 
 // FirstPlace names an update for good, also after it is recovered under another number.
@@ -46,7 +40,7 @@ func (u *Update) FirstPlace() packet.Origin {
 }
 
 // OnUrgent has note hear of each urgent update that is read here.
-func (l *Ledger) OnUrgent(note func(Update, Likeness)) { l.noteUrgent = note }
+func (l *Ledger) OnUrgent(note func(Update)) { l.noteUrgent = note }
 
 // Holds reports that those packets are accepted, and that the node has them all.
 func (l *Ledger) Holds(from, to uint64) bool {
@@ -63,91 +57,107 @@ func (l *Ledger) Holds(from, to uint64) bool {
 	return true
 }
 
-// regainAtOnce is how many packets of one order Regain has fetched at a time.
-const regainAtOnce = 8
-
-// Regain is Holds for orders in packets that the node has shed. It has just those fetched which they need, and
-// must be repeated while it says that some are coming.
-func (l *Ledger) Regain(from, to uint64) (held, coming bool) {
-	if l.term == nil || from >= min(to, l.log.Trimmed()) || to > l.reading.Packets {
-		return false, false
-	}
-	g := l.history.glances
-	lacking, held := l.lackOfOrdersIn(to - 1)
-	if held || g.Has(lacking) {
-		return held, false
-	}
-	g.Seek(lacking)
-	for n := max(from, lacking-min(lacking, regainAtOnce-1)); n < lacking && lacking < to-1; n++ {
-		if !g.Has(n) {
-			g.Seek(n)
-		}
-	}
-	first, end := g.Absent(lacking)
-	return false, first == end
+// HasPassed reports that the node has shed the packet from which update seq can be read, or that a reader of urgent updates is beyond it.
+func (l *Ledger) HasPassed(seq, from uint64) bool {
+	return seq <= l.urgentReadTo || from < min(l.log.Trimmed(), l.reading.Packets)
 }
 
-// lackOfOrdersIn is the next packet that the orders which end in packet n need, unless they are whole.
-func (l *Ledger) lackOfOrdersIn(n uint64) (lacking uint64, whole bool) {
-	lacking = n
-	source := func(at uint64) []byte {
-		raw := l.history.glances.Packet(at, nil)
-		if raw == nil && lacking == n {
-			lacking = at
-		}
-		return raw
-	}
-	p, err := packet.Parse(source(n))
-	if err != nil {
-		return n, false
-	}
-	for _, end := range p.Ends() {
-		if !end.Urgent {
-			continue
-		}
-		if _, _, whole := l.reading.Bodies.Update(source, n, p, end); !whole {
-			return lacking, false
-		}
-	}
-	return 0, true
+// OrderSearch is what FindOrder keeps between its calls. The zero value is ready.
+type OrderSearch struct {
+	// Name, if it is known, also finds a copy that was logged on another branch.
+	Name   Name
+	epoch  uint64
+	urgent *reading.Urgent
+	walk   reading.Walk
+	after  uint64
 }
 
-// OrdersIn lists those that end in accepted packet n. No other ends from packet quiet on, which is 0 where the node cannot tell.
-func (l *Ledger) OrdersIn(n uint64) (orders []Order, quiet uint64) {
+// searchedAtOnce is how many urgent updates one call of FindOrder reads, in search of one that has left its place.
+const searchedAtOnce = 512
+
+// FindOrder reads the urgent update that is at a place, or was first accepted there, and has its packets fetched if need be.
+// It must be called several times a second until it has ended. If there is no such order, the update is not Urgent.
+func (l *Ledger) FindOrder(s *OrderSearch, at Cursor) (order Update, ended bool) {
+	if l.term == nil || at.Seq == 0 || at.Site != l.me.Site {
+		return Update{}, true
+	}
+	hasLeft, limit := l.HasLeft(at), searchedAtOnce
+	if !hasLeft {
+		if u, known := l.UpdateAt(at.Seq); known {
+			return u, true
+		}
+		limit = 1
+	}
+	if s.urgent == nil || s.epoch != l.Epoch() {
+		s.epoch, s.urgent, s.after = l.Epoch(), reading.NewUrgent(l.history.glances, l.term), l.lastBefore(at)
+	}
+	s.urgent.Extend(l.history.urgent.Packets(), l.history.urgent.Newest)
+	s.urgent.Begin(&s.walk, s.after, nil)
+	s.walk.Seq = max(s.walk.Seq, s.walk.Unskipped)
+	resume, _ := s.urgent.Read(&s.walk, limit, func(p packet.Packet, seq uint64, record packet.Record) {
+		u := updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record)
+		if s.after = seq; u.Cursor == at || hasLeft && (u.Origin == at || u.Name == s.Name) {
+			order = u
+		}
+	})
+	s.after = max(s.after, resume)
+	return order, order.Urgent || !s.walk.Waits() || !hasLeft && s.after >= at.Seq
+}
+
+// lastBefore is an update that comes before the one of that place, wherever that is now. A branch is recovered by a term that has beaten it.
+func (l *Ledger) lastBefore(at Cursor) (seq uint64) {
+	if !l.HasLeft(at) {
+		return at.Seq - 1
+	}
+	for term := range l.term.Line {
+		if term.Term.After(at.Term) {
+			seq = term.Before
+		}
+	}
+	return seq
+}
+
+// OrdersIn lists those that end in accepted packet n, if the node can read that packet and them. No other ends from packet quiet on.
+func (l *Ledger) OrdersIn(n uint64) (orders []Order, quiet uint64, read bool) {
 	if l.term == nil || n >= l.history.urgent.Packets() {
-		return nil, 0
+		return nil, 0, false
 	}
 	p, err := packet.Parse(l.history.glances.Packet(n, nil))
 	if err != nil {
-		return nil, 0
+		quiet, read = l.lostFrom(n)
+		return nil, quiet, read
 	}
 	for seq, end := range p.Ends() {
-		if !end.Urgent {
+		if !end.Urgent || end.Echo {
 			continue
-		}
-		record, whole := l.history.urgent.Glimpse(n, p, end)
-		var likeness Likeness
-		if whole {
-			likeness = likenessOf(record)
-		} else {
-			record = end.Record
 		}
 		first := n
 		if end.Continued {
 			first -= min(n, p.Back)
 		}
-		orders = append(orders, Order{updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record), packet.BlockStart(first), n + 1, likeness})
+		record, lacking, whole := l.reading.Bodies.Update(func(n uint64) []byte { return l.history.glances.Packet(n, nil) }, n, p, end)
+		if whole {
+			orders = append(orders, Order{updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record), packet.BlockStart(first), n + 1})
+		} else if _, lost := l.lostFrom(lacking); !lost {
+			return nil, 0, false
+		}
 	}
 	if !p.HasSkip() {
-		return orders, 0
+		return orders, 0, true
 	}
-	return orders, n - min(n, p.Skip)
+	return orders, n - min(n, p.Skip), true
+}
+
+// lostFrom is the start of the hole that packet n is in, if that will never be mended.
+func (l *Ledger) lostFrom(n uint64) (from uint64, lost bool) {
+	from, to := l.history.glances.Absent(n)
+	return from, from < to && l.history.glances.Lost(from, to)
 }
 
 // OrderAt is update seq, if that is urgent and the node holds its end.
 func (l *Ledger) OrderAt(seq uint64) (_ Order, found bool) {
 	if l.term != nil && seq > 0 {
-		orders, _ := l.OrdersIn(l.history.urgent.Place(seq))
+		orders, _, _ := l.OrdersIn(l.history.urgent.Place(seq))
 		for _, order := range orders {
 			if order.Cursor.Seq == seq {
 				return order, true

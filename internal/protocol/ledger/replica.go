@@ -56,7 +56,8 @@ type replica struct {
 	debts  *debts.Book
 	docket *withheld.Docket
 	// noteUrgent, unless nil, hears of each urgent update that is read.
-	noteUrgent func(Update, Likeness)
+	noteUrgent   func(Update)
+	urgentReadTo uint64 // the furthest cursor of any reader of urgent updates
 
 	neighbours []*neighbour
 	byPort     [control.MaxPorts]*neighbour

@@ -150,7 +150,7 @@ func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) (u U
 func (l *replica) describe(u *Update, term TermID, seq uint64, record *packet.Record) {
 	u.Cursor = Cursor{Site: l.me.Site, Term: term, Seq: seq}
 	if u.fill(record); u.Urgent && l.noteUrgent != nil {
-		l.noteUrgent(*u, likenessOf(*record))
+		l.noteUrgent(*u)
 	}
 }
 
@@ -181,16 +181,6 @@ func (u *Update) fill(record *packet.Record) {
 	} else if record.Body != nil {
 		u.Name = record.Name(place)
 	}
-}
-
-// NameAt reads all of an accepted update, however long. It is zero if the node cannot.
-func (l *Ledger) NameAt(at Cursor) (name Name) {
-	l.readAt(at.Seq, func(p packet.Packet, record packet.Record) {
-		if p.Term == at.Term {
-			name = updateAt(at, record).Name
-		}
-	})
-	return name
 }
 
 // DeliveredPackets is how far the stream can be read here, and whether no gap lies behind that. What

@@ -12,6 +12,7 @@ import (
 // startReading gives readers the history of the term that the node has just entered.
 func (l *replica) startReading() {
 	h := &l.history
+	l.urgentReadTo = 0
 	h.glances = glance.New(l.term.ID(), historyHost{l}, h.backlog, h.fetcher)
 	l.reading, h.urgent = reading.New(h.backlog), reading.NewUrgent(h.glances, l.term)
 }
@@ -39,6 +40,7 @@ func (l *replica) Quiet() (from, to uint64) {
 // readUrgent is readAll for a reader of only the urgent updates.
 func (l *replica) readUrgent(progress *Progress, seq uint64, limit int, into []Update) ([]Update, error) {
 	u, walk, had := l.history.urgent, &progress.walk, len(into)
+	l.urgentReadTo = max(l.urgentReadTo, seq)
 	if u.Begin(walk, seq, progress.TurnIsOver); limit == 0 {
 		return into, nil
 	}

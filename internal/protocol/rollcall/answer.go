@@ -1,7 +1,8 @@
 package rollcall
 
 import (
-	"bytes"
+	"cmp"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -13,28 +14,40 @@ const (
 	firstLook, lastLook = 100 * time.Millisecond, 2 * time.Second
 	// A receipt is sent again after firstPatience, which allows for 100 hops each way, and then backs off to lastPatience.
 	firstPatience, lastPatience = 10 * time.Second, 20 * time.Second
-	// mostRegained is how many shed orders are fetched at a time, which leaves room for new ones.
+	// mostRegained is how many orders are fetched again at a time, which leaves room for new ones.
 	mostRegained = 4
+	// mostUnasked is how many acknowledgements of orders that are not in the call go in one receipt.
+	mostUnasked = 24
+	// mostAwaited is how many unconfirmed receipts a node remembers.
+	mostAwaited = 32
 )
 
-// answerer tells the post what that has asked and has yet to confirm.
+// answerer tells the post what that has yet to confirm: the answers to its call, and every acknowledgement.
 type answerer struct {
 	*Config
-	book *book
-	call call
-	key  []byte
-	told map[uint64]State // by question, as confirmed
+	book     *book
+	shelf    *shelf
+	call     call
+	key      []byte
+	told     map[uint64]State               // by question, as confirmed
+	searches map[uint64]*ledger.OrderSearch // likewise, of those that are being fetched
+	handover handover
 
-	// sent is the answers in the last receipt, which awaited confirms.
-	sent    []byte
-	awaited proof
+	// sent is the answers in the last receipt. The post may yet confirm earlier ones too.
+	sent    []answer
+	awaited []sentReceipt
 
 	due, lookGap, retryAt time.Duration
 }
 
+type sentReceipt struct {
+	answers []answer
+	proof   proof
+}
+
 func (a *answerer) follow(now time.Duration, c call) {
 	if a.key == nil {
-		a.key = a.sharedKey(c.LinkKey)
+		a.key, a.handover.due = a.sharedKey(c.LinkKey), now
 	}
 	told := make(map[uint64]State, len(c.questions))
 	for _, q := range c.questions {
@@ -47,46 +60,48 @@ func (a *answerer) follow(now time.Duration, c call) {
 func (a *answerer) stir(now time.Duration) { a.due, a.lookGap = now, firstLook }
 
 // news is the answers that the post lacks. complete says that the node has every order in the call.
-func (a *answerer) news() (answers []byte, complete bool) {
+func (a *answerer) news() (answers []answer, complete bool) {
 	complete = true
-	// The book may have lost an order in a crash, after the log had shed it.
-	regaining := 0
-	regained := func(q question) bool {
-		if regaining == mostRegained {
-			return false
-		}
-		held, coming := a.Stream.Regain(q.from, q.to)
-		if coming {
-			regaining++
-		}
-		return held
-	}
-	for _, q := range a.call.questions {
+	searches := map[uint64]*ledger.OrderSearch{}
+	for _, q := range slices.Backward(a.call.questions) {
 		state := max(a.book.state(q.name), a.told[q.number])
-		if state == Missing && (a.Stream.Holds(q.from, q.to) || regained(q)) {
-			a.book.receive(q.name, q.name, a.likenessOf(q))
-			state = max(a.book.state(q.name), Received) // a full book may not keep an old order
+		if state == Missing && a.has(q, searches) {
+			state = a.book.state(q.name)
 		}
 		if complete = complete && state != Missing; state > a.told[q.number] {
-			answers = appendAnswer(answers, q.number, state)
+			answers = append(answers, answer{q.number, q.name, state})
+		}
+	}
+	a.searches = searches
+	most := len(answers) + mostUnasked
+	for _, e := range a.book.entries {
+		if a.key != nil && len(answers) < most && a.book.isOwed(e) && !slices.ContainsFunc(answers, func(one answer) bool { return one.name == e.Name }) {
+			answers = append(answers, answer{0, e.Name, Acknowledged})
 		}
 	}
 	return answers, complete
 }
 
-func (a *answerer) likenessOf(q question) ledger.Likeness {
-	orders, _ := a.Stream.OrdersIn(q.to - 1)
-	for _, order := range orders {
-		if order.FirstPlace() == q.name {
-			return order.Likeness
-		}
+// has enters an order in the book if the node holds it. The book may have lost one that no reader will ask for again, so that is fetched.
+func (a *answerer) has(q question, searches map[uint64]*ledger.OrderSearch) bool {
+	at := a.Stream.Complete(ledger.Cursor{Seq: q.seq})
+	if a.Stream.Holds(q.from, q.to) {
+		return a.book.note(entry{Name: q.name, Place: placeOf(at), State: Received})
 	}
-	return ledger.Likeness{}
+	if len(searches) == mostRegained || !a.Stream.HasPassed(q.seq, q.from) {
+		return false
+	}
+	search := cmp.Or(a.searches[q.number], new(ledger.OrderSearch))
+	u, ended := a.Stream.FindOrder(search, at)
+	if !ended {
+		searches[q.number] = search
+	}
+	return u.Urgent && a.book.note(entryOf(u))
 }
 
 func (a *answerer) answer(now time.Duration, via *relay) {
 	answers, complete := a.news()
-	unsent := len(answers) > 0 && (now >= a.retryAt || !bytes.Equal(answers, a.sent))
+	unsent := len(answers) > 0 && (now >= a.retryAt || a.hasUnsent(answers))
 	if unsent && via.hasWay() {
 		a.send(now, via, answers)
 		unsent = false
@@ -101,25 +116,45 @@ func (a *answerer) answer(now time.Duration, via *relay) {
 	}
 }
 
-func (a *answerer) send(now time.Duration, via *relay, answers []byte) {
-	if a.retryAt = now + firstPatience; bytes.Equal(answers, a.sent) {
+func (a *answerer) hasUnsent(answers []answer) bool {
+	return slices.ContainsFunc(answers, func(one answer) bool { return !slices.Contains(a.sent, one) })
+}
+
+func (a *answerer) send(now time.Duration, via *relay, answers []answer) {
+	if a.retryAt = now + firstPatience; !a.hasUnsent(answers) {
 		a.retryAt = now + lastPatience
 	}
-	r := receipt{tablet: a.Identity.ID, answers: answers}
-	if r.tablet >= a.call.Known {
+	a.sent = answers
+	var r receipt
+	for _, one := range answers {
+		r.answers = appendAnswer(r.answers, one)
+	}
+	a.awaited = append(a.awaited[max(len(a.awaited)+1-mostAwaited, 0):], sentReceipt{answers, a.dispatch(now, via, r)})
+}
+
+// dispatch returns the proof that will confirm a receipt.
+func (a *answerer) dispatch(now time.Duration, via *relay, r receipt) proof {
+	if r.tablet = a.Identity.ID; r.tablet >= a.call.Known {
 		r.certificate = a.Identity.Certificate
 	}
-	r, a.awaited = a.sealReceipt(a.key, r)
-	a.sent = answers
+	r, p := a.sealReceipt(a.key, r)
 	via.enqueue(now, ownPort, r)
+	return p
 }
 
 func (a *answerer) confirmed(now time.Duration, p proof) {
-	if a.sent == nil || p != a.awaited {
+	a.handover.confirmed(now, p, a.call.Epoch)
+	at := slices.IndexFunc(a.awaited, func(r sentReceipt) bool { return r.proof == p })
+	if at < 0 {
 		return
 	}
-	for number, state := range readAnswers(a.sent) {
-		a.told[number] = state
+	for _, one := range a.awaited[at].answers {
+		if a.told[one.number] = max(a.told[one.number], one.state); one.state == Acknowledged {
+			a.book.noteConfirmed(one.name)
+		}
 	}
-	a.sent, a.due = nil, now
+	a.awaited, a.due = a.awaited[at+1:], now
+	if len(a.awaited) == 0 {
+		a.sent = nil
+	}
 }

@@ -4,47 +4,47 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
 )
 
 const (
-	bookFormat = 2
-	// A book has the newest mostKept orders that are acknowledged, and as many that are only received.
+	bookFormat = 3
+	// A book has every acknowledgement that it owes the post, the latest mostKept others, and as many orders that are only received.
 	mostKept = 512
-	// saveGap is the least time between writes for orders that are only received.
-	saveGap = 10 * time.Second
+	// saveGap is the least time between writes for orders that are only received. It is soleGap if the log does not have them.
+	saveGap, soleGap = 10 * time.Second, time.Second
 	// checkGap is how often the files are read back.
 	checkGap = 10 * time.Second
 	// A book that could not all be read is tried again. The gap grows, since a bad disk may be slow to fail.
 	readGapStep, mostReadGap = 250 * time.Millisecond, time.Minute
 )
 
-// bookNames are two values that each have the whole book, since no other disk has this node's acknowledgements.
+// bookNames are two values that each have the whole book, since at first no other disk has this node's acknowledgements.
 var bookNames = [2]string{"orders", "orders-copy"}
 
 // IsMembersOwn reports that a file speaks for the member that saved it.
 func IsMembersOwn(name string) bool { return strings.HasPrefix(name, bookNames[0]) }
 
-// Why an order cannot be acknowledged or asked about.
-var (
-	ErrNoSuchOrder = errors.New("this node has no urgent update with that number")
-	ErrUnsaved     = errors.New("the acknowledgement could not be saved")
-)
-
-// entry is an order that the node has had. Name is its first place, and Place where it was last read.
+// entry is an order that the node has had at some Place. One that has had several places has an entry for each, and those share the rest.
 type entry struct {
-	Name, Place packet.Origin
-	Likeness    ledger.Likeness
-	State       State
+	Name ledger.Name
+	// First is where it was first accepted. It is zero if the node has only been told that it holds the order.
+	First, Place packet.Origin
+	State        State
+	// ConfirmedIn is the term whose post has saved the acknowledgement.
+	ConfirmedIn packet.Term
+}
+
+func entryOf(u ledger.Update) entry {
+	return entry{Name: u.Name, First: u.FirstPlace(), Place: placeOf(u.Cursor), State: Received}
 }
 
 func placeOf(at ledger.Cursor) packet.Origin { return packet.Origin{Term: at.Term, Seq: at.Seq} }
@@ -52,12 +52,13 @@ func placeOf(at ledger.Cursor) packet.Origin { return packet.Origin{Term: at.Ter
 // book outlasts the orders' packets, which a tablet may shed or may have held only in memory.
 type book struct {
 	*Config
-	values  [2]*store.Value // nil while the disk will not open them
-	entries []entry         // by name
-	saving  []entry         // acknowledgements that count once they are synced
-	unsaved bool
-	saveAt  time.Duration
-	checkAt time.Duration
+	values          [2]*store.Value // nil while the disk will not open them
+	entries         []entry         // in the order in which they were received, or else acknowledged
+	saving          []entry         // acknowledgements that count once they are synced
+	trimmedTo       int             // entries
+	unsaved         bool
+	savedAt, saveAt time.Duration
+	checkAt         time.Duration
 
 	allRead         bool
 	readAt, readGap time.Duration
@@ -70,7 +71,7 @@ func (b *book) open() (err error) {
 	for i, name := range bookNames {
 		if b.values[i] == nil {
 			var unopened error
-			if b.values[i], newest[i], unopened = store.OpenValue(b.FS, b.Disk, name); b.values[i] == nil {
+			if b.values[i], newest[i], unopened = store.OpenValue(b.FS, cmp.Or(b.BookDisk, b.Disk), name); b.values[i] == nil {
 				allRead, err = false, unopened
 				continue
 			}
@@ -87,68 +88,89 @@ func (b *book) open() (err error) {
 }
 
 func (b *book) takeIn(saved []byte) {
-	if len(saved) == 0 || saved[0] != bookFormat {
-		return
+	var entries []entry
+	if rest, found := bytes.CutPrefix(saved, []byte{bookFormat}); found {
+		entries = decodeAll[entry](rest)
+	} else if rest, found := bytes.CutPrefix(saved, []byte{placedFormat}); found {
+		entries = upgradeEntries(rest)
 	}
-	entries := make([]entry, len(saved[1:])/binary.Size(entry{}))
-	_, _ = binary.Decode(saved[1:], binary.BigEndian, entries) // they fit
 	for _, e := range entries {
 		b.add(e)
 	}
 }
 
-func (b *book) isOpen() bool { return b.values[0] != nil && b.values[1] != nil }
-
-func (b *book) find(name packet.Origin) (at int, found bool) {
-	return slices.BinarySearchFunc(b.entries, name, func(e entry, name packet.Origin) int {
-		return cmp.Or(e.Name.Term.Compare(name.Term), cmp.Compare(e.Name.Seq, name.Seq))
-	})
+func decodeAll[T any](saved []byte) []T {
+	all := make([]T, len(saved)/binary.Size(new(T)))
+	_, _ = binary.Decode(saved, binary.BigEndian, all) // they fit
+	return all
 }
 
-func (b *book) state(name packet.Origin) State {
-	if at, found := b.find(name); found {
-		return b.entries[at].State
+func (b *book) isOpen() bool { return b.values[0] != nil && b.values[1] != nil }
+
+func (b *book) state(name ledger.Name) State {
+	for i := range slices.Backward(b.entries) {
+		if b.entries[i].Name == name {
+			return b.entries[i].State
+		}
 	}
 	return Missing
 }
 
+// isOwed reports that no honest post has saved an acknowledgement.
+func (b *book) isOwed(e entry) bool {
+	return e.State == Acknowledged && (e.ConfirmedIn.IsZero() || b.Stream.HonestKey(e.ConfirmedIn) == nil)
+}
+
+// add also knows an order by its places, since an earlier release's book has no true names for crews' reports.
 func (b *book) add(e entry) (changed bool) {
-	at, found := b.find(e.Name)
-	if !found {
-		b.entries = slices.Insert(b.entries, at, entry{})
+	isSame := func(old *entry) bool { return old.Name == e.Name || old.Place == e.Place || old.First == e.Place }
+	var places []entry
+	for i := range b.entries {
+		if old := &b.entries[i]; isSame(old) {
+			places = append(places, *old)
+			e.State, e.ConfirmedIn = max(e.State, old.State), cmp.Or(e.ConfirmedIn, old.ConfirmedIn)
+			if old.Place == e.Place {
+				e.First = cmp.Or(e.First, old.First)
+			}
+		}
 	}
-	old := b.entries[at]
-	if e.State, e.Likeness = max(e.State, old.State), cmp.Or(e.Likeness, old.Likeness); e == old {
+	if slices.Contains(places, e) {
 		return false
 	}
-	b.entries[at] = e
-	if b.shareAcknowledgement(e.Likeness); len(b.entries) > 2*mostKept {
-		left := map[State]int{}
-		for _, e := range b.entries {
-			left[e.State]++
+	b.entries = slices.DeleteFunc(b.entries, func(old entry) bool { return isSame(&old) })
+	for _, old := range places {
+		if old.Place != e.Place {
+			b.entries = append(b.entries, entry{e.Name, old.First, old.Place, e.State, e.ConfirmedIn})
 		}
-		b.entries = slices.DeleteFunc(b.entries, func(e entry) bool { left[e.State]--; return left[e.State] >= mostKept })
+	}
+	if b.entries = append(b.entries, e); len(b.entries) > b.trimmedTo+mostKept/2 {
+		b.trim()
 	}
 	return true
 }
 
-// shareAcknowledgement has it count for each place at which one order was logged.
-func (b *book) shareAcknowledgement(likeness ledger.Likeness) {
-	isAcknowledged := func(e entry) bool { return e.Likeness == likeness && e.State == Acknowledged }
-	if likeness == (ledger.Likeness{}) || !slices.ContainsFunc(b.entries, isAcknowledged) {
-		return
+func (b *book) trim() {
+	left := map[State]int{}
+	for _, e := range b.entries {
+		left[e.State]++
 	}
-	for i := range b.entries {
-		if b.entries[i].Likeness == likeness {
-			b.entries[i].State = Acknowledged
-		}
-	}
+	b.entries = slices.DeleteFunc(b.entries, func(e entry) bool { left[e.State]--; return left[e.State] >= mostKept && !b.isOwed(e) })
+	b.trimmedTo = len(b.entries)
 }
 
-func (b *book) receive(name, place packet.Origin, likeness ledger.Likeness) (changed bool) {
-	changed = b.add(entry{name, place, likeness, Received})
+// note is add for what need not be saved at once.
+func (b *book) note(e entry) (changed bool) {
+	changed = b.add(e)
 	b.unsaved = b.unsaved || changed
 	return changed
+}
+
+func (b *book) noteConfirmed(name ledger.Name) {
+	for i := range b.entries {
+		if e := &b.entries[i]; e.Name == name && b.isOwed(*e) {
+			e.ConfirmedIn, b.unsaved = b.Stream.TermID(), true
+		}
+	}
 }
 
 func (b *book) deadline() time.Duration {
@@ -188,80 +210,46 @@ func (b *book) wake(now time.Duration) (reread bool) {
 }
 
 func (b *book) save(now time.Duration, done store.Done) {
-	if b.unsaved, b.saveAt = false, now+saveGap; !b.isOpen() {
+	if b.unsaved, b.savedAt, b.saveAt = false, now, now+saveGap; !b.isOpen() {
 		if err := b.open(); err != nil {
 			done(now, err)
 			return
 		}
 	}
-	data, _ := binary.Append([]byte{bookFormat}, binary.BigEndian, slices.Concat(b.entries, b.saving)) // they have a fixed size
+	b.write(Received, func(now time.Duration, err error) {
+		if !vfs.IsFull(err) {
+			done(now, err)
+			return
+		}
+		b.unsaved = true
+		b.write(Acknowledged, done)
+	})
+}
+
+// write saves the entries that have got at least that far. On a full disk one of the two files will do.
+func (b *book) write(least State, done store.Done) {
+	entries := slices.DeleteFunc(slices.Concat(b.entries, b.saving), func(e entry) bool { return e.State < least })
+	data, _ := binary.Append([]byte{bookFormat}, binary.BigEndian, entries) // they have a fixed size
 	var results []error
 	for _, value := range b.values {
 		value.Set(data, func(now time.Duration, err error) {
-			if results = append(results, err); len(results) == len(b.values) {
-				done(now, cmp.Or(results...))
+			if results = append(results, err); len(results) < len(b.values) {
+				return
 			}
+			if err = cmp.Or(results...); least == Acknowledged && vfs.IsFull(err) && slices.Contains(results, nil) {
+				err = nil
+			}
+			done(now, err)
 		})
 	}
 }
 
-// orderAt has the name and likeness of an order that the node has had at that place.
+// orderAt is an order that the node has read at that place, or that was first accepted there.
 func (b *book) orderAt(at ledger.Cursor) (_ entry, found bool) {
-	if at.Site != b.Identity.Site {
-		return entry{}, false
-	}
-	if i := slices.IndexFunc(b.entries, func(e entry) bool { return e.Place == placeOf(at) || e.Name == placeOf(at) }); i >= 0 {
-		return b.entries[i], true
-	}
-	order, found := b.Stream.OrderAt(at.Seq)
-	return entry{Name: order.FirstPlace(), Likeness: order.Likeness}, found && order.Cursor == at && b.Stream.Holds(order.From, order.To)
-}
-
-// Acknowledge takes an order's cursor or bare number. done hears once that is synced, which needs no link.
-func (r *RollCall) Acknowledge(now time.Duration, at ledger.Cursor, done func(error)) {
-	b, at := &r.book, r.config.Stream.Complete(at)
-	e, found := b.orderAt(at)
-	if !found {
-		done(ErrNoSuchOrder)
-		return
-	} else if b.state(e.Name) == Acknowledged {
-		done(nil)
-		return
-	}
-	if e.Likeness == (ledger.Likeness{}) { // a long order, which nobody has read here since the book was saved
-		e.Likeness = b.Stream.LikenessAt(at)
-	}
-	e.Place, e.State = placeOf(at), Acknowledged
-	b.saving = append(b.saving, e)
-	b.save(now, func(now time.Duration, err error) {
-		i := slices.Index(b.saving, e)
-		if b.saving = slices.Delete(b.saving, i, i+1); err != nil {
-			done(fmt.Errorf("%w: %w", ErrUnsaved, err))
-			return
-		}
-		b.add(e)
-		r.answerer.stir(now)
-		done(nil)
-	})
-}
-
-// IsConfirmed reports that the post which now calls the roll has confirmed this node's acknowledgement of an order.
-func (r *RollCall) IsConfirmed(at ledger.Cursor) bool {
-	e, found := r.book.orderAt(r.config.Stream.Complete(at))
-	return found && slices.ContainsFunc(r.answerer.call.questions, func(q question) bool {
-		return q.name == e.Name && r.answerer.told[q.number] == Acknowledged
-	})
-}
-
-// State is how far the order of that name has got with this node.
-func (r *RollCall) State(name packet.Origin) State { return r.book.state(name) }
-
-// Acknowledgements lists the orders that this node has acknowledged, by their first places.
-func (r *RollCall) Acknowledgements() (places []ledger.Cursor) {
-	for _, e := range r.book.entries {
-		if e.State == Acknowledged {
-			places = append(places, ledger.Cursor{Site: r.config.Identity.Site, Term: e.Name.Term, Seq: e.Name.Seq})
+	for _, e := range b.entries {
+		if at.Site == b.Identity.Site && e.First.Seq > 0 && (e.Place == placeOf(at) || e.First == placeOf(at)) {
+			return e, true
 		}
 	}
-	return places
+	return entry{}, false
 }

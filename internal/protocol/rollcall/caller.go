@@ -16,38 +16,50 @@ const (
 	// A call names the post's mostNewest latest orders, and the mostAsked that people have asked about last.
 	mostNewest, mostAsked = 16, 8
 	mostQuestions         = mostNewest + mostAsked
-	// mostRolls is how many orders' receipts the post remembers.
-	mostRolls = 128
+	// One of the latter gives its place to another after leastStay.
+	leastStay = time.Second
+	// mostRolls is for how many orders the post remembers who has received them.
+	mostRolls = 1024
 	// Calls are leastGap apart. Under a stream of orders that grows to mostGap, unless somebody asks.
 	leastGap, mostGap = 500 * time.Millisecond, 8 * time.Second
-	// The search for new orders reads a packet every searchGap, and at most mostSearched.
-	searchGap    = 2 * time.Millisecond
-	mostSearched = 1024
 	// longestExcerpt is the bytes of an order's body that its roll keeps.
 	longestExcerpt = 200
 )
 
-// roll is who has answered for one order.
+// roll is who has answered this post about one order.
 type roll struct {
 	order   ledger.Order
-	number  uint64 // of its latest question
+	number  uint64 // of its question
 	askedAt time.Duration
-	states  map[site.ID]State
+	states  []State // by member
 }
 
-// caller is the post's part, for one term. The next post asks afresh, so nothing is saved.
+func (r *roll) state(id site.ID) State {
+	if int(id) < len(r.states) {
+		return r.states[id]
+	}
+	return Missing
+}
+
+func (r *roll) raise(id site.ID, to State) {
+	r.states = append(r.states, make([]State, max(int(id)+1-len(r.states), 0))...)
+	r.states[id] = max(r.states[id], to)
+}
+
+// caller is the post's part, for one term.
 type caller struct {
 	*Config
-	// Each has the oldest first, and rolls includes the others.
-	rolls, newest, asked []*roll
-	questions            uint64
-	serial               uint32
+	// Each has the oldest first, and rolls includes the others. Those that are wanted wait for a place among the asked.
+	rolls, newest, asked, wanted []*roll
+	questions                    uint64
+	serial                       uint32
 
 	roster  []site.Member // as of the last call
 	senders map[site.ID]sender
 
-	search                search
-	callAt, calledAt, gap time.Duration
+	search           search
+	recorder         recorder
+	callAt, calledAt time.Duration
 }
 
 type sender struct {
@@ -55,32 +67,45 @@ type sender struct {
 	key []byte
 }
 
-// search goes back by the packets' skips from top, and has got to at. An earlier one has been through those before floor.
-type search struct {
-	floor, at, top uint64
-	steps          int
-	found          []ledger.Order // the newest first
-	due            time.Duration
-}
-
-func newCaller(config *Config) *caller {
-	return &caller{Config: config, senders: map[site.ID]sender{}, callAt: control.Never, calledAt: -2 * mostGap}
-}
-
-func (c *caller) searchDue() time.Duration {
-	if top, _ := c.Stream.Quiet(); top > c.search.floor {
-		return c.search.due
+func newCaller(config *Config, shelf *shelf, relay *relay) *caller {
+	return &caller{
+		Config: config, senders: map[site.ID]sender{}, callAt: control.Never, calledAt: -2 * mostGap,
+		recorder: recorder{Config: config, shelf: shelf, relay: relay, open: newBatch(), startedAt: -recordGap},
 	}
-	return control.Never
 }
 
-func (c *caller) deadline() time.Duration { return min(c.callAt, c.searchDue()) }
+func (c *caller) deadline() time.Duration {
+	return min(c.callAt, c.searchDue(), c.turnDue(), c.recorder.deadline())
+}
+
+// callSoon leaves the search time to find the rest of a batch of orders.
+func (c *caller) callSoon(now time.Duration) {
+	c.callAt = min(c.callAt, max(now+mostNewest*searchGap, c.calledAt+leastGap))
+}
+
+// turnDue is when the next roll that is wanted gets its place in the call. None loses its place before it has been called.
+func (c *caller) turnDue() time.Duration {
+	switch {
+	case len(c.wanted) == 0:
+		return control.Never
+	case len(c.asked) < mostAsked:
+		return 0
+	case c.asked[0].askedAt > c.calledAt:
+		return control.Never
+	}
+	return c.asked[0].askedAt + leastStay
+}
 
 // wake returns a new call, or nil.
 func (c *caller) wake(now time.Duration) []byte {
 	if now >= c.searchDue() {
-		c.searchOn(now)
+		c.searchOn(now, now)
 	}
+	for ; now >= c.turnDue(); c.wanted = c.wanted[1:] {
+		c.asked, c.wanted[0].askedAt = append(c.asked[max(len(c.asked)+1-mostAsked, 0):], c.wanted[0]), now
+		c.callSoon(now)
+	}
+	c.recorder.wake(now)
 	if now < c.callAt {
 		return nil
 	}
@@ -97,64 +122,56 @@ func (c *caller) wake(now time.Duration) []byte {
 	}
 	for _, r := range c.rolls {
 		if c.isCalled(r) {
-			made.questions = append(made.questions, question{r.number, r.order.FirstPlace(), r.order.From, r.order.To})
+			made.questions = append(made.questions, question{r.number, r.order.Name, r.order.Cursor.Seq, r.order.From, r.order.To})
 		}
 	}
 	return c.signCall(secret, made)
-}
-
-// searchOn passes over crews' reports, so that no tablet can push the post's orders out of the call.
-func (c *caller) searchOn(now time.Duration) {
-	s := &c.search
-	if s.steps == 0 {
-		s.top, _ = c.Stream.Quiet()
-		s.at = s.top
-	}
-	orders, quiet := c.Stream.OrdersIn(s.at - 1)
-	for _, order := range slices.Backward(orders) {
-		if order.Label.Sender == "" && len(s.found) < mostNewest {
-			s.found = append(s.found, order)
-		}
-	}
-	s.at, s.steps, s.due = quiet, s.steps+1, now+searchGap
-	if s.at > s.floor && s.steps < mostSearched && len(s.found) < mostNewest {
-		return
-	}
-	if c.gap = min(max(2*c.gap, leastGap), mostGap); now-c.calledAt > c.gap {
-		c.gap = leastGap
-	}
-	for _, order := range slices.Backward(s.found) {
-		c.include(now, order, &c.newest, mostNewest)
-	}
-	*s = search{floor: s.top, due: now + c.gap}
 }
 
 func (c *caller) isCalled(r *roll) bool {
 	return slices.Contains(c.newest, r) || slices.Contains(c.asked, r)
 }
 
-// include puts an order's roll at the end of one of the call's two lists.
-func (c *caller) include(now time.Duration, order ledger.Order, list *[]*roll, most int) *roll {
-	at := slices.IndexFunc(c.rolls, func(r *roll) bool { return r.order.Cursor == order.Cursor })
-	if at < 0 {
-		if len(c.rolls) == mostRolls {
-			oldest := slices.IndexFunc(c.rolls, func(r *roll) bool { return !c.isCalled(r) })
-			c.rolls = slices.Delete(c.rolls, oldest, oldest+1)
-		}
-		order.Body = bytes.Clone(order.Body[:min(len(order.Body), longestExcerpt)])
-		at, c.rolls = len(c.rolls), append(c.rolls, &roll{order: order, states: map[site.ID]State{}})
+func (c *caller) isListed(r *roll) bool { return c.isCalled(r) || slices.Contains(c.wanted, r) }
+
+func (c *caller) rollOf(order ledger.Order) *roll {
+	if at := slices.IndexFunc(c.rolls, func(r *roll) bool { return r.order.Cursor == order.Cursor }); at >= 0 {
+		return c.rolls[at]
 	}
-	r := c.rolls[at]
-	if !c.isCalled(r) {
-		c.questions++
-		r.number, r.askedAt, c.callAt = c.questions, now, max(now, c.calledAt+leastGap)
+	if len(c.rolls) == mostRolls {
+		oldest := slices.IndexFunc(c.rolls, func(r *roll) bool { return !c.isCalled(r) })
+		c.wanted = slices.DeleteFunc(c.wanted, func(r *roll) bool { return r == c.rolls[oldest] })
+		c.rolls = slices.Delete(c.rolls, oldest, oldest+1)
 	}
-	others := slices.DeleteFunc(*list, func(other *roll) bool { return other == r })
-	*list = append(others[max(len(others)+1-most, 0):], r)
-	return r
+	c.questions++
+	order.Body = bytes.Clone(order.Body[:min(len(order.Body), longestExcerpt)])
+	c.rolls = append(c.rolls, &roll{order: order, number: c.questions})
+	return c.rolls[len(c.rolls)-1]
 }
 
-// take enters a receipt in the rolls, if it is its tablet's own.
+// noteNewest puts an order in the call, if it is among the latest.
+func (c *caller) noteNewest(now time.Duration, order ledger.Order) {
+	at, found := slices.BinarySearchFunc(c.newest, order.Cursor.Seq, func(r *roll, seq uint64) int { return cmp.Compare(r.order.Cursor.Seq, seq) })
+	if found || at == 0 && len(c.newest) == mostNewest {
+		return
+	}
+	r := c.rollOf(order)
+	if !c.isCalled(r) {
+		r.askedAt = now
+		c.callSoon(now)
+	}
+	c.newest = slices.Insert(c.newest, at, r)
+	c.newest = c.newest[max(len(c.newest)-mostNewest, 0):]
+}
+
+// ask has an order called in its turn.
+func (c *caller) ask(now time.Duration, r *roll) {
+	if !c.isListed(r) {
+		c.wanted, r.askedAt = append(c.wanted, r), now
+	}
+}
+
+// take enters a receipt in the rolls, if it is its tablet's own. It is not to be confirmed unless all its acknowledgements are recorded.
 func (c *caller) take(one receipt) (_ proof, sound bool) {
 	from, known := c.senderOf(one)
 	if !known || from.key == nil || c.Stream.Shuns(&from.Member) {
@@ -164,25 +181,37 @@ func (c *caller) take(one receipt) (_ proof, sound bool) {
 	if want, got := p.tag(), one.tag(); !hmac.Equal(want[:], got[:]) {
 		return proof{}, false
 	}
-	for number, state := range readAnswers(one.answers) {
-		if at := slices.IndexFunc(c.rolls, func(r *roll) bool { return r.number == number }); at >= 0 {
-			c.rolls[at].states[from.ID] = max(c.rolls[at].states[from.ID], state)
+	for a := range readAnswers(one.answers) {
+		for _, r := range c.rolls {
+			if r.number == a.number || a.number == 0 && r.order.Name == a.name {
+				a.name = r.order.Name
+				r.raise(from.ID, a.state)
+			}
+		}
+		if a.state == Acknowledged && (a.name.IsZero() || !c.recorder.record(a.name, &from.Member)) {
+			p = proof{}
 		}
 	}
-	return p, true
+	return p, p != proof{}
 }
 
 func byID(m site.Member, id site.ID) int { return cmp.Compare(m.ID, id) }
 
 func (c *caller) senderOf(one receipt) (from sender, known bool) {
-	if from, known = c.senders[one.tablet]; known {
+	at, listed := slices.BinarySearchFunc(c.roster, one.tablet, byID)
+	if from, known = c.senders[one.tablet]; known && (!listed || from.LinkKey == c.roster[at].LinkKey) {
 		return from, true
 	}
 	var err error
-	if at, listed := slices.BinarySearchFunc(c.roster, one.tablet, byID); listed {
+	if listed {
 		from.Member = c.roster[at]
 	} else if from.Member, err = c.Identity.CheckCertificate(one.certificate, c.Verify); err != nil || from.ID != one.tablet {
 		return from, false
+	}
+	for _, r := range c.rolls { // two copies of the site's key can give out one number
+		if r.state(from.ID) != Missing {
+			r.states[from.ID] = Missing
+		}
 	}
 	from.key = c.sharedKey(from.LinkKey)
 	c.senders[from.ID] = from

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
-	"math"
 	"slices"
 
 	"golang.org/x/crypto/curve25519"
@@ -21,14 +20,16 @@ const (
 	kindCall = iota + 1
 	kindReceipts
 	kindProofs
+	kindSheet
+	kindSaved // the tag of a sheet
 )
 
 const (
 	proofSize = 8
-	// longestReceipt has room for a certificate and an answer to every question.
-	longestReceipt = 600
+	// longestReceipt has room for a certificate, and either a sheet or the most answers.
+	longestReceipt = 1000
 
-	callDomain, receiptDomain = "tidecast roll call\x00", "tidecast order receipt\x00"
+	callDomain, receiptDomain, sheetDomain = "tidecast roll call\x00", "tidecast order receipt\x00", "tidecast roll sheet\x00"
 )
 
 // call is the post's list of the orders that it wants to hear about.
@@ -45,21 +46,26 @@ type heading struct {
 	LinkKey [32]byte
 }
 
-// question asks about the order of that name, which is in those packets. Its number is used once in an epoch.
+// question asks about the order of that name, which is update seq and is in those packets. Its number, from 1, is that order's in this epoch.
 type question struct {
-	number   uint64
-	name     packet.Origin
-	from, to uint64
+	number        uint64
+	name          packet.Name
+	seq, from, to uint64
 }
 
 func (c *Config) signCall(secret ed25519.PrivateKey, made call) []byte {
 	raw, _ := binary.Append([]byte{kindCall}, binary.BigEndian, made.heading) // it has a fixed size
 	for _, q := range made.questions {
-		for _, field := range []uint64{q.number, uint64(q.name.Term.Count), q.name.Term.Nonce >> 32, q.name.Term.Nonce & math.MaxUint32, q.name.Seq, q.from, q.to - q.from} {
+		raw = append(raw, q.name[:]...)
+		for _, field := range []uint64{q.number, q.seq, q.from, q.to - q.from} {
 			raw = binary.AppendUvarint(raw, field)
 		}
 	}
-	return append(raw, ed25519.Sign(secret, c.statement(callDomain, raw))...)
+	return c.sign(secret, callDomain, raw)
+}
+
+func (c *Config) sign(secret ed25519.PrivateKey, domain string, raw []byte) []byte {
+	return append(raw, ed25519.Sign(secret, c.statement(domain, raw))...)
 }
 
 func (c *Config) statement(domain string, raw []byte) []byte {
@@ -69,8 +75,12 @@ func (c *Config) statement(domain string, raw []byte) []byte {
 // signedByPost is for a call that readCall has found sound.
 func (c *Config) signedByPost(signed []byte) bool {
 	key, _ := c.Stream.PostKeys()
+	return c.signedBy(key, callDomain, signed)
+}
+
+func (c *Config) signedBy(key ed25519.PublicKey, domain string, signed []byte) bool {
 	end := len(signed) - ed25519.SignatureSize
-	return key != nil && c.Verify(key, c.statement(callDomain, signed[:end]), signed[end:])
+	return key != nil && c.Verify(key, c.statement(domain, signed[:end]), signed[end:])
 }
 
 func readCall(signed []byte) (c call, sound bool) {
@@ -81,9 +91,9 @@ func readCall(signed []byte) (c call, sound bool) {
 	size, err := binary.Decode(signed[1:end], binary.BigEndian, &c.heading)
 	in := wire.NewReader(signed[1+size : end])
 	for in.Len() > 0 && in.OK() {
-		q := question{number: in.Uvarint()}
-		q.name = packet.Origin{Term: packet.Term{Count: uint32(in.Uvarint()), Nonce: in.Uvarint()<<32 | in.Uvarint()}, Seq: in.Uvarint()}
-		q.from = in.Uvarint()
+		var q question
+		copy(q.name[:], in.Bytes(len(q.name)))
+		q.number, q.seq, q.from = in.Uvarint(), in.Uvarint(), in.Uvarint()
 		q.to = q.from + in.Uvarint()
 		c.questions = append(c.questions, q)
 	}
@@ -115,11 +125,12 @@ func (c *Config) prove(key, words []byte) proof {
 }
 
 // receipt is a tablet's answers to some questions. Each is twice the question's number, plus one if it is acknowledged.
+// Number 0 is followed by the name of an order that was not asked about. A receipt may instead hand over a sheet.
 //
-//	tablet | n | certificate (n) | n | answers (n bytes of varints) | tag
+//	tablet | n | certificate (n) | n | answers (n bytes of varints) | n | sheet (n) | tag
 type receipt struct {
-	tablet                    site.ID
-	certificate, answers, raw []byte
+	tablet                           site.ID
+	certificate, answers, sheet, raw []byte
 }
 
 func (r receipt) words() []byte { return r.raw[:len(r.raw)-proofSize] }
@@ -127,7 +138,7 @@ func (r receipt) tag() tag      { return tag(r.raw[len(r.raw)-proofSize:]) }
 
 func (c *Config) sealReceipt(key []byte, r receipt) (receipt, proof) {
 	r.raw = binary.AppendUvarint(nil, uint64(r.tablet))
-	for _, section := range [][]byte{r.certificate, r.answers} {
+	for _, section := range [][]byte{r.certificate, r.answers, r.sheet} {
 		r.raw = append(binary.AppendUvarint(r.raw, uint64(len(section))), section...)
 	}
 	p := c.prove(key, r.raw)
@@ -140,7 +151,7 @@ func readReceipts(body []byte) iter.Seq[receipt] {
 	return func(yield func(receipt) bool) {
 		for in := wire.NewReader(body); in.Len() > 0; {
 			start, tablet := len(body)-in.Len(), in.Uvarint()
-			r := receipt{tablet: site.ID(tablet), certificate: in.Section(), answers: in.Section()}
+			r := receipt{tablet: site.ID(tablet), certificate: in.Section(), answers: in.Section(), sheet: in.Section()}
 			if in.Bytes(proofSize); !in.OK() || tablet >= site.MaxMembers {
 				return
 			}
@@ -151,14 +162,29 @@ func readReceipts(body []byte) iter.Seq[receipt] {
 	}
 }
 
-func appendAnswer(answers []byte, number uint64, state State) []byte {
-	return binary.AppendUvarint(answers, number<<1|uint64(state-Received))
+// answer travels with its name only if it has no number.
+type answer struct {
+	number uint64
+	name   packet.Name
+	state  State
 }
 
-func readAnswers(answers []byte) iter.Seq2[uint64, State] {
-	return func(yield func(uint64, State) bool) {
+func appendAnswer(answers []byte, a answer) []byte {
+	if answers = binary.AppendUvarint(answers, a.number<<1|uint64(a.state-Received)); a.number == 0 {
+		return append(answers, a.name[:]...)
+	}
+	return answers
+}
+
+func readAnswers(answers []byte) iter.Seq[answer] {
+	return func(yield func(answer) bool) {
 		for in := wire.NewReader(answers); in.Len() > 0; {
-			if answer := in.Uvarint(); !in.OK() || !yield(answer>>1, Received+State(answer&1)) {
+			code := in.Uvarint()
+			a := answer{number: code >> 1, state: Received + State(code&1)}
+			if a.number == 0 {
+				copy(a.name[:], in.Bytes(len(a.name)))
+			}
+			if !in.OK() || !yield(a) {
 				return
 			}
 		}

@@ -9,6 +9,9 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
+// gatherTime is how long a tablet in reach may take to answer, if its first receipt is lost.
+const gatherTime = 30 * time.Second
+
 // ErrNotPost means that only the post could answer.
 var ErrNotPost = errors.New("only the post collects receipts")
 
@@ -17,60 +20,121 @@ type Roll struct {
 	ledger.Update
 	// AskedAt is since when this post has been asking about it.
 	AskedAt time.Duration
-	// Tablets is every member in good standing but the post, and States has an entry for each.
+	// Gathering says that some tablets may not have had time to answer.
+	Gathering bool
+	// Tablets is every member in good standing but the post, and States has an entry for each. One that the post knows only by number has no Name.
 	Tablets []site.Member
 	States  []State
 }
 
-// Has reports whether a member is among the Tablets.
-func (r *Roll) Has(id site.ID) bool {
-	_, found := slices.BinarySearchFunc(r.Tablets, id, byID)
-	return found
-}
-
-// Ask returns an order's roll, and has the post ask about that order if it is not doing so.
-func (r *RollCall) Ask(now time.Duration, at ledger.Cursor) (Roll, error) {
+// Ask returns an order's roll, and has the post ask those that have yet to answer. With ErrNotFetched, the search goes on at the next call.
+func (r *RollCall) Ask(now time.Duration, search *ledger.OrderSearch, at ledger.Cursor) (Roll, error) {
 	if r.followPost(now); !r.leads() {
 		return Roll{}, ErrNotPost
 	}
-	order, found := r.config.Stream.OrderAt(at.Seq)
-	if !found || order.Cursor != r.config.Stream.Complete(at) {
-		return Roll{}, ErrNoSuchOrder
+	c, at := r.caller, r.config.Stream.Complete(at)
+	read, _ := r.book.orderAt(at) // this node may know the order by a place on another branch
+	search.Name = read.Name
+	one, err := c.rollAt(search, at)
+	if err != nil {
+		return Roll{}, err
 	}
-	c := r.caller
-	return c.show(c.include(now, order, &c.asked, mostAsked), c.tablets()), nil
+	tablets := c.tablets()
+	if slices.ContainsFunc(tablets, func(m site.Member) bool { return one.state(m.ID) == Missing }) {
+		c.ask(now, one)
+	}
+	return c.show(now, one, tablets), nil
+}
+
+func (c *caller) rollAt(search *ledger.OrderSearch, at ledger.Cursor) (*roll, error) {
+	if i := slices.IndexFunc(c.rolls, func(r *roll) bool { return r.order.Cursor == at || r.order.Origin == at && at.Seq > 0 }); i >= 0 {
+		return c.rolls[i], nil
+	}
+	u, ended := c.Stream.FindOrder(search, at)
+	if !ended {
+		return nil, ErrNotFetched
+	} else if !u.Urgent {
+		return nil, ErrNoSuchOrder
+	}
+	order, found := c.Stream.OrderAt(u.Cursor.Seq)
+	if !found {
+		return nil, ErrNotFetched
+	}
+	return c.rollOf(order), nil
+}
+
+// Search does a turn of the post's search for its latest orders, and reports whether there is more to do.
+func (r *RollCall) Search(now time.Duration) (more bool) {
+	r.followPost(now)
+	for step := 0; r.leads() && step < turnSteps && (more || step == 0); step++ {
+		r.caller.searchOn(now, now+searchGap)
+		more = r.caller.isSearching()
+	}
+	return more
 }
 
 // Newest has the rolls of the post's latest orders, the newest first. Any other node has none.
-func (r *RollCall) Newest() (rolls []Roll) {
+func (r *RollCall) Newest(now time.Duration) (rolls []Roll) {
 	if !r.leads() || r.isOutdated() || len(r.caller.newest) == 0 {
 		return nil
 	}
 	tablets := r.caller.tablets()
 	for _, one := range slices.Backward(r.caller.newest) {
-		rolls = append(rolls, r.caller.show(one, tablets))
+		rolls = append(rolls, r.caller.show(now, one, tablets))
 	}
 	return rolls
 }
 
-func (c *caller) show(r *roll, tablets []site.Member) Roll {
+func (c *caller) show(now time.Duration, r *roll, tablets []site.Member) Roll {
 	states := make([]State, len(tablets))
 	for i, tablet := range tablets {
 		// Two copies of the site's key can give out one number.
-		if state := r.states[tablet.ID]; state != Missing && c.senders[tablet.ID].LinkKey == tablet.LinkKey {
+		if state := r.state(tablet.ID); state != Missing && c.senders[tablet.ID].LinkKey == tablet.LinkKey {
 			states[i] = state
 		}
 	}
-	return Roll{r.order.Update, r.askedAt, tablets, states}
-}
-
-// tablets includes those that are newer than the roster, once they have answered.
-func (c *caller) tablets() []site.Member {
-	tablets := slices.Clone(c.Roster())
-	for id, from := range c.senders {
-		if at, listed := slices.BinarySearchFunc(tablets, id, byID); !listed {
-			tablets = slices.Insert(tablets, at, from.Member)
+	for _, s := range c.recorder.shelf.byOrder[r.order.Name] {
+		if c.Stream.HonestKey(s.Term) != nil {
+			for _, i := range s.among(tablets) {
+				states[i] = Acknowledged
+			}
 		}
 	}
-	return slices.DeleteFunc(tablets, func(m site.Member) bool { return m.ID == c.Identity.ID || c.Stream.Shuns(&m) })
+	gathering := slices.Contains(states, Missing) && (now < r.askedAt+gatherTime || slices.Contains(c.wanted, r))
+	return Roll{r.order.Update, r.askedAt, gathering, tablets, states}
+}
+
+// among finds a sheet's members in a list. It finds none if the sheet is known to mean another member by one of the numbers.
+func (s *sheet) among(tablets []site.Member) (places []int) {
+	sum, knowsAll := uint32(0), true
+	for id := range s.ids {
+		if at, listed := slices.BinarySearchFunc(tablets, id, byID); listed {
+			places, sum = append(places, at), sum+keySum(&tablets[at])
+			knowsAll = knowsAll && tablets[at].SignKey != nil
+		} else {
+			knowsAll = false
+		}
+	}
+	if knowsAll && sum != s.Keys {
+		return nil
+	}
+	return places
+}
+
+// tablets includes those that are newer than the roster. They have only their numbers until they have answered.
+func (c *caller) tablets() []site.Member {
+	tablets := slices.Clone(c.Roster())
+	include := func(m site.Member) {
+		if at, listed := slices.BinarySearchFunc(tablets, m.ID, byID); !listed {
+			tablets = slices.Insert(tablets, at, m)
+		}
+	}
+	for _, from := range c.senders {
+		include(from.Member)
+	}
+	tablets = slices.DeleteFunc(tablets, func(m site.Member) bool { return c.Stream.Shuns(&m) })
+	for _, id := range c.Unlisted() {
+		include(site.Member{ID: id})
+	}
+	return slices.DeleteFunc(tablets, func(m site.Member) bool { return m.ID == c.Identity.ID })
 }

@@ -1,6 +1,8 @@
 // Package rollcall tells the post who has received an urgent update, and who has acknowledged it.
 //
 //	caller.go   the post signs a call that names some orders, and keeps a roll for each
+//	recorder.go it saves acknowledgements in signed sheets (sheet.go), on its own shelf (shelf.go) and its neighbours'
+//	keeper.go   those hand them to each later post
 //	book.go     each node keeps on its disk what it has received and acknowledged
 //	answer.go   it answers a call with a receipt, until the post confirms that
 //	relay.go    receipts go uphill many to a frame, and confirmations retrace their ways
@@ -34,11 +36,14 @@ type Config struct {
 	Identity *site.Identity
 	FS       vfs.FS
 	Disk     ledger.Disk
+	// BookDisk, if set, saves the node's own acknowledgements.
+	BookDisk ledger.Disk
 	// Verify is ed25519.Verify if nil.
 	Verify site.Verifier
 	Stream Stream
-	// Roster has the post's members, in order.
-	Roster func() []site.Member
+	// Roster has the post's members, in order. Unlisted has the numbers of those that were enrolled later.
+	Roster   func() []site.Member
+	Unlisted func() []site.ID
 	// Uphill is a link's frames a second if it leads nearer to the post, and otherwise 0.
 	Uphill func(control.Port) float64
 	Outbox control.Outbox
@@ -50,11 +55,14 @@ type Stream interface {
 	Epoch() uint64
 	Quiet() (from, to uint64)
 	Holds(from, to uint64) bool
-	Regain(from, to uint64) (held, coming bool)
-	OrdersIn(n uint64) (orders []ledger.Order, quiet uint64)
+	HasPassed(seq, from uint64) bool
+	OrdersIn(n uint64) (orders []ledger.Order, quiet uint64, read bool)
 	OrderAt(seq uint64) (ledger.Order, bool)
-	LikenessAt(at ledger.Cursor) ledger.Likeness
-	OnUrgent(note func(ledger.Update, ledger.Likeness))
+	FindOrder(search *ledger.OrderSearch, at ledger.Cursor) (order ledger.Update, ended bool)
+	OnUrgent(note func(ledger.Update))
+	Delivered() uint64
+	TermID() ledger.TermID
+	HonestKey(term ledger.TermID) ed25519.PublicKey
 	Complete(at ledger.Cursor) ledger.Cursor
 	Shuns(member *site.Member) bool
 	PostKeys() (ed25519.PublicKey, ed25519.PrivateKey)
@@ -69,10 +77,13 @@ const (
 
 // RollCall is one node's part. It is a control.Party.
 type RollCall struct {
-	config Config
-	book   book
-	relay  relay
-	heard  [control.MaxPorts][][]byte
+	config  Config
+	book    book
+	shelf   shelf
+	keeper  keeper
+	seeking []*seeking // by when they are due
+	relay   relay
+	heard   [control.MaxPorts][][]byte
 
 	// These start afresh in each epoch.
 	epoch    uint64
@@ -90,20 +101,29 @@ func New(config Config) *RollCall {
 	r.book = book{Config: &r.config}
 	r.relay = relay{Config: &r.config, due: control.Never}
 	_ = r.book.open() // it is tried until it has all been read
-	config.Stream.OnUrgent(r.noteRead)
+	r.shelf, r.keeper = shelf{Config: &r.config}, keeper{shelf: &r.shelf}
+	r.shelf.open()
+	config.Stream.OnUrgent(r.NoteRead)
 	r.forgetCall()
 	return r
 }
 
-func (r *RollCall) noteRead(u ledger.Update, likeness ledger.Likeness) {
-	name := u.FirstPlace()
-	if r.book.receive(name, placeOf(u.Cursor), likeness) && r.book.state(name) == Acknowledged {
-		r.answerer.stir(0)
+// NoteRead takes an urgent update that a reader is given.
+func (r *RollCall) NoteRead(u ledger.Update) {
+	if b := &r.book; b.note(entryOf(u)) && u.Cursor.Seq > r.config.Stream.Delivered() {
+		b.saveAt = min(b.saveAt, b.savedAt+soleGap)
+	}
+}
+
+// Flush is for a node that is about to stop.
+func (r *RollCall) Flush(now time.Duration) {
+	if r.book.unsaved {
+		r.book.save(now, r.book.noteSaved)
 	}
 }
 
 func (r *RollCall) forgetCall() {
-	r.signed, r.caller, r.answerer = nil, nil, answerer{Config: &r.config, book: &r.book, due: control.Never}
+	r.signed, r.caller, r.answerer = nil, nil, answerer{Config: &r.config, book: &r.book, shelf: &r.shelf, due: control.Never, handover: handover{due: control.Never}}
 }
 
 func (r *RollCall) isOutdated() bool {
@@ -122,7 +142,7 @@ func (r *RollCall) followPost(now time.Duration) {
 		}
 	}
 	if r.caller == nil && r.config.Stream.Leads() {
-		r.caller = newCaller(&r.config)
+		r.caller = newCaller(&r.config, &r.shelf, &r.relay)
 	}
 }
 
@@ -152,9 +172,17 @@ func (r *RollCall) Heard(now time.Duration, port control.Port, message []byte) {
 		for receipt := range readReceipts(bytes.Clone(body)) {
 			if !r.leads() {
 				r.relay.enqueue(now, port, receipt)
-			} else if proof, sound := r.caller.take(receipt); sound {
-				r.relay.confirm(now, port, proof)
+			} else {
+				r.takeReceipt(now, port, receipt)
 			}
+		}
+	case kindSheet:
+		if s, sound := r.config.openSheet(message); sound {
+			r.keepSheet(now, port, s)
+		}
+	case kindSaved:
+		if r.leads() && len(body) == proofSize {
+			r.caller.recorder.heardSaved(now, port, tag(body))
 		}
 	case kindProofs:
 		for ; len(body) >= proofSize; body = body[proofSize:] {
@@ -162,6 +190,40 @@ func (r *RollCall) Heard(now time.Duration, port control.Port, message []byte) {
 			r.relay.retrace(now, proof(body))
 		}
 	}
+}
+
+func (r *RollCall) takeReceipt(now time.Duration, port control.Port, one receipt) {
+	p, sound := r.caller.take(one)
+	if !sound {
+		return
+	}
+	if len(one.sheet) > 0 {
+		s, sound := r.config.openSheet(one.sheet)
+		if !sound {
+			return
+		}
+		if held := r.shelf.find(s.sheetID); held == nil || held.members.Cmp(s.members) < 0 {
+			r.keeper.keep(s, func(time.Duration) {}) // its keeper has it for the next post too
+		}
+	}
+	for a := range readAnswers(one.answers) {
+		if a.state == Acknowledged {
+			r.caller.recorder.confirm(now, port, p)
+			return
+		}
+	}
+	r.relay.confirm(now, port, p)
+}
+
+func (r *RollCall) keepSheet(now time.Duration, port control.Port, s sheet) {
+	if s.Term != r.config.Stream.TermID() && r.answerer.key != nil && r.answerer.handover.sent == nil {
+		r.answerer.handover.due = now
+	}
+	r.keeper.keep(s, func(time.Duration) {
+		if t := s.tag(); r.relay.joined[port] {
+			r.relay.tell(port, append([]byte{kindSaved}, t[:]...))
+		}
+	})
 }
 
 func (r *RollCall) leads() bool { return r.caller != nil && r.config.Stream.Leads() }
@@ -188,7 +250,7 @@ func (r *RollCall) Deadline() time.Duration {
 	if r.isOutdated() {
 		return 0
 	}
-	due := min(r.answerer.due, r.relay.due, r.book.deadline())
+	due := min(r.answerer.due, r.answerer.handover.due, r.seekingDue(), r.relay.due, r.book.deadline())
 	if r.leads() {
 		return min(due, r.caller.deadline())
 	}
@@ -204,6 +266,9 @@ func (r *RollCall) Wake(now time.Duration) {
 	}
 	if now >= r.answerer.due {
 		r.answerer.answer(now, &r.relay)
+	}
+	if r.seekOn(now); now >= r.answerer.handover.due {
+		r.answerer.handOver(now, &r.relay)
 	}
 	if now >= r.relay.due {
 		r.relay.send(now)

@@ -18,8 +18,17 @@ type stream struct {
 	epoch   uint64
 	post    *site.Identity
 	revoked site.ID
+	stolen  bool
 }
 
+func (s *stream) HonestKey(packet.Term) ed25519.PublicKey {
+	if s.stolen {
+		return nil
+	}
+	return s.post.SignKey
+}
+
+func (s *stream) TermID() packet.Term       { return packet.Term{Count: 1, Nonce: s.epoch} }
 func (s *stream) Epoch() uint64             { return s.epoch }
 func (s *stream) Quiet() (from, to uint64)  { return 0, 0 }
 func (s *stream) Shuns(m *site.Member) bool { return m.ID == s.revoked }
@@ -44,11 +53,12 @@ func newRig(t testing.TB) *rig {
 	}
 	r := &rig{stream: &stream{epoch: 1, post: members[0], revoked: 3}}
 	for _, m := range members {
-		r.nodes = append(r.nodes, &Config{Identity: m, Verify: ed25519.Verify, Stream: r.stream, Roster: func() []site.Member { return members[0].Roster[:4] }})
+		r.nodes = append(r.nodes, &Config{Identity: m, Verify: ed25519.Verify, Stream: r.stream, Roster: func() []site.Member { return members[0].Roster[:4] },
+			Unlisted: func() []site.ID { return nil }})
 	}
-	r.caller = newCaller(r.nodes[0])
-	r.roll = r.caller.include(0, ledger.Order{Update: ledger.Update{Cursor: ledger.Cursor{Seq: 7}}, To: 1}, &r.caller.asked, mostAsked)
-	r.signed = r.caller.wake(0)
+	r.caller = newCaller(r.nodes[0], &shelf{Config: r.nodes[0], byOrder: map[ledger.Name][]*shelved{}}, &relay{Config: r.nodes[0]})
+	r.caller.noteNewest(0, ledger.Order{Update: ledger.Update{Cursor: ledger.Cursor{Seq: 7}, Name: ledger.Name{7}}, To: 1})
+	r.roll, r.signed = r.caller.newest[0], r.caller.wake(leastGap)
 	return r
 }
 
@@ -56,12 +66,12 @@ func newRig(t testing.TB) *rig {
 func (r *rig) acknowledgement(maker, number, certified site.ID) receipt {
 	c := r.nodes[maker]
 	one, _ := c.sealReceipt(c.sharedKey(r.stream.post.LinkKey),
-		receipt{tablet: number, certificate: r.nodes[certified].Identity.Certificate, answers: appendAnswer(nil, 1, Acknowledged)})
+		receipt{tablet: number, certificate: r.nodes[certified].Identity.Certificate, answers: appendAnswer(nil, answer{number: 1, state: Acknowledged})})
 	return one
 }
 
 func (r *rig) listed() (ids []site.ID) {
-	roll := r.caller.show(r.roll, r.caller.tablets())
+	roll := r.caller.show(0, r.roll, r.caller.tablets())
 	for i, tablet := range roll.Tablets {
 		if roll.States[i] != Missing {
 			ids = append(ids, tablet.ID)
@@ -104,7 +114,7 @@ func TestOnlyThePostCalls(t *testing.T) {
 func TestTheLongestCallFitsInAMessage(t *testing.T) {
 	const far = 1 << 48
 	r := newRig(t)
-	q := question{far, packet.Origin{Term: packet.Term{Count: 1<<32 - 1, Nonce: 1<<64 - 1}, Seq: far}, far, 2 * far}
+	q := question{far, ledger.Name{}, far, far, 2 * far}
 	if signed := r.nodes[0].signCall(r.stream.post.SignSecret, call{questions: slices.Repeat([]question{q}, mostQuestions)}); len(signed) > control.MaxMessage {
 		t.Errorf("it has %d bytes", len(signed))
 	}
@@ -112,11 +122,11 @@ func TestTheLongestCallFitsInAMessage(t *testing.T) {
 
 func TestManyOrdersDoNotPushAnAcknowledgementOutOfTheBook(t *testing.T) {
 	var b book
-	b.add(entry{Name: packet.Origin{Seq: 1}, State: Acknowledged})
+	b.add(entryAt(1, Acknowledged))
 	for seq := range uint64(10 * mostKept) {
-		b.receive(packet.Origin{Seq: seq}, packet.Origin{}, ledger.Likeness{})
+		b.add(entryAt(seq+1, Received))
 	}
-	if len(b.entries) > 2*mostKept || b.state(packet.Origin{Seq: 1}) != Acknowledged || b.state(packet.Origin{Seq: 9 * mostKept}) != Received {
+	if len(b.entries) > 2*mostKept || b.state(nameAt(1)) != Acknowledged || b.state(nameAt(9*mostKept+1)) != Received {
 		t.Errorf("it has %d entries, from %+v", len(b.entries), b.entries[0])
 	}
 }
@@ -124,7 +134,7 @@ func TestManyOrdersDoNotPushAnAcknowledgementOutOfTheBook(t *testing.T) {
 func TestANeighbourThatFloodsLeavesRoomForAnother(t *testing.T) {
 	r, via := newRig(t), new(relay)
 	for number := range uint64(2 * mostQueued) {
-		junk, _ := r.nodes[1].sealReceipt(nil, receipt{tablet: 2, answers: appendAnswer(nil, number, Received)})
+		junk, _ := r.nodes[1].sealReceipt(nil, receipt{tablet: 2, answers: appendAnswer(nil, answer{number: number, state: Received})})
 		via.enqueue(0, 0, junk)
 	}
 	via.enqueue(0, 1, r.acknowledgement(2, 2, 2))

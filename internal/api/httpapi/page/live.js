@@ -261,9 +261,9 @@ async function refreshOrders() {
   const receipts = shown() && await ask(`/v1/orders/${shown().cursor}`).catch(() => null);
   if (($("receipts").hidden = !receipts) || receipts.cursor !== shown().cursor) return;
   fill($("orders"), sent, () => make("button"), (button, order) => {
-    const {missing, received, acknowledged} = (order === shown() ? receipts : order).counts;
+    const {counts: {missing, received, acknowledged}, gathering} = order === shown() ? receipts : order;
     set(button, "textContent", `Order ${order.seq}${order.time ? `, ${new Date(order.time).toLocaleTimeString()}` : ""}${order.text ? `: ${isolate(order.text)}` : ""}\n` +
-      `${whole(missing)} missing, ${whole(received)} only received, ${whole(acknowledged)} acknowledged`);
+      `${whole(missing)} missing, ${whole(received)} only received, ${whole(acknowledged)} acknowledged${gathering ? ", still asking" : ""}`);
     button.value = order === sent[0] ? "" : order.cursor;
     button.ariaPressed = order === shown();
   });

@@ -1,3 +1,4 @@
+# Only a tablet, whose disk then died, had saved its acknowledgement.
 name: "campaign-95011699"
 seed: 95011699
 duration: 20.0475s

@@ -1,3 +1,4 @@
+# Only a tablet, whose disk then died, had saved its acknowledgement.
 name: "campaign-96011192"
 seed: 96011192
 duration: 26.5735s

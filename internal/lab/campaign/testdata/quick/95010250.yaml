@@ -1,3 +1,4 @@
+# Only a tablet, whose disk then died, had saved its acknowledgement.
 name: "campaign-95010250"
 seed: 95010250
 duration: 17.6037s

@@ -1,0 +1,184 @@
+package rollcall
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/store"
+)
+
+// The shelf's file is a row of slots. A sheet's new version never goes over the last that is saved, so a torn write loses nothing.
+//
+//	CRC-32 of the rest (4) | serial (8) | length (2) | sheet | zeros
+const (
+	// ShelfName is that file.
+	ShelfName          = "rolls"
+	slotSize, slotHead = 512, 4 + 8 + 2
+	mostSheets         = 1 << 14
+	// readSlots are read at a time, so that a bad place on the disk hides only a few.
+	readSlots = 64
+)
+
+// shelf has the sheets that this node has signed, or has been given as a post or a post's neighbour.
+type shelf struct {
+	*Config
+	sheets  []*shelved // the oldest first
+	byOrder map[ledger.Name][]*shelved
+	serial  uint64
+	slots   int64
+	free    []int64
+}
+
+type shelved struct {
+	sheet
+	slot int64 // of its last saved version, or noSlot
+	// handedIn is the epoch whose post has it, and triedAt when it was last sent.
+	handedIn uint64
+	triedAt  time.Duration
+}
+
+const noSlot = -1
+
+// open does without what it cannot read, since other disks have it too.
+func (s *shelf) open() {
+	s.byOrder = map[ledger.Name][]*shelved{}
+	file, err := vfs.OpenToRead(s.FS, ShelfName)
+	if err != nil {
+		return
+	}
+	defer func() { _ = file.Close() }() // it was only read
+	size, _ := file.Size()
+	s.slots = min(size/slotSize, 2*mostSheets)
+	type saved struct {
+		sheet
+		serial uint64
+		slot   int64
+	}
+	var found []saved
+	for first := int64(0); first < s.slots; first += readSlots {
+		data := make([]byte, readSlots*slotSize)
+		n, _ := file.ReadAt(data, first*slotSize)
+		for i := range n / slotSize {
+			if one, serial, sound := readSlot(data[i*slotSize:][:slotSize]); sound {
+				found = append(found, saved{one, serial, first + int64(i)})
+			} else {
+				s.release(first + int64(i))
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b saved) int { return cmp.Compare(a.serial, b.serial) })
+	for _, one := range found {
+		if held := s.enter(one.sheet); held.members.Cmp(one.members) == 0 {
+			held.slot, one.slot = one.slot, held.slot
+		}
+		s.release(one.slot)
+		s.serial = one.serial
+	}
+}
+
+func readSlot(slot []byte) (_ sheet, serial uint64, sound bool) {
+	end := slotHead + int(binary.BigEndian.Uint16(slot[slotHead-2:]))
+	if end > slotSize || binary.BigEndian.Uint32(slot) != crc32.ChecksumIEEE(slot[4:]) {
+		return sheet{}, 0, false
+	}
+	one, sound := readSheet(slot[slotHead:end])
+	return one, binary.BigEndian.Uint64(slot[4:]), sound
+}
+
+func fillSlot(one sheet, serial uint64) []byte {
+	slot := make([]byte, slotSize)
+	binary.BigEndian.PutUint64(slot[4:], serial)
+	binary.BigEndian.PutUint16(slot[slotHead-2:], uint16(copy(slot[slotHead:], one.raw)))
+	binary.BigEndian.PutUint32(slot, crc32.ChecksumIEEE(slot[4:]))
+	return slot
+}
+
+func (s *shelf) find(id sheetID) *shelved {
+	for _, held := range s.byOrder[id.Order] {
+		if held.sheetID == id {
+			return held
+		}
+	}
+	return nil
+}
+
+// enter returns the sheet's latest version.
+func (s *shelf) enter(one sheet) *shelved {
+	held := s.find(one.sheetID)
+	if held == nil {
+		if len(s.sheets) >= mostSheets {
+			s.makeRoom(one)
+		}
+		held = &shelved{sheet: one, slot: noSlot}
+		s.sheets, s.byOrder[one.Order] = append(s.sheets, held), append(s.byOrder[one.Order], held)
+	} else if one.members.Cmp(held.members) > 0 {
+		held.sheet, held.handedIn = one, 0
+	}
+	return held
+}
+
+// makeRoom drops the oldest sheet, or rather the oldest with the same members, so that a tablet which makes up orders pushes out only its own.
+func (s *shelf) makeRoom(one sheet) {
+	at := max(slices.IndexFunc(s.sheets, func(old *shelved) bool { return old.Keys == one.Keys }), 0)
+	old := s.sheets[at]
+	s.sheets = slices.Delete(s.sheets, at, at+1)
+	if s.byOrder[old.Order] = slices.DeleteFunc(s.byOrder[old.Order], func(other *shelved) bool { return other == old }); len(s.byOrder[old.Order]) == 0 {
+		delete(s.byOrder, old.Order)
+	}
+	s.release(old.slot)
+}
+
+func (s *shelf) release(slot int64) {
+	if slot != noSlot {
+		s.free = append(s.free, slot)
+	}
+}
+
+func (s *shelf) takeSlot() (slot int64) {
+	if len(s.free) == 0 {
+		s.slots++
+		return s.slots - 1
+	}
+	at := slices.Index(s.free, slices.Min(s.free)) // the others may lie beyond the end of a full disk
+	slot = s.free[at]
+	s.free = slices.Delete(s.free, at, at+1)
+	return slot
+}
+
+// put has the sheets count at once. done hears whether they are synced.
+func (s *shelf) put(sheets []sheet, done store.Done) {
+	held, slots, data := make([]*shelved, len(sheets)), make([]int64, len(sheets)), make([][]byte, len(sheets))
+	for i, one := range sheets {
+		s.serial++
+		held[i] = s.enter(one)
+		slots[i], data[i] = s.takeSlot(), fillSlot(held[i].sheet, s.serial)
+	}
+	s.Disk.Run(func() error {
+		file, err := s.FS.Open(ShelfName, true)
+		if err != nil {
+			return err
+		}
+		size, err := file.Size()
+		if err == nil && size == 0 {
+			err = s.FS.SyncDir()
+		}
+		for i := 0; i < len(data) && err == nil; i++ {
+			_, err = file.WriteAt(data[i], slots[i]*slotSize)
+		}
+		return errors.Join(err, file.Sync(), file.Close())
+	}, func(now time.Duration, err error) {
+		for i, one := range held {
+			if err == nil && s.find(one.sheetID) == one {
+				one.slot, slots[i] = slots[i], one.slot
+			}
+			s.release(slots[i])
+		}
+		done(now, err)
+	})
+}

@@ -1,0 +1,110 @@
+package rollcall
+
+import (
+	"errors"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
+)
+
+func (r *rig) sheetOf(order ledger.Name, members ...site.Member) sheet {
+	s := sheet{sheetHeading: sheetHeading{sheetID: sheetID{Order: order, Term: r.stream.TermID()}}, members: new(big.Int)}
+	for _, m := range members {
+		s.add(&m)
+	}
+	return r.nodes[0].signSheet(r.stream.post.SignSecret, s)
+}
+
+func TestAShelfLosesNoSavedSheetInAPowerCut(t *testing.T) {
+	r := newRig(t)
+	for seed := range uint64(10) {
+		disk, random := vfs.NewSim(seed), rand.New(rand.NewPCG(seed, 0))
+		var s shelf
+		var members [4][]site.Member
+		saved := map[sheetID]*big.Int{}
+		for step := range site.ID(60) {
+			if step == 0 || random.IntN(4) == 0 {
+				disk.SetFault(nil)
+				disk.PowerLoss()
+				s = shelf{Config: &Config{FS: disk, Disk: instantDisk{}}}
+				s.open()
+			}
+			for id, want := range saved {
+				if held := s.find(id); held == nil || held.members.Cmp(want) < 0 || s.slots > 2*int64(len(members)) {
+					t.Fatalf("seed %d, step %d: it has %+v in %d slots", seed, step, held, s.slots)
+				}
+			}
+			disk.SetFault(func(op vfs.Op, _ string) error {
+				if op == vfs.OpSync && random.IntN(3) == 0 {
+					return errors.New("the card is loose")
+				}
+				return nil
+			})
+			order := random.IntN(len(members))
+			members[order] = append(members[order], site.Member{ID: step})
+			one := r.sheetOf(ledger.Name{byte(order)}, members[order]...)
+			s.put([]sheet{one}, func(_ time.Duration, err error) {
+				if err == nil {
+					saved[one.sheetID] = one.members
+				}
+			})
+		}
+	}
+}
+
+func TestAPostBelievesOnlyAnHonestPostsSheetOfTheSameMembers(t *testing.T) {
+	for _, flaw := range []string{"none", "a thief's", "another member's number"} {
+		r := newRig(t)
+		member := r.nodes[1].Identity.Member
+		if flaw == "another member's number" {
+			member.ID = 2
+		}
+		r.caller.recorder.shelf.enter(r.sheetOf(r.roll.order.Name, member))
+		if r.stream.stolen = flaw == "a thief's"; (len(r.listed()) == 1) != (flaw == "none") {
+			t.Errorf("%s: it lists %v", flaw, r.listed())
+		}
+	}
+}
+
+type mute struct{}
+
+func (mute) Tell(control.Port, uint64, []byte, control.Urgency) {}
+func (mute) Waiting(control.Port) int                           { return 0 }
+
+func TestThePostConfirmsAnAcknowledgementOnlyOnceItIsSaved(t *testing.T) {
+	r, disk := newRig(t), vfs.NewSim(0)
+	disk.SetCapacity(1)
+	post := &r.caller.recorder
+	post.FS, post.Disk, post.Outbox, post.relay.joined[0] = disk, instantDisk{}, mute{}, true
+	p, _ := r.caller.take(r.acknowledgement(1, 1, 1))
+	post.confirm(0, 0, p)
+	post.wake(0)
+	if post.wake(copyPatience); len(post.relay.down[0]) > 0 {
+		t.Fatal("no disk has it")
+	}
+	post.heardSaved(copyPatience, 0, post.saving.sheets[0].tag())
+	if post.wake(2 * copyPatience); !slices.Equal(post.relay.down[0], p[:]) {
+		t.Error("a neighbour has it, and it is not confirmed")
+	}
+}
+
+func FuzzSheets(f *testing.F) {
+	r := newRig(f)
+	signed := r.sheetOf(ledger.Name{1}, r.nodes[1].Identity.Member)
+	f.Add(signed.raw)
+	f.Add(fillSlot(signed, 1))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		readSlot(append(slices.Clone(raw), make([]byte, slotSize)...)[:slotSize])
+		_ = slices.Collect(readAnswers(raw))
+		if _, sound := r.nodes[1].openSheet(raw); sound != slices.Equal(raw, signed.raw) {
+			t.Error("a changed sheet passes for the post's, or the true one does not")
+		}
+	})
+}
