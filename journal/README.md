@@ -112,6 +112,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Calling the roll](calling-the-roll.md) | The post asks who has its orders, and each tablet answers under a secret that only the two share. | 13 bytes a tablet, where a signed report takes about 270 |
 | [Crews answer](crews-answer.md) | Leave a report in its sender's custody, carry it uphill in signed pieces, and give each a name of its own. | Reports alone fill 90% of the cut on two paths, and as little as 8% on other sites |
 | [One fate for each report](one-fate-for-each-report.md) | Save how each report ended, and let short urgent ones pass only long ones. | An SOS behind 20 pictures takes under 5 s |
+| [Saving acknowledgements](saving-acknowledgements.md) | The post signs its lists, and its neighbours hand them to later posts. | Under 1 KB an order for 6,000 tablets |
 | [The state is in the log](state-in-the-log.md) | Write the table of subjects into the log as pages, and keep no removals in it. | After 3 million updates, a new tablet on 100 packets/s is exact in 7 to 11 s |
 | [The reader nearest the present goes first](nearest-the-present-first.md) | History gives way to the state, tablets jump to a cursor and over short packets, and the map watches the state. | A slow tablet's map has 20,000 features in 21 s, where it had 15 in a minute |
 | [The state yields to a stream that will bring it](the-state-yields.md) | After a lull, and for what a settled tablet has shed, the reader of the state takes only spare frames. | 200,000 subjects are exact in 33 to 56 s, where they took 130 |

@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 32
+## Open: 31
 
 | Kind | Bug |
 | --- | --- |
@@ -30,7 +30,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
-| promise | [A post forgets an acknowledgement that its tablet can no longer repeat](post-forgets-an-acknowledgement.md) |
 | promise | [The post can take over 100 MB while 200,000 subjects are published flat out](post-passes-100-mb.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
 | promise | [A row of cells sometimes gets the rate of one link](row-of-cells-loses-a-link.md) |
@@ -54,7 +53,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 822
+## Fixed: 833
 
 | Kind | Bug |
 | --- | --- |
@@ -100,9 +99,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
 | loss | [A killed cot-out lost an SOS that it had read](killed-cot-out-loses-an-sos.md) |
 | loss | [A tablet shed the last copy a few seconds after the post's file was cut](last-copy-is-shed-after-the-posts-file-is-cut.md) |
+| loss | [A late acknowledgement is dropped at once](late-acknowledgement-is-dropped-at-once.md) |
 | loss | [A proof that was held up on its way looks fresh](late-proof-looks-fresh.md) |
 | loss | [A promoted post did not list members that it learnt of later](late-roster-leaves-unanswered-short.md) |
 | loss | [`cot-in` took an old update for another bridge's copy of a new event](lone-cot-in-drops-a-new-group-event.md) |
+| loss | [A long order that both sides logged loses its acknowledgement](long-order-on-both-sides-loses-its-acknowledgement.md) |
 | loss | [A long route was published, and reached no other ATAK](long-route-reaches-no-other-atak.md) |
 | loss | [A mark could fit a new reading that had the same packet id](mark-fits-a-reused-packet-id.md) |
 | loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
@@ -306,6 +307,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The dispatcher's screen lost, doubled or could not end what was sent](dispatchers-screen-slips.md) |
 | wrong | [Eight trials broke a promise, and were not traced](eight-trials-are-untraced.md) |
 | wrong | [An empty or repeated flag was misread in silence](empty-or-repeated-flag-is-misread.md) |
+| wrong | [An empty update is listed as an order](empty-update-is-listed-as-an-order.md) |
 | wrong | [A busy crew's SOS was drawn as a note, and outlived its end](ended-sos-of-a-busy-crew-stays-on-the-map.md) |
 | wrong | [Expired orders sounded again under a spare with a slow clock](expired-orders-sound-again-under-a-spare-with-a-slow-clock.md) |
 | wrong | [One expired reading doubled the backlog behind it](expired-reading-doubles-the-backlog.md) |
@@ -403,6 +405,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reading at QoS 0 passed an earlier one between two turns](new-turn-reorders-a-topic.md) |
 | wrong | [A reading at QoS 0 gave way on the map to an older one at QoS 1](newer-qos0-reading-gives-way-on-the-map.md) |
 | wrong | [A restart of the node made cot-out send an SOS twice](node-restart-makes-cot-out-send-an-sos-twice.md) |
+| wrong | [An old all-clear outlives a later SOS](old-all-clear-outlives-a-later-sos.md) |
 | wrong | [An earlier release's backup that was copied over the post's folder gave out used numbers](old-backup-copied-over-gives-used-numbers.md) |
 | wrong | [An old echo made a cut-off post say that it accepts](old-echo-revives-a-witness.md) |
 | wrong | [An old "We are safe" took down a new SOS](old-end-of-sos-takes-down-a-new-sos.md) |
@@ -413,12 +416,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post with an old roster took its answers for everybody's](old-roster-leaves-out-late-tablets.md) |
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
 | wrong | [An old urgent report took its subject back from a newer one](old-urgent-report-retakes-its-subject.md) |
+| wrong | [An older order hides its acknowledgement](older-order-hides-its-acknowledgement.md) |
 | wrong | [One crew's reports pushed an order off every map](one-crew-pushes-an-order-off-every-map.md) |
 | wrong | [One NaN froze a gauge on the map](one-nan-freezes-a-gauge-on-the-map.md) |
 | wrong | [A change of topics repeated the saved readings at a broker that names its clients](one-session-broker-repeats-at-a-change-of-topics.md) |
 | wrong | [Orders expired as they arrived, after the post's clock had lost time](order-expires-on-arrival-after-the-posts-power-cut.md) |
 | wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
 | wrong | [An order with one control character reached ATAK as a photo](order-reaches-atak-as-a-photo.md) |
+| wrong | [An order that was read in the state cannot be acknowledged](order-read-in-the-state-cannot-be-acknowledged.md) |
 | wrong | [After a theft, the Orders button never said that an answer was through](orders-button-never-says-through-after-a-theft.md) |
 | wrong | [Of orders that were read together, only the last was acknowledged](orders-read-together-are-not-acknowledged.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
@@ -434,7 +439,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The plan ignored a shared channel](plan-ignores-a-shared-channel.md) |
 | wrong | [The planner took each line of an update for an update](plan-is-too-thin-for-updates-of-several-lines.md) |
 | wrong | [Positions rounded to one decimal were planned for](plan-trusts-rounded-positions.md) |
+| wrong | [Polled orders list everybody as missing](polled-orders-list-everybody-as-missing.md) |
 | wrong | [A reader was told of a hole that the post had only failed to read](post-calls-unread-packets-lost.md) |
+| wrong | [A post forgets an acknowledgement that its tablet can no longer repeat](post-forgets-an-acknowledgement.md) |
 | wrong | [A post that was fetching its own newest updates said that it was current](post-that-refetches-says-it-is-current.md) |
 | wrong | [The wait at the post started again at each retry](post-wait-forgets-with-many-publishers.md) |
 | wrong | [Tablets kept the last wait of a post that had stopped](post-wait-outlives-the-post.md) |
@@ -556,6 +563,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An import hid that a post's folder was an earlier release's backup](stick-hides-an-earlier-releases-backup.md) |
 | wrong | [A stick hid that a restored post's log was old](stick-hides-that-a-post-is-old.md) |
 | wrong | [A bridge that ends in the middle of a change of topics repeats what comes while it is away](stop-in-a-change-doubles-readings.md) |
+| wrong | [A stopped tablet forgets an order that it showed](stopped-tablet-forgets-an-order-that-it-showed.md) |
 | wrong | [A `promote` that was stuck on a hung disk deposed a later one](stuck-promote-deposes-the-later-promotion.md) |
 | wrong | [`subscribe` crossed a branch that it had printed and not saved](subscribe-crosses-a-branch-unknowingly.md) |
 | wrong | [`subscribe` cut another program's lines from its output](subscribe-cuts-what-others-wrote.md) |
@@ -799,6 +807,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An ATAK that was slow to give its position could not acknowledge](order-cannot-be-acknowledged-after-a-slow-hello.md) |
 | promise | [An order never reached a busy post when spares were named](order-never-goes-when-spares-are-named.md) |
 | promise | [Orders waited up to 17 s behind a photo on a shaped link](order-waits-behind-a-photo.md) |
+| promise | [An order's cursor is refused after a split](orders-cursor-is-refused-after-a-split.md) |
 | promise | [Other crews' alarms use up the room for an SOS](others-alarms-use-up-the-room-for-an-sos.md) |
 | promise | [Overlapping topics were widened into one that the broker refused](overlapping-topics-refused-by-broker.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
@@ -826,6 +835,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`republish` succeeded before its copy was on the disk](republish-ends-before-its-copy-is-saved.md) |
 | promise | [`republish` said that the node had what it had only checked](republish-says-copied-but-keeps-4096.md) |
 | promise | [`republish "#1"` meant the tablet named "1"](republish-takes-a-number-for-a-name.md) |
+| promise | [A restarted post lists no orders](restarted-post-lists-no-orders.md) |
 | promise | [A report that its tablet restated had no `time`](restated-report-has-no-time.md) |
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |

@@ -172,6 +172,7 @@ func (l *Label) read(tag uint64, value *fields) {
 		l.Sent = timeOf(value.fixed(timeSize))
 	case tagRank:
 		l.Rank.Tick = value.tick()
+		value.rest, l.Rank.Undated = bytes.CutPrefix(value.rest, []byte(undatedMark))
 		l.Rank.Earlier = value.runs()
 	case tagOver:
 		l.Rank.Over, l.Rank.Lift = value.tick(), uint32(value.fixed(4))

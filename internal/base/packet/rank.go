@@ -34,10 +34,15 @@ type Rank struct {
 	Tick
 	// Earlier are runs that had ended when the report's began. A disk that was lost may have taken them to higher ticks.
 	Earlier Runs
+	// Undated says that no post had yet told the sender how high its earlier runs may rank.
+	Undated bool
 	// Lift, unless zero, makes the report a copy. That stands so many steps above Over, and below any higher tick.
 	Lift uint32
 	Over Tick
 }
+
+// LastRun is the highest name of a run. In a label, the next one before the earlier runs marks a rank as undated.
+const LastRun, undatedMark = 1<<32 - 2, "\xff\xff\xff\xff"
 
 // IsCopy is true of a report that its sender has restated.
 func (r Rank) IsCopy() bool { return r.Lift != 0 }
@@ -92,11 +97,17 @@ func (r Rank) Compare(other Rank) int {
 
 // Padded is r with the greatest length in a label. It reads back as r.
 func (r Rank) Padded() Rank {
-	r.Earlier += Runs(strings.Repeat("\x00", longestTick+MaxEarlier*runSize-len(r.encode())))
+	r.Earlier += Runs(strings.Repeat("\x00", max(longestTick+MaxEarlier*runSize-len(r.encode()), 0)))
 	return r
 }
 
-func (r Rank) encode() []byte { return append(r.Tick.encode(), r.Earlier...) }
+func (r Rank) encode() []byte {
+	raw := r.Tick.encode()
+	if r.Undated {
+		raw = append(raw, undatedMark...)
+	}
+	return append(raw, r.Earlier...)
+}
 
 func (t Tick) encode() []byte {
 	raw := binary.AppendUvarint(appendOrigin(nil, t.Heard), uint64(t.Generation))

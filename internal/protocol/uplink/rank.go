@@ -45,7 +45,7 @@ func (r knownRun) hasReported() bool { return r.First.Number > 0 }
 // begin names the run before it has anything to report, so that any copy of the disk from now on knows of it.
 func (r *ranks) begin(random io.Reader) {
 	_ = binary.Read(random, binary.BigEndian, &r.last.Run) // the node's source never fails
-	r.last.Run = max(r.last.Run, 1)
+	r.last.Run = min(max(r.last.Run, 1), packet.LastRun)
 	r.list(len(r.runs), knownRun{First: packet.Tick{Run: r.last.Run}, OfThisDisk: true})
 }
 

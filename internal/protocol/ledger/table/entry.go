@@ -98,12 +98,14 @@ func (e Entry) compare(other Entry) int {
 func (e Entry) IsReport() bool { return e[flagsAt]&report != 0 }
 
 // Rank is zero unless it is a report.
-func (e Entry) Rank() packet.Rank {
+func (e Entry) Rank() packet.Rank { return e.reportLabel().Rank }
+
+func (e Entry) reportLabel() packet.Label {
 	if !e.IsReport() {
-		return packet.Rank{}
+		return packet.Label{}
 	}
 	label, _, _ := packet.CutPrefix([]byte(e[bodyAt:min(len(e), bodyAt+packet.MaxLabel)])) // NewEntry has read it
-	return label.Rank
+	return label
 }
 
 // Number is the update's number in the stream.

@@ -46,6 +46,7 @@ type contender struct {
 }
 
 // choose starts from the highest rank, and moves on while any report is proved to be later. Only false proofs go round in a circle.
+// The clock comes last, and overrules no proof.
 func choose(all []contender) (value int) {
 	ways := waysToValues(all)
 	for at, steps := 0, 0; at >= 0 && steps <= len(ways) && len(ways) > 0; steps++ {
@@ -55,7 +56,17 @@ func choose(all []contender) (value int) {
 		}
 		at = slices.IndexFunc(ways, func(next int) bool { return here.precedes(all[next]) })
 	}
+	for _, next := range ways {
+		if c := all[next]; c.seemsToFollow(all[value]) && !slices.ContainsFunc(ways, func(later int) bool { return c.precedes(all[later]) }) {
+			value = next
+		}
+	}
 	return value
+}
+
+// seemsToFollow goes by the sender's clock, for a report whose low rank may mean only that its run had heard no news.
+func (c contender) seemsToFollow(other contender) bool {
+	return c.rank.Undated && !c.rank.IsStatement() && c.rank.Run != other.rank.Run && c.reportLabel().Sent.After(other.reportLabel().Sent)
 }
 
 // waysToValues lists the values, and the statements from which proofs lead to one.

@@ -2,6 +2,7 @@ package table
 
 import (
 	"testing"
+	"time"
 
 	"tidecast/internal/base/packet"
 )
@@ -47,4 +48,17 @@ func FuzzFromPage(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAClockOverrulesNeitherAProofNorADatedRank(t *testing.T) {
+	for _, undated := range []bool{false, true} {
+		label := packet.Label{Subject: "crews/a/at", Sender: "a", Sent: time.Unix(1e9, 0), Rank: packet.Rank{Tick: packet.Tick{Run: 1}, Undated: undated}}
+		record, _ := packet.Record{Origin: packet.Origin{Seq: 3}}.WithLabel(label)
+		late, _ := NewEntry(packet.Entry{Record: record}, 0)
+		for _, proof := range []packet.Runs{"", packet.Runs("").With(1)} {
+			if got := Merge(reportOf(2, proof, 1), late).Rank(); (got.Run == 1) != (undated && proof == "") {
+				t.Errorf("undated is %v, the proof is %q, and the value has %+v", undated, proof, got)
+			}
+		}
+	}
 }
