@@ -12,6 +12,8 @@ const MaxFile = node.MaxFile
 var (
 	// ErrNoFile says that the site has no file of that name, as far as this node knows.
 	ErrNoFile = node.ErrNoFile
+	// ErrPartial says that the node knows of no such file, or of none at all, but lacks updates that may have put it.
+	ErrPartial = node.ErrPartial
 	// ErrFileChanged says that the version of a file which was being read is no longer to be had. Open the file again.
 	ErrFileChanged = node.ErrFileChanged
 )
@@ -25,7 +27,7 @@ type File = node.File
 // CheckFileName says why no file can have that name.
 func CheckFileName(name string) error { return node.CheckFileName(name) }
 
-// Files lists the site's files by name. It waits as State does, and has its errors.
+// Files lists the site's files by name. It waits as State does, and has its errors and ErrPartial.
 func (n *Node) Files(ctx context.Context) ([]File, error) { return n.inner().Files(ctx) }
 
 // RemoveFile makes one attempt, on the post, to take a file out of the list. Its bytes stay in the log, as all history does.
@@ -62,7 +64,7 @@ func (n *Node) PutFile(ctx context.Context, upload Upload) (File, error) {
 // See [tidecast/internal/node.FileReader] for what each means.
 type FileReader = node.FileReader
 
-// OpenFile waits as State does. The context also bounds the reads. Its errors are State's, ErrNoFile and CheckFileName's.
+// OpenFile waits as State does. The context also bounds the reads. Its errors are State's, ErrNoFile, ErrPartial and CheckFileName's.
 func (n *Node) OpenFile(ctx context.Context, name string) (*FileReader, error) {
 	return n.inner().OpenFile(ctx, name)
 }

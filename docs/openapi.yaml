@@ -542,7 +542,7 @@ components:
       required: [reason]
       properties:
         reason: {type: string}
-        kind: {type: string, enum: [branch, hole, no_file, other_site, too_many_readers, unknown_term]}
+        kind: {type: string, enum: [branch, hole, no_file, other_site, partial, too_many_readers, unknown_term]}
         resume: {$ref: "#/components/schemas/Cursor"}
         first: {type: integer, format: int64}
         void: {type: boolean}

@@ -87,7 +87,7 @@ func (f *fetch) open() (*client.FileReader, error) {
 		if err == nil && file.Partial {
 			notice(f.cmd, "some updates are lost, so this may be an old version")
 		}
-		if !f.wait || !errors.Is(err, tidecast.ErrNoFile) {
+		if !f.wait || !errors.Is(err, tidecast.ErrNoFile) && !errors.Is(err, tidecast.ErrPartial) {
 			return file, err
 		}
 	}

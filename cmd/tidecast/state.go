@@ -15,7 +15,7 @@ import (
 // statePatience is how long the command waits before it says what for.
 const statePatience = 5 * time.Second
 
-var errPartial = errors.New("the state is partial: some updates are lost, so values may be old or missing")
+var errPartial = errors.New("the state is partial: some updates are lost or out of reach, so values may be old or missing")
 
 type stateOptions struct{ watch, json, skipGaps bool }
 

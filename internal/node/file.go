@@ -18,6 +18,8 @@ const MaxFile = files.MaxSize
 var (
 	// ErrNoFile says that the site has no file of that name, as far as this node knows.
 	ErrNoFile = errors.New("the site has no such file")
+	// ErrPartial says that the node knows of no such file, or of none at all, but lacks updates that may have put it.
+	ErrPartial = errors.New("the state is partial: this node lacks some updates, so it cannot tell which files the site has")
 	// ErrFileChanged says that the version of a file which was being read is no longer to be had. Open the file again.
 	ErrFileChanged = errors.New("the file was replaced or removed while it was being read")
 )
@@ -53,6 +55,9 @@ func (n *Node) Files(ctx context.Context) ([]File, error) {
 			all = append(all, file)
 		}
 	}
+	if len(all) == 0 && state.Partial {
+		return all, ErrPartial
+	}
 	return all, err
 }
 
@@ -68,6 +73,9 @@ func (n *Node) findFile(ctx context.Context, name string) (File, Update, error) 
 		if file, sound := fileOf(state.Values[0], state.Partial); sound && file.Name == name {
 			return file, state.Values[0], nil
 		}
+	}
+	if state.Partial {
+		return File{}, Update{}, ErrPartial
 	}
 	return File{}, Update{}, fmt.Errorf("%w: %q", ErrNoFile, name)
 }

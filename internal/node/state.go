@@ -15,7 +15,7 @@ type State struct {
 	Values []Update
 	// Cursor is the last update that it takes account of. Subscribe after it for all that follow.
 	Cursor Cursor
-	// Partial says that some updates before Cursor are lost, so that values may be old or missing.
+	// Partial says that some updates are lost or out of reach, so that values may be old or missing.
 	Partial bool
 }
 

@@ -14,6 +14,7 @@ const (
 	Hole           = "hole"
 	NoFile         = "no_file"
 	OtherSite      = "other_site"
+	Partial        = "partial"
 	TooManyReaders = "too_many_readers"
 	UnknownTerm    = "unknown_term"
 )
@@ -44,6 +45,8 @@ func NewProblem(err error) Problem {
 		problem.Kind = OtherSite
 	} else if errors.Is(err, tidecast.ErrNoFile) {
 		problem.Kind = NoFile
+	} else if errors.Is(err, tidecast.ErrPartial) {
+		problem.Kind = Partial
 	} else if errors.Is(err, ErrTooManyReaders) {
 		problem.Kind = TooManyReaders
 	}
@@ -55,6 +58,8 @@ func (p Problem) Native() error {
 	switch {
 	case p.Kind == OtherSite:
 		return tidecast.ErrOtherSite
+	case p.Kind == Partial:
+		return tidecast.ErrPartial
 	case p.Kind == NoFile:
 		return fmt.Errorf("%w%s", tidecast.ErrNoFile, strings.TrimPrefix(p.Reason, tidecast.ErrNoFile.Error()))
 	case p.Resume == nil:

@@ -137,7 +137,7 @@ func viewOf[T any](look func() (T, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		view, err := look()
 		if err != nil {
-			fail(w, http.StatusServiceUnavailable, err)
+			fail(w, readErrorCode(err), err)
 			return
 		}
 		reply(w, http.StatusOK, view)

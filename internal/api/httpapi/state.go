@@ -26,7 +26,7 @@ func (s *Server) state(w http.ResponseWriter, r *http.Request) {
 	}
 	out.send(text)
 	for event, err := range events(r.Context(), r.URL.Query().Get("subject")) {
-		if text = appendStateEvent(text[:0], event); err != nil || !out.sendSoon(text) {
+		if text = appendStateEvent(text[:0], event); err != nil || !out.sendSoon(text) || event.Kind == tidecast.Exact && !out.send(nil) {
 			out.cut()
 		}
 	}

@@ -240,7 +240,7 @@ func readErrorCode(err error) int {
 	switch apiwire.NewProblem(err).Kind {
 	case apiwire.NoFile:
 		return http.StatusNotFound
-	case apiwire.Hole:
+	case apiwire.Hole, apiwire.Partial:
 		return http.StatusGone
 	case apiwire.Branch, apiwire.OtherSite:
 		return http.StatusConflict

@@ -8,7 +8,7 @@ import (
 )
 
 // withFiles, added to a seed, has its trial put files. One seed in filesOneIn runs that one too.
-const withFiles, filesOneIn = 1 << 60, 19
+const withFiles, filesOneIn = 1 << 60, 4
 
 func hasFiles(seed uint64) bool { return seed < withFiles && seed%filesOneIn == 3 }
 

@@ -49,6 +49,9 @@ func (s *Sim) sample() {
 		h.second.traffic, h.second.counters = h.end.TakeTraffic(h.second.traffic[:0]), h.counters()
 	})
 	for _, h := range s.hosts {
+		if err := h.checkIdle(); err != nil {
+			h.fail(err)
+		}
 		counts, counters := h.second.traffic, &h.second.counters
 		for _, count := range counts {
 			s.recorder.Traffic(record.Traffic{At: s.now, From: h.number, To: count.Peer, Frames: count.Frames})

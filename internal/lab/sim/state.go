@@ -17,6 +17,8 @@ const (
 	statePoll = 100 * time.Millisecond
 	// stateGap is the least time between the exact states that one reader records.
 	stateGap = 500 * time.Millisecond
+	// askGap is the time between the runs of a program that takes one exact state.
+	askGap = 5 * time.Second
 )
 
 // stateReader is an application that watches every subject.
@@ -33,6 +35,7 @@ type stateReader struct {
 	news uint64
 	// asked takes only exact states, as `tidecast state` does. It is used while the node is cut off and watched is not exact.
 	watched, asked stateView
+	askedAt        time.Duration
 }
 
 type stateView struct {
@@ -40,6 +43,8 @@ type stateView struct {
 	values map[string]uint64 // each one's record.ValueHash
 	sum    uint64
 	exact  bool
+	// The node had delivered known updates when the reader first asked, which was in that epoch.
+	epoch, known uint64
 }
 
 // ReadState starts an application at a node which watches every subject.
@@ -71,11 +76,14 @@ func (r *stateReader) read(h *host) bool {
 	}
 	if r.joined, r.news, r.retryAt = true, news, h.now+statePoll; r.log != log {
 		r.log, r.watched, r.asked = log, stateView{}, stateView{}
-		r.asked.watch.OnlyExact = true
 	}
+	r.asked.watch.OnlyExact = true
 	for r.takeTurn(h, &r.watched) {
 	}
-	for r.watched.watch.CutOff && !r.watched.exact && r.takeTurn(h, &r.asked) {
+	for r.watched.watch.Stalled && !r.watched.exact && r.takeTurn(h, &r.asked) {
+	}
+	if r.asked.exact && h.now >= r.askedAt+askGap {
+		r.asked, r.askedAt = stateView{}, h.now
 	}
 	r.files.read(h)
 	return true
@@ -83,9 +91,13 @@ func (r *stateReader) read(h *host) bool {
 
 func (r *stateReader) takeTurn(h *host, v *stateView) (more bool) {
 	news := h.node.ReadTable(h.clock(), &v.watch, nil)
+	if v.values == nil {
+		v.epoch, v.known = h.node.Ledger().Epoch(), h.node.Ledger().Delivered()
+	}
 	if v.exact = news.Exact; news.Reset || v.values == nil {
 		v.values, v.sum = map[string]uint64{}, 0
 	}
+	v.checkExact(h.node.Ledger(), &news)
 	for u := range news.Updates() {
 		r.files.hear(h, u)
 		subject := u.Label.Subject
@@ -108,6 +120,12 @@ func (r *stateReader) takeTurn(h *host, v *stateView) (more bool) {
 		h.sim.recorder.State(r.recorded)
 	}
 	return news.Paused
+}
+
+func (v *stateView) checkExact(log *ledger.Ledger, news *ledger.TableNews) {
+	if news.Exact && !news.Partial && log.Epoch() == v.epoch && news.Through < min(v.known, log.Delivered()) {
+		panic(fmt.Errorf("its state is exact at number %d, though it had %d when the reader came", news.Through, v.known))
+	}
 }
 
 // noteStamp records the time of an update that expires, as a reader of everything got it.

@@ -113,9 +113,54 @@ func TestWithThePostDownAStateWaitsOnlyForWhatIsInReach(t *testing.T) {
 				runUntil(t, run, run.Now().Seconds()+0.25)
 			}
 			first := r.recorded
-			if runUntil(t, run, 70); first.Seq != run.Cursor(4).Seq {
-				t.Errorf("it was first exact at number %d, of %d", first.Seq, run.Cursor(4).Seq)
+			runUntil(t, run, 70)
+			if held := run.Cursor(4).Seq; first.Seq < held || first.Partial != (links == "") || !first.Partial && first.Seq != held {
+				t.Errorf("it was first exact at number %d, of %d, and partial: %t", first.Seq, held, first.Partial)
 			}
 		})
+	}
+}
+
+func TestACutOffTabletReadsPastDamageAndSaysPartialUntilThatIsMended(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 4, links: [`+fastCore+`, [2,3,400]], duration: 1m, load: [{pps: 100, subjects: 10}, {at: 4s, pps: 0}],
+		events: [{at: 8s, do: crash, nodes: [3]}, {at: 8s, do: partition, nodes: [3]}, {at: 10s, do: restart, nodes: [3]}, {at: 40s, do: heal}]`, Options{StandIn: true})
+	runUntil(t, run, 9)
+	if err := run.Rot(3, 150); err != nil {
+		t.Fatal(err)
+	}
+	run.ReadState(3)
+	for i, partial := range []bool{true, false} {
+		runUntil(t, run, float64(39+20*i))
+		if got := run.hosts[3].stateReader.recorded; got.Seq != run.Accepted() || got.Partial != partial {
+			t.Fatalf("at %v it is at number %d of %d, and partial: %t", run.Now(), got.Seq, run.Accepted(), got.Partial)
+		}
+	}
+}
+
+func TestATabletThatCatchesUpOutOfThePostsReachIsExactOnlyAtTheEnd(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 4, links: [`+fastCore+`, [2,3,40]], duration: 1m, load: [{pps: 200, subjects: 10}, {at: 4s, pps: 0}],
+		events: [{at: 1s, do: crash, nodes: [3]}, {at: 6s, do: partition, nodes: [2, 3]}, {at: 25s, do: restart, nodes: [3]}]`, Options{StandIn: true})
+	runUntil(t, run, 20)
+	run.ReadState(3)
+	r := run.hosts[3].stateReader
+	for run.Now() < time.Minute && r.recorded.At == 0 {
+		runUntil(t, run, run.Now().Seconds()+0.25)
+	}
+	if r.recorded.Seq != run.Accepted() || r.recorded.Partial {
+		t.Errorf("it was first exact at number %d of %d", r.recorded.Seq, run.Accepted())
+	}
+}
+
+func TestASlowTabletsStateDoesNotWaitForAFile(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t)
+	run := start(t, `nodes: 4, links: [`+fastCore+`, [2,3,40]], duration: 1h, files: [{at: 30s, bytes: 15000000}],
+		load: [{pps: 200, bytes: 100, subjects: 2000}, {at: 10s, pps: 0}, {at: 80s, pps: 1, subjects: 1}, {at: 82s, pps: 0}]`, Options{StandIn: true, MinRate: 200})
+	run.ReadState(3)
+	run.FreezeReader(3, true)
+	if runUntil(t, run, 110); run.hosts[3].stateReader.recorded.Seq != run.Cursor(0).Seq {
+		t.Errorf("it is exact at number %d, of %d", run.hosts[3].stateReader.recorded.Seq, run.Cursor(0).Seq)
 	}
 }

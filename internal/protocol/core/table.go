@@ -33,10 +33,10 @@ func (n *Node) ReadTable(now time.Duration, w *TableWatch, turnIsOver func() boo
 		touch.Live = false
 	}
 	mayHear := now < w.settledAt && (contact != CutOff || n.ledger.MarkedPackets() == 0)
-	w.Unsettled, w.CutOff = !touch.Live && (contact == Searching || mayHear), contact == CutOff
-	w.Stalled = contact == PostSilent && now >= w.movedAt+stallTime
+	w.Unsettled = !touch.Live && (contact == Searching || mayHear)
+	w.Stalled = (contact == PostSilent || contact == CutOff) && now >= w.movedAt+stallTime
 	news := n.ledger.ReadTable(&w.Watch, touch, turnIsOver)
-	if news.Through != w.through {
+	if makesDo := w.Stalled && news.Partial; news.Through != w.through && !makesDo {
 		w.through, w.movedAt = news.Through, now
 	}
 	return news

@@ -75,6 +75,11 @@ func (h foldHost) Packet(n uint64) []byte { return h.l.history.glances.Packet(n,
 func (h foldHost) Has(n uint64) bool      { return h.l.history.glances.Has(n) }
 func (h foldHost) Bodies() *packet.Reader { return &h.l.reading.Bodies }
 
+func (h foldHost) NextHeld(n uint64) (uint64, bool) {
+	first, end := h.l.history.glances.Run(n)
+	return first, first < end
+}
+
 func (h foldHost) absence(n uint64) fetch.Absence {
 	absence, _, _ := h.l.history.fetcher.Absent(h.l.term.ID(), n)
 	return absence

@@ -1,6 +1,10 @@
 package backlog
 
-import "time"
+import (
+	"time"
+
+	"tidecast/internal/base/packet"
+)
 
 // A post that makes under lullRate packets a second is about to write any sweep of pages that is due. The largest takes about sweepTime.
 const lullRate, sweepTime = 20, time.Minute
@@ -24,8 +28,9 @@ func (s *sweeps) look(now time.Duration, lull, current bool) {
 }
 
 // StateYields reports that the reader of the state gets packet n only in spare frames, and does not slow the post for it. After a lull
-// it would hold up the sweep that it needs. On a settled tablet that has shed the packet, it would cost every tablet its rate.
+// it would hold up the sweep that it needs, unless a long backlog comes before that.
+// On a settled tablet that has shed the packet, it would cost every tablet its rate.
 func (b *Backlog) StateYields(n uint64) bool {
 	s := &b.sweeps
-	return b.last.at < s.expectedUntil || n < b.log.Trimmed() && s.keepsUp && b.last.at >= s.keepsUpSince+liveGrace
+	return b.last.at < s.expectedUntil && b.Frontier()+2*packet.PageSlot >= b.node.Marked() || n < b.log.Trimmed() && s.keepsUp && b.last.at >= s.keepsUpSince+liveGrace
 }

@@ -14,6 +14,9 @@ type span struct {
 	after string
 	// through counts the packets that its entries took account of when they were last replaced. page is where the page starts that did so, or 0.
 	through, page uint64
+	// partial and holes are that page's.
+	partial bool
+	holes   uint32
 }
 
 func (c cover) search(subject string) (at int, found bool) {

@@ -143,8 +143,11 @@ func (k *Keeper) takeArrived() {
 }
 
 func (k *Keeper) takeAt(start uint64) {
-	if page, found := k.readPage(start); found && (!page.Partial || !k.history.Leads()) {
+	switch page, found := k.readPage(start); {
+	case found && (!page.Partial || !k.history.Leads()):
 		k.take(page, start)
+	case found && start < k.term.First:
+		k.Mends++ // this post may have what that one lacked
 	}
 }
 
@@ -196,13 +199,13 @@ func (k *Keeper) take(page packet.Page, start uint64) {
 		if s.through < page.Through {
 			k.Table.Replace(s.after, last, entries[:count])
 			k.doubts.Replace(s.after, last, nil)
-			if s.through, s.page = page.Through, start; page.Partial {
-				k.Partial, k.partialAt = true, max(k.partialAt, page.Through)
-			}
+			s.through, s.page, s.partial, s.holes = page.Through, start, page.Partial, page.Holes
 		}
 		entries = entries[count:]
 	}
-	k.At = max(k.At, k.cover.earliest())
+	if earliest := k.cover.earliest(); earliest > k.At { // pages have replaced all that it had
+		k.At, k.holes = earliest, holes{}
+	}
 	// In a burst, dozens of older pages may lie between a page and the place that it names.
 	k.search.at, k.search.floor = k.At, max(k.search.floor, slotOf(k.cover.oldestPage()))
 }

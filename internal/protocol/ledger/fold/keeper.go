@@ -5,7 +5,8 @@
 //	cover.go   remembers up to which packet each range of subjects is known
 //	read.go    reads on from there
 //	upgrade.go judges the updates that an earlier release recovered
-//	watch.go   tells a reader what has changed, from a second table (fallback.go) if a gap keeps this one from being exact
+//	holes.go   remembers what it has had to do without, and notices when that is mended
+//	watch.go   tells a reader what has changed
 package fold
 
 import (
@@ -30,6 +31,8 @@ type History interface {
 	// Packet is a packet.Source. It may fail for a while on one that the node Has.
 	Packet(n uint64) []byte
 	Has(n uint64) bool
+	// NextHeld is the first packet from n on that it Has.
+	NextHeld(n uint64) (next uint64, held bool)
 	Bodies() *packet.Reader
 	// Seek has packet n alone fetched, and reports whether a search has found it nowhere. Await has it fetched with
 	// all that follow it, and reports whether it is lost. Both must be repeated several times a second.
@@ -46,7 +49,11 @@ type Keeper struct {
 	history History
 	work    int         // what is left of this turn's
 	isOver  func() bool // or nil
-	awaited uint64      // one more than the packet that this turn stopped for, or 0
+	reader  *Watch      // whose turn it is, or nil
+	// stranded says that this turn has stopped for a packet that no node in reach has.
+	stranded bool
+	// Mends counts the times that the table may have become better than the log's newest pages.
+	Mends int
 	// See bodiesFor.
 	bodies   packet.Reader
 	bodiesAt uint64
@@ -58,8 +65,6 @@ type attempt struct {
 	Table *table.Table
 	// At counts the packets that every subject's entry takes account of.
 	At uint64
-	// Partial says that some of those were lost.
-	Partial bool
 
 	term *lineage.Term
 	used uint64 // one more than the last packet that it has looked at
@@ -69,14 +74,13 @@ type attempt struct {
 		through uint64
 		time    time.Time
 	}
-	// hole is one more than the first lost packet that this node met itself, and partialAt the last packet known to be affected by any.
-	hole, partialAt uint64
-	whole           bool
+	begunAt uint64 // the mark then
+	holes   holes
+	whole   bool
 
-	cover    cover
-	search   search
-	doubts   doubts
-	fallback *Keeper // or nil
+	cover  cover
+	search search
+	doubts doubts
 }
 
 // New returns a keeper that has yet to read anything.
@@ -87,17 +91,20 @@ func New(history History) *Keeper {
 }
 
 func (k *Keeper) startAfresh() {
-	k.attempt = attempt{Table: table.New(), term: k.history.Term(), cover: cover{{}}, doubts: doubts{Table: table.New()}}
+	k.attempt = attempt{Table: table.New(), term: k.history.Term(), begunAt: k.history.Marked(), cover: cover{{}}, doubts: doubts{Table: table.New()}}
 }
 
 // Advance does one turn's work, and reports whether more is ready. isOver, which may be nil, can end the turn sooner.
 func (k *Keeper) Advance(isOver func() bool) (paused bool) {
 	h := k.history
-	mended := k.hole > 0 && h.Has(k.hole-1) || k.Partial && k.hole == 0 && h.Leads() // a post looks for itself
+	mended := k.isMended() || h.Leads() && len(k.allHoles().paged) > 0 // a post looks for itself
+	if mended {
+		k.Mends++
+	}
 	if mended || lineage.Share(k.term, h.Term()).Packets < k.used {
 		k.startAfresh()
 	}
-	if k.term, k.work, k.isOver, k.awaited = h.Term(), turnWork, isOver, 0; k.term == nil {
+	if k.term, k.work, k.isOver, k.stranded = h.Term(), turnWork, isOver, false; k.term == nil {
 		return false
 	}
 	if k.gather(); k.search.ended {
@@ -138,11 +145,8 @@ func (k *Keeper) parsed(n uint64) (packet.Packet, bool) {
 
 // Check names an invariant that does not hold.
 func (k *Keeper) Check() error {
-	switch {
-	case k.At > k.used:
+	if k.At > k.used {
 		return errors.New("a table takes account only of packets that were marked")
-	case k.hole > 0 && !k.Partial:
-		return errors.New("a table that was made across a hole says so")
 	}
 	return nil
 }

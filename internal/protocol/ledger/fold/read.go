@@ -27,9 +27,9 @@ func (k *Keeper) readOn() {
 			k.readTo = k.At
 		}
 		if len(k.cover) > 1 && k.cover.latest() <= k.At {
-			k.cover = cover{{}}
+			k.holes, k.cover = k.allHoles(), cover{{}}
 		}
-		if packet.EndsBlock(n) && (k.Partial || k.doubts.waiting) && k.postKnowsBetter(packet.BlockStart(n)) {
+		if k.postKnowsBetter(n, p) {
 			k.startAfresh()
 			k.work = 0
 		}
@@ -43,7 +43,7 @@ func (k *Keeper) readOn() {
 func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, ready bool) {
 	p, held := k.parsed(n)
 	if !held {
-		return p, nil, k.isLost(n, n)
+		return p, nil, k.passOver(n, n)
 	}
 	for seq, end := range p.Ends() {
 		if !end.Labelled || end.Echo || end.Superseded {
@@ -57,7 +57,7 @@ func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, re
 			}
 			return raw
 		}, n, p, end)
-		if !whole && lacks && !k.isLost(lacking, n) {
+		if !whole && lacks && !k.passOver(lacking, n) {
 			return p, nil, false
 		}
 		if !r.Recovered {
@@ -84,19 +84,6 @@ func (k *Keeper) bodiesFor(n uint64) *packet.Reader {
 	return &k.bodies
 }
 
-// isLost has a packet fetched that packet n needs.
-func (k *Keeper) isLost(lacking, n uint64) bool {
-	if k.history.Has(lacking) || !k.history.Await(lacking) {
-		k.awaited = lacking + 1
-		return false
-	}
-	if k.Partial, k.partialAt = true, max(k.partialAt, k.At, n); k.hole == 0 {
-		k.hole = lacking + 1
-	}
-	k.spend(packet.Capacity)
-	return true
-}
-
 // apply takes the next update of a subject, which ends in p.
 func (k *Keeper) apply(e table.Entry, p *packet.Packet) {
 	subject := e.Subject()
@@ -120,14 +107,4 @@ func (k *Keeper) expire(in *table.Table, n uint64, p packet.Packet) {
 			in.Delete(e.Subject())
 		}
 	}
-}
-
-// postKnowsBetter reports that a block ends a sweep of pages, from a table that lacked nothing.
-func (k *Keeper) postKnowsBetter(start uint64) bool {
-	p, held := k.parsed(start)
-	if !p.Page {
-		return held && start%packet.PageGap == 0 && start > max(k.partialAt, k.search.top)
-	}
-	page, _ := k.readPage(start)
-	return page.Last && !page.Partial && page.Through > max(k.partialAt, k.search.top)
 }

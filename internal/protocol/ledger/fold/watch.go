@@ -15,9 +15,7 @@ type Watch struct {
 	OnlyExact bool
 	// Unsettled says that the node may be about to hear of much more, so that nothing is to be called exact yet.
 	Unsettled bool
-	// CutOff says that it may never get all that it has heard of, so that what it holds must do.
-	CutOff bool
-	// Stalled says that the post is silent and nothing comes. Serve then sets CutOff if no node in reach has what the table lacks.
+	// Stalled says that no post is heard and nothing comes. It is then given a Partial table, rather than wait for what no node in reach has.
 	Stalled bool
 
 	table   *table.Table // of which it has had view, at so many changes
@@ -43,6 +41,14 @@ type News struct {
 	Behind bool
 }
 
+// Serve does a turn's work for a reader, and reports whether more is ready.
+func (k *Keeper) Serve(w *Watch, made uint64, isOver func() bool) (_ News, paused bool) {
+	k.reader = w
+	paused = k.Advance(isOver)
+	k.reader = nil
+	return k.Tell(w, made), paused
+}
+
 // Tell follows Advance. The node has heard that the post had made so many packets, though it may lack their mark.
 func (k *Keeper) Tell(w *Watch, made uint64) (news News) {
 	marked := k.history.Marked()
@@ -57,12 +63,12 @@ func (k *Keeper) Tell(w *Watch, made uint64) (news News) {
 	if w.Unsettled {
 		w.due = marked
 	}
-	if w.CutOff && k.Exact() && k.work > 0 {
-		w.due = min(w.due, k.At)
+	news.Exact = !w.Unsettled && (k.Exact() && k.At >= max(min(w.due, marked), made) || k.stranded && (k.Exact() || w.OnlyExact))
+	if !k.seekMissing() && w.OnlyExact { // a watcher will hear of a mend, and this reader would not
+		news.Exact = false
 	}
-	news.Exact = !w.Unsettled && k.Exact() && k.At >= max(min(w.due, marked), made)
-	news.Whole, news.Partial, news.Through, news.Time = news.Exact || k.whole, k.Partial, k.last.through, k.last.time
-	news.Behind = !news.Exact || k.At < marked
+	news.Whole, news.Partial, news.Through, news.Time = news.Exact || k.whole, k.Partial() || k.stranded, k.last.through, k.last.time
+	news.Behind = !news.Exact || k.At < marked || len(k.holes.missing) > 0
 	if isNew := w.view == (table.View{}); (isNew || w.changes != k.Table.Changes) && (news.Exact || !w.OnlyExact) {
 		w.view, news.Changes = k.Table.Since(w.view, w.changes, w.Prefix)
 		w.changes = k.Table.Changes

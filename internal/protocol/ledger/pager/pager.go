@@ -51,7 +51,7 @@ type Pager struct {
 	unfolded uint64
 	madeAt   time.Duration // of the last packet
 	tickDue  bool
-	partial  bool // the table, when it was last exact
+	mends    int // the keeper's, when it was last exact
 
 	page  *page  // or nil
 	after string // where the next one starts
@@ -65,6 +65,7 @@ type page struct {
 	began time.Duration
 	// whole is the subject of its last whole entry, and open that of the next.
 	whole, open     string
+	ranOut          bool // of subjects
 	packets, weight int
 	behind          uint64 // the packets before it that it takes no account of
 }
@@ -74,10 +75,11 @@ func New(config Config) *Pager {
 	return &Pager{Config: config, head: config.First, unfolded: config.First}
 }
 
-// isEmpty reports that no subject has a value, after all the packets that are numbered.
+// isEmpty reports that no subject has a value, after all the packets that are numbered, and that no page says otherwise.
 func (p *Pager) isEmpty() bool {
 	k := p.Keeper
-	return k.At >= p.unfolded && k.Table.Len() == 0 && !k.Partial && (k.Exact() || p.unfolded == 0)
+	return k.At >= p.unfolded && k.Table.Len() == 0 && !k.Partial() && (k.Exact() || p.unfolded == 0) &&
+		p.mends == k.Mends && !p.sweep.next.isBefore(p.sweep.mended)
 }
 
 // Review brings the table up to the mark, and returns when it is next due.
@@ -90,11 +92,8 @@ func (p *Pager) Review(now time.Duration) (due time.Duration) {
 	if k.Advance(nil) {
 		return now + time.Millisecond
 	}
-	if k.Exact() {
-		if p.partial && !k.Partial { // tablets that had its pages are partial until the end of a whole sweep of others
-			p.sweep.goal = position{lap: p.sweep.next.lap + 2}
-		}
-		p.partial = k.Partial
+	if k.Exact() && p.mends != k.Mends { // tablets that had the earlier pages keep to them until the end of a whole sweep of others
+		p.mends, p.sweep.mended = k.Mends, position{lap: p.sweep.next.lap + 2}
 	}
 	if p.isEmpty() {
 		return control.Never
@@ -155,7 +154,7 @@ func (p *Pager) startPage(now time.Duration, packer *packet.Packer, n uint64) {
 		return
 	}
 	view := k.Table.Snapshot()
-	page.PageWriter = packer.StartPage(packet.Page{After: p.after, Through: k.At, Partial: k.Partial}, func() (packet.Entry, bool) { return page.next(view) })
+	page.PageWriter = packer.StartPage(packet.Page{After: p.after, Through: k.At, Partial: k.Partial(), Holes: k.Holes()}, func() (packet.Entry, bool) { return page.next(view) })
 }
 
 func (page *page) next(view table.View) (packet.Entry, bool) {
@@ -164,7 +163,7 @@ func (page *page) next(view table.View) (packet.Entry, bool) {
 		page.open, page.weight = e.Subject(), page.weight+e.Weight()
 		return e.Paged(), true
 	}
-	page.open = ""
+	page.open, page.ranOut = "", true
 	return packet.Entry{}, false
 }
 
@@ -173,7 +172,7 @@ func (p *Pager) endPage(now time.Duration) {
 	if p.page, p.after = nil, page.whole; page.Done {
 		p.after = page.open
 	}
-	if page.Stop(); page.Entries > 0 || p.after != from {
+	if page.Stop(); page.Entries > 0 || p.after != from || page.ranOut && page.Done {
 		p.sweep.wrote(from, p.after, page.packets, page.weight, page.behind)
 	}
 	p.sweep.rest(now + now - page.began)

@@ -17,8 +17,9 @@ import (
 
 // site is a post with no mesh, whose every packet is marked at once.
 type site struct {
-	unmarkedFrom int  // or 0
-	early        bool // the post is of an earlier release, which marks nothing as superseded
+	unmarkedFrom int             // or 0
+	early        bool            // the post is of an earlier release, which marks nothing as superseded
+	postLacks    map[uint64]bool // from its next start
 
 	*testing.T
 	terms   lineage.Tree
@@ -56,6 +57,7 @@ func (s *site) open(first int) {
 	term := packet.Term{Count: s.terms.Newest().ID().Count + 1, Nonce: 7}
 	s.terms.Add(message.Opening{Term: term, Parent: parent, First: uint64(first), Before: s.updates})
 	s.post, s.packer = s.newNode(), packet.NewPacker(packet.Capacity, term)
+	s.post.lost = s.postLacks
 	s.pager = New(Config{Keeper: s.post.keeper, Queue: s, First: uint64(first), NoCompression: true, WallClock: func() time.Time { return s.wall }})
 	s.pass(0)
 }
@@ -195,6 +197,13 @@ func (n *node) Bodies() *packet.Reader { return &n.bodies }
 func (n *node) GoLive()                {}
 func (n *node) Await(at uint64) bool   { return n.Seek(at) }
 func (n *node) Has(at uint64) bool     { return (n.Leads() || n.got[at]) && !n.lost[at] }
+
+func (n *node) NextHeld(at uint64) (uint64, bool) {
+	for at < n.Marked() && !n.Has(at) {
+		at++
+	}
+	return at, at < n.Marked()
+}
 
 func (n *node) Rates() (intake, stream float64) { return 0, 0 }
 

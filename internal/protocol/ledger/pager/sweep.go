@@ -53,10 +53,10 @@ type sweep struct {
 	measuredAt             time.Duration
 	lull                   bool
 
-	// A sweep at once goes on until goal. Between its pages it rests, and it is then hurrying to the next block.
-	goal      position
-	restUntil time.Duration
-	hurrying  bool
+	// A sweep at once goes on until goal, or after a mend until mended. Between its pages it rests, and it is then hurrying to the next block.
+	goal, mended position
+	restUntil    time.Duration
+	hurrying     bool
 }
 
 type writtenPage struct {
@@ -88,7 +88,7 @@ func (s *sweep) wrote(from, to string, packets, weight int, behind uint64) {
 
 func (s *sweep) rest(until time.Duration) { s.restUntil, s.hurrying = until, false }
 
-func (s *sweep) isOn() bool { return s.lull && s.next.isBefore(s.goal) }
+func (s *sweep) isOn() bool { return s.lull && (s.next.isBefore(s.goal) || s.next.isBefore(s.mended)) }
 
 // wants reports whether the block at packet n is to start with a page.
 func (s *sweep) wants(n uint64) bool {
@@ -109,7 +109,7 @@ func (s *sweep) debt() float64 {
 // review starts a sweep if that is worth it for a table of that weight and a log of head packets, and returns when it is next due.
 func (s *sweep) review(now time.Duration, weight int, head uint64, exact bool) (due time.Duration) {
 	if span := now - s.measuredAt; span >= lullTime {
-		s.lull = s.cost-s.costBefore < lullRate*span.Seconds() && s.made < lullShare*s.pace*span.Seconds()
+		s.lull = s.cost-s.costBefore < lullRate*span.Seconds() && s.made <= lullShare*s.pace*span.Seconds() // the pace is 0 until the term's first packet
 		s.costBefore, s.made, s.measuredAt = s.cost, 0, now
 	}
 	s.size = float64(weight) * s.packets / max(s.weight, 1)
