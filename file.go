@@ -36,6 +36,11 @@ func (n *Node) RemoveFile(ctx context.Context, name string) (Outcome, error) {
 	return n.inner().RemoveFile(ctx, name)
 }
 
+// RemoveFileOnce is RemoveFile that is safe to repeat: the same key and name are removed once, and so never take a later version.
+func (n *Node) RemoveFileOnce(ctx context.Context, key, name string) (Outcome, error) {
+	return n.inner().RemoveFileOnce(ctx, key, name)
+}
+
 var (
 	// ErrFileTooLarge refuses a file that is over MaxFile.
 	ErrFileTooLarge = node.ErrFileTooLarge

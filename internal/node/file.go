@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -81,10 +82,16 @@ func (n *Node) findFile(ctx context.Context, name string) (File, Update, error) 
 }
 
 func (n *Node) RemoveFile(ctx context.Context, name string) (Outcome, error) {
+	return n.RemoveFileOnce(ctx, "", name)
+}
+
+func (n *Node) RemoveFileOnce(ctx context.Context, key, name string) (Outcome, error) {
 	if _, _, err := n.findFile(ctx, name); err != nil {
 		return refusal(err), err
 	}
 	removal, _ := packet.Label{Subject: files.Prefix + name, Removes: true}.Prefix(nil) // a name is short enough
-	outcomes, err := n.publishChecked(ctx, Publisher{Name: rand.Text(), New: true, Labelled: true}, [][]byte{removal})
+	// The name is a part of it, so that a key which is used twice by mistake loses nothing.
+	publisher := Publisher{Name: fmt.Sprintf("%x", publisherID("removal/"+name+"/"+cmp.Or(key, rand.Text()))), New: key == "", Labelled: true}
+	outcomes, err := n.publishChecked(ctx, publisher, [][]byte{removal})
 	return outcomes[0], err
 }

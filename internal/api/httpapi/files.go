@@ -157,7 +157,7 @@ func (s *Server) putWithProgress(w http.ResponseWriter, r *http.Request, upload 
 }
 
 func (s *Server) removeFile(w http.ResponseWriter, r *http.Request, name string) {
-	switch outcome, err := s.node.RemoveFile(r.Context(), name); {
+	switch outcome, err := s.node.RemoveFileOnce(r.Context(), givenKey(r), name); {
 	case err == nil || errors.As(err, new(*tidecast.PublishError)):
 		reply(w, codeFor(w, outcome), apiwire.NewOutcome(outcome))
 	default:

@@ -196,3 +196,19 @@ func TestAFileIsNotPutInPart(t *testing.T) {
 		t.Error(grown, broken, all, err)
 	}
 }
+
+func TestARepeatedRemovalSparesALaterVersion(t *testing.T) {
+	t.Parallel()
+	post, ctx := meshtest.Start(t, 3).Nodes[0], meshtest.Context(t)
+	for version, left := range []error{tidecast.ErrNoFile, nil} {
+		put(t, post, "plan", []byte{byte(version)})
+		request, _ := http.NewRequestWithContext(ctx, http.MethodDelete, "http://"+post.HTTP+"/v1/files/plan", nil)
+		request.Header.Set("Idempotency-Key", "once")
+		if answer, err := http.DefaultClient.Do(request); err != nil || answer.Body.Close() != nil || answer.StatusCode != http.StatusOK {
+			t.Fatal(answer, err)
+		}
+		if _, err := post.OpenFile(ctx, "plan"); !errors.Is(err, left) {
+			t.Errorf("version %d opens with %v", version, err)
+		}
+	}
+}

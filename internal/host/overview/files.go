@@ -3,6 +3,7 @@ package overview
 import (
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/watch"
 )
@@ -17,7 +18,7 @@ type File struct {
 	// Sending says that it is still being put. Accepted counts the bytes that are on three disks.
 	Sending  bool  `json:"sending,omitzero"`
 	Accepted int64 `json:"accepted_bytes"`
-	// Reached counts the tablets whose reports show that they have had the stream up to its end, and Missing the others. Lacking names the first of those.
+	// Reached counts the tablets whose reports show that they hold the stream from its start to its end, and Missing the others. Lacking names the first of those.
 	Reached int      `json:"reached"`
 	Missing int      `json:"missing"`
 	Lacking []string `json:"lacking,omitzero"`
@@ -33,6 +34,9 @@ type FileSource struct {
 }
 
 func (f FileSource) hasReached(c watch.Contact) bool {
+	if start := f.Packets - min(f.Packets, uint64(f.Size)/packet.Capacity+1); c.Shed > start {
+		return false
+	}
 	if c.Flags&watch.Lagging != 0 {
 		return f.Packets > 0 && c.Lacks >= f.Packets
 	}

@@ -252,3 +252,6 @@ func (l *replica) heardOfHandover(now time.Duration, from *neighbour, raw []byte
 }
 
 func (l *replica) shedBy(at time.Duration) { l.history.shedAt = min(l.history.shedAt, at) }
+
+// Shed is the packet before which the node may have shed history, or never fetched it.
+func (l *replica) Shed() uint64 { return l.log.Trimmed() }

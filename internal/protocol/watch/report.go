@@ -30,6 +30,7 @@ const (
 	Lagging   // Lag and Lacks are set
 	Returned  // what it lacks was made while it was off or out of reach
 	news      // its links or its plight have changed, or it is back in touch, so relays do not hold it
+	shedding  // on the wire, Shed follows
 )
 
 // LongestBuild holds the version that Go gives an untagged commit.
@@ -49,6 +50,7 @@ type Report struct {
 	// Lag is the age of the newest stream that it knows itself to have all of, and Lacks the first packet that it lacks.
 	Lag     time.Duration
 	Lacks   uint64
+	Shed    uint64  // the packet before which it may lack some for good
 	Intake  float64 // packets a second that it is gaining
 	Free    int64   // bytes of disk
 	Links   []Link
@@ -86,7 +88,7 @@ func unpackRate(code byte) float64 { return math.Exp2(float64(code)/rateSteps) -
 // append adds the report to a message, which is any number of these:
 //
 //	id | life | made | period | flags | behind | intake | free | n | n × (peer | rate)
-//	| [n | n × (about | kind | wire)] | [n | build] | [lag | lacks]
+//	| [n | n × (about | kind | wire)] | [n | build] | [lag | lacks] | [shed]
 //
 // Life is two bytes, rates, kinds, wires and counts are one, and the rest are varints.
 func (r *Report) append(b []byte) []byte {
@@ -96,6 +98,9 @@ func (r *Report) append(b []byte) []byte {
 	}
 	if r.Build != "" {
 		flags |= versioned
+	}
+	if r.Shed > 0 {
+		flags |= shedding
 	}
 	b = binary.LittleEndian.AppendUint16(binary.AppendUvarint(b, uint64(r.ID)), r.Life)
 	b = binary.AppendUvarint(b, uint64(r.Made/ageUnit))
@@ -118,6 +123,9 @@ func (r *Report) append(b []byte) []byte {
 	}
 	if flags&Lagging != 0 {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(r.Lag/ageUnit)), r.Lacks)
+	}
+	if flags&shedding != 0 {
+		b = binary.AppendUvarint(b, r.Shed)
 	}
 	return b
 }
@@ -151,7 +159,10 @@ func readReport(in *wire.Reader) (r Report, ok bool) {
 	if r.Flags&Lagging != 0 {
 		r.Lag, r.Lacks = readTime(in), in.Uvarint()
 	}
-	r.Flags &^= remarking | versioned
+	if r.Flags&shedding != 0 {
+		r.Shed = in.Uvarint()
+	}
+	r.Flags &^= remarking | versioned | shedding
 	return r, in.OK()
 }
 

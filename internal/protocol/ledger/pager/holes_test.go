@@ -79,3 +79,11 @@ func TestATabletLooksAgainForEachOfItsHoles(t *testing.T) {
 		t.Errorf("it has %d values", len(tablet.values))
 	}
 }
+
+func TestAPostRestsThoughAValueFitsNoPage(t *testing.T) {
+	s := newSite(t)
+	s.publish(packet.Label{Subject: "a"}, 10)
+	s.publish(packet.Label{Subject: "b"}, 100_000)
+	s.fill(1900)
+	s.expectRest()
+}

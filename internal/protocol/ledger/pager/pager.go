@@ -55,8 +55,13 @@ type Pager struct {
 
 	page  *page  // or nil
 	after string // where the next one starts
-	sweep sweep
-	room  room
+	// thwarted says that the last one gave way before it had an entry.
+	thwarted bool
+	sweep    sweep
+	room     room
+	// loaded says that the table has been exact in this term. blind is the growth that was let in before that.
+	loaded bool
+	blind  int
 }
 
 // page is one that is being written.
@@ -140,10 +145,11 @@ func (p *Pager) Packet(now time.Duration, packer *packet.Packer, n, before uint6
 
 func (p *Pager) isAwaited(now time.Duration) bool { return p.Queue.Since() <= now-patience }
 
-// givesWay lets a page finish one entry however long that is, or sweeps would stop at it.
+// givesWay lets a page finish one entry however long that is, or sweeps would stop at it. An urgent update prevents that only once in a row.
 func (p *Pager) givesWay(now time.Duration) bool {
 	age := now - p.page.began
-	return p.Queue.HasUrgent() && age >= urgentTime || p.page.Entries > 0 && (p.page.packets >= leastPackets || age >= leastTime) && p.isAwaited(now)
+	return p.Queue.HasUrgent() && age >= urgentTime && (p.page.Entries > 0 || !p.thwarted) ||
+		p.page.Entries > 0 && (p.page.packets >= leastPackets || age >= leastTime) && p.isAwaited(now)
 }
 
 // startPage gives the page an empty range while the table is not exact. To write none would say that there are no subjects.
@@ -172,7 +178,9 @@ func (p *Pager) endPage(now time.Duration) {
 	if p.page, p.after = nil, page.whole; page.Done {
 		p.after = page.open
 	}
-	if page.Stop(); page.Entries > 0 || p.after != from || page.ranOut && page.Done {
+	page.Stop()
+	p.sweep.blocked = page.Entries == 0 && page.packets == mostPackets
+	if p.thwarted = page.Entries == 0 && !page.Done; page.Entries > 0 || p.after != from || page.ranOut && page.Done {
 		p.sweep.wrote(from, p.after, page.packets, page.weight, page.behind)
 	}
 	p.sweep.rest(now + now - page.began)

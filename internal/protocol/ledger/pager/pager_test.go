@@ -296,3 +296,37 @@ func TestARecoveredUpdateSendsNoNewTabletBackToItsFork(t *testing.T) {
 		t.Errorf("it fetched %d packets for two subjects", len(n.got))
 	}
 }
+
+func TestAPostThatIsStillReadingItsTableLetsLittleIn(t *testing.T) {
+	s := newSite(t)
+	s.feed(100, 100, 10)
+	s.post.keeper = fold.New(s.post)
+	s.pager = New(Config{Keeper: s.post.keeper, Queue: s, First: uint64(len(s.log)), WallClock: s.pager.WallClock})
+	taken := func(size int) (count int) {
+		for i := range 100 {
+			if wait, full := s.pager.Reserve(s.now, fmt.Sprint("new", i), size, false); !wait && full == nil {
+				count++
+			}
+		}
+		return count
+	}
+	if large, short := taken(32_000), taken(500); large > 4 || short < 100 {
+		t.Errorf("it takes %d large values and %d short ones", large, short)
+	}
+	if s.pass(0); taken(32_000) < 100 {
+		t.Error("it still waits once it has read the table")
+	}
+}
+
+func TestUrgentUpdatesKeepNoSweepFromPassingALongValue(t *testing.T) {
+	s := newSite(t)
+	for i, size := range []int{10, 32_000, 10} {
+		s.publish(packet.Label{Subject: fmt.Sprint(i)}, size)
+	}
+	s.urgent = true
+	s.fill(4 * packet.PageGap)
+	tablet := s.newNode()
+	if tablet.expectFold(); tablet.got[10] {
+		t.Error("a new tablet needs the whole log")
+	}
+}

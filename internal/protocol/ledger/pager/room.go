@@ -12,6 +12,8 @@ const (
 	slack = table.Limit / 8
 	// optionalLimit is for the subjects that bridges give by themselves, which must not crowd out those that people ask for.
 	optionalLimit = table.Limit * 3 / 4
+	// Until the post knows what its table weighs, it lets in blindRoom. Short values, as calls for help are, get more.
+	blindRoom, blindShortRoom, shortValue = slack / 64, slack / 8, 2048
 	// periodTime is longer than an offer waits for its packet.
 	periodTime = 4 * time.Second
 )
@@ -33,6 +35,9 @@ func (p *Pager) Reserve(now time.Duration, subject string, size int, optional bo
 	if now >= r[2].began+periodTime && k.At >= min(r[2].head, p.unfolded) || *r == (room{}) {
 		*r = room{r[1], r[2], {began: now, head: p.head, weight: k.Table.Weight}}
 	}
+	if !p.loaded {
+		p.loaded, r[2].weight = k.At >= p.First && (k.Exact() || p.First == 0), max(r[2].weight, k.Table.Weight)
+	}
 	held, limit := k.Table.WeightOf(subject), table.Limit
 	if held > 0 {
 		limit += slack
@@ -46,8 +51,10 @@ func (p *Pager) Reserve(now time.Duration, subject string, size int, optional bo
 		return false, fmt.Errorf("the site's subjects and their values are at the limit of %d MiB: remove some, or let them expire", limit>>20)
 	case most+growth > max(limit, table.Limit): // a bridge's alert must not wait for the sake of its subject
 		return true, nil
+	case !p.loaded && (p.blind+growth > blindShortRoom || p.blind+growth > blindRoom && size > shortValue):
+		return true, nil
 	default:
-		r[2].growth += growth
+		r[2].growth, p.blind = r[2].growth+growth, min(p.blind+growth, blindShortRoom)
 	}
 	return false, nil
 }

@@ -56,7 +56,9 @@ type sweep struct {
 	// A sweep at once goes on until goal, or after a mend until mended. Between its pages it rests, and it is then hurrying to the next block.
 	goal, mended position
 	restUntil    time.Duration
-	hurrying     bool
+	// blocked says that the last page could not hold its first entry. Only a revoked post's can be that long.
+	blocked  bool
+	hurrying bool
 }
 
 type writtenPage struct {
@@ -88,14 +90,16 @@ func (s *sweep) wrote(from, to string, packets, weight int, behind uint64) {
 
 func (s *sweep) rest(until time.Duration) { s.restUntil, s.hurrying = until, false }
 
-func (s *sweep) isOn() bool { return s.lull && (s.next.isBefore(s.goal) || s.next.isBefore(s.mended)) }
+func (s *sweep) isOn() bool {
+	return s.lull && !s.blocked && (s.next.isBefore(s.goal) || s.next.isBefore(s.mended))
+}
 
 // wants reports whether the block at packet n is to start with a page.
 func (s *sweep) wants(n uint64) bool {
 	if n%packet.PageSlot != 0 {
 		return s.isOn() && n == s.lastPage+packet.BlockSize
 	}
-	return s.isOn() || s.size <= mostPackets && s.cost-s.costAtPage > max(leastDebt, busyFactor*s.size) && s.debt() > 0
+	return s.isOn() || !s.blocked && s.size <= mostPackets && s.cost-s.costAtPage > max(leastDebt, busyFactor*s.size) && s.debt() > 0
 }
 
 // debt is 0 until the first page.
