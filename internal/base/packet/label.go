@@ -138,9 +138,15 @@ func (r Record) IsAttempt() bool {
 	return r.Counter == 1 && l.isOfAnAttempt()
 }
 
-func (l Label) isOfAnAttempt() bool {
-	return l.Sender != "" || strings.HasPrefix(l.Subject, FilePrefix) && !l.Removes
+// IsOfAFile is true of a part or a manifest.
+func (r Record) IsOfAFile() bool {
+	l, _, _ := r.CutLabel()
+	return r.Bulk || l.isOfAManifest()
 }
+
+func (l Label) isOfAnAttempt() bool { return l.Sender != "" || l.isOfAManifest() }
+
+func (l Label) isOfAManifest() bool { return strings.HasPrefix(l.Subject, FilePrefix) && !l.Removes }
 
 func (l Label) isBareEvent() bool { return l.Trailer > 0 && l == l.WithoutSubject() }
 

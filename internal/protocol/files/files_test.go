@@ -221,3 +221,18 @@ func FuzzManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeyedPutThatCannotMendItsFileSaysSo(t *testing.T) {
+	s, part := newStream(), NewPart(noise(9))
+	for attempt, want := range []ledger.Verdict{ledger.Accepted, ledger.Accepted, ledger.Refused, ledger.Refused} {
+		if attempt == 2 {
+			delete(s.byName, ledger.PublisherID(part.digest[:]))
+		}
+		p := &Put{Name: "f", Key: "key"}
+		p.Add(part)
+		p.End(make([]byte, sha256.Size))
+		if p.Step(0, s); !p.Done || p.Outcome.Verdict != want {
+			t.Errorf("attempt %d: %+v", attempt, p.Progress)
+		}
+	}
+}

@@ -146,7 +146,12 @@ func (p *Put) offerManifest(now time.Duration, post Post) {
 	post.Offer(now, ledger.Offer{
 		Publisher: p.publisher(), Counter: 1, Body: value, Label: packet.Label{Subject: Prefix + p.Name}, New: isNew,
 		Alike: true, // since an earlier attempt, the parts may have got other numbers
-		Done:  func(now time.Duration, o ledger.Outcome) { p.hear(now, o, o.RetryAfter == 0 || o.Unreadable > 0) },
+		Done: func(now time.Duration, o ledger.Outcome) {
+			if o.Verdict == ledger.Accepted && o.Cursor.Seq < p.newest.Seq { // that manifest names a copy which the post cannot read
+				o = ledger.Outcome{Verdict: ledger.Refused, Reason: "the file was already put under this key, but a part of it has been lost: put it under a new key to mend it"}
+			}
+			p.hear(now, o, o.RetryAfter == 0 || o.Unreadable > 0)
+		},
 	})
 }
 

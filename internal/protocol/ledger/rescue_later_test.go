@@ -150,3 +150,19 @@ func TestARepublishedUpdateYieldsToAnyNewerOne(t *testing.T) {
 		s.expectValue(subject, want)
 	}
 }
+
+func TestAPartThatABranchSentAgainIsRecovered(t *testing.T) {
+	s, _ := twoPosts(t)
+	part := packet.Record{Publisher: PublisherID{'p'}, Counter: 1, Bulk: true, Body: []byte("part")}
+	first := s.say(winningPost, Offer{Publisher: part.Publisher, Counter: 1, Bulk: true, Body: part.Body}).Cursor
+	s.takeOver(winningPost)
+	part.Origin = packet.Origin{Term: first.Term, Seq: first.Seq + 1}
+	for range 2 {
+		s.nodes[winningPost].ledger.desk.Recover(s.now, part, 0, 0.5)
+		s.nodes[winningPost].step()
+		s.run(time.Second)
+	}
+	if copies := s.streamAt(winningPost)[first.Seq:]; len(copies) != 1 || !copies[0].Bulk {
+		t.Errorf("after the fork the stream has %v", copies)
+	}
+}

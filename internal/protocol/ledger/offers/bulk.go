@@ -33,10 +33,23 @@ func (b *Bulk) Ready() int {
 }
 
 func (b *Bulk) begun() *ticket {
-	if b.Waits() && b.lines[0][0].packed > 0 {
+	if b.Waits() && (b.lines[0][0].packed > 0 || b.lines[0][0].hurried) {
 		return b.lines[0][0]
 	}
 	return nil
+}
+
+// hurry has a part, if t is one, wait for spare room no longer. Any that has begun must end first.
+func (b *Bulk) hurry(t *ticket) {
+	at := slices.IndexFunc(b.lines, func(line []*ticket) bool { return slices.Contains(line, t) })
+	if at < 0 {
+		return
+	}
+	if b.begun() == nil {
+		b.lines[0], b.lines[at] = b.lines[at], b.lines[0]
+		b.lines[0] = slices.Insert(without(b.lines[0], t), 0, t)
+	}
+	b.lines[0][0].hurried = true
 }
 
 func (b *Bulk) add(t *ticket) {
@@ -50,7 +63,7 @@ func (b *Bulk) add(t *ticket) {
 
 // nextPiece is the ticket whose bytes go next into packet n, or nil. A part that has begun must end within longestSpread, as any update must.
 func (d *Desk) nextPiece(n uint64) *ticket {
-	if t := d.Bulk.begun(); t != nil && t.isLate(n) {
+	if t := d.Bulk.begun(); t != nil && (t.hurried && !d.HasUrgent() || t.packed > 0 && t.isLate(n)) {
 		return t
 	}
 	if t := d.next(n); t != nil || d.Bulk.Ready() == 0 {

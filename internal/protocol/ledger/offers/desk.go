@@ -106,6 +106,7 @@ type ticket struct {
 	skips              bool   // the post does not have its publisher's update before
 	repeat             bool   // of an update that another offer brought
 	unlabelled         string // why it has lost its label
+	hurried            bool   // a part that a rescue waits for
 	restates           bool   // an earlier report, so it is marked as recovered, though it takes its turn as a new one
 }
 

@@ -250,3 +250,16 @@ func TestAnEventThatAFullStateRefusesStillTellsWhatItIsAbout(t *testing.T) {
 		t.Errorf("%+v was logged as %+v", whole, logged)
 	}
 }
+
+func TestAPartThatWaitsForRoomHoldsUpNoRescue(t *testing.T) {
+	o := newOffice(2)
+	o.Bulk.Paused = true
+	part := packet.Record{Counter: 1, Bulk: true, Body: []byte("part")}
+	for part.Publisher[0] = range byte(4) {
+		o.Offer(0, Offer{Publisher: part.Publisher, Counter: 1, Line: packet.Publisher{part.Publisher[0] / 2}, Bulk: true, Body: part.Body, Done: ignoreOutcome})
+	}
+	o.Recover(0, part, 0, 0.5)
+	if o.number(); o.Recover(0, part, 0, 0.5) != rescue.Taken || len(o.log) != 1 || o.Wanted() {
+		t.Errorf("the log has %v", o.log)
+	}
+}

@@ -263,6 +263,7 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, knownAt uint64, 
 	if first := d.findWaiting(t); first != nil && first.Recovered {
 		return rescue.Taken
 	} else if first != nil {
+		d.Bulk.hurry(first)
 		return rescue.Busy // a retry may yet be refused
 	}
 	// A publisher that is retrying its way up to this update brings it itself, in order and as a new one.

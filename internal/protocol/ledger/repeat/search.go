@@ -48,6 +48,8 @@ func (x *Indexer) Find(now time.Duration, r packet.Record, isWanted func(packet.
 		switch found, _, whole := x.bodies.Update(x.packet, n, p, end); {
 		case !whole:
 			return Unreadable
+		case r.Bulk && r.Recovered && n < since:
+			return Absent // its manifest names a copy after the fork, so that is where readers look
 		case found.Echo && !r.Recovered && found.IsAttempt():
 			return Absent // so a retry is answered with the attempt that readers got
 		case isWanted(found):
@@ -191,6 +193,7 @@ func (x *Indexer) searchBlocks(now time.Duration, publisher packet.Publisher, co
 	if x.rereadIfLost(now, err); err != nil {
 		return 0, Unindexed
 	}
+	slices.Sort(blocks) // of two copies of a part, a retried put must get the one that its first attempt did
 	unreleased := x.unreleased()
 	x.summaries.follow(x.node.Log.Revision())
 	for _, block := range blocks {

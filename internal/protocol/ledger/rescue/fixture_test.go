@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
@@ -101,10 +102,11 @@ type node struct {
 	marked  uint64
 	rescuer *Rescuer
 	// fate, if set, can turn a recovered update away.
-	fate    func(packet.Record) Fate
-	absence fetch.Absence // of all that the post wants
-	serial  uint32
-	crowded bool
+	fate        func(packet.Record) Fate
+	absence     fetch.Absence // of all that the post wants
+	serial      uint32
+	crowded     bool
+	pace, share float64
 }
 
 func (n *node) must(err error) {
@@ -204,7 +206,7 @@ func (n *node) accept(records ...packet.Record) {
 }
 
 func (n *node) Load() Load {
-	return Load{Pace: 1000, Room: 100, Head: n.marked, Confirmed: n.marked, Searched: n.searched}
+	return Load{Pace: cmp.Or(n.pace, 1000), Room: 100, Head: n.marked, Confirmed: n.marked, Searched: n.searched}
 }
 
 func (n *node) MayRenumber(stretch.Stretch) bool { return true }
@@ -213,8 +215,8 @@ func (n *node) Knows(_ time.Duration, _ packet.Publisher, counter uint64, _ []by
 	return slices.Contains(n.counters(), counter)
 }
 
-func (n *node) Recover(_ time.Duration, record packet.Record, _ uint64, _ float64) Fate {
-	n.searched++
+func (n *node) Recover(_ time.Duration, record packet.Record, _ uint64, share float64) Fate {
+	n.searched, n.share = n.searched+1, share
 	if n.fate != nil && n.fate(record) != Taken {
 		return n.fate(record)
 	}

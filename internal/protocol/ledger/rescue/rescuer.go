@@ -87,6 +87,7 @@ type Rescuer struct {
 	done  stretch.Set
 	block stretch.Stretch
 	ready []stranded
+	files files
 	// news has what was first claimed at each time, and heard all of that.
 	news  []news
 	heard stretch.Set
@@ -146,6 +147,7 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 	if now >= rs.retryAt {
 		rs.postponed, rs.retryAt = nil, now+patience
 	}
+	rs.turnToFiles(now)
 	busy, lacking := rs.publish(now), rs.lacking()
 	if len(lacking) > 0 {
 		rs.fetcher.Review()
@@ -201,6 +203,7 @@ func (rs *Rescuer) publish(now time.Duration) (busy bool) {
 	for blocks := 0; rs.queueReady(now) && blocks < step/packet.BlockSize; blocks++ {
 		passed := stretch.Join(slices.Concat(rs.done, rs.postponed))
 		todo := rs.held().Minus(passed)
+		todo = slices.Concat(todo.Minus(rs.files.due), todo.Within(rs.files.due))
 		at := slices.IndexFunc(todo, func(run stretch.Stretch) bool {
 			afterGap := rs.shelf.shared(run.Branch, run.From) < run.From && passed.Reach(run.Branch, run.From-1) < run.From
 			return !afterGap || now >= rs.movedAt+patience
@@ -260,7 +263,9 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 			if !record.Recovered {
 				record.Origin = packet.Origin{Term: p.Term, Seq: seq}
 			}
-			rs.ready = append(rs.ready, stranded{record, rs.knownAt(branch, n)})
+			if !rs.leavesOut(record, n-min(n, p.Back)) {
+				rs.ready = append(rs.ready, stranded{record, rs.knownAt(branch, n)})
+			}
 		}
 	}
 }
@@ -301,10 +306,13 @@ func (rs *Rescuer) queueReady(now time.Duration) bool {
 		if needed := left / load.Pace / (rescueTime - (now - rs.startedAt)).Seconds(); needed > leastShare && needed <= 1 {
 			share = mostShare
 		}
+		if rs.files.due.Covers(rs.block) {
+			share = fileShare
+		}
 		if load.Searched >= rs.searched+mostSearched {
 			rs.searched, rs.restUntil = load.Searched, now+searchRest
 		}
-		if load.Waiting >= share*float64(load.Room) || now < rs.restUntil {
+		if load.Waiting >= max(share, leastShare)*float64(load.Room) || now < rs.restUntil {
 			return false
 		}
 		switch rs.post.Recover(now, rs.ready[0].Record, rs.ready[0].knownAt, share) {
@@ -324,7 +332,7 @@ func (rs *Rescuer) noteOffered(head uint64) {
 	for _, run := range rs.done { // holders keep some of what comes before the fork
 		offered = offered.With(stretch.Stretch{Branch: run.Branch, To: rs.shelf.shared(run.Branch, run.To)})
 	}
-	if !slices.Equal(offered, rs.offered) {
+	if offered = offered.Minus(rs.files.left); !slices.Equal(offered, rs.offered) {
 		rs.offered, rs.head = offered, head
 	}
 }

@@ -302,3 +302,21 @@ func TestABranchThatTheLogHasAlreadyIsLookedUpInShortTurns(t *testing.T) {
 		t.Errorf("only %d were looked up", all)
 	}
 }
+
+func TestALongBranchsFilesComeLastAndLeaveTheStreamItsRoom(t *testing.T) {
+	branch, post := branchOf(30, 3), newPost(t)
+	for counter := uint64(31); counter <= 101; counter++ {
+		r := update(counter, 7)
+		if r.Bulk = counter < 100; counter == 100 {
+			r, _ = r.WithLabel(packet.Label{Subject: packet.FilePrefix + "map"})
+		}
+		branch.add(r)
+	}
+	whole := part(0, uint64(len(branch.packets)))
+	for post.pace = 10; post.now < time.Minute; post.run(time.Second) {
+		post.supply(branch, whole)
+	}
+	if post.expectPublished(1, 30, 101, 101, 31, 100); post.share != fileShare || !post.Claims.Settled.Covers(whole) {
+		t.Errorf("the file had %v of the pace, and %v is settled", post.share, post.Claims.Settled)
+	}
+}

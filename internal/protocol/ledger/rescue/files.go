@@ -1,0 +1,44 @@
+package rescue
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// A branch that is too long to come back within rescueTime is read twice. The first reading leaves out its files, so that no order waits behind a map.
+// The second brings those, with fileShare of the pace and whatever the stream leaves.
+const fileShare = 0.1
+
+// files is the packets of the parts and manifests that were left out: until their turn, and since then.
+type files struct{ left, due stretch.Set }
+
+// leavesOut reports whether a stranded update, which ends in the present block and begins no earlier than that packet, is to wait for the second reading.
+func (rs *Rescuer) leavesOut(r packet.Record, from uint64) bool {
+	f := &rs.files
+	if !r.IsOfAFile() || f.due.Covers(rs.block) {
+		return false
+	}
+	if len(f.left) == 0 && float64(rs.unread().Count()) <= leastShare*rs.post.Load().Pace*rescueTime.Seconds() {
+		return false
+	}
+	f.left = f.left.With(stretch.Stretch{Branch: rs.block.Branch, From: packet.BlockStart(from), To: rs.block.To})
+	return true
+}
+
+func (rs *Rescuer) unread() stretch.Set { return rs.claimed().Minus(rs.done).Minus(rs.postponed) }
+
+// turnToFiles starts the second reading, once the first has read all that is in reach.
+func (rs *Rescuer) turnToFiles(now time.Duration) {
+	f := &rs.files
+	if len(f.left) == 0 || len(rs.ready) > 0 || rs.post.Load().Recovered > 0 {
+		return
+	}
+	if unread := rs.unread(); len(unread.Within(rs.held())) > 0 || len(unread) > 0 && now < rs.movedAt+patience {
+		return
+	}
+	rs.done, *f = rs.done.Minus(f.left), files{due: stretch.Join(slices.Concat(f.due, f.left))}
+	rs.movedAt = now
+}
