@@ -35,3 +35,5 @@ Now a gap has the post ask every tablet afresh, and only answers from within its
 | That some are silent, and of no spare | Neither. The publisher keeps trying. |
 
 The last row costs availability: a feed that comes from a spare of which this post has never heard waits until the sides meet.
+
+An offer from within a gap is no longer refused once it is proved absent. It is published late, which is safe now that it can be [marked as superseded](superseded-updates.md).

@@ -19,7 +19,6 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/files"
-	"tidecast/internal/protocol/ledger"
 )
 
 const (
@@ -123,8 +122,10 @@ func (p *putting) advance(ctx context.Context) error {
 	}
 	var answered <-chan struct{}
 	var wait, stuck time.Duration
+	noRoom := p.checkRoom()
 	running := n.turn(func(now time.Duration) {
 		give()
+		p.put.NoRoom = noRoom != nil
 		due := p.put.Step(now, n.core.Ledger())
 		if p.seen, answered = p.put.Progress, p.answered.next(); due == control.Never && p.seen.Outcome.RetryAfter == 0 || p.seen.Accepted > before {
 			p.goingAt = now
@@ -137,6 +138,8 @@ func (p *putting) advance(ctx context.Context) error {
 		p.Progress(p.seen.Accepted)
 	}
 	switch {
+	case p.seen.Crowded:
+		return noRoom
 	case p.seen.Done:
 	case !running:
 		return &PublishError{unanswered(ErrClosed)}
@@ -160,9 +163,6 @@ func (p *putting) readOn() (give func(), _ error) {
 	if !p.hasRoom {
 		return func() {}, nil
 	}
-	if err := p.checkRoom(); err != nil {
-		return nil, err
-	}
 	body := bytes.NewBuffer(make([]byte, 0, files.PartSize+bytes.MinRead))
 	length, err := body.ReadFrom(io.TeeReader(io.LimitReader(p.Content, files.PartSize), p.sum))
 	switch p.read += length; {
@@ -185,11 +185,7 @@ func (p *putting) readOn() (give func(), _ error) {
 	return func() { p.put.End(sum) }, nil
 }
 
-// checkRoom waits for a part that is new, since those that the post has already take no room.
 func (p *putting) checkRoom() error {
-	if o := p.seen.Outcome; o.Verdict != ledger.Accepted || o.Repeat {
-		return nil
-	}
 	needed := int64(logGrowth*float64(max(p.Size, p.read)-p.seen.Accepted)) + streamRoom
 	if free, known := p.node.room(); known && free < needed {
 		return fmt.Errorf("%w: it has %s free, and needs %s", ErrNoRoomForFile, humanize.Bytes(uint64(free)), humanize.Bytes(uint64(needed)))

@@ -27,7 +27,7 @@ type Update struct {
 	// Unjudged marks one that an earlier release recovered, which never said so.
 	Superseded, Unjudged bool
 	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,
-	// and for one that was recovered into a log of format 1.
+	// for one that its publisher sent after later ones, and for one that was recovered into a log of format 1.
 	Origin Cursor
 	// Urgent says that it was published as an order or an alarm.
 	Urgent bool
@@ -61,10 +61,12 @@ func (u Update) Replaces(held Update) bool {
 		return !held.Replaces(u)
 	case u.Unjudged:
 		return u.Place().Compare(held.Place()) >= 0
-	case u.Recovered && (u.Subject == "" || u.Subject != held.Subject):
-		return u.Origin.Term == held.Place().Term && u.Origin.Seq >= held.Place().Seq || u.Origin.Term != held.Place().Term && !u.Time.Before(held.Time)
+	case !u.Recovered || held.Cursor.Seq == 0 || u.Subject != "" && u.Subject == held.Subject:
+		return true
+	case u.Origin.Term == held.Place().Term:
+		return u.Origin.Seq >= held.Place().Seq
 	}
-	return true
+	return u.Origin.Seq > 0 && !u.Time.Before(held.Time) // one with no origin is older than its Time
 }
 
 // Place is the cursor under which the update was first accepted. Terms are not in the order of time, so use Replaces to tell which of two is the later.

@@ -25,6 +25,7 @@ func TestWhichOfTwoUpdatesIsKept(t *testing.T) {
 		"an earlier release's":     {unjudged, false},
 		"older, with no subject":   {late("", 9, 40), false},
 		"newer, with no subject":   {late("", 1, 60), true},
+		"sent after later ones":    {Update{Cursor: at(2, 6), Recovered: true, Time: time.Unix(60, 0)}, false},
 		"later in the same term":   {late("", 2, 40), true},
 	} {
 		if c.Replaces(held) != c.replaces || held.Replaces(c.Update) == c.replaces {

@@ -9,4 +9,4 @@ A request overtook an earlier one for 12 s. A post that had restarted believed i
 
 **Cause.** After its first term a post believed any gap after 10 s.
 
-**Fix.** [The post asks every tablet afresh](../gaps-in-a-publishers-counters.md). It believes a gap only if something could explain it. If something could, a false `sent` is still believed, and the updates left out are never called accepted.
+**Fix.** [The post asks every tablet afresh](../gaps-in-a-publishers-counters.md). It believes a gap only if something could explain it. If something could, a false `sent` is still believed, and the updates left out are [taken as late ones](dismissed-lines-can-never-be-published-again.md).

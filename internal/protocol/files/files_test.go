@@ -41,11 +41,12 @@ func (s *stream) Offer(now time.Duration, o ledger.Offer) {
 		o.Done(now, ledger.Outcome{Verdict: ledger.Refused, RetryAfter: time.Second})
 		return
 	}
-	if _, held := s.byName[o.Publisher]; !held {
+	_, held := s.byName[o.Publisher]
+	if !held {
 		s.add(ledger.Update{Body: []byte("live")})
 		s.byName[o.Publisher] = s.add(ledger.Update{Body: o.Body, Bulk: o.Bulk})
 	}
-	o.Done(now, ledger.Outcome{Verdict: ledger.Accepted, Cursor: s.byName[o.Publisher]})
+	o.Done(now, ledger.Outcome{Verdict: ledger.Accepted, Cursor: s.byName[o.Publisher], Repeat: held})
 }
 
 func (s *stream) Shared(c ledger.Cursor) uint64 {
@@ -233,6 +234,19 @@ func TestAKeyedPutThatCannotMendItsFileSaysSo(t *testing.T) {
 		p.End(make([]byte, sha256.Size))
 		if p.Step(0, s); !p.Done || p.Outcome.Verdict != want {
 			t.Errorf("attempt %d: %+v", attempt, p.Progress)
+		}
+	}
+}
+
+func TestWithNoRoomOnlyAFileThatThePostHasIsPut(t *testing.T) {
+	s := newStream()
+	s.put(noise(9))
+	for size, crowded := range map[int]bool{9: false, 10: true} {
+		p := &Put{Name: "small", NoRoom: true}
+		p.Add(NewPart(noise(size)))
+		p.End(make([]byte, sha256.Size))
+		if p.Step(0, s); !p.Done || p.Crowded != crowded || p.tried == crowded {
+			t.Errorf("%d bytes: %+v", size, p.Progress)
 		}
 	}
 }

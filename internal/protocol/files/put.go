@@ -41,6 +41,8 @@ type Progress struct {
 	// Outcome is the latest answer. Once Done, it is the put's.
 	Outcome ledger.Outcome
 	Done    bool
+	// Crowded says that it has ended for NoRoom.
+	Crowded bool
 }
 
 // Put is one attempt to put a file. It keeps nothing for the next, which finds every part that was accepted in the log.
@@ -53,6 +55,8 @@ type Put struct {
 	New bool
 	// Answered, if set, is called on the node's loop after each answer of the post's. Step is then due.
 	Answered func()
+	// NoRoom says that the disk cannot take the rest. That ends the put once a part is new, since those that the post has take no room.
+	NoRoom bool
 
 	Progress
 
@@ -61,6 +65,7 @@ type Put struct {
 	indexing bool   // that is not the file itself
 	unsent   []Part // in order
 	open     int
+	grew     bool // the log, by a part
 	tried    bool // the manifest
 	doubted  bool // it may have been taken, whatever the post says next
 	newest   ledger.Cursor
@@ -90,6 +95,8 @@ func (p *Put) Step(now time.Duration, post Post) time.Duration {
 		switch {
 		case p.Done:
 			return control.Never
+		case p.NoRoom && p.grew && !p.tried:
+			p.Done, p.Crowded = true, true
 		case now < p.resumeAt:
 			return p.resumeAt
 		case len(p.unsent) > 0:
@@ -113,6 +120,7 @@ func (p *Put) offerPart(now time.Duration, post Post) {
 		Done: func(now time.Duration, o ledger.Outcome) {
 			if o.Verdict == ledger.Accepted {
 				p.accept(part, o.Cursor)
+				p.grew = p.grew || !o.Repeat
 			} else {
 				at, _ := slices.BinarySearchFunc(p.unsent, part, func(a, b Part) int { return a.index - b.index })
 				p.unsent = slices.Insert(p.unsent, at, part)

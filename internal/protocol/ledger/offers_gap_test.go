@@ -88,7 +88,7 @@ func TestAnUpdateThatWasNeverPublishedIsNotToBeSkipped(t *testing.T) {
 			}
 			s.partition()
 			s.startAll()
-			if o := s.insist(post, keyNumber(1), 1, "first"); o.Verdict != Refused || o.Unreadable > 0 {
+			if o := s.insist(post, keyNumber(1), 1, "first"); o.Verdict != Accepted || o.Repeat || !s.streamAt(post)[o.Cursor.Seq-1].Recovered {
 				t.Fatalf("with every tablet in reach: %+v", o)
 			}
 		})

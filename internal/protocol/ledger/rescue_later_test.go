@@ -166,3 +166,23 @@ func TestAPartThatABranchSentAgainIsRecovered(t *testing.T) {
 		t.Errorf("after the fork the stream has %v", copies)
 	}
 }
+
+func TestARerunBringsDismissedUpdatesAsLateOnes(t *testing.T) {
+	s, _ := twoPosts(t)
+	lines := []Offer{valueOf(1, 1, "b", "1"), valueOf(1, 2, "b", "2"), valueOf(1, 3, "c", "3"), valueOf(1, 4, "d", "4"), valueOf(1, 5, "c", "5")}
+	for i, post := range []int{0, 3, 3, 3, 0} {
+		s.say(post, lines[i])
+	}
+	s.say(0, valueOf(2, 1, "d", ""))
+	s.crash(3)
+	s.revokeAt(0, 3)
+	s.heal()
+	must(t, s.rule(0, 3, false))
+	for _, line := range lines {
+		s.say(0, line)
+	}
+	s.run(time.Second)
+	for subject, want := range map[string]string{"b": "2", "c": "5", "d": ""} {
+		s.expectValue(subject, want)
+	}
+}

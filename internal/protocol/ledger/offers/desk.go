@@ -107,7 +107,7 @@ type ticket struct {
 	repeat             bool   // of an update that another offer brought
 	unlabelled         string // why it has lost its label
 	hurried            bool   // a part that a rescue waits for
-	restates           bool   // an earlier report, so it is marked as recovered, though it takes its turn as a new one
+	late               bool   // a restated report, or one that its publisher had gone past: it is marked as recovered, but takes its turn as a new one
 }
 
 // repeats takes another record under t's publisher and counter.
@@ -176,7 +176,7 @@ func (d *Desk) busy(reason string) Outcome {
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
-	t.restates, t.mayLoseLabel = offer.Label.Rank.IsCopy(), offer.MayLoseLabel || offer.Alike
+	t.late, t.mayLoseLabel = offer.Label.Rank.IsCopy(), offer.MayLoseLabel || offer.Alike
 	t.heard, offer.Label.Heard = offer.Label.Heard, packet.Origin{}
 	var err error
 	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Bulk: offer.Bulk, Body: offer.Body}.WithLabel(offer.Label)
@@ -220,10 +220,10 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 		if t.packed == 0 {
 			t.takenAt, t.firstPacket = now, n // with its first piece, or the time that a large update takes to send would be hidden
 		}
-		// Judged with its last piece, since a new update of its subject may pass it while it waits.
-		t.Superseded = t.Recovered && d.echoes.events.Supersedes(t.Record, t.knownAt)
 		record := t.Record
-		record.Recovered = t.Recovered || t.restates
+		record.Recovered = t.Recovered || t.late
+		// Judged with its last piece, since a new update of its subject may pass it while it waits.
+		record.Superseded = record.Recovered && d.echoes.events.Supersedes(record, t.knownAt)
 		taken, used, seq := add(record, t.packed, t.awaited || t.Urgent)
 		if t.queue == nil {
 			d.tookPart(t, taken, used)
@@ -236,7 +236,7 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 		if t.seq = seq; t.queue != nil {
 			d.unqueue(t)
 		}
-		d.echoes.numbered(t, n, d.term.Term)
+		d.echoes.numbered(t, record, n, d.term.Term)
 		t.Body = nil
 		if d.history.Add(t.Publisher, t.Counter, n/packet.BlockSize); t.skips {
 			d.history.AddBroken(t.Publisher, t.Counter)

@@ -34,9 +34,9 @@ type waitingEvent struct {
 func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
 	e := &d.echoes
 	if !t.Recovered && !e.mayFollowRescue(t, d.term.Term) {
-		if now >= e.until && d.recovered == 0 {
+		if e.events == nil || now >= e.until && d.recovered == 0 && !slices.ContainsFunc(d.queued(), func(other *ticket) bool { return other.late }) {
 			*e = echoes{rescued: e.rescued}
-		} else if e.events != nil {
+		} else {
 			e.wait(t)
 		}
 		return true
@@ -87,7 +87,7 @@ func (d *Desk) readEvents(now time.Duration, t *ticket) bool {
 			e.wait(other)
 		}
 	}
-	if !t.Recovered {
+	if !t.Recovered && !t.late {
 		return e.events.ReadSince(now, t.heard)
 	}
 	return e.events.ReadFor(now, t.Record)
@@ -99,12 +99,12 @@ func (e *echoes) wait(t *ticket) {
 	}
 }
 
-// numbered takes a ticket that has just left the room for packet n.
-func (e *echoes) numbered(t *ticket, n uint64, term packet.Term) {
+// numbered takes a ticket that has just left the room for packet n, as that record.
+func (e *echoes) numbered(t *ticket, logged packet.Record, n uint64, term packet.Term) {
 	if e.events == nil {
 		return
 	}
-	if e.events.Add(t.Record, n, term, t.seq); t.Recovered {
+	if e.events.Add(logged, n, term, t.seq); t.Recovered {
 		e.rescued = t.seq
 	}
 	event, _ := t.Event()

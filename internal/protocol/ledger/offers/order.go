@@ -194,16 +194,31 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket, alike bool) bool {
 		d.turnAway(now, t, earlierTry)
 	case rival:
 		d.refuseForGood(now, t, Outcome{Reason: fmt.Sprintf(nameReused, "which is waiting")})
-	case s == repeat.Passed && !d.isProvedAbsent(now, d.skippedAt):
-		t.done(now, passed)
 	case s == repeat.Passed:
-		d.refuseForGood(now, t, Outcome{Reason: "this publisher has gone on without this update, which is not in the stream: send it under a new name"})
+		return d.refusePassed(now, t)
 	case s == repeat.Unreadable:
 		d.answerInHole(now, t)
 	case !t.Recovered && d.laterWaits(t):
 		d.turnAway(now, t, overtaken)
 	case s == repeat.Untraced && t.mayRepeat && !d.byName.has(name{t.Publisher, t.Counter - 1}) && !d.node.HolesAreFinal(now):
 		d.turnAway(now, t, untraced)
+	default:
+		return false
+	}
+	return true
+}
+
+// refusePassed is joinEarlier where t's publisher has gone on without it. Once no branch can bring it, it is taken as a late one.
+func (d *Desk) refusePassed(now time.Duration, t *ticket) bool {
+	_, hasSubject := repeat.SubjectOf(t.Record)
+	t.late, t.Time = true, d.node.TimeOfDay()
+	switch coming, unclaimed := d.node.KnownBranches(); {
+	case coming:
+		t.done(now, branchComing)
+	case !d.isProvedAbsent(now, d.skippedAt) || unclaimed > 0:
+		t.done(now, passed)
+	case hasSubject && !d.readEvents(now, t):
+		d.turnAway(now, t, stillReading)
 	default:
 		return false
 	}
