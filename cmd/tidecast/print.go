@@ -74,5 +74,8 @@ func describeRecovered(u tidecast.Update) string {
 	if u.Origin != (tidecast.Cursor{}) {
 		text += ": it was first accepted as " + u.Origin.String()
 	}
+	if u.Superseded && u.Subject != "" {
+		text += "; its subject has a later update"
+	}
 	return text
 }

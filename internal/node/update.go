@@ -23,7 +23,7 @@ type Update struct {
 	// Recovered marks an update that was published again from a stranded branch. It comes late, so it
 	// may be older than updates before it: see Replaces.
 	Recovered bool
-	// Superseded marks a recovered update whose subject already had a later one. It changes nothing in the state.
+	// Superseded marks a recovered update whose subject already had a later one, or an empty one that only fills a number. It changes nothing in the state.
 	// Unjudged marks one that an earlier release recovered, which never said so.
 	Superseded, Unjudged bool
 	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,

@@ -24,3 +24,5 @@ The node cannot tell it from a reader that resumes at the same cursor.
 Its offers are the same, and only trusted clocks could tell the runs apart. The second run needs the update whole. A cursor from before the event, or from a tablet that may be behind, would make it empty.
 
 A second reader upholds this, having checked the rule of places in the fourth release's manual, `needsPlace`, and how a bridge gets its cursors. [Two wider cases](second-copy-is-sometimes-given-whole.md) are fixed.
+
+Since the post [marks superseded updates](../superseded-updates.md), the first case needs A to have been judged older than B. The empty copies are marked too (N69), so a reader can tell them from an update that somebody published.

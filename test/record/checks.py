@@ -185,7 +185,7 @@ def late_updates(r: Record) -> Verdicts:
     stranded = {u["name"] for cursor, u in r.at_cursor.items() if cursor not in kept}
     for u in r.final:
         held = table.get(u.get("subject", ""))
-        if u.get("superseded"):
+        if u.get("superseded") and "subject" in u:
             yield "state/exact", held is not None and seconds(held) >= seconds(u), ("superseded by an older one", u, held)
         elif held and "origin" in u and held["name"] not in stranded:
             yield "state/exact", seconds(u) >= seconds(held), ("replaced a newer one", u, held)

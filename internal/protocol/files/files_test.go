@@ -250,3 +250,25 @@ func TestWithNoRoomOnlyAFileThatThePostHasIsPut(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartThatNeverCameBackIsSaidToBeLostUntilItDoes(t *testing.T) {
+	s, content := newStream(), noise(3*PartSize)
+	s.put(content)
+	s.strand(0)
+	part, manifest := s.updates[1], s.updates[len(s.updates)-1]
+	s.updates[1].Bulk = false
+	r, _ := NewReader(manifest, new(Searches))
+	read := func() (got []byte, err error) {
+		for r.Paused = true; r.Paused && got == nil && err == nil; {
+			got, err = r.From(s, PartSize)
+		}
+		return got, err
+	}
+	if _, err := read(); !errors.As(err, new(*ledger.GapError)) {
+		t.Errorf("without the part: %v", err)
+	}
+	s.add(part)
+	if got, err := read(); !bytes.Equal(got, part.Body) {
+		t.Errorf("once it has come: %d bytes, %v", len(got), err)
+	}
+}

@@ -86,7 +86,7 @@ func (r *Reader) fetch(log Log, wanted ref) (body []byte, err error) {
 		return nil, ErrMalformed
 	}
 	if fork := log.Shared(r.place); seq > fork {
-		if seq, r.Paused, err = r.searches.since(log, fork).find(log, wanted.digest()); seq == 0 {
+		if seq, r.Paused, err = r.searches.since(log, fork).find(log, wanted.digest(), r.cursor); seq == 0 {
 			return nil, err
 		}
 	}
@@ -130,8 +130,8 @@ func (all *Searches) since(log Log, fork uint64) *search {
 	return s
 }
 
-// find returns 0 until it has met the part. At the stream's end it waits, since the rest of the branch may be on its way.
-func (s *search) find(log Log, wanted digest) (seq uint64, paused bool, err error) {
+// find returns 0 until it has met the part. Parts come back before their manifest, so one that the whole stream lacks is lost, at least for now.
+func (s *search) find(log Log, wanted digest, manifest ledger.Cursor) (seq uint64, paused bool, err error) {
 	before := s.after
 	if s.found[wanted] == 0 {
 		s.after, err = log.ReadParts(before, nearby, func(seq uint64, body []byte) { s.found[digestOf(body)] = seq })
@@ -139,8 +139,13 @@ func (s *search) find(log Log, wanted digest) (seq uint64, paused bool, err erro
 	if hole, ok := errors.AsType[*ledger.GapError](err); ok {
 		s.after, s.hole, err = hole.Resume.Seq, err, nil
 	}
-	if s.found[wanted] == 0 && s.hole != nil && s.after >= log.Delivered() {
+	switch {
+	case s.found[wanted] > 0 || s.after < log.Delivered():
+	case s.hole != nil:
 		s.after, s.hole, err = s.fork, nil, s.hole // it may be mended before the next try
+	case s.after >= manifest.Seq:
+		manifest.Seq--
+		err = &ledger.GapError{Resume: manifest}
 	}
 	return s.found[wanted], s.after > before, err
 }

@@ -59,6 +59,9 @@ func (s *story) expectEvents(id int, events string) {
 		must(s.t, err)
 		var got []string
 		for _, u := range updates {
+			if len(u.Body) == 0 && !u.Superseded {
+				s.t.Errorf("nothing marks number %d as an update that nobody published", u.Cursor.Seq)
+			}
 			if event, _, found := strings.Cut(string(u.Body), "@"); found || onlyUrgent {
 				got = append(got, event)
 			}

@@ -21,8 +21,11 @@ func (rs *Rescuer) leavesOut(r packet.Record, from uint64) bool {
 	if !r.IsOfAFile() || f.due.Covers(rs.block) {
 		return false
 	}
-	if len(f.left) == 0 && float64(rs.unread().Count()) <= leastShare*rs.post.Load().Pace*rescueTime.Seconds() {
-		return false
+	if len(f.left) == 0 {
+		// While earlier parts are due, no manifest may pass them.
+		if unread := rs.unread(); len(unread.Within(f.due)) == 0 && float64(unread.Count()) <= leastShare*rs.post.Load().Pace*rescueTime.Seconds() {
+			return false
+		}
 	}
 	f.left = f.left.With(stretch.Stretch{Branch: rs.block.Branch, From: packet.BlockStart(from), To: rs.block.To})
 	return true
