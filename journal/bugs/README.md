@@ -53,7 +53,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 833
+## Fixed: 852
 
 | Kind | Bug |
 | --- | --- |
@@ -298,12 +298,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A clean stop cut off a request with no key, which was sent twice](curl-retry-twice-after-a-stop.md) |
 | wrong | [A node said that it had been current, by a term that was undone](current-in-a-term-that-was-undone.md) |
 | wrong | [A post that had been replaced closed an unsure revocation, and undid its successor's term](cut-off-post-closes-an-unsure-revocation.md) |
+| wrong | [A tablet that was cut off called the state before its first gap exact](cut-off-tablet-gives-an-old-state.md) |
 | wrong | [A folder that had lost its mark looked empty](cut-state-file-makes-a-folder-look-empty.md) |
 | wrong | [A post with a damaged log marked updates as recovered, with no branch](damaged-post-recovers-with-no-branch.md) |
 | wrong | [Updates that died unrecorded with the post's box were called forged](dead-posts-box-is-blamed-for-prefix.md) |
 | wrong | [Old reports made dead tablets current after the post had been paused](dead-tablet-shown-current-after-the-post-wakes.md) |
 | wrong | [Degrees were taken for metres if the radio's table began at 0](degrees-are-taken-for-metres.md) |
 | wrong | [Tablets whose reports must go a longer way are Silent for a while](detour-calls-working-tablets-silent.md) |
+| wrong | [Dismissed lines can never be published again](dismissed-lines-can-never-be-published-again.md) |
 | wrong | [The dispatcher's screen lost, doubled or could not end what was sent](dispatchers-screen-slips.md) |
 | wrong | [Eight trials broke a promise, and were not traced](eight-trials-are-untraced.md) |
 | wrong | [An empty or repeated flag was misread in silence](empty-or-repeated-flag-is-misread.md) |
@@ -356,6 +358,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
 | wrong | [An import made a post forget when it was promoted](import-erases-the-later-promotion.md) |
 | wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
+| wrong | [A put under its old key does not mend a file](keyed-put-does-not-mend-a-file.md) |
 | wrong | [A keyed report came twice after a split](keyed-report-comes-twice-after-a-split.md) |
 | wrong | [`subscribe` left a gap if it was killed just after a notice](kill-after-a-notice-leaves-a-gap.md) |
 | wrong | [Events that moved between two spools were sent from both](kill-at-start-doubles-events.md) |
@@ -394,6 +397,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The map withdraws a true order that a thief had recovered](map-withdraws-what-a-thief-recovered.md) |
 | wrong | [A marker that was sent to one crew was drawn for ever](marker-sent-to-one-crew-is-drawn-for-ever.md) |
 | wrong | [A marker that became an area stayed a marker in ATAK](marker-that-becomes-an-area-stays-a-marker.md) |
+| wrong | [A mended hole never reached the state while an earlier one stayed](mended-hole-never-reaches-the-state.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
 | wrong | [`/metrics` failed for good once two revoked members shared a name](metrics-fail-for-good-after-a-revocation.md) |
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
@@ -428,6 +432,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Of orders that were read together, only the last was acknowledged](orders-read-together-are-not-acknowledged.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
+| wrong | [The post's page said that a file had reached a tablet which had skipped it](page-says-a-file-reached-a-tablet-that-never-had-it.md) |
+| wrong | [A partial state said that there was no such file](partial-list-says-there-are-no-files.md) |
 | wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |
 | wrong | [A pause in the stream showed far tablets as Silent](pause-in-the-stream-calls-far-tablets-silent.md) |
 | wrong | [A bridge that woke from a pause stamped old readings as new](paused-bridge-moves-a-boat-back.md) |
@@ -503,6 +509,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A restart out of reach gave an order its time again](restart-while-cut-off-revives-an-orders-time.md) |
 | wrong | [A cot-out that started again served old positions from the state](restarted-cot-out-serves-old-values.md) |
 | wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
+| wrong | [A restarted post took subjects far past the limit of the state](restarted-post-takes-subjects-past-the-limit.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
 | wrong | [A post that was restored from a backup gave out used numbers](restored-post-uses-numbers-again.md) |
 | wrong | [A segment from an old backup was delivered as the stream](restored-tablet-delivers-an-old-branch.md) |
@@ -511,6 +518,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An order that was retried at the next post showed twice in ATAK](retried-order-shows-twice-in-atak.md) |
 | wrong | [After a branch, a put's retry replaced a newer version of its file](retried-put-after-a-branch.md) |
 | wrong | [A put's own retry could replace a newer version of its file](retried-put-replaces-a-newer-file.md) |
+| wrong | [A retried removal deleted a later version of a file](retried-removal-deletes-a-later-file.md) |
 | wrong | [A retried report lets others overtake](retried-report-lets-others-overtake.md) |
 | wrong | [A retry across a split restores an old file](retry-across-a-split-restores-an-old-file.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
@@ -545,6 +553,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The simulator held a replaced post to an update that its successor had accepted](simulator-charged-an-update-to-the-wrong-post.md) |
 | wrong | [The simulator called a true status false, after a post had led for under a quarter of a second](simulator-misses-a-short-reign.md) |
 | wrong | [`site add` gave out a number that the post knew to be used](site-add-gives-a-number-the-post-knows-is-used.md) |
+| wrong | [`site upgrade` in a split freezes subjects](site-upgrade-freezes-subjects.md) |
 | wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
@@ -559,6 +568,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [In a split, the two posts' bridges both published a backlog](split-with-a-backlog-repeats-readings.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
 | wrong | [A bridge that turned back to the old post for a moment published 92 markers twice](stale-survey-renames-what-the-spare-took.md) |
+| wrong | [Tablets' states stayed partial after a stick had mended the post](state-stays-partial-after-a-stick.md) |
 | wrong | [The status called updates withheld that were already in the stream](status-calls-recovered-updates-withheld.md) |
 | wrong | [An import hid that a post's folder was an earlier release's backup](stick-hides-an-earlier-releases-backup.md) |
 | wrong | [A stick hid that a restored post's log was old](stick-hides-that-a-post-is-old.md) |
@@ -570,6 +580,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`subscribe` repeated lines on a FAT card after a reboot](subscribe-repeats-on-a-stick.md) |
 | wrong | [A switch of topics can repeat readings if it is cut short, or they are equal](switch-that-is-cut-short-repeats.md) |
 | wrong | [Nodes beside a replaced post said that they were current](tablet-beside-a-replaced-post-says-current.md) |
+| wrong | [A tablet that was catching up out of the post's reach called an old state exact](tablet-that-is-catching-up-calls-an-old-state-exact.md) |
 | wrong | [A tablet that had been off called unused numbers a branch](tablet-that-was-off-calls-unused-numbers-a-branch.md) |
 | wrong | [A takeover in a split repeats readings at a broker that allows only subscriptions](takeover-in-a-split-with-only-witnesses.md) |
 | wrong | [A takeover in a switch repeats readings if the broker keeps no record](takeover-in-a-switch-with-no-record.md) |
@@ -633,9 +644,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A damaged stick left a whole post in doubt](damaged-stick-leaves-a-post-in-doubt.md) |
 | hang | [A tablet with a dead card stopped delivering, and starved its neighbour](dead-card-after-a-restart-stops-delivery.md) |
 | hang | [A read of old updates on a dead card froze the node](dead-card-freezes-the-node.md) |
+| hang | [An idle post with an empty, partial state wrote pages for ever](empty-partial-state-fills-every-disk.md) |
 | hang | [An empty term kept dismissed updates from being republished](empty-term-keeps-dismissed-updates-out.md) |
 | hang | [A post whose reads had failed for a while doubted its log for good](failed-reads-leave-a-post-in-doubt.md) |
 | hang | [A reader of the state waited for ever for packets that had come](fetched-packets-never-proved.md) |
+| hang | [A file froze the state of a slow tablet](file-freezes-the-state-of-a-slow-tablet.md) |
 | hang | [A post that was over a second away was taken for dead](follow-never-starts-over-a-satellite.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
@@ -647,6 +660,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
 | hang | [Nodes that listened on a card's second address never linked](listen-on-a-second-address-never-links.md) |
 | hang | [A tablet with a round trip of 1.2 s never linked](long-round-trip-never-links.md) |
+| hang | [A lost part of a recovered file is awaited for ever](lost-part-of-a-recovered-file-is-awaited-for-ever.md) |
 | hang | [A topic that was made urgent waited eight times as long as its backlog](moved-alarm-waits-long-after-its-backlog.md) |
 | hang | [A post took its own old ballots for a rival](much-restarted-post-is-fenced-by-itself.md) |
 | hang | [A new site's post took its log for lost while its files failed to open](new-site-takes-its-log-for-lost.md) |
@@ -665,6 +679,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [One reader froze a node whose disk was slow to fail its reads](reader-holds-the-loop-on-a-failing-disk.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
 | hang | [A recovered branch kept its room on the disk for good](recovered-branch-never-frees-its-room.md) |
+| hang | [A recovered file is never readable](recovered-file-is-never-readable.md) |
 | hang | [Recovered reports hold up an outbox for minutes](recovered-reports-hold-up-an-outbox-for-minutes.md) |
 | hang | [Removing a topic behind a backlog held up all orders](removed-topic-holds-up-orders.md) |
 | hang | [One missed repeat held up all that only the second `cot-in` had heard](repeated-event-holds-second-bridges-markers.md) |
@@ -692,6 +707,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A post that could not read `ledger.state` at its start waited for every tablet, though its disk recovered](unread-record-keeps-a-post-waiting.md) |
 | hang | [An index file that could not be opened stopped the post for good](unreadable-index-file-stops-the-post.md) |
 | hang | [A disk that is very slow to fail its reads holds its node for tens of seconds](very-slow-read-errors-hold-the-loop.md) |
+| hang | [A waiting file holds back a branch](waiting-file-holds-back-a-branch.md) |
 | promise | [The manual promised that readings outlive the post's disk, with the broker on that disk](K12.md) |
 | promise | [A forger whose ban had ended was trusted at once](K25.md) |
 | promise | [A tablet or reader that needed shed history got under a quarter of its due](K28.md) |
@@ -708,6 +724,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
 | promise | [A promoted post's name came and went with its link](a-link-to-the-post-is-logged-as-a-new-term.md) |
 | promise | [A tablet that was off for seconds stalls its whole crowd](a-returning-tablet-stalls-its-crowd.md) |
+| promise | [Urgent updates and one long value had the post write pages for ever](alerts-and-a-long-value-make-the-post-write-for-ever.md) |
 | promise | [The audit killed a post before its index was saved, and expected it to know its keys](audit-killed-a-post-before-its-index-was-saved.md) |
 | promise | [The audit judged a reader's gain by two looks, between which history comes in lumps](audit-took-a-lump-for-a-readers-rate.md) |
 | promise | [The audit took the first update's real wait for a false one](audit-took-the-first-updates-wait-for-a-false-one.md) |
@@ -827,6 +844,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
 | promise | [A reader of the whole history delays a new tablet's exact state](reader-of-history-holds-up-the-state.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
+| promise | [A recovered file starves the stream](recovered-file-starves-the-stream.md) |
 | promise | [A batch that was refused part way could get a reset for its answer](refused-batch-resets-its-connection.md) |
 | promise | [Refused reports can keep a post with a slow disk from accepting](refused-reports-hold-up-the-post.md) |
 | promise | [After the package was removed and installed again, its services stayed stopped](reinstall-leaves-services-stopped.md) |
@@ -853,6 +871,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a slow machine, a late map read older history before it had finished the newest](slow-map-reads-older-history-first.md) |
 | promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
 | promise | [A backlog behind a slow uplink was never confirmed](slow-uplink-never-confirms-a-backlog.md) |
+| promise | [Small files fill the post's disk](small-files-fill-the-posts-disk.md) |
 | promise | [A small state is slow to become exact on a slow link](small-state-is-slow-to-be-exact.md) |
 | promise | [`rp_filter` kept nodes of different subnets apart, and the status said nothing](source-filter-hides-another-subnet.md) |
 | promise | [A spare with a token could have no map](spare-listed-for-alerts-has-no-map.md) |
