@@ -16,6 +16,7 @@ const (
 
 	timedVersion, withShare, withSection                = 4, 1, 2
 	skipVersion, isPage                                 = 10, 1 << 23
+	notesVersion                                        = 12
 	apartVersion, hasGap                                = 8, 32
 	signed, hasBack, unfinished                         = 1, 2, 4
 	recoveredRecord, compressedRecord, publisherIsNamed = 1, 8, 16
@@ -44,7 +45,7 @@ func endsIn(slot []byte) (ends []history.Cursor) {
 		return nil
 	}
 	size := int(binary.LittleEndian.Uint16(slot[slotHead-2:])) - 1
-	if size < 2 || slotHead+size > len(slot) || slot[slotHead]>>4 < timedVersion || slot[slotHead]>>4 > skipVersion|withShare {
+	if size < 2 || slotHead+size > len(slot) || slot[slotHead]>>4 < timedVersion || slot[slotHead]>>4 > notesVersion|withShare {
 		return nil
 	}
 	packet := slot[slotHead:][:size]
@@ -90,7 +91,10 @@ func countPieces(records fields, version byte) (count int) {
 			if records.number(); flags&recoveredRecord != 0 {
 				_, _, _ = records.term(), records.number(), records.fixed(6)
 			}
-			if flags&hasGap != 0 {
+			if flags&hasGap != 0 && records.number() == 0 { // the gap follows an echo's mark, or notes
+				if version >= notesVersion {
+					records.fixed(1)
+				}
 				records.number()
 			}
 		}
