@@ -34,6 +34,8 @@ func (f *guardedFlag) Set(typed string) error {
 	switch {
 	case strings.TrimSpace(typed) == "" && f.Type() != "stringSlice": // a list with commas may have nothing on it
 		return fmt.Errorf("--%s is empty: give it a value, or leave it out", f.name)
+	case f.name == "node" && f.given != "": // a list, whose first is preferred
+		typed += "," + f.given
 	case f.given != "" && f.given != typed && !f.mayRepeat:
 		return fmt.Errorf("it was already given as %q, and can be given only once", f.given)
 	}

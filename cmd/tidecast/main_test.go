@@ -96,3 +96,10 @@ func TestRepeatedSignalsEndACommandThatIsStuck(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestASecondNodeIsAddedToTheFirst(t *testing.T) {
+	status, _, err := newRootCommand().Find([]string{"status"})
+	if noError(t, err, status.ParseFlags([]string{"--node", "post", "--node", "spare"})); status.Flag("node").Value.String() != "spare,post" {
+		t.Errorf("the nodes are %v", status.Flag("node").Value)
+	}
+}

@@ -1,7 +1,7 @@
 # A second export hid updates that the stick had given
 - State: fixed
 - Kind: wrong
-- Case: second-export-hides-the-sticks-updates
+- Case: operator1/second-export-hides-the-sticks-updates
 - Found by: a tester (a model)
 - Test: `TestAStickWithBothSidesOfASplitGivesBoth`
 
