@@ -17,6 +17,16 @@ groups:
         annotations:
           summary: "No post is taking updates. Run tidecast status on the post to see why, or promote a spare."
 
+      # Another post may be accepting out of reach, so the node will not go on by itself without these.
+      - alert: TidecastWaitsForMembers
+        expr: tidecast_awaited_info == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} takes no updates, and waits for {{ $labels.members }}, or for tidecast promote.
+            If another post is still accepting, promoting gives one number to two updates.
+
       # Each listed spare or tablet says so, so one alert stands for all.
       - alert: TidecastPostIsSilent
         expr: >-

@@ -1,16 +1,13 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"crypto/ed25519"
 	crand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -93,6 +90,9 @@ func Start(config Config) (*Node, error) {
 	}
 	n.workers.Go(n.serveDisk)
 	n.workers.Go(n.serveNotice)
+	if n.identity.IsPost() {
+		n.workers.Go(n.followRoster)
+	}
 	n.workers.Go(n.keepBallast)
 	n.workers.Go(func() { n.alarm.Serve(n.ring) })
 	return n, nil
@@ -211,38 +211,4 @@ func (n *Node) ForgetKeys() error {
 
 func (n *Node) Revoke(signed []byte) error {
 	return n.decree(func(now time.Duration) error { return n.core.Ledger().Revoke(now, signed) })
-}
-
-func (n *Node) SetRoster(signed []byte) error {
-	if !n.identity.IsPost() {
-		return fmt.Errorf("%s is a tablet, and only the post keeps the roster", n.Name())
-	}
-	signed, census := n.identity.CutCensus(signed, ed25519.Verify)
-	roster, err := n.identity.CheckRoster(signed, ed25519.Verify)
-	if err == nil {
-		err = n.look(func(time.Duration) error { return n.checkNewer(roster) })
-	}
-	if err == nil {
-		err = enrol.SaveRoster(n.dir, signed, census)
-	}
-	if err != nil {
-		return err
-	}
-	return n.try(func(now time.Duration) error {
-		n.roster = roster
-		n.core.Ledger().SetRoster(now, roster, site.CensusOf(signed, census))
-		return nil
-	})
-}
-
-// checkNewer refuses a roster from an old copy of the site's key. Members are numbered as they are
-// enrolled, so such a roster ends early, or has given a number to another tablet.
-func (n *Node) checkNewer(roster []site.Member) error {
-	for _, m := range n.roster {
-		i, listed := slices.BinarySearchFunc(roster, m.ID, func(m site.Member, id site.ID) int { return cmp.Compare(m.ID, id) })
-		if listed && !roster[i].SignKey.Equal(m.SignKey) || i == len(roster) && !n.core.Ledger().Keys().Revoked(m.ID) {
-			return fmt.Errorf("the roster lacks %s, whom the post does not know to be revoked: it may be from an old copy of %s", m.Name, enrol.AuthorityFile)
-		}
-	}
-	return nil
 }

@@ -126,13 +126,7 @@ func (n *Node) PublishStream(ctx context.Context, stream Stream) error {
 }
 
 func (n *Node) ReportWait(waited time.Duration) {
-	n.turn(func(now time.Duration) {
-		if n.intake.ReportWait(now, waited); waited > 0 {
-			n.core.Ledger().PublisherWaits(now)
-		} else {
-			n.core.Ledger().PublisherStandsBy(now)
-		}
-	})
+	n.turn(func(now time.Duration) { n.intake.ReportWait(now, waited) })
 }
 
 func (n *Node) postWait(now time.Duration) time.Duration { return n.intake.Backlog(now).Oldest }

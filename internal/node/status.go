@@ -257,7 +257,7 @@ func (n *Node) ownWarnings() (warnings []string) {
 		add(" has been revoked, and gets no more updates. To use this device again, enrol it anew.")
 	}
 	if why := n.core.Ledger().WhyNoTakeover(n.now()); why != "" {
-		add(" hears no post, and cannot take over, because %s. If the post is lost, run `tidecast promote`.", why)
+		add(" hears no post, and cannot take over, because %s.", why)
 	}
 	if n.core.Ledger().Election().LeadsUnderSharedKey() {
 		add(" signs with a key that every spare shares, even a revoked one: run `tidecast site upgrade`.")
@@ -271,8 +271,11 @@ func (n *Node) ownWarnings() (warnings []string) {
 		add(" lacks old history, and takes no update under a key that it does not know. " +
 			"Bring every tablet into reach, or run `tidecast promote --forget-keys`.")
 	}
-	if log := n.core.Ledger(); log.Keys().Unlisted() > 0 && (log.Leads() || log.Election().Polling()) {
-		add(" has an old list of members, which lacks %d of them. Copy site/roster.key into its folder, and restart it.", log.Keys().Unlisted())
+	if log := n.core.Ledger(); log.Keys().Unlisted() > 0 {
+		add(" has an old list of members, which lacks %d of them. Copy site/roster.key into its folder.", log.Keys().Unlisted())
+	}
+	if word := n.core.Ledger().Keys().RevokedMinRate(); word.Set && n.core.Ledger().Leads() {
+		add(" ignores a minimum rate of %v that a revoked post had set. Run `tidecast min-rate` with the rate that you want.", word.Rate)
 	}
 	if err := n.core.Ledger().Election().Disqualified(); err != nil {
 		add(" cannot be promoted: %v.", err)

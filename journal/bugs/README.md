@@ -53,7 +53,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 852
+## Fixed: 864
 
 | Kind | Bug |
 | --- | --- |
@@ -94,6 +94,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`publish --follow` missed lines that were added to an old file after the new one had some](follow-misses-lines-added-to-an-old-file.md) |
 | loss | [A full disk kept `cot-in` from starting, even after it had room again](full-disk-stops-cot-in.md) |
 | loss | [Full tablets deleted true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
+| loss | [A change of post forgets the tablets that a promotion went without](hand-back-forgets-the-unanswered-tablets.md) |
 | loss | [The account of what branches owe missed some debts, and could not pay its thirteenth](holder-leaves-and-export-passes.md) |
 | loss | [Holders deleted blocks that a stranded update passed over](holders-delete-the-middle-of-a-stranded-update.md) |
 | loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
@@ -232,6 +233,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A revoked post's false positions stayed in ATAK for good](revoked-events-stay-in-atak.md) |
 | security | [A revoked post's key could by itself undo a term with no heir](revoked-key-alone-undoes-its-term.md) |
 | security | [A revoked post that was restarted could still add to the stream](revoked-post-goes-on-publishing.md) |
+| security | [A revoked post sets the minimum rate](revoked-post-sets-the-minimum-rate.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | security | [A revoked post's key could undo every term that built on its own](revoked-post-undoes-the-history.md) |
 | security | [A revoked spare's ruling let in a dismissed thief](revoked-spares-ruling-lets-in-a-dismissed-thief.md) |
@@ -308,6 +310,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Dismissed lines can never be published again](dismissed-lines-can-never-be-published-again.md) |
 | wrong | [The dispatcher's screen lost, doubled or could not end what was sent](dispatchers-screen-slips.md) |
 | wrong | [Eight trials broke a promise, and were not traced](eight-trials-are-untraced.md) |
+| wrong | [An emptied post trusts a panel that it had left](emptied-post-trusts-a-panel-that-it-had-left.md) |
 | wrong | [An empty or repeated flag was misread in silence](empty-or-repeated-flag-is-misread.md) |
 | wrong | [An empty update is listed as an order](empty-update-is-listed-as-an-order.md) |
 | wrong | [A busy crew's SOS was drawn as a note, and outlived its end](ended-sos-of-a-busy-crew-stays-on-the-map.md) |
@@ -413,6 +416,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An earlier release's backup that was copied over the post's folder gave out used numbers](old-backup-copied-over-gives-used-numbers.md) |
 | wrong | [An old echo made a cut-off post say that it accepts](old-echo-revives-a-witness.md) |
 | wrong | [An old "We are safe" took down a new SOS](old-end-of-sos-takes-down-a-new-sos.md) |
+| wrong | [Half of an old photo makes a boat strand the site](old-half-photo-makes-a-boat-strand-the-site.md) |
 | wrong | [The old post's page pointed publishers at a dead spare](old-post-points-at-a-dead-spare.md) |
 | wrong | [Both posts' bridges published the multicast events that they heard](old-post-publishes-multicast-again.md) |
 | wrong | [Readings that an old post's bridge had kept moved a boat back on the map](old-posts-readings-move-a-boat-back.md) |
@@ -440,6 +444,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bridge that woke from a pause published what its successor already had](paused-mqtt-bridge-repeats-old-readings.md) |
 | wrong | [A clean stop repeated up to 64 KB into a pipe](pipe-repeats-after-sigterm.md) |
 | wrong | [After a power cut, a pipe got thousands of updates again](pipe-repeats-thousands-after-a-power-cut.md) |
+| wrong | [A plain split gives one number to two orders](plain-split-gives-one-number-to-two-orders.md) |
 | wrong | [The plan said that a site of two tablets could lose one](plan-forgets-the-three-disks.md) |
 | wrong | [A unit, a datum and a column of hemispheres were ignored](plan-ignores-a-hemisphere-column-and-a-unit.md) |
 | wrong | [The plan ignored a shared channel](plan-ignores-a-shared-channel.md) |
@@ -486,6 +491,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A removed SOS sounded on every later map](removed-sos-sounds-on-every-later-map.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
+| wrong | [A replaced post accepts when its power returns](replaced-post-accepts-when-its-power-returns.md) |
 | wrong | [A report comes twice after the post returns on an old disk whose reads fail](report-comes-twice-after-an-old-disk.md) |
 | wrong | [A report followed a recovered one, and passed earlier ones](report-follows-a-recovered-one-out-of-turn.md) |
 | wrong | [A late report from a run that its sender has forgotten takes its subject](report-of-a-forgotten-run-takes-its-subject.md) |
@@ -533,6 +539,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
 | wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
 | wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |
+| wrong | [A tablet that rsync has put back votes for what it forgot](rsync-restored-tablet-votes-for-what-it-forgot.md) |
 | wrong | [The simulator judged the record before a node was due to mend a state file](run-ends-before-a-cut-file-is-mended.md) |
 | wrong | [An alarm with a long life hid the next one for up to 70 minutes](second-alarm-after-silence-is-not-shown.md) |
 | wrong | [An event that both sides heard comes twice if its cursor is late, or it has no subject](second-copy-is-sometimes-given-whole.md) |
@@ -613,6 +620,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An order in JSON with a `topic` was shown as a photo](urgent-json-with-topic-shown-as-photo.md) |
 | wrong | [An order with one Latin-1 accent was shown as a photo](urgent-latin1-shown-as-photo.md) |
 | wrong | [An urgent removal read just like the call that it closed](urgent-removal-reads-as-new-call.md) |
+| wrong | [A spare that wakes with two of the panel strands the site](waking-spare-strands-the-site.md) |
 | wrong | [The simulator stopped as a tablet walked into reach](walker-is-blamed-as-it-comes-back.md) |
 | wrong | [A warning said that no tablet had what one in reach did](warning-says-nobody-has-what-a-tablet-in-reach-has.md) |
 | wrong | [Crashing waypoint 003 crashed 004](waypoint-number-crashes-another-node.md) |
@@ -646,6 +654,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A read of old updates on a dead card froze the node](dead-card-freezes-the-node.md) |
 | hang | [An idle post with an empty, partial state wrote pages for ever](empty-partial-state-fills-every-disk.md) |
 | hang | [An empty term kept dismissed updates from being republished](empty-term-keeps-dismissed-updates-out.md) |
+| hang | [A service that waits for its keys spoils a site's first start](enabled-service-spoils-the-first-start.md) |
 | hang | [A post whose reads had failed for a while doubted its log for good](failed-reads-leave-a-post-in-doubt.md) |
 | hang | [A reader of the state waited for ever for packets that had come](fetched-packets-never-proved.md) |
 | hang | [A file froze the state of a slow tablet](file-freezes-the-state-of-a-slow-tablet.md) |
@@ -695,6 +704,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Reads that failed slowly still held the post for 26 s at a time](slow-read-errors-still-hold-the-posts-loop.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
+| hang | [A stand-in ignores the roster that was copied to it](stand-in-ignores-late-tablets.md) |
 | hang | [A restarted tablet gave no exact state while the post's disk failed](state-waits-for-a-failing-post.md) |
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
 | hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |
@@ -816,6 +826,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After churn, noise in the signal counted as a change for minutes](noise-keeps-a-site-changing.md) |
 | promise | [The old post ends a patient publisher](old-post-ends-a-patient-publisher.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
+| promise | [An older release's `site add` turns reports off](older-site-add-turns-reports-off.md) |
 | promise | [One empty file made a whole stick unreadable](one-cut-file-makes-a-whole-stick-unreadable.md) |
 | promise | [One reader of old photos on a slow card held up orders for 11 s](one-history-reader-stalls-orders.md) |
 | promise | [One unreadable report refuses an SOS at every start](one-unreadable-report-refuses-an-sos-at-every-start.md) |
@@ -895,6 +906,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 | promise | [A range of no bytes got an answer that HTTP does not allow](tail-of-an-empty-file-has-a-broken-range.md) |
+| promise | [A takeover undoes a promotion](takeover-undoes-a-promotion.md) |
 | promise | [A test allowed for less than the spoilt clock can jump](test-misjudged-the-spoilt-clocks-jumps.md) |
 | promise | [A thief's flood kept the post from copying another member's withheld updates](thiefs-flood-crowds-out-another-members-copy.md) |
 | promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |

@@ -164,7 +164,7 @@ func TestANodeRefusesAnotherSitesLogOrANewerOneAndLeavesItAsItWas(t *testing.T) 
 			return filepath.Dir(log)
 		}
 	}
-	version := func(data []byte) []byte { return bytes.Replace(data, []byte(`"Version":1`), []byte(`"Version":3`), 1) }
+	version := func(data []byte) []byte { return bytes.Replace(data, []byte(`"Version":1`), []byte(`"Version":4`), 1) }
 	for _, c := range []struct {
 		reason string
 		spoil  func(dir, log string) (nodeFolder string)
@@ -172,7 +172,7 @@ func TestANodeRefusesAnotherSitesLogOrANewerOneAndLeavesItAsItWas(t *testing.T) 
 		{"newer format", newer("log", func(data []byte) []byte { data[0] = store.Format + 1; return data })},
 		{"newer format", newer("ledger", version)},
 		{"newer format", newer("facts", version)},
-		{"newer format", newer("facts", func([]byte) []byte { return []byte(`{"Version":3,"Facts":"another shape"}`) })},
+		{"newer format", newer("facts", func([]byte) []byte { return []byte(`{"Version":4,"Facts":"another shape"}`) })},
 		{"another site", func(dir, log string) string {
 			stranger := filepath.Join(dir, "new", "tablet-1")
 			must(t, os.Symlink(log, filepath.Join(stranger, site.LogFolder)))

@@ -66,7 +66,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	add("withheld_updates", "Updates here that were accepted under a key which is now retired or revoked.", float64(withheld))
 	add("unanswered_tablets", "Tablets that a starting or promoted post has not heard from.", float64(len(s.Unanswered)))
-	add("awaited_tablets", "Those of them that it waits for.", float64(len(s.Awaited)))
+	add("awaited_tablets", "Nodes that this post or spare waits for.", float64(len(s.Awaited)))
 	add("revoked_members", "Members that this node knows to be revoked.", float64(len(s.Revoked)))
 	add("highest_member", "The highest member's number that this node has seen.", float64(s.HighestMember))
 	add("uptime_seconds", "Time since this node started.", s.Uptime)
@@ -141,6 +141,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		changed = *s.PostChanged
 	}
 	add("post_changed_seconds", "Time since this node saw the role move to that post, or +Inf if it has not.", changed)
+	labels = prometheus.Labels{"members": strings.Join(s.Awaited[:min(len(s.Awaited), 20)], ", ")}
+	add("awaited_info", "1 while this post or spare waits for other nodes. The label names up to 20.", oneIf(len(s.Awaited) > 0))
 	labels = prometheus.Labels{"name": s.Name, "site": s.Site, "role": s.Role, "state": s.State}
 	add("node_info", "Always 1. The labels say what the node is.", 1)
 	labels = prometheus.Labels{"version": s.Version}

@@ -6,12 +6,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Stamped is an FS that says when its files last changed.
+type Stamped interface {
+	// Changed is when a file was last made, written to or renamed, or had its owner or times set. It is 0 where the disk does not say.
+	Changed(name string) int64
+}
+
 // Dated is an FS that can tell a file from a copy of it.
 type Dated interface {
 	// Born is when a file was made, or failing that its inode's generation. Only copying changes it. It is 0 where the disk does not say.
 	Born(name string) int64
-	// Changed is when a file was last made, written to or renamed, or had its owner or times set. It is 0 where the disk does not say.
-	Changed(name string) int64
+	Stamped
 }
 
 // Changed implements Dated.
@@ -45,6 +50,7 @@ func WithoutSize(folder FS) FS {
 
 // Timed is an FS that can tell whether a file has been written to since it was made.
 type Timed interface {
+	// Ages is not known where files have no time of birth. The difference of the two still holds.
 	Ages(name string) (ages Ages, known bool)
 }
 

@@ -29,9 +29,6 @@ func (f *Folder) Born(name string) int64 {
 // Ages implements Timed.
 func (f *Folder) Ages(name string) (Ages, bool) {
 	stat, known := f.times(name)
-	if !known {
-		return Ages{}, false
-	}
 	born := timeOf(stat.Btime)
-	return Ages{Written: timeOf(stat.Mtime).Sub(born), Changed: timeOf(stat.Ctime).Sub(born)}, true
+	return Ages{Written: timeOf(stat.Mtime).Sub(born), Changed: timeOf(stat.Ctime).Sub(born)}, known
 }

@@ -117,12 +117,12 @@ func (s *Sim) Snapshot() *Sim {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	twin := NewSim(s.random.Uint64())
-	twin.capacity = s.capacity
+	twin.capacity, twin.copies = s.capacity, s.copies
 	twin.restart(s.files)
 	return twin
 }
 
-// Restore replaces the disk's content with a copy of another's, and closes every file.
+// Restore replaces the disk's content with an image of another's, and closes every file.
 func (s *Sim) Restore(snapshot *Sim) {
 	snapshot.mutex.Lock()
 	files := copied(snapshot.files)
@@ -130,6 +130,22 @@ func (s *Sim) Restore(snapshot *Sim) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.restart(files)
+}
+
+// RestoreCopy is Restore as a tool that copies files does it, which shows in their times.
+func (s *Sim) RestoreCopy(snapshot *Sim) {
+	s.Restore(snapshot)
+	copies := snapshot.Changed("") + 1
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.copies = copies
+}
+
+// Changed implements Stamped, for files that only a copy changes.
+func (s *Sim) Changed(string) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.copies
 }
 
 // DrawDamage picks the bits of a byte to flip. Seven times in eight it is two, since a node mends one by itself.

@@ -17,6 +17,7 @@ type Sim struct {
 	durable   directory // as of the last SyncDir
 	pending   []entry   // what has happened to the directory since
 	life      int       // counts power losses and restores, which end all open files
+	copies    int64     // see RestoreCopy
 	capacity  int64
 	syncs     uint64
 	fault     Fault

@@ -185,7 +185,7 @@ func writePost(a *site.Authority, folder string, member site.Member) error {
 	return writeKeyFile(folder, PostFile, postContent{Appointment: a.Appoint(member), Reports: a.AllowsReports()})
 }
 
-// SaveRoster replaces the roster that a post or spare reads at its next start. Check it first.
+// SaveRoster replaces the roster of a post or spare. Check it first.
 func SaveRoster(folder string, signed, census []byte) error {
 	return writeKeyFile(folder, RosterFile, rosterContent{signed, census})
 }

@@ -23,17 +23,23 @@ func (o Office) Install(name, folder string) (member site.Member, first bool, er
 		return member, false, fmt.Errorf("%q is revoked", member.Name)
 	}
 	source := o.Folder(member.Name)
-	if err := copyKeys(source, folder); err != nil || member.ID != site.PostID {
-		return member, false, err
-	}
-	if err := o.moveFirstStart(source, folder); err != nil {
-		return member, false, fmt.Errorf("move the site's first start from %s to %s: %w", o, folder, err)
-	}
-	_, err = os.Stat(newSitePath(folder))
-	return member, err == nil, nil
+	// A service may be waiting for the keys, so they come last.
+	err = copyKeys(source, folder, func() error {
+		if member.ID != site.PostID {
+			return nil
+		}
+		if err := o.moveFirstStart(source, folder); err != nil {
+			return fmt.Errorf("move the site's first start from %s to %s: %w", o, folder, err)
+		}
+		_, err := os.Stat(newSitePath(folder))
+		first = err == nil
+		return nil
+	})
+	return member, first && err == nil, err
 }
 
-func copyKeys(from, to string) error {
+// copyKeys calls prepare once the folder is known to be fit for them.
+func copyKeys(from, to string, prepare func() error) error {
 	identity, err := Load(from)
 	if err != nil {
 		return err
@@ -48,6 +54,9 @@ func copyKeys(from, to string) error {
 	}
 	if os.SameFile(source, target) {
 		return fmt.Errorf("%s is where the keys are now; name the folder in which the node will run", to)
+	}
+	if err := prepare(); err != nil {
+		return err
 	}
 	names := []string{IdentityFile}
 	if identity.IsPost() {

@@ -185,6 +185,26 @@ func TestARosterHasAFormatThatEarlierReleasesRefuse(t *testing.T) {
 	}
 }
 
+func TestTheSitesKeyHasAFormatThatNoEarlierReleaseWritesOver(t *testing.T) {
+	office, _ := newOffice(t)
+	if text := ok(os.ReadFile(filepath.Join(string(office), AuthorityFile))); !strings.Contains(string(text), `"version": 3,`) {
+		t.Errorf("it begins %.50s", text)
+	}
+}
+
+// A service that waits for its keys must not find them before the mark of a new site. Here that cannot be made.
+func TestAPostGetsItsKeysOnlyAfterTheSitesFirstStart(t *testing.T) {
+	office, _ := newOffice(t)
+	folder := t.TempDir()
+	if err := os.WriteFile(filepath.Join(folder, site.LogFolder), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, _, installErr := office.Install("post", folder)
+	if _, err := Load(folder); err == nil || installErr == nil {
+		t.Errorf("the install ended with %v, and a node could start there", installErr)
+	}
+}
+
 func TestARosterWithNoCensusStandsInForOne(t *testing.T) {
 	office, _ := newOffice(t)
 	post, signed := office.Folder("post"), ok(office.Authority()).SignedRoster()

@@ -35,7 +35,7 @@ func Receive(folder string, textOf func(file string) string) (err error) {
 	if err == nil && identity.ID == site.PostID || errors.Is(err, fs.ErrNotExist) && textOf(PostFile) == "" {
 		return errors.New("that is the post's key, and not a tablet's")
 	} else if err == nil {
-		err = copyKeys(trial, folder)
+		err = copyKeys(trial, folder, func() error { return nil })
 	}
 	if err != nil {
 		return errors.New(strings.NewReplacer(trial+string(filepath.Separator), "", folder+" ", "this tablet ").Replace(err.Error()))

@@ -27,18 +27,13 @@ func (j *judge) mayHaveBranched(at time.Duration) bool {
 	return j.mesh.causes.by(min(at, never-j.slack)+j.slack) > 0
 }
 
-const (
-	// forcingTime is the shortest split after which a post may go on without its panel. It is promised to wait for longer.
-	forcingTime = 12 * time.Second
-	// hearingTime is how long the site must be whole for every node to have heard of a term or a revocation.
-	hearingTime = 10 * time.Second
-)
+// hearingTime is how long the site must be whole for every node to have heard of a term or a revocation.
+const hearingTime = 10 * time.Second
 
-// findCauses finds the forced steps, the disks that were rolled back, and the thefts.
+// findCauses finds the operator's promotions and the thefts. No fault is one.
 func (j *judge) findCauses() {
 	m := &j.mesh
-	promotions, rollbacks := j.readOperations()
-	m.causes = append(rollbacks, j.forcedSteps(promotions)...)
+	m.causes = j.forcedSteps(j.promotions())
 	stolen := map[int]bool{}
 	for _, fault := range j.run.Faults {
 		stolen[fault.Node] = stolen[fault.Node] || fault.Kind == record.Usurped
@@ -62,32 +57,27 @@ func (j *judge) findCauses() {
 	}
 }
 
-// forcedSteps are the occasions for one, or in a simulation the times from which there has been both an occasion and a forced term.
-// The term may come first: a post that knows of no spare soon goes on without its panel, which a later promotion then finds.
-func (j *judge) forcedSteps(promotions causes) causes {
-	splits, occasions := j.longSplits(), slices.Clone(promotions)
-	for _, split := range splits {
-		occasions.add(split.From)
-	}
+// forcedSteps are the promotions, or in a simulation the forced terms that have followed one or a theft.
+func (j *judge) forcedSteps(promotions causes) (steps causes) {
 	if !j.run.Boxes[0].ReadsDisks {
-		return occasions
+		return promotions
 	}
-	var steps causes
-	first := never
 	for _, fault := range j.run.Faults {
-		if fault.Kind != record.Forced {
-			continue
-		}
-		during := func(split world.Unrest) bool { return split.From <= fault.At && fault.At <= split.To+silenceTime }
-		if first = min(first, fault.At); promotions.by(fault.At) > 0 || j.stolenBy(fault.At) || slices.ContainsFunc(splits, during) {
+		if fault.Kind == record.Forced && (promotions.by(fault.At) > 0 || j.stolenBy(fault.At)) {
 			steps.add(fault.At)
 		}
 	}
-	// One promotion made the first forced term. Any others before it may yet open theirs, and build on what that stranded.
-	for i := 1; first != never && i < promotions.by(first); i++ {
-		steps.add(first)
+	return steps
+}
+
+// checkForcedTerms finds those that nobody asked for, even if they happened to make no branch.
+func (j *judge) checkForcedTerms(found *breaches) {
+	for _, fault := range j.run.Faults {
+		promoted := func(e scenario.Event) bool { return e.Do == scenario.Promote && e.At <= fault.At }
+		if fault.Kind == record.Forced && j.stream.lastAccepted(fault.At) != nil && !j.stolenBy(fault.At) && !slices.ContainsFunc(j.scenario.Events, promoted) {
+			found.add("%v forced a term at %v, with no promotion and no theft", oneNode(fault.Node), fault.At)
+		}
 	}
-	return append(steps, occasions[occasions.by(first):]...)
 }
 
 // heardByAll is when, after that time, the post has next had links to all but the stolen nodes for long enough.
@@ -105,36 +95,8 @@ func (j *judge) heardByAll(at time.Duration, stolen map[int]bool) time.Duration 
 	return never
 }
 
-// longSplits are the times during which two nodes or more, and so perhaps the panel, had long been of no use to the post.
-// They do not count on a site with one post, which has nobody to differ from.
-func (j *judge) longSplits() (splits []world.Unrest) {
-	if len(j.scenario.Posts()) == 1 {
-		return nil
-	}
-	var since time.Duration
-	for second, m := range j.mesh.moments {
-		at, useless := time.Duration(second)*time.Second, 0
-		for node, d := range j.mesh.disks {
-			mended := d.unwritable < 0 && at > max(d.wiped, d.corrupted, d.troubled)+settleTime
-			if !m.attached[node] || d.spoilt >= 0 && d.spoilt <= at && !mended {
-				useless++
-			}
-		}
-		switch {
-		case useless < 2:
-			since = at
-		case at == since+forcingTime:
-			splits = append(splits, world.Unrest{From: at, To: at})
-		case at > since+forcingTime:
-			splits[len(splits)-1].To = at
-		}
-	}
-	return splits
-}
-
-// readOperations returns the promotions that may force a term, and the old disks that may have gone unnoticed.
-func (j *judge) readOperations() (promotions, rollbacks causes) {
-	rivalled := len(j.scenario.Posts()) > 1
+// promotions are those that may force a term.
+func (j *judge) promotions() (promotions causes) {
 	post, damaged, promoted := 0, false, never
 	for i, event := range j.scenario.Events {
 		if i == 0 || event.At > j.scenario.Events[i-1].At {
@@ -150,26 +112,16 @@ func (j *judge) readOperations() (promotions, rollbacks causes) {
 			if lost && waiting {
 				promotions.add(event.At)
 			}
-			// A tablet's old disk misleads only a post that knows less than it once did.
-			if event.Disk == scenario.DiskOld && (atPost || rivalled) && j.someOutOfReach(event.At) {
-				rollbacks.add(event.At)
-			}
 		case event.Spare != nil && *event.Spare != post:
 			post = *event.Spare
 			promotions.add(event.At)
-		case damaged || len(j.scenario.Spares) > 0 || len(promotions)+len(rollbacks) > 0 || j.stolenBy(event.At):
+		case damaged || len(j.scenario.Spares) > 0 || len(promotions) > 0 || j.stolenBy(event.At):
 			promotions.add(event.At)
 		default:
 			promoted = event.At // it changes nothing at the only post, whose log is whole
 		}
 	}
-	return promotions, rollbacks
-}
-
-// someOutOfReach reports whether a post that started then could have polled the mesh, and missed a copy.
-func (j *judge) someOutOfReach(at time.Duration) bool {
-	m := &j.mesh
-	return slices.ContainsFunc(m.moments[m.second(at+time.Second-1):m.second(at+settleTime)+1], func(m *moment) bool { return !m.whole() })
+	return promotions
 }
 
 func (s *stream) acceptedOfferedBetween(from, to time.Duration) bool {

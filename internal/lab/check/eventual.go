@@ -22,7 +22,7 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 	nodes, last := j.scenario.Nodes, j.mesh.at(j.end+time.Second)
 	reach, held := flow.New(nodes, j.mesh.inReach), flow.New(nodes, last.held)
 	stored, storedAfter := j.storedPrefixes()
-	heir := j.heir(j.end+time.Second, j.mesh.inReach, false)
+	heir := j.heir(j.end+time.Second, j.mesh.inReach)
 	seen, missed, kept := make([]bool, nodes), map[*update]bool{}, make([]uint64, nodes)
 	for node := range nodes {
 		if seen[node] || !last.running[node] {

@@ -25,6 +25,7 @@ func (j *judge) prefix() breaches {
 			}
 		}
 	}
+	j.checkForcedTerms(&found)
 	j.checkStatements(&found)
 	j.checkSamples(&found)
 	return found

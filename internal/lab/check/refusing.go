@@ -30,6 +30,8 @@ func (j *judge) whyNotAccepting(at time.Duration, m *moment, t diskTrouble) stri
 		return "fewer than two of the tablets in reach have a disk that takes writes"
 	case t.logLost >= 0 && j.stream.acceptedBy(at) == j.stream.acceptedBy(t.logLost) && !t.allCanAnswer(m):
 		return "the post has lost its log, cannot ask every tablet, and waits for a promotion"
+	case j.mayAwaitRival(at, m, t):
+		return "the post has lost a spare and perhaps its panel, and waits for them or for a promotion"
 	}
 	return ""
 }

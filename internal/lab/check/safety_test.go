@@ -152,7 +152,7 @@ func TestBranches(t *testing.T) {
 		}
 	})
 	t.Run("after a rollback out of reach", func(t *testing.T) {
-		expect(t, branched(t, rolledBack+", {at: 9500ms, do: partition, nodes: [1]}, {at: 11s, do: heal}").judge(), "", "")
+		expect(t, branched(t, rolledBack+", {at: 9500ms, do: partition, nodes: [1]}, {at: 11s, do: heal}").judge(), "prefix", "nothing could have made one")
 	})
 	t.Run("from a post that skipped its poll", func(t *testing.T) {
 		expect(t, branched(t, rolledBack).judge(), "prefix", "nothing could have made one")

@@ -14,9 +14,13 @@ import (
 // silenceTime is the least that a post must be unheard before a spare takes over, and the time in which that follows.
 const silenceTime = 6 * time.Second
 
+// A spare may take over once it has had links to a working post for standbyTime. It may do so until it has been away
+// for leastAbsence, and a post that has worked without it for mostAbsence need no longer fear it.
+const standbyTime, leastAbsence, mostAbsence = 2 * time.Second, 10 * time.Second, 20 * time.Second
+
 // heir is a spare that could take over from a post which is down or alone, or -1. It must have the stream and reach
-// every other node, or most of them if updates wait, each with the disk that it had while the post last worked.
-func (j *judge) heir(at time.Duration, inReach []flow.Edge, updatesWait bool) int {
+// every other node, each with the disk that it had while the post last worked.
+func (j *judge) heir(at time.Duration, inReach []flow.Edge) int {
 	m := j.mesh.at(at)
 	worked := j.stream.lastAcceptance(at)
 	if m.tablets > 0 || worked == 0 || j.stolenBy(at) {
@@ -33,19 +37,55 @@ func (j *judge) heir(at time.Duration, inReach []flow.Edge, updatesWait bool) in
 	}) {
 		dispensable = 1
 	}
-	others := len(m.running) - 1
-	needed := others - dispensable
-	if updatesWait {
-		needed = min(needed, others/2+1)
-	}
+	needed := len(m.running) - 1 - dispensable
 	reach := flow.New(len(m.running), inReach)
 	for spare, c := range j.curves(func(node int) bool { return node != m.post && m.running[node] && j.mayLead(node, at) }) {
 		voters := slices.DeleteFunc(reach.Component(spare, nil), func(node int) bool { return !sound(node) })
-		if sound(spare) && c.seqAt(at) >= j.stream.lastAccepted(at).ack.Seq && len(voters) >= max(3, needed) {
+		if sound(spare) && j.stoodBy(spare, worked, at) && c.seqAt(at) >= j.stream.lastAccepted(at).ack.Seq && len(voters) >= max(3, needed) {
 			return spare
 		}
 	}
 	return -1
+}
+
+// stoodBy reports that, at a time, a post that last accepted at an earlier one must still have had the spare for its heir.
+func (j *judge) stoodBy(spare int, worked, at time.Duration) (heir bool) {
+	var with, without time.Duration
+	for second, m := range j.mesh.moments[:j.mesh.second(at)+1] {
+		switch {
+		case m.tablets-m.unattached < 2:
+			with = 0
+		case m.attached[spare]:
+			if with >= standbyTime && second <= j.mesh.second(worked) {
+				heir, without = true, 0
+			}
+			with += time.Second
+		default:
+			with, without = 0, without+time.Second
+		}
+	}
+	return heir && without < leastAbsence
+}
+
+// mayAwaitRival reports that the post accepts nothing, and has lately lost both a spare and two nodes that may have been its panel.
+func (j *judge) mayAwaitRival(at time.Duration, m *moment, t diskTrouble) bool {
+	worked := j.stream.lastAcceptance(at + time.Second)
+	if len(j.scenario.Posts()) == 1 || worked > at || t.allCanAnswer(m) {
+		return false
+	}
+	lostSince := func(node int, since time.Duration) bool {
+		d := j.mesh.disks[node]
+		gone := !m.connected[node] || t.unwritable[node] || max(d.wiped, d.corrupted) >= max(since, 0)
+		return node != m.post && gone && slices.ContainsFunc(j.mesh.moments[j.mesh.second(since):j.mesh.second(at)+1], func(m *moment) bool { return m.attached[node] })
+	}
+	members, rivalled := 0, false
+	for node := range m.running {
+		if lostSince(node, worked-silenceTime) {
+			members++
+		}
+		rivalled = rivalled || j.mayLead(node, at) && lostSince(node, worked-mostAbsence)
+	}
+	return rivalled && members >= 2
 }
 
 // hasRescuer reports that an island with no post has a fork, and a spare with a disk that works and the stream up to that fork.
@@ -81,7 +121,7 @@ func (j *judge) checkTakeovers(found *breaches) {
 		if j.stream.lastAcceptance(until) > s.settled {
 			continue
 		}
-		if spare := j.heir(s.settled+silenceTime, s.inReach, true); spare >= 0 {
+		if spare := j.heir(s.settled+silenceTime, s.inReach); spare >= 0 {
 			found.add("%v could take over for %s from %v, and nothing was accepted", oneNode(spare), clock(patience), s.settled)
 		}
 	}

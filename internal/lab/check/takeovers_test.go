@@ -17,11 +17,11 @@ func TestATakeoverIsOwedWhereverThePanelMustHaveAgreed(t *testing.T) {
 		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 2]}]":                                                     "admission",
 		wheel + "events: [{at: 10s, do: crash, nodes: [0]}]":                                                                     "",
 		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 4]}]":                                                     "",
-		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1, 2]}]":                                                  "admission",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1, 2]}]":                                                  "",
 		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1, 2, 3]}]":                                               "",
 		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1, 2]}, {at: 10s, do: restart, nodes: [3], disk: empty}]": "",
-		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 2]}, {at: 10s, do: restart, nodes: [1], disk: empty}]":    "admission",
-		twoBridges + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1]}]":                                                "admission",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 2]}, {at: 10s, do: restart, nodes: [1], disk: empty}]":    "",
+		twoBridges + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1]}]":                                                "",
 	} {
 		st := newStory(t, "duration: 45s\nload: [{at: 0s, pps: 5}]\n"+rest, 100)
 		st.updates, st.answers = st.updates[:49], st.answers[:49]
@@ -77,10 +77,10 @@ func TestAStrandedBranchIsOwedWhereASpareCouldTakeOver(t *testing.T) {
 	}
 }
 
-func TestALongSplitExcusesABranchOnlyWhereThereIsASpare(t *testing.T) {
+func TestNeitherALongSplitNorAnOldDiskExcusesABranch(t *testing.T) {
 	t.Parallel()
-	for spares, broken := range map[string]string{"": "prefix", "spares: [3]\n": ""} {
-		st := newStory(t, twoBridges+spares+"duration: 22s\nload: [{at: 0s, pps: 1}]\nevents: [{at: 1s, do: partition, nodes: [4, 5]}, {at: 21s, do: heal}]", 1000)
+	for _, more := range []string{"", "{at: 2s, do: snapshot, nodes: [0, 1]}, {at: 19s, do: restart, nodes: [0, 1], disk: old}, "} {
+		st := newStory(t, twoBridges+"spares: [3]\nduration: 22s\nload: [{at: 0s, pps: 1}]\nevents: [{at: 1s, do: partition, nodes: [4, 5]}, "+more+"{at: 21s, do: heal}]", 1000)
 		for i := 20; i < 22; i++ {
 			st.answers[i].Term, st.answers[i].Seq = secondTerm, uint64(i-1)
 		}
@@ -90,6 +90,30 @@ func TestALongSplitExcusesABranchOnlyWhereThereIsASpare(t *testing.T) {
 				st.got[node] = append(st.got[node], delivery{at: 22 * sec, term: secondTerm, seq: uint64(19 + i), hash: hashOf(id), recovered: id < 21})
 			}
 		}
-		expect(t, st.judge(), broken, "")
+		expect(t, st.judge(), "prefix", "")
+	}
+}
+
+func TestATermThatNobodyAskedForIsABreachEvenWithNoBranch(t *testing.T) {
+	t.Parallel()
+	st := newStory(t, twoBridges+"duration: 12s\nload: [{at: 0s, pps: 1}]", 1000)
+	st.faults = []record.Fault{{At: 5 * sec, Kind: record.Forced}}
+	expect(t, st.judge(), "prefix", "with no promotion and no theft")
+}
+
+func TestAPostMayWaitOnlyIfItHasJustLostASpareAndPerhapsItsPanel(t *testing.T) {
+	t.Parallel()
+	const star = "nodes: 6\nlinks: [[0,1,400],[0,2,400],[0,3,400],[0,4,400],[4,5,400]]\nspares: [5]\nduration: 130s\nload: [{at: 0s, pps: 1}]\n"
+	for events, excused := range map[string]bool{
+		"{at: 40s, do: crash, nodes: [1, 2, 5]}":                               true,
+		"{at: 40s, do: crash, nodes: [1, 2]}":                                  false,
+		"{at: 40s, do: crash, nodes: [5]}":                                     false,
+		"{at: 5s, do: crash, nodes: [5]}, {at: 40s, do: crash, nodes: [1, 2]}": false,
+	} {
+		st := newStory(t, star+"events: ["+events+"]", 100)
+		st.updates, st.answers = st.updates[:39], st.answers[:39]
+		if st.keepFirst(39); (st.judge().Promises.Rate == nil) != excused {
+			t.Errorf("%s: it is not so that its wait is excused: %t", events, excused)
+		}
 	}
 }

@@ -42,20 +42,11 @@ func (p *publisher) claimOf(ctx context.Context, node int) *scenario.Claim {
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
 	status, err := l.client.Status(ctx)
-	if err == nil && status.Takeover && p.lacksPost() {
-		l.client.ReportWait(record.SampleEvery)
-	}
 	fenced := status.State == "fenced"
 	if err != nil || status.Role != "post" && !fenced {
 		return nil
 	}
 	return &scenario.Claim{Node: node, Term: status.Term, Accepting: status.Accepting, Fenced: fenced}
-}
-
-func (p *publisher) lacksPost() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return scenario.NoneAccepts(p.claims) && !p.finished.Load()
 }
 
 func (p *publisher) hear(node int, claim *scenario.Claim) {

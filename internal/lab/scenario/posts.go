@@ -33,11 +33,6 @@ type Claim struct {
 	Accepting, Fenced bool
 }
 
-// NoneAccepts reports that a publisher with these answers has no post.
-func NoneAccepts(claims []Claim) bool {
-	return !slices.ContainsFunc(claims, func(c Claim) bool { return c.Accepting })
-}
-
 // Follower decides where the publisher sends its offers. Like a real client, it knows only what the nodes answer.
 // The zero value is at node 0.
 type Follower struct {

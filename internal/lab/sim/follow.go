@@ -23,23 +23,6 @@ func (p *publisher) follow() {
 	if p.follower.Hear(claims); p.follower.Post != p.post.number {
 		p.moveTo(p.sim.hosts[p.follower.Post])
 	}
-	if scenario.NoneAccepts(claims) && p.hasUpdates() {
-		p.tellSpares()
-	}
-}
-
-func (p *publisher) hasUpdates() bool {
-	now := p.sim.now
-	return now < p.sim.scenario.Duration && (p.usual.window.Len()+p.urgent.window.Len() > 0 || p.pile.Next(now) <= now)
-}
-
-// tellSpares does what a real client does when it finds no post.
-func (p *publisher) tellSpares() {
-	for _, node := range p.posts {
-		if h := p.sim.hosts[node]; h.running() {
-			h.node.Ledger().PublisherWaits(h.clock())
-		}
-	}
 }
 
 // PostStatuses yields those of the running nodes that can be the post. Unlike Node, it has none stepped, so looking changes nothing.

@@ -160,7 +160,6 @@ func New(now time.Duration, config Config) (*Node, error) {
 	n.parties = [partyCount]control.Party{ledgerParty: n.ledger, peersParty: n.chooser}
 	n.parties[watchParty] = watch.New(now, identity.ID, config.MaxLinks, watched{n, identity.ID, config.Room, new(findings)}, outbox{n, watchParty})
 	n.parties[uplinkParty] = n.newUplink(config)
-	n.ledger.SetReports(n.Uplink())
 	n.parties[rollCallParty] = n.newRollCall(config)
 	n.epoch, n.revision = n.ledger.Epoch(), n.ledger.Revision()
 	n.succession.note(now, n.ledger.Status(now))

@@ -21,7 +21,16 @@ func (h host) LooksCopied() bool {
 	ofFacts, _ := disk.Ages(store.ValueFile(facts.FileName))
 	lock, _ := disk.Ages(vfs.LockName)
 	madeAnew := max(state.Written, ofFacts.Written) < copyTime
-	backdated := state.Changed-state.Written >= copyTime
 	overwritten := lock.Written >= copyTime
-	return known && (madeAnew || backdated || overwritten)
+	return known && (madeAnew || h.LooksBackdated() || overwritten)
+}
+
+// LooksBackdated shows a copy that keeps the original's times, even if it leaves alone the files that have not changed, as rsync does.
+func (h host) LooksBackdated() bool {
+	disk, timed := h.l.folder.(vfs.Timed)
+	if !timed {
+		return false
+	}
+	state, _ := disk.Ages(store.ValueFile(stateName))
+	return state.Changed-state.Written >= copyTime
 }

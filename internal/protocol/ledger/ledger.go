@@ -55,6 +55,7 @@ import (
 	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/repeat"
+	"tidecast/internal/protocol/ledger/savefile"
 	"tidecast/internal/protocol/ledger/takeover"
 	"tidecast/internal/protocol/ledger/withheld"
 )
@@ -68,7 +69,6 @@ type Ledger struct {
 	clerk    *panel.Clerk
 	takeover *takeover.Watch
 	desk     *offers.Desk
-	reports  Reports // or nil
 	keeper   *fold.Keeper
 	indexer  *repeat.Indexer // nil until it is first needed
 	post     *post           // nil unless the node leads its term
@@ -83,9 +83,7 @@ type Ledger struct {
 	lastMarked debts.End
 	forced     int // see Status
 	holdout    holdout
-	// settledAt is the packets that were marked when the latest settlement came.
-	settledAt uint64
-	postTime  dated
+	postTime   dated
 
 	noCompression bool
 	wallClock     func() time.Time
@@ -125,14 +123,16 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	l.desk = offers.NewDesk(host{l}, l.me.Site, l.capacity)
 	if l.readBy = now; outbox != nil { // a tool keeps no time
 		l.readBy += unreadPatience
-		l.clerk.Start(l.folder)
 		l.facts.Add(l.takeover.Notice())
 	}
 	l.restoreMark()
 	if l.docket.NoteUpgrade() {
 		l.election.NoteUpgrade()
 	}
-	if l.election.NoticeRestore(); l.state.value.Unread() {
+	if found := l.state.foundVersion; found < savefile.WithHeirs {
+		l.election.NoteRivalsUnrecorded(found == savefile.WithPanel)
+	}
+	if l.election.NoticeRestore(outbox == nil); l.state.value.Unread() {
 		l.election.StartBlank()
 	}
 	l.election.Start(now)

@@ -84,8 +84,6 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.takeover.HeardCanvass(now, port, raw)
 	case message.KindConsent:
 		l.takeover.HeardConsent(now, raw)
-	case message.KindHeadcount:
-		l.takeover.HeardHeadcount(now, port, raw)
 	case message.KindSecond:
 		l.takeover.HeardSecond(from.id, raw)
 	case message.KindCall:

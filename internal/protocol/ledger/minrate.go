@@ -22,6 +22,13 @@ func (l *Ledger) SetMinRate(now time.Duration, rate float64, set bool) error {
 	return nil
 }
 
+// adoptMinRate has a new post sign the word of an earlier one, so that it outlasts that post's key.
+func (l *Ledger) adoptMinRate(now time.Duration) {
+	if word := l.keys.MinRate(); !word.Term.IsZero() && !l.keys.PostKey(word.Term).Equal(l.keys.PostKey(l.term.Term)) {
+		l.learn(now, nil, l.keys.SignMinRate(l.term.Term, word.Rate, word.Set))
+	}
+}
+
 // CheckMinRate says why that cannot be one.
 func CheckMinRate(rate float64) error {
 	if rate >= 0 && rate <= authority.MostMinRate {

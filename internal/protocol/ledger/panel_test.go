@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/protocol/ledger/election"
-
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
@@ -47,7 +45,7 @@ func (m *mesh) awaitSureTerm(post int) {
 }
 
 func TestAPostsStatusLeavesOutANewcomerWhoseReceiptsDoNotCount(t *testing.T) {
-	m := running(t, ladder)
+	m := newUnattended(t, 1, 9)
 	m.crash(4)
 	m.awaitPanel(0, 1, 2, 3)
 	m.await("news of that", time.Minute, func() bool { return len(m.status(1).Panel) == 3 })
@@ -59,7 +57,7 @@ func TestAPostsStatusLeavesOutANewcomerWhoseReceiptsDoNotCount(t *testing.T) {
 	}
 }
 
-func TestAPostWithAnyLogNeedsOnlyAllButOneOfItsPanel(t *testing.T) {
+func TestOnlyAPostWithAWholeLogGoesByAllButOneOfItsPanel(t *testing.T) {
 	for _, disk := range []string{"whole", "empty", "old"} {
 		m := running(t, ladder)
 		p := m.publisher('a')
@@ -74,7 +72,11 @@ func TestAPostWithAnyLogNeedsOnlyAllButOneOfItsPanel(t *testing.T) {
 			m.nodes[0].disk.Restore(old)
 		}
 		m.start(0, 1, 2, 3)
-		m.run(3 * time.Second)
+		if m.run(3 * time.Second); disk != "whole" {
+			m.expectState(0, StateNeedsPromote)
+			m.startAll()
+			m.run(3 * time.Second)
+		}
 		m.expectState(0, StateAccepting)
 		m.awaitSureTerm(0)
 		p.publish(10)
@@ -133,6 +135,8 @@ func TestAMemberThatHasLostWhatItVouchedForHasNoVote(t *testing.T) {
 
 func TestAWipedMemberVotesAgainOnceItHasCaughtUp(t *testing.T) {
 	m := running(t, twoCamps)
+	m.takeover = true
+	m.makeSpare(5)
 	p := m.publisher('a')
 	for _, member := range []int{1, 2} {
 		p.publish(100)
@@ -145,9 +149,8 @@ func TestAWipedMemberVotesAgainOnceItHasCaughtUp(t *testing.T) {
 	}
 	m.run(time.Second)
 	m.wipe(0)
-	m.crash(3, 4, 5)
-	m.start(0)
-	m.awaitSureTerm(0)
+	m.awaitSureTerm(5)
+	p.post = 5
 	m.settle(p)
 }
 
@@ -162,34 +165,6 @@ func TestThePanelFollowsThePost(t *testing.T) {
 	}
 	if p.publish(20); m.status(0).Term.Count != 1 {
 		t.Errorf("it needed a new term\n%s", m)
-	}
-}
-
-func TestAPostThatHasLostItsPanelGoesOnInAForcedTerm(t *testing.T) {
-	for spare, patience := range map[string]time.Duration{"opted out": unrivalledPatience, "in reach": unrivalledPatience, "silent": election.RivalPatience} {
-		m := newMesh(t, 1, append(slices.Clone(ladder), [2]int{0, 7}, [2]int{0, 8}))
-		m.takeover = spare != "opted out"
-		m.start(0, 1, 2, 3, 4)
-		m.awaitPanel(0, 1, 2, 3, 4)
-		m.startAll()
-		m.makeSpare(9)
-		p := m.publisher('a')
-		p.publish(10)
-		m.run(time.Second)
-		if m.crash(1, 2, 3, 4); spare == "silent" {
-			m.crash(9)
-		}
-		m.run(patience - reviewGap)
-		if s := m.status(0); s.Forced > 0 || (s.State == StateRefusing) != (spare == "silent") {
-			t.Fatalf("it has not waited, or has refused updates for a short wait\n%s", m)
-		}
-		if m.run(time.Second); m.status(0).State != StateAccepting || m.status(0).Sure || m.status(0).Forced != 1 {
-			t.Fatalf("it has not gone on, or does not say that it was forced\n%s", m)
-		}
-		p.publish(10)
-		if m.startAll(); m.settle(p) != 0 {
-			t.Error("updates changed their numbers")
-		}
 	}
 }
 

@@ -54,7 +54,7 @@ type post struct {
 func (h host) Lead(now time.Duration, opened election.Opened) {
 	l := h.l
 	p := &post{l: l, term: l.term.Term, alone: l.term.Alone, Opened: opened, tally: quorum.NewTally(now, l.term, l.keys, h.Marked), reviewAt: now}
-	p.chair = chairing{Chair: panel.NewChair(opened.Panel), hinderedAt: control.Never}
+	p.chair = chairing{Chair: panel.NewChair(l.clerk.Me().Life(), opened.Mandate), hinderedAt: control.Never, steadyAt: now}
 	if !l.term.Sure && (l.term.Term.Count > 1 || !l.term.Parent.IsZero()) {
 		l.forced++
 	}
@@ -73,6 +73,7 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 	p.pager.Review(now) // the table may be of another history
 	l.assignDuties(now)
 	l.openAccounts(now)
+	l.adoptMinRate(now)
 	l.closeRevocations(now, true) // it has just polled the tablets
 }
 
@@ -91,7 +92,7 @@ func (h host) Resign(now time.Duration) {
 
 // Offer hands an update to the post. It waits briefly for Admit, or is refused.
 func (l *Ledger) Offer(now time.Duration, offer Offer) {
-	if l.PublisherWaits(now); l.desk.Offer(now, offer) {
+	if l.desk.Offer(now, offer) {
 		l.post.blocked = false
 		l.post.ReviewBy(now + reviewGap)
 		l.post.press.TopUp(now)
@@ -138,8 +139,8 @@ func (p *post) obstacle(now time.Duration) string {
 		return "the post's disk is full or failing: " + err.Error()
 	case p.alone || p.tally.Willing(now) < quorum.Size:
 		return "fewer than two other nodes are in reach and up to date"
-	case p.tally.Witnesses(now) < quorum.Size && now-seatPatience >= p.chair.hinderedAt:
-		return "the post cannot reach its panel, and waits in case a spare has taken over"
+	case p.isHindered(now):
+		return "the post cannot reach its panel, and waits in case a spare has taken over" + p.l.awaiting(p.awaited())
 	case p.tally.StalledFor(now) > stallRefusal:
 		return "fewer than two other nodes are confirming updates"
 	}
@@ -167,11 +168,11 @@ func (p *post) review(now time.Duration) {
 		l.indexer.Waive(now)
 	}
 	if p.tally.ForgetRevoked(); p.alone && p.tally.Willing(now) >= quorum.Size {
-		l.election.Force(now) // others count on a lone term's accepting nothing
+		l.election.EndLone(now) // others count on a lone term's accepting nothing
 		return
 	}
-	if p.tendPanel(now); p.mustForce(now) {
-		l.election.Force(now)
+	if p.tendPanel(now); p.needsNewTerm(now) {
+		l.election.Reopen(now, l.state.HighWater)
 		return
 	}
 	if p.noteWitnessed(now); l.post != p {

@@ -1,13 +1,15 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/quorum"
+	"tidecast/internal/protocol/ledger/takeover"
 )
 
 const (
@@ -15,9 +17,8 @@ const (
 	seatGap = time.Second
 	// seatPatience is how long it goes on taking offers meanwhile. They wait for the seats as they would for receipts.
 	seatPatience = 2 * time.Second
-	// A post that has witnesses but cannot reach its panel goes on without it, in a forced term. Unless a rival is silent,
-	// it only gives the seats unrivalledPatience to come.
-	unrivalledPatience = 1500 * time.Millisecond
+	// inquiryGap is how often it then asks afresh whether the disks that it waits for still exist.
+	inquiryGap = 30 * time.Second
 )
 
 // chairing is the post's upkeep of its panel.
@@ -25,78 +26,99 @@ type chairing struct {
 	*panel.Chair
 	namedAt time.Duration
 	// hinderedAt is since when the post has had witnesses, but too few of its panel. Otherwise it is control.Never.
-	hinderedAt time.Duration
-	// saved and seconded say that a post which is remembered as a bidder, and its second, have saved a panel of its term.
-	saved, seconded bool
+	hinderedAt, inquireAt time.Duration
+	// steadyAt is since when it has had enough. Before that, a spare's silence may have been the post's own.
+	steadyAt time.Duration
+	// recording says that its rivals are on their way to the disk, and unrecorded that they have failed to get there.
+	recording, unrecorded bool
 }
 
-// tendPanel keeps the panel on the post's best witnesses.
+// tendPanel keeps the panel on the post's best witnesses, and its heirs on the spares that are in reach.
 func (p *post) tendPanel(now time.Duration) {
 	c, clerk := &p.chair, p.l.clerk
+	c.Dismiss(p.l.keys.Revoked)
+	if p.tally.Count(c.Counted()); p.tally.Witnesses(now) < quorum.Size {
+		c.steadyAt = now
+	}
 	wanted, holders := p.tally.Choose(now)
 	if len(wanted) < quorum.Size {
 		return
 	} else if len(wanted) < panel.Least {
 		wanted = wanted.With(clerk.Me())
 	}
-	if c.Steer(wanted, holders) || c.Asking() && now >= c.namedAt+seatGap {
-		serial, members := c.Name()
-		c.namedAt = now
+	if c.Steer(wanted, holders, p.spares(now)) || c.Asking() && now >= c.namedAt+seatGap {
+		named := c.Name()
+		named.ID.Term, c.namedAt = p.term, now
 		p.tally.Count(c.Counted())
-		clerk.HeardPanel(now, panel.Here, p.Sign(message.Panel{PanelID: message.PanelID{Term: p.term, Serial: serial}}, members.Encode()))
-		if p.Count(now); p.Second.Disk != 0 && len(c.Counted()) == 0 {
-			p.l.saveState(p.savedPanel)
-		}
+		clerk.HeardPanel(now, panel.Here, p.Sign(message.Panel{PanelID: named.ID}, named.Encode()))
+		p.Count(now)
 	}
-	if c.Asking() || len(c.Counted()) > len(wanted) {
+	if p.recordRivals(); c.Asking() || len(c.Counted()) > len(wanted) {
 		p.ReviewBy(now + reviewGap)
 	}
 }
 
-// mustForce reports that only the want of its panel has stopped the post, for as long as it will bear.
-func (p *post) mustForce(now time.Duration) bool {
-	c, patience := &p.chair, election.RivalPatience
+// spares are those that stand by, and any rival that has yet to have the time to say so.
+func (p *post) spares(now time.Duration) panel.Lives {
+	spares := p.l.takeover.StandingBy(now)
+	if now >= p.chair.steadyAt+takeover.StandbyLife {
+		return spares
+	}
+	heard := append(spares.IDs(), p.l.me.ID)
+	return spares.With(slices.DeleteFunc(slices.Clone(p.chair.Rivals()), func(l panel.Life) bool { return l.Disk == 0 || slices.Contains(heard, l.ID) })...)
+}
+
+// recordRivals saves one list at a time, so that the Chair never takes an older one for durable.
+func (p *post) recordRivals() {
+	c, l, rivals := &p.chair, p.l, p.chair.Rivals()
+	if c.recording || !c.unrecorded && slices.Equal(rivals, l.state.Rivals) {
+		return
+	}
+	l.state.Rivals, c.recording = rivals, true
+	l.saveState(func(now time.Duration, err error) {
+		if c.recording, c.unrecorded = false, err != nil; err == nil {
+			c.Recorded(rivals)
+			p.ReviewBy(now)
+		}
+	})
+}
+
+// needsNewTerm reports that the post waits for the seat of a disk that is gone, and that a poll would need none.
+func (p *post) needsNewTerm(now time.Duration) bool {
+	c := &p.chair
 	if p.tally.Willing(now) < quorum.Size || p.tally.Witnesses(now) >= quorum.Size {
 		c.hinderedAt = control.Never
 		return false
 	}
-	if c.hinderedAt == control.Never {
-		c.hinderedAt = now
-		p.l.election.ForgetRivals(now)
+	if p.ReviewBy(now + reviewGap); c.hinderedAt == control.Never {
+		c.hinderedAt, c.inquireAt = now, now+seatPatience
 	}
-	p.ReviewBy(now + reviewGap)
-	if p.l.election.HeardRivals(now) {
-		patience = unrivalledPatience
+	if now >= c.inquireAt {
+		c.inquireAt = now + inquiryGap
+		p.l.election.ForgetAnswers()
 	}
-	return now >= c.hinderedAt+patience
+	return p.isHindered(now) && p.l.election.Outlived(now, c.Awaited())
 }
 
-func (h host) Seated(now time.Duration, id message.PanelID, member panel.Member) {
-	if p := h.l.post; p != nil && p.term == id.Term {
-		p.chair.Seat(id.Serial, member)
-		h.Seconded(now, message.Seat{PanelID: id, Voter: member.ID, Disk: member.Disk}) // a member may be the second too
-	}
+// awaited is for a post that isHindered.
+func (p *post) awaited() []site.ID { return p.l.election.AwaitedInTerm(p.chair.Awaited()) }
+
+// isHindered reports that only the want of seats has stopped the post, for longer than they usually take.
+func (p *post) isHindered(now time.Duration) bool {
+	return p.tally.Witnesses(now) < quorum.Size && now-seatPatience >= p.chair.hinderedAt
 }
 
-func (h host) Seconded(now time.Duration, seat message.Seat) {
-	if p := h.l.post; p != nil && p.term == seat.Term {
-		p.chair.seconded = p.chair.seconded || p.Second == message.Second{ID: seat.Voter, Disk: seat.Disk}
-		p.recount(now)
+func (h host) Seated(now time.Duration, seat message.Seat) {
+	p := h.l.post
+	if p == nil || p.term != seat.Term {
+		return
 	}
-}
-
-func (p *post) savedPanel(now time.Duration, err error) {
-	if err == nil && p.l.post == p {
-		p.chair.saved = true
-		p.recount(now)
-	}
-}
-
-func (p *post) recount(now time.Duration) {
-	if p.chair.saved && p.chair.seconded {
-		p.chair.Saved()
+	if p.chair.Seat(seat.Serial, panel.Life{ID: seat.Voter, Disk: seat.Disk}); p.Second == (message.Second{ID: seat.Voter, Disk: seat.Disk}) {
+		p.chair.Seconded()
 	}
 	p.tally.Count(p.chair.Counted())
 	p.ReviewBy(now)
 	p.Count(now)
 }
+
+func (h host) HeardSpare(now time.Duration) { h.l.reviewPostBy(now) }

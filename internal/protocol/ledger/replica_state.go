@@ -39,15 +39,17 @@ type stateFile struct {
 	stale bool  // it has changed since the last save began
 	err   error // of the last save
 	// promised is the term of the Promise that is durable.
-	promised TermID
-	aligned  TermID // as last handed to the disk
-	remnants remnants
+	promised     TermID
+	aligned      TermID // as last handed to the disk
+	remnants     remnants
+	foundVersion int // in which it was last saved
 }
 
 func (l *replica) openState() (err error) {
 	s := &l.state
 	s.value, err = savefile.Open(l.folder, l.disk, stateName, &s.state, &s.Version)
 	s.KeepsMarks = s.KeepsMarks || s.Version == 0 // no release has saved one
+	s.foundVersion = s.Version
 	s.Version, s.aligned = savefile.Version, s.Aligned
 	l.noteRemnants(store.Remnants(l.folder, stateName))
 	return err

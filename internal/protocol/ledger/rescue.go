@@ -44,9 +44,6 @@ func (l *Ledger) isCrowded() bool {
 }
 
 func (l *Ledger) heardOfBranch(now time.Duration, from *neighbour, raw []byte) {
-	round := l.shelf.Claims.Latest
-	if l.shelf.Heard(now, from.port, raw); l.shelf.Claims.Latest != round {
-		l.settledAt = l.mark.packets
-	}
+	l.shelf.Heard(now, from.port, raw)
 	l.reviewPostBy(now + claimGap)
 }

@@ -75,6 +75,8 @@ func TestABranchComesBackBesideAPostThatHasLostItsWitnesses(t *testing.T) {
 
 func TestAPanelThatHoldsABranchStillConsentsToATakeover(t *testing.T) {
 	s := newStory(t, append(slices.Clone(twoCamps), [2]int{1, 5}, [2]int{2, 5}), 5)
+	s.takeover = true
+	s.restart(0)
 	s.run(time.Second)
 	s.partition(3, 4, 5)
 	s.takeOver(5)

@@ -117,3 +117,31 @@ func TestASettledBranchComesBackIfItsNewCopiesNeverCame(t *testing.T) {
 	}
 	s.await("the branch", 45*time.Second, func() bool { return s.lacking(1) == 0 })
 }
+
+// The old post keeps the start of a photo for good. Much later it is cut off, with a mark that is ahead of its packets.
+func TestThePiecesOfAnUnfinishedUpdateForceNoTerm(t *testing.T) {
+	longtest.Middling(t)
+	for _, away := range [][]int{{0}, {0, 1, 3}} { // the promotion is sure, or forced
+		u := newUnattended(t, 1, 9)
+		u.settle(u.publisher)
+		u.nodes[0].ledger.Offer(u.now, Offer{Publisher: PublisherID{'b'}, Counter: 1, Body: noise(200_000), Done: func(time.Duration, Outcome) {}})
+		u.await("half of it", time.Minute, func() bool { return u.status(2).Held > 200 })
+		u.tamper = func(int, int, uint64, []byte) []byte { return nil }
+		u.run(200 * time.Millisecond)
+		u.crash(away...)
+		u.tamper = nil
+		u.promote(9)
+		u.work(10 * time.Second)
+		u.startAll()
+		u.work(15 * time.Second)
+		u.tamper = func(_, to int, _ uint64, raw []byte) []byte { return map[bool][]byte{true: raw}[to > 1] }
+		u.work(time.Second)
+		u.partition(0, 1)
+		if u.tamper = nil; len(u.nodes[0].ledger.shelf.Stranded()) == 0 {
+			t.Fatalf("it has kept nothing\n%s", u.mesh)
+		}
+		if u.work(40 * time.Second); u.nodes[0].ledger.role() != follower {
+			t.Errorf("the old post has bid\n%s", u.mesh)
+		}
+	}
+}

@@ -268,8 +268,8 @@ func TestASpareTakesOverOnTheWordOfMembersThatItsRosterLacks(t *testing.T) {
 	m.awaitSureTerm(1)
 }
 
-// Nobody promotes. Whatever a post has marked is in the history of every later term, unless one of them was forced.
-func TestStormsWithNoOperatorStrandNothingUnlessATermIsForced(t *testing.T) {
+// Nobody promotes. Whatever a post has marked is in the history of every later term.
+func TestStormsWithNoOperatorStrandNothing(t *testing.T) {
 	longtest.Middling(t)
 	for seed := range uint64(longtest.Seeds(*seeds)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -289,9 +289,11 @@ func TestStormsWithNoOperatorStrandNothingUnlessATermIsForced(t *testing.T) {
 				opening, _, ok := message.DecodeOpening(fact)
 				return ok && !opening.Sure && opening.Term.Count > 1
 			})
-			t.Logf("forced %t, %d changes, %d notices", forced, u.changes, u.notices())
+			if forced {
+				t.Error("a term was forced")
+			}
 			for term, packets := range u.marked {
-				if !forced && (packets > lineage.Share(terms.Find(term), terms.Newest()).Packets || u.notices() > 0) {
+				if packets > lineage.Share(terms.Find(term), terms.Newest()).Packets || u.notices() > 0 {
 					t.Errorf("term %v marked %d packets, and readers had %d notices", term, packets, u.notices())
 				}
 			}
@@ -351,15 +353,19 @@ func TestAPostThatWaitsForItsPanelCanStillRevokeTheSpare(t *testing.T) {
 	u.awaitState(0, StateAccepting)
 }
 
-func TestAFarBidderThatDiesWithItsSecondStopsNobodyForGood(t *testing.T) {
+func TestAFarBidderThatDiesWithItsSecondStopsTheSiteUntilEitherIsBack(t *testing.T) {
 	u := newUnattended(t, 1, 9)
 	u.hops = 100
 	u.powerLoss(0)
 	u.work(5 * time.Second)
 	u.start(0)
 	u.await("the answers", time.Minute, func() bool { return !u.nodes[0].ledger.election.Opening().IsZero() })
-	u.powerLoss(0, int(u.nodes[1].ledger.clerk.Bidder().Second.ID))
-	if pause := u.longestPause(30 * time.Second); pause > 20*time.Second || u.status(9).Forced != 1 {
+	second := int(u.nodes[1].ledger.clerk.Bidder().Second.ID)
+	u.powerLoss(0, second)
+	u.work(30 * time.Second)
+	u.expectWait(9, second)
+	u.start(second)
+	if pause := u.longestPause(5 * time.Second); pause > 3*time.Second || !u.status(9).Sure {
 		t.Fatalf("it paused for %v\n%s", pause, u.mesh)
 	}
 	u.startAll()

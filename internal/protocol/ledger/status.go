@@ -31,7 +31,7 @@ const (
 	// StateFenced is a post that another has taken over from. It acts as a spare.
 	StateFenced     State = "fenced"
 	StateRecovering State = "recovering"
-	// StateNeedsPromote is a post that resumes alone only if every tablet answers.
+	// StateNeedsPromote is a post that resumes alone only if more members answer.
 	StateNeedsPromote State = "waiting for promote"
 	// StateRefusing is a post in its term that cannot get an update onto three disks.
 	StateRefusing  State = "refusing"
@@ -58,7 +58,7 @@ type Status struct {
 	// Unanswered lists the tablets that a recovering post has not heard from, and in its term
 	// those that its promotion went without, and that have answered no poll since.
 	Unanswered []site.Member
-	// Awaited lists those of them that hold the post up just now.
+	// Awaited lists the members that hold up a post, or a spare's takeover, just now.
 	Awaited []site.Member
 
 	// Delivered counts the updates that readers can have, and Accepted those that a post has confirmed.
@@ -113,9 +113,12 @@ func (l *Ledger) Status(now time.Duration) Status {
 		if s.Reason != "" {
 			s.State = StateRefusing
 		}
+		if p.isHindered(now) {
+			s.Awaited = l.members(p.awaited())
+		}
 		return s
 	}
-	s.Reason = l.notLeading().Reason
+	s.Reason, s.Awaited = l.notLeading().Reason, l.members(l.takeover.Awaited())
 	switch {
 	case l.election.Polling():
 		wait := l.election.Waiting()
@@ -150,13 +153,19 @@ func (l *Ledger) notLeading() Outcome {
 	case l.closed:
 		return Outcome{Verdict: Unknown, Reason: "the node is stopping", RetryAfter: offers.SlowRetry}
 	case l.election.Polling():
-		reason := "the post is starting its term, and waits for " + l.election.Waiting().For
+		wait := l.election.Waiting()
+		reason := "the post is starting its term, and waits for " + wait.For
+		if wait.NeedsPromote {
+			reason += l.awaiting(wait.Awaited)
+		}
 		if err := l.diskTrouble(); err != nil {
 			reason += "; its disk is full or failing: " + err.Error()
 		}
 		return Outcome{Verdict: Unknown, Reason: reason, RetryAfter: offers.SlowRetry}
 	case l.election.Disqualified() != nil && l.election.Fenced():
 		return Outcome{Verdict: Unknown, Reason: l.election.Disqualified().Error()}
+	case len(l.takeover.Awaited()) > 0:
+		return Outcome{Verdict: Unknown, Reason: "this spare hears no post, and cannot take over, because " + l.whyUnsure(), RetryAfter: offers.SlowRetry}
 	case l.election.Fenced():
 		name := fmt.Sprint("member ", l.keys.Ballot.Holder)
 		for _, holder := range l.keys.Members(l.keys.Ballot.Holder) {

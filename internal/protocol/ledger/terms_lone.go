@@ -20,7 +20,7 @@ func (l *Ledger) holdsOut(now time.Duration, newest *lineage.Term) bool {
 		return false
 	}
 	if l.holdout.against != newest.Term {
-		l.holdout = holdout{newest.Term, now + election.RivalPatience}
+		l.holdout = holdout{newest.Term, now + election.OutbidPatience}
 	}
 	if l.election.OutbidLone(now); now >= l.holdout.until {
 		return l.election.Resuming()

@@ -38,6 +38,18 @@ func (s *site) fork() {
 	s.open(5, spare)
 	s.split(west, east)
 	s.promote(spare)
+	var waits bool
+	s.await(time.Minute, func() string {
+		status := s.status(post)
+		if waits = len(status.Awaited) > 0; waits || status.Accepting && slices.Contains(status.Panel, "tablet-1") && slices.Contains(status.Panel, "tablet-2") {
+			return ""
+		}
+		return "the post neither has a panel in the west, nor waits for the east"
+	})
+	if waits { // most of its panel is in the east
+		s.promote(post)
+		s.promote(spare)
+	}
 }
 
 // awaitRecovery waits until a node delivers an update, under whatever number.
@@ -278,6 +290,7 @@ func twoCopiesOfThePost(s *site) {
 	s.split(west, []int{twin, 3, 4})
 	s.start(post, twin)
 	s.publish(post, series("west", 100)...)
+	s.promote(twin)
 	s.publish(twin, series("east", 70)...)
 	s.heal()
 	s.whole(1, 2, 3, 4)

@@ -301,15 +301,16 @@ func (s *site) wipe(nodes ...int) {
 
 // status is what a node says of itself. Scripts use it to time their next move, and to check what it says.
 type status struct {
-	State        string
-	Accepting    bool
-	Term         uint64
-	Delivered    int
-	Missing      int      `json:"history_missing"`
-	Stale        *float64 `json:"stale_s"`
-	PostWait     float64  `json:"post_wait_s"`
-	NeverCurrent bool     `json:"never_current"`
-	Links        []struct{ Peer string }
+	Awaited, Panel []string
+	State          string
+	Accepting      bool
+	Term           uint64
+	Delivered      int
+	Missing        int      `json:"history_missing"`
+	Stale          *float64 `json:"stale_s"`
+	PostWait       float64  `json:"post_wait_s"`
+	NeverCurrent   bool     `json:"never_current"`
+	Links          []struct{ Peer string }
 }
 
 func (s *site) status(i int) (got status) {

@@ -77,7 +77,7 @@ function tenure(status) {
 }
 
 // A spare that says this for more than a few seconds cannot reach the panel, or has been told not to take over.
-const sparesAdvice = status => status.role !== "spare" ? ""
+const sparesAdvice = status => status.role !== "spare" || status.awaited ? ""
   : status.takeover ? "If this spare does not take over by itself, run tidecast promote here. " : "To take over, run tidecast promote here. ";
 
 function outOfTouch(status) {
@@ -94,7 +94,7 @@ function ownVerdict(status) {
   // Nobody is sent to a post that is being replaced, or whose word is not arriving.
   const working = heard && !status.next_post && status.post && status.post !== status.name;
   const touch = heard || status.next_post ? takeover(status) : outOfTouch(status);
-  if (fenced) {
+  if (fenced || status.awaited) {
     return ["stopped", (`Not accepting: ${status.reason}. ${working ? "" : touch}${outOfDate(status)}` +
       (working ? `Point publishers at ${isolate(status.post)}, which has the site's page.` : "")).trim()];
   }

@@ -21,3 +21,8 @@ func (k *Keys) Appointees() []site.Member {
 func (k *Keys) SignedByMember(member *site.Member, raw []byte) bool {
 	return !k.Shuns(member) && k.notary.Check(member.SignKey, raw)
 }
+
+// SignedByAppointee checks a message against the key of the post or spare with that number.
+func (k *Keys) SignedByAppointee(id site.ID, raw []byte) bool {
+	return slices.ContainsFunc(k.appointees, func(m site.Member) bool { return m.ID == id && k.SignedByMember(&m, raw) })
+}

@@ -29,11 +29,21 @@ func (k *Keys) addMinRate(heard message.MinRate, appointment, raw []byte) bool {
 	return sound
 }
 
-// MinRate is the word that stands, or zero. A thief's falls with its term.
-func (k *Keys) MinRate() (last message.MinRate) {
+// MinRate is the word that stands, or zero. A thief can sign one at any time, so none of a revoked key does.
+func (k *Keys) MinRate() message.MinRate { return k.lastMinRate(false) }
+
+// RevokedMinRate is the word that would stand in its place but for that, or zero.
+func (k *Keys) RevokedMinRate() message.MinRate {
+	if last := k.lastMinRate(true); last != k.MinRate() {
+		return last
+	}
+	return message.MinRate{}
+}
+
+func (k *Keys) lastMinRate(evenIfRevoked bool) (last message.MinRate) {
 	for _, word := range k.minRates {
 		later := cmp.Or(word.Term.Compare(last.Term), cmp.Compare(word.Serial, last.Serial)) > 0
-		if later && word.signer.Equal(k.PostKey(word.Term)) && !k.Void(word.Term) {
+		if later && word.signer.Equal(k.PostKey(word.Term)) && !k.Void(word.Term) && (evenIfRevoked || !k.IsRevoked(word.signer)) {
 			last = word.MinRate
 		}
 	}

@@ -163,17 +163,3 @@ func (k *Keys) Revoked(id site.ID) bool {
 	}
 	return k.revokedNumbers[id]
 }
-
-// AreMost reports that so many nodes are a post and two witnesses, and over half of the members other than a lost post.
-func (k *Keys) AreMost(nodes int) bool {
-	if nodes < 3 {
-		return false
-	}
-	others := -1
-	for _, id := range k.Roster {
-		if !k.Revoked(id) {
-			others++
-		}
-	}
-	return 2*nodes > others
-}

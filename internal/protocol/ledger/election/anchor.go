@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // A backup has the very bytes of a post that stopped at that moment, so its files' content cannot show it to be old. The post
-// therefore keeps an empty file, its anchor, which it renames as the stream grows. A backup that replaces the folder
+// therefore keeps an empty file, its anchor, which it renames as the stream grows or its panel changes. A backup that replaces the folder
 // brings an anchor with another time of birth. One that is copied over the folder leaves an anchor with a later name. Where files have
 // no time of birth, the first shows in an anchor that has changed since the post last renamed it.
 
@@ -33,6 +34,7 @@ type Anchor struct {
 type anchoring struct {
 	set    bool   // at least once
 	marked uint64 // when it last was
+	panel  message.PanelID
 	busy   bool
 	dueAt  time.Duration
 }
@@ -52,11 +54,20 @@ func anchorsIn(folder vfs.FS) (serials []uint64, err error) {
 
 // NoticeRestore comes before anything is written to a folder, by a node in any role or by a tool, since that can wipe out the signs.
 // A backup's promotion may have been used since, so it needs the operator's word again.
-func (e *Election) NoticeRestore() {
-	r := e.record
+func (e *Election) NoticeRestore(isTool bool) {
+	r, anchored := e.record, e.record.Anchor.Born != 0
+	restored := e.isRestored()
+	suspect := restored || e.node.LooksBackdated()
+	if suspect {
+		e.clerk.Disown()
+	}
+	// The files' times also change with their owner. That costs any node its vote, but a post its log only if no anchor speaks for that.
+	if !isTool && e.clerk.Start(e.folder) || suspect {
+		r.Rivals, restored = nil, restored || !anchored
+	}
 	// Without an anchor, the files of a post that has yet to open its first term look like a copy's.
 	hasLed := r.Opening != nil || r.Anchor.Serial > 0
-	if !e.isRestored() || r.Ballot == nil && r.Opening == nil || r.Blank != nil {
+	if !restored || r.Ballot == nil && r.Opening == nil || r.Blank != nil {
 		return
 	}
 	if r.Promoted = false; hasLed && (r.Doubt == "" || r.Doubt == doubtShort) {
@@ -94,7 +105,7 @@ func (e *Election) anchorIsDue() bool {
 	}
 	_, dated := e.folder.(vfs.Dated)
 	a := &e.anchoring
-	return dated && !a.busy && (!a.set || a.marked != e.node.Marked())
+	return dated && !a.busy && (!a.set || a.marked != e.node.Marked() || a.panel != e.clerk.Newest().ID)
 }
 
 // anchorPoll gives a candidate an anchor if it has none, since a backup may be made while it waits.
@@ -110,7 +121,7 @@ func (e *Election) anchorPoll(now time.Duration) {
 func (e *Election) moveAnchor(now time.Duration) {
 	a, own := &e.anchoring, &e.record.Anchor
 	own.Serial++
-	*a = anchoring{marked: e.node.Marked(), busy: true, dueAt: now + anchorGap}
+	*a = anchoring{marked: e.node.Marked(), panel: e.clerk.Newest().ID, busy: true, dueAt: now + anchorGap}
 	if own.ChangedBy = 0; !e.node.TimeOfDay().IsZero() {
 		own.ChangedBy = e.node.TimeOfDay().Add(renameTime).UnixNano()
 	}

@@ -71,7 +71,7 @@ func (m *member) backUp(disk *datedDisk) (restart func(restore string)) {
 			m.t.Fatal(err)
 		}
 		m.anchoring = anchoring{}
-		m.NoticeRestore()
+		m.NoticeRestore(false)
 		m.Start(m.Now)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
@@ -35,6 +36,7 @@ func (e *Election) sendCall(now time.Duration, term packet.Term, start uint64, w
 	if e.call.Term == term {
 		fields.Round += e.call.Round
 	}
+	fields.Promoted = e.poll != nil && e.record.Promoted && len(e.poll.answers) >= quorum.Size && e.node.CanWrite()
 	var second []byte
 	if e.poll != nil && e.poll.bidder != 0 {
 		fields.Bidder = e.poll.bidder
@@ -69,7 +71,7 @@ func (e *Election) HeardCall(now time.Duration, from control.Port, raw []byte) {
 	e.call.Call, e.call.second, e.call.raw, e.call.heardAt = fields, second, bytes.Clone(raw), now
 	e.call.windows.open(window{fields.Start, new(big.Int).SetBytes(wanted), from})
 	if e.node.Flood(from, raw); !fields.InTerm {
-		e.node.HeardCandidate(now)
+		e.node.HeardCandidate(now, fields.Promoted)
 	}
 	e.Answer(now)
 }
@@ -120,8 +122,8 @@ func (e *Election) Answer(now time.Duration) {
 	}
 	sound, end := e.soundRuns()
 	// Damage may have shortened the log, but the mark still tells how much was accepted.
-	answer := message.Answer{Poll: c.Term, Voter: e.me.ID, Term: e.node.Term().ID(), Packets: max(end, e.node.Marked())}
-	answer.Disk = e.vouchingDisk(end)
+	answer := message.Answer{Poll: c.Term, Voter: e.me.ID, Round: c.Round, Term: e.node.Term().ID(), Packets: max(end, e.node.Marked())}
+	answer.Life, answer.Disk = e.clerk.Me().Disk, e.vouchingDisk(end)
 	answer.More = len(sound)*stretch.Size > answerRoom || e.node.Shelved()
 	if e.node.Term() == nil {
 		answer.Term = e.node.LogTerm()

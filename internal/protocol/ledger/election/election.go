@@ -3,7 +3,7 @@
 //	follower  -> candidate   it starts as the holder of the newest ballot, is promoted, or takes over
 //	candidate -> candidate   it is outbid in its own name, or promoted, and bids higher
 //	candidate -> post        enough have answered, its log is refilled and its opening is durable
-//	post      -> candidate   it must open a term without a damaged packet or its panel, or under another key
+//	post      -> candidate   it must open a term without a damaged packet or a disk that is gone, or under another key
 //	either    -> follower    another holds a newer ballot, or its key is revoked
 package election
 
@@ -38,6 +38,8 @@ type Record struct {
 	Doubt      string    `json:",omitempty"`
 	Promoted   bool      `json:",omitempty"`
 	Neighbours []site.ID `json:",omitempty"`
+	// Rivals is panel.Chair.Rivals, for the term of Opening.
+	Rivals panel.Lives `json:",omitempty"`
 	// Ahead lists tablets that have claimed more than the log ever held. That is no proof, so it is a doubt only while one is not revoked.
 	Ahead []site.ID `json:",omitempty"`
 	// PassedOver lists the tablets that a promotion went without, and no poll has heard since. site.Nobody stands for more than mostPassedOver.
@@ -66,6 +68,8 @@ type Node interface {
 	BranchWaits() bool
 	// LooksCopied reports that the folder's files have the times of a copy.
 	LooksCopied() bool
+	// LooksBackdated reports that the file with the Record has changed since it was last written.
+	LooksBackdated() bool
 	// Index takes a step towards knowing every update in the first packets, and reports whether it does.
 	Index(now time.Duration, packets uint64) bool
 	// Unindexed reports that the index has never read some packet from one up to another.
@@ -74,6 +78,8 @@ type Node interface {
 	// Save makes the Record and the newest ballot durable. Promised is the term of the one that is.
 	Save(done store.Done)
 	Promised() packet.Term
+	// CanWrite reports that the disk is not known to be full or failing.
+	CanWrite() bool
 	// Learn spreads a fact, and Align enters the newest term.
 	Learn(now time.Duration, fact []byte)
 	FactsSaved() bool
@@ -83,7 +89,7 @@ type Node interface {
 	TimeOfDay() time.Time
 
 	// HeardCandidate says that the holder of the newest ballot is still polling.
-	HeardCandidate(now time.Duration)
+	HeardCandidate(now time.Duration, promoted bool)
 	Neighbours() []site.ID
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	// Flood tells every neighbour but the one at a port, if there is one.
@@ -229,8 +235,7 @@ func (e *Election) bid(now time.Duration, term packet.Term) {
 	next := &poll{
 		term: term, answers: map[site.ID]vote{}, end: e.everHeld(), Wait: Wait{For: "its disk"},
 		callGap: leastCallGap, startedAt: now, answeredAt: now, refilledAt: now, reviewAt: now,
-		patientUntil: now + neighbourPatience, enoughAt: control.Never, panelAt: control.Never, overtakenAt: control.Never, panelOnlyUntil: now,
-		outvote: outvote{outvoteAt: now + RivalPatience, awaitedPanel: e.clerk.Newest().ID},
+		patientUntil: now + neighbourPatience, enoughAt: control.Never, overtakenAt: control.Never, panelOnlyUntil: now,
 	}
 	if e.poll != nil {
 		next.tries = e.poll.tries

@@ -33,7 +33,7 @@ type member struct {
 
 func newMember(t *testing.T, nodes []*ledgertest.Node, id int) *member {
 	m := &member{Node: nodes[id], t: t, site: nodes, told: map[control.Port][][]byte{}}
-	m.Election = New(host{m}, m.Keys, panel.NewClerk(nil, m.Keys, new(panel.Minutes), nil), &m.record, m.Log, m.Folder, m, rand.NewChaCha8([32]byte{}))
+	m.Election = New(host{m}, m.Keys, panel.NewClerk(nil, m.Keys, new(panel.Minutes), rand.NewChaCha8([32]byte{})), &m.record, m.Log, m.Folder, m, rand.NewChaCha8([32]byte{}))
 	return m
 }
 
@@ -47,7 +47,9 @@ func (h host) Verifiable() store.Spans             { return store.Spans{{To: h.m
 func (h host) Unindexed(uint64, uint64) bool       { return false }
 func (h host) LooksCopied() bool                   { return false }
 func (h host) BranchWaits() bool                   { return false }
-func (h host) HeardCandidate(time.Duration)        {}
+func (h host) HeardCandidate(time.Duration, bool)  {}
+func (h host) LooksBackdated() bool                { return false }
+func (h host) CanWrite() bool                      { return true }
 func (h host) Shelved() bool                       { return false }
 func (h host) Index(time.Duration, uint64) bool    { return true }
 func (h host) Promised() packet.Term               { return h.m.promised }
@@ -96,7 +98,7 @@ func restarted(t *testing.T, packets uint64) *member {
 	nodes := ledgertest.Site(t, 6)
 	ledgertest.OpenTerm(nodes)
 	m := newMember(t, nodes, 0)
-	m.record = Record{Ballot: m.Keys.SignBallot(m.Term().Term), Opening: m.Keys.Promise, HighWater: 10, Neighbours: []site.ID{1, 2, 3, 4}}
+	m.record = Record{Ballot: m.Keys.SignBallot(m.Term().Term), Opening: m.Keys.Promise, HighWater: 10, Neighbours: []site.ID{1, 2, 3, 4}, Rivals: panel.Lives{{}}}
 	m.Fill(packets)
 	m.Start(0)
 	return m

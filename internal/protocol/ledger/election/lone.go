@@ -7,6 +7,15 @@ import (
 	"tidecast/internal/protocol/ledger/panel"
 )
 
+// OutbidPatience is how long a node gives its post to outbid a lone term.
+const OutbidPatience = 15 * time.Second
+
+// EndLone has a lone post that has found witnesses open an ordinary term.
+func (e *Election) EndLone(now time.Duration) {
+	e.becomeCandidate(now, false)
+	e.poll.patientUntil = now
+}
+
 // OutbidLone has a post bid again on its own history, if only the newest term, a lone one, has deposed it. The lone
 // post's restarts count as that term. A promotion or a takeover is in a later stride, and stands.
 func (e *Election) OutbidLone(now time.Duration) {
@@ -14,7 +23,7 @@ func (e *Election) OutbidLone(now time.Duration) {
 	sameReign := ballot.Holder == lone.Holder && (ballot.Term.Count-1)/Stride == (lone.Term.Count-1)/Stride
 	if sameReign && e.poll == nil && e.deposedIn == e.node.Term().ID() && e.mayLead() == nil {
 		e.bid(now, e.nextStride())
-		e.poll.resuming, e.poll.patientUntil = true, now+RivalPatience/2 // its tablets wait twice that
+		e.poll.resuming, e.poll.patientUntil = true, now+OutbidPatience/2 // its tablets wait twice that
 	}
 }
 
@@ -46,7 +55,7 @@ func (e *Election) awaitsWorkingPost(now time.Duration, p *poll) bool {
 	for _, a := range p.answers {
 		if a.Packets > e.reach(a.Term, a.Packets) {
 			p.overtakenAt = min(p.overtakenAt, now)
-			return now < p.overtakenAt+RivalPatience
+			return now < p.overtakenAt+OutbidPatience
 		}
 	}
 	return false

@@ -20,7 +20,7 @@ type opening struct {
 	synced     bool // the log
 	passedOver []site.ID
 	polled     site.ID
-	panel      panel.Members
+	mandate    panel.Mandate
 	remembered bool
 }
 
@@ -30,9 +30,8 @@ type Opened struct {
 	Digest *packet.Digest
 	// PassedOver lists the tablets whose answers a promotion went without, in this term or an earlier one of this post.
 	PassedOver []site.ID
-	// Panel is the one whose answers opened it, or nil if the opening was forced.
-	Panel panel.Members
-	// Second is zero unless those voters remember the post as a bidder. Its seat then takes the place of theirs.
+	Mandate    panel.Mandate
+	// Second is zero unless the panel's voters remember the post as a bidder. Its seat then takes the place of theirs.
 	Second message.Second
 }
 
@@ -46,10 +45,10 @@ func (e *Election) startOpening(now time.Duration, first uint64, complete bool) 
 		first = min(first, e.node.Marked()) // three disks may never have held the rest
 	}
 	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first, Alone: alone}
-	if complete && first == readable {
-		o.panel, o.remembered = e.surePanel(p), e.isRemembered(p)
+	if o.mandate = (panel.Mandate{Rivals: e.answeredPosts(p), Forced: true}); complete && first == readable {
+		o.mandate, o.remembered = e.mandate(p), e.isRemembered(p)
 	}
-	o.Sure = o.panel != nil && e.node.Term().SureSince(o.Parent)
+	o.Sure = !o.mandate.Forced && e.node.Term() != nil && e.node.Term().SureSince(o.Parent)
 	o.StandIn = e.node.Term().AtPacket(first).Home() != e.me.ID && (e.record.Unbidden || !e.record.Promoted)
 	if first > 0 {
 		last, err := packet.Parse(e.log.Read(first-1, nil))
@@ -105,7 +104,7 @@ func (e *Election) continueOpening(now time.Duration, p *poll) {
 		s := e.record
 		_, appointment, _ := message.Decode[message.Ballot](s.Ballot)
 		s.Opening = e.keys.SignAsPost(o.Term, o.Opening, appointment)
-		s.HighWater, s.Promoted, s.Neighbours = o.First, false, e.node.Neighbours()
+		s.HighWater, s.Promoted, s.Neighbours, s.Rivals = o.First, false, e.node.Neighbours(), o.mandate.Rivals
 		s.Doubted = s.Doubted || e.doubted() != ""
 		s.Doubt, s.Ahead, s.Blank, e.unread = "", nil, nil, ""
 		if s.PassedOver, s.Polled = o.passedOver, o.polled; len(s.PassedOver) > mostPassedOver {
@@ -125,7 +124,7 @@ func (e *Election) finishOpening(now time.Duration, p *poll) {
 		p.reviewAt = now + reviewGap
 		return
 	}
-	opened := Opened{Panel: p.opening.panel, Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
+	opened := Opened{Mandate: p.opening.mandate, Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
 	if p.opening.remembered {
 		opened.Second = p.second
 	}

@@ -21,10 +21,20 @@ func (e *Election) NoteUpgrade() {
 
 // goesWithout is the list for a term that a poll opens now.
 func (e *Election) goesWithout(p *poll) []site.ID {
-	if e.makesDo() || slices.Contains(e.record.PassedOver, site.Nobody) {
+	if e.makesDo() || e.succeedsForcedTerm() || slices.Contains(e.record.PassedOver, site.Nobody) {
 		return e.silent(p, e.keys.Roster)
 	}
 	return e.silent(p, slices.Concat(e.record.PassedOver, e.latecomers()))
+}
+
+// succeedsForcedTerm reports that another post has forced a term since this one last led. Only that post knows whom it went without.
+func (e *Election) succeedsForcedTerm() bool {
+	for term := range e.node.Term().Line {
+		if !term.Sure && term.Term.Count > Stride && term.Term.After(e.ownTerm()) {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *Election) highestMember() site.ID {

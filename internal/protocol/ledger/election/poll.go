@@ -2,18 +2,21 @@ package election
 
 import (
 	"math/big"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
 const (
-	// neighbourPatience is how long a post with a whole log waits for its panel, or for its last neighbours.
+	// neighbourPatience is how long a post with a whole log waits for its last neighbours. It has its proof without
+	// them, unless its whole disk is an old image, which only they could show.
 	neighbourPatience = 30 * time.Second
 	// promotedQuiet is how long a promoted post waits after the latest answer, for more.
 	promotedQuiet = 3 * time.Second
@@ -42,6 +45,10 @@ type poll struct {
 	heardAll bool
 	damaged  uint64
 
+	// posts are those that had answered before the call of freshFrom, from which answers count. See hasSitesWord.
+	posts     panel.Lives
+	freshFrom uint32
+
 	round   uint32
 	callGap time.Duration
 	callAt  time.Duration
@@ -49,11 +56,8 @@ type poll struct {
 	startedAt, answeredAt, refilledAt, reviewAt, openedAt time.Duration
 	// patientUntil ends a whole post's wait for particular tablets. enoughAt is when it first had the answers that it needs.
 	patientUntil, enoughAt time.Duration
-	// panelAt is when it first waited for a bidder alone.
-	panelAt time.Duration
 	// rescuing says that it is a takeover for which a stranded branch waits.
 	rescuing bool
-	outvote
 	// resuming says that it outbids a lone term.
 	resuming bool
 	// overtakenAt is when a candidate in a lone term first heard from a voter whose history has gone on.
@@ -108,7 +112,7 @@ func (e *Election) sendBallot(p *poll) {
 }
 
 func (e *Election) countAnswer(now time.Duration, p *poll, answer vote, raw []byte) {
-	if last, heard := p.answers[answer.Voter]; heard && (last.Disk != 0 || answer.Disk == 0) {
+	if last, heard := p.answers[answer.Voter]; heard && (last.Disk != 0 || answer.Disk == 0) || answer.Round < p.freshFrom {
 		return
 	}
 	if _, onPanel := e.clerk.Signer(answer.Voter, answer.Disk, raw); !onPanel && !e.keys.SignedByTablet(answer.Voter, raw) {
@@ -195,10 +199,12 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 	longest, known := e.longestTail()
 	e.reviewDoubts(p)
 	p.NeedsPromote, p.Awaited, p.rescuing = false, nil, e.isSucceeding() && e.node.BranchWaits()
-	e.reviewOutvote(now, p)
 	switch {
 	case len(silent) > 0 && !e.heardEnough(now):
 		p.refilledAt = now
+	case len(silent) == 0 && e.needsSecondRoll(p):
+		p.posts, p.freshFrom, p.callAt = e.answeredPosts(p), e.call.Round+1, now
+		clear(p.answers)
 	case e.awaitsWorkingPost(now, p):
 		p.For, p.refilledAt = "the post that has led meanwhile", now
 	case !known && (!e.makesDo() || now-p.answeredAt < refillPatience):
@@ -217,28 +223,31 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 func (e *Election) heardEnough(now time.Duration) bool {
 	p := e.poll
 	p.Awaited = e.keys.Roster
-	switch members := e.panelToAsk().IDs(); {
-	case e.surePanel(p) != nil:
+	asked := e.panelToAsk()
+	switch members := asked.IDs(); {
+	case e.hasPanelsWord(p):
 		return len(e.toCall(now, p)) == 0 || e.heardTheLast(now, p)
-	case e.isSucceeding() && e.panelHasAnswered(p):
-		p.For, p.Awaited, p.panelAt = "a node that had begun to take over", nil, min(p.panelAt, now)
-		return now >= p.panelAt+RivalPatience
 	case now < p.panelOnlyUntil:
 		p.For, p.Awaited = "the answers of the panel", members
 	case e.doubted() != "" && !e.makesDo():
-		p.For, p.NeedsPromote = "the panel's or every tablet's answer, or for `tidecast promote`, because "+e.doubted(), true
+		if p.For, p.NeedsPromote = "every tablet's answer, or for `tidecast promote`, because "+e.doubted(), true; e.isHeir(p, asked) {
+			p.For = "the panel's or " + p.For
+		}
 	case len(p.answers) < quorum.Size:
 		p.For = "answers: fewer than two other nodes are in reach"
 		return p.rescuing && now >= p.panelOnlyUntil+lonePatience
-	case p.outvoting:
+	case e.makesDo() && asked.Quorate(e.voters(p, asked)):
 		return e.heardTheLast(now, p)
 	case e.makesDo():
 		p.For, p.Awaited = "the last answers", nil
 		return now-p.answeredAt >= promotedQuiet
+	case e.record.Opening != nil && !e.hasRivalsWord(p):
+		p.For, p.NeedsPromote = "the answers of its panel, in case a spare has taken over", now >= p.answeredAt+lastPatience
+		if e.ownRivals(p) != nil {
+			p.Awaited = slices.Concat(e.silentRivals(p), asked.Lives()).IDs()
+		}
 	case now >= p.patientUntil:
 		return e.heardTheLast(now, p)
-	case len(members) > 0 && len(e.silentRivals(p)) > 0:
-		p.For, p.Awaited = "the answers of its panel", members
 	case len(e.record.Neighbours) == 0: // a new site, or a copy of its folder from before the first term
 		p.For, p.Awaited = "the last answers", nil
 		return now-p.answeredAt >= promotedQuiet

@@ -50,11 +50,9 @@ type Succession struct {
 	PostRuns bool
 	// Second is zero unless it is far from the panel, and asks to be remembered as a bidder.
 	Second message.Second
-	// Counted says that most of the site has long heard no post, so that their answers will do at once.
-	Counted bool
 }
 
-// Succeed has a follower bid with no word from the operator, for a term that opens on the panel's answers, or else on most of the site's.
+// Succeed has a follower bid with no word from the operator, for a term that opens on the panel's answers.
 func (e *Election) Succeed(now time.Duration, how Succession) {
 	r := e.record
 	r.Doubt, r.Blank, r.Promoted, r.Unbidden = doubtTakeover, nil, false, true
@@ -62,9 +60,7 @@ func (e *Election) Succeed(now time.Duration, how Succession) {
 	if how.Second.Disk != 0 {
 		e.poll.bidder, e.poll.second = e.clerk.Me().Disk, how.Second
 	}
-	if how.Counted {
-		e.poll.outvoteAt, e.poll.countedUntil = now, now+panelFirst
-	} else if e.poll.panelOnlyUntil = now + panelFirst; how.PostRuns {
+	if e.poll.panelOnlyUntil = now + panelFirst; how.PostRuns {
 		e.poll.forerunner = []site.ID{e.node.Term().Leader()}
 	}
 }
@@ -75,4 +71,4 @@ func (e *Election) isSucceeding() bool {
 }
 
 // makesDo reports that the poll may open its term on whichever nodes and packets are in reach.
-func (e *Election) makesDo() bool { return e.record.Promoted || e.poll.rescuing || e.poll.outvoting }
+func (e *Election) makesDo() bool { return e.record.Promoted || e.poll.rescuing }

@@ -57,7 +57,7 @@ func (e *Election) Recall(now time.Duration, records []Record) {
 		return
 	}
 	r.Opening, r.Voided, r.HighWater, r.Neighbours, r.PassedOver, r.Anchor = old.Opening, old.Voided, old.HighWater, old.Neighbours, old.PassedOver, old.Anchor
-	r.Ahead, r.Polled, r.Doubted = append(r.Ahead, old.Ahead...), old.Polled, old.Doubted
+	r.Ahead, r.Polled, r.Doubted, r.Rivals = append(r.Ahead, old.Ahead...), old.Polled, old.Doubted, old.Rivals
 	switch r.Doubt = ""; {
 	case e.isRestored():
 		r.Doubt = doubtCopy

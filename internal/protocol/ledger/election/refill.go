@@ -36,7 +36,7 @@ func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 	sound, first := e.soundRuns()
 	if e.node.Term() == nil {
 		first = 0
-	} else if (p.rescuing || p.outvoting) && len(silent) > 0 && len(sound) > 0 {
+	} else if p.rescuing && len(silent) > 0 && len(sound) > 0 {
 		// Readers would wait at a hole that only the silent can fill. What follows it is stranded, and comes back with the branch.
 		first = sound.Reach(e.node.Term().ID(), e.log.Trimmed())
 	}

@@ -5,35 +5,93 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/panel"
 )
 
-// A forced term makes a branch only if some other node leads meanwhile. One that answers this node's call does not.
+// Only a panel's heirs open a term on it. So a post that has all that it ever marked needs no panel, once each of those has told it that it has opened none.
 
-// RivalPatience is how long a node waits for a silent rival before it forces a term, so that a short split makes no branch.
-const RivalPatience = 15 * time.Second
-
-// silentRivals lists in order the other nodes that might take over by themselves, and have not answered.
-func (e *Election) silentRivals(p *poll) (ids []site.ID) {
+// NoteRivalsUnrecorded says that an earlier release saved the record. If it had takeovers, any spare could make one, on any disk.
+func (e *Election) NoteRivalsUnrecorded(hadTakeovers bool) {
+	if e.record.Opening == nil {
+		return
+	}
+	e.record.Rivals = panel.Lives{{ID: e.me.ID}}
 	for _, m := range e.keys.Appointees() {
-		if _, heard := p.answers[m.ID]; !heard && m.ID != e.me.ID {
-			ids = append(ids, m.ID)
+		if hadTakeovers {
+			e.record.Rivals = e.record.Rivals.With(panel.Life{ID: m.ID})
 		}
 	}
-	slices.Sort(ids)
-	return ids
 }
 
-// ForgetRivals has the post take no earlier answer as a sign that a rival is still in its term.
-func (e *Election) ForgetRivals(now time.Duration) {
-	for _, m := range e.keys.Appointees() {
-		delete(e.won.answers, m.ID)
+// resumesOwnTerm reports that the newest term is this node's own, and that it has forgotten nothing of that.
+func (e *Election) resumesOwnTerm() bool {
+	return e.OpenedHere() && e.doubted() == "" && !e.clerk.Newest().ID.Term.After(e.ownTerm())
+}
+
+// ownRivals is those of the term that the poll resumes, or nil if they are not known.
+func (e *Election) ownRivals(p *poll) panel.Lives {
+	if !e.resumesOwnTerm() || e.record.Rivals == nil {
+		return nil
 	}
-	e.won.heardAll, e.won.callAt, e.won.callGap = false, now, leastCallGap
+	rivals := panel.Lives{e.clerk.Me().Life()}
+	for _, rival := range e.record.Rivals {
+		if rival.Disk == 0 { // see NoteRivalsUnrecorded
+			rival.Disk = p.answers[rival.ID].Life
+		}
+		if rival.ID != e.me.ID && !e.keys.Revoked(rival.ID) {
+			rivals = rivals.With(rival)
+		}
+	}
+	return rivals
 }
 
-// HeardRivals reports that every rival has answered the post since ForgetRivals. Each call until then asks again.
-func (e *Election) HeardRivals(now time.Duration) bool {
-	silent := e.silentRivals(e.won)
+// silentRivals is those of ownRivals that may have led since.
+func (e *Election) silentRivals(p *poll) panel.Lives {
+	return slices.DeleteFunc(e.ownRivals(p), func(rival panel.Life) bool {
+		answer, heard := p.answers[rival.ID]
+		return rival.ID == e.me.ID || heard && answer.Life == rival.Disk && !answer.Panel.Term.After(e.ownTerm())
+	})
+}
+
+// hasRivalsWord reports that nobody else can have led since this node did.
+func (e *Election) hasRivalsWord(p *poll) bool {
+	return e.ownRivals(p) != nil && len(e.silentRivals(p)) == 0
+}
+
+// answeredPosts is this node, and the other posts and spares that have answered it.
+func (e *Election) answeredPosts(p *poll) panel.Lives {
+	lives := panel.Lives{e.clerk.Me().Life()}
+	for _, m := range e.keys.Appointees() {
+		if answer, heard := p.answers[m.ID]; heard {
+			lives = lives.With(panel.Life{ID: m.ID, Disk: answer.Life})
+		}
+	}
+	return lives
+}
+
+// stillThere leaves out the disks that the post knows to be gone for good.
+func (e *Election) stillThere(disks panel.Lives) panel.Lives {
+	return slices.DeleteFunc(slices.Clone(disks), func(l panel.Life) bool {
+		answer, heard := e.won.answers[l.ID]
+		return heard && answer.Life != l.Disk || e.keys.Revoked(l.ID)
+	})
+}
+
+// Outlived reports that one of the disks whose seats the post lacks is gone, and that every member has answered. A new
+// term can then do without it. Each call until then asks the silent again.
+func (e *Election) Outlived(now time.Duration, unseated panel.Lives) bool {
+	silent := e.silent(e.won, e.AwaitedInTerm(unseated))
 	e.callRoster(now, e.won, silent)
-	return len(silent) == 0
+	return len(silent) == 0 && len(e.stillThere(unseated)) < len(unseated)
+}
+
+// AwaitedInTerm lists the members whose return could end the post's wait for those seats.
+func (e *Election) AwaitedInTerm(unseated panel.Lives) []site.ID {
+	awaited := e.stillThere(unseated)
+	if len(awaited) < len(unseated) {
+		for _, id := range e.silent(e.won, e.keys.Roster) {
+			awaited = append(awaited, panel.Life{ID: id})
+		}
+	}
+	return awaited.IDs()
 }

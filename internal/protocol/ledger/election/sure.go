@@ -58,21 +58,54 @@ func (e *Election) isCleared(p *poll, b message.Bidder, asked panel.Panel) bool 
 	return b.Term == p.term || !b.Term.After(asked.ID.Term) || knowsNoLater(b.ID, b.Disk) || knowsNoLater(b.Second.ID, b.Second.Disk)
 }
 
-// surePanel is the panel whose answers show all that has been marked, or nil.
-func (e *Election) surePanel(p *poll) panel.Members {
-	if asked := e.panelToAsk(); asked.Quorate(e.voters(p, asked)) {
-		return asked.Members
+// isHeir reports that the post cannot have left a panel without this poll's knowing: it would have had to tell this disk, or it answers itself.
+func (e *Election) isHeir(p *poll, asked panel.Panel) bool {
+	why, post := e.doubted(), e.terms.Find(asked.ID.Term).Leader()
+	if answer, heard := p.answers[post]; heard && !answer.Panel.After(asked.ID) && slices.Contains(asked.Heirs, panel.Life{ID: post, Disk: answer.Life}) {
+		return true
 	}
-	return nil
+	if e.record.Promoted && len(e.silent(p, e.keys.Roster)) <= 1 { // the post has no witness that has not answered
+		return len(asked.Heirs) > 0
+	}
+	if e.resumesOwnTerm() { // its disk has a new name after a mere chown
+		promotedSince := tenureEnd(e.ownTerm().Count) > tenureEnd(asked.ID.Term.Count)
+		return slices.Contains(asked.Heirs.IDs(), e.me.ID) || promotedSince && len(asked.Heirs) > 0
+	}
+	return (why == doubtTakeover || why == doubtShort) && slices.Contains(asked.Heirs, e.clerk.Me().Life())
 }
 
-// panelHasAnswered reports that only a silent bidder can be keeping the poll from being sure.
-func (e *Election) panelHasAnswered(p *poll) bool {
+// hasPanelsWord reports that the panel's answers show all that has been marked.
+func (e *Election) hasPanelsWord(p *poll) bool {
 	asked := e.panelToAsk()
-	return asked.Quorate(slices.DeleteFunc(slices.Clone(asked.Members), func(m panel.Member) bool {
-		answer := e.answerOf(p, m.ID)
-		return answer.Disk != m.Disk || answer.Panel.After(asked.ID)
-	}))
+	return asked.Quorate(e.voters(p, asked)) && e.isHeir(p, asked)
+}
+
+// hasSitesWord reports that every member has answered, later than any other post or spare got its present disk. An older
+// answer may be from before a term that such a node has led and forgotten.
+func (e *Election) hasSitesWord(p *poll) bool {
+	posts := e.answeredPosts(p)
+	return len(e.silent(p, e.keys.Roster)) == 0 && (len(posts) == 1 || slices.Equal(posts, p.posts))
+}
+
+// isFounding reports that this is a site's first start.
+func (e *Election) isFounding() bool { return e.record.Opening == nil && e.doubted() == "" }
+
+// needsSecondRoll reports, of a poll that every member has answered, that nothing but hasSitesWord could make it sure.
+func (e *Election) needsSecondRoll(p *poll) bool { return e.mandate(p).Forced && !e.isFounding() }
+
+// mandate is Forced unless the panel, every rival or every member has shown that no other post has marked more.
+func (e *Election) mandate(p *poll) panel.Mandate {
+	asked, rivals := e.panelToAsk(), e.ownRivals(p)
+	switch {
+	case e.hasPanelsWord(p) && e.record.Promoted: // or a restart before it has named itself would need the operator again
+		asked.Heirs = asked.Heirs.With(e.clerk.Me().Life())
+		return panel.Mandate{Panel: asked, Rivals: rivals}
+	case e.hasPanelsWord(p), e.hasRivalsWord(p) && len(asked.Heirs) > 0:
+		return panel.Mandate{Panel: asked, Rivals: rivals}
+	case e.hasRivalsWord(p):
+		return panel.Mandate{Rivals: rivals}
+	}
+	return panel.Mandate{Rivals: e.answeredPosts(p), Forced: !e.hasSitesWord(p) || e.isFounding()}
 }
 
 // isRemembered reports that all but one of the panel would send a later candidate to this node.
@@ -107,10 +140,4 @@ func (e *Election) toCall(now time.Duration, p *poll) []site.ID {
 func (e *Election) heardTheLast(now time.Duration, p *poll) bool {
 	p.For, p.Awaited, p.enoughAt = "the last answers", nil, min(p.enoughAt, now)
 	return now >= min(p.answeredAt+lastQuiet, p.enoughAt+lastPatience)
-}
-
-// Force has a post that cannot reach its panel go on in a new term, which opens on any two answers.
-func (e *Election) Force(now time.Duration) {
-	e.becomeCandidate(now, false)
-	e.poll.patientUntil = now
 }

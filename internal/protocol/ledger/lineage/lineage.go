@@ -191,6 +191,12 @@ func Fork(a, b *Term) *Term {
 	return a
 }
 
+// Unforced reports that only sure terms lie between two, so that neither has marked anything that the newer lacks.
+func Unforced(a, b *Term) bool {
+	fork := Fork(a, b).ID()
+	return !fork.IsZero() && a.SureSince(fork) && b.SureSince(fork)
+}
+
 // Shared is how much of two histories is the same.
 type Shared struct{ Packets, Updates uint64 }
 

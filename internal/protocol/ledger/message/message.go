@@ -96,6 +96,8 @@ type Call struct {
 	Start uint64
 	// InTerm says that the term is open already. Otherwise its opening ends the call.
 	InTerm bool
+	// Promoted says that the operator has chosen the candidate, which has its answers and is fetching or reading its log.
+	Promoted bool
 	// Bidder is the candidate's disk, if voters are to remember it as one. Its Second then begins the tail.
 	Bidder Disk
 	// Panel is the newest that the post knows of.
@@ -107,11 +109,12 @@ type Call struct {
 type Answer struct {
 	Poll, Term packet.Term
 	Voter      site.ID
+	Round      uint32 // of the Call
 	Packets    uint64
 	// More says that it holds others too: in runs that the list has no room for, or on its shelf.
 	More bool
-	// Disk is its own, or 0 if that may have lost what it vouched for.
-	Disk Disk
+	// Life is the name of its disk. So is Disk, unless the log may have lost what it vouched for: then that is 0.
+	Life, Disk Disk
 	// Warns says that a Caveat comes before the list. Few have one, and a poll may have thousands of answers to carry.
 	Warns bool
 }

@@ -11,7 +11,6 @@ const (
 	KindSeat
 	KindCanvass
 	KindConsent
-	KindHeadcount
 	KindSecond
 )
 
@@ -43,7 +42,7 @@ type Second struct {
 	Disk Disk
 }
 
-// Panel lists, in its tail, the only disks whose receipts the post may count. The post's key signs it, and it floods.
+// Panel lists, in its tail, the only disks whose receipts the post may count, and those that may take over. The post's key signs it, and it floods.
 type Panel struct{ PanelID }
 
 // Seat says that Voter, who signs it, has saved a panel and has promised no later term.
@@ -56,13 +55,14 @@ type Seat struct {
 // Canvass floods from a Spare, who signs it, to ask the panel whether to bid. Unlike a ballot, it disturbs no post.
 type Canvass struct {
 	Spare site.ID
+	Disk  Disk
 	Round uint64
 	// Promised is the newest ballot that it has heard of.
 	Promised packet.Term
 	// Returning says that it is the post for which the present one stands in.
 	Returning bool
-	// Counting asks every node for a Headcount.
-	Counting bool
+	// Standby says that it hears the post, and asks only to be one of the panel's heirs.
+	Standby bool
 }
 
 // Consent is a Voter's signed yes to a Canvass. It promises nothing.
@@ -77,35 +77,8 @@ type Consent struct {
 	Holder bool
 }
 
-// Need is what waits for a post. The more pressing is the higher.
-type Need uint8
-
-// The needs. Only a spare hears from publishers.
-const (
-	NoNeed Need = iota
-	ReportWaits
-	UrgentReportWaits
-	PublisherStandsBy
-	PublisherWaits
-)
-
-// Heads is a Count of nodes that hear no post, their highest Need, and the most packets that one has delivered.
-type Heads struct {
-	Count uint32
-	Need  Need
-	Held  uint64
-}
-
-// Headcount sums up the sender and all who had a Canvass through it. Nobody signs it, since it leads only to a poll.
-type Headcount struct {
-	Spare site.ID
-	Round uint64
-	Heads
-}
-
-func (Headcount) Kind() Kind { return KindHeadcount }
-func (Second) Kind() Kind    { return KindSecond }
-func (Panel) Kind() Kind     { return KindPanel }
-func (Seat) Kind() Kind      { return KindSeat }
-func (Canvass) Kind() Kind   { return KindCanvass }
-func (Consent) Kind() Kind   { return KindConsent }
+func (Second) Kind() Kind  { return KindSecond }
+func (Panel) Kind() Kind   { return KindPanel }
+func (Seat) Kind() Kind    { return KindSeat }
+func (Canvass) Kind() Kind { return KindCanvass }
+func (Consent) Kind() Kind { return KindConsent }

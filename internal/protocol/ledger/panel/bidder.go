@@ -39,6 +39,6 @@ func (c *Clerk) heardSecond(now time.Duration, seat message.Seat, raw []byte) {
 	if c.upstream != Here && seat.Voter == c.keys.Me().ID {
 		c.node.Tell(c.upstream, uint64(seat.Voter), raw, control.Now)
 	} else if c.upstream == Here && c.keys.SignedByTablet(seat.Voter, raw) {
-		c.node.Seconded(now, seat)
+		c.node.Seated(now, seat)
 	}
 }

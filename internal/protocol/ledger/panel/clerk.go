@@ -24,7 +24,7 @@ type Minutes struct {
 	Panel  []byte         `json:",omitempty"`
 	Disk   message.Disk   `json:",omitempty"`
 	Bidder message.Bidder `json:",omitzero"`
-	// LockChanged is when the folder's lock file last changed. A node never touches that file, and any copy does.
+	// LockChanged is when the folder's lock file last changed. A node never touches that file, and most copies do.
 	LockChanged int64 `json:",omitempty"`
 }
 
@@ -36,9 +36,7 @@ type Node interface {
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	Spread(except control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	// Seated hands the post a seat for one of its own panels.
-	Seated(now time.Duration, panel message.PanelID, member Member)
-	// Seconded does the same for the seat of a node that is no member.
-	Seconded(now time.Duration, seat message.Seat)
+	Seated(now time.Duration, seat message.Seat)
 }
 
 // Clerk keeps the newest panel at one node, passes it on, and takes the members' seats back the way that it came.
@@ -62,18 +60,22 @@ func NewClerk(node Node, keys *authority.Keys, minutes *Minutes, random io.Reade
 	return &Clerk{node: node, keys: keys, minutes: minutes, random: random, newest: decode(minutes.Panel), upstream: Here, passed: map[site.ID]uint32{}}
 }
 
-// Start gives a new name to a disk that is empty, or has been put back from a copy.
-func (c *Clerk) Start(folder vfs.FS) {
+// Start gives a name to a disk that has none, or whose lock file has been copied. It reports the second.
+func (c *Clerk) Start(folder vfs.FS) (copied bool) {
 	c.keys.NotePanel(c.newest.IDs())
 	var changed int64
-	if disk, dated := folder.(vfs.Dated); dated {
+	if disk, stamped := folder.(vfs.Stamped); stamped {
 		changed = disk.Changed(vfs.LockName)
 	}
-	if c.minutes.Disk == 0 || c.minutes.LockChanged != changed {
+	if copied = c.minutes.Disk != 0 && c.minutes.LockChanged != changed; copied || c.minutes.Disk == 0 {
 		c.minutes.LockChanged = changed
 		c.rename()
 	}
+	return copied
 }
+
+// Disown takes its name from a disk that may have been put back from a copy. It comes before Start.
+func (c *Clerk) Disown() { c.minutes.Disk = 0 }
 
 // rename makes this node a stranger to every panel so far. It votes again once a post has had its receipts, and has seated it.
 func (c *Clerk) rename() {
@@ -96,10 +98,14 @@ func (c *Clerk) Newest() Panel { return c.newest }
 // Standing is Newest, or none if its word proves nothing, since a forced term lies between it and the newest term.
 func (c *Clerk) Standing() Panel {
 	newest, own := c.keys.Terms().Newest(), c.keys.Terms().Find(c.newest.ID.Term)
-	if fork := lineage.Fork(newest, own).ID(); !fork.IsZero() && newest.SureSince(fork) && own.SureSince(fork) {
-		return c.newest
+	if !lineage.Unforced(newest, own) {
+		return Panel{}
 	}
-	return Panel{}
+	standing := c.newest
+	if standing.Heirs == nil && isOfEarlierRelease(c.minutes.Panel) {
+		standing.Heirs = Lives{{ID: own.Holder}}
+	}
+	return standing
 }
 
 // Signer returns the member of the newest panel who has signed a message, unless that is revoked.
@@ -156,7 +162,7 @@ func (c *Clerk) take(now time.Duration, from control.Port, raw []byte) {
 	isSecond := c.minutes.Bidder.Term == id.Term && c.minutes.Bidder.Second == message.Second{ID: me.ID, Disk: me.Disk}
 	c.newest, c.minutes.Panel, c.upstream = heard, raw, from
 	c.keys.NotePanel(heard.IDs())
-	if c.node.Spread(from, 0, raw, control.Soon); !heard.Has(me.ID, me.Disk) && !isSecond {
+	if c.node.Spread(from, 0, raw, control.Soon); !heard.Has(me.ID, me.Disk) && !isSecond && !c.keys.Me().IsPost() {
 		c.node.SaveSoon(now)
 		return
 	}
@@ -167,19 +173,24 @@ func (c *Clerk) take(now time.Duration, from control.Port, raw []byte) {
 	})
 }
 
+// isOwn is for a post that has only the shared key, and so is no appointee.
+func (c *Clerk) isOwn(seat message.Seat, raw []byte) bool {
+	me := c.keys.Me()
+	return seat.Voter == me.ID && c.upstream == Here && c.keys.SignedByMember(&me.Member, raw)
+}
+
 // HeardSeat counts a seat at the post, and elsewhere passes it on.
 func (c *Clerk) HeardSeat(now time.Duration, raw []byte) {
 	seat, _, ok := message.Decode[message.Seat](raw)
 	if !ok || seat.Term != c.newest.ID.Term || seat.Serial > c.newest.ID.Serial || seat.Serial <= c.passed[seat.Voter] {
 		return
 	}
-	member, signed := c.Signer(seat.Voter, seat.Disk, raw)
-	if !signed {
+	if _, signed := c.Signer(seat.Voter, seat.Disk, raw); !signed && !c.keys.SignedByAppointee(seat.Voter, raw) && !c.isOwn(seat, raw) {
 		c.heardSecond(now, seat, raw)
 		return
 	}
 	if c.passed[seat.Voter] = seat.Serial; c.upstream == Here {
-		c.node.Seated(now, seat.PanelID, member)
+		c.node.Seated(now, seat)
 	} else {
 		c.node.Tell(c.upstream, uint64(seat.Voter), raw, control.Now)
 	}

@@ -1,6 +1,7 @@
 // Package panel lets a few answers show all that any post has marked. The post counts receipts only from its panel, and a
 // candidate needs the answers of all but one of that. So one of its voters has every marked packet, and the old post
-// is left with one witness at most.
+// is left with one witness at most. The candidate must also be one of the panel's heirs, so a post that has lost its
+// panel can go on with other witnesses once it has told those.
 //
 // The Chair is the post's part, and keeps that true while members come and go. The Clerk is every node's part.
 // docs/design/panel.md has the rules, and the model in this package's tests shows that each is needed.
@@ -9,7 +10,6 @@ package panel
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"slices"
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
@@ -23,15 +23,18 @@ const (
 	// Pair is the fewest members that share one with every set of all but one.
 	Pair = 2
 	// most fit in a message. Only posts that each die as they take over can gather so many.
-	most = 24
+	most, mostHeirs = 24, 32
 )
 
-// Member is one life of one node's disk. It has the key, since a spare's roster may be older than the member.
+// Member is a Life on a panel. It has the key, since a spare's roster may be older than the member.
 type Member struct {
 	ID   site.ID
 	Disk message.Disk
 	Key  [ed25519.PublicKeySize]byte
 }
+
+// Life leaves out the key.
+func (m Member) Life() Life { return Life{m.ID, m.Disk} }
 
 // Members has each at most once.
 type Members []Member
@@ -53,53 +56,57 @@ func (ms Members) Has(id site.ID, disk message.Disk) bool {
 }
 
 // Among returns those that are also among others.
-func (ms Members) Among(others Members) Members {
-	return slices.DeleteFunc(slices.Clone(ms), func(m Member) bool { return !slices.Contains(others, m) })
-}
+func (ms Members) Among(others Members) Members { return filter(ms, others, true) }
 
 // With returns these, and then the others that are new.
-func (ms Members) With(others ...Member) Members {
-	all := slices.Clone(ms)
-	for _, m := range others {
-		if !slices.Contains(all, m) {
-			all = append(all, m)
-		}
-	}
-	return all
-}
+func (ms Members) With(others ...Member) Members { return union(ms, others) }
 
 // Quorate reports that all but one are among the voters.
 func (ms Members) Quorate(voters Members) bool {
 	return len(ms) > 0 && len(ms.Among(voters)) >= len(ms)-1
 }
 
-// IDs lists the members' numbers in order.
-func (ms Members) IDs() (ids []site.ID) {
+// Lives leaves out the keys.
+func (ms Members) Lives() (lives Lives) {
 	for _, m := range ms {
-		ids = append(ids, m.ID)
+		lives = append(lives, m.Life())
 	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
+	return lives
 }
 
-// Encode returns the tail of a message.Panel.
-func (ms Members) Encode() []byte {
-	tail, _ := binary.Append(nil, binary.BigEndian, []Member(ms)) // a Member has a fixed size
-	return tail
-}
+// IDs lists the members' numbers in order.
+func (ms Members) IDs() []site.ID { return ms.Lives().IDs() }
 
 // Panel is what one message.Panel says. The zero value is none.
 type Panel struct {
 	ID message.PanelID
 	Members
+	// Heirs are the posts and spares that may open a term on its answers.
+	Heirs Lives
+}
+
+// Encode returns the tail of a message.Panel: the members, the heirs, and one byte that counts the heirs.
+func (p Panel) Encode() []byte {
+	tail, _ := binary.Append(nil, binary.BigEndian, []Member(p.Members)) // both have a fixed size
+	tail, _ = binary.Append(tail, binary.BigEndian, []Life(p.Heirs))
+	return append(tail, byte(len(p.Heirs)))
 }
 
 // decode returns no panel for a message that is malformed.
 func decode(raw []byte) Panel {
 	fields, tail, ok := message.Decode[message.Panel](raw)
-	members := make([]Member, len(tail)/binary.Size(Member{}))
-	if size, err := binary.Decode(tail, binary.BigEndian, members); !ok || err != nil || size != len(tail) || len(members) < Least {
+	if !ok {
 		return Panel{}
 	}
-	return Panel{fields.PanelID, members}
+	var heirs []Life
+	if !isOfEarlierRelease(raw) {
+		heirs, tail = make([]Life, tail[len(tail)-1]), tail[:len(tail)-1]
+	}
+	end := max(0, len(tail)-binary.Size(heirs))
+	members := make([]Member, end/binary.Size(Member{}))
+	size, err := binary.Decode(tail, binary.BigEndian, members)
+	if _, heirsErr := binary.Decode(tail[end:], binary.BigEndian, heirs); err != nil || heirsErr != nil || size != end || len(members) < Least {
+		return Panel{}
+	}
+	return Panel{fields.PanelID, members, heirs}
 }

@@ -137,9 +137,6 @@ func (w *Witness) Assign(own uint8, beat message.Beat) bool {
 // OnDuty reports that the post wants receipts from this node.
 func (w *Witness) OnDuty() bool { return w.duty > 0 }
 
-// PostIsShort reports that the node is on duty for a post that has too few witnesses, or soon will.
-func (w *Witness) PostIsShort() bool { return w.OnDuty() && w.upstream.asks.Beat.Hurried }
-
 // Relay takes another witness's receipt towards the post.
 func (w *Witness) Relay(port control.Port, raw []byte) {
 	r, ok := parseRelayed(port, raw, w.replica.Term().ID().Nonce)

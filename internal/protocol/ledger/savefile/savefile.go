@@ -11,8 +11,12 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-// Version 2 has the panel. A release that knows of none must not vote or lead with such a folder.
-const Version = 2
+// A release that knows nothing of the panel, or of its heirs, must not vote or lead with a folder that has them.
+const (
+	WithPanel = 2
+	WithHeirs = 3
+	Version   = WithHeirs
+)
 
 // Open reads a file into a struct whose Version field is at version. It treats a damaged
 // file as one that was never saved: the mesh holds what it said.

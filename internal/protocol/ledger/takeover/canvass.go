@@ -1,6 +1,7 @@
 package takeover
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -22,7 +23,6 @@ type canvass struct {
 	pending bool
 	// passed has the round of each member's last consent, and under site.Nobody that of any holder's.
 	passed map[site.ID]uint64
-	heads  *heads // nil unless the round counts
 }
 
 func (w *Watch) canvassOf(spare site.ID) *canvass {
@@ -32,11 +32,26 @@ func (w *Watch) canvassOf(spare site.ID) *canvass {
 	return nil
 }
 
+// flood begins a round of this node's own.
+func (w *Watch) flood(now time.Duration, fields message.Canvass) {
+	w.lastRound = w.nextRound()
+	fields.Spare, fields.Disk, fields.Round, fields.Promised = w.keys.Me().ID, w.clerk.Me().Disk, w.lastRound, w.ballot
+	w.HeardCanvass(now, panel.Here, w.keys.Sign(fields, nil))
+}
+
+func (w *Watch) nextRound() uint64 {
+	if w.lastRound == 0 { // so that no consent from an earlier life counts
+		_ = binary.Read(w.random, binary.BigEndian, &w.lastRound) // at worst, one does
+		w.lastRound /= 2
+	}
+	return w.lastRound + 1
+}
+
 // HeardCanvass passes a new round on, and has a member consider it.
 func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	fields, _, ok := message.Decode[message.Canvass](raw)
 	c := w.canvassOf(fields.Spare)
-	if !ok || c != nil && (fields.Round == c.Round || fields.Round < c.Round && now < c.heardAt+canvassLife) || !w.signedBySpare(fields.Spare, raw) {
+	if !ok || c != nil && (fields.Round == c.Round || fields.Round < c.Round && now < c.heardAt+canvassLife) || !w.keys.SignedByAppointee(fields.Spare, raw) {
 		return
 	}
 	if c == nil {
@@ -46,14 +61,16 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 		clear(c.passed)
 	}
 	me := w.clerk.Me()
-	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, w.clerk.Newest().Has(me.ID, me.Disk)
+	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, !fields.Standby && w.clerk.Newest().Has(me.ID, me.Disk)
+	if c.Standby {
+		w.node.Spread(from, uint64(fields.Spare), raw, control.Soon)
+		w.node.HeardSpare(now)
+		return
+	}
 	w.node.Spread(from, uint64(fields.Spare), raw, control.Now)
 	w.noteAwake(now)
 	if from != panel.Here && w.node.PeerAt(from) == c.Spare && w.node.CanWrite() {
 		w.node.Tell(from, 0, message.Encode(message.Second{ID: me.ID, Disk: me.Disk}, nil), control.Now)
-	}
-	if c.heads = nil; c.Counting {
-		w.countSelf(now, c)
 	}
 	if w.consider(now, c); !c.Returning && now >= w.silentAt && w.node.HoldsBranch() {
 		w.HeardConsent(now, w.keys.Sign(message.Consent{Spare: c.Spare, Round: c.Round, Voter: me.ID, Disk: me.Disk, Holder: true}, nil))

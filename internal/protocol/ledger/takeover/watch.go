@@ -3,12 +3,12 @@
 //
 // A ballot fences the post wherever they meet. So a spare first canvasses the panel, and bids only if all but one of
 // the members say that they hear no post, which can then have one witness at most. Once it has canvassed in
-// vain, it bids only for a stranded branch, which no reader gets without a post, or for most of the site (headcount.go).
+// vain, it bids only for a stranded branch, which no reader gets without a post.
 package takeover
 
 import (
-	"encoding/binary"
 	"io"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -44,8 +44,8 @@ const (
 // Progress is how far a node has the stream, in packets.
 type Progress struct {
 	Held, Marked uint64
-	// Writable says that its disk works. Sound says that its log also has no hole, and Fit that this is near the mark too.
-	Writable, Sound, Fit bool
+	// Writable says that its disk works. Fit says that its log also has no hole, and is near the mark.
+	Writable, Fit bool
 }
 
 // Node is the replica that a Watch works for, and its links.
@@ -58,12 +58,10 @@ type Node interface {
 	BranchWaits() bool
 	// HoldsBranch reports that this node may be one of them.
 	HoldsBranch() bool
-	// CanWrite and Held are as in Progress, which costs more.
+	// CanWrite is as in Progress, which costs more.
 	CanWrite() bool
-	Held() uint64
-	// Need is that of the reports which wait here. TakesReports says that this node would publish them.
-	Need() message.Need
-	TakesReports() bool
+	// HeardSpare says that StandingBy may have changed.
+	HeardSpare(now time.Duration)
 	// Bid asks for a term, with no word from the operator.
 	Bid(now time.Duration, how election.Succession)
 	Neighbours() []site.ID
@@ -90,9 +88,9 @@ type Watch struct {
 	ballotAt          time.Duration
 	trial             trial
 	// patience is what this node gives another's ballot. It doubles with each bid of its own that opens no term, which ends any duel.
-	patience   time.Duration
-	lookAt     time.Duration
-	askedUntil [len(bearable)]time.Duration // see Asked
+	patience  time.Duration
+	lookAt    time.Duration
+	stoodByAt time.Duration
 
 	own       *campaign // or nil
 	lastRound uint64
@@ -114,9 +112,14 @@ type campaign struct {
 	// second is the neighbour that offered itself first in secondRound.
 	second      message.Second
 	secondRound uint64
-	// counted is the result of its last round. Every round since mostAt has counted most of the site.
-	counted message.Heads
-	mostAt  time.Duration
+}
+
+// voters are the members whose consent stood at that time.
+func (c *campaign) voters(members panel.Members, at time.Duration) panel.Members {
+	return slices.DeleteFunc(slices.Clone(members), func(m panel.Member) bool {
+		givenAt, given := c.consents[m]
+		return !given || at >= givenAt+consentLife
+	})
 }
 
 // New has heard no post yet. Unless it is willing, the node only votes and relays.
@@ -124,6 +127,7 @@ func New(now time.Duration, node Node, keys *authority.Keys, clerk *panel.Clerk,
 	return &Watch{
 		node: node, keys: keys, clerk: clerk, conduct: conduct, random: random, willing: willing && keys.Me().IsPost(),
 		silentAt: now + wakingGrace, heardAt: now - silence, awakeAt: now, ballot: keys.Ballot.Term, ballotAt: now, trial: newTrial(now), patience: ballotGrace, lookAt: now,
+		stoodByAt: now - standbyGap,
 	}
 }
 
@@ -138,11 +142,6 @@ func (w *Watch) Expected() bool {
 	return w.Enabled() && (w.isAway() || w.own != nil && w.awakeAt >= w.silentAt-headStart)
 }
 
-// Thwarted reports that this node has heard no post for some time, and has not been able to take over.
-func (w *Watch) Thwarted(now time.Duration) bool {
-	return w.own != nil && !w.own.returning && now >= w.own.beganAt+ballotGrace
-}
-
 // Pulse takes the newest of the post's stamps that has come. One that is failing counts as silent. Call it whenever the node is awake.
 func (w *Watch) Pulse(now time.Duration, stamp, hops uint64, failing bool) {
 	w.noteAwake(now)
@@ -151,6 +150,7 @@ func (w *Watch) Pulse(now time.Duration, stamp, hops uint64, failing bool) {
 			w.quickStamps = 0
 		}
 		w.silentAt, w.heardAt, w.patience, w.hops = now+silence, now, ballotGrace, hops
+		w.standBy(now)
 	}
 	w.stamp = stamp
 }
@@ -174,7 +174,11 @@ func (w *Watch) Learned(now time.Duration) {
 }
 
 // HeardCandidate takes a call as the pulse of a term that is yet to open, for as long as this node has patience with it.
-func (w *Watch) HeardCandidate(now time.Duration) {
+// It has no end of patience with a promotion that is getting on, since a takeover would undo the operator's word.
+func (w *Watch) HeardCandidate(now time.Duration, promoted bool) {
+	if promoted {
+		w.ballotAt = now
+	}
 	w.silentAt = max(w.silentAt, min(now+silence, w.ballotAt+w.patience))
 }
 
@@ -226,7 +230,8 @@ func (w *Watch) look(now time.Duration) {
 		w.trial.unfitAt = now
 	}
 	asking := w.own != nil && w.own.returning && w.own.beganAt > w.trial.unfitAt
-	if returning := w.isAway() && (asking || w.trial.passed(now, progress, w.conduct.nextProbation())); returning || now >= suspectAt {
+	knowsAll := w.keys.Unlisted() == 0 // it could not count the receipts of members that its roster lacks
+	if returning := w.isAway() && knowsAll && (asking || w.trial.passed(now, progress, w.conduct.nextProbation())); returning || now >= suspectAt {
 		w.campaign(now, returning, progress)
 	} else {
 		w.own = nil
@@ -234,18 +239,13 @@ func (w *Watch) look(now time.Duration) {
 }
 
 func (w *Watch) campaign(now time.Duration, returning bool, progress Progress) {
-	members, counting := w.clerk.Standing().Members, !returning && progress.Sound && w.shouldCount(now)
-	if len(members) == 0 && !counting && !w.node.BranchWaits() {
+	if w.keys.Terms().Newest() == nil {
 		return
 	}
 	if w.own == nil || w.own.returning != returning {
-		if w.lastRound == 0 { // so that no consent from an earlier life counts
-			_ = binary.Read(w.random, binary.BigEndian, &w.lastRound) // at worst, one does
-			w.lastRound /= 2
-		}
 		w.own = &campaign{
-			returning: returning, firstRound: w.lastRound + 1, beganAt: now, roundAt: now, consents: map[panel.Member]time.Duration{},
-			bidAt: control.Never, witnessedUntil: now, holderUntil: now, mostAt: control.Never,
+			returning: returning, firstRound: w.nextRound(), beganAt: now, roundAt: now, consents: map[panel.Member]time.Duration{},
+			bidAt: control.Never, witnessedUntil: now, holderUntil: now,
 		}
 	}
 	c := w.own
@@ -253,23 +253,16 @@ func (w *Watch) campaign(now time.Duration, returning bool, progress Progress) {
 		if c.roundAt = now + roundGap; now >= c.beganAt+ballotGrace {
 			c.roundAt = now + slowRoundGap
 		}
-		w.closeCount(now)
-		w.lastRound++
-		fields := message.Canvass{Spare: w.keys.Me().ID, Round: w.lastRound, Promised: w.ballot, Returning: returning, Counting: counting}
-		w.HeardCanvass(now, panel.Here, w.keys.Sign(fields, nil))
+		w.flood(now, message.Canvass{Returning: returning})
 	}
-	var voters panel.Members
-	for _, m := range members {
-		if at, given := c.consents[m]; given && now < at+consentLife {
-			voters = append(voters, m)
-		}
-	}
-	rescuing := w.Thwarted(now) && now < c.holderUntil && w.node.BranchWaits()
-	outvoting := counting && w.mayOutvote(now, progress)
-	if !rescuing && !outvoting && (!members.Quorate(voters) || now >= c.witnessedUntil) {
+	members := w.clerk.Standing().Members
+	// A stand-in answers for itself, so the post that asks for its role back need be no heir.
+	sure := members.Quorate(c.voters(members, now)) && now < c.witnessedUntil && (returning || w.IsHeir())
+	rescuing := !returning && now >= c.beganAt+ballotGrace && now < c.holderUntil && w.node.BranchWaits()
+	if !sure && !rescuing {
 		c.bidAt = control.Never
-	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && (progress.Fit || rescuing || outvoting) {
-		w.bid(now, election.Succession{PostRuns: returning, Counted: outvoting})
+	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && (progress.Fit || rescuing) {
+		w.bid(now, election.Succession{PostRuns: returning})
 	}
 }
 
@@ -277,7 +270,7 @@ func (w *Watch) bid(now time.Duration, how election.Succession) {
 	if how.PostRuns {
 		w.conduct.Probation = w.conduct.nextProbation() // saved with the ballot
 	}
-	if w.hops > nearHops && !how.Counted {
+	if w.hops > nearHops {
 		how.Second = w.own.second
 	}
 	w.own, w.patience = nil, min(2*w.patience, time.Hour)

@@ -151,3 +151,15 @@ tests:
           - {labels: '{alertname="TidecastTabletsAreInTrouble"}', value: 1}
           - {labels: '{alertname="TidecastDiskIsFailing"}', value: 1}
           - {labels: '{alertname="TidecastHasWarnings"}', value: 1}
+
+  - name: a spare waits for the post and its panel
+    interval: 1m
+    input_series:
+      - {series: 'tidecast_awaited_info{instance="spare",members="Boat 1, post"}', values: 1x5}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: TidecastWaitsForMembers
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: spare, members: "Boat 1, post"}
+            exp_annotations:
+              summary: "spare takes no updates, and waits for Boat 1, post, or for tidecast promote. If another post is still accepting, promoting gives one number to two updates."

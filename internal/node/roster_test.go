@@ -1,0 +1,23 @@
+package node_test
+
+import (
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func TestARunningSpareTakesARosterThatIsCopiedIntoItsFolder(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 4)
+	if _, err := mesh.Office.Spare("tablet-3"); err != nil {
+		t.Fatal(err)
+	}
+	mesh.StartNode(3)
+	late, err := mesh.Office.Add(t.Context(), func(*site.Authority) []string { return []string{"late"} }) // which renews each copy
+	if err != nil {
+		t.Fatal(err)
+	}
+	mesh.Nodes[3].Await("the late tablet", func(s tidecast.Status) bool { return s.HighestMember == uint32(late[0].ID) })
+}

@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+func TestANewPostKeepsTheMinimumRateAndARevokedOneCannotChangeIt(t *testing.T) {
+	s := newStory(t, twoCamps, 5)
+	must(t, s.nodes[0].ledger.SetMinRate(s.now, 50, true))
+	s.run(time.Second)
+	s.partition(0, 1)
+	s.takeOver(5)
+	s.revokeAt(5, 0)
+	s.run(time.Second)
+	must(t, s.nodes[0].ledger.SetMinRate(s.now, 1e6, true))
+	s.run(time.Second)
+	s.crash(0)
+	s.partition()
+	if s.run(5 * time.Second); s.nodes[5].ledger.keys.MinRate().Rate != 50 {
+		t.Errorf("the post goes by %+v", s.nodes[5].ledger.keys.MinRate())
+	}
+}
+
+func TestAPostKnowsOfAMinimumRateThatOnlyARevokedKeyHasSet(t *testing.T) {
+	s := newStory(t, twoCamps, 5)
+	must(t, s.nodes[0].ledger.SetMinRate(s.now, 50, true))
+	s.run(time.Second)
+	s.crash(0)
+	s.revokeAt(5, 0)
+	s.run(time.Second)
+	s.takeOver(5)
+	post := s.nodes[5].ledger
+	if post.keys.MinRate().Set || post.keys.RevokedMinRate().Rate != 50 {
+		t.Fatalf("it goes by %+v, and tells of %+v", post.keys.MinRate(), post.keys.RevokedMinRate())
+	}
+	if must(t, post.SetMinRate(s.now, 0, false)); post.keys.RevokedMinRate().Set {
+		t.Error("the operator's word has not settled it")
+	}
+}

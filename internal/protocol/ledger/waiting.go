@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"tidecast/internal/base/site"
+)
+
+// PromoteAdvice ends the reason of every node that waits because another may be the post.
+const PromoteAdvice = "`tidecast promote` ends the wait, but if another post is still accepting, that gives one number to two updates until they meet"
+
+// mostNamed keeps a reason to a line or two.
+const mostNamed = 6
+
+// awaiting is the part of a reason that says whom the node waits for.
+func (l *Ledger) awaiting(ids []site.ID) string {
+	var names []string
+	for _, m := range l.members(ids[:min(len(ids), mostNamed)]) {
+		names = append(names, cmp.Or(m.Name, fmt.Sprint("#", m.ID)))
+	}
+	if len(ids) > mostNamed {
+		names = append(names, fmt.Sprint(len(ids)-mostNamed, " more"))
+	}
+	if len(names) == 0 {
+		return "; " + PromoteAdvice
+	}
+	return " (it has no word from " + strings.Join(names, ", ") + ", and goes on by itself when enough are back); " + PromoteAdvice
+}
+
+// WhyNoTakeover is empty unless this node hears no post, and would have taken over if it could.
+func (l *Ledger) WhyNoTakeover(now time.Duration) string {
+	if !l.takeover.Thwarted() || len(l.neighbours) == 0 {
+		return ""
+	}
+	if len(l.takeover.Awaited()) == 0 && !(host{l}).Progress(now).Fit {
+		return "it lacks part of the stream, or cannot write to its disk" + l.awaiting(nil)
+	}
+	return l.whyUnsure()
+}
+
+// whyUnsure is for a spare that is Thwarted.
+func (l *Ledger) whyUnsure() string {
+	why := "too few nodes, or too few of the post's panel, are in reach"
+	if !l.takeover.IsHeir() {
+		why = "it was away, or has lost its disk, and the post may have gone on without telling it"
+	}
+	return why + l.awaiting(l.takeover.Awaited())
+}
