@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
 
@@ -10,6 +11,7 @@ import (
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/follow"
 	"tidecast/internal/host/logpipe"
+	"tidecast/internal/host/logtail"
 )
 
 // followLog is publish --follow.
@@ -19,8 +21,13 @@ func (o *publishOptions) followLog(cmd *cobra.Command, nodes client.Nodes, args 
 	} else if err := checkAddress(cmd, nodes); err != nil {
 		return err
 	}
+	inDoubt := logtail.Choice(o.inDoubt)
+	if cmd.Flags().Changed("in-doubt") && inDoubt != logtail.Publish && inDoubt != logtail.Skip {
+		return errors.New("--in-doubt takes publish or skip")
+	}
 	config := follow.Config{
 		Path: o.follow, Format: o.format(), Key: o.key, Urgent: o.urgent, Label: o.label, Nodes: nodes,
+		Subject: o.labelling.Subject, InDoubt: inDoubt,
 		Notice: func(text string) { notice(cmd, "%s", text) }, Accepted: numberPrinter(cmd),
 	}
 	if cmd.Flags().Changed("patience") {
@@ -30,7 +37,11 @@ func (o *publishOptions) followLog(cmd *cobra.Command, nodes client.Nodes, args 
 	if config.StateDir, err = stateDir(o.state); err != nil {
 		notice(cmd, "%v", err) // the post then says where to go on
 	}
-	return follow.Run(cmd.Context(), config)
+	err = follow.Run(cmd.Context(), config)
+	if errors.As(err, new(*logtail.DoubtError)) {
+		return fmt.Errorf("%w. Run this again with --in-doubt publish if they are new, or with --in-doubt skip if they are not. A time in each line prevents this", err)
+	}
+	return err
 }
 
 // numberPrinter never holds the lines up. After a failure it prints no more, since later numbers would stand beside the wrong lines.

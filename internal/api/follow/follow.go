@@ -1,7 +1,7 @@
 // Package follow publishes each line of a log once, through rotations, restarts and changes of post.
 //
 // A saved position says how far the log had been accepted. The post is the authority on what came after that, so each run
-// first asks it, and finds those lines in the log. With no position, that is the whole of the work.
+// first asks it, and finds those lines in the log. It asks again whenever a file turns up that no rotation explains.
 package follow
 
 import (
@@ -34,8 +34,11 @@ const (
 type Config struct {
 	Path   string
 	Format apiwire.Format
-	// Key names the log on the site. The default names this machine and the path.
-	Key      string
+	// Key names the log on the site. The default names this machine, the path and the Subject.
+	Key     string
+	Subject string
+	// InDoubt is what to do with lines that may have been published. If it is empty, Run ends with a logtail.DoubtError.
+	InDoubt  logtail.Choice
 	Urgent   bool
 	Label    func(body []byte) (tidecast.Label, error) // or nil
 	Nodes    client.Nodes
@@ -49,11 +52,18 @@ type Config struct {
 
 type run struct {
 	Config
-	trouble string // the last that was told
-	toldAt  time.Time
+	defaultKey  string
+	save        func() (saved bool)
+	hasPosition bool
+	lastRead    logtail.End
+	offering    sync.WaitGroup // see offerAgain
+	trouble     string         // the last that was told
+	toldAt      time.Time
 
 	mu        sync.Mutex // so that a saved position has the publisher and the log at one line
 	site      string
+	station   string // see position
+	former    []string
 	publisher tidecast.Publisher
 	log       *logtail.Log
 	open      []logtail.End // of the lines that are offered and not accepted
@@ -64,25 +74,33 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.Path, err = filepath.Abs(config.Path); err != nil {
 		return err
 	}
-	r := &run{Config: config}
+	r := &run{Config: config, defaultKey: defaultKey(config.Path, config.Subject)}
 	if info, err := os.Stat(r.Path); err != nil {
 		r.say("%v; waiting for it", err)
 	} else if !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not an ordinary file; give a pipe as standard input", r.Path)
 	}
 	defer func() { r.log.Close() }()
-	save := r.loadPosition()
-	defer save()
-	defer every(saveGap, save)()
+	ctx, stop := context.WithCancel(ctx)
+	defer func() { stop(); r.offering.Wait() }()
+	r.save = r.loadPosition()
+	defer r.save()
+	defer every(saveGap, func() { r.save() })()
 	for refusals := 0; ; refusals++ {
 		before := r.publisher
-		if err := r.resume(ctx, refusals > 0); err != nil {
+		if err := r.resume(ctx); err != nil {
+			return err
+		} else if err := r.leaveSharedKey(ctx); err != nil {
 			return err
 		}
-		save()
+		r.save()
 		err := r.publish(ctx)
 		if r.publisher.Sent != before.Sent {
 			refusals = 0
+		}
+		if err == nil { // the next lines must be placed first
+			refusals = -1
+			continue
 		}
 		// Another run may have used the next counters, as a killed one's last lines do.
 		if refusal, ok := errors.AsType[*tidecast.PublishError](err); !ok || refusal.RetryAfter > 0 || refusals == mostRefusals {
@@ -95,16 +113,18 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (r *run) startFrom(p position) {
-	machine, _ := os.Hostname() // the path alone will do
-	r.site, r.log = p.Site, logtail.Open(r.Path, p.Log, r.Notice)
-	r.publisher = tidecast.Publisher{Name: cmp.Or(p.Publisher, r.Key, machine+":"+r.Path), Sent: p.Sent, Urgent: r.Urgent}
+	r.site, r.log, r.hasPosition = p.Site, logtail.Open(r.Path, p.Log, r.Notice), p.Site != ""
+	if r.station, r.former = p.Station, p.Former; p.Publisher == "" {
+		r.station = r.defaultKey
+	}
+	r.publisher = tidecast.Publisher{Name: cmp.Or(p.Publisher, r.Key, r.defaultKey), Sent: p.Sent, Urgent: r.Urgent}
 }
 
 // loadPosition starts from the saved position, if there is one.
-func (r *run) loadPosition() (save func()) {
+func (r *run) loadPosition() (save func() (saved bool)) {
 	if r.StateDir == "" {
 		r.startFrom(position{})
-		return func() {}
+		return func() bool { return false }
 	}
 	file := newPositionFile(r.StateDir, r.Key, r.Path)
 	saved, err := file.load()
@@ -113,21 +133,22 @@ func (r *run) loadPosition() (save func()) {
 	}
 	var saving sync.Mutex
 	failing := false
-	return func() {
+	return func() bool {
 		saving.Lock()
 		defer saving.Unlock()
 		r.mu.Lock()
-		p := position{r.site, r.publisher.Name, r.publisher.Sent, r.log.Position()}
+		p := position{r.site, r.publisher.Name, r.publisher.Sent, r.log.Position(), r.station, r.former}
 		r.mu.Unlock()
 		err := file.save(p)
 		if err != nil && !failing {
 			r.say("the position cannot be saved, so the next run must find it from the post: %v", err)
 		}
 		failing = err != nil
+		return !failing
 	}
 }
 
-// publish sends the lines from the position on.
+// publish sends the lines from the position on. It gives nil once all are accepted up to some that must be placed.
 func (r *run) publish(ctx context.Context) error {
 	reading, stop := context.WithCancel(ctx)
 	looked := make(chan struct{}, 1)
@@ -177,7 +198,16 @@ func (r *run) publish(ctx context.Context) error {
 
 // offer yields the lines that have been found, and reports whether more are wanted.
 func (r *run) offer(yield func([]byte, error) bool) bool {
-	for lines := r.log.Read(); lines != nil; lines = r.log.Read() {
+	for {
+		lines, unplaced := r.log.Read()
+		if lines == nil {
+			return !unplaced
+		}
+		// The position names each file before any of its lines goes, so that the next run need not guess where they came from.
+		if !lines[0].SameFile(r.lastRead) {
+			r.lastRead = lines[0].End
+			r.save()
+		}
 		for _, line := range lines {
 			switch body, err := r.parse(line); {
 			case errors.Is(err, apiwire.ErrUTF16):
@@ -195,7 +225,6 @@ func (r *run) offer(yield func([]byte, error) bool) bool {
 			}
 		}
 	}
-	return true
 }
 
 func (r *run) parse(line logtail.Line) ([]byte, error) {

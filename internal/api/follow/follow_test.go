@@ -12,6 +12,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/logtail"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -182,4 +183,41 @@ func TestAPositionThatIsDamagedOrAnotherSitesIsNotUsed(t *testing.T) {
 	}
 	other.Path, other.StateDir = g.Path, g.StateDir
 	other.run("a b c")
+}
+
+func TestTwoStationsWithOneNameAndNoKeyEachPublishTheirLines(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "")
+	g.write("", "09:00,normal 09:01,FLOOD")
+	for _, station := range []string{"weir", "bridge"} {
+		g.Subject, g.StateDir = station, t.TempDir()
+		g.run("09:00,normal 09:01,FLOOD")
+	}
+}
+
+func TestARunningFollowAsksThePostAboutAFileThatTurnsUp(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "gauges")
+	g.publish(tidecast.Publisher{Name: g.Key}, "a b c d")
+	g.write("", "c d e")
+	defer g.start()()
+	g.expect("e")
+	g.write(".1", "a b")
+	g.write(".new", "d e f")
+	if err := os.Rename(g.Path+".new", g.Path); err != nil {
+		t.Fatal(err)
+	}
+	g.expect("f")
+}
+
+func TestEqualLinesWithNoPositionWaitForTheOperator(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "rain")
+	g.publish(tidecast.Publisher{Name: g.Key}, "tip tip")
+	g.write("", "tip tip tip dry")
+	if err := Run(meshtest.Context(t), g.Config); !errors.As(err, new(*logtail.DoubtError)) {
+		t.Fatalf("it ended with %v", err)
+	}
+	g.InDoubt = logtail.Skip
+	g.run("tip dry")
 }

@@ -14,7 +14,7 @@ import (
 	"tidecast/internal/host/logtail"
 )
 
-const positionFormat = 2
+const positionFormat = 3
 
 // position says that a publisher's first so many updates are the log's lines up to a place. Any earlier one is as right, and only slower to start from.
 type position struct {
@@ -22,6 +22,9 @@ type position struct {
 	Publisher string           `json:"publisher"`
 	Sent      uint64           `json:"sent"`
 	Log       logtail.Position `json:"log"`
+	// Station is the default key of the run that chose the Publisher, and Former the publishers of the lines before that.
+	Station string   `json:"station,omitzero"`
+	Former  []string `json:"former,omitzero"`
 }
 
 type savedPosition struct {
@@ -49,7 +52,8 @@ func (f *positionFile) load() (p position, _ error) {
 		return p, nil
 	case err != nil:
 		return p, err
-	case json.Unmarshal(text, &saved) != nil || saved.Format != positionFormat || saved.Checksum != crc32.ChecksumIEEE(saved.Position) || json.Unmarshal(saved.Position, &p) != nil:
+	case json.Unmarshal(text, &saved) != nil || saved.Format != positionFormat && saved.Format != earlierFormat ||
+		saved.Checksum != crc32.ChecksumIEEE(saved.Position) || json.Unmarshal(saved.Position, &p) != nil:
 		return position{}, fmt.Errorf("%s is damaged, or from a later release", f.path)
 	}
 	f.saved = saved.Position

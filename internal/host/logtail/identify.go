@@ -1,7 +1,6 @@
 package logtail
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io/fs"
@@ -35,7 +34,7 @@ func (l *Log) identify() bool {
 	if m.matchByText(); m.unmaskLive() {
 		return l.identify()
 	}
-	if !l.refreshAll(l.files) || m.isMidRotation() && l.mayWait() {
+	if m.isMidRotation() && l.mayWait() || !l.refreshAll(l.files) {
 		return false
 	}
 	m.adoptStrangers()
@@ -59,7 +58,12 @@ type matching struct {
 }
 
 func (m *matching) missing() []*file {
-	return slices.DeleteFunc(slices.Clone(m.files), func(f *file) bool { _, found := m.places[f]; return found })
+	return slices.DeleteFunc(slices.Clone(m.files), m.isFound)
+}
+
+func (m *matching) isFound(f *file) bool {
+	_, found := m.places[f]
+	return found
 }
 
 // open pairs the files that have kept their inodes, and samples the rest.
@@ -75,7 +79,9 @@ func (m *matching) open(entries []entry) bool {
 		f, err := m.recognise(e, byInode[inodeOf(e.info)])
 		switch {
 		case err == nil:
-			m.places[f], f.Path, f.Live, f.Gone, f.traced = place, e.path, e.live, false, false
+			m.noteMove(f, e.path)
+			m.places[f], f.Path, f.Live, f.Gone, f.Closed, f.traced, f.emptyLooks = place, e.path, e.live, false, false, false, 0
+		case errors.Is(err, errNoText):
 		case errors.Is(err, fs.ErrNotExist) || m.isFresh(e.info) && m.mayWait():
 			return false
 		default:
@@ -88,6 +94,19 @@ func (m *matching) open(entries []entry) bool {
 		}
 	}
 	return true
+}
+
+var errNoText = errors.New("the file has no text")
+
+// noteMove learns from an old file whose count has risen.
+func (l *Log) noteMove(f *file, to string) {
+	if f.Path == to {
+		return
+	}
+	before, wasCounted := l.countOf(f.Path)
+	if after, _ := l.countOf(to); wasCounted && after > before && seriesOf(f.Path) == seriesOf(to) {
+		l.counts = newestLowest
+	}
 }
 
 // recognise gives the known file that an entry is, or else a stranger.
@@ -104,113 +123,52 @@ func (m *matching) recognise(e entry, sameInode []*file) (*file, error) {
 	}
 	defer func() { source.reread = rereading{looked: m.now(), done: m.now()} }()
 	for _, f := range sameInode {
-		if f.source != nil || f.Gone || !f.Live && e.live {
+		isSame, isOther := f.Born != 0 && f.Born == source.id.Born, f.Born != 0 && source.id.Born != 0 && f.Born != source.id.Born
+		// With no time of birth, only the text can show that the inode has not gone to a new file.
+		isLikely := !f.Gone && (f.Live && e.live || !e.live && (f.Stored == e.info.Size() || f.isTelling()))
+		if f.source != nil || isOther || !isSame && !isLikely {
 			continue
 		}
-		// A new file often gets the inode of one that was deleted.
 		sample := f.Sample
-		if source.isPacked() && f.Stored == e.info.Size() {
+		if source.isPacked() && f.Stored == e.info.Size() && (isSame || f.isTelling()) {
 			sample = Sample{Size: int64(len(f.Head)), Head: f.Head, Tail: f.Head}
 		}
 		if held, _ := source.holds(sample); held {
-			f.source = source
+			f.source, f.FileID, source.length = source, source.id, f.Size
 			return f, nil
 		}
 	}
-	stranger := &file{Mark: Mark{Inode: inodeOf(e.info)}, source: source}
-	if stranger.Sample, err = source.sample(Sample{}); err != nil || stranger.Size == 0 && !source.isPacked() {
+	stranger := &file{Mark: Mark{FileID: source.id}, source: source}
+	if stranger.Sample, err = source.sample(Sample{}); err != nil || stranger.Size == 0 {
 		source.close()
-		return nil, cmp.Or(err, fs.ErrNotExist)
+		return nil, cmp.Or(err, errNoText)
 	}
-	stranger.Stored, m.strangers = source.info.Size(), append(m.strangers, stranger)
+	stranger.Stored, stranger.Written, m.strangers = source.info.Size(), source.info.ModTime(), append(m.strangers, stranger)
 	return stranger, nil
 }
 
-// matchByText finds the missing files in their copies. The longest goes first, since it is the least likely to match by chance.
-func (m *matching) matchByText() {
-	for _, f := range m.missing() {
-		m.claim(f, func(c *file) bool {
-			return c.Copy && unpackedName(c.Path) == unpackedName(f.Path) && c.beginsWith(f.Sample)
-		})
-	}
-	missing := m.missing()
-	slices.Reverse(missing)
-	slices.SortStableFunc(missing, func(a, b *file) int { return cmp.Compare(b.Size, a.Size) })
-	for _, f := range missing {
-		m.claim(f, func(c *file) bool {
-			return c.beginsWith(f.Sample) && (f.Live || !c.Live && (!f.Gone || c.Size == f.Size) || f.Size > distinctSize)
-		})
-	}
-	for _, f := range m.missing() {
-		// The logger may have written more after the copy was made.
-		if !f.Gone && m.claim(f, func(c *file) bool {
-			return !c.Live && c.Size > 0 && c.mayBeStartOf(f.Sample) && (f.Live || c.source.isPacked())
-		}) || !f.Live {
-			continue
-		}
-		m.claim(f, func(c *file) bool { return c.Live && m.followEdit(f, c) })
-	}
-}
-
-// followEdit moves a file's offset to where its last lines are in the new log. It reports false if they are not there.
-func (m *matching) followEdit(f, edited *file) bool {
-	lost, found := edited.trimmedFrom(f.Sample)
-	sameHead := bytes.Equal(edited.Head, f.Head)
-	if isRefilled := lost == 0 && sameHead && edited.Inode == f.Inode; !found || isRefilled {
-		return false
-	} else if lost <= 0 || sameHead {
-		m.warn(f.Path + " has been edited; it is followed from the last line that was read, and changes before that are not published")
-	}
-	f.trimmed, f.offset = f.trimmed+lost, max(f.offset-lost, 0)
-	return true
-}
-
-// claim has a missing file go on in the oldest stranger or copy that fits. Files keep their order.
-func (m *matching) claim(f *file, fits func(*file) bool) bool {
-	if f.superseded {
-		return false
-	}
-	at := slices.Index(m.files, f)
-	candidates := slices.DeleteFunc(slices.Clone(m.files), func(c *file) bool { _, found := m.places[c]; return !c.Copy || !found })
-	for _, c := range append(candidates, m.strangers...) {
-		passes := func(newer *file) bool {
-			place, found := m.places[newer]
-			return found && !newer.Copy && place < m.places[c]
-		}
-		if !fits(c) || !f.Live && (f.Size <= distinctSize || c.Size < f.Size) && slices.ContainsFunc(m.files[at+1:], passes) {
-			continue
-		}
-		if f.source != nil { // its logger may not have let go of it
-			rest := &file{Mark: f.Mark, source: f.source, superseded: true, reading: reading{offset: f.Size}}
-			if rest.Live, rest.Gone = false, true; !c.Live {
-				rest.offset = max(f.offset, min(f.Size, c.Size))
-			}
-			rest.settled.Store(rest.offset)
-			m.files = slices.Insert(m.files, at+1, rest)
-		}
-		c.Copy = f.Copy
-		m.places[f], f.Mark, f.source, f.traced = m.places[c], c.Mark, c.source, false
-		isClaimed := func(other *file) bool { return other == c }
-		m.files, m.strangers = slices.DeleteFunc(m.files, isClaimed), slices.DeleteFunc(m.strangers, isClaimed)
-		return true
-	}
-	return false
-}
-
-// unmaskLive finds out a new log that only begins as the last one did, as with a heading. An old file then goes on from that beginning in another way.
+// unmaskLive finds out a log that was copied and emptied, and begins as it did before, as with a heading.
 func (m *matching) unmaskLive() bool {
 	for _, f := range m.files {
-		isSuccessor := func(c *file) bool {
-			if c.Live || !c.beginsWith(f.Sample) || m.isCopy(c) {
-				return false
-			}
-			isCopy, err := f.source.holds(c.Sample)
-			return !isCopy && err == nil
+		if !f.Live || !m.isFound(f) {
+			continue
 		}
-		if _, found := m.places[f]; found && f.Live && slices.ContainsFunc(m.strangers, isSuccessor) {
-			f.letGo()
-			f.Inode = 0
-			return true
+		for _, c := range m.strangers {
+			if c.Live || !c.beginsWith(f.Sample) || !m.keepsOrder(f, c) || slices.ContainsFunc(m.files, func(other *file) bool { return m.isTwin(c, other) }) {
+				continue
+			}
+			beginsAlike, err := f.source.holds(c.Sample)
+			info, statErr := f.source.file.Stat()
+			if err != nil || statErr != nil {
+				continue
+			}
+			// If the log has all of the copy's text, it was either left alone or has been given the same lines again.
+			isLeftAlone := c.isTelling() || !info.ModTime().After(c.Written) || !m.isInSeries(c) && c.Written.After(m.watchedSince)
+			if !beginsAlike || !isLeftAlone && (!m.isFresh(c.source.info) || !m.mayWait()) {
+				f.disown()
+				f.mayGoOn = beginsAlike && !m.isInSeries(c)
+				return true
+			}
 		}
 	}
 	return false
@@ -224,32 +182,11 @@ func (m *matching) isMidRotation() bool {
 		}
 		isOriginal := func(f *file) bool { return f != c && (f.Live || c.source.isPacked()) && f.beginsWith(c.Sample) }
 		if c.Live && slices.ContainsFunc(m.missing(), func(f *file) bool { return f.Live && c.mayBeStartOf(f.Sample) }) ||
-			!c.Live && !m.isCopy(c) && slices.ContainsFunc(slices.Concat(m.files, m.strangers), isOriginal) {
+			!c.Live && !c.spansTime() && slices.ContainsFunc(slices.Concat(m.files, m.strangers), isOriginal) {
 			return true
 		}
 	}
 	return false
-}
-
-// isCopy is true of an old file that has appeared with no rotation, and of one that is there both compressed and not.
-func (m *matching) isCopy(c *file) bool {
-	return slices.ContainsFunc(m.files, func(f *file) bool {
-		_, found := m.places[f]
-		return found && (f.Live || unpackedName(f.Path) == unpackedName(c.Path)) && f.beginsWith(c.Sample)
-	})
-}
-
-func (m *matching) adoptStrangers() {
-	for _, c := range m.strangers {
-		if c.Live && c.Size < sampleBytes && !bytes.ContainsAny(c.Head, lineEnds) { // it has nothing to give yet, and may prove a copy
-			c.source.close()
-			m.unread = true
-			continue
-		}
-		c.Copy = m.isCopy(c)
-		m.files = append(m.files, c)
-	}
-	m.strangers = nil
 }
 
 // forgetMissing keeps a deleted file open until its lines are settled. It forgets nothing while the whole log is away, as with its disk.
@@ -261,15 +198,19 @@ func (m *matching) forgetMissing() {
 	isReplaced := m.atPath != nil && (m.atPath.Size() > 0 || !m.isFresh(m.atPath))
 	for i, f := range missing {
 		if f.Live && !isReplaced {
+			f.emptyLooks++
 			continue
 		}
-		if f.source == nil && !f.Gone && !f.Copy && (f.Live || f.offset < f.Size) {
+		if f.source == nil && !f.Closed && !f.reported && !f.Copy && (f.Live || f.hasLinesAfter(f.offset)) {
+			f.reported = true
 			m.warn(f.Path + " has been emptied or removed, and no copy of it is beside the log; any of its lines that had not been read are lost")
 		}
 		if f.Live, f.Gone = false, true; f.source != nil && (f.Copy || f.offset >= f.Size) && f.settled.Load() >= f.given && !m.isFresh(f.source.info) {
 			f.letGo()
 		}
-		if f.source == nil && (f.superseded || i < len(missing)-mostForgotten) {
+		// Lines that are on their way would be lost with this run, and the next must then say so.
+		f.Closed = f.source == nil && f.settled.Load() >= f.given
+		if f.Closed && (f.superseded || f.Copy || i < len(missing)-mostForgotten) {
 			m.files = slices.DeleteFunc(m.files, func(other *file) bool { return other == f })
 		}
 	}

@@ -48,46 +48,53 @@ type reading struct {
 	skipping bool  // the offset is in a line that was too long
 }
 
-// Rewind has Read give again every line that is not settled.
-func (l *Log) Rewind() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+// rewind has Read give again every line that is not settled.
+func (l *Log) rewind() {
 	for _, f := range l.files {
-		f.reading = reading{offset: f.done()}
+		f.reading = reading{offset: f.settled.Load()}
 	}
 }
 
-// Read gives the next few lines of those that Look has found, or none.
-func (l *Log) Read() []Line {
+// Read gives the next few lines of those that Look has found, or none. It then says whether the next are waiting for Place.
+func (l *Log) Read() (_ []Line, unplaced bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i, f := range l.files {
+		if f.isUnplaced() {
+			return nil, true
+		}
 		for !f.Copy && f.offset < f.Size {
 			if f.source == nil && !f.Gone && l.listDue.IsZero() {
-				return nil // it may be about to turn up
+				return nil, false // it may be about to turn up
 			} else if f.source == nil {
 				break
 			}
 			later := slices.DeleteFunc(slices.Clone(l.files[i+1:]), func(next *file) bool { return next.Copy || next.Gone })
 			isOver := !f.Live && len(later) > 0
 			// Half a line that holds up no newer file can wait for its rest, which a logger may have in its buffer.
-			isEnded := isOver && (f.source.isPacked() || !l.isFresh(f.source.info) && (later[0].offset == 0 || f.Gone))
-			if f.stalled == f.Size && !isEnded {
+			isEnded := isOver && !f.endsElsewhere && (f.source.isPacked() || !l.isFresh(f.source.info) && (later[0].offset == 0 || f.Gone))
+			if f.stalled == f.Size && f.endsElsewhere {
+				f.offset = f.Size
+				break
+			} else if f.stalled == f.Size && !isEnded {
 				if isOver && later[0].offset == 0 {
-					return nil // the rest of its last line may be on its way
+					return nil, false // the rest of its last line may be on its way
 				}
 				break
 			}
 			text, ok := l.readOn(f)
 			if !ok {
-				return nil
+				return nil, false
 			}
-			if lines := l.split(f, text, isEnded); len(lines) > 0 {
-				return lines
+			if lines := f.split(text, isEnded); len(lines) > 0 {
+				if len(text) < longestLine && !bytes.ContainsAny(text, lineEnds) {
+					l.warn(f.Path + " has no line end after its last line, which may be cut short; it is taken as it is")
+				}
+				return lines, false
 			}
 		}
 	}
-	return nil
+	return nil, false
 }
 
 // readOn returns what follows the offset, up to a line end if one is near enough.
@@ -102,7 +109,7 @@ func (l *Log) readOn(f *file) (text []byte, ok bool) {
 	}
 	if !f.source.isPacked() {
 		if held, failure := f.source.holdsEnds(f.Sample); !held && failure == nil { // it was emptied meanwhile
-			f.letGo()
+			f.disown()
 			l.listDue = time.Time{}
 			return nil, false
 		}
@@ -116,7 +123,7 @@ func (l *Log) readOn(f *file) (text []byte, ok bool) {
 }
 
 // split takes the whole lines of a text that begins at the offset.
-func (l *Log) split(f *file, text []byte, isEnded bool) (lines []Line) {
+func (f *file) split(text []byte, isEnded bool) (lines []Line) {
 	// Zeros are what a power cut leaves, and so does a logger that writes on at its old offset in an emptied file.
 	if zeros := len(text) - len(bytes.TrimLeft(text, "\x00")); zeros >= readBytes {
 		f.offset += int64(zeros)
@@ -125,7 +132,7 @@ func (l *Log) split(f *file, text []byte, isEnded bool) (lines []Line) {
 	take := func(length, end int) {
 		line := Line{Text: bytes.TrimLeft(text[:length:length], "\x00"), path: f.Path, start: f.offset}
 		if f.offset, text = f.offset+int64(length+end), text[length+end:]; len(line.Text) > 0 && !f.skipping {
-			f.given = f.offset + f.trimmed
+			f.given = f.offset
 			line.End = End{f, f.given}
 			lines = append(lines, line)
 		}
@@ -139,9 +146,7 @@ func (l *Log) split(f *file, text []byte, isEnded bool) (lines []Line) {
 	case len(text) == longestLine:
 		take(len(text), 0)
 	case isEnded:
-		if take(len(text), 0); lines != nil {
-			l.warn(f.Path + " has no line end after its last line, which may be cut short; it is taken as it is")
-		}
+		take(len(text), 0)
 	default:
 		f.stalled = f.Size
 	}

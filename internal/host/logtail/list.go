@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -89,35 +91,69 @@ func (l *Log) namesIn(folder string) (names []string) {
 	return names
 }
 
+// Direction is the way that a logger numbers its old files. It is empty until that has been seen.
+type Direction string
+
+const (
+	newestLowest  Direction = "newest lowest"
+	newestHighest Direction = "newest highest"
+)
+
 // inTurn takes files from the highest count down, and turns them round if this logger counts upwards.
 func (l *Log) inTurn(counted []entry) []entry {
-	if len(counted) < 2 {
-		return counted
-	}
-	isKnown := func(e entry) bool {
-		return slices.ContainsFunc(l.files, func(f *file) bool { return !f.Gone && f.Inode == inodeOf(e.info) })
-	}
-	highest, lowest := counted[0], counted[len(counted)-1]
+	newestFirst := func(a, b entry) int { return b.info.ModTime().Compare(a.info.ModTime()) }
 	// Files that were copied together have times a moment apart, in any order.
-	if later := highest.info.ModTime().Sub(lowest.info.ModTime()); later > time.Minute || later > 0 && isKnown(lowest) && !isKnown(highest) {
+	seemsRising := len(counted) > 1 && slices.IsSortedFunc(counted, newestFirst) && counted[0].info.ModTime().Sub(counted[len(counted)-1].info.ModTime()) > time.Minute
+	if l.counts == newestHighest || l.counts == "" && seemsRising {
 		slices.Reverse(counted)
 	}
 	return counted
 }
 
+// countOf is the number in the name of an old file.
+func (l *Log) countOf(path string) (count int, isCounted bool) {
+	ending, isOurs := endingOf(filepath.Base(l.path), filepath.Base(path))
+	if !isOurs || !isCount(ending) {
+		return 0, false
+	}
+	count, err := strconv.Atoi(ending[1:])
+	return count, err == nil
+}
+
+// seriesOf is the same for the old files that one rule of rotation has named.
+func seriesOf(path string) string {
+	return filepath.Join(filepath.Dir(path), shapeOf(filepath.Base(path)))
+}
+
+// whereabouts lists the files that a missing one may have become.
+func (l *Log) whereabouts(f *file) []string {
+	if f.source != nil {
+		path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", f.source.file.Fd()))
+		if last, isDeleted := strings.CutSuffix(path, " (deleted)"); err == nil && !isDeleted {
+			return []string{path}
+		} else if err == nil && last != f.Path { // it was renamed, and then perhaps compressed
+			return slices.DeleteFunc(nearby(filepath.Dir(last), 0), func(path string) bool { return seriesOf(path) != seriesOf(last) })
+		}
+	}
+	log, folder, isTelling := filepath.Base(l.path), filepath.Dir(f.Path), f.isTelling()
+	isForeign := func(path string) bool { _, isOurs := endingOf(log, filepath.Base(path)); return !isOurs }
+	paths := slices.DeleteFunc(nearby(folder, 1), func(path string) bool {
+		info, err := os.Stat(path)
+		isPackedLog := isTelling && isPacked(path) && strings.HasPrefix(filepath.Base(path), strings.TrimSuffix(log, filepath.Ext(log)))
+		return err != nil || isForeign(path) && inodeOf(info) != f.Inode && !isPackedLog
+	})
+	if isTelling {
+		paths = append(paths, slices.DeleteFunc(nearby(filepath.Dir(folder), 1), isForeign)...)
+	}
+	return paths
+}
+
 // trace looks for a file that the listing lacks, and reports whether it has learnt a new shape from it.
 func (l *Log) trace(f *file, listed []entry) bool {
 	f.traced = true
-	paths := nearby(filepath.Dir(f.Path), 1)
-	if f.source != nil {
-		if path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", f.source.file.Fd())); err == nil {
-			paths = []string{path}
-		}
-	}
-	for _, path := range paths {
+	for _, path := range l.whereabouts(f) {
 		info, err := os.Stat(path)
-		_, isOurs := endingOf(filepath.Base(l.path), filepath.Base(path))
-		if err != nil || !info.Mode().IsRegular() || !isOurs && inodeOf(info) != f.Inode || path == f.Path || backupEnding.MatchString(path) {
+		if err != nil || !info.Mode().IsRegular() || path == f.Path || backupEnding.MatchString(path) {
 			continue
 		}
 		shape := Shape{filepath.Dir(path), shapeOf(filepath.Base(path)), info.ModTime()}

@@ -1,10 +1,13 @@
 // Package logtail gives each line of a log once, oldest first, however the log is rotated.
 //
 //	list.go      finds the log's files by their names
-//	identify.go  tells which of them are known, by their inodes and their text
+//	identify.go  tells which of them are known, by their inodes and times of birth
+//	claim.go     finds the known ones that have been copied or compressed, by their text
+//	adopt.go     says of each other file whether a rotation proves it new
+//	place.go     has the list of published lines judge the rest, or reports a doubt
 //	lines.go     reads on in each from where it had got to
 //
-// A name only finds a file and orders the new ones. It never says what has been read.
+// A line is given only once it is known to be new: it follows a known line in its file, a rotation began its file, or Place has judged it.
 package logtail
 
 import (
@@ -15,6 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidecast/internal/host/logtail/align"
 )
 
 const (
@@ -31,12 +36,16 @@ const (
 type Position struct {
 	Files  []Mark  `json:"files"`
 	Shapes []Shape `json:"shapes,omitzero"`
+	// Counts is how old files have been seen to be numbered.
+	Counts Direction `json:"counts,omitzero"`
 }
 
 // Mark is a position in one file.
 type Mark struct {
-	Path  string `json:"path"`
-	Inode uint64 `json:"inode"`
+	Path string `json:"path"`
+	FileID
+	// Written is its time, which compressing it usually keeps.
+	Written time.Time `json:"written,omitzero"`
 	// Stored is its size on the disk, which spares unpacking a known file.
 	Stored int64 `json:"stored"`
 	Sample
@@ -48,6 +57,11 @@ type Mark struct {
 	Copy bool `json:"copy,omitzero"`
 	// Gone says that it was looked for and not found.
 	Gone bool `json:"gone,omitzero"`
+	// Closed says that it is Gone and no longer open, and that any loss has been reported.
+	Closed bool `json:"closed,omitzero"`
+	// Origin says whether its lines after Done are known to be new. If not, Placed is how much of it Place has seen.
+	Origin align.Origin `json:"origin,omitzero"`
+	Placed int64        `json:"placed,omitzero"`
 }
 
 // file is one stretch of the log. It outlasts the files on disk that hold it in turn.
@@ -57,12 +71,22 @@ type file struct {
 	traced bool    // since it went missing
 	reading
 	superseded bool // by a copy, and so kept only for what is still added to it
-	// A Line's end is counted from the stretch's start, of which the source may have lost some.
-	trimmed int64
-	settled atomic.Int64
+	settled    atomic.Int64
+	reported   bool // as lost, in this run, or known not to be
+	edited     bool // it has the ends of the log that it replaced, and another middle
+	// endsElsewhere says that the log which replaced it has its last bytes, and so will have the rest of any half line.
+	endsElsewhere bool
+	// emptyLooks is how often there has been no text under the log's name since this file lost it.
+	emptyLooks int
+	// mayGoOn says that the log still begins with its text, and that only a file of an unknown name suggests a rotation.
+	mayGoOn bool
 }
 
-func (f *file) done() int64 { return max(f.settled.Load()-f.trimmed, 0) }
+// disown lets go of a file that has been given another text, and so is no longer this one.
+func (f *file) disown() {
+	f.letGo()
+	f.FileID = FileID{}
+}
 
 func (f *file) letGo() {
 	f.source.close()
@@ -76,19 +100,22 @@ type Log struct {
 	now  func() time.Time
 	sync func(*os.File) error // see Durable
 
-	mu           sync.Mutex
-	files        []*file // in the order of reading
-	shapes       []Shape
-	atPath       fs.FileInfo // as of the last look, or nil
-	listDue      time.Time
-	waitingSince time.Time              // for a rotation to finish, or zero
-	damaged      map[uint64]fs.FileInfo // by inode, so that they are not unpacked at every listing
-	warned       map[string]bool
+	mu     sync.Mutex
+	files  []*file // in the order of reading
+	shapes []Shape
+	counts Direction
+	// looked is the time of the last look, and watchedSince that of the first after a stop.
+	looked, watchedSince time.Time
+	atPath               fs.FileInfo // as of the last look, or nil
+	listDue              time.Time
+	waitingSince         time.Time              // for a rotation to finish, or zero
+	damaged              map[uint64]fs.FileInfo // by inode, so that they are not unpacked at every listing
+	warned               map[string]bool
 }
 
 // Open goes on from a position, or from the start of the oldest file. Its path need not exist yet. No fault ends it: warn hears of each, and it tries again.
 func Open(path string, from Position, warn func(string)) *Log {
-	l := &Log{path: path, warn: warn, now: time.Now, shapes: from.Shapes, damaged: map[uint64]fs.FileInfo{}, warned: map[string]bool{}}
+	l := &Log{path: path, warn: warn, now: time.Now, shapes: from.Shapes, counts: from.Counts, damaged: map[uint64]fs.FileInfo{}, warned: map[string]bool{}}
 	for _, mark := range from.Files {
 		f := &file{Mark: mark, reading: reading{offset: mark.Done}}
 		f.settled.Store(mark.Done)
@@ -110,6 +137,10 @@ func (l *Log) Close() {
 func (l *Log) Look() (whole bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.now().Sub(l.looked) > longestWait {
+		l.watchedSince = l.now()
+	}
+	l.looked = l.now()
 	before := l.atPath
 	l.atPath, _ = os.Stat(l.path) // the listing tells of a failure
 	live := slices.IndexFunc(l.files, func(f *file) bool { return f.Live })
@@ -144,7 +175,7 @@ func (l *Log) refresh(f *file) bool {
 	before, reread := f.source.info, &f.source.reread
 	defer func() { reread.looked = l.now() }()
 	info, err := f.source.file.Stat()
-	isStill := err == nil && isUnchanged(info, before) && info.Size() == f.Stored && (f.source.isPacked() || !l.isFresh(info))
+	isStill := err == nil && isUnchanged(info, before) && info.Size() == f.Stored && (f.source.isPacked() || !l.isFresh(info)) && !f.source.hasFilledRoom()
 	whole := reread.isDue(l.now(), f.Size, !isStill)
 	if isStill && !whole {
 		return true
@@ -154,15 +185,16 @@ func (l *Log) refresh(f *file) bool {
 	switch {
 	case err != nil: // it is opened afresh, which a disk that has been mounted again needs
 		l.warnOnce("%v; trying again", err)
-		fallthrough
-	case !held:
 		f.letGo()
+		return false
+	case !held || f.Copy && sample.Size > f.Size:
+		f.disown()
 		return false
 	case sampleErr != nil:
 		f.source.info = before
 		l.warnOnce("%v; trying again", sampleErr)
 	default:
-		f.Sample, f.Stored = sample, f.source.info.Size()
+		f.Sample, f.Stored, f.Written = sample, f.source.info.Size(), f.source.info.ModTime()
 	}
 	return true
 }
@@ -173,9 +205,9 @@ func (l *Log) isFresh(info fs.FileInfo) bool { return l.now().Sub(info.ModTime()
 func (l *Log) Position() Position {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	position := Position{Shapes: slices.Clone(l.shapes)}
+	position := Position{Shapes: slices.Clone(l.shapes), Counts: l.counts}
 	for _, f := range l.files {
-		if f.Done = f.done(); !f.superseded {
+		if f.Done = f.settled.Load(); !f.superseded || f.hasLinesAfter(f.Done) {
 			position.Files = append(position.Files, f.Mark)
 		}
 	}

@@ -1,8 +1,6 @@
 package logtail
 
 import (
-	"bytes"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"os"
@@ -13,94 +11,6 @@ import (
 	"testing"
 	"time"
 )
-
-// followedLog is a log with a clock that skips where a follower would wait.
-type followedLog struct {
-	*Log
-	t        *testing.T
-	warnings *[]string
-	skipped  *time.Duration
-}
-
-func newFollowedLog(t *testing.T) followedLog {
-	return followFrom(t, filepath.Join(t.TempDir(), "gauges.log"), Position{})
-}
-
-func followFrom(t *testing.T, path string, from Position) followedLog {
-	log := followedLog{t: t, warnings: new([]string), skipped: new(time.Duration)}
-	log.Log = Open(path, from, func(text string) { *log.warnings = append(*log.warnings, text) })
-	log.now, log.sync = func() time.Time { return time.Now().Add(*log.skipped) }, func(*os.File) error { return nil }
-	t.Cleanup(log.Close)
-	return log
-}
-
-// take settles the lines that there are a while later.
-func (l followedLog) take() string {
-	var text strings.Builder
-	for range 3 {
-		*l.skipped += time.Minute
-		l.Look()
-		for lines := l.Read(); lines != nil; lines = l.Read() {
-			for _, line := range lines {
-				line.Settle()
-				fmt.Fprintf(&text, "%s\n", line.Text)
-			}
-		}
-	}
-	return text.String()
-}
-
-func gzipped(text string) string {
-	var packed bytes.Buffer
-	w := gzip.NewWriter(&packed)
-	_, _ = w.Write([]byte(text))
-	_ = w.Close()
-	return packed.String()
-}
-
-func (l followedLog) must(err error) {
-	l.t.Helper()
-	if err != nil {
-		l.t.Fatal(err)
-	}
-}
-
-func (l followedLog) add(ending, text string) {
-	l.t.Helper()
-	file, err := os.OpenFile(l.path+ending, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	l.must(err)
-	_, err = file.WriteString(text)
-	l.must(errors.Join(err, file.Close()))
-}
-
-func (l followedLog) rotate(ending string) {
-	l.t.Helper()
-	l.must(os.Rename(l.path, l.path+ending))
-	l.add("", "")
-}
-
-func (l followedLog) gives(want string) {
-	l.t.Helper()
-	if got := l.take(); got != want {
-		l.t.Fatalf("it read %.300q, and not %.300q, and said %q", got, want, *l.warnings)
-	}
-}
-
-func (l followedLog) warned(phrases ...string) {
-	l.t.Helper()
-	if !slices.EqualFunc(*l.warnings, phrases, strings.Contains) {
-		l.t.Errorf("it said %q, and not %q", *l.warnings, phrases)
-	}
-}
-
-func (l followedLog) written(ending string, hour int64) {
-	l.t.Helper()
-	l.must(os.Chtimes(l.path+ending, time.Time{}, time.Unix(1e9+hour*3600, 0)))
-}
-
-func (l followedLog) rerun() followedLog {
-	return followFrom(l.t, l.path, Position{})
-}
 
 func TestFollowingStaysWithARenamedLogUntilANewerFileIsWritten(t *testing.T) {
 	t.Parallel()
@@ -385,30 +295,27 @@ func TestFollowingGivesWhatIsAddedToAnOldFileWhoseLinesEndWithCR(t *testing.T) {
 	log.gives("late\n")
 }
 
-// refilled is what a follower gives that has read one text, and was stopped while the log was emptied and given another.
-func refilled(t *testing.T, before, after string) string {
+// refilled is a follower that has read one text, and was stopped while the log was emptied and given another.
+func refilled(t *testing.T, before, after string) followedLog {
 	log := newFollowedLog(t)
 	log.add("", before)
 	log.gives(before)
 	log.must(os.WriteFile(log.path, []byte(after), 0o600))
-	return followFrom(t, log.path, log.Position()).take()
+	return log.stopped()
 }
 
 // See journal/bugs/equal-lines-pass-for-published-ones.md.
 func TestALogThatRegainsTheSameLinesIsOneThatHasGrown(t *testing.T) {
 	t.Parallel()
-	if got := refilled(t, "tip\ntip\n", "tip\ntip\ntip\n"); got != "tip\n" {
-		t.Errorf("it read %q", got)
-	}
+	refilled(t, "tip\ntip\n", "tip\ntip\ntip\n").gives("tip\n")
 }
 
 func TestFollowingFindsOutARefilledLogThatDiffersOnlyInItsMiddle(t *testing.T) {
 	t.Parallel()
 	for _, calm := range []string{strings.Repeat("level 3\n", 50), strings.Repeat("level 3\n", 50) + "end\n"} {
 		before, after := calm+"level 3\n"+calm, calm+"level 9\n"+calm
-		if got := refilled(t, before, after); got != after {
-			t.Errorf("after a stop it read %q", got)
-		}
+		// It may instead have been cut to its last lines, and have grown again.
+		refilled(t, before, after).stops(Publish).gives(after)
 		for _, keepsCopy := range []bool{false, true} {
 			log := newFollowedLog(t)
 			log.add("", before)
@@ -416,7 +323,9 @@ func TestFollowingFindsOutARefilledLogThatDiffersOnlyInItsMiddle(t *testing.T) {
 			if log.gives(before); keepsCopy {
 				log.add(".1.gz", gzipped(before))
 			}
-			log.must(os.WriteFile(log.path, []byte(after), 0o600))
+			if log.must(os.WriteFile(log.path, []byte(after), 0o600)); !keepsCopy {
+				log = log.stops(Publish)
+			}
 			log.gives(after)
 		}
 	}
@@ -430,25 +339,30 @@ func TestALongLogIsNotReadAgainAtEachLineYetIsFoundOut(t *testing.T) {
 	log.take()
 	log.add("", "a\n")
 	*log.skipped += time.Millisecond
-	log.Look()
-	log.Read()[0].Settle()
+	log.publish()
 	after := calm + "level 9\n" + calm + "a\n"
 	log.must(os.WriteFile(log.path, []byte(after), 0o600))
 	log.written("", 0)
 	*log.skipped += time.Millisecond
 	log.Look()
 	log.warned()
-	log.gives(after)
+	log.stops(Publish).gives(after)
 	log.warned("emptied")
 }
 
 func TestFollowingSaysThatALogWasEditedAndRepeatsNothing(t *testing.T) {
+	withEachKindOfLine(t, func(log followedLog, readings func(int, int) string) {
+		log.logs(readings(0, 50) + "levle 4\n" + readings(50, 100))
+		log.replace(readings(0, 50) + "level 4\n" + readings(50, 101))
+		log.gives(readings(100, 101))
+		log.warned("edited")
+	})
+}
+
+func TestAnEditAmongEqualLinesCannotBeToldFromANewLog(t *testing.T) {
 	t.Parallel()
 	log, calm := newFollowedLog(t), strings.Repeat("level 3\n", 50)
-	log.add("", calm+"levle 4\n"+calm+"end\n")
-	log.take()
-	log.add(".new", calm+"level 4\n"+calm+"end\nnew\n")
-	log.must(os.Rename(log.path+".new", log.path))
-	log.gives("new\n")
-	log.warned("edited")
+	log.logs(calm + "levle 4\n" + calm + "end\n")
+	log.replace(calm + "level 4\n" + calm + "end\nnew\n")
+	log.stops(Skip).gives("new\n")
 }

@@ -34,7 +34,7 @@ func endingOf(log, name string) (ending string, isOurs bool) {
 	if !hasStem {
 		return "", false
 	} else if ending, has := strings.CutPrefix(rest, extension); has && rotatedEnding.MatchString(ending) {
-		return ending, true
+		return ending, extension != "" || ending[0] == '.' || !isCount(ending) // `gauge-2` is more likely another log
 	}
 	ending, has := strings.CutSuffix(rest, extension)
 	return ending, has && innerEnding.MatchString(ending)

@@ -33,21 +33,11 @@ type rotator struct {
 const keptFiles = 4
 
 func (r *rotator) restart() {
-	position := r.Position()
-	r.Close()
-	r.followedLog = followFrom(r.t, r.path, position)
+	r.followedLog = r.stopped()
 	r.now = func() time.Time { return r.clock }
 }
 
-func (r *rotator) follow() {
-	r.Look()
-	for lines := r.Read(); lines != nil; lines = r.Read() {
-		for _, line := range lines {
-			line.Settle()
-			fmt.Fprintf(&r.got, "%s\n", line.Text)
-		}
-	}
-}
+func (r *rotator) follow() { r.got.WriteString(r.publish()) }
 
 func (r *rotator) step() {
 	r.clock = r.clock.Add(10 * time.Millisecond)
@@ -211,7 +201,7 @@ func TestFollowingGoesOnInALogThatHasLostItsFirstLines(t *testing.T) {
 	log.must(os.WriteFile(log.path, []byte(text[1000:]+"new\n"), 0o600))
 	log.gives("new\n")
 	log.add("", "newer\n")
-	followFrom(t, log.path, log.Position()).gives("newer\n")
+	log.stopped().gives("newer\n")
 }
 
 func TestFollowingWaitsForAFolderAndForALinksTarget(t *testing.T) {
@@ -224,7 +214,7 @@ func TestFollowingWaitsForAFolderAndForALinksTarget(t *testing.T) {
 	target.add("", "a\n")
 	log.gives("a\n")
 	log.must(os.Rename(disk, disk+" is away"))
-	log = followFrom(t, log.path, log.Position())
+	log = log.stopped()
 	log.gives("")
 	log.must(os.CopyFS(disk, os.DirFS(disk+" is away")))
 	target.add("", "b\n")

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"regexp"
 )
 
 const (
 	sampleBytes = 256
 	// distinctSize is the length beyond which two files are not taken to be alike by chance, as a heading or a few equal readings are.
 	distinctSize = 2 * sampleBytes
-	// mostSearched is how much of a file is searched for the end of another.
-	mostSearched = 64 << 20
 )
 
 // Sample identifies a file's text, wherever it is moved, copied or compressed.
@@ -33,10 +32,19 @@ func (s *source) sample(earlier Sample) (taken Sample, err error) {
 	if err != nil {
 		return taken, err
 	}
-	s.info = info
-	if taken.Size, err = s.size(); err != nil {
+	isSameRoom := s.length > 0 && s.hasRoom() && info.Size() == s.info.Size()
+	if s.info = info; s.isPacked() {
+		taken.Size, err = s.unpackedSize()
+	} else {
+		taken.Size, err = s.textEnd(isSameRoom)
+	}
+	if err != nil {
 		return taken, err
 	}
+	if isSameRoom && taken.Size != s.length {
+		s.durable.size = -1 // its size does not show that it has been written
+	}
+	s.length = taken.Size
 	length := min(taken.Size, sampleBytes)
 	taken.Head, taken.Tail = make([]byte, length), make([]byte, length)
 	_, headErr := s.ReadAt(taken.Head, 0)
@@ -99,13 +107,44 @@ func (s Sample) mayBeStartOf(whole Sample) bool {
 	return s.Size < whole.Size && bytes.HasPrefix(whole.Head, s.Head)
 }
 
-// trimmedFrom is how many of the sampled text's first bytes this file has lost, or gained, as `tail` or an editor leaves a log.
-func (f *file) trimmedFrom(sample Sample) (lost int64, found bool) {
-	if len(sample.Tail) < sampleBytes {
-		return 0, false
+// dateAndTime matches a date with a time of day, in figures or as syslog has it, and a count of seconds since 1970.
+var dateAndTime = regexp.MustCompile(`(\d{1,4}[-/.](\d\d?|[A-Z][a-z]{2})[-/.]\d{1,4}|[A-Z][a-z]{2} +\d{1,4})\D{1,3}\d\d?:\d\d[\d:.]*|\b20\d{6}\D?\d{4,}|\b[12]\d{9}[\d.]*`)
+
+func timeOfLine(line []byte) []byte { return dateAndTime.Find(line[:min(len(line), sampleBytes)]) }
+
+// variety counts the different lines at the text's two ends, and the different times in them.
+func (s Sample) variety() (lines, times int) {
+	isEnd := func(r rune) bool { return r == '\r' || r == '\n' }
+	head, tail := bytes.FieldsFunc(s.Head, isEnd), bytes.FieldsFunc(s.Tail, isEnd)
+	if s.Size > sampleBytes && len(head) > 1 { // leave out the lines that are cut
+		head = head[:len(head)-1]
 	}
-	text := make([]byte, min(f.Size, mostSearched))
-	n, _ := f.source.ReadAt(text, 0)
-	at := bytes.Index(text[:n], sample.Tail)
-	return sample.Size - int64(at+sampleBytes), at >= 0 && at == bytes.LastIndex(text[:n], sample.Tail)
+	if s.Size > sampleBytes && len(tail) > 1 {
+		tail = tail[1:]
+	}
+	seenLines, seenTimes := map[string]bool{}, map[string]bool{}
+	for _, line := range append(head, tail...) {
+		seenLines[string(line)] = true
+		if time := timeOfLine(line); time != nil {
+			seenTimes[string(time)] = true
+		}
+	}
+	return len(seenLines), len(seenTimes)
+}
+
+// isTelling is true of a text that a logger does not write twice, as it does a heading or a few readings.
+func (s Sample) isTelling() bool {
+	lines, times := s.variety()
+	return times > 0 || lines > 8 || lines > 3 && s.Size > distinctSize
+}
+
+// spansTime is true of a text that a logger cannot write twice.
+func (s Sample) spansTime() bool {
+	_, times := s.variety()
+	return times > 1
+}
+
+// hasLinesAfter takes a long rest to have some.
+func (s Sample) hasLinesAfter(offset int64) bool {
+	return offset < s.Size && (offset < s.tailStart() || len(bytes.Trim(s.Tail[offset-s.tailStart():], lineEnds+"\x00 \t")) > 0)
 }

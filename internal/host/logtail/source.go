@@ -49,6 +49,8 @@ func unpackedName(name string) string {
 type source struct {
 	file    *os.File
 	info    fs.FileInfo // as of the last sample
+	id      FileID
+	length  int64 // of its text, as of the last sample
 	durable Durable
 	reread  rereading
 
@@ -66,7 +68,7 @@ func openSource(path string, sync func(*os.File) error) (*source, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &source{file: file, info: info, durable: Durable{Sync: sync}}, nil
+	return &source{file: file, info: info, id: FileID{inodeOf(info), bornAt(file)}, durable: Durable{Sync: sync}}, nil
 }
 
 func (s *source) close() {
@@ -113,11 +115,40 @@ func (s *source) skipTo(offset int64) error {
 // rest frees the memory that unpacking takes.
 func (s *source) rest() { s.unpacked, s.last = nil, nil }
 
-// size fails for a compressed file that is not whole.
-func (s *source) size() (int64, error) {
-	if !s.isPacked() {
-		return s.info.Size(), nil
+// hasRoom is true of a file that ends in zeros. Its logger may write into them, and change neither its size nor its time.
+func (s *source) hasRoom() bool { return !s.isPacked() && s.length < s.info.Size() }
+
+func (s *source) hasFilledRoom() bool {
+	if !s.hasRoom() {
+		return false
 	}
+	end, _ := s.textEnd(true) // the sample tells of a failure
+	return end != s.length
+}
+
+// textEnd leaves out the zeros at the end. If the room is as it was, the search starts at the first empty piece after the known text.
+func (s *source) textEnd(isSameRoom bool) (int64, error) {
+	end, piece := s.info.Size(), make([]byte, 4096)
+	for at := s.length; isSameRoom && at < end; at += int64(len(piece)) {
+		if n, _ := s.file.ReadAt(piece, at); len(bytes.TrimRight(piece[:n], "\x00")) == 0 {
+			end = at
+		}
+	}
+	for end > 0 {
+		start := max(end-int64(len(piece)), 0)
+		n, err := s.file.ReadAt(piece[:end-start], start)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		} else if text := bytes.TrimRight(piece[:n], "\x00"); len(text) > 0 {
+			return start + int64(len(text)), nil
+		}
+		end = start
+	}
+	return 0, nil
+}
+
+// unpackedSize fails for a file that is not whole.
+func (s *source) unpackedSize() (int64, error) {
 	s.rest()
 	if err := s.skipTo(math.MaxInt64); !errors.Is(err, io.EOF) {
 		if errors.As(err, new(*fs.PathError)) {
@@ -126,6 +157,22 @@ func (s *source) size() (int64, error) {
 		return 0, fmt.Errorf("%s %w: %w", s.file.Name(), errDamaged, err)
 	}
 	return s.at, nil
+}
+
+// FileID tells a file from others on its disk. A new file often gets the inode of a deleted one, but not its time of birth.
+type FileID struct {
+	Inode uint64 `json:"inode"`
+	Born  int64  `json:"born,omitzero"` // 0 if it is not known
+}
+
+// IDOf is zero for what cannot be opened.
+func IDOf(path string) FileID {
+	source, err := openSource(path, nil)
+	if err != nil {
+		return FileID{}
+	}
+	defer source.close()
+	return source.id
 }
 
 func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }

@@ -1,0 +1,53 @@
+package follow
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tidecast"
+	"tidecast/internal/api/client"
+	"tidecast/internal/host/logtail"
+)
+
+// defaultKey is the same at each run, so that a lost position repeats nothing. Machines that run from one disk image share their name
+// and their paths, so it has all else that may tell them apart.
+func defaultKey(path, subject string) string {
+	machine, _ := os.Hostname() // any of these may be missing
+	installation, _ := os.ReadFile("/etc/machine-id")
+	board, _ := os.ReadFile("/sys/firmware/devicetree/base/serial-number")
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %v", installation, board, subject, logtail.IDOf(filepath.Dir(path))))
+	return fmt.Sprintf("%s:%s:%x", machine, path, sum[:8])
+}
+
+// leaveSharedKey goes on under this station's default key if the position has another, which other stations may have too.
+func (r *run) leaveSharedKey(ctx context.Context) error {
+	if r.Key != "" || r.station == r.defaultKey {
+		return nil
+	}
+	var own series
+	if err := r.withPost(ctx, func(post *client.Client) (err error) {
+		own, err = readSeries(ctx, post, r.defaultKey, 0)
+		return err
+	}); err != nil {
+		return err
+	}
+	station, publisher := r.defaultKey, tidecast.Publisher{Name: own.name, Sent: own.count, Urgent: r.Urgent}
+	if own.untraced {
+		publisher = tidecast.Publisher{Name: rand.Text(), New: true, Urgent: r.Urgent}
+	}
+	former := append(slices.Clone(r.former), r.publisher.Name)
+	swap := func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.station, r.publisher, r.former, station, publisher, former = station, publisher, former, r.station, r.publisher, r.former
+	}
+	if swap(); !r.save() {
+		swap() // the next run would look under the old key
+	}
+	return nil
+}

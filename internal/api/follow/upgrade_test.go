@@ -1,0 +1,43 @@
+package follow
+
+import (
+	"fmt"
+	"hash/crc32"
+	"os"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/host/logtail"
+)
+
+// earlierPosition is what 89f110f saved after two lines of "tip".
+const earlierPosition = `{"site":%q,"publisher":%q,"sent":2,"log":{"files":[{"path":%q,"inode":%d,"stored":8,"size":8,"head":"dGlwCnRpcAo=","tail":"dGlwCnRpcAo=","sum":0,"done":8,"live":true}]}}`
+
+func TestAnEarlierReleasesPositionGoesOnUnderTheStationsOwnKey(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "")
+	machine, _ := os.Hostname()
+	shared, file := machine+":"+g.Path, newPositionFile(g.StateDir, "", g.Path)
+	g.publish(tidecast.Publisher{Name: shared}, "tip tip tip")
+	g.write("", "tip tip tip tip dry")
+	status, err := g.Nodes[0].Status(t.Context())
+	text := fmt.Appendf(nil, earlierPosition, status.Site, shared, g.Path, logtail.IDOf(g.Path).Inode)
+	if err != nil || os.WriteFile(file.path, fmt.Appendf(nil, `{"format":2,"checksum":%d,"position":%s}`, crc32.ChecksumIEEE(text), text), 0o600) != nil {
+		t.Fatal(err)
+	}
+	g.run("tip dry")
+	if saved, err := file.load(); err != nil || saved.Publisher == shared {
+		t.Errorf("it goes on as %q: %v", saved.Publisher, err)
+	}
+	g.write("", "tip tip dry wet")
+	g.run("wet")
+}
+
+func TestWhatAnEarlierReleasePublishedWithNoKeyIsFoundWithNoPosition(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "")
+	machine, _ := os.Hostname()
+	g.publish(tidecast.Publisher{Name: machine + ":" + g.Path}, "a b")
+	g.write("", "a b c")
+	g.run("c")
+}
