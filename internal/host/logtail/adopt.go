@@ -125,13 +125,14 @@ func (f *file) hasNearEnd(text []byte) bool {
 
 // judgeBreak deals with new files that nothing joins to the newest known one.
 func (m *matching) judgeBreak(newest *file) {
-	next := slices.IndexFunc(m.strangers, func(c *file) bool {
-		mayBeUnseen := !newest.Live || !c.Written.After(m.watchedSince)
-		return !c.Live && !c.Copy && mayBeUnseen && newest.Written.Sub(c.Written) <= timeSlack && m.keepsOrder(newest, c)
-	})
-	if next >= 0 && !m.strangers[next].Written.After(m.watchedSince) {
-		m.warnOfGapBefore(m.strangers[next])
+	mayFollow := func(c *file) bool { return !c.Live && !c.Copy && m.keepsOrder(newest, c) }
+	isUnseen := func(c *file) bool { return mayFollow(c) && !c.Written.After(m.watchedSince) }
+	if at := slices.IndexFunc(m.strangers, isUnseen); at >= 0 {
+		m.warnOfGapBefore(m.strangers[at])
 	}
+	next := slices.IndexFunc(m.strangers, func(c *file) bool {
+		return (isUnseen(c) || mayFollow(c) && !newest.Live) && newest.Written.Sub(c.Written) <= timeSlack
+	})
 	// A log that is written anew with its own lines is empty too, but only for a moment.
 	wasEmptied := !newest.Live || newest.emptyLooks > 1 || newest.emptyLooks > 0 && !newest.isTelling()
 	for i, c := range m.strangers {

@@ -78,7 +78,7 @@ func Find(published []Line, covered int, files []File) []Match {
 			s.findAlone(i, len(published))
 		}
 		m := &s.matches[i]
-		if f.Origin == Fresh && !f.Timed && m.Count > 0 && m.End <= s.explained { // a backup, or a program that has written the same again
+		if f.Origin == Fresh && !f.Timed && f.Settled == 0 && s.earliest(i) < s.explained && max(m.End, m.PerhapsEnd) <= s.explained { // a backup, or a program that has written the same again
 			if m.Count < longRun {
 				m.Count = 0
 			}
