@@ -52,17 +52,18 @@ func (m *matching) adoptStrangers() {
 	for _, c := range m.strangers {
 		c.Origin = m.originOf(c, newest)
 	}
-	for _, c := range m.strangers {
-		c.Copy = !c.Live && slices.ContainsFunc(slices.Concat(m.files, m.strangers), func(f *file) bool { return m.isCopyOf(c, f) })
-	}
+	m.markCopies()
 	if newest != nil && !m.isFound(newest) {
 		m.judgeBreak(newest)
 	}
-	at := len(m.files)
-	if newest != nil && newest.Live && m.isFound(newest) {
-		at = slices.Index(m.files, newest)
+	for _, c := range mergeSeries(m.strangers, newest == nil) {
+		at := len(m.files)
+		if c.Origin == align.Stray && m.isFound(newest) && (newest.Live || c.Written.Before(newest.Written)) {
+			at = slices.Index(m.files, newest)
+		}
+		m.files = slices.Insert(m.files, at, c)
 	}
-	m.files, m.strangers = slices.Insert(m.files, at, mergeSeries(m.strangers, newest == nil)...), nil
+	m.strangers = nil
 }
 
 // learnDirection turns a counted series round if the files that have come since the newest are listed before it.
@@ -150,6 +151,23 @@ func (m *matching) judgeBreak(newest *file) {
 
 func (l *Log) warnOfGapBefore(f *file) {
 	l.warn("the file that came before " + f.Path + " is not beside the log; if files have been removed before they were read, their lines are lost")
+}
+
+// markCopies takes, of two files that are alike, the one in the log's longer series for the original.
+func (m *matching) markCopies() {
+	all, length := slices.Concat(m.files, m.strangers), map[string]int{}
+	for _, f := range all {
+		length[seriesOf(f.Path)]++
+	}
+	standing := map[*file]int{}
+	for _, c := range m.strangers {
+		if standing[c] = length[seriesOf(c.Path)]; m.isInSeries(c) {
+			standing[c] += len(all)
+		}
+	}
+	for _, c := range slices.SortedStableFunc(slices.Values(m.strangers), func(a, b *file) int { return standing[a] - standing[b] }) {
+		c.Copy = !c.Live && slices.ContainsFunc(all, func(f *file) bool { return m.isCopyOf(c, f) })
+	}
 }
 
 // isTwin is true of a file that is there both compressed and not.

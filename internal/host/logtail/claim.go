@@ -1,8 +1,11 @@
 package logtail
 
 import (
+	"bytes"
 	"slices"
 	"time"
+
+	"tidecast/internal/host/logtail/align"
 )
 
 // timeSlack is what a copy's time may lose, on a disk or in an archive that keeps only even seconds.
@@ -16,12 +19,15 @@ func (m *matching) matchByText() {
 				continue
 			}
 			candidates := m.candidates()
-			if at := slices.IndexFunc(candidates, func(c *file) bool { return (!f.Copy || !c.Copy && c.Size == f.Size) && fits(f, c) }); at >= 0 {
-				if m.mayHideGap(f, candidates[at]) {
-					m.warnOfGapBefore(candidates[at])
-				}
-				m.claim(f, m.fullest(f, candidates[at], candidates))
+			fitting := slices.DeleteFunc(slices.Clone(candidates), func(c *file) bool { return f.Copy && (c.Copy || c.Size != f.Size) || !fits(f, c) })
+			if len(fitting) == 0 {
+				continue
 			}
+			c := fitting[max(slices.IndexFunc(fitting, m.isInSeries), 0)]
+			if m.mayHideGap(f, c) {
+				m.warnOfGapBefore(c)
+			}
+			m.claim(f, m.fullest(f, c, candidates))
 		}
 	}
 }
@@ -49,7 +55,7 @@ func (m *matching) isToldByText(f, c *file) bool { return c.beginsWith(f.Sample)
 
 // isNextInOrder finds a text that may recur, which therefore counts only in the place that a rotation would give it.
 func (m *matching) isNextInOrder(f, c *file) bool {
-	if f.Gone || !m.mayBecome(f, c) || !c.beginsWith(f.Sample) || !m.keepsOrder(f, c) {
+	if f.Gone || !m.mayBecome(f, c) || !c.beginsWith(f.Sample) || !m.keepsOrder(f, c) || m.isAnothersCopy(f, c) {
 		return false
 	} else if c.Live { // some disks number their files afresh when they are mounted
 		return f.Live && f.source == nil && f.Born != 0 && f.Born == c.Born
@@ -63,14 +69,25 @@ func (m *matching) isNextInOrder(f, c *file) bool {
 
 // isCutCopy allows for a logger that wrote more after the copy was made.
 func (m *matching) isCutCopy(f, c *file) bool {
+	shared := f.Tail[:min(max(c.Size-f.tailStart(), 0), int64(len(f.Tail)))]
+	if !bytes.HasSuffix(c.Tail, shared) || len(shared) == 0 && f.isTelling() { // the post can judge that better
+		return false
+	}
 	return !f.Gone && !c.Live && c.mayBeStartOf(f.Sample) && m.mayBecome(f, c) && m.keepsOrder(f, c) &&
 		(f.Live || c.source.isPacked() && !c.Written.After(f.Written)) && (!c.Copy || m.isInSeries(c))
+}
+
+// isAnothersCopy is true of a file that begins like f only because its own original does.
+func (m *matching) isAnothersCopy(f, c *file) bool {
+	return c.Copy && c.Size > f.Size || slices.ContainsFunc(m.files, func(other *file) bool {
+		return other != f && other != c && !other.Copy && (m.isTwin(c, other) || m.isFound(other) && other.beginsWith(c.Sample) && c.isTelling())
+	})
 }
 
 // mayBecome is false if no rotation would write an old file anew under c's name. In its own series, only compressing does.
 func (m *matching) mayBecome(f, c *file) bool {
 	if f.Live || seriesOf(f.Path) != seriesOf(c.Path) {
-		return true
+		return f.Live || c.Size <= f.Size
 	}
 	before, isCounted := m.countOf(f.Path)
 	after, _ := m.countOf(c.Path)
@@ -94,7 +111,7 @@ func (m *matching) keepsOrder(f, c *file) bool {
 // fullest passes over a backup for the file that it was made of.
 func (m *matching) fullest(f, c *file, candidates []*file) *file {
 	for _, other := range candidates {
-		if !f.Copy && other != c && other.beginsWith(c.Sample) && (c.spansTime() || c.isTelling() && !m.isInSeries(c)) {
+		if !f.Copy && (other.Size > c.Size || other.Live) && other.beginsWith(c.Sample) && (c.spansTime() || c.isTelling() && !m.isInSeries(c)) {
 			c = other
 		}
 	}
@@ -112,10 +129,13 @@ func (m *matching) claim(f, c *file) {
 		rest.Placed = rest.Size
 		m.files = slices.Insert(m.files, slices.Index(m.files, f)+1, rest)
 	} else if f.hasLinesAfter(max(f.offset, c.Size)) {
-		m.warn(c.Path + " lacks the last lines of the file that it was copied from; they had not been read, and are lost")
+		m.warn(c.Path + " lacks the last lines of the file that it was copied from; any of them that had not been read are lost")
 	}
 	m.noteMove(f, c.Path)
 	c.Copy, c.Origin, c.Placed = f.Copy, f.Origin, f.Placed
+	if _, times := c.variety(); times > 0 && f.Origin == align.Proved && !f.isTelling() {
+		c.Origin = align.Fresh // a heading is poor proof, and the post can tell
+	}
 	m.places[f], f.Mark, f.source, f.traced, f.reported, f.emptyLooks = m.places[c], c.Mark, c.source, false, false, 0
 	isClaimed := func(other *file) bool { return other == c }
 	m.files, m.strangers = slices.DeleteFunc(m.files, isClaimed), slices.DeleteFunc(m.strangers, isClaimed)

@@ -154,7 +154,7 @@ func (m *matching) unmaskLive() bool {
 			continue
 		}
 		for _, c := range m.strangers {
-			if c.Live || !c.beginsWith(f.Sample) || !m.keepsOrder(f, c) || slices.ContainsFunc(m.files, func(other *file) bool { return m.isTwin(c, other) }) {
+			if c.Live || !c.beginsWith(f.Sample) || !m.keepsOrder(f, c) || m.isAnothersCopy(f, c) {
 				continue
 			}
 			beginsAlike, err := f.source.holds(c.Sample)

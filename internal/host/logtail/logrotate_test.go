@@ -1,6 +1,7 @@
 package logtail
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -61,11 +62,7 @@ func (s *station) rotate() {
 	if said, err := exec.CommandContext(s.t.Context(), s.program, "-f", "-s", "/dev/null", home+"/conf").CombinedOutput(); err != nil {
 		s.t.Fatalf("%v: %s", err, said)
 	}
-	for _, path := range nearby(home, 2) {
-		if info, err := os.Stat(path); err == nil && info.ModTime().After(s.clock) {
-			s.must(os.Chtimes(path, time.Time{}, s.clock))
-		}
-	}
+	s.dateNewFiles()
 	s.log(s.heading)
 }
 
@@ -96,7 +93,7 @@ func (s *station) startFrom(position Position, sent int) {
 }
 
 func (s *station) disturb() {
-	event := oneOf(s.random, "", "", "", "", "follow", "follow", "look", "stop", "kill", "move")
+	event := oneOf(s.random, "", "", "", "", "follow", "follow", "look", "stop", "kill", "move", "meddle")
 	switch s.story = append(s.story, event); event {
 	case "follow":
 		s.follow()
@@ -107,9 +104,49 @@ func (s *station) disturb() {
 		s.startFrom(s.Position(), s.sent)
 	case "kill":
 		s.startFrom(s.saved, s.savedSent)
+	case "meddle":
+		if s.kind == "timed" {
+			s.meddle()
+		}
 	case "move":
 		if s.kind == "timed" || s.kind == "numbered" {
 			s.startFrom(Position{}, 0)
+		}
+	}
+}
+
+// meddle does what an operator may do to a log.
+func (s *station) meddle() {
+	text, err := os.ReadFile(s.path)
+	s.must(err)
+	lines, deed := strings.SplitAfter(string(text), "\n"), oneOf(s.random, "backup", "archive", "trim", "restore", "mirror")
+	s.story = append(s.story, deed)
+	s.pass(2 * time.Second)
+	switch cut := s.random.IntN(len(lines)); deed {
+	case "backup":
+		s.put(fmt.Sprintf("gauges-2030-01-%02d.log", s.days), string(text))
+	case "archive":
+		text, err := os.ReadFile(oneOf(s.random, nearby(filepath.Dir(s.path), 0)...))
+		if s.must(err); !bytes.HasPrefix(text, []byte(gzipped("")[:2])) {
+			text = []byte(gzipped(string(text)))
+		}
+		s.put(fmt.Sprintf("archive/gauges-2030-02-%02d.log.gz", s.days), string(text))
+	case "trim":
+		s.follow()
+		s.replace(strings.Join(lines[cut:], ""))
+	case "restore":
+		s.follow()
+		s.put("gauges.log", strings.Join(lines[:cut], ""))
+	case "mirror":
+		s.replace(string(text))
+	}
+	s.dateNewFiles()
+}
+
+func (s *station) dateNewFiles() {
+	for _, path := range nearby(filepath.Dir(s.path), 1) {
+		if info, err := os.Stat(path); err == nil && info.ModTime().After(s.clock) {
+			s.must(os.Chtimes(path, time.Time{}, s.clock))
 		}
 	}
 }
@@ -120,7 +157,11 @@ func TestRealLogrotateGivesEachLineOnceAndInOrder(t *testing.T) {
 	if err != nil {
 		t.Skip(err)
 	}
-	for seed := range longtest.Seeds(600) {
+	seeds := []int{212, 297, 309, 453, 692, 747, 779, 892, 895, 913, 1110, 1217, 1474, 1761, 4055, 4614, 5552, 5628} // that have failed
+	for seed := range longtest.Seeds(6000) {
+		seeds = append(seeds, seed+3000)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 2))

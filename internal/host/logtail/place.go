@@ -137,6 +137,8 @@ func (l *Log) fingerprints(f *file, record Record) (text align.File, ends []int6
 			}
 			if len(ends) < sampledLines && timeOfLine(line.Text) != nil {
 				timed++
+			} else if timed == 0 {
+				text.Untimed++
 			}
 			if text.Lines, ends = append(text.Lines, fingerprint), append(ends, line.offset); line.offset <= f.settled.Load() {
 				text.Settled++
@@ -192,10 +194,12 @@ func (l *Log) resolveDoubts(files []*file, matches []align.Match, choice Choice)
 func (l *Log) leaveOutArchives(files []*file, texts []align.File, matches []align.Match) {
 	first := slices.IndexFunc(matches, func(m align.Match) bool { return m.Count > 0 && !m.Heading })
 	for i, f := range files[:max(first, 0)] {
+		isSibling := func(other *file) bool { return seriesOf(other.Path) == seriesOf(f.Path) }
 		switch m, all := &matches[i], len(texts[i].Lines); {
 		case f.Origin != align.Unknown || f.Gone || m.Count > 0:
 		case m.Perhaps == all: // it is left out, whether or not it was published
 			m.Count = all
+		case !isSibling(files[first]) && slices.ContainsFunc(files[first:], isSibling): // that is a late copy, amid this file's series
 		case !f.Written.After(files[first].Written):
 			m.Count = all
 			l.warn(f.Path + " is older than the lines that have been published, so it is left out; to send it too, give its text to publish as standard input")

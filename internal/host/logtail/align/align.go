@@ -31,6 +31,8 @@ type File struct {
 	Lines []Line
 	// Settled is how many of them have been dealt with.
 	Settled int
+	// Untimed is how many come before the first that has a time.
+	Untimed int
 	Origin  Origin
 	// Live is true of the log itself, and Timed if most lines have a date and a time.
 	Live, Timed bool
@@ -71,8 +73,8 @@ func Find(published []Line, covered int, files []File) []Match {
 	last, start := s.joinEnds()
 	for i, f := range s.files {
 		switch m := &s.matches[i]; {
-		case m.Deferred || m.Count == len(f.Lines) || i == last:
-		case i > last && f.Origin != Stray:
+		case m.Deferred || m.Count == len(f.Lines) || i == last && !s.isCommonOpening(f.Lines[:m.Count]):
+		case i >= last && f.Origin != Stray:
 			s.findAlone(i, start)
 		default:
 			s.findAlone(i, len(published))
@@ -85,9 +87,21 @@ func Find(published []Line, covered int, files []File) []Match {
 			*m = Match{Perhaps: m.Count, PerhapsEnd: m.End}
 		}
 		m.Count = max(m.Count, f.Settled)
-		m.Heading = s.isCommonOpening(f.Lines[:m.Count])
+		m.Heading, m.Deferred = s.isCommonOpening(f.Lines[:m.Count]), m.Deferred || s.sharesNewLine(i)
 	}
 	return s.matches
+}
+
+// sharesNewLine is true if a file's next line with a time is about to be published from an earlier file.
+func (s *search) sharesNewLine(file int) bool {
+	f := s.files[file]
+	next := max(s.matches[file].Count, f.Untimed)
+	for earlier := 0; earlier < file && f.Timed && f.Origin != Proved && next < len(f.Lines); earlier++ {
+		if slices.Contains(s.rest(earlier), f.Lines[next]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *search) isCommonOpening(lines []Line) bool {
@@ -137,7 +151,7 @@ func (s *search) deferLaterFiles() {
 // earliest is the first of the published lines that can be in a file.
 func (s *search) earliest(file int) int {
 	f := s.files[file]
-	if f.Origin == Proved || f.Origin == Fresh && (!f.Timed || len(f.Lines) < 2) && (len(f.Lines) < longRun || !s.seldomRecurs()) {
+	if f.Origin == Proved || f.Origin == Fresh && (!f.Timed || f.Live && len(f.Lines) < 2) && (len(f.Lines) < longRun || !s.seldomRecurs()) {
 		return s.explained
 	}
 	return 0

@@ -34,7 +34,7 @@ func (s *search) findAlone(file, limit int) {
 			best.Count, best.Changed, best.End = place.end, 1, limit
 		}
 	}
-	if f.Origin == Stray && best.Count == 0 {
+	if f.Origin == Stray && best.Count == 0 && !f.Timed && !s.isHeading(file, found.atEnd) {
 		best.Perhaps = max(best.Perhaps, found.atEnd)
 	}
 	if isWholeOldFile {
