@@ -1,5 +1,7 @@
 # Following a log
 
+Its rules for files and matches have since been [replaced](proving-a-line-new.md).
+
 ## The problem
 
 `publish --follow` kept no position. Each run read every old file again, and offered line *n* under counter *n*, so the post dropped what it had.

@@ -8,8 +8,7 @@
 A rain gauge writes "tip" for each tip of its bucket. Two lines are published, and `publish --follow` is stopped. When it starts again, the log has three.
 
 **Why no fix is possible.** In one run the gauge added a line. In another the log was emptied, with no copy, and the gauge wrote three. The file's inode, bytes and times can be the same in both. One run needs one update, and the other three.
-A log that is replaced is no different, since an editor or `rsync` replaces a log with a longer copy of itself.
 
-Nor can a run with no position count the equal lines of a deleted file. The post has ten tips, and the log has ten. Either all are published, or five were in a file that is gone and five are new.
+A log that is [replaced](replaced-log-of-equal-lines-passes-for-the-old-one.md), or that has lost its position, is in doubt too. But there the doubt shows, so the command stops.
 
 **A second reader upholds this.** It holds only where every byte up to the old end is the same. A log that [differs in its middle](refilled-log-is-known-only-by-its-ends.md) is found out.

@@ -3,6 +3,7 @@
 package vfs
 
 import (
+	"os"
 	"path/filepath"
 	"time"
 
@@ -10,9 +11,21 @@ import (
 )
 
 // times asks for a file's times. Android is left out, since older versions of it kill a process that makes this call.
-func (f *Folder) times(name string) (stat unix.Statx_t, known bool) {
-	err := unix.Statx(unix.AT_FDCWD, filepath.Join(f.path, name), 0, unix.STATX_BTIME|unix.STATX_MTIME|unix.STATX_CTIME, &stat)
+func times(at int, path string, flags int) (stat unix.Statx_t, known bool) {
+	err := unix.Statx(at, path, flags, unix.STATX_BTIME|unix.STATX_MTIME|unix.STATX_CTIME, &stat)
 	return stat, err == nil && stat.Mask&unix.STATX_BTIME != 0
+}
+
+func (f *Folder) times(name string) (unix.Statx_t, bool) {
+	return times(unix.AT_FDCWD, filepath.Join(f.path, name), 0)
+}
+
+// BornAt is when an open file was made, in nanoseconds. It is 0 where the disk does not say.
+func BornAt(file *os.File) int64 {
+	if stat, known := times(int(file.Fd()), "", unix.AT_EMPTY_PATH); known {
+		return timeOf(stat.Btime).UnixNano()
+	}
+	return 0
 }
 
 func timeOf(stamp unix.StatxTimestamp) time.Time { return time.Unix(stamp.Sec, int64(stamp.Nsec)) }

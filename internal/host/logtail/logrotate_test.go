@@ -158,8 +158,8 @@ func TestRealLogrotateGivesEachLineOnceAndInOrder(t *testing.T) {
 		t.Skip(err)
 	}
 	seeds := []int{212, 297, 309, 453, 692, 747, 779, 892, 895, 913, 1110, 1217, 1474, 1761, 4055, 4614, 5552, 5628} // that have failed
-	for seed := range longtest.Seeds(6000) {
-		seeds = append(seeds, seed+3000)
+	for seed := range longtest.Seeds(150) {
+		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -18,6 +18,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
+
+	"tidecast/internal/base/vfs"
 )
 
 var errDamaged = errors.New("cannot be unpacked")
@@ -68,7 +70,7 @@ func openSource(path string, sync func(*os.File) error) (*source, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &source{file: file, info: info, id: FileID{inodeOf(info), bornAt(file)}, durable: Durable{Sync: sync}}, nil
+	return &source{file: file, info: info, id: FileID{inodeOf(info), vfs.BornAt(file)}, durable: Durable{Sync: sync}}, nil
 }
 
 func (s *source) close() {
