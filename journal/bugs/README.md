@@ -53,7 +53,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 864
+## Fixed: 880
 
 | Kind | Bug |
 | --- | --- |
@@ -89,9 +89,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [One flipped bit lost a whole spool, moved a marker, or crashed every start](flipped-bit-loses-whole-spool.md) |
 | loss | [Folders in memory count as three disks](folders-in-memory-count-as-disks.md) |
 | loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
+| loss | [`publish --follow` lost deleted files in silence at a restart](follow-loses-deleted-files-in-silence.md) |
 | loss | [`publish --follow` passed over a file whose name it did not know](follow-misses-files-with-the-date-inside.md) |
 | loss | [`publish --follow` missed an old file's late lines if lines ended with CR](follow-misses-late-lines-that-end-with-cr.md) |
 | loss | [`publish --follow` missed lines that were added to an old file after the new one had some](follow-misses-lines-added-to-an-old-file.md) |
+| loss | [`publish --follow` never learnt the name of a file that was compressed at once](follow-never-learns-a-compressed-name.md) |
+| loss | [`publish --follow` skipped a day after a quiet one](follow-skips-a-day-after-a-quiet-one.md) |
+| loss | [`publish --follow` said nothing of deleted files if it had stopped on an empty log](follow-stopped-on-an-empty-log-warns-of-nothing.md) |
 | loss | [A full disk kept `cot-in` from starting, even after it had room again](full-disk-stops-cot-in.md) |
 | loss | [Full tablets deleted true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
 | loss | [A change of post forgets the tablets that a promotion went without](hand-back-forgets-the-unanswered-tablets.md) |
@@ -142,6 +146,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A read-only card gave up all its segments, and deleted them once mended](read-only-card-trims-everything.md) |
 | loss | [A rebuilt post did not list members that it learnt of later](rebuilt-post-lists-no-late-members.md) |
 | loss | [A refilled log passes for the old one if only its middle differs](refilled-log-is-known-only-by-its-ends.md) |
+| loss | [`publish --follow` took a replaced log of equal lines for one that had grown](replaced-log-of-equal-lines-passes-for-the-old-one.md) |
 | loss | [After 19 replugs of a network card no multicast event came](replugged-cable-ends-multicast.md) |
 | loss | [`republish` after a restart ended the warning, and admitted nothing](republish-after-a-night-off-ends-the-warning.md) |
 | loss | [`republish` after an upgrade ended the warning, and admitted nothing](republish-after-an-upgrade-ends-the-warning.md) |
@@ -192,6 +197,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Tablets that shed together left a segment at the post alone](tablets-that-shed-together-leave-one-copy.md) |
 | loss | [A takeover could lose equal readings with neither notes nor a witness](takeover-with-no-notes-and-no-witness.md) |
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
+| loss | [Two stations with one host name lost each other's readings](two-gauges-with-one-host-name-lose-readings.md) |
 | loss | [Revoking a post with an earlier release's roster forgot late tablets that were never heard](unheard-tablet-of-a-roster-with-no-census.md) |
 | loss | [A unit that only the second `cot-in` heard never appeared while it kept reporting](unit-heard-by-second-bridge-never-appears.md) |
 | loss | [A warning of what a later term had stranded ended with a restart](unsure-warning-ends-with-a-night-off.md) |
@@ -333,8 +339,17 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [One flipped bit in the saved map moved a shelter 69 km](flipped-bit-in-state-moves-feature.md) |
 | wrong | [A folder that had lost its packets and its mark was read as empty, with no error](folder-without-its-mark-reads-as-empty.md) |
 | wrong | [`publish --follow` joined one file's unfinished line to the next file's first](follow-joins-two-files-lines.md) |
+| wrong | [`publish --follow` repeated a dated backup](follow-repeats-a-dated-backup.md) |
 | wrong | [`publish --follow` repeated a log that was saved with a backup](follow-repeats-a-log-that-is-saved-with-a-backup.md) |
+| wrong | [`publish --follow` repeated a log whose room was set aside](follow-repeats-a-preallocated-log.md) |
+| wrong | [`publish --follow` repeated a table when it came back from another machine](follow-repeats-a-table-on-its-way-back.md) |
+| wrong | [`publish --follow` repeated alarms after a quiet day](follow-repeats-an-alarm-after-a-quiet-day.md) |
+| wrong | [`publish --follow` repeated a file that was copied into the archive](follow-repeats-an-archived-file.md) |
+| wrong | [`publish --follow` published a whole log again after an edit](follow-repeats-an-edited-log.md) |
 | wrong | [`publish --follow` published old files again from the tenth of a day on](follow-repeats-files-from-the-tenth.md) |
+| wrong | [`publish --follow` repeated old files that arrived after the log](follow-repeats-files-that-come-after-the-log.md) |
+| wrong | [`publish --follow` repeated lines that came before late ones](follow-repeats-lines-beside-late-ones.md) |
+| wrong | [`publish --follow` read its files backwards after a clock was set](follow-runs-backwards-after-a-clock-is-set.md) |
 | wrong | [`publish --follow` published a linked log over and over](follow-through-a-link-repeats-for-ever.md) |
 | wrong | [The readings behind one whose confirmation was lost can come twice too](followers-of-a-forgotten-reading-come-twice.md) |
 | wrong | [The simulator missed a forced term whose post died before leading it](forced-term-that-was-never-led.md) |
@@ -615,6 +630,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A tablet that returns after the upgrade could make a branch owed that the third release had recovered](upgrade-revives-a-paid-debt.md) |
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
 | wrong | [An upgraded bridge that had never stood by repeated what a spare had published](upgraded-bridge-repeats-without-standing-by.md) |
+| wrong | [After an upgrade, `publish --follow` published last month's archive](upgraded-follow-publishes-the-archive.md) |
 | wrong | [A change of topics behind an urgent backlog published messages twice](urgent-backlog-doubles-a-changed-topic.md) |
 | wrong | [A long backlog of urgent reports loses its order](urgent-backlog-loses-its-order.md) |
 | wrong | [An order in JSON with a `topic` was shown as a photo](urgent-json-with-topic-shown-as-photo.md) |

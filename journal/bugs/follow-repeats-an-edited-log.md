@@ -1,7 +1,7 @@
 # `publish --follow` published a whole log again after an edit
 - State: fixed
 - Kind: wrong
-- Case: N76
+- Case: part of N76
 - Found by: an independent tester (a model)
 - Test: `TestALogThatIsWrittenAnewRepeatsNothing` in `internal/host/logtail`
 

@@ -1,7 +1,7 @@
 # `publish --follow` took a replaced log of equal lines for one that had grown
 - State: fixed
 - Kind: loss
-- Case: N40
+- Case: part of N40
 - Found by: review
 - Test: `TestAReplacedLogOfEqualLinesStopsTheFollower` in `internal/host/logtail`
 
