@@ -30,6 +30,8 @@ type atlas struct {
 	own map[ownOrder]bool
 	room
 	index index
+	// replaced has the subjects whose alerts may have ended since the last review.
+	replaced map[string]bool
 	// owedAt has when the node last awaited each term's stranded updates.
 	owedAt map[[2]uint64]time.Time
 	// revision counts changes. Those up to forgottenAt cannot be told one by one, since features have been forgotten.
@@ -90,7 +92,7 @@ func (e entry) isRemoval() bool {
 func newAtlas() *atlas {
 	a := &atlas{
 		edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), room: newRoom(),
-		index: index{}, own: map[ownOrder]bool{}, owedAt: map[[2]uint64]time.Time{},
+		index: index{}, replaced: map[string]bool{}, own: map[ownOrder]bool{}, owedAt: map[[2]uint64]time.Time{},
 	}
 	a.judge = standing.NewJudge(a, 0)
 	return a

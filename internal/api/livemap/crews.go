@@ -40,9 +40,12 @@ func (a *atlas) putReport(key string, e entry) {
 	old := a.state.Features[key]
 	a.put(key, e)
 	for _, r := range []*report{old.Report, e.Report} {
-		if r != nil {
-			a.reviewAll(a.index[r.kin()])
+		if r == nil {
+			continue
+		} else if a.reviewAll(a.index[r.kin()]); r.Kind == crew.Position {
 			a.reviewAll(a.index[callsOf(r.Sender)])
+		} else if r.Kind != photo {
+			a.reviewAll(a.index[r.photos()])
 		}
 	}
 }
@@ -60,18 +63,21 @@ func (a *atlas) judgedReport(e entry) entry {
 }
 
 // isOutdated reports that the crew has since said more of the same thing, or that the post has removed every note that a photo came with.
-func (a *atlas) isOutdated(e entry) (outdated bool) {
-	for key := range a.index[e.Report.kin()] {
-		switch other := a.state.Features[key]; {
-		case e.Report.Kind == photo && other.Report.Kind != photo:
-			if outdated = other.Fate != standing.Stands || a.judge.IsRemoved(other.mark, other.Report.ID); !outdated {
+func (a *atlas) isOutdated(e entry) bool {
+	if e.Report.Kind == photo {
+		for key := range a.index[e.Report.captions()] {
+			if note := a.state.Features[key]; note.Fate == standing.Stands && !a.judge.IsRemoved(note.mark, note.Report.ID) {
 				return false
 			}
-		case e.Report.Kind != crew.Position && e.Report.ID == other.Report.ID && e.Before(other.mark):
+		}
+		return len(a.index[e.Report.captions()]) > 0
+	}
+	for key := range a.index[e.Report.kin()] {
+		if e.Report.Kind != crew.Position && e.Before(a.state.Features[key].mark) {
 			return true
 		}
 	}
-	return outdated
+	return false
 }
 
 // reviewReports is for the post's deletion of a crew's uid.

@@ -157,3 +157,16 @@ func TestAPointAt00AmongThePropertiesTakesNothingOff(t *testing.T) {
 		t.Errorf("the map is %+v", a.state)
 	}
 }
+
+func TestAFileThatIsTooLargeIsSetAside(t *testing.T) {
+	f := open(t, holding(t, ""))
+	addUrgent(f.atlas, "Go")
+	saved(t, f)
+	f.close()
+	if err := os.Truncate(f.name, largestFile+1); err != nil {
+		t.Fatal(err)
+	}
+	if got := sounding(open(t, f.name).atlas); len(got) != 1 {
+		t.Errorf("the panel has %q", got)
+	}
+}

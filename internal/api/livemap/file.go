@@ -99,8 +99,10 @@ func (f *stateFile) close() {
 func (f *stateFile) load() (last record, err error) {
 	if info, err := os.Stat(f.name); err != nil {
 		return last, err
-	} else if !info.Mode().IsRegular() || info.Size() > largestFile {
+	} else if !info.Mode().IsRegular() || info.Size() > largestFile && !f.looksLikeAMap(nil) {
 		return last, errNotAMap
+	} else if info.Size() > largestFile {
+		return last, fmt.Errorf("%w, since no map has %d bytes", errDamaged, info.Size())
 	}
 	data, err := os.ReadFile(f.name)
 	if errors.Is(err, syscall.EIO) {

@@ -14,13 +14,12 @@ const restless = "\nrestless"
 
 func callsOf(sender string) string { return "\ncalls " + sender }
 
-// kin is the heading of a crew's reports about one thing, or of a photo and the notes that it belongs to.
-func (r *report) kin() string {
-	if r.Photo != "" && r.Kind != crew.SOS {
-		return "\nphoto " + r.Photo + r.Sender
-	}
-	return "\nuid " + r.ID
-}
+// kin is the heading of a crew's reports about one thing.
+func (r *report) kin() string { return "\nuid " + r.ID }
+
+// photos is the heading of the photos that a report is or names, and captions that of the notes which name them.
+func (r *report) photos() string   { return "\nphotos " + r.Photo + r.Sender }
+func (r *report) captions() string { return "\ncaptions " + r.Photo + r.Sender }
 
 func (e entry) headings() (all []string) {
 	if e.Subject != "" {
@@ -29,12 +28,18 @@ func (e entry) headings() (all []string) {
 	if !e.Until.IsZero() || e.Behind != "" {
 		all = append(all, restless)
 	}
-	if e.Report != nil {
-		if all = append(all, e.Report.kin()); e.Report.Kind == crew.SOS {
-			all = append(all, callsOf(e.Report.Sender))
-		}
+	r := e.Report
+	if r == nil {
+		return all
+	} else if r.Kind == photo {
+		all = append(all, r.photos())
+	} else if r.Photo != "" {
+		all = append(all, r.captions())
 	}
-	return all
+	if r.Kind == crew.SOS {
+		all = append(all, callsOf(r.Sender))
+	}
+	return append(all, r.kin())
 }
 
 // move leaves alone a heading that stays, so that its keys can be ranged over meanwhile.

@@ -59,6 +59,7 @@ func (a *atlas) endEarlier(subject string, m mark) {
 		a.put(subjectKey+subject, entry{mark: m, Removed: true})
 	}
 	a.reviewAll(a.index[subject])
+	a.replaced[subject] = true
 }
 
 // judged has Removed say whether an entry is hidden now.
@@ -111,11 +112,14 @@ func (a *atlas) review() {
 		}
 	}
 	for _, old := range a.board.alerts {
-		if fate := a.fateOf(old); fate != old.Fate {
+		if !due.All && old.Until.IsZero() && !due.Subjects[old.Subject] && !a.replaced[old.Subject] && old.Call == "" {
+			continue
+		} else if fate := a.fateOf(old); fate != old.Fate {
 			old.Fate = fate
 			a.changeAlert(old)
 		}
 	}
+	clear(a.replaced)
 	a.forgetRemovals()
 }
 

@@ -13,17 +13,17 @@ import (
 )
 
 const (
-	// mostWords of each call are kept, and mostTwins of each crew's alarms. Past those, old words may sound again.
-	mostWords, mostTwins = 64, 4096
+	// Of each crew mostCalls are kept, each with mostWords, and mostTwins. Past those, old words may sound again.
+	mostCalls, mostWords, mostTwins = 256, 64, 4096
 	// An alarm that the post has heard by itself is a crew's only if that reports it within twinTime. Any crew could copy it later.
 	twinTime = 30 * time.Second
 )
 
 // calls has what the crews have said of their calls for help.
 type calls struct {
-	byUID   map[string]*call
-	twins   map[string]twin
-	twinsOf map[string][]string // by crew
+	byUID           map[string]*call
+	twins           map[string]twin
+	uidsOf, twinsOf map[string][]string // by crew
 }
 
 type call struct {
@@ -42,7 +42,7 @@ type twin struct {
 }
 
 func newCalls() calls {
-	return calls{byUID: map[string]*call{}, twins: map[string]twin{}, twinsOf: map[string][]string{}}
+	return calls{byUID: map[string]*call{}, twins: map[string]twin{}, uidsOf: map[string][]string{}, twinsOf: map[string][]string{}}
 }
 
 func twinOf(e cot.Event) string {
@@ -71,14 +71,14 @@ func readCall(u tidecast.Update) (t Tenure, twin string) {
 }
 
 func (j *Judge) hear(u tidecast.Update) report {
-	t, twin := readCall(u)
+	t, key := readCall(u)
 	if t.Call == "" {
 		return report{Update: u}
 	}
 	c := j.calls.byUID[t.Call]
 	if c == nil {
 		c = new(call)
-		j.calls.byUID[t.Call] = c
+		j.calls.uidsOf[u.Sender] = keepLast(j.calls.byUID, j.calls.uidsOf[u.Sender], mostCalls, t.Call, c)
 	}
 	if u.Subject != "" && !slices.Contains(c.subjects, u.Subject) {
 		c.subjects = append(c.subjects, u.Subject)
@@ -88,20 +88,20 @@ func (j *Judge) hear(u tidecast.Update) report {
 		slices.SortFunc(c.words, func(a, b callWord) int { return b.Compare(a.Mark) })
 		c.words = c.words[:min(len(c.words), mostWords)]
 	}
-	j.calls.noteTwin(twin, u)
+	if _, known := j.calls.twins[key]; key != "" && !known {
+		j.calls.twinsOf[u.Sender] = keepLast(j.calls.twins, j.calls.twinsOf[u.Sender], mostTwins, key, twin{u.Sender, u.Time})
+	}
 	j.due.All = true
 	return report{u, t}
 }
 
-func (c *calls) noteTwin(key string, u tidecast.Update) {
-	if _, known := c.twins[key]; key == "" || known {
-		return
+// keepLast adds to a map and to one crew's keys in it, and drops that crew's oldest if it has too many.
+func keepLast[V any](all map[string]V, own []string, most int, key string, value V) []string {
+	if all[key] = value; len(own) == most {
+		delete(all, own[0])
+		own = own[1:]
 	}
-	c.twins[key], c.twinsOf[u.Sender] = twin{u.Sender, u.Time}, append(c.twinsOf[u.Sender], key)
-	if own := c.twinsOf[u.Sender]; len(own) > mostTwins {
-		delete(c.twins, own[0])
-		c.twinsOf[u.Sender] = own[1:]
-	}
+	return append(own, key)
 }
 
 // TwinsCrew names the crew whose report stands for an alarm that the post has heard by itself, if any does.

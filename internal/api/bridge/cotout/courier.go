@@ -190,7 +190,7 @@ func (c *courier) handOver(ctx context.Context, l *lane) {
 }
 
 func lacksRoomInState(err error) bool {
-	return err != nil && strings.HasPrefix(err.Error(), tidecast.ErrShareOfState.Error())
+	return err != nil && strings.Contains(err.Error(), tidecast.ErrShareOfState.Error())
 }
 
 // dropSubject makes it another report to the node, so it is saved before the node has it.
@@ -207,7 +207,7 @@ func (c *courier) isHeldUp(e *errand, err error) bool {
 	c.Say("%v; keeping what ATAK has sent", err)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if errors.Is(err, client.ErrUnreachable) {
+	if seeksOrder := e.isAcknowledgement() && errors.Is(err, client.ErrBusy); errors.Is(err, client.ErrUnreachable) && !seeksOrder {
 		return true
 	}
 	if e.reach(refused, err.Error()); e.Fleeting || e.isAcknowledgement() && time.Since(e.since) > orderPatience {

@@ -248,3 +248,9 @@ func TestALongRouteReachesTheOthersOrItsCrewIsTold(t *testing.T) {
 		t.Errorf("the crew was told %q", got)
 	}
 }
+
+func TestAnOrderThatTheNodeSeeksHoldsUpNoOtherAcknowledgement(t *testing.T) {
+	if newTablet(t).client().courier.isHeldUp(&errand{Order: tidecast.Cursor{Seq: 1}}, client.ErrBusy) {
+		t.Error("it does")
+	}
+}

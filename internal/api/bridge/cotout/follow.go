@@ -135,6 +135,9 @@ func (f *follower) WithPlace(use func(*backfill.Place)) {
 
 func (f *follower) Skip(cursor string, gone bool) {
 	f.WithPlace(func(p *backfill.Place) { p.Skip(cursor, gone); f.liveFrom = p.Seq })
+	f.picture.mu.Lock()
+	defer f.picture.mu.Unlock()
+	f.picture.allDue = true // since the live stream will not bring what the state was ahead with
 }
 
 func (f *follower) Live(u tidecast.Update) {

@@ -40,7 +40,7 @@ func (p *picture) addReport(subject string, words []*word, isLive func(*word) bo
 func (p *picture) locate(call *word) bool {
 	if call.sender != "" && call.IsAlarm() && call.Lat == 0 && call.Lon == 0 {
 		if call.hadNoFix = true; !slices.Contains(p.unplaced[call.sender], call.UID) {
-			p.unplaced[call.sender] = append(p.unplaced[call.sender], call.UID)
+			p.unplaced[call.sender] = append(p.unplaced[call.sender][max(len(p.unplaced[call.sender])+1-mostAlarms, 0):], call.UID)
 		}
 	}
 	if !call.hadNoFix {
