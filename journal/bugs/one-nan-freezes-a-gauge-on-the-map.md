@@ -5,4 +5,4 @@
 - Found by: a tester
 - Test: `TestAReadingIsShownHoweverLooseOrItsOldValueIsDoubted` in `internal/api/livemap`
 
-A reading that was not strict JSON was only counted, and the old value passed for the latest. NaN, infinities, numbers in quotes and trailing commas are now read. After any other message with no position, the map marks its topic's point as not the latest reading. ATAK keeps the old marker with no such mark.
+A reading that was not strict JSON was only counted, and the old value passed for the latest. NaN, infinities, numbers in quotes and trailing commas are now read. After any other message with no position, the map marks its topic's point as not the latest reading, and ATAK as "last known".

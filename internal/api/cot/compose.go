@@ -79,7 +79,12 @@ func Doubt(now time.Time, e Event) []byte {
 }
 
 // Unconfirmed is a marker or a drawing, under a name which says that nobody can vouch for it.
-func Unconfirmed(e Event) []byte {
+func Unconfirmed(e Event) []byte { return renamed(e, notConfirmed, "") }
+
+// Outdated is a marker whose source has since said something that has no place.
+func Outdated(e Event) []byte { return renamed(e, "", " (last known)") }
+
+func renamed(e Event, before, after string) []byte {
 	contact, opening, closing := newTag("contact"), "<detail>", "/></detail>"
 	from, to := len(e.XML)-len(end), len(e.XML)-len(end)
 	if t, start, stop := findTag(e.XML, "event/detail/contact"); t != nil {
@@ -93,7 +98,7 @@ func Unconfirmed(e Event) []byte {
 		}
 	}
 	out := bytes.NewBufferString(opening)
-	contact.set("callsign", notConfirmed+cmp.Or(e.Callsign, e.UID))
+	contact.set("callsign", before+cmp.Or(e.Callsign, e.UID)+after)
 	contact.write(out, closing)
 	return slices.Concat(e.XML[:from], out.Bytes(), e.XML[to:])
 }

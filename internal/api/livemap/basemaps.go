@@ -97,7 +97,10 @@ func (b *baseMaps) list(w http.ResponseWriter, r *http.Request) {
 		Name, SHA256, Cursor string
 		Size                 int64
 	}
-	var listed struct{ Files []file }
+	var listed struct {
+		Files   []file
+		Partial bool
+	}
 	answer.Partial = b.node.briefly(r.Context(), http.MethodGet, "/v1/files", &listed) != nil
 	slices.SortFunc(listed.Files, func(x, y file) int { return cmp.Compare(seqOf(y.Cursor), seqOf(x.Cursor)) })
 	for _, f := range listed.Files {
@@ -108,9 +111,10 @@ func (b *baseMaps) list(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	}
-	if kept := answer.Kept; kept.Version != "" && answer.Partial {
+	hasNone := !slices.ContainsFunc(listed.Files, func(f file) bool { return isBaseMap(f.Name) })
+	if kept := answer.Kept; kept.Version != "" && (answer.Partial || hasNone && (listed.Partial || !b.node.isCurrent(r.Context()))) {
 		answer.Maps, answer.Partial = append(answer.Maps, kept), false
-	} else if !slices.ContainsFunc(listed.Files, func(f file) bool { return isBaseMap(f.Name) }) {
+	} else if hasNone {
 		_ = b.kept.drop(kept.Version) // the next list tries again
 	}
 	reply(w, answer)

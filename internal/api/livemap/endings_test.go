@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -211,5 +212,16 @@ func TestACallIsSavedOnceTheDiskTakesIt(t *testing.T) {
 	}
 	if stop(); len(open(t, name).messages) != 1 {
 		t.Error("a restart forgets the call")
+	}
+}
+
+func TestAnEmptiedNodeThatIsCutOffCostsNoBaseMap(t *testing.T) {
+	b := newBaseMaps(sourceAt("127.0.0.1:0"), Config{State: holding(t, "")})
+	if err := errors.Join(os.Mkdir(b.kept.folder, 0o700), os.WriteFile(b.kept.path("ab"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	ctx := servedBy(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { reply(w, struct{}{}) }))
+	if b.list(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/base", nil)); b.kept.held().Version != "ab" {
+		t.Error("its copy is gone")
 	}
 }

@@ -170,6 +170,11 @@ func (n node) status(ctx context.Context) (status nodeStatus, err error) {
 	return status, err
 }
 
+func (n node) isCurrent(ctx context.Context) bool {
+	status, err := n.status(ctx)
+	return err == nil && status.Stale != nil && *status.Stale < frozenAfter.Seconds()
+}
+
 // mayBeOwed is false once the node says that it awaits no stranded updates of a cursor's term.
 func (n node) mayBeOwed(ctx context.Context, cursor string) bool {
 	var holder struct{ Owed bool }

@@ -92,7 +92,7 @@ func TestATopicsNextMessageEndsNoOrderAndNoMarker(t *testing.T) {
 		s.deliver(s.next("", "mqtt/t", false, `{"topic":"t","json":`+payload+`}`))
 	}
 	s.atak = s.picture.watch(nil)
-	s.expect(`b-m-p-s-m t "t" at 51`)
+	s.expect(`b-m-p-s-m t "t (last known)" at 51`)
 	s.picture.greet(s.atak, "")
 	s.expect("tidecast-post to All Chat Rooms: t: one", "tidecast-post to All Chat Rooms: t: two")
 }

@@ -38,7 +38,14 @@ func (p *picture) add(added *word, live bool) {
 	}
 	for _, uid := range added.unfixed {
 		if t := p.thingOf(uid); t.unfixed.Before(added.mark) {
-			t.unfixed = added.mark
+			latest, _ := t.latestFor(nil)
+			wasCurrent := latest != nil && !t.hasOutdated(latest)
+			if t.unfixed = added.mark; wasCurrent && t.hasOutdated(latest) {
+				p.showAgain(t, latest)
+			}
+		}
+		if len(p.things) > p.mostUIDs {
+			p.makeRoom(time.Now())
 		}
 	}
 	if added.isEvent() {

@@ -130,7 +130,7 @@ func TestEachKindOfUpdateIsShownAsATAKCanShowIt(t *testing.T) {
 		{"", "", true, `{"topic":"orders","text":"go"}`, "tidecast-post to A-2: orders: go"},
 		{"", "", false, "4 m", ""},
 		{"", "", true, ford, `b-m-p-s-m 7 "Ford" at 51|tidecast-post to A-2: Ford; depth: 2`},
-		{"", "", false, `{"type":"Feature","id":"7","geometry":{"type":"Point","coordinates":[0,0]}}`, ""},
+		{"", "", false, `{"type":"Feature","id":"7","geometry":{"type":"Point","coordinates":[0,0]}}`, `b-m-p-s-m 7 "Ford (last known)" at 51`},
 		{"", "", false, `{"type":"Feature","id":"7","geometry":null}`, "ends 7"},
 		{"", "set", false, `{"type":"FeatureCollection","features":[` + ford + `,{"id":"dyke","geometry":{"type":"Polygon","coordinates":[[[5,52],[6,52],[6,53],[5,52]]]}}]}`, `b-m-p-s-m 7 "Ford" at 51|u-d-f dyke "dyke" at 52`},
 		{"", "set", false, ford, `b-m-p-s-m 7 "Ford" at 51|ends dyke`},

@@ -111,7 +111,7 @@ type thing struct {
 	falseAlarm []byte
 	// shownUntil is how long a client may be showing one of its events as live.
 	shownUntil time.Time
-	// unfixed is its last update that had no GPS fix.
+	// unfixed is its last update that gave it no place.
 	unfixed standing.Mark
 	// form is that of one of its events. reshaped says that another's differs, so that a client may hold what refuses the latest.
 	form     string
@@ -155,6 +155,8 @@ func (t *thing) retractionFor(names []string) *cot.Event {
 	}
 	return t.retraction
 }
+
+func (t *thing) hasOutdated(w *word) bool { return w.Form() != "" && w.mark.Before(t.unfixed) }
 
 // alertBehind is the last alert or cancellation, if an event of another kind is later. Some trackers raise an alarm under their own uid, and go on reporting.
 func (t *thing) alertBehind(names []string) (alert *word) {

@@ -43,7 +43,9 @@ func (t *translator) wordsIn(u tidecast.Update) []*word {
 		content.Features = nil
 	}
 	var events [][]byte
-	events, plain.unfixed = t.markers(u, content.Features)
+	if events, plain.unfixed = t.markers(u, content.Features); content.Unplaced != "" {
+		plain.unfixed = []string{content.Unplaced}
+	}
 	words := t.compose(u, events...)
 	switch plain.mark, plain.tenure, plain.ends = standing.Of(u, nil, content.Envelope); {
 	case u.Urgent && u.Removes:

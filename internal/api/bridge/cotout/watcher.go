@@ -180,6 +180,8 @@ func (w *watcher) putUntil(t *thing, event *word, staleAt time.Time) {
 	switch {
 	case event.renamed:
 		xml = cot.Unconfirmed(event.Event)
+	case t.hasOutdated(event):
+		xml = cot.Outdated(event.Event)
 	case event.private != nil && w.device != "":
 		if xml = event.private.To(w.device); !slices.Contains(w.unread, event) {
 			w.unread = append(w.unread, event)
