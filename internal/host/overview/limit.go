@@ -44,7 +44,7 @@ type Narrows struct {
 	Limiting bool `json:"limiting"`
 	// LeftBehind says that Rate is under the post's MinRate, so that only the tablets beyond would gain by a relay.
 	LeftBehind bool `json:"left_behind,omitzero"`
-	// Places has each cut apart, where several limit the stream alike and so each needs a relay. Links and Beyond are then of them all.
+	// Places has each cut apart, where several limit the stream alike or are left behind, and so each needs a relay. Links and Beyond are then of them all.
 	Places []*Narrows `json:"places,omitzero"`
 	// MorePlaces says that there are too many of those to list.
 	MorePlaces bool `json:"more_places,omitzero"`
@@ -97,7 +97,7 @@ func (d drawing) narrowest(without map[string]bool) *Narrows {
 	var all []*Narrows
 	for cut := range cuts(len(d.live), append(d.edges(places), guessed...), post) {
 		next := d.describe(cut)
-		if len(all) > 0 && (!next.Limiting || next.Rate > alike*all[0].Rate || next.LeftBehind != all[0].LeftBehind) {
+		if len(all) > 0 && (!next.Limiting || next.Rate > alike*all[0].Rate && !next.LeftBehind || next.LeftBehind != all[0].LeftBehind) {
 			break
 		}
 		if next.Partial, all = len(guessed) > 0, append(all, next); !next.Limiting || len(all) > mostPlaces {

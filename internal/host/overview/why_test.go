@@ -99,3 +99,11 @@ func TestAMinRateIsOfferedThatLeavesOnlyTheSlowestBehind(t *testing.T) {
 	m := simulate(t, "{duration: 60s, nodes: 5, links: ["+triangle+", [1,3,40], [2,4,80]], load: [{pps: 100}]}", sim.Options{})
 	m.throughout(15, 20, func(o overview.Overview) bool { return o.MinRateOffer > 50 && o.MinRateOffer < 70 })
 }
+
+func TestARelayIsAdvisedForEveryTabletThatIsLeftBehind(t *testing.T) {
+	longtest.Only(t)
+	m := simulate(t, "{duration: 60s, nodes: 5, links: ["+triangle+", [1,3,40], [2,4,80]], load: [{pps: 100}]}", sim.Options{MinRate: 160})
+	m.throughout(45, 55, func(o overview.Overview) bool {
+		return o.Narrowest.LeftBehind && slices.Equal(o.Narrowest.Beyond, []string{"n3", "n4"})
+	})
+}
