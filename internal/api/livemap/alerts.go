@@ -94,7 +94,25 @@ func (b *board) raise(fresh alert) {
 			fresh.Owed = strconv.FormatUint(fresh.Seq, 10)
 		}
 	}
+	if fresh.Removal && !fresh.Dismissed && b.hasAcknowledgedTheLike(fresh) {
+		fresh.Dismissed, fresh.Owed = true, strconv.FormatUint(fresh.Seq, 10)
+	}
 	b.show(fresh)
+}
+
+// hasAcknowledgedTheLike reports that the crew has acknowledged the cancellation of the same order by the other side of a split.
+func (b *board) hasAcknowledgedTheLike(cancellation alert) bool {
+	var order, seen mark
+	for _, a := range b.alerts {
+		switch isOtherSides := a.Stranded || a.Recovered || cancellation.Recovered; {
+		case a.Subject != cancellation.Subject:
+		case !a.Removal && order.Before(a.mark):
+			order = a.Untimed()
+		case a.Removal && isOtherSides && (a.Owed != "" || a.Receipt != "") && seen.Before(a.mark):
+			seen = a.mark
+		}
+	}
+	return order.Before(seen)
 }
 
 func (b *board) reach(cursor string) {

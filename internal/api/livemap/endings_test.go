@@ -44,6 +44,19 @@ func TestACancellationSoundsThoughTheStateLacksItsSubject(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatBothSidesOfASplitCancelSoundsAsCancelledOnce(t *testing.T) {
+	const order, cancel = `"urgent":true,"subject":"s"`, `"urgent":true,"subject":"s","removed":true`
+	a := newAtlas()
+	for i, members := range []string{order, cancel, cancel + `,"recovered":true`, order, cancel + `,"recovered":true`} {
+		u := labelled(t, uint64(i+1), members, "")
+		u.Origin = cursorAt(u.Seq, 2)
+		if a.apply(u); len(sounding(a)) == 0 != (i == 2) {
+			t.Errorf("after update %d the panel has %q", u.Seq, sounding(a))
+		}
+		dismissAll(a)
+	}
+}
+
 func TestAThiefsOrderSoundsAsWithdrawnThoughItWasAcknowledged(t *testing.T) {
 	a := addUrgent(newAtlas(), "Cross")
 	dismissAll(a)
