@@ -275,8 +275,10 @@ func TestThePageSaysHowItsNodeStandsWithThePost(t *testing.T) {
 		"silent":  {func(s *tidecast.Status) { s.PostContact, s.Stale = tidecast.PostSilent, 9 }, "The command post is silent.", "Move towards"},
 		"cut-off": {func(s *tidecast.Status) { s.PostContact, s.Stale = tidecast.CutOff, 9 }, "This tablet is cut off", "silent"},
 		"new-post": {
-			func(s *tidecast.Status) { s.PreviousPost, s.PostChanged = markup, new(20.0) }, "Shelter 1 took over from " + markup + " as the command post, 20 s ago", "silent",
+			func(s *tidecast.Status) { s.PreviousPost, s.PostChanged = markup, new(20.0) }, "Shelter 1 took over from " + markup + " as the command post, 20 s ago or earlier", "silent",
 		},
+		"replaced":  {func(s *tidecast.Status) { s.State, s.Reason = "fenced", "it was replaced" }, "the site's page. This node is up to date.", "All is well"},
+		"restarted": {func(s *tidecast.Status) { s.Role, s.State = "post", "recovering" }, "finding out who the post is", "Ready"},
 		"second-promotion": {
 			func(s *tidecast.Status) {
 				s.State, s.Reason, s.NextPost = "fenced", "this node is no longer the post", "Shelter 2"
@@ -301,6 +303,21 @@ func TestThePageSaysHowItsNodeStandsWithThePost(t *testing.T) {
 		}
 		tab.Picture(name)
 	}
+}
+
+func TestThePageExplainsTheMinimumRate(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	var shown atomic.Pointer[tidecast.Status]
+	shown.Store(&tidecast.Status{Role: "post", Accepting: true, MinRate: 60})
+	tab := showingStatus(t, &shown)
+	tab.Await("The narrowest place that the post slows for is")
+	tab.Value(`document.querySelector("#min-rate button").value = "wrong"`)
+	tab.Do(chromedp.Click("#min-rate button"))
+	tab.Await("has not confirmed that change")
+	shown.Store(&tidecast.Status{Role: "post", Accepting: true, MinRateSet: true})
+	tab.Await("whatever its --min-rate says")
+	tab.Until(`!document.querySelector("#min-rate-trouble").textContent`)
 }
 
 func TestAWrongTokenForThePageGetsAHint(t *testing.T) {

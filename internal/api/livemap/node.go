@@ -157,12 +157,13 @@ type nodeStatus struct {
 
 // postNews is who a node is, and what it knows of the post. The page is given it as it is.
 type postNews struct {
-	Name         string  `json:"name,omitzero"`
-	Contact      string  `json:"post_contact,omitzero"`
-	Post         string  `json:"post,omitzero"`
-	Reason       string  `json:"reason,omitzero"` // why a post accepts nothing
-	PreviousPost string  `json:"previous_post,omitzero"`
-	PostChanged  float64 `json:"post_changed_s"`
+	Name         string   `json:"name,omitzero"`
+	Contact      string   `json:"post_contact,omitzero"`
+	Post         string   `json:"post,omitzero"`
+	Reason       string   `json:"reason,omitzero"` // why a post accepts nothing
+	Awaited      []string `json:"awaited,omitzero"`
+	PreviousPost string   `json:"previous_post,omitzero"`
+	PostChanged  float64  `json:"post_changed_s"`
 }
 
 func (n node) status(ctx context.Context) (status nodeStatus, err error) {

@@ -96,6 +96,7 @@ declare global {
     name?: string;
     post?: string;
     reason?: string;
+    awaited?: string[];
     post_contact?: string;
     previous_post?: string;
     post_changed_s: number;

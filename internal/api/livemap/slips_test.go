@@ -205,6 +205,16 @@ func TestACrewsMapSurvivesSlips(t *testing.T) {
 	})
 }
 
+func TestTheDispatcherIsToldWhyASpareCannotTakeOver(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	node := newFakeNode(t)
+	node.change(func() {
+		node.news = `"name":"spare","post":"post","reason":"it waits for Boat 7","awaited":["Boat 7"],`
+	})
+	openScreen(t, &meshtest.Node{HTTP: node.address}, "", keys.dispatchersLink, lonLat{5, 51}).shows("#notice", "it waits for Boat 7")
+}
+
 func TestABaseMapIsDrawnWhereverItListsItsLayers(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

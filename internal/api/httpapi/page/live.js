@@ -66,7 +66,8 @@ const outOfDate = status => status.never_current ? "It has not been up to date s
 function takeover(status) {
   if (status.next_post) return `${isolate(status.next_post)} is taking over as the command post. `;
   if (!status.previous_post || status.post_changed_s > newPostSeconds) return "";
-  return `${status.post === status.name ? "This node" : isolate(status.post)} took over from ${isolate(status.previous_post)} as the command post, ${span(status.post_changed_s)} ago. `;
+  return `${status.post === status.name ? "This node" : isolate(status.post)} took over from ${isolate(status.previous_post)} as the command post, ${span(status.post_changed_s)} ago` +
+    (status.post === status.name ? ". " : " or earlier. "); // another node knows only when it heard
 }
 
 // tenure is what the operator at the post should know of how it came by the role.
@@ -95,8 +96,9 @@ function ownVerdict(status) {
   const working = heard && !status.next_post && status.post && status.post !== status.name;
   const touch = heard || status.next_post ? takeover(status) : outOfTouch(status);
   if (fenced || status.awaited) {
-    return ["stopped", (`Not accepting: ${status.reason}. ${working ? "" : touch}${outOfDate(status)}` +
-      (working ? `Point publishers at ${isolate(status.post)}, which has the site's page.` : "")).trim()];
+    const inStep = working && !outOfDate(status);
+    return [inStep ? "slow" : "stopped", (`Not accepting: ${status.reason}. ${working ? "" : touch}${outOfDate(status)}` +
+      (working ? `Point publishers at ${isolate(status.post)}, which has the site's page.` : "") + (inStep ? " This node is up to date." : "")).trim()];
   }
   const current = working && !outOfDate(status), delayed = current && status.post_wait_s > freshSeconds;
   const well = current && !delayed && !status.warnings && !status.disk_trouble && !status.radio_trouble;
@@ -130,7 +132,7 @@ function verdict(status) {
   const needs = Object.entries(needsAttention).filter(([state]) => site.counts[state])
     .map(([state, words]) => `${words(count(site.counts[state], "tablet"))}: ${listed(named(state))}.`);
   if (site.post.trouble) needs.unshift(`The post: ${site.post.trouble.join(", ")}.`);
-  const lines = [stream, status.accepting ? takeover(status) + tenure(status) : "", ...needs];
+  const lines = [stream, status.accepting ? takeover(status) + tenure(status) : status.state === "recovering" ? "This node is finding out who the post is." : "", ...needs];
   return [kind === "good" && (needs.length || site.warnings || tenure(status)) ? "slow" : kind, lines.filter(Boolean).join("\n")];
 }
 
@@ -165,8 +167,9 @@ function drawNarrowest(status) {
     return set($("narrowest"), "textContent", reported ? "No link is seen to limit the stream." : "No tablet has reported its links yet.");
   }
   const who = cut.beyond.length === 1 ? isolate(cut.beyond[0]) : count(cut.beyond.length, "tablet");
-  const where = cut.places ? `${cut.more_places ? "Over " : ""}${cut.places.length} places are equally narrow, and each needs a relay. Each can`
-    : `The narrowest place is the ${links.length === 1 ? "link" : count(links.length, "link")} to ${who}. It can`;
+  const alike = cut.left_behind ? "too narrow, and each needs a relay. The narrowest" : "equally narrow, and each needs a relay. Each";
+  const where = cut.places ? `${cut.more_places ? "Over " : ""}${cut.places.length} places are ${alike} can`
+    : `The narrowest place ${status.min_rate_pps && !cut.left_behind ? "that the post slows for " : ""}is the ${links.length === 1 ? "link" : count(links.length, "link")} to ${who}. It can`;
   $("narrowest").textContent = `${where} carry ${whole(cut.rate_pps)} packets/s, and the stream is ${whole(status.pace_pps)}.` +
     (cut.left_behind ? ` The post does not slow to under its --min-rate, so a relay would help only ${who}.` : "") +
     (cut.partial ? " Some tablets have yet to report, so there may be a narrower one." : "");
@@ -180,9 +183,11 @@ function drawMinRate(status) {
     set(button, "textContent", `Let ${listed(site.narrowest.beyond)} fall behind`);
     button.value = site.min_rate_offer_pps;
   }
-  if (!($("min-rate").hidden = !status.min_rate_pps)) {
-    set($("min-rate").firstChild, "textContent", `Tablets that cannot take ${rate(status.min_rate_pps)} packets/s may fall behind.`);
-  }
+  const rule = status.min_rate_pps ? `Tablets that cannot take ${rate(status.min_rate_pps)} packets/s may fall behind.`
+    : status.min_rate_set ? "The post was told to wait for every tablet, whatever its --min-rate says. To undo that, run tidecast min-rate reset." : "";
+  if (rule !== $("min-rate").firstChild.textContent) $("min-rate-trouble").textContent = "";
+  set($("min-rate").firstChild, "textContent", rule);
+  [$("min-rate").hidden, $("min-rate").lastChild.hidden] = [!rule, !status.min_rate_pps];
 }
 
 const bytes = n => n < 1e3 ? count(n, "byte") : n < 1e6 ? `${whole(n / 1e3)} kB` : `${(n / 1e6).toFixed(1)} MB`;

@@ -10,9 +10,9 @@ const pin = L.circleMarker([0, 0], {radius: 12, color: "#17212e", weight: 3, das
 let locked = false;
 
 /** obstacle is why this screen can send nothing, if it cannot. @param {Changes} changes */
-export function obstacle({name, post, reason}) {
+export function obstacle({name, post, reason, awaited}) {
   if (locked) return "The dispatcher's screen is locked. Open the link that the map's program printed when it started.";
-  if (isDispatcher && reason && name === post) return `The post cannot accept anything now: ${reason}.`;
+  if (isDispatcher && reason && (name === post || awaited)) return `This node cannot accept anything now: ${reason}.`;
   return isDispatcher && name && name !== post ? `This node is not the command post, so it can send no order or marker.${post ? ` The post is ${isolate(post)}.` : ""}` : "";
 }
 
