@@ -29,6 +29,7 @@ It found two faults in the first draft, in its first six seeds. A reset of the s
 until both clocks said otherwise, which with a slow spare was for good. A stranded event now lies beside the stream's, and goes when its copy comes. The map then passed 3,000 seeds, and `cot-out` 1,000.
 
 It missed the worst fault of the draft, which a test in the browser found: a cancellation's own subject is not in the state, so "CANCELLED" ended as soon as it came.
+Real nodes under faults found another: an order that came again after a split was to be acknowledged again, but nothing woke the loop that does so.
 
 ## The cost
 

@@ -43,6 +43,8 @@ type alert struct {
 	// Chat says that the post only heard it from ATAK. Own says that this screen's dispatcher sent it.
 	Chat bool `json:"chat,omitzero"`
 	Own  bool `json:"own,omitzero"`
+	// Repeat says that it seems to cancel what the crew knows to be cancelled. It is silent, and is acknowledged once all earlier orders have been read.
+	Repeat bool `json:"repeat,omitzero"`
 	// Dropped says that there was no room even to keep it.
 	Dropped bool          `json:"dropped,omitzero"`
 	Alarm   *alarm        `json:"alarm,omitzero"`
@@ -95,20 +97,20 @@ func (b *board) raise(fresh alert) {
 		}
 	}
 	if fresh.Removal && !fresh.Dismissed && b.hasAcknowledgedTheLike(fresh) {
-		fresh.Dismissed, fresh.Owed = true, strconv.FormatUint(fresh.Seq, 10)
+		fresh.Dismissed, fresh.Repeat = true, true
 	}
 	b.show(fresh)
 }
 
-// hasAcknowledgedTheLike reports that the crew has acknowledged the cancellation of the same order by the other side of a split.
+// hasAcknowledgedTheLike reports that the crew has acknowledged another cancellation of the same order, as by the other side of a split.
 func (b *board) hasAcknowledgedTheLike(cancellation alert) bool {
 	var order, seen mark
 	for _, a := range b.alerts {
-		switch isOtherSides := a.Stranded || a.Recovered || cancellation.Recovered; {
+		switch {
 		case a.Subject != cancellation.Subject:
 		case !a.Removal && order.Before(a.mark):
 			order = a.Untimed()
-		case a.Removal && isOtherSides && (a.Owed != "" || a.Receipt != "") && seen.Before(a.mark):
+		case a.Removal && (a.Owed != "" || a.Receipt != "") && seen.Before(a.mark):
 			seen = a.mark
 		}
 	}

@@ -55,6 +55,12 @@ func TestAnOrderThatBothSidesOfASplitCancelSoundsAsCancelledOnce(t *testing.T) {
 		}
 		dismissAll(a)
 	}
+	a.apply(labelled(t, 7, cancel, ""))
+	a.merge(labelled(t, 6, order, ""))
+	a.state.Orders.Cursor = "7"
+	if a.owed(); len(sounding(a)) != 1 {
+		t.Error("the cancellation of an order that was read after it is silent")
+	}
 }
 
 func TestAThiefsOrderSoundsAsWithdrawnThoughItWasAcknowledged(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log"
 	"net/http"
+	"strconv"
 	"time"
 
 	"tidecast/internal/api/standing"
@@ -26,9 +27,7 @@ const onNode, atPost, notTaken receipt = "saved", "confirmed", "refused"
 func (f follower) acknowledge(ctx context.Context, dismissed <-chan struct{}) {
 	refusals := map[string]int{}
 	for ctx.Err() == nil {
-		var again <-chan time.Time
 		for key, cursor := range f.atlas.owed() {
-			again = time.After(acknowledgeGap)
 			var answer struct{ Confirmed bool }
 			err := f.node.briefly(ctx, http.MethodPost, "/v1/orders/"+cursor+"/ack", &answer)
 			switch failed, answered := errors.AsType[*failure](err); {
@@ -47,7 +46,7 @@ func (f follower) acknowledge(ctx context.Context, dismissed <-chan struct{}) {
 		select {
 		case <-ctx.Done():
 		case <-dismissed:
-		case <-again:
+		case <-time.After(acknowledgeGap):
 		}
 	}
 }
@@ -87,6 +86,12 @@ func (a *atlas) owed() map[string]string {
 	defer a.mu.Unlock()
 	cursors := map[string]string{}
 	for key, order := range a.board.alerts {
+		if order.Repeat && order.Astray == "" && seqOf(a.state.Orders.Cursor) >= order.Seq {
+			if order.Repeat, order.Dismissed = false, a.board.hasAcknowledgedTheLike(order); order.Dismissed {
+				order.Owed = strconv.FormatUint(order.Seq, 10)
+			}
+			a.changeAlert(order)
+		}
 		if (order.Owed != "" || order.Receipt == onNode && order.isOrder()) && a.cursorAt(order.Place) != "" {
 			cursors[key] = a.cursorAt(order.Place)
 		}
