@@ -1,7 +1,7 @@
 # The map did not start with a state file of 512 MiB
 - State: fixed
 - Kind: promise
-- Case: N60
+- Case: part of N60
 - Found by: a reader of the manual
 - Test: `TestAFileThatIsTooLargeIsSetAside` in `internal/api/livemap`
 

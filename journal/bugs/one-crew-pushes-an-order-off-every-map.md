@@ -1,7 +1,7 @@
 # One crew's reports pushed an order off every map
 - State: fixed
 - Kind: wrong
-- Case: `tablet/one-crew-pushes-an-order-off-every-map`
+- Case: `tablet/one-crew-pushes-an-order-off-every-map`, part of N60
 - Found by: a tester
 - Test: `TestNoCrewAndNoChatPushesAnOrderOrACallOutOfThePanel` in `internal/api/livemap`
 

@@ -47,5 +47,6 @@ func TestThePageLetsASlowTabletFallBehind(t *testing.T) {
 	tab.Await("Tablets that cannot take 80 packets/s may fall behind.")
 	tab.Picture("min-rate")
 	tab.Value(`String(document.querySelector("#min-rate button").click())`)
-	tab.Until(`document.querySelector("#min-rate").hidden`)
+	tab.Until(`document.querySelector("#min-rate button").hidden`)
+	tab.Await("The post was told to wait for every tablet")
 }

@@ -61,7 +61,7 @@ func TestThePagesOfAReplacedPostAndOfACopiedOneSaySo(t *testing.T) {
 	mesh.StartNode(0)
 	tab := browsertest.Open(t, "http://"+post.HTTP)
 	tab.Await("Not accepting: this node is no longer the post: tablet-1 has taken over. Point publishers at tablet-1")
-	tab.Until(`document.querySelector("#verdict.stopped")`)
+	tab.Until(`document.querySelector("#verdict.slow")?.innerText.includes("This node is up to date.")`)
 	tab.Picture("replaced")
 
 	post.Stop()
