@@ -53,7 +53,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 880
+## Fixed: 884
 
 | Kind | Bug |
 | --- | --- |
@@ -401,6 +401,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reader of the latest was moved on after it had been given its place](latest-skips-after-a-break.md) |
 | wrong | [Common EventSource clients lost their place, and skipped an update in silence](latest-skips-with-nodes-eventsource.md) |
 | wrong | [Names that were not UTF-8 shared one subject](latin1-ids-share-one-subject.md) |
+| wrong | [The live page misled about relays, takeovers and the minimum rate](live-page-misleads.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
 | wrong | [A long backlog comes twice in silence at a broker that allows no notes](long-backlog-with-no-seal-repeats.md) |
@@ -447,6 +448,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
 | wrong | [An order with one control character reached ATAK as a photo](order-reaches-atak-as-a-photo.md) |
 | wrong | [An order that was read in the state cannot be acknowledged](order-read-in-the-state-cannot-be-acknowledged.md) |
+| wrong | [An order that both sides of a split cancelled sounded as cancelled twice](order-that-both-sides-cancel-sounds-twice.md) |
 | wrong | [After a theft, the Orders button never said that an answer was through](orders-button-never-says-through-after-a-theft.md) |
 | wrong | [Of orders that were read together, only the last was acknowledged](orders-read-together-are-not-acknowledged.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
@@ -785,6 +787,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a hand-back, `cot-in` publishes one routine event in 40 s](dropped-offer-holds-up-cot-in.md) |
 | promise | [A greeting in a node's first moment made a path that was bound to no card](early-greeting-makes-a-path-with-no-card.md) |
 | promise | [A report's pieces starved where many ways met](early-pieces-starved.md) |
+| promise | [A node that listed no files cost the tablet its base map](emptied-node-costs-the-base-map.md) |
 | promise | [Three kinds of event were served in a form that ATAK drops](events-that-atak-rejects.md) |
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
 | promise | [An export of a running node blamed signatures for a branch that had moved](export-blames-signatures-for-a-branch-that-moved.md) |
@@ -829,6 +832,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
 | promise | [A long order's acknowledgement did not count for its retry](long-order-acknowledged-at-one-place.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
+| promise | [The map did not start with a state file of 512 MiB](map-does-not-start-with-a-huge-file.md) |
 | promise | [A test of the map waited for a count that does not last](map-test-awaited-a-passing-count.md) |
 | promise | [One damaged packet kept a tablet in trouble until it restarted](mended-damage-is-trouble-for-good.md) |
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
