@@ -113,6 +113,9 @@ func (f *fetch) save(path string) (resumed bool, err error) {
 		return false, err
 	}
 	defer func() { err = errors.Join(err, draft.Close(), unlock()) }()
+	if old, err := os.Stat(path); err == nil {
+		_ = draft.Chmod(old.Mode().Perm() | 0o600) // some sticks have no modes
+	}
 	sum := sha256.New()
 	had, err := io.Copy(sum, draft)
 	if err == nil {

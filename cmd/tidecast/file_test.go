@@ -57,6 +57,11 @@ func TestAFileGoesFromThePostToATablet(t *testing.T) {
 			t.Errorf("from %d bytes it saves %d, and leaves %v: %s, %v", len(left), len(got), all, remarks, err)
 		}
 	}
+	noError(t, os.Chmod(saved, 0o600))
+	prints("", "file", "get", "base map.bin", "--out", folder, tablet)
+	if info, err := os.Stat(saved); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("a private file was replaced by %v: %v", info, err)
+	}
 	prints("", "file", "remove", "base map.bin", post)
 	prints("", "file", "list", post)
 }

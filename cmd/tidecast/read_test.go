@@ -178,3 +178,9 @@ func TestAStickWithBothSidesOfASplitGivesBoth(t *testing.T) {
 		t.Errorf("it gave %q, %v", out, err)
 	}
 }
+
+func TestAFolderOfKeysIsNotReadAsAWholeRecord(t *testing.T) {
+	if _, _, err := run(t, "read", meshtest.New(t, 3).Nodes[0].Config.Dir); err == nil {
+		t.Error("it passed")
+	}
+}

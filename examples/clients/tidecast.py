@@ -4,7 +4,7 @@ import time
 from contextlib import closing, contextmanager
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from io import BytesIO
-from typing import Any, Iterator
+from typing import Any, Iterator, Union
 from urllib.parse import urlencode, urlsplit
 
 Fields = dict[str, Any]  # docs/openapi.yaml lists them
@@ -28,10 +28,11 @@ class Client:
             raise ValueError(f"{url!r} is no URL such as http://127.0.0.1:7380")
         self._headers = {"Authorization": "Bearer " + token.strip("\ufeff \r\n")} if token else {}
 
-    def publish(self, body: bytes, key: str, patience_s: float = 60, **parameters: str) -> Fields:
+    def publish(self, body: Union[bytes, str], key: str, patience_s: float = 60, **parameters: str) -> Fields:
         """Publishes once, however many attempts that takes. After any error but a Refusal, call it again with the same key."""
         if not key.strip():
             raise ValueError("the key is empty, so a second attempt could publish twice")
+        body = body.encode() if isinstance(body, str) else body
         deadline, in_doubt = time.monotonic() + patience_s, False
         while True:
             took_nothing = False

@@ -63,6 +63,15 @@ func (n *Node) revokedNames(revoked []site.Member) (names []string) {
 	return names
 }
 
+func keysOf(members []site.Member) (keys []ed25519.PublicKey) {
+	for _, m := range members {
+		if m.SignKey != nil {
+			keys = append(keys, m.SignKey)
+		}
+	}
+	return keys
+}
+
 // nameOfKey never gives the name of another member with that number. Under the shared key, or none, the number is all there is.
 func (n *Node) nameOfKey(id site.ID, key ed25519.PublicKey, links []core.LinkStatus) string {
 	keys, known := n.core.Ledger().Keys(), []site.Member{n.identity.Member}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -58,6 +59,9 @@ type Status struct {
 	HighestMember uint32 `json:"highest_member"`
 	// Revoked names the members that it knows to be revoked, or gives their numbers as "#number".
 	Revoked []string `json:"revoked,omitzero"`
+	// Key is this node's own, and RevokedKeys are those members'. By them a program that knows several nodes can pass over one that is revoked.
+	Key         ed25519.PublicKey   `json:"key"`
+	RevokedKeys []ed25519.PublicKey `json:"revoked_keys,omitzero"`
 	// Unanswered names the tablets that a recovering post has not heard from, or that a promotion passed over and are not back.
 	Unanswered []string `json:"unanswered,omitzero"`
 	// Awaited names those of them that a recovering post is waiting for.
@@ -198,7 +202,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		status.Version, status.Warnings = n.core.Build(), n.warnings(stream.Links)
 		status.Withheld, status.PostTime = n.withheld(), n.core.Ledger().PostTime()
 		revoked := n.core.Ledger().Keys().RevokedMembers()
-		status.Revoked = n.revokedNames(revoked)
+		status.Revoked, status.Key, status.RevokedKeys = n.revokedNames(revoked), n.identity.SignKey, keysOf(revoked)
 		status.HighestMember = uint32(n.highestMember(revoked, stream.Links))
 		n.describePost(now, &status, &log, stream.Links)
 		for _, member := range log.Unanswered {

@@ -30,7 +30,7 @@ type Survey struct {
 
 // Survey fails as client.Nodes.Survey does.
 func (b *Bridge) Survey(ctx context.Context) (Survey, error) {
-	found, err := append(client.Nodes{b.Node}, b.Spares...).StandBy(ctx)
+	found, err := append(client.Nodes{b.Node}, b.Spares...).Survey(ctx)
 	if err != nil {
 		return Survey{}, err
 	}

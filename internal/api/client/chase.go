@@ -81,7 +81,7 @@ func (c *chase) watch(ctx context.Context, say func(string)) {
 			continue
 		}
 		busy, quiet = false, 0
-		s, err := c.nodes.Seek(ctx)
+		s, err := c.nodes.Survey(ctx)
 		for _, failure := range s.Failures {
 			if text := failure.Error(); !errors.Is(failure, ErrUnreachable) && !said[text] {
 				said[text] = true
@@ -93,6 +93,8 @@ func (c *chase) watch(ctx context.Context, say func(string)) {
 		}
 		if site = s.Status.Site; s.HasPost() && c.turnTo(s.Node) {
 			say(s.Status.Name + " is now the post")
+		} else if c.nodes.isRevoked(c.post) { // which only this goroutine changes
+			c.turnTo(s.Node)
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -28,8 +30,6 @@ type fakeSite struct {
 type fakeNode struct {
 	*Client
 	status atomic.Pointer[tidecast.Status]
-	// waits has what publishers have reported.
-	waits chan string
 }
 
 func (f *fakeNode) become(role string, term uint32) {
@@ -37,7 +37,7 @@ func (f *fakeNode) become(role string, term uint32) {
 }
 
 func (s *fakeSite) node(t *testing.T, name, role string) *fakeNode {
-	f := &fakeNode{waits: make(chan string, 1000)}
+	f := new(fakeNode)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
 		_ = control.EnableFullDuplex()
@@ -45,8 +45,10 @@ func (s *fakeSite) node(t *testing.T, name, role string) *fakeNode {
 			<-t.Context().Done()
 		} else if r.URL.Path == "/v1/status" {
 			_ = json.NewEncoder(w).Encode(status)
-		} else if r.URL.Path == "/v1/waiting" {
-			f.waits <- r.URL.Query().Get("waited_s")
+		} else if r.URL.Path == "/v1/updates" {
+			_, _ = w.Write(apiwire.AppendDelivery(nil, tidecast.Update{Cursor: tidecast.Cursor{Seq: 1}, Body: []byte(name)}))
+			_ = control.Flush()
+			<-r.Context().Done()
 		}
 		counter, _ := strconv.Atoi(r.URL.Query().Get("sent"))
 		for body, err := range apiwire.ReadBodies(r.Body, apiwire.Framed) {
@@ -146,21 +148,27 @@ func TestASurveyPrefersTheLaterPostAndRefusesTwoSites(t *testing.T) {
 	}
 }
 
-func TestAStreamThatHasLostItsPostTellsTheSpare(t *testing.T) {
+func TestANodeThatAnotherListsAsRevokedIsNeverChosen(t *testing.T) {
 	t.Parallel()
 	var site fakeSite
-	home, spare := site.node(t, "home", "post"), site.node(t, "spare", "spare")
-	home.status.Store(&tidecast.Status{Site: "site", Role: "post"})
-	spare.status.Store(&tidecast.Status{Site: "site", Role: "spare", Takeover: true})
-	go func() {
-		if <-spare.waits != "0.000" {
-			spare.become("post", 1001)
+	ctx, thief, home := meshtest.Context(t), site.node(t, "thief", "post"), site.node(t, "home", "post")
+	thief.status.Store(&tidecast.Status{Site: "site", Role: "post", Term: 9, Accepting: true, Key: []byte{1}})
+	nodes := Nodes{thief.Client, home.Client}
+	var sources []string
+	err := nodes.Any().Subscribe(ctx, tidecast.Cursor{}, func(updates []tidecast.Update) error {
+		home.status.Store(&tidecast.Status{Site: "site", Role: "post", Term: 1, Accepting: true, RevokedKeys: []ed25519.PublicKey{{1}}})
+		if sources = append(sources, string(updates[0].Body)); len(sources) == 2 {
+			return io.EOF
 		}
-	}()
-	bodies := make(chan []byte, 1)
-	bodies <- []byte("1")
-	close(bodies)
-	if err := (Nodes{home.Client, spare.Client}).Publish(meshtest.Context(t), Stream{Bodies: bodies, Report: func(Attempt) {}}, func(string) {}); err != nil {
-		t.Error(err)
+		return nil
+	})
+	if !slices.Equal(sources, []string{"thief", "home"}) {
+		t.Errorf("a reader read from %q: %v", sources, err)
+	}
+	if best, err := nodes.Best(ctx); best != home.Client {
+		t.Errorf("a publisher chose the thief: %v", err)
+	}
+	if s, _ := nodes.judge([]*answer{{status: *thief.status.Load()}, nil}); s.Node != nil {
+		t.Error("the thief is chosen again once the post is silent")
 	}
 }

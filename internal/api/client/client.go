@@ -59,6 +59,7 @@ type Client struct {
 	Subject string
 
 	addresses  []string // see Nodes.Any
+	among      Nodes    // whose addresses those are, or nil
 	token      string
 	proof      []byte      // for a promotion
 	key        string      // for a report
@@ -68,8 +69,9 @@ type Client struct {
 
 // contact is what a client and its copies have found out about their nodes.
 type contact struct {
-	turns atomic.Uint32 // to the next address
-	term  atomic.Uint32 // in its answer to the last survey, or 0
+	turns  atomic.Uint32                   // to the next address
+	term   atomic.Uint32                   // in its answer to the last survey, or 0
+	status atomic.Pointer[tidecast.Status] // the last that any survey got, or nil
 }
 
 // New returns a client of the node at address, a host:port. The token may be empty.
@@ -92,6 +94,9 @@ func (c *Client) open(ctx context.Context, method, path string, body io.Reader) 
 
 // request turns to the next address after any failure but a node's own refusal.
 func (c *Client) request(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+	if err := c.passOverRevoked(ctx); err != nil {
+		return nil, err
+	}
 	turns := c.contact.turns.Load()
 	response, err := c.requestOnce(ctx, method, path, body)
 	if errors.Is(err, ErrUnreachable) && !errors.Is(err, context.Canceled) {

@@ -67,7 +67,7 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 	}
 	var most int64
 	for ; ; sleep.For(ctx, askGap) {
-		post, err := n.bestBy(ctx, n.Seek)
+		post, err := n.Best(ctx)
 		if err != nil {
 			return tidecast.File{}, err
 		}

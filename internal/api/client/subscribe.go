@@ -90,6 +90,7 @@ func (c *Client) listen(ctx context.Context, path string, read func(http.Header,
 		return err
 	}
 	defer func() { _ = answer.Body.Close() }()
+	go c.awaitRevocation(ctx, stop)
 	silent := time.AfterFunc(longestSilence, func() { stop(silentFor(longestSilence)) })
 	defer silent.Stop()
 	if err = read(answer.Header, watched{answer.Body, silent, longestSilence}); err != nil && apiwire.NewProblem(err).Kind == "" {

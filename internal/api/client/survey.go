@@ -31,10 +31,8 @@ type Survey struct {
 	// Node is the post, or else the first that answered, or else nil. Status is its own.
 	Node   *Client
 	Status tidecast.Status
-	// Failures say why each of the rest did not answer.
+	// Failures say why each of the rest did not answer, or is revoked.
 	Failures []error
-	// spares are those that answered, and may take over by themselves.
-	spares Nodes
 }
 
 // HasPost reports that Node takes itself for the post.
@@ -74,21 +72,8 @@ func (n Nodes) Survey(ctx context.Context) (Survey, error) {
 	return n.judge(latest)
 }
 
-// Seek is Survey for a program that has something to publish. If no node accepts, it tells the spares that it waits.
-func (n Nodes) Seek(ctx context.Context) (Survey, error) { return n.seek(ctx, askGap) }
-
-// StandBy is Seek for one that may have nothing.
-func (n Nodes) StandBy(ctx context.Context) (Survey, error) { return n.seek(ctx, 0) }
-
-func (n Nodes) seek(ctx context.Context, waited time.Duration) (Survey, error) {
-	s, err := n.Survey(ctx)
-	if err == nil && !s.Status.Accepting {
-		for _, spare := range s.spares {
-			spare.ReportWait(waited)
-		}
-	}
-	return s, err
-}
+// Seek is Survey.
+func (n Nodes) Seek(ctx context.Context) (Survey, error) { return n.Survey(ctx) }
 
 // answerInto outlives its survey, so that the next one waits for a node that is merely slow.
 func (c *Client) answerInto(ctx context.Context, node int, answers chan<- answer) {
@@ -96,7 +81,9 @@ func (c *Client) answerInto(ctx context.Context, node int, answers chan<- answer
 	defer cancel()
 	var status tidecast.Status
 	err := c.await(ctx, http.MethodGet, "/v1/status", nil, &status)
-	c.contact.term.Store(status.Term)
+	if c.contact.term.Store(status.Term); err == nil {
+		c.contact.status.Store(&status)
+	}
 	answers <- answer{node, status, err}
 }
 
@@ -114,9 +101,6 @@ func (n Nodes) isSettled(latest []*answer, waited time.Duration) bool {
 
 func (n Nodes) judge(latest []*answer) (s Survey, refusal error) {
 	for i, a := range latest {
-		if a != nil && a.status.Takeover && a.status.Role != "post" {
-			s.spares = append(s.spares, n[i])
-		}
 		switch {
 		case a == nil:
 			s.Failures = append(s.Failures, n[i].unreachable(context.Background(), errSilent))
@@ -126,6 +110,8 @@ func (n Nodes) judge(latest []*answer) (s Survey, refusal error) {
 			if s.Failures = append(s.Failures, fmt.Errorf("%s: %w", n[i].address(), a.err)); i == 0 {
 				refusal = a.err
 			}
+		case n.isRevoked(n[i]):
+			s.Failures = append(s.Failures, fmt.Errorf("%s: %w", n[i].address(), errRevoked))
 		case s.Node != nil && s.Status.Site != a.status.Site:
 			return s, errOtherSites
 		case s.Node == nil || a.status.Role == "post" && (!s.HasPost() || outranks(a.status, s.Status)):
@@ -146,20 +132,22 @@ func outranks(a, b tidecast.Status) bool {
 	return a.Accepting && !b.Accepting
 }
 
-// Best is the post, or else the first node that answers, or else the first. A lone node is not asked.
-func (n Nodes) Best(ctx context.Context) (*Client, error) { return n.bestBy(ctx, n.Survey) }
-
-func (n Nodes) bestBy(ctx context.Context, survey func(context.Context) (Survey, error)) (*Client, error) {
+// Best is the post, or else the first node that answers, or else the first, of those that are not revoked. A lone node is not asked.
+func (n Nodes) Best(ctx context.Context) (*Client, error) {
 	if len(n) == 1 {
 		return n[0], nil
 	}
-	s, err := survey(ctx)
-	return cmp.Or(s.Node, n[0]), err
+	s, err := n.Survey(ctx)
+	members := slices.DeleteFunc(slices.Clone(n), n.isRevoked)
+	if len(members) == 0 {
+		return nil, errors.Join(s.Failures...)
+	}
+	return cmp.Or(s.Node, members[0]), err
 }
 
-// Any is a client for a reader, which any node can serve. It turns to the next node whenever one does not answer.
+// Any is a client for a reader, which any node can serve. It turns to the next node whenever one does not answer, or is revoked.
 func (n Nodes) Any() *Client {
-	reader := &Client{token: n[0].token, contact: new(contact)}
+	reader := &Client{among: n, token: n[0].token, contact: new(contact)}
 	for _, node := range n {
 		reader.addresses = append(reader.addresses, node.addresses...)
 	}

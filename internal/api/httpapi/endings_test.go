@@ -102,3 +102,10 @@ func TestPartOfAUTF16FileIsRefused(t *testing.T) {
 	}
 	expect(t, post, "POST /v1/updates/batch", "raw \x00\n\x00\x00\x00\x00after a power cut\n", 200, `"seq":2`)
 }
+
+func TestAConditionOrAMissingPublisherIsNotIgnored(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	expect(t, post, "GET /v1/published", "", 400, "publisher is missing")
+	expect(t, post, "PUT /v1/files/plan", "x", 400, "on a condition", "If-Unmodified-Since", "Thu, 31 Jan 2030 09:00:00 GMT")
+}

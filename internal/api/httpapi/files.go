@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -32,12 +34,14 @@ func (s *Server) listFiles(w http.ResponseWriter, r *http.Request) {
 	})(w, r)
 }
 
+var conditions = []string{"If-Match", "If-None-Match", "If-Range", "If-Unmodified-Since"}
+
 // aboutFile refuses a name that no file can have, and a condition that the post could not keep to.
 func aboutFile(next func(w http.ResponseWriter, r *http.Request, name string)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		err := tidecast.CheckFileName(r.PathValue("name"))
-		if changes := r.Method == http.MethodPut || r.Method == http.MethodDelete; changes && r.Header.Get("If-Match")+r.Header.Get("If-None-Match") != "" {
-			err = errors.New("a file cannot be put or removed on a condition: leave out If-Match and If-None-Match")
+		if changes := r.Method == http.MethodPut || r.Method == http.MethodDelete; changes && slices.ContainsFunc(conditions, func(name string) bool { return r.Header.Get(name) != "" }) {
+			err = errors.New("a file cannot be put or removed on a condition: leave out " + strings.Join(conditions, ", "))
 		}
 		if err != nil {
 			refuseUnread(w, r, err)

@@ -15,6 +15,9 @@ const pageTime = 200 * time.Millisecond
 
 func (s *Server) published(w http.ResponseWriter, r *http.Request) {
 	after, err := number(r, "after", 0)
+	if !r.URL.Query().Has("publisher") {
+		err = errors.New("publisher is missing")
+	}
 	if err != nil {
 		fail(w, http.StatusBadRequest, err)
 		return

@@ -59,7 +59,7 @@ func exportOnce(ctx context.Context, nodeFolder, to string, progress Progress) (
 		return result, fmt.Errorf("%s: %w", nodeFolder, err)
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
-	if source.view.Survey() == (ledger.Survey{}) && errors.Join(source.damage(), source.owed()) == nil {
+	if source.isEmpty() {
 		return result, nothing
 	}
 	if err := checkTarget(to); err != nil {

@@ -33,6 +33,9 @@ func Read(ctx context.Context, path string, r Reading) (withheld uint64, err err
 	if err != nil {
 		return 0, fmt.Errorf("cannot read %s: %w", path, err)
 	}
+	if source.isEmpty() {
+		return 0, errors.Join(fmt.Errorf("%s has no accepted updates", path), source.Close())
+	}
 	return source.view.Survey().Withheld, errors.Join(source.Read(ctx, r), source.Close())
 }
 
@@ -79,6 +82,10 @@ func (s *Source) Read(ctx context.Context, r Reading) error {
 		faults = append(faults, s.damage())
 	}
 	return errors.Join(faults...)
+}
+
+func (s *Source) isEmpty() bool {
+	return s.view.Survey() == (ledger.Survey{}) && errors.Join(s.damage(), s.owed()) == nil
 }
 
 // unread says that the source has updates which may have been accepted, and are not in its stream.
