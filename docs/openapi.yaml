@@ -25,7 +25,7 @@ paths:
         - $ref: "#/components/parameters/prefix"
         - {name: format, in: query, schema: {type: string, enum: [framed3]}, description: Send binary in place of events.}
         - {name: Tidecast-Place, in: header, schema: {type: string, enum: [record]}, description: Send the place of a reader from latest in binary too.}
-        - {name: Tidecast-Notices, in: header, schema: {type: string, enum: ["true"]}, description: Send every place and the last error in binary too.}
+        - {name: Tidecast-Notices, in: header, schema: {type: string, enum: ["true"]}, description: "Send every place, and in binary the last error too."}
         - {name: Tidecast-Labels, in: header, schema: {type: string, enum: ["true"]}, description: Send subjects in binary too.}
       responses:
         "200":
@@ -679,7 +679,7 @@ components:
       description: See operating/watching.md#status.
       type: object
       required: [name, site, uptime_s, version, role, state, accepting, term, sure, forced_steps, takeover, post_contact, post_heard_s,
-        highest_member, delivered, stale_s, live_stale_s, history_missing, packets, packets_made, pace_pps, holding_back, worst_lag_s,
+        highest_member, key, delivered, stale_s, live_stale_s, history_missing, packets, packets_made, pace_pps, holding_back, worst_lag_s,
         waiting, post_wait_s, stranded_branches, log_bytes, disk_free_bytes, links, counters]
       properties:
         name: {type: string}
@@ -705,6 +705,8 @@ components:
         next_post: {type: string}
         highest_member: {type: integer}
         revoked: {type: array, items: {type: string}}
+        key: {type: string, format: byte}
+        revoked_keys: {type: array, items: {type: string, format: byte}}
         unanswered: {type: array, items: {type: string}}
         awaited: {type: array, items: {type: string}}
         delivered: {type: integer, format: int64}

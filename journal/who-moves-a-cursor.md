@@ -22,3 +22,6 @@ Meanwhile the command looks at its own place again every 10 s, since the announc
 
 Sending places had a side effect that I had not foreseen. A filtered reader's cursor can now be on a branch of which it was given nothing. The Go client takes the
 node's `resume` by itself when that undoes nothing which it delivered.
+
+I first sent every reader of events a `place` for its progress. A tester's checker, written from the manual, took each for the start of a reader of the latest, and failed 8 runs of 9.
+So only a reader that asks gets the event. The rest get a bare `id`, which a browser keeps.

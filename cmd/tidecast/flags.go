@@ -13,8 +13,8 @@ func guardFlags(cmd *cobra.Command) {
 	guard := func(flag *pflag.Flag) {
 		if _, guarded := flag.Value.(*guardedFlag); !guarded && flag.NoOptDefVal == "" {
 			_, isList := flag.Value.(pflag.SliceValue)
-			// The package's services give a --state before the operator's own flags.
-			flag.Value = &guardedFlag{Value: flag.Value, name: flag.Name, mayRepeat: isList || flag.Name == "state"}
+			// The package's services give a --state before the operator's own flags, and the drill a --listen.
+			flag.Value = &guardedFlag{Value: flag.Value, name: flag.Name, mayRepeat: isList || flag.Name == "state" || flag.Name == "listen"}
 		}
 	}
 	cmd.PersistentFlags().VisitAll(guard)

@@ -39,6 +39,7 @@ export class Client {
   constructor(url = "http://127.0.0.1:7380", token = "") {
     this.url = new URL("v1/updates", url.replace(/\/?$/, "/"));
     this.headers = new Headers(token ? {Authorization: `Bearer ${token.trim()}`} : {});
+    this.headers.set("Tidecast-Notices", "true");
   }
 
   /**

@@ -79,7 +79,7 @@ class Client:
 
     def _events(self, parameters: dict[str, str]) -> Iterator[tuple[str, Fields]]:
         """Yields the kind and data of one connection's events, or of its refusal."""
-        with self._ask("GET", parameters, {}) as answer:
+        with self._ask("GET", parameters, {"Tidecast-Notices": "true"}) as answer:
             if answer.status != 200:
                 problem = _fields(answer)
                 yield problem.get("kind", "busy" if _may_pass(answer) else "refused"), problem

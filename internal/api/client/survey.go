@@ -72,9 +72,6 @@ func (n Nodes) Survey(ctx context.Context) (Survey, error) {
 	return n.judge(latest)
 }
 
-// Seek is Survey.
-func (n Nodes) Seek(ctx context.Context) (Survey, error) { return n.Survey(ctx) }
-
 // answerInto outlives its survey, so that the next one waits for a node that is merely slow.
 func (c *Client) answerInto(ctx context.Context, node int, answers chan<- answer) {
 	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), longestSurvey, silentFor(longestSurvey))

@@ -158,7 +158,7 @@ func (r *run) withPost(ctx context.Context, ask func(*client.Client) error) erro
 var errNoPost = errors.New("waiting for the post")
 
 func (r *run) findPost(ctx context.Context) (*client.Client, error) {
-	s, err := r.Nodes.Seek(ctx)
+	s, err := r.Nodes.Survey(ctx)
 	switch {
 	case err != nil:
 		return nil, err

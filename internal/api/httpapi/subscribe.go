@@ -130,8 +130,11 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	}
 	for ; err == nil; updates, err = readBriefly(r.Context(), reader) {
 		if len(updates) == 0 && takesNotices && reader.Cursor() != after {
-			after = reader.Cursor()
-			batch = encoding.appendNotice(batch, after, nil)
+			if after = reader.Cursor(); r.Header.Get(apiwire.NoticesHeader) != "" {
+				batch = encoding.appendNotice(batch, after, nil)
+			} else { // it would take an event for its start
+				batch = appendID(batch, after)
+			}
 		}
 		updates = updates[:min(uint64(len(updates)), left)]
 		left -= uint64(len(updates))

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -192,7 +193,10 @@ func (r *row) without(node int) (back func()) {
 
 // bridge starts one that publishes at the post. A later --node or --state overrides these.
 func (r *row) bridge(kind string, flags ...string) *process {
-	return start(r.t, r.program, append([]string{"bridge", kind, "--node", r.post, "--state", r.state}, flags...)...)
+	if !slices.Contains(flags, "--node") {
+		flags = append([]string{"--node", r.post}, flags...)
+	}
+	return start(r.t, r.program, append([]string{"bridge", kind, "--state", r.state}, flags...)...)
 }
 
 // follow prints the far tablet's updates, one to a line.
