@@ -53,7 +53,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 884
+## Fixed: 885
 
 | Kind | Bug |
 | --- | --- |
@@ -355,6 +355,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The simulator missed a forced term whose post died before leading it](forced-term-that-was-never-led.md) |
 | wrong | [`promote --forget-keys` did nothing while a hole was filling, and said that it had](forget-keys-does-nothing-while-history-comes.md) |
 | wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
+| wrong | [Four requests were half obeyed in silence](four-requests-were-half-obeyed.md) |
 | wrong | [A post that hung for 45 s passed on real processes](frozen-post-passes-in-cluster.md) |
 | wrong | [`cot-out` cancelled a true emergency that its tablet had not kept](full-card-cancels-a-true-alarm.md) |
 | wrong | [A post with a full disk was blamed for its rate](full-disk-is-blamed-on-the-mesh.md) |
