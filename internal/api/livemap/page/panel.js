@@ -5,13 +5,13 @@ import {find, write} from "./lists.js";
 const panel = find("aside", "#panel"), openers = [...document.querySelectorAll("button")].filter(button => button.dataset.opens);
 // A second tap within bounceMs is a slip of the finger.
 const bounceMs = 700;
-let openedAt = -Infinity;
+const bounce = () => new Promise(resolve => setTimeout(resolve, bounceMs));
 /** The id of what it shows, or nothing. */
 export let opened = "";
 
 /** @param {string} id */
 export function open(id) {
-  [opened, openedAt] = [id, performance.now()];
+  opened = id;
   panel.hidden = !id;
   panel.classList.toggle("calling", id === "sos");
   for (const button of openers) {
@@ -27,14 +27,16 @@ export function open(id) {
 export const onOpen = listener => panel.addEventListener("opened", listener);
 
 for (const button of openers) {
-  button.onclick = ({timeStamp}) => {
-    if (opened !== button.dataset.opens) open(button.dataset.opens || "");
-    else if (timeStamp - openedAt > bounceMs) open("");
+  let justOpened = false;
+  button.onclick = () => {
+    if (opened !== button.dataset.opens) {
+      open(button.dataset.opens || "");
+      justOpened = true;
+      bounce().then(() => justOpened = false);
+    } else if (!justOpened) open("");
   };
 }
 find("button", "#close").onclick = () => open("");
-
-const bounce = () => new Promise(resolve => setTimeout(resolve, bounceMs));
 
 /**
  * attempt rests a button while its work goes on, and then says beside it what went wrong.
