@@ -76,10 +76,11 @@ func (n *Node) AcknowledgementConfirmed(order Cursor) (confirmed bool) {
 func (n *Node) Acknowledgements() ([]Cursor, error) {
 	places := []Cursor{}
 	err := n.look(func(time.Duration) error {
-		for _, place := range n.core.RollCall().Acknowledgements() {
+		acknowledged, err := n.core.RollCall().Acknowledgements()
+		for _, place := range acknowledged {
 			places = append(places, Cursor(place))
 		}
-		return nil
+		return err
 	})
 	return places, err
 }

@@ -157,7 +157,10 @@ func TestASenderIsToldWhenItsShareOfTheStateIsUsedUp(t *testing.T) {
 	}
 	mesh.Nodes[2].Stop()
 	mesh.StartNode(2)
-	if _, ended, err := publish("more", false); err != nil || ended.Warning == "" {
+	if _, _, err := publish("more", false); !errors.Is(err, tidecast.ErrShareOfState) {
+		t.Errorf("after a restart, a routine report got %v", err)
+	}
+	if _, ended, err := publish("more", true); err != nil || ended.Warning == "" {
 		t.Errorf("after a restart: %+v, %v", ended, err)
 	}
 	if outbox, err := mesh.Nodes[2].Outbox(); err != nil || len(outbox.WithoutSubject) != 1 || outbox.WithoutSubject[0].Seq != 17 {

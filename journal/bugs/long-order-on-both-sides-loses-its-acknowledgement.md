@@ -1,7 +1,7 @@
 # A long order that both sides logged loses its acknowledgement
 - State: fixed
 - Kind: loss
-- Case: `crews/long-order-on-both-sides-loses-its-acknowledgement`
+- Case: `crews/long-order-on-both-sides-loses-its-acknowledgement`, `core1/acknowledgement-on-the-losing-side-is-never-confirmed`
 - Found by: a tester (a model), on real processes
 - Test: `TestOrdersOfAStrandedBranchKeepTheirCursorsAndAcknowledgements` in `internal/node`
 

@@ -1,7 +1,7 @@
 # A retried report lets others overtake
 - State: fixed
 - Kind: wrong
-- Case: `history/retried-report-lets-others-overtake`
+- Case: `history/retried-report-lets-others-overtake`, `record1/lost-report-sent-again-lets-others-overtake`
 - Found by: a tester (a model), on real processes
 - Test: `TestARetryThatIsInTheLogVouchesForNoReportBeforeIt` in `internal/protocol/uplink`
 

@@ -20,6 +20,7 @@ type Folder struct {
 	path   string
 	writes bool // it is no view, so it makes the directory when it needs it
 	reads  atomic.Uint64
+	parent os.FileInfo // as it was when the folder was opened, or nil
 
 	mu    sync.Mutex
 	ready bool // the directory is durably there, and its lock file is held
@@ -41,16 +42,17 @@ func OpenFolder(path string) (*Folder, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	f.parent, _ = os.Stat(filepath.Dir(f.path)) // a read-only disk may have none yet
 	f.promoteStandIns()
 	return f, nil
 }
 
-// remake makes and locks the directory again if it has been deleted. If its parent is gone too, the disk has been
-// taken away, and nothing is to be written in its place.
+// remake makes and locks the directory again if it has been deleted. If its parent is gone too, or is now a bare mount point,
+// the disk has been taken away, and nothing is to be written in its place.
 func (f *Folder) remake() error {
 	_, own := os.Stat(f.path)
-	_, parent := os.Stat(filepath.Dir(f.path))
-	if !errors.Is(own, os.ErrNotExist) || parent != nil {
+	parent, err := os.Stat(filepath.Dir(f.path))
+	if !errors.Is(own, os.ErrNotExist) || err != nil || f.parent != nil && !os.SameFile(parent, f.parent) {
 		return nil
 	}
 	_ = f.Close() // those locks are on a file that is gone

@@ -48,3 +48,15 @@ func TestAStandInNeverReplacesARepairedSegment(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingIsWrittenWhereAFoldersDiskWas(t *testing.T) {
+	mountPoint := filepath.Join(t.TempDir(), "card")
+	folder, err := OpenFolder(filepath.Join(mountPoint, "log"))
+	if err = errors.Join(err, os.Rename(mountPoint, mountPoint+"-out"), os.Mkdir(mountPoint, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = folder.Close() }()
+	if _, err := folder.Open("report", true); err == nil {
+		t.Error("it made a file that the card will hide")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -107,4 +108,18 @@ func (l *Ledger) PostKeys() (key ed25519.PublicKey, secret ed25519.PrivateKey) {
 		key = l.keys.PostKey(l.term.Term)
 	}
 	return key, secret
+}
+
+// ValueSizes has the bytes of each value in the node's table whose subject begins so. known is false while the table is behind the stream.
+func (l *Ledger) ValueSizes(prefix string) (sizes map[string]int, known bool) {
+	sizes = map[string]int{}
+	for e := range l.keeper.Table.After(prefix) {
+		if !strings.HasPrefix(e.Subject(), prefix) {
+			break
+		}
+		record := e.Record()
+		_, value, _ := record.CutLabel() // the table has read it
+		sizes[strings.Clone(e.Subject())] = len(value)
+	}
+	return sizes, l.keeper.Exact() && l.keeper.At >= l.term.First
 }

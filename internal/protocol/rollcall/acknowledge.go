@@ -98,12 +98,15 @@ func (r *RollCall) IsConfirmed(at ledger.Cursor) bool {
 func (r *RollCall) State(name ledger.Name) State { return r.book.state(name) }
 
 // Acknowledgements lists the orders that this node has acknowledged, by their first places.
-func (r *RollCall) Acknowledgements() (places []ledger.Cursor) {
+func (r *RollCall) Acknowledgements() (places []ledger.Cursor, _ error) {
+	if !r.book.oneRead {
+		return nil, errors.New("this node cannot read its acknowledgements just now")
+	}
 	listed := map[packet.Origin]bool{{}: true}
 	for _, e := range r.book.entries {
 		if e.State == Acknowledged && !listed[e.First] {
 			listed[e.First], places = true, append(places, ledger.Cursor{Site: r.config.Identity.Site, Term: e.First.Term, Seq: e.First.Seq})
 		}
 	}
-	return places
+	return places, nil
 }

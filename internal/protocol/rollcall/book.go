@@ -60,8 +60,8 @@ type book struct {
 	savedAt, saveAt time.Duration
 	checkAt         time.Duration
 
-	allRead         bool
-	readAt, readGap time.Duration
+	allRead, oneRead bool
+	readAt, readGap  time.Duration
 }
 
 // open takes in whatever can be read now.
@@ -81,7 +81,7 @@ func (b *book) open() (err error) {
 		for _, saved := range append(remnants, newest[i]) {
 			b.takeIn(saved)
 		}
-		allRead = allRead && complete
+		allRead, b.oneRead = allRead && complete, b.oneRead || complete
 	}
 	b.allRead, b.unsaved = allRead, b.unsaved || !bytes.Equal(newest[0], newest[1])
 	return err

@@ -76,3 +76,16 @@ func TestOrdersThatAreOnlyReceivedGiveWayOnAFullDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatCannotReadItsBookListsNothingAsAFact(t *testing.T) {
+	disk := vfs.NewSim(0)
+	config := &Config{FS: disk, Disk: instantDisk{}}
+	saved := book{Config: config, entries: []entry{entryAt(7, Acknowledged)}, unsaved: true}
+	saved.wake(0)
+	disk.SetOpenFault(func(string) error { return errors.New("input/output error") })
+	r := RollCall{book: book{Config: config}}
+	r.book.wake(0)
+	if places, err := r.Acknowledgements(); err == nil {
+		t.Errorf("it lists %v", places)
+	}
+}

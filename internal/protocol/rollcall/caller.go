@@ -199,7 +199,7 @@ func byID(m site.Member, id site.ID) int { return cmp.Compare(m.ID, id) }
 
 func (c *caller) senderOf(one receipt) (from sender, known bool) {
 	at, listed := slices.BinarySearchFunc(c.roster, one.tablet, byID)
-	if from, known = c.senders[one.tablet]; known && (!listed || from.LinkKey == c.roster[at].LinkKey) {
+	if from, known = c.senders[one.tablet]; known && (listed && from.LinkKey == c.roster[at].LinkKey || !listed && !c.Stream.Shuns(&from.Member)) {
 		return from, true
 	}
 	var err error

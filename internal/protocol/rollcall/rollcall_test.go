@@ -161,3 +161,37 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestARevokedMemberGivesUpItsNumber(t *testing.T) {
+	r := newRig(t)
+	r.caller.senders[4] = sender{Member: r.nodes[3].Identity.Member, key: []byte{1}}
+	if r.caller.take(r.acknowledgement(4, 4, 4)); !slices.Equal(r.listed(), []site.ID{4}) {
+		t.Errorf("the post lists %v", r.listed())
+	}
+}
+
+// mendedStream has one order, in a packet that cannot be read at first.
+type mendedStream struct {
+	*stream
+	mended bool
+}
+
+func (*mendedStream) Quiet() (from, to uint64) { return 9, 9 }
+
+func (s *mendedStream) OrdersIn(uint64) ([]ledger.Order, uint64, bool) {
+	if !s.mended {
+		return nil, 0, false
+	}
+	return []ledger.Order{{Update: ledger.Update{Cursor: ledger.Cursor{Seq: 9}}, To: 9}}, 0, true
+}
+
+func TestThePostComesBackToAPacketThatItCouldNotRead(t *testing.T) {
+	r := newRig(t)
+	log := &mendedStream{stream: r.stream}
+	r.caller.Stream = log
+	r.caller.wake(leastGap)
+	log.mended = true
+	if r.caller.wake(r.caller.deadline()); len(r.caller.newest) != 2 {
+		t.Error("it has not found the order")
+	}
+}

@@ -2,13 +2,11 @@ package uplink
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
-	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
 )
 
@@ -34,6 +32,9 @@ type custody struct {
 	generations generations
 	horizon     horizon
 	reminders   []packet.Label // that wait until the disk has been read
+	// The disk has so many jobs of unmark, for which reports wait until unmarkedBy.
+	unmarking  int
+	unmarkedBy time.Duration
 	loading
 	lookout
 }
@@ -62,6 +63,7 @@ type kept struct {
 	count     int      // of pieces
 
 	saved  bool // or a neighbour's, which does not wait for that
+	loose  bool // it is urgent, and leaves though the disk has not saved it
 	unread bool // only its receipt has been read
 	left   bool // some of it may be on its way
 	marked bool // the disk says that none is
@@ -74,7 +76,11 @@ type kept struct {
 	shared [control.MaxPorts]bool
 	copied bool
 	flight
-	retries []func(Entry, error) // that came while it was being saved
+	// callers have yet to hear whether it is queued. An urgent one's wait for the disk only until answerAt.
+	callers   []func(Entry, error)
+	answerAt  time.Duration
+	saveAgain func() // set while its last save has failed
+	saveAt    time.Duration
 }
 
 func (r *kept) cover() cover {
@@ -153,63 +159,6 @@ func (c *custody) remove(r *kept) {
 	}
 }
 
-// newFile names a report's files, and returns the job that writes them.
-func (c *custody) newFile(r *kept) (write func() error) {
-	c.files++
-	r.clock = c.ranks.last
-	if r.number, r.file = c.files, fmt.Sprintf(fileName, c.files); r.marked {
-		r.file += unsentMark
-	}
-	r.nameReceipt()
-	file, receipt, cover, content := r.file, r.receipt, r.cover(), append(joinPieces(r.pieces), r.data...)
-	mayStay := false // the job may be done several times
-	return func() error { return writeFile(c.FS, file, receipt, cover, content, &mayStay) }
-}
-
-// save adds a report of the node's own, in place of old unless that is nil. The old file goes before the new report can leave,
-// or a power cut could bring it back behind its successor.
-func (c *custody) save(r, old *kept, done func(error)) {
-	write, disk := c.newFile(r), c.Disk
-	if c.add(r); r.Urgent {
-		disk = cmp.Or(c.UrgentDisk, disk)
-	}
-	var replacement fateRecord
-	if old != nil {
-		old.doomed, replacement = true, c.fates.nextRecord(old.Entry, true)
-	}
-	replaced := false
-	job := func() error {
-		err := write()
-		replaced = err == nil && old != nil && replacement.write(c.FS) == nil && removeReceipt(c.FS, old.receipt) == nil && removeFile(c.FS, old.file) == nil
-		return err
-	}
-	var finish func(time.Duration, error)
-	finish = func(now time.Duration, err error) {
-		if r.Urgent && vfs.IsFull(err) && c.makeRoom() {
-			disk.Run(job, finish)
-			return
-		}
-		if c.due = now; old != nil {
-			old.doomed = false
-		}
-		if r.saved = err == nil; r.saved {
-			c.forgetLoss(r.ID)
-			delete(c.fates.byID, r.ID)
-		} else {
-			c.remove(r)
-		}
-		if replaced && old.saved {
-			c.end(old, Replaced, ledger.Cursor{}, "")
-			c.fates.enter(replacement)
-		}
-		if r.Urgent {
-			c.urgentAdded++
-		}
-		done(err)
-	}
-	disk.Run(job, finish)
-}
-
 func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectless bool) {
 	warning := ""
 	if r.Subject != "" {
@@ -219,8 +168,12 @@ func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectle
 		}
 	}
 	c.end(r, Accepted, at, warning)
+	if r.saveAgain != nil {
+		r.saveAgain, r.file, r.receipt = nil, "", ""
+	}
 	c.keepAccepted(r)
 	c.due = now
+	r.answer(nil)
 }
 
 // dropRevoked lets go of the reports of neighbours that are revoked.

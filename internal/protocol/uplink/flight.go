@@ -44,6 +44,7 @@ func (r *kept) startAgain() { r.flight = flight{mayRepeat: r.left || r.mayRepeat
 func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
 	c.due = control.Never
 	c.reread(now)
+	c.tendUnsaved(now)
 	if c.archive.reading > 0 {
 		return
 	}
@@ -116,15 +117,18 @@ func (c *custody) sendWindow(now time.Duration, q *queue, to *relay, room int, i
 		if !includes(r) {
 			continue
 		}
-		if i, room = i+1, room-r.count; !r.saved || r.unread || r.doomed || i >= windowReports || room < 0 || t.place > 0 && q.reports[0].barred {
+		if i, room = i+1, room-r.count; !r.mayLeave() || r.doomed || i >= windowReports || room < 0 || t.place > 0 && q.reports[0].barred {
 			return
 		}
 		if !r.begun && len(to.queues[q.lane]) < feed {
 			if c.awaitsHorizon(r) {
 				return
 			}
-			if r.marked {
-				c.unmark(q.reports[t.place:])
+			if r.marked && !r.left {
+				c.unmark(now, q.reports[t.place:])
+			}
+			if r.marked && now < c.unmarkedBy {
+				c.due = min(c.due, c.unmarkedBy)
 				return
 			}
 			c.begin(now, r)
@@ -154,10 +158,10 @@ func (q *queue) isHeldUp() bool {
 }
 
 // unmark has the disk say that the first few of these reports may have left, so that no later life calls one replaced which is published.
-// They leave even if it fails, since getting through matters more.
-func (c *custody) unmark(reports []*kept) {
-	if reports[0].left {
-		return // the disk is at it
+// They leave even if it fails or hangs, since getting through matters more.
+func (c *custody) unmark(now time.Duration, reports []*kept) {
+	if c.unmarking++; c.unmarking == 1 {
+		c.unmarkedBy = now + diskPatience
 	}
 	var files []string
 	for _, r := range reports[:min(len(reports), max(feed/reports[0].count, 1))] {
@@ -167,19 +171,21 @@ func (c *custody) unmark(reports []*kept) {
 		if r.reranked {
 			c.rewrite(r)
 		}
-		r.left, files = true, append(files, r.file)
+		files = append(files, r.file)
+		r.left, r.file = true, strings.TrimSuffix(r.file, unsentMark)
 	}
-	leaving := slices.Clone(reports[:len(files)])
+	leaving, failed := slices.Clone(reports[:len(files)]), make([]bool, len(files))
 	c.Disk.Run(func() error {
 		for i, file := range files {
-			if plain := strings.TrimSuffix(file, unsentMark); c.FS.Rename(file, plain) == nil {
-				files[i] = plain
-			}
+			failed[i] = c.FS.Rename(file, strings.TrimSuffix(file, unsentMark)) != nil
 		}
 		return c.FS.SyncDir()
 	}, func(now time.Duration, _ error) {
+		c.unmarking, c.due = c.unmarking-1, now
 		for i, r := range leaving {
-			r.file, r.marked, c.due = files[i], false, now
+			if r.marked = false; failed[i] && r.Fate == Queued {
+				r.file = files[i]
+			}
 		}
 	})
 }

@@ -53,12 +53,16 @@ type line struct {
 	pieces   int
 	// The ledger has had doubts about some of them from the first time to the second.
 	doubtedSince, doubtedAt time.Duration
+	// asked is the latest question. Only the oldest reports ask, so it speaks for those behind it too.
+	asked   heading
+	askedAt time.Duration
 }
 
 type arrival struct {
 	assembly
 	premise
 	id      ID
+	turn    uint32
 	label   packet.Label
 	body    []byte
 	since   uint64
@@ -88,6 +92,9 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		}
 	}
 	l := g.lineOf(now, p)
+	if p.Asks {
+		l.asked, l.askedAt = p.heading, now
+	}
 	a := l.byID[p.ID]
 	if a == nil && p.Count > 1 || p.Asks && (a == nil || !a.offered) { // otherwise the offer finds that out
 		if cursor, found := g.locate(now, l, p.ID); found {
@@ -107,7 +114,7 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		if need := l.pieces + int(p.Count); need > lanePieces || g.pieces > gatePieces && need > mostUrgentPieces {
 			return says(barred, []byte(gateIsFull))
 		}
-		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, premise: p.premise, since: math.MaxUint64}
+		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, turn: p.Turn, premise: p.premise, since: math.MaxUint64}
 		l.arrivals, l.byID[p.ID] = append(l.arrivals, a), a
 		l.pieces, g.pieces = l.pieces+len(a.pieces), g.pieces+len(a.pieces)
 	}
@@ -119,6 +126,7 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 	}
 	if a.add(p) {
 		a.wholeAt, a.orphanedAt, g.tries = now, now, turnReports
+		g.subjects.open(p.sender, g.Stream)
 		a.label, a.body = g.subjects.read(p.sender, a.pieces)
 		g.advance(now, l, a)
 	}
@@ -261,6 +269,9 @@ func (g *gate) reviewLine(now time.Duration, l *line) bool {
 			return false
 		}
 		a.review, g.tries = g.reviews+1, g.tries-1
+		if a.Run == l.asked.Run && a.turn > l.asked.Turn {
+			a.heardAt = max(a.heardAt, l.askedAt)
+		}
 		switch {
 		case closed || now-a.heardAt > abandoned:
 			g.drop(l, a)

@@ -11,8 +11,9 @@ import (
 	"tidecast/internal/base/packet"
 )
 
-// rereadGap is the pause before a disk that failed is tried again. After mostRereads, a file that still fails counts as damaged.
-const rereadGap, mostRereads = time.Second, 30
+// rereadGap is the pause before a disk that failed is tried again. After mostRereads, a file that still fails holds up nothing,
+// is told of as damaged, and is tried every lateRereadGap.
+const rereadGap, mostRereads, lateRereadGap = time.Second, 30, 10 * time.Second
 
 // loading is how far the node has come with the files that it found at its start.
 type loading struct {
@@ -33,6 +34,9 @@ func (c *custody) reread(now time.Duration) {
 			c.recallStranded(now)
 		} else {
 			c.readFailing(now)
+		}
+		if c.unread == nil && c.rereads >= mostRereads {
+			c.rereadAt = now + lateRereadGap
 		}
 	}
 	c.due = min(c.due, c.rereadAt)
@@ -82,7 +86,7 @@ func (c *custody) readReports(now time.Duration, names []string) {
 			if r.Fate, r.Cursor = Accepted, f.at; r.pieces == nil {
 				c.fates.note(r.Entry)
 			}
-			c.noteRank(r)
+			c.noteLabel(r)
 			c.remember(r)
 		}
 	}
@@ -117,11 +121,13 @@ func (c *custody) listFiles(names []string) (files []filed) {
 // readQueued has a file that fails hold up only its own lane, in which a stand-in keeps its place.
 func (c *custody) readQueued(now time.Duration, f filed) {
 	switch r, err := c.read(f); {
-	case errors.Is(err, errDamaged) || err != nil && c.rereads >= mostRereads:
+	case errors.Is(err, errDamaged):
 		c.noteDamaged(f)
 	case err != nil:
 		standIn := &kept{number: f.number, file: f.file, receipt: f.receipt, saved: true, left: true, unread: true}
-		if _, e, own := readReceipt(f.receipt); own {
+		if _, e, own := readReceipt(f.receipt); c.rereads >= mostRereads {
+			c.noteDamaged(f)
+		} else if own {
 			e.Fate, e.Why = Queued, "its file cannot be read: "+err.Error()
 			standIn.Entry, standIn.lane = e, lane{c.Identity.ID, e.Urgent}
 			c.add(standIn)
@@ -136,7 +142,7 @@ func (c *custody) readQueued(now time.Duration, f filed) {
 			c.dropFile(r) // it is the retry of a save that was in doubt
 			return
 		}
-		c.noteRank(r)
+		c.noteLabel(r)
 		c.add(r)
 		c.due = now
 	}
@@ -144,11 +150,15 @@ func (c *custody) readQueued(now time.Duration, f filed) {
 
 func (c *custody) readFailing(now time.Duration) {
 	standIns := c.failing
-	c.failing, c.noFates = nil, c.noFates && c.readFates() != nil && c.rereads < mostRereads
+	c.failing, c.noFates = nil, c.noFates && c.readFates() != nil
 	for _, r := range standIns {
-		if r.receipt != "" {
+		if r.Fate == Queued {
 			c.remove(r)
+		} else if !slices.Contains(c.lost, r.receipt) {
+			r.receipt = "" // it has been sent again
 		}
+		c.damaged = slices.DeleteFunc(c.damaged, func(file string) bool { return file == r.file })
+		c.lost = slices.DeleteFunc(c.lost, func(receipt string) bool { return receipt == r.receipt })
 		c.readQueued(now, filed{file: r.file, receipt: r.receipt, number: r.number})
 		if e := c.fateOf(r.ID); e.Fate == Lost {
 			c.fates.onEnd(e)
@@ -162,7 +172,8 @@ func (c *custody) noteDamaged(f filed) {
 	}
 }
 
-func (c *custody) noteRank(r *kept) {
+func (c *custody) noteLabel(r *kept) {
+	c.subjects.count(r.Subject, r.Bytes)
 	c.ranks.raise(r.clock)
 	label, _, _ := packet.CutPrefix(r.data) // a neighbour's has none
 	if c.ranks.see(label.Rank); r.pieces != nil {

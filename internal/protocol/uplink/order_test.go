@@ -127,3 +127,12 @@ func TestAnSOSPassesReportsThatStayInDoubt(t *testing.T) {
 		t.Errorf("it waited for %v", now)
 	}
 }
+
+func TestAQuestionKeepsTheReportsBehindItAtThePost(t *testing.T) {
+	r := newRig(t, 0)
+	r.hear(r.pieceOf(heading{ID: 3, Turn: 3, premise: premise{After: 2}}, packet.Label{}))
+	r.gate.take(abandoned, r.notary.open(r.pieceOf(heading{ID: 2, Turn: 2, premise: premise{After: 1}, Asks: true}, packet.Label{})))
+	if r.Wake(abandoned + time.Second); r.gate.pieces != 2 {
+		t.Errorf("it holds %d of 2", r.gate.pieces)
+	}
+}

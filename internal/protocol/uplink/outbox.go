@@ -29,7 +29,7 @@ var (
 	ErrUnsaved = errors.New("the report cannot be saved")
 )
 
-// ErrInDoubt says that the disk failed while it saved a report, and that a restart may yet find that.
+// ErrInDoubt says that the disk failed while it saved a report, and that it may be published all the same.
 var ErrInDoubt = errors.New("not known whether queued")
 
 // Report is what a crew sends.
@@ -96,14 +96,15 @@ func (u *Uplink) Send(now time.Duration, report Report, done func(Entry, error))
 	}
 	r.marked = r.replaceable() && (!u.hasWay() || q.isHeldUp()) // one that leaves at once is spared a second sync
 	forget := c.watchValue(now, r)
-	c.save(r, old, func(err error) {
-		if err != nil {
+	if r.callers, r.answerAt = append(r.callers, done), now+diskPatience; r.Urgent {
+		c.due = min(c.due, r.answerAt)
+	}
+	c.save(r, old, func() bool {
+		goesOn := r.Urgent && u.hasWay()
+		if !goesOn {
 			forget()
 		}
-		for _, tell := range append(r.retries, done) {
-			tell(r.Entry, err)
-		}
-		r.retries = nil
+		return goesOn
 	})
 }
 
@@ -116,11 +117,14 @@ func (r Report) keyedID() ID {
 // answerRetry reports whether the node knows of that report, and if so has done told how it stands. One that is lost goes again.
 func (c *custody) answerRetry(r *kept, done func(Entry, error)) bool {
 	if first := c.findOwn(r.ID); first != nil && !first.saved {
-		first.retries = append(first.retries, done)
+		first.callers, c.due = append(first.callers, done), min(c.due, first.answerAt)
 		return true
 	}
 	e := c.fateOf(r.ID)
 	if e.Fate == "" || e.Fate == Lost {
+		if e.Fate == Lost || c.noFates { // the first try may be anywhere in the stream
+			r.since, r.mayRepeat = 0, true
+		}
 		return false
 	}
 	e.Subject = r.Subject
@@ -160,7 +164,7 @@ func (c *custody) prepare(report Report) (*kept, error) {
 func (u *Uplink) Waiting() (entries []Entry, damaged []string) {
 	for _, urgent := range []bool{true, false} {
 		for _, r := range u.custody.reportsOf(lane{u.config.Identity.ID, urgent}) {
-			if r.saved {
+			if r.saved || r.loose {
 				entries = append(entries, u.describe(r))
 			}
 		}

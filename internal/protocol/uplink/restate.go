@@ -102,6 +102,7 @@ func (c *custody) seeRank(rank packet.Rank) {
 
 func (c *custody) foldOwn(now time.Duration, u ledger.Update) {
 	c.seeRank(u.Label.Rank)
+	c.subjects.count(u.Label.Subject, len(u.Body))
 	u.Body = slices.Clone(u.Body)
 	winner := u
 	loser, contested := c.restater.held[u.Label.Subject]
@@ -219,10 +220,9 @@ func (c *custody) saveRestated(now time.Duration) {
 		if now < r.askAt {
 			c.restater.unsaved, c.due = append(c.restater.unsaved, r), min(c.due, r.askAt)
 		} else if c.find(name{r.lane, r.ID}) == nil {
-			c.save(r, nil, func(err error) {
-				if err != nil {
-					r.askAt, c.restater.unsaved = now+rereadGap, append(c.restater.unsaved, r)
-				}
+			c.save(r, nil, func() bool {
+				r.askAt, c.restater.unsaved = now+rereadGap, append(c.restater.unsaved, r)
+				return false
 			})
 		}
 	}

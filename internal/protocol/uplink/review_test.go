@@ -15,8 +15,9 @@ type searchedStream struct {
 	searches int
 }
 
-func (*searchedStream) Leads() bool             { return true }
-func (*searchedStream) Shuns(*site.Member) bool { return false }
+func (*searchedStream) ValueSizes(string) (map[string]int, bool) { return nil, true }
+func (*searchedStream) Leads() bool                              { return true }
+func (*searchedStream) Shuns(*site.Member) bool                  { return false }
 func (s *searchedStream) Locate(time.Duration, ledger.PublisherID) (ledger.Cursor, bool) {
 	s.searches++
 	return ledger.Cursor{}, false

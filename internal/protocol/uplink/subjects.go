@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// subjectShare is how many bytes of the state a running post lets one sender's subjects take. Each costs subjectCost more than its bytes.
+	// subjectShare is how many bytes of the state the post lets one sender's subjects take. Each costs subjectCost more than its bytes.
 	subjectShare, subjectCost = 512 << 10, 256
 	// subjectSlack is how much more those that it has may grow, so that a full share still takes the next position.
 	subjectSlack = subjectShare / 8
@@ -51,10 +51,37 @@ func placeSubject(sender, subject string, size int) (string, error) {
 type share struct {
 	sizes map[string]int
 	total int
+	epoch uint64 // whose state the post has counted
 }
 
 // subjectShares keeps one sender from filling the state.
 type subjectShares map[site.ID]*share
+
+// open begins a sender's account with what the state already has of it, once that is known.
+func (s *subjectShares) open(sender *site.Member, stream Stream) {
+	account := s.of(sender.ID)
+	if account.epoch == stream.Epoch() {
+		return
+	}
+	sizes, known := stream.ValueSizes(subjectsOf(sender.Name))
+	for subject, size := range sizes {
+		account.count(subject, size)
+	}
+	if known {
+		account.epoch = stream.Epoch()
+	}
+}
+
+// count enters a subject that the sender has had before, whatever room is left.
+func (s *share) count(subject string, size int) {
+	if s.sizes == nil {
+		s.sizes = map[string]int{}
+	}
+	if subject != "" && s.sizes[subject] == 0 {
+		s.sizes[subject] = subjectCost + len(subject) + size
+		s.total += s.sizes[subject]
+	}
+}
 
 // read makes an update of a whole report. Of its sender's label it believes only the time, the rank, the name of what it restates, and a subject in the sender's own part of the state.
 func (s *subjectShares) read(sender *site.Member, pieces []*piece) (packet.Label, []byte) {
@@ -74,13 +101,17 @@ func (s *subjectShares) read(sender *site.Member, pieces []*piece) (packet.Label
 }
 
 func (s *subjectShares) reserve(sender site.ID, subject string, size int) bool {
+	return s.of(sender).reserve(subject, size)
+}
+
+func (s *subjectShares) of(sender site.ID) *share {
 	if *s == nil {
 		*s = subjectShares{}
 	}
 	if (*s)[sender] == nil {
 		(*s)[sender] = new(share)
 	}
-	return (*s)[sender].reserve(subject, size)
+	return (*s)[sender]
 }
 
 func (s *share) reserve(subject string, size int) bool {
@@ -90,7 +121,7 @@ func (s *share) reserve(subject string, size int) bool {
 	cost := subjectCost + len(subject) + size
 	total, limit := s.total-s.sizes[subject]+cost, subjectShare
 	if s.sizes[subject] > 0 {
-		limit += subjectSlack
+		limit = max(limit+subjectSlack, s.total)
 	}
 	if total <= limit {
 		s.total, s.sizes[subject] = total, cost
@@ -98,11 +129,18 @@ func (s *share) reserve(subject string, size int) bool {
 	return total <= limit
 }
 
-// ownSubjects is the sender's copy of the post's account, so that it can refuse at once. It starts afresh with the node, and knows
+// ownSubjects is the sender's copy of the post's account, so that it can refuse at once. It starts from the node's files, and knows
 // nothing of a state that is full. So the sender also looks at what was published.
 type ownSubjects struct {
 	share
 	lost []Entry
+}
+
+// count leaves the slack free, since the post will have kept no subject beyond the share.
+func (s *ownSubjects) count(subject string, size int) {
+	most := max(s.total, subjectShare)
+	s.share.count(subject, size)
+	s.total = min(s.total, most)
 }
 
 // admit refuses no urgent report, since getting through matters most.

@@ -57,6 +57,7 @@ type Stream interface {
 	UpdateAt(seq uint64) (u ledger.Update, known bool)
 	Packet(n uint64, into []byte) []byte
 	ReadTable(w *ledger.Watch, touch ledger.Touch, turnIsOver func() bool) ledger.TableNews
+	ValueSizes(prefix string) (sizes map[string]int, known bool)
 	HasLeft(at ledger.Cursor) bool
 	Continues(epoch, updates uint64) bool
 	Withholds(at ledger.Cursor) bool

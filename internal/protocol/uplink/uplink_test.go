@@ -28,6 +28,7 @@ type rig struct {
 	offers  []ledger.Offer
 	serial  uint32
 	heard   packet.Origin
+	values  map[string]int
 }
 
 func newRig(t testing.TB, member int) *rig {
@@ -60,6 +61,8 @@ func (r *rig) Epoch() uint64                                          { return 1
 func (r *rig) Waiting(control.Port) int                               { return 0 }
 func (r *rig) Shuns(m *site.Member) bool                              { return m.Name == r.revoked }
 func (r *rig) Offer(_ time.Duration, offer ledger.Offer)              { r.offers = append(r.offers, offer) }
+
+func (r *rig) ValueSizes(string) (map[string]int, bool) { return r.values, true }
 
 func (r *rig) Locate(time.Duration, ledger.PublisherID) (ledger.Cursor, bool) {
 	return ledger.Cursor{}, false

@@ -88,7 +88,7 @@ func (w *wards) share(now time.Duration, port control.Port) {
 	var short, long []turn
 	for t := range inTurn(w.ownReports()) {
 		switch {
-		case t.shared[port] || !t.saved || t.unread:
+		case t.shared[port] || !t.saved || t.unread: // a restart forgets one that is not saved, so a keeper would bring it out of turn
 		case t.isShort():
 			short = append(short, t)
 		default:
