@@ -1,7 +1,7 @@
 # An old all-clear outlives a later SOS
 - State: fixed
 - Kind: wrong
-- Case: `disks/old-all-clear-outlives-a-later-sos`, N89
+- Case: `disks/old-all-clear-outlives-a-later-sos`, part of N89
 - Found by: a tester (a model), on real processes
 - Test: `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes` in `internal/lab/sim`
 

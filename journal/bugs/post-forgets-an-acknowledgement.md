@@ -1,7 +1,7 @@
 # A post forgets an acknowledgement that its tablet can no longer repeat
 - State: fixed
 - Kind: wrong
-- Case: `history/dead-disk-takes-back-an-acknowledgement`, N5, N54, and campaign seeds 95010250, 95011699, 96011192 and 4611686018436220205
+- Case: `history/dead-disk-takes-back-an-acknowledgement`, N5, part of N54, and campaign seeds 95010250, 95011699, 96011192 and 4611686018436220205
 - Found by: the campaign, and a tester (a model) on real processes
 - Test: `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart` in `internal/node`, and those seeds in `TestTrialsThatOnceBrokeAPromise`
 

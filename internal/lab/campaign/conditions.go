@@ -18,6 +18,8 @@ type Conditions struct {
 	StandIn bool `yaml:"stand_in"`
 	// UrgentEvery is that of sim.Options.
 	UrgentEvery uint64 `yaml:"urgent_every,omitempty"`
+	// RetryReports is that of sim.Options.
+	RetryReports int `yaml:"retry_reports,omitempty"`
 	// SegmentPackets and Quotas are those of sim.Storage.
 	SegmentPackets uint64        `yaml:"segment_packets,omitempty"`
 	Quotas         map[int]int64 `yaml:"quotas,omitempty,flow"`
@@ -81,7 +83,7 @@ type staging struct {
 // Options returns the options for one run of the trial.
 func (t Trial) Options() (sim.Options, error) {
 	s := staging{Trial: t, sticks: map[int]*vfs.Sim{}, options: sim.Options{
-		Workers: 1, Scrutiny: true, StandIn: t.StandIn, UrgentEvery: t.UrgentEvery, CheckSticks: true,
+		Workers: 1, Scrutiny: true, StandIn: t.StandIn, UrgentEvery: t.UrgentEvery, RetryReports: t.RetryReports, CheckSticks: true,
 		Storage: sim.Storage{SegmentPackets: t.SegmentPackets, Quotas: t.Quotas},
 	}}
 	for _, f := range t.Faults {

@@ -1,16 +1,18 @@
 package campaign
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
 	"tidecast/internal/lab/scenario"
 )
 
-// drawReports has a random stream of its own, so that it changes nothing else in a trial.
-func drawReports(s *scenario.Scenario) {
+// drawReports has a random stream of its own, so that it changes nothing else in a trial, but that one with reports has orders too.
+func drawReports(t *Trial) {
+	s := t.Scenario
 	d := &drawing{Rand: rand.New(s.Random(scenario.ForReports))}
-	if !d.oneIn(8) {
+	if d.IntN(8) >= 3 {
 		return
 	}
 	for range 1 + d.IntN(4) {
@@ -26,4 +28,5 @@ func drawReports(s *scenario.Scenario) {
 		}
 		s.Reports = append(s.Reports, r)
 	}
+	t.RetryReports, t.UrgentEvery = pick(d, 0, 1, 3, 10), cmp.Or(t.UrgentEvery, 50)
 }

@@ -75,7 +75,7 @@ func Draw(seed uint64) Trial {
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
 	d.retryOldKeys()
 	d.drawSubjects()
-	drawReports(s)
+	drawReports(&d.Trial)
 	return d.Trial
 }
 

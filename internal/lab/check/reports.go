@@ -25,7 +25,7 @@ type report struct {
 	sent                  record.Report
 	queued                time.Duration // or never
 	told                  time.Duration // when its node said that it is accepted, or 0
-	replaced              bool          // by its node's word
+	replaced, refused     bool          // by its node's word
 	destroyed, calledLost bool
 }
 
@@ -60,6 +60,8 @@ func (j *judge) readReports() {
 			j.problem("reports.csv has an answer to report %d of node %d, which was never sent", row.ID, row.Node)
 		case row.Step == record.ReportQueued:
 			r.queued = row.At
+		case row.Step == record.ReportRefused:
+			r.refused = true
 		case row.Step == record.ReportReplaced:
 			r.replaced = true
 		case row.Step == record.ReportDestroyed:
@@ -98,6 +100,8 @@ func (j *judge) reports() (found breaches) {
 	for _, r := range j.stream.reports {
 		replaceable := r.sent.Subject != "" && !r.Urgent && last[r.lane(r.sent.Subject)] != r
 		switch node := oneNode(r.sent.Node); {
+		case r.refused && r.delivered != never:
+			found.add("%v refused its report %d, and it was delivered at %v", node, r.sent.ID, r.delivered)
 		case r.replaced && !replaceable:
 			found.add("%v said that its report %d was replaced, and nothing could replace it", node, r.sent.ID)
 		case r.replaced && r.delivered != never && j.mesh.disks[r.sent.Node].wiped < r.queued:

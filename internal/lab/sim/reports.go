@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -17,11 +18,12 @@ var reportTag = []byte(scenario.ReportTag)
 
 // reporter is the crew that sends a node's reports. It sends none while the node is down or frozen.
 type reporter struct {
-	due    []scenario.DueReport
-	sent   uint64
-	ids    map[uplink.ID]uint64 // of those that wait
-	queued map[uplink.ID]uint64 // of all but those that are lost
-	uplink *uplink.Uplink       // that it listens to
+	due     []scenario.DueReport
+	sent    uint64
+	ids     map[uplink.ID]uint64 // of those that wait
+	queued  map[uplink.ID]uint64 // of all but those that are lost
+	retries []uplink.Report      // that were queued
+	uplink  *uplink.Uplink       // that it listens to
 }
 
 func newReporter(s *scenario.Scenario, node int) (r reporter) {
@@ -52,13 +54,25 @@ func (r *reporter) send(h *host, kind *scenario.Reports) {
 	h.sim.recorder.Report(record.Report{
 		At: h.now, Node: h.number, ID: id, Step: record.ReportSent, Bytes: len(body), Hash: record.Hash(body), Urgent: kind.Urgent, Subject: kind.SubjectOf(h.identity.Name),
 	})
-	h.node.Uplink().Send(h.clock(), uplink.Report{Body: body, Subject: kind.Subject, Urgent: kind.Urgent, Sent: h.timeOfDay()}, func(entry uplink.Entry, err error) {
+	report, lag := uplink.Report{Body: body, Subject: kind.Subject, Urgent: kind.Urgent, Sent: h.timeOfDay()}, h.sim.options.RetryReports
+	if lag > 0 {
+		report.Key = fmt.Sprint(id)
+	}
+	h.node.Uplink().Send(h.clock(), report, func(entry uplink.Entry, err error) {
 		step := record.ReportRefused
-		if err == nil {
+		if errors.Is(err, uplink.ErrInDoubt) {
+			return
+		} else if err == nil {
 			step, r.ids[entry.ID], r.queued[entry.ID] = record.ReportQueued, id, id
 		}
-		h.sim.recorder.Report(record.Report{At: h.now, Node: h.number, ID: id, Step: step})
+		if h.sim.recorder.Report(record.Report{At: h.now, Node: h.number, ID: id, Step: step}); err == nil && lag > 0 {
+			r.retries = append(r.retries, report)
+		}
 	})
+	if lag > 0 && len(r.retries) >= lag {
+		h.node.Uplink().Send(h.clock(), r.retries[0], func(uplink.Entry, error) {}) // the checker sees any harm that it does
+		r.retries = r.retries[1:]
+	}
 }
 
 func (r *reporter) noteEnds(h *host) {

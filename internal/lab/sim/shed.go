@@ -132,6 +132,7 @@ func (h *host) dropCopies(list map[copyOf]store.Span, firsts ...uint64) {
 
 // damage applies a fault to the node's disk, and notes what it took that no other disk has.
 func (h *host) damage(fault func()) {
+	h.reporter.retries = nil // a node that has forgotten a report takes its retry for a new one
 	gone := h.removedBy(fault, h.disk.destroyed)
 	if h.sim.options.Storage.SegmentPackets == 0 {
 		return

@@ -36,6 +36,8 @@ type Options struct {
 	StandIn bool
 	// UrgentEvery, unless 0, publishes one update in that many as urgent.
 	UrgentEvery uint64
+	// RetryReports, unless 0, has crews send reports under keys, and with each retry the one that many before it.
+	RetryReports int
 	// Workers is how many cores step nodes; 0 picks a number. It changes no result.
 	Workers int
 	// Trace gets a line for each virtual second.
