@@ -1,21 +1,24 @@
 # A program that reads a long missing history can freeze the same tablet's map
-- State: no fix possible
+- State: fixed
 - Kind: promise
-- Case: K30, X1
+- Case: K30, X1, N47
 - Found by: review
-- Test: `TestWhenANodePressesForAStarvedReader` in `internal/protocol/ledger/backlog` pins what happens today
+- Test: `TestAReaderOfALongHistoryNeverHoldsUpALiveOne` in `internal/lab/sim`, and `TestHistoryGetsWhatALiveReaderLeaves` in `internal/protocol/ledger/backlog`
 
-A tablet lacks a long history, its links cannot bring both that and the live stream, and one program reads each. After 48 s the history gets the links, and the live reader stands still until the other has caught up or the stream eases. `holds_up_live` says so.
+**How it showed.** A tablet lacks a long history, its links bring under 1.85 times the stream, and one program reads each. After 48 s the history got the links, and the live reader stood still, orders and all.
 
-Three promises meet here. The reader of history is due 85% of the stream's rate, the live reader is due each update within 5 s, and the post is due 85% of the cut. On a tablet whose link is the cut, the first two need 1.85 times the stream,
-so they hold only if the post slows to 54% of the cut. On a link of 300, the stream must be at least 255 a second. The live reader needs all of that, and the other reader 217 older packets, which is 472. Coding cannot help, since the packets are different and all cross that link.
-No design keeps all three while both programs read, and today the live reader gives way. Letting it win, or slowing the whole site, would break another promise, so neither was tried.
+**Cause.** It was a rule. The reader of history was due 85% of the stream's rate, the live reader each update within 5 s, and the post 85% of the cut. On a link of 300 that is 255 new packets and 217 old ones a second, so somebody must give way.
+This entry once said that no fix was possible. But the sum does not say who gives way, and the brief promises a rate to each node, not to each of its readers.
 
-This holds only for links that bring under 1.85 times the stream. [Above that](live-reader-freezes-on-a-link-with-room.md) both readers are served.
+**Fix.** A tablet never presses for a gap while the live stream has a reader. History gets what the stream leaves, and the governor keeps about 7% of the intake for that. The 48 s of grace, the balance and the taking of turns are deleted.
+`holds_up_live` stays in the status, and is always false.
 
-What has been mended: the map's [own reading](own-history-freezes-map.md) no longer does this, and a reader that stops asking gives the links back at once. So a slow or stuck reader does no harm, as the manual says. It takes one that keeps asking for
-what the tablet lacks, and the manual now says that in the same place.
+That showed a second fault. A reader that had asked for the latest, and whose place the live run had jumped over, counted as live while it waited for history. It kept the tablet from pressing for that very place, for 90 s in kept trial 5001800. It now counts as a reader of history.
 
-Meanwhile, read a long history on another tablet than the one whose map you need.
+**The checks that pinned the old rule were replaced.**
 
-**A second reader upholds this.** The two readers want different packets, which may be random bytes, and all of them cross one link. The sum leaves a choice of who gives way, and no design in which nobody does.
+- A reader from the latest on a tablet that was catching up was excused from `delay`. It no longer is, unless its own backlog is long.
+- Such a tablet's rate now counts the different updates that both of its readers get.
+- The simulator's two roaming readers are live readers that leave no record. With them, kept trials 5001800 and 7742949 showed a backlog that did not shrink. From 55 s after the last event until publishing ends, they now pass by a node whose reader waits for history. The old rule gave them nothing there from 48 s on.
+
+**Cost.** Beside a live reader on a full link, a reader of history gets about 7% of the link, where it got all of it. The tablet has the whole stream no later.

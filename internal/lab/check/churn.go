@@ -24,7 +24,7 @@ func (j *judge) churn() (worst *Churn) {
 		for node, c := range j.curves(present) {
 			w.enter(node, packets(c.bytesAt(w.to)-c.bytesAt(from)), w.due)
 		}
-		slowest, _ := worstOf(j.delaysOf(j.takenBetween(from, w.to), 0, j.curves(present), false))
+		slowest, _ := worstOf(j.delaysOf(j.takenBetween(from, w.to), 0, j.curves(present), nil))
 		p99 = max(p99, slowest)
 		if worst == nil || w.share < worst.Share {
 			worst = &Churn{

@@ -49,7 +49,7 @@ func (j *judge) delay(figures *Settled, found *breaches) {
 		}
 	}
 	connected := j.mesh.at(j.judgedFrom).tablet
-	all := j.delaysOf(origins, int(dropped), j.curves(connected), true)
+	all := j.delaysOf(origins, int(dropped), j.curves(connected), (*reader).frozenOrCatchingUp)
 	slices.SortStableFunc(all, func(a, b delays) int { return int(math.Round(1e4 * (b.p99 - a.p99))) })
 	for _, d := range all {
 		if d.p99 < delayLimit.Seconds() {
@@ -61,8 +61,9 @@ func (j *judge) delay(figures *Settled, found *breaches) {
 			found.add("%v's p99 delay is %s, and it was first 5 s behind at %v", oneNode(d.tablet), Seconds(d.p99), overdue)
 		}
 	}
-	for _, d := range j.delaysOf(origins, 0, j.latestCurves(j.settled, connected), true) {
-		if d.p99 >= delayLimit.Seconds() {
+	for node, c := range j.latestCurves(j.settled, connected) {
+		alone := func(yield func(int, curve) bool) { yield(node, c) }
+		if d := j.delaysOf(origins, 0, alone, j.latestExcuse(c))[0]; d.p99 >= delayLimit.Seconds() {
 			found.add("the p99 delay of %v's reader from the latest is %s, from %v on", oneNode(d.tablet), Seconds(d.p99), d.overdue)
 		}
 	}
@@ -126,7 +127,7 @@ func (j *judge) takenBetween(from, to time.Duration) (origins []origin) {
 
 // delaysOf measures each reader, counting some dropped updates as undelivered. With excuses, a
 // tablet that is catching up is measured only once it is current, and a reader not while it counts as frozen.
-func (j *judge) delaysOf(origins []origin, dropped int, curves iter.Seq2[int, curve], excuses bool) (all []delays) {
+func (j *judge) delaysOf(origins []origin, dropped int, curves iter.Seq2[int, curve], excused excuse) (all []delays) {
 	byLine := map[*line][]timed{}
 	var each []*delays
 	group := onAllCores()
@@ -142,7 +143,7 @@ func (j *judge) delaysOf(origins []origin, dropped int, curves iter.Seq2[int, cu
 		d, updates, steps := new(delays), byLine[c.line], slices.Clone(c.steps)
 		each = append(each, d)
 		group.Go(func() error {
-			*d = j.delaysAt(node, updates, steps, dropped, excuses)
+			*d = j.delaysAt(node, updates, steps, dropped, excused)
 			return nil
 		})
 	}
@@ -153,19 +154,40 @@ func (j *judge) delaysOf(origins []origin, dropped int, curves iter.Seq2[int, cu
 	return all
 }
 
+// excuse reports that a node need not deliver in time an update which began at that moment.
+type excuse func(r *reader, at time.Duration) bool
+
+func (r *reader) frozenAfter(at time.Duration) bool { return r.frozenIn(at, at+delayLimit) }
+
+func (r *reader) frozenOrCatchingUp(at time.Duration) bool {
+	return at < r.current || r.frozenAfter(at)
+}
+
+// latestExcuse lets a reader from the latest be late while its node catches up, only if it has a long backlog of its own.
+func (j *judge) latestExcuse(c curve) excuse {
+	had := c.bytesAt(j.settled)
+	if len(c.steps) > 0 {
+		had = max(had, c.line.bytes[c.steps[0].seq])
+	}
+	if packets(j.stream.acceptedBy(j.settled)-had) > catchUpTime.Seconds()*j.mesh.at(j.judgedFrom).cut.Capacity {
+		return (*reader).frozenOrCatchingUp
+	}
+	return (*reader).frozenAfter
+}
+
 // timed is an update's place in a line, from 0, and its origin.
 type timed struct {
 	seq uint64
 	at  time.Duration
 }
 
-func (j *judge) delaysAt(node int, updates []timed, steps []step, dropped int, excuses bool) delays {
+func (j *judge) delaysAt(node int, updates []timed, steps []step, dropped int, excused excuse) delays {
 	r, counts, overdue := &j.readers[node], histogram{infinite: dropped}, j.end
 	for _, u := range updates {
 		for len(steps) > 0 && steps[0].seq <= u.seq {
 			steps = steps[1:]
 		}
-		if u.at < 0 || excuses && (u.at < r.current || r.frozenIn(u.at, u.at+delayLimit)) {
+		if u.at < 0 || excused != nil && excused(r, u.at) {
 			continue
 		}
 		if len(steps) == 0 {

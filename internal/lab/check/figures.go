@@ -68,7 +68,7 @@ func (j *judge) wholeRunFigures() {
 	if len(j.stream.accepted) == 0 && j.anyOffered() {
 		unaccepted, whole.WaitP99S, whole.WaitMaxS = 1, Never, Never
 	}
-	all := j.delaysOf(j.takenBetween(0, never), unaccepted, j.curves(measured), false)
+	all := j.delaysOf(j.takenBetween(0, never), unaccepted, j.curves(measured), nil)
 	whole.P99S, whole.MaxS = worstOf(all)
 	moments := slices.Compact(slices.Clone(j.mesh.moments))
 	whole.SteadyP99S, whole.SteadyMaxS = worstOf(slices.DeleteFunc(all, func(d delays) bool {

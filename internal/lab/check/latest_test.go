@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tidecast/internal/lab/record"
 )
@@ -29,6 +30,33 @@ func TestAReaderFromTheLatestIsHeldToThePromises(t *testing.T) {
 			st := newStory(t, twoBridges+light+"events: [{at: 10s, do: heal}]", 100)
 			st.latest = map[int][]delivery{4: append([]delivery{{at: 10 * sec, notice: record.Joined}}, c.spoil(slices.Clone(st.got[4][500:]))...)}
 			expect(t, st.judge(), c.broken, c.phrase)
+		})
+	}
+}
+
+// Node 5 returns at 100 s with a backlog of 50 s of its max-flow, and a second reader there joins the stream of 50 a second.
+func TestATabletThatCatchesUpOwesItsLiveReaderTheStreamAndHistoryTheRest(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		history, late time.Duration
+		broken        string
+	}{
+		"both are served":         {history: 40},
+		"the links are not full":  {history: 30, broken: "rate"},
+		"the live reader is late": {history: 90, late: 6 * sec, broken: "delay"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStory(t, twoBridges+"duration: 200s\nload: [{at: 0s, pps: 50}]\n"+
+				"events: [{at: 0s, do: pause, nodes: [5]}, {at: 100s, do: resume, nodes: [5]}]", 1000)
+			live := slices.Clone(st.got[5][5000:])
+			for i := range live {
+				live[i].at += c.late
+			}
+			st.latest = map[int][]delivery{5: append([]delivery{{at: 100 * sec, notice: record.Joined}}, live...)}
+			st.retime(5, func(d delivery) time.Duration {
+				return max(d.at, min(100*sec+time.Duration(d.seq)*sec/c.history, 210*sec))
+			})
+			expect(t, st.judge(), c.broken, "")
 		})
 	}
 }

@@ -47,6 +47,7 @@ func (j *judge) rate(figures *Settled, found *breaches) {
 			bytes[second] = c.bytesAt(j.judgedAt(second))
 		}
 		whole.enter(node, packets(bytes[j.judgedSeconds]-bytes[0]), whole.due)
+		live := j.liveCurve(node)
 		stuck, least := false, math.Inf(1)
 		for i := range windows {
 			w, got := &windows[i], packets(bytes[i+windowSeconds]-bytes[i])
@@ -57,6 +58,10 @@ func (j *judge) rate(figures *Settled, found *breaches) {
 			if w.to > j.readers[node].current {
 				least = min(least, w.enter(node, got, w.due))
 				continue
+			}
+			// Its links serve a live reader first, so it is judged by all the different updates that it hands over.
+			if live.seqAt(w.from) > 0 {
+				got += packets(max(live.bytesAt(w.to)-max(live.bytesAt(w.from), bytes[i+windowSeconds]), 0))
 			}
 			least = min(least, w.enter(node, got, w.cut*windowSeconds))
 			if got <= w.accepted && !stuck {
@@ -105,6 +110,14 @@ func (j *judge) rate(figures *Settled, found *breaches) {
 		found.add("the post accepted %.0f packets/s from %v to %v, %.1f%% of what was due with %s",
 			slowest.accepted/windowSeconds, slowest.from, slowest.to, 100*figures.AcceptShare, j.describeCut(slowest))
 	}
+}
+
+// liveCurve is that of a node's reader from the latest. It has no steps if there is none.
+func (j *judge) liveCurve(node int) curve {
+	for _, c := range j.latestCurves(j.end, func(other int) bool { return other == node }) {
+		return c
+	}
+	return curve{}
 }
 
 func (j *judge) describeCut(w *window) string {

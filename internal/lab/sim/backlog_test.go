@@ -119,28 +119,28 @@ func TestHistoryComesNewestFirstForAReaderFromLatest(t *testing.T) {
 	}
 }
 
-// Stopping the reader in order gives the links back to the other.
-func TestALiveReaderThatIsHeldUpIsToldSo(t *testing.T) {
+func TestAReaderOfALongHistoryNeverHoldsUpALiveOne(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	run := start(t, spur+`duration: 9h, load: [{pps: 300}], events: [{at: 20s, do: crash, nodes: [3]}, {at: 140s, do: restart, nodes: [3]}]`, quick)
-	runUntil(t, run, 140)
-	run.ReadLatest(3, true)
-	heldUp := func(at float64) (said bool, lag uint64) {
-		runUntil(t, run, at)
-		node, now := run.Node(3)
-		return node.Ledger().Status(now).Wait.HoldsUpLive, run.Accepted() - min(run.Accepted(), run.hosts[3].latestReader.cursor.Seq)
-	}
-	for at := 160.0; at < 230; at++ {
-		if said, lag := heldUp(at); !said && lag > 10*300 || said && at < 185 {
-			t.Fatalf("at %v s the live reader is %d behind, and the status says that it is held up: %t", at, lag, said)
-		}
-	}
-	run.FreezeReader(3, true)
-	run.ReadLatest(3, false)
-	run.ReadLatest(3, true)
-	if said, lag := heldUp(245); said || lag > 5*300 {
-		t.Errorf("15 s after the other reader stopped, a live one is %d behind", lag)
+	for _, load := range []string{"200", "300", "max"} {
+		t.Run(load, func(t *testing.T) {
+			t.Parallel()
+			run := start(t, spur+`duration: 9h, load: [{pps: `+load+`}], events: [{at: 20s, do: crash, nodes: [3]}, {at: 140s, do: restart, nodes: [3]}]`, quick)
+			runUntil(t, run, 140)
+			run.ReadLatest(3, true)
+			for at := 200.0; at < 260; at++ {
+				if runUntil(t, run, at); run.hosts[3].latestReader.cursor.Seq+5*300 < run.Accepted() {
+					t.Fatalf("at %v s the live reader is at %d of %d", at, run.hosts[3].latestReader.cursor.Seq, run.Accepted())
+				}
+			}
+			if read, accepted := pace(t, run, 3, 260, 280); read < 10 || read+accepted < 0.9*300 {
+				t.Error("history does not get the rest of the link")
+			}
+			run.ReadLatest(3, false)
+			if read, _ := pace(t, run, 3, 290, 310); read < 0.85*300 {
+				t.Error("history does not get the link once the live reader has gone")
+			}
+		})
 	}
 }
 

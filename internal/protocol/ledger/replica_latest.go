@@ -43,7 +43,11 @@ func (l *replica) Start(now time.Duration, place *Latest, touch Touch) (cursor C
 		return Cursor{}, false, nil
 	}
 	b := l.history.backlog
-	if b.Live(0); !l.fix(now, place, touch) {
+	fixed := l.fix(now, place, touch)
+	if !fixed || place.packets >= b.Passed() { // one whose place has been jumped over is a reader of history
+		b.Live(0)
+	}
+	if !fixed {
 		return Cursor{}, false, nil
 	}
 	target := min(place.packets, l.mark.packets)

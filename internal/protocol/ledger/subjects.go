@@ -111,9 +111,5 @@ func (h foldHost) GoLive() {
 }
 
 func (h foldHost) Rates() (intake, stream float64) {
-	b := h.l.history.backlog
-	if intake, stream = b.Rates(); b.Waiting().HoldsUpLive {
-		intake = 0
-	}
-	return intake, stream
+	return h.l.history.backlog.Rates()
 }

@@ -150,8 +150,6 @@ func (b *Backlog) Check() error {
 		return errors.New("the live run moves by whole blocks")
 	case len(b.waits) > maxWaits || len(b.cache) > cacheBlocks:
 		return errors.New("readers take bounded memory")
-	case b.overriding && !b.pressing:
-		return errors.New("a reader of the live stream waits only for history that has the links")
 	}
 	return nil
 }

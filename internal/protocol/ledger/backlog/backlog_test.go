@@ -242,7 +242,7 @@ func TestReadersOfShedHistoryAreAllServedAndLeaveTheLiveRunAlone(t *testing.T) {
 	for _, n := range places {
 		readers = append(readers, r.readerAt(n, 9*segment))
 	}
-	r.run(2*liveGrace, 300, readers...)
+	r.run(2*settledAfter, 300, readers...)
 	wants := slices.Collect(r.Wants)
 	for _, n := range places {
 		if !slices.ContainsFunc(wants, func(w fetch.Want) bool { return w.From == n && w.Priority >= fetch.Usual }) {
@@ -306,7 +306,7 @@ func TestWhenANodePressesForAStarvedReader(t *testing.T) {
 		after  time.Duration  // 0 for never
 	}{
 		"no other reader":                      {gapEnd: 64000, after: (liveLooks + 2) * lookGap},
-		"a live reader, and a long backlog":    {gapEnd: 64000, live: true, after: liveGrace + 2*lookGap},
+		"a live reader, and a long backlog":    {gapEnd: 64000, live: true},
 		"a live reader, and a short backlog":   {gapEnd: 6400, live: true},
 		"a neighbour needs the stream":         {gapEnd: 64000, beyond: &message.Floor{Packet: 64000}},
 		"that neighbour is pressing too":       {gapEnd: 64000, beyond: &message.Floor{Packet: 64000, Pressing: true}, after: (liveLooks + 2) * lookGap},
@@ -326,12 +326,10 @@ func TestWhenANodePressesForAStarvedReader(t *testing.T) {
 			for !r.Pressing() && r.now < 2*time.Minute {
 				r.run(poll, 300, readers...)
 			}
-			if pressing := r.priorities()[0] == "1@1024"; pressing != (c.after > 0) || pressing && (r.now > c.after || c.live && r.now < liveGrace) {
+			if pressing := r.priorities()[0] == "1@1024"; pressing != (c.after > 0) || pressing && r.now > c.after {
 				t.Fatalf("at %v it wants %v", r.now, r.priorities())
 			}
-			if r.run(2*lookGap, 300, readers...); r.Backlog.Waiting().HoldsUpLive != (c.live && c.after > 0) {
-				t.Errorf("the status says %+v", r.Backlog.Waiting())
-			}
+			r.run(2*lookGap, 300, readers...)
 			r.expectAwaited(c.gapEnd - segment)
 			if r.run((liveLooks+1)*lookGap, 300); r.Pressing() {
 				t.Error("it presses for a reader that has gone")
@@ -363,7 +361,7 @@ func (r *rig) shareLink(span time.Duration, pace uint64, readers ...func()) (del
 	return delay, float64(r.fetched-fetched) / float64(r.marked-marked)
 }
 
-func TestALiveReaderGivesWayOnlyWhereTheLinkCannotServeBoth(t *testing.T) {
+func TestHistoryGetsWhatALiveReaderLeaves(t *testing.T) {
 	for _, pace := range []uint64{100, 150, 160, 170, 200, 280} {
 		for _, burst := range []time.Duration{0, 5 * time.Second} {
 			r := jumped(t, 640000)
@@ -374,7 +372,7 @@ func TestALiveReaderGivesWayOnlyWhereTheLinkCannotServeBoth(t *testing.T) {
 			r.shareLink(3*promise.Settle, pace, readers...)
 			for range 10 {
 				delay, share := r.shareLink(20*time.Second, pace, readers...)
-				if roomForBoth := 1.85*float64(pace) <= 300; share < 0.85 || roomForBoth && (delay > promise.Delay || r.Backlog.Waiting().HoldsUpLive) {
+				if left := float64(300-pace) / float64(pace); share < left || delay > time.Second {
 					t.Errorf("at %d a second, after a burst of %v, the live run is %v late and history gets %.2f", pace, burst, delay, share)
 					break
 				}
@@ -405,7 +403,7 @@ func TestHistoryGivesWayUntilTheStateIsExact(t *testing.T) {
 
 func TestAReaderOfTheStateNeverHoldsUpALiveOne(t *testing.T) {
 	r := jumped(t, 64000)
-	if r.run(2*liveGrace, 300, func() { r.AwaitOnward(segment) }, r.liveReader); r.Pressing() {
+	if r.run(2*settledAfter, 300, func() { r.AwaitOnward(segment) }, r.liveReader); r.Pressing() {
 		t.Error("it presses")
 	}
 }

@@ -104,9 +104,6 @@ func (b *Backlog) wants() (wants []fetch.Want) {
 		want(fetch.Urgent, b.appendGaps(nil, frontier, min(packet.BlockStart(frontier)+packet.BlockSize, marked), b.log.Run)...)
 	}
 	for _, w := range b.waits {
-		if b.overriding && w != b.hindmost {
-			continue // a reader of the live stream, once the run has left it behind, would take half of the links
-		}
 		if start, unasked := b.unaskedRemains(w.gap); unasked {
 			want(fetch.Usual, stretch.Stretch{Branch: RemainsOf(b.term), From: start, To: start + packet.BlockSize})
 		}
@@ -179,7 +176,7 @@ func (b *Backlog) squeezedIn(gaps stretch.Set) stretch.Set {
 func (b *Backlog) givesWay(w *wait) bool {
 	state := b.findWait(onward, false)
 	readsOn := state != nil && state != w && b.last.at < state.missedAt+waitSpan && b.pastAbsent(state.packet, fetch.Unfound) == state.packet
-	return !b.overriding && (readsOn || b.node.SeeksPages())
+	return readsOn || b.node.SeeksPages()
 }
 
 // Take keeps as much of a fetched block as is proved: in the log if it is meant to be there, and otherwise in the cache.

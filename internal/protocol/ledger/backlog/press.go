@@ -10,17 +10,14 @@ import (
 )
 
 // On every link the scheduler's frames go first, and the fetcher gets the rest. Where that starves a reader, the node
-// presses: it has the gap sent first on its own links, and the live stream gets what is left.
+// presses: it has the gap sent first on its own links, and the live stream gets what is left. It never does so for a gap while
+// the live stream has a reader, who may be waiting for an order.
 
 const (
 	// lookGap is the time over which the fetcher's progress is compared with the stream's.
 	lookGap = time.Second
 	// liveLooks is for how many looks a reader of the live stream counts. On a slow link it gets something only that often.
 	liveLooks = 3
-	// Such a reader gives way to one that has waited for liveGrace and has lacked longBacklog of what the links
-	// bring. By then the post is clearing any shorter backlog, and `rate` is about to be due.
-	liveGrace   = promise.Settle * 4 / 5
-	longBacklog = promise.ShortBacklog * 2 / 3
 )
 
 type press struct {
@@ -29,16 +26,13 @@ type press struct {
 	intake float64
 	// made is the same of the mark, at the last two looks. It leaps at one of them when the node has been away.
 	made [2]float64
-	// spare is the packets that a waiting reader has lately had beyond its promised rate, up to a second's intake either way.
-	spare float64
 	// live counts down the looks since a reader had all of the live run.
 	live int
 	// leftBehind does the same once the run has jumped, and left that reader in a gap.
 	leftBehind int
 	// crowdedOut says that the fetcher got almost nothing between the last two looks.
 	crowdedOut bool
-	// overriding says that the node stays pressing even for such a reader.
-	pressing, overriding bool
+	pressing   bool
 }
 
 // look is how the stream and the node's counts of packets stood at one moment.
@@ -64,21 +58,10 @@ func (b *Backlog) look(now time.Duration) {
 		b.sweeps.expectedUntil = 0
 	}
 	if w != nil && w.packet < b.passed && !b.node.Posting() {
-		longest := b.intake * longBacklog.Seconds()
-		w.mostLacking = max(w.mostLacking, float64(w.lacking+behind))
 		starved := fetched < max(made, gained-fetched) // the scheduler may have a backlog of its own
-		// What the log has shed is no backlog of the node's own, so a reader of that never holds up a live one. Nor does
-		// the reader of the state, which is promised no rate.
-		overdue := w.mostLacking > longest && w.packet >= b.log.Trimmed() && w.seq != onward && now >= w.since+liveGrace
-		b.spare = min(max(b.spare+float64(fetched)-promise.Rate*float64(made), -b.intake), b.intake)
-		// Where there is room for both, the two take turns. Equal ones would keep the live reader behind.
-		roomForBoth := b.intake*span >= (1+promise.Rate)*float64(made)
-		overdue = overdue && (b.spare < 0 || was && !roomForBoth)
-		b.pressing = (starved || was) && (b.live == 0 || overdue) && !b.hasDependant(w.packet)
-		b.overriding = b.pressing && overdue
+		b.pressing = (starved || was) && b.live == 0 && !b.hasDependant(w.packet)
 	} else { // the reader may have reached a live run that has stood still meanwhile
 		b.pressing = was && (b.live > 0 || w != nil) && !b.isLittle(behind, time.Second) && !b.hasDependant(b.Frontier())
-		b.overriding = false
 	}
 	if b.live, b.leftBehind = max(b.live-1, 0), max(b.leftBehind-1, 0); was != b.pressing {
 		b.tellFloor(control.Soon)

@@ -42,12 +42,10 @@ type wait struct {
 	forFile bool
 	gap     Gap
 	// packet is where they are, or else the latest of so many guesses.
-	packet  uint64
-	guesses int
-	lacking uint64 // from there up to the frontier
-	// mostLacking is the most that they have lacked of the whole stream, at any look since they began to wait.
-	mostLacking float64
-	question    question
+	packet   uint64
+	guesses  int
+	lacking  uint64 // from there up to the frontier
+	question question
 
 	// seen and missed say that they have asked, and found nothing, since the last Update.
 	seen, missed            bool
@@ -164,7 +162,7 @@ func (b *Backlog) followReaders(now time.Duration) {
 		if w.missed {
 			if now >= w.missedAt+waitSpan {
 				// The post must not run free between a jump and the time when its gap would count.
-				if w.since, w.mostLacking = now, 0; b.leftBehind > 0 {
+				if w.since = now; b.leftBehind > 0 {
 					w.since -= waitSpan
 				}
 			}
@@ -210,7 +208,7 @@ type Wait struct {
 	First, Last uint64
 	// OutOfReach says that no node in reach holds the first of them.
 	OutOfReach bool
-	// HoldsUpLive says that they have the links, and that readers of the newest updates wait for them.
+	// HoldsUpLive is always false, since readers of the newest updates come first.
 	HoldsUpLive bool
 }
 
@@ -221,5 +219,5 @@ func (b *Backlog) Waiting() Wait {
 		return Wait{}
 	}
 	// Beyond all that the node holds, it knows of packets and not of how many updates they have.
-	return Wait{w.seq + 1, max(w.gap.Resume, w.seq+1), w != b.hindmost, b.overriding && b.Frontier()+packet.BlockSize < b.last.mark}
+	return Wait{First: w.seq + 1, Last: max(w.gap.Resume, w.seq+1), OutOfReach: w != b.hindmost}
 }

@@ -70,9 +70,7 @@ func (b *Backlog) Own(n uint64) {
 
 // Live says that a reader wants the stream from accepted packet n on, and nothing older.
 func (b *Backlog) Live(n uint64) {
-	if !b.overriding {
-		b.Pass(n)
-	}
+	b.Pass(n)
 	b.live = liveLooks
 }
 
