@@ -56,6 +56,10 @@ type Outbox struct {
 // echoRisk is the chance of losing every copy at which a short, urgent message is no longer repeated unasked.
 const echoRisk = 0.03
 
+// A short message that is due soon may pass up to mostPassed long ones, which wait at every hop for a frame of their own.
+// Otherwise one that spreads from the post would gather all later marks behind it, for seconds on a long way.
+const mostPassed = 8
+
 // Put queues a copy of body, in place of any message with the same party and key.
 func (o *Outbox) Put(now time.Duration, party uint8, key uint64, body []byte, urgency control.Urgency) {
 	m := o.byKey.find(messageKey{party, key})
@@ -146,6 +150,13 @@ func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64, idleSince 
 		m.copies, m.risk = m.copies+1, m.risk*loss
 		o.flying = append(o.flying, ride{m, m.round, frame})
 	}
+	take := func(m *message) {
+		o.dequeue(m)
+		m.copies, m.risk = 0, 1
+		if board(m); m.urgency >= control.Soon && len(m.body) <= control.MaxRider {
+			o.echoes = append(o.echoes, ride{m, m.round, frame})
+		}
+	}
 	earlier := len(o.echoes)
 	for i := range slices.Backward(o.waiting[:]) {
 		urgency := control.Urgency(i)
@@ -157,12 +168,17 @@ func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64, idleSince 
 			}
 		}
 		for l := &o.waiting[urgency]; o.Has(urgency) && l.size <= room && (urgency != control.Idle || l.since <= idleSince); {
-			m := l.first
-			o.dequeue(m)
-			m.copies, m.risk = 0, 1
-			if board(m); urgency >= control.Soon && len(m.body) <= control.MaxRider {
-				o.echoes = append(o.echoes, ride{m, m.round, frame})
+			take(l.first)
+		}
+		for m, passed := o.next(urgency), 0; urgency == control.Soon && m != nil && passed < mostPassed; passed++ {
+			next := m.behind
+			if len(m.body) <= control.MaxRider {
+				if m.size() > room {
+					break
+				}
+				take(m)
 			}
+			m = next
 		}
 	}
 	o.echoes = slices.DeleteFunc(o.echoes, func(r ride) bool { return r.void() || r.risk <= echoRisk })

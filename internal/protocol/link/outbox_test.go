@@ -34,6 +34,19 @@ func TestOutboxResendsOnlyTheLatest(t *testing.T) {
 	}
 }
 
+func TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn(t *testing.T) {
+	var o Outbox
+	o.Put(0, 1, 1, make([]byte, 2*control.MaxRider), control.Soon)
+	o.Put(0, 1, 2, []byte("mark"), control.Soon)
+	for frame, room := range []int{control.MaxRider, 3 * control.MaxRider} {
+		messages, _ := o.Load(nil, room, uint64(frame), 0, 0)
+		r := wire.NewReader(messages)
+		if _, body := r.Message(); len(body) != []int{len("mark"), 2 * control.MaxRider}[frame] {
+			t.Errorf("a frame with room for %d bytes has a message of %d", room, len(body))
+		}
+	}
+}
+
 func TestAShortUrgentMessageIsRepeatedAsTheLossNeeds(t *testing.T) {
 	for _, c := range []struct {
 		urgency control.Urgency
