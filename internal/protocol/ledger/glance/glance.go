@@ -166,8 +166,8 @@ func (g *Glances) date(now time.Duration, s *sought) {
 func (g *Glances) leftToScheduler(s *sought) time.Duration {
 	n := s.n
 	switch intake, stream := g.backlog.Rates(); {
-	case s.priority != fetch.Early: // the newest page would wait behind all the others
-	case 2*intake >= stream && g.backlog.Nears(n, 2*promise.Delay): // the measured intake lags when the post speeds up
+	// The measured intake lags when the post speeds up. But the newest page must not wait that long behind all the others.
+	case s.priority == fetch.Early && 2*intake >= stream && g.backlog.Nears(n, 2*promise.Delay):
 		return longPatience
 	case g.backlog.Nears(n, patience):
 		return patience
