@@ -1,12 +1,18 @@
 # After a promotion, tablets behind a slow link can stay far behind
 - State: open
 - Kind: promise
-- Case: trial 7742949, on seeds 2 and 3
+- Case: trial 7742949, on seeds 5, 16 and 18; N28
 - Found by: a kept trial, when the order of dials changed
 - Test: `test/open/links/new-post-overruns-a-slow-cut.py`
 
-**How it shows.** Five nodes stand in a line, with one link of 40 packets/s. The kept trial passes on its own seed, but two of four others break `rate`. One of them also breaks `admission` and `delay`.
+**How it shows.** Five nodes stand in a line, with one link of 40 packets/s. The kept trial passes on its own seed, but others break `admission` and `delay`.
 
-**Cause.** Only partly traced. On the trial's own seed, the post accepts 400 packets/s at 60 s and again at 68 s, while the tablets behind the slow link already lack 6,000. The other seeds were not traced.
+**Cause.** Of 20 seeds, 6 failed, in three ways.
 
-**Why it is open.** No fix has been tried.
+| seeds | cause | fix |
+| --- | --- | --- |
+| 2 | A new term forgets what readers wait for. For a second the tablet seemed to lack nothing, and it then took a backlog of 65 s for a short one. It held the whole site to 3 packets a second for a minute. | A backlog that has grown by more than the post made is judged afresh. |
+| 3, and probably 14 | An overloaded post made 128 a second over the link of 40, for the 8 s that a tablet is given to win links. This one had no other in reach. | Such a tablet asks at once. |
+| 5, and probably 16 and 18 | The tablet lacks 58 s of its link at the last change, so it takes its backlog for long, and the checker takes it for short. | None |
+
+**Why it is open.** Three of 20 still fail. Whether the node or the checker miscounts the stranded branch has not been traced.

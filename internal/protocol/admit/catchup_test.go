@@ -68,6 +68,24 @@ func TestTheBacklogThatCountsIsTheOneAtTheChange(t *testing.T) {
 	}
 }
 
+// A new term forgets what readers wait for, so for a second the tablet seems to lack little.
+func TestALongBacklogIsNotTakenForShortBecauseItIsAwaitedLate(t *testing.T) {
+	tablet := catchUp{active: true}
+	pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(98), Head: 50_000, ChangedHead: 50_000, Pace: 300}
+	tablet.ask(1, 1000, 0, pulse)
+	if got := tablet.ask(9, 65*400, 0, pulse); got != 0 {
+		t.Errorf("it asked for a pace of %.0f, for a backlog that no pace would clear in time", got)
+	}
+}
+
+func TestAnOverloadedPostAddsNothingToAShortBacklogThatNoNewLinkCanHelp(t *testing.T) {
+	tablet := catchUp{active: true}
+	pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(93), Pace: 1200, HoldingBack: true}
+	if got := tablet.ask(1, 2000, 0, pulse); got < 370 || got > 400 {
+		t.Errorf("with an intake of 400 it asked for a pace of %.0f", got)
+	}
+}
+
 func TestOnlyAChangeOfTheSiteRestartsTheTime(t *testing.T) {
 	g, second := NewGauge(0, 5, 2), 0.0
 	scan := func(inReach ...radio.Sighting) (changedAt float64) {

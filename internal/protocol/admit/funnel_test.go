@@ -22,6 +22,8 @@ type funnel struct {
 	spread bool
 	// metered has total follow the most that the post's link has carried, as a meter does.
 	metered bool
+	// overhears has the post's neighbours take the stream from another speaker, so that total leaves them out.
+	overhears bool
 	// tamper changes the news, for what a funnel cannot show.
 	tamper func(*wire.Worst)
 	// near adds news that is not late.
@@ -86,5 +88,5 @@ func (f *funnel) report(cut float64) {
 	if f.metered {
 		f.total = min(max(f.total, f.pulse.Pace), cut)
 	}
-	f.pacer.Update(f.now, &f.pulse, Post{Goodput: f.total, Members: 20})
+	f.pacer.Update(f.now, &f.pulse, Post{Goodput: f.total, Members: 20, Overhears: f.overhears})
 }

@@ -59,7 +59,7 @@ type Own struct {
 	Post                    bool
 	// Yielding says that its links bring history before the live stream, so its lag says nothing of the cut.
 	Yielding bool
-	// Sharers is the other tablets that take copies on its channel, whose air a slower post would free.
+	// Sharers is the other tablets' copies on its channel, whose air a slower post would free for it.
 	Sharers float64
 	// Overhears says that its intake includes the live stream, however far behind it is.
 	Overhears bool

@@ -34,6 +34,16 @@ func TestAFasterPathIsFoundThoughNoScanChanges(t *testing.T) {
 	}
 }
 
+func TestAPostInAnotherSpeakersCrowdFindsTheCut(t *testing.T) {
+	f := newFunnel()
+	f.overhears, f.total = true, 0
+	f.tamper = func(worst *wire.Worst) { worst.Inflow = 200 }
+	f.run(flatOut, 100, time.Minute)
+	if o := f.run(flatOut, 100, 20*second); o.crossed < 95 {
+		t.Errorf("a cut of 100 carried %.0f a second", o.crossed)
+	}
+}
+
 func TestAnIdleMeshLeavesTheEstimateAsItIs(t *testing.T) {
 	for _, cut := range []float64{60, 900} {
 		f := newFunnel()

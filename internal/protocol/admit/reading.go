@@ -134,7 +134,10 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 		}
 		Smooth(&r.carried, gain, dt, quick)
 		// When the worst tablet goes, the least rank leaps. That proves no more than was sent.
-		r.carried = min(r.carried, post.Goodput, max(gentle*r.fastest, proven))
+		r.carried = min(r.carried, max(gentle*r.fastest, proven))
+		if !post.Overhears {
+			r.carried = min(r.carried, post.Goodput)
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ func (t *trickle) follow(r reading, c *cut, crowded bool) float64 {
 	// Links that measure themselves all at once can jam a channel before any of them knows that it is shared.
 	jammed := r.running < linking && r.Goodput > 0 && r.RoundTrip > jammedTrip
 	was, own := t.on, t.toBeat > 0
-	t.judgeRadios(r)
+	t.judgeRadios(r, c.peak)
 	t.on = (r.ChannelFull || jammed || crowded) && schedule.Trickles(t.flow, r.Feeding || was && crowded) && t.toBeat == 0
 	if was && !t.on || own != (t.toBeat > 0) {
 		t.handOver(r, c)
@@ -77,7 +77,7 @@ func (t *trickle) handOver(r reading, c *cut) {
 
 // judgeRadios does without feeders if the queue is in the post's own radio, which would send every packet to each neighbour.
 // That stands only for as long as it pays, so a mistake or a change of the site mends itself.
-func (t *trickle) judgeRadios(r reading) {
+func (t *trickle) judgeRadios(r reading, peak float64) {
 	frameAir := 1 / (max(t.flow, leastPace) * max(r.tablets-1, 1)) // if all the copies did fill one channel
 	switch t.judged += r.dt; {
 	// Offers that wait for a tablet to catch up show no queue at the post.
@@ -85,6 +85,8 @@ func (t *trickle) judgeRadios(r reading) {
 		fed := min(t.flow/2, r.carried) // if only some tablets had feeders
 		if t.on {
 			fed = stretch * min(t.flow, r.carried, r.Goodput/2)
+		} else { // a ceiling may have held the flow far under the cut, and it rises slowly
+			t.flow = max(t.flow, peak)
 		}
 		t.toBeat, t.judged, t.rest = max(fed, stretch*packet.BlockSize/promisedDelay), 0, 2*t.rest+long
 	case t.toBeat > 0 && t.judged > leapTime && t.flow < t.toBeat:

@@ -1,6 +1,8 @@
-"""A promoted spare accepts far more than a link of 40 packets/s can pass on, and the tablets behind it miss `rate`."""
+"""After several promotions, the tablets behind a link of 40 packets/s are still far behind after their minute."""
 import pathlib
+import re
 
 from simulated import judge
 
-judge(*((pathlib.Path(__file__).parent / f"trials/7742949-seed-{seed}.yaml").read_text() for seed in [2, 3]))
+trial = (pathlib.Path(__file__).resolve().parents[3] / "internal/lab/campaign/testdata/long/7742949.yaml").read_text()
+judge(*(re.sub(r"(?m)^seed: .*", f"seed: {seed}", trial) for seed in range(1, 21)))

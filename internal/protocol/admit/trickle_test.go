@@ -1,0 +1,11 @@
+package admit
+
+import "testing"
+
+func TestGivingUpFeedersDoesNotHoldThePostToTheFlowOfACatchUp(t *testing.T) {
+	slowed := trickle{flow: 13, judged: long}
+	r := reading{Post: Post{Goodput: 480, AckSpread: 1e-5, Feeding: true}, dt: Period.Seconds(), running: long, pressed: true, carried: 13, tablets: 4}
+	if limit := slowed.follow(r, &cut{peak: 72}, false); slowed.toBeat == 0 || limit < 72 {
+		t.Errorf("on a mesh that has carried 72 a second, it admits %.0f and must beat %.0f", limit, slowed.toBeat)
+	}
+}
