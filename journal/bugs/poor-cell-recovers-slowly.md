@@ -14,4 +14,6 @@ Nothing is lost in any of them.
 | 693978 | Held for 300 ms, and one tablet is deaf | The site gets 40% of its cut. |
 | 694458 | Held for 300 ms, with 30% missed | A tablet relies on the air for its history, gains 8 packets a second, and takes 66 s for 568. |
 
-Why the copies and the replays are that slow has not been traced.
+Two causes are mended: [a post that believed nothing arrived](post-in-a-crowd-stalls-for-good.md), and [a crowd that counted on air which nobody would free](crowd-counts-on-air-that-nobody-frees.md).
+
+What is left is in the fetching. In 704274 the post all but stops from 36 s on, and each tablet still gains only 45 a second of 80. In 694082 each gains 25 of 40. No pace can clear those backlogs in time. Why the copies are that slow has not been traced.

@@ -26,6 +26,9 @@ const lossHaste = 3
 // outage, must not make the post keep to a trickle.
 const airedMemory = 5 * time.Second
 
+// fullMemory is how long links are chosen for a full channel after the last sign of one. The tablets that bring the stream in see those only now and then.
+const fullMemory = time.Minute
+
 // aheadOfStream is the multiple of the pace past which a peer's copies are history, and so take only idle air.
 const aheadOfStream = 1.25
 
@@ -48,6 +51,7 @@ type crowd struct {
 	// heard counts the long ones since the last silence, with or without their key.
 	heard               int
 	heardAt, airedUntil time.Duration
+	fullUntil           time.Duration
 }
 
 // A run of speechFrames with no speechPause is a stream, and not just a trial.
@@ -164,6 +168,12 @@ func (n *Node) readCrowd() (r hush.Reading, t tally) {
 // crowded reports a crowd that the radio vouches for. A smaller one only follows from a full channel.
 func (n *Node) crowded() bool { return n.crowd.peers >= hush.LeastCrowd && n.crowd.On(n.now) }
 
+// sharers is the copies of the stream whose air a slower post would free for one node. Only tablets that are current give any up,
+// and all that are catching up share it.
+func sharers(inReach, catchingUp int) float64 {
+	return float64(max(inReach-1-catchingUp, 0)) / float64(1+catchingUp)
+}
+
 // reviewCrowd gives each link its spacing.
 func (n *Node) reviewCrowd() {
 	c := &n.crowd
@@ -174,6 +184,9 @@ func (n *Node) reviewCrowd() {
 	c.only = !slices.ContainsFunc(n.ports, func(p *port) bool { return p != nil && p.joined && !n.inCrowd(p) })
 	n.view.SurelyFull = c.On(n.now) && signs.resting >= enoughSigns
 	n.gauge.Crowded = n.crowded() && n.view.SurelyFull && n.view.ChannelFull && n.now >= c.airedUntil
+	if n.crowded() || slices.ContainsFunc(n.view.Links, func(l schedule.LinkView) bool { return l.Overhears }) {
+		c.fullUntil = n.now + fullMemory
+	}
 	n.chooseWay()
 	for _, p := range n.ports {
 		if p == nil {

@@ -4,6 +4,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/radio"
+	"tidecast/internal/protocol/hush"
 	"tidecast/internal/protocol/peers"
 )
 
@@ -62,11 +63,24 @@ type host struct{ *Node }
 
 func (h host) Stream() peers.Stream {
 	pulse := &h.gauge.Pulse
-	stream := peers.Stream{Post: h.leads(), Intake: pulse.Intake, Pace: pulse.Pace, ChannelFull: h.view.ChannelFull || h.air.Enclosed()}
+	stream := peers.Stream{
+		Post: h.leads(), Intake: pulse.Intake, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
+		ChannelFull: h.view.ChannelFull || h.air.Enclosed(), CatchingUp: pulse.CatchingUp || h.ledger.Backlog().Awaited > 0,
+	}
 	if !stream.ChannelFull { // where other links would bring no more, and each swap costs air
-		stream.Lag, stream.HoldingBack = h.gauge.Behind(), pulse.HoldingBack
+		stream.Lag = h.gauge.Behind()
 	}
 	return stream
+}
+
+func (h host) Way(peer radio.Addr) peers.Way {
+	switch {
+	case h.leavesCrowd(peer):
+		return peers.OtherWay
+	case h.crowd.peers >= hush.LeastCrowd && h.now < h.crowd.fullUntil:
+		return peers.CrowdedWay
+	}
+	return peers.UnknownWay
 }
 
 func (h host) Link(port control.Port) peers.Link {

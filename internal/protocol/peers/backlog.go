@@ -35,11 +35,11 @@ func smooth(value *float64, sample float64, over time.Duration) {
 
 // sample is called once a tick.
 func (b *backlog) sample(s Stream) {
-	b.Post, b.HoldingBack, b.ChannelFull = s.Post, s.HoldingBack, s.ChannelFull
+	b.Post, b.HoldingBack, b.ChannelFull, b.CatchingUp = s.Post, s.HoldingBack, s.ChannelFull, s.CatchingUp
 	smooth(&b.Intake, s.Intake, time.Second)
 	smooth(&b.Pace, s.Pace, 2*time.Second)
 	smooth(&b.Lag, s.Lag, time.Second)
-	smooth(&b.heldBack, float64(flag(s.HoldingBack, 1)), 4*time.Second)
+	smooth(&b.heldBack, float64(flag(s.HoldingBack && !s.ChannelFull, 1)), 4*time.Second)
 	smooth(&b.demand, 0, demandMemory)
 	b.demand = max(b.demand, b.Pace)
 }

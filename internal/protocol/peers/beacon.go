@@ -30,7 +30,8 @@ const (
 	flagRootAlive
 	flagRootIsPost
 	flagHungry
-	flagSqueeze // and the two bits above it
+	flagSqueeze    // and the two bits above it
+	flagCatchingUp = flagSqueeze << 3
 )
 
 // name is an ID cut short for a beacon. A mix-up costs a call that is refused.
@@ -59,17 +60,18 @@ func unpackWeight(packed uint16) float64 {
 
 // beacon is what a node shows to everyone in reach.
 type beacon struct {
-	id        site.ID
-	root      rank    // names its island
-	rootAlive bool    // the root's beat is still arriving
-	open      bool    // it would take a link without giving one up
-	lag       float64 // seconds of stream that it lacks
-	price     float64 // the worth of the link that it would give up
-	bid       float64 // the most that it could gain from a new link, less its price; 0 if nothing
-	want      name    // whom it asks to call, or nameless
-	hungry    bool    // it has slots to fill, and calls without bidding first
-	squeeze   squeeze
-	hears     [namesShown]name // some of those in its reach, or nameless before its first scan
+	id         site.ID
+	root       rank    // names its island
+	rootAlive  bool    // the root's beat is still arriving
+	open       bool    // it would take a link without giving one up
+	lag        float64 // seconds of stream that it lacks
+	catchingUp bool    // it takes history, and not just the live stream
+	price      float64 // the worth of the link that it would give up
+	bid        float64 // the most that it could gain from a new link, less its price; 0 if nothing
+	want       name    // whom it asks to call, or nameless
+	hungry     bool    // it has slots to fill, and calls without bidding first
+	squeeze    squeeze
+	hears      [namesShown]name // some of those in its reach, or nameless before its first scan
 }
 
 // beaconKey tags beacons. It comes from keys that are in every member's folder and never on the air, so
@@ -99,7 +101,7 @@ func flag(set bool, bit byte) byte {
 func (b *beacon) appendTo(out []byte, key *beaconKey) []byte {
 	le := binary.LittleEndian
 	flags := flag(b.open, flagOpen) | flag(b.rootAlive, flagRootAlive) | flag(b.root.isPost(), flagRootIsPost) |
-		flag(b.hungry, flagHungry) | b.squeeze.branch*flagSqueeze
+		flag(b.hungry, flagHungry) | b.squeeze.branch*flagSqueeze | flag(b.catchingUp, flagCatchingUp)
 	out = append(out, beaconVersion, flags)
 	out = le.AppendUint32(out, uint32(b.id))
 	out = le.AppendUint32(out, uint32(b.root.id()))
@@ -119,16 +121,17 @@ func parseBeacon(in []byte, key *beaconKey) (beacon, bool) {
 		return beacon{}, false
 	}
 	b := beacon{
-		open:      in[1]&flagOpen != 0,
-		rootAlive: in[1]&flagRootAlive != 0,
-		id:        site.ID(le.Uint32(in[2:])),
-		root:      rankOf(site.ID(le.Uint32(in[6:])), in[1]&flagRootIsPost != 0),
-		hungry:    in[1]&flagHungry != 0,
-		squeeze:   squeeze{in[1] / flagSqueeze & mostBranch, in[11]},
-		lag:       (math.Exp2(float64(in[10])/lagSteps) - 1) * lagUnit,
-		price:     unpackWeight(le.Uint16(in[12:])),
-		bid:       unpackWeight(le.Uint16(in[14:])),
-		want:      name(le.Uint16(in[16:])),
+		open:       in[1]&flagOpen != 0,
+		rootAlive:  in[1]&flagRootAlive != 0,
+		id:         site.ID(le.Uint32(in[2:])),
+		root:       rankOf(site.ID(le.Uint32(in[6:])), in[1]&flagRootIsPost != 0),
+		hungry:     in[1]&flagHungry != 0,
+		catchingUp: in[1]&flagCatchingUp != 0,
+		squeeze:    squeeze{in[1] / flagSqueeze & mostBranch, in[11]},
+		lag:        (math.Exp2(float64(in[10])/lagSteps) - 1) * lagUnit,
+		price:      unpackWeight(le.Uint16(in[12:])),
+		bid:        unpackWeight(le.Uint16(in[14:])),
+		want:       name(le.Uint16(in[16:])),
 	}
 	for i := range b.hears {
 		b.hears[i] = name(le.Uint16(in[18+2*i:]))

@@ -161,6 +161,16 @@ func (c *Chooser) Left(now time.Duration, port control.Port) {
 	}
 }
 
+// CatchingUp counts the peers in reach whose beacons say that they are.
+func (c *Chooser) CatchingUp() (count int) {
+	for i := range c.crowd.peers {
+		if p := &c.crowd.peers[i]; p.catchingUp && p.missed == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // Deadline is when Wake is next due.
 func (c *Chooser) Deadline() time.Duration { return min(c.nextTick, c.nextProbe) }
 
@@ -195,17 +205,18 @@ func (c *Chooser) Wake(now time.Duration) {
 // announce brings the beacon up to date.
 func (c *Chooser) announce(now time.Duration) {
 	b := beacon{
-		id:        c.config.Identity.ID,
-		root:      c.island.root,
-		rootAlive: c.island.fresh(now),
-		open:      c.free() > 0 || c.sparse(),
-		lag:       c.backlog.Lag,
-		hungry:    c.hungry(now),
-		squeeze:   c.branch.squeeze,
-		hears:     c.names,
-		price:     c.price(now),
-		want:      c.auction.want,
-		bid:       c.auction.bid,
+		id:         c.config.Identity.ID,
+		root:       c.island.root,
+		rootAlive:  c.island.fresh(now),
+		open:       c.free() > 0 || c.sparse(),
+		lag:        c.backlog.Lag,
+		catchingUp: c.backlog.CatchingUp,
+		hungry:     c.hungry(now),
+		squeeze:    c.branch.squeeze,
+		hears:      c.names,
+		price:      c.price(now),
+		want:       c.auction.want,
+		bid:        c.auction.bid,
 	}
 	var buffer [radio.MaxBeacon]byte
 	c.config.Radio.SetBeacon(b.appendTo(buffer[:0], &c.key))

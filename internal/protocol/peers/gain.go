@@ -2,6 +2,7 @@ package peers
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -34,6 +35,14 @@ func (c *Chooser) gain(now time.Duration, p *peer) (gain float64, shared bool) {
 // cutTo is the narrowest cut that a link to a peer would widen, or infinite if none is worth it.
 func (c *Chooser) cutTo(now time.Duration, p *peer) float64 {
 	b, hinted := &c.backlog, c.hintedCut(p)
+	switch way := c.config.Host.Way(p.addr); {
+	// One link on a full channel is as good as another, and each change of feeder holds up the crowd for seconds.
+	case way == CrowdedWay && !p.rare() && slices.ContainsFunc(c.slots, c.isCrowded):
+		return math.Inf(1)
+	// The view has no rates for a full channel, so it cannot show whether the ways into the crowd are what holds the post back.
+	case way == OtherWay && b.ChannelFull && b.HoldingBack && !p.catchingUp:
+		return min(hinted, headroom*b.demand)
+	}
 	if p.root != c.island.root || c.holds(opening) || b.ChannelFull {
 		return hinted
 	}
@@ -49,6 +58,10 @@ func (c *Chooser) cutTo(now time.Duration, p *peer) float64 {
 		return seen
 	}
 	return hinted
+}
+
+func (c *Chooser) isCrowded(s *slot) bool {
+	return s.state == joined && c.config.Host.Way(s.addr) == CrowdedWay
 }
 
 // hintedCut stands for a cut that may be too large for the view. A lag or a rare pair is the sign of one.

@@ -25,12 +25,27 @@ type Stream struct {
 	Pace        float64 // packets a second that the post is making, as last heard
 	HoldingBack bool    // the post is offered more than it takes
 	ChannelFull bool    // links share a channel that is full, so others would bring no more
+	CatchingUp  bool    // it takes history, and not just the live stream
 }
+
+// Way is what a link to a peer would cross.
+type Way int
+
+// The ways.
+const (
+	// UnknownWay may or may not be shared with other links.
+	UnknownWay Way = iota
+	// CrowdedWay is the channel of this node's crowd, which has lately been full or has brought it the stream in group frames.
+	CrowdedWay
+	// OtherWay is another network than that of this node's crowd.
+	OtherWay
+)
 
 // Host is the node around a Chooser.
 type Host interface {
 	Stream() Stream
 	Link(port control.Port) Link
+	Way(peer radio.Addr) Way
 }
 
 // Config is what a Chooser needs from its node.

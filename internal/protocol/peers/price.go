@@ -90,10 +90,15 @@ func (c *Chooser) left(s *slot, p *peer) float64 {
 		}
 		left = min(left, feeds)
 	}
-	if p != nil {
-		left -= lossShare * max(0, s.rate-p.rate)
+	return left - lossShare*c.rateLost(s, p)
+}
+
+// rateLost is none for a link on a crowd's channel, since the others there take over its air.
+func (c *Chooser) rateLost(s *slot, p *peer) float64 {
+	if p == nil || c.isCrowded(s) {
+		return 0
 	}
-	return left
+	return max(0, s.rate-p.rate)
 }
 
 func (c *Chooser) leftInView(s *slot, p *peer) float64 {
@@ -128,7 +133,7 @@ func (c *Chooser) leftInView(s *slot, p *peer) float64 {
 // lagSide is 1 if a peer is well ahead of this node, -1 if it is well behind, and otherwise 0.
 func (c *Chooser) lagSide(p *peer) int {
 	switch {
-	case p == nil:
+	case p == nil, c.config.Host.Way(p.addr) == CrowdedWay: // beacons there may show no lag, whatever it is
 	case pressure(c.backlog.Lag, p.lag) > hastePressure:
 		return 1
 	case pressure(p.lag, c.backlog.Lag) > hastePressure:

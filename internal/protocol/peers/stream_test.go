@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/base/assume"
 	"tidecast/internal/base/flow"
+	"tidecast/internal/base/radio"
 )
 
 // stream is a fluid: each tablet advances at up to its max-flow from the post, and the post keeps the
@@ -24,6 +25,8 @@ const (
 	hopDelay  = 0.008 // seconds
 	dataShare = 0.96  // of a link's frames
 )
+
+func (n *node) Way(radio.Addr) Way { return UnknownWay }
 
 func (n *node) Stream() Stream {
 	s := &n.stream
