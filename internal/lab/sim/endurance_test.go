@@ -65,7 +65,7 @@ func meanDelay(t *testing.T, run *Sim, until float64) float64 {
 
 func measureHour(t *testing.T, run *Sim) (h hourly) {
 	began, frames := run.Now().Seconds(), run.totals.frames
-	runUntil(t, run, began+steadyAt-300)
+	runUntil(t, run, began+steadyAt-1500) // one update in fifteen meets a loss, so a few hundred give the mean only to within a tenth
 	h.loneDelay = meanDelay(t, run, began+steadyAt-1)
 	runUntil(t, run, began+steadyAt+10)
 	h.steadyDelay = meanDelay(t, run, began+burstAt-1)

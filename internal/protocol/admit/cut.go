@@ -156,6 +156,10 @@ func (c *cut) search(r reading, fill float64) {
 	if !c.thorough(r) {
 		step = max(stretch-3*r.shortfall, gentle)
 	}
+	// A full channel shows no shortfall. Once the promises are near, a large step would only add to its queue.
+	if r.ChannelFull && r.queue > quietQueue && r.calm > long && c.leaping <= 0 {
+		step = gentle
+	}
 	// A link's meter learns of a faster path only from frames that queue, so a bound that is met with none is doubted.
 	if c.rate = max(min(max(step*c.peak, c.guess), r.bound), gentle*c.peak); r.queue <= noQueue {
 		c.rate = max(c.rate, step*c.peak)

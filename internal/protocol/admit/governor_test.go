@@ -44,6 +44,14 @@ func TestAPostInAnotherSpeakersCrowdFindsTheCut(t *testing.T) {
 	}
 }
 
+func TestALateSearchOnAFullChannelTakesSmallSteps(t *testing.T) {
+	c := cut{peak: 100, tested: true}
+	c.search(reading{Post: Post{ChannelFull: true}, dt: Period.Seconds(), pressed: true, calm: 58, queue: 0.6, carried: 100, bound: 200}, 0.8)
+	if c.rate > 110 {
+		t.Errorf("it plans for %.0f a second, on a channel that 100 fill", c.rate)
+	}
+}
+
 func TestAnIdleMeshLeavesTheEstimateAsItIs(t *testing.T) {
 	for _, cut := range []float64{60, 900} {
 		f := newFunnel()

@@ -14,6 +14,9 @@ const trickleLag = 0.7
 // jammedTrip is a round trip of one link that is longer than any radio's.
 const jammedTrip = 0.75
 
+// leastUnfed is the slowest stream whose blocks of mixtures are read in time.
+const leastUnfed = stretch * packet.BlockSize / promisedDelay
+
 // trickle sets the pace of a slow stream on a full channel. Each tablet has one feeder there, so there are no quotas to
 // plan for and no cut to search for, and the usual window of a block and more would hold over five seconds. The post
 // admits what the worst tablet gets, and a little more or less, so as to keep a short backlog at the slowest link.
@@ -88,10 +91,15 @@ func (t *trickle) judgeRadios(r reading, peak float64) {
 		} else { // a ceiling may have held the flow far under the cut, and it rises slowly
 			t.flow = max(t.flow, peak)
 		}
-		t.toBeat, t.judged, t.rest = max(fed, stretch*packet.BlockSize/promisedDelay), 0, 2*t.rest+long
-	case t.toBeat > 0 && t.judged > leapTime && t.flow < t.toBeat:
+		t.toBeat, t.judged, t.rest = max(fed, leastUnfed), 0, 2*t.rest+long
+	case t.toBeat > 0 && t.judged > leapTime && !t.pays():
 		t.toBeat, t.judged = 0, 0
 	case t.toBeat > 0:
 		t.toBeat = max(t.toBeat, t.flow/3)
 	}
+}
+
+// pays asks for a margin over the feeders only at first. After that, a passing dip must not bring them back.
+func (t *trickle) pays() bool {
+	return t.flow >= t.toBeat || t.judged > 2*leapTime && t.flow >= max(t.toBeat/stretch, leastUnfed)
 }

@@ -9,3 +9,12 @@ func TestGivingUpFeedersDoesNotHoldThePostToTheFlowOfACatchUp(t *testing.T) {
 		t.Errorf("on a mesh that has carried 72 a second, it admits %.0f and must beat %.0f", limit, slowed.toBeat)
 	}
 }
+
+func TestOnlyALastingFallBringsFeedersBack(t *testing.T) {
+	for flow, back := range map[float64]bool{27: false, 20: true} {
+		unfed := trickle{flow: flow, toBeat: 28, judged: long}
+		if unfed.judgeRadios(reading{dt: Period.Seconds()}, 30); (unfed.toBeat == 0) != back {
+			t.Errorf("at %v a second it must beat %v", flow, unfed.toBeat)
+		}
+	}
+}
