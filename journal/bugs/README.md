@@ -17,13 +17,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An emptied tablet on a slow link still has a backlog after a minute](backlog-outlasts-a-minute.md) |
 | promise | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
+| promise | [A crowd with no group frames is held to its slowest way in](crowd-is-fed-by-its-slow-way-in.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
 | promise | [Very fast links with 300 ms of latency get a quarter of their cut](fast-far-links-miss-their-rate.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | promise | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
-| promise | [Flat out, the example levee of 800 misses `delay`](long-levee-is-late.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in 300](lossy-channel-misses-its-rate.md) |
 | promise | [A post that dies as it takes its role back costs its stand-in the role](lost-hand-back-counts-as-needless.md) |
 | promise | [A crowd on a full channel misses its rate when it changes a link](new-link-slows-a-trickling-crowd.md) |
@@ -39,7 +39,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two kept trials in which a tablet catches up fail on other seeds](two-kept-returns-pass-by-luck.md) |
 | promise | [Through a bad hour, a valley with cells is too stale](valley-with-cells-is-stale.md) |
 
-## No fix possible: 9
+## No fix possible: 8
 
 | Kind | Bug |
 | --- | --- |
@@ -51,9 +51,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
-| promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 885
+## Fixed: 904
 
 | Kind | Bug |
 | --- | --- |
@@ -110,6 +109,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`cot-in` took an old update for another bridge's copy of a new event](lone-cot-in-drops-a-new-group-event.md) |
 | loss | [A long order that both sides logged loses its acknowledgement](long-order-on-both-sides-loses-its-acknowledgement.md) |
 | loss | [A long route was published, and reached no other ATAK](long-route-reaches-no-other-atak.md) |
+| loss | [A loose card swallows a queued SOS](loose-card-swallows-a-queued-sos.md) |
 | loss | [A mark could fit a new reading that had the same packet id](mark-fits-a-reused-packet-id.md) |
 | loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
 | loss | [Of several missed orders on one topic, ATAK got only the last](missed-orders-of-one-topic-never-reach-atak.md) |
@@ -327,6 +327,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second export moved a stick's record into a branch](export-from-a-returned-tablet-strands-the-sticks-record.md) |
 | wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
 | wrong | [Events whose sync had failed came again after a clean restart](failed-sync-repeats-events-later.md) |
+| wrong | [Failing reads give an empty list of acknowledgements](failing-reads-give-an-empty-list-of-acknowledgements.md) |
 | wrong | [Failing reads publish a retried report twice](failing-reads-publish-a-retried-report-twice.md) |
 | wrong | [After a failover, numbers that nobody had delivered were called a branch](failover-calls-unaccepted-numbers-a-branch.md) |
 | wrong | [A far tablet of an idle site says that it was current later than it was](far-tablet-says-current-without-an-order.md) |
@@ -418,6 +419,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A marker that was sent to one crew was drawn for ever](marker-sent-to-one-crew-is-drawn-for-ever.md) |
 | wrong | [A marker that became an area stayed a marker in ATAK](marker-that-becomes-an-area-stays-a-marker.md) |
 | wrong | [A mended hole never reached the state while an earlier one stayed](mended-hole-never-reaches-the-state.md) |
+| wrong | [A mended number leaves a crew off the lists](mended-number-leaves-a-crew-off-the-lists.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
 | wrong | [`/metrics` failed for good once two revoked members shared a name](metrics-fail-for-good-after-a-revocation.md) |
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
@@ -457,6 +459,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The post's page said that a file had reached a tablet which had skipped it](page-says-a-file-reached-a-tablet-that-never-had-it.md) |
 | wrong | [A partial state said that there was no such file](partial-list-says-there-are-no-files.md) |
 | wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |
+| wrong | [Passing read errors write off a queued SOS](passing-read-errors-write-off-a-queued-sos.md) |
 | wrong | [A pause in the stream showed far tablets as Silent](pause-in-the-stream-calls-far-tablets-silent.md) |
 | wrong | [A bridge that woke from a pause stamped old readings as new](paused-bridge-moves-a-boat-back.md) |
 | wrong | [A bridge that woke from a pause published what its successor already had](paused-mqtt-bridge-repeats-old-readings.md) |
@@ -534,6 +537,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A cot-out that started again served old positions from the state](restarted-cot-out-serves-old-values.md) |
 | wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
 | wrong | [A restarted post took subjects far past the limit of the state](restarted-post-takes-subjects-past-the-limit.md) |
+| wrong | [A restarted tablet queues reports that lose their subjects](restarted-tablet-queues-reports-that-lose-their-subjects.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
 | wrong | [A post that was restored from a backup gave out used numbers](restored-post-uses-numbers-again.md) |
 | wrong | [A segment from an old backup was delivered as the stream](restored-tablet-delivers-an-old-branch.md) |
@@ -543,6 +547,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a branch, a put's retry replaced a newer version of its file](retried-put-after-a-branch.md) |
 | wrong | [A put's own retry could replace a newer version of its file](retried-put-replaces-a-newer-file.md) |
 | wrong | [A retried removal deleted a later version of a file](retried-removal-deletes-a-later-file.md) |
+| wrong | [A retried report comes twice at a post without history](retried-report-comes-twice-at-a-post-without-history.md) |
 | wrong | [A retried report lets others overtake](retried-report-lets-others-overtake.md) |
 | wrong | [A retry across a split restores an old file](retry-across-a-split-restores-an-old-file.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
@@ -680,6 +685,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A post that was over a second away was taken for dead](follow-never-starts-over-a-satellite.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
+| hang | [A hung card keeps saved reports on the tablet](hung-card-keeps-saved-reports-on-the-tablet.md) |
 | hang | [A tablet whose disk had hung stood still when a split healed](hung-disk-freezes-a-holder.md) |
 | hang | [After a kill at a notice, `subscribe` went back only with the next update](idle-stream-holds-back-the-owed-notice.md) |
 | hang | [A revocation that came on a stick stopped an honest post](import-of-a-revocation-stops-the-post.md) |
@@ -741,6 +747,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A forger whose ban had ended was trusted at once](K25.md) |
 | promise | [A tablet or reader that needed shed history got under a quarter of its due](K28.md) |
 | promise | [Nodes can settle on links that carry half of what others would](K29.md) |
+| promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [The campaign set aside trials in which shed history was lost](K37.md) |
 | promise | [The campaign drew no promotion beside a theft](K39-thefts.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
@@ -751,6 +758,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The manual gave two meanings each to three fields](X14.md) |
 | promise | [The changelog said that bridges lose and repeat nothing, and the manual listed how they did](X5.md) |
 | promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
+| promise | [A passing dip brings feeders back, on radios that they waste](a-dip-brings-feeders-back.md) |
 | promise | [A promoted post's name came and went with its link](a-link-to-the-post-is-logged-as-a-new-term.md) |
 | promise | [A tablet that was off for seconds stalls its whole crowd](a-returning-tablet-stalls-its-crowd.md) |
 | promise | [Urgent updates and one long value had the post write pages for ever](alerts-and-a-long-value-make-the-post-write-for-ever.md) |
@@ -774,6 +782,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A cluster's post refuses a publisher on another machine](cluster-publisher-is-refused-on-another-machine.md) |
 | promise | [A converted base map was blank](converted-base-map-is-blank.md) |
 | promise | [After a restart, cot-out never said that an SOS had arrived](crew-is-never-told-that-its-sos-arrived.md) |
+| promise | [A crowd that is behind all together counts on air that nobody will free](crowd-counts-on-air-that-nobody-frees.md) |
+| promise | [A crowd never takes a faster way in](crowd-never-takes-a-faster-way-in.md) |
 | promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
@@ -789,6 +799,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A greeting in a node's first moment made a path that was bound to no card](early-greeting-makes-a-path-with-no-card.md) |
 | promise | [A report's pieces starved where many ways met](early-pieces-starved.md) |
 | promise | [A node that listed no files cost the tablet its base map](emptied-node-costs-the-base-map.md) |
+| promise | [The test of endurance takes noise for a drift](endurance-takes-noise-for-drift.md) |
 | promise | [Three kinds of event were served in a form that ATAK drops](events-that-atak-rejects.md) |
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
 | promise | [An export of a running node blamed signatures for a branch that had moved](export-blames-signatures-for-a-branch-that-moved.md) |
@@ -824,6 +835,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a restart, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-a-restart.md) |
 | promise | [A late map sat through old photos before it showed the present](late-map-behind-photos-shows-old-picture.md) |
 | promise | [On a busy machine, a link takes its own queue for a shared channel](late-peer-looks-like-a-shared-channel.md) |
+| promise | [A late search overfills a channel with a deep queue](late-search-overfills-a-channel.md) |
 | promise | [Every event of a unit with a Latin-1 name was left out](latin1-event-dropped.md) |
 | promise | [`--listen` did not keep a node off the satellite](listen-does-not-keep-off-the-satellite.md) |
 | promise | [A node with `--listen` would not start out of range](listen-out-of-range-stops-the-node.md) |
@@ -831,6 +843,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A live reader was forgotten after three seconds of giving way](live-reader-is-forgotten-after-three-seconds.md) |
 | promise | [The test of the log wanted a seventh change of state, which the log holds back](log-test-outran-the-logs-limit.md) |
 | promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
+| promise | [Flat out, the example levee of 800 misses `delay`](long-levee-is-late.md) |
 | promise | [A long order's acknowledgement did not count for its retry](long-order-acknowledged-at-one-place.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [The map did not start with a state file of 512 MiB](map-does-not-start-with-a-huge-file.md) |
@@ -858,13 +871,17 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Orders waited up to 17 s behind a photo on a shaped link](order-waits-behind-a-photo.md) |
 | promise | [An order's cursor is refused after a split](orders-cursor-is-refused-after-a-split.md) |
 | promise | [Other crews' alarms use up the room for an SOS](others-alarms-use-up-the-room-for-an-sos.md) |
+| promise | [An outbox crawls after the post was blocked](outbox-crawls-after-the-post-was-blocked.md) |
 | promise | [Overlapping topics were widened into one that the broker refused](overlapping-topics-refused-by-broker.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
+| promise | [A current tablet fetches pages ahead of the stream that is bringing them](pages-hold-up-the-stream-that-brings-them.md) |
 | promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
 | promise | [Six ordinary exports were refused whole](plan-refuses-ordinary-exports.md) |
 | promise | [The plan's own metres were refused as degrees](plan-saves-a-scenario-that-is-refused.md) |
 | promise | [A post of over 8,000 tablets took 30 s to start](poll-drops-answers-past-8000-members.md) |
+| promise | [After a catch-up, the post takes ten seconds to regain its rate](post-crawls-after-a-catch-up.md) |
 | promise | [The post took ten seconds to regain its pace after a tablet had caught up](post-crawls-after-a-tablet-has-caught-up.md) |
+| promise | [A post that overhears another speaker admits 5 packets a second for good](post-in-a-crowd-stalls-for-good.md) |
 | promise | [`promote` did nothing at a post that was accepting](promote-at-an-accepting-post-is-dropped.md) |
 | promise | [A working post that is promoted is fenced by a spare that has been switched off](promoted-working-post-is-fenced-by-a-stopped-spare.md) |
 | promise | [A promotion was confirmed before it was saved](promotion-is-confirmed-before-it-is-saved.md) |
@@ -926,6 +943,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [One step of a sweep held a node up for seconds](sweep-holds-the-loop-on-a-slow-disk.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
+| promise | [A tablet that was upgraded on a full disk refuses an SOS](tablet-upgraded-on-a-full-disk-refuses-an-sos.md) |
 | promise | [A range of no bytes got an answer that HTTP does not allow](tail-of-an-empty-file-has-a-broken-range.md) |
 | promise | [A takeover undoes a promotion](takeover-undoes-a-promotion.md) |
 | promise | [A test allowed for less than the spoilt clock can jump](test-misjudged-the-spoilt-clocks-jumps.md) |
