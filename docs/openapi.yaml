@@ -217,6 +217,8 @@ paths:
     delete:
       operationId: removeFile
       summary: Take a file out of the list, at the post.
+      parameters:
+        - {name: Idempotency-Key, in: header, schema: {type: string}, description: "The same key and name are removed once, so a retry never takes a later version."}
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
         "409": {$ref: "#/components/responses/Outcome"}

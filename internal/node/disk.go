@@ -42,7 +42,7 @@ func (n *Node) serveDisk() {
 func (n *Node) runJobs() bool {
 	jobs := n.disk.jobs.Take(nil)
 	for _, j := range jobs {
-		err := j.work()
+		err := n.folder.Watch(j.work)
 		if !n.turn(func(now time.Duration) { j.done(now, err) }) {
 			n.mu.Lock()
 			j.done(n.now(), err)

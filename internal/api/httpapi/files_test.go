@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/api/client"
@@ -99,7 +101,11 @@ func TestAPutAndAGetGoOnAfterTheirNodesRestart(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	const parts = 400 // more than a put's window, or a socket, holds
-	mesh, ctx, content := meshtest.Start(t, 3), meshtest.Context(t), meshtest.Noise(1, parts*32<<10)
+	mesh, content := meshtest.Start(t, 3), meshtest.Noise(1, parts*32<<10)
+	// Raced, it computes for 6 s or more, so on a busy machine only a standstill shows a hang.
+	ctx, giveUp := context.WithCancel(t.Context())
+	standstill, furthest := time.AfterFunc(time.Minute, giveUp), int64(0)
+	defer standstill.Stop()
 	restart := func(i int) {
 		mesh.Nodes[i].Stop()
 		mesh.StartNode(i)
@@ -108,6 +114,10 @@ func TestAPutAndAGetGoOnAfterTheirNodesRestart(t *testing.T) {
 	file, err := client.Nodes{client.New(mesh.Nodes[0].HTTP, "")}.PutFile(ctx, client.Upload{
 		Name: "map", Content: bytes.NewReader(content), Size: int64(len(content)),
 		Progress: func(accepted int64) {
+			if accepted > furthest {
+				furthest = accepted
+				standstill.Reset(time.Minute)
+			}
 			if accepted > 0 && !restarted {
 				restarted = true
 				restart(0)

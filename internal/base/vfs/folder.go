@@ -21,6 +21,7 @@ type Folder struct {
 	writes bool // it is no view, so it makes the directory when it needs it
 	reads  atomic.Uint64
 	parent os.FileInfo // as it was when the folder was opened, or nil
+	Watchdog
 
 	mu    sync.Mutex
 	ready bool // the directory is durably there, and its lock file is held

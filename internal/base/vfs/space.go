@@ -22,7 +22,13 @@ func spaceOf(disk *unix.Statfs_t) (free, size int64) {
 }
 
 // Space implements Sized.
-func (f *Folder) Space() (free, size int64) { return Space(f.path) }
+func (f *Folder) Space() (free, size int64) {
+	both, _ := await(&f.Watchdog, func() (both [2]int64, _ error) { // a disk that hangs will not say
+		both[0], both[1] = Space(f.path)
+		return both, nil
+	})
+	return both[0], both[1]
+}
 
 // Space implements Sized.
 func (s *Sim) Space() (free, size int64) {

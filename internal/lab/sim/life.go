@@ -3,13 +3,11 @@ package sim
 import (
 	"errors"
 	"math/rand/v2"
-	"syscall"
 	"time"
 
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/warm"
-	"tidecast/internal/lab/world"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
 )
@@ -18,7 +16,6 @@ const (
 	// longestUptime bounds where a node's monotonic clock starts.
 	longestUptime = 30 * 24 * time.Hour
 	corruptBits   = 3
-	restartPause  = 100 * time.Millisecond
 	// promoteWait is how long `tidecast promote` watches its node. It then says that the promotion stands.
 	promoteWait = time.Minute
 )
@@ -111,7 +108,7 @@ func (h *host) start() {
 		AllowReports: true,
 	})
 	if err != nil {
-		h.failToStart(err)
+		h.fail(err)
 		return
 	}
 	h.node, h.scanAt = node, h.end.NextScan(h.now)
@@ -122,25 +119,6 @@ func (h *host) start() {
 	h.markChanged()
 	h.stir()
 	h.repeatPromotion()
-}
-
-// failToStart fails the run, unless a test has made the disk fail. A node may then refuse to start, and
-// is tried again as a service manager would.
-func (h *host) failToStart(err error) {
-	if h.disk.fault == nil || !errors.Is(err, syscall.EIO) {
-		h.fail(err)
-		return
-	}
-	h.powerOff()
-	h.disk.drop()
-	life := h.lives
-	h.sim.schedule(Action{At: h.now + restartPause, Do: func(s *Sim) {
-		if state := s.world.State(h.number); h.lives == life && state != world.Down {
-			if h.start(); state == world.Paused {
-				h.pause()
-			}
-		}
-	}})
 }
 
 // crash kills the node, perhaps in the middle of a write.

@@ -66,7 +66,7 @@ func (h host) TimeOfDay() time.Time {
 	if h.l.wallClock == nil {
 		return time.Time{}
 	}
-	return h.l.wallClock()
+	return h.l.streamTime(h.l.wallClock())
 }
 
 func (h host) LogTerm() TermID {

@@ -66,6 +66,7 @@ type replica struct {
 	reading    *reading.Stream // never beyond mark
 	history    history
 	notifier   *notices.Notifier
+	postClock  postClock
 
 	choresAt time.Duration // when chores is next due
 	filesAt  time.Duration // and CheckFiles

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -85,4 +88,43 @@ func TestATabletShedsNoLastCopyBesideABadPacket(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANewTermTakesBackNothingThatWasDelivered(t *testing.T) {
+	m, p := shortOfRoom(t, chain, 0)
+	p.publish(200)
+	m.run(5 * time.Second)
+	m.unheard = func(to int, kind message.Kind) bool { return to == 4 && kind == message.KindParcel }
+	m.tamper = func(_, to int, _ uint64, raw []byte) []byte {
+		if to == 4 {
+			return nil
+		}
+		return raw
+	}
+	m.nodes[4].ledger.log.Withdraw(m.now, 100, 200) // as a disk does that is too slow
+	m.restart(0)
+	m.awaitState(0, StateAccepting)
+	if m.run(time.Second); m.status(4).Term != m.status(0).Term || m.status(4).Delivered != 200 {
+		t.Errorf("it has delivered %d\n%s", m.status(4).Delivered, m)
+	}
+}
+
+func TestARelayStartsThoughItsSyncsFailAndIsNoCopyUntilTheyWork(t *testing.T) {
+	m, p := shortOfRoom(t, chain, 0)
+	p.publish(20)
+	m.run(5 * time.Second)
+	relay := m.nodes[3]
+	relay.disk.SetFault(func(op vfs.Op, _ string) error {
+		if op == vfs.OpSync {
+			return syscall.EIO
+		}
+		return nil
+	})
+	m.restart(relay.id)
+	p.publish(1)
+	if p.expectGaps(4, 0); m.status(relay.id).DiskTrouble == "" || relay.ledger.synced() > 0 {
+		t.Errorf("it takes its disk for sound\n%s", m)
+	}
+	relay.disk.SetFault(nil)
+	m.await("a sound disk", time.Minute, func() bool { return m.status(relay.id).DiskTrouble == "" && relay.ledger.synced() == 21 })
 }

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/glance"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/reading"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -21,6 +22,7 @@ type history struct {
 	seeker  *digests.Seeker
 	glances *glance.Glances
 	urgent  *reading.Urgent // never beyond the mark
+	read    *lineage.Term   // whose history readers get
 	shedding
 	doubts []*doubt
 	// caughtUp says that the node has had all that it is meant to keep, since it started, fell behind or jumped.

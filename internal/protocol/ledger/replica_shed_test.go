@@ -106,7 +106,6 @@ func TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, p := shortOfRoom(t, c.pairs, 2)
-			m.takeover = true
 			m.makeSpare(c.broken[0])
 			p.publish(10)
 			m.run(5 * time.Second)
@@ -147,7 +146,6 @@ func TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn(t *testing.T) {
 
 func TestThePostRefusesBeforeFullDisksLeaveOneCopyAndGoesOnWithTheSpare(t *testing.T) {
 	m, p := shortOfRoom(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {2, 3}}, 0)
-	m.takeover = true
 	m.makeSpare(3)
 	p.publish(10)
 	m.run(5 * time.Second)

@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/glance"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/reading"
 )
@@ -14,7 +15,13 @@ func (l *replica) startReading() {
 	h := &l.history
 	l.urgentReadTo = 0
 	h.glances = glance.New(l.term.ID(), historyHost{l}, h.backlog, h.fetcher)
+	old := l.reading
 	l.reading, h.urgent = reading.New(h.backlog), reading.NewUrgent(h.glances, l.term)
+	// A slow disk may have lost the packet that says how many updates those were.
+	if old != nil && !l.keys.Void(l.mark.Term) && old.Packets <= min(lineage.Share(h.read, l.term).Packets, l.reachIn(l.term, l.mark.Term, l.mark.Packets)) {
+		l.reading.Packets, l.reading.Updates = old.Packets, old.Updates
+	}
+	h.read = l.term
 }
 
 // deliverUrgent lets readers of urgent updates go as far as the mark, whatever the node holds.

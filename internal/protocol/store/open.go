@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
-	"syscall"
 	"time"
 
 	"tidecast/internal/base/vfs"
@@ -48,7 +47,7 @@ type Config struct {
 }
 
 // Open reads a folder's log, or starts one. All that it finds is synced. What is damaged or cannot be read is
-// lost, and is tried again. A full or read-only disk opens, with Err set.
+// lost, and is tried again. A disk that is full, read-only or fails its syncs opens, with Err set.
 func Open(now time.Duration, config Config) (*Log, error) {
 	w, err := openWriter(config)
 	if err != nil {
@@ -108,8 +107,8 @@ func (l *Log) survey(folder vfs.FS, failing bool) error {
 		return err
 	}
 	if !failing { // what is read of those later is synced then
-		if err := unlessReadOnly(persist(folder.SyncDir)); err != nil {
-			return err
+		if l.err = persist(folder.SyncDir); l.err != nil {
+			l.unproven.Add(segments[len(segments)-1])
 		}
 	}
 	for _, segment := range segments {
@@ -154,8 +153,6 @@ func (l *Log) surveySegment(folder vfs.FS, segment Span, failing bool) error {
 		return nil
 	case stopsAStart(err):
 		return err
-	case unlessReadOnly(syncErr) != nil:
-		return syncErr
 	case syncErr != nil:
 		l.err = syncErr
 		l.unproven.Add(segment)
@@ -177,14 +174,6 @@ func persist(sync func() error) (err error) {
 		if err = sync(); err == nil {
 			break
 		}
-	}
-	return err
-}
-
-// unlessReadOnly lets a node start on a disk that has become read-only, and so cannot be synced.
-func unlessReadOnly(err error) error {
-	if errors.Is(err, syscall.EROFS) {
-		return nil
 	}
 	return err
 }

@@ -30,10 +30,14 @@ func ValueFile(name string) string { return name + valueSuffix }
 // returns a Value that can be set. A file that may yet be read is then moved aside, and not written over.
 func OpenValue(folder vfs.FS, disk Runner, name string) (*Value, []byte, error) {
 	v := &Value{disk: disk, file: valueFile{folder: folder, name: ValueFile(name)}}
-	if err := unlessReadOnly(v.file.settle()); err != nil {
-		return nil, nil, err
+	unsettled := v.file.settle()
+	if stopsAStart(unsettled) {
+		return nil, nil, unsettled
 	}
 	data, err := v.file.load()
+	if unsettled != nil {
+		v.file.cellSize = 0 // the file's name may not be durable, so the next save or Check makes another
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return v, nil, nil

@@ -10,7 +10,7 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
-// The archive's files take no more than a full outbox's, nor than one part in archiveShare of the disk.
+// The archive's files take no more than a full outbox's, nor than one part in archiveShare of the disk or the quota.
 const archiveBytes, archiveShare = 2 * MaxWaitingBytes, 20
 
 // archive has the accepted reports that are too old for recall. They are read only if the stream leaves their branch.
@@ -49,7 +49,7 @@ func (c *custody) putAway(f filed) {
 	a, block := &c.archive, vfs.BlockSize(c.FS)
 	f.bytes = (f.bytes/block + 1) * block
 	a.files, a.bytes, c.recall.archived = append(a.files, f), a.bytes+f.bytes, max(c.recall.archived, f.at.Seq)
-	for room := c.archiveRoom(); a.bytes > room; {
+	for room := c.archiveRoom(); a.bytes > room || c.Quota > 0 && a.bytes > c.Quota/archiveShare; {
 		c.makeRoom()
 	}
 }

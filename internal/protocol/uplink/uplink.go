@@ -32,6 +32,8 @@ type Config struct {
 	Random   io.Reader
 	// UrgentDisk, if set, saves the node's own urgent reports, and WardDisk its neighbours'.
 	UrgentDisk, WardDisk ledger.Disk
+	// Quota is as in ledger.Config.
+	Quota int64
 	// Verify is ed25519.Verify if nil.
 	Verify site.Verifier
 	// Allowed says that this node publishes reports while it is the post.

@@ -82,8 +82,8 @@ func TestATabletLooksAgainForEachOfItsHoles(t *testing.T) {
 
 func TestAPostRestsThoughAValueFitsNoPage(t *testing.T) {
 	s := newSite(t)
-	s.publish(packet.Label{Subject: "a"}, 10)
+	s.publish(packet.Label{Subject: "a"}, 30_000)
 	s.publish(packet.Label{Subject: "b"}, 100_000)
-	s.fill(1900)
+	s.fill(5000)
 	s.expectRest()
 }

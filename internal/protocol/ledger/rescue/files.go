@@ -18,17 +18,23 @@ type files struct{ left, due stretch.Set }
 // leavesOut reports whether a stranded update, which ends in the present block and begins no earlier than that packet, is to wait for the second reading.
 func (rs *Rescuer) leavesOut(r packet.Record, from uint64) bool {
 	f := &rs.files
-	if !r.IsOfAFile() || f.due.Covers(rs.block) {
+	if !r.IsOfAFile() {
 		return false
 	}
-	if len(f.left) == 0 {
-		// While earlier parts are due, no manifest may pass them.
-		if unread := rs.unread(); len(unread.Within(f.due)) == 0 && float64(unread.Count()) <= leastShare*rs.post.Load().Pace*rescueTime.Seconds() {
-			return false
-		}
+	inTurn := f.due.Covers(rs.block) && !slices.ContainsFunc(f.left, stretch.Stretch{Branch: rs.block.Branch, To: rs.block.To}.Overlaps)
+	if (inTurn || len(f.left) == 0 && float64(rs.unread().Count()) <= leastShare*rs.post.Load().Pace*rescueTime.Seconds()) && rs.sparesDisk() {
+		return false
 	}
 	f.left = f.left.With(stretch.Stretch{Branch: rs.block.Branch, From: packet.BlockStart(from), To: rs.block.To})
 	return true
+}
+
+// sparesDisk reports that the stream has its room. A put leaves it more of a small disk, but a file that is accepted should come back if it can.
+func (rs *Rescuer) sparesDisk() bool {
+	const streamRoom = 256 << 20
+	log := rs.shelf.node.Log
+	usable, size := log.Space()
+	return size == 0 || usable-log.Allocated() >= min(size/10, streamRoom)
 }
 
 func (rs *Rescuer) unread() stretch.Set { return rs.claimed().Minus(rs.done).Minus(rs.postponed) }
@@ -36,7 +42,7 @@ func (rs *Rescuer) unread() stretch.Set { return rs.claimed().Minus(rs.done).Min
 // turnToFiles starts the second reading, once the first has read all that is in reach.
 func (rs *Rescuer) turnToFiles(now time.Duration) {
 	f := &rs.files
-	if len(f.left) == 0 || len(rs.ready) > 0 || rs.post.Load().Recovered > 0 {
+	if len(f.left) == 0 || len(rs.ready) > 0 || rs.post.Load().Recovered > 0 || !rs.sparesDisk() {
 		return
 	}
 	if unread := rs.unread(); len(unread.Within(rs.held())) > 0 || len(unread) > 0 && now < rs.movedAt+patience {

@@ -320,3 +320,30 @@ func TestALongBranchsFilesComeLastAndLeaveTheStreamItsRoom(t *testing.T) {
 		t.Errorf("the file had %v of the pace, and %v is settled", post.share, post.Claims.Settled)
 	}
 }
+
+func TestABranchsFilesWaitWhileThePostsDiskIsNearlyFull(t *testing.T) {
+	branch, post := branchOf(30, 3), newPost(t)
+	for counter := uint64(31); counter <= 41; counter++ {
+		r := update(counter, 7)
+		r.Bulk = counter < 41
+		branch.add(r)
+	}
+	other, err := post.disk.Open("other", true)
+	if err == nil {
+		_, err = other.WriteAt(make([]byte, 19<<20), 0)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	supplyWithin := func(capacity int64) {
+		post.disk.SetCapacity(capacity)
+		for range 30 {
+			post.supply(branch, part(0, uint64(len(branch.packets))))
+			post.run(time.Second)
+		}
+	}
+	supplyWithin(20 << 20)
+	post.expectPublished(1, 30, 41, 41)
+	supplyWithin(40 << 20)
+	post.expectPublished(1, 30, 41, 41, 31, 40)
+}
