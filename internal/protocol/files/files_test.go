@@ -23,6 +23,7 @@ type stream struct {
 	term    ledger.TermID
 	fork    uint64
 	hole    uint64
+	reads   int
 	refuse  func() bool
 }
 
@@ -59,8 +60,11 @@ func (s *stream) Shared(c ledger.Cursor) uint64 {
 func (s *stream) Delivered() uint64 { return uint64(len(s.updates)) }
 func (s *stream) Epoch() uint64     { return uint64(s.term.Count) }
 
+// PacketOf takes every other update for a whole part.
+func (s *stream) PacketOf(seq uint64) uint64 { return 16 * seq }
+
 func (s *stream) ReadParts(after, _ uint64, take func(uint64, []byte)) (uint64, error) {
-	switch {
+	switch s.reads++; {
 	case after+1 == s.hole:
 		return after, &ledger.GapError{Resume: ledger.Cursor{Seq: s.hole}}
 	case after >= s.Delivered():
@@ -270,5 +274,18 @@ func TestAPartThatNeverCameBackIsSaidToBeLostUntilItDoes(t *testing.T) {
 	s.add(part)
 	if got, err := read(); !bytes.Equal(got, part.Body) {
 		t.Errorf("once it has come: %d bytes, %v", len(got), err)
+	}
+}
+
+func TestAReaderDoesNotGoThroughAllThatLiesBetweenTwoParts(t *testing.T) {
+	const parts = 400
+	s, content := newStream(), noise(parts*PartSize)
+	s.put(content)
+	for i := 0; i < len(content); i += 4 * PartSize {
+		content[i]++
+	}
+	s.put(content)
+	if got, err := s.readLast(0); !bytes.Equal(got, content) || s.reads > 15*parts {
+		t.Errorf("it read %d updates for %d parts: %v", s.reads, parts, err)
 	}
 }

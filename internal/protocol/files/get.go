@@ -8,9 +8,9 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
-// nearby is how many updates a reader goes through to get to its next part. Where they are being fetched, that is
+// A reader goes through up to nearby updates, and nearbyPackets, to get to its next part. Where they are being fetched, that is
 // quicker than to search for the part's packet.
-const nearby = 4096
+const nearby, nearbyPackets = 4096, 400
 
 // ErrStranded says that a file's manifest has left the stream while it was being read.
 var ErrStranded = errors.New("that version of the file is on a stranded branch")
@@ -19,6 +19,7 @@ var ErrStranded = errors.New("that version of the file is on a stranded branch")
 type Log interface {
 	ReadParts(after, limit uint64, take func(seq uint64, body []byte)) (through uint64, err error)
 	Shared(cursor ledger.Cursor) uint64
+	PacketOf(seq uint64) uint64
 	Delivered() uint64
 	Epoch() uint64
 }
@@ -33,6 +34,7 @@ type Reader struct {
 	cursor, place ledger.Cursor
 	levels        []level // the file's own comes first
 	after         uint64  // the last update that it has read
+	left          uint64  // where it set out for the part that it wants
 	searches      *Searches
 }
 
@@ -90,13 +92,14 @@ func (r *Reader) fetch(log Log, wanted ref) (body []byte, err error) {
 			return nil, err
 		}
 	}
-	if r.after == 0 || seq-1-r.after > nearby { // as it is if the part lies behind
-		r.after = seq - 1
+	between := seq - 1 - r.after // which is vast if the part lies behind
+	if r.after == 0 || between > nearby || between > 0 && r.after > r.left && log.PacketOf(r.after) > log.PacketOf(max(r.left, 1))+nearbyPackets {
+		r.after, r.left = seq-1, seq-1
 	}
 	before := r.after
 	r.after, err = log.ReadParts(before, seq-before, func(number uint64, part []byte) {
 		if number == seq {
-			body = part
+			body, r.left = part, seq
 		}
 	})
 	if hole, ok := errors.AsType[*ledger.GapError](err); ok && hole.Resume.Seq < seq {
