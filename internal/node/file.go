@@ -86,7 +86,13 @@ func (n *Node) RemoveFile(ctx context.Context, name string) (Outcome, error) {
 }
 
 func (n *Node) RemoveFileOnce(ctx context.Context, key, name string) (Outcome, error) {
-	if _, _, err := n.findFile(ctx, name); err != nil {
+	var leads bool
+	n.turn(func(time.Duration) { leads = n.core.Ledger().Leads() })
+	err := CheckFileName(name)
+	if leads { // any other node may be behind, and says below that it is not the post
+		_, _, err = n.findFile(ctx, name)
+	}
+	if err != nil {
 		return refusal(err), err
 	}
 	removal, _ := packet.Label{Subject: files.Prefix + name, Removes: true}.Prefix(nil) // a name is short enough

@@ -222,3 +222,10 @@ func TestARepeatedRemovalSparesALaterVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyThePostSaysThatThereIsNoFileToRemove(t *testing.T) {
+	t.Parallel()
+	if _, err := meshtest.Start(t, 3).Nodes[1].RemoveFile(meshtest.Context(t), "plan"); !errors.As(err, new(*tidecast.PublishError)) {
+		t.Errorf("a tablet, which may be behind, answers %v", err)
+	}
+}
