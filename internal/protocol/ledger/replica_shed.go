@@ -68,7 +68,10 @@ func (l *replica) roomWithin(quota int64) uint32 {
 func (l *replica) budget(spare, quota int64) int64 {
 	bytes := int64(math.MaxInt64)
 	if usable, size := l.log.Space(); size > 0 {
-		bytes = l.lessDigests(usable + spare + l.digests.Bytes() - min(size/10, mostReserve))
+		// Digests mostly take less than their share. If they come to take more, the reserve bears that until a segment is shed.
+		listed, logged := l.digests.Bytes(), max(l.log.Allocated(), 1)
+		room := usable + spare + listed - min(size/10, mostReserve)
+		bytes = max(l.lessDigests(room), int64(float64(room)*float64(logged)/float64(logged+listed)))
 	}
 	if quota > 0 && !l.me.IsPost() {
 		bytes = min(bytes, quota+min(spare, quota/trifle))
