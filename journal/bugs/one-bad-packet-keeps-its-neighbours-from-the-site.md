@@ -11,4 +11,4 @@
 
 **Fix.** The same. A segment's room now includes its digests, which go only when it does.
 
-**Cost.** A segment counts as 19.7 MB of a quota or a disk, and not 18.9. That allows for three packets to a signature. The worst case, with two, is 19.9, and to allow for it cost a third copy in `TestSmallDisksKeepRoomAndThreeCopiesByDefault`.
+**Cost.** A segment counts as 19.7 MB of a quota or a disk, and not 18.9. That allows for three packets to a signature. The worst case, with two, is 19.9, and to allow for it cost a third copy in `TestSmallDisksKeepRoomAndThreeCopiesByDefault`. With 19.7 and the ballast, that disk had next to nothing to spare, and 3 of 4 runs failed. So a disk, unlike a quota, goes by what its digests really take.

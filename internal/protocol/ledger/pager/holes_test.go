@@ -87,3 +87,18 @@ func TestAPostRestsThoughAValueFitsNoPage(t *testing.T) {
 	s.fill(5000)
 	s.expectRest()
 }
+
+func TestPagesThatAwaitTheirMarkCallForNoMoreSweeps(t *testing.T) {
+	const lag = 400
+	s := newSite(t)
+	s.feed(2600, 100, 900)
+	s.unmarkedFrom = len(s.log)
+	s.feed(lag, 100, 900)
+	end := len(s.log)
+	for range 6000 {
+		if s.unmarkedFrom = len(s.log) - lag; len(s.log) > end+2*lag+packet.PageSlot {
+			t.Fatalf("the idle post has made %d packets", len(s.log)-end)
+		}
+		s.idle(10 * time.Millisecond)
+	}
+}

@@ -48,10 +48,11 @@ type Pager struct {
 	Config
 	head uint64 // the packets that are numbered
 	// unfolded is one more than the last packet that may have changed the table.
-	unfolded uint64
-	madeAt   time.Duration // of the last packet
-	tickDue  bool
-	mends    int // the keeper's, when it was last exact
+	unfolded  uint64
+	published uint64        // one more than the last in which any update ends
+	madeAt    time.Duration // of the last packet
+	tickDue   bool
+	mends     int // the keeper's, when it was last exact
 
 	page  *page  // or nil
 	after string // where the next one starts
@@ -72,7 +73,7 @@ type page struct {
 	whole, open     string
 	ranOut          bool // of subjects
 	packets, weight int
-	behind          uint64 // the packets before it that it takes no account of
+	behind          uint64 // the packets up to the last update that it takes no account of
 }
 
 // New returns the pager of a term that has just opened.
@@ -118,6 +119,7 @@ func (p *Pager) Wanted() bool { return p.page != nil || p.tickDue || p.sweep.hur
 
 // Ended hears of each update that ends in packet n.
 func (p *Pager) Ended(n uint64, r packet.Record) {
+	p.published = n + 1
 	if label, _, _ := r.CutLabel(); label.Subject != "" {
 		p.unfolded = n + 1
 	}
@@ -154,7 +156,7 @@ func (p *Pager) givesWay(now time.Duration) bool {
 
 // startPage gives the page an empty range while the table is not exact. To write none would say that there are no subjects.
 func (p *Pager) startPage(now time.Duration, packer *packet.Packer, n uint64) {
-	k, page := p.Keeper, &page{began: now, whole: p.after, open: p.after, behind: n - p.Keeper.At}
+	k, page := p.Keeper, &page{began: now, whole: p.after, open: p.after, behind: p.published - min(p.published, p.Keeper.At)}
 	if p.page, p.sweep.lastPage = page, n; !k.Exact() {
 		page.PageWriter = packer.StartPage(packet.Page{}, nil)
 		return
