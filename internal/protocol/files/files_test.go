@@ -60,6 +60,8 @@ func (s *stream) Shared(c ledger.Cursor) uint64 {
 func (s *stream) Delivered() uint64 { return uint64(len(s.updates)) }
 func (s *stream) Epoch() uint64     { return uint64(s.term.Count) }
 
+func (s *stream) IsRecovered(seq uint64) bool { return s.updates[seq-1].Origin.Seq > 0 }
+
 // PacketOf takes every other update for a whole part.
 func (s *stream) PacketOf(seq uint64) uint64 { return 16 * seq }
 
@@ -81,7 +83,12 @@ func (s *stream) strand(fork uint64) {
 	s.updates, s.term, s.fork = s.updates[:fork], second, fork
 	for _, u := range branch {
 		if u.Origin = u.Cursor; string(u.Body) != "live" {
-			s.add(u)
+			again := s.add(u)
+			for name, at := range s.byName {
+				if at == u.Origin {
+					s.byName[name] = again
+				}
+			}
 		}
 	}
 }
@@ -287,5 +294,21 @@ func TestAReaderDoesNotGoThroughAllThatLiesBetweenTwoParts(t *testing.T) {
 	s.put(content)
 	if got, err := s.readLast(0); !bytes.Equal(got, content) || s.reads > 15*parts {
 		t.Errorf("it read %d updates for %d parts: %v", s.reads, parts, err)
+	}
+}
+
+func TestAKeyedPutOfARecoveredFileIsAcceptedAgain(t *testing.T) {
+	s := newStream()
+	for attempt := range 3 {
+		if attempt == 1 {
+			s.strand(0)
+		}
+		p := &Put{Name: "f", Key: "key"}
+		p.Add(NewPart(noise(PartSize)))
+		p.Add(NewPart(noise(9)))
+		p.End(make([]byte, sha256.Size))
+		if p.Step(0, s); !p.Done || p.Outcome.Verdict != ledger.Accepted {
+			t.Errorf("attempt %d: %+v", attempt, p.Outcome)
+		}
 	}
 }

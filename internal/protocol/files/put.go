@@ -22,6 +22,7 @@ const (
 type Post interface {
 	Offer(now time.Duration, offer ledger.Offer)
 	Shared(cursor ledger.Cursor) uint64
+	IsRecovered(seq uint64) bool
 }
 
 // Part is PartSize bytes of a file, or its last.
@@ -60,16 +61,17 @@ type Put struct {
 
 	Progress
 
-	manifest Manifest
-	refs     []byte // of the level that is being sent
-	indexing bool   // that is not the file itself
-	unsent   []Part // in order
-	open     int
-	grew     bool // the log, by a part
-	tried    bool // the manifest
-	doubted  bool // it may have been taken, whatever the post says next
-	newest   ledger.Cursor
-	resumeAt time.Duration
+	manifest  Manifest
+	refs      []byte // of the level that is being sent
+	indexing  bool   // that is not the file itself
+	unsent    []Part // in order
+	open      int
+	grew      bool // the log, by a part
+	tried     bool // the manifest
+	doubted   bool // it may have been taken, whatever the post says next
+	newest    ledger.Cursor
+	newestOwn uint64 // of the file's own parts, and not its index's
+	resumeAt  time.Duration
 }
 
 // HasRoom reports whether Add may be called.
@@ -135,7 +137,7 @@ func (p *Put) accept(part Part, at ledger.Cursor) {
 		p.newest = at
 	}
 	if !p.indexing {
-		p.Accepted += int64(len(part.body))
+		p.Accepted, p.newestOwn = p.Accepted+int64(len(part.body)), max(p.newestOwn, at.Seq)
 	}
 }
 
@@ -155,12 +157,18 @@ func (p *Put) offerManifest(now time.Duration, post Post) {
 		Publisher: p.publisher(), Counter: 1, Body: value, Label: packet.Label{Subject: Prefix + p.Name}, New: isNew,
 		Alike: true, // since an earlier attempt, the parts may have got other numbers
 		Done: func(now time.Duration, o ledger.Outcome) {
-			if o.Verdict == ledger.Accepted && o.Cursor.Seq < p.newest.Seq { // that manifest names a copy which the post cannot read
+			if o.Verdict == ledger.Accepted && p.hasOutgrown(post, o.Cursor.Seq) {
 				o = ledger.Outcome{Verdict: ledger.Refused, Reason: "the file was already put under this key, but a part of it has been lost: put it under a new key to mend it"}
 			}
 			p.hear(now, o, o.RetryAfter == 0 || o.Unreadable > 0)
 		},
 	})
+}
+
+// hasOutgrown reports that an earlier attempt's manifest names a copy which the post cannot read.
+// A recovered one has its branch's numbers, so this attempt's index is new though nothing is lost.
+func (p *Put) hasOutgrown(post Post, manifest uint64) bool {
+	return manifest < p.newestOwn || manifest < p.newest.Seq && !post.IsRecovered(manifest)
 }
 
 // publisher covers the file too, so that a key which is used twice by mistake loses nothing. Only the key can hold a slash.
