@@ -45,3 +45,14 @@ func TestAnUpdateCountsAgainstThePostThatAcceptedItNotTheOneThatNumberedIt(t *te
 		t.Errorf("nodes that lack an accepted update may say that they are current (%v)", err)
 	}
 }
+
+func TestTheLosingSideOfASplitDoesNotCallItselfCurrent(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 6, links: [[0,1,400], [0,2,400], [1,2,400], [2,3,40], [3,4,400], [3,5,400], [4,5,400]], duration: 25s, load: [{pps: 50}],
+		events: [{at: 3s, do: partition, nodes: [3, 4, 5]}, {at: 3s, do: promote, spare: 3}, {at: 20s, do: heal}]`, Options{StandIn: true})
+	runUntil(t, run, 24)
+	tablet, now := run.Node(1)
+	if whole, _ := tablet.Stale(now); tablet.Ledger().Status(now).Post != 3 || whole.Age < 10*time.Second {
+		t.Errorf("it says that it had everything %v ago: %+v", whole.Age, tablet.Ledger().Status(now))
+	}
+}

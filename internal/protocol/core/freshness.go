@@ -68,11 +68,8 @@ type datedHead struct {
 	packets uint64
 }
 
-// note takes in the post's newest pulse in an epoch, and when its stamp was made. It reports the end of a break.
-func (f *freshness) note(now time.Duration, epoch uint64, pulse *wire.Pulse, madeAt time.Duration) (back bool) {
-	if epoch != f.epoch {
-		f.enter(epoch)
-	}
+// note takes in the post's newest pulse, and when its stamp was made. It reports the end of a break.
+func (f *freshness) note(now time.Duration, pulse *wire.Pulse, madeAt time.Duration) (back bool) {
 	// The gauge takes back a stamp or head that was false.
 	f.stamp = min(f.stamp, pulse.Stamp+uint64(wordLife/admit.StampUnit))
 	for len(f.owed) > 0 && f.owed[len(f.owed)-1].packets > pulse.Head {
@@ -88,11 +85,14 @@ func (f *freshness) note(now time.Duration, epoch uint64, pulse *wire.Pulse, mad
 }
 
 // enter changes the epoch. A node can come back to one whose post went on accepting, and to have been current elsewhere meanwhile says nothing of that.
-func (f *freshness) enter(epoch uint64) {
+// Nor does it of one that has forked from the last.
+func (f *freshness) enter(epoch uint64, forked bool) {
 	f.left = append(f.left[max(len(f.left)+1-mostLeft, 0):], leftEpoch{f.epoch, f.whole, f.live})
 	if i := slices.IndexFunc(f.left, func(l leftEpoch) bool { return l.epoch == epoch }); i >= 0 {
 		f.whole, f.live = f.left[i].whole, f.left[i].live
 		f.left = slices.Delete(f.left, i, i+1)
+	} else if forked {
+		f.whole, f.live = moment{}, moment{}
 	}
 	f.epoch, f.stamp, f.owed, f.spell = epoch, 0, nil, spell{}
 }
@@ -143,7 +143,10 @@ func (f *freshness) worthNoting(madeAt time.Duration) bool {
 // followFreshness belongs in every Step.
 func (n *Node) followFreshness() {
 	f := &n.freshness
-	if f.note(n.now, n.epoch, &n.gauge.Pulse, n.gauge.MadeAt()) {
+	if n.epoch != f.epoch {
+		f.enter(n.epoch, n.ledger.ForkedFrom(f.epoch))
+	}
+	if f.note(n.now, &n.gauge.Pulse, n.gauge.MadeAt()) {
 		n.Watch().Changed(n.now)
 	}
 	if n.leads() {

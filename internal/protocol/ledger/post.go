@@ -137,8 +137,10 @@ func (p *post) obstacle(now time.Duration) string {
 	switch err := p.l.diskTrouble(); {
 	case err != nil:
 		return "the post's disk is full or failing: " + err.Error()
-	case p.alone || p.tally.Willing(now) < quorum.Size:
+	case p.tally.Willing(now) < quorum.Size:
 		return "fewer than two other nodes are in reach and up to date"
+	case p.alone:
+		return "this node only brings a branch back, since another post may be accepting" + p.l.awaiting(p.awaited())
 	case p.isHindered(now):
 		return "the post cannot reach its panel, and waits in case a spare has taken over" + p.l.awaiting(p.awaited())
 	case p.tally.StalledFor(now) > stallRefusal:
@@ -167,11 +169,14 @@ func (p *post) review(now time.Duration) {
 	if l.indexer.Blind() && (host{l}).HolesAreFinal(now) {
 		l.indexer.Waive(now)
 	}
-	if p.tally.ForgetRevoked(); p.alone && p.tally.Willing(now) >= quorum.Size {
-		l.election.EndLone(now) // others count on a lone term's accepting nothing
+	if p.tally.ForgetRevoked(); p.alone && p.tally.Willing(now) >= quorum.Size && l.election.HeardAll(now) {
+		l.election.Reopen(now, l.state.HighWater) // others count on a lone term's accepting nothing
 		return
 	}
-	if p.tendPanel(now); p.needsNewTerm(now) {
+	if !p.alone {
+		p.tendPanel(now)
+	}
+	if !p.alone && p.needsNewTerm(now) {
 		l.election.Reopen(now, l.state.HighWater)
 		return
 	}

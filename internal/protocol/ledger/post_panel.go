@@ -100,8 +100,13 @@ func (p *post) needsNewTerm(now time.Duration) bool {
 	return p.isHindered(now) && p.l.election.Outlived(now, c.Awaited())
 }
 
-// awaited is for a post that isHindered.
-func (p *post) awaited() []site.ID { return p.l.election.AwaitedInTerm(p.chair.Awaited()) }
+// awaited is for a post that isHindered, or alone.
+func (p *post) awaited() []site.ID {
+	if p.alone {
+		return p.l.election.Unheard()
+	}
+	return p.l.election.AwaitedInTerm(p.chair.Awaited())
+}
 
 // isHindered reports that only the want of seats has stopped the post, for longer than they usually take.
 func (p *post) isHindered(now time.Duration) bool {

@@ -104,7 +104,7 @@ func loneTerm(t *testing.T, side ...int) *story {
 }
 
 func TestALoneSparesTermStrandsNothingThatThePostHasAccepted(t *testing.T) {
-	for _, side := range [][]int{{0}, {0, 1}, {6, 1}} {
+	for _, side := range [][]int{{0}, {0, 1}, {6, 1}, {0, 1, 2}, {6, 1, 7}} {
 		s := loneTerm(t, side...)
 		last, forced := s.nodes[4].ledger.notifier.Delivered, s.nodes[5].ledger.Forced()
 		s.partition()
@@ -122,11 +122,14 @@ func TestALoneSparesTermStrandsNothingThatThePostHasAccepted(t *testing.T) {
 	}
 }
 
-func TestALoneSpareLeadsASiteWhosePostHasDied(t *testing.T) {
+func TestALoneSpareWhosePostHasDiedServesTheSiteAndWaitsForAPromotion(t *testing.T) {
 	s := loneTerm(t, 0)
 	s.crash(5, 6)
 	s.partition()
-	s.await("every update, and a post", 40*time.Second, func() bool { return s.accepting(0) && s.lacking(0)+s.lacking(4) == 0 })
+	s.await("every update", 40*time.Second, func() bool { return s.lacking(0)+s.lacking(4) == 0 })
+	s.expectWait(0, 5)
+	s.promote(0)
+	s.awaitState(0, StateAccepting)
 }
 
 func TestALoneSpareThatHasRestartedGivesAFarPostTimeToOutbidIt(t *testing.T) {

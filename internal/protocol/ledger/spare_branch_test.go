@@ -64,7 +64,7 @@ func TestABranchComesBackOnASideThatHasNeitherThePostNorItsPanel(t *testing.T) {
 			}
 			s.await("the branch", 45*time.Second, func() bool {
 				_, whole := s.nodes[1].ledger.DeliveredPackets()
-				return s.accepting(0) && whole && west.lacking(1) == 0
+				return s.nodes[0].ledger.Leads() && whole && west.lacking(1) == 0
 			})
 			s.partition()
 			s.await("every update, and the role back", 2*time.Minute, func() bool { return s.accepting(5) && s.lacking(5)+s.lacking(1) == 0 })

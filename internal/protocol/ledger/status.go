@@ -113,7 +113,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 		if s.Reason != "" {
 			s.State = StateRefusing
 		}
-		if p.isHindered(now) {
+		if p.isHindered(now) || p.alone {
 			s.Awaited = l.members(p.awaited())
 		}
 		return s

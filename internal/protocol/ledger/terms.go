@@ -27,6 +27,16 @@ func (l *Ledger) Promote(now time.Duration) error { return l.election.Promote(no
 // Forced counts the terms that this node has opened without a panel since it started. A site's first is not one.
 func (l *Ledger) Forced() int { return l.forced }
 
+// ForkedFrom reports that a forced term lies between the node's own and that of an earlier Epoch. Each may then have accepted what the other lacked.
+func (l *Ledger) ForkedFrom(epoch uint64) bool {
+	for term := range l.term.Line {
+		if term.Term.Nonce == epoch {
+			return !l.term.SureSince(term.Term)
+		}
+	}
+	return true
+}
+
 // SaveRecord tells done once a promotion is durable, or that it may not be.
 func (l *Ledger) SaveRecord(done store.Done) { l.saveState(done) }
 

@@ -19,6 +19,9 @@ func (l *Ledger) holdsOut(now time.Duration, newest *lineage.Term) bool {
 	if newest == nil || !newest.Alone || l.outbox == nil || !l.wouldLoseAccepted(newest) { // a tool has no post to wait for
 		return false
 	}
+	if l.election.SawOpen(newest.Term) {
+		return false
+	}
 	if l.holdout.against != newest.Term {
 		l.holdout = holdout{newest.Term, now + election.OutbidPatience}
 	}

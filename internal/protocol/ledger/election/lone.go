@@ -4,17 +4,24 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/panel"
 )
 
 // OutbidPatience is how long a node gives its post to outbid a lone term.
 const OutbidPatience = 15 * time.Second
 
-// EndLone has a lone post that has found witnesses open an ordinary term.
-func (e *Election) EndLone(now time.Duration) {
-	e.becomeCandidate(now, false)
-	e.poll.patientUntil = now
+func (e *Election) resumesLone() bool {
+	return e.resumesOwnTerm() && e.node.Term().Alone && !e.record.Promoted
 }
+
+// SawOpen reports that the node was in reach of a term's poll, and so has no working post beyond that reach to wait for.
+func (e *Election) SawOpen(term packet.Term) bool {
+	return e.call.Term == term && !e.call.InTerm && e.deposedIn != e.node.Term().ID()
+}
+
+// Unheard lists the members that have not answered the post.
+func (e *Election) Unheard() []site.ID { return e.silent(e.won, e.keys.Roster) }
 
 // OutbidLone has a post bid again on its own history, if only the newest term, a lone one, has deposed it. The lone
 // post's restarts count as that term. A promotion or a takeover is in a later stride, and stands.

@@ -40,12 +40,14 @@ func (e *Election) startOpening(now time.Duration, first uint64, complete bool) 
 	p, readable := e.poll, first
 	first = min(first, e.keys.SoundEnd(e.node.Term()))
 	o := &opening{digest: packet.NewDigest(e.me.Site), passedOver: e.goesWithout(p), polled: e.highestMember()}
-	alone := p.rescuing && len(p.answers) < quorum.Size
+	alone := p.rescuing && (len(p.answers) < quorum.Size || !complete || e.mandate(p).Forced)
 	if alone {
 		first = min(first, e.node.Marked()) // three disks may never have held the rest
 	}
 	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first, Alone: alone}
-	if o.mandate = (panel.Mandate{Rivals: e.answeredPosts(p), Forced: true}); complete && first == readable {
+	if o.mandate = (panel.Mandate{Rivals: e.answeredPosts(p), Forced: true}); alone {
+		o.mandate.Rivals = nil // the post that it could not reach is one
+	} else if complete && first == readable {
 		o.mandate, o.remembered = e.mandate(p), e.isRemembered(p)
 	}
 	o.Sure = !o.mandate.Forced && e.node.Term() != nil && e.node.Term().SureSince(o.Parent)

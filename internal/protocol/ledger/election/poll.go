@@ -198,7 +198,7 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 	silent := e.silent(p, e.keys.Roster)
 	longest, known := e.longestTail()
 	e.reviewDoubts(p)
-	p.NeedsPromote, p.Awaited, p.rescuing = false, nil, e.isSucceeding() && e.node.BranchWaits()
+	p.NeedsPromote, p.Awaited, p.rescuing = false, nil, (e.isSucceeding() || e.resumesLone()) && e.node.BranchWaits()
 	switch {
 	case len(silent) > 0 && !e.heardEnough(now):
 		p.refilledAt = now

@@ -16,7 +16,7 @@ type Opening struct {
 	Sure bool
 	// StandIn says that its holder took over by itself, and hands the role back.
 	StandIn bool
-	// Alone says that it was opened for a branch, with no witnesses. All that it takes over is marked, and it never accepts anything.
+	// Alone says that it was opened for a branch, with no proof that the last post has stopped, or no witnesses. All that it takes over is marked, and it never accepts anything.
 	Alone bool
 }
 
