@@ -70,6 +70,7 @@ type node struct {
 	crashes  int
 	checks   int // of signatures
 	busyTill time.Duration
+	slowness time.Duration // of each job of the disk
 	stalled  time.Duration // in all, by reads, which only the disk's clock shows
 	wakeAt   time.Duration
 	links    map[control.Port]*link

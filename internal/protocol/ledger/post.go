@@ -143,6 +143,8 @@ func (p *post) obstacle(now time.Duration) string {
 		return "this node only brings a branch back, since another post may be accepting" + p.l.awaiting(p.awaited())
 	case p.isHindered(now):
 		return "the post cannot reach its panel, and waits in case a spare has taken over" + p.l.awaiting(p.awaited())
+	case p.tally.StalledFor(now) > stallRefusal && p.l.disk.isSlow():
+		return "the post's disk takes seconds over each write"
 	case p.tally.StalledFor(now) > stallRefusal:
 		return "fewer than two other nodes are confirming updates"
 	}

@@ -13,6 +13,8 @@ const (
 	hungAfter = 10 * time.Second
 	// watchGap is the most that counts between two looks, since the whole process may have been stopped.
 	watchGap = time.Second
+	// A disk is slow once slowJobs have each taken slowJob, and until slowMemory passes with no such job.
+	slowJobs, slowJob, slowMemory = 5, 2500 * time.Millisecond, 20 * time.Second
 )
 
 var errHung = fmt.Errorf("the disk has not answered for over %v", hungAfter)
@@ -24,11 +26,17 @@ type watchedDisk struct {
 	// waiting says that the last look, at lookedAt, found work, and that none has ended since. silence is how long that has lasted.
 	waiting           bool
 	lookedAt, silence time.Duration
+	// beganAt is when the running job got the disk. The last of slowCount slow ones ended at slowAt.
+	beganAt, slowAt time.Duration
+	slowCount       int
 }
 
 func (d *watchedDisk) Run(work func() error, done store.Done) {
 	d.pending++
 	d.Disk.Run(work, func(now time.Duration, err error) {
+		if d.waiting && now >= d.beganAt+slowJob {
+			d.slowCount, d.slowAt = d.slowCount+1, now
+		}
 		d.pending, d.waiting, d.silence = d.pending-1, false, 0
 		done(now, err)
 	})
@@ -37,6 +45,11 @@ func (d *watchedDisk) Run(work func() error, done store.Done) {
 func (d *watchedDisk) look(now time.Duration) {
 	if d.waiting {
 		d.silence += min(now-d.lookedAt, watchGap)
+	} else {
+		d.beganAt = now
+	}
+	if now >= d.slowAt+slowMemory {
+		d.slowCount = 0
 	}
 	d.waiting, d.lookedAt = d.pending > 0, now
 }
@@ -48,6 +61,9 @@ func (d *watchedDisk) deadline() time.Duration {
 	}
 	return d.lookedAt + watchGap
 }
+
+// isSlow is no trouble, since a post with no spare should still go on.
+func (d *watchedDisk) isSlow() bool { return d.slowCount >= slowJobs }
 
 func (d *watchedDisk) err() error {
 	if d.silence < hungAfter {

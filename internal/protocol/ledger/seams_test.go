@@ -84,7 +84,7 @@ func (n *node) step() {
 func (n *node) Run(work func() error, done func(time.Duration, error)) {
 	m, life := n.mesh, n.crashes
 	alive := func() bool { return n.crashes == life }
-	n.busyTill = max(n.busyTill, m.now) + syncTime
+	n.busyTill = max(n.busyTill, m.now) + syncTime + n.slowness
 	m.after(n.busyTill-m.now-time.Millisecond, func() {
 		if !alive() {
 			return

@@ -17,8 +17,8 @@ func (l *Ledger) Pulse(now time.Duration, stamp, hops uint64, failing bool) {
 	l.takeover.Pulse(now, stamp, hops, failing)
 }
 
-// Failing reports that the disk takes no writes. A post then says so in its pulse, since it can accept nothing.
-func (l *Ledger) Failing() bool { return l.diskTrouble() != nil }
+// Failing reports that the disk takes no writes, or takes seconds over each. A post then says so in its pulse, for a spare to take over.
+func (l *Ledger) Failing() bool { return l.diskTrouble() != nil || l.disk.isSlow() }
 
 func (h host) Bidding() bool                                  { return h.l.role() != follower }
 func (h host) MayLead() bool                                  { return h.l.election.Disqualified() == nil }
@@ -32,8 +32,8 @@ func (h host) HeardCandidate(now time.Duration, promoted bool) {
 func (h host) Progress(now time.Duration) takeover.Progress {
 	l := h.l
 	packets, whole := l.DeliveredPackets()
-	fit := l.term != nil && whole && h.CanWrite() && !l.Behind() && h.Index(now, packets) && !h.Unindexed(0, packets)
-	return takeover.Progress{Held: packets, Marked: l.mark.packets, Writable: h.CanWrite(), Fit: fit}
+	fit := l.term != nil && whole && !l.Failing() && !l.Behind() && h.Index(now, packets) && !h.Unindexed(0, packets)
+	return takeover.Progress{Held: packets, Marked: l.mark.packets, Writable: !l.Failing(), Fit: fit}
 }
 
 // BranchWaits counts only accepted packets, and only those up to whose fork this node has the whole stream.
