@@ -299,3 +299,14 @@ func TestAPostWithAnOldRosterLeavesTheRoleWithItsStandIn(t *testing.T) {
 	u.work(2 * time.Second)
 	u.expect(0, 2)
 }
+
+func TestASpareThatHasOptedOutNeverStopsThePost(t *testing.T) {
+	m := newMesh(t, 1, append(slices.Clone(ladder), [2]int{0, 7}, [2]int{0, 8}))
+	m.makeSpare(9)
+	m.start(0, 1, 2, 3, 4)
+	m.awaitPanel(0, 1, 2, 3, 4)
+	m.startAll()
+	m.crash(1, 2, 3, 9)
+	m.run(5 * time.Second)
+	m.expectState(0, StateAccepting)
+}

@@ -58,14 +58,14 @@ func (p *post) tendPanel(now time.Duration) {
 	}
 }
 
-// spares are those that stand by, and any rival that has yet to have the time to say so.
+// spares are those that stand by, and any heir that has yet to have the time to say so.
 func (p *post) spares(now time.Duration) panel.Lives {
 	spares := p.l.takeover.StandingBy(now)
 	if now >= p.chair.steadyAt+takeover.StandbyLife {
 		return spares
 	}
 	heard := append(spares.IDs(), p.l.me.ID)
-	return spares.With(slices.DeleteFunc(slices.Clone(p.chair.Rivals()), func(l panel.Life) bool { return l.Disk == 0 || slices.Contains(heard, l.ID) })...)
+	return spares.With(slices.DeleteFunc(slices.Clone(p.chair.Heirs()), func(l panel.Life) bool { return l.Disk == 0 || slices.Contains(heard, l.ID) })...)
 }
 
 // recordRivals saves one list at a time, so that the Chair never takes an older one for durable.

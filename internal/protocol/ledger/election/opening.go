@@ -45,7 +45,7 @@ func (e *Election) startOpening(now time.Duration, first uint64, complete bool) 
 		first = min(first, e.node.Marked()) // three disks may never have held the rest
 	}
 	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first, Alone: alone}
-	if o.mandate = (panel.Mandate{Rivals: e.answeredPosts(p), Forced: true}); alone {
+	if o.mandate = e.forcedMandate(); alone {
 		o.mandate.Rivals = nil // the post that it could not reach is one
 	} else if complete && first == readable {
 		o.mandate, o.remembered = e.mandate(p), e.isRemembered(p)

@@ -104,8 +104,14 @@ func (e *Election) mandate(p *poll) panel.Mandate {
 		return panel.Mandate{Panel: asked, Rivals: rivals}
 	case e.hasRivalsWord(p):
 		return panel.Mandate{Rivals: rivals}
+	case e.hasSitesWord(p) && !e.isFounding():
+		return panel.Mandate{Rivals: e.answeredPosts(p)}
 	}
-	return panel.Mandate{Rivals: e.answeredPosts(p), Forced: !e.hasSitesWord(p) || e.isFounding()}
+	return e.forcedMandate()
+}
+
+func (e *Election) forcedMandate() panel.Mandate {
+	return panel.Mandate{Rivals: panel.Lives{e.clerk.Me().Life()}, Forced: true}
 }
 
 // isRemembered reports that all but one of the panel would send a later candidate to this node.

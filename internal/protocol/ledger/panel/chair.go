@@ -62,6 +62,9 @@ func (c *Chair) Awaited() Lives {
 	return c.rivals.With(c.counted.Lives()...).Without(c.seated.With(c.me))
 }
 
+// Heirs is those of the newest panel.
+func (c *Chair) Heirs() Lives { return c.heirs }
+
 // Rivals is what the post is to save, and then to pass to Recorded.
 func (c *Chair) Rivals() Lives { return c.rivals }
 

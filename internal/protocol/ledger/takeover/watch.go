@@ -170,6 +170,9 @@ func (w *Watch) Learned(now time.Duration) {
 	}
 	if newest := w.keys.Terms().Newest().ID(); newest != w.opened {
 		w.opened, w.silentAt = newest, max(w.silentAt, now+silence)
+		if w.stoodByAt = now - standbyGap; len(w.node.Neighbours()) > 0 {
+			w.standBy(now) // the post may not live until its first pulse
+		}
 	}
 }
 
