@@ -34,12 +34,20 @@ And two majorities may share only a tablet whose disk has been emptied, so every
 
 ## The model
 
-Its walks freeze, cut off, restart and wipe seven nodes, and end by trying every bid that any spare could make with any set of them. It catches 23 weakenings, half of them within 1,000 walks and the last by walk 100,143. In 300,000 it did not catch a post that goes by a panel which it has not saved, so that rule has only a direct test.
+Its walks freeze, cut off, restart and wipe seven nodes, and end by trying every bid that any spare could make with any set of them. None of 200,000 strands an update. It catches 23 weakenings, half of them within 1,000 walks and the last by walk 100,143. In 300,000 it did not catch a post that goes by a panel which it has not saved, so that rule has only a direct test.
 It uses the real `Chair`, but has its own copy of the poll's three rules. The storms in `internal/protocol/ledger` and the campaign check the real ones.
 
 ## Cost
 
-Over the first 838 campaign seeds, the time with no accepting post rose from 8,266 s to 8,482 s, of 35,839 s.
+The trials of campaign seeds 0 to 1,999 were drawn once with the old code, and run with both. Every 0.1 s, a run counted as stopped if no node said that it was accepting. No trial has an operator who answers a wait.
+
+| trials | their time | stopped, before | stopped, after | stopped for the last 25 s, before | after |
+| --- | --- | --- | --- | --- | --- |
+| 1,328 with no standing spare | 51,139 s | 10,306 s (20.2%) | 10,546 s (20.6%) | 14 | 15 |
+| 672 with spares | 35,343 s | 8,753 s (24.8%) | 9,728 s (27.5%) | 13 | 30 |
+| All | 86,482 s | 19,059 s (22.0%) | 20,274 s (23.4%) | 27 | 45 |
+
+The second run also had the other fixes of that hour, and rescuing terms could still accept. Of the largest rises, most are a post that dies for good with two of its panel. The rest are a spare that was away when the post died, and a restored post with a tablet gone.
 
 A spare floods one message of 96 bytes every 4 s. An answer is 6 bytes longer. The post syncs each new panel before it counts a newcomer.
 

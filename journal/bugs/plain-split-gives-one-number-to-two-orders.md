@@ -11,4 +11,4 @@
 
 **Fix.** Both rules are gone. A spare needs the panel, and the post leaves its panel only once its [heirs](../heirs-of-a-panel.md) have saved that. So N43, N46 and N49 again take a promotion.
 
-**Cost.** The side with no proof waits for the other, or for `promote`, and says so.
+**Cost.** The side with no proof waits for the other, or for `promote`, and says so. That makes the pauses of N67 and N68 longer.

@@ -13,5 +13,5 @@ Nothing is lost: the two histories meet as a branch, and readers are told.
 **Why no fix is possible.** The second test runs both, and finds the same keys and bytes on every disk in reach. An image has the files' times too, and clocks may be wrong. The post that merely stopped must resume within a minute, since it is connected to
 two nodes. So the restored one does. Only hardware that counts and cannot be set back could tell them apart, and an image that is put on another device loses that too.
 
-**A second reader upholds this.** The panel narrows it, since the post learns of newer updates from any member that has them. But a whole post must resume without its panel too, and then the two runs are alike.
+**A second reader upholds this.** The panel narrows it, since the post learns of newer updates from any member that has them. But a whole post that has no spare must resume without its panel too, and then the two runs are alike.
 The same holds for a member of the panel that is put back from an image, while the post and the other holder are away: it answers just as one that had been switched off.
