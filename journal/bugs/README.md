@@ -53,6 +53,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 
 ## Fixed: 904
+## Fixed: 885
+## Fixed: 887
 
 | Kind | Bug |
 | --- | --- |
@@ -293,6 +295,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`check` passed a run whose records were cut short](check-passes-records-that-are-cut-short.md) |
 | wrong | [The checker blamed a notice to a reader from the latest that had read nothing yet](checker-blames-a-notice-before-the-first-update.md) |
 | wrong | [The checker dated a branch before the forced term that made it](checker-dated-a-branch-too-early.md) |
+| wrong | [The checker excused a branch after any long split or old disk](checker-excused-a-branch-after-any-long-split.md) |
 | wrong | [The checker blamed a post that rightly waited with a shortened log](checker-overlooks-a-shortened-log.md) |
 | wrong | [The checker took an urgent report's routine copy for an order](checker-took-a-reports-copy-for-an-order.md) |
 | wrong | [A cleared topic sounded as a photo](cleared-topic-sounds-as-a-photo.md) |
@@ -408,6 +411,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
 | wrong | [A long backlog comes twice in silence at a broker that allows no notes](long-backlog-with-no-seal-repeats.md) |
 | wrong | [`cot-out` cancelled a true emergency whose recovered copy it had yet to read](long-branch-cancels-a-true-alarm.md) |
+| wrong | [The losing side of a split calls itself current](losing-side-calls-itself-current.md) |
 | wrong | [A post that loses its index on a failing disk publishes a retry twice](lost-index-skips-unread-packets.md) |
 | wrong | [An SOS that the node had lost was said to have arrived](lost-sos-is-said-to-have-arrived.md) |
 | wrong | [The map and ATAK judge expiry by the tablet's clock](map-expires-by-the-tablets-clock.md) |
@@ -915,6 +919,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A full key stick left members with no keys](site-add-on-a-full-stick-leaves-members-without-keys.md) |
 | promise | [`site add` pointed to a roster that it no longer wrote](site-add-points-at-a-stale-roster.md) |
 | promise | [Photos that were sent side by side could not be read once they were shed](sixteen-photos-unreadable-once-shed.md) |
+| promise | [A slow card stops the site beside a spare](slow-card-stops-the-site-beside-a-spare.md) |
 | promise | [On a slow machine `cot-out` sent an old position before the latest](slow-cot-out-sends-an-old-position-first.md) |
 | promise | [Slow, lossy links behind a shaper were taken for a shared channel](slow-lossy-links-halve-the-site.md) |
 | promise | [On a slow machine, a late map read older history before it had finished the newest](slow-map-reads-older-history-first.md) |

@@ -49,7 +49,7 @@ var bugs = []struct {
 	},
 	{
 		"a post that skips its poll", "ledger/election/poll.go",
-		"silent := e.silent(p, e.keys.Roster)", "silent := e.silent(p, nil)", "prefix", aWipedPost,
+		"!heard && e.keys.MayHold(id)", "!heard && false", "prefix", aWipedPost,
 	},
 	{
 		"a rescue that lacks what came before the fork", "ledger/rescue/fetch.go",
