@@ -38,18 +38,6 @@ func (s *site) fork() {
 	s.open(5, spare)
 	s.split(west, east)
 	s.promote(spare)
-	var waits bool
-	s.await(time.Minute, func() string {
-		status := s.status(post)
-		if waits = len(status.Awaited) > 0; waits || status.Accepting && slices.Contains(status.Panel, "tablet-1") && slices.Contains(status.Panel, "tablet-2") {
-			return ""
-		}
-		return "the post neither has a panel in the west, nor waits for the east"
-	})
-	if waits { // most of its panel is in the east
-		s.promote(post)
-		s.promote(spare)
-	}
 }
 
 // awaitRecovery waits until a node delivers an update, under whatever number.

@@ -247,6 +247,9 @@ func (s *site) launch(i int) error {
 	cmd := s.command(s.ctx, append([]string{
 		"node", n.folder, "--no-discovery", "--listen", n.udp.String(), "--http", n.http.String(), "--peer", strings.Join(n.peers, ","),
 	}, n.flags...)...)
+	if s.Binary != s.Earlier { // the cases promote, and need the post to go on whichever side of a split its panel is on
+		cmd.Args = append(cmd.Args, "--no-takeover")
+	}
 	cmd.Stderr = s.Diary
 	out := must(cmd.StdoutPipe())
 	check(cmd.Start())
@@ -301,16 +304,15 @@ func (s *site) wipe(nodes ...int) {
 
 // status is what a node says of itself. Scripts use it to time their next move, and to check what it says.
 type status struct {
-	Awaited, Panel []string
-	State          string
-	Accepting      bool
-	Term           uint64
-	Delivered      int
-	Missing        int      `json:"history_missing"`
-	Stale          *float64 `json:"stale_s"`
-	PostWait       float64  `json:"post_wait_s"`
-	NeverCurrent   bool     `json:"never_current"`
-	Links          []struct{ Peer string }
+	State        string
+	Accepting    bool
+	Term         uint64
+	Delivered    int
+	Missing      int      `json:"history_missing"`
+	Stale        *float64 `json:"stale_s"`
+	PostWait     float64  `json:"post_wait_s"`
+	NeverCurrent bool     `json:"never_current"`
+	Links        []struct{ Peer string }
 }
 
 func (s *site) status(i int) (got status) {
