@@ -10,7 +10,7 @@
 **Cause.** Any 12 s with two nodes away, and any old disk, counted as a cause for a branch. Each promotion also counted beside the term that it forced.
 
 **Fix.** Only a promotion or a theft is a cause. In the simulator each branch also needs a forced term of its own, and one that follows neither is a breach by itself, whether it was led or only saved.
-A planted bug, a post that leaves its panel without its rivals, shows that the campaign sees such a branch.
+The campaign seldom stages a post that leaves its panel without its rivals. As a planted bug, that was caught by 1 of 59 seeds in one build and none of 200 in another, so `TestNoSplitHasAPostOnEachSide` guards it instead.
 
 **What is left.** A fork is still dated by when its number was first told, since a forced term can be the one to mark an older term's tail. Only a promotion or a theft can now come in that time.
 

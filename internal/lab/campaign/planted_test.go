@@ -108,10 +108,6 @@ var bugs = []struct {
 		"c.minutes.LockChanged = changed\n\t\tc.rename()", "c.minutes.LockChanged, c.minutes.Disk = changed, 1", "prefix", thePanel,
 	},
 	{
-		"a post that leaves its panel without its rivals", "ledger/panel/chair.go",
-		"c.rivals != nil && len(c.rivals.Without(c.seated)) == 0", "c.rivals != nil", "prefix", thePanel,
-	},
-	{
 		"a spare that never bids", "ledger/takeover/watch.go",
 		"w.node.Bid(now, how)", "_ = now", "admission", thePanel,
 	},
