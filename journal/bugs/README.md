@@ -55,6 +55,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 ## Fixed: 904
 ## Fixed: 885
 ## Fixed: 887
+## Fixed: 897
 
 | Kind | Bug |
 | --- | --- |
