@@ -106,7 +106,8 @@ func (b *board) raise(fresh alert) {
 func (b *board) hasAcknowledgedTheLike(cancellation alert) bool {
 	var order, seen mark
 	for _, a := range b.alerts {
-		switch {
+		// That the post found one of them superseded says nothing of which came first.
+		switch a.Superseded, a.About = false, 0; {
 		case a.Subject != cancellation.Subject:
 		case !a.Removal && order.Before(a.mark):
 			order = a.Untimed()

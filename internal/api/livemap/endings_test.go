@@ -63,6 +63,24 @@ func TestAnOrderThatBothSidesOfASplitCancelSoundsAsCancelledOnce(t *testing.T) {
 	}
 }
 
+func TestACancellationThatComesBackSupersededStillAnswersForTheWinners(t *testing.T) {
+	const cancel = `"urgent":true,"subject":"s","removed":true`
+	a, lost := newAtlas(), labelled(t, 2, cancel, "")
+	order := labelled(t, 1, `"urgent":true,"subject":"s"`, "Go")
+	order.Time = lost.Time.Add(-time.Minute)
+	for _, u := range []update{order, lost} {
+		a.apply(u)
+		dismissAll(a)
+	}
+	a.rewind(order.Cursor)
+	a.apply(labelled(t, 3, cancel, ""))
+	lost.Seq, lost.Cursor, lost.Origin, lost.Recovered, lost.Superseded = 4, cursorAt(4, 1), lost.Cursor, true, true
+	a.apply(lost)
+	a.state.Orders.Cursor = "4"
+	a.owed()
+	expectPanel(t, a)
+}
+
 func TestAThiefsOrderSoundsAsWithdrawnThoughItWasAcknowledged(t *testing.T) {
 	a := addUrgent(newAtlas(), "Cross")
 	dismissAll(a)
