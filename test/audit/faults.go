@@ -150,12 +150,12 @@ func (m *mesh) setRate(link int, rate float64) {
 }
 
 func (m *mesh) promote(i int) {
+	m.with(func(r *history.Record) { r.Post = i })
 	out, err := m.command(m.ctx, "promote", "--node", m.nodes[i].address()).CombinedOutput()
 	m.note("promote %d: %s", i, out)
 	if err != nil && m.ctx.Err() == nil {
 		m.surprise("promote on node %d: %v: %s", i, err, out)
 	}
-	m.with(func(r *history.Record) { r.Post = i })
 }
 
 // publishAt moves the even and the odd publishers.

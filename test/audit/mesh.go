@@ -61,6 +61,8 @@ type mesh struct {
 	targets    [2]atomic.Int32
 	unwatched  bool // as the story is
 	newestTerm atomic.Uint64
+	// twoPosts keeps the publishers where the story has put them.
+	twoPosts atomic.Bool
 }
 
 func (m *mesh) command(ctx context.Context, args ...string) *exec.Cmd {
@@ -136,9 +138,6 @@ func (m *mesh) start(nodes ...int) {
 func (m *mesh) launch(n *node) error {
 	cmd := m.command(m.ctx, "node", n.disk.Path, "--no-discovery", "--peer", strings.Join(n.peers, ","),
 		"--listen", netip.AddrPortFrom(n.host, udpPort).String(), "--http", n.address())
-	if !m.unwatched {
-		cmd.Args = append(cmd.Args, "--no-takeover")
-	}
 	cmd.Stderr = m.diary
 	out, err := cmd.StdoutPipe()
 	if err != nil {

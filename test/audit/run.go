@@ -12,12 +12,9 @@ import (
 func (m *mesh) play(s story) {
 	m.clients.Go(func() { m.watchStalls(m.ctx) })
 	m.unwatched = s.unwatched
-	m.with(func(r *history.Record) { r.TakesOver = s.unwatched })
 	m.start(everyone...)
-	if m.unwatched {
-		m.clients.Go(func() { m.followPost(post) })
-		m.clients.Go(func() { m.followPost(spare) })
-	}
+	m.clients.Go(func() { m.followPost(post) })
+	m.clients.Go(func() { m.followPost(spare) })
 	for i := range m.nodes {
 		m.follow("the first reader", i)
 		m.clients.Go(func() { m.watch(i) })

@@ -15,7 +15,7 @@ type story struct {
 	faults func(*mesh)
 	// quick stories are for CI, and end before rate and delay can be judged.
 	quick bool
-	// unwatched stories let the spare take over by itself. In the others the story is the operator, and says who is the post.
+	// unwatched stories are about takeovers, and have publishers that find the post by themselves.
 	unwatched bool
 }
 
@@ -172,6 +172,7 @@ func (m *mesh) branch(meanwhile func()) {
 	m.with(func(r *history.Record) { r.MayBranch, r.Stranded = true, holders })
 	m.partition(false, holders...)
 	m.about(1)
+	m.twoPosts.Store(true)
 	m.promote(spare)
 	m.publishAt(post, spare)
 	m.about(4)
@@ -180,6 +181,7 @@ func (m *mesh) branch(meanwhile func()) {
 	m.with(func(r *history.Record) { r.Healed = m.now() })
 	m.about(2)
 	m.publishAt(spare, spare)
+	m.twoPosts.Store(false)
 	m.resumes()
 }
 

@@ -67,7 +67,10 @@ func (m *mesh) followPost(i int) {
 		if stop(); err == nil && status.Accepting && status.Term > m.newestTerm.Load() {
 			m.newestTerm.Store(status.Term)
 			m.note("node %d accepts in term %d", i, status.Term)
-			m.publishAt(i, i)
+			m.with(func(r *history.Record) { r.TakesOver = r.TakesOver || i != r.Post })
+			if !m.twoPosts.Load() {
+				m.publishAt(i, i)
+			}
 		}
 	}
 }

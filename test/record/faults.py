@@ -8,12 +8,15 @@ from collections.abc import Callable
 
 from rig import Mesh, until
 
+from power import Disks
+
 
 class Faults:
-    def __init__(self, site: Mesh, posts: list[int], rng: random.Random, note: Callable[..., None], promotions: bool) -> None:
-        self.site, self.posts, self.rng, self.note = site, posts, rng, note
+    def __init__(self, site: Mesh, posts: list[int], rng: random.Random, note: Callable[..., None], promotions: bool, disks: Disks | None) -> None:
+        self.site, self.posts, self.rng, self.note, self.disks = site, posts, rng, note, disks
         self.kinds = [self.kill, self.freeze, self.cut, self.cut_off_post, self.lose_post, self.restart_all, self.restart_often, self.lose_disk]
         self.kinds += [self.promote, self.two_posts, self.two_posts] * promotions
+        self.kinds += [self.cut_power] * 4 * bool(disks)
         self.lost_disks: set[int] = set()
 
     def round(self) -> bool:
@@ -52,6 +55,13 @@ class Faults:
     def kill(self) -> None:
         self.stop(self.some())
 
+    def cut_power(self) -> None:
+        assert self.disks
+        nodes = self.rng.choice([self.some(), [self.post()], self.site.nodes])
+        self.stop(nodes)
+        self.site.say("power cut", *nodes, fault=False)
+        self.disks.lose_unsynced(nodes)
+
     def freeze(self) -> None:
         self.stop(self.some(), signal.SIGSTOP)
 
@@ -78,13 +88,16 @@ class Faults:
             time.sleep(self.rng.uniform(0.3, 2.5))
 
     def lose_disk(self) -> None:
-        n, restore = self.rng.choice([self.post(), *self.site.nodes]), self.rng.random() < 0.4
+        n, restore = self.rng.choice([self.post(), *self.site.nodes]), self.rng.random() < 0.4 and not self.disks
         if len(self.lost_disks | {n}) > 2:
             return
         self.lost_disks.add(n)
         self.stop([n])
         self.site.say("restore" if restore else "wipe", n)
-        shutil.rmtree(self.site.log(n))
+        if self.disks:
+            self.disks.empty(n)
+        else:
+            shutil.rmtree(self.site.log(n))
         if restore:
             shutil.copytree(f"{self.site.home}/copy-{n}", self.site.log(n))
         self.note("disk lost", node=n)

@@ -1,4 +1,4 @@
-"""One trial, in namespaces of its own: trial.py PROGRAM SEED FOLDER"""
+"""One trial, in namespaces of its own: trial.py PROGRAM SEED FOLDER DISKS"""
 import collections
 import glob
 import json
@@ -14,12 +14,14 @@ from stage import HOME, accepting, finish, mesh, now
 import checks
 from clients import Clients
 from faults import Faults
+from power import Disks
 
 SEED, OUT = int(sys.argv[2]), sys.argv[3]
 POSTS = [0, 1, 4]  # the post and its spares
 LINKS = [(0, 1), (0, 2), (1, 2), (2, 3), (3, 4), (4, 5), (4, 6), (5, 6)]
 SHORTCUTS = [(0, 6), (1, 5), (3, 5), (0, 3), (1, 3), (2, 6)]
 FAULT_SECONDS = 130
+FIRST_SEED_WITH_POWER_CUTS = 1001
 
 rng = random.Random(SEED)
 record: list[checks.Fields] = []
@@ -37,10 +39,11 @@ def note(kind: str, **fields: object) -> None:
         site.say(fields["what"], fault=False)
 
 
+disks = Disks(site, sys.argv[4]) if SEED >= FIRST_SEED_WITH_POWER_CUTS else None
 site.start(*site.nodes)
 accepting(site)
 clients = Clients(site, POSTS, SEED, note, clock)
-faults = Faults(site, POSTS, rng, note, promotions=SEED % 2 == 0)
+faults = Faults(site, POSTS, rng, note, promotions=SEED % 2 == 0, disks=disks)
 clients.start()
 time.sleep(5)
 faults.back_up(*site.nodes)

@@ -121,7 +121,7 @@ type Record struct {
 	Settled, End Time
 	// MayBranch says that a spare was promoted while the post was out of its reach.
 	MayBranch bool
-	// TakesOver says that the spare may do so by itself.
+	// TakesOver says that a node has done so by itself.
 	TakesOver bool
 	// Stranded are the nodes on the post's side of that partition, and Healed is when it ended.
 	Stranded []int
