@@ -94,11 +94,15 @@ func (t Trial) judge(ctx context.Context, policy string) (*check.Result, error) 
 	}
 	result, err := run.Judge(ctx)
 	// The checker cannot see most of a trial's own faults, which may well have silenced the post.
-	if err == nil && result.Posts.Needless > 0 && !slices.ContainsFunc(t.Faults, func(f Fault) bool { return f.Do != RetryOld }) {
+	if err == nil && result.Posts.Needless > 0 && !slices.ContainsFunc(t.Faults, Fault.maySilenceAPost) {
 		result.Problems = append(result.Problems, "a spare took over from a post that could have accepted")
 	}
 	if err == nil && len(t.Scenario.Cells) > 0 && run.Convictions() > 0 {
 		result.Problems = append(result.Problems, "an honest node was named as a forger")
 	}
 	return result, err
+}
+
+func (f Fault) maySilenceAPost() bool {
+	return !slices.Contains([]FaultKind{RetryOld, ReuseKey, ReuseKeyNextPost, LatestReader, FrozenReader, Poser, NoGroupFrames}, f.Do)
 }

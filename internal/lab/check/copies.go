@@ -15,7 +15,7 @@ func (i *island) findCopies() []bool {
 	for _, row := range i.run.Copies {
 		rows[row.Node] = append(rows[row.Node], row)
 	}
-	missing := slices.Clone(i.stream.updates)
+	missing := i.stream.all()[:len(i.stream.updates)+len(i.stream.reports)]
 	for _, node := range i.members {
 		clear(excused)
 		for _, row := range rows[node] {
@@ -54,7 +54,7 @@ func (i *island) hasHad(node int, u *update) bool {
 
 // owedOfCopies lists the accepted updates that are present. With no post to mark them again, the island must also have a mark for them.
 func (i *island) owedOfCopies() (owed []*update) {
-	delivered, stranded := i.deliveredHere(), i.stranded()
+	delivered := i.deliveredHere()
 	gone, latest := i.lastLosses(true)
 	marked := map[record.Term]uint64{}
 	for _, u := range i.stream.accepted {
@@ -63,7 +63,7 @@ func (i *island) owedOfCopies() (owed []*update) {
 		}
 	}
 	for _, u := range i.stream.accepted {
-		if i.present[u.index] && (i.accepting || delivered[u.index] || u.ack.Seq <= marked[u.ack.Term] && (i.rescuing || !stranded(u))) {
+		if i.present[u.index] && (i.accepting || delivered[u.index] || u.ack.Seq <= marked[u.ack.Term]) {
 			owed = append(owed, u)
 		}
 	}
@@ -85,7 +85,7 @@ func (i *island) beforeHole(node int, owed []*update) []*update {
 			next.update = r.line.updates[seq-1]
 		}
 		if next.update == nil || !i.present[next.update.index] {
-			stranded, passable := i.stranded(), i.rescuing && seq >= i.unmendableFork()
+			stranded, passable := i.stranded(), seq >= i.unmendableFork()
 			return slices.DeleteFunc(slices.Clone(owed), func(u *update) bool { return r.lacks(u) && !reachable[u] && (!passable || !stranded(u)) })
 		}
 		reachable[next.update] = true

@@ -69,10 +69,10 @@ func TestAReaderThatSkipsAHoleIsOwedAllTheRest(t *testing.T) {
 	}
 }
 
-// The second term has accepted number 10, and no reader gets it.
+// The second term has accepted number 10, and no reader gets it. Nor does any get the stranded branch, which is owed too.
 func TestWithNoPostTheWinningTermIsStillOwed(t *testing.T) {
 	t.Parallel()
-	for last, broken := range map[uint64]string{10: "", 9: "durable eventual"} {
+	for last, broken := range map[uint64]string{10: "eventual", 9: "durable eventual"} {
 		st := branched(t, wipedAndPromoted+", {at: 11500ms, do: crash, nodes: [0]}")
 		for node, got := range st.got {
 			st.got[node] = slices.DeleteFunc(got, func(d delivery) bool { return d.term == secondTerm && d.seq > last })

@@ -24,6 +24,7 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 	stored, storedAfter := j.storedPrefixes()
 	heir := j.heir(j.end+time.Second, j.mesh.inReach)
 	seen, missed, kept := make([]bool, nodes), map[*update]bool{}, make([]uint64, nodes)
+	j.presentAt = make([][]bool, nodes)
 	for node := range nodes {
 		if seen[node] || !last.running[node] {
 			continue
@@ -40,12 +41,15 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 			root, i.accepting = last.post, j.mesh.whyNotAccepting(j.end+time.Second) == ""
 		}
 		i.accepting = i.accepting || heir >= 0 && i.inside[heir]
-		i.rescuing = i.hasRescuer()
 		owed := i.owed()
 		if i.inside[last.post] {
 			j.elsewhere = j.stream.acceptedBut(owed)
 		}
 		i.noteKept(kept, owed)
+		for _, member := range i.members {
+			j.presentAt[member] = i.present
+		}
+		owed = append(owed, i.owedReports()...)
 		furthest := slices.MaxFunc(i.members, func(a, b int) int { return cmp.Compare(j.readers[a].length, j.readers[b].length) })
 		for _, u := range i.beforeHole(furthest, owed) {
 			if u.delivered == never && !missed[u] {
@@ -136,11 +140,14 @@ func count(updates []*update, counts func(*update) bool) (n int) {
 	return n
 }
 
-// checkGapNotices finds the readers that were told of a hole, or of shed history, while a post had the whole log.
+// checkGapNotices finds the readers and publishers that were told of a hole, or of shed history, when the post could have the whole log.
 func (j *judge) checkGapNotices(found *breaches) {
 	told := map[int]bool{}
 	for _, fault := range j.run.Faults {
-		if fault.Kind == record.ToldOfGap && fault.At < j.mesh.postDamaged && !told[fault.Node] {
+		if fault.Kind == record.ToldToSkip && fault.At < j.mesh.holesFrom {
+			found.add("%v had its publisher skip an update at %v, though it had lost none", oneNode(fault.Node), fault.At)
+		}
+		if fault.Kind == record.ToldOfGap && fault.At < j.mesh.holesFrom && !told[fault.Node] {
 			told[fault.Node] = true
 			found.add("%v's reader was told at %v that updates are gone, though the post has them: %s", oneNode(fault.Node), fault.At, fault.Note)
 		}

@@ -51,7 +51,7 @@ func (j *judge) readFiles() {
 
 // mayRepeat is how often an update may come again in one history. Only a part is sent again, and only by a post that may have lost it.
 func (j *judge) mayRepeat(u *update) int {
-	if u.twins > 0 && u.Hash != record.HiddenPart && (j.stream.pieces[u.ID-firstPieceID].offer.Step != record.FilePart || j.mesh.postDamaged > j.end) {
+	if u.twins > 0 && u.Hash != record.HiddenPart && (j.stream.pieces[u.ID-firstPieceID].offer.Step != record.FilePart || j.mesh.holesFrom > j.end) {
 		return 0
 	}
 	return u.twins
@@ -74,7 +74,7 @@ func (j *judge) entryOf(u *update) (entry int, isManifest bool) {
 }
 
 // echoedManifest is the manifest that an empty recovered update stands for, or nil. It is the one at its origin. If no reader
-// saw that place, it is one that was stored and never delivered.
+// saw that place, it is one that was stored and never delivered, of a put that has ended under another number.
 func (j *judge) echoedManifest(content record.Content) *update {
 	if content.Hash != record.Hash(nil) {
 		return nil
@@ -87,7 +87,11 @@ func (j *judge) echoedManifest(content record.Content) *update {
 	}
 	for _, p := range j.stream.pieces {
 		isIt := func(other record.Content) bool { return other.Hash == p.Hash }
-		if p.offer.Step == record.FileManifest && p.delivered == never && len(p.copies) > 0 && !slices.ContainsFunc(j.run.Contents, isIt) {
+		endsItsPut := func(other *filePiece) bool {
+			return other.offer.Step == record.FileManifest && other.offer.Entry == p.offer.Entry && other.delivered != never
+		}
+		if p.offer.Step == record.FileManifest && p.delivered == never && len(p.copies) > 0 && !slices.ContainsFunc(j.run.Contents, isIt) &&
+			slices.ContainsFunc(j.stream.pieces, endsItsPut) {
 			return &p.update
 		}
 	}
@@ -129,13 +133,35 @@ func (j *judge) files() (figures []File, found breaches) {
 			found.add("a piece of the file %q was delivered at %v, before three disks had held it", figures[p.offer.Entry].Name, p.delivered)
 		}
 	}
+	for entry, file := range j.scenario.Files {
+		if from := max(file.At, j.mesh.settled); figures[entry].AcceptedS == nil && j.hadTimeForFiles(from) {
+			found.add("the file %q was never accepted, though the site had room for it from %v", file.Name, from)
+		}
+	}
 	connected := j.mesh.at(j.end + time.Second).connected
 	for _, row := range j.run.Files {
 		r := &j.readers[row.Node]
-		owed := row.Step == record.FileBegun && connected[row.Node] && len(r.skips) == 0 && row.Seq <= r.length && r.line.hasTerm(row.Seq, row.Term)
+		metHole := len(r.skips) > 0 && slices.ContainsFunc(j.run.Files, func(told record.File) bool {
+			return told.Step == record.FileLost && told.Node == row.Node && told.Seq == row.Seq
+		})
+		owed := row.Step == record.FileBegun && connected[row.Node] && !metHole && row.Seq <= r.length && r.line.hasTerm(row.Seq, row.Term)
 		if owed && !got[download{row.Node, place{row.Term, row.Seq}}] {
 			found.add("%v began to read the file at number %d at %v, and never got it all", oneNode(row.Node), row.Seq, row.At)
 		}
 	}
 	return figures, found
+}
+
+// hadTimeForFiles reports that, from a minute after a time until the load ends, 85% of the cut could carry all the load and all the files twice.
+func (j *judge) hadTimeForFiles(from time.Duration) bool {
+	var room float64
+	for at := from + settleTime; at < j.scenario.Duration; at += time.Second {
+		if load := j.offered(at, at+time.Second); j.mesh.whyNotAccepting(at) == "" && load.flatOut == 0 {
+			room += leastShare*j.mesh.at(at).cut.Capacity - load.packets
+		}
+	}
+	for _, file := range j.scenario.Files {
+		room -= 2 * packets(int64(file.Bytes))
+	}
+	return room > 0
 }

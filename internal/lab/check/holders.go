@@ -16,7 +16,6 @@ type island struct {
 	members   []int
 	inside    []bool
 	accepting bool // it has the post, which may accept
-	rescuing  bool // it has a spare, which must become the post for a stranded branch
 	// Each node is known to hold its reader's line up to stored. Its present disk had that from after storedAfter.
 	stored, storedAfter []uint64
 	present             []bool // see findCopies; nil unless the disks were read
@@ -65,7 +64,7 @@ func (i *island) owed() (owed []*update) {
 		furthest = max(furthest, i.readers[node].length)
 	}
 	for _, u := range i.stream.accepted {
-		if delivered[u.index] || u.ack.Seq < doubtful && (i.rescuing || !stranded(u)) && i.outlasts(u, gone, latest) {
+		if delivered[u.index] || u.ack.Seq < doubtful && i.outlasts(u, gone, latest) {
 			owed = append(owed, u)
 			continue
 		}

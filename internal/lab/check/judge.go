@@ -50,6 +50,8 @@ type judge struct {
 	views  []view
 	// elsewhere is the accepted updates of which no node in reach of the post need have a copy at the end.
 	elsewhere []*update
+	// presentAt has, for each running node, what findCopies gave for its island.
+	presentAt [][]bool
 	// misread is what went wrong in the readers' own sequences.
 	misread breaches
 	// spell is the one being judged, in what during returns.
@@ -107,6 +109,7 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	j.readLatestReaders()
 	j.readUrgentReaders()
 	j.readStates()
+	j.dateReports()
 
 	overdue, lost := j.eventual()
 	result.Accepted = len(j.stream.accepted)

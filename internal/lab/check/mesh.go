@@ -31,6 +31,8 @@ type mesh struct {
 	unheard []world.Unrest
 	// postDamaged is the first time at which the post may have lacked some of the stream.
 	postDamaged time.Duration
+	// holesFrom is the first time at which it may have been unable to fetch that. A change of post alone makes no hole.
+	holesFrom time.Duration
 }
 
 // disk is what has happened to a node's copy of the log.
@@ -110,7 +112,7 @@ func (j *judge) playMesh() error {
 	p.takeovers = slices.DeleteFunc(slices.Clone(j.tenures[1:]), func(t tenure) bool { return t.promoted })
 	m := &j.mesh
 	m.spells = j.findSpells(p.world.Unrest())
-	m.settled, m.postDamaged = m.spells[len(m.spells)-1].settled, never
+	m.settled, m.postDamaged, m.holesFrom = m.spells[len(m.spells)-1].settled, never, never
 	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1, unwritable: -1, troubled: -1, spoilt: -1}}, j.scenario.Nodes)
 	var now *moment
 	var troubles []diskTrouble
@@ -132,7 +134,7 @@ func (j *judge) playMesh() error {
 		troubles = append(troubles, p.diskTrouble())
 	}
 	_ = p.measuring.Wait() // none fails
-	j.partSpells()
+	m.holesFrom = min(m.holesFrom, max(m.postDamaged, j.firstLoss()))
 	for second, trouble := range troubles {
 		m.refusing = append(m.refusing, j.whyNotAccepting(time.Duration(second)*time.Second, m.moments[second], trouble))
 	}
@@ -202,9 +204,34 @@ func (p *player) noteEvent(event scenario.Event) {
 		}
 	}
 	// A spare that takes over may lack what it shed, or never got, as a tablet.
-	if post := p.mesh.disks[p.post]; event.Spare != nil || max(post.wiped, post.corrupted) >= 0 {
+	if event.Spare != nil {
 		p.mesh.postDamaged = min(p.mesh.postDamaged, event.At)
 	}
+	if post := p.mesh.disks[p.post]; max(post.wiped, post.corrupted) >= 0 {
+		p.mesh.harmPost(event.At)
+	}
+}
+
+func (m *mesh) harmPost(at time.Duration) {
+	m.postDamaged, m.holesFrom = min(m.postDamaged, at), min(m.holesFrom, at)
+}
+
+// firstLoss is the first time at which any disk may have lost, shed or failed to save an update.
+func (j *judge) firstLoss() time.Duration {
+	if j.scenario.Disk.CapacityMB > 0 || slices.ContainsFunc(j.run.Copies, func(c record.Copy) bool { return c.Fate == record.Shed }) {
+		return 0
+	}
+	return j.mesh.firstSpoiltBut(-1)
+}
+
+func (m *mesh) firstSpoiltBut(spared int) time.Duration {
+	first := never
+	for node, d := range m.disks {
+		if d.spoilt >= 0 && node != spared {
+			first = min(first, d.spoilt)
+		}
+	}
+	return first
 }
 
 // lacksItsEnd reports that a node's log was cut, and that the node has not since started as the post and accepted.
@@ -227,7 +254,7 @@ func (p *player) noteMishap(m mishap) {
 		}
 	case diskRotted:
 		if d.troubled = m.at; m.node == p.post {
-			p.mesh.postDamaged = min(p.mesh.postDamaged, m.at)
+			p.mesh.harmPost(m.at)
 		}
 	case diskShortened:
 		p.shortened[m.node] = never

@@ -93,7 +93,7 @@ func (j *judge) checkSamples(found *breaches) {
 	}
 }
 
-// isFromALostTail needs a post that has a rival or has been damaged. Any other has its whole tail, and goes on from it.
+// isFromALostTail needs a post that has been replaced or damaged. Any other has its whole tail, and goes on from it.
 func (j *judge) isFromALostTail(c claim) bool {
-	return c.fromTail && (len(j.scenario.Posts()) > 1 || j.mesh.postDamaged <= j.stream.born[c.term]+j.slack)
+	return c.fromTail && j.mesh.postDamaged <= j.stream.born[c.term]+j.slack
 }

@@ -38,7 +38,7 @@ func (j *judge) firstSteps() firstSteps {
 // receipts: a post never lists a tablet as having received or acknowledged an order unless it has, and in the end it lists each that is connected.
 func (j *judge) receipts() (found breaches) {
 	first, end := j.firstSteps(), j.end+time.Second
-	connected, accepting := j.mesh.at(end).connected, j.mesh.whyNotAccepting(end) == ""
+	connected := j.mesh.at(end).connected
 	for _, row := range j.run.Receipts {
 		node, disk := oneNode(row.Node), j.mesh.disks[row.Node]
 		had, saved := first.at(row, record.OrderHad), first.at(row, record.OrderSaved)
@@ -47,7 +47,9 @@ func (j *judge) receipts() (found breaches) {
 			found.add("%v was listed at %v as having received order %d, which it had not", node, row.At, row.Seq)
 		case row.Step == record.ListedAcknowledged && first.at(row, record.OrderAcknowledged) > row.At:
 			found.add("%v was listed at %v as having acknowledged order %d, which it had not", node, row.At, row.Seq)
-		case !row.Final || !accepting || !connected[row.Node]:
+		case row.Step == record.Unlisted && row.At < j.mesh.firstSpoiltBut(row.Node) && !j.mayHaveBranched(row.At):
+			found.add("%v had been listed as having acknowledged order %d, and at %v it no longer was", node, row.Seq, row.At)
+		case !row.Final || !connected[row.Node]:
 		case row.Step == record.ListedMissing && had != never:
 			found.add("%v had order %d at %v and is connected, and the post lists it as missing", node, row.Seq, had)
 		case row.Step != record.ListedAcknowledged && saved != never && disk.wiped < saved:

@@ -11,13 +11,14 @@ import (
 func TestThePostListsOnlyWhatHappenedAndInTheEndAllOfIt(t *testing.T) {
 	t.Parallel()
 	for steps, phrase := range map[string]string{
-		"listed-missing":                             "",
-		"had listed-received":                        "",
-		"had acknowledged saved listed-acknowledged": "",
-		"listed-received had":                        "as having received",
-		"had listed-acknowledged":                    "as having acknowledged",
-		"had listed-missing":                         "lists it as missing",
-		"had acknowledged saved listed-received":     "does not list that",
+		"listed-missing":                                "",
+		"had listed-received":                           "",
+		"had acknowledged saved listed-acknowledged":    "",
+		"listed-received had":                           "as having received",
+		"had listed-acknowledged":                       "as having acknowledged",
+		"had listed-missing":                            "lists it as missing",
+		"had acknowledged saved listed-received":        "does not list that",
+		"had acknowledged listed-acknowledged unlisted": "no longer was",
 	} {
 		t.Run(steps, func(t *testing.T) {
 			st := newStory(t, twoBridges+light, 100)

@@ -2,9 +2,11 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
+	"tidecast/internal/base/flow"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
 )
@@ -106,8 +108,8 @@ func (j *judge) reports() (found breaches) {
 			found.add("%v said that its report %d was replaced, and nothing could replace it", node, r.sent.ID)
 		case r.replaced && r.delivered != never && j.mesh.disks[r.sent.Node].wiped < r.queued:
 			found.add("%v said that its report %d was replaced, and it was delivered at %v", node, r.sent.ID, r.delivered)
-		case r.replaced || replaceable && j.stoppedIn(r, r.queued, never): // its node may have died before it could say so
-		case j.isOwed(r) && !r.isLost() && j.readers[r.sent.Node].line.seqOf[r.index] == 0 && (r.delivered == never || j.mesh.postDamaged > j.end):
+		case r.replaced || replaceable && (r.ack == nil || j.stolenBy(r.ack.At)) && j.stoppedIn(r, r.queued, never): // its node may have died before it could say so
+		case j.isOwed(r) && !r.isLost() && j.readers[r.sent.Node].line.seqOf[r.index] == 0 && (r.delivered == never || j.copyIsInReach(r)):
 			found.add("%v queued its report %d at %v and stayed connected, and the stream lacks it", node, r.sent.ID, r.queued)
 		}
 	}
@@ -123,6 +125,36 @@ func (j *judge) reports() (found breaches) {
 		j.checkReportOrder(l, &found)
 	}
 	return found
+}
+
+// copyIsInReach reports that a disk in reach of its sender must have a report that has been accepted.
+func (j *judge) copyIsInReach(r *report) bool {
+	present := j.presentAt[r.sent.Node]
+	if present != nil && present[r.index] || j.mesh.postDamaged > j.end {
+		return true
+	}
+	return j.mesh.holesFrom > j.end && j.mesh.at(j.end+time.Second).whole()
+}
+
+// owedReports lists the accepted reports of which an island with a working post has a copy, even if their senders are elsewhere.
+func (i *island) owedReports() (owed []*update) {
+	for _, r := range i.stream.reports {
+		if r.ack != nil && i.accepting && i.present != nil && i.present[r.index] && !i.stolenBy(r.ack.At) {
+			owed = append(owed, &r.update)
+		}
+	}
+	return owed
+}
+
+// dateReports takes for each report's acknowledgement the first time that its sender or a reader was told its number.
+func (j *judge) dateReports() {
+	for _, seq := range slices.Sorted(maps.Keys(j.stream.claims)) {
+		for _, c := range j.stream.claims[seq] {
+			if u := c.update; u != nil && u.ID >= firstReportID && (u.ack == nil || c.at < u.ack.At) {
+				u.ack = &record.Answer{Post: j.tenures.postAt(c.at), At: c.at, Term: c.term, Seq: seq}
+			}
+		}
+	}
 }
 
 // checkReportCopies is `durable` for reports, which count as acknowledged once their sender or any reader is told.
@@ -179,11 +211,26 @@ func (j *judge) stopsOf(node int) []time.Duration {
 	return stops
 }
 
-// isOwed is true of a queued report whose disk was not replaced, if at the end its node is connected to a post that may accept.
+// isOwed is true of a queued report that its own disk or a neighbour must keep, if at the end its node is connected to a post that may accept.
 // A run does not end while such a node has a report waiting, until the time for `eventual` has passed.
 func (j *judge) isOwed(r *report) bool {
 	end, node := j.end+time.Second, r.sent.Node
-	return r.queued != never && j.mesh.disks[node].wiped < r.queued && j.mesh.at(end).connected[node] && j.mesh.whyNotAccepting(end) == "" && !j.diedWithItsDisk(r)
+	kept := r.queued != never && (j.mesh.disks[node].wiped < r.queued || j.neighbourKeeps(r))
+	return kept && j.mesh.at(end).connected[node] && j.mesh.whyNotAccepting(end) == "" && !j.diedWithItsDisk(r)
+}
+
+// copyTime is how long an urgent report may take to be saved by a neighbour.
+const copyTime = 5 * time.Second
+
+// neighbourKeeps is true of an urgent report whose node had a link for long enough, if no other disk was harmed and all are in reach at the end.
+func (j *judge) neighbourKeeps(r *report) bool {
+	node, by := r.sent.Node, r.queued+copyTime
+	if !r.Urgent || j.stoppedIn(r, r.Offered, by) || j.mesh.firstSpoiltBut(node) != never || !j.mesh.at(j.end+time.Second).whole() {
+		return false
+	}
+	return !slices.ContainsFunc(j.mesh.moments[j.mesh.second(r.queued):j.mesh.second(by)+1], func(m *moment) bool {
+		return !slices.ContainsFunc(m.held, func(link flow.Edge) bool { return link.A == node || link.B == node })
+	})
 }
 
 // diedWithItsDisk is true if a report's disk is dead for good, its node has stopped since, and no other disk got it.
@@ -222,7 +269,7 @@ func (j *judge) checkReportOrder(l *line, found *breaches) {
 		wiped := j.forgotBy(r, before.At) && j.mayOutliveItsDisk(r)
 		if first := l.seqOf[u.index]; first != seq {
 			found.add("%v's report %d is in the stream twice, as numbers %d and %d", oneNode(r.sent.Node), r.sent.ID, first, seq)
-		} else if r.sent.ID < before.ID && !wiped && !r.replaced && !recovered {
+		} else if r.sent.ID < before.ID && !wiped && !recovered {
 			found.add("%v's report %d is number %d, after its report %d", oneNode(r.sent.Node), r.sent.ID, seq, before.ID)
 		}
 		if note(newest, r); !recovered {
@@ -248,7 +295,7 @@ func (j *judge) mayBeOutranked(r, before *report) bool {
 	})
 }
 
-// heardNewsSince reports that the run which sent r had delivered an update that was offered after that time, in a term that none outranks.
+// heardNewsSince reports that the run which sent r had delivered an update that was offered after that time.
 func (j *judge) heardNewsSince(since time.Duration, r *report) bool {
 	for _, span := range j.readers[r.sent.Node].spans {
 		for at, seq := range span.Steps() {
@@ -259,11 +306,7 @@ func (j *judge) heardNewsSince(since time.Duration, r *report) bool {
 				continue
 			}
 			if c, _ := j.stream.delivery(span.Term, seq); c.update != nil && c.update.Offered > since {
-				outranks := func(other record.Content) bool { return place{term: other.Term}.compare(place{term: span.Term}) > 0 }
-				if !j.stolenBy(since) && !slices.ContainsFunc(j.run.Contents, outranks) {
-					return true
-				}
-				break
+				return true
 			}
 		}
 	}

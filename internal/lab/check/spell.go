@@ -44,20 +44,6 @@ func (j *judge) findSpells(unrest []world.Unrest) (spells []spell) {
 	return append(spells, spell{settled: settled, disturbed: never})
 }
 
-// partSpells ends a spell where, well into it, a working post is replaced from beyond a split. Like a promotion, that changes which tablets are connected.
-// One split explains one such move, so a role that goes on moving is judged.
-func (j *judge) partSpells() {
-	m, parted := &j.mesh, never
-	for _, t := range j.tenures[1:] {
-		before := m.at(t.from - 1)
-		i := slices.IndexFunc(m.spells, func(s spell) bool { return s.settled+patience < t.from && t.from < s.disturbed })
-		if i >= 0 && m.spells[i].settled != parted && !t.promoted && before.tablets >= 2 && !before.tablet(t.post) {
-			m.spells = slices.Insert(m.spells, i, m.spells[i])
-			m.spells[i].disturbed, m.spells[i+1].settled, parted = t.from, t.from, t.from
-		}
-	}
-}
-
 // speed judges rate and delay in every spell, and returns the backlogs that break admission.
 func (j *judge) speed() (backlogs breaches) {
 	var slow, late breaches

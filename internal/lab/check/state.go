@@ -14,10 +14,6 @@ import (
 // that is a removal or has expired. The log is what readers of everything got, and the labels are the publisher's.
 // A crew's subject has the report that was sent last, wherever that is in the log.
 
-func (p place) compare(other place) int {
-	return cmp.Or(cmp.Compare(p.term.Count, other.term.Count), cmp.Compare(p.term.Nonce, other.term.Nonce), cmp.Compare(p.seq, other.seq))
-}
-
 // fold has the latest update of each subject among the first so many of a view, removals too.
 type fold struct {
 	view       view
@@ -60,6 +56,9 @@ func (j *judge) readStates() {
 	}
 	for _, got := range slices.SortedStableFunc(slices.Values(j.run.States), func(a, b record.State) int { return cmp.Compare(a.Seq, b.Seq) }) {
 		at := slices.IndexFunc(j.views, func(v view) bool { return got.Seq == 0 || v.termAt(got.Seq) == got.Term })
+		if got.Partial && got.At < j.mesh.holesFrom && j.mesh.hasHadAPost(got.Node, got.At) {
+			j.misread.add("%v's state called itself partial at %v, when the stream could have no hole", oneNode(got.Node), got.At)
+		}
 		if got.Joined || got.Partial || at < 0 {
 			continue
 		}
@@ -80,6 +79,11 @@ func (j *judge) readStates() {
 			j.misread.add("%v's state took in number %d at %v, before three disks had held it", oneNode(got.Node), got.Seq, got.At)
 		}
 	}
+}
+
+// hasHadAPost reports that the node has been linked to one for long enough to have left a state that was out of reach.
+func (m *mesh) hasHadAPost(node int, at time.Duration) bool {
+	return !slices.ContainsFunc(m.moments[m.second(at-hearingTime):m.second(at+time.Second)+1], func(m *moment) bool { return !m.attached[node] })
 }
 
 func (v view) termAt(seq uint64) record.Term {
@@ -157,10 +161,7 @@ func (f *fold) settle(j *judge) {
 	for _, may := range f.crews {
 		for _, newer := range maps.Clone(may) {
 			if j.isOwed(newer) && j.readers[newer.sent.Node].length == f.through {
-				maps.DeleteFunc(may, func(_ folded, older *report) bool {
-					unknowable := (j.forgotBy(older, newer.Offered) || newer.destroyed) && j.stoppedIn(newer, newer.Offered, never)
-					return older.sent.ID < newer.sent.ID && !unknowable
-				})
+				maps.DeleteFunc(may, func(_ folded, older *report) bool { return older.sent.ID < newer.sent.ID })
 			}
 		}
 	}

@@ -18,17 +18,18 @@ const silenceTime = 6 * time.Second
 // for leastAbsence, and a post that has worked without it for mostAbsence need no longer fear it.
 const standbyTime, leastAbsence, mostAbsence = 2 * time.Second, 10 * time.Second, 20 * time.Second
 
-// heir is a spare that could take over from a post which is down or alone, or -1. It must have the stream and reach
+// heir is a spare that could take over from a post which is down, alone or unable to write, or -1. It must have the stream and reach
 // every other node, each with the disk that it had while the post last worked.
 func (j *judge) heir(at time.Duration, inReach []flow.Edge) int {
 	m := j.mesh.at(at)
 	worked := j.stream.lastAcceptance(at)
-	if m.tablets > 0 || worked == 0 || j.stolenBy(at) {
+	full := j.mesh.disks[m.post].unwritable
+	if m.tablets > 0 && (full < 0 || full > at-silenceTime) || worked == 0 {
 		return -1
 	}
 	sound := func(node int) bool {
 		d := j.mesh.disks[node]
-		return d.corrupted < 0 && d.troubled < 0 && (d.wiped < 0 || j.stream.lastAcceptance(d.wiped+patience) < worked)
+		return !j.isStolen(node) && d.corrupted < 0 && d.troubled < 0 && (d.wiped < 0 || j.stream.lastAcceptance(d.wiped+patience) < worked)
 	}
 	// With three links the post has three witnesses, of which a spare can do without one.
 	dispensable := 0
@@ -88,21 +89,9 @@ func (j *judge) mayAwaitRival(at time.Duration, m *moment, t diskTrouble) bool {
 	return rivalled && members >= 2
 }
 
-// hasRescuer reports that an island with no post has a fork, and a spare with a disk that works and the stream up to that fork.
-func (i *island) hasRescuer() bool {
-	fork := i.unmendableFork()
-	if fork == ^uint64(0) {
-		return false
-	}
-	able := slices.DeleteFunc(slices.Clone(i.members), func(node int) bool {
-		return i.mesh.disks[node].unwritable >= 0 || slices.ContainsFunc(i.run.Faults, func(f record.Fault) bool {
-			return f.Node == node && (f.Kind == record.Revoked || f.Kind == record.Usurped)
-		})
-	})
-	post := i.mesh.at(i.end + time.Second).post // if it is here, it rightly waits for the operator
-	return slices.ContainsFunc(able, func(node int) bool {
-		d := i.mesh.disks[node]
-		return node != post && i.mayLead(node, i.end) && d.corrupted < 0 && d.wiped < 0 && i.readers[node].length+1 >= fork
+func (j *judge) isStolen(node int) bool {
+	return slices.ContainsFunc(j.run.Faults, func(f record.Fault) bool {
+		return f.Node == node && (f.Kind == record.Revoked || f.Kind == record.Usurped)
 	})
 }
 
@@ -114,7 +103,7 @@ func (j *judge) mayLead(node int, at time.Duration) bool {
 // checkTakeovers finds the spells in which updates waited, though a spare could have taken over.
 func (j *judge) checkTakeovers(found *breaches) {
 	for _, s := range j.mesh.spells {
-		until := s.settled + patience
+		until := s.settled + 2*silenceTime
 		if load := j.offered(s.settled, s.settled+time.Second); until > min(j.scenario.Duration, j.end) || load.updates == 0 && load.flatOut == 0 {
 			continue
 		}
@@ -122,7 +111,7 @@ func (j *judge) checkTakeovers(found *breaches) {
 			continue
 		}
 		if spare := j.heir(s.settled+silenceTime, s.inReach); spare >= 0 {
-			found.add("%v could take over for %s from %v, and nothing was accepted", oneNode(spare), clock(patience), s.settled)
+			found.add("%v could take over for %s from %v, and nothing was accepted", oneNode(spare), clock(until-s.settled), s.settled)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func TestATakeoverIsOwedWhereverThePanelMustHaveAgreed(t *testing.T) {
 		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 2]}, {at: 10s, do: restart, nodes: [1], disk: empty}]":    "",
 		twoBridges + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1]}]":                                                "",
 	} {
-		st := newStory(t, "duration: 45s\nload: [{at: 0s, pps: 5}]\n"+rest, 100)
+		st := newStory(t, "duration: 25s\nload: [{at: 0s, pps: 5}]\n"+rest, 100)
 		st.updates, st.answers = st.updates[:49], st.answers[:49]
 		st.keepFirst(49)
 		t.Run(rest, func(t *testing.T) { expect(t, st.judge(), broken, "") })
@@ -65,9 +65,9 @@ func TestABranchNeedsAForcedStepAndAnOccasionForIt(t *testing.T) {
 	}
 }
 
-func TestAStrandedBranchIsOwedWhereASpareCouldTakeOver(t *testing.T) {
+func TestAStrandedBranchIsOwedWithOrWithoutASpare(t *testing.T) {
 	t.Parallel()
-	for spares, broken := range map[int]string{0: "", 1: "eventual"} {
+	for spares, broken := range map[int]string{0: "eventual", 1: "eventual"} {
 		st := branched(t, wipedAndPromoted+", {at: 11500ms, do: crash, nodes: [0]}")
 		st.scenario.Spares = []int{1}[:spares]
 		for node, got := range st.got {

@@ -18,6 +18,8 @@ const (
 	ListedMissing      ReceiptStep = "listed-missing"
 	ListedReceived     ReceiptStep = "listed-received"
 	ListedAcknowledged ReceiptStep = "listed-acknowledged"
+	// Unlisted says that a finished list lacks an acknowledgement which the same post had listed.
+	Unlisted ReceiptStep = "unlisted"
 )
 
 // Receipt is a step for one node and the order that was first accepted at Term and Seq.

@@ -26,14 +26,19 @@ type acknowledger struct {
 	copyReadAt map[orderCopy]time.Duration
 	// passed is the last number that the node could deliver while its reader was frozen, or stood at a gap.
 	passed uint64
-	// readyIn is the last number that it could deliver in each term which its reader had left for a later one.
-	readyIn map[packet.Term]uint64
-	unseen  *ledger.Update
-	lookAt  time.Duration
+	unseen *ledger.Update
+	lookAt time.Duration
 	// listed is the most that any post has said of each order.
 	listed map[packet.Origin]rollcall.State
+	// onRoll has the lists that have shown its acknowledgement.
+	onRoll map[postsRoll]bool
 	// acknowledged has the orders by how their bodies begin.
 	acknowledged map[string]*acknowledgement
+}
+
+type postsRoll struct {
+	post  int
+	order packet.Origin
 }
 
 type orderCopy struct {
@@ -84,17 +89,8 @@ func (a *acknowledger) noteRead(h *host, u *ledger.Update) {
 }
 
 func (a *acknowledger) notePassed(h *host) {
-	log := h.node.Ledger()
-	switch delivered := log.Delivered(); {
-	case h.reader.cursor.Seq < delivered:
+	if delivered := h.node.Ledger().Delivered(); h.reader.cursor.Seq < delivered {
 		a.passed = max(a.passed, delivered)
-	case delivered > 0:
-		if term := log.Complete(ledger.Cursor{Seq: delivered}).Term; h.reader.cursor.Term.After(term) {
-			if a.readyIn == nil {
-				a.readyIn = map[packet.Term]uint64{}
-			}
-			a.readyIn[term] = max(a.readyIn[term], delivered)
-		}
 	}
 }
 
@@ -128,13 +124,13 @@ func (h *host) recordReceipt(at time.Duration, step record.ReceiptStep, name pac
 }
 
 // eachListing goes through what a node lists, if it is a post.
-func (s *Sim) eachListing(post *host, visit func(tablet *host, order *ledger.Update, state rollcall.State)) {
+func (s *Sim) eachListing(post *host, visit func(tablet *host, order *rollcall.Roll, state rollcall.State)) {
 	if !post.running() {
 		return
 	}
 	for _, roll := range post.node.RollCall().Newest(post.clock()) {
 		for i, tablet := range roll.Tablets {
-			visit(s.hosts[tablet.ID], &roll.Update, roll.States[i])
+			visit(s.hosts[tablet.ID], &roll, roll.States[i])
 		}
 	}
 }
@@ -142,11 +138,28 @@ func (s *Sim) eachListing(post *host, visit func(tablet *host, order *ledger.Upd
 // noteListings records what is new in the lists of every post.
 func (s *Sim) noteListings() {
 	for _, post := range s.hosts {
-		s.eachListing(post, s.noteListing)
+		s.eachListing(post, func(h *host, order *rollcall.Roll, state rollcall.State) {
+			s.noteListing(h, order, state)
+			s.noteUnlisting(post, h, order, state)
+		})
 	}
 }
 
-func (s *Sim) noteListing(h *host, order *ledger.Update, state rollcall.State) {
+// noteUnlisting holds a post only to its own word, since another's disk may be out of its reach.
+func (s *Sim) noteUnlisting(post, h *host, order *rollcall.Roll, state rollcall.State) {
+	a, roll := &h.acknowledger, postsRoll{post.number, order.FirstPlace()}
+	if a.onRoll == nil {
+		a.onRoll = map[postsRoll]bool{}
+	}
+	if state == rollcall.Acknowledged {
+		a.onRoll[roll] = true
+	} else if a.onRoll[roll] && !order.Gathering {
+		delete(a.onRoll, roll)
+		h.recordReceipt(s.now, record.Unlisted, roll.order, false)
+	}
+}
+
+func (s *Sim) noteListing(h *host, order *rollcall.Roll, state rollcall.State) {
 	a, name := &h.acknowledger, order.FirstPlace()
 	if state <= a.listed[name] {
 		return
@@ -155,10 +168,10 @@ func (s *Sim) noteListing(h *host, order *ledger.Update, state rollcall.State) {
 		a.listed = map[packet.Origin]rollcall.State{}
 	}
 	if a.listed[name] == rollcall.Missing {
-		s.noteHad(h, order)
+		s.noteHad(h, &order.Update)
 	}
 	a.listed[name] = state
-	a.noteRetry(h, order)
+	a.noteRetry(h, &order.Update)
 	h.recordReceipt(s.now, listedAs[state], name, false)
 }
 
@@ -166,16 +179,16 @@ func (s *Sim) noteHad(h *host, order *ledger.Update) {
 	name := order.FirstPlace()
 	if at := cmp.Or(h.acknowledger.readAt[name], h.acknowledger.copyReadAt[orderCopy{order.Name, beginningOf(order)}]); at > 0 {
 		h.recordReceipt(at, record.OrderHad, name, false)
-	} else if h.acknowledger.passed >= min(name.Seq, order.Cursor.Seq) || h.acknowledger.readyIn[order.Cursor.Term] >= order.Cursor.Seq {
+	} else if h.acknowledger.passed >= min(name.Seq, order.Cursor.Seq) {
 		h.recordReceipt(s.now, record.OrderHad, name, false)
 	}
 }
 
 func (s *Sim) noteFinalListings() {
 	s.noteListings()
-	s.eachListing(s.publisher.post, func(h *host, order *ledger.Update, state rollcall.State) {
+	s.eachListing(s.publisher.post, func(h *host, order *rollcall.Roll, state rollcall.State) {
 		if h.acknowledger.listed[order.FirstPlace()] == rollcall.Missing {
-			s.noteHad(h, order)
+			s.noteHad(h, &order.Update)
 		}
 		h.recordReceipt(s.now, listedAs[state], order.FirstPlace(), true)
 	})
@@ -183,7 +196,7 @@ func (s *Sim) noteFinalListings() {
 
 // awaitsReceipts reports that the post's lists lag behind some running node.
 func (s *Sim) awaitsReceipts() (awaits bool) {
-	s.eachListing(s.publisher.post, func(h *host, order *ledger.Update, state rollcall.State) {
+	s.eachListing(s.publisher.post, func(h *host, order *rollcall.Roll, state rollcall.State) {
 		awaits = awaits || h.running() && state < max(h.node.RollCall().State(order.Name), rollcall.Received)
 	})
 	return awaits

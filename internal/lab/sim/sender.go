@@ -131,6 +131,7 @@ func (s *sender) answered(outcome ledger.Outcome) {
 
 // passOver goes on past updates that were published into what is now a hole, as `tidecast publish` does. They stay on record as unknown.
 func (s *sender) passOver(count uint64) {
+	s.publisher.post.record(record.ToldToSkip, "")
 	s.window.Send(0)
 	for range min(count, uint64(s.window.Len())) {
 		if s.key != reusedKey && s.window.Untried() {

@@ -1,0 +1,19 @@
+# Some checks ask for less than the promises, and could hide a wrong answer
+- State: open
+- Kind: promise
+- Case: the rows below
+- Found by: a reader (a model) of the checks at 89f110f
+- Test: no test yet
+
+[The journal](../what-the-checker-excuses.md#not-granted-and-still-there) lists the checker's allowances that are left, with the seeds that fail without each. [The outcomes](outcomes.md) give the state of every row. These gaps lie outside the checker:
+
+| rows | gap |
+| --- | --- |
+| N120, N155 | The kept trials 9090 and 92001795 pass without the changes that they were kept for. |
+| N124, N125 | Ten earlier cases no longer stage their faults, and an earlier load script's failures were put down to the script. |
+| N129 | CI makes sure of FUSE, namespaces and mounts. A test still skips there if the kernel or the file system lacks something else. |
+| N130 | No independent fault test has covered the Android app. |
+| N158, N160 | The campaign's cells charge by the byte, and most planted bugs are caught only by trials that aim at them. |
+| N163, N164 | One audit case lets a bare number be sent back, and the audit's nodes seldom stall. |
+| N165, N166 | The recorded check does not judge the order of urgent reports, nor that of a tablet which has lost a disk, nor a branch's states. |
+| N168 | CI does not run the open bugs' scripts that use real processes, since their results depend on the machine's load. |
