@@ -13,7 +13,8 @@
 | N124, N125 | Ten earlier cases no longer stage their faults, and an earlier load script's failures were put down to the script. |
 | N129 | CI makes sure of FUSE, namespaces and mounts. A test still skips there if the kernel or the file system lacks something else. |
 | N130 | No independent fault test has covered the Android app. |
+| N134 to N136 | After a promotion, a fork is still dated by when it was told, and a forced term counts on its node's word. |
 | N158, N160 | The campaign's cells charge by the byte, and most planted bugs are caught only by trials that aim at them. |
 | N163, N164 | One audit case lets a bare number be sent back, and the audit's nodes seldom stall. |
 | N165, N166 | The recorded check does not judge the order of urgent reports, nor that of a tablet which has lost a disk, nor a branch's states. |
-| N168 | CI does not run the open bugs' scripts that use real processes, since their results depend on the machine's load. |
+| N168 | Of the open bugs' scripts, CI runs only those that replay trials. The rest are long, or depend on the machine's load. |

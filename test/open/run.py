@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the scripts that show the bugs which are still open. docs/known-issues.md describes each.
 
-Every one is expected to fail, so none of their results changes the exit status. They need root, since each makes
+Every one is expected to fail, so this fails only if one cannot be staged. Most need root, since each makes
 network, mount and process namespaces of its own. Some need strace, mosquitto, e2fsprogs or FUSE.
 Name some to run only those: test/open/run.py links/lossy-ring-misses-its-rate
 """
@@ -17,7 +17,8 @@ import tempfile
 import time
 
 HERE = pathlib.Path(__file__).resolve().parent
-MEANINGS = {0: "did not show", 1: "shows, as expected"}
+MEANINGS = {"PASS": "did not show", "FAIL": "shows, as expected"}
+UNSTAGED = "could not be staged"
 
 
 def name(case):
@@ -38,7 +39,7 @@ def run(case, program, deadline):
     if time.monotonic() >= deadline:
         return "not run, for lack of time"
     script = subprocess.Popen([sys.executable, "-B", case, program], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
-                              stderr=subprocess.STDOUT, text=True, errors="replace", start_new_session=True)
+                              stderr=subprocess.STDOUT, text=True, errors="replace", cwd=HERE.parent.parent, start_new_session=True)
     try:
         said, _ = script.communicate(timeout=deadline - time.monotonic())
     except subprocess.TimeoutExpired:
@@ -46,26 +47,32 @@ def run(case, program, deadline):
         script.wait()
         return "ran out of time"
     last = (said.strip().splitlines() or [""])[-1]
-    return f"{MEANINGS.get(script.returncode, 'could not be staged')}: {last.partition(': ')[2][:300]}"
+    verdict, _, finding = last.partition(": ")
+    return f"{MEANINGS.get(verdict, UNSTAGED)}: {finding[:300]}"
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="*")
     parser.add_argument("--seconds", type=int, default=240, help="the time for all of them together")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="how many run at once")
+    parser.add_argument("--trials", action="store_true", help="run only those that replay simulated trials, whose results do not depend on the machine")
     args = parser.parse_args()
     every = {name(case): case for case in sorted(HERE.glob("*/*-*.py"))}
     if unknown := set(args.cases) - every.keys():
         sys.exit("no such case: " + ", ".join(sorted(unknown)))
-    with tempfile.TemporaryDirectory() as folder, concurrent.futures.ThreadPoolExecutor(os.cpu_count()) as pool:
+    with tempfile.TemporaryDirectory() as folder, concurrent.futures.ThreadPoolExecutor(args.jobs) as pool:
         program = f"{folder}/tidecast"
         for built, source in ((program, "./cmd/tidecast"), (program + "-map", "./cmd/tidecast-map")):
             subprocess.run(["go", "build", "-o", built, source], cwd=HERE.parent.parent, check=True)
-        chosen = args.cases or list(every)
+        chosen = [case for case in args.cases or every if not args.trials or "trials/" in every[case].read_text()]
         build_releases([every[case] for case in chosen], folder)
         deadline = time.monotonic() + args.seconds
+        unstaged = False
         for case, result in zip(chosen, pool.map(lambda case: run(every[case], program, deadline), chosen)):
             print(case, result, flush=True)
+            unstaged |= result.startswith(UNSTAGED)
+    sys.exit(unstaged)
 
 
 if __name__ == "__main__":
