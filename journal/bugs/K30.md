@@ -1,6 +1,6 @@
 # A program that reads a long missing history can freeze the same tablet's map
 - State: fixed
-- Kind: promise
+- Kind: hang
 - Case: K30, X1, N47
 - Found by: review
 - Test: `TestAReaderOfALongHistoryNeverHoldsUpALiveOne` in `internal/lab/sim`, and `TestHistoryGetsWhatALiveReaderLeaves` in `internal/protocol/ledger/backlog`

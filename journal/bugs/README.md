@@ -1,61 +1,123 @@
 # Bugs
 
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
-`go test ./test/manual -run Bugs -bugs index` writes this page.
+`go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 31
+## Open: 103
 
 | Kind | Bug |
 | --- | --- |
+| loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
+| loss | [New lines that are just like the published ones can pass for them](equal-lines-pass-for-published-ones.md) |
+| loss | [`publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits](follow-loses-or-repeats-at-the-edges.md) |
+| loss | [Two MQTT bridges might each drop a reading in a takeover during a change of topics, since the guard has no test](mqtt-fence-is-untested.md) |
+| loss | [Mosquitto 2.0.12 to 2.0.22 drops the readings that come while the bridge is stopped, and the bridge does not notice](newer-mosquitto-drops-readings-unnoticed.md) |
+| loss | [A bridge of the third release is not kept off spools that it cannot read](old-bridge-strands-spools.md) |
+| loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
+| loss | [With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
+| loss | [On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass](revocation-hides-an-old-branch.md) |
+| loss | [A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
+| security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
+| security | [On Android, an app that takes the node's port first is sent its token](android-app-takes-the-nodes-port.md) |
+| security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
+| security | [Lengths on the air seemed to show what two publishers share, in 3 runs of 5](lengths-may-link-two-publishers.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [A member that lies can cause needless `branch` notices](liar-stretches-a-branch.md) |
+| security | [Another local program can take the map's port and read its key, and off Android can send an SOS through the map](local-program-uses-the-map.md) |
+| security | [Any member can interrupt any crowd's group frames, and is not named](member-interrupts-any-crowd.md) |
+| security | [With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover](nothing-can-be-revoked-without-a-post.md) |
+| security | [`republish` admits some updates by number, so a thief with a changed program can swap them](republish-admits-by-number.md) |
+| security | [A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings](revoked-key-undoes-old-terms.md) |
+| security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
+| security | [A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn](thiefs-alarm-stays-on-show.md) |
+| security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
+| wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
+| wrong | [A post that was copied by hand starts again at update 1 beside unused tablets](copied-post-starts-again-at-one.md) |
+| wrong | [Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers](cot-out-forgets-past-its-bounds.md) |
+| wrong | [A tablet that crashes within 4 s of a fork gives needless `branch` notices](crash-after-a-fork-gives-needless-notices.md) |
+| wrong | [Lines that only a dismissed spare had accepted are not published again by `publish --follow`](dismissed-lines-can-never-be-published-again-still.md) |
+| wrong | [Of two promotions across a split, the earlier wins if its post has restarted](earlier-promotion-wins-after-a-restart.md) |
+| wrong | [A CoT event that both sides of a split heard comes twice if its time is missing or wrong](event-with-a-bad-clock-comes-twice.md) |
+| wrong | [An ATAK that was frozen reads 1 to 2 s of old events as new](frozen-atak-reads-old-events.md) |
+| wrong | [Past its bounds, the map leaves out new features, or does not start](map-forgets-past-its-bounds.md) |
+| wrong | [MQTT readings can come twice after a takeover, or at a broker that allows no notes](mqtt-readings-come-twice.md) |
+| wrong | [MQTT runs have repeated readings for causes that were not traced](mqtt-repeats-are-untraced.md) |
+| wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
+| wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
+| wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
+| wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
+| wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
+| wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
+| wrong | [After `republish`, an order on the map cannot be cancelled or replaced](republished-order-can-never-be-cancelled-or-replaced.md) |
+| wrong | [A cut-off spare that rescues a branch can make a branch of all that the working post has accepted](rescuing-spare-strands-the-site.md) |
+| wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
+| wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
+| wrong | [A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save](slow-card-loses-a-notice.md) |
+| wrong | [A split can leave an empty update that nobody published beside a keyed report or a file](split-leaves-an-empty-update.md) |
+| wrong | [Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
+| hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
+| hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
+| hang | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
+| hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
+| hang | [A publisher stays with a stand-in that cannot accept, though the post can](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
+| hang | [A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that](slow-post-stalls-under-reports.md) |
+| hang | [The state is never exact on a tablet whose links are slower than the stream](slow-tablet-never-has-a-state.md) |
+| hang | [If two of the panel die with the post, the spare does not take over within seconds](spare-waits-when-the-panel-dies.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [An emptied tablet on a slow link still has a backlog after a minute](backlog-outlasts-a-minute.md) |
-| promise | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
+| promise | [On a busy machine, the audit's nodes miss rate or delay](busy-machine-misses-the-rate.md) |
+| promise | [Some checks ask for less than the promises, and could hide a wrong answer](checks-ask-for-less-than-the-promises.md) |
 | promise | [A crowd with no group frames is held to its slowest way in](crowd-is-fed-by-its-slow-way-in.md) |
+| promise | [A post with a damaged log can wait for every tablet](damaged-post-waits-for-every-tablet.md) |
+| promise | [Flat out, a levee of 300 hops breaks `admission` and `delay`](deep-levee-is-late.md) |
+| promise | [A levee of 200 with 21 orders a second missed `delay`](dense-orders-on-a-levee-are-late.md) |
+| promise | [A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s](design-limits-miss-the-rate.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
 | promise | [Very fast links with 300 ms of latency get a quarter of their cut](fast-far-links-miss-their-rate.md) |
-| promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
-| promise | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
-| promise | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
+| promise | [Four trials broke `eventual` or `admission`, and now pass for no known reason](four-seeds-were-never-traced.md) |
+| promise | [Under full load, a hand-back stops the site for up to 12 s](hand-back-stops-the-site-for-seconds.md) |
+| promise | [A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links](history-moves-slowly.md) |
+| promise | [Several kept trials miss `rate` or `delay` when only their timing changes](kept-trials-pass-by-luck.md) |
+| promise | [With no group frames, 200 tablets on one channel are 5 to 7 s late](large-crowd-without-group-frames-is-late.md) |
+| promise | [An Android tablet with a screen lock runs nothing after a restart until it is unlocked](locked-tablet-runs-nothing.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in 300](lossy-channel-misses-its-rate.md) |
 | promise | [A post that dies as it takes its role back costs its stand-in the role](lost-hand-back-counts-as-needless.md) |
+| promise | [Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics](moved-topic-leaves-a-gap.md) |
 | promise | [A crowd on a full channel misses its rate when it changes a link](new-link-slows-a-trickling-crowd.md) |
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
+| promise | [After one tablet's return, the whole site can fall to a tenth of its rate for 10 s](one-return-slows-the-site.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
+| promise | [Flat out, sites with poor links get 68 to 84% of what good ones would carry](poor-links-miss-the-found-cut.md) |
 | promise | [The post can take over 100 MB while 200,000 subjects are published flat out](post-passes-100-mb.md) |
+| promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
+| promise | [Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s](reports-are-late-under-churn.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
 | promise | [A row of cells sometimes gets the rate of one link](row-of-cells-loses-a-link.md) |
+| promise | [Three drawn sites under a tide of load break `delay`](sites-under-a-tide-are-late.md) |
+| promise | [6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300](six-thousand-processes-collapse.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
+| promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
+| promise | [A tablet in reach waits over a minute for a link if more than 15 others must move first](tablet-waits-for-a-long-chain.md) |
 | promise | [Three trials miss `rate` or `delay`, and are not traced](three-trials-are-slow.md) |
 | promise | [Two kept trials in which a tablet catches up fail on other seeds](two-kept-returns-pass-by-luck.md) |
+| promise | [A valley of 6,000 is up to 12.6 s stale](valley-of-six-thousand-is-stale.md) |
 | promise | [Through a bad hour, a valley with cells is too stale](valley-with-cells-is-stale.md) |
 
-## No fix possible: 8
+## No fix possible: 1
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
-| loss | [New lines that are just like the published ones can pass for them](equal-lines-pass-for-published-ones.md) |
-| security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
-| security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
-| wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
-| wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
-| wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
-| wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 
-## Fixed: 904
-## Fixed: 885
-## Fixed: 887
-## Fixed: 897
+## Fixed: 921
 
 | Kind | Bug |
 | --- | --- |
@@ -550,6 +612,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The cursor in a notice led back into a thief's branch at another node](resume-leads-back-into-a-void-branch.md) |
 | wrong | [An order that was retried at the next post showed twice in ATAK](retried-order-shows-twice-in-atak.md) |
 | wrong | [After a branch, a put's retry replaced a newer version of its file](retried-put-after-a-branch.md) |
+| wrong | [A keyed retry of a recovered file was refused as having lost a part](retried-put-of-a-recovered-file-is-refused.md) |
 | wrong | [A put's own retry could replace a newer version of its file](retried-put-replaces-a-newer-file.md) |
 | wrong | [A retried removal deleted a later version of a file](retried-removal-deletes-a-later-file.md) |
 | wrong | [A retried report comes twice at a post without history](retried-report-comes-twice-at-a-post-without-history.md) |
@@ -591,12 +654,15 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`site upgrade` in a split freezes subjects](site-upgrade-freezes-subjects.md) |
 | wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
+| wrong | [A slow tablet's `delivered` fell to 0 when the post restarted](slow-tablet-forgets-what-it-delivered.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [An SOS from ATAK with no fix was never placed](sos-from-atak-with-no-fix-is-never-placed.md) |
 | wrong | [An SOS that the post also heard by multicast was never cleared](sos-heard-by-multicast-too-is-never-cleared.md) |
 | wrong | [An SOS mark stayed behind after its tablet's clock was corrected](sos-mark-stays-behind-after-a-clock-is-corrected.md) |
 | wrong | [An SOS that was sent on a full disk could not be ended after a restart](sos-sent-on-a-full-disk-cannot-be-ended.md) |
 | wrong | [An SOS with no fix was drawn at latitude 0 in ATAK](sos-with-no-fix-is-at-latitude-0.md) |
+| wrong | [A spare that was behind answered a removal with "no such file"](spare-denies-a-file-that-is-to-be-removed.md) |
+| wrong | [A spare with a wrong date ended every expiring subject while it stood in](spares-wrong-clock-ends-every-closure.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
 | wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | wrong | [A reading that both sides of a split had published came again when it healed](split-repeats-what-both-sides-had.md) |
@@ -668,6 +734,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | crash | [Long-running commands ended at a node that had yet to find its role, or when nobody read their log](restored-post-ends-a-patient-publisher.md) |
 | crash | [One message of 250 MB ended the bridge at every start](video-on-a-topic-stops-the-bridge-for-good.md) |
 | crash | [A zeroed first sector stopped the map at every start](zeroed-state-file-stops-map.md) |
+| hang | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | hang | [An emergency waited behind its unit's withheld position for as long as an overload lasted](alert-waits-behind-a-withheld-position.md) |
 | hang | [An alert that was offered to a lost post waited for good at one that lacks old history](alert-waits-for-good-at-a-new-post.md) |
 | hang | [Both MQTT bridges stood by after a split had healed](both-bridges-stand-by-after-a-split.md) |
@@ -686,10 +753,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A service that waits for its keys spoils a site's first start](enabled-service-spoils-the-first-start.md) |
 | hang | [A post whose reads had failed for a while doubted its log for good](failed-reads-leave-a-post-in-doubt.md) |
 | hang | [A reader of the state waited for ever for packets that had come](fetched-packets-never-proved.md) |
+| hang | [A file that was changed in many places took minutes to read](file-changed-in-place-takes-minutes-to-read.md) |
 | hang | [A file froze the state of a slow tablet](file-freezes-the-state-of-a-slow-tablet.md) |
 | hang | [A post that was over a second away was taken for dead](follow-never-starts-over-a-satellite.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
+| hang | [A card that hung froze its relay](hung-card-freezes-a-relay-after-a-minute.md) |
 | hang | [A hung card keeps saved reports on the tablet](hung-card-keeps-saved-reports-on-the-tablet.md) |
 | hang | [A tablet whose disk had hung stood still when a split healed](hung-disk-freezes-a-holder.md) |
 | hang | [After a kill at a notice, `subscribe` went back only with the next update](idle-stream-holds-back-the-owed-notice.md) |
@@ -714,6 +783,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A report in doubt holds up every later SOS](post-without-old-history-holds-up-every-sos-of-a-boat.md) |
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
 | hang | [After a failover, a reused key was answered `unknown` for good](publisher-gets-unknown-for-good.md) |
+| hang | [A raced test of files now and then outlasted its minute](raced-put-outlasts-its-minute.md) |
 | hang | [While its disk failed reads, the post answered nothing for half a minute at a time](read-errors-hold-the-posts-loop.md) |
 | hang | [One reader froze a node whose disk was slow to fail its reads](reader-holds-the-loop-on-a-failing-disk.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
@@ -752,7 +822,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A forger whose ban had ended was trusted at once](K25.md) |
 | promise | [A tablet or reader that needed shed history got under a quarter of its due](K28.md) |
 | promise | [Nodes can settle on links that carry half of what others would](K29.md) |
-| promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [The campaign set aside trials in which shed history was lost](K37.md) |
 | promise | [The campaign drew no promotion beside a theft](K39-thefts.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
@@ -767,7 +836,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A promoted post's name came and went with its link](a-link-to-the-post-is-logged-as-a-new-term.md) |
 | promise | [A tablet that was off for seconds stalls its whole crowd](a-returning-tablet-stalls-its-crowd.md) |
 | promise | [Urgent updates and one long value had the post write pages for ever](alerts-and-a-long-value-make-the-post-write-for-ever.md) |
+| promise | [A late tablet fetched a whole map to read an amended plan](amended-plan-makes-a-late-tablet-fetch-a-whole-map.md) |
 | promise | [The audit killed a post before its index was saved, and expected it to know its keys](audit-killed-a-post-before-its-index-was-saved.md) |
+| promise | [The audit's faults never met a takeover, and the recorded check cut no power](audit-never-met-a-takeover.md) |
 | promise | [The audit judged a reader's gain by two looks, between which history comes in lumps](audit-took-a-lump-for-a-readers-rate.md) |
 | promise | [The audit took the first update's real wait for a false one](audit-took-the-first-updates-wait-for-a-false-one.md) |
 | promise | [Three backlogs of short lines shut out every photo](backlogs-shut-out-photos.md) |
@@ -781,6 +852,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A browser was allowed to keep the map's answers](changes-may-be-cached.md) |
 | promise | [The checker asked for a state and a report that no disk in reach still had](checker-asks-for-what-a-disk-has-lost.md) |
 | promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
+| promise | [The checker let a delivered report vanish after any takeover, and excused much else](checker-let-a-delivered-report-vanish.md) |
 | promise | [The checker missed the death of a box that was back at once](checker-misses-a-box-that-is-back-at-once.md) |
 | promise | [The clients could not send a photo over a slow line](clients-cannot-send-a-photo-over-a-slow-line.md) |
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
@@ -811,6 +883,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A damaged copy of a recovered branch spoilt a stick for good](export-never-mends-a-stick.md) |
 | promise | [A node that held only a branch had "nothing to export"](export-refuses-a-node-that-holds-only-a-branch.md) |
 | promise | [Links that fade made the post plan for ever less](fades-are-taken-for-a-shortfall.md) |
+| promise | [A relay whose card failed its syncs would not start](failing-syncs-keep-a-relay-from-starting.md) |
 | promise | [When a far cut fell to a twentieth, the tablets beyond it could stay a minute late](fallen-cut-leaves-too-much.md) |
 | promise | [A false mark on a stick pushed out the true one](false-mark-pushes-the-true-one-off-a-stick.md) |
 | promise | [A far tablet that dies as the stream slows is shown as Silent late](far-dead-tablet-is-silent-late.md) |
@@ -881,6 +954,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
 | promise | [A current tablet fetches pages ahead of the stream that is bringing them](pages-hold-up-the-stream-that-brings-them.md) |
 | promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
+| promise | [A tablet's own photos took four times its quota](photos-overrun-the-quota.md) |
 | promise | [Six ordinary exports were refused whole](plan-refuses-ordinary-exports.md) |
 | promise | [The plan's own metres were refused as degrees](plan-saves-a-scenario-that-is-refused.md) |
 | promise | [A post of over 8,000 tablets took 30 s to start](poll-drops-answers-past-8000-members.md) |
@@ -898,6 +972,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
 | promise | [A reader of the whole history delays a new tablet's exact state](reader-of-history-holds-up-the-state.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
+| promise | [A recovered file could fill the post's disk](recovered-file-fills-the-posts-disk.md) |
 | promise | [A recovered file starves the stream](recovered-file-starves-the-stream.md) |
 | promise | [A batch that was refused part way could get a reset for its answer](refused-batch-resets-its-connection.md) |
 | promise | [Refused reports can keep a post with a slow disk from accepting](refused-reports-hold-up-the-post.md) |
@@ -947,6 +1022,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`subscribe` exited at a node that had too many readers](subscribe-exits-at-a-busy-node.md) |
 | promise | [`subscribe` ended when its node restarted behind a proxy](subscribe-exits-behind-nginx.md) |
 | promise | [One step of a sweep held a node up for seconds](sweep-holds-the-loop-on-a-slow-disk.md) |
+| promise | [Pages that awaited their mark called for more sweeps](sweeps-call-for-more-sweeps.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 | promise | [A tablet that was upgraded on a full disk refuses an SOS](tablet-upgraded-on-a-full-disk-refuses-an-sos.md) |

@@ -1,9 +1,9 @@
 # A bare number from the other side of a split gets no notice until the sides have met
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: K20
 - Found by: review
-- Test: `TestOnlyAWholeCursorTellsTheSidesOfASplitApart` in `internal/protocol/ledger`
+- Test: `TestOnlyAWholeCursorTellsTheSidesOfASplitApart` in `internal/protocol/ledger`, which pins it
 
 **How it shows.** A reader has read up to 15 on one side of a split. It moves to a node on the other side, and asks for `after=15`. It gets that side's 16.
 
@@ -14,4 +14,6 @@ between the two runs. [Once word has come](bare-number-skips-an-order-after-a-sp
 
 **Meanwhile.** Save the whole cursor, which names the term.
 
-**A second reader upholds this.** The panel does not help: the side that keeps it has no sign that the other has forced a term. Forced terms could keep their numbers apart only by leaving a gap, which `prefix` forbids.
+**A second reader upheld this.** The panel does not help: the side that keeps it has no sign that the other has forced a term. Forced terms could keep their numbers apart only by leaving a gap, which `prefix` forbids.
+
+**Opened again.** A third reader (a model) did not uphold all of that. Holds in part: true once two posts may use one number, but that is the design's choice, and since this release a spare forces such a term by itself. Fix: never force a term without an operator (`--no-takeover`), or a mode that refuses bare numbers past a forced fork until it is settled. The brief's "gap-free prefix" has no exception for branches.

@@ -1,7 +1,7 @@
 # A stranded branch reaches no reader on a side where no spare can renumber it
 
 - State: open
-- Kind: promise
+- Kind: hang
 - Case: its test
 - Found by: a second reader
 - Test: `TestABranchComesBackBesideAPostThatHasLostItsWitnesses` in `internal/protocol/ledger`, which skips while this shows

@@ -1,5 +1,5 @@
 # New lines that are just like the published ones can pass for them
-- State: no fix possible
+- State: open
 - Kind: loss
 - Case: its test
 - Found by: review
@@ -11,4 +11,6 @@ A rain gauge writes "tip" for each tip of its bucket. Two lines are published, a
 
 A log that is [replaced](replaced-log-of-equal-lines-passes-for-the-old-one.md), or that has lost its position, is in doubt too. But there the doubt shows, so the command stops.
 
-**A second reader upholds this.** It holds only where every byte up to the old end is the same. A log that [differs in its middle](refilled-log-is-known-only-by-its-ends.md) is found out.
+**A second reader upheld this.** It holds only where every byte up to the old end is the same. A log that [differs in its middle](refilled-log-is-known-only-by-its-ends.md) is found out.
+
+**Opened again.** A third reader (a model) did not uphold all of that. Holds for a log truncated in place. Holds in part for a replaced file: a new inode or time of birth is visible, so silence is a choice, and it could warn or offer "a new file is new lines".

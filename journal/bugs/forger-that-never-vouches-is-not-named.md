@@ -1,6 +1,6 @@
 # Two kinds of forger are not named
 - State: open
-- Kind: promise
+- Kind: security
 - Case: none
 - Found by: review
 - Test: `TestAForgerThatVouchesOnlyForTheTruthIsNamed` in `internal/lab/sim`

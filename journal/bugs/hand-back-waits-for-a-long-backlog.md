@@ -1,7 +1,7 @@
 # Under full load, a post that was away for a minute waits 21 minutes for its role
 
 - State: open
-- Kind: promise
+- Kind: hang
 - Case: the audit's story `takeover`, on seed 3802
 - Found by: the audit
 - Test: `test/open/links/hand-back-waits-for-a-long-backlog.py`

@@ -1,7 +1,7 @@
 # Publishing a huge branch of short updates again holds up the post
 
 - State: open
-- Kind: promise
+- Kind: hang
 - Case: none
 - Found by: a tester, on real nodes
 - Test: `test/open/terms/huge-branch-holds-up-the-post.py`

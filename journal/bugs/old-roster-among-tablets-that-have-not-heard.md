@@ -1,5 +1,5 @@
 # A post with an old roster misses members that nobody in reach has heard of
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: none
 - Found by: review
@@ -16,4 +16,6 @@ In the second, nobody is ever enrolled. The post is rebuilt, every tablet answer
 
 Late tablets could become witnesses only once an older one has saved the new roster. That stops the first run for as long as the older tablets are away, which is when a site most needs new ones. Every site that has the third run has had the first.
 
-**A second reader upholds this.** The panel does not change it. In the first run the post forces a term with the late tablets, and the old panel never hears of that. So it gives the same answers in the other two.
+**A second reader upheld this.** The panel does not change it. In the first run the post forces a term with the late tablets, and the old panel never hears of that. So it gives the same answers in the other two.
+
+**Opened again.** A third reader (a model) did not uphold all of that. Holds in part: the runs are alike, but "it must resume unasked" is the manual's promise and not the brief's. Fix: a post with no log always waits for `promote`, or late tablets witness only once an older one has saved the roster (the entry's own idea).

@@ -15,7 +15,7 @@ import (
 
 var bugsFlag = flag.String("bugs", "", "check: hold journal/bugs to its index, its tests, the known issues and the limits; index: write the index first")
 
-const bugIndex = "journal/bugs/README.md"
+const bugIndex, bugOutcomes = "journal/bugs/README.md", "journal/bugs/outcomes.md"
 
 var (
 	bugHead  = regexp.MustCompile(`^# (.+)\n+- State: (fixed|open|no fix possible)\b.*\n- Kind: (\w+).*\n- Case: (.+)\n- Found by: .+\n- Test: (.+)\n`)
@@ -35,7 +35,7 @@ type bug struct {
 
 func readBugs(t *testing.T, top fs.FS) (bugs []bug) {
 	names, _ := fs.Glob(top, "journal/bugs/*.md") // the pattern is sound
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == bugIndex }) {
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == bugIndex || name == bugOutcomes }) {
 		text, err := fs.ReadFile(top, name)
 		head := bugHead.FindStringSubmatch(string(text))
 		if head == nil || !slices.Contains(kinds, head[3]) {
@@ -50,7 +50,7 @@ func readBugs(t *testing.T, top fs.FS) (bugs []bug) {
 func indexOfBugs(bugs []bug) string {
 	var text strings.Builder
 	text.WriteString("# Bugs\n\nEach entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.\n" +
-		"`go test ./test/manual -run Bugs -bugs index` writes this page.\n")
+		"`go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.\n")
 	for _, state := range []string{"open", "no fix possible", "fixed"} {
 		some := slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return b.state != state })
 		slices.SortStableFunc(some, func(a, b bug) int { return cmp.Compare(slices.Index(kinds, a.kind), slices.Index(kinds, b.kind)) })
@@ -60,23 +60,6 @@ func indexOfBugs(bugs []bug) string {
 		}
 	}
 	return text.String()
-}
-
-func readmeWithCounts(t *testing.T, top fs.FS, bugs []bug) string {
-	const lead = "(docs/known-issues.md), by kind: "
-	readme, err := fs.ReadFile(top, "README.md")
-	before, rest, found := strings.Cut(string(readme), lead)
-	if !found {
-		t.Fatal("the README does not count the open bugs:", err)
-	}
-	var counts []string
-	for _, kind := range kinds {
-		if open := slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return b.state != "open" || b.kind != kind }); len(open) > 0 {
-			counts = append(counts, fmt.Sprint(kindWords[kind], " ", len(open)))
-		}
-	}
-	_, after, _ := strings.Cut(rest, "\n")
-	return before + lead + strings.Join(counts, ", ") + ".\n" + after
 }
 
 // testsIn lists the names of the Go tests, and the paths of the scripts.
@@ -123,7 +106,8 @@ func TestBugsAreIndexedTestedAndOwnedUpTo(t *testing.T) {
 	}
 	top := os.DirFS("../..")
 	bugs, exists := readBugs(t, top), testsIn(t, top)
-	for name, want := range map[string]string{bugIndex: indexOfBugs(bugs), "README.md": readmeWithCounts(t, top, bugs)} {
+	readme, _ := fs.ReadFile(top, "README.md") // it is read again below
+	for name, want := range map[string]string{bugIndex: indexOfBugs(bugs), "README.md": withKnownIssues(string(readme), bugs)} {
 		if *bugsFlag == "index" {
 			if err := os.WriteFile("../../"+name, []byte(want), 0o644); err != nil {
 				t.Fatal(err)
@@ -133,8 +117,7 @@ func TestBugsAreIndexedTestedAndOwnedUpTo(t *testing.T) {
 			t.Errorf("%s is out of date, so run this test with -bugs index: %v", name, err)
 		}
 	}
-	page, _ := fs.ReadFile(top, "docs/known-issues.md") // without it, every open bug is reported
-	known, limits := string(page), limitsIn(t, top)
+	limits := limitsIn(t, top)
 	for _, b := range bugs {
 		tests := testName.FindAllString(b.tests, -1)
 		for _, test := range tests {
@@ -142,12 +125,9 @@ func TestBugsAreIndexedTestedAndOwnedUpTo(t *testing.T) {
 				t.Errorf("%s names %s, which does not exist", b.file, test)
 			}
 		}
-		named := func(test string) bool { return strings.Contains(known, strings.TrimSuffix(path.Base(test), ".py")) }
 		switch {
-		case len(tests) == 0:
+		case len(tests) == 0 && (b.state != "open" || b.tests != noTest):
 			t.Errorf("%s names no test", b.file)
-		case b.state == "open" && !slices.ContainsFunc(tests, named):
-			t.Errorf("%s is open, and the known issues name none of its tests", b.file)
 		case b.state == "no fix possible" && !b.upheld:
 			t.Errorf("%s is open until a second reader upholds that no fix is possible", b.file)
 		case b.state == "no fix possible" && !strings.Contains(limits, "/journal/bugs/"+b.file+")"):

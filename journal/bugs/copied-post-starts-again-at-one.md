@@ -1,0 +1,12 @@
+# A post that was copied by hand starts again at update 1 beside unused tablets
+- State: open
+- Kind: wrong
+- Case: N48
+- Found by: a reader (a model) of the manual and the journal at 89f110f
+- Test: `TestNothingInReachShowsAPostThatItsNumbersAreUsed`, which pins it
+
+A post copied by hand, or rebuilt from a second key stick made before the install, starts again at update 1 beside tablets that were never used. Holds in part: only while a first start needs no act of the operator. Fix: an explicit "this site is new" at the first start, in place of a file that copies carry.
+
+At 89f110f the evidence was in promises.md; bugs/rebuilt-post-starts-again-at-one ("fixed").
+
+It has no fix yet.

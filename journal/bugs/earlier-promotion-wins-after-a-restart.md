@@ -1,0 +1,12 @@
+# Of two promotions across a split, the earlier wins if its post has restarted
+- State: open
+- Kind: wrong
+- Case: N66
+- Found by: a reader (a model) of the manual and the journal at 89f110f
+- Test: `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise`, which pins it
+
+"The later promotion stands" was given up, so the side that was promoted first wins if it has restarted, and its older values take the later places; one open bug was closed that way, and six entries that still count as fixed have lost their fix.
+
+At 89f110f the evidence was in 5b28868f, b38b74c1; bugs/restart-outranks-a-later-promotion, bugs/\*-makes-the-earlier-promotion-stand, bugs/import-erases-the-later-promotion, bugs/restart-forgets-the-later-promotion.
+
+It has no fix yet.

@@ -1,0 +1,375 @@
+# What became of each bug that was known at 89f110f
+
+Independent testers (models) found 193 failing cases, of which 5 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 130 are open.
+Each link leads to the bug's entry, with its cause or its proof.
+
+## The testers' cases
+
+| Case | Kind | Outcome |
+| --- | --- | --- |
+| `api/clients-call-a-delivered-order-refused` | wrong | [Fixed](python-client-gives-up-behind-nginx.md): `TestOnlyANodesRefusalWithNoAttemptInDoubtIsARefusal`. |
+| `api/clients-cannot-send-a-photo-over-a-slow-line` | promise | [Fixed](clients-cannot-send-a-photo-over-a-slow-line.md): `TestAPhotoGetsTheTimeThatASlowLineNeeds`. |
+| `api/filtered-reader-skips-all-before-a-hole` | loss | [Fixed](filtered-reader-skips-all-before-a-hole.md): `TestOneReadersHoleIsNotGivenToTheNext`. |
+| `api/filtered-subscriber-crosses-a-branch-unknowingly` | wrong | [Fixed](filtered-subscriber-crosses-a-branch-unknowingly.md): `TestAFilteredSubscriberStopsAtABranchThatItPrintedAndDidNotSave`. |
+| `api/follow-loses-deleted-files-in-silence` | loss | [Fixed](follow-loses-deleted-files-in-silence.md): `TestFilesThatAreDeletedUnreadAreReportedByTheNextRun`. |
+| `api/follow-never-learns-a-compressed-name` | loss | [Fixed](follow-never-learns-a-compressed-name.md): `TestANameIsLearntThoughItsFileIsCompressedAtOnce`. |
+| `api/follow-never-starts-over-a-satellite` | hang | [Fixed](follow-never-starts-over-a-satellite.md): `TestASurveyWaitsForAPostThatIsFarAway`. |
+| `api/follow-repeats-a-dated-backup` | wrong | [Fixed](follow-repeats-a-dated-backup.md): `TestADatedBackupIsNotPublished`. |
+| `api/follow-repeats-a-preallocated-log` | wrong | [Fixed](follow-repeats-a-preallocated-log.md): `TestALoggerMayWriteIntoRoomThatItHasSetAside`. |
+| `api/follow-repeats-a-table-on-its-way-back` | wrong | [Fixed](follow-repeats-a-table-on-its-way-back.md): `TestALogIsAlignedWithWhatWasPublished`. |
+| `api/follow-repeats-an-alarm-after-a-quiet-day` | wrong | [Fixed](follow-repeats-an-alarm-after-a-quiet-day.md): `TestAQuietDayRepeatsNoAlarm`. |
+| `api/follow-repeats-an-archived-file` | wrong | [Fixed](follow-repeats-an-archived-file.md): `TestACopyOfAnOldFileIsNotPublishedWheneverItComes`. |
+| `api/follow-repeats-files-that-come-after-the-log` | wrong | [Fixed](follow-repeats-files-that-come-after-the-log.md): `TestACopyOfAnOldFileIsNotPublishedWheneverItComes`. |
+| `api/follow-repeats-lines-beside-late-ones` | wrong | [Fixed](follow-repeats-lines-beside-late-ones.md): `TestLateLinesAreFoundFromAnEarlierPosition`. |
+| `api/follow-runs-backwards-after-a-clock-is-set` | wrong | [Fixed](follow-runs-backwards-after-a-clock-is-set.md): `TestAClockThatIsSetBackDoesNotTurnTheFilesRound`. |
+| `api/follow-skips-a-day-after-a-quiet-one` | loss | [Fixed](follow-skips-a-day-after-a-quiet-one.md): `TestANewFileWithTheInodeOfACopyIsRead`. |
+| `api/follow-stopped-on-an-empty-log-warns-of-nothing` | loss | [Fixed](follow-stopped-on-an-empty-log-warns-of-nothing.md): `TestAStopOnAnEmptyLogHidesNoDeletedFile`. |
+| `api/order-never-goes-when-spares-are-named` | promise | [Fixed](order-never-goes-when-spares-are-named.md): `TestADoorKeepsRoomForUrgentRequests`. |
+| `api/pipe-repeats-thousands-after-a-power-cut` | wrong | [Fixed](pipe-repeats-thousands-after-a-power-cut.md): `TestAPowerCutRepeatsOneWriteToAPipeAtMost`. |
+| `api/python-client-gives-up-behind-nginx` | wrong | [Fixed](python-client-gives-up-behind-nginx.md): `TestOnlyANodesRefusalWithNoAttemptInDoubtIsARefusal`. |
+| `api/subject-reader-starts-over-after-a-restart` | promise | [Fixed](subject-reader-starts-over-after-a-restart.md): `TestAFilteredReaderHearsOfWhatItPassesOverAndOfNoBranchThatItNeverRead`. |
+| `api/subscribe-never-turns-to-the-spare` | hang | [Fixed](subscribe-never-turns-to-the-spare.md): `TestAReaderTurnsFromAProxyWhoseNodeIsDown`. |
+| `api/subscribe-skips-what-it-never-printed` | loss | [Fixed](subscribe-skips-what-it-never-printed.md): `TestWhatWasOnlyAboutToBePrintedIsNotSkippedOnTheOtherSideOfASplit`. |
+| `api/two-gauges-with-one-host-name-lose-readings` | loss | [Fixed](two-gauges-with-one-host-name-lose-readings.md): `TestTwoStationsWithOneNameAndNoKeyEachPublishTheirLines`. |
+| `api/windows-names-share-one-subject` | wrong | [Fixed](latin1-ids-share-one-subject.md): `TestASubjectIsNotMadeOfTextThatIsNotUTF8`. |
+| `connectors/cleared-topic-sounds-as-a-photo` | wrong | [Fixed](cleared-topic-sounds-as-a-photo.md): `TestAReadingIsShownHoweverLooseOrItsOldValueIsDoubted`. |
+| `connectors/crew-is-never-told-that-its-sos-arrived` | promise | [Fixed](crew-is-never-told-that-its-sos-arrived.md): `TestACrewHearsOfArrivalThroughRestartsOfTheBridge`. |
+| `connectors/ended-sos-of-a-busy-crew-stays-on-the-map` | wrong | [Fixed](ended-sos-of-a-busy-crew-stays-on-the-map.md): `TestACrewsThingIsDrawnOnceWhateverItsSubjects`. |
+| `connectors/late-reading-deletes-a-boat-from-atak` | wrong | [Fixed](late-reading-deletes-a-boat-from-atak.md): `TestATopicsNextMessageEndsNoOrderAndNoMarker`. |
+| `connectors/long-route-reaches-no-other-atak` | loss | [Fixed](long-route-reaches-no-other-atak.md): `TestALongRouteReachesTheOthersOrItsCrewIsTold`. |
+| `connectors/lost-sos-is-said-to-have-arrived` | wrong | [Fixed](lost-sos-is-said-to-have-arrived.md): `TestACallThatTheNodeHasLostIsSentAgain`. |
+| `connectors/marker-sent-to-one-crew-is-drawn-for-ever` | wrong | [Fixed](marker-sent-to-one-crew-is-drawn-for-ever.md): `TestACrewsThingIsDrawnOnceWhateverItsSubjects`. |
+| `connectors/marker-that-becomes-an-area-stays-a-marker` | wrong | [Fixed](marker-that-becomes-an-area-stays-a-marker.md): `TestAMarkerIsDeletedBeforeItBecomesAnArea`. |
+| `connectors/missed-orders-of-one-topic-never-reach-atak` | loss | [Fixed](missed-orders-of-one-topic-never-reach-atak.md): `TestATopicsNextMessageEndsNoOrderAndNoMarker`. |
+| `connectors/missed-orders-reach-atak-backwards` | wrong | [Fixed](missed-orders-reach-atak-backwards.md): `TestMissedOrdersComeInOrderOrTheCrewIsTold`. |
+| `connectors/newer-mosquitto-drops-readings-unnoticed` | loss | [**Open**](newer-mosquitto-drops-readings-unnoticed.md): `test/open/connectors/newer-mosquitto-drops-readings-unnoticed.py`. |
+| `connectors/order-cannot-be-acknowledged-after-a-slow-hello` | promise | [Fixed](order-cannot-be-acknowledged-after-a-slow-hello.md): `TestAClientThatIsSlowToSayWhoItIsCanStillAcknowledge`. |
+| `connectors/orders-read-together-are-not-acknowledged` | wrong | [Fixed](orders-read-together-are-not-acknowledged.md): `TestAReceiptCoversTheOrdersAboveItAndNoOthers`. |
+| `connectors/removed-sos-keeps-its-alert-in-atak` | wrong | [Fixed](removed-sos-keeps-its-alert-in-atak.md): `TestEveryClientEndsWithWhatStands`. |
+| `connectors/retried-order-shows-twice-in-atak` | wrong | [Fixed](retried-order-shows-twice-in-atak.md): `TestAnOrderThatIsRetriedAtTheNextPostComesOnce`. |
+| `connectors/sos-from-atak-with-no-fix-is-never-placed` | wrong | [Fixed](sos-from-atak-with-no-fix-is-never-placed.md): `TestAnAlarmFromATAKWithNoFixFollowsItsCrew`. |
+| `connectors/sos-heard-by-multicast-too-is-never-cleared` | wrong | [Fixed](sos-heard-by-multicast-too-is-never-cleared.md): `TestAnAlarmThatThePostHeardTooIsTheCrews`. |
+| `connectors/team-message-holds-up-an-sos` | hang | [Fixed](team-message-holds-up-an-sos.md): `TestAMessageToATeamIsOneShortReport`. |
+| `connectors/tracker-with-no-fix-vanishes-from-atak` | wrong | [Fixed](tracker-with-no-fix-vanishes-from-atak.md): `TestATopicsNextMessageEndsNoOrderAndNoMarker`. |
+| `core1/acknowledgement-on-the-losing-side-is-never-confirmed` | wrong | [Fixed](long-order-on-both-sides-loses-its-acknowledgement.md): `TestOrdersOfAStrandedBranchKeepTheirCursorsAndAcknowledgements`. |
+| `core1/alerts-and-a-long-value-make-the-post-write-for-ever` | promise | [Fixed](alerts-and-a-long-value-make-the-post-write-for-ever.md): `TestUrgentUpdatesKeepNoSweepFromPassingALongValue`, `TestAPostRestsThoughAValueFitsNoPage`. |
+| `core1/amended-plan-makes-a-late-tablet-fetch-a-whole-map` | promise | [Fixed](amended-plan-makes-a-late-tablet-fetch-a-whole-map.md): `TestAReaderDoesNotGoThroughAllThatLiesBetweenTwoParts`. |
+| `core1/file-changed-in-place-takes-minutes-to-read` | hang | [Fixed](file-changed-in-place-takes-minutes-to-read.md): `TestAReaderDoesNotGoThroughAllThatLiesBetweenTwoParts`. |
+| `core1/hung-card-keeps-saved-reports-on-the-tablet` | hang | [Fixed](hung-card-keeps-saved-reports-on-the-tablet.md): `TestSavedReportsLeaveADiskThatHangs`. |
+| `core1/loose-card-swallows-a-queued-sos` | loss | [Fixed](loose-card-swallows-a-queued-sos.md): `TestNothingIsWrittenWhereAFoldersDiskWas`. |
+| `core1/lost-part-of-a-recovered-file-is-awaited-for-ever` | hang | [Fixed](lost-part-of-a-recovered-file-is-awaited-for-ever.md): `TestAPartThatNeverCameBackIsSaidToBeLostUntilItDoes`. |
+| `core1/mended-number-leaves-a-crew-off-the-lists` | wrong | [Fixed](mended-number-leaves-a-crew-off-the-lists.md): `TestARevokedMemberGivesUpItsNumber`. |
+| `core1/one-bad-packet-empties-the-posts-orders` | wrong | [Fixed](restarted-post-lists-no-orders.md): `TestARestartedPostFindsItsOrderBehindManyAlarms`, `TestThePostComesBackToAPacketThatItCouldNotRead`. |
+| `core1/outbox-crawls-after-the-post-was-blocked` | promise | [Fixed](outbox-crawls-after-the-post-was-blocked.md): `TestAQuestionKeepsTheReportsBehindItAtThePost`. |
+| `core1/page-says-a-file-reached-a-tablet-that-never-had-it` | wrong | [Fixed](page-says-a-file-reached-a-tablet-that-never-had-it.md): `TestAFileHasNotReachedATabletThatMayHaveSkippedIt`. |
+| `core1/passing-read-errors-write-off-a-queued-sos` | wrong | [Fixed](passing-read-errors-write-off-a-queued-sos.md): `TestAReportIsSentHoweverLongItsFileCouldNotBeRead`. |
+| `core1/photos-overrun-the-quota` | promise | [Fixed](photos-overrun-the-quota.md): `TestTheArchiveKeepsToItsShareOfAQuota`. |
+| `core1/restarted-post-takes-subjects-past-the-limit` | wrong | [Fixed](restarted-post-takes-subjects-past-the-limit.md): `TestAPostThatIsStillReadingItsTableLetsLittleIn`. |
+| `core1/restarted-tablet-queues-reports-that-lose-their-subjects` | wrong | [Fixed](restarted-tablet-queues-reports-that-lose-their-subjects.md): `TestANewPostCountsASendersShareFromTheState`, `TestARestartedSenderStillKnowsThatItsShareIsFull`. |
+| `core1/retried-removal-deletes-a-later-file` | wrong | [Fixed](retried-removal-deletes-a-later-file.md): `TestARepeatedRemovalSparesALaterVersion`. |
+| `core1/spares-wrong-clock-ends-every-closure` | wrong | [Fixed](spares-wrong-clock-ends-every-closure.md): `TestAStandInGoesOnFromThePostsTime`. |
+| `crews/empty-update-is-listed-as-an-order` | wrong | [Fixed](empty-update-is-listed-as-an-order.md): `TestOrdersOfAStrandedBranchKeepTheirCursorsAndAcknowledgements`. |
+| `crews/full-memory-card-takes-few-sos` | promise | [Fixed](full-memory-card-takes-few-sos.md): `TestAcceptedReportsGiveTheirRoomToAnSOS`. |
+| `crews/late-acknowledgement-is-dropped-at-once` | loss | [Fixed](late-acknowledgement-is-dropped-at-once.md): `TestTheBookKeepsEveryAcknowledgementUntilThePostHasIt`. |
+| `crews/long-order-on-both-sides-loses-its-acknowledgement` | loss | [Fixed](long-order-on-both-sides-loses-its-acknowledgement.md): `TestOrdersOfAStrandedBranchKeepTheirCursorsAndAcknowledgements`. |
+| `crews/neighbour-with-a-full-disk-drops-an-sos` | loss | [Fixed](neighbour-with-a-full-disk-drops-an-sos.md): `TestANeighbourWithAFullDiskSavesAnSOSOnceItCan`. |
+| `crews/older-order-hides-its-acknowledgement` | wrong | [Fixed](older-order-hides-its-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`. |
+| `crews/one-unreadable-report-refuses-an-sos-at-every-start` | promise | [Fixed](one-unreadable-report-refuses-an-sos-at-every-start.md): `TestAnUnreadableFileRefusesNoSOS`. |
+| `crews/order-read-in-the-state-cannot-be-acknowledged` | wrong | [Fixed](order-read-in-the-state-cannot-be-acknowledged.md): `TestWhatTheStateGaveCanBeAcknowledgedAfterAStopWithNoLogOrLink`. |
+| `crews/orders-cursor-is-refused-after-a-split` | promise | [Fixed](orders-cursor-is-refused-after-a-split.md): `TestOrdersOfAStrandedBranchKeepTheirCursorsAndAcknowledgements`. |
+| `crews/others-alarms-use-up-the-room-for-an-sos` | promise | [Fixed](others-alarms-use-up-the-room-for-an-sos.md): `TestAcknowledgementsTakeNoneOfTheRoomForAnSOS`. |
+| `crews/polled-orders-list-everybody-as-missing` | wrong | [Fixed](polled-orders-list-everybody-as-missing.md): `TestEveryOrderThatIsPolledGetsItsTurn`. |
+| `crews/post-without-old-history-holds-up-every-sos-of-a-boat` | hang | [Fixed](post-without-old-history-holds-up-every-sos-of-a-boat.md): `TestAnSOSPassesReportsThatStayInDoubt`. |
+| `crews/recovered-reports-hold-up-an-outbox-for-minutes` | hang | [Fixed](recovered-reports-hold-up-an-outbox-for-minutes.md): `TestAQuestionFindsAWaitingReportThatARescueHasPublished`. |
+| `crews/refused-report-is-published-after-a-restart` | wrong | [Fixed](refused-report-is-published-after-a-restart.md): `TestAReportIsRefusedOnlyIfNoRestartCanFindIt`. |
+| `crews/restarted-post-lists-no-orders` | promise | [Fixed](restarted-post-lists-no-orders.md): `TestARestartedPostFindsItsOrderBehindManyAlarms`, `TestThePostComesBackToAPacketThatItCouldNotRead`. |
+| `crews/retry-after-a-restart-drops-a-newer-position` | loss | [Fixed](retry-after-a-restart-drops-a-newer-position.md): `TestARestartOrARetryChangesNoFate`. |
+| `crews/sos-behind-a-backlog-is-kept-by-no-neighbour` | loss | [Fixed](sos-behind-a-backlog-is-kept-by-no-neighbour.md): `TestNeighboursKeepAnSOSBehindAnyBacklog`. |
+| `crews/stolen-posts-reports-on-a-subject-are-not-sent-again` | promise | [Fixed](stolen-posts-reports-on-a-subject-are-not-sent-again.md): `TestASenderTellsOfAThiefsPositionsThatItNoLongerHas`. |
+| `crews/stopped-tablet-forgets-an-order-that-it-showed` | wrong | [Fixed](stopped-tablet-forgets-an-order-that-it-showed.md): `TestATabletThatIsFarBehindFetchesOrdersThatItForgotInACrash`, `TestWhatTheStateGaveCanBeAcknowledgedAfterAStopWithNoLogOrLink`. |
+| `disks/killed-cot-out-loses-an-sos` | loss | [Fixed](killed-cot-out-loses-an-sos.md): `TestACallIsOnDiskAsSoonAsItIsRead`. |
+| `disks/new-token-throws-away-a-saved-sos` | loss | [Fixed](new-token-throws-away-a-saved-sos.md): `TestACallIsSentOnceWhateverErrorTheNodeGives`. |
+| `disks/node-restart-makes-cot-out-send-an-sos-twice` | wrong | [Fixed](node-restart-makes-cot-out-send-an-sos-twice.md): `TestACallIsSentOnceWhateverErrorTheNodeGives`. |
+| `disks/old-all-clear-outlives-a-later-sos` | wrong | [Fixed](old-all-clear-outlives-a-later-sos.md): `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes`. |
+| `disks/one-bad-packet-hides-the-orders-after-it` | loss | [Fixed](one-bad-packet-hides-the-orders-after-it.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
+| `disks/one-bad-packet-keeps-its-neighbours-from-the-site` | loss | [Fixed](one-bad-packet-keeps-its-neighbours-from-the-site.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
+| `disks/overlay-in-memory-loses-accepted-updates` | loss | [Fixed](overlay-in-memory-loses-accepted-updates.md): `TestMemoryIsSeenThroughOverlaysAndImages`. |
+| `disks/plain-split-gives-one-number-to-two-orders` | wrong | [Fixed](plain-split-gives-one-number-to-two-orders.md): `TestNoSplitHasAPostOnEachSide`. |
+| `disks/power-cut-and-one-bad-packet-lose-a-branchs-batch` | loss | [Fixed](power-cut-and-one-bad-packet-lose-a-branchs-batch.md): `TestDigestsAreAsDurableAsTheirPackets`. |
+| `disks/racing-requests-leave-updates-out-for-good` | promise | [Fixed](racing-requests-leave-updates-out-for-good.md): `TestAGapThatNothingCouldExplainIsNeverBelieved`. |
+| `disks/read-only-card-throws-away-a-saved-sos` | loss | [Fixed](read-only-card-throws-away-a-saved-sos.md): `TestACallIsSentOnceWhateverErrorTheNodeGives`. |
+| `disks/slow-spare-leaves-a-segment-on-one-disk` | loss | [Fixed](slow-spare-leaves-a-segment-on-one-disk.md): `TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. |
+| `disks/stalled-spare-leaves-a-segment-on-one-disk` | loss | [Fixed](stalled-spare-leaves-a-segment-on-one-disk.md): `TestThePostRefusesBeforeFullDisksLeaveOneCopyAndGoesOnWithTheSpare`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. |
+| `disks/tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet` | loss | [Fixed](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md): `TestATabletShedsNoLastCopyBesideABadPacket`. |
+| `field/half-revoked-tablet-is-on-no-list` | wrong | [Fixed](half-revoked-tablet-is-on-no-list.md): `TestARevocationGoesThroughOneNodeThatItDoesNotRevokeOrIsNotBegun`. |
+| `field/metrics-fail-for-good-after-a-revocation` | wrong | [Fixed](metrics-fail-for-good-after-a-revocation.md): `TestMetricsOutlastTwoRevokedMembersOfOneName`. |
+| `field/plan-is-too-thin-for-updates-of-several-lines` | wrong | [Fixed](plan-is-too-thin-for-updates-of-several-lines.md): `TestAFeedsUpdateMayHaveSeveralLines`. |
+| `field/record-loses-rows-in-a-spreadsheet` | wrong | [Fixed](record-loses-rows-in-a-spreadsheet.md): `TestQuotesAndFormulasStayTextInTheRecord`. |
+| `field/sim-calls-an-endless-pause-zero` | wrong | [Fixed](sim-calls-an-endless-pause-zero.md): `TestAPauseThatOutlastsTheLoadIsCounted`. |
+| `history/cut-off-tablet-gives-an-old-state-as-exact` | wrong | [Fixed](cut-off-tablet-gives-an-old-state.md): `TestACutOffTabletReadsPastDamageAndSaysPartialUntilThatIsMended`. |
+| `history/dead-disk-takes-back-an-acknowledgement` | wrong | [Fixed](post-forgets-an-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`, `TestTrialsThatOnceBrokeAPromise`. |
+| `history/failing-reads-publish-a-retried-report-twice` | wrong | [Fixed](failing-reads-publish-a-retried-report-twice.md): `TestTrialsThatOnceBrokeAPromise`. |
+| `history/old-post-ends-a-patient-publisher` | promise | [Fixed](old-post-ends-a-patient-publisher.md): `TestAPostThatKnowsOfNoRivalNeverCallsItsUpdatesUnpublished`. |
+| `history/rerun-at-the-losing-post-brings-back-old-readings` | wrong | [Fixed](rerun-at-the-losing-post-brings-back-old-readings.md): `TestARerunAtAPostThatOnceHeldTheBranchKeepsItsOrder`. |
+| `history/retried-report-lets-others-overtake` | wrong | [Fixed](retried-report-lets-others-overtake.md): `TestARetryThatIsInTheLogVouchesForNoReportBeforeIt`. |
+| `history/returning-relay-publishes-an-old-sos-again` | wrong | [Fixed](returning-relay-publishes-an-old-sos-again.md): `TestAReportIsNewOnlyIfNoHoleCanHideIt`. |
+| `operator1/dismissed-lines-can-never-be-published-again` | wrong | [**Open**](dismissed-lines-can-never-be-published-again-still.md): `test/open/operator1/dismissed-lines-can-never-be-published-again.py`. [Fixed in part](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. |
+| `operator1/enabled-service-spoils-the-first-start` | hang | [Fixed](enabled-service-spoils-the-first-start.md): `TestAPostGetsItsKeysOnlyAfterTheSitesFirstStart`. |
+| `operator1/final-record-lacks-what-a-boat-accepted` | loss | [Fixed](hand-back-forgets-the-unanswered-tablets.md): `TestTheSuccessorOfAPromotedPostListsThoseThatItWentWithout`, `TestNoSplitHasAPostOnEachSide`. |
+| `operator1/hand-back-forgets-the-unanswered-tablets` | loss | [Fixed](hand-back-forgets-the-unanswered-tablets.md): `TestTheSuccessorOfAPromotedPostListsThoseThatItWentWithout`, `TestNoSplitHasAPostOnEachSide`. |
+| `operator1/returning-post-deposes-its-stand-in-and-refuses` | hang | [Fixed](stand-in-ignores-late-tablets.md): `TestARunningSpareTakesARosterThatIsCopiedIntoItsFolder`, `TestAPostWithAnOldRosterLeavesTheRoleWithItsStandIn`. |
+| `operator1/second-export-hides-the-sticks-updates` | wrong | [Fixed](second-export-hides-the-sticks-updates.md): `TestAStickWithBothSidesOfASplitGivesBoth`. |
+| `operator1/site-upgrade-freezes-subjects` | wrong | [Fixed](site-upgrade-freezes-subjects.md): `TestARepublishedUpdateYieldsToAnyNewerOne`. |
+| `operator1/tablet-revoked-while-away-is-never-told` | wrong | [Fixed](revoked-spare-blocks-the-publishers.md): `TestASpareThatWasRevokedWhileAwayIsToldWhenItCalls`, `TestANodeThatAnotherListsAsRevokedIsNeverChosen`. |
+| `operator1/tablet-upgraded-on-a-full-disk-refuses-an-sos` | promise | [Fixed](tablet-upgraded-on-a-full-disk-refuses-an-sos.md): `TestAnSOSThatCannotBeSavedLeavesFromMemory`. |
+| `public/ataks-circle-is-drawn-as-a-dot` | wrong | [Fixed](ataks-circle-is-drawn-as-a-dot.md): `TestEachOfATAKsShapesCoversItsGround`. |
+| `public/converted-base-map-is-blank` | promise | [Fixed](converted-base-map-is-blank.md): `TestABaseMapIsDrawnWhereverItListsItsLayers`. |
+| `public/one-nan-freezes-a-gauge-on-the-map` | wrong | [Fixed](one-nan-freezes-a-gauge-on-the-map.md): `TestAReadingIsShownHoweverLooseOrItsOldValueIsDoubted`. |
+| `public/tail-of-an-empty-file-has-a-broken-range` | promise | [Fixed](tail-of-an-empty-file-has-a-broken-range.md): `TestFilesOverHTTP`. |
+| `public/team-message-sounds-once-for-each-member` | wrong | [Fixed](team-message-sounds-once-for-each-member.md): `TestNoCrewAndNoChatPushesAnOrderOrACallOutOfThePanel`. |
+| `public/trackers-next-position-wipes-its-alarm` | wrong | [Fixed](trackers-next-position-wipes-its-alarm.md): `TestATrackersNextPositionLeavesItsAlarmStanding`. |
+| `radio/crowd-never-takes-a-faster-way-in` | promise | [Fixed](crowd-never-takes-a-faster-way-in.md): `TestATabletOnAFullChannelBidsOnlyForAnotherWayIn`, `TestALagThatACrowdHidesMakesNoLinkDear`. |
+| `radio/firewall-is-blamed-on-full-links` | wrong | [Fixed](firewall-is-blamed-on-full-links.md): `TestANodeThatIsAnsweredAndGetsNoLinkSaysSo`. |
+| `record1/failing-reads-give-an-empty-list-of-acknowledgements` | wrong | [Fixed](failing-reads-give-an-empty-list-of-acknowledgements.md): `TestANodeThatCannotReadItsBookListsNothingAsAFact`. |
+| `record1/failing-syncs-keep-a-relay-from-starting` | promise | [Fixed](failing-syncs-keep-a-relay-from-starting.md): `TestARelayStartsThoughItsSyncsFailAndIsNoCopyUntilTheyWork`. |
+| `record1/hand-back-stops-the-site-for-seconds` | promise | [**Open**](hand-back-stops-the-site-for-seconds.md): `test/open/record1/hand-back-stops-the-site-for-seconds.py`. |
+| `record1/hung-card-freezes-a-relay-after-a-minute` | hang | [Fixed](hung-card-freezes-a-relay-after-a-minute.md): `TestADiskThatHangsHoldsUpOneReadAndAFrozenOneIsStillRead`. |
+| `record1/losing-side-calls-itself-current` | wrong | [Fixed](losing-side-calls-itself-current.md): `TestTheLosingSideOfASplitDoesNotCallItselfCurrent`. |
+| `record1/lost-report-sent-again-lets-others-overtake` | wrong | [Fixed](retried-report-lets-others-overtake.md): `TestARetryThatIsInTheLogVouchesForNoReportBeforeIt`. |
+| `record1/retried-report-comes-twice-at-a-post-without-history` | wrong | [Fixed](retried-report-comes-twice-at-a-post-without-history.md): `TestARestartOrARetryChangesNoFate`, `TestTheRetryOfALostReportClaimsNotToBeNew`. |
+| `record1/slow-card-stops-the-site-beside-a-spare` | promise | [Fixed](slow-card-stops-the-site-beside-a-spare.md): `TestASpareStandsInWhileThePostsDiskTakesSecondsOverEachWrite`, `TestAPostWithASlowDiskAndNoSpareBlamesTheDisk`. |
+| `record1/slow-tablet-forgets-what-it-delivered` | wrong | [Fixed](slow-tablet-forgets-what-it-delivered.md): `TestANewTermTakesBackNothingThatWasDelivered`. |
+| `record1/spares-clock-empties-the-state` | wrong | [Fixed](spares-wrong-clock-ends-every-closure.md): `TestAStandInGoesOnFromThePostsTime`. |
+| `state/cut-off-tablet-gives-an-old-state` | wrong | [Fixed](cut-off-tablet-gives-an-old-state.md): `TestACutOffTabletReadsPastDamageAndSaysPartialUntilThatIsMended`. |
+| `state/empty-partial-state-fills-every-disk` | hang | [Fixed](empty-partial-state-fills-every-disk.md): `TestAPostRestsThoughItsTableIsEmptyAndPartial`. |
+| `state/file-freezes-the-state-of-a-slow-tablet` | hang | [Fixed](file-freezes-the-state-of-a-slow-tablet.md): `TestASlowTabletsStateDoesNotWaitForAFile`. |
+| `state/file-that-grows-is-put-cut-short` | wrong | [Fixed](file-that-grows-is-put-cut-short.md): `TestAFileThatGrowsDuringItsPutIsNotPut`. |
+| `state/keyed-put-does-not-mend-a-file` | wrong | [Fixed](keyed-put-does-not-mend-a-file.md): `TestAKeyedPutThatCannotMendItsFileSaysSo`. |
+| `state/late-update-replaces-a-newer-one` | wrong | [Fixed](late-update-replaces-a-newer-one.md): `TestABranchReplacesOnlyWhatIsOlder`. |
+| `state/latin1-ids-share-one-subject` | wrong | [Fixed](latin1-ids-share-one-subject.md): `TestASubjectIsNotMadeOfTextThatIsNotUTF8`. |
+| `state/mended-hole-never-reaches-the-state` | wrong | [Fixed](mended-hole-never-reaches-the-state.md): `TestEveryMendReachesTheTabletsOfAQuietSite`, `TestATabletLooksAgainForEachOfItsHoles`. |
+| `state/new-tablet-needs-all-history-after-a-split` | promise | [Fixed](new-tablet-needs-all-history-after-a-split.md): `TestARecoveredUpdateSendsNoNewTabletBackToItsFork`. |
+| `state/ninth-put-gives-up` | promise | [Fixed](ninth-put-gives-up.md): `TestAPutsPatienceIsForTimeWithNoWorkingPost`. |
+| `state/partial-list-says-there-are-no-files` | wrong | [Fixed](partial-list-says-there-are-no-files.md): `TestAPartialStateDeniesNoFile`. |
+| `state/put-never-gives-up` | hang | [Fixed](ninth-put-gives-up.md): `TestAPutsPatienceIsForTimeWithNoWorkingPost`. |
+| `state/recovered-file-is-never-readable` | hang | [Fixed](recovered-file-is-never-readable.md): `TestAPartThatABranchSentAgainIsRecovered`. |
+| `state/recovered-file-starves-the-stream` | promise | [Fixed](recovered-file-starves-the-stream.md): `TestALongBranchsFilesComeLastAndLeaveTheStreamItsRoom`. |
+| `state/rerun-leaves-an-old-value-in-the-state` | wrong | [Fixed](rerun-leaves-an-old-value-in-the-state.md): `TestABranchReplacesOnlyWhatIsOlder`. |
+| `state/rerun-with-subjects-is-accepted-and-dropped` | wrong | [Fixed](rerun-with-subjects-is-accepted-and-dropped.md): `TestARerunWithOrWithoutSubjectsIsRefusedUnlessItMayLoseThem`. |
+| `state/retry-across-a-split-restores-an-old-file` | wrong | [Fixed](retry-across-a-split-restores-an-old-file.md): `TestABranchReplacesOnlyWhatIsOlder`. |
+| `state/small-files-fill-the-posts-disk` | promise | [Fixed](small-files-fill-the-posts-disk.md): `TestWithNoRoomOnlyAFileThatThePostHasIsPut`. |
+| `state/state-stays-partial-after-a-stick` | wrong | [Fixed](state-stays-partial-after-a-stick.md): `TestEveryMendReachesTheTabletsOfAQuietSite`. |
+| `state/tablet-that-is-catching-up-calls-an-old-state-exact` | wrong | [Fixed](tablet-that-is-catching-up-calls-an-old-state-exact.md): `TestATabletThatCatchesUpOutOfThePostsReachIsExactOnlyAtTheEnd`. |
+| `state/waiting-file-holds-back-a-branch` | hang | [Fixed](waiting-file-holds-back-a-branch.md): `TestAPartThatWaitsForRoomHoldsUpNoRescue`. |
+| `tablet/acknowledged-order-of-a-thief-is-never-withdrawn` | security | [Fixed](acknowledged-order-of-a-thief-is-never-withdrawn.md): `TestAThiefsOrderSoundsAsWithdrawnThoughItWasAcknowledged`. |
+| `tablet/answer-shown-as-through-while-cut-off` | wrong | [Fixed](answer-shown-as-through-while-cut-off.md): `TestAnOldOrdersAnswerCountsUntilThePostHasIt`. |
+| `tablet/cancelling-one-mqtt-order-cancels-another` | wrong | [Fixed](cancelling-one-mqtt-order-cancels-another.md): `TestCancellingOneOrderOfATopicLeavesTheOthers`. |
+| `tablet/expired-orders-sound-again-under-a-spare-with-a-slow-clock` | wrong | [Fixed](expired-orders-sound-again-under-a-spare-with-a-slow-clock.md): `TestExpiryGoesByThePostsClockWhateverTheTabletsSays`. |
+| `tablet/interrupted-copy-of-a-base-map-blocks-the-next` | promise | [Fixed](interrupted-copy-of-a-base-map-blocks-the-next.md): `TestAnUnfinishedCopyOfABaseMapGoesAtTheStart`. |
+| `tablet/old-end-of-sos-takes-down-a-new-sos` | wrong | [Fixed](old-end-of-sos-takes-down-a-new-sos.md): `TestEveryMapEndsWithWhatStands`. |
+| `tablet/one-crew-pushes-an-order-off-every-map` | wrong | [Fixed](one-crew-pushes-an-order-off-every-map.md): `TestNoCrewAndNoChatPushesAnOrderOrACallOutOfThePanel`. |
+| `tablet/order-expires-on-arrival-after-the-posts-power-cut` | wrong | [Fixed](order-expires-on-arrival-after-the-posts-power-cut.md): `TestAnOrderSoundsThoughThePostsClockHasLostTime`. |
+| `tablet/orders-button-never-says-through-after-a-theft` | wrong | [Fixed](orders-button-never-says-through-after-a-theft.md): `TestAThiefsOrderSoundsAsWithdrawnThoughItWasAcknowledged`. |
+| `tablet/removal-of-an-old-sos-takes-a-new-one` | wrong | [Fixed](removal-of-an-old-sos-takes-a-new-one.md): `TestEveryMapEndsWithWhatStands`. |
+| `tablet/removed-order-sounds-on-a-late-tablet` | wrong | [Fixed](removed-order-sounds-on-a-late-tablet.md): `TestEveryMapEndsWithWhatStands`. |
+| `tablet/removed-sos-comes-back-when-a-split-heals` | wrong | [Fixed](removed-sos-comes-back-when-a-split-heals.md): `TestEveryMapEndsWithWhatStands`. |
+| `tablet/removed-sos-is-drawn-on-a-late-tablet` | wrong | [Fixed](removed-sos-is-drawn-on-a-late-tablet.md): `TestEveryMapEndsWithWhatStands`. |
+| `tablet/removed-sos-sounds-on-every-later-map` | wrong | [Fixed](removed-sos-sounds-on-every-later-map.md): `TestEveryMapEndsWithWhatStands`. |
+| `tablet/republished-order-can-never-be-cancelled-or-replaced` | wrong | [**Open**](republished-order-can-never-be-cancelled-or-replaced.md): `test/open/tablet/republished-order-can-never-be-cancelled-or-replaced.py`. |
+| `tablet/restart-while-cut-off-revives-an-orders-time` | wrong | [Fixed](restart-while-cut-off-revives-an-orders-time.md): `TestARestartGivesAnOrderNoMoreTime`. |
+| `tablet/sos-mark-stays-behind-after-a-clock-is-corrected` | wrong | [Fixed](sos-mark-stays-behind-after-a-clock-is-corrected.md): `TestACallFollowsItsCrewThoughItsClockWasFast`. |
+| `tablet/sos-sent-on-a-full-disk-cannot-be-ended` | wrong | [Fixed](sos-sent-on-a-full-disk-cannot-be-ended.md): `TestACallIsSavedOnceTheDiskTakesIt`. |
+| `takeover/accepted-update-is-called-unpublished` | wrong | [Fixed](accepted-update-is-called-unpublished.md): `TestAPostThatKnowsOfNoRivalNeverCallsItsUpdatesUnpublished`. |
+| `takeover/emptied-post-trusts-a-panel-that-it-had-left` | wrong | [Fixed](emptied-post-trusts-a-panel-that-it-had-left.md): `TestAPostThatHasForgottenAnythingDoesNotTrustAPanel`, `TestAnswersFromBeforeAPostLostItsDiskOpenNoTerm`. |
+| `takeover/late-update-replaces-its-publishers-newer-one` | wrong | [Fixed](late-update-replaces-its-publishers-newer-one.md): `TestABranchReplacesOnlyWhatIsOlder`. |
+| `takeover/old-half-photo-makes-a-boat-strand-the-site` | wrong | [Fixed](old-half-photo-makes-a-boat-strand-the-site.md): `TestThePiecesOfAnUnfinishedUpdateForceNoTerm`. |
+| `takeover/publisher-is-refused-for-good-by-the-first-post` | promise | [Fixed](publisher-is-refused-for-good-by-the-first-post.md): `TestAPostThatKnowsOfNoRivalNeverCallsItsUpdatesUnpublished`. |
+| `takeover/publisher-sticks-to-a-stand-in-that-cannot-accept` | hang | [**Open**](publisher-sticks-to-a-stand-in-that-cannot-accept.md): `test/open/takeover/publisher-sticks-to-a-stand-in-that-cannot-accept.py`. |
+| `takeover/replaced-post-accepts-when-its-power-returns` | wrong | [Fixed](replaced-post-accepts-when-its-power-returns.md): `TestAPostThatComesBackWithItsPanelHasNotBeenReplaced`. |
+| `takeover/rsync-restored-tablet-votes-for-what-it-forgot` | wrong | [Fixed](rsync-restored-tablet-votes-for-what-it-forgot.md): `TestATabletThatRsyncPutBackDoesNotVoteForWhatItForgot`, `TestAPostThatHasForgottenAnythingDoesNotTrustAPanel`. |
+| `takeover/stand-in-ignores-late-tablets` | hang | [Fixed](stand-in-ignores-late-tablets.md): `TestARunningSpareTakesARosterThatIsCopiedIntoItsFolder`, `TestAPostWithAnOldRosterLeavesTheRoleWithItsStandIn`. |
+| `takeover/takeover-undoes-a-promotion` | promise | [Fixed](takeover-undoes-a-promotion.md): `TestNoTakeoverUndoesAPromotionThatIsStillFetching`. |
+| `takeover/waking-spare-strands-the-site` | wrong | [Fixed](waking-spare-strands-the-site.md): `TestAPostThatLosesItsPanelAndASpareWaitsForEither`, `TestASpareCannotTakeOverOnAPanelThatThePostHasLeft`. |
+| `upgrade/enrolling-again-publishes-the-thiefs-reports` | security | [Fixed](enrolling-again-publishes-the-thiefs-reports.md): `TestAMemberSendsNothingThatAnotherSavedInItsFolder`. |
+| `upgrade/final-record-gives-no-file-back` | loss | [Fixed](final-record-gives-no-file-back.md): `TestAStickGivesBackEveryFileAndSubject`. |
+| `upgrade/older-site-add-turns-reports-off` | promise | [Fixed](older-site-add-turns-reports-off.md): `TestTheSitesKeyHasAFormatThatNoEarlierReleaseWritesOver`. |
+| `upgrade/republish-freezes-subjects-and-files` | wrong | [Fixed](republish-freezes-subjects-and-files.md): `TestARepublishedUpdateYieldsToAnyNewerOne`. |
+| `upgrade/revoke-goes-through-the-stolen-spare` | security | [Fixed](revoke-goes-through-the-stolen-spare.md): `TestARevocationGoesThroughOneNodeThatItDoesNotRevokeOrIsNotBegun`. |
+| `upgrade/revoked-post-sets-the-minimum-rate` | security | [Fixed](revoked-post-sets-the-minimum-rate.md): `TestANewPostKeepsTheMinimumRateAndARevokedOneCannotChangeIt`, `TestAPostKnowsOfAMinimumRateThatOnlyARevokedKeyHasSet`. |
+| `upgrade/revoked-spare-blocks-the-publishers` | hang | [Fixed](revoked-spare-blocks-the-publishers.md): `TestASpareThatWasRevokedWhileAwayIsToldWhenItCalls`, `TestANodeThatAnotherListsAsRevokedIsNeverChosen`. |
+| `upgrade/revoked-spare-draws-the-publishers` | loss | [Fixed](revoked-spare-blocks-the-publishers.md): `TestASpareThatWasRevokedWhileAwayIsToldWhenItCalls`, `TestANodeThatAnotherListsAsRevokedIsNeverChosen`. |
+| `upgrade/spare-ignores-the-copied-roster` | hang | [Fixed](stand-in-ignores-late-tablets.md): `TestARunningSpareTakesARosterThatIsCopiedIntoItsFolder`, `TestAPostWithAnOldRosterLeavesTheRoleWithItsStandIn`. |
+| `upgrade/upgraded-follow-publishes-the-archive` | wrong | [Fixed](upgraded-follow-publishes-the-archive.md): `TestAnArchiveFromBeforeTheFirstRunIsLeftOut`. |
+
+## The reader's list
+
+| Row | What | Outcome |
+| --- | --- | --- |
+| N1 | A liar stretches a branch | [**Open**](liar-stretches-a-branch.md): `TestAMemberCannotStretchABranchOverNumbersThatItNeverUsed`. |
+| N2 | Lengths show what one publisher repeats | [**Open**](lengths-show-what-one-publisher-repeats.md): `TestNoLengthShowsWhetherAPublisherRepeatsItself`. |
+| N3 | An urgent report is published twice | [Fixed](failing-reads-publish-a-retried-report-twice.md): `TestTrialsThatOnceBrokeAPromise`. [Fixed](report-comes-twice-after-an-old-disk.md): `TestTrialsThatOnceBrokeAPromise`. |
+| N4 | An older event replaces a newer one | [**Open**](two-wrong-orders-misplace-an-event.md): `TestTwoWrongClocksLookLikeAnEventThatWasPassed`. |
+| N5 | The post forgets an acknowledgement | [Fixed](post-forgets-an-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`, `TestTrialsThatOnceBrokeAPromise`. |
+| N6 | Some forgers are never named | [**Open**](forger-that-never-vouches-is-not-named.md): `TestAForgerThatVouchesOnlyForTheTruthIsNamed`. |
+| N7 | A small tablet cannot carry a stick | [**Open**](small-tablet-cannot-carry-a-stick.md): `TestAStickThatIsImportedIntoASmallTabletFillsAHole`. |
+| N8 | Readers hold up a slow backlog | [**Open**](state-reader-holds-up-a-slow-backlog.md): `test/open/links/state-reader-holds-up-a-slow-backlog.py`. |
+| N9 | The post passes 100 MB | [**Open**](post-passes-100-mb.md): `test/open/state/post-passes-100-mb.py`. |
+| N10 | A branch waits for three disks | [**Open**](branch-waits-for-three-disks.md): `TestABranchComesBackBesideAPostThatHasLostItsWitnesses`. |
+| N11 | A new post accepts nothing until it has the whole log | [**Open**](K38.md): `TestOneCauseExcusesOneBranch`, `TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds`. |
+| N12 | Three trials are slow | [**Open**](three-trials-are-slow.md): `test/open/links/three-trials-are-slow.py`. |
+| N13 | Fast, far links miss their rate | [**Open**](fast-far-links-miss-their-rate.md): `test/open/links/fast-far-links-miss-their-rate.py`. |
+| N14 | A slowed link leaves its tablet late | [**Open**](one-slowed-link-stops-a-fast-site.md): `test/open/links/slowed-link-leaves-a-tablet-late.py`, `TestASwampedTabletLeavesTheOthersTheirRate`. |
+| N15 | A burst clears slowly beside a reader of history | [**Open**](burst-at-twice-the-stream-clears-slowly.md): `TestALiveReaderCatchesUpWhereTheLinkBringsJustTwiceTheStream`. |
+| N16 | Lossy loops are late or slow | [**Open**](K27.md): `test/open/links/lossy-loops-are-late-or-slow.py`, `test/open/links/lossy-ring-misses-its-rate.py`. |
+| N17 | A crowd gives up one of two links | [**Open**](row-of-cells-loses-a-link.md): `test/open/links/row-of-cells-loses-a-link.py`. |
+| N18 | A valley with crowds is stale | [**Open**](valley-with-cells-is-stale.md): `test/open/links/valley-with-cells-is-stale.py`. |
+| N19 | A lossy channel misses its rate | [**Open**](lossy-channel-misses-its-rate.md): `TestAChannelThatLosesAFifthKeepsItsRate`. |
+| N20 | A leap from idle misses its rate | [**Open**](K31.md): `test/open/links/leap-from-idle-misses-its-rate.py`. |
+| N21 | A far ring is late after a shift | [**Open**](far-ring-is-late-after-a-shift.md): `test/open/links/leap-from-idle-misses-its-rate.py`. |
+| N22 | A poor cell recovers slowly | [**Open**](poor-cell-recovers-slowly.md): `test/open/links/poor-cell-recovers-slowly.py`. [Fixed in part](crowd-counts-on-air-that-nobody-frees.md): `TestOnlyTabletsThatAreCurrentFreeAirForABacklog`. [Fixed in part](post-in-a-crowd-stalls-for-good.md): `TestAPostInAnotherSpeakersCrowdFindsTheCut`. |
+| N23 | Churn keeps a crossing under the load | [**Open**](K32.md): `TestARiverThatChurnKeepsUnderTheLoadIsStillWellUsed`. |
+| N24 | A backlog outlasts a minute | [**Open**](backlog-outlasts-a-minute.md): `test/open/links/backlog-outlasts-a-minute.py`. |
+| N25 | A returning tablet gains nothing | [**Open**](two-kept-returns-pass-by-luck.md): `test/open/links/two-kept-returns-pass-by-luck.py`. |
+| N26 | A post dies as it takes its role back | [**Open**](lost-hand-back-counts-as-needless.md): `test/open/links/lost-hand-back-counts-as-needless.py`. |
+| N27 | A hand-back waits for a long backlog | [**Open**](hand-back-waits-for-a-long-backlog.md): `test/open/links/hand-back-waits-for-a-long-backlog.py`. |
+| N28 | A new post overruns a slow cut | [**Open**](new-post-overruns-a-slow-cut.md): `test/open/links/new-post-overruns-a-slow-cut.py`. |
+| N29 | The levee of 800 is late | [Fixed](long-levee-is-late.md): `TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn`. |
+| N30 | A long corridor misses its rate | [**Open**](long-corridor-misses-its-rate.md): `test/open/links/long-corridor-misses-its-rate.py`. |
+| N31 | Reports miss the cut | [**Open**](reports-miss-the-cut.md): `test/open/links/reports-miss-the-cut.py`. |
+| N32 | A new link slows a crowd | [**Open**](new-link-slows-a-trickling-crowd.md): `test/open/links/new-link-slows-a-trickling-crowd.py`. |
+| N33 | A huge branch holds up the post | [**Open**](huge-branch-holds-up-the-post.md): `test/open/terms/huge-branch-holds-up-the-post.py`. |
+| N34 | 6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300 | [**Open**](six-thousand-processes-collapse.md): no test yet. |
+| N35 | An ATAK that was frozen reads 1 to 2 s of old events as new | [**Open**](frozen-atak-reads-old-events.md): `TestAClientThatReadsNothingIsDroppedThoughItsBufferHasRoom` (passes, and pins it). |
+| N36 | On a busy machine, the audit's nodes miss rate or delay | [**Open**](busy-machine-misses-the-rate.md): no test yet. |
+| N37 | A put and a get once did not finish after their nodes restarted | [Fixed](raced-put-outlasts-its-minute.md): `TestAPutAndAGetGoOnAfterTheirNodesRestart`. |
+| N38 | No real ATAK, Android device or radio has been tried | Not a bug: nothing is known to fail. It is untested, as the README's limits say. |
+| N39 | What a small third holder has shed is lost with two disks | [No fix possible](K8.md): `TestTrialsThatOnceBrokeAPromise`. |
+| N40 | A replaced log with the same lines passes for the old one | [**Open**](equal-lines-pass-for-published-ones.md): `TestALogThatRegainsTheSameLinesIsOneThatHasGrown` (passes, and pins it). [Fixed in part](replaced-log-of-equal-lines-passes-for-the-old-one.md): `TestAReplacedLogOfEqualLinesStopsTheFollower`. |
+| N41 | A thief publishes with a running post | [**Open**](K22.md): `TestWhatARevokedPostAcceptsAfterARestartIsWithheld` (passes, and pins it). |
+| N42 | An unsure revocation leaves the thief's term | [**Open**](unsure-revocation-with-no-post.md): `TestAnUnsureRevocationLeavesATermThatTheSiteFollows` (passes, and pins it). |
+| N43 | A bare number crosses a split with no notice | [**Open**](bare-number-does-not-say-what-was-read.md): `TestOnlyAWholeCursorTellsTheSidesOfASplitApart` (passes, and pins it). |
+| N44 | A post with an old roster uses numbers again | [**Open**](old-roster-among-tablets-that-have-not-heard.md): `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
+| N45 | A post restored from an image uses numbers again | [**Open**](post-restored-from-an-image-uses-numbers-again.md): `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed` (passes, and pins it). |
+| N46 | A second copy of an event is not marked as one | [**Open**](second-copy-may-be-a-new-sending.md): `TestASenderWhoSaysAThenBThenAAcrossASplitEndsAtA`, `TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal` (passes, and pins it). |
+| N47 | A reader of history freezes the live one | [Fixed](K30.md): `TestAReaderOfALongHistoryNeverHoldsUpALiveOne`, `TestHistoryGetsWhatALiveReaderLeaves`. |
+| N48 | A post that was copied by hand starts again at update 1 beside unused tablets | [**Open**](copied-post-starts-again-at-one.md): `TestNothingInReachShowsAPostThatItsNumbersAreUsed` (passes, and pins it). |
+| N49 | A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save | [**Open**](slow-card-loses-a-notice.md): no test yet. |
+| N50 | A lost post of the third release leaves late tablets unlisted | No fix possible: a second reader upheld [the proof](unheard-tablet-of-a-roster-with-no-census.md). |
+| N51 | A backup that is restored with no file times, or under a clock set back, uses numbers again | [Fixed](rsync-restored-tablet-votes-for-what-it-forgot.md): `TestATabletThatRsyncPutBackDoesNotVoteForWhatItForgot`, `TestAPostThatHasForgottenAnythingDoesNotTrustAPanel`. |
+| N52 | A branch waits on a side with no spare | [**Open**](branch-waits-for-three-disks.md): `TestABranchComesBackBesideAPostThatHasLostItsWitnesses`. |
+| N53 | On Android, an app that takes the node's port first is sent its token | [**Open**](android-app-takes-the-nodes-port.md): no test yet. |
+| N54 | A new post forgets its receipts | [Fixed](post-forgets-an-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`, `TestTrialsThatOnceBrokeAPromise`. |
+| N55 | Old orders have short lists | [Fixed](older-order-hides-its-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`. [Fixed](polled-orders-list-everybody-as-missing.md): `TestEveryOrderThatIsPolledGetsItsTurn`. |
+| N56 | An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject | [**Open**](reports-overtake-or-lose-their-subject.md): no test yet. [Fixed in part](restarted-tablet-queues-reports-that-lose-their-subjects.md): `TestANewPostCountsASendersShareFromTheState`, `TestARestartedSenderStillKnowsThatItsShareIsFull`. [Fixed in part](urgent-backlog-loses-its-order.md): `TestALongBacklogOfShortUrgentReportsKeepsItsOrder`. |
+| N57 | A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again | [**Open**](routine-report-has-one-copy.md): no test yet. |
+| N58 | Bridges leave out events and messages past their bounds, and only count them | [**Open**](bridges-drop-past-their-bounds.md): no test yet. |
+| N59 | Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers | [**Open**](cot-out-forgets-past-its-bounds.md): no test yet. |
+| N60 | Past its bounds, the map leaves out new features, or does not start | [**Open**](map-forgets-past-its-bounds.md): no test yet. [Fixed in part](map-does-not-start-with-a-huge-file.md): `TestAFileThatIsTooLargeIsSetAside`. [Fixed in part](one-crew-pushes-an-order-off-every-map.md): `TestNoCrewAndNoChatPushesAnOrderOrACallOutOfThePanel`. |
+| N61 | A local program can use up the API's limits | Not a bug: the bounds are stated and above ordinary use, and each ends in a true refusal. |
+| N62 | An Android tablet with a screen lock runs nothing after a restart until it is unlocked | [**Open**](locked-tablet-runs-nothing.md): no test yet. |
+| N63 | One lost packet takes its batch | [Fixed](one-bad-packet-keeps-its-neighbours-from-the-site.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
+| N64 | Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made | [**Open**](stolen-tablet-holds-up-reports.md): no test yet. |
+| N65 | A plain split gives one number to two updates | [Fixed](plain-split-gives-one-number-to-two-orders.md): `TestNoSplitHasAPostOnEachSide`. |
+| N66 | Of two promotions across a split, the earlier wins if its post has restarted | [**Open**](earlier-promotion-wins-after-a-restart.md): `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise` (passes, and pins it). |
+| N67 | If two of the panel die with the post, the spare does not take over within seconds | [**Open**](spare-waits-when-the-panel-dies.md): `TestAnUrgentReportGetsAPostOnceThePanelIsBack` (passes, and pins it). |
+| N68 | A running post that loses its panel and a spare together stops accepting | [**Open**](post-waits-without-panel-and-spare.md): `TestAPostThatLosesItsPanelAndASpareWaitsForEither` (passes, and pins it). |
+| N69 | A split can leave an empty update that nobody published beside a keyed report or a file | [**Open**](split-leaves-an-empty-update.md): `TestAKeyedReportThatBothSidesOfASplitAcceptedIsReadOnce` (passes, and pins it). |
+| N70 | After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them | [**Open**](reports-come-late-or-restated.md): `TestAReportOfAForgottenRunCannotKeepItsSubject` (passes, and pins it). |
+| N71 | A folder that loses a report's file and its receipt loses the report in silence | [**Open**](report-and-receipt-vanish-in-silence.md): no test yet. |
+| N72 | With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection | [**Open**](restarted-broker-drops-readings.md): no test yet. |
+| N73 | MQTT readings can come twice after a takeover, or at a broker that allows no notes | [**Open**](mqtt-readings-come-twice.md): `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo` (passes, and pins it). |
+| N74 | Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics | [**Open**](moved-topic-leaves-a-gap.md): `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord` (passes, and pins it). |
+| N75 | A bridge of the third release is not kept off spools that it cannot read | [**Open**](old-bridge-strands-spools.md): no test yet. |
+| N76 | `publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits | [**Open**](follow-loses-or-repeats-at-the-edges.md): no test yet. [Fixed in part](follow-repeats-an-edited-log.md): `TestALogThatIsWrittenAnewRepeatsNothing`. |
+| N77 | A post believes a `sent` that is too high | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. [Fixed](racing-requests-leave-updates-out-for-good.md): `TestAGapThatNothingCouldExplainIsNeverBelieved`. |
+| N78 | Any member can interrupt any crowd's group frames, and is not named | [**Open**](member-interrupts-any-crowd.md): no test yet. |
+| N79 | Flat out, a levee of 300 hops breaks `admission` and `delay` | [**Open**](deep-levee-is-late.md): no test yet. |
+| N80 | A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s | [**Open**](design-limits-miss-the-rate.md): no test yet. |
+| N81 | Open losses were moved to the manual's limits | Not a bug of the product. Those rows are N10 and N39 to N52 here. |
+| N82 | Four trials broke `eventual` or `admission`, and now pass for no known reason | [**Open**](four-seeds-were-never-traced.md): no test yet. |
+| N83 | Flat out, sites with poor links get 68 to 84% of what good ones would carry | [**Open**](poor-links-miss-the-found-cut.md): no test yet. |
+| N84 | A tablet in reach waits over a minute for a link if more than 15 others must move first | [**Open**](tablet-waits-for-a-long-chain.md): no test yet. |
+| N85 | A levee of 200 with 21 orders a second missed `delay` | [**Open**](dense-orders-on-a-levee-are-late.md): no test yet. |
+| N86 | A valley of 6,000 is up to 12.6 s stale | [**Open**](valley-of-six-thousand-is-stale.md): no test yet. |
+| N87 | A post with a damaged log can wait for every tablet | [**Open**](damaged-post-waits-for-every-tablet.md): `TestAnOldHoleHoldsUpNoPostAndIsMendedWhenItsHolderReturns` (passes, and pins it). |
+| N88 | After one tablet's return, the whole site can fall to a tenth of its rate for 10 s | [**Open**](one-return-slows-the-site.md): `TestBacklogsAtTheEdgesOfThePromiseAreCleared` (passes, and pins it). |
+| N89 | A crew's older report keeps its subject | [Fixed](old-all-clear-outlives-a-later-sos.md): `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes`. |
+| N90 | A CoT event that both sides of a split heard comes twice if its time is missing or wrong | [**Open**](event-with-a-bad-clock-comes-twice.md): no test yet. |
+| N91 | A CoT sender that calls again can pass its own backlog, so that units move back | [**Open**](silent-backlog-is-passed.md): no test yet. |
+| N92 | A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings | [**Open**](revoked-key-undoes-old-terms.md): no test yet. |
+| N93 | `republish` admits some updates by number, so a thief with a changed program can swap them | [**Open**](republish-admits-by-number.md): no test yet. |
+| N94 | A power cut takes digests | [Fixed](power-cut-and-one-bad-packet-lose-a-branchs-batch.md): `TestDigestsAreAsDurableAsTheirPackets`. |
+| N95 | A tablet sheds before there is a second copy | [Fixed](slow-spare-leaves-a-segment-on-one-disk.md): `TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. [Fixed](stalled-spare-leaves-a-segment-on-one-disk.md): `TestThePostRefusesBeforeFullDisksLeaveOneCopyAndGoesOnWithTheSpare`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. |
+| N96 | A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn | [**Open**](thiefs-alarm-stays-on-show.md): no test yet. |
+| N97 | An overlay in memory counts as a disk | [Fixed](overlay-in-memory-loses-accepted-updates.md): `TestMemoryIsSeenThroughOverlaysAndImages`. |
+| N98 | A killed `cot-out` loses an SOS | [Fixed](killed-cot-out-loses-an-sos.md): `TestACallIsOnDiskAsSoonAsItIsRead`. |
+| N99 | On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass | [**Open**](revocation-hides-an-old-branch.md): no test yet. |
+| N100 | A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again | [**Open**](replaced-post-counts-as-current.md): no test yet. |
+| N101 | Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died | [**Open**](news-of-a-death-is-late-or-wrong.md): no test yet. |
+| N102 | A cut-off spare that rescues a branch can make a branch of all that the working post has accepted | [**Open**](rescuing-spare-strands-the-site.md): no test yet. [Fixed in part](lone-spare-strands-the-site.md): `TestALoneSparesTermStrandsNothingThatThePostHasAccepted`. |
+| N103 | A tablet that crashes within 4 s of a fork gives needless `branch` notices | [**Open**](crash-after-a-fork-gives-needless-notices.md): no test yet. |
+| N104 | Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again | [**Open**](two-bridges-reorder-chat.md): no test yet. |
+| N105 | MQTT runs have repeated readings for causes that were not traced | [**Open**](mqtt-repeats-are-untraced.md): no test yet. |
+| N106 | The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending | [**Open**](mqtt-bridge-stalls.md): no test yet. |
+| N107 | Two MQTT bridges might each drop a reading in a takeover during a change of topics, since the guard has no test | [**Open**](mqtt-fence-is-untested.md): no test yet. |
+| N108 | A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that | [**Open**](slow-post-stalls-under-reports.md): no test yet. |
+| N109 | The state is never exact on a tablet whose links are slower than the stream | [**Open**](slow-tablet-never-has-a-state.md): no test yet. |
+| N110 | Stalls can bring a large site down to a trickle | [**Open**](stalls-ratchet-a-site-down.md): no test yet. |
+| N111 | A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links | [**Open**](history-moves-slowly.md): no test yet. |
+| N112 | With no group frames, 200 tablets on one channel are 5 to 7 s late | [**Open**](large-crowd-without-group-frames-is-late.md): no test yet. |
+| N113 | Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s | [**Open**](reports-are-late-under-churn.md): no test yet. |
+| N114 | Three drawn sites under a tide of load break `delay` | [**Open**](sites-under-a-tide-are-late.md): `test/open/links/lossy-loops-are-late-or-slow.py`. |
+| N115 | 100 tablets under churn are over 5 s late | Not a bug: `delay` is due only a minute after the site settles. |
+| N116 | Another local program can take the map's port and read its key, and off Android can send an SOS through the map | [**Open**](local-program-uses-the-map.md): no test yet. |
+| N117 | With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover | [**Open**](nothing-can-be-revoked-without-a-post.md): no test yet. |
+| N118 | Most planned seeds never ran | Not a bug by itself. The failures were N3, N5 and N12. Those seeds have not been run since. |
+| N119 | Sixteen failed seeds were never listed | Not known: the seeds are lost, so only a new campaign can tell. |
+| N120 | Kept trial 9090 guards nothing | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N121 | The campaign never runs the governor's rule for large sites | [**Open**](two-kept-returns-pass-by-luck.md): `test/open/links/two-kept-returns-pass-by-luck.py`. |
+| N122 | Several kept trials miss `rate` or `delay` when only their timing changes | [**Open**](kept-trials-pass-by-luck.md): no test yet. [Fixed in part](a-dip-brings-feeders-back.md): `TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn`, `TestOnlyALastingFallBringsFeedersBack`. [Fixed in part](late-search-overfills-a-channel.md): `TestLossyAndDeepChannelsKeepEveryPromise`, `TestALateSearchOnAFullChannelTakesSmallSteps`. [Fixed in part](pages-hold-up-the-stream-that-brings-them.md): `TestTrialsThatOnceBrokeAPromise`. [Fixed in part](post-crawls-after-a-catch-up.md): `TestGivingUpFeedersDoesNotHoldThePostToTheFlowOfACatchUp`. [Fixed in part](post-crawls-after-a-tablet-has-caught-up.md): `TestTrialsThatOnceBrokeAPromise`. |
+| N123 | Two kept trials failed on other seeds | [**Open**](kept-trials-pass-by-luck.md): no test yet. |
+| N124 | Seven earlier cases were called out of date | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N125 | An earlier load script's failures were not all read | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N126 | Lengths on the air seemed to show what two publishers share, in 3 runs of 5 | [**Open**](lengths-may-link-two-publishers.md): no test yet. |
+| N127 | The audit's cases fail on a starved machine | [**Open**](busy-machine-misses-the-rate.md): no test yet. |
+| N128 | A raced test of files outlasted its guard | [Fixed](raced-put-outlasts-its-minute.md): `TestAPutAndAGetGoOnAfterTheirNodesRestart`. |
+| N129 | Tests skip in silence | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
+| N130 | No independent fault test covered the Android app | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N131 | A delivered report may vanish after a takeover | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N132 | A false hole passes after a takeover | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N133 | A long split excuses a branch | [Fixed](checker-excused-a-branch-after-any-long-split.md): `TestNeitherALongSplitNorAnOldDiskExcusesABranch`, `TestATermThatNobodyAskedForIsABreachEvenWithNoBranch`. [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N134 | A later cause excuses an earlier fork | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-excused-a-branch-after-any-long-split.md): `TestNeitherALongSplitNorAnOldDiskExcusesABranch`, `TestATermThatNobodyAskedForIsABreachEvenWithNoBranch`. |
+| N135 | A late cause excuses a recovered mark | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-excused-a-branch-after-any-long-split.md): `TestNeitherALongSplitNorAnOldDiskExcusesABranch`, `TestATermThatNobodyAskedForIsABreachEvenWithNoBranch`. |
+| N136 | A term that never led excuses a branch | [Fixed](checker-excused-a-branch-after-any-long-split.md): `TestNeitherALongSplitNorAnOldDiskExcusesABranch`, `TestATermThatNobodyAskedForIsABreachEvenWithNoBranch`. |
+| N137 | A spare that never led excuses a recovered mark | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N138 | Empty statements are only counted | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N139 | Any empty recovered update passes for a manifest | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N140 | A node's own counter shows that it had an order | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N141 | Lists that go back pass | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N142 | Reports may be out of order | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N143 | Some queued reports are not owed | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N144 | Some states are not compared | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N145 | A put that is never accepted passes | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N146 | A damaged block is excused whole | [Fixed](one-bad-packet-hides-the-orders-after-it.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
+| N147 | With no post, some copies are not owed | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N148 | Shedding passes on the node's word | [Fixed](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md): `TestATabletShedsNoLastCopyBesideABadPacket`. |
+| N149 | A slow or needless takeover passes | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N150 | A move of the role starts a new minute of grace | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N151 | A crowd is judged by two different cuts | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N152 | A cell's air lengthens deadlines | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N153 | `admission` leaves out what is out of reach | Not a bug: [the promises grant it](../what-the-checker-excuses.md#granted-by-the-promises). |
+| N154 | A node beside a replaced post may call itself current | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N155 | Some files are never cut | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N156 | A publisher skips on the post's word | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N157 | Simulated crews never retry | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N158 | The campaign's cells are kinder than drawn | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N159 | Few seeds have reports or files | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N160 | Planted bugs are caught only by aimed trials | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N161 | The audit's stories run with no takeovers | [Fixed](audit-never-met-a-takeover.md): `test/open/run.py`. |
+| N162 | CI runs no takeover story | [Fixed](audit-never-met-a-takeover.md): `test/open/run.py`. |
+| N163 | A case lets a bare number be sent back | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N164 | The audit sees few stalls | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N165 | The recorded check cuts no power, and excuses reports | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
+| N166 | The recorded check excuses receipts and branches | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N167 | The MQTT bridge's long tests are not raced | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N168 | CI does not run the open bugs' scripts | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |

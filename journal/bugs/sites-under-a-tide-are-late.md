@@ -1,0 +1,12 @@
+# Three drawn sites under a tide of load break `delay`
+- State: open
+- Kind: promise
+- Case: N114
+- Found by: a reader (a model) of the manual and the journal at 89f110f
+- Test: `test/open/links/lossy-loops-are-late-or-slow.py`
+
+Two sites newly break `delay` on the performance page and have no script (`bridges-far-1000-tide-reboots`, `levee-lossy-1002-tide-fades`), `ring-lossy-1000-tide-fades` has a p99 of "never", and the worst small site fell from 0.825 to 0.81; there is also 8% slower bulk publishing and 6 MB more a tablet.
+
+At 89f110f the evidence was in performance.md.
+
+It has no fix yet.
