@@ -15,6 +15,8 @@ This entry once said that no fix was possible. But the sum does not say who give
 
 That showed a second fault. A reader that had asked for the latest, and whose place the live run had jumped over, counted as live while it waited for history. It kept the tablet from pressing for that very place, for 90 s in kept trial 5001800. It now counts as a reader of history.
 
+The old rule also shut out other readers of history. Without it, one that had gone still had blocks fetched for 10 s, which stopped a starved reader for 2 s and made campaign seed 41 miss `rate`. A tablet that presses now fetches nothing for a reader that has stopped asking.
+
 **The checks that pinned the old rule were replaced.**
 
 - A reader from the latest on a tablet that was catching up was excused from `delay`. It no longer is, unless its own backlog is long.

@@ -381,6 +381,15 @@ func TestHistoryGetsWhatALiveReaderLeaves(t *testing.T) {
 	}
 }
 
+func TestAReaderThatHasGoneTakesNothingFromAStarvedOne(t *testing.T) {
+	r := jumped(t, 64000)
+	starved := r.readerAt(segment, 64000)
+	r.run(10*lookGap, 300, starved, r.readerAt(30*segment, 64000))
+	if r.run(3*lookGap, 300, starved); !r.Pressing() || slices.Contains(r.priorities(), fmt.Sprint(fetch.Usual, "@", 30*segment)) {
+		t.Errorf("it wants %v", r.priorities())
+	}
+}
+
 func TestHistoryGivesWayToPages(t *testing.T) {
 	r := jumped(t, 64000)
 	for seeks, want := range map[bool]string{true: "-1@1024", false: "1@1024"} {

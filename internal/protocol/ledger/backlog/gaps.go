@@ -104,6 +104,9 @@ func (b *Backlog) wants() (wants []fetch.Want) {
 		want(fetch.Urgent, b.appendGaps(nil, frontier, min(packet.BlockStart(frontier)+packet.BlockSize, marked), b.log.Run)...)
 	}
 	for _, w := range b.waits {
+		if b.pressing && b.hasStopped(w) {
+			continue // its blocks would be hurried along with those of the reader that waits
+		}
 		if start, unasked := b.unaskedRemains(w.gap); unasked {
 			want(fetch.Usual, stretch.Stretch{Branch: RemainsOf(b.term), From: start, To: start + packet.BlockSize})
 		}
@@ -144,13 +147,16 @@ func (b *Backlog) priority(w *wait) fetch.Priority {
 		return fetch.Urgent
 	case b.givesWay(w):
 		return fetch.Background
-	case !w.seen && b.last.at > w.seenAt+waitSpan: // it has stopped asking, so the live stream must not wait for it
+	case b.hasStopped(w): // the live stream must not wait for it
 	// A neighbour that holds the gap looks like no dependant, but may still get the stream only from here.
 	case b.pressing && !w.forFile && !b.starvesNeighbour():
 		return fetch.Pressing
 	}
 	return fetch.Usual
 }
+
+// hasStopped reports that the readers of a wait no longer ask.
+func (b *Backlog) hasStopped(w *wait) bool { return !w.seen && b.last.at > w.seenAt+waitSpan }
 
 func (b *Backlog) starvesNeighbour() bool {
 	return slices.ContainsFunc(b.neighbours, func(other neighbour) bool { return b.outbox.Link(other.port).Starved })
