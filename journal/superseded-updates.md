@@ -25,6 +25,7 @@ Only the last option was built, so the others have no figures.
 
 - *Judge it as it joins the waiting room.* A new update of its subject can pass it there. It is judged as its last piece is packed.
 - *Echoes need no change.* With times in play, a recovered event can now beat the winner's later one. Its successor must then not be an echo, so echoes use the same rule.
+- *A holder that is older than the fork shows a wrong clock.* It may have been recovered from an earlier branch. Under load, 6 of 759 recovered updates were wrongly superseded in one run. Only packets' times count now.
 - *The old doubts can go.* Pages of earlier releases hold the old rule's results, and a fold of their packets must agree with those. It stays in `fold/upgrade.go`, for those packets alone.
 
 **Cost.** The post reads its log since the fork before it recovers an update with a subject, 1,024 packets each 30 ms, and keeps about 150 bytes for each subject there. Neither was measured.

@@ -186,3 +186,16 @@ func TestARerunBringsDismissedUpdatesAsLateOnes(t *testing.T) {
 		s.expectValue(subject, want)
 	}
 }
+
+func TestAnUpdateThatWasRecoveredLateIsNoSignOfAWrongClock(t *testing.T) {
+	s, _ := twoPosts(t)
+	s.say(0, valueOf(1, 1, "a", "old"))
+	s.run(time.Minute)
+	s.say(3, valueOf(2, 1, "b", "before the second fork"))
+	s.meet(1, 2)
+	s.say(3, valueOf(3, 1, "a", "new"))
+	s.takeOver(6)
+	s.meet(0, 2)
+	s.heal()
+	s.expectValue("a", "new")
+}

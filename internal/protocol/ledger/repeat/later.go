@@ -118,17 +118,18 @@ func (e *Events) follows(late, held version) bool {
 	case !held.recovered && first == held.place && held.n >= late.knownAt:
 		return false
 	}
-	return late.time.After(held.time) && e.clocksAgree(fork.Packets, late.time, held.time)
+	return late.time.After(held.time) && e.clocksAgree(fork.Packets, held.n, late.time)
 }
 
 // clocksAgree is false if the times show that the branch's clock was ahead of this history's: the stranded update is from
-// the future, or time ran backwards at the fork.
-func (e *Events) clocksAgree(fork uint64, late, held time.Time) bool {
+// the future, or this history's packets went back in time after the fork. An update's own time may be from any earlier branch.
+func (e *Events) clocksAgree(fork, heldIn uint64, late time.Time) bool {
 	before, _ := packet.Parse(e.x.packet(max(fork, 1) - 1))
-	if after, err := packet.Parse(e.x.packet(fork)); err == nil && !after.Time().IsZero() && after.Time().Before(held) {
-		held = after.Time()
+	wentBack := func(n uint64) bool {
+		after, _ := packet.Parse(e.x.packet(n))
+		return !after.Time().IsZero() && before.Time().Sub(after.Time()) >= clockSlack
 	}
-	return late.Sub(e.timeOfDay()) < clockSlack && before.Time().Sub(held) < clockSlack
+	return late.Sub(e.timeOfDay()) < clockSlack && !wentBack(fork) && !wentBack(heldIn)
 }
 
 func isAfter(a, b packet.Origin) bool {
