@@ -20,7 +20,16 @@ Every link of these sites loses a fifth of its frames. Each figure is from one r
 
 `ring-lossy-440002-photos-fades` misses `delay` too, and is 10 s stale.
 
-`three-ways-that-fade` is a kept trial, but it is on the line. It keeps every promise under 54 other seeds of 60. [One journal entry](../trials-that-passed-by-luck.md#three-ways-that-fade) has what was tried, and [another](../fades-and-the-plan.md) how little room a model leaves.
+`three-ways-that-fade` was a kept trial. Since [short messages may pass long ones](long-levee-is-late.md), or another change of that day, its own seed gets 78.8% of its cut, so it has moved unchanged to `test/open`. Seeds 1 to 12 passed 11 times both before and after.
+Under load its window of 200 packets is full nearly all the time, and the post admits about 75 of 101. Three changes were tried, on its own seed and on seed 2, and none kept both promises on both. The pairs below are in no fixed order.
+
+| change while links fade | share | p99 in seconds |
+| --- | --- | --- |
+| A window larger by about a block | 0.839, 0.845 | under 5, 5.21 |
+| A plan raised to the bound while a queue stands | 0.829, 0.854 | 4.52, 4.70 |
+| A plan raised by twice the post's slowing | 0.870, 0.822 | 5.17, 5.70 |
+
+Earlier it kept every promise under 54 other seeds of 60. [One journal entry](../trials-that-passed-by-luck.md#three-ways-that-fade) has what was tried, and [another](../fades-and-the-plan.md) how little room a model leaves.
 
 **Where the travel time leaves no room.** The post's neighbour on a ring of 26 can get 32 packets/s from the post. For 85% of 64 it needs 22.4 more, which must cross 25 links. I simulated only that: 25 queues in a row, with
 the radio's losses and latency, in which a lost frame is known at once and sent again in the next slot, and no frame is spent on anything else.

@@ -12,4 +12,8 @@
 The post follows them down to 13 a second. A trickle rises by only 9% a second, so it takes 20 s to come back.
 The likely reason for the slow feeder is that a new link in a crowd starts from a small part of its node's share.
 
-**Why it is open.** No fix has been tried.
+The bidders were the tablets that bring the stream in. Their signs of a full channel lapse now and then, and they then swapped one link of the crowd for another.
+
+**Mended in part.** A tablet that has a link in such a crowd [bids for no other there](crowd-never-takes-a-faster-way-in.md). Seeds 1 to 20 failed 7 times before, and none does now.
+
+**Why it is open.** Of seeds 21 to 48, two still fail: 43 with 79% and a p99 of 6.8 s, and 46 with 5.3 s. They have not been traced, and a trickle still rises slowly.

@@ -13,4 +13,5 @@
 
 Without that change, the first fails on the same four seeds. The second fails on one of the 24, and only just, so the change may have made it worse.
 
-The first has not been traced. On seed 26 of the second, the tablet stops gaining on its backlog at 75 s, though it holds the post to 11 packets/s or less. Why is not known.
+On seed 6 of the first, the tablet pressed for its history beside a live reader, and each got half of its intake. [It no longer does, and the check now counts both readers](K30.md). Seeds 1 to 20 failed 10 times before that, and 3 times after: 9, 11 and 17, which have not been traced.
+On seed 26 of the second, the tablet stops gaining on its backlog at 75 s, though it holds the post to 11 packets/s or less. Why is not known.
