@@ -32,4 +32,4 @@ A flood of equal readings may leave a try unclear. The bridge then tries again, 
 
 - That no pairing would be left. A mosquitto that has restarted keeps only the first match's copy, which may be the one that does not count. So after a switch that was cut short, such a copy counts unless its twin follows it.
 - That the record needs no fence. A bridge could win a try just as another takes over, and each would leave out one of two copies. So the verdict is written over the session's own connection, and a bridge that
-  finds an open try takes the session before it trusts the record. This is reasoned, and has no test.
+  finds an open try takes the session before it trusts the record. `TestASuccessorHonoursATryThatIsWonAsItTakesOver` fails without the second of those.

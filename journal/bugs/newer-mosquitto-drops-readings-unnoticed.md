@@ -1,12 +1,19 @@
-# Mosquitto 2.0.12 to 2.0.22 drops the readings that come while the bridge is stopped, and the bridge does not notice
-- State: open
+# The MQTT bridge did not notice a broker that keeps nothing while it is away
+- State: fixed
 - Kind: loss
-- Case: `connectors/newer-mosquitto-drops-readings-unnoticed`
+- Case: `connectors/newer-mosquitto-drops-readings-unnoticed`, and part of N72
 - Found by: an independent tester (a model)
-- Test: `test/open/connectors/newer-mosquitto-drops-readings-unnoticed.py`
+- Test: `TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession` and `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings` in `test/system/bridges`
 
-**How it shows.** It takes one ordinary fault (a restart of the bridge), at a broker with `per_listener_settings true`. The case needs mosquitto 2.0.20 on the PATH (conda-forge), and gives ERROR with Debian's 2.0.11, which does not have the fault. The tester saw this: all 50 readings that the broker confirmed while the bridge was stopped are lost, with no access list and no restart of the broker. The bridge says only "subscribed, and resumed session".
+**How it showed.** mosquitto 2.0.20 with `per_listener_settings true` confirmed 50 readings while the bridge was stopped, and kept none. The bridge said only that it had resumed its session.
+2.0.11 with an access list does the same after its own restart.
 
-**Cause.** Those brokers queue nothing for a client that has disconnected. They use no packet ids for what they drop, and a gap in those is all that the bridge looks for.
+**Cause.** The fault is the broker's. It drops those messages before it numbers them, so the bridge saw no gap in the packet ids.
 
-It has no fix yet.
+**Fix.** The bridge keeps a second session, its *sentry*, which is nearly always away. After each connection it sends the sentry a message, and then connects as the sentry to collect it.
+If the subscription is there and the message is not, it warns. For the first fault that is at the very first start, before anything is lost.
+A session made afresh for each trial would miss the second fault, which needs one that the broker has read back from its disk.
+
+**What is left.** The readings are still lost, since no client can get them. A bridge that may write nothing at the broker, or gets only one session, cannot make the trial.
+
+**Cost.** One more session at the broker, and two short connections after each of the bridge's own.

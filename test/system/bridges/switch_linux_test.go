@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidecast/internal/testkit/longtest"
 )
@@ -44,4 +46,47 @@ func TestASwitchThatIsLeftHalfMadeRepeatsAndLosesNothingThoughTheBrokerRestarts(
 			})
 		}
 	}
+}
+
+// Two bridges that disagreed on whether a try was won would each leave out another copy of its readings.
+func TestASuccessorHonoursATryThatIsWonAsItTakesOver(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	const connect = 0x10
+	s, taking := startMQTTSite(t), make(chan struct{})
+	s.broker = startBroker(t, "log_type all")
+	release := sync.OnceFunc(func() { close(taking) })
+	defer release()
+	writes := func() int { return strings.Count(s.broker.printed.String(), "Received PUBLISH from s ") }
+	deliverVerdict := sync.OnceFunc(func() {
+		before := writes()
+		for release(); writes() == before && t.Context().Err() == nil; {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	var isHeld atomic.Bool
+	var saved atomic.Pointer[[]byte]
+	// The verdict reaches the broker after the successor has read the record, and before it takes the session or writes its own.
+	flags := "--session s --broker " + strictWay(t, s.broker.address, func(kind byte, body []byte) bool {
+		switch {
+		case bytes.Contains(body, []byte(`"won"`)) && !isHeld.Swap(true):
+			<-taking
+		case isHeld.Load() && bytes.Contains(body, []byte(`"switches"`)):
+			saved.CompareAndSwap(nil, &body)
+			deliverVerdict()
+		case isHeld.Load() && kind == connect && bytes.HasSuffix(body, []byte("\x00\x01s")):
+			deliverVerdict()
+		}
+		return false
+	})
+	s.with(flags + " --topic g/+").stop(syscall.SIGTERM)
+	first := s.bridge("mqtt", strings.Fields(flags+" --topic g/#")...)
+	eventually(t, "the verdict", isHeld.Load)
+	first.signal(syscall.SIGSTOP)
+	defer first.signal(syscall.SIGKILL)
+	s.with(flags + " --topic g/# --state " + t.TempDir())
+	if record := saved.Load(); record == nil || !bytes.Contains(*record, []byte(`"won"`)) {
+		t.Error("the successor took the try for lost")
+	}
+	s.expectOnce("g/1", 0)
 }

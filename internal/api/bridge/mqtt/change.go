@@ -148,6 +148,9 @@ func (ch *change) make(ctx context.Context, earlier record) error {
 	for _, c := range ch.connections {
 		askers.Go(func() { c.askForDrops(ctx) })
 	}
+	if shelf := ch.shelf; shelf.root != "" && !ch.hasOneSession {
+		askers.Go(func() { ch.watchForDiscards(ctx, shelf, ch.chosen.session) })
+	}
 	if !ch.passBarrier(ctx) {
 		return nil
 	}

@@ -1,0 +1,61 @@
+package bridges
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+const discards = "the broker discards readings"
+
+func TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession(t *testing.T) {
+	begin(t)
+	s := startMQTTSite(t)
+	// The trial message is sent astray, as if the broker had discarded it.
+	way := newTwoWay(t, s.broker.address, pass, func(from, to net.Conn) {
+		_, _ = io.Copy(to, readerFunc(func(into []byte) (int, error) {
+			n, err := from.Read(into)
+			if at := bytes.Index(into[:n], []byte("/trial")); at >= 0 {
+				into[at+len("/trial")+8] = '?'
+			}
+			return n, err
+		}))
+	})
+	s.with("--session s --topic g/# --broker " + way).await(discards)
+}
+
+func TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"open", "with an access list"} {
+		t.Run(name, func(t *testing.T) {
+			begin(t)
+			s := startMQTTSite(t)
+			if name != "open" {
+				var allow func(string)
+				s.broker, allow = startBrokerWithNoNotes(t)
+				allow("topic readwrite $tidecast/#")
+			}
+			awaitSentry := func(visits int) {
+				eventually(t, "the trial", func() bool { return strings.Count(s.broker.printed.String(), "s-sentry disconnected") == visits })
+			}
+			bridge := s.with("--session s --topic g/#")
+			awaitSentry(2)
+			bridge.stop(syscall.SIGTERM)
+			s.broker.restart()
+			s.broker.send("g/1", 1, 1)
+			bridge = s.with("--session s --topic g/#")
+			awaitSentry(1)
+			s.broker.send("g/1", 2, 2)
+			eventually(t, "the second reading", func() bool { return strings.Contains(s.stream.String(), reading(2)) })
+			if len(s.readings("g/1")) < 2 { // as at mosquitto 2.0.11 with an access list
+				bridge.await(discards)
+			} else if bridge.stop(syscall.SIGTERM); strings.Contains(bridge.printed.String(), discards) {
+				t.Error("it warned of a sound broker")
+			}
+			t.Log(len(s.readings("g/1")), "of 2 readings came")
+		})
+	}
+}
