@@ -1,7 +1,7 @@
 # Dismissed lines can never be published again
 - State: fixed
 - Kind: wrong
-- Case: part of operator1/dismissed-lines-can-never-be-published-again, N77
+- Case: operator1/dismissed-lines-can-never-be-published-again, N77
 - Found by: an independent tester (a model)
 - Test: `TestARerunBringsDismissedUpdatesAsLateOnes`
 
@@ -12,4 +12,5 @@ A spare accepted five lines of a feed, and was revoked and dismissed. The feed w
 **Fix.** Once every tablet has shown that no branch can bring the update, the post takes it, marked as recovered and with no origin. It is superseded unless its subject has no update, or an earlier one of that publisher's.
 To judge that, the post reads its whole log once.
 
-That mends a rerun of `publish --key`. It is not enough for `--follow`, which must also offer the lines that the post lists with the number 0.
+That mends a rerun of `publish --key`. `--follow` offers the lines that the post lists with the number 0 again, under their own counters, while new ones go on (`TestLinesThatThePostCannotShowAreNamedWithTheirPlaces`).
+It does so for up to 16 MiB of them, and only beyond its position, so the rerun needs a new `--state`.

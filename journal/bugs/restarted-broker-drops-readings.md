@@ -9,4 +9,4 @@ With an access list, mosquitto 2.0.11 drops QoS 1 readings between its restart a
 
 At 89f110f the evidence was in d99e54a5; mqtt.md; bugs/read-only-broker-repeats-at-a-takeover ("fixed").
 
-It has no fix yet.
+The bridge now [finds this out and warns](newer-mosquitto-drops-readings-unnoticed.md), if it may write its notes. The readings are still lost, and a bridge that may write nothing does not notice.
