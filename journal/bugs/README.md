@@ -3,15 +3,13 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 103
+## Open: 100
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
 | loss | [New lines that are just like the published ones can pass for them](equal-lines-pass-for-published-ones.md) |
-| loss | [`publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits](follow-loses-or-repeats-at-the-edges.md) |
-| loss | [Two MQTT bridges might each drop a reading in a takeover during a change of topics, since the guard has no test](mqtt-fence-is-untested.md) |
-| loss | [Mosquitto 2.0.12 to 2.0.22 drops the readings that come while the bridge is stopped, and the bridge does not notice](newer-mosquitto-drops-readings-unnoticed.md) |
+| loss | [`publish --follow` loses lines written during a `copytruncate`, and skips those over 1 MiB](follow-loses-or-repeats-at-the-edges.md) |
 | loss | [A bridge of the third release is not kept off spools that it cannot read](old-bridge-strands-spools.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
@@ -35,7 +33,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that was copied by hand starts again at update 1 beside unused tablets](copied-post-starts-again-at-one.md) |
 | wrong | [Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers](cot-out-forgets-past-its-bounds.md) |
 | wrong | [A tablet that crashes within 4 s of a fork gives needless `branch` notices](crash-after-a-fork-gives-needless-notices.md) |
-| wrong | [Lines that only a dismissed spare had accepted are not published again by `publish --follow`](dismissed-lines-can-never-be-published-again-still.md) |
 | wrong | [Of two promotions across a split, the earlier wins if its post has restarted](earlier-promotion-wins-after-a-restart.md) |
 | wrong | [A CoT event that both sides of a split heard comes twice if its time is missing or wrong](event-with-a-bad-clock-comes-twice.md) |
 | wrong | [An ATAK that was frozen reads 1 to 2 s of old events as new](frozen-atak-reads-old-events.md) |
@@ -117,7 +114,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 
-## Fixed: 921
+## Fixed: 923
 
 | Kind | Bug |
 | --- | --- |
@@ -143,6 +140,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [An export into memory said that the stick could be removed](export-to-memory-says-remove-the-stick.md) |
 | loss | [An export under a void mark was empty](export-under-a-void-mark-leaves-out-the-whole-stream.md) |
 | loss | [After a failing disk, new equal readings were taken for repeats](failed-spool-takes-readings-for-repeats.md) |
+| loss | [The fence between two MQTT bridges in a change of topics had no test](fence-of-a-switch-had-no-test.md) |
 | loss | [A fenced post with no panel in reach keeps its branch to itself](fenced-side-with-no-panel-keeps-its-branch.md) |
 | loss | [One reader's hole was given to the next, which skipped all before it](filtered-reader-skips-all-before-a-hole.md) |
 | loss | [A restart made a post forget whom its promotion had gone without](final-export-after-a-promotion-lacks-accepted-updates.md) |
@@ -184,6 +182,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Other topics and another folder at once left the old session's readings behind](new-folder-leaves-readings-behind.md) |
 | loss | [A new token made cot-out delete a saved SOS](new-token-throws-away-a-saved-sos.md) |
 | loss | [Adding a topic left the waiting readings in a session that nobody opened again](new-topic-leaves-readings-behind.md) |
+| loss | [The MQTT bridge did not notice a broker that keeps nothing while it is away](newer-mosquitto-drops-readings-unnoticed.md) |
 | loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
 | loss | [An event with a zone of +24:00 could not be saved](odd-zone-spoils-a-spool-record.md) |
 | loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
