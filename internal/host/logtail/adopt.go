@@ -51,6 +51,9 @@ func (m *matching) adoptStrangers() {
 	m.learnDirection(newest)
 	for _, c := range m.strangers {
 		c.Origin = m.originOf(c, newest)
+		if c.Live && c.Origin == align.Unknown && newest != nil && c.beginsWith(newest.Sample) {
+			c.Inherited = newest.Size
+		}
 	}
 	m.markCopies()
 	if newest != nil && !m.isFound(newest) {

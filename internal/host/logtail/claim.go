@@ -132,7 +132,7 @@ func (m *matching) claim(f, c *file) {
 		m.warn(c.Path + " lacks the last lines of the file that it was copied from; any of them that had not been read are lost")
 	}
 	m.noteMove(f, c.Path)
-	c.Copy, c.Origin, c.Placed = f.Copy, f.Origin, f.Placed
+	c.Copy, c.Origin, c.Placed, c.Inherited = f.Copy, f.Origin, f.Placed, f.Inherited
 	if _, times := c.variety(); times > 0 && f.Origin == align.Proved && !f.isTelling() {
 		c.Origin = align.Fresh // a heading is poor proof, and the post can tell
 	}

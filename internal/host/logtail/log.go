@@ -62,6 +62,8 @@ type Mark struct {
 	// Origin says whether its lines after Done are known to be new. If not, Placed is how much of it Place has seen.
 	Origin align.Origin `json:"origin,omitzero"`
 	Placed int64        `json:"placed,omitzero"`
+	// Inherited is the size of the log that it replaced, if it begins with all of that. No later line is then in doubt.
+	Inherited int64 `json:"inherited,omitzero"`
 }
 
 // file is one stretch of the log. It outlasts the files on disk that hold it in turn.

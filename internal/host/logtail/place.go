@@ -80,6 +80,11 @@ func (l *Log) Place(record Record) (ahead int, _ error) {
 		}
 	}
 	matches := align.Find(record.Lines, record.Covered, texts)
+	for i, f := range files {
+		if inherited, _ := slices.BinarySearch(ends[i], f.Inherited+1); f.Inherited > 0 {
+			matches[i].Perhaps = min(matches[i].Perhaps, inherited+len(record.Lines)-record.Covered) // another run may have gone further
+		}
+	}
 	l.leaveOutArchives(files, texts, matches)
 	if err := l.resolveDoubts(files, matches, record.InDoubt); err != nil {
 		return 0, err

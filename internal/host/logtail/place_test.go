@@ -323,3 +323,13 @@ func TestLinesThatThePostCannotShowAreNamedWithTheirPlaces(t *testing.T) {
 		t.Errorf("it named %q", named)
 	}
 }
+
+func TestOnlyWhatTheReplacedLogHadIsInDoubt(t *testing.T) {
+	t.Parallel()
+	log := newFollowedLog(t)
+	log.logs("tip\ntip\ntip\n")
+	log.rotate(".1")
+	log.logs("tip\ntip\n")
+	log.replace("tip\ntip\ntip\n")
+	log.stops(Skip).gives("tip\n")
+}
