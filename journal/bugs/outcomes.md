@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 193 failing cases, of which 5 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 130 are open.
+Independent testers (models) found 193 failing cases, of which 3 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 129 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -42,7 +42,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `connectors/marker-that-becomes-an-area-stays-a-marker` | wrong | [Fixed](marker-that-becomes-an-area-stays-a-marker.md): `TestAMarkerIsDeletedBeforeItBecomesAnArea`. |
 | `connectors/missed-orders-of-one-topic-never-reach-atak` | loss | [Fixed](missed-orders-of-one-topic-never-reach-atak.md): `TestATopicsNextMessageEndsNoOrderAndNoMarker`. |
 | `connectors/missed-orders-reach-atak-backwards` | wrong | [Fixed](missed-orders-reach-atak-backwards.md): `TestMissedOrdersComeInOrderOrTheCrewIsTold`. |
-| `connectors/newer-mosquitto-drops-readings-unnoticed` | loss | [**Open**](newer-mosquitto-drops-readings-unnoticed.md): `test/open/connectors/newer-mosquitto-drops-readings-unnoticed.py`. |
+| `connectors/newer-mosquitto-drops-readings-unnoticed` | loss | [Fixed](newer-mosquitto-drops-readings-unnoticed.md): `TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession`. |
 | `connectors/order-cannot-be-acknowledged-after-a-slow-hello` | promise | [Fixed](order-cannot-be-acknowledged-after-a-slow-hello.md): `TestAClientThatIsSlowToSayWhoItIsCanStillAcknowledge`. |
 | `connectors/orders-read-together-are-not-acknowledged` | wrong | [Fixed](orders-read-together-are-not-acknowledged.md): `TestAReceiptCoversTheOrdersAboveItAndNoOthers`. |
 | `connectors/removed-sos-keeps-its-alert-in-atak` | wrong | [Fixed](removed-sos-keeps-its-alert-in-atak.md): `TestEveryClientEndsWithWhatStands`. |
@@ -113,7 +113,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `history/rerun-at-the-losing-post-brings-back-old-readings` | wrong | [Fixed](rerun-at-the-losing-post-brings-back-old-readings.md): `TestARerunAtAPostThatOnceHeldTheBranchKeepsItsOrder`. |
 | `history/retried-report-lets-others-overtake` | wrong | [Fixed](retried-report-lets-others-overtake.md): `TestARetryThatIsInTheLogVouchesForNoReportBeforeIt`. |
 | `history/returning-relay-publishes-an-old-sos-again` | wrong | [Fixed](returning-relay-publishes-an-old-sos-again.md): `TestAReportIsNewOnlyIfNoHoleCanHideIt`. |
-| `operator1/dismissed-lines-can-never-be-published-again` | wrong | [**Open**](dismissed-lines-can-never-be-published-again-still.md): `test/open/operator1/dismissed-lines-can-never-be-published-again.py`. [Fixed in part](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. |
+| `operator1/dismissed-lines-can-never-be-published-again` | wrong | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. |
 | `operator1/enabled-service-spoils-the-first-start` | hang | [Fixed](enabled-service-spoils-the-first-start.md): `TestAPostGetsItsKeysOnlyAfterTheSitesFirstStart`. |
 | `operator1/final-record-lacks-what-a-boat-accepted` | loss | [Fixed](hand-back-forgets-the-unanswered-tablets.md): `TestTheSuccessorOfAPromotedPostListsThoseThatItWentWithout`, `TestNoSplitHasAPostOnEachSide`. |
 | `operator1/hand-back-forgets-the-unanswered-tablets` | loss | [Fixed](hand-back-forgets-the-unanswered-tablets.md): `TestTheSuccessorOfAPromotedPostListsThoseThatItWentWithout`, `TestNoSplitHasAPostOnEachSide`. |
@@ -311,7 +311,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N104 | Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again | [**Open**](two-bridges-reorder-chat.md): no test yet. |
 | N105 | MQTT runs have repeated readings for causes that were not traced | [**Open**](mqtt-repeats-are-untraced.md): no test yet. |
 | N106 | The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending | [**Open**](mqtt-bridge-stalls.md): no test yet. |
-| N107 | Two MQTT bridges might each drop a reading in a takeover during a change of topics, since the guard has no test | [**Open**](mqtt-fence-is-untested.md): no test yet. |
+| N107 | Two MQTT bridges might each drop a reading in a takeover during a change of topics, since the guard has no test | [Fixed](fence-of-a-switch-had-no-test.md): `TestASuccessorHonoursATryThatIsWonAsItTakesOver`. |
 | N108 | A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that | [**Open**](slow-post-stalls-under-reports.md): no test yet. |
 | N109 | The state is never exact on a tablet whose links are slower than the stream | [**Open**](slow-tablet-never-has-a-state.md): no test yet. |
 | N110 | Stalls can bring a large site down to a trickle | [**Open**](stalls-ratchet-a-site-down.md): no test yet. |
