@@ -1,6 +1,8 @@
 package panel
 
 import (
+	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -456,6 +458,24 @@ func TestNoWalkStrandsAMarkedUpdate(t *testing.T) {
 	}
 	if takeovers < walks/10 {
 		t.Errorf("only %d later terms marked anything", takeovers)
+	}
+}
+
+var deepWalks = flag.Uint64("walks", 0, "try the sound rules this many times, which should be more than any weakened rule needs to be caught")
+
+func TestNoRareWalkStrandsAMarkedUpdate(t *testing.T) {
+	if *deepWalks == 0 {
+		t.Skip("pass -walks")
+	}
+	for first := uint64(0); first < *deepWalks; first += walks {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			t.Parallel()
+			for seed := first; seed < first+walks; seed++ {
+				if stranded, _ := strands(rand.New(rand.NewPCG(seed, 0)), sound); stranded {
+					t.Fatalf("seed %d does", seed)
+				}
+			}
+		})
 	}
 }
 
