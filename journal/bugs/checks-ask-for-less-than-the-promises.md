@@ -9,8 +9,8 @@
 
 | rows | gap |
 | --- | --- |
-| N120, N155 | The kept trials 9090 and 92001795 pass without the changes that they were kept for. |
-| N124, N125 | Ten earlier cases no longer stage their faults, and an earlier load script's failures were put down to the script. |
+| N120, N155 | The kept trials 9090 and 92001795 pass without the changes that they were kept for. The first was a change to the checker. The second is guarded by `TestAcknowledgementsOutliveTheLossOfEachFileInTurnWhileTheTabletIsOff`, which fails with one file of orders. |
+| N124, N125 | Ten earlier cases no longer stage their faults. Nine have Go tests, which their entries name, but those have not been run without their fixes. The tenth is N66. An earlier load script's failures were put down to the script. |
 | N129 | CI makes sure of FUSE, namespaces and mounts. A test still skips there if the kernel or the file system lacks something else. |
 | N130 | No independent fault test has covered the Android app. |
 | N134 to N136 | After a promotion, a fork is still dated by when it was told, and a forced term counts on its node's word. |

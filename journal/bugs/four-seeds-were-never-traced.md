@@ -2,11 +2,12 @@
 - State: open
 - Kind: promise
 - Case: N82
-- Found by: a reader (a model) of the manual and the journal at 89f110f
+- Found by: the campaign
 - Test: no test yet
 
-The row "about one run of mixed faults in 500 fails" was removed and its entry marked fixed, though four seeds were never traced (2305843009305695170 broke `eventual`; 2305843009304695650, 2305843009304696330 and 2305843009305695146 broke `admission`), pass only "since other changes", and are not kept. Its seed 91002255, which broke `prefix`, was traced and fixed.
+[They were called fixed](eight-trials-are-untraced.md) because they passed after other changes.
 
-At 89f110f the evidence was in c4c230bf, 3fe848c7; bugs/eight-trials-are-untraced, bugs/publisher-skips-what-a-neighbour-has.
+Replayed on 62297e64, only 2305843009304695650 fails: a tablet lacks 10.4 s of the cut at 88 s. Bisecting that saved trial shows that it began to pass at 339d7980, which saves the book of orders in two files.
+That has nothing to do with admission, so the fault was hidden and not mended. Today the trial passes on 12 seeds of 12, which does not show that its cause is gone.
 
-It has no fix yet.
+The other three pass on 62297e64. The commits on which they failed were not recorded, and no others were tried.

@@ -1,7 +1,7 @@
 # `republish` freezes subjects and files
 - State: fixed
 - Kind: wrong
-- Case: upgrade/republish-freezes-subjects-and-files
+- Case: upgrade/republish-freezes-subjects-and-files, tablet/republished-order-can-never-be-cancelled-or-replaced
 - Found by: an independent tester (a model)
 - Test: `TestARepublishedUpdateYieldsToAnyNewerOne`
 
