@@ -1,7 +1,7 @@
 # The audit's faults never met a takeover, and the recorded check cut no power
 - State: fixed
 - Kind: promise
-- Case: N161, N162, part of N129, part of N165, part of N168
+- Case: N161, N162, N167, part of N129, part of N165, part of N168
 - Found by: a reader (a model) of the checks at 89f110f
 - Test: `test/open/run.py` with `--trials`, the audit's `quick` and `quick-takeover`, and the recorded check from seed 1001
 
@@ -10,6 +10,6 @@ Eight of the twelve stories were run so, on one seed, and passed. `long-branch`,
 
 The recorded check puts its logs on the audit's disks for new seeds, so that the old seeds draw what they did.
 
-CI runs a takeover and the open bugs' trials, and fails where it has no FUSE or namespaces. A script that crashed used to count as showing its bug, since both exit with 1.
+CI races every test of the MQTT bridge, though on a third of their seeds. It runs a takeover and the open bugs' trials, and fails where it has no FUSE or namespaces. A script that crashed used to count as showing its bug, since both exit with 1.
 
 **Cost.** None to the product, and about two minutes of one core in CI.

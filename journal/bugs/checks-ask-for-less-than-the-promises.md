@@ -13,8 +13,16 @@
 | N124, N125 | Ten earlier cases no longer stage their faults. Nine have Go tests, which their entries name, but those have not been run without their fixes. The tenth is N66. An earlier load script's failures were put down to the script. |
 | N129 | CI makes sure of FUSE, namespaces and mounts. A test still skips there if the kernel or the file system lacks something else. |
 | N130 | No independent fault test has covered the Android app. |
-| N134 to N136 | After a promotion, a fork is still dated by when it was told, and a forced term counts on its node's word. |
+| N134, N135 | After a promotion, a fork is still dated by when it was told. |
+| N146, N148 | An update whose packets survive only on different disks is not owed. A second copy is demanded only beside two disks with no limit. |
 | N158, N160 | The campaign's cells charge by the byte, and most planted bugs are caught only by trials that aim at them. |
 | N163, N164 | One audit case lets a bare number be sent back, and the audit's nodes seldom stall. |
-| N165, N166 | The recorded check does not judge the order of urgent reports, nor that of a tablet which has lost a disk, nor a branch's states. |
+| N165, N166 | The recorded check does not judge the order of urgent reports, nor that of a tablet which has lost a disk, nor a branch's states. CI does not run it, since its races differ each time, and can meet [an open bug](retry-on-the-losing-side-supersedes-a-newer-value.md). |
 | N168 | Of the open bugs' scripts, CI runs only those that replay trials. The rest are long, or depend on the machine's load. |
+
+A second reader (a model) found that these later changes ask for less than before:
+
+- The simulator's `old` disk is a copy of files, which a node can notice. The campaign draws no image of a disk.
+- All the audit's scripted cases run with `--no-takeover`.
+- A tablet that is catching up counts its live reader towards `rate`, and simulated roamers pass by a node that awaits history.
+- `TestAPutAndAGetGoOnAfterTheirNodesRestart` allows a minute without progress, and not a minute in all.

@@ -308,7 +308,7 @@ func (r *relay) takeTurns(folders int, numbered bool) {
 }
 
 func TestOnlyAForgottenReadingComesTwiceAndNotThoseBehindIt(t *testing.T) {
-	longtest.Only(t)
+	longtest.Middling(t)
 	t.Parallel()
 	for seed := range uint64(100) {
 		newRelay(bridgetest.NewTrial(t, seed, 0)).takeTurns(3, true)

@@ -91,17 +91,17 @@ func TestAReadingBetweenAnyTwoRequestsOfASwitchComesOnce(t *testing.T) {
 }
 
 func TestASwitchRepeatsNothingThoughItIsCutShortOrItsReadingsAreEqual(t *testing.T) {
-	longtest.Only(t)
+	longtest.Middling(t)
 	expectNoRepeats(t, switchTrial{cutShort: true}, switchTrial{equal: true}, switchTrial{equal: true, unranked: true}, switchTrial{equal: true, cutShort: true})
 }
 
 func TestASwitchThatIsCutShortLosesNothingAtABrokerThatRestarts(t *testing.T) {
-	longtest.Only(t)
+	longtest.Middling(t)
 	expectNoRepeats(t, switchTrial{cutShort: true, restarts: true}, switchTrial{equal: true, cutShort: true, restarts: true})
 }
 
 func TestABrokerThatSendsCopiesInAnotherOrderRepeatsNothing(t *testing.T) {
-	longtest.Only(t)
+	longtest.Middling(t)
 	expectNoRepeats(t, switchTrial{cutShort: true, unranked: true}, switchTrial{equal: true, cutShort: true, unranked: true})
 }
 

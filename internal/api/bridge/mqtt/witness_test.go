@@ -39,7 +39,7 @@ func (h hand) offerWitnessed() {
 }
 
 func TestASuccessorThatCannotSeeTheStreamMakesTheWitnessedOffers(t *testing.T) {
-	longtest.Only(t)
+	longtest.Middling(t)
 	var many []string
 	for i := range 2*signpostSpan + 50 {
 		many = append(many, fmt.Sprintf("%03d", i*i%7))
@@ -93,7 +93,7 @@ func TestNewFoldersTakeTurnsAcrossSplitsWithOnlyWitnesses(t *testing.T) {
 }
 
 func TestNoReadingIsOfferedThatASuccessorIsSentOnlyAfterItHasResumed(t *testing.T) {
-	longtest.Only(t)
+	longtest.Middling(t)
 	s := newShedWithWitnesses(t)
 	h := s.newHand()
 	h.deliver(false, 1, append(tips(mqttWindow), "door")...)
@@ -166,7 +166,7 @@ func (h hand) resumeUntilABreak(quarters int, payloads []string) bool {
 }
 
 func TestOneBreakWhileWitnessesAreReadRepeatsNothing(t *testing.T) {
-	longtest.Only(t)
+	longtest.Middling(t)
 	payloads := tips(3)
 	for _, begin := range []func(hand){hand.offerWitnessed, func(h hand) { h.publish(false) }} {
 		for _, folders := range [][2]int{{1, 2}, {1, 1}, {1, 0}, {0, 1}, {0, 0}} {
