@@ -3,18 +3,21 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 100
+## Open: 131
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
 | loss | [New lines that are just like the published ones can pass for them](equal-lines-pass-for-published-ones.md) |
 | loss | [`publish --follow` loses lines written during a `copytruncate`, and skips those over 1 MiB](follow-loses-or-repeats-at-the-edges.md) |
+| loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
 | loss | [A bridge of the third release is not kept off spools that it cannot read](old-bridge-strands-spools.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
 | loss | [On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass](revocation-hides-an-old-branch.md) |
 | loss | [A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
+| loss | [An acknowledgement that no post has heard is lost with its tablet's disk](unheard-acknowledgement-dies-with-its-disk.md) |
+| loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
 | security | [On Android, an app that takes the node's port first is sent its token](android-app-takes-the-nodes-port.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
@@ -29,37 +32,63 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
 | security | [A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn](thiefs-alarm-stays-on-show.md) |
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
+| wrong | [An acknowledged SOS sounds again if `cot-in` hears a repeat before the crew's own report comes](acknowledged-beacon-sounds-again-when-its-report-lags.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
+| wrong | [After a lost disk, a tablet whose clock was set back can leave its older report in the state](clock-set-back-favours-an-older-report.md) |
 | wrong | [A post that was copied by hand starts again at update 1 beside unused tablets](copied-post-starts-again-at-one.md) |
 | wrong | [Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers](cot-out-forgets-past-its-bounds.md) |
 | wrong | [A tablet that crashes within 4 s of a fork gives needless `branch` notices](crash-after-a-fork-gives-needless-notices.md) |
+| wrong | [Any crew can end a tracker's alarm for everybody, by sending it back and cancelling it](crew-takes-down-a-trackers-alarm.md) |
 | wrong | [Of two promotions across a split, the earlier wins if its post has restarted](earlier-promotion-wins-after-a-restart.md) |
 | wrong | [A CoT event that both sides of a split heard comes twice if its time is missing or wrong](event-with-a-bad-clock-comes-twice.md) |
 | wrong | [An ATAK that was frozen reads 1 to 2 s of old events as new](frozen-atak-reads-old-events.md) |
+| wrong | [A keyed report comes twice if its tablet has lost its disk and the post lacks history](keyed-report-comes-twice-from-an-empty-disk.md) |
+| wrong | [For seconds after a change of post, the live page and `tidecast status` can give a false lag, or point to a dead spare](live-page-misleads-after-a-restart.md) |
+| wrong | [Under a tester's load scripts, a put twice never ended, and an urgent reader once differed](load-runs-failed-untraced.md) |
+| wrong | [The post answers 404 for the losing side's cursor of an order that both sides of a split logged](losers-cursor-of-a-shared-order-is-refused.md) |
 | wrong | [Past its bounds, the map leaves out new features, or does not start](map-forgets-past-its-bounds.md) |
+| wrong | [Moving units are deleted and drawn again in ATAK, and can blink on the map](moving-units-are-deleted-and-drawn-again.md) |
 | wrong | [MQTT readings can come twice after a takeover, or at a broker that allows no notes](mqtt-readings-come-twice.md) |
 | wrong | [MQTT runs have repeated readings for causes that were not traced](mqtt-repeats-are-untraced.md) |
+| wrong | [A new post lists as missing an absent tablet that had received an order](new-post-forgets-who-received.md) |
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
+| wrong | [A promoted spare whose clock is ahead makes values expire early, with no warning](promoted-spares-clock-expires-values.md) |
+| wrong | [After a branch, the removal of an old alarm or order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
+| wrong | [A tracker's removed alarm is drawn again at its next position](removed-alarm-is-drawn-again-at-the-next-position.md) |
+| wrong | [A removed marker stays in ATAK if it was both broadcast and sent to one crew](removed-marker-stays-in-atak.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
-| wrong | [After `republish`, an order on the map cannot be cancelled or replaced](republished-order-can-never-be-cancelled-or-replaced.md) |
 | wrong | [A cut-off spare that rescues a branch can make a branch of all that the working post has accepted](rescuing-spare-strands-the-site.md) |
+| wrong | [A request that is repeated on the losing side of a branch brings back its older value](retry-on-the-losing-side-supersedes-a-newer-value.md) |
+| wrong | [After a post is revoked, absent tablets' acknowledgements vanish until they return](revoked-post-takes-its-acknowledgements.md) |
+| wrong | [A tablet that `rsync -rc` has put back can vote for what it forgot, and so allow a branch](rsync-by-checksum-goes-unnoticed.md) |
+| wrong | [ATAK shows two cancellations if both sides of a split cancel an order, and a cut-off map counts no stopped time towards an order's expiry](screens-misjudge-cancellations-and-expiry.md) |
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
+| wrong | [The map acknowledges a second urgent removal of a marker without showing it](second-urgent-removal-is-acknowledged-unseen.md) |
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
+| wrong | [After a branch, the older of two values can stand if the posts' clocks differ, or the post restarts during the rescue](skewed-clock-supersedes-the-newer-update.md) |
 | wrong | [A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save](slow-card-loses-a-notice.md) |
 | wrong | [A split can leave an empty update that nobody published beside a keyed report or a file](split-leaves-an-empty-update.md) |
+| wrong | [A tracker's next position replaces its alarm in the state, so a late tablet never gets the alarm](state-loses-a-trackers-alarm.md) |
 | wrong | [Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
+| wrong | [A unit leaves the map and ATAK when it reports no fix under another subject](unit-with-no-fix-leaves-the-map.md) |
+| wrong | [An SOS that could not be saved can come after its sender's later reports](unsaved-sos-can-come-late.md) |
+| wrong | [After an upgrade, a standing SOS is in ATAK's chat twice, and stays in the map's panel once it has ended](upgrade-repeats-an-sos-and-never-ends-it.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
+| hang | [If the panel dies during a hand-back, nothing is accepted until it or everybody answers](hand-back-waits-for-a-dead-panel.md) |
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | hang | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
-| hang | [A publisher stays with a stand-in that cannot accept, though the post can](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
+| hang | [After a promotion across a split, a publisher stays with a spare that cannot accept, though the post can. It gives the reason](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
+| hang | [A card that hangs in a read, before any write has hung for 2 s, stops its node](read-that-hangs-first-stops-a-node.md) |
+| hang | [A reader can wait with no word at a hole whose nearest holder lacks digests, or has forged packets](reader-waits-beside-a-bad-holder.md) |
 | hang | [A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that](slow-post-stalls-under-reports.md) |
 | hang | [The state is never exact on a tablet whose links are slower than the stream](slow-tablet-never-has-a-state.md) |
+| hang | [An SOS waits for minutes behind its tablet's backlog of short urgent reports](sos-waits-behind-short-urgent-reports.md) |
 | hang | [If two of the panel die with the post, the spare does not take over within seconds](spare-waits-when-the-panel-dies.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
@@ -100,10 +129,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Three drawn sites under a tide of load break `delay`](sites-under-a-tide-are-late.md) |
 | promise | [6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300](six-thousand-processes-collapse.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
+| promise | [An SOS that ATAK sends again after its removal does not sound at the post](sos-sent-again-after-its-removal-sounds-nowhere.md) |
 | promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
 | promise | [A tablet in reach waits over a minute for a link if more than 15 others must move first](tablet-waits-for-a-long-chain.md) |
 | promise | [Three trials miss `rate` or `delay`, and are not traced](three-trials-are-slow.md) |
+| promise | [Five trials that missed `rate` or `delay` now pass only because timing changed](trials-pass-after-a-redraw.md) |
 | promise | [Two kept trials in which a tablet catches up fail on other seeds](two-kept-returns-pass-by-luck.md) |
 | promise | [A valley of 6,000 is up to 12.6 s stale](valley-of-six-thousand-is-stale.md) |
 | promise | [Through a bad hour, a valley with cells is too stale](valley-with-cells-is-stale.md) |

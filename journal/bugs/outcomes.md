@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 193 failing cases, of which 3 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 129 are open.
+Independent testers (models) found 204 failing cases, of which 13 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 133 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -42,7 +42,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `connectors/marker-that-becomes-an-area-stays-a-marker` | wrong | [Fixed](marker-that-becomes-an-area-stays-a-marker.md): `TestAMarkerIsDeletedBeforeItBecomesAnArea`. |
 | `connectors/missed-orders-of-one-topic-never-reach-atak` | loss | [Fixed](missed-orders-of-one-topic-never-reach-atak.md): `TestATopicsNextMessageEndsNoOrderAndNoMarker`. |
 | `connectors/missed-orders-reach-atak-backwards` | wrong | [Fixed](missed-orders-reach-atak-backwards.md): `TestMissedOrdersComeInOrderOrTheCrewIsTold`. |
-| `connectors/newer-mosquitto-drops-readings-unnoticed` | loss | [Fixed](newer-mosquitto-drops-readings-unnoticed.md): `TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession`. |
+| `connectors/newer-mosquitto-drops-readings-unnoticed` | loss | [Fixed](newer-mosquitto-drops-readings-unnoticed.md): `TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession`, `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings`. |
 | `connectors/order-cannot-be-acknowledged-after-a-slow-hello` | promise | [Fixed](order-cannot-be-acknowledged-after-a-slow-hello.md): `TestAClientThatIsSlowToSayWhoItIsCanStillAcknowledge`. |
 | `connectors/orders-read-together-are-not-acknowledged` | wrong | [Fixed](orders-read-together-are-not-acknowledged.md): `TestAReceiptCoversTheOrdersAboveItAndNoOthers`. |
 | `connectors/removed-sos-keeps-its-alert-in-atak` | wrong | [Fixed](removed-sos-keeps-its-alert-in-atak.md): `TestEveryClientEndsWithWhatStands`. |
@@ -140,6 +140,17 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `record1/slow-card-stops-the-site-beside-a-spare` | promise | [Fixed](slow-card-stops-the-site-beside-a-spare.md): `TestASpareStandsInWhileThePostsDiskTakesSecondsOverEachWrite`, `TestAPostWithASlowDiskAndNoSpareBlamesTheDisk`. |
 | `record1/slow-tablet-forgets-what-it-delivered` | wrong | [Fixed](slow-tablet-forgets-what-it-delivered.md): `TestANewTermTakesBackNothingThatWasDelivered`. |
 | `record1/spares-clock-empties-the-state` | wrong | [Fixed](spares-wrong-clock-ends-every-closure.md): `TestAStandInGoesOnFromThePostsTime`. |
+| `screens2/acknowledged-beacon-sounds-again-when-its-report-lags` | wrong | [**Open**](acknowledged-beacon-sounds-again-when-its-report-lags.md): `test/open/screens2/acknowledged-beacon-sounds-again-when-its-report-lags.py`. |
+| `screens2/crew-takes-down-a-trackers-alarm` | wrong | [**Open**](crew-takes-down-a-trackers-alarm.md): `test/open/screens2/crew-takes-down-a-trackers-alarm.py`. |
+| `screens2/moving-units-are-deleted-and-drawn-again` | wrong | [**Open**](moving-units-are-deleted-and-drawn-again.md): `test/open/screens2/moving-units-are-deleted-and-drawn-again.py`. |
+| `screens2/removal-of-an-old-alarm-takes-a-trackers-new-one` | wrong | [**Open**](removal-of-an-old-alarm-takes-a-trackers-new-one.md): `test/open/screens2/removal-of-an-old-alarm-takes-a-trackers-new-one.py`. |
+| `screens2/removed-alarm-is-drawn-again-at-the-next-position` | wrong | [**Open**](removed-alarm-is-drawn-again-at-the-next-position.md): `test/open/screens2/removed-alarm-is-drawn-again-at-the-next-position.py`. |
+| `screens2/removed-marker-stays-in-atak` | wrong | [**Open**](removed-marker-stays-in-atak.md): `test/open/screens2/removed-marker-stays-in-atak.py`. |
+| `screens2/second-urgent-removal-is-acknowledged-unseen` | wrong | [**Open**](second-urgent-removal-is-acknowledged-unseen.md): `test/open/screens2/second-urgent-removal-is-acknowledged-unseen.py`. |
+| `screens2/sos-sent-again-after-its-removal-sounds-nowhere` | promise | [**Open**](sos-sent-again-after-its-removal-sounds-nowhere.md): `test/open/screens2/sos-sent-again-after-its-removal-sounds-nowhere.py`. |
+| `screens2/unit-with-no-fix-leaves-the-map` | wrong | [**Open**](unit-with-no-fix-leaves-the-map.md): `test/open/screens2/unit-with-no-fix-leaves-the-map.py`. |
+| `screens2/upgrade-repeats-an-sos-and-never-ends-it` | wrong | [**Open**](upgrade-repeats-an-sos-and-never-ends-it.md): `test/open/screens2/upgrade-repeats-an-sos-and-never-ends-it.py`. |
+| `splits/retry-on-the-losing-side-supersedes-a-newer-value` | wrong | [**Open**](retry-on-the-losing-side-supersedes-a-newer-value.md): `test/open/splits/retry-on-the-losing-side-supersedes-a-newer-value.py`. |
 | `state/cut-off-tablet-gives-an-old-state` | wrong | [Fixed](cut-off-tablet-gives-an-old-state.md): `TestACutOffTabletReadsPastDamageAndSaysPartialUntilThatIsMended`. |
 | `state/empty-partial-state-fills-every-disk` | hang | [Fixed](empty-partial-state-fills-every-disk.md): `TestAPostRestsThoughItsTableIsEmptyAndPartial`. |
 | `state/file-freezes-the-state-of-a-slow-tablet` | hang | [Fixed](file-freezes-the-state-of-a-slow-tablet.md): `TestASlowTabletsStateDoesNotWaitForAFile`. |
@@ -175,7 +186,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `tablet/removed-sos-comes-back-when-a-split-heals` | wrong | [Fixed](removed-sos-comes-back-when-a-split-heals.md): `TestEveryMapEndsWithWhatStands`. |
 | `tablet/removed-sos-is-drawn-on-a-late-tablet` | wrong | [Fixed](removed-sos-is-drawn-on-a-late-tablet.md): `TestEveryMapEndsWithWhatStands`. |
 | `tablet/removed-sos-sounds-on-every-later-map` | wrong | [Fixed](removed-sos-sounds-on-every-later-map.md): `TestEveryMapEndsWithWhatStands`. |
-| `tablet/republished-order-can-never-be-cancelled-or-replaced` | wrong | [**Open**](republished-order-can-never-be-cancelled-or-replaced.md): `test/open/tablet/republished-order-can-never-be-cancelled-or-replaced.py`. |
+| `tablet/republished-order-can-never-be-cancelled-or-replaced` | wrong | [Fixed](republish-freezes-subjects-and-files.md): `TestARepublishedUpdateYieldsToAnyNewerOne`. |
 | `tablet/restart-while-cut-off-revives-an-orders-time` | wrong | [Fixed](restart-while-cut-off-revives-an-orders-time.md): `TestARestartGivesAnOrderNoMoreTime`. |
 | `tablet/sos-mark-stays-behind-after-a-clock-is-corrected` | wrong | [Fixed](sos-mark-stays-behind-after-a-clock-is-corrected.md): `TestACallFollowsItsCrewThoughItsClockWasFast`. |
 | `tablet/sos-sent-on-a-full-disk-cannot-be-ended` | wrong | [Fixed](sos-sent-on-a-full-disk-cannot-be-ended.md): `TestACallIsSavedOnceTheDiskTakesIt`. |
@@ -258,7 +269,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N51 | A backup that is restored with no file times, or under a clock set back, uses numbers again | [Fixed](rsync-restored-tablet-votes-for-what-it-forgot.md): `TestATabletThatRsyncPutBackDoesNotVoteForWhatItForgot`, `TestAPostThatHasForgottenAnythingDoesNotTrustAPanel`. |
 | N52 | A branch waits on a side with no spare | [**Open**](branch-waits-for-three-disks.md): `TestABranchComesBackBesideAPostThatHasLostItsWitnesses`. |
 | N53 | On Android, an app that takes the node's port first is sent its token | [**Open**](android-app-takes-the-nodes-port.md): no test yet. |
-| N54 | A new post forgets its receipts | [Fixed](post-forgets-an-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`, `TestTrialsThatOnceBrokeAPromise`. |
+| N54 | A new post forgets its receipts | [**Open**](new-post-forgets-who-received.md): no test yet. [Fixed in part](post-forgets-an-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`, `TestTrialsThatOnceBrokeAPromise`. |
 | N55 | Old orders have short lists | [Fixed](older-order-hides-its-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`. [Fixed](polled-orders-list-everybody-as-missing.md): `TestEveryOrderThatIsPolledGetsItsTurn`. |
 | N56 | An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject | [**Open**](reports-overtake-or-lose-their-subject.md): no test yet. [Fixed in part](restarted-tablet-queues-reports-that-lose-their-subjects.md): `TestANewPostCountsASendersShareFromTheState`, `TestARestartedSenderStillKnowsThatItsShareIsFull`. [Fixed in part](urgent-backlog-loses-its-order.md): `TestALongBacklogOfShortUrgentReportsKeepsItsOrder`. |
 | N57 | A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again | [**Open**](routine-report-has-one-copy.md): no test yet. |
@@ -276,7 +287,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N69 | A split can leave an empty update that nobody published beside a keyed report or a file | [**Open**](split-leaves-an-empty-update.md): `TestAKeyedReportThatBothSidesOfASplitAcceptedIsReadOnce` (passes, and pins it). |
 | N70 | After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them | [**Open**](reports-come-late-or-restated.md): `TestAReportOfAForgottenRunCannotKeepItsSubject` (passes, and pins it). |
 | N71 | A folder that loses a report's file and its receipt loses the report in silence | [**Open**](report-and-receipt-vanish-in-silence.md): no test yet. |
-| N72 | With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection | [**Open**](restarted-broker-drops-readings.md): no test yet. |
+| N72 | With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection | [**Open**](restarted-broker-drops-readings.md): no test yet. [Fixed in part](newer-mosquitto-drops-readings-unnoticed.md): `TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession`, `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings`. |
 | N73 | MQTT readings can come twice after a takeover, or at a broker that allows no notes | [**Open**](mqtt-readings-come-twice.md): `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo` (passes, and pins it). |
 | N74 | Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics | [**Open**](moved-topic-leaves-a-gap.md): `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord` (passes, and pins it). |
 | N75 | A bridge of the third release is not kept off spools that it cannot read | [**Open**](old-bridge-strands-spools.md): no test yet. |
@@ -293,7 +304,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N86 | A valley of 6,000 is up to 12.6 s stale | [**Open**](valley-of-six-thousand-is-stale.md): no test yet. |
 | N87 | A post with a damaged log can wait for every tablet | [**Open**](damaged-post-waits-for-every-tablet.md): `TestAnOldHoleHoldsUpNoPostAndIsMendedWhenItsHolderReturns` (passes, and pins it). |
 | N88 | After one tablet's return, the whole site can fall to a tenth of its rate for 10 s | [**Open**](one-return-slows-the-site.md): `TestBacklogsAtTheEdgesOfThePromiseAreCleared` (passes, and pins it). |
-| N89 | A crew's older report keeps its subject | [Fixed](old-all-clear-outlives-a-later-sos.md): `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes`. |
+| N89 | A crew's older report keeps its subject | [**Open**](clock-set-back-favours-an-older-report.md): no test yet. [Fixed in part](old-all-clear-outlives-a-later-sos.md): `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes`. |
 | N90 | A CoT event that both sides of a split heard comes twice if its time is missing or wrong | [**Open**](event-with-a-bad-clock-comes-twice.md): no test yet. |
 | N91 | A CoT sender that calls again can pass its own backlog, so that units move back | [**Open**](silent-backlog-is-passed.md): no test yet. |
 | N92 | A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings | [**Open**](revoked-key-undoes-old-terms.md): no test yet. |
@@ -302,7 +313,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N95 | A tablet sheds before there is a second copy | [Fixed](slow-spare-leaves-a-segment-on-one-disk.md): `TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. [Fixed](stalled-spare-leaves-a-segment-on-one-disk.md): `TestThePostRefusesBeforeFullDisksLeaveOneCopyAndGoesOnWithTheSpare`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. |
 | N96 | A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn | [**Open**](thiefs-alarm-stays-on-show.md): no test yet. |
 | N97 | An overlay in memory counts as a disk | [Fixed](overlay-in-memory-loses-accepted-updates.md): `TestMemoryIsSeenThroughOverlaysAndImages`. |
-| N98 | A killed `cot-out` loses an SOS | [Fixed](killed-cot-out-loses-an-sos.md): `TestACallIsOnDiskAsSoonAsItIsRead`. |
+| N98 | A killed `cot-out` loses an SOS | [**Open**](killed-cot-out-loses-its-socket.md): no test yet. [Fixed in part](killed-cot-out-loses-an-sos.md): `TestACallIsOnDiskAsSoonAsItIsRead`. |
 | N99 | On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass | [**Open**](revocation-hides-an-old-branch.md): no test yet. |
 | N100 | A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again | [**Open**](replaced-post-counts-as-current.md): no test yet. |
 | N101 | Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died | [**Open**](news-of-a-death-is-late-or-wrong.md): no test yet. |
@@ -350,9 +361,9 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N143 | Some queued reports are not owed | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
 | N144 | Some states are not compared | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
 | N145 | A put that is never accepted passes | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N146 | A damaged block is excused whole | [Fixed](one-bad-packet-hides-the-orders-after-it.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
+| N146 | A damaged block is excused whole | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](one-bad-packet-hides-the-orders-after-it.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
 | N147 | With no post, some copies are not owed | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N148 | Shedding passes on the node's word | [Fixed](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md): `TestATabletShedsNoLastCopyBesideABadPacket`. |
+| N148 | Shedding passes on the node's word | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md): `TestATabletShedsNoLastCopyBesideABadPacket`. |
 | N149 | A slow or needless takeover passes | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
 | N150 | A move of the role starts a new minute of grace | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
 | N151 | A crowd is judged by two different cuts | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
@@ -371,5 +382,5 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N164 | The audit sees few stalls | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
 | N165 | The recorded check cuts no power, and excuses reports | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
 | N166 | The recorded check excuses receipts and branches | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N167 | The MQTT bridge's long tests are not raced | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N167 | The MQTT bridge's long tests are not raced | [Fixed](audit-never-met-a-takeover.md): `test/open/run.py`. |
 | N168 | CI does not run the open bugs' scripts | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |

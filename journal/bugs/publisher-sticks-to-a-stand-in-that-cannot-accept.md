@@ -1,4 +1,4 @@
-# A publisher stays with a stand-in that cannot accept, though the post can
+# After a promotion across a split, a publisher stays with a spare that cannot accept, though the post can. It gives the reason
 - State: open
 - Kind: hang
 - Case: `takeover/publisher-sticks-to-a-stand-in-that-cannot-accept`

@@ -1,0 +1,12 @@
+# After a branch, the removal of an old alarm or order takes away a newer one on its subject
+- State: open
+- Kind: wrong
+- Case: `screens2/removal-of-an-old-alarm-takes-a-trackers-new-one`
+- Found by: an independent tester (a model)
+- Test: `test/open/screens2/removal-of-an-old-alarm-takes-a-trackers-new-one.py`
+
+**How it shows.** It takes several faults. The tester saw this: in a split, a tracker raises a new alarm and the post gives a new order under `orders/boats`. The spare's dispatcher then removes the old alarm and cancels the old order. After the meeting the new alarm is off the map, the panel and ATAK, and the crews read "CANCELLED: new: leave the water now".
+
+**Cause.** For trackers and for publishers' own subjects, the dispatcher's screen removes the subject, and not the update that it showed.
+
+It has no fix yet.
