@@ -195,3 +195,28 @@ func TestAReportThatIsSentAgainUnderItsKeyIsPublishedOnce(t *testing.T) {
 	expect("SOS", 1)
 	expect("other words", 2)
 }
+
+func TestARestartedSenderCountsOnlyTheNewestValueOfEachSubject(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
+	send := func(subject, size int) tidecast.ReportStatus {
+		t.Helper()
+		queued, err := mesh.Nodes[2].Send(ctx, tidecast.Report{Body: make([]byte, size), Subject: strconv.Itoa(subject)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return queued
+	}
+	for subject := range 15 {
+		if _, err := mesh.Nodes[2].AwaitReport(ctx, send(subject, tidecast.MaxValue).ID); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mesh.Nodes[0].Stop()
+	for subject := range 15 {
+		send(subject, 1)
+	}
+	mesh.Nodes[2].Stop()
+	mesh.StartNode(2)
+	send(15, tidecast.MaxValue)
+}

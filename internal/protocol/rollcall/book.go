@@ -149,12 +149,19 @@ func (b *book) add(e entry) (changed bool) {
 	return true
 }
 
+// trim keeps those that were read last, and the newest in the stream, which the log may not have.
 func (b *book) trim() {
-	left := map[State]int{}
-	for _, e := range b.entries {
+	left, numbers := map[State]int{}, make([]uint64, len(b.entries))
+	for i, e := range b.entries {
 		left[e.State]++
+		numbers[i] = e.Place.Seq
 	}
-	b.entries = slices.DeleteFunc(b.entries, func(e entry) bool { left[e.State]--; return left[e.State] >= mostKept && !b.isOwed(e) })
+	slices.Sort(numbers)
+	newest := numbers[max(len(numbers)-mostKept/2, 0)]
+	b.entries = slices.DeleteFunc(b.entries, func(e entry) bool {
+		left[e.State]--
+		return left[e.State] >= mostKept && e.Place.Seq < newest && !b.isOwed(e)
+	})
 	b.trimmedTo = len(b.entries)
 }
 

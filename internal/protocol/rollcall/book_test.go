@@ -89,3 +89,14 @@ func TestANodeThatCannotReadItsBookListsNothingAsAFact(t *testing.T) {
 		t.Errorf("it lists %v", places)
 	}
 }
+
+func TestReadingOldOrdersDoesNotPushTheNewestOutOfTheBook(t *testing.T) {
+	var b book
+	b.add(entryAt(10*mostKept, Received))
+	for seq := range uint64(3 * mostKept) {
+		b.add(entryAt(seq+1, Received))
+	}
+	if b.state(nameAt(10*mostKept)) != Received || b.state(nameAt(3*mostKept)) != Received {
+		t.Errorf("it has %d entries, from %+v", len(b.entries), b.entries[0])
+	}
+}

@@ -173,7 +173,7 @@ func (c *custody) noteDamaged(f filed) {
 }
 
 func (c *custody) noteLabel(r *kept) {
-	c.subjects.count(r.Subject, r.Bytes)
+	c.subjects.recount(r.Subject, r.Bytes)
 	c.ranks.raise(r.clock)
 	label, _, _ := packet.CutPrefix(r.data) // a neighbour's has none
 	if c.ranks.see(label.Rank); r.pieces != nil {

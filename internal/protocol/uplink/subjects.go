@@ -143,6 +143,16 @@ func (s *ownSubjects) count(subject string, size int) {
 	s.total = min(s.total, most)
 }
 
+// recount is count for a value that has replaced any which was counted before it.
+func (s *ownSubjects) recount(subject string, size int) {
+	delete(s.sizes, subject)
+	s.total = 0
+	for _, cost := range s.sizes {
+		s.total = min(s.total+cost, subjectShare)
+	}
+	s.count(subject, size)
+}
+
 // admit refuses no urgent report, since getting through matters most.
 func (s *ownSubjects) admit(e Entry) (warning string, _ error) {
 	if e.Subject == "" {
