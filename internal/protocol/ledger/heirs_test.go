@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,6 +46,10 @@ func TestAPostThatNoSpareCanReplaceGoesOnWithAnyTwoTablets(t *testing.T) {
 			u.crash(9)
 			u.work(takeover.StandbyLife + time.Second)
 		},
+		"unable to write": func(u *unattended) {
+			u.nodes[9].disk.SetFault(func(vfs.Op, string) error { return syscall.EIO })
+			u.work(takeover.StandbyLife + 5*time.Second)
+		},
 		"revoked": func(u *unattended) {
 			u.crash(9)
 			u.revokeAt(0, 9)
@@ -61,6 +66,7 @@ func TestAPostThatNoSpareCanReplaceGoesOnWithAnyTwoTablets(t *testing.T) {
 				t.Errorf("with its spare %s, it paused for %v", name, pause)
 			}
 			u.work(time.Second)
+			u.nodes[9].disk.SetFault(nil)
 			u.startAll()
 			u.expect(0, 0)
 		}

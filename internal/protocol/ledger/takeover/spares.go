@@ -36,13 +36,13 @@ func (w *Watch) rank() (ahead int) {
 	return min(ahead, lastRank)
 }
 
-// standBy follows a pulse.
+// standBy follows a pulse. A spare that cannot write could neither bid nor let the post leave its panel, so it keeps quiet.
 func (w *Watch) standBy(now time.Duration) {
 	if !w.willing || now < w.stoodByAt+roundGap || w.own != nil || w.node.Bidding() {
 		return
 	}
 	named := slices.Contains(w.clerk.Newest().Heirs, w.clerk.Me().Life())
-	if (!named || now >= w.stoodByAt+standbyGap) && w.Enabled() {
+	if (!named || now >= w.stoodByAt+standbyGap) && w.Enabled() && w.node.CanWrite() {
 		w.stoodByAt = now
 		w.flood(now, message.Canvass{Standby: true})
 	}
