@@ -2,6 +2,7 @@
 package cot
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -42,6 +43,7 @@ type Event struct {
 	Archived bool
 
 	room                            struct{ id, name, sender string } // of a chat message
+	link                            string                            // the uid in its last link
 	team, role                      string                            // of a device
 	emergency, cancel, chat, device bool
 	timeless                        bool // its Time is made up
@@ -96,6 +98,9 @@ func (e Event) IsPosition() bool {
 
 // IsDevice reports the position that a TAK client gives for itself, as opposed to a marker that it placed.
 func (e Event) IsDevice() bool { return e.device && strings.HasPrefix(e.Type, atomTypes) }
+
+// Raiser is the uid of the device that an alarm is from. ATAK's cancellation names that only in its own uid.
+func (e Event) Raiser() string { return cmp.Or(e.link, strings.TrimSuffix(e.UID, "-9-1-1")) }
 
 // IsFor reports whether a client that goes by these names should get an event that is addressed to those.
 func IsFor(to, names []string) bool {

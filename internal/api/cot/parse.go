@@ -103,7 +103,6 @@ type reading struct {
 	seen   map[string]int // how often each path has begun
 	stale  string         // as written, if it is no time
 	placed bool
-	linked string
 	forced bool
 	all    bool // it is addressed to everybody, whoever else is named
 }
@@ -187,7 +186,7 @@ func (r *reading) start(t *tag) {
 	case "event/detail/__group":
 		r.device, r.team, r.role = true, t.get("name"), t.get("role")
 	case "event/detail/link":
-		if r.linked = t.get("uid"); r.Type == deleteType {
+		if r.link = t.get("uid"); r.Type == deleteType {
 			t.set("relation", cmp.Or(t.get("relation"), "none"))
 			t.set("type", cmp.Or(t.get("type"), "none"))
 		}
@@ -281,9 +280,9 @@ func formatTime(at time.Time) string { return at.UTC().Format(timeLayout) }
 
 func (r *reading) finish() (Event, error) {
 	if r.Type == deleteType && r.forced {
-		r.Deletes = r.linked
+		r.Deletes = r.link
 	} else if r.Type == deleteType {
-		r.Disconnects = r.linked
+		r.Disconnects = r.link
 	}
 	if r.To = slices.Compact(slices.Sorted(slices.Values(r.To))); r.all {
 		r.To = nil

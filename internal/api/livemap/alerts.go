@@ -96,26 +96,25 @@ func (b *board) raise(fresh alert) {
 			fresh.Owed = strconv.FormatUint(fresh.Seq, 10)
 		}
 	}
-	if fresh.Removal && !fresh.Dismissed && b.hasAcknowledgedTheLike(fresh) {
-		fresh.Dismissed, fresh.Repeat = true, true
-	}
 	b.show(fresh)
 }
 
-// hasAcknowledgedTheLike reports that the crew has acknowledged another cancellation of the same order, as by the other side of a split.
-func (b *board) hasAcknowledgedTheLike(cancellation alert) bool {
+// hasAcknowledgedTheLike reports that the crew has acknowledged another cancellation of the same order, by the other side of a split.
+// The alerts cannot show that for a subject which has had other values than orders.
+func (a *atlas) hasAcknowledgedTheLike(cancellation alert) bool {
 	var order, seen mark
-	for _, a := range b.alerts {
+	for _, other := range a.board.alerts {
 		// That the post found one of them superseded says nothing of which came first.
-		switch a.Superseded, a.About = false, 0; {
-		case a.Subject != cancellation.Subject:
-		case !a.Removal && order.Before(a.mark):
-			order = a.Untimed()
-		case a.Removal && (a.Owed != "" || a.Receipt != "") && seen.Before(a.mark):
-			seen = a.mark
+		switch other.Superseded, other.About = false, 0; {
+		case other.Subject != cancellation.Subject:
+		case !other.Removal && order.Before(other.mark):
+			order = other.Untimed()
+		case other.Removal && (other.Owed != "" || other.Receipt != "") && seen.Before(other.mark):
+			seen = other.mark
 		}
 	}
-	return order.Before(seen)
+	wasSplit := cancellation.Recovered || seen.Recovered || seen.Stranded
+	return wasSplit && order.Before(seen) && !a.state.Features[subjectKey+cancellation.Subject].Routine
 }
 
 func (b *board) reach(cursor string) {

@@ -81,6 +81,8 @@ type entry struct {
 	// Report is set for what a crew has sent, which has no Feature if it has no place. Unsure says that the state is being read again.
 	Report *report `json:"report,omitzero"`
 	Unsure bool    `json:"unsure,omitzero"`
+	// Routine is set in the entry of a subject that has had a value which was no order.
+	Routine bool `json:"routine,omitzero"`
 
 	revision uint64
 }
@@ -109,8 +111,10 @@ func (a *atlas) position() (cursor string, seq uint64) {
 func (a *atlas) apply(u update) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.judge.SkipTo(a.state.Seq)
 	a.state.Cursor, a.state.Seq = u.Cursor, u.Seq
 	a.merge(u)
+	a.judge.Reach(u.Seq, u.Subject)
 }
 
 func (a *atlas) merge(u update) {
@@ -124,7 +128,7 @@ func (a *atlas) merge(u update) {
 	if u.Sender != "" {
 		first, lasts = a.addReport(native), standing.OfWords(native)
 	} else if ends {
-		a.endEarlier(u.Subject, m)
+		a.endEarlier(u.Subject, m, u.isRoutineValue())
 	}
 	if c.alarm != "" || u.Urgent {
 		a.sound(u, c, alert{mark: m, tenure: lasts, Text: wordsOf(u.text(), c), Carrier: u.carrier(), Time: u.Time, Feature: first, Sender: u.Sender})
@@ -143,20 +147,22 @@ func (a *atlas) draw(u update, c content, e entry) (first string) {
 	// The end of an alarm may have been read before anything showed that its id was an alarm's.
 	if end := a.state.Features[geojson.KeyOf(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && end.isRemoval() && end.Feature != nil {
 		a.board.hear(c.alarm, alert{mark: end.mark, Text: c.alarm + geojson.TakenOff})
+		a.copyAlarm(c.alarm, entry{mark: end.mark, Removed: true})
 	}
 	for i, raw := range c.features {
 		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), e)
 		if f.Removes && f.ID() != c.alarm && a.board.knows(f.ID()) {
 			a.board.hear(f.ID(), alert{mark: e.mark, Text: f.ID() + geojson.TakenOff, Carrier: u.carrier(), Time: u.Time})
+			a.copyAlarm(f.ID(), entry{mark: e.mark, Removed: true})
 		} else if f.Removes && isCrewsSubject(f.ID()) {
 			a.reviewReports()
 		}
-		if key := alarmKey + c.alarm; c.alarm != "" && f.Key != "" && !f.Unfixed && !e.Before(a.state.Features[key].mark) {
+		if c.alarm != "" && f.Key != "" && !f.Unfixed {
 			behind := entry{mark: e.mark, Removed: true}
 			if !f.Removes {
 				behind = a.judged(entry{mark: e.mark, tenure: e.tenure, Urgent: true, Feature: f.JSON, Behind: f.Key})
 			}
-			a.put(key, behind)
+			a.copyAlarm(c.alarm, behind)
 		}
 		first = cmp.Or(first, f.Key)
 	}
@@ -164,6 +170,13 @@ func (a *atlas) draw(u update, c content, e entry) (first string) {
 		a.addDoubt(geojson.KeyOf(c.doubted), doubt{c.why, e.mark})
 	}
 	return first
+}
+
+// copyAlarm keeps the last word on an alarm where its sender's next position cannot replace it.
+func (a *atlas) copyAlarm(id string, e entry) {
+	if !e.Before(a.state.Features[alarmKey+id].mark) {
+		a.put(alarmKey+id, e)
+	}
 }
 
 func (a *atlas) sound(u update, c content, fresh alert) {
@@ -177,6 +190,9 @@ func (a *atlas) sound(u update, c content, fresh alert) {
 		return
 	}
 	fresh.Key = cmp.Or(c.message, a.board.keyOf(fresh.mark))
+	if fresh.Removal && !fresh.Dismissed && !a.board.alerts[fresh.Key].Dismissed && a.hasAcknowledgedTheLike(fresh) {
+		fresh.Dismissed, fresh.Repeat = true, true
+	}
 	a.board.raise(fresh)
 }
 

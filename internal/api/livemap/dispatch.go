@@ -118,6 +118,12 @@ func (d dispatcher) remove(ctx context.Context, r removal) error {
 	switch {
 	case e.Report != nil:
 		id, subject = e.Report.ID, standing.EndingOf(cmp.Or(r.Name, e.Name))
+		for _, name := range d.atlas.sendingsBefore(e.Report, cmp.Or(r.Name, e.Name)) {
+			query := url.Values{"subject": {standing.EndingOf(name)}}
+			if err := d.publish(ctx, digest([]byte(r.Key+name.String())), query, geojson.NewFeature(id, nil, nil)[0]); err != nil {
+				return err
+			}
+		}
 	case e.Removed:
 		return nil
 	case e.Behind != "":
@@ -189,6 +195,24 @@ func (a *atlas) entryAt(key string) (e entry, ownsSubject bool) {
 		}
 	}
 	return e, e.Subject != ""
+}
+
+// sendingsBefore names a crew's reports of one thing that the named one hides. ATAK shows them to those whom that is not addressed to.
+func (a *atlas) sendingsBefore(r *report, seen tidecast.Name) (names []tidecast.Name) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var last mark
+	for key := range a.index[r.kin()] {
+		if e := a.state.Features[key]; e.Name == seen {
+			last = e.mark
+		}
+	}
+	for key := range a.index[r.kin()] {
+		if e := a.state.Features[key]; e.Before(last) && e.Fate == standing.Stands {
+			names = append(names, e.Name)
+		}
+	}
+	return names
 }
 
 // hasEnded reports that a subject of the dispatcher's own has been published, and has since been removed or has expired.

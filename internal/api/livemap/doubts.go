@@ -17,7 +17,7 @@ type doubt struct {
 // addDoubt notes it even of a feature that is not known, since that may come later with the history.
 func (a *atlas) addDoubt(key string, d doubt) {
 	e, known := a.state.Features[key]
-	if d.Before(e.mark) || e.Doubt != nil && d.Before(e.Doubt.mark) {
+	if d.Before(e.mark) || e.Doubt != nil && (d.Before(e.Doubt.mark) || e.Prefers(e.Doubt.mark, d.mark)) {
 		return
 	}
 	e.Doubt, e.Removed = &d, e.Removed || !known

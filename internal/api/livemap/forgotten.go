@@ -49,7 +49,7 @@ func (a *atlas) lookAt(after string, u update) bool {
 	c, _ := u.content()
 	m, _, ends := standing.Of(u.native(), c.event, c.envelope)
 	if ends && a.index[u.Subject] != nil {
-		a.endEarlier(u.Subject, m)
+		a.endEarlier(u.Subject, m, u.isRoutineValue())
 	}
 	for _, raw := range c.features {
 		f, err := geojson.Parse(raw)

@@ -87,7 +87,7 @@ func (a *atlas) owed() map[string]string {
 	cursors := map[string]string{}
 	for key, order := range a.board.alerts {
 		if order.Repeat && order.Astray == "" && seqOf(a.state.Orders.Cursor) >= order.Seq {
-			if order.Repeat, order.Dismissed = false, a.board.hasAcknowledgedTheLike(order); order.Dismissed {
+			if order.Repeat, order.Dismissed = false, a.hasAcknowledgedTheLike(order); order.Dismissed {
 				order.Owed = strconv.FormatUint(order.Seq, 10)
 			}
 			a.changeAlert(order)

@@ -47,16 +47,22 @@ func (a *atlas) noteStatus(s nodeStatus) {
 
 // lastWord lets a unit keep its last place when its subject's next update has no GPS fix.
 func (e entry) lastWord() mark {
-	if e.Doubt != nil && e.Doubt.Why == noFix && !e.Shared {
+	if e.Doubt != nil && e.Doubt.Why == noFix && !e.Shared && e.Doubt.About == e.About {
 		return e.Doubt.mark
 	}
 	return e.mark
 }
 
+func (u update) isRoutineValue() bool { return !u.Urgent && !u.Removed }
+
 // endEarlier takes away what the updates of a subject before this one showed.
-func (a *atlas) endEarlier(subject string, m mark) {
-	if m = m.Untimed(); !m.Superseded && !m.Before(a.Latest(subject)) {
-		a.put(subjectKey+subject, entry{mark: m, Removed: true})
+func (a *atlas) endEarlier(subject string, m mark, isRoutine bool) {
+	old := a.state.Features[subjectKey+subject]
+	if m = m.Untimed(); m.Superseded || m.Before(old.mark) {
+		m = old.mark
+	}
+	if m.Seq > 0 {
+		a.put(subjectKey+subject, entry{mark: m, Removed: true, Routine: old.Routine || isRoutine})
 	}
 	a.reviewAll(a.index[subject])
 	a.replaced[subject] = true
@@ -95,6 +101,7 @@ func (a *atlas) reviewOne(key string, old entry) {
 
 // review brings the map up to date with its judge. It is due before anything is shown.
 func (a *atlas) review() {
+	a.judge.SkipTo(a.state.Seq)
 	due := a.judge.TakeChanges()
 	for subject := range due.Reports {
 		a.refreshReport(subject)

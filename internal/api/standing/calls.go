@@ -15,8 +15,11 @@ import (
 const (
 	// Of each crew mostCalls are kept, each with mostWords, and mostTwins. Past those, old words may sound again.
 	mostCalls, mostWords, mostTwins = 256, 64, 4096
-	// An alarm that the post has heard by itself is a crew's only if that reports it within twinTime. Any crew could copy it later.
+	mostDevices                     = 64
+	// An alarm that the post has heard by itself is a crew's only if it is from the crew's own device, and the crew reports it within twinTime.
 	twinTime = 30 * time.Second
+	// RepeatLife is how soon an alarm must come again to be the same alarm.
+	RepeatLife = 2 * time.Minute
 )
 
 // calls has what the crews have said of their calls for help.
@@ -24,6 +27,9 @@ type calls struct {
 	byUID           map[string]*call
 	twins           map[string]twin
 	uidsOf, twinsOf map[string][]string // by crew
+	// owners has the crews that have given each device's position as their own, and devices how many each crew has.
+	owners  map[string][]string
+	devices map[string]int
 }
 
 type call struct {
@@ -36,20 +42,36 @@ type callWord struct {
 	allClear, hasSubject bool
 }
 
+// twin is a crew's report of an alarm or its cancellation.
 type twin struct {
-	crew string
-	at   time.Time
+	Mark
+	call string
 }
 
 func newCalls() calls {
-	return calls{byUID: map[string]*call{}, twins: map[string]twin{}, uidsOf: map[string][]string{}, twinsOf: map[string][]string{}}
+	return calls{
+		byUID: map[string]*call{}, twins: map[string]twin{}, uidsOf: map[string][]string{}, twinsOf: map[string][]string{},
+		owners: map[string][]string{}, devices: map[string]int{},
+	}
 }
 
-func twinOf(e cot.Event) string {
+// Twin is the same for an alarm that the post heard by itself, and for a crew's report of that alarm.
+type Twin struct {
+	Device string `json:"device"`
+	// Alarm is the same for a beacon's repeats, and Sending is not.
+	Alarm   string `json:"alarm"`
+	Sending string `json:"sending"`
+}
+
+func twinOf(e cot.Event) Twin {
 	if !e.IsEmergency() || !e.HasTime() {
-		return ""
+		return Twin{}
 	}
-	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q %q %d", e.UID, e.Type, e.Time.UnixMilli())))
+	return Twin{digest(e.Raiser()), digest(e.UID, e.Type, e.Raiser(), e.Remarks), digest(e.UID, e.Type, fmt.Sprint(e.Time.UnixMilli()))}
+}
+
+func digest(parts ...string) string {
+	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q", parts)))
 }
 
 // OfWords is the tenure of what a crew's report says in a panel or in chat. Only those of a call for help end by the crew's later ones.
@@ -58,20 +80,21 @@ func OfWords(u tidecast.Update) Tenure {
 	return t
 }
 
-func readCall(u tidecast.Update) (t Tenure, twin string) {
+func readCall(u tidecast.Update) (t Tenure, twin Twin) {
 	from := cot.Crew(u.Sender)
 	if !u.Urgent && !bytes.Contains(u.Body, []byte("b-a-")) && crew.OwnSubject(u.Subject) != string(crew.SOS) {
-		return t, ""
+		return t, twin
 	} else if r, ok := crew.Parse(u.Subject, u.Body); ok && (r.Kind == crew.SOS || r.Kind == crew.Safe) {
-		return Tenure{Call: from.Own(string(crew.SOS)), AllClear: r.Kind == crew.Safe}, ""
+		return Tenure{Call: from.Own(string(crew.SOS)), AllClear: r.Kind == crew.Safe}, twin
 	} else if e, err := cot.Parse(u.Body); err == nil && e.IsEmergency() {
 		return Tenure{Call: from.Own(e.UID), AllClear: e.IsCancel()}, twinOf(e)
 	}
-	return t, ""
+	return t, twin
 }
 
 func (j *Judge) hear(u tidecast.Update) report {
-	t, key := readCall(u)
+	j.noteDevice(u)
+	t, keys := readCall(u)
 	if t.Call == "" {
 		return report{Update: u}
 	}
@@ -88,11 +111,27 @@ func (j *Judge) hear(u tidecast.Update) report {
 		slices.SortFunc(c.words, func(a, b callWord) int { return b.Compare(a.Mark) })
 		c.words = c.words[:min(len(c.words), mostWords)]
 	}
-	if _, known := j.calls.twins[key]; key != "" && !known {
-		j.calls.twinsOf[u.Sender] = keepLast(j.calls.twins, j.calls.twinsOf[u.Sender], mostTwins, key, twin{u.Sender, u.Time})
+	for _, key := range []string{keys.Sending, keys.Alarm} {
+		heard := twin{MarkOf(u), t.Call}
+		if old, known := j.calls.twins[key+u.Sender]; key != "" && !known {
+			j.calls.twinsOf[u.Sender] = keepLast(j.calls.twins, j.calls.twinsOf[u.Sender], mostTwins, key+u.Sender, heard)
+		} else if known && key == keys.Alarm && old.Before(heard.Mark) {
+			j.calls.twins[key+u.Sender] = heard
+		}
 	}
 	j.due.All = true
 	return report{u, t}
+}
+
+func (j *Judge) noteDevice(u tidecast.Update) {
+	if crew.OwnSubject(u.Subject) != string(crew.Position) || j.calls.devices[u.Sender] == mostDevices {
+		return
+	}
+	e, err := cot.Parse(u.Body)
+	if device := digest(e.UID); err == nil && e.IsDevice() && !slices.Contains(j.calls.owners[device], u.Sender) {
+		j.calls.owners[device], j.due.All = append(j.calls.owners[device], u.Sender), true
+		j.calls.devices[u.Sender]++
+	}
 }
 
 // keepLast adds to a map and to one crew's keys in it, and drops that crew's oldest if it has too many.
@@ -105,9 +144,17 @@ func keepLast[V any](all map[string]V, own []string, most int, key string, value
 }
 
 // TwinsCrew names the crew whose report stands for an alarm that the post has heard by itself, if any does.
+// A beacon's repeat need not wait for its own report while the crew's call is on show.
 func (j *Judge) TwinsCrew(m Mark, t Tenure) string {
-	if other := j.calls.twins[t.Twin]; other.at.Sub(time.UnixMilli(m.At)) <= twinTime {
-		return other.crew
+	for _, owner := range j.calls.owners[t.Twin.Device] {
+		if same, known := j.calls.twins[t.Twin.Sending+owner]; known && same.At-m.At <= twinTime.Milliseconds() {
+			return owner
+		}
+		like := j.calls.twins[t.Twin.Alarm+owner]
+		last, since := j.lastWord(like.call), m.At-like.At
+		if last.Seq > 0 && !last.allClear && !j.IsRemoved(last.Mark, like.call) && since >= 0 && since < RepeatLife.Milliseconds() {
+			return owner
+		}
 	}
 	return ""
 }

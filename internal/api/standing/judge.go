@@ -41,6 +41,8 @@ type Judge struct {
 	crews  crews
 	calls  calls
 	due    Changes
+	// reached is the last update that the screen's live reader has read, or passed over.
+	reached uint64
 }
 
 // Changes says what a screen must ask about again.
@@ -81,6 +83,24 @@ func (j *Judge) Read(u tidecast.Update) {
 	}
 }
 
+// Reach is for each update of the live stream, once the screen shows it.
+func (j *Judge) Reach(seq uint64, subject string) {
+	if j.state.values[subject].seq == seq {
+		j.due.Subjects[subject] = true
+	}
+	j.reached = seq
+}
+
+// SkipTo is for a live reader that goes on from an update without reading up to it.
+func (j *Judge) SkipTo(seq uint64) {
+	j.reached, j.due.All = seq, j.due.All || seq != j.reached
+}
+
+// awaitsNext reports that the live reader has yet to bring what the state has in a thing's place. To end the thing now would leave a gap.
+func (j *Judge) awaitsNext(m Mark, t Tenure) bool {
+	return m.Seq <= j.reached+1 && j.state.values[t.Subject].seq > max(m.Seq, j.reached)
+}
+
 // Strand is for a stream that has left a branch. All of it must then be read again, and the state watched afresh.
 func (j *Judge) Strand() {
 	j.Clock, j.calls = Clock{}, newCalls()
@@ -104,7 +124,7 @@ func (j *Judge) Fate(m Mark, t Tenure, was Fate) Fate {
 		return Over
 	case j.Clock.hasPassed(t.Until), was == Expired && (!isKnown || !isHeld || !j.Clock.isCurrent):
 		return Expired
-	case isKnown && !isHeld, was == Absent && !isKnown:
+	case isKnown && !isHeld && (was == Absent || !j.awaitsNext(m, t)), was == Absent && !isKnown:
 		return Absent
 	}
 	return Stands

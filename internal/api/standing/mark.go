@@ -104,6 +104,11 @@ func (m Mark) Moves(call Mark) bool {
 	return sent(m) > sent(call) || m.Seq > call.Seq && (m.SentAt > call.SentAt || m.At-call.At > queueTime.Milliseconds())
 }
 
+// Prefers reports that of two later updates which give a unit no fix, only the first is of its own subject, and so says how long it stays.
+func (m Mark) Prefers(held, next Mark) bool {
+	return m.About != 0 && m.Before(held) && held.About == m.About && next.About != m.About
+}
+
 // Untimed ranks as the state does, which knows nothing of bridges' clocks.
 func (m Mark) Untimed() Mark {
 	m.Timing = cot.Timing{}

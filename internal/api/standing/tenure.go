@@ -32,8 +32,7 @@ type Tenure struct {
 	Lingers bool `json:"lingers,omitzero"`
 	// Cancels says that its update took the subject out of the state, so that it stands while the state lacks that.
 	Cancels bool `json:"cancellation,omitzero"`
-	// Twin is the same for an alarm that the post heard by itself, and for a crew's report of that alarm.
-	Twin string `json:"twin,omitzero"`
+	Twin    Twin `json:"twin_keys,omitzero"`
 	// Call is the uid of the crew's call for help that these words raise, or with AllClear end.
 	Call     string `json:"call,omitzero"`
 	AllClear bool   `json:"all_clear,omitzero"`

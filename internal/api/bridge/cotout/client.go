@@ -77,7 +77,7 @@ func subjectOf(e cot.Event) string {
 }
 
 func (c *takClient) send(what string, e cot.Event, subject string) {
-	isRepeat := c.courier.repeatsAlarm(subject, e)
+	isRepeat := c.courier.repeatsAlarm(subject, e) && !c.picture.isOwnCallRemoved(e.UID)
 	if isRepeat {
 		what = "A repeat of your alert"
 	}

@@ -133,3 +133,20 @@ func TestWhatAClientSendsHasItsSubjectAndUrgencyAndNothingGoesRound(t *testing.T
 		}
 	}
 }
+
+func TestAnSOSThatIsSentAgainAfterItsRemovalIsUrgent(t *testing.T) {
+	s := newTablet(t)
+	c := newClient(s.picture, newCourier(s.Bridge, nil, s.picture.tellAll), s.atak)
+	sos, _ := cot.Parse([]byte(sosText()))
+	c.courier.repeatsAlarm(subjectOf(sos), sos)
+	s.deliver(s.next("Boat 2", subjectOf(sos), true, sosText()))
+	s.deliver(s.next("", "", false, deletionOf("crews/Boat 2/"+sos.UID)))
+	c.hear(sos)
+	var sent []*errand
+	for _, l := range c.courier.waiting.lanes() {
+		sent = append(sent, l.all()...)
+	}
+	if len(sent) != 1 || !sent[0].Report.Urgent {
+		t.Error("it goes as a beacon's repeat")
+	}
+}

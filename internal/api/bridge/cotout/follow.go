@@ -62,6 +62,7 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *cou
 		f.present.start(time.Now(), status)
 		f.place = placeAt(status.Delivered)
 		f.liveFrom = f.place.Seq
+		f.withJudge(func(j *standing.Judge) { j.SkipTo(f.liveFrom) })
 		readers.Go(func() error { return f.judgeTerms(reading) })
 		readers.Go(func() error {
 			for sleep.For(reading, bridge.RetryGap) {
@@ -135,9 +136,7 @@ func (f *follower) WithPlace(use func(*backfill.Place)) {
 
 func (f *follower) Skip(cursor string, gone bool) {
 	f.WithPlace(func(p *backfill.Place) { p.Skip(cursor, gone); f.liveFrom = p.Seq })
-	f.picture.mu.Lock()
-	defer f.picture.mu.Unlock()
-	f.picture.allDue = true // since the live stream will not bring what the state was ahead with
+	f.withJudge(func(j *standing.Judge) { j.SkipTo(backfill.SeqOf(cursor)) })
 }
 
 func (f *follower) Live(u tidecast.Update) {
@@ -145,6 +144,7 @@ func (f *follower) Live(u tidecast.Update) {
 		f.newestTerm.Store(new(termOf(u.Cursor)))
 	}
 	f.add(u, true)
+	f.withJudge(func(j *standing.Judge) { j.Reach(u.Cursor.Seq, u.Subject) })
 	f.WithPlace(func(p *backfill.Place) { p.Cursor, p.Seq = u.Cursor.String(), u.Cursor.Seq })
 	if u.Urgent {
 		f.release()

@@ -118,12 +118,12 @@ func TestATrackersNextPositionLeavesItsAlarmStanding(t *testing.T) {
 }
 
 func TestAnAlarmThatThePostHeardTooIsTheCrews(t *testing.T) {
-	s, alarm := newTablet(t), sosText()
+	s, alarm := besideCrew(t, "A-1"), sosText()
 	s.deliver(s.next("", "cot/A-1-9-1-1", true, alarm))
 	s.deliver(s.next("Boat 1", "cot/a", true, alarm))
 	s.expect(`b-a-o-tbl A-1-9-1-1 "OTTER-Alert" at 51.5`, raised1, "ends A-1-9-1-1")
 
-	other := strings.ReplaceAll(alarm, "A-1", "A-9")
+	s, other := besideCrew(t, "A-9"), strings.ReplaceAll(alarm, "A-1", "A-9")
 	s.deliver(s.next("", "cot/A-9-9-1-1", true, other))
 	copied := s.next("Boat 1", "cot/b", true, other)
 	copied.Time = copied.Time.Add(time.Minute)

@@ -62,6 +62,13 @@ func (p *picture) tellOfRemovedCalls() {
 	}
 }
 
+func (p *picture) isOwnCallRemoved(uid string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, isRemoved := p.judge.RemovedCall(p.own.Own(uid))
+	return isRemoved
+}
+
 func (p *picture) noteOwnCall(uid string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -37,8 +37,8 @@ func (p *picture) add(added *word, live bool) {
 		p.tombstones[p.labelKey(label)] = tombstone{m, added.removes}
 	}
 	for _, uid := range added.unfixed {
-		if t := p.thingOf(uid); t.unfixed.Before(added.mark) {
-			latest, _ := t.latestFor(nil)
+		t := p.thingOf(uid)
+		if latest, _ := t.latestFor(nil); t.unfixed.Before(added.mark) && (latest == nil || !latest.mark.Prefers(t.unfixed, added.mark)) {
 			wasCurrent := latest != nil && !t.hasOutdated(latest)
 			if t.unfixed = added.mark; wasCurrent && t.hasOutdated(latest) {
 				p.showAgain(t, latest)
@@ -86,7 +86,7 @@ func (p *picture) noteTime(s tidecast.Status) {
 // review reports whether a word has just ended, or come back. A unit keeps its last place when its label's next update has no GPS fix.
 func (p *picture) review(t *thing, w *word) (changed bool) {
 	hadEnded, last := w.hasEnded(), w.mark
-	if !w.tenure.Shared && last.Before(t.unfixed) {
+	if !w.tenure.Shared && last.Before(t.unfixed) && last.About == t.unfixed.About {
 		last = t.unfixed
 	}
 	was := w.fate

@@ -102,3 +102,36 @@ func TestARemovalThatIsRecoveredCountsAgain(t *testing.T) {
 		s.expect(s.watch(nil), "deletes tent")
 	}
 }
+
+func boatAt(place string) string {
+	return `{"type":"Feature","id":"boat","geometry":{"type":"Point","coordinates":[` + place + `]}}`
+}
+
+func TestAUnitMovesWithoutADeletionThoughTheStateIsAhead(t *testing.T) {
+	s := newTablet(t)
+	move := func(place string) tidecast.Update { return s.next("", "s", false, boatAt(place)) }
+	s.deliver(move("5,51"))
+	second, third := move("5,52"), move("5,53")
+	s.state(third)
+	s.Live(second)
+	s.picture.reviewAll()
+	s.Live(third)
+	s.expect(`b-m-p-s-m boat "boat" at 51`, `b-m-p-s-m boat "boat" at 52`, `b-m-p-s-m boat "boat" at 53`)
+
+	s.state(s.next("", "s", false, "sunk"))
+	s.Skip("4", true)
+	s.picture.reviewAll()
+	s.expect("ends boat")
+}
+
+func TestAUnitStaysThoughAnotherSubjectGivesItNoFix(t *testing.T) {
+	for _, subjects := range [][]string{{"radio"}, {""}, {"gps", "radio"}} {
+		s := newTablet(t)
+		s.deliver(s.next("", "gps", false, boatAt("5,51")))
+		for _, subject := range subjects {
+			s.deliver(s.next("", subject, false, boatAt("0,0")))
+		}
+		s.picture.settle("gps")
+		s.expect(`b-m-p-s-m boat "boat" at 51`, `b-m-p-s-m boat "boat (last known)" at 51`)
+	}
+}

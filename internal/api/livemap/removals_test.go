@@ -1,0 +1,85 @@
+package livemap
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"testing"
+
+	"tidecast/internal/api/standing"
+)
+
+// deskOf is a dispatcher whose map reads at once what it publishes.
+func deskOf(t *testing.T, a *atlas) (context.Context, dispatcher) {
+	return servedBy(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		_, seq := a.position()
+		a.apply(update{Seq: seq + 1, Cursor: cursorAt(seq+1, 1), Urgent: r.FormValue("urgent") != "", Subject: r.FormValue("subject"), Removed: r.FormValue("remove") != "", Text: string(body)})
+		reply(w, struct{}{})
+	})), dispatcher{follower{node: sourceAt("127.0.0.1:0"), atlas: a}}
+}
+
+func TestEachUrgentRemovalOfARoutineValueSounds(t *testing.T) {
+	const removal = `"urgent":true,"subject":"s","removed":true`
+	for _, second := range []string{removal, removal + `,"recovered":true`} {
+		a := newAtlas()
+		for i, members := range []string{`"subject":"s"`, removal, `"subject":"s"`, second} {
+			dismissAll(a)
+			a.apply(labelled(t, uint64(i+1), members, ""))
+		}
+		a.state.Orders.Cursor = "4"
+		if owed := a.owed(); len(owed) != 1 || len(sounding(a)) != 1 {
+			t.Errorf("after %s it acknowledges %v, and the panel has %q", second, owed, sounding(a))
+		}
+	}
+}
+
+func TestAUnitStaysUntilTheMapHasReadItsMoveOrPassedOverThat(t *testing.T) {
+	a := newAtlas()
+	a.apply(labelled(t, 1, `"subject":"s"`, unit("a", "A", 5, 51)))
+	if exactly(a, labelled(t, 2, `"subject":"s"`, unit("a", "A", 5, 52))); seen(a) != "[1] []" {
+		t.Errorf("while the state is ahead it has %s", seen(a))
+	}
+	if a.skip(cursorAt(2, 1), true); seen(a) != "[] []" {
+		t.Errorf("past the move it has %s", seen(a))
+	}
+}
+
+func TestAUnitIsDrawnThoughAnotherSubjectGivesItNoFix(t *testing.T) {
+	for _, subjects := range [][]string{{"radio"}, {""}, {"gps", "radio"}} {
+		a, updates := newAtlas(), []update{labelled(t, 1, `"subject":"gps"`, unit("a", "A", 5, 51))}
+		for i, subject := range subjects {
+			updates = append(updates, labelled(t, uint64(i+2), `"subject":"`+subject+`"`, unit("a", "A", 0, 0)))
+		}
+		for _, u := range updates {
+			a.apply(u)
+		}
+		if exactly(a, updates...); seen(a) != "[1] []" {
+			t.Errorf("after no fix under %q it has %s", subjects, seen(a))
+		}
+	}
+}
+
+func TestRemovingACrewsMarkerEndsEachSendingOfIt(t *testing.T) {
+	a, marker := newAtlas(), event("m", "a-u-G", here, "")
+	sent := []update{reported(1, "Boat", "cot/m", marker), reported(2, "Boat", "cot/m/to/x", marker)}
+	for _, u := range sent {
+		a.apply(u)
+	}
+	exactly(a, sent...)
+	ctx, desk := deskOf(t, a)
+	err := desk.remove(ctx, removal{Key: "k", Target: sent[1].Subject, Name: sent[1].Name})
+	for _, u := range sent {
+		if err != nil || a.Latest(standing.EndingOf(u.Name)).Seq == 0 {
+			t.Errorf("%s is not ended: %v", u.Subject, err)
+		}
+	}
+}
+
+func TestARemovedAlarmDoesNotComeBackWithItsTracker(t *testing.T) {
+	position := event("trk", "a-f-G", here, "")
+	a := add(newAtlas(), event("trk", "b-a-o-tbl", here, ""), position, withGeometry("trk", "null"), position)
+	if dismissAll(a); seen(a) != "[4] []" {
+		t.Errorf("the map has %s", seen(a))
+	}
+}
