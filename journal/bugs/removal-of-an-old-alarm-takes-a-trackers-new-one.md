@@ -1,4 +1,4 @@
-# After a branch, the removal of an old alarm or order takes away a newer one on its subject
+# After a branch, the cancellation of an old order takes away a newer one on its subject
 - State: open
 - Kind: wrong
 - Case: `screens2/removal-of-an-old-alarm-takes-a-trackers-new-one`
@@ -9,4 +9,4 @@
 
 **Cause.** For trackers and for publishers' own subjects, the dispatcher's screen removes the subject, and not the update that it showed.
 
-It has no fix yet.
+**Fixed in part.** A tracker's alarm is now ended by its name (`TestRemovingATrackersAlarmEndsOnlyTheOneThatWasSeen`). An order is not: that would leave it in the state, where other programs would take it to stand.

@@ -126,7 +126,7 @@ func (d dispatcher) remove(ctx context.Context, r removal) error {
 		}
 	case e.Removed:
 		return nil
-	case e.Behind != "":
+	case e.Behind != "" || e.Shared && d.atlas.isAlarm(id, e.Name): // its subject may have a newer alarm, on the other side of a split
 		subject = standing.EndingOf(e.Name)
 	case ownsSubject:
 		return d.publish(ctx, r.Key, url.Values{"subject": {e.Subject}, "remove": {"true"}}, nil)
@@ -195,6 +195,12 @@ func (a *atlas) entryAt(key string) (e entry, ownsSubject bool) {
 		}
 	}
 	return e, e.Subject != ""
+}
+
+func (a *atlas) isAlarm(id string, name tidecast.Name) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.state.Features[alarmKey+id].Name == name
 }
 
 // sendingsBefore names a crew's reports of one thing that the named one hides. ATAK shows them to those whom that is not addressed to.

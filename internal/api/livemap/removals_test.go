@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 
+	"tidecast/internal/api/crew"
 	"tidecast/internal/api/standing"
 )
 
@@ -81,5 +82,29 @@ func TestARemovedAlarmDoesNotComeBackWithItsTracker(t *testing.T) {
 	a := add(newAtlas(), event("trk", "b-a-o-tbl", here, ""), position, withGeometry("trk", "null"), position)
 	if dismissAll(a); seen(a) != "[4] []" {
 		t.Errorf("the map has %s", seen(a))
+	}
+}
+
+func TestRemovingATrackersAlarmEndsOnlyTheOneThatWasSeen(t *testing.T) {
+	a, alarm := newAtlas(), event("trk", "b-a-o-tbl", here, "")
+	a.apply(labelled(t, 1, `"urgent":true,"subject":"cot/trk"`, alarm))
+	a.skip(cursorAt(2, 1), false)
+	ctx, desk := deskOf(t, a)
+	if err := desk.remove(ctx, removal{Key: "k", Target: "id trk"}); err != nil || seen(a) != "[] []" {
+		t.Errorf("after its removal the map has %s: %v", seen(a), err)
+	}
+	if a.merge(labelled(t, 2, `"urgent":true,"subject":"cot/trk"`, alarm)); shown(a, "trk") == "" || len(sounding(a)) != 1 {
+		t.Errorf("after a newer alarm the map has %s", seen(a))
+	}
+}
+
+func TestAnSOSThatAnEarlierReleaseSavedEndsWithItsCall(t *testing.T) {
+	for subject, end := range map[string]string{"sos": string(crew.Report{Kind: crew.Safe}.Encode()), "cot/b-9-1-1": event("b-9-1-1", "b-a-o-can", here, "")} {
+		a, saved := newAtlas(), alert{Sender: "Boat", Text: `SOS from the crew "Boat": "sinking"`, Feature: "crews/Boat/" + subject}
+		saved.Seq, saved.Place = 1, place{1, 1, 1}
+		a.board.put(convertAlert(saved, nil))
+		if exactly(a, reported(2, "Boat", subject, end)); len(sounding(a)) > 0 {
+			t.Errorf("the panel has %q", sounding(a))
+		}
 	}
 }

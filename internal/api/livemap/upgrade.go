@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"tidecast/internal/api/cot"
+	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/api/standing"
 )
@@ -107,6 +109,9 @@ func convertAlert(a alert, line []byte) alert {
 	a.Cancels, a.Recovered, a.Dropped = a.Removal, a.Carrier != place{}, a.Dropped && a.Text == ""
 	if convertMark(&a.mark, &a.tenure); a.Astray == "superseded" { // by a later order with the same words
 		a.Astray, a.Fate, a.Dismissed = unconfirmed, standing.Replaced, false
+	}
+	if call := (report{Sender: a.Sender, Report: crew.Report{Kind: crew.SOS}}); isCrewsSubject(a.Feature) && strings.HasPrefix(a.Text, call.words()) {
+		a.Call = cot.Crew(a.Sender).Own(strings.TrimPrefix(crew.OwnSubject(a.Feature), "cot/"))
 	}
 	if a.Stranded = a.Astray != ""; !strings.HasPrefix(a.Key, alarmKey) && !strings.HasPrefix(a.Key, astrayKey) {
 		a.Key = a.Name.String()

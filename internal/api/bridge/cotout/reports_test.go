@@ -265,3 +265,11 @@ func expectOwn(t *testing.T, text string) {
 		}
 	}
 }
+
+func TestAReportOnASubjectKeepsItsChatLineWhenAnUpgradeNamesIt(t *testing.T) {
+	u := newTablet(t).next("Boat 1", "sos", true, "sinking")
+	before := standing.ID(u)
+	if u.Name[0] = 1; standing.ID(u) != before {
+		t.Errorf("its id is %s, not %s", standing.ID(u), before)
+	}
+}
