@@ -3,23 +3,30 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 131
+## Open: 162
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
 | loss | [New lines that are just like the published ones can pass for them](equal-lines-pass-for-published-ones.md) |
+| loss | [Follow drops a heading with two dates](follow-drops-a-heading-with-two-dates.md) |
 | loss | [`publish --follow` loses lines written during a `copytruncate`, and skips those over 1 MiB](follow-loses-or-repeats-at-the-edges.md) |
+| loss | [Follow skips a day like a deleted one](follow-skips-a-day-like-a-deleted-one.md) |
+| loss | [Follow with no key takes another subjects position](follow-with-no-key-takes-another-subjects-position.md) |
 | loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
+| loss | [New station skips an old stations lines](new-station-skips-an-old-stations-lines.md) |
 | loss | [A bridge of the third release is not kept off spools that it cannot read](old-bridge-strands-spools.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
+| loss | [After an upgrade, a keyed retry of an old report drops a newer one that is queued](retry-after-the-upgrade-drops-a-newer-position.md) |
 | loss | [On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass](revocation-hides-an-old-branch.md) |
 | loss | [A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
+| loss | [Spare that once stood in counts for nothing](spare-that-once-stood-in-counts-for-nothing.md) |
 | loss | [An acknowledgement that no post has heard is lost with its tablet's disk](unheard-acknowledgement-dies-with-its-disk.md) |
 | loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
 | security | [On Android, an app that takes the node's port first is sent its token](android-app-takes-the-nodes-port.md) |
+| security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | security | [Lengths on the air seemed to show what two publishers share, in 3 runs of 5](lengths-may-link-two-publishers.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
@@ -27,69 +34,89 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Another local program can take the map's port and read its key, and off Android can send an SOS through the map](local-program-uses-the-map.md) |
 | security | [Any member can interrupt any crowd's group frames, and is not named](member-interrupts-any-crowd.md) |
 | security | [With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover](nothing-can-be-revoked-without-a-post.md) |
+| security | [Old folder enrolled again publishes the thiefs reports](old-folder-enrolled-again-publishes-the-thiefs-reports.md) |
 | security | [`republish` admits some updates by number, so a thief with a changed program can swap them](republish-admits-by-number.md) |
 | security | [A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings](revoked-key-undoes-old-terms.md) |
 | security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
 | security | [A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn](thiefs-alarm-stays-on-show.md) |
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
-| wrong | [An acknowledged SOS sounds again if `cot-in` hears a repeat before the crew's own report comes](acknowledged-beacon-sounds-again-when-its-report-lags.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | wrong | [After a lost disk, a tablet whose clock was set back can leave its older report in the state](clock-set-back-favours-an-older-report.md) |
 | wrong | [A post that was copied by hand starts again at update 1 beside unused tablets](copied-post-starts-again-at-one.md) |
 | wrong | [Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers](cot-out-forgets-past-its-bounds.md) |
 | wrong | [A tablet that crashes within 4 s of a fork gives needless `branch` notices](crash-after-a-fork-gives-needless-notices.md) |
-| wrong | [Any crew can end a tracker's alarm for everybody, by sending it back and cancelling it](crew-takes-down-a-trackers-alarm.md) |
 | wrong | [Of two promotions across a split, the earlier wins if its post has restarted](earlier-promotion-wins-after-a-restart.md) |
 | wrong | [A CoT event that both sides of a split heard comes twice if its time is missing or wrong](event-with-a-bad-clock-comes-twice.md) |
+| wrong | [Follow forgets what the earlier release published](follow-forgets-what-the-earlier-release-published.md) |
+| wrong | [Follow repeats a copied log with a long heading](follow-repeats-a-copied-log-with-a-long-heading.md) |
+| wrong | [Follow repeats a day when a quiet one expires](follow-repeats-a-day-when-a-quiet-one-expires.md) |
+| wrong | [Follow repeats a log whose folder was copied](follow-repeats-a-log-whose-folder-was-copied.md) |
+| wrong | [Follow repeats all since an older position](follow-repeats-all-since-an-older-position.md) |
+| wrong | [Follow swaps files that count upwards](follow-swaps-files-that-count-upwards.md) |
 | wrong | [An ATAK that was frozen reads 1 to 2 s of old events as new](frozen-atak-reads-old-events.md) |
 | wrong | [A keyed report comes twice if its tablet has lost its disk and the post lacks history](keyed-report-comes-twice-from-an-empty-disk.md) |
+| wrong | [An update that a feed had left out is superseded by an older value when it comes](late-update-is-superseded-by-an-older-value.md) |
 | wrong | [For seconds after a change of post, the live page and `tidecast status` can give a false lag, or point to a dead spare](live-page-misleads-after-a-restart.md) |
 | wrong | [Under a tester's load scripts, a put twice never ended, and an urgent reader once differed](load-runs-failed-untraced.md) |
+| wrong | [A long branch's removal of a file is lost if the put was retried on the winning side](long-branch-undoes-a-files-removal.md) |
 | wrong | [The post answers 404 for the losing side's cursor of an order that both sides of a split logged](losers-cursor-of-a-shared-order-is-refused.md) |
 | wrong | [Past its bounds, the map leaves out new features, or does not start](map-forgets-past-its-bounds.md) |
-| wrong | [Moving units are deleted and drawn again in ATAK, and can blink on the map](moving-units-are-deleted-and-drawn-again.md) |
 | wrong | [MQTT readings can come twice after a takeover, or at a broker that allows no notes](mqtt-readings-come-twice.md) |
 | wrong | [MQTT runs have repeated readings for causes that were not traced](mqtt-repeats-are-untraced.md) |
+| wrong | [New post calls an acknowledged crew missing](new-post-calls-an-acknowledged-crew-missing.md) |
 | wrong | [A new post lists as missing an absent tablet that had received an order](new-post-forgets-who-received.md) |
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
+| wrong | [A post that is given back its first card can use numbers again](posts-first-card-uses-numbers-again.md) |
 | wrong | [A promoted spare whose clock is ahead makes values expire early, with no warning](promoted-spares-clock-expires-values.md) |
-| wrong | [After a branch, the removal of an old alarm or order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
-| wrong | [A tracker's removed alarm is drawn again at its next position](removed-alarm-is-drawn-again-at-the-next-position.md) |
-| wrong | [A removed marker stays in ATAK if it was both broadcast and sent to one crew](removed-marker-stays-in-atak.md) |
+| wrong | [If a link breaks during a rescue, a recovered file replaces a readable one before its parts have come](recovered-file-is-listed-before-its-parts.md) |
+| wrong | [After a branch, the cancellation of an old order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
+| wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
 | wrong | [A cut-off spare that rescues a branch can make a branch of all that the working post has accepted](rescuing-spare-strands-the-site.md) |
+| wrong | [After a branch, a retry on the winning side lets an older value replace the newest](retry-lets-an-older-stranded-value-beat-the-newest.md) |
 | wrong | [A request that is repeated on the losing side of a branch brings back its older value](retry-on-the-losing-side-supersedes-a-newer-value.md) |
 | wrong | [After a post is revoked, absent tablets' acknowledgements vanish until they return](revoked-post-takes-its-acknowledgements.md) |
-| wrong | [A tablet that `rsync -rc` has put back can vote for what it forgot, and so allow a branch](rsync-by-checksum-goes-unnoticed.md) |
 | wrong | [ATAK shows two cancellations if both sides of a split cancel an order, and a cut-off map counts no stopped time towards an order's expiry](screens-misjudge-cancellations-and-expiry.md) |
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
-| wrong | [The map acknowledges a second urgent removal of a marker without showing it](second-urgent-removal-is-acknowledged-unseen.md) |
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
 | wrong | [After a branch, the older of two values can stand if the posts' clocks differ, or the post restarts during the rescue](skewed-clock-supersedes-the-newer-update.md) |
 | wrong | [A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save](slow-card-loses-a-notice.md) |
+| wrong | [A spare that `rsync -rc` has put back can take over beside a working post, and use numbers again](spare-restored-by-checksum-uses-numbers-again.md) |
 | wrong | [A split can leave an empty update that nobody published beside a keyed report or a file](split-leaves-an-empty-update.md) |
+| wrong | [Stand in sets the time back](stand-in-sets-the-time-back.md) |
+| wrong | [A stand-in's own acknowledgement is called confirmed, but the next post lacks it](stand-ins-confirmed-acknowledgement-is-saved-nowhere-else.md) |
 | wrong | [A tracker's next position replaces its alarm in the state, so a late tablet never gets the alarm](state-loses-a-trackers-alarm.md) |
+| wrong | [Subject reader stops at a branch it never read](subject-reader-stops-at-a-branch-it-never-read.md) |
 | wrong | [Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
-| wrong | [A unit leaves the map and ATAK when it reports no fix under another subject](unit-with-no-fix-leaves-the-map.md) |
 | wrong | [An SOS that could not be saved can come after its sender's later reports](unsaved-sos-can-come-late.md) |
-| wrong | [After an upgrade, a standing SOS is in ATAK's chat twice, and stays in the map's panel once it has ended](upgrade-repeats-an-sos-and-never-ends-it.md) |
+| wrong | [After an upgrade, an earlier acknowledgement of an SOS is confirmed but not listed](upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed.md) |
+| wrong | [An upgraded post can use numbers again on the word of an emptied spare](upgraded-post-trusts-an-emptied-spare.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
+| hang | [After a `chmod` of its folder, a post waits for a spare that the site does not have](chmod-makes-a-post-wait-for-no-spare.md) |
 | hang | [If the panel dies during a hand-back, nothing is accepted until it or everybody answers](hand-back-waits-for-a-dead-panel.md) |
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | hang | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
+| hang | [Lost packet in the last block stops the post](lost-packet-in-the-last-block-stops-the-post.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
+| hang | [One bad packet at the post holds back a branch's orders until every tablet has answered](one-bad-packet-keeps-a-branchs-orders-out.md) |
+| hang | [One dead tablet stops a site of small disks](one-dead-tablet-stops-a-site-of-small-disks.md) |
+| hang | [A post waits for good for a stand-in that has been revoked](post-waits-for-a-revoked-stand-in.md) |
 | hang | [After a promotion across a split, a publisher stays with a spare that cannot accept, though the post can. It gives the reason](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
 | hang | [A card that hangs in a read, before any write has hung for 2 s, stops its node](read-that-hangs-first-stops-a-node.md) |
 | hang | [A reader can wait with no word at a hole whose nearest holder lacks digests, or has forged packets](reader-waits-beside-a-bad-holder.md) |
+| hang | [A spare that returns never relieves a post whose disk is failing](returning-spare-never-relieves-a-failing-post.md) |
 | hang | [A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that](slow-post-stalls-under-reports.md) |
 | hang | [The state is never exact on a tablet whose links are slower than the stream](slow-tablet-never-has-a-state.md) |
+| hang | [A post with under a tenth of its disk free never recovers even a tiny file](small-file-never-comes-back-to-a-fairly-full-post.md) |
 | hang | [An SOS waits for minutes behind its tablet's backlog of short urgent reports](sos-waits-behind-short-urgent-reports.md) |
 | hang | [If two of the panel die with the post, the spare does not take over within seconds](spare-waits-when-the-panel-dies.md) |
+| hang | [Subscriber with two nodes never starts on a long line](subscriber-with-two-nodes-never-starts-on-a-long-line.md) |
+| hang | [A takeover that is cut short leaves both the post and the spare waiting](unfinished-takeover-stops-post-and-spare.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
@@ -108,6 +135,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Four trials broke `eventual` or `admission`, and now pass for no known reason](four-seeds-were-never-traced.md) |
 | promise | [Under full load, a hand-back stops the site for up to 12 s](hand-back-stops-the-site-for-seconds.md) |
 | promise | [A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links](history-moves-slowly.md) |
+| promise | [An SOS that a neighbour brings waits 30 s at the post if its tablet had restarted](kept-sos-waits-30-s-if-its-tablet-had-restarted.md) |
 | promise | [Several kept trials miss `rate` or `delay` when only their timing changes](kept-trials-pass-by-luck.md) |
 | promise | [With no group frames, 200 tablets on one channel are 5 to 7 s late](large-crowd-without-group-frames-is-late.md) |
 | promise | [An Android tablet with a screen lock runs nothing after a restart until it is unlocked](locked-tablet-runs-nothing.md) |
@@ -119,19 +147,22 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
 | promise | [After one tablet's return, the whole site can fall to a tenth of its rate for 10 s](one-return-slows-the-site.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
+| promise | [Pipe subscriber falls behind on a slow card](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [Flat out, sites with poor links get 68 to 84% of what good ones would carry](poor-links-miss-the-found-cut.md) |
 | promise | [The post can take over 100 MB while 200,000 subjects are published flat out](post-passes-100-mb.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
+| promise | [A recovered file crosses a slow link twice, and takes twice as long](recovered-file-crosses-a-slow-link-twice.md) |
 | promise | [Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s](reports-are-late-under-churn.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
 | promise | [A row of cells sometimes gets the rate of one link](row-of-cells-loses-a-link.md) |
 | promise | [Three drawn sites under a tide of load break `delay`](sites-under-a-tide-are-late.md) |
 | promise | [6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300](six-thousand-processes-collapse.md) |
+| promise | [Slow cards miss the delay](slow-cards-miss-the-delay.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
-| promise | [An SOS that ATAK sends again after its removal does not sound at the post](sos-sent-again-after-its-removal-sounds-nowhere.md) |
 | promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
+| promise | [Tablet upgraded on a full card cannot acknowledge](tablet-upgraded-on-a-full-card-cannot-acknowledge.md) |
 | promise | [A tablet in reach waits over a minute for a link if more than 15 others must move first](tablet-waits-for-a-long-chain.md) |
 | promise | [Three trials miss `rate` or `delay`, and are not traced](three-trials-are-slow.md) |
 | promise | [Five trials that missed `rate` or `delay` now pass only because timing changed](trials-pass-after-a-redraw.md) |
@@ -145,7 +176,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 
-## Fixed: 923
+## Fixed: 935
 
 | Kind | Bug |
 | --- | --- |
@@ -360,6 +391,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A new term made healthy tablets behind or silent](P9.md) |
 | wrong | [A neighbour that missed a newer report brings the old one unmarked](absent-keeper-brings-an-old-report-unmarked.md) |
 | wrong | [An accepted update is called unpublished](accepted-update-is-called-unpublished.md) |
+| wrong | [An acknowledged SOS sounds again if `cot-in` hears a repeat before the crew's own report comes](acknowledged-beacon-sounds-again-when-its-report-lags.md) |
 | wrong | [The loss of one file lost a crew's acknowledgements](acknowledgement-had-one-file.md) |
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
@@ -396,6 +428,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A confirmed plan failed with other seeds](confirmed-plan-fails-on-other-days.md) |
 | wrong | [Events that were sent over one connection each changed places](connection-per-event-loses-order.md) |
 | wrong | [`cot-out` can miss a branch that its node leaves just as the bridge starts](cot-out-misses-a-branch-as-it-starts.md) |
+| wrong | [Any crew can end a tracker's alarm for everybody, by sending it back and cancelling it](crew-takes-down-a-trackers-alarm.md) |
 | wrong | [A crew's map took a bounce for a second tap, and lost things at a restart](crews-map-slips.md) |
 | wrong | [Ctrl-C published half a line](ctrl-c-publishes-half-a-line.md) |
 | wrong | [A slow request with no key outlasted its proxy, and was sent twice](curl-retry-publishes-twice.md) |
@@ -521,6 +554,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`/metrics` failed for good once two revoked members shared a name](metrics-fail-for-good-after-a-revocation.md) |
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
 | wrong | [Missed orders reached ATAK backwards](missed-orders-reach-atak-backwards.md) |
+| wrong | [Moving units are deleted and drawn again in ATAK, and can blink on the map](moving-units-are-deleted-and-drawn-again.md) |
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
 | wrong | [A unit's second alarm was taken for a repeat of one that had been dismissed](new-alarm-after-deleted-one-is-not-shown.md) |
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
@@ -601,7 +635,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
 | wrong | [The removal of an old SOS took a new one off every map](removal-of-an-old-sos-takes-a-new-one.md) |
+| wrong | [A tracker's removed alarm is drawn again at its next position](removed-alarm-is-drawn-again-at-the-next-position.md) |
 | wrong | [After a split, removed markers came back to ATAK for good](removed-marker-returns-to-atak.md) |
+| wrong | [A removed marker stays in ATAK if it was both broadcast and sent to one crew](removed-marker-stays-in-atak.md) |
 | wrong | [A removed order sounded on a late tablet](removed-order-sounds-on-a-late-tablet.md) |
 | wrong | [A removed SOS came back when a split healed](removed-sos-comes-back-when-a-split-heals.md) |
 | wrong | [A removed SOS was drawn on a late tablet](removed-sos-is-drawn-on-a-late-tablet.md) |
@@ -634,6 +670,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A cot-out that started again served old positions from the state](restarted-cot-out-serves-old-values.md) |
 | wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
 | wrong | [A restarted post took subjects far past the limit of the state](restarted-post-takes-subjects-past-the-limit.md) |
+| wrong | [A restarted tablet refused reports for values that it had already replaced](restarted-tablet-counts-markers-that-it-has-cleared.md) |
 | wrong | [A restarted tablet queues reports that lose their subjects](restarted-tablet-queues-reports-that-lose-their-subjects.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
 | wrong | [A post that was restored from a backup gave out used numbers](restored-post-uses-numbers-again.md) |
@@ -670,6 +707,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second branch made `subscribe` forget a notice that it had printed](second-notice-cancels-the-owed-one.md) |
 | wrong | [A `republish` after an earlier release's made every export fail](second-republish-after-an-upgrade-owes-for-ever.md) |
 | wrong | [A second tap on Dismiss removed the next order too](second-tap-dismisses-the-next-order.md) |
+| wrong | [The map acknowledges a second urgent removal of a marker without showing it](second-urgent-removal-is-acknowledged-unseen.md) |
 | wrong | [A sender that called again while cot-in stopped passed its own backlog](sender-passes-its-own-backlog-during-a-stop.md) |
 | wrong | [A sender that closes behind a backlog and calls again can pass it](sender-passes-its-own-backlog.md) |
 | wrong | [A branch that had come back was counted again at each restart of the post](settled-branch-is-stranded-again-at-each-restart.md) |
@@ -731,11 +769,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Two bridges that named one broker differently took its session from each other](two-names-for-broker-two-bridges.md) |
 | wrong | [`unanswered` named tablets that were back](unanswered-names-tablets-that-are-back.md) |
 | wrong | [After a post was restored from an old disk, updates were marked as recovered with no branch](unanswered-tail-comes-back-as-recovered.md) |
+| wrong | [A unit leaves the map and ATAK when it reports no fix under another subject](unit-with-no-fix-leaves-the-map.md) |
 | wrong | [A tablet that could not open files at its start went on without its acknowledgements](unopened-book-hides-acknowledgements.md) |
 | wrong | [A thief's alarm stayed in ATAK if his term was only in doubt](unsure-revocation-leaves-a-thiefs-alarm.md) |
 | wrong | [An unsure revocation had ATAK withdraw events that were already recovered](unsure-revocation-withdraws-recovered-events.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
 | wrong | [A session that had never been subscribed was given topics, and doubled their readings](unused-session-is-subscribed-and-doubles-readings.md) |
+| wrong | [After an upgrade, a standing SOS is in ATAK's chat twice, and stays in the map's panel once it has ended](upgrade-repeats-an-sos-and-never-ends-it.md) |
 | wrong | [A tablet that returns after the upgrade could make a branch owed that the third release had recovered](upgrade-revives-a-paid-debt.md) |
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
 | wrong | [An upgraded bridge that had never stood by repeated what a spare had published](upgraded-bridge-repeats-without-standing-by.md) |
@@ -834,6 +874,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Reads that failed slowly still held the post for 26 s at a time](slow-read-errors-still-hold-the-posts-loop.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
+| hang | [A spare with a dead card stopped a post that had lost its panel](spare-with-a-dead-card-stops-the-post.md) |
 | hang | [A stand-in ignores the roster that was copied to it](stand-in-ignores-late-tablets.md) |
 | hang | [A restarted tablet gave no exact state while the post's disk failed](state-waits-for-a-failing-post.md) |
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
@@ -1001,6 +1042,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Racing requests leave updates out for good](racing-requests-leave-updates-out-for-good.md) |
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
 | promise | [A reader of the whole history delays a new tablet's exact state](reader-of-history-holds-up-the-state.md) |
+| promise | [Reading old orders made a tablet forget its newest](reading-history-makes-a-tablet-forget-its-newest-order.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
 | promise | [A recovered file could fill the post's disk](recovered-file-fills-the-posts-disk.md) |
 | promise | [A recovered file starves the stream](recovered-file-starves-the-stream.md) |
@@ -1033,6 +1075,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A backlog behind a slow uplink was never confirmed](slow-uplink-never-confirms-a-backlog.md) |
 | promise | [Small files fill the post's disk](small-files-fill-the-posts-disk.md) |
 | promise | [A small state is slow to become exact on a slow link](small-state-is-slow-to-be-exact.md) |
+| promise | [An SOS that ATAK sends again after its removal does not sound at the post](sos-sent-again-after-its-removal-sounds-nowhere.md) |
 | promise | [`rp_filter` kept nodes of different subnets apart, and the status said nothing](source-filter-hides-another-subnet.md) |
 | promise | [A spare with a token could have no map](spare-listed-for-alerts-has-no-map.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |

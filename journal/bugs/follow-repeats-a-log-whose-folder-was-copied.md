@@ -1,0 +1,12 @@
+# Follow repeats a log whose folder was copied
+- State: open
+- Kind: wrong
+- Case: `clients2/follow-repeats-a-log-whose-folder-was-copied`
+- Found by: an independent tester (a model)
+- Test: `test/open/clients2/follow-repeats-a-log-whose-folder-was-copied.py`
+
+**How it shows.** It takes one ordinary fault. The tester saw this: With no key, no position kept, and a log folder that is refilled at boot (log2ram), each boot publishes the whole log again: 90 lines made 180 updates, with no remark. 89f110f passes.
+
+**Cause.** As the tester read the code: follow/station.go `defaultKey` has the folder's inode and time of birth.
+
+It has no fix yet.

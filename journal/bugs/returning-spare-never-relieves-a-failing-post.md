@@ -1,0 +1,12 @@
+# A spare that returns never relieves a post whose disk is failing
+- State: open
+- Kind: hang
+- Case: `order2/returning-spare-never-relieves-a-failing-post`
+- Found by: an independent tester (a model)
+- Test: `test/open/order2/returning-spare-never-relieves-a-failing-post.py`
+
+**How it shows.** It takes several faults (the spare is off for 20 s; the post's disk then takes no writes). The tester saw this: with the whole site in reach, the spare refused for the whole 45 s, with "no word from post", though the post was running and in reach. A disk that is only full passes. 89f110f passes. The wait may count as "the post is lost while the spare has been away", but the reason misleads.
+
+**Cause.** A spare may bid only once the post has saved it as an heir, which this post cannot do.
+
+It has no fix yet.
