@@ -84,7 +84,11 @@ func (u *Uplink) Send(now time.Duration, report Report, done func(Entry, error))
 	}
 	q := c.queueOf(r.lane)
 	var old *kept
-	if at := slices.IndexFunc(q.reports, func(k *kept) bool { return k.replaceable() && !k.doomed && k.Subject == r.Subject }); at >= 0 {
+	isOutdated := func(k *kept) bool {
+		mayBeNewer := report.Key != "" && k.number <= c.forgotUpTo // r may be the retry of a report that is forgotten
+		return k.replaceable() && !k.doomed && k.Subject == r.Subject && !mayBeNewer
+	}
+	if at := slices.IndexFunc(q.reports, isOutdated); at >= 0 {
 		old = q.reports[at]
 	} else if len(q.reports) >= MaxWaiting || q.bytes+r.Bytes > MaxWaitingBytes {
 		done(Entry{}, fmt.Errorf("%w: %d reports of %d bytes in all wait for the post, and it holds %d, or %d bytes", ErrFull, len(q.reports), q.bytes, MaxWaiting, MaxWaitingBytes))
