@@ -26,6 +26,7 @@ type urgentDisk struct {
 	ballast vfs.Ballast
 	// stocked says that the ballast is full, or is about to be tried.
 	stocked atomic.Bool
+	backer  *urgentDisk // has the ballast's Backer
 }
 
 func (n *Node) newUrgentDisks(files vfs.FS, quota int64) urgentDisks {
@@ -41,7 +42,9 @@ func (n *Node) newUrgentDisks(files vfs.FS, quota int64) urgentDisks {
 		}
 		return &urgentDisk{disk: n.disk, ballast: vfs.Ballast{Folder: n.folder, Suffix: suffix, Bytes: bytes}}
 	}
-	return urgentDisks{with("", reportBlocks*block), with("-neighbours", wardBlocks*block), with("-orders", max(orderBytes, orderBlocks*block))}
+	d := urgentDisks{with("", reportBlocks*block), with("-neighbours", wardBlocks*block), with("-orders", max(orderBytes, orderBlocks*block))}
+	d.orders.backer, d.orders.ballast.Backer = d.reports, &d.reports.ballast
+	return d
 }
 
 func (d urgentDisks) restock() {
@@ -56,8 +59,8 @@ func (d urgentDisks) restock() {
 func (d *urgentDisk) Run(work func() error, done func(time.Duration, error)) {
 	d.disk.Run(func() error {
 		lent, err := d.ballast.Lend(work)
-		if lent {
-			d.stocked.Store(false)
+		for lender := d; lent && lender != nil; lender = lender.backer {
+			lender.stocked.Store(false)
 		}
 		return err
 	}, done)

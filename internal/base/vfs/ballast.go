@@ -10,6 +10,7 @@ const (
 	// BallastName begins the name of each Ballast's file.
 	BallastName = "ballast"
 	ballastStep = 16 << 10
+	backerShare = 5
 )
 
 // Ballast is a file that only takes room, so that there is some to give when others have filled the disk.
@@ -18,6 +19,8 @@ type Ballast struct {
 	// Suffix sets it apart from others in the folder.
 	Suffix string
 	Bytes  int64
+	// Backer, if set, gives up to one part in backerShare once this one is empty, as it is if the disk was full before it was made.
+	Backer *Ballast
 }
 
 // Fill takes as much as it can get. The bytes are random, since a file system may compress.
@@ -34,7 +37,7 @@ func (b Ballast) Fill() error {
 // Lend does some work, and again with more room for as long as it finds the disk full. It then takes back what is left.
 func (b Ballast) Lend(work func() error) (lent bool, _ error) {
 	err := work()
-	for step := max(ballastStep, BlockSize(b.Folder)); IsFull(err) && b.shrink(step) == nil; step *= 2 {
+	for step := max(ballastStep, BlockSize(b.Folder)); IsFull(err) && b.release(step); step *= 2 {
 		lent, err = true, work()
 	}
 	if lent {
@@ -43,12 +46,16 @@ func (b Ballast) Lend(work func() error) (lent bool, _ error) {
 	return lent, err
 }
 
-func (b Ballast) shrink(by int64) error {
+func (b Ballast) release(bytes int64) bool {
+	return b.shrink(bytes, 0) == nil || b.Backer != nil && b.Backer.shrink(bytes, b.Backer.Bytes-b.Backer.Bytes/backerShare) == nil
+}
+
+func (b Ballast) shrink(by, least int64) error {
 	return b.change(false, func(file File, size int64) error {
-		if size == 0 {
+		if size <= least {
 			return syscall.ENOSPC
 		}
-		return errors.Join(file.Truncate(max(size-by, 0)), file.Sync())
+		return errors.Join(file.Truncate(max(size-by, least)), file.Sync())
 	})
 }
 
