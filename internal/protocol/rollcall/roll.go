@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger"
 )
@@ -93,7 +94,8 @@ func (c *caller) show(now time.Duration, r *roll, tablets []site.Member) Roll {
 			states[i] = state
 		}
 	}
-	for _, s := range c.recorder.shelf.byOrder[r.order.Name] {
+	sheets := c.recorder.shelf.byOrder // an earlier release's book names every order by its place
+	for _, s := range slices.Concat(sheets[r.order.Name], sheets[packet.NameByPlace(r.order.FirstPlace())]) {
 		if c.Stream.HonestKey(s.Term) != nil {
 			for _, i := range s.among(tablets) {
 				states[i] = Acknowledged

@@ -108,3 +108,12 @@ func FuzzSheets(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAcknowledgementThatNamesAReportByItsPlaceIsListed(t *testing.T) {
+	r := newRig(t)
+	r.caller.recorder.shelf.enter(r.sheetOf(nameAt(7), r.nodes[1].Identity.Member))
+	r.caller.recorder.shelf.enter(r.sheetOf(nameAt(8), r.nodes[2].Identity.Member))
+	if !slices.Equal(r.listed(), []site.ID{1}) {
+		t.Errorf("it lists %v", r.listed())
+	}
+}
