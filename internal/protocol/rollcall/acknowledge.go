@@ -91,7 +91,7 @@ func (r *RollCall) acknowledge(now time.Duration, e entry, done func(error)) {
 // IsConfirmed reports that a post has saved this node's acknowledgement of an order, and has not been revoked since.
 func (r *RollCall) IsConfirmed(at ledger.Cursor) bool {
 	e, _ := r.book.orderAt(r.config.Stream.Complete(at))
-	return e.State == Acknowledged && (!r.book.isOwed(e) || r.leads())
+	return e.State == Acknowledged && !r.book.isOwed(e)
 }
 
 // State is how far the order of that name has got with this node.

@@ -36,6 +36,8 @@ type batch struct {
 	// asked and saved have a bit for each port, and for ownPort.
 	asked, saved []uint32
 	proofs       []confirmation
+	// confirmOwn is set if some of the post's own acknowledgements wait for the batch.
+	confirmOwn func()
 }
 
 func newBatch() *batch { return &batch{begun: map[site.ID]int{}} }
@@ -65,13 +67,43 @@ func (r *recorder) record(order ledger.Name, by *site.Member) bool {
 	return true
 }
 
+// recordOwn saves what the post's own crew has acknowledged, one batch at a time, since a later post will list that crew.
+func (r *recorder) recordOwn(b *book) {
+	if r.open.confirmOwn != nil || r.saving != nil && r.saving.confirmOwn != nil {
+		return
+	}
+	var names []ledger.Name
+	for _, e := range b.entries {
+		if b.isOwed(e) && r.record(e.Name, &r.Identity.Member) {
+			names = append(names, e.Name)
+		}
+	}
+	confirm := func() {
+		for _, name := range names {
+			b.noteConfirmed(name)
+		}
+	}
+	if last := r.lastUnsaved(); last == nil {
+		confirm()
+	} else if len(names) > 0 {
+		last.confirmOwn = func() {
+			confirm()
+			r.recordOwn(b)
+		}
+	}
+}
+
+// lastUnsaved is nil if all that has been recorded is saved.
+func (r *recorder) lastUnsaved() *batch {
+	if len(r.open.sheets) > 0 {
+		return r.open
+	}
+	return r.saving
+}
+
 // confirm sends a proof once all that has been recorded is saved.
 func (r *recorder) confirm(now time.Duration, port control.Port, p proof) {
-	last := r.saving
-	if len(r.open.sheets) > 0 {
-		last = r.open
-	}
-	if last == nil {
+	if last := r.lastUnsaved(); last == nil {
 		r.relay.confirm(now, port, p)
 	} else if len(last.proofs) < mostUnconfirmed {
 		last.proofs = append(last.proofs, confirmation{port, p})
@@ -146,5 +178,8 @@ func (r *recorder) settle(now time.Duration) {
 	r.saving = nil
 	for _, c := range b.proofs {
 		r.relay.confirm(now, c.port, c.proof)
+	}
+	if b.confirmOwn != nil {
+		b.confirmOwn()
 	}
 }

@@ -260,6 +260,7 @@ func (r *RollCall) Deadline() time.Duration {
 // Wake implements control.Party.
 func (r *RollCall) Wake(now time.Duration) {
 	if r.followPost(now); r.leads() {
+		r.caller.recorder.recordOwn(&r.book)
 		if signed := r.caller.wake(now); signed != nil {
 			r.spread(ownPort, signed)
 		}
