@@ -1,12 +1,14 @@
-# Spare that once stood in counts for nothing
-- State: open
+# A spare that had once stood in no longer counted as room for a second copy
+- State: fixed
 - Kind: loss
 - Case: `disks2/spare-that-once-stood-in-counts-for-nothing`
 - Found by: an independent tester (a model)
-- Test: `test/open/disks2/spare-that-once-stood-in-counts-for-nothing.py`
+- Test: `TestASpareThatOnceStoodInStillCountsAsRoom` in `internal/protocol/ledger`
 
-**How it shows.** It takes several faults. The tester saw this: After one takeover and hand-back the spare is switched off. Tablets with a quota and free disk shed on the post's word alone. The post's disk dies: 5 of 12 segments (82,000 accepted updates) are on no disk. With no earlier takeover, none is lost.
+**How it showed.** After a takeover and a hand-back the spare was switched off. Tablets shed on the post's word alone, and 5 of 12 segments were lost with the post's disk.
 
-**Cause.** As the tester read the code: ledger/replica_shed.go `hasSpare` drops every holder of any term in the line, stand-ins included. `roomy` does not make up for it, since no roll had been called while the spare was on.
+**Cause.** Every holder of an earlier term was taken for a post that had been replaced, stand-ins too.
 
-It has no fix yet.
+**Fix.** A stand-in is left out of the spares only while it leads.
+
+**Cost.** Tablets wait for such a spare as for any other, until it is revoked. A promoted spare that was later replaced still counts only once it answers a roll.

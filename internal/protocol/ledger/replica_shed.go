@@ -125,7 +125,7 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	h, size := &l.history, l.log.SegmentPackets()
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Doubtful: l.log.Doubtful()}
-	self.DiskWait, self.HasSpare = l.log.TrimWait(), l.hasSpare()
+	self.DiskWait, self.HasSpare = l.log.TrimWait(), len(l.keepingSpares()) > 0
 	for from, to := range l.log.SyncedRuns {
 		self.Held.Add(store.Span{From: from, To: to})
 	}
@@ -163,13 +163,16 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	h.fetcher.Review() // the share may have changed
 }
 
-// hasSpare reports that some spare has made itself known, and has not been revoked. A post that was replaced is taken to be lost.
-func (l *replica) hasSpare() bool {
+// keepingSpares lists the spares that have made themselves known, and neither lead nor have been revoked.
+// A post that was replaced is taken to be lost, but one that only stood in is a spare again.
+func (l *replica) keepingSpares() []site.Member {
 	spares := l.keys.Appointees()
 	for term := range l.term.Line {
-		spares = slices.DeleteFunc(spares, func(spare site.Member) bool { return spare.ID == term.Holder })
+		if !term.StandIn || term == l.term {
+			spares = slices.DeleteFunc(spares, func(spare site.Member) bool { return spare.ID == term.Holder })
+		}
 	}
-	return len(spares) > 0
+	return spares
 }
 
 // handOver gets dismissed packets that are in the way to the post, and reports whether there may be more.
