@@ -1,12 +1,14 @@
-# Stand in sets the time back
-- State: open
+# An update that waited for its mark set a stand-in's time back
+- State: fixed
 - Kind: wrong
 - Case: `disks2/stand-in-sets-the-time-back`
 - Found by: an independent tester (a model)
-- Test: `test/open/disks2/stand-in-sets-the-time-back.py`
+- Test: `TestAPacketThatWaitedForItsMarkSetsNoStandInsTimeBack` in `internal/protocol/ledger`
 
-**How it shows.** It takes several faults. The tester saw this: With all clocks right, an update waits 80 s for its tablets; 12 s later the post dies. The stand-in dates a closure 81 s back, and with `--expires 75s` it is gone from all four states 10 to 14 s after it was sent. The error is as long as the outage. No other update came between the late one and the post's death.
+**How it showed.** With all clocks right, an update waited 80 s for its tablets, and then the post died. The stand-in dated a closure 81 s back, so it expired at once.
 
-**Cause.** As the tester read the code: ledger/replica_clock.go `FollowClock` takes the newest packet's time for the time at which it was *marked*. `streamTime` then prefers that to a right clock.
+**Cause.** The fix for a spare's wrong clock took a packet's time for the time at which it was marked.
 
-It has no fix yet.
+**Fix.** A spare notes when a packet came into its log, and counts from then once the packet is marked.
+
+**Cost.** None known. A packet that takes over a minute to reach a spare that hears the post all along would still mislead it.

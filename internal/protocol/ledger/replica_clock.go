@@ -8,24 +8,46 @@ const clockSlack = time.Minute
 // postClock is the time of day at the post, as a spare has followed it. Subjects expire for good by the times of packets,
 // so a spare that stands in, which nobody has asked it to, must not move that time.
 type postClock struct {
-	packets uint64 // the mark, when it last looked
-	// The newest packet had the time told, and had just come at heardAt.
+	// newest is the log's last packet in that term, and awaited the one whose time is taken once it is marked.
+	term            TermID
+	newest, awaited sighting
+	// The last such packet had the time told, and had just come at heardAt.
 	told         time.Time
 	heardAt, now time.Duration
+}
+
+// sighting is when the log came to have so many packets. Their mark may come any time later, so it dates nothing.
+type sighting struct {
+	packets uint64
+	at      time.Duration
+	taken   bool
 }
 
 // FollowClock is due whenever the node is awake.
 func (l *replica) FollowClock(now time.Duration, touch func(time.Duration) Touch) {
 	c := &l.postClock
-	if c.now = now; !l.me.IsPost() || c.packets == l.mark.packets || l.reading.Packets < l.mark.packets || l.role() != follower {
+	if c.now = now; !l.me.IsPost() || l.term == nil || l.role() != follower {
+		return
+	}
+	if c.term != l.term.ID() {
+		c.term, c.newest, c.awaited = l.term.ID(), sighting{}, sighting{}
+	}
+	if end := l.log.End(); end != c.newest.packets {
+		c.newest = sighting{packets: end, at: now}
+	}
+	if !c.newest.taken && (c.awaited.packets == 0 || c.awaited.packets > c.newest.packets) {
+		c.awaited, c.newest.taken = c.newest, true
+	}
+	if c.awaited.packets == 0 || c.awaited.packets > l.mark.packets || l.reading.Packets < l.mark.packets {
 		return
 	}
 	if t := touch(now); t.Live {
-		if c.packets = l.mark.packets; c.packets <= t.Old {
+		came := c.awaited
+		if c.awaited = (sighting{}); came.packets <= t.Old {
 			return
 		}
-		if p, held := l.parsed(c.packets - 1); held {
-			c.told, c.heardAt = p.Time(), now
+		if p, held := l.parsed(came.packets - 1); held {
+			c.told, c.heardAt = p.Time(), came.at
 		}
 	}
 }

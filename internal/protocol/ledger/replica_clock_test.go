@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/protocol/ledger/message"
 )
 
 func TestAStandInGoesOnFromThePostsTime(t *testing.T) {
@@ -25,5 +27,34 @@ func TestAStandInGoesOnFromThePostsTime(t *testing.T) {
 		if off := m.nodes[2].reader.got[1].Time.Sub(right()); off.Abs() > time.Minute {
 			t.Errorf("its update's time is out by %v", off)
 		}
+	}
+}
+
+func TestAPacketThatWaitedForItsMarkSetsNoStandInsTimeBack(t *testing.T) {
+	m := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}})
+	m.takeover, m.wallClock = true, m.trueClock
+	m.startAll()
+	m.makeSpare(1)
+	follow := func(span time.Duration, live bool) {
+		for range span / time.Second {
+			m.run(time.Second)
+			m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: live} })
+		}
+	}
+	p := m.publisher('a')
+	p.publish(1)
+	follow(10*time.Second, true)
+	m.unheard = func(to int, kind message.Kind) bool {
+		return to == 0 && (kind == message.KindReceipt || kind == message.KindRelayed)
+	}
+	p.total++
+	follow(80*time.Second, false)
+	m.unheard = nil
+	follow(15*time.Second, true)
+	m.crash(0)
+	m.awaitState(1, StateAccepting)
+	follow(time.Second, true)
+	if off := m.nodes[1].ledger.streamTime(m.trueClock()).Sub(m.trueClock()); off != 0 {
+		t.Errorf("the stand-in's time is out by %v", off)
 	}
 }
