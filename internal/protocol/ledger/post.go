@@ -138,7 +138,7 @@ func (p *post) obstacle(now time.Duration) string {
 	case err != nil:
 		return "the post's disk is full or failing: " + err.Error()
 	case p.tally.Willing(now) < quorum.Size:
-		return "fewer than two other nodes are in reach and up to date"
+		return "fewer than two other nodes are in reach and up to date" + p.l.whyDisksAreFull()
 	case p.alone:
 		return "this node only brings a branch back, since another post may be accepting" + p.l.awaiting(p.awaited())
 	case p.isHindered(now):

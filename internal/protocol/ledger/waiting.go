@@ -15,8 +15,8 @@ const PromoteAdvice = "`tidecast promote` ends the wait, but if another post is 
 // mostNamed keeps a reason to a line or two.
 const mostNamed = 6
 
-// awaiting is the part of a reason that says whom the node waits for.
-func (l *Ledger) awaiting(ids []site.ID) string {
+// named lists members for a reason.
+func (l *Ledger) named(ids []site.ID) string {
 	var names []string
 	for _, m := range l.members(ids[:min(len(ids), mostNamed)]) {
 		names = append(names, cmp.Or(m.Name, fmt.Sprint("#", m.ID)))
@@ -24,10 +24,16 @@ func (l *Ledger) awaiting(ids []site.ID) string {
 	if len(ids) > mostNamed {
 		names = append(names, fmt.Sprint(len(ids)-mostNamed, " more"))
 	}
-	if len(names) == 0 {
+	return strings.Join(names, ", ")
+}
+
+// awaiting is the part of a reason that says whom the node waits for.
+func (l *Ledger) awaiting(ids []site.ID) string {
+	names := l.named(ids)
+	if names == "" {
 		return "; " + PromoteAdvice
 	}
-	return " (it has no word from " + strings.Join(names, ", ") + ", and goes on by itself when enough are back); " + PromoteAdvice
+	return " (it has no word from " + names + ", and goes on by itself when enough are back); " + PromoteAdvice
 }
 
 // WhyNoTakeover is empty unless this node hears no post, and would have taken over if it could.

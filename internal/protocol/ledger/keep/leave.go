@@ -2,6 +2,7 @@ package keep
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -55,6 +56,31 @@ func (k *Keeper) enough(segment uint32) int {
 		return 2
 	}
 	return 1
+}
+
+// Missed lists the silent members that count as room for a second copy, if some tablet that answers is over its own room.
+func (k *Keeper) Missed(spares []site.Member) []site.ID {
+	if !slices.ContainsFunc(k.answers, k.isOverfull) {
+		return nil
+	}
+	ids := slices.Collect(maps.Keys(k.roomy))
+	for _, spare := range spares {
+		ids = append(ids, spare.ID)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id site.ID) bool {
+		return slices.ContainsFunc(k.answers, func(a answer) bool { return a.ID == id })
+	})
+}
+
+func (k *Keeper) isOverfull(a answer) bool {
+	var held uint32
+	for segment := range k.own.Old {
+		if a.held.Within(k.packetsOf(segment)) > 0 {
+			held++
+		}
+	}
+	return held > a.Room
 }
 
 // noteWait dates the last progress of a segment's other copies.
