@@ -190,9 +190,9 @@ func (c *cursorFile) moveTo(resume tidecast.Cursor) (err error) {
 	return errors.Join(err, c.save(resume))
 }
 
-// passTo saves a place that the node has moved the reader to, unless an earlier run's last write is still in doubt.
+// passTo saves only where a reader of the latest starts. A place that it has passed over may be on a branch of which it printed nothing.
 func (c *cursorFile) passTo(place tidecast.Cursor) error {
-	if c.printing.Seq > 0 {
+	if c.cursor != tidecast.Latest {
 		return nil
 	}
 	return c.save(place)

@@ -241,3 +241,13 @@ func TestAPowerCutRepeatsOneWriteToAPipeAtMost(t *testing.T) {
 		t.Errorf("of %d writes, %d could come again", cut.lines, cut.repeats)
 	}
 }
+
+func TestACursorFileKeepsNoPlaceThatWasOnlyPassedOver(t *testing.T) {
+	after, start := tidecast.Latest, updateIn(1, 5, "").Cursor
+	place, err := openCursorFile(filepath.Join(t.TempDir(), "cursor"), &after, newOutput(io.Discard), nil)
+	noError(t, err)
+	defer place.close()
+	if noError(t, place.passTo(start), place.passTo(updateIn(1, 9, "").Cursor)); place.cursor != start {
+		t.Errorf("it saved %v", place.cursor)
+	}
+}

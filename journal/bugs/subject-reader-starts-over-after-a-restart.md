@@ -7,6 +7,6 @@
 
 After its tablet restarted, the reader made it fetch 100,000 shed updates again, and a new closure was not printed in 30 s. It learnt a cursor only with a matching update.
 
-The node now sends its place as it passes over others, at most once a second, and `--cursor` saves that. See [who moves a reader's cursor](../who-moves-a-cursor.md).
+The node now sends its place as it passes over others, at most once a second. See [who moves a reader's cursor](../who-moves-a-cursor.md).
 
-Cost: a saved place can lie on a branch of which nothing was printed, so a new run of the command can get a notice that undoes nothing. A running one crosses such a branch by itself.
+Cost: such a place can lie on a branch of which the reader got nothing. The Go client crosses that by itself. `--cursor` [does not save it](subject-reader-stops-at-a-branch-it-never-read.md).

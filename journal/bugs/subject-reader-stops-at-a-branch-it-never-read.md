@@ -1,12 +1,12 @@
-# Subject reader stops at a branch it never read
-- State: open
+# A reader of one subject stopped at a branch of which it had printed nothing
+- State: fixed
 - Kind: wrong
-- Case: `clients2/subject-reader-stops-at-a-branch-it-never-read`
-- Found by: an independent tester (a model)
-- Test: `test/open/clients2/subject-reader-stops-at-a-branch-it-never-read.py`
+- Case: clients2/subject-reader-stops-at-a-branch-it-never-read
+- Found by: a tester (a model)
+- Test: `TestACursorFileKeepsNoPlaceThatWasOnlyPassedOver`
 
-**How it shows.** It takes one ordinary fault. The tester saw this: `subscribe --subject orders/ --cursor`, stopped on the losing side of a split, exits 1 at its next run with "discard what you read", though it printed nothing of the branch. The winner's order is not printed. `--urgent` is right. 89f110f passes.
+[Sending a filtered reader its progress](subject-reader-starts-over-after-a-restart.md) caused it. `--cursor` saved that place over the last printed one, so the next run was refused. I had taken that for a fair cost, but it stops a program that worked.
 
-**Cause.** As the tester read the code: cmd/tidecast/cursorfile.go `passTo` saves the passed place over the last printed one. client/subscribe.go keeps that (`given`) only in memory.
+The file now keeps only what was printed, and the progress lasts as long as the command.
 
-It has no fix yet.
+Cost: as before this release, a new run reads again from its last match.

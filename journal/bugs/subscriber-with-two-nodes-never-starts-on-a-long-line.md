@@ -1,12 +1,10 @@
-# Subscriber with two nodes never starts on a long line
-- State: open
+# A reader with two nodes never connected over a round trip of 2.2 s
+- State: fixed
 - Kind: hang
-- Case: `clients2/subscriber-with-two-nodes-never-starts-on-a-long-line`
-- Found by: an independent tester (a model)
-- Test: `test/open/clients2/subscriber-with-two-nodes-never-starts-on-a-long-line.py`
+- Case: clients2/subscriber-with-two-nodes-never-starts-on-a-long-line
+- Found by: a tester (a model)
+- Test: `TestAReaderOfSeveralNodesHasItsWholeTimeToConnect`
 
-**How it shows.** It takes plain use. The tester saw this: With a round trip of 2.2 s, `subscribe --node A,B` printed nothing in 60 s. With one node it works. 89f110f passes. By the code, round trips of 2 to 2.5 s are newly hit.
+[The check for a revoked node](revoked-spare-blocks-the-publishers.md) caused it, by using one of the 5 s that a node has to answer.
 
-**Cause.** As the tester read the code: client/subscribe.go `listen` starts its 5 s before `passOverRevoked` spends 1 s of them.
-
-It has no fix yet.
+It now comes before that time begins. It cost nothing.

@@ -94,9 +94,6 @@ func (c *Client) open(ctx context.Context, method, path string, body io.Reader) 
 
 // request turns to the next address after any failure but a node's own refusal.
 func (c *Client) request(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
-	if err := c.passOverRevoked(ctx); err != nil {
-		return nil, err
-	}
 	turns := c.contact.turns.Load()
 	response, err := c.requestOnce(ctx, method, path, body)
 	if errors.Is(err, ErrUnreachable) && !errors.Is(err, context.Canceled) {

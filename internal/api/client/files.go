@@ -73,6 +73,9 @@ func (c *Client) OpenFile(ctx context.Context, name string) (*FileReader, error)
 func (c *Client) getPatiently(ctx context.Context, path string, conditions http.Header) (*http.Response, error) {
 	asker := *c
 	for asker.conditions = conditions; ; time.Sleep(reconnectTime) {
+		if err := c.passOverRevoked(ctx); err != nil {
+			return nil, err
+		}
 		answer, err := asker.request(ctx, http.MethodGet, path, nil)
 		if err != nil && ctx.Err() != nil {
 			return nil, ctx.Err()

@@ -82,6 +82,9 @@ func (c *Client) follow(ctx context.Context, query string, placed func(tidecast.
 
 // listen has read take an answer that may go on for ever. Any error of read's but a node's notice is taken for a break in the connection.
 func (c *Client) listen(ctx context.Context, path string, read func(http.Header, io.Reader) error) error {
+	if err := c.passOverRevoked(ctx); err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	frozen := time.AfterFunc(callTime, func() { stop(silentFor(callTime)) }) // a node answers at once, even with nothing to read
