@@ -1,12 +1,13 @@
-# An update that a feed had left out is superseded by an older value when it comes
-- State: open
+# A late update is superseded by an older value
+- State: fixed
 - Kind: wrong
-- Case: `names2/late-update-is-superseded-by-an-older-value`
+- Case: names2/late-update-is-superseded-by-an-older-value
 - Found by: an independent tester (a model)
-- Test: `test/open/names2/late-update-is-superseded-by-an-older-value.py`
+- Test: `TestALateUpdateReplacesWhatCameBeforeItsPublisherWentOn`
 
-**How it shows.** It takes plain use. The tester saw this: a stream's left-out update "closed" is accepted, but marked superseded by an "open" from before that publisher's first update. The state stays "open" (3 of 3). New: 89f110f refuses it honestly.
+A publisher sent its updates 1 and 3, and then 2, which closed a road. That was marked superseded by an "open" from before update 1.
 
-**Cause.** It has no origin, and that is taken for a place before all others.
+**Cause.** A late update has no origin, so it was judged to be before every other publisher's value.
 
-It has no fix yet.
+**Fix.** It stands just before the update with which its publisher went on. That costs a search of the log for each of the publisher's skips.
+The post cannot know when it was written, so it also replaces a value that came between its two neighbours.

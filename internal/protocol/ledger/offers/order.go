@@ -217,12 +217,20 @@ func (d *Desk) refusePassed(now time.Duration, t *ticket) bool {
 		t.done(now, branchComing)
 	case !d.isProvedAbsent(now, d.skippedAt) || unclaimed > 0:
 		t.done(now, passed)
-	case hasSubject && !d.readEvents(now, t):
+	case hasSubject && !d.placeLate(now, t):
 		d.turnAway(now, t, stillReading)
 	default:
 		return false
 	}
 	return true
+}
+
+// placeLate reports whether it has found where a late update stands among the others of its subject.
+func (d *Desk) placeLate(now time.Duration, t *ticket) (placed bool) {
+	if d.readEvents(now, t) {
+		t.wentOnAt, placed = d.echoes.events.WentOnAt(now, t.Record)
+	}
+	return placed
 }
 
 // laterWaits reports that t's publisher has gone on without it, by an update that the log does not have yet.

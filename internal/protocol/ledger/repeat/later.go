@@ -56,11 +56,40 @@ func SubjectOf(r packet.Record) (hash uint64, has bool) {
 	return xxhash.Sum64String(label.Subject), label.Subject != "" && label.Sender == ""
 }
 
-// Supersedes reports that the subject of a stranded update has a later one. It follows ReadFor.
-func (e *Events) Supersedes(r packet.Record, knownAt uint64) bool {
+// WentOnAt is the number of the update with which r's publisher went on without it, or zero if this history did not take that one itself.
+func (e *Events) WentOnAt(now time.Duration, r packet.Record) (first uint64, known bool) {
+	breaks, err := e.x.Breaks(r.Publisher)
+	if e.x.rereadIfLost(now, err); err != nil {
+		return 0, false
+	}
+	inItsPlace := func(_ uint64, _ packet.Packet, end packet.Piece) Standing {
+		if end.Recovered {
+			return Absent
+		}
+		return Present
+	}
+	for _, reached := range breaks {
+		if reached <= r.Counter || reached == mostBroken {
+			continue
+		}
+		if seq, s := e.x.searchBlocks(now, r.Publisher, reached, inItsPlace); s == Unindexed {
+			return 0, false
+		} else if s == Present && (first == 0 || seq < first) {
+			first = seq
+		}
+	}
+	return first, true
+}
+
+// Supersedes reports that the subject of a stranded or late update has a later one. It follows ReadFor.
+// A late one has no origin, and stands just before number wentOnAt.
+func (e *Events) Supersedes(r packet.Record, knownAt, wentOnAt uint64) bool {
 	subject, has := SubjectOf(r)
 	if !has {
 		return false
+	}
+	if held := e.subjects[subject]; held.seq < wentOnAt {
+		return held.publisher == r.Publisher && held.counter > r.Counter
 	}
 	late := e.waitingVersion(r)
 	late.knownAt = knownAt
