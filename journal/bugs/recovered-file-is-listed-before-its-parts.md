@@ -1,12 +1,13 @@
-# If a link breaks during a rescue, a recovered file replaces a readable one before its parts have come
-- State: open
+# A recovered file is listed before its parts
+- State: fixed
 - Kind: wrong
-- Case: `names2/recovered-file-is-listed-before-its-parts`
+- Case: names2/recovered-file-is-listed-before-its-parts
 - Found by: an independent tester (a model)
-- Test: `test/open/names2/recovered-file-is-listed-before-its-parts.py`
+- Test: `TestAManifestWaitsForPartsWhoseHolderLeftBetweenTheReadings`
 
-**How it shows.** It takes several faults. The tester saw this: the link between the sides breaks during a branch's second reading. The new map of 9 MB is then listed in place of a readable one, with few of its parts, and `get` says "a part of the file is lost, so put it again" (2 of 2). New: 89f110f passes.
+A link broke during a branch's second reading. A new map was listed in place of a readable one, with few of its parts.
 
-**Cause.** The branch's last block stays in memory from the first reading, so its manifest is published across the gap.
+**Cause.** The branch's last blocks stayed in memory after the first reading, and were read across the gap once the rescuer's patience ran out.
 
-It has no fix yet.
+**Fix.** The second reading starts by forgetting the blocks that follow a gap, and a manifest waits while parts before it are claimed and unread.
+Those blocks are fetched again, and so are files behind a manifest that had to wait.

@@ -22,6 +22,9 @@ func (rs *Rescuer) leavesOut(r packet.Record, from uint64) bool {
 		return false
 	}
 	inTurn := f.due.Covers(rs.block) && !slices.ContainsFunc(f.left, stretch.Stretch{Branch: rs.block.Branch, To: rs.block.To}.Overlaps)
+	if inTurn && !r.Bulk { // a manifest follows its parts
+		inTurn = !slices.ContainsFunc(rs.unread().Within(f.due), stretch.Stretch{Branch: rs.block.Branch, To: rs.block.To}.Overlaps)
+	}
 	if (inTurn || len(f.left) == 0 && float64(rs.unread().Count()) <= leastShare*rs.post.Load().Pace*rescueTime.Seconds()) && rs.sparesDisk() {
 		return false
 	}
@@ -50,4 +53,22 @@ func (rs *Rescuer) turnToFiles(now time.Duration) {
 	}
 	rs.done, *f = rs.done.Minus(f.left), files{due: stretch.Join(slices.Concat(f.due, f.left))}
 	rs.movedAt = now
+	rs.forgetFilesAfterGaps()
+}
+
+// forgetFilesAfterGaps lets go of the fetched blocks of files that follow parts which must be fetched again.
+// If their holder left, those blocks would be read without the parts.
+func (rs *Rescuer) forgetFilesAfterGaps() {
+	due := rs.files.due.Minus(rs.done).Minus(rs.postponed)
+	for _, gap := range due.Minus(rs.held()) {
+		if rs.shelf.shared(gap.Branch, gap.To) >= gap.To {
+			continue
+		}
+		for _, run := range rs.fetched.Within(due).Within(stretch.Set{{Branch: gap.Branch, From: gap.To, To: stretch.Limit}}) {
+			for start := packet.BlockStart(run.From); start < run.To; start += packet.BlockSize {
+				delete(rs.blocks, place{run.Branch, start})
+				rs.fetched = rs.fetched.Minus(stretch.Set{restOfBlock(run.Branch, start)})
+			}
+		}
+	}
 }

@@ -1,0 +1,41 @@
+package rescue
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/fetch"
+)
+
+// branchWithFile has 30 updates, and then parts up to a manifest with that counter.
+func branchWithFile(manifest uint64) *history {
+	branch := branchOf(30, 3)
+	for counter := uint64(31); counter < manifest; counter++ {
+		r := update(counter, 7)
+		r.Bulk = true
+		branch.add(r)
+	}
+	r, _ := update(manifest, 1).WithLabel(packet.Label{Subject: packet.FilePrefix + "map"})
+	branch.add(r)
+	return branch
+}
+
+func TestAManifestWaitsForPartsWhoseHolderLeftBetweenTheReadings(t *testing.T) {
+	const manifest = 100
+	for _, absence := range []fetch.Absence{0, 1} {
+		branch, post := branchWithFile(manifest), newPost(t)
+		whole := part(0, uint64(len(branch.packets)))
+		post.pace = 10
+		post.supply(branch, whole)
+		post.absence = absence
+		if post.run(time.Minute); slices.Contains(post.counters(), manifest) {
+			t.Fatalf("the manifest is among %v", post.counters())
+		}
+		for post.absence = 0; post.now < 2*time.Minute; post.run(time.Second) {
+			post.supply(branch, whole)
+		}
+		post.expectPublished(1, manifest)
+	}
+}
