@@ -1,12 +1,13 @@
-# A post with under a tenth of its disk free never recovers even a tiny file
-- State: open
+# A small file never comes back to a fairly full post
+- State: fixed
 - Kind: hang
-- Case: `names2/small-file-never-comes-back-to-a-fairly-full-post`
+- Case: names2/small-file-never-comes-back-to-a-fairly-full-post
 - Found by: an independent tester (a model)
-- Test: `test/open/names2/small-file-never-comes-back-to-a-fairly-full-post.py`
+- Test: `TestOnlySmallFilesComeBackToAFairlyFullPost`
 
-**How it shows.** It takes several faults. The tester saw this: with 38 of 400 MiB free, the post takes 1,000 more updates, but has not recovered a plan of 3 bytes after 90 s. Tablets that had the new plan give the old one, `Stranded` stays, and `export` fails and advises bringing tablets into reach (3 of 3). New: 89f110f passes.
+With 38 of 400 MiB free, a post took 1,000 updates but did not recover a plan of 3 bytes.
 
-**Cause.** The check for room takes no account of the file's size.
+**Cause.** Every stranded file waited for a tenth of the disk to be free, whatever its size.
 
-It has no fix yet.
+**Fix.** Files that lie in 1,024 packets or fewer, all together, need only half of that room, which costs the stream those packets.
+Below that half, or beside a large stranded file, a small one still waits for room, and the status does not say that this is why.

@@ -25,7 +25,7 @@ func (rs *Rescuer) leavesOut(r packet.Record, from uint64) bool {
 	if inTurn && !r.Bulk { // a manifest follows its parts
 		inTurn = !slices.ContainsFunc(rs.unread().Within(f.due), stretch.Stretch{Branch: rs.block.Branch, To: rs.block.To}.Overlaps)
 	}
-	if (inTurn || len(f.left) == 0 && float64(rs.unread().Count()) <= leastShare*rs.post.Load().Pace*rescueTime.Seconds()) && rs.sparesDisk() {
+	if (inTurn || len(f.left) == 0 && float64(rs.unread().Count()) <= leastShare*rs.post.Load().Pace*rescueTime.Seconds()) && rs.sparesDisk(inTurn) {
 		return false
 	}
 	f.left = f.left.With(stretch.Stretch{Branch: rs.block.Branch, From: packet.BlockStart(from), To: rs.block.To})
@@ -33,11 +33,16 @@ func (rs *Rescuer) leavesOut(r packet.Record, from uint64) bool {
 }
 
 // sparesDisk reports that the stream has its room. A put leaves it more of a small disk, but a file that is accepted should come back if it can.
-func (rs *Rescuer) sparesDisk() bool {
-	const streamRoom = 256 << 20
+// Once a first reading has measured the files that wait, they need leave only half as much if they are small.
+func (rs *Rescuer) sparesDisk(measured bool) bool {
+	const streamRoom, fewPackets = 256 << 20, 1024
 	log := rs.shelf.node.Log
 	usable, size := log.Space()
-	return size == 0 || usable-log.Allocated() >= min(size/10, streamRoom)
+	room := min(size/10, streamRoom)
+	if measured && rs.files.left.Count()+rs.files.due.Minus(rs.done).Count() <= fewPackets {
+		room /= 2
+	}
+	return size == 0 || usable-log.Allocated() >= room
 }
 
 func (rs *Rescuer) unread() stretch.Set { return rs.claimed().Minus(rs.done).Minus(rs.postponed) }
@@ -45,7 +50,7 @@ func (rs *Rescuer) unread() stretch.Set { return rs.claimed().Minus(rs.done).Min
 // turnToFiles starts the second reading, once the first has read all that is in reach.
 func (rs *Rescuer) turnToFiles(now time.Duration) {
 	f := &rs.files
-	if len(f.left) == 0 || len(rs.ready) > 0 || rs.post.Load().Recovered > 0 || !rs.sparesDisk() {
+	if len(f.left) == 0 || len(rs.ready) > 0 || rs.post.Load().Recovered > 0 || !rs.sparesDisk(true) {
 		return
 	}
 	if unread := rs.unread(); len(unread.Within(rs.held())) > 0 || len(unread) > 0 && now < rs.movedAt+patience {

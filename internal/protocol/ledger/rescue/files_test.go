@@ -39,3 +39,17 @@ func TestAManifestWaitsForPartsWhoseHolderLeftBetweenTheReadings(t *testing.T) {
 		post.expectPublished(1, manifest)
 	}
 }
+
+func TestOnlySmallFilesComeBackToAFairlyFullPost(t *testing.T) {
+	for manifest, last := range map[uint64]uint64{32: 32, 300: 30} {
+		branch, post := branchWithFile(manifest), newPost(t)
+		other, err := post.disk.Open("other", true)
+		post.must(err)
+		_, err = other.WriteAt(make([]byte, 37<<20), 0)
+		post.must(err)
+		for post.disk.SetCapacity(40 << 20); post.now < time.Minute; post.run(time.Second) {
+			post.supply(branch, part(0, uint64(len(branch.packets))))
+		}
+		post.expectPublished(1, last)
+	}
+}
