@@ -1,12 +1,12 @@
-# A long branch's removal of a file is lost if the put was retried on the winning side
-- State: open
+# A long branch undoes a file's removal
+- State: fixed
 - Kind: wrong
-- Case: `names2/long-branch-undoes-a-files-removal`
+- Case: names2/long-branch-undoes-a-files-removal
 - Found by: an independent tester (a model)
-- Test: `test/open/names2/long-branch-undoes-a-files-removal.py`
+- Test: `TestAFilesRemovalStaysBehindAManifestThatWasLeftOut`
 
-**How it shows.** It takes one ordinary fault. The tester saw this: the loser puts a file under a key and removes it, and the winner gets the put's retry. If the branch also has a map of 12 MB, the removal is marked superseded and the file stays (3 of 3). 89f110f keeps the file too.
+The losing side put a file under a key and removed it, and the winner got the put's retry. With a large map on the branch too, the file stayed.
 
-**Cause.** Manifests are recovered after removals, so the removal is judged while the retry still looks newer.
+**Cause.** The manifest was put off to the second reading, but the removal was not. So it was judged before the post knew that its own copy was a retry.
 
-It has no fix yet.
+**Fix.** A removal is put off with its file's manifest. It then waits for the branch's earlier files.

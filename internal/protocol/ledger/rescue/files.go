@@ -13,12 +13,18 @@ import (
 const fileShare = 0.1
 
 // files is the packets of the parts and manifests that were left out: until their turn, and since then.
-type files struct{ left, due stretch.Set }
+type files struct {
+	left, due stretch.Set
+	// subjects are those of the manifests in left.
+	subjects []string
+}
 
 // leavesOut reports whether a stranded update, which ends in the present block and begins no earlier than that packet, is to wait for the second reading.
 func (rs *Rescuer) leavesOut(r packet.Record, from uint64) bool {
 	f := &rs.files
-	if !r.IsOfAFile() {
+	// A removal is judged after its file's manifest, which may show that the log's copy is only a retry.
+	label, _, _ := r.CutLabel()
+	if !r.IsOfAFile() && (!label.Removes || !slices.Contains(f.subjects, label.Subject)) {
 		return false
 	}
 	inTurn := f.due.Covers(rs.block) && !slices.ContainsFunc(f.left, stretch.Stretch{Branch: rs.block.Branch, To: rs.block.To}.Overlaps)
@@ -27,6 +33,9 @@ func (rs *Rescuer) leavesOut(r packet.Record, from uint64) bool {
 	}
 	if (inTurn || len(f.left) == 0 && float64(rs.unread().Count()) <= leastShare*rs.post.Load().Pace*rescueTime.Seconds()) && rs.sparesDisk(inTurn) {
 		return false
+	}
+	if label.Subject != "" {
+		f.subjects = append(f.subjects, label.Subject)
 	}
 	f.left = f.left.With(stretch.Stretch{Branch: rs.block.Branch, From: packet.BlockStart(from), To: rs.block.To})
 	return true

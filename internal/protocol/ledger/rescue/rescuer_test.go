@@ -347,3 +347,22 @@ func TestABranchsFilesWaitWhileThePostsDiskIsNearlyFull(t *testing.T) {
 	supplyWithin(40 << 20)
 	post.expectPublished(1, 30, 41, 41, 31, 40)
 }
+
+func TestAFilesRemovalStaysBehindAManifestThatWasLeftOut(t *testing.T) {
+	branch, post := branchOf(100, 1), newPost(t)
+	for i, name := range []string{"map", "map", "plan"} {
+		r := update(uint64(101+i), 1)
+		if i > 0 {
+			r.Body = nil
+		}
+		r, _ = r.WithLabel(packet.Label{Subject: packet.FilePrefix + name, Removes: i > 0})
+		branch.add(r)
+	}
+	for counter := uint64(104); counter <= 200; counter++ {
+		branch.add(update(counter, 7))
+	}
+	for post.pace = 10; post.now < time.Minute; post.run(time.Second) {
+		post.supply(branch, part(0, uint64(len(branch.packets))))
+	}
+	post.expectPublished(1, 100, 103, 200, 101, 102)
+}
