@@ -1,12 +1,14 @@
-# Follow drops a heading with two dates
-- State: open
+# `--follow` dropped a heading with two dates
+- State: fixed
 - Kind: loss
 - Case: `clients2/follow-drops-a-heading-with-two-dates`
 - Found by: an independent tester (a model)
-- Test: `test/open/clients2/follow-drops-a-heading-with-two-dates.py`
+- Test: `TestAHeadingWithTwoDatesIsPublishedWithEachFile` in `internal/host/logtail`
 
-**How it shows.** It takes plain use. The tester saw this: Each file opens with two dated lines and the sluice's state. While the command ran, 11 of 96 lines were left out with no remark, among them day 3's "sluice OPEN" after day 2's "sluice SHUT". 89f110f passes.
+**How it showed.** 11 of 96 lines were left out, among them a "sluice OPEN" below the heading.
 
-**Cause.** As the tester read the code: logtail/adopt.go `repeatsLinesOf` takes the heading for lines that were carried over, so a traced rotation gives Fresh, and align then matches the opening against any earlier day.
+**Cause.** Two dates at the start of both files were taken for readings that had been carried over, so the rotation proved nothing.
 
-It has no fix yet.
+**Fix.** A shared start is a heading if its dates each follow other words than any other time in the files' first 16 KiB. The rotation then proves the file new.
+
+**Cost.** This is evidence, and not proof. A heading whose dated lines begin like readings or like each other, or that follows a file with nothing else, may still be left out.

@@ -1,12 +1,14 @@
-# Follow forgets what the earlier release published
-- State: open
+# `--follow` forgot what the earlier release had published
+- State: fixed
 - Kind: wrong
 - Case: `clients2/follow-forgets-what-the-earlier-release-published`
 - Found by: an independent tester (a model)
-- Test: `test/open/clients2/follow-forgets-what-the-earlier-release-published.py`
+- Test: `TestAPositionThatIsLostAfterAnUpgradeRepeatsNothing` in `internal/api/follow`
 
-**How it shows.** It takes one ordinary fault. The tester saw this: With no key, a position that is lost after the upgrade stops a log with a time in each line, saying "A time in each line prevents this". With `clock` (times of day), 305 of 310 lines come twice. 89f110f passes both.
+**How it showed.** With no key, a position that was lost after the upgrade stopped the command, or repeated 305 of 310 lines.
 
-**Cause.** As the tester read the code: follow/resume.go `askPost` reads the earlier default key only while the new one is unused. After that only the position's `Former` names it.
+**Cause.** The earlier default key was read only while the new one was unused.
 
-It has no fix yet.
+**Fix.** A run with no position also takes the earlier default key for a former one.
+
+**Cost.** One more question to the post in such a run.

@@ -1,12 +1,14 @@
-# Follow repeats a day when a quiet one expires
-- State: open
+# `--follow` repeated a day when a quiet one was deleted
+- State: fixed
 - Kind: wrong
 - Case: `clients2/follow-repeats-a-day-when-a-quiet-one-expires`
 - Found by: an independent tester (a model)
-- Test: `test/open/clients2/follow-repeats-a-day-when-a-quiet-one-expires.py`
+- Test: `TestADeletedQuietDayClaimsNoLaterFile` in `internal/host/logtail`
 
-**How it shows.** It takes plain use. The tester saw this: With a dated heading (or, with `long`, one of 12 lines), the rotation that deletes a quiet day's file has all 50 readings of the newest day published again. No stop is needed if the compressed file gets a new time. With `logrotate`, its `compress` does the same over a stop. 89f110f passes all three.
+**How it showed.** The rotation that deleted a quiet day's file had the newest day's 50 readings published again.
 
-**Cause.** As the tester read the code: logtail/claim.go `matchByText`: the deleted file, which is only a heading, counts as telling, and claims the log's compressed copy before the log can.
+**Cause.** The deleted file, which was only a dated heading, claimed the log's compressed copy before the log could.
 
-It has no fix yet.
+**Fix.** As for [a day like a deleted one](follow-skips-a-day-like-a-deleted-one.md). A text with which another known file begins may recur, however many dates it has.
+
+**Cost.** None beyond that fix's.

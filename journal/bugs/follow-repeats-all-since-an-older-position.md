@@ -1,12 +1,14 @@
-# Follow repeats all since an older position
-- State: open
+# `--follow` repeated all since an older position
+- State: fixed
 - Kind: wrong
 - Case: `clients2/follow-repeats-all-since-an-older-position`
 - Found by: an independent tester (a model)
-- Test: `test/open/clients2/follow-repeats-all-since-an-older-position.py`
+- Test: `TestAnEarlierReleasesPositionThatIsPutBackRepeatsNothing` in `internal/api/follow`
 
-**How it shows.** It takes one ordinary fault. The tester saw this: With no key, a position of 89f110f that is put back has all 50 lines since the upgrade published again, with no remark. 89f110f passes.
+**How it showed.** With no key, a position of 89f110f that was put back had all 50 lines since the upgrade published again.
 
-**Cause.** As the tester read the code: follow/station.go `leaveSharedKey` takes the new key's count, and never places its lines.
+**Cause.** On changing to the station's own key, it took that key's count, and never placed its lines.
 
-It has no fix yet.
+**Fix.** It changes at a count of 0, and then places whatever the key has.
+
+**Cost.** None.

@@ -1,12 +1,14 @@
-# Follow skips a day like a deleted one
-- State: open
+# `--follow` skipped a day that was like a deleted one
+- State: fixed
 - Kind: loss
 - Case: `clients2/follow-skips-a-day-like-a-deleted-one`
 - Found by: an independent tester (a model)
-- Test: `test/open/clients2/follow-skips-a-day-like-a-deleted-one.py`
+- Test: `TestADayLikeADeletedOneIsPublished` in `internal/host/logtail`
 
-**How it shows.** It takes plain use. The tester saw this: With a time of day in each line and a saved position, a dry day that passed during a stop was left out whole (24 lines), with no remark, since a deleted day had the same text. Not `equal-lines-pass-for-published-ones`: this file is newly born and follows the last known one in its series. 89f110f passes.
+**How it showed.** A dry day that passed during a stop was left out, with no remark.
 
-**Cause.** As the tester read the code: logtail/claim.go `isToldByText` lets a file that is Gone and Closed claim any stranger that begins with its text, with no check of order. Nine different lines make a text "telling".
+**Cause.** A deleted file claimed any new one that began with its text, wherever that stood in the series.
 
-It has no fix yet.
+**Fix.** An old file whose text may recur claims only an old file in its own turn. It passes no later file, found or missing.
+
+**Cost.** An old file that comes back out of turn is judged by the post's list, which may stop the command with a doubt.

@@ -1,12 +1,14 @@
-# Follow swaps files that count upwards
-- State: open
+# `--follow` swapped files that count upwards
+- State: fixed
 - Kind: wrong
 - Case: `clients2/follow-swaps-files-that-count-upwards`
 - Found by: an independent tester (a model)
-- Test: `test/open/clients2/follow-swaps-files-that-count-upwards.py`
+- Test: `TestQuickRotationsThatCountUpwardsKeepTheirOrder` in `internal/host/logtail`
 
-**How it shows.** It takes plain use. The tester saw this: Stopped on a bare heading over two quick rotations that count upwards and compress, it published readings 40 to 59 before 20 to 39, and warned of a loss that there was not. 89f110f passes.
+**How it showed.** After a stop on a bare heading and two quick rotations, readings 40 to 59 came before 20 to 39.
 
-**Cause.** As the tester read the code: by reading, logtail/list.go `inTurn` lists them backwards when they are under a minute apart. `keepsOrder` then denies the log its copy, and `learnDirection` does nothing while the newest is missing.
+**Cause.** The direction of the counts was learnt only once the log's copy was found, and the wrong order denied the log its copy.
 
-It has no fix yet.
+**Fix.** It is learnt first: the old files have kept their counts, all new ones are higher and no older, and the next begins as the log did.
+
+**Cost.** None.

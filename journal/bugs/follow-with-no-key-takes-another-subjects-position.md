@@ -1,12 +1,14 @@
-# Follow with no key takes another subjects position
-- State: open
+# `--follow` with no key took another subject's position
+- State: fixed
 - Kind: loss
 - Case: `clients2/follow-with-no-key-takes-another-subjects-position`
 - Found by: an independent tester (a model)
-- Test: `test/open/clients2/follow-with-no-key-takes-another-subjects-position.py`
+- Test: `TestEachSubjectOfALogWithNoKeyHasItsOwnPosition` in `internal/api/follow`
 
-**How it shows.** It takes plain use. The tester saw this: One log is followed under two subjects with no key. After a stop, the second left out 20 of 31 lines with no remark. 89f110f fails too, and sooner.
+**How it showed.** One log was followed under two subjects. After a stop, the second left out 20 of 31 lines.
 
-**Cause.** As the tester read the code: follow/station.go `defaultKey` has the subject, but `newPositionFile` does not.
+**Cause.** The default key had the subject, and the name of the position's file did not.
 
-It has no fix yet.
+**Fix.** The name has the subject too. A position under the old name is used only if it has format 2.
+
+**Cost.** With no key, a change of subject publishes the log again under the new one.

@@ -1,12 +1,14 @@
-# New station skips an old stations lines
-- State: open
+# A new station skipped lines that were like an old station's
+- State: fixed
 - Kind: loss
 - Case: `clients2/new-station-skips-an-old-stations-lines`
 - Found by: an independent tester (a model)
-- Test: `test/open/clients2/new-station-skips-an-old-stations-lines.py`
+- Test: `TestAnotherSubjectsLinesUnderTheEarlierDefaultAreNotThisLogs` in `internal/api/follow`
 
-**How it shows.** It takes plain use. The tester saw this: A new station with its own subject, and the host name and path of one that 89f110f followed with no key, published 0 of its 10 lines, and called its log "edited". 89f110f fails too (7 of 10). It is what is left of `two-gauges-with-one-host-name-lose-readings`.
+**How it showed.** A station with the host name and path of one that 89f110f had followed published none of its 10 lines.
 
-**Cause.** As the tester read the code: follow/upgrade.go `readEarlierDefault` adopts the shared key's lines, whoever published them.
+**Cause.** With no position, it took all lines under the earlier default key for its own.
 
-It has no fix yet.
+**Fix.** It reads those updates, and leaves them alone if none has the subject that it would give them.
+
+**Cost.** Such a station reads that stretch of the stream before it starts. If the subjects agree, or some of the updates are unreadable, the lines still count as its own.

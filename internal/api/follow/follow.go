@@ -126,8 +126,7 @@ func (r *run) loadPosition() (save func() (saved bool)) {
 		r.startFrom(position{})
 		return func() bool { return false }
 	}
-	file := newPositionFile(r.StateDir, r.Key, r.Path)
-	saved, err := file.load()
+	file, saved, err := r.openPosition()
 	if r.startFrom(saved); err != nil {
 		r.say("%v; asking the post how far the log has been published", err)
 	}

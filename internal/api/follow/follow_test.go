@@ -221,3 +221,21 @@ func TestEqualLinesWithNoPositionWaitForTheOperator(t *testing.T) {
 	g.InDoubt = logtail.Skip
 	g.run("tip dry")
 }
+
+func TestEachSubjectOfALogWithNoKeyHasItsOwnPosition(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "")
+	g.write("", "a b")
+	accepted := make(chan uint64, 9)
+	g.Accepted = func(numbers []uint64) {
+		for _, number := range numbers {
+			accepted <- number
+		}
+	}
+	for _, g.Subject = range []string{"gauges", "archive"} {
+		stop := g.start()
+		for g.expect("a b"); <-accepted < g.read.Seq; {
+		}
+		stop()
+	}
+}

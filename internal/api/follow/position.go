@@ -34,13 +34,28 @@ type savedPosition struct {
 }
 
 type positionFile struct {
-	path  string
-	saved []byte
+	path   string
+	saved  []byte
+	format int // as it was loaded
 }
 
 func newPositionFile(folder, key, log string) *positionFile {
 	name := sha256.Sum256([]byte(key + "\x00" + log))
 	return &positionFile{path: filepath.Join(folder, fmt.Sprintf("follow-%x.json", name[:10]))}
+}
+
+// openPosition names the file by all that the user gives of the key, so that runs with different keys never share one.
+func (c Config) openPosition() (*positionFile, position, error) {
+	log := c.Path
+	if c.Key == "" && c.Subject != "" {
+		log += "\x00" + c.Subject
+	}
+	file := newPositionFile(c.StateDir, c.Key, log)
+	saved, err := file.load()
+	if err == nil && saved.Site == "" && log != c.Path {
+		saved, err = c.loadEarlierPosition()
+	}
+	return file, saved, err
 }
 
 // load gives the zero position with any error.
@@ -56,7 +71,7 @@ func (f *positionFile) load() (p position, _ error) {
 		saved.Checksum != crc32.ChecksumIEEE(saved.Position) || json.Unmarshal(saved.Position, &p) != nil:
 		return position{}, fmt.Errorf("%s is damaged, or from a later release", f.path)
 	}
-	f.saved = saved.Position
+	f.saved, f.format = saved.Position, saved.Format
 	return p, nil
 }
 

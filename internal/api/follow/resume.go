@@ -102,12 +102,12 @@ func readSeries(ctx context.Context, post *client.Client, name string, after uin
 func (r *run) askPost(ctx context.Context, post *client.Client) (series, error) {
 	found, err := readSeries(ctx, post, r.publisher.Name, r.publisher.Sent)
 	found.Whole = r.publisher.Sent == 0 && firstName(r.publisher.Name) == r.publisher.Name && len(r.former) == 0
-	if isUnused := err == nil && r.Key == "" && found.count == 0; isUnused && found.untraced {
+	if err == nil && r.Key == "" && found.count == 0 && found.untraced {
 		r.mu.Lock()
 		found.name, r.publisher.New = rand.Text(), true // such a post takes no name that may have been used
 		r.mu.Unlock()
-	} else if isUnused && !r.hasPosition {
-		return r.readEarlierDefault(ctx, post, found)
+	} else if err == nil && r.Key == "" && !r.hasPosition && r.publisher.Name == r.defaultKey {
+		found, err = r.readEarlierDefault(ctx, post, found)
 	}
 	if err != nil || found.Whole || !r.log.Unplaced() {
 		return found, err

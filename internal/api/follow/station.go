@@ -36,7 +36,7 @@ func (r *run) leaveSharedKey(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	station, publisher := r.defaultKey, tidecast.Publisher{Name: own.name, Sent: own.count, Urgent: r.Urgent}
+	station, publisher := r.defaultKey, tidecast.Publisher{Name: r.defaultKey, Urgent: r.Urgent}
 	if own.untraced {
 		publisher = tidecast.Publisher{Name: rand.Text(), New: true, Urgent: r.Urgent}
 	}
@@ -46,7 +46,9 @@ func (r *run) leaveSharedKey(ctx context.Context) error {
 		defer r.mu.Unlock()
 		r.station, r.publisher, r.former, station, publisher, former = station, publisher, former, r.station, r.publisher, r.former
 	}
-	if swap(); !r.save() {
+	if swap(); own.count > 0 && !own.untraced { // a run has left it before, so the position is an old one
+		return r.resume(ctx)
+	} else if !r.save() {
 		swap() // the next run would look under the old key
 	}
 	return nil

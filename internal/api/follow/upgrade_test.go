@@ -13,6 +13,15 @@ import (
 // earlierPosition is what 89f110f saved after two lines of "tip".
 const earlierPosition = `{"site":%q,"publisher":%q,"sent":2,"log":{"files":[{"path":%q,"inode":%d,"stored":8,"size":8,"head":"dGlwCnRpcAo=","tail":"dGlwCnRpcAo=","sum":0,"done":8,"live":true}]}}`
 
+func (g *gauge) saveEarlierPosition(shared string) {
+	file := newPositionFile(g.StateDir, "", g.Path)
+	status, err := g.Nodes[0].Status(g.t.Context())
+	text := fmt.Appendf(nil, earlierPosition, status.Site, shared, g.Path, logtail.IDOf(g.Path).Inode)
+	if err != nil || os.WriteFile(file.path, fmt.Appendf(nil, `{"format":2,"checksum":%d,"position":%s}`, crc32.ChecksumIEEE(text), text), 0o600) != nil {
+		g.t.Fatal(err)
+	}
+}
+
 func TestAnEarlierReleasesPositionGoesOnUnderTheStationsOwnKey(t *testing.T) {
 	t.Parallel()
 	g := newGauge(t, "")
@@ -20,11 +29,7 @@ func TestAnEarlierReleasesPositionGoesOnUnderTheStationsOwnKey(t *testing.T) {
 	shared, file := machine+":"+g.Path, newPositionFile(g.StateDir, "", g.Path)
 	g.publish(tidecast.Publisher{Name: shared}, "tip tip tip")
 	g.write("", "tip tip tip tip dry")
-	status, err := g.Nodes[0].Status(t.Context())
-	text := fmt.Appendf(nil, earlierPosition, status.Site, shared, g.Path, logtail.IDOf(g.Path).Inode)
-	if err != nil || os.WriteFile(file.path, fmt.Appendf(nil, `{"format":2,"checksum":%d,"position":%s}`, crc32.ChecksumIEEE(text), text), 0o600) != nil {
-		t.Fatal(err)
-	}
+	g.saveEarlierPosition(shared)
 	g.run("tip dry")
 	if saved, err := file.load(); err != nil || saved.Publisher == shared {
 		t.Errorf("it goes on as %q: %v", saved.Publisher, err)
@@ -40,4 +45,42 @@ func TestWhatAnEarlierReleasePublishedWithNoKeyIsFoundWithNoPosition(t *testing.
 	g.publish(tidecast.Publisher{Name: machine + ":" + g.Path}, "a b")
 	g.write("", "a b c")
 	g.run("c")
+}
+
+func TestAnEarlierReleasesPositionThatIsPutBackRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "")
+	g.Subject = "weir"
+	machine, _ := os.Hostname()
+	shared, lines := machine+":"+g.Path, "tip tip"
+	g.publish(tidecast.Publisher{Name: shared}, lines)
+	for _, more := range []string{"tip dry", "wet"} {
+		lines += " " + more
+		g.write("", lines)
+		g.StateDir = t.TempDir()
+		g.saveEarlierPosition(shared)
+		g.run(more)
+	}
+}
+
+func TestAnotherSubjectsLinesUnderTheEarlierDefaultAreNotThisLogs(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "")
+	machine, _ := os.Hostname()
+	g.publish(tidecast.Publisher{Name: machine + ":" + g.Path}, "a b")
+	g.Subject, g.Label = "bridge", func([]byte) (tidecast.Label, error) { return tidecast.Label{Subject: g.Subject}, nil }
+	g.write("", "a b c")
+	g.run("a b c")
+}
+
+func TestAPositionThatIsLostAfterAnUpgradeRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "")
+	machine, _ := os.Hostname()
+	g.publish(tidecast.Publisher{Name: machine + ":" + g.Path}, "a b c d")
+	g.write("", "a b c d e")
+	g.run("e")
+	g.StateDir = t.TempDir()
+	g.write("", "a b c d e f")
+	g.run("f")
 }

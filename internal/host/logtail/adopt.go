@@ -11,6 +11,9 @@ import (
 // mostSearched is how much of a file is searched for the start or the end of another.
 const mostSearched = 4 << 20
 
+// openingBytes is enough of a file for its heading and some readings.
+const openingBytes = 16 << 10
+
 // isInChain is true of a file that had the log's name in its turn, as far as is known.
 func (f *file) isInChain() bool { return !f.Copy && !f.superseded && f.Origin != align.Stray }
 
@@ -114,10 +117,50 @@ func (f *file) repeatsLinesOf(earlier *file) bool {
 	var start []byte
 	for line := range bytes.Lines(f.Head[:bytes.LastIndexAny(f.Head, lineEnds)+1]) { // as few as will do, since new ones may follow
 		if start = append(start, line...); (Sample{Head: start}).spansTime() {
-			return bytes.HasPrefix(earlier.Head, start) || earlier.hasNearEnd(start)
+			if bytes.HasPrefix(earlier.Head, start) {
+				return !f.sharesOnlyHeading(earlier)
+			}
+			return earlier.hasNearEnd(start)
 		}
 	}
 	return false
+}
+
+// sharesOnlyHeading is true if both files begin with a few lines whose dates are no readings' times: those stand in other words.
+func (f *file) sharesOnlyHeading(earlier *file) bool {
+	own, other := f.openingLines(), earlier.openingLines()
+	shared, leads := 0, map[string]bool{}
+	for ; shared < min(len(own), len(other)) && bytes.Equal(own[shared], other[shared]); shared++ {
+		if lead, isTimed := leadOfTime(own[shared]); isTimed {
+			if leads[lead] {
+				return false
+			}
+			leads[lead] = true
+		}
+	}
+	rest, readings := slices.Concat(own[shared:], other[shared:]), map[string]bool{}
+	for _, line := range rest {
+		if lead, isTimed := leadOfTime(line); isTimed {
+			if readings[lead] = true; leads[lead] {
+				return false
+			}
+		}
+	}
+	return 2*len(readings) < len(rest) // or else each reading has words of its own too
+}
+
+// leadOfTime is what stands before a line's time, whatever its numbers.
+func leadOfTime(line []byte) (lead string, isTimed bool) {
+	stamp := timeOfLine(line)
+	before, _, _ := bytes.Cut(line, stamp)
+	return serial.ReplaceAllString(string(before), "0"), stamp != nil
+}
+
+func (f *file) openingLines() [][]byte {
+	defer f.source.rest()
+	piece := make([]byte, min(f.Size, openingBytes))
+	n, _ := f.source.ReadAt(piece, 0) // reading its lines tells of a failure
+	return bytes.FieldsFunc(piece[:n], func(r rune) bool { return r == '\r' || r == '\n' })
 }
 
 func (f *file) hasNearEnd(text []byte) bool {

@@ -51,7 +51,29 @@ func (m *matching) isSameWriting(f, c *file) bool {
 	return c.Size == f.Size && c.Written.Equal(f.Written) && (f.Live || !c.Live) && m.keepsOrder(f, c) && c.beginsWith(f.Sample)
 }
 
-func (m *matching) isToldByText(f, c *file) bool { return c.beginsWith(f.Sample) && f.isTelling() }
+// isToldByText lets an old file whose text may recur, as a dry day's or a heading does, be only a file that stands in its turn.
+func (m *matching) isToldByText(f, c *file) bool {
+	if !c.beginsWith(f.Sample) || !f.isTelling() {
+		return false
+	}
+	beginsAlike := func(other *file) bool { return other != f && other.isInChain() && bytes.HasPrefix(other.Head, f.Head) }
+	if f == m.newest() || f.Live || f.spansTime() && !slices.ContainsFunc(m.files, beginsAlike) {
+		return true
+	}
+	return !c.Live && m.keepsOrder(f, c) && !m.passesMissing(f, c)
+}
+
+// passesMissing is true if a missing file that is later than f has its last possible copy in c, or before it.
+func (m *matching) passesMissing(f, c *file) bool {
+	candidates := m.candidates()
+	at := slices.Index(candidates, c)
+	return f.isInChain() && slices.ContainsFunc(m.files[slices.Index(m.files, f)+1:], func(later *file) bool {
+		fits := func(d *file) bool {
+			return d.beginsWith(later.Sample) && (d.Live || seriesOf(d.Path) == seriesOf(c.Path))
+		}
+		return !m.isFound(later) && !later.Gone && later.isInChain() && slices.ContainsFunc(candidates[:at+1], fits) && !slices.ContainsFunc(candidates[at+1:], fits)
+	})
+}
 
 // isNextInOrder finds a text that may recur, which therefore counts only in the place that a rotation would give it.
 func (m *matching) isNextInOrder(f, c *file) bool {

@@ -31,6 +31,9 @@ func (l *Log) identify() bool {
 	if slices.ContainsFunc(m.missing(), func(f *file) bool { return f.Live && !f.traced && l.trace(f, entries) }) {
 		return l.identify()
 	}
+	if m.learnRising() {
+		return l.identify()
+	}
 	if m.matchByText(); m.unmaskLive() {
 		return l.identify()
 	}
@@ -107,6 +110,34 @@ func (l *Log) noteMove(f *file, to string) {
 	if after, _ := l.countOf(to); wasCounted && after > before && seriesOf(f.Path) == seriesOf(to) {
 		l.counts = newestLowest
 	}
+}
+
+// learnRising sees that the log has gone while the old files kept their counts, and that newer files have come, from the next count up.
+func (m *matching) learnRising() bool {
+	log, last := m.newest(), (*file)(nil)
+	if m.counts != "" || log == nil || !log.Live || m.isFound(log) {
+		return false
+	}
+	highest := -1
+	for _, f := range m.files {
+		if count, isCounted := m.countOf(f.Path); isCounted && m.isFound(f) && f.isInChain() && count > highest {
+			last, highest = f, count
+		}
+	}
+	isNext := false
+	for _, c := range m.strangers {
+		count, isCounted := m.countOf(c.Path)
+		if c.Live {
+			continue
+		} else if last == nil || !isCounted || count <= highest || c.Written.Before(last.Written) {
+			return false
+		}
+		isNext = isNext || count == highest+1 && c.beginsWith(log.Sample)
+	}
+	if isNext {
+		m.counts = newestHighest
+	}
+	return isNext
 }
 
 // recognise gives the known file that an entry is, or else a stranger.
