@@ -1,12 +1,14 @@
-# Follow repeats a copied log with a long heading
-- State: open
+# `--follow` repeated a copied log with a long heading
+- State: fixed
 - Kind: wrong
 - Case: `clients2/follow-repeats-a-copied-log-with-a-long-heading`
 - Found by: an independent tester (a model)
-- Test: `test/open/clients2/follow-repeats-a-copied-log-with-a-long-heading.py`
+- Test: `TestACopiedLogWithALongHeadingRepeatsNoReading` in `internal/host/logtail`
 
-**How it shows.** It takes one ordinary fault. The tester saw this: Under `copytruncate`, with a heading of 12 lines and a quiet day, a kill and two rotations repeated 6 readings with no remark. 89f110f fails too (26).
+**How it showed.** Under `copytruncate`, with a heading of 12 lines and a quiet day, a kill and two rotations repeated 6 readings.
 
-**Cause.** As the tester read the code: not traced. Probably `isToldByText` on a bare heading again.
+**Cause.** The heading counted as a text that no logger writes twice, so the quiet day's file was taken for a backup and its rotation went unseen.
 
-It has no fix yet.
+**Fix.** An old file of the series is not told by a text with which several of the log's files begin, unless that has two times.
+
+**Cost.** A long heading with two dates is not covered.

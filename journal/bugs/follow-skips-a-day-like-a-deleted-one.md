@@ -12,3 +12,5 @@
 **Fix.** An old file whose text may recur claims only an old file in its own turn. It passes no later file, found or missing.
 
 **Cost.** An old file that comes back out of turn is judged by the post's list, which may stop the command with a doubt.
+
+**A wrong first try.** Order alone denied a file its own compressed copy while rising counts were still listed backwards, and the tester's story 29 repeated lines. A file that is compressed under its own name now needs no order: `TestAFileIsFoundCompressedBeforeTheCountsDirectionIsKnown`.

@@ -56,11 +56,14 @@ func (m *matching) isToldByText(f, c *file) bool {
 	if !c.beginsWith(f.Sample) || !f.isTelling() {
 		return false
 	}
-	beginsAlike := func(other *file) bool { return other != f && other.isInChain() && bytes.HasPrefix(other.Head, f.Head) }
+	beginsAlike := func(other *file) bool {
+		return other != f && other.isInChain() && (other.beginsWith(f.Sample) || other.source == nil && other.Size >= f.Size && bytes.HasPrefix(other.Head, f.Head))
+	}
 	if f == m.newest() || f.Live || f.spansTime() && !slices.ContainsFunc(m.files, beginsAlike) {
 		return true
 	}
-	return !c.Live && m.keepsOrder(f, c) && !m.passesMissing(f, c)
+	isPackedInPlace := isPacked(c.Path) && unpackedName(c.Path) == f.Path // which holds even if the counts are listed backwards
+	return isPackedInPlace || !c.Live && m.keepsOrder(f, c) && !m.passesMissing(f, c)
 }
 
 // passesMissing is true if a missing file that is later than f has its last possible copy in c, or before it.
@@ -102,8 +105,22 @@ func (m *matching) isCutCopy(f, c *file) bool {
 // isAnothersCopy is true of a file that begins like f only because its own original does.
 func (m *matching) isAnothersCopy(f, c *file) bool {
 	return c.Copy && c.Size > f.Size || slices.ContainsFunc(m.files, func(other *file) bool {
-		return other != f && other != c && !other.Copy && (m.isTwin(c, other) || m.isFound(other) && other.beginsWith(c.Sample) && c.isTelling())
+		return other != f && other != c && !other.Copy && (m.isTwin(c, other) || m.isFound(other) && other.beginsWith(c.Sample) && m.isOwnText(c))
 	})
+}
+
+// isOwnText is true of a telling text, unless it is a quiet day's: a heading with which several of the log's files begin.
+func (m *matching) isOwnText(c *file) bool {
+	if !c.isTelling() || c.spansTime() || !m.isInSeries(c) {
+		return c.isTelling()
+	}
+	begun := 0
+	for _, f := range m.files {
+		if f != c && f.isInChain() && (f.beginsWith(c.Sample) || f.Size == c.Size && c.beginsWith(f.Sample)) {
+			begun++
+		}
+	}
+	return begun < 2
 }
 
 // mayBecome is false if no rotation would write an old file anew under c's name. In its own series, only compressing does.

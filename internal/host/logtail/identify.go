@@ -194,7 +194,7 @@ func (m *matching) unmaskLive() bool {
 				continue
 			}
 			// If the log has all of the copy's text, it was either left alone or has been given the same lines again.
-			isLeftAlone := c.isTelling() || !info.ModTime().After(c.Written) || !m.isInSeries(c) && c.Written.After(m.watchedSince)
+			isLeftAlone := m.isOwnText(c) || !info.ModTime().After(c.Written) || !m.isInSeries(c) && c.Written.After(m.watchedSince)
 			if !beginsAlike || !isLeftAlone && (!m.isFresh(c.source.info) || !m.mayWait()) {
 				f.disown()
 				f.mayGoOn = beginsAlike && !m.isInSeries(c)
