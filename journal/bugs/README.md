@@ -3,25 +3,19 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 162
+## Open: 146
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
 | loss | [New lines that are just like the published ones can pass for them](equal-lines-pass-for-published-ones.md) |
-| loss | [Follow drops a heading with two dates](follow-drops-a-heading-with-two-dates.md) |
 | loss | [`publish --follow` loses lines written during a `copytruncate`, and skips those over 1 MiB](follow-loses-or-repeats-at-the-edges.md) |
-| loss | [Follow skips a day like a deleted one](follow-skips-a-day-like-a-deleted-one.md) |
-| loss | [Follow with no key takes another subjects position](follow-with-no-key-takes-another-subjects-position.md) |
 | loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
-| loss | [New station skips an old stations lines](new-station-skips-an-old-stations-lines.md) |
 | loss | [A bridge of the third release is not kept off spools that it cannot read](old-bridge-strands-spools.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
-| loss | [After an upgrade, a keyed retry of an old report drops a newer one that is queued](retry-after-the-upgrade-drops-a-newer-position.md) |
 | loss | [On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass](revocation-hides-an-old-branch.md) |
 | loss | [A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
-| loss | [Spare that once stood in counts for nothing](spare-that-once-stood-in-counts-for-nothing.md) |
 | loss | [An acknowledgement that no post has heard is lost with its tablet's disk](unheard-acknowledgement-dies-with-its-disk.md) |
 | loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
@@ -47,18 +41,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A tablet that crashes within 4 s of a fork gives needless `branch` notices](crash-after-a-fork-gives-needless-notices.md) |
 | wrong | [Of two promotions across a split, the earlier wins if its post has restarted](earlier-promotion-wins-after-a-restart.md) |
 | wrong | [A CoT event that both sides of a split heard comes twice if its time is missing or wrong](event-with-a-bad-clock-comes-twice.md) |
-| wrong | [Follow forgets what the earlier release published](follow-forgets-what-the-earlier-release-published.md) |
 | wrong | [Follow repeats a copied log with a long heading](follow-repeats-a-copied-log-with-a-long-heading.md) |
-| wrong | [Follow repeats a day when a quiet one expires](follow-repeats-a-day-when-a-quiet-one-expires.md) |
 | wrong | [Follow repeats a log whose folder was copied](follow-repeats-a-log-whose-folder-was-copied.md) |
-| wrong | [Follow repeats all since an older position](follow-repeats-all-since-an-older-position.md) |
-| wrong | [Follow swaps files that count upwards](follow-swaps-files-that-count-upwards.md) |
 | wrong | [An ATAK that was frozen reads 1 to 2 s of old events as new](frozen-atak-reads-old-events.md) |
 | wrong | [A keyed report comes twice if its tablet has lost its disk and the post lacks history](keyed-report-comes-twice-from-an-empty-disk.md) |
-| wrong | [An update that a feed had left out is superseded by an older value when it comes](late-update-is-superseded-by-an-older-value.md) |
 | wrong | [For seconds after a change of post, the live page and `tidecast status` can give a false lag, or point to a dead spare](live-page-misleads-after-a-restart.md) |
 | wrong | [Under a tester's load scripts, a put twice never ended, and an urgent reader once differed](load-runs-failed-untraced.md) |
-| wrong | [A long branch's removal of a file is lost if the put was retried on the winning side](long-branch-undoes-a-files-removal.md) |
 | wrong | [The post answers 404 for the losing side's cursor of an order that both sides of a split logged](losers-cursor-of-a-shared-order-is-refused.md) |
 | wrong | [Past its bounds, the map leaves out new features, or does not start](map-forgets-past-its-bounds.md) |
 | wrong | [MQTT readings can come twice after a takeover, or at a broker that allows no notes](mqtt-readings-come-twice.md) |
@@ -70,7 +58,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [A post that is given back its first card can use numbers again](posts-first-card-uses-numbers-again.md) |
 | wrong | [A promoted spare whose clock is ahead makes values expire early, with no warning](promoted-spares-clock-expires-values.md) |
-| wrong | [If a link breaks during a rescue, a recovered file replaces a readable one before its parts have come](recovered-file-is-listed-before-its-parts.md) |
 | wrong | [After a branch, the cancellation of an old order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
@@ -87,14 +74,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save](slow-card-loses-a-notice.md) |
 | wrong | [A spare that `rsync -rc` has put back can take over beside a working post, and use numbers again](spare-restored-by-checksum-uses-numbers-again.md) |
 | wrong | [A split can leave an empty update that nobody published beside a keyed report or a file](split-leaves-an-empty-update.md) |
-| wrong | [Stand in sets the time back](stand-in-sets-the-time-back.md) |
-| wrong | [A stand-in's own acknowledgement is called confirmed, but the next post lacks it](stand-ins-confirmed-acknowledgement-is-saved-nowhere-else.md) |
 | wrong | [A tracker's next position replaces its alarm in the state, so a late tablet never gets the alarm](state-loses-a-trackers-alarm.md) |
-| wrong | [Subject reader stops at a branch it never read](subject-reader-stops-at-a-branch-it-never-read.md) |
 | wrong | [Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
 | wrong | [An SOS that could not be saved can come after its sender's later reports](unsaved-sos-can-come-late.md) |
-| wrong | [After an upgrade, an earlier acknowledgement of an SOS is confirmed but not listed](upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed.md) |
 | wrong | [An upgraded post can use numbers again on the word of an emptied spare](upgraded-post-trusts-an-emptied-spare.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | hang | [After a `chmod` of its folder, a post waits for a spare that the site does not have](chmod-makes-a-post-wait-for-no-spare.md) |
@@ -112,10 +95,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A spare that returns never relieves a post whose disk is failing](returning-spare-never-relieves-a-failing-post.md) |
 | hang | [A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that](slow-post-stalls-under-reports.md) |
 | hang | [The state is never exact on a tablet whose links are slower than the stream](slow-tablet-never-has-a-state.md) |
-| hang | [A post with under a tenth of its disk free never recovers even a tiny file](small-file-never-comes-back-to-a-fairly-full-post.md) |
 | hang | [An SOS waits for minutes behind its tablet's backlog of short urgent reports](sos-waits-behind-short-urgent-reports.md) |
 | hang | [If two of the panel die with the post, the spare does not take over within seconds](spare-waits-when-the-panel-dies.md) |
-| hang | [Subscriber with two nodes never starts on a long line](subscriber-with-two-nodes-never-starts-on-a-long-line.md) |
 | hang | [A takeover that is cut short leaves both the post and the spare waiting](unfinished-takeover-stops-post-and-spare.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
@@ -138,10 +119,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An SOS that a neighbour brings waits 30 s at the post if its tablet had restarted](kept-sos-waits-30-s-if-its-tablet-had-restarted.md) |
 | promise | [Several kept trials miss `rate` or `delay` when only their timing changes](kept-trials-pass-by-luck.md) |
 | promise | [With no group frames, 200 tablets on one channel are 5 to 7 s late](large-crowd-without-group-frames-is-late.md) |
+| promise | [Leap of the pace stops the site for a returning tablet](leap-of-the-pace-stops-the-site-for-a-returning-tablet.md) |
 | promise | [An Android tablet with a screen lock runs nothing after a restart until it is unlocked](locked-tablet-runs-nothing.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in 300](lossy-channel-misses-its-rate.md) |
 | promise | [A post that dies as it takes its role back costs its stand-in the role](lost-hand-back-counts-as-needless.md) |
+| promise | [Map starves a slow tablets reader](map-starves-a-slow-tablets-reader.md) |
 | promise | [Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics](moved-topic-leaves-a-gap.md) |
 | promise | [A crowd on a full channel misses its rate when it changes a link](new-link-slows-a-trickling-crowd.md) |
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
@@ -152,7 +135,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Flat out, sites with poor links get 68 to 84% of what good ones would carry](poor-links-miss-the-found-cut.md) |
 | promise | [The post can take over 100 MB while 200,000 subjects are published flat out](post-passes-100-mb.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
+| promise | [Reader beside a map never catches up](reader-beside-a-map-never-catches-up.md) |
 | promise | [A recovered file crosses a slow link twice, and takes twice as long](recovered-file-crosses-a-slow-link-twice.md) |
+| promise | [Relays map starves the tablet behind it](relays-map-starves-the-tablet-behind-it.md) |
 | promise | [Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s](reports-are-late-under-churn.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
 | promise | [A row of cells sometimes gets the rate of one link](row-of-cells-loses-a-link.md) |
@@ -162,7 +147,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
-| promise | [Tablet upgraded on a full card cannot acknowledge](tablet-upgraded-on-a-full-card-cannot-acknowledge.md) |
 | promise | [A tablet in reach waits over a minute for a link if more than 15 others must move first](tablet-waits-for-a-long-chain.md) |
 | promise | [Three trials miss `rate` or `delay`, and are not traced](three-trials-are-slow.md) |
 | promise | [Five trials that missed `rate` or `delay` now pass only because timing changed](trials-pass-after-a-redraw.md) |
@@ -176,7 +160,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 
-## Fixed: 935
+## Fixed: 956
 
 | Kind | Bug |
 | --- | --- |
@@ -212,6 +196,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A flipped bit in a branch's last packet lost its whole batch](flipped-bit-in-a-branchs-last-packet.md) |
 | loss | [One flipped bit lost a whole spool, moved a marker, or crashed every start](flipped-bit-loses-whole-spool.md) |
 | loss | [Folders in memory count as three disks](folders-in-memory-count-as-disks.md) |
+| loss | [`--follow` dropped a heading with two dates](follow-drops-a-heading-with-two-dates.md) |
 | loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
 | loss | [`publish --follow` lost deleted files in silence at a restart](follow-loses-deleted-files-in-silence.md) |
 | loss | [`publish --follow` passed over a file whose name it did not know](follow-misses-files-with-the-date-inside.md) |
@@ -219,7 +204,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`publish --follow` missed lines that were added to an old file after the new one had some](follow-misses-lines-added-to-an-old-file.md) |
 | loss | [`publish --follow` never learnt the name of a file that was compressed at once](follow-never-learns-a-compressed-name.md) |
 | loss | [`publish --follow` skipped a day after a quiet one](follow-skips-a-day-after-a-quiet-one.md) |
+| loss | [`--follow` skipped a day that was like a deleted one](follow-skips-a-day-like-a-deleted-one.md) |
 | loss | [`publish --follow` said nothing of deleted files if it had stopped on an empty log](follow-stopped-on-an-empty-log-warns-of-nothing.md) |
+| loss | [`--follow` with no key took another subject's position](follow-with-no-key-takes-another-subjects-position.md) |
 | loss | [A full disk kept `cot-in` from starting, even after it had room again](full-disk-stops-cot-in.md) |
 | loss | [Full tablets deleted true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
 | loss | [A change of post forgets the tablets that a promotion went without](hand-back-forgets-the-unanswered-tablets.md) |
@@ -242,6 +229,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A neighbour whose disk is full for a moment drops an SOS](neighbour-with-a-full-disk-drops-an-sos.md) |
 | loss | [A bridge wiped the readings that waited for a stopped neighbour with another user](neighbour-with-another-user-wipes-readings.md) |
 | loss | [Other topics and another folder at once left the old session's readings behind](new-folder-leaves-readings-behind.md) |
+| loss | [A new station skipped lines that were like an old station's](new-station-skips-an-old-stations-lines.md) |
 | loss | [A new token made cot-out delete a saved SOS](new-token-throws-away-a-saved-sos.md) |
 | loss | [Adding a topic left the waiting readings in a session that nobody opened again](new-topic-leaves-readings-behind.md) |
 | loss | [The MQTT bridge did not notice a broker that keeps nothing while it is away](newer-mosquitto-drops-readings-unnoticed.md) |
@@ -284,6 +272,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
 | loss | [An order that both sides of a split logged loses the losing side's acknowledgements](retried-order-loses-acknowledgements.md) |
 | loss | [A retry after a restart drops a newer position](retry-after-a-restart-drops-a-newer-position.md) |
+| loss | [After an upgrade, a keyed retry of an old report drops a newer one that is queued](retry-after-the-upgrade-drops-a-newer-position.md) |
 | loss | [A folder that came back with a long backlog misread another bridge's offers](returning-folder-misreads-anothers-offers.md) |
 | loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |
 | loss | [A revocation ended the debt of a branch that an earlier release had shelved](revocation-ends-the-debt-of-a-branch-shelved-before-the-upgrade.md) |
@@ -305,6 +294,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Tablets shed down to one copy while a slow spare was still fetching](slow-spare-leaves-a-segment-on-one-disk.md) |
 | loss | [A small tablet deleted the last copy of a branch on the post's old word](small-tablet-deletes-the-last-copy-of-a-branch.md) |
 | loss | [No neighbour keeps an SOS that waits behind a backlog](sos-behind-a-backlog-is-kept-by-no-neighbour.md) |
+| loss | [A spare that had once stood in no longer counted as room for a second copy](spare-that-once-stood-in-counts-for-nothing.md) |
 | loss | [What a post accepted after an upgrade was not owed, if the split was older](split-across-an-upgrade-leaves-no-debt.md) |
 | loss | [A split from before the first update left no debt across an upgrade](split-before-the-first-update-leaves-no-debt.md) |
 | loss | [While both posts of a split accepted, their bridges took one session from each other](split-bridges-take-each-others-session.md) |
@@ -468,11 +458,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Under the load `max`, poor links lowered the target](flat-out-load-flatters-poor-links.md) |
 | wrong | [One flipped bit in the saved map moved a shelter 69 km](flipped-bit-in-state-moves-feature.md) |
 | wrong | [A folder that had lost its packets and its mark was read as empty, with no error](folder-without-its-mark-reads-as-empty.md) |
+| wrong | [`--follow` forgot what the earlier release had published](follow-forgets-what-the-earlier-release-published.md) |
 | wrong | [`publish --follow` joined one file's unfinished line to the next file's first](follow-joins-two-files-lines.md) |
 | wrong | [`publish --follow` repeated a dated backup](follow-repeats-a-dated-backup.md) |
+| wrong | [`--follow` repeated a day when a quiet one was deleted](follow-repeats-a-day-when-a-quiet-one-expires.md) |
 | wrong | [`publish --follow` repeated a log that was saved with a backup](follow-repeats-a-log-that-is-saved-with-a-backup.md) |
 | wrong | [`publish --follow` repeated a log whose room was set aside](follow-repeats-a-preallocated-log.md) |
 | wrong | [`publish --follow` repeated a table when it came back from another machine](follow-repeats-a-table-on-its-way-back.md) |
+| wrong | [`--follow` repeated all since an older position](follow-repeats-all-since-an-older-position.md) |
 | wrong | [`publish --follow` repeated alarms after a quiet day](follow-repeats-an-alarm-after-a-quiet-day.md) |
 | wrong | [`publish --follow` repeated a file that was copied into the archive](follow-repeats-an-archived-file.md) |
 | wrong | [`publish --follow` published a whole log again after an edit](follow-repeats-an-edited-log.md) |
@@ -480,6 +473,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`publish --follow` repeated old files that arrived after the log](follow-repeats-files-that-come-after-the-log.md) |
 | wrong | [`publish --follow` repeated lines that came before late ones](follow-repeats-lines-beside-late-ones.md) |
 | wrong | [`publish --follow` read its files backwards after a clock was set](follow-runs-backwards-after-a-clock-is-set.md) |
+| wrong | [`--follow` swapped files that count upwards](follow-swaps-files-that-count-upwards.md) |
 | wrong | [`publish --follow` published a linked log over and over](follow-through-a-link-repeats-for-ever.md) |
 | wrong | [The readings behind one whose confirmation was lost can come twice too](followers-of-a-forgotten-reading-come-twice.md) |
 | wrong | [The simulator missed a forced term whose post died before leading it](forced-term-that-was-never-led.md) |
@@ -523,6 +517,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After an upgrade, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-an-upgrade.md) |
 | wrong | [A fault in the last second hid 199 s of missed rate](late-event-hides-a-broken-rate.md) |
 | wrong | [A late reading deleted a boat from ATAK](late-reading-deletes-a-boat-from-atak.md) |
+| wrong | [A late update is superseded by an older value](late-update-is-superseded-by-an-older-value.md) |
 | wrong | [A late update replaces a newer one](late-update-replaces-a-newer-one.md) |
 | wrong | [A late update replaces its own publisher's newer one](late-update-replaces-its-publishers-newer-one.md) |
 | wrong | [An older update could have the later place after two promotions made apart](later-promotion-has-the-earlier-place.md) |
@@ -537,6 +532,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
 | wrong | [A long backlog comes twice in silence at a broker that allows no notes](long-backlog-with-no-seal-repeats.md) |
 | wrong | [`cot-out` cancelled a true emergency whose recovered copy it had yet to read](long-branch-cancels-a-true-alarm.md) |
+| wrong | [A long branch undoes a file's removal](long-branch-undoes-a-files-removal.md) |
 | wrong | [The losing side of a split calls itself current](losing-side-calls-itself-current.md) |
 | wrong | [A post that loses its index on a failing disk publishes a retry twice](lost-index-skips-unread-packets.md) |
 | wrong | [An SOS that the node had lost was said to have arrived](lost-sos-is-said-to-have-arrived.md) |
@@ -629,6 +625,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A true SOS that a stolen spare had accepted read WITHDRAWN, beside its second copy](real-sos-is-marked-withdrawn.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [The record lost rows in a spreadsheet](record-loses-rows-in-a-spreadsheet.md) |
+| wrong | [A recovered file is listed before its parts](recovered-file-is-listed-before-its-parts.md) |
 | wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
 | wrong | [A refused report is published after a restart](refused-report-is-published-after-a-restart.md) |
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
@@ -737,6 +734,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [In a split, the two posts' bridges both published a backlog](split-with-a-backlog-repeats-readings.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
 | wrong | [A bridge that turned back to the old post for a moment published 92 markers twice](stale-survey-renames-what-the-spare-took.md) |
+| wrong | [An update that waited for its mark set a stand-in's time back](stand-in-sets-the-time-back.md) |
+| wrong | [A stand-in's own acknowledgement is called confirmed, but the next post lacks it](stand-ins-confirmed-acknowledgement-is-saved-nowhere-else.md) |
 | wrong | [Tablets' states stayed partial after a stick had mended the post](state-stays-partial-after-a-stick.md) |
 | wrong | [The status called updates withheld that were already in the stream](status-calls-recovered-updates-withheld.md) |
 | wrong | [An import hid that a post's folder was an earlier release's backup](stick-hides-an-earlier-releases-backup.md) |
@@ -744,6 +743,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bridge that ends in the middle of a change of topics repeats what comes while it is away](stop-in-a-change-doubles-readings.md) |
 | wrong | [A stopped tablet forgets an order that it showed](stopped-tablet-forgets-an-order-that-it-showed.md) |
 | wrong | [A `promote` that was stuck on a hung disk deposed a later one](stuck-promote-deposes-the-later-promotion.md) |
+| wrong | [A reader of one subject stopped at a branch of which it had printed nothing](subject-reader-stops-at-a-branch-it-never-read.md) |
 | wrong | [`subscribe` crossed a branch that it had printed and not saved](subscribe-crosses-a-branch-unknowingly.md) |
 | wrong | [`subscribe` cut another program's lines from its output](subscribe-cuts-what-others-wrote.md) |
 | wrong | [`subscribe` repeated lines on a FAT card after a reboot](subscribe-repeats-on-a-stick.md) |
@@ -777,6 +777,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A session that had never been subscribed was given topics, and doubled their readings](unused-session-is-subscribed-and-doubles-readings.md) |
 | wrong | [After an upgrade, a standing SOS is in ATAK's chat twice, and stays in the map's panel once it has ended](upgrade-repeats-an-sos-and-never-ends-it.md) |
 | wrong | [A tablet that returns after the upgrade could make a branch owed that the third release had recovered](upgrade-revives-a-paid-debt.md) |
+| wrong | [After an upgrade, an earlier acknowledgement of an SOS is confirmed but not listed](upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed.md) |
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
 | wrong | [An upgraded bridge that had never stood by repeated what a spare had published](upgraded-bridge-repeats-without-standing-by.md) |
 | wrong | [After an upgrade, `publish --follow` published last month's archive](upgraded-follow-publishes-the-archive.md) |
@@ -849,6 +850,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A crew that heard deaf peers never bid for a place in the site](one-way-peers-keep-a-crew-out.md) |
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
 | hang | [A page from beyond a gap kept a cut-off node from giving any exact state](page-beyond-a-gap-withholds-the-state.md) |
+| hang | [The post did not say that full tablets were waiting for a dead one](post-does-not-name-the-dead-tablet.md) |
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
 | hang | [A report in doubt holds up every later SOS](post-without-old-history-holds-up-every-sos-of-a-boat.md) |
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
@@ -874,6 +876,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Reads that failed slowly still held the post for 26 s at a time](slow-read-errors-still-hold-the-posts-loop.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
+| hang | [A small file never comes back to a fairly full post](small-file-never-comes-back-to-a-fairly-full-post.md) |
 | hang | [A spare with a dead card stopped a post that had lost its panel](spare-with-a-dead-card-stops-the-post.md) |
 | hang | [A stand-in ignores the roster that was copied to it](stand-in-ignores-late-tablets.md) |
 | hang | [A restarted tablet gave no exact state while the post's disk failed](state-waits-for-a-failing-post.md) |
@@ -882,6 +885,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
 | hang | [A reader never turned from a proxy whose node was down](subscribe-never-turns-to-the-spare.md) |
 | hang | [A subscriber waited for ever behind a tunnel whose far end had died](subscriber-ignores-a-silent-tunnel.md) |
+| hang | [A reader with two nodes never connected over a round trip of 2.2 s](subscriber-with-two-nodes-never-starts-on-a-long-line.md) |
 | hang | [One line to a team held up an SOS for minutes](team-message-holds-up-an-sos.md) |
 | hang | [Making a topic urgent held up all orders while gauges kept sending](topic-made-urgent-holds-up-all-orders.md) |
 | hang | [The unfinished photos of past splits filled a tablet](unfinished-photos-of-past-splits-fill-a-tablet.md) |
@@ -1098,6 +1102,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Pages that awaited their mark called for more sweeps](sweeps-call-for-more-sweeps.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
+| promise | [Tablet upgraded on a full card cannot acknowledge](tablet-upgraded-on-a-full-card-cannot-acknowledge.md) |
 | promise | [A tablet that was upgraded on a full disk refuses an SOS](tablet-upgraded-on-a-full-disk-refuses-an-sos.md) |
 | promise | [A range of no bytes got an answer that HTTP does not allow](tail-of-an-empty-file-has-a-broken-range.md) |
 | promise | [A takeover undoes a promotion](takeover-undoes-a-promotion.md) |

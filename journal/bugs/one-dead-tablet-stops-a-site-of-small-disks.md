@@ -1,14 +1,12 @@
-# The post did not say that full tablets were waiting for a dead one
-- State: fixed
+# One dead tablet stops a site of small disks
+- State: open
 - Kind: hang
 - Case: `disks2/one-dead-tablet-stops-a-site-of-small-disks`
 - Found by: an independent tester (a model)
-- Test: `TestThePostNamesTheDeadTabletThatFullDisksWaitForAndGoesOnOnceItIsRevoked` in `internal/protocol/ledger`
+- Test: `test/open/disks2/one-dead-tablet-stops-a-site-of-small-disks.py`
 
-**How it showed.** A site had no spare, three small disks and one large tablet, which died. Once the small disks were full the post refused everything, and its reason named neither the disks nor the tablet.
+**How it shows.** It takes one ordinary fault. The tester saw this: No spare, three tablets of 70 MB, and one large tablet that dies. At 126,784 updates the post refuses even an urgent order (75 s), with "fewer than two other nodes are in reach and up to date". Its reason names neither disks nor the dead tablet, and storage.md's remedy covers only the post and spares. Restarting the post ends it.
 
-**Cause.** A large tablet counts as room for a second copy though it is silent, so the others keep theirs and stop saving. The post saw only that it had too few witnesses.
+**Cause.** As the tester read the code: keep/leave.go `enough` wants two proofs while `roomy` has anybody. A dead member leaves that only by revocation, a new term, or the stream outgrowing it, and the stream has stopped. durability.md intends the counting, but K8.md calls refusing no fix.
 
-**Fix.** From the roll's answers, the post says that disks are full, names the silent members that count as room, and says to bring them back or revoke them. Revoking ends the wait.
-
-**Cost.** The site still stops until an operator acts, so the tester's script, which revokes nobody, still fails. A timer would end the wait by leaving one copy of accepted updates, so there is none.
+It has no fix yet.

@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 247 failing cases, of which 44 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 133 are open.
+Independent testers (models) found 251 failing cases, of which 28 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 133 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -32,19 +32,19 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `api/subscribe-skips-what-it-never-printed` | loss | [Fixed](subscribe-skips-what-it-never-printed.md): `TestWhatWasOnlyAboutToBePrintedIsNotSkippedOnTheOtherSideOfASplit`. |
 | `api/two-gauges-with-one-host-name-lose-readings` | loss | [Fixed](two-gauges-with-one-host-name-lose-readings.md): `TestTwoStationsWithOneNameAndNoKeyEachPublishTheirLines`. |
 | `api/windows-names-share-one-subject` | wrong | [Fixed](latin1-ids-share-one-subject.md): `TestASubjectIsNotMadeOfTextThatIsNotUTF8`. |
-| `clients2/follow-drops-a-heading-with-two-dates` | loss | [**Open**](follow-drops-a-heading-with-two-dates.md): `test/open/clients2/follow-drops-a-heading-with-two-dates.py`. |
-| `clients2/follow-forgets-what-the-earlier-release-published` | wrong | [**Open**](follow-forgets-what-the-earlier-release-published.md): `test/open/clients2/follow-forgets-what-the-earlier-release-published.py`. |
+| `clients2/follow-drops-a-heading-with-two-dates` | loss | [Fixed](follow-drops-a-heading-with-two-dates.md): `TestAHeadingWithTwoDatesIsPublishedWithEachFile`. |
+| `clients2/follow-forgets-what-the-earlier-release-published` | wrong | [Fixed](follow-forgets-what-the-earlier-release-published.md): `TestAPositionThatIsLostAfterAnUpgradeRepeatsNothing`. |
 | `clients2/follow-repeats-a-copied-log-with-a-long-heading` | wrong | [**Open**](follow-repeats-a-copied-log-with-a-long-heading.md): `test/open/clients2/follow-repeats-a-copied-log-with-a-long-heading.py`. |
-| `clients2/follow-repeats-a-day-when-a-quiet-one-expires` | wrong | [**Open**](follow-repeats-a-day-when-a-quiet-one-expires.md): `test/open/clients2/follow-repeats-a-day-when-a-quiet-one-expires.py`. |
+| `clients2/follow-repeats-a-day-when-a-quiet-one-expires` | wrong | [Fixed](follow-repeats-a-day-when-a-quiet-one-expires.md): `TestADeletedQuietDayClaimsNoLaterFile`. |
 | `clients2/follow-repeats-a-log-whose-folder-was-copied` | wrong | [**Open**](follow-repeats-a-log-whose-folder-was-copied.md): `test/open/clients2/follow-repeats-a-log-whose-folder-was-copied.py`. |
-| `clients2/follow-repeats-all-since-an-older-position` | wrong | [**Open**](follow-repeats-all-since-an-older-position.md): `test/open/clients2/follow-repeats-all-since-an-older-position.py`. |
-| `clients2/follow-skips-a-day-like-a-deleted-one` | loss | [**Open**](follow-skips-a-day-like-a-deleted-one.md): `test/open/clients2/follow-skips-a-day-like-a-deleted-one.py`. |
-| `clients2/follow-swaps-files-that-count-upwards` | wrong | [**Open**](follow-swaps-files-that-count-upwards.md): `test/open/clients2/follow-swaps-files-that-count-upwards.py`. |
-| `clients2/follow-with-no-key-takes-another-subjects-position` | loss | [**Open**](follow-with-no-key-takes-another-subjects-position.md): `test/open/clients2/follow-with-no-key-takes-another-subjects-position.py`. |
-| `clients2/new-station-skips-an-old-stations-lines` | loss | [**Open**](new-station-skips-an-old-stations-lines.md): `test/open/clients2/new-station-skips-an-old-stations-lines.py`. |
+| `clients2/follow-repeats-all-since-an-older-position` | wrong | [Fixed](follow-repeats-all-since-an-older-position.md): `TestAnEarlierReleasesPositionThatIsPutBackRepeatsNothing`. |
+| `clients2/follow-skips-a-day-like-a-deleted-one` | loss | [Fixed](follow-skips-a-day-like-a-deleted-one.md): `TestADayLikeADeletedOneIsPublished`. |
+| `clients2/follow-swaps-files-that-count-upwards` | wrong | [Fixed](follow-swaps-files-that-count-upwards.md): `TestQuickRotationsThatCountUpwardsKeepTheirOrder`. |
+| `clients2/follow-with-no-key-takes-another-subjects-position` | loss | [Fixed](follow-with-no-key-takes-another-subjects-position.md): `TestEachSubjectOfALogWithNoKeyHasItsOwnPosition`. |
+| `clients2/new-station-skips-an-old-stations-lines` | loss | [Fixed](new-station-skips-an-old-stations-lines.md): `TestAnotherSubjectsLinesUnderTheEarlierDefaultAreNotThisLogs`. |
 | `clients2/pipe-subscriber-falls-behind-on-a-slow-card` | promise | [**Open**](pipe-subscriber-falls-behind-on-a-slow-card.md): `test/open/clients2/pipe-subscriber-falls-behind-on-a-slow-card.py`. |
-| `clients2/subject-reader-stops-at-a-branch-it-never-read` | wrong | [**Open**](subject-reader-stops-at-a-branch-it-never-read.md): `test/open/clients2/subject-reader-stops-at-a-branch-it-never-read.py`. |
-| `clients2/subscriber-with-two-nodes-never-starts-on-a-long-line` | hang | [**Open**](subscriber-with-two-nodes-never-starts-on-a-long-line.md): `test/open/clients2/subscriber-with-two-nodes-never-starts-on-a-long-line.py`. |
+| `clients2/subject-reader-stops-at-a-branch-it-never-read` | wrong | [Fixed](subject-reader-stops-at-a-branch-it-never-read.md): `TestACursorFileKeepsNoPlaceThatWasOnlyPassedOver`. |
+| `clients2/subscriber-with-two-nodes-never-starts-on-a-long-line` | hang | [Fixed](subscriber-with-two-nodes-never-starts-on-a-long-line.md): `TestAReaderOfSeveralNodesHasItsWholeTimeToConnect`. |
 | `connectors/cleared-topic-sounds-as-a-photo` | wrong | [Fixed](cleared-topic-sounds-as-a-photo.md): `TestAReadingIsShownHoweverLooseOrItsOldValueIsDoubted`. |
 | `connectors/crew-is-never-told-that-its-sos-arrived` | promise | [Fixed](crew-is-never-told-that-its-sos-arrived.md): `TestACrewHearsOfArrivalThroughRestartsOfTheBridge`. |
 | `connectors/ended-sos-of-a-busy-crew-stays-on-the-map` | wrong | [Fixed](ended-sos-of-a-busy-crew-stays-on-the-map.md): `TestACrewsThingIsDrawnOnceWhateverItsSubjects`. |
@@ -105,10 +105,10 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `crews2/old-folder-enrolled-again-publishes-the-thiefs-reports` | security | [**Open**](old-folder-enrolled-again-publishes-the-thiefs-reports.md): `test/open/crews2/old-folder-enrolled-again-publishes-the-thiefs-reports.py`. |
 | `crews2/reading-history-makes-a-tablet-forget-its-newest-order` | promise | [Fixed](reading-history-makes-a-tablet-forget-its-newest-order.md): `TestReadingOldOrdersDoesNotPushTheNewestOutOfTheBook`. |
 | `crews2/restarted-tablet-counts-markers-that-it-has-cleared` | wrong | [Fixed](restarted-tablet-counts-markers-that-it-has-cleared.md): `TestARestartedSenderCountsOnlyTheNewestValueOfEachSubject`. |
-| `crews2/retry-after-the-upgrade-drops-a-newer-position` | loss | [**Open**](retry-after-the-upgrade-drops-a-newer-position.md): `test/open/crews2/retry-after-the-upgrade-drops-a-newer-position.py`. |
-| `crews2/stand-ins-confirmed-acknowledgement-is-saved-nowhere-else` | wrong | [**Open**](stand-ins-confirmed-acknowledgement-is-saved-nowhere-else.md): `test/open/crews2/stand-ins-confirmed-acknowledgement-is-saved-nowhere-else.py`. |
-| `crews2/tablet-upgraded-on-a-full-card-cannot-acknowledge` | promise | [**Open**](tablet-upgraded-on-a-full-card-cannot-acknowledge.md): `test/open/crews2/tablet-upgraded-on-a-full-card-cannot-acknowledge.py`. |
-| `crews2/upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed` | wrong | [**Open**](upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed.md): `test/open/crews2/upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed.py`. |
+| `crews2/retry-after-the-upgrade-drops-a-newer-position` | loss | [Fixed](retry-after-the-upgrade-drops-a-newer-position.md): `TestARetryWhoseFateIsGoneReplacesNoReportFromBeforeTheStart`. |
+| `crews2/stand-ins-confirmed-acknowledgement-is-saved-nowhere-else` | wrong | [Fixed](stand-ins-confirmed-acknowledgement-is-saved-nowhere-else.md): `TestAStandInsOwnAcknowledgementsAreConfirmedOnceTheyAreInSheets`. |
+| `crews2/tablet-upgraded-on-a-full-card-cannot-acknowledge` | promise | [Fixed](tablet-upgraded-on-a-full-card-cannot-acknowledge.md): `TestABallastThatFoundNoRoomBorrowsOnlyPartOfAnother`. |
+| `crews2/upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed` | wrong | [Fixed](upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed.md): `TestAnAcknowledgementThatNamesAReportByItsPlaceIsListed`. |
 | `disks/killed-cot-out-loses-an-sos` | loss | [Fixed](killed-cot-out-loses-an-sos.md): `TestACallIsOnDiskAsSoonAsItIsRead`. |
 | `disks/new-token-throws-away-a-saved-sos` | loss | [Fixed](new-token-throws-away-a-saved-sos.md): `TestACallIsSentOnceWhateverErrorTheNodeGives`. |
 | `disks/node-restart-makes-cot-out-send-an-sos-twice` | wrong | [Fixed](node-restart-makes-cot-out-send-an-sos-twice.md): `TestACallIsSentOnceWhateverErrorTheNodeGives`. |
@@ -126,8 +126,8 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `disks2/lost-packet-in-the-last-block-stops-the-post` | hang | [**Open**](lost-packet-in-the-last-block-stops-the-post.md): `test/open/disks2/lost-packet-in-the-last-block-stops-the-post.py`. |
 | `disks2/one-dead-tablet-stops-a-site-of-small-disks` | hang | [**Open**](one-dead-tablet-stops-a-site-of-small-disks.md): `test/open/disks2/one-dead-tablet-stops-a-site-of-small-disks.py`. |
 | `disks2/slow-cards-miss-the-delay` | promise | [**Open**](slow-cards-miss-the-delay.md): `test/open/disks2/slow-cards-miss-the-delay.py`. |
-| `disks2/spare-that-once-stood-in-counts-for-nothing` | loss | [**Open**](spare-that-once-stood-in-counts-for-nothing.md): `test/open/disks2/spare-that-once-stood-in-counts-for-nothing.py`. |
-| `disks2/stand-in-sets-the-time-back` | wrong | [**Open**](stand-in-sets-the-time-back.md): `test/open/disks2/stand-in-sets-the-time-back.py`. |
+| `disks2/spare-that-once-stood-in-counts-for-nothing` | loss | [Fixed](spare-that-once-stood-in-counts-for-nothing.md): `TestASpareThatOnceStoodInStillCountsAsRoom`. |
+| `disks2/stand-in-sets-the-time-back` | wrong | [Fixed](stand-in-sets-the-time-back.md): `TestAPacketThatWaitedForItsMarkSetsNoStandInsTimeBack`. |
 | `field/half-revoked-tablet-is-on-no-list` | wrong | [Fixed](half-revoked-tablet-is-on-no-list.md): `TestARevocationGoesThroughOneNodeThatItDoesNotRevokeOrIsNotBegun`. |
 | `field/metrics-fail-for-good-after-a-revocation` | wrong | [Fixed](metrics-fail-for-good-after-a-revocation.md): `TestMetricsOutlastTwoRevokedMembersOfOneName`. |
 | `field/plan-is-too-thin-for-updates-of-several-lines` | wrong | [Fixed](plan-is-too-thin-for-updates-of-several-lines.md): `TestAFeedsUpdateMayHaveSeveralLines`. |
@@ -140,14 +140,14 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `history/rerun-at-the-losing-post-brings-back-old-readings` | wrong | [Fixed](rerun-at-the-losing-post-brings-back-old-readings.md): `TestARerunAtAPostThatOnceHeldTheBranchKeepsItsOrder`. |
 | `history/retried-report-lets-others-overtake` | wrong | [Fixed](retried-report-lets-others-overtake.md): `TestARetryThatIsInTheLogVouchesForNoReportBeforeIt`. |
 | `history/returning-relay-publishes-an-old-sos-again` | wrong | [Fixed](returning-relay-publishes-an-old-sos-again.md): `TestAReportIsNewOnlyIfNoHoleCanHideIt`. |
-| `names2/late-update-is-superseded-by-an-older-value` | wrong | [**Open**](late-update-is-superseded-by-an-older-value.md): `test/open/names2/late-update-is-superseded-by-an-older-value.py`. |
-| `names2/long-branch-undoes-a-files-removal` | wrong | [**Open**](long-branch-undoes-a-files-removal.md): `test/open/names2/long-branch-undoes-a-files-removal.py`. |
+| `names2/late-update-is-superseded-by-an-older-value` | wrong | [Fixed](late-update-is-superseded-by-an-older-value.md): `TestALateUpdateReplacesWhatCameBeforeItsPublisherWentOn`. |
+| `names2/long-branch-undoes-a-files-removal` | wrong | [Fixed](long-branch-undoes-a-files-removal.md): `TestAFilesRemovalStaysBehindAManifestThatWasLeftOut`. |
 | `names2/one-bad-packet-keeps-a-branchs-orders-out` | hang | [**Open**](one-bad-packet-keeps-a-branchs-orders-out.md): `test/open/names2/one-bad-packet-keeps-a-branchs-orders-out.py`. |
 | `names2/recovered-file-crosses-a-slow-link-twice` | promise | [**Open**](recovered-file-crosses-a-slow-link-twice.md): `test/open/names2/recovered-file-crosses-a-slow-link-twice.py`. |
-| `names2/recovered-file-is-listed-before-its-parts` | wrong | [**Open**](recovered-file-is-listed-before-its-parts.md): `test/open/names2/recovered-file-is-listed-before-its-parts.py`. |
+| `names2/recovered-file-is-listed-before-its-parts` | wrong | [Fixed](recovered-file-is-listed-before-its-parts.md): `TestAManifestWaitsForPartsWhoseHolderLeftBetweenTheReadings`. |
 | `names2/report-changes-its-name-across-the-upgrade` | wrong | [**Open**](report-changes-its-name-across-the-upgrade.md): `test/open/names2/report-changes-its-name-across-the-upgrade.py`. |
 | `names2/retry-lets-an-older-stranded-value-beat-the-newest` | wrong | [**Open**](retry-lets-an-older-stranded-value-beat-the-newest.md): `test/open/names2/retry-lets-an-older-stranded-value-beat-the-newest.py`. |
-| `names2/small-file-never-comes-back-to-a-fairly-full-post` | hang | [**Open**](small-file-never-comes-back-to-a-fairly-full-post.md): `test/open/names2/small-file-never-comes-back-to-a-fairly-full-post.py`. |
+| `names2/small-file-never-comes-back-to-a-fairly-full-post` | hang | [Fixed](small-file-never-comes-back-to-a-fairly-full-post.md): `TestOnlySmallFilesComeBackToAFairlyFullPost`. |
 | `operator1/dismissed-lines-can-never-be-published-again` | wrong | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. |
 | `operator1/enabled-service-spoils-the-first-start` | hang | [Fixed](enabled-service-spoils-the-first-start.md): `TestAPostGetsItsKeysOnlyAfterTheSitesFirstStart`. |
 | `operator1/final-record-lacks-what-a-boat-accepted` | loss | [Fixed](hand-back-forgets-the-unanswered-tablets.md): `TestTheSuccessorOfAPromotedPostListsThoseThatItWentWithout`, `TestNoSplitHasAPostOnEachSide`. |
@@ -183,6 +183,10 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `record1/slow-card-stops-the-site-beside-a-spare` | promise | [Fixed](slow-card-stops-the-site-beside-a-spare.md): `TestASpareStandsInWhileThePostsDiskTakesSecondsOverEachWrite`, `TestAPostWithASlowDiskAndNoSpareBlamesTheDisk`. |
 | `record1/slow-tablet-forgets-what-it-delivered` | wrong | [Fixed](slow-tablet-forgets-what-it-delivered.md): `TestANewTermTakesBackNothingThatWasDelivered`. |
 | `record1/spares-clock-empties-the-state` | wrong | [Fixed](spares-wrong-clock-ends-every-closure.md): `TestAStandInGoesOnFromThePostsTime`. |
+| `record2/leap-of-the-pace-stops-the-site-for-a-returning-tablet` | promise | [**Open**](leap-of-the-pace-stops-the-site-for-a-returning-tablet.md): `test/open/record2/leap-of-the-pace-stops-the-site-for-a-returning-tablet.py`. |
+| `record2/map-starves-a-slow-tablets-reader` | promise | [**Open**](map-starves-a-slow-tablets-reader.md): `test/open/record2/map-starves-a-slow-tablets-reader.py`. |
+| `record2/reader-beside-a-map-never-catches-up` | promise | [**Open**](reader-beside-a-map-never-catches-up.md): `test/open/record2/reader-beside-a-map-never-catches-up.py`. |
+| `record2/relays-map-starves-the-tablet-behind-it` | promise | [**Open**](relays-map-starves-the-tablet-behind-it.md): `test/open/record2/relays-map-starves-the-tablet-behind-it.py`. |
 | `screens2/acknowledged-beacon-sounds-again-when-its-report-lags` | wrong | [Fixed](acknowledged-beacon-sounds-again-when-its-report-lags.md): `TestABeaconsRepeatIsItsCrewsOnlyWhileThatCallStandsAndIsFresh`. |
 | `screens2/crew-takes-down-a-trackers-alarm` | wrong | [Fixed](crew-takes-down-a-trackers-alarm.md): `TestACrewThatPassesOnAnothersAlarmCannotEndIt`. |
 | `screens2/moving-units-are-deleted-and-drawn-again` | wrong | [Fixed](moving-units-are-deleted-and-drawn-again.md): `TestAUnitMovesWithoutADeletionThoughTheStateIsAhead`, `TestAUnitStaysUntilTheMapHasReadItsMoveOrPassedOverThat`. |
