@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 146
+## Open: 145
 
 | Kind | Bug |
 | --- | --- |
@@ -28,7 +28,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Another local program can take the map's port and read its key, and off Android can send an SOS through the map](local-program-uses-the-map.md) |
 | security | [Any member can interrupt any crowd's group frames, and is not named](member-interrupts-any-crowd.md) |
 | security | [With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover](nothing-can-be-revoked-without-a-post.md) |
-| security | [Old folder enrolled again publishes the thiefs reports](old-folder-enrolled-again-publishes-the-thiefs-reports.md) |
+| security | [A tablet that was stolen before the upgrade, and is enrolled again after it, publishes the thief's reports. Empty its folder first](old-folder-enrolled-again-publishes-the-thiefs-reports.md) |
 | security | [`republish` admits some updates by number, so a thief with a changed program can swap them](republish-admits-by-number.md) |
 | security | [A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings](revoked-key-undoes-old-terms.md) |
 | security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
@@ -41,8 +41,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A tablet that crashes within 4 s of a fork gives needless `branch` notices](crash-after-a-fork-gives-needless-notices.md) |
 | wrong | [Of two promotions across a split, the earlier wins if its post has restarted](earlier-promotion-wins-after-a-restart.md) |
 | wrong | [A CoT event that both sides of a split heard comes twice if its time is missing or wrong](event-with-a-bad-clock-comes-twice.md) |
-| wrong | [Follow repeats a copied log with a long heading](follow-repeats-a-copied-log-with-a-long-heading.md) |
-| wrong | [Follow repeats a log whose folder was copied](follow-repeats-a-log-whose-folder-was-copied.md) |
+| wrong | [With no `--key` and no saved position, `publish --follow` repeats a whole log whose folder has been made anew](follow-repeats-a-log-whose-folder-was-copied.md) |
 | wrong | [An ATAK that was frozen reads 1 to 2 s of old events as new](frozen-atak-reads-old-events.md) |
 | wrong | [A keyed report comes twice if its tablet has lost its disk and the post lacks history](keyed-report-comes-twice-from-an-empty-disk.md) |
 | wrong | [For seconds after a change of post, the live page and `tidecast status` can give a false lag, or point to a dead spare](live-page-misleads-after-a-restart.md) |
@@ -51,7 +50,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Past its bounds, the map leaves out new features, or does not start](map-forgets-past-its-bounds.md) |
 | wrong | [MQTT readings can come twice after a takeover, or at a broker that allows no notes](mqtt-readings-come-twice.md) |
 | wrong | [MQTT runs have repeated readings for causes that were not traced](mqtt-repeats-are-untraced.md) |
-| wrong | [New post calls an acknowledged crew missing](new-post-calls-an-acknowledged-crew-missing.md) |
+| wrong | [After a takeover with hundreds of orders, a crew that is off can be listed as missing though it had acknowledged](new-post-calls-an-acknowledged-crew-missing.md) |
 | wrong | [A new post lists as missing an absent tablet that had received an order](new-post-forgets-who-received.md) |
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
@@ -84,10 +83,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [If the panel dies during a hand-back, nothing is accepted until it or everybody answers](hand-back-waits-for-a-dead-panel.md) |
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | hang | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
-| hang | [Lost packet in the last block stops the post](lost-packet-in-the-last-block-stops-the-post.md) |
+| hang | [A restarted post accepts nothing until `promote` if a packet of its last block is lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
 | hang | [One bad packet at the post holds back a branch's orders until every tablet has answered](one-bad-packet-keeps-a-branchs-orders-out.md) |
-| hang | [One dead tablet stops a site of small disks](one-dead-tablet-stops-a-site-of-small-disks.md) |
+| hang | [A site of small disks stops once its only large tablet has died, until that tablet is revoked](one-dead-tablet-stops-a-site-of-small-disks.md) |
 | hang | [A post waits for good for a stand-in that has been revoked](post-waits-for-a-revoked-stand-in.md) |
 | hang | [After a promotion across a split, a publisher stays with a spare that cannot accept, though the post can. It gives the reason](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
 | hang | [A card that hangs in a read, before any write has hung for 2 s, stops its node](read-that-hangs-first-stops-a-node.md) |
@@ -119,31 +118,31 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An SOS that a neighbour brings waits 30 s at the post if its tablet had restarted](kept-sos-waits-30-s-if-its-tablet-had-restarted.md) |
 | promise | [Several kept trials miss `rate` or `delay` when only their timing changes](kept-trials-pass-by-luck.md) |
 | promise | [With no group frames, 200 tablets on one channel are 5 to 7 s late](large-crowd-without-group-frames-is-late.md) |
-| promise | [Leap of the pace stops the site for a returning tablet](leap-of-the-pace-stops-the-site-for-a-returning-tablet.md) |
+| promise | [Under overload, one tablet's return can all but stop a site with fast links for 50 s](leap-of-the-pace-stops-the-site-for-a-returning-tablet.md) |
 | promise | [An Android tablet with a screen lock runs nothing after a restart until it is unlocked](locked-tablet-runs-nothing.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in 300](lossy-channel-misses-its-rate.md) |
 | promise | [A post that dies as it takes its role back costs its stand-in the role](lost-hand-back-counts-as-needless.md) |
-| promise | [Map starves a slow tablets reader](map-starves-a-slow-tablets-reader.md) |
+| promise | [Behind a link slower than `--min-rate`, a live reader leaves a reader of history next to nothing](map-starves-a-slow-tablets-reader.md) |
 | promise | [Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics](moved-topic-leaves-a-gap.md) |
 | promise | [A crowd on a full channel misses its rate when it changes a link](new-link-slows-a-trickling-crowd.md) |
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
 | promise | [After one tablet's return, the whole site can fall to a tenth of its rate for 10 s](one-return-slows-the-site.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
-| promise | [Pipe subscriber falls behind on a slow card](pipe-subscriber-falls-behind-on-a-slow-card.md) |
+| promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [Flat out, sites with poor links get 68 to 84% of what good ones would carry](poor-links-miss-the-found-cut.md) |
 | promise | [The post can take over 100 MB while 200,000 subjects are published flat out](post-passes-100-mb.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
-| promise | [Reader beside a map never catches up](reader-beside-a-map-never-catches-up.md) |
+| promise | [On a tablet with a quota and a live reader, a reader of history can fall behind for good](reader-beside-a-map-never-catches-up.md) |
 | promise | [A recovered file crosses a slow link twice, and takes twice as long](recovered-file-crosses-a-slow-link-twice.md) |
-| promise | [Relays map starves the tablet behind it](relays-map-starves-the-tablet-behind-it.md) |
+| promise | [A returning relay's live reader starves a reader of history on the tablet behind it](relays-map-starves-the-tablet-behind-it.md) |
 | promise | [Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s](reports-are-late-under-churn.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
 | promise | [A row of cells sometimes gets the rate of one link](row-of-cells-loses-a-link.md) |
 | promise | [Three drawn sites under a tide of load break `delay`](sites-under-a-tide-are-late.md) |
 | promise | [6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300](six-thousand-processes-collapse.md) |
-| promise | [Slow cards miss the delay](slow-cards-miss-the-delay.md) |
+| promise | [On cards whose syncs take nearly half a second, updates are over 5 s late](slow-cards-miss-the-delay.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
@@ -160,7 +159,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 
-## Fixed: 956
+## Fixed: 957
 
 | Kind | Bug |
 | --- | --- |
@@ -460,6 +459,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A folder that had lost its packets and its mark was read as empty, with no error](folder-without-its-mark-reads-as-empty.md) |
 | wrong | [`--follow` forgot what the earlier release had published](follow-forgets-what-the-earlier-release-published.md) |
 | wrong | [`publish --follow` joined one file's unfinished line to the next file's first](follow-joins-two-files-lines.md) |
+| wrong | [`--follow` repeated a copied log with a long heading](follow-repeats-a-copied-log-with-a-long-heading.md) |
 | wrong | [`publish --follow` repeated a dated backup](follow-repeats-a-dated-backup.md) |
 | wrong | [`--follow` repeated a day when a quiet one was deleted](follow-repeats-a-day-when-a-quiet-one-expires.md) |
 | wrong | [`publish --follow` repeated a log that was saved with a backup](follow-repeats-a-log-that-is-saved-with-a-backup.md) |

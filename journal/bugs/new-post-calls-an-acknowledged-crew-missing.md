@@ -1,4 +1,4 @@
-# New post calls an acknowledged crew missing
+# After a takeover with hundreds of orders, a crew that is off can be listed as missing though it had acknowledged
 - State: open
 - Kind: wrong
 - Case: `crews2/new-post-calls-an-acknowledged-crew-missing`
@@ -7,6 +7,6 @@
 
 **How it shows.** It takes one ordinary fault. The tester saw this: a crew has acknowledged 800 orders and is off. From 30 s after a takeover three hops away, the first order lists it as missing with no `gathering`, and still does at 50 s. With 500 orders it became right after 44 s (one run). 89f110f forgot these altogether, and the case cannot be staged there.
 
-**Cause.** As the tester read the code: rollcall/keeper.go `handOver` sends one sheet per round trip (about 11 a second here), newest first, whatever is asked. roll.go `gatherTime` takes no account of that.
+**Cause.** The saved acknowledgements reach the new post one for each round trip, and its lists stop saying `gathering` after a fixed time.
 
 It has no fix yet.

@@ -1,4 +1,4 @@
-# One dead tablet stops a site of small disks
+# A site of small disks stops once its only large tablet has died, until that tablet is revoked
 - State: open
 - Kind: hang
 - Case: `disks2/one-dead-tablet-stops-a-site-of-small-disks`
@@ -7,6 +7,6 @@
 
 **How it shows.** It takes one ordinary fault. The tester saw this: No spare, three tablets of 70 MB, and one large tablet that dies. At 126,784 updates the post refuses even an urgent order (75 s), with "fewer than two other nodes are in reach and up to date". Its reason names neither disks nor the dead tablet, and storage.md's remedy covers only the post and spares. Restarting the post ends it.
 
-**Cause.** As the tester read the code: keep/leave.go `enough` wants two proofs while `roomy` has anybody. A dead member leaves that only by revocation, a new term, or the stream outgrowing it, and the stream has stopped. durability.md intends the counting, but K8.md calls refusing no fix.
+**Cause.** A silent tablet still counts as room for a second copy, so the others keep theirs until their disks are full. The post names it.
 
 It has no fix yet.

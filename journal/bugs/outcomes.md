@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 251 failing cases, of which 28 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 133 are open.
+Independent testers (models) found 251 failing cases, of which 27 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 133 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -34,7 +34,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `api/windows-names-share-one-subject` | wrong | [Fixed](latin1-ids-share-one-subject.md): `TestASubjectIsNotMadeOfTextThatIsNotUTF8`. |
 | `clients2/follow-drops-a-heading-with-two-dates` | loss | [Fixed](follow-drops-a-heading-with-two-dates.md): `TestAHeadingWithTwoDatesIsPublishedWithEachFile`. |
 | `clients2/follow-forgets-what-the-earlier-release-published` | wrong | [Fixed](follow-forgets-what-the-earlier-release-published.md): `TestAPositionThatIsLostAfterAnUpgradeRepeatsNothing`. |
-| `clients2/follow-repeats-a-copied-log-with-a-long-heading` | wrong | [**Open**](follow-repeats-a-copied-log-with-a-long-heading.md): `test/open/clients2/follow-repeats-a-copied-log-with-a-long-heading.py`. |
+| `clients2/follow-repeats-a-copied-log-with-a-long-heading` | wrong | [Fixed](follow-repeats-a-copied-log-with-a-long-heading.md): `TestACopiedLogWithALongHeadingRepeatsNoReading`. |
 | `clients2/follow-repeats-a-day-when-a-quiet-one-expires` | wrong | [Fixed](follow-repeats-a-day-when-a-quiet-one-expires.md): `TestADeletedQuietDayClaimsNoLaterFile`. |
 | `clients2/follow-repeats-a-log-whose-folder-was-copied` | wrong | [**Open**](follow-repeats-a-log-whose-folder-was-copied.md): `test/open/clients2/follow-repeats-a-log-whose-folder-was-copied.py`. |
 | `clients2/follow-repeats-all-since-an-older-position` | wrong | [Fixed](follow-repeats-all-since-an-older-position.md): `TestAnEarlierReleasesPositionThatIsPutBackRepeatsNothing`. |
