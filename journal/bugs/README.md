@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 145
+## Open: 146
 
 | Kind | Bug |
 | --- | --- |
@@ -102,6 +102,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [An emptied tablet on a slow link still has a backlog after a minute](backlog-outlasts-a-minute.md) |
+| promise | [A fast site keeps links that carry 84% of what others would](better-links-are-not-found-after-promotions.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [On a busy machine, the audit's nodes miss rate or delay](busy-machine-misses-the-rate.md) |
 | promise | [Some checks ask for less than the promises, and could hide a wrong answer](checks-ask-for-less-than-the-promises.md) |
@@ -159,7 +160,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 
-## Fixed: 957
+## Fixed: 956
 
 | Kind | Bug |
 | --- | --- |
@@ -919,7 +920,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Three backlogs of short lines shut out every photo](backlogs-shut-out-photos.md) |
 | promise | [A post that was restored from an earlier release's backup used numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |
 | promise | [Empty, repeated and unknown parameters were ignored](bad-parameters-are-ignored.md) |
-| promise | [A fast site keeps links that carry 84% of what others would](better-links-are-not-found-after-promotions.md) |
 | promise | [A tablet that crossed a split made the earlier promotion stand](boat-makes-the-earlier-promotion-stand.md) |
 | promise | [The checker took a branch out of reach for a backlog](branch-out-of-reach-counts-as-a-backlog.md) |
 | promise | [A bridge stayed away from its broker while its post was cut off](bridge-stays-away-while-the-mesh-is-down.md) |
