@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net"
 	"os"
 	"os/signal"
 	"strconv"
@@ -17,6 +16,7 @@ import (
 	"syscall"
 
 	"tidecast/internal/api/livemap"
+	"tidecast/internal/host/handed"
 	"tidecast/internal/host/logpipe"
 )
 
@@ -27,7 +27,7 @@ func main() {
 	flag.StringVar(&config.Node, "node", cmp.Or(os.Getenv("TIDECAST_NODE"), "127.0.0.1:7380"), "the node's HTTP `host:port`")
 	flag.StringVar(&config.State, "state", "map.json", "the `file` that keeps the map and its cursor")
 	flag.StringVar(&config.BaseMap, "base-map", "", "draw this PMTiles `file` under the site, in place of any that the post has sent")
-	flag.BoolVar(&config.Lock, "lock", livemap.OnAndroid(), "keep other programs out: open the page only by the link that is printed; needs the node's token")
+	flag.BoolVar(&config.Lock, "lock", livemap.OnAndroid(), "keep other programs from reading the map: open the page only by the link that is printed; needs the node's token")
 	port := flag.Int("port", 7390, "the loopback `port` of the page")
 	tokenFile := flag.String("token-file", "", "read the node's token from this `file`, or set $TIDECAST_TOKEN")
 	flag.Parse()
@@ -43,7 +43,7 @@ func run(config livemap.Config, port int, tokenFile string) (err error) {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+	listener, err := handed.Listen("127.0.0.1:" + strconv.Itoa(port))
 	if err != nil {
 		return err
 	}

@@ -87,8 +87,7 @@ func androidKeep() *cobra.Command {
 			return err
 		}
 		keeper.Home, keeper.MapProgram, keeper.NodeFlags, keeper.Log = args[0], args[1], args[2:], log.New(logpipe.Stderr(), "", 0)
-		keeper.Run(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
-		return nil
+		return keeper.Run(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
 	}
 	return cmd
 }

@@ -1,12 +1,14 @@
-# Another local program can take the map's port and read its key, and off Android can send an SOS through the map
+# Outside the Android app, another local program can read an unlocked map, or take a stopped map's port and be sent its key
 - State: open
 - Kind: security
 - Case: N116
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestAProgramThatTakesAStoppedMapsPortGetsNoKey`
 
-An app that takes the map's port while the map is stopped can serve a page that reads the map's key; and off Android the map is unlocked by default, so any local program can acknowledge orders and send an SOS though the node has a token.
+**How it shows.** A page that is open goes on sending its key while the map is stopped. Another user's program that listens on the port then has a key that stays good. And unless the map has `--lock`, any local program can read it, though its node has a token.
 
-At 89f110f the evidence was in journal/android-networks.md; map.md.
+**Cause.** A browser cannot tell who answers on a loopback port, and the key must outlast a restart, or the crew would be locked out by each.
 
-It has no fix yet.
+**Mended so far.** [The Android app holds the port](android-app-takes-the-nodes-port.md). Elsewhere, a map whose node has a token no longer sends or acknowledges for a caller with no key (`TestAMapLendsItsNodesTokenToNoOtherProgram`). That costs such a crew one step at the upgrade, and the page says so before an SOS is needed (`TestAPageThatCannotSendSaysSoBeforeItIsNeeded`).
+
+**Weighed, and not built.** A socket unit would have systemd hold the port, but an open page would then start a map that the operator had stopped. Locking reads by default would hide orders from a spare's crew, which [was a bug](spare-listed-for-alerts-has-no-map.md).

@@ -3,9 +3,7 @@ package app
 import (
 	"bufio"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -20,6 +18,7 @@ import (
 
 	"tidecast/internal/api/bridge/takcert"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/host/handed"
 	"tidecast/internal/host/sleep"
 )
 
@@ -31,7 +30,7 @@ type Keeper struct {
 	// Home is a folder that no other app can read.
 	Home                string
 	Program, MapProgram string
-	// The ports are on loopback.
+	// The ports are on loopback. The node and the map get others if theirs are taken.
 	NodePort, MapPort, ATAKPort int
 	NodeFlags                   []string
 	Log                         *log.Logger
@@ -39,14 +38,20 @@ type Keeper struct {
 
 // plan is all that the programs depend on. They start again when it changes.
 type plan struct {
-	name, token string
-	isSpare     bool
-	settings    Settings
+	name     string
+	secret   [32]byte
+	isSpare  bool
+	settings Settings
 }
 
 // Run takes GPS fixes from the shell, each as the query of the map's POST /position, and gives it views.
 // It ends when the fixes do, so that no program outlives the app.
-func (k Keeper) Run(ctx context.Context, fromShell io.Reader, toShell io.Writer) {
+func (k Keeper) Run(ctx context.Context, fromShell io.Reader, toShell io.Writer) (err error) {
+	var in access
+	if in, err = k.openAccess(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(in.api.Close(), in.page.Close()) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	fixes := make(chan string)
@@ -70,10 +75,29 @@ func (k Keeper) Run(ctx context.Context, fromShell io.Reader, toShell io.Writer)
 		})
 		if wanted.name != "" && !reflect.DeepEqual(wanted, running) {
 			stop()
-			running, stop = wanted, shift{k, wanted, shown}.start(ctx, fixes)
+			running, stop = wanted, shift{k, in, wanted, shown}.start(ctx, fixes)
 		}
 	}
 	stop()
+	return nil
+}
+
+// access is the way in to the programs. Their ports are held for as long as the token is good, so no other app is ever sent a good one.
+type access struct {
+	token     string
+	api, page handed.Port
+}
+
+func (k Keeper) openAccess() (access, error) {
+	api, err := handed.Hold(k.NodePort)
+	if err != nil {
+		return access{}, err
+	}
+	page, err := handed.Hold(k.MapPort)
+	if err != nil {
+		return access{}, errors.Join(err, api.Close())
+	}
+	return access{rand.Text(), api, page}, nil
 }
 
 // review reads the keys and settings. Where it cannot, what is running goes on.
@@ -90,10 +114,7 @@ func (k Keeper) review(running plan) (wanted plan, trouble string) {
 	} else if err != nil {
 		return wanted, "Enrol this tablet again: " + err.Error()
 	}
-	// A token that comes of the key needs no room on a full disk, and keeps the map's link the same.
-	mac := hmac.New(sha256.New, identity.LinkSecret[:])
-	mac.Write([]byte("tidecast app token"))
-	wanted.name, wanted.token, wanted.isSpare = identity.Name, hex.EncodeToString(mac.Sum(nil)), identity.IsPost()
+	wanted.name, wanted.secret, wanted.isSpare = identity.Name, identity.LinkSecret, identity.IsPost()
 	return wanted, trouble
 }
 
@@ -108,6 +129,7 @@ func (k Keeper) atakPackage(p plan) string {
 // shift is the work that is done under one plan.
 type shift struct {
 	Keeper
+	access
 	plan
 	*screen
 }
@@ -125,21 +147,19 @@ func (s shift) start(ctx context.Context, fixes <-chan string) (stop func()) {
 }
 
 func (s shift) programs() []program {
-	api := loopback(s.NodePort)
+	api := s.api.String()
 	node := append([]string{s.Program, "node", filepath.Join(s.Home, nodeFolder), "--http", api}, s.NodeFlags...)
 	for _, peer := range s.settings.Peers {
 		node = append(node, "--peer="+peer)
 	}
 	all := []program{
-		{"node", node},
-		{"map", []string{s.MapProgram, "--lock", "--node", api, "--port", strconv.Itoa(s.MapPort), "--state", filepath.Join(s.Home, "map.json")}},
+		{"node", &s.api, node},
+		{"map", &s.page, []string{s.MapProgram, "--lock", "--node", api, "--port", strconv.Itoa(s.page.Port), "--state", filepath.Join(s.Home, "map.json")}},
 	}
 	if s.settings.ATAK {
-		all = append(all, program{"bridge to ATAK", []string{
+		all = append(all, program{"bridge to ATAK", nil, []string{
 			s.Program, "bridge", "cot-out", "--node", api, "--port", strconv.Itoa(s.ATAKPort), "--state", filepath.Join(s.Home, atakFolder),
 		}})
 	}
 	return all
 }
-
-func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

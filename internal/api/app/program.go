@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"tidecast/internal/host/sleep"
+	"tidecast/internal/host/handed"
 )
 
 const (
@@ -23,7 +23,9 @@ const (
 )
 
 type program struct {
-	name    string
+	name string
+	// port is nil for a program that binds its own, and proves itself by a certificate.
+	port    *handed.Port
 	command []string
 }
 
@@ -32,7 +34,7 @@ func (s shift) keep(ctx context.Context, p program) {
 	runtime.LockOSThread() // the program dies with the thread that started it
 	defer runtime.UnlockOSThread()
 	defer s.trouble(p.name, "")
-	for wait := time.Duration(0); sleep.For(ctx, wait); wait = restartGap {
+	for ; ctx.Err() == nil; s.rest(ctx, p) {
 		steady := time.AfterFunc(steadyAfter, func() { s.trouble(p.name, "") })
 		why := s.runOnce(ctx, p)
 		if steady.Stop(); ctx.Err() == nil {
@@ -42,10 +44,24 @@ func (s shift) keep(ctx context.Context, p program) {
 	}
 }
 
+func (s shift) rest(ctx context.Context, p program) {
+	ctx, cancel := context.WithTimeout(ctx, restartGap)
+	defer cancel()
+	if p.port != nil {
+		if err := p.port.TurnAway(ctx); err != nil {
+			s.Log.Printf("callers will wait for the %s: %v", p.name, err)
+		}
+	}
+	<-ctx.Done()
+}
+
 // runOnce returns why the program stopped.
 func (s shift) runOnce(ctx context.Context, p program) string {
 	cmd := exec.CommandContext(ctx, p.command[0], p.command[1:]...)
 	cmd.Env = append(os.Environ(), "TIDECAST_TOKEN="+s.token)
+	if p.port != nil {
+		p.port.HandTo(cmd)
+	}
 	cmd.SysProcAttr = dieWithParent()
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, stopPatience
 	output, err := cmd.StdoutPipe()
@@ -71,7 +87,7 @@ func (s shift) runOnce(ctx context.Context, p program) string {
 
 // hear logs a program's line, and returns it, without any key.
 func (s shift) hear(p program, line string) string {
-	page := "http://" + loopback(s.MapPort) + "/"
+	page := "http://" + s.page.String() + "/"
 	if _, key, found := strings.Cut(line, "the map is at "+page); found && p.name == "map" {
 		s.change(func(v *view) { v.link = page + key })
 	}

@@ -31,7 +31,7 @@ var contactWords = map[string]string{
 }
 
 func (s shift) watchContact(ctx context.Context) {
-	node := client.New(loopback(s.NodePort), s.token)
+	node := client.New(s.api.String(), s.token)
 	s.change(func(v *view) { v.contact = "Starting." })
 	for sleep.For(ctx, contactGap) {
 		timed, cancel := context.WithTimeout(ctx, nodePatience)
@@ -72,7 +72,7 @@ func (s shift) passFixes(ctx context.Context, fixes <-chan string) {
 func (s shift) askMap(ctx context.Context, method, path, tag string) (http.Header, string, error) {
 	ctx, cancel := context.WithTimeout(ctx, mapPatience)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+loopback(s.MapPort)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+s.page.String()+path, nil)
 	if err != nil {
 		return nil, "", err
 	}

@@ -15,8 +15,8 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
-	"tidecast/internal/base/rebind"
 	"tidecast/internal/base/site"
+	"tidecast/internal/host/handed"
 )
 
 // DefaultAddress is where a node serves, and where clients look for it.
@@ -55,8 +55,7 @@ func Listen(node *tidecast.Node, address, token string, origins ...Origin) (*Ser
 	if err := CheckToken(token); err != nil {
 		return nil, err
 	}
-	config := net.ListenConfig{Control: rebind.AllowAbsent}
-	listener, err := rebind.Patiently(func() (net.Listener, error) { return config.Listen(context.Background(), "tcp", resolved.String()) })
+	listener, err := handed.Listen(resolved.String())
 	if err != nil {
 		return nil, err
 	}

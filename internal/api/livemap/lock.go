@@ -25,20 +25,22 @@ func OnAndroid() bool { return runtime.GOOS == "android" || os.Getenv("ANDROID_D
 // keys open the map and nothing else, so that no browser need hold the node's token. The crew's does not open the
 // dispatcher's screen, since a crew's tablet may be a spare that takes over.
 type keys struct {
-	// crew is empty for a map that is open to all.
+	// crew is empty where the node has no token, and so does anything for any program on the tablet.
 	token, crew, dispatcher string
+	// isLocked asks for a key even to read.
+	isLocked bool
 }
 
 func newKeys(config Config) (k keys, err error) {
 	secret := config.Token
 	if config.Lock && secret == "" {
 		return k, errors.New("any app on this tablet could read the map and dismiss orders: give the node and the map a token with --token-file, or accept that with --lock=false")
-	} else if config.Lock {
+	} else if secret != "" {
 		k.crew = keyFor("page", secret)
-	} else if secret == "" {
+	} else {
 		secret = ownSecret(config.State + secretSuffix)
 	}
-	k.token, k.dispatcher = config.Token, keyFor("dispatcher", secret)
+	k.token, k.dispatcher, k.isLocked = config.Token, keyFor("dispatcher", secret), config.Lock
 	return k, nil
 }
 
@@ -75,10 +77,18 @@ func bears(r *http.Request, keys ...string) bool {
 	return slices.ContainsFunc(keys, func(key string) bool { return key != "" && hmac.Equal(given, []byte(key)) })
 }
 
-// forCrew leaves open only the page's own files, which say nothing of the site.
+// forCrew lets nobody act without a key. A locked map shows only the page's own files, which say nothing of the site.
 func (k keys) forCrew(next http.Handler) http.Handler {
-	return guard("the map", next, func(r *http.Request) bool {
-		return k.crew == "" || bears(r, k.crew, k.dispatcher, k.token) || isPageFile(r.URL.Path)
+	keyless := guard("the map", next, func(r *http.Request) bool {
+		return r.Method != http.MethodPost && (!k.isLocked || isPageFile(r.URL.Path))
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if k.crew == "" || bears(r, k.crew, k.dispatcher, k.token) {
+			next.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Tidecast-Read-Only", "true")
+		keyless.ServeHTTP(w, r)
 	})
 }
 

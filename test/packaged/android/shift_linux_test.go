@@ -45,8 +45,7 @@ func (a *tablet) workAShift(postAddress, address string, flags ...string) {
 	a.shows("status", "not enrolled")
 	a.offerKey(read(a.T, site, "bööt-7", "identity.key"))
 	a.shows("name", "Bööt 7")
-	link := a.shows("link", "#key=").Get("link")
-	_, key, _ := strings.Cut(link, "#key=")
+	a.shows("link", "#key=")
 	a.shows("status", "In touch")
 	a.keepsOtherAppsOut()
 
@@ -60,7 +59,7 @@ func (a *tablet) workAShift(postAddress, address string, flags ...string) {
 		a.Errorf("it rings for %q", view.Get("order"))
 	}
 	a.outlivesEachProgram()
-	a.shows("link", link)
+	_, key, _ := strings.Cut(a.shows("link", "#key=").Get("link"), "#key=")
 	a.shows("ringing", "1")
 	a.acknowledge(key)
 	a.shows("ringing", "0")

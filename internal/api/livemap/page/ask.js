@@ -3,6 +3,8 @@
 
 export const isDispatcher = new URLSearchParams(location.search).has("dispatch");
 const keyName = isDispatcher ? "dispatcher's key" : "key", patienceMs = 60000;
+/** The program shows the map to this browser, and does nothing for it. */
+export let isReadOnly = false;
 
 /** @returns {string} */
 function key() {
@@ -41,7 +43,8 @@ export async function ask(path, options = {}) {
   const hash = location.hash, tried = key();
   const answer = await fetch(path, {...options, headers: {...options.headers, Authorization: `Bearer ${encodeURIComponent(tried)}`}});
   if (!answer.ok) throw new Refusal(answer.status, await answer.text());
-  if (hash && tried && isDispatcher === path.startsWith("dispatch/")) remember(tried);
+  isReadOnly = answer.headers.has("Tidecast-Read-Only");
+  if (hash && tried && !isReadOnly && isDispatcher === path.startsWith("dispatch/")) remember(tried);
   return answer;
 }
 

@@ -1,6 +1,6 @@
 // Keeps the page up with the program, and says how far it can be trusted.
 import {refreshAlerts, restingWhatMoves} from "./alerts.js";
-import {isDispatcher, read, Refusal} from "./ask.js";
+import {isDispatcher, isReadOnly, read, Refusal} from "./ask.js";
 import "./base.js";
 import {refreshCrews} from "./crews.js";
 import {refreshDetails} from "./details.js";
@@ -56,6 +56,7 @@ function notices() {
   const unread = missing(false), gone = missing(true);
   const lacksOrders = gone > 0 || last.orders && last.orders.lost || !last.has_orders && isStale();
   return [
+    isReadOnly && "This browser cannot send an SOS or acknowledge orders. Open the link that the map's program printed when it started.",
     obstacle(last),
     unread + gone > 0 && `This picture is partial: features ${lacksOrders ? "and urgent updates " : ""}may be missing or out of date.` +
       (unread ? ` Earlier updates still to read: ${whole(unread)}.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : "") +

@@ -35,10 +35,14 @@ public final class MapActivity extends Screen {
     @Override
     void show(Form view) {
         String wanted = view.get("link");
-        if (wanted.isEmpty() || wanted.equals(link)) {
+        if (wanted.equals(link)) {
             return;
         }
         closePage();
+        if (wanted.isEmpty()) {
+            find(View.class, R.id.waiting).setVisibility(View.VISIBLE);
+            return;
+        }
         link = wanted;
         page = new WebView(this);
         page.getSettings().setJavaScriptEnabled(true);

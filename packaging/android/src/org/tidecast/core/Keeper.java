@@ -76,6 +76,7 @@ public final class Keeper {
                 why = failure.toString();
             }
             endInput();
+            view = view.with("link", ""); // another app may now take the map's port
             // The rest of the view stands, so an order goes on ringing and the tablet stays awake.
             listener.show(view.with("status", "tidecast stopped, and is starting again: " + why));
             Thread.sleep(RESTART_GAP_MS);
