@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 146
+## Open: 145
 
 | Kind | Bug |
 | --- | --- |
@@ -19,13 +19,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [An acknowledgement that no post has heard is lost with its tablet's disk](unheard-acknowledgement-dies-with-its-disk.md) |
 | loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
-| security | [On Android, an app that takes the node's port first is sent its token](android-app-takes-the-nodes-port.md) |
 | security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | security | [Lengths on the air seemed to show what two publishers share, in 3 runs of 5](lengths-may-link-two-publishers.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [A member that lies can cause needless `branch` notices](liar-stretches-a-branch.md) |
-| security | [Another local program can take the map's port and read its key, and off Android can send an SOS through the map](local-program-uses-the-map.md) |
+| security | [Outside the Android app, another local program can read an unlocked map, or take a stopped map's port and be sent its key](local-program-uses-the-map.md) |
 | security | [Any member can interrupt any crowd's group frames, and is not named](member-interrupts-any-crowd.md) |
 | security | [With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover](nothing-can-be-revoked-without-a-post.md) |
 | security | [A tablet that was stolen before the upgrade, and is enrolled again after it, publishes the thief's reports. Empty its folder first](old-folder-enrolled-again-publishes-the-thiefs-reports.md) |
@@ -160,7 +159,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 
-## Fixed: 956
+## Fixed: 957
 
 | Kind | Bug |
 | --- | --- |
@@ -324,6 +323,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A tablet shed the last copy of a packet that it had once failed to read](written-off-last-copy-is-shed.md) |
 | security | [One member could make others shed a last copy, or report a false hole](K4.md) |
 | security | [A crew that had acknowledged a thief's order was never warned](acknowledged-order-of-a-thief-is-never-withdrawn.md) |
+| security | [On Android, an app that takes the node's port first is sent its token](android-app-takes-the-nodes-port.md) |
 | security | [Any program on a spare could republish a thief's updates](any-program-on-a-spare-lets-in-a-thief.md) |
 | security | [Any app could act as the crew through `cot-out`, though the node had a token](cot-out-undoes-the-token.md) |
 | security | [A state file that had lost its padding was taken for empty](cut-state-file-forgets-a-revocation.md) |

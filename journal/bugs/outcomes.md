@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 251 failing cases, of which 27 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 133 are open.
+Independent testers (models) found 251 failing cases, of which 27 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 132 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -297,25 +297,25 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N32 | A new link slows a crowd | [**Open**](new-link-slows-a-trickling-crowd.md): `test/open/links/new-link-slows-a-trickling-crowd.py`. |
 | N33 | A huge branch holds up the post | [**Open**](huge-branch-holds-up-the-post.md): `test/open/terms/huge-branch-holds-up-the-post.py`. |
 | N34 | 6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300 | [**Open**](six-thousand-processes-collapse.md): no test yet. |
-| N35 | An ATAK that was frozen reads 1 to 2 s of old events as new | [**Open**](frozen-atak-reads-old-events.md): `TestAClientThatReadsNothingIsDroppedThoughItsBufferHasRoom` (passes, and pins it). |
+| N35 | An ATAK that was frozen reads 1 to 2 s of old events as new | [**Open**](frozen-atak-reads-old-events.md): `TestAClientThatReadsNothingIsDroppedThoughItsBufferHasRoom`. |
 | N36 | On a busy machine, the audit's nodes miss rate or delay | [**Open**](busy-machine-misses-the-rate.md): no test yet. |
 | N37 | A put and a get once did not finish after their nodes restarted | [Fixed](raced-put-outlasts-its-minute.md): `TestAPutAndAGetGoOnAfterTheirNodesRestart`. |
 | N38 | No real ATAK, Android device or radio has been tried | Not a bug: nothing is known to fail. It is untested, as the README's limits say. |
 | N39 | What a small third holder has shed is lost with two disks | [No fix possible](K8.md): `TestTrialsThatOnceBrokeAPromise`. |
-| N40 | A replaced log with the same lines passes for the old one | [**Open**](equal-lines-pass-for-published-ones.md): `TestALogThatRegainsTheSameLinesIsOneThatHasGrown` (passes, and pins it). [Fixed in part](replaced-log-of-equal-lines-passes-for-the-old-one.md): `TestAReplacedLogOfEqualLinesStopsTheFollower`. |
-| N41 | A thief publishes with a running post | [**Open**](K22.md): `TestWhatARevokedPostAcceptsAfterARestartIsWithheld` (passes, and pins it). |
-| N42 | An unsure revocation leaves the thief's term | [**Open**](unsure-revocation-with-no-post.md): `TestAnUnsureRevocationLeavesATermThatTheSiteFollows` (passes, and pins it). |
-| N43 | A bare number crosses a split with no notice | [**Open**](bare-number-does-not-say-what-was-read.md): `TestOnlyAWholeCursorTellsTheSidesOfASplitApart` (passes, and pins it). |
+| N40 | A replaced log with the same lines passes for the old one | [**Open**](equal-lines-pass-for-published-ones.md): `TestALogThatRegainsTheSameLinesIsOneThatHasGrown`. [Fixed in part](replaced-log-of-equal-lines-passes-for-the-old-one.md): `TestAReplacedLogOfEqualLinesStopsTheFollower`. |
+| N41 | A thief publishes with a running post | [**Open**](K22.md): `TestWhatARevokedPostAcceptsAfterARestartIsWithheld`. |
+| N42 | An unsure revocation leaves the thief's term | [**Open**](unsure-revocation-with-no-post.md): `TestAnUnsureRevocationLeavesATermThatTheSiteFollows`. |
+| N43 | A bare number crosses a split with no notice | [**Open**](bare-number-does-not-say-what-was-read.md): `TestOnlyAWholeCursorTellsTheSidesOfASplitApart`. |
 | N44 | A post with an old roster uses numbers again | [**Open**](old-roster-among-tablets-that-have-not-heard.md): `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
-| N45 | A post restored from an image uses numbers again | [**Open**](post-restored-from-an-image-uses-numbers-again.md): `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed` (passes, and pins it). |
-| N46 | A second copy of an event is not marked as one | [**Open**](second-copy-may-be-a-new-sending.md): `TestASenderWhoSaysAThenBThenAAcrossASplitEndsAtA`, `TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal` (passes, and pins it). |
+| N45 | A post restored from an image uses numbers again | [**Open**](post-restored-from-an-image-uses-numbers-again.md): `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
+| N46 | A second copy of an event is not marked as one | [**Open**](second-copy-may-be-a-new-sending.md): `TestASenderWhoSaysAThenBThenAAcrossASplitEndsAtA`, `TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`. |
 | N47 | A reader of history freezes the live one | [Fixed](K30.md): `TestAReaderOfALongHistoryNeverHoldsUpALiveOne`, `TestHistoryGetsWhatALiveReaderLeaves`. |
-| N48 | A post that was copied by hand starts again at update 1 beside unused tablets | [**Open**](copied-post-starts-again-at-one.md): `TestNothingInReachShowsAPostThatItsNumbersAreUsed` (passes, and pins it). |
+| N48 | A post that was copied by hand starts again at update 1 beside unused tablets | [**Open**](copied-post-starts-again-at-one.md): `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
 | N49 | A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save | [**Open**](slow-card-loses-a-notice.md): no test yet. |
 | N50 | A lost post of the third release leaves late tablets unlisted | No fix possible: a second reader upheld [the proof](unheard-tablet-of-a-roster-with-no-census.md). |
 | N51 | A backup that is restored with no file times, or under a clock set back, uses numbers again | [Fixed](rsync-restored-tablet-votes-for-what-it-forgot.md): `TestATabletThatRsyncPutBackDoesNotVoteForWhatItForgot`, `TestAPostThatHasForgottenAnythingDoesNotTrustAPanel`. |
 | N52 | A branch waits on a side with no spare | [**Open**](branch-waits-for-three-disks.md): `TestABranchComesBackBesideAPostThatHasLostItsWitnesses`. |
-| N53 | On Android, an app that takes the node's port first is sent its token | [**Open**](android-app-takes-the-nodes-port.md): no test yet. |
+| N53 | On Android, an app that takes the node's port first is sent its token | [Fixed](android-app-takes-the-nodes-port.md): `TestAnAppThatHasThePortsGetsNothingAndStopsNothing`, `TestAPortIsNeverFreeWhileItsKeyIsGood`. |
 | N54 | A new post forgets its receipts | [**Open**](new-post-forgets-who-received.md): no test yet. [Fixed in part](post-forgets-an-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`, `TestTrialsThatOnceBrokeAPromise`. |
 | N55 | Old orders have short lists | [Fixed](older-order-hides-its-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`. [Fixed](polled-orders-list-everybody-as-missing.md): `TestEveryOrderThatIsPolledGetsItsTurn`. |
 | N56 | An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject | [**Open**](reports-overtake-or-lose-their-subject.md): no test yet. [Fixed in part](restarted-tablet-queues-reports-that-lose-their-subjects.md): `TestANewPostCountsASendersShareFromTheState`, `TestARestartedSenderStillKnowsThatItsShareIsFull`. [Fixed in part](urgent-backlog-loses-its-order.md): `TestALongBacklogOfShortUrgentReportsKeepsItsOrder`. |
@@ -328,15 +328,15 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N63 | One lost packet takes its batch | [Fixed](one-bad-packet-keeps-its-neighbours-from-the-site.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
 | N64 | Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made | [**Open**](stolen-tablet-holds-up-reports.md): no test yet. |
 | N65 | A plain split gives one number to two updates | [Fixed](plain-split-gives-one-number-to-two-orders.md): `TestNoSplitHasAPostOnEachSide`. |
-| N66 | Of two promotions across a split, the earlier wins if its post has restarted | [**Open**](earlier-promotion-wins-after-a-restart.md): `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise` (passes, and pins it). |
-| N67 | If two of the panel die with the post, the spare does not take over within seconds | [**Open**](spare-waits-when-the-panel-dies.md): `TestAnUrgentReportGetsAPostOnceThePanelIsBack` (passes, and pins it). |
-| N68 | A running post that loses its panel and a spare together stops accepting | [**Open**](post-waits-without-panel-and-spare.md): `TestAPostThatLosesItsPanelAndASpareWaitsForEither` (passes, and pins it). |
-| N69 | A split can leave an empty update that nobody published beside a keyed report or a file | [**Open**](split-leaves-an-empty-update.md): `TestAKeyedReportThatBothSidesOfASplitAcceptedIsReadOnce` (passes, and pins it). |
-| N70 | After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them | [**Open**](reports-come-late-or-restated.md): `TestAReportOfAForgottenRunCannotKeepItsSubject` (passes, and pins it). |
+| N66 | Of two promotions across a split, the earlier wins if its post has restarted | [**Open**](earlier-promotion-wins-after-a-restart.md): `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise`. |
+| N67 | If two of the panel die with the post, the spare does not take over within seconds | [**Open**](spare-waits-when-the-panel-dies.md): `TestAnUrgentReportGetsAPostOnceThePanelIsBack`. |
+| N68 | A running post that loses its panel and a spare together stops accepting | [**Open**](post-waits-without-panel-and-spare.md): `TestAPostThatLosesItsPanelAndASpareWaitsForEither`. |
+| N69 | A split can leave an empty update that nobody published beside a keyed report or a file | [**Open**](split-leaves-an-empty-update.md): `TestAKeyedReportThatBothSidesOfASplitAcceptedIsReadOnce`. |
+| N70 | After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them | [**Open**](reports-come-late-or-restated.md): `TestAReportOfAForgottenRunCannotKeepItsSubject`. |
 | N71 | A folder that loses a report's file and its receipt loses the report in silence | [**Open**](report-and-receipt-vanish-in-silence.md): no test yet. |
 | N72 | With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection | [**Open**](restarted-broker-drops-readings.md): no test yet. [Fixed in part](newer-mosquitto-drops-readings-unnoticed.md): `TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession`, `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings`. |
-| N73 | MQTT readings can come twice after a takeover, or at a broker that allows no notes | [**Open**](mqtt-readings-come-twice.md): `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo` (passes, and pins it). |
-| N74 | Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics | [**Open**](moved-topic-leaves-a-gap.md): `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord` (passes, and pins it). |
+| N73 | MQTT readings can come twice after a takeover, or at a broker that allows no notes | [**Open**](mqtt-readings-come-twice.md): `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo`. |
+| N74 | Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics | [**Open**](moved-topic-leaves-a-gap.md): `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord`. |
 | N75 | A bridge of the third release is not kept off spools that it cannot read | [**Open**](old-bridge-strands-spools.md): no test yet. |
 | N76 | `publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits | [**Open**](follow-loses-or-repeats-at-the-edges.md): no test yet. [Fixed in part](follow-repeats-an-edited-log.md): `TestALogThatIsWrittenAnewRepeatsNothing`. |
 | N77 | A post believes a `sent` that is too high | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. [Fixed](racing-requests-leave-updates-out-for-good.md): `TestAGapThatNothingCouldExplainIsNeverBelieved`. |
@@ -349,8 +349,8 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N84 | A tablet in reach waits over a minute for a link if more than 15 others must move first | [**Open**](tablet-waits-for-a-long-chain.md): no test yet. |
 | N85 | A levee of 200 with 21 orders a second missed `delay` | [**Open**](dense-orders-on-a-levee-are-late.md): no test yet. |
 | N86 | A valley of 6,000 is up to 12.6 s stale | [**Open**](valley-of-six-thousand-is-stale.md): no test yet. |
-| N87 | A post with a damaged log can wait for every tablet | [**Open**](damaged-post-waits-for-every-tablet.md): `TestAnOldHoleHoldsUpNoPostAndIsMendedWhenItsHolderReturns` (passes, and pins it). |
-| N88 | After one tablet's return, the whole site can fall to a tenth of its rate for 10 s | [**Open**](one-return-slows-the-site.md): `TestBacklogsAtTheEdgesOfThePromiseAreCleared` (passes, and pins it). |
+| N87 | A post with a damaged log can wait for every tablet | [**Open**](damaged-post-waits-for-every-tablet.md): `TestAnOldHoleHoldsUpNoPostAndIsMendedWhenItsHolderReturns`. |
+| N88 | After one tablet's return, the whole site can fall to a tenth of its rate for 10 s | [**Open**](one-return-slows-the-site.md): `TestBacklogsAtTheEdgesOfThePromiseAreCleared`. |
 | N89 | A crew's older report keeps its subject | [**Open**](clock-set-back-favours-an-older-report.md): no test yet. [Fixed in part](old-all-clear-outlives-a-later-sos.md): `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes`. |
 | N90 | A CoT event that both sides of a split heard comes twice if its time is missing or wrong | [**Open**](event-with-a-bad-clock-comes-twice.md): no test yet. |
 | N91 | A CoT sender that calls again can pass its own backlog, so that units move back | [**Open**](silent-backlog-is-passed.md): no test yet. |
@@ -378,7 +378,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N113 | Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s | [**Open**](reports-are-late-under-churn.md): no test yet. |
 | N114 | Three drawn sites under a tide of load break `delay` | [**Open**](sites-under-a-tide-are-late.md): `test/open/links/lossy-loops-are-late-or-slow.py`. |
 | N115 | 100 tablets under churn are over 5 s late | Not a bug: `delay` is due only a minute after the site settles. |
-| N116 | Another local program can take the map's port and read its key, and off Android can send an SOS through the map | [**Open**](local-program-uses-the-map.md): no test yet. |
+| N116 | Another local program can take the map's port and read its key, and off Android can send an SOS through the map | [**Open**](local-program-uses-the-map.md): `TestAProgramThatTakesAStoppedMapsPortGetsNoKey`. |
 | N117 | With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover | [**Open**](nothing-can-be-revoked-without-a-post.md): no test yet. |
 | N118 | Most planned seeds never ran | Not a bug by itself. The failures were N3, N5 and N12. Those seeds have not been run since. |
 | N119 | Sixteen failed seeds were never listed | Not known: the seeds are lost, so only a new campaign can tell. |

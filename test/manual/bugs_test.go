@@ -106,8 +106,11 @@ func TestBugsAreIndexedTestedAndOwnedUpTo(t *testing.T) {
 	}
 	top := os.DirFS("../..")
 	bugs, exists := readBugs(t, top), testsIn(t, top)
-	readme, _ := fs.ReadFile(top, "README.md") // it is read again below
-	for name, want := range map[string]string{bugIndex: indexOfBugs(bugs), "README.md": withKnownIssues(string(readme), bugs)} {
+	readme, _ := fs.ReadFile(top, "README.md") // both are read again below
+	outcomes, _ := fs.ReadFile(top, bugOutcomes)
+	for name, want := range map[string]string{
+		bugIndex: indexOfBugs(bugs), bugOutcomes: withOutcomes(string(outcomes), bugs), "README.md": withKnownIssues(string(readme), bugs),
+	} {
 		if *bugsFlag == "index" {
 			if err := os.WriteFile("../../"+name, []byte(want), 0o644); err != nil {
 				t.Fatal(err)
