@@ -8,7 +8,7 @@ const clockSlack = time.Minute
 // postClock is the time of day at the post, as a spare has followed it. Subjects expire for good by the times of packets,
 // so a spare that stands in, which nobody has asked it to, must not move that time.
 type postClock struct {
-	// newest is the log's last packet in that term, and awaited the one whose time is taken once it is marked.
+	// newest is the post's last packet in that term, and awaited the one whose time is taken once it is marked.
 	term            TermID
 	newest, awaited sighting
 	// The last such packet had the time told, and had just come at heardAt.
@@ -16,11 +16,12 @@ type postClock struct {
 	heardAt, now time.Duration
 }
 
-// sighting is when the log came to have so many packets. Their mark may come any time later, so it dates nothing.
+// sighting is when the post was first heard to have made so many packets. They and their mark may come any time later, so those date nothing.
 type sighting struct {
 	packets uint64
 	at      time.Duration
-	taken   bool
+	// taken is true from the start for packets that were made while the node was not listening.
+	taken bool
 }
 
 // FollowClock is due whenever the node is awake.
@@ -32,24 +33,20 @@ func (l *replica) FollowClock(now time.Duration, touch func(time.Duration) Touch
 	if c.term != l.term.ID() {
 		c.term, c.newest, c.awaited = l.term.ID(), sighting{}, sighting{}
 	}
-	if end := l.log.End(); end != c.newest.packets {
-		c.newest = sighting{packets: end, at: now}
+	t := touch(now)
+	if t.Head != c.newest.packets {
+		c.newest = sighting{packets: t.Head, at: now, taken: t.Head <= max(t.Old, l.term.First)}
 	}
 	if !c.newest.taken && (c.awaited.packets == 0 || c.awaited.packets > c.newest.packets) {
 		c.awaited, c.newest.taken = c.newest, true
 	}
-	if c.awaited.packets == 0 || c.awaited.packets > l.mark.packets || l.reading.Packets < l.mark.packets {
+	if !t.Live || c.awaited.packets == 0 || c.awaited.packets > l.mark.packets || l.reading.Packets < l.mark.packets {
 		return
 	}
-	if t := touch(now); t.Live {
-		came := c.awaited
-		if c.awaited = (sighting{}); came.packets <= t.Old {
-			return
-		}
-		if p, held := l.parsed(came.packets - 1); held {
-			c.told, c.heardAt = p.Time(), came.at
-		}
+	if p, held := l.parsed(c.awaited.packets - 1); held {
+		c.told, c.heardAt = p.Time(), c.awaited.at
 	}
+	c.awaited = sighting{}
 }
 
 // streamTime is the time to give packets when the node's own clock shows own.

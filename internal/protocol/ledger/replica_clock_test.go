@@ -18,7 +18,7 @@ func TestAStandInGoesOnFromThePostsTime(t *testing.T) {
 		p := m.publisher('a')
 		p.publish(1)
 		m.run(10 * time.Second)
-		m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true} })
+		m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true, Head: m.nodes[0].ledger.log.End()} })
 		m.crash(0)
 		m.awaitState(1, StateAccepting)
 		p.post = 1
@@ -38,7 +38,7 @@ func TestAPacketThatWaitedForItsMarkSetsNoStandInsTimeBack(t *testing.T) {
 	follow := func(span time.Duration, live bool) {
 		for range span / time.Second {
 			m.run(time.Second)
-			m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: live} })
+			m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: live, Head: m.nodes[1].ledger.log.End()} })
 		}
 	}
 	p := m.publisher('a')
@@ -54,6 +54,31 @@ func TestAPacketThatWaitedForItsMarkSetsNoStandInsTimeBack(t *testing.T) {
 	m.crash(0)
 	m.awaitState(1, StateAccepting)
 	follow(time.Second, true)
+	if off := m.nodes[1].ledger.streamTime(m.trueClock()).Sub(m.trueClock()); off != 0 {
+		t.Errorf("the stand-in's time is out by %v", off)
+	}
+}
+
+func TestAPacketFromBeforeThePostRestartedSetsNoStandInsTimeBack(t *testing.T) {
+	m := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}})
+	m.takeover, m.wallClock = true, m.trueClock
+	m.startAll()
+	m.makeSpare(1)
+	follow := func(span time.Duration) {
+		for range span / time.Second {
+			m.run(time.Second)
+			m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true, Head: m.nodes[0].ledger.log.End()} })
+		}
+	}
+	m.publisher('a').publish(1)
+	follow(2 * time.Minute)
+	m.crash(0)
+	m.start(0)
+	m.awaitState(0, StateAccepting)
+	follow(15 * time.Second)
+	m.crash(0)
+	m.awaitState(1, StateAccepting)
+	m.nodes[1].ledger.FollowClock(m.now, nil)
 	if off := m.nodes[1].ledger.streamTime(m.trueClock()).Sub(m.trueClock()); off != 0 {
 		t.Errorf("the stand-in's time is out by %v", off)
 	}
