@@ -40,14 +40,11 @@ With both TEXT and --file, the text goes first, as a report of its own.`,
 }
 
 // reports gives the subject to the text if there is one, since the file would otherwise replace it.
-func (o *sendOptions) reports(cmd *cobra.Command, args []string) (reports []tidecast.Report, _ error) {
-	if cmd.Flags().Changed("subject") && o.subject == "" {
-		return nil, errors.New("--subject is empty")
-	}
+func (o *sendOptions) reports(args []string) (reports []tidecast.Report, _ error) {
 	if len(args) > 0 && args[0] != "" {
 		reports = append(reports, tidecast.Report{Body: []byte(args[0]), Urgent: o.urgent})
 	}
-	if cmd.Flags().Changed("file") {
+	if o.file != "" {
 		body, err := bounded.ReadFile(o.file, tidecast.MaxUpdate)
 		if err != nil {
 			return nil, fmt.Errorf("--file: %w", err)
@@ -62,7 +59,7 @@ func (o *sendOptions) reports(cmd *cobra.Command, args []string) (reports []tide
 }
 
 func (o *sendOptions) send(cmd *cobra.Command, node *client.Client, args []string) error {
-	reports, err := o.reports(cmd, args)
+	reports, err := o.reports(args)
 	if err != nil {
 		return err
 	}

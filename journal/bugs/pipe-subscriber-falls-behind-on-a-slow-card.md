@@ -9,4 +9,4 @@
 
 **Cause.** It syncs its cursor before each 4,096 bytes, which is what keeps its promise through a power cut. At 300 updates a second that allows 13 ms for a sync.
 
-It has no fix yet.
+**Proof.** After a power cut the command knows only what its card had synced, and a pipe says nothing of what was read. To skip nothing, it must resume at or before the least that it may have written. To repeat at most 4,096 bytes, it must resume within 4,096 of the most. So no state of the card may stand for two outputs that differ by more than that, and each 4,096 bytes need a sync that ends before the next are written. At 25 ms that is 164 KB a second. A program that saves its own cursor has no such limit.

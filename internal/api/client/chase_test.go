@@ -172,3 +172,25 @@ func TestANodeThatAnotherListsAsRevokedIsNeverChosen(t *testing.T) {
 		t.Error("the thief is chosen again once the post is silent")
 	}
 }
+
+func TestAPublisherDoesNotTurnBackToALowerTermAndSaysWhyItWaits(t *testing.T) {
+	t.Parallel()
+	var site fakeSite
+	home, promoted := site.node(t, "home", "post"), site.node(t, "promoted", "post")
+	promoted.status.Store(&tidecast.Status{Site: "site", Role: "post", Term: 2})
+	promoted.contact.term.Store(2) // so that a survey waits for it on a busy machine
+	bodies, reason := make(chan []byte, 1), ""
+	bodies <- []byte("1")
+	close(bodies)
+	err := Nodes{home.Client, promoted.Client}.Publish(meshtest.Context(t), Stream{Bodies: bodies, Report: func(a Attempt) {
+		if a.Verdict == tidecast.Refused {
+			reason = a.Reason
+			promoted.become("post", 2)
+		}
+	}}, func(string) {})
+	site.mu.Lock()
+	defer site.mu.Unlock()
+	if err != nil || reason == "" || !slices.Equal(site.taken, []string{"promoted1"}) {
+		t.Errorf("it was told %q, and the log is %q: %v", reason, site.taken, err)
+	}
+}

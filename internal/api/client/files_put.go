@@ -20,7 +20,7 @@ import (
 	"tidecast/internal/protocol/files"
 )
 
-// putSilence is how long a post may go without a word of a put's progress, which it gives each second.
+// putSilence is how long a put may go with no byte sent and no word of its progress, which a post gives each second.
 const putSilence = 10 * time.Second
 
 // proxySilence is how long a put's last byte waits for such a word. A proxy that gathers the whole request lets none come.
@@ -66,13 +66,13 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 		u.Key = rand.Text()
 	}
 	var most int64
-	for ; ; sleep.For(ctx, askGap) {
+	for silence := putSilence; ; sleep.For(ctx, askGap) {
 		post, err := n.Best(ctx)
 		if err != nil {
 			return tidecast.File{}, err
 		}
-		file, err := post.putFile(ctx, u, fmt.Sprintf("sha256=%x&new=%t", sum.Sum(nil), isNew), unchanged, func(accepted int64) {
-			if most = max(most, accepted); u.Progress != nil {
+		file, err := post.putFile(ctx, u, fmt.Sprintf("sha256=%x&new=%t", sum.Sum(nil), isNew), silence, unchanged, func(accepted int64) {
+			if most, silence = max(most, accepted), putSilence; u.Progress != nil {
 				u.Progress(most)
 			}
 		})
@@ -80,6 +80,9 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 			return file, context.Cause(ctx)
 		} else if err == nil || !n.mayTakeLater(ctx, err, u.Patience == 0) {
 			return file, err
+		}
+		if errors.Is(err, errSilent) {
+			silence += silence / 2 // the bytes may still have been in a slow line's buffers
 		}
 		if isNew = false; u.Trouble != nil {
 			u.Trouble(err)
@@ -128,13 +131,13 @@ func (n Nodes) mayTakeLater(ctx context.Context, err error, patient bool) bool {
 	return errors.Is(err, ErrUnreachable)
 }
 
-func (c *Client) putFile(ctx context.Context, u Upload, query string, unchanged func() error, progress func(int64)) (_ tidecast.File, err error) {
+func (c *Client) putFile(ctx context.Context, u Upload, query string, silence time.Duration, unchanged func() error, progress func(int64)) (_ tidecast.File, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	silent := time.AfterFunc(putSilence, func() { stop(silentFor(putSilence)) })
+	silent := time.AfterFunc(silence, func() { stop(silentFor(silence)) })
 	defer silent.Stop()
 	told := make(chan int64, 1)
-	body := guardedEnd{u.Content, u.Size, func() error {
+	body := guardedEnd{u.Content, u.Size, func() { silent.Reset(silence) }, func() error {
 		awaitLastPart(ctx, u.Size, told)
 		if err := unchanged(); err != nil {
 			stop(err)
@@ -151,7 +154,7 @@ func (c *Client) putFile(ctx context.Context, u Upload, query string, unchanged 
 		return tidecast.File{}, err
 	}
 	defer func() { _ = answer.Close() }()
-	for lines := json.NewDecoder(answer); ; silent.Reset(putSilence) {
+	for lines := json.NewDecoder(answer); ; silent.Reset(silence) {
 		var line apiwire.PutProgress
 		if err := lines.Decode(&line); err != nil {
 			return tidecast.File{}, c.unreachable(ctx, err)
@@ -185,10 +188,12 @@ func awaitLastPart(ctx context.Context, size int64, told <-chan int64) {
 type guardedEnd struct {
 	io.ReaderAt
 	size   int64
+	onRead func()
 	mayEnd func() error
 }
 
 func (g guardedEnd) ReadAt(into []byte, offset int64) (int, error) {
+	g.onRead()
 	if before := g.size - 1 - offset; before > 0 {
 		into = into[:min(int64(len(into)), before)]
 	} else if err := g.mayEnd(); err != nil {

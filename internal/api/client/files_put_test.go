@@ -16,6 +16,7 @@ import (
 
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -72,5 +73,37 @@ func TestAPutsPatienceIsForTimeWithNoWorkingPost(t *testing.T) {
 	})
 	if _, err := busy.PutFile(meshtest.Context(t), upload); err != nil {
 		t.Errorf("at a post that has other files to put: %v", err)
+	}
+}
+
+// slowLine gives a byte a second.
+type slowLine struct {
+	*bytes.Reader
+	isOpen *atomic.Bool
+}
+
+func (l slowLine) ReadAt(into []byte, offset int64) (int, error) {
+	if l.isOpen.Load() {
+		into = into[:1]
+		time.Sleep(time.Second)
+	}
+	return l.Reader.ReadAt(into, offset)
+}
+
+func TestAPutGoesOnWhileAProxyGathersItsBytes(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	line := slowLine{bytes.NewReader(make([]byte, 12)), new(atomic.Bool)}
+	var attempts atomic.Int64
+	proxy := postThat(t, `{"role":"post","accepting":true}`, func(w http.ResponseWriter, r *http.Request) {
+		if attempts.Add(1) > 1 {
+			line.isOpen.Store(false)
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = io.WriteString(w, `{"file":{"name":"plan"}}`)
+	})
+	line.isOpen.Store(true)
+	if _, err := proxy.PutFile(t.Context(), client.Upload{Name: "plan", Content: line, Size: line.Size()}); err != nil || attempts.Load() != 1 {
+		t.Errorf("it took %d attempts: %v", attempts.Load(), err)
 	}
 }
