@@ -83,6 +83,7 @@ func (r *RollCall) acknowledge(now time.Duration, e entry, done func(error)) {
 			return
 		}
 		b.add(e)
+		b.onAcknowledgement(now, e.Name)
 		r.answerer.stir(now)
 		done(nil)
 	})

@@ -47,7 +47,7 @@ type sentReceipt struct {
 
 func (a *answerer) follow(now time.Duration, c call) {
 	if a.key == nil {
-		a.key, a.handover.due = a.sharedKey(c.LinkKey), now
+		a.key = a.sharedKey(c.LinkKey)
 	}
 	told := make(map[uint64]State, len(c.questions))
 	for _, q := range c.questions {
@@ -55,6 +55,7 @@ func (a *answerer) follow(now time.Duration, c call) {
 	}
 	a.call, a.told = c, told
 	a.stir(now)
+	a.stirHandover(now)
 }
 
 func (a *answerer) stir(now time.Duration) { a.due, a.lookGap = now, firstLook }
@@ -150,7 +151,7 @@ func (a *answerer) confirmed(now time.Duration, p proof) {
 	}
 	for _, one := range a.awaited[at].answers {
 		if a.told[one.number] = max(a.told[one.number], one.state); one.state == Acknowledged {
-			a.book.noteConfirmed(one.name)
+			a.book.noteConfirmed(now, one.name)
 		}
 	}
 	a.awaited, a.due = a.awaited[at+1:], now

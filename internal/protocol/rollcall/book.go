@@ -60,6 +60,9 @@ type book struct {
 	savedAt, saveAt time.Duration
 	checkAt         time.Duration
 
+	// onAcknowledgement hears of each that is made or confirmed.
+	onAcknowledgement func(now time.Duration, order ledger.Name)
+
 	allRead, oneRead bool
 	readAt, readGap  time.Duration
 }
@@ -107,18 +110,28 @@ func decodeAll[T any](saved []byte) []T {
 
 func (b *book) isOpen() bool { return b.values[0] != nil && b.values[1] != nil }
 
-func (b *book) state(name ledger.Name) State {
+// find returns zero for an order that the book lacks.
+func (b *book) find(name ledger.Name) entry {
 	for i := range slices.Backward(b.entries) {
 		if b.entries[i].Name == name {
-			return b.entries[i].State
+			return b.entries[i]
 		}
 	}
-	return Missing
+	return entry{}
 }
 
+func (b *book) state(name ledger.Name) State { return b.find(name).State }
+
 // isOwed reports that no honest post has saved an acknowledgement.
-func (b *book) isOwed(e entry) bool {
-	return e.State == Acknowledged && (e.ConfirmedIn.IsZero() || b.Stream.HonestKey(e.ConfirmedIn) == nil)
+func (b *book) isOwed(e entry) bool { return e.State == Acknowledged && !b.isHonest(e.ConfirmedIn) }
+
+func (b *book) owed() (orders []ledger.Name) {
+	for _, e := range b.entries {
+		if b.isOwed(e) {
+			orders = append(orders, e.Name)
+		}
+	}
+	return slices.Compact(orders)
 }
 
 // add also knows an order by its places, since an earlier release's book has no true names for crews' reports.
@@ -172,10 +185,11 @@ func (b *book) note(e entry) (changed bool) {
 	return changed
 }
 
-func (b *book) noteConfirmed(name ledger.Name) {
+func (b *book) noteConfirmed(now time.Duration, name ledger.Name) {
 	for i := range b.entries {
 		if e := &b.entries[i]; e.Name == name && b.isOwed(*e) {
 			e.ConfirmedIn, b.unsaved = b.Stream.TermID(), true
+			b.onAcknowledgement(now, name)
 		}
 	}
 }

@@ -40,10 +40,10 @@ func TestABookThatWouldNotOpenIsReadSoonAfterItsDiskRecovers(t *testing.T) {
 }
 
 func TestTheBookKeepsEveryAcknowledgementUntilThePostHasIt(t *testing.T) {
-	b := book{Config: newRig(t).nodes[1]}
+	b := book{Config: newRig(t).nodes[1], onAcknowledgement: func(time.Duration, ledger.Name) {}}
 	for seq := uint64(4 * mostKept); seq > 0; seq-- {
 		if b.add(entryAt(seq, Acknowledged)); seq < 4*mostKept {
-			b.noteConfirmed(nameAt(seq))
+			b.noteConfirmed(0, nameAt(seq))
 		}
 	}
 	if len(b.entries) > 2*mostKept || b.state(nameAt(1)) != Acknowledged || b.state(nameAt(4*mostKept)) != Acknowledged {

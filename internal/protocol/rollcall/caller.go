@@ -123,6 +123,7 @@ func (c *caller) wake(now time.Duration) []byte {
 	for _, r := range c.rolls {
 		if c.isCalled(r) {
 			made.questions = append(made.questions, question{r.number, r.order.Name, r.order.Cursor.Seq, r.order.From, r.order.To})
+			c.recorder.record(entryOf(r.order.Update), &c.Identity.Member) // a later post lists this one
 		}
 	}
 	return c.signCall(secret, made)
@@ -171,7 +172,7 @@ func (c *caller) ask(now time.Duration, r *roll) {
 	}
 }
 
-// take enters a receipt in the rolls, if it is its tablet's own. It is not to be confirmed unless all its acknowledgements are recorded.
+// take enters a receipt in the rolls, if it is its tablet's own. It is not to be confirmed unless all its answers are recorded.
 func (c *caller) take(one receipt) (_ proof, sound bool) {
 	from, known := c.senderOf(one)
 	if !known || from.key == nil || c.Stream.Shuns(&from.Member) {
@@ -182,17 +183,28 @@ func (c *caller) take(one receipt) (_ proof, sound bool) {
 		return proof{}, false
 	}
 	for a := range readAnswers(one.answers) {
+		e := entry{Name: a.name, State: a.state}
 		for _, r := range c.rolls {
 			if r.number == a.number || a.number == 0 && r.order.Name == a.name {
-				a.name = r.order.Name
+				e.Name, e.Place = r.order.Name, placeOf(r.order.Cursor)
 				r.raise(from.ID, a.state)
 			}
 		}
-		if a.state == Acknowledged && (a.name.IsZero() || !c.recorder.record(a.name, &from.Member)) {
+		if counts := a.state == Acknowledged || e.Place.Seq > 0; counts && (e.Name.IsZero() || !c.recorder.record(e, &from.Member)) {
 			p = proof{}
 		}
 	}
 	return p, p != proof{}
+}
+
+// takeWord reports false if the word must come again.
+func (c *caller) takeWord(word sheet) bool {
+	author, sound := c.authorOf(word)
+	at, listed := slices.BinarySearchFunc(c.roster, author.ID, byID)
+	if !sound || c.Stream.Shuns(&author) || listed && c.roster[at].LinkKey != author.LinkKey {
+		return true
+	}
+	return c.recorder.record(entry{Name: word.Order, State: Acknowledged}, &author)
 }
 
 func byID(m site.Member, id site.ID) int { return cmp.Compare(m.ID, id) }

@@ -1,13 +1,14 @@
 package rollcall
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
 )
 
-// keeper saves the sheets that others send: a post to its neighbours, and those to a later post.
+// keeper saves the sheets that others send: a post or a member to its neighbours, and those to a later post.
 type keeper struct {
 	shelf *shelf
 	// sheets wait for the disk, each with what is to be done once it is synced.
@@ -38,37 +39,81 @@ func (k *keeper) save() {
 	})
 }
 
-// handover gives the present post the sheets of other terms, one at a time and the newest first.
+// mostHanded is how many sheets a node has on their way to the post.
+const mostHanded = 16
+
+// handover gives the present post the sheets that it may lack: those of the orders in its call, and then the newest.
 type handover struct {
-	sent    *shelved
+	sent []handed
+	due  time.Duration
+}
+
+type handed struct {
+	*shelved
 	version tag
 	awaited proof
-	due     time.Duration
+}
+
+func (a *answerer) stirHandover(now time.Duration) {
+	if a.key != nil && len(a.handover.sent) == 0 {
+		a.handover.due = now
+	}
+}
+
+func (a *answerer) postMayLack(s *shelved) bool {
+	switch {
+	case s.handedIn == a.call.Epoch:
+		return false
+	case s.Kind == ownWord:
+		return s.giver == 0 && !a.isHonest(s.Term)
+	}
+	return s.Term != a.Stream.TermID() && a.isHonest(s.Term)
+}
+
+// nextToHand puts those that the post has not taken behind the rest.
+func (a *answerer) nextToHand() (next []*shelved) {
+	consider := func(s *shelved) {
+		if (len(next) < mostHanded || s.triedAt < next[mostHanded-1].triedAt) && a.postMayLack(s) && !slices.Contains(next, s) {
+			next = append(next[:min(len(next), mostHanded-1)], s)
+			slices.SortStableFunc(next, func(x, y *shelved) int { return cmp.Compare(x.triedAt, y.triedAt) })
+		}
+	}
+	for _, q := range slices.Backward(a.call.questions) {
+		for _, s := range a.shelf.byOrder[q.name] {
+			consider(s)
+		}
+	}
+	for _, s := range slices.Backward(a.shelf.sheets) {
+		consider(s)
+	}
+	return next
 }
 
 func (a *answerer) handOver(now time.Duration, via *relay) {
-	h, term := &a.handover, a.Stream.TermID()
-	h.sent, h.due = nil, control.Never
-	for _, s := range slices.Backward(a.shelf.sheets) {
-		if s.Term != term && s.handedIn != a.call.Epoch && (h.sent == nil || s.triedAt < h.sent.triedAt) && a.Stream.HonestKey(s.Term) != nil {
-			h.sent = s
-		}
-	}
+	h, next := &a.handover, a.nextToHand()
+	h.sent, h.due = nil, now+firstPatience
 	switch {
-	case h.sent == nil:
-	case !via.hasWay():
-		h.sent, h.due = nil, now+idlePoll
+	case len(next) == 0 && a.shelf.counts[ownWord] == 0: // otherwise a revocation may yet call for a word
+		h.due = control.Never
+	case len(next) > 0 && !via.hasWay():
+		h.due = now + idlePoll
 	default:
-		h.awaited, h.version = a.dispatch(now, via, receipt{sheet: h.sent.raw}), h.sent.tag()
-		h.sent.triedAt, h.due = now, now+firstPatience
+		for _, s := range next {
+			s.triedAt, h.sent = now, append(h.sent, handed{s, s.tag(), a.dispatch(now, via, receipt{sheet: s.raw})})
+		}
 	}
 }
 
 func (h *handover) confirmed(now time.Duration, p proof, epoch uint64) {
-	if h.sent != nil && p == h.awaited {
-		if h.sent.tag() == h.version {
-			h.sent.handedIn = epoch
-		}
-		h.sent.triedAt, h.sent, h.due = 0, nil, now
+	at := slices.IndexFunc(h.sent, func(s handed) bool { return s.awaited == p })
+	if at < 0 {
+		return
+	}
+	s := h.sent[at]
+	if s.triedAt = 0; s.tag() == s.version {
+		s.handedIn = epoch
+	}
+	if h.sent = slices.Delete(h.sent, at, at+1); len(h.sent) == 0 {
+		h.due = now
 	}
 }

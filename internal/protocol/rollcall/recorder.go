@@ -20,7 +20,7 @@ const (
 	mostUnsent, mostUnconfirmed = 256, 4 * mostQueued
 )
 
-// recorder is how the post saves acknowledgements, on its own disk and its neighbours', before it confirms them.
+// recorder is how the post saves receipts, on its own disk and its neighbours'. It confirms no acknowledgement before that.
 type recorder struct {
 	*Config
 	shelf *shelf
@@ -37,7 +37,7 @@ type batch struct {
 	asked, saved []uint32
 	proofs       []confirmation
 	// confirmOwn is set if some of the post's own acknowledgements wait for the batch.
-	confirmOwn func()
+	confirmOwn func(now time.Duration)
 }
 
 func newBatch() *batch { return &batch{begun: map[site.ID]int{}} }
@@ -47,16 +47,19 @@ type confirmation struct {
 	proof proof
 }
 
-// record reports false if the batch is full.
-func (r *recorder) record(order ledger.Name, by *site.Member) bool {
-	id := sheetID{order, r.Stream.TermID(), uint8(by.ID / sheetMembers)}
+// record reports false if the batch is full. The entry's Place may be zero.
+func (r *recorder) record(e entry, by *site.Member) bool {
+	id := sheetID{e.Name, r.Stream.TermID(), uint8(by.ID / sheetMembers), whoAcknowledged}
+	if e.State == Received {
+		id.Kind = whoReceived
+	}
 	if at := slices.IndexFunc(r.open.sheets, func(s sheet) bool { return s.sheetID == id }); at >= 0 {
 		r.open.sheets[at].add(by)
 		return true
 	} else if len(r.open.sheets) == mostUnsent || r.open.begun[by.ID] == mostQuestions+mostUnasked {
 		return false
 	}
-	s := sheet{sheetHeading: sheetHeading{sheetID: id}, members: new(big.Int)}
+	s := sheet{sheetHeading: sheetHeading{sheetID: id, Place: e.Place}, members: new(big.Int)}
 	if held := r.shelf.find(id); held != nil {
 		s = held.sheet
 	}
@@ -68,27 +71,24 @@ func (r *recorder) record(order ledger.Name, by *site.Member) bool {
 }
 
 // recordOwn saves what the post's own crew has acknowledged, one batch at a time, since a later post will list that crew.
-func (r *recorder) recordOwn(b *book) {
+func (r *recorder) recordOwn(now time.Duration, b *book) {
 	if r.open.confirmOwn != nil || r.saving != nil && r.saving.confirmOwn != nil {
 		return
 	}
-	var names []ledger.Name
-	for _, e := range b.entries {
-		if b.isOwed(e) && r.record(e.Name, &r.Identity.Member) {
-			names = append(names, e.Name)
-		}
-	}
-	confirm := func() {
+	names := slices.DeleteFunc(b.owed(), func(name ledger.Name) bool {
+		return !r.record(entry{Name: name, State: Acknowledged}, &r.Identity.Member)
+	})
+	confirm := func(now time.Duration) {
 		for _, name := range names {
-			b.noteConfirmed(name)
+			b.noteConfirmed(now, name)
 		}
 	}
 	if last := r.lastUnsaved(); last == nil {
-		confirm()
+		confirm(now)
 	} else if len(names) > 0 {
-		last.confirmOwn = func() {
-			confirm()
-			r.recordOwn(b)
+		last.confirmOwn = func(now time.Duration) {
+			confirm(now)
+			r.recordOwn(now, b)
 		}
 	}
 }
@@ -180,6 +180,6 @@ func (r *recorder) settle(now time.Duration) {
 		r.relay.confirm(now, c.port, c.proof)
 	}
 	if b.confirmOwn != nil {
-		b.confirmOwn()
+		b.confirmOwn(now)
 	}
 }

@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -21,7 +22,7 @@ type Roll struct {
 	ledger.Update
 	// AskedAt is since when this post has been asking about it.
 	AskedAt time.Duration
-	// Gathering says that some tablets may not have had time to answer.
+	// Gathering says that some tablets may not have had time to answer, or may have answered an earlier post.
 	Gathering bool
 	// Tablets is every member in good standing but the post, and States has an entry for each. One that the post knows only by number has no Name.
 	Tablets []site.Member
@@ -35,7 +36,7 @@ func (r *RollCall) Ask(now time.Duration, search *ledger.OrderSearch, at ledger.
 	}
 	c, at := r.caller, r.config.Stream.Complete(at)
 	read, _ := r.book.orderAt(at) // this node may know the order by a place on another branch
-	search.Name = read.Name
+	search.Name = cmp.Or(read.Name, r.shelf.nameAt(placeOf(at)))
 	one, err := c.rollAt(search, at)
 	if err != nil {
 		return Roll{}, err
@@ -96,13 +97,15 @@ func (c *caller) show(now time.Duration, r *roll, tablets []site.Member) Roll {
 	}
 	sheets := c.recorder.shelf.byOrder // an earlier release's book names every order by its place
 	for _, s := range slices.Concat(sheets[r.order.Name], sheets[packet.NameByPlace(r.order.FirstPlace())]) {
-		if c.Stream.HonestKey(s.Term) != nil {
+		if s.Kind == ownWord || c.isHonest(s.Term) {
 			for _, i := range s.among(tablets) {
-				states[i] = Acknowledged
+				states[i] = max(states[i], s.state())
 			}
 		}
 	}
-	gathering := slices.Contains(states, Missing) && (now < r.askedAt+gatherTime || slices.Contains(c.wanted, r))
+	// No time is enough for an earlier post's order, since all that hold its sheets may be out of reach.
+	inherited := r.order.FirstPlace().Term != c.Stream.TermID()
+	gathering := slices.Contains(states, Missing) && (inherited || now < r.askedAt+gatherTime || slices.Contains(c.wanted, r))
 	return Roll{r.order.Update, r.askedAt, gathering, tablets, states}
 }
 

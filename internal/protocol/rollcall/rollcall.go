@@ -1,9 +1,10 @@
 // Package rollcall tells the post who has received an urgent update, and who has acknowledged it.
 //
 //	caller.go   the post signs a call that names some orders, and keeps a roll for each
-//	recorder.go it saves acknowledgements in signed sheets (sheet.go), on its own shelf (shelf.go) and its neighbours'
+//	recorder.go it saves the answers in signed sheets (sheet.go), on its own shelf (shelf.go) and its neighbours'
 //	keeper.go   those hand them to each later post
 //	book.go     each node keeps on its disk what it has received and acknowledged
+//	word.go     two neighbours keep its own word of each acknowledgement
 //	answer.go   it answers a call with a receipt, until the post confirms that
 //	relay.go    receipts go uphill many to a frame, and confirmations retrace their ways
 //
@@ -77,13 +78,14 @@ const (
 
 // RollCall is one node's part. It is a control.Party.
 type RollCall struct {
-	config  Config
-	book    book
-	shelf   shelf
-	keeper  keeper
-	seeking []*seeking // by when they are due
-	relay   relay
-	heard   [control.MaxPorts][][]byte
+	config   Config
+	book     book
+	shelf    shelf
+	keeper   keeper
+	confider confider
+	seeking  []*seeking // by when they are due
+	relay    relay
+	heard    [control.MaxPorts][][]byte
 
 	// These start afresh in each epoch.
 	epoch    uint64
@@ -98,7 +100,8 @@ func New(config Config) *RollCall {
 		config.Verify = ed25519.Verify
 	}
 	r := &RollCall{config: config}
-	r.book = book{Config: &r.config}
+	r.confider = confider{Config: &r.config, book: &r.book, relay: &r.relay, due: control.Never}
+	r.book = book{Config: &r.config, onAcknowledgement: r.confider.note}
 	r.relay = relay{Config: &r.config, due: control.Never}
 	_ = r.book.open() // it is tried until it has all been read
 	r.shelf, r.keeper = shelf{Config: &r.config}, keeper{shelf: &r.shelf}
@@ -147,15 +150,21 @@ func (r *RollCall) followPost(now time.Duration) {
 }
 
 // Joined implements control.Party.
-func (r *RollCall) Joined(_ time.Duration, port control.Port, _ site.Member) {
+func (r *RollCall) Joined(now time.Duration, port control.Port, _ site.Member) {
 	if r.relay.joined[port] = true; r.signed != nil {
 		r.config.Outbox.Tell(port, callKey, r.signed, control.Idle)
 	}
+	r.confider.choose(now)
 }
 
 // Left implements control.Party. Receipts that were on the link are lost, and their tablets try again.
-func (r *RollCall) Left(_ time.Duration, port control.Port) {
+func (r *RollCall) Left(now time.Duration, port control.Port) {
 	r.relay.joined[port], r.relay.down[port], r.heard[port] = false, nil, nil
+	r.confider.choose(now)
+	for _, s := range r.shelf.sheets {
+		s.giver &^= 1 << port
+	}
+	r.answerer.stirHandover(now)
 }
 
 // Heard implements control.Party.
@@ -197,12 +206,18 @@ func (r *RollCall) takeReceipt(now time.Duration, port control.Port, one receipt
 	if !sound {
 		return
 	}
+	if word, sound := readSheet(one.sheet); sound && word.Kind == ownWord {
+		if r.caller.takeWord(word) {
+			r.caller.recorder.confirm(now, port, p)
+		}
+		return
+	}
 	if len(one.sheet) > 0 {
 		s, sound := r.config.openSheet(one.sheet)
 		if !sound {
 			return
 		}
-		if held := r.shelf.find(s.sheetID); held == nil || held.members.Cmp(s.members) < 0 {
+		if held := r.shelf.find(s.sheetID); held == nil || s.outdates(&held.sheet) {
 			r.keeper.keep(s, func(time.Duration) {}) // its keeper has it for the next post too
 		}
 	}
@@ -216,8 +231,13 @@ func (r *RollCall) takeReceipt(now time.Duration, port control.Port, one receipt
 }
 
 func (r *RollCall) keepSheet(now time.Duration, port control.Port, s sheet) {
-	if s.Term != r.config.Stream.TermID() && r.answerer.key != nil && r.answerer.handover.sent == nil {
-		r.answerer.handover.due = now
+	if s.Kind == ownWord {
+		r.shelf.enter(s).giver = 1 << port
+		r.keeper.keep(s, func(time.Duration) {})
+		return
+	}
+	if s.Term != r.config.Stream.TermID() {
+		r.answerer.stirHandover(now)
 	}
 	r.keeper.keep(s, func(time.Duration) {
 		if t := s.tag(); r.relay.joined[port] {
@@ -250,7 +270,7 @@ func (r *RollCall) Deadline() time.Duration {
 	if r.isOutdated() {
 		return 0
 	}
-	due := min(r.answerer.due, r.answerer.handover.due, r.seekingDue(), r.relay.due, r.book.deadline())
+	due := min(r.answerer.due, r.answerer.handover.due, r.confider.due, r.seekingDue(), r.relay.due, r.book.deadline())
 	if r.leads() {
 		return min(due, r.caller.deadline())
 	}
@@ -260,7 +280,7 @@ func (r *RollCall) Deadline() time.Duration {
 // Wake implements control.Party.
 func (r *RollCall) Wake(now time.Duration) {
 	if r.followPost(now); r.leads() {
-		r.caller.recorder.recordOwn(&r.book)
+		r.caller.recorder.recordOwn(now, &r.book)
 		if signed := r.caller.wake(now); signed != nil {
 			r.spread(ownPort, signed)
 		}
@@ -270,6 +290,9 @@ func (r *RollCall) Wake(now time.Duration) {
 	}
 	if r.seekOn(now); now >= r.answerer.handover.due {
 		r.answerer.handOver(now, &r.relay)
+	}
+	if now >= r.confider.due {
+		r.confider.tell(now)
 	}
 	if now >= r.relay.due {
 		r.relay.send(now)

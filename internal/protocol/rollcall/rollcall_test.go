@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
 )
 
@@ -53,7 +54,7 @@ func newRig(t testing.TB) *rig {
 	}
 	r := &rig{stream: &stream{epoch: 1, post: members[0], revoked: 3}}
 	for _, m := range members {
-		r.nodes = append(r.nodes, &Config{Identity: m, Verify: ed25519.Verify, Stream: r.stream, Roster: func() []site.Member { return members[0].Roster[:4] },
+		r.nodes = append(r.nodes, &Config{Identity: m, FS: vfs.NewSim(0), Disk: instantDisk{}, Verify: ed25519.Verify, Stream: r.stream, Roster: func() []site.Member { return members[0].Roster[:4] },
 			Unlisted: func() []site.ID { return nil }})
 	}
 	r.caller = newCaller(r.nodes[0], &shelf{Config: r.nodes[0], byOrder: map[ledger.Name][]*shelved{}}, &relay{Config: r.nodes[0]})

@@ -12,28 +12,64 @@ import (
 )
 
 // sheetMembers is how many members' numbers one sheet covers.
-const sheetMembers = 3072
+const sheetMembers = 3024
 
-// sheet is a post's signed word that some members have acknowledged an order. Any later post believes it, unless its term was a thief's.
+// sheet is a post's signed list of the members that have received an order, or acknowledged it. Any later post believes it,
+// unless its term was a thief's. A member may also sign one for itself alone, which is called its word.
 //
-//	kindSheet | sheetHeading | a bit for each member | signature
+//	kindSheet | sheetHeading | a bit for each member, or in a word that bit's number (2) and a certificate | signature
 type sheet struct {
 	sheetHeading
-	members *big.Int
-	raw     []byte
+	members          *big.Int
+	certificate, raw []byte
 }
 
 type sheetHeading struct {
 	sheetID
 	// Keys is the sum of the members' keySum, since two copies of the site's key can give out one number.
 	Keys uint32
+	// Place is where its post had the order, if that had called it.
+	Place packet.Origin
 }
 
-// sheetID is the same for a sheet's versions, each of which has all the members of the one before.
+// sheetID is the same for the versions of a post's sheet, each of which has all the members of the one before.
 type sheetID struct {
 	Order ledger.Name
 	Term  packet.Term
 	Part  uint8
+	Kind  sheetKind
+}
+
+type sheetKind uint8
+
+const (
+	whoAcknowledged sheetKind = iota
+	whoReceived
+	ownWord
+	sheetKinds
+)
+
+func (s *sheet) state() State {
+	if s.Kind == whoReceived {
+		return Received
+	}
+	return Acknowledged
+}
+
+func (s *sheet) isVersionOf(other *sheet) bool {
+	if s.Kind == ownWord {
+		return other.Kind == ownWord && s.Order == other.Order && s.Keys == other.Keys
+	}
+	return s.sheetID == other.sheetID
+}
+
+func (s *sheet) outdates(version *sheet) bool {
+	return s.members.Cmp(version.members) > 0 || s.Term.After(version.Term)
+}
+
+func (h sheetHeading) encode() []byte {
+	raw, _ := binary.Append([]byte{kindSheet}, binary.BigEndian, h) // it has a fixed size
+	return raw
 }
 
 func keySum(m *site.Member) uint32 { return binary.BigEndian.Uint32(m.LinkKey[:]) }
@@ -58,9 +94,7 @@ func (s *sheet) ids(yield func(site.ID) bool) {
 }
 
 func (c *Config) signSheet(secret ed25519.PrivateKey, s sheet) sheet {
-	raw, _ := binary.Append([]byte{kindSheet}, binary.BigEndian, s.sheetHeading) // it has a fixed size
-	raw = append(raw, s.members.Bytes()...)
-	s.raw = c.sign(secret, sheetDomain, raw)
+	s.raw = c.sign(secret, sheetDomain, append(s.encode(), s.members.Bytes()...))
 	return s
 }
 
@@ -71,13 +105,26 @@ func readSheet(raw []byte) (s sheet, sound bool) {
 		return s, false
 	}
 	_, _ = binary.Decode(raw[1:], binary.BigEndian, &s.sheetHeading) // it fits
-	s.members, s.raw = new(big.Int).SetBytes(raw[start:end]), bytes.Clone(raw)
-	return s, true
+	if s.raw = bytes.Clone(raw); s.Kind != ownWord {
+		s.members = new(big.Int).SetBytes(raw[start:end])
+		return s, s.Kind < sheetKinds
+	}
+	var bit uint16
+	size, err := binary.Decode(raw[start:end], binary.BigEndian, &bit)
+	s.members, s.certificate = new(big.Int).SetBit(new(big.Int), int(bit%sheetMembers), 1), s.raw[start+size:end]
+	return s, err == nil
 }
 
 func (c *Config) openSheet(raw []byte) (s sheet, sound bool) {
-	s, sound = readSheet(raw)
+	if s, sound = readSheet(raw); sound && s.Kind == ownWord {
+		_, sound = c.authorOf(s)
+		return s, sound
+	}
 	return s, sound && c.signedBy(c.Stream.HonestKey(s.Term), sheetDomain, raw)
+}
+
+func (c *Config) isHonest(term packet.Term) bool {
+	return !term.IsZero() && c.Stream.HonestKey(term) != nil
 }
 
 // tag names one version.

@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
@@ -25,11 +27,15 @@ const (
 	readSlots = 64
 )
 
-// shelf has the sheets that this node has signed, or has been given as a post or a post's neighbour.
+// shelfRoom keeps each kind from pushing out another.
+var shelfRoom = [sheetKinds]int{whoAcknowledged: mostSheets, whoReceived: mostRolls, ownWord: 2 * mostRolls}
+
+// shelf has the sheets that this node has signed, or has been given as a post or a neighbour.
 type shelf struct {
 	*Config
 	sheets  []*shelved // the oldest first
 	byOrder map[ledger.Name][]*shelved
+	counts  [sheetKinds]int
 	serial  uint64
 	slots   int64
 	free    []int64
@@ -41,6 +47,8 @@ type shelved struct {
 	// handedIn is the epoch whose post has it, and triedAt when it was last sent.
 	handedIn uint64
 	triedAt  time.Duration
+	// giver has a bit for the link on which a word came, while that lasts. So long, its member answers for itself.
+	giver uint32
 }
 
 const noSlot = -1
@@ -74,7 +82,7 @@ func (s *shelf) open() {
 	}
 	slices.SortStableFunc(found, func(a, b saved) int { return cmp.Compare(a.serial, b.serial) })
 	for _, one := range found {
-		if held := s.enter(one.sheet); held.members.Cmp(one.members) == 0 {
+		if held := s.enter(one.sheet); bytes.Equal(held.raw, one.raw) {
 			held.slot, one.slot = one.slot, held.slot
 		}
 		s.release(one.slot)
@@ -100,32 +108,58 @@ func fillSlot(one sheet, serial uint64) []byte {
 }
 
 func (s *shelf) find(id sheetID) *shelved {
-	for _, held := range s.byOrder[id.Order] {
-		if held.sheetID == id {
+	return s.versionOf(&sheet{sheetHeading: sheetHeading{sheetID: id}})
+}
+
+func (s *shelf) versionOf(one *sheet) *shelved {
+	for _, held := range s.byOrder[one.Order] {
+		if held.isVersionOf(one) {
 			return held
 		}
 	}
 	return nil
 }
 
+// nameAt is zero unless an honest post has called an order at that place.
+func (s *shelf) nameAt(place packet.Origin) ledger.Name {
+	for _, held := range s.sheets {
+		if held.Place == place && place.Seq > 0 && held.Kind != ownWord && s.isHonest(held.Term) {
+			return held.Order
+		}
+	}
+	return ledger.Name{}
+}
+
 // enter returns the sheet's latest version.
 func (s *shelf) enter(one sheet) *shelved {
-	held := s.find(one.sheetID)
+	held := s.versionOf(&one)
 	if held == nil {
-		if len(s.sheets) >= mostSheets {
+		if s.counts[one.Kind] < shelfRoom[one.Kind] {
+			s.counts[one.Kind]++
+		} else {
 			s.makeRoom(one)
 		}
 		held = &shelved{sheet: one, slot: noSlot}
 		s.sheets, s.byOrder[one.Order] = append(s.sheets, held), append(s.byOrder[one.Order], held)
-	} else if one.members.Cmp(held.members) > 0 {
+	} else if one.outdates(&held.sheet) {
 		held.sheet, held.handedIn = one, 0
 	}
 	return held
 }
 
-// makeRoom drops the oldest sheet, or rather the oldest with the same members, so that a tablet which makes up orders pushes out only its own.
+// makeRoom drops the oldest sheet of that kind. It prefers a word that a post has saved, and then a sheet with the same members,
+// so that a tablet which makes up orders pushes out only its own.
 func (s *shelf) makeRoom(one sheet) {
-	at := max(slices.IndexFunc(s.sheets, func(old *shelved) bool { return old.Keys == one.Keys }), 0)
+	at := -1
+	for _, isSpare := range []func(*shelved) bool{
+		func(old *shelved) bool { return old.Kind == ownWord && !old.Term.IsZero() },
+		func(old *shelved) bool { return old.Keys == one.Keys },
+		func(*shelved) bool { return true },
+	} {
+		if at < 0 {
+			at = slices.IndexFunc(s.sheets, func(old *shelved) bool { return old.Kind == one.Kind && isSpare(old) })
+		}
+	}
 	old := s.sheets[at]
 	s.sheets = slices.Delete(s.sheets, at, at+1)
 	if s.byOrder[old.Order] = slices.DeleteFunc(s.byOrder[old.Order], func(other *shelved) bool { return other == old }); len(s.byOrder[old.Order]) == 0 {
@@ -174,7 +208,7 @@ func (s *shelf) put(sheets []sheet, done store.Done) {
 		return errors.Join(err, file.Sync(), file.Close())
 	}, func(now time.Duration, err error) {
 		for i, one := range held {
-			if err == nil && s.find(one.sheetID) == one {
+			if err == nil && s.versionOf(&one.sheet) == one {
 				one.slot, slots[i] = slots[i], one.slot
 			}
 			s.release(slots[i])

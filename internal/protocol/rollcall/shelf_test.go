@@ -89,7 +89,9 @@ func TestThePostConfirmsAnAcknowledgementOnlyOnceItIsSaved(t *testing.T) {
 	if post.wake(copyPatience); len(post.relay.down[0]) > 0 {
 		t.Fatal("no disk has it")
 	}
-	post.heardSaved(copyPatience, 0, post.saving.sheets[0].tag())
+	for _, s := range post.saving.sheets {
+		post.heardSaved(copyPatience, 0, s.tag())
+	}
 	if post.wake(2 * copyPatience); !slices.Equal(post.relay.down[0], p[:]) {
 		t.Error("a neighbour has it, and it is not confirmed")
 	}
