@@ -3,8 +3,10 @@ package node_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/lab/cluster/disk"
@@ -13,6 +15,20 @@ import (
 
 func TestAMemberSendsNothingThatAnotherSavedInItsFolder(t *testing.T) {
 	t.Parallel()
+	inheritFolder(t, func(string) error { return nil })
+}
+
+func TestAMemberSendsNothingFromAnEarlierReleasesFolderOfAnother(t *testing.T) {
+	t.Parallel()
+	inheritFolder(t, func(file string) error {
+		if strings.HasPrefix(filepath.Base(file), "member-") {
+			return os.Remove(file)
+		}
+		return os.Chtimes(file, time.Time{}, time.Now().Add(-time.Hour))
+	})
+}
+
+func inheritFolder(t *testing.T, change func(file string) error) {
 	mesh, ctx := meshtest.Start(t, 4), meshtest.Context(t)
 	thief, heir := mesh.Nodes[2], mesh.Nodes[3]
 	if _, err := mesh.Nodes[0].PublishUrgent(ctx, "", []byte("Evacuate")); err != nil {
@@ -28,6 +44,12 @@ func TestAMemberSendsNothingThatAnotherSavedInItsFolder(t *testing.T) {
 	log := disk.Node(heir.Config.Dir).Log()
 	if err = errors.Join(err, os.RemoveAll(log), os.Rename(disk.Node(thief.Config.Dir).Log(), log)); err != nil {
 		t.Fatal(err)
+	}
+	files, _ := filepath.Glob(filepath.Join(log, "*"))
+	for _, file := range files {
+		if err := change(file); err != nil {
+			t.Fatal(err)
+		}
 	}
 	mesh.StartNode(3)
 	outbox, _ := heir.Outbox()

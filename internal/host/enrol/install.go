@@ -58,6 +58,9 @@ func copyKeys(from, to string, prepare func() error) error {
 	if err := prepare(); err != nil {
 		return err
 	}
+	if err := disownLog(to); err != nil {
+		return err
+	}
 	names := []string{IdentityFile}
 	if identity.IsPost() {
 		names = []string{RosterFile, PostFile, IdentityFile}
