@@ -70,6 +70,7 @@ func (r *reporter) send(h *host, kind *scenario.Reports) {
 		}
 	})
 	if lag > 0 && len(r.retries) >= lag {
+		r.retries[0].Sent = h.timeOfDay()
 		h.node.Uplink().Send(h.clock(), r.retries[0], func(uplink.Entry, error) {}) // the checker sees any harm that it does
 		r.retries = r.retries[1:]
 	}

@@ -48,3 +48,24 @@ func TestALongBacklogOfShortUrgentReportsKeepsItsOrder(t *testing.T) {
 	keepsPromises(t, start(t, `nodes: 4, links: [`+fastCore+`, [2,3,400]], duration: 200s, load: [{pps: 1}],
 		reports: [{at: 1s, until: 7s, every: 10ms, bytes: 700, urgent: true, nodes: [3]}], events: [{at: 0s, do: partition, nodes: [3]}, {at: 10s, do: heal}]`, Options{StandIn: true}), 100)
 }
+
+func TestABacklogOfShortUrgentReportsDoesNotHoldAnSOSForLong(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 3, links: [`+fastCore+`], duration: 200s, load: [{pps: 1}],
+		reports: [{at: 1s, until: 13s, every: 20ms, bytes: 700, urgent: true, nodes: [2]}, {at: 14s, urgent: true, bytes: 17, nodes: [2]}]`, Options{StandIn: true})
+	runUntil(t, run, 29)
+	if got := reportsAt(t, run, 1); len(got) != 601 || !isSOS(got[600]) {
+		t.Errorf("the stream has %d reports", len(got))
+	}
+}
+
+func TestAKeptSOSDoesNotWaitForAReportThatIsPublished(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 5, links: [`+fastCore+`, [2,3,40], [3,4,40]], duration: 60s, load: [{pps: 1}],
+		reports: [{at: 4s, urgent: true, nodes: [4]}, {at: 12s, urgent: true, bytes: 2000, nodes: [4]}],
+		events: [{at: 3s, do: partition, nodes: [3, 4]}, {at: 8s, do: restart, nodes: [4]}, {at: 16s, do: power_loss, nodes: [4]}, {at: 17s, do: heal}]`, Options{StandIn: true})
+	runUntil(t, run, 30)
+	if got := reportsAt(t, run, 1); len(got) != 2 {
+		t.Errorf("the stream has %d reports", len(got))
+	}
+}

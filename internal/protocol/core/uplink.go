@@ -11,7 +11,8 @@ func (n *Node) Uplink() *uplink.Uplink { return n.parties[uplinkParty].(*uplink.
 func (n *Node) newUplink(config Config) *uplink.Uplink {
 	return uplink.New(n.now, uplink.Config{
 		Identity: config.Ledger.Identity, FS: config.Ledger.FS, Disk: config.Ledger.Disk, Verify: config.Ledger.Verify, Random: config.Random, Quota: config.Ledger.Quota,
-		UrgentDisk: config.UrgentDisk, WardDisk: config.WardDisk, Allowed: config.AllowReports, Stream: n.ledger, Uphill: n.wayToPost, Outbox: outbox{n, uplinkParty},
+		UrgentDisk: config.UrgentDisk, WardDisk: config.WardDisk, Allowed: config.AllowReports, Stream: n.ledger, Offers: n.ledger.Waiting,
+		Uphill: n.wayToPost, Outbox: outbox{n, uplinkParty},
 	})
 }
 

@@ -69,14 +69,15 @@ func (r *kept) isShort() bool { return r.count <= shortPieces }
 type turn struct {
 	*kept
 	place int
-	after ID
+	after *Entry
 }
 
 // inTurn goes through a lane. Each report follows the one before it, but short urgent ones pass long ones that fill more than
 // a window. Short ones always keep their order among themselves.
 func inTurn(reports []*kept) iter.Seq[turn] {
 	return func(yield func(turn) bool) {
-		var last, lastShort ID
+		last := new(Entry)
+		lastShort := last
 		long, passing := 0, false
 		for place, r := range reports {
 			if r.Urgent && r.isShort() {
@@ -85,10 +86,10 @@ func inTurn(reports []*kept) iter.Seq[turn] {
 			}
 			t := turn{r, place, lastShort}
 			if !r.passes {
-				t.after, last = last, r.ID
+				t.after, last = last, &r.Entry
 			}
 			if r.isShort() {
-				lastShort = r.ID
+				lastShort = &r.Entry
 			} else {
 				long += r.count
 			}
@@ -213,13 +214,13 @@ func (c *custody) begin(now time.Duration, r *kept) {
 	}
 }
 
-func (c *custody) cut(r *kept, index int, after ID, asks bool) *piece {
+func (c *custody) cut(r *kept, index int, after *Entry, asks bool) *piece {
 	if r.pieces != nil {
 		return r.pieces[index]
 	}
 	room := c.notary.room()
 	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Turn: uint32(r.number), Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks}
-	h.Greets = !r.Urgent && !c.known && after == 0 && index == 0
+	h.Greets = !r.Urgent && !c.known && after.ID == 0 && index == 0
 	return c.notary.seal(h, r.data[index*room:min((index+1)*room, len(r.data))])
 }
 

@@ -53,6 +53,8 @@ type line struct {
 	pieces   int
 	// The ledger has had doubts about some of them from the first time to the second.
 	doubtedSince, doubtedAt time.Duration
+	// rationedSince is when its ration last had room for any report.
+	rationedSince time.Duration
 	// asked is the latest question. Only the oldest reports ask, so it speaks for those behind it too.
 	asked   heading
 	askedAt time.Duration
@@ -157,7 +159,7 @@ func (g *gate) lineOf(now time.Duration, p *piece) *line {
 	}
 	at := slices.IndexFunc(g.order, func(l *line) bool { return l.lane == of && l.sender.SignKey.Equal(p.sender.SignKey) })
 	if at < 0 {
-		at, g.order = len(g.order), append(g.order, &line{lane: of, sender: p.sender, byID: map[ID]*arrival{}})
+		at, g.order = len(g.order), append(g.order, &line{lane: of, sender: p.sender, byID: map[ID]*arrival{}, rationedSince: now})
 	}
 	g.lines[of], g.due = g.order[at], min(g.due, now+reviewGap)
 	return g.order[at]
@@ -191,10 +193,9 @@ func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 		Done: func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
 	}
 	a.offered, a.why = true, ""
+	price := g.price(now, l, a)
 	if g.Stream.Offer(now, offer); l.Urgent && a.offered {
-		for _, p := range a.pieces {
-			g.rations.spend(now, l.Sender, len(p.raw))
-		}
+		g.rations.spend(now, l.Sender, price)
 	}
 }
 

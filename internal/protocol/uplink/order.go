@@ -17,10 +17,18 @@ type premise struct {
 	// After, unless zero, is the report before this one in its lane, which the sender has yet to see accepted.
 	After ID
 	// Epoch names the history in which it has seen all the earlier ones, within the first so many Updates.
+	// The bits from stampShift up are After's stamp. They are zero in pieces that an earlier release has saved.
 	Epoch, Updates uint64
 	// Run tells the sender's present run from those before it, whose disk it may not have.
 	Run uint32
 }
+
+const stampShift = 40
+
+func (p premise) updates() uint64 { return p.Updates & (1<<stampShift - 1) }
+
+// stampOf tells a report from an earlier try under its key, by when each was queued. It is never zero.
+func stampOf(sent time.Time) uint64 { return (uint64(sent.UnixMilli())<<1 | 1) << stampShift }
 
 // runs is the gate's record of which run of each sender is the latest, in one epoch. No clock or disk can be trusted to say.
 // So it takes the first that it meets, and gives any other a higher number to come back with, which only a living one can do.
@@ -54,13 +62,9 @@ func (r *runs) meet(p *piece) *renumbering {
 
 // isNext lets an urgent report go on in the end, since its sender may have died with the one before it, or that may stay in doubt.
 func (g *gate) isNext(now time.Duration, l *line, a *arrival) bool {
-	// A long report waits until the ration covers all of it, which leaves enough for a short one at any time.
-	if ration := g.rations[l.Sender]; l.Urgent && now < ration.coversAt(mostUrgentPieces*control.MaxMessage) {
-		a.heardAt, a.orphanedAt = now, now // the lane is busy, so nothing in it is abandoned or overdue
-		if now < ration.coversAt(a.bytes()) {
-			a.why = "this tablet has used its share of the lane for urgent updates"
-			return false
-		}
+	if l.Urgent && !g.isWithinRation(now, l, a) {
+		a.why = "this tablet has used its share of the lane for urgent updates"
+		return false
 	}
 	before := l.byID[a.After]
 	whole := before != nil && before.lacking == 0
@@ -70,7 +74,38 @@ func (g *gate) isNext(now time.Duration, l *line, a *arrival) bool {
 	if whole && !before.offered {
 		return l.Urgent && before.doubted && !a.doubted && l.doubtedAt >= max(a.wholeAt, l.doubtedSince+orphanPatience)
 	}
-	return g.holds(l, a.premise) && (whole || g.hasPassed(l, a.premise)) || l.Urgent && now-a.orphanedAt >= orphanPatience
+	return g.holds(l, a.premise) && (whole || g.hasPassed(l, a.premise) || l.Urgent && g.hasLogged(now, l, a.premise)) || l.Urgent && now-a.orphanedAt >= orphanPatience
+}
+
+// isWithinRation has a long report wait until the ration covers all of it, which leaves enough for a short one at any time.
+func (g *gate) isWithinRation(now time.Duration, l *line, a *arrival) bool {
+	ration := g.rations[l.Sender]
+	if now >= ration.coversAt(mostUrgentPieces*control.MaxMessage) {
+		l.rationedSince = now
+		return true
+	}
+	a.heardAt, a.orphanedAt = now, now // the lane is busy, so nothing in it is abandoned or overdue
+	return now >= ration.coversAt(g.price(now, l, a))
+}
+
+// price is what an urgent report takes from the ration. An SOS cannot pass short ones, so a backlog of those costs less while nobody else waits.
+func (g *gate) price(now time.Duration, l *line, a *arrival) int {
+	if l.Urgent && len(a.pieces) <= shortPieces && now >= l.rationedSince+rationPatience {
+		if _, since := g.Offers(); since > now-reviewGap {
+			return a.bytes() / backlogDiscount
+		}
+	}
+	return a.bytes()
+}
+
+// hasLogged reports that the log has the very try that a premise names, in its turn. That outlasts a restart of the sender or the post.
+func (g *gate) hasLogged(now time.Duration, l *line, p premise) bool {
+	at, found := g.locate(now, l, p.After)
+	if !found {
+		return false
+	}
+	u, known := g.Stream.UpdateAt(at.Seq)
+	return known && !u.Recovered && stampOf(u.Label.Sent) == p.Updates-p.updates()
 }
 
 // passage is a report that has had its turn, and so vouches for those before it. Being in the log is not enough:
@@ -99,17 +134,17 @@ func (g *gate) hasPassed(l *line, p premise) bool {
 // holds asks less of an urgent report, which a neighbour may bring for a sender that is dead.
 func (g *gate) holds(l *line, p premise) bool {
 	if l.Urgent {
-		return g.Stream.Continues(p.Epoch, p.Updates)
+		return g.Stream.Continues(p.Epoch, p.updates())
 	}
 	run := g.runs.byKey[string(l.sender.SignKey)]
 	return p.Epoch == g.Stream.Epoch() && run != nil && run.latest == p.Run
 }
 
-func (c *custody) premiseOf(r *kept, after ID) premise {
+func (c *custody) premiseOf(r *kept, after *Entry) premise {
 	if c.run == 0 {
 		_ = binary.Read(c.Random, binary.BigEndian, &c.run) // the node's source never fails
 	}
-	return premise{after, c.recall.epoch, max(c.recall.furthest[r.lane], c.recall.archived), c.run}
+	return premise{after.ID, c.recall.epoch, stampOf(after.Sent) | max(c.recall.furthest[r.lane], c.recall.archived), c.run}
 }
 
 // renumber sends the lane again. The post took none of it under the old number, so that makes none a repeat.

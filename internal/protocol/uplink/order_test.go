@@ -102,6 +102,17 @@ func TestARetryThatIsInTheLogVouchesForNoReportBeforeIt(t *testing.T) {
 	}
 }
 
+func TestAnUrgentReportFollowsOnlyTheVeryTryThatItNames(t *testing.T) {
+	for sent, want := range map[time.Time]int{{}: 1, time.UnixMilli(1): 0} {
+		r := newRig(t, 0)
+		s := r.withLog()
+		s.logged[s.of(2, true)] = true
+		if r.hear(r.pieceOf(heading{ID: 3, premise: premise{After: 2, Updates: stampOf(sent)}, Urgent: true}, packet.Label{})); len(r.offers) != want {
+			t.Errorf("after a try of %v, the post offered %d", sent, len(r.offers))
+		}
+	}
+}
+
 func TestAQuestionFindsAWaitingReportThatARescueHasPublished(t *testing.T) {
 	r := newRig(t, 0)
 	s, question := r.withLog(), r.notary.open(r.pieceOf(heading{ID: 2, premise: premise{After: 1}, Asks: true}, packet.Label{}))

@@ -19,7 +19,7 @@ func oldReportWins(t *testing.T, urgent bool, restarts int) bool {
 			t.Fatal(err)
 		}
 		queued := sender.custody.reportsOf(lane{sender.config.Identity.ID, urgent})
-		return sender.custody.cut(queued[len(queued)-1], 0, 0, false).raw
+		return sender.custody.cut(queued[len(queued)-1], 0, new(Entry), false).raw
 	}
 	old, newer := send(true), send(urgent)
 	for range restarts {

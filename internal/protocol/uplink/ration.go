@@ -10,6 +10,8 @@ import (
 const (
 	rationRate  = 4 << 10
 	rationBurst = 16 * time.Second
+	// After rationPatience at the limit, short ones may cost as little as one part in backlogDiscount at the post.
+	rationPatience, backlogDiscount = 10 * time.Second, 16
 )
 
 // ration is the time by which a sender will have earned all that it has spent.

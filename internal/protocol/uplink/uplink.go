@@ -39,6 +39,8 @@ type Config struct {
 	// Allowed says that this node publishes reports while it is the post.
 	Allowed bool
 	Stream  Stream
+	// Offers is how many updates wait for admission at the post, and since when.
+	Offers func() (count int, since time.Duration)
 	// Uphill is a link's frames a second if it leads nearer to the post, and otherwise 0.
 	Uphill func(control.Port) float64
 	Outbox control.BulkOutbox

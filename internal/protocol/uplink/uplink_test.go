@@ -40,6 +40,7 @@ func newRig(t testing.TB, member int) *rig {
 	r := &rig{members: members}
 	r.Uplink = New(0, Config{
 		Identity: members[member], FS: vfs.NewSim(1), Disk: r, Random: random, Allowed: true, Stream: r, Outbox: r, Uphill: func(control.Port) float64 { return 0 },
+		Offers: func() (int, time.Duration) { return 0, control.Never },
 	})
 	r.Joined(0, 0, members[1].Member)
 	return r
