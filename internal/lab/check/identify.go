@@ -87,9 +87,10 @@ func (s *identifier) claim(content record.Content, u *update) {
 	if u != nil {
 		u.delivered = min(u.delivered, content.At)
 	}
+	kept := content.Recovered && content.OriginSeq == 0 && s.cannotBeRestated(u, content.At)
 	fromTail := content.Recovered && u != nil && !u.certain() &&
 		!slices.ContainsFunc(s.claims[content.OriginSeq], func(c claim) bool { return c.term == content.OriginTerm })
-	s.claims[content.Seq] = append(s.claims[content.Seq], claim{content.Term, content.At, u, true, content.Recovered, fromTail, place{content.OriginTerm, content.OriginSeq}, isStatement(content), u != nil && u.Hash != content.Hash})
+	s.claims[content.Seq] = append(s.claims[content.Seq], claim{content.Term, content.At, u, true, content.Recovered, kept, fromTail, place{content.OriginTerm, content.OriginSeq}, isStatement(content), u != nil && u.Hash != content.Hash})
 }
 
 func isStatement(content record.Content) bool {

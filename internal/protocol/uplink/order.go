@@ -74,6 +74,9 @@ func (g *gate) isNext(now time.Duration, l *line, a *arrival) bool {
 	if whole && !before.offered {
 		return l.Urgent && before.doubted && !a.doubted && l.doubtedAt >= max(a.wholeAt, l.doubtedSince+orphanPatience)
 	}
+	if a.kept {
+		return g.Stream.Continues(a.Epoch, a.updates()) && (whole || a.After == 0 || g.has(now, l, a.After))
+	}
 	return g.holds(l, a.premise) && (whole || g.hasPassed(l, a.premise) || l.Urgent && g.hasLogged(now, l, a.premise)) || l.Urgent && now-a.orphanedAt >= orphanPatience
 }
 
