@@ -47,8 +47,8 @@ func (j *judge) receipts() (found breaches) {
 			found.add("%v was listed at %v as having received order %d, which it had not", node, row.At, row.Seq)
 		case row.Step == record.ListedAcknowledged && first.at(row, record.OrderAcknowledged) > row.At:
 			found.add("%v was listed at %v as having acknowledged order %d, which it had not", node, row.At, row.Seq)
-		case row.Step == record.Unlisted && row.At < j.mesh.firstSpoiltBut(row.Node) && !j.mayHaveBranched(row.At):
-			found.add("%v had been listed as having acknowledged order %d, and at %v it no longer was", node, row.Seq, row.At)
+		case row.Step == record.Unlisted:
+			found.add("%v had been listed as having received or acknowledged order %d, and at %v it no longer was", node, row.Seq, row.At)
 		case !row.Final || !connected[row.Node]:
 		case row.Step == record.ListedMissing && had != never:
 			found.add("%v had order %d at %v and is connected, and the post lists it as missing", node, row.Seq, had)

@@ -108,7 +108,7 @@ func (j *judge) reports() (found breaches) {
 			found.add("%v said that its report %d was replaced, and nothing could replace it", node, r.sent.ID)
 		case r.replaced && r.delivered != never && j.mesh.disks[r.sent.Node].wiped < r.queued:
 			found.add("%v said that its report %d was replaced, and it was delivered at %v", node, r.sent.ID, r.delivered)
-		case r.replaced || replaceable && (r.ack == nil || j.stolenBy(r.ack.At)) && j.stoppedIn(r, r.queued, never): // its node may have died before it could say so
+		case r.replaced || replaceable && r.ack != nil && j.stolenBy(r.ack.At) && j.stoppedIn(r, r.queued, never): // a thief's outdated position is not sent again
 		case j.isOwed(r) && !r.isLost() && j.readers[r.sent.Node].line.seqOf[r.index] == 0 && (r.delivered == never || j.copyIsInReach(r)):
 			found.add("%v queued its report %d at %v and stayed connected, and the stream lacks it", node, r.sent.ID, r.queued)
 		}

@@ -30,8 +30,8 @@ type acknowledger struct {
 	lookAt time.Duration
 	// listed is the most that any post has said of each order.
 	listed map[packet.Origin]rollcall.State
-	// onRoll has the lists that have shown its acknowledgement.
-	onRoll map[postsRoll]bool
+	// onRoll has the most that each list has shown.
+	onRoll map[postsRoll]rollcall.State
 	// acknowledged has the orders by how their bodies begin.
 	acknowledged map[string]*acknowledgement
 }
@@ -149,11 +149,11 @@ func (s *Sim) noteListings() {
 func (s *Sim) noteUnlisting(post, h *host, order *rollcall.Roll, state rollcall.State) {
 	a, roll := &h.acknowledger, postsRoll{post.number, order.FirstPlace()}
 	if a.onRoll == nil {
-		a.onRoll = map[postsRoll]bool{}
+		a.onRoll = map[postsRoll]rollcall.State{}
 	}
-	if state == rollcall.Acknowledged {
-		a.onRoll[roll] = true
-	} else if a.onRoll[roll] && !order.Gathering {
+	if state >= a.onRoll[roll] {
+		a.onRoll[roll] = state
+	} else if !order.Gathering {
 		delete(a.onRoll, roll)
 		h.recordReceipt(s.now, record.Unlisted, roll.order, false)
 	}

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +22,7 @@ var reportTag = []byte(scenario.ReportTag)
 type reporter struct {
 	due     []scenario.DueReport
 	sent    uint64
+	skew    time.Duration        // of the tablet's clock
 	ids     map[uplink.ID]uint64 // of those that wait
 	queued  map[uplink.ID]uint64 // of all but those that are lost
 	retries []uplink.Report      // that were queued
@@ -54,7 +57,7 @@ func (r *reporter) send(h *host, kind *scenario.Reports) {
 	h.sim.recorder.Report(record.Report{
 		At: h.now, Node: h.number, ID: id, Step: record.ReportSent, Bytes: len(body), Hash: record.Hash(body), Urgent: kind.Urgent, Subject: kind.SubjectOf(h.identity.Name),
 	})
-	report, lag := uplink.Report{Body: body, Subject: kind.Subject, Urgent: kind.Urgent, Sent: h.timeOfDay()}, h.sim.options.RetryReports
+	report, lag := uplink.Report{Body: body, Subject: kind.Subject, Urgent: kind.Urgent, Sent: h.timeOfDay().Add(r.skew)}, h.sim.options.RetryReports
 	if lag > 0 {
 		report.Key = fmt.Sprint(id)
 	}
@@ -83,6 +86,11 @@ func (r *reporter) noteEnds(h *host) {
 	if r.uplink != h.node.Uplink() {
 		r.uplink = h.node.Uplink()
 		r.uplink.OnEnd(func(e uplink.Entry) { h.noteReportEnd(r.ids, e) })
+		for _, id := range slices.Sorted(maps.Keys(r.ids)) { // the node may have stopped before it could tell
+			if e := r.uplink.Find(id.String()); e.Fate == uplink.Replaced {
+				h.noteReportEnd(r.ids, e)
+			}
+		}
 	}
 	for _, e := range r.uplink.Lost() {
 		h.noteReportEnd(r.queued, e)

@@ -33,7 +33,9 @@ type relay struct {
 	turns   []lane            // the keys of queues, the next first
 	queued  int               // pieces in queues
 	rations rations
-	keys    uint64 // of messages so far
+	// asked has the link that each lane's last question took. The next avoids it, since that neighbour may be dropping them.
+	asked map[lane]*link
+	keys  uint64 // of messages so far
 
 	due, releaseAt time.Duration
 }
@@ -77,6 +79,7 @@ func (r *relay) joined(now time.Duration, port control.Port) {
 
 func (r *relay) left(now time.Duration, port control.Port) {
 	lent := r.links[port].lent
+	maps.DeleteFunc(r.asked, func(_ lane, l *link) bool { return l == r.links[port] })
 	r.links[port] = nil
 	for _, serial := range slices.Sorted(maps.Keys(lent)) {
 		r.enqueue(now, parcel{piece: lent[serial]})
@@ -156,7 +159,7 @@ func (r *relay) released(now time.Duration, port control.Port, body []byte) {
 // lose half its share wherever two ways meet. No more than a sender's window overtakes a piece, so replays cannot hold it for good.
 func (r *relay) enqueue(now time.Duration, p parcel) {
 	if r.queues == nil {
-		r.queues = map[lane][]parcel{}
+		r.queues, r.asked = map[lane][]parcel{}, map[lane]*link{}
 	}
 	of := p.name().Lane
 	if r.queues[of] == nil {
@@ -237,12 +240,18 @@ func (r *relay) pass(now time.Duration, p *piece, ways []way) bool {
 	for i := range ways {
 		w, l := &ways[i], r.links[ways[i].port]
 		wait := float64(1+l.backlog[of]+w.window-w.room) / w.rate
+		if p.Asks && r.asked[of] == l {
+			wait += urgentPatience.Seconds()
+		}
 		if (ahead || w.room > 0) && l.hasRoom(of, 2*w.window, ahead) && (ahead || !r.isPushedBack(l, of)) && (best == nil || wait < least) {
 			best, least = w, wait
 		}
 	}
 	if best == nil {
 		return false
+	}
+	if p.Asks {
+		r.asked[of] = r.links[best.port]
 	}
 	urgency := best.urgency
 	if best.room--; ahead {

@@ -1,0 +1,141 @@
+package uplink
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
+)
+
+// Each test that calls showsBug stages an open bug, and skips for as long as that shows.
+func showsBug(t *testing.T, shows bool, entry string) {
+	if t.Helper(); shows {
+		t.Skipf("open bug, journal/bugs/%s.md", entry)
+	}
+}
+
+func must(t *testing.T, errs ...error) {
+	if t.Helper(); errors.Join(errs...) != nil {
+		t.Fatal(errs)
+	}
+}
+
+func (r *rig) emptyDisk() {
+	r.config.FS = vfs.NewSim(2)
+	r.Uplink = New(0, r.config)
+}
+
+// deafLinks keeps what is sent on each port, and answers nothing.
+type deafLinks struct {
+	control.BulkOutbox
+	sent [control.MaxPorts][][]byte
+}
+
+func (*deafLinks) Waiting(control.Port) int       { return 0 }
+func (*deafLinks) Link(control.Port) control.Link { return control.Link{} }
+
+func (d *deafLinks) Tell(port control.Port, _ uint64, message []byte, _ control.Urgency) {
+	d.sent[port] = append(d.sent[port], message)
+}
+
+func (d *deafLinks) carried(port control.Port, kind byte) bool {
+	return slices.ContainsFunc(d.sent[port], func(message []byte) bool { return message[0] == kind })
+}
+
+// sendUnanswered gives a tablet two links with those rates uphill.
+func sendUnanswered(t *testing.T, report Report, rates [2]float64) *deafLinks {
+	r, links := newRig(t, 2), new(deafLinks)
+	r.config.Outbox, r.config.Uphill = links, func(port control.Port) float64 { return rates[port] }
+	r.Joined(0, 1, r.members[0].Member)
+	must(t, r.send(report))
+	r.wakeBetween(0, time.Minute)
+	return links
+}
+
+func TestAnUnansweredReportTriesAnotherWayUphill(t *testing.T) {
+	if !sendUnanswered(t, Report{}, [2]float64{400, 10}).carried(1, kindPiece) {
+		t.Error("it only ever went to the neighbour that drops it")
+	}
+}
+
+func TestAReportGoesRoundAThiefThatClaimsToBeNearestThePost(t *testing.T) {
+	links := sendUnanswered(t, Report{}, [2]float64{400, 0})
+	showsBug(t, !links.carried(1, kindPiece) && !links.carried(1, kindWard), "stolen-tablet-holds-up-reports")
+}
+
+func TestANeighbourKeepsThePositionOfATabletThatIsCutOff(t *testing.T) {
+	if !sendUnanswered(t, Report{}, [2]float64{}).carried(0, kindWard) {
+		t.Fatal("it keeps no routine report at all")
+	}
+	showsBug(t, !sendUnanswered(t, Report{Subject: "at"}, [2]float64{}).carried(0, kindWard), "routine-report-has-one-copy")
+}
+
+func TestAReportThatLosesItsFileAndItsReceiptIsToldOf(t *testing.T) {
+	r := newRig(t, 2)
+	before, _ := r.config.FS.List()
+	must(t, r.send(Report{}))
+	sent := r.custody.queues[0].reports[0]
+	must(t, r.config.FS.Remove(sent.file), r.config.FS.Remove(sent.receipt))
+	if after, _ := r.config.FS.List(); !slices.Equal(before, after) {
+		t.Fatalf("%q would tell of it", after)
+	}
+	showsBug(t, len(New(0, r.config).Lost()) == 0, "report-and-receipt-vanish-in-silence")
+}
+
+func TestAForgottenRetryReplacesNoNewerReport(t *testing.T) {
+	r, older, newer := newRig(t, 2), Report{Subject: "at", Key: "A"}, Report{Subject: "at", Key: "B"}
+	r.acceptAll(t, []Report{older})
+	r.emptyDisk()
+	must(t, r.send(newer), r.send(older))
+	showsBug(t, r.Find(newer.keyedID().String()).Fate == Replaced, "forgotten-retry-replaces-a-newer-report")
+}
+
+// holedStream has lost its first packets for good.
+type holedStream struct{ longStream }
+
+func (holedStream) HasRead(from uint64) bool { return from > 50 }
+
+func TestAKeyedReportFromAnEmptyDiskIsNotTakenForNew(t *testing.T) {
+	r, report := newRig(t, 0), Report{Key: "k"}
+	r.acceptAll(t, []Report{report})
+	r.config.Stream = holedStream{longStream{r}}
+	r.emptyDisk()
+	must(t, r.send(report))
+	r.wakeBetween(0, time.Second)
+	showsBug(t, slices.ContainsFunc(r.offers, func(o ledger.Offer) bool { return o.New }), "keyed-report-comes-twice-from-an-empty-disk")
+}
+
+func TestAnUrgentReportThatWasHeldUpForLongKeepsItsPlace(t *testing.T) {
+	r := newRig(t, 0)
+	r.hear(r.pieceOf(heading{ID: 2, premise: premise{After: 1}, Urgent: true}, packet.Label{Subject: "second"}))
+	r.Wake(orphanPatience)
+	if r.gate.take(orphanPatience, r.notary.open(r.pieceOf(heading{ID: 1, Urgent: true}, packet.Label{}))); len(r.offers) != 2 {
+		t.Fatalf("%d of 2 were offered", len(r.offers))
+	}
+	showsBug(t, strings.HasSuffix(r.offers[0].Label.Subject, "second"), "reports-overtake-or-lose-their-subject")
+}
+
+func TestAnUnsavedSOSNeverFollowsItsSendersLaterReport(t *testing.T) {
+	tablet, post := newRig(t, 2), newRig(t, 0)
+	firstPiece := func(text string) []byte {
+		links := new(deafLinks)
+		tablet.config.Outbox, tablet.config.Uphill = links, func(control.Port) float64 { return 400 }
+		tablet.Joined(0, 0, tablet.members[1].Member)
+		must(t, tablet.send(Report{Body: []byte(text), Urgent: true}))
+		tablet.Wake(0)
+		return links.sent[0][slices.IndexFunc(links.sent[0], func(m []byte) bool { return m[0] == kindPiece })][1+serialSize:]
+	}
+	tablet.config.FS.(*vfs.Sim).SetCapacity(1)
+	sos := firstPiece("SOS")
+	tablet.config.FS.(*vfs.Sim).SetCapacity(0)
+	tablet.Uplink = New(0, tablet.config)
+	post.hear(firstPiece("safe"))
+	post.hear(sos)
+	showsBug(t, string(post.offers[len(post.offers)-1].Body) == "SOS", "unsaved-sos-can-come-late")
+}
