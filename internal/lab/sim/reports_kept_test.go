@@ -10,8 +10,8 @@ import (
 
 func TestRoutineReportsOutliveATabletThatWasCutOffWithANeighbour(t *testing.T) {
 	t.Parallel()
-	for fate, byKeeper := range map[string]bool{
-		`{at: 25s, do: power_loss, nodes: [4]}`: true,
+	for fate, mayBeLate := range map[string]bool{
+		`{at: 25s, do: power_loss, nodes: [4]}`: false,
 		`{at: 25s, do: restart, nodes: [4], disk: empty}, {at: 25s, do: power_loss, nodes: [0, 3]}, {at: 26s, do: restart, nodes: [0, 3]}`: true,
 		`{at: 25s, do: restart, nodes: [4]}`: false,
 	} {
@@ -20,7 +20,7 @@ func TestRoutineReportsOutliveATabletThatWasCutOffWithANeighbour(t *testing.T) {
 			events: [{at: 3s, do: partition, nodes: [3, 4]}, `+fate+`, {at: 27s, do: heal}]`, Options{StandIn: true})
 		keepsPromises(t, run, 1)
 		got, sent := reportsAt(t, run, 1), int(run.hosts[4].reporter.sent)
-		if marked := slices.ContainsFunc(got, func(u ledger.Update) bool { return u.Recovered }); len(got) != sent || marked != byKeeper {
+		if marked := slices.ContainsFunc(got, func(u ledger.Update) bool { return u.Recovered }); len(got) != sent || marked != mayBeLate {
 			t.Errorf("%s: %d of %d came, and marked is %v", fate, len(got), sent, marked)
 		}
 	}

@@ -197,7 +197,7 @@ func (g *gate) advance(now time.Duration, l *line, a *arrival) {
 
 func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 	offer := ledger.Offer{
-		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0), Alike: true, Late: a.kept,
+		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0), Alike: true, Late: a.kept && g.mayBePassed(l, a.premise),
 		Body: a.body, Label: a.label, Urgent: l.Urgent && !a.label.Rank.IsStatement(), Streamed: !l.Urgent, New: g.Stream.HasRead(a.since),
 		Done: func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
 	}

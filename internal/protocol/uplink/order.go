@@ -143,6 +143,12 @@ func (g *gate) holds(l *line, p premise) bool {
 	return p.Epoch == g.Stream.Epoch() && run != nil && run.latest == p.Run
 }
 
+// mayBePassed reports that a later run of the sender may have had a routine report published.
+func (g *gate) mayBePassed(l *line, p premise) bool {
+	run := g.runs.byKey[string(l.sender.SignKey)]
+	return p.Epoch != g.Stream.Epoch() || g.runs.epoch == p.Epoch && run != nil && run.latest != p.Run
+}
+
 func (c *custody) premiseOf(r *kept, after *Entry) premise {
 	if c.run == 0 {
 		_ = binary.Read(c.Random, binary.BigEndian, &c.run) // the node's source never fails
