@@ -3,8 +3,9 @@
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: no test yet
+- Test: `TestAClockThatIsSetBackFavoursNoOlderReport` in `internal/lab/sim`, which skips while it shows
 
 Where nothing else orders two of a crew's reports, the tablet's clock does. It lasts until the tablet hears of both.
 
-It has no fix yet.
+**Proof.** A tablet starts on an empty disk, leaves report A with one cut-off neighbour, and is emptied. It then leaves B with another, and stops for good. In run 2 the two lives come in the other order, with the same readings of the clock.
+The neighbours have since lost power, and their clocks may be wrong too. Every disk and message is the same, and the later report differs. No more news can come, and a state with neither value is wrong in both runs.

@@ -3,8 +3,11 @@
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: no test yet
+- Test: `TestAKeyedReportFromAnEmptyDiskIsNotTakenForNew` in `internal/protocol/uplink`, which skips while it shows
 
-Neither can tell that the key has been used. The caller would have to say that a key is new.
+Neither the tablet nor the post can tell that the key has been used.
 
-It has no fix yet.
+**Proof.** This is for history of which every copy is lost. In run 1 the lost packets held the report, and its caller retries on an emptied tablet. In run 2 they held another, and the caller sends this one for the first time.
+Every disk and request is the same. Run 2 must publish it, and run 1 must not. Waiting brings nothing back, and "not known" would be the answer to every keyed SOS of that tablet for good.
+
+**Not covered by the proof.** The post may only lack history that others still hold. It could wait for that, but such waiting [held up every SOS of a boat](post-without-old-history-holds-up-every-sos-of-a-boat.md).

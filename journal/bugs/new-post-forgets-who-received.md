@@ -1,10 +1,12 @@
 # A new post lists as missing an absent tablet that had received an order
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: no test yet
+- Test: `TestTheListsOutliveTheTabletAndThePost` in `internal/lab/sim`
 
-Only acknowledgements are saved, so a post that restarts or takes over must ask again who has received each order. Campaign seeds 27 and 91002282 showed it. A second bitmap in the saved sheets would end it.
+**Cause.** Only acknowledgements were saved, so a post that restarted or took over had to ask again who had received each order. Campaign seeds 27 and 91002282 showed it.
 
-It has no fix yet.
+**Fix.** The post saves a sheet of those that have received an order too, itself among them. The checker now lets no complete list take back anything that it has shown.
+
+**Cost.** While orders are called, the post and its neighbours sync up to once a second, also if nobody acknowledges. They keep 1,024 such sheets, in 512 KiB.

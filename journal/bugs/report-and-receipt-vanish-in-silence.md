@@ -3,10 +3,10 @@
 - Kind: loss
 - Case: N71
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestAReportThatLosesItsFileAndItsReceiptIsToldOf` in `internal/protocol/uplink`, which skips while it shows
 
-After trials lost a queued report and a saved acknowledgement, the manual gained "only the report's file is lost" and "if it loses both" (N57, N54); a folder that loses a report's file and its receipt loses it in silence.
+**Fixed in part.** A neighbour now delivers a routine report of a tablet that was cut off, as it does an urgent one. [Some still have one copy](routine-report-has-one-copy.md).
 
-At 89f110f the evidence was in 978d0653, 339d7980; bugs/deleted-report-is-lost-in-silence.
-
-It has no fix yet.
+**Proof.** This is for a tablet with no link. In run 1 it queues a report and stops, and the folder loses all that was written for that report. In run 2 it only stops.
+The two folders are the same, which the test checks, and no other node has heard anything. Run 1 needs a warning and run 2 needs none. Waiting brings no news, and a warning at every start would say nothing.
+A third file would only move the fault to the loss of three.

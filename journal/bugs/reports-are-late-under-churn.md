@@ -3,10 +3,9 @@
 - Kind: promise
 - Case: N113
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `test/open/links/reports-are-late-under-churn.py`
 
-An SOS took 8.7 s to reach 48 tablets under churn (11.7 s when the shipped scenario is replayed on that seed), and routine reports have a p99 of 17 to 33 s there and 55 s at 6,000; no check bounds either.
+On seed 5402 of `reports-48`, the slowest SOS takes 9.5 s to reach the tablets, and reports have a p99 of 30 s. At 6,000 tablets that was 55 s.
 
-At 89f110f the evidence was in performance.md, "Reports"; journal/crews-answer.md.
-
-It has no fix yet.
+**Where the time goes.** Eleven of the twelve SOS are on a disk of the stream within 0.4 s, and the last within 2.6 s. The rest is the way back out, while churn cuts 38 tablets off for up to 5 s at a time.
+The median routine report takes 1.2 s. Their tail has not been traced.

@@ -3,10 +3,11 @@
 - Kind: wrong
 - Case: N70
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestAReportOfAForgottenRunCannotKeepItsSubject`, which pins it
+- Test: `TestAReportFromBeforeALostDiskComesInItsTurn` in `internal/lab/sim`, which skips while it shows
 
-After trials broke the order of reports, the manual gained "any report can come late after a split or a lost disk", and lets a tablet add empty updates and a second copy of a report, so only the state, and not the stream, has a crew's latest position.
+A report can come late after a split or a lost disk. To keep the state right, a tablet may add empty updates and a marked copy. So only the state, and not the stream, has a crew's latest position.
 
-At 89f110f the evidence was in e5465d3e, 37aa08db; reports.md.
+**Proof.** This is for the lateness alone. In run 1 an emptied tablet sends B, while a neighbour that is off has its earlier report A. In run 2 there was no A, and that neighbour never returns.
+The running nodes cannot tell them apart. Run 2 must publish B, so run 1 does, and A is then late or lost.
 
-It has no fix yet.
+**Not covered by the proof.** The empty updates and the copies. Ranks that travel outside the numbered stream would end them, which has not been built.

@@ -3,10 +3,10 @@
 - Kind: wrong
 - Case: N56
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestAnUrgentReportThatWasHeldUpForLongKeepsItsPlace` in `internal/protocol/uplink`, which skips while it shows
 
-An urgent report overtakes the one before it after 30 s; a report past a tablet's 512 KiB of state is published without its subject, so the state keeps an older value. Bounds by choice.
+A report past a tablet's 512 KiB of state is published without its subject, with a warning, so the state can keep an older value.
+[One part](restarted-tablet-queues-reports-that-lose-their-subjects.md) and [another](urgent-backlog-loses-its-order.md) are fixed.
 
-At 89f110f the evidence was in reports.md. [A part](restarted-tablet-queues-reports-that-lose-their-subjects.md) is fixed. [A part](urgent-backlog-loses-its-order.md) is fixed.
-
-It has no fix yet.
+**Proof.** This is for the overtaking alone. The post has an SOS that names an earlier report, and hears no more. In run 1 the tablet has sunk with the only copy of that one. In run 2 it is out of reach for longer than the post waits.
+Run 1 must publish the SOS in the end. Until then run 2 is the same, so it does too, and the earlier report is late or lost.

@@ -1,12 +1,15 @@
-# A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again
+# A queued position, and the routine reports behind it, are lost with their tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again
 - State: open
 - Kind: loss
 - Case: N57
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestANeighbourKeepsThePositionOfATabletThatIsCutOff` in `internal/protocol/uplink`, which skips while it shows
 
-A queued routine report is lost with its tablet's disk, or with its one file; reports that a stolen post accepted are not sent again past 64 MiB. The first holds only while the tablet has no link; the second is a choice.
+**Fixed in part.** A tablet with no way to the post now gives one neighbour its routine reports, and that delivers them if the tablet does not (`TestRoutineReportsOutliveATabletThatWasCutOffWithANeighbour` in `internal/lab/sim`).
+The post marks one as recovered if a later report may have passed it. A neighbour gives them up to 9 MB, or less on a small disk.
 
-At 89f110f the evidence was in reports.md.
+**Still open.**
 
-It has no fix yet.
+- A report with a subject that has not left has one copy, and so have those behind it. A keeper could publish it after its sender had called it replaced. [The options](../what-neighbours-keep.md) are in the journal.
+- A backlog has one copy while its tablet has a way to the post.
+- Reports that a stolen post accepted are not sent again past 64 MiB. The outbox says so, and they can be republished.

@@ -3,10 +3,13 @@
 - Kind: security
 - Case: N64
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestAReportGoesRoundAThiefThatClaimsToBeNearestThePost` in `internal/protocol/uplink`, which skips while it shows
 
-Until it is revoked, a stolen tablet can claim saves that it never made (fewer than three copies), hold up other crews' reports, SOS and receipts, and slow the stream. The first holds; holding up could be met by another way round.
+**Fixed in part.** A sender's questions always took the best link, so a relay that dropped them held a report for good. Each now avoids the link that the last one took (`TestAnUnansweredReportTriesAnotherWayUphill`).
+A question carries the whole of a short report.
 
-At 89f110f the evidence was in security.md; promises.md.
+**Still open.** A thief that claims to be nearer the post than any other neighbour is the only way uphill. The other pieces of a long report, and receipts, still take the best link.
+Flooding an unanswered SOS would get round the thief. It was not built, since every waiting SOS would then flood the mesh whenever the post dies, and replays would need a bound.
 
-It has no fix yet.
+**Proof.** This is for the saves that it claims. In run 1 a member saves a packet and signs that it has. In run 2 its thief signs the same, and keeps the packet in memory to answer any question.
+Every message is the same. Run 1 must count the copy, or nothing is ever accepted, so run 2 counts it too.

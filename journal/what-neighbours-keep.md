@@ -1,0 +1,44 @@
+# What neighbours keep
+
+An acknowledgement or a routine report had one copy until a post heard it. A new post called crews missing of whom it knew nothing.
+The options were weighed by arithmetic, and only the chosen ones were built.
+
+## Acknowledgements
+
+| Option | Why not |
+| --- | --- |
+| Neighbours save the receipt | Its proof holds only for one post and one term. |
+| The post saves each tablet's signature | 64 bytes for each member and order, or 384 KB an order at 6,000 tablets, all through the post's links. It does nothing for one that no post has heard. |
+| **Two neighbours keep the member's signed word** | Chosen. It crosses one link, and goes further only if no honest post is known to have saved it. So it also covers a thief's term. |
+
+## When a new post's list is complete
+
+A longer wait than 30 s only moves the limit, since every keeper of the sheets may be off. So a list of an earlier post's order says `gathering` for as long as anybody is missing from it.
+
+## Routine reports
+
+| Option | Why not |
+| --- | --- |
+| Every neighbour gets every report, as with urgent ones | A photo would cross four links before it had left. |
+| The keeper hands it back to its sender | A tablet that has sunk never returns. |
+| The keeper has positions too | It could publish one that its sender has since called replaced. |
+| The keeper has the reports behind a position | They would pass that position if its sender lives. |
+| **One neighbour keeps those that can no longer be replaced, up to the first that can, while there is no way to the post** | Chosen. [Positions still have one copy](bugs/routine-report-has-one-copy.md). |
+
+**Two wrong guesses.** At first the post turned a keeper away while it held any piece from the sender itself. But a dead sender's pieces wait at relays, and the keeper's questions kept them from being abandoned: 10 of 41 reports came.
+It now waits 20 s from the sender's last piece. And with four pieces on their way, a photo of 200 KB took 13 s to reach the keeper, so there are now 32.
+
+## Whether the report before an SOS has had its turn
+
+The post remembered that by the sender's run, which a restart of either changes.
+
+| Option | Why not |
+| --- | --- |
+| The keeper takes each piece again as the new run signs it | It does not help if the post has restarted, or the keeper sees the first report published. |
+| It is enough that the log has it | A retry is there from an earlier try, and vouches for nothing. |
+| **The piece has 23 bits of the time at which that report was queued, and the log must agree** | Chosen. They take bits that were always zero, so saved pieces still open. |
+
+## An SOS behind short urgent reports
+
+Nothing tells a beacon from a call for help, so neither may pass. The ration can rise, though. A rise at once lets a brief flood through: with a wait of 5 s, a flood of 400 had 158 published in 7 s, where its test allows 100.
+After 10 s at the limit, short reports now cost a sixteenth while no other update waits. Behind 600 reports of 700 bytes an SOS takes under 15 s, where it took two minutes.
