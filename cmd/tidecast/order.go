@@ -97,7 +97,7 @@ func printReceipts(cmd *cobra.Command, r tidecast.Receipts) error {
 		return err
 	}
 	if r.Gathering {
-		notice(cmd, "this post began to ask %.0f s ago, so more receipts may be on their way", r.Asked)
+		notice(cmd, "this post began to ask %.0f s ago, and more receipts may be on their way", r.Asked)
 	}
 	return nil
 }

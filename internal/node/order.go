@@ -28,7 +28,7 @@ type Order struct {
 	Sender string `json:"sender,omitzero"`
 	// Asked is for how many seconds this post has been asking. In the first few, receipts are still on their way.
 	Asked float64 `json:"asked_s"`
-	// Gathering says that the lists are not complete yet: some of the missing may not have had time to answer.
+	// Gathering says that the lists are not complete yet: some of the missing may not have had time to answer, or may have answered an earlier post.
 	Gathering bool        `json:"gathering,omitzero"`
 	Counts    OrderCounts `json:"counts"`
 }
@@ -46,7 +46,7 @@ type Receipts struct {
 	Acknowledged []string `json:"acknowledged"`
 	// Received are those that have the order, and have not acknowledged it.
 	Received []string `json:"received"`
-	// Missing are those that have not acknowledged it, and from which this post has had no receipt since it started.
+	// Missing are those of which this post has no receipt.
 	Missing []string `json:"missing"`
 }
 

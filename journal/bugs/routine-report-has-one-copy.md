@@ -6,7 +6,7 @@
 - Test: `TestANeighbourKeepsThePositionOfATabletThatIsCutOff` in `internal/protocol/uplink`, which skips while it shows
 
 **Fixed in part.** A tablet with no way to the post now gives one neighbour its routine reports, and that delivers them if the tablet does not (`TestRoutineReportsOutliveATabletThatWasCutOffWithANeighbour` in `internal/lab/sim`).
-The post marks one as recovered if a later report may have passed it. A neighbour gives them up to 9 MB, or less on a small disk.
+The post marks one as recovered if a later report may have passed it, and readers then take one with no subject for older than any other. A neighbour gives them about 8 MB, or less on a small disk.
 
 **Still open.**
 
