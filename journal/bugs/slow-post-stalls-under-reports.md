@@ -1,12 +1,13 @@
-# A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that
-- State: open
+# A post with a slow disk and many waiting reports stalled for minutes
+- State: fixed
 - Kind: hang
 - Case: N108
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestOneTurnOfTheGateDoesNotSearchForEveryRefusedReport` in `internal/protocol/uplink`
 
-A post with a slow disk and many waiting reports accepted almost nothing for minutes in two runs of three; the "likely cause" was mended, and "the stall itself has not been run again".
+[Its likely cause](refused-reports-hold-up-the-post.md) had been mended, but the stall had not been run again.
 
-At 89f110f the evidence was in bugs/refused-reports-hold-up-the-post.
+**The run.** Six real tablets queued 6,000 reports while the post was down. It came back on a FUSE disk whose syncs took 300 ms, on an overloaded machine.
+It published them all in 29 s. Its status never took over 0.08 s, nor an order over 8 s. That is one run, with slow syncs and no added delay on reads.
 
-It has no fix yet.
+**Fix and cost.** Nothing more was changed.

@@ -51,3 +51,20 @@ func TestAReportFromBeforeALostDiskComesInItsTurn(t *testing.T) {
 		t.Skip("open bug, journal/bugs/reports-come-late-or-restated.md")
 	}
 }
+
+func TestAClockThatIsSetBackOrdersNoReportsOfOneDisk(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 4, links: [`+fastCore+`, [2,3,200]], duration: 50s, load: [{pps: 2}],
+		reports: [{at: 2s, urgent: true, subject: at, nodes: [3]}, {at: 6s, every: 1s, until: 28s, subject: other, nodes: [3]}, {at: 30s, urgent: true, bytes: 17, subject: at, nodes: [3]}],
+		events: [{at: 5s, do: restart, nodes: [3]}, {at: 10s, do: restart, nodes: [3]}, {at: 15s, do: restart, nodes: [3]}, {at: 20s, do: restart, nodes: [3]},
+			{at: 29s, do: crash, nodes: [0]}, {at: 31s, do: restart, nodes: [0]}]`, Options{StandIn: true})
+	run.hosts[3].reporter.skew = time.Hour
+	runUntil(t, run, 4)
+	run.hosts[3].reporter.skew = 0
+	run.ReadState(1)
+	keepsPromises(t, run, 3)
+	news := run.hosts[1].node.Ledger().ReadTable(&ledger.Watch{Prefix: "crews/tablet 3/at"}, ledger.Touch{}, nil)
+	if !slices.ContainsFunc(slices.Collect(news.Updates()), isSOS) {
+		t.Error("the state keeps the older report")
+	}
+}

@@ -57,6 +57,9 @@ func (c *custody) load(now time.Duration, hurried bool) {
 		c.readReports(now, names)
 		c.noFates = slices.Contains(names, fatesName) && c.readFates() != nil
 		c.noteForgotten()
+		for _, e := range c.fates.byID {
+			c.ranks.noteSent(e.Sent)
+		}
 		c.ranks.begin(c.Random)
 		if c.saveRuns(); slices.ContainsFunc(c.ranks.runs, knownRun.hasReported) {
 			c.watchSubjectsFrom(max(c.storedPackets(), lookBack) - lookBack)
@@ -189,6 +192,7 @@ func (c *custody) noteDamaged(f filed) {
 func (c *custody) noteLabel(r *kept) {
 	c.subjects.recount(r.Subject, r.Bytes)
 	c.ranks.raise(r.clock)
+	c.ranks.noteSent(r.Sent)
 	label, _, _ := packet.CutPrefix(r.data) // a neighbour's has none
 	if c.ranks.see(label.Rank); r.pieces != nil {
 		label = r.pieces[0].label()

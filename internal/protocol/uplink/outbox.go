@@ -152,6 +152,7 @@ func (c *custody) prepare(report Report) (*kept, error) {
 	}
 	label := packet.Label{Subject: report.Subject, Sent: report.Sent}
 	if label.Subject != "" {
+		c.ranks.setBack = report.Sent.Before(c.ranks.lastSent)
 		label.Rank = c.ranks.next(c.Stream.LastMark())
 		if label.Rank.Undated = !c.horizon.known; report.Key != "" {
 			label.Rank = label.Rank.Padded() // a retry is then cut at the same places, so its pieces can mix with the first try's

@@ -24,9 +24,12 @@ const (
 type ranks struct {
 	last packet.Tick
 	// runs ends with the present one. A run whose disk was lost may have gone on to higher ticks than those that this disk knows.
-	runs    []knownRun
-	unsaved bool
-	learned bool // of a run that reports of the present one do not name
+	runs []knownRun
+	// lastSent is the latest time on any report of an earlier run. While the clock is behind that, it would mislead the state.
+	lastSent time.Time
+	setBack  bool
+	unsaved  bool
+	learned  bool // of a run that reports of the present one do not name
 }
 
 // knownRun, if it is of this disk, began after all that are listed before it had ended.
@@ -49,6 +52,12 @@ func (r *ranks) begin(random io.Reader) {
 	r.list(len(r.runs), knownRun{First: packet.Tick{Run: r.last.Run}, OfThisDisk: true})
 }
 
+func (r *ranks) noteSent(at time.Time) {
+	if at.After(r.lastSent) {
+		r.lastSent = at
+	}
+}
+
 func (r *ranks) present() *knownRun { return &r.runs[len(r.runs)-1] }
 
 func (r *ranks) next(heard packet.Origin) packet.Rank {
@@ -65,7 +74,7 @@ func (r *ranks) earlier() (names packet.Runs) {
 	before := r.runs[:len(r.runs)-1]
 	for _, reported := range []bool{true, false} {
 		for i, run := range slices.Backward(before) {
-			if run.hasReported() == reported && (!run.Passed || i >= len(before)-alwaysNamed) {
+			if run.hasReported() == reported && (!run.Passed || r.setBack || i >= len(before)-alwaysNamed) {
 				names = names.With(run.First.Run)
 			}
 		}
