@@ -19,8 +19,26 @@ const mostShapes = 16
 type Shape struct {
 	Folder string `json:"folder"`
 	Name   string `json:"name"` // see shapeOf
-	// Since leaves out the files that were there before, whose lines would now come out of turn.
-	Since time.Time `json:"since,omitzero"`
+	// Earlier has the times, in microseconds, of the files that were there before, whose lines would now come out of turn.
+	// Since stands for those until they have been listed. It cannot stay, since a clock that is set back would put new files before it.
+	Earlier []int64   `json:"earlier,omitzero"`
+	Since   time.Time `json:"since,omitzero"`
+}
+
+// withoutEarlier takes the files of a shape.
+func (shape *Shape) withoutEarlier(found []entry) []entry {
+	for _, e := range found {
+		if e.info.ModTime().UnixMicro() < shape.Since.UnixMicro() {
+			shape.Earlier = append(shape.Earlier, e.info.ModTime().UnixMicro())
+		}
+	}
+	if len(found) > 0 {
+		shape.Since = time.Time{}
+	}
+	return slices.DeleteFunc(found, func(e entry) bool {
+		written := e.info.ModTime().UnixMicro() // which some packers cut to whole seconds
+		return slices.ContainsFunc(shape.Earlier, func(was int64) bool { return written == was || written == was-was%1e6 })
+	})
 }
 
 // entry is a file that has something in it.
@@ -52,9 +70,12 @@ func (l *Log) list() (entries []entry) {
 	if err != nil {
 		target = l.path
 	}
-	live, shapes := find("", target), l.shapes
+	live, shapes := find("", target), []*Shape(nil)
+	for i := range l.shapes {
+		shapes = append(shapes, &l.shapes[i])
+	}
 	if name := filepath.Base(target); name != filepath.Base(l.path) && wholeDate.MatchString(name) {
-		shapes = append(slices.Clone(shapes), Shape{Folder: filepath.Dir(target), Name: shapeOf(name)})
+		shapes = append(shapes, &Shape{Folder: filepath.Dir(target), Name: shapeOf(name)})
 	}
 	for _, path := range slices.Compact([]string{l.path, target}) {
 		var archives []string
@@ -69,8 +90,8 @@ func (l *Log) list() (entries []entry) {
 		}
 	}
 	for _, shape := range shapes {
-		names := slices.DeleteFunc(slices.Clone(namesIn(shape.Folder)), func(name string) bool { return shapeOf(name) != shape.Name })
-		found := slices.DeleteFunc(find(shape.Folder, names...), func(e entry) bool { return e.info.ModTime().Before(shape.Since) })
+		names := slices.DeleteFunc(slices.Clone(namesIn(shape.Folder)), func(name string) bool { return shapeOf(name) != shapeOf(shape.Name) })
+		found := shape.withoutEarlier(find(shape.Folder, names...))
 		slices.SortStableFunc(found, func(a, b entry) int { return a.info.ModTime().Compare(b.info.ModTime()) })
 		entries = append(found, entries...)
 	}
@@ -156,11 +177,14 @@ func (l *Log) trace(f *file, listed []entry) bool {
 		if err != nil || !info.Mode().IsRegular() || path == f.Path || backupEnding.MatchString(path) {
 			continue
 		}
-		shape := Shape{filepath.Dir(path), shapeOf(filepath.Base(path)), info.ModTime()}
+		shape := Shape{Folder: filepath.Dir(path), Name: shapeOf(filepath.Base(path)), Since: info.ModTime()}
 		isKnown := slices.ContainsFunc(l.shapes, func(s Shape) bool {
-			return s.Folder == shape.Folder && s.Name == shape.Name && !s.Since.After(shape.Since)
+			return s.Folder == shape.Folder && s.Name == shape.Name && !slices.Contains(s.Earlier, shape.Since.UnixMicro())
 		})
 		if !isKnown && !slices.ContainsFunc(listed, func(e entry) bool { return os.SameFile(e.info, info) }) && fileHolds(path, f.Sample) {
+			if f.source == nil && (len(l.shapes) > 0 || shape.Name == unpackedName(filepath.Base(path))) {
+				l.warnOnce("the log became %s while it was not being followed; if it was rotated again, to a name of another form, that file's lines are not read", path)
+			}
 			l.shapes = append(l.shapes[max(len(l.shapes)-mostShapes, 0):], shape)
 			return true
 		}

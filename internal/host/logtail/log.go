@@ -117,7 +117,7 @@ type Log struct {
 
 // Open goes on from a position, or from the start of the oldest file. Its path need not exist yet. No fault ends it: warn hears of each, and it tries again.
 func Open(path string, from Position, warn func(string)) *Log {
-	l := &Log{path: path, warn: warn, now: time.Now, shapes: from.Shapes, counts: from.Counts, damaged: map[uint64]fs.FileInfo{}, warned: map[string]bool{}}
+	l := &Log{path: path, warn: warn, now: time.Now, shapes: slices.Clone(from.Shapes), counts: from.Counts, damaged: map[uint64]fs.FileInfo{}, warned: map[string]bool{}}
 	for _, mark := range from.Files {
 		f := &file{Mark: mark, reading: reading{offset: mark.Done}}
 		f.settled.Store(mark.Done)

@@ -22,7 +22,10 @@ var (
 	wholeDate    = regexp.MustCompile(`(19|20)\d\d[._-]?[01]\d[._-]?[0-3]\d`)
 	serial       = regexp.MustCompile(`[\da-f]{8,}|\d+`)
 	yearLast     = regexp.MustCompile(`^(.)(\d\d?)[._-](\d\d?)[._-](\d{4})`)
-	digitRun     = regexp.MustCompile(`\d+`)
+	letterRun    = regexp.MustCompile(`\pL+`)
+	dayOrMonth   = regexp.MustCompile(`(?i)^((mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?|` +
+		`jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)$`)
+	digitRun = regexp.MustCompile(`\d+`)
 )
 
 const longestCount = len(".9999")
@@ -86,4 +89,7 @@ func sortEndings(endings []string) {
 }
 
 // shapeOf is a name without what changes from one of a log's files to the next.
-func shapeOf(name string) string { return serial.ReplaceAllString(unpackedName(name), "0") }
+func shapeOf(name string) string {
+	name = letterRun.ReplaceAllStringFunc(unpackedName(name), func(word string) string { return dayOrMonth.ReplaceAllString(word, "0") })
+	return serial.ReplaceAllString(name, "0")
+}
