@@ -38,12 +38,16 @@ No trial needed any of these, so no change to the product followed. Few trials r
 **Two wrong guesses.** At first no state at all could be partial without a hole. Two kept trials showed that a node whose post has died rightly says so, if it knows of updates that are out of reach.
 And every post was held to what any had listed. In seed 91 a post that was cut off could not know what its successor had heard.
 
+Two more went [later](what-neighbours-keep.md), and the kept trials pass without them. No complete list may take back a receipt or an acknowledgement, even after a harmed disk or a branch (N141).
+And a report that was never accepted counts as replaced only if its node says so, which the simulated crew asks again after a restart (N143).
+
 ## Granted by the promises
 
 | row | allowance | the words that grant it |
 | --- | --- | --- |
 | N137 | After a change of post, an offer that was left in doubt may come as recovered (1 trial). | "Every offer ends as accepted, refused (and then never delivered) or unknown (safe to retry)", and "a retried update once". The mark no longer gives an earlier place by itself, and `superseded` is held against the true order. |
 | N143 | A report is not owed if its only disk has died, or if its tablet ends out of reach before it is accepted. | "It is never lost while any copy survives", and "every node that stays connected". |
+| N143 | A routine report may come marked as recovered, if its tablet stopped or was out of reach first. It must still come once. | "It is never lost while any copy survives", since a neighbour's copy may come after later reports. |
 | N144 | The state of a node that has restarted owes only what its island has kept (1 trial). | "A restarted node resumes from its saved prefix", and "connected to a copy holder". |
 | N151 | In a crowd, a backlog is turned into seconds by what the post accepted, up to what group frames could carry. | "Stays under 5 s of the cut", where the cut is "the smallest max-flow from the post to a connected tablet over the links held". That takes no account of shared air. |
 | N153 | `admission` leaves out what no disk in reach has (2 trials). | "Accepted minus the worst current tablet's prefix", read with "connected to a copy holder". The letter would count them, but then no system could pass once every copy is lost. |
@@ -56,9 +60,8 @@ These are [open](bugs/checks-ask-for-less-than-the-promises.md). Each is needed 
 | --- | --- | --- | --- |
 | N138 | More empty statements while an urgent report waits | Seed 2305843009305695498 | Keeping statements from readers. `prefix` gives them "the published bytes". |
 | N140 | A node whose reader is held up has an order once its own count has passed it. | 22 trials, such as 43 | Evidence from its disk. The checker "takes no figure from a node's own counters". |
-| N141 | A new post's finished list may call missing a tablet that had received the order. | 27, 91002282 | Saving receipts as acknowledgements are saved |
 | N142 | A report may come late if it is recovered, or from before a lost disk, and may be restated. | 109, 4611686018427387960, 208 | The promise that a branch's updates "reach everyone once" names no order, but the manual's does. |
-| N143 | A routine report that has a successor may be missing once its node has stopped. | 168, 220 | The simulated crew asking for the saved fate after a restart. The manual lets such a report be replaced. |
+| N143 | A position that has a successor, and was accepted after a theft, may be missing once its node has stopped. | Not tried | Keeping the files of outdated positions |
 | N144 | A state on a history that no reader had is not compared. | 11 trials, such as 155 | Folding what the disks hold |
 | N147 | With no post in reach, an update is owed only if its mark is there too. | 6 trials, such as 57 | `eventual` is "judged from whoever holds a copy, also with the post down". But a holder with no mark cannot know that three disks have held it, which `prefix` demands. Three holders in reach of each other could. |
 | N152 | A cell's air lowers a tablet's max-flow. | `history-beside-a-trickle` | Nothing in the product, since the air cannot carry more. The promises define a max-flow only for links that do not interfere. |
