@@ -122,7 +122,8 @@ func (n *Node) open(config Config) (err error) {
 	n.core, err = core.New(n.now(), core.Config{
 		Ledger: ledger.Config{
 			Identity: n.identity, FS: files, Disk: n.disk, Verify: new(verify.Verifier).Verify,
-			Capacity: packet.Capacity, Quota: config.Quota, NoCompression: config.NoCompression, NoTakeover: config.NoTakeover, WallClock: time.Now,
+			Capacity: packet.Capacity, Quota: config.Quota, NoTakeover: config.NoTakeover, WallClock: time.Now,
+			NoCompression: config.NoCompression, CompressTogether: config.CompressTogether,
 			InMemory: vfs.InMemory(filepath.Join(config.Dir, site.LogFolder)) && os.Getenv(vfs.InMemoryVariable) != "1",
 		},
 		UrgentDisk: n.urgentDisks.reports, WardDisk: n.urgentDisks.wards, OrderDisk: n.urgentDisks.orders,

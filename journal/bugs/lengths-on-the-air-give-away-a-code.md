@@ -3,7 +3,7 @@
 - Kind: security
 - Case: `leads/lengths-on-the-air-give-away-a-code`, K26
 - Found by: an independent tester (a model)
-- Test: `TestNoLengthShowsWhetherOnePublisherRepeatsAnother` in `internal/base/packet`
+- Test: `TestNoUpdatesLengthDependsOnAnothersBytes` in `internal/base/packet`
 
 **How it showed.** An update that repeated another publisher's code of 32 hex digits made a datagram 17 bytes shorter than one with a wrong code.
 

@@ -22,7 +22,7 @@ const (
 	indexSize   = 3
 	leastTagged = 256
 	// textShrinks is about how many bytes of text make one in a packet.
-	textShrinks = 8
+	textShrinks = 5
 )
 
 type tagOnDisk struct {

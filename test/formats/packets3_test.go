@@ -83,7 +83,7 @@ func TestAnUncompressedLogAndItsStickGoOnCompressed(t *testing.T) {
 
 	mesh.Nodes[1].Stop()
 	exported, err := stick.Export(ctx, mesh.Nodes[1].Config.Dir, export, quiet)
-	if err != nil || exported.Written == 0 || exported.Written > added*size/1024/10 {
+	if err != nil || exported.Written == 0 || exported.Written > added*size/1024/4 {
 		t.Errorf("the export gave %+v, %v", exported, err)
 	}
 	for _, node := range mesh.Nodes {

@@ -17,8 +17,13 @@ type Sniffer struct {
 	total int
 }
 
-// Shrinks reports whether data looks worth compressing.
+// Shrinks reports whether data looks worth compressing, alone or against what came before.
 func (s *Sniffer) Shrinks(data []byte) bool {
+	return ShrinksAlone(data) || len(data) < sample && s.likeOthers(data)
+}
+
+// ShrinksAlone goes by nothing but data.
+func ShrinksAlone(data []byte) bool {
 	var met [256]uint16
 	pairs, count := 0, 0
 	// An odd step does not fall into stride with an array of numbers.
@@ -26,7 +31,7 @@ func (s *Sniffer) Shrinks(data []byte) bool {
 		pairs, count = pairs+int(met[data[at]]), count+1
 		met[data[at]]++
 	}
-	return pairs >= worthwhile*count*count/2/len(met)+luck || len(data) < sample && s.likeOthers(data)
+	return pairs >= worthwhile*count*count/2/len(met)+luck
 }
 
 // likeOthers judges a piece that is too short to judge alone, by how often its bytes were in other short ones.

@@ -37,10 +37,20 @@ func series(publisher byte, count int, body func(*rand.Rand) []byte) (records []
 
 func readings(publisher byte, count int) []Record { return series(publisher, count, reading) }
 
+func together() *Packer {
+	p := NewPacker(Capacity, testTerm)
+	p.Together = true
+	return p
+}
+
 // compressed packs the queues in turn.
 func compressed(queues ...[]Record) packed {
+	return compressedBy(NewPacker(Capacity, testTerm), queues...)
+}
+
+func compressedBy(p *Packer, queues ...[]Record) packed {
 	turn := -1
-	return interleave(NewPacker(Capacity, testTerm), 0, 0, true, func() int { turn++; return turn % len(queues) }, queues...)
+	return interleave(p, 0, 0, true, func() int { turn++; return turn % len(queues) }, queues...)
 }
 
 func drawBody(random *rand.Rand) []byte {
@@ -69,7 +79,9 @@ func TestAnyMixOfUpdatesComesBackAndAHoleCostsOnlyItsOwn(t *testing.T) {
 				}
 			}
 		}
-		log := interleave(NewPacker(capacity, testTerm), 0, 0, true, func() int { return random.IntN(len(queues)) }, queues...)
+		packer := NewPacker(capacity, testTerm)
+		packer.Together = rapid.Bool().Draw(t, "together")
+		log := interleave(packer, 0, 0, true, func() int { return random.IntN(len(queues)) }, queues...)
 		if _, got := unpack(t, log.packets); !reflect.DeepEqual(got, log.updates) {
 			t.Fatal("the updates differ")
 		}
@@ -125,7 +137,7 @@ func TestDataThatDoesNotShrinkCostsUnderOnePercent(t *testing.T) {
 		},
 	} {
 		records := series(1, 2000, body)
-		if got, plain := len(compressed(records).packets), len(pack(Capacity, 0, records)); 100*got >= 101*plain {
+		if got, plain := max(len(compressed(records).packets), len(compressedBy(together(), records).packets)), len(pack(Capacity, 0, records)); 100*got >= 101*plain {
 			t.Errorf("%s updates make %d packets, and %d as they are", name, got, plain)
 		}
 	}
@@ -155,7 +167,7 @@ func TestNoPacketExpandsPastTheLimit(t *testing.T) {
 
 func TestLiveReadersExpandEachPacketOnce(t *testing.T) {
 	longtest.Only(t)
-	log := compressed(readings(1, 100_000))
+	log := compressedBy(together(), readings(1, 100_000))
 	var reader Reader
 	lookedBack := 0
 	source := func(n uint64) []byte { lookedBack++; return log.packets[n] }
@@ -250,7 +262,7 @@ func TestNoLengthShowsWhetherOnePublisherRepeatsAnother(t *testing.T) {
 		guesses[i].Publisher = Publisher{2}
 	}
 	lengths := func(others []Record) (lengths []int) {
-		p := NewPacker(Capacity, testTerm)
+		p := together()
 		for i, guess := range guesses {
 			p.Start(uint64(2*i), 0)
 			p.Add(others[i], 0, true)
@@ -266,27 +278,13 @@ func TestNoLengthShowsWhetherOnePublisherRepeatsAnother(t *testing.T) {
 	}
 }
 
-func TestNoLengthShowsWhetherAPublisherRepeatsItself(t *testing.T) {
-	length := func(guess string) int {
-		p := NewPacker(Capacity, testTerm)
-		for i, code := range []string{"8f14e45fceea167a5a36dedd4bea2543", guess} {
-			p.Start(uint64(i), 0)
-			p.Add(Record{Counter: uint64(i + 1), Body: append(reading(rand.New(rand.NewPCG(1, 1))), code...)}, 0, true)
-		}
-		return len(p.Append(nil))
-	}
-	if length("8f14e45fceea167a5a36dedd4bea2543") < length("c9f0f895fb98ab9159f51fd0297e236d") {
-		t.Skip("a known fault: to compress is to send less for a repeat")
-	}
-}
-
 func TestMorePublishersThanStreamsComeBackInAnyOrderOfReading(t *testing.T) {
 	var queues [][]Record
 	for publisher := range byte(keptStreams + 3) {
 		queues = append(queues, series(publisher, 30, func(random *rand.Rand) []byte { return bytes.Repeat(reading(random)[:30+random.IntN(60)], 2) }))
 	}
 	random := rand.New(rand.NewPCG(1, 1))
-	log := interleave(NewPacker(Capacity, testTerm), 0, 0, true, func() int { return random.IntN(1 + random.IntN(len(queues))) }, queues...)
+	log := interleave(together(), 0, 0, true, func() int { return random.IntN(1 + random.IntN(len(queues))) }, queues...)
 	var reader Reader
 	for _, n := range random.Perm(len(log.packets)) {
 		p, _ := Parse(log.packets[n])

@@ -80,7 +80,7 @@ func (s *stream) firstIn(n uint64) (index int, found bool) {
 // sectionsOf lists the first piece of each of a publisher's sections.
 func (p Packet) sectionsOf(publisher Publisher) (firsts []Piece) {
 	for _, piece := range p.Pieces() {
-		if piece.sectionAt > 0 && piece.compressed && piece.index == 0 && piece.Publisher == publisher {
+		if piece.sectionAt > 0 && piece.compressed && piece.index == 0 && piece.streamGap != noStream && piece.Publisher == publisher {
 			firsts = append(firsts, piece)
 		}
 	}

@@ -15,6 +15,10 @@ const (
 	leastPiece, leastWait = 128, 32
 	// leastCompressed is the smallest capacity at which packets are compressed.
 	leastCompressed = 128
+	// leastSaving pays for a section's head, and for the name that a record needs when the one before is of the other kind.
+	leastSaving = 6
+	// togetherSpeed is about how many times faster bytes are compressed against like ones than alone.
+	togetherSpeed = 5
 	// mostMisses is how many packets in a row may grow before compression rests.
 	mostMisses = 4
 	// sectionHead is the most header that a compressed section adds, and longestHead the most that start a record.
@@ -23,6 +27,11 @@ const (
 
 // Packer lays one term's updates into packets. Updates may take turns, a piece at a time.
 type Packer struct {
+	// Together compresses each update against its publisher's earlier ones, so that a packet holds 3 to 15 times as many of a real feed.
+	// It is off, since one's length then shows whether it has guessed a secret in another. Turn it on where no publisher carries
+	// both secrets and outsiders' text. It never applies to pages. See journal/updates-that-shrink-alone.md.
+	Together bool
+
 	capacity int
 	term     Term
 	// begun has the updates that are partly packed, oldest first.
@@ -30,9 +39,10 @@ type Packer struct {
 	// quietFrom follows the last packet in which an urgent update ended, or else is the term's first.
 	quietFrom uint64
 
-	senders   []*sender // the latest first
-	misses    int       // packets that grew, since the last that shrank
-	restUntil uint64    // the packets before this are not compressed
+	lone      *compress.Encoder // for pieces that are compressed alone, or nil
+	senders   []*sender         // the latest first
+	misses    int               // packets that grew, since the last that shrank
+	restUntil uint64            // the packets before this are not compressed
 	// bytesIn and bytesOut are fading sums over the packets before this one.
 	bytesIn, bytesOut int
 
@@ -53,11 +63,13 @@ type draft struct {
 	pieces          int
 	stored          int // bytes of bodies in records
 	expanded        int // bytes of bodies in sections
+	tried           int // bytes that went through an encoder
 	sealed          int // bytes of the sections that are in records
 	// open is whose section ends the packet, and is not in records yet. Its head, at runAt, counts its pieces.
-	open   *sender
-	runAt  int
-	closed bool
+	open         *sender
+	runAt        int
+	afterSection bool // the previous record is compressed
+	closed       bool
 }
 
 // NewPacker returns a packer of packets with at most capacity bytes of bodies, as stored.
@@ -108,15 +120,7 @@ func (p *Packer) Add(r Record, packed int, mayCompress bool) (taken int, whole b
 		begun = slices.IndexFunc(p.begun, func(u begunUpdate) bool { return u.identity == r.identity() })
 		gap = p.number - p.begun[begun].last
 	}
-	var from *sender
-	if mayCompress && p.capacity >= leastCompressed && p.number >= p.restUntil {
-		from = p.sender(r.Publisher)
-	}
-	if from != nil && from.sniffer.Shrinks(sample) {
-		taken, whole = p.addCompressed(r, rest, flags|recordCompressed, gap, from)
-	} else {
-		taken, whole = p.addStored(r, rest, flags, gap)
-	}
+	taken, whole = p.addPiece(r, rest, sample, flags, gap, mayCompress)
 	switch {
 	case whole && packed > 0:
 		p.begun = slices.Delete(p.begun, begun, begun+1)
@@ -134,6 +138,47 @@ func (p *Packer) Add(r Record, packed int, mayCompress bool) (taken int, whole b
 	return taken, whole
 }
 
+func (p *Packer) addPiece(r Record, rest, sample []byte, flags byte, gap uint64, mayCompress bool) (taken int, whole bool) {
+	switch {
+	case !mayCompress || p.capacity < leastCompressed:
+	case !p.Together || r.Publisher == pagePublisher:
+		if compress.ShrinksAlone(sample) {
+			if taken = p.addAlone(r, rest, flags|recordCompressed, gap); taken > 0 {
+				return taken, taken == len(rest)
+			}
+		}
+	case p.number >= p.restUntil:
+		if from := p.sender(r.Publisher); from != nil && from.sniffer.Shrinks(sample) {
+			return p.addCompressed(r, rest, flags|recordCompressed, gap, from)
+		}
+	}
+	return p.addStored(r, rest, flags, gap)
+}
+
+// addAlone compresses a piece from nothing. It takes nothing unless that saves room.
+func (p *Packer) addAlone(r Record, rest []byte, flags byte, gap uint64) (taken int) {
+	var buffer [longestName]byte
+	name := p.appendName(buffer[:0], r, flags, gap)
+	room := p.room(longestHead + sectionHead + len(name))
+	if room < compress.LeastRoom {
+		return 0
+	}
+	if p.lone == nil {
+		p.lone = new(compress.Encoder)
+	}
+	p.lone.Reset()
+	taken = p.lone.Add(rest[:min(len(rest), MaxExpanded-p.expanded)], room)
+	if p.tried += taken; taken < p.lone.Len()+leastSaving {
+		return 0
+	}
+	p.addHead(r.Publisher, 1, name)
+	p.records = p.lone.AppendSection(binary.AppendUvarint(append(p.records, noStream), uint64(p.lone.Len())))
+	if p.expanded, p.sealed, p.afterSection = p.expanded+taken, p.sealed+p.lone.Len(), true; taken < len(rest) {
+		p.header[0] |= flagUnfinished
+	}
+	return taken
+}
+
 func (p *Packer) addStored(r Record, rest []byte, flags byte, gap uint64) (taken int, whole bool) {
 	var buffer [longestName]byte
 	name := p.appendName(buffer[:0], r, flags, gap)
@@ -146,7 +191,7 @@ func (p *Packer) addStored(r Record, rest []byte, flags byte, gap uint64) (taken
 		rest = rest[:room]
 	}
 	p.addHead(r.Publisher, len(rest), name)
-	p.records, p.stored = append(p.records, rest...), p.stored+len(rest)
+	p.records, p.stored, p.afterSection = append(p.records, rest...), p.stored+len(rest), false
 	return len(rest), whole
 }
 
@@ -166,7 +211,7 @@ func (p *Packer) addCompressed(r Record, rest []byte, flags byte, gap uint64, fr
 		p.records, p.open = append(p.records, from.startSection(p.number)), from
 	}
 	taken = from.encoder.Add(rest[:min(len(rest), MaxExpanded-p.expanded)], room)
-	if p.expanded += taken; taken < len(rest) {
+	if p.expanded, p.tried, p.afterSection = p.expanded+taken, p.tried+taken/togetherSpeed, true; taken < len(rest) {
 		p.header[0] |= flagUnfinished
 	}
 	return taken, taken == len(rest)
@@ -198,7 +243,7 @@ func (p *Packer) room(head int) int {
 
 // appendName appends all that says which update r is: nothing, if it follows the record before.
 func (p *Packer) appendName(to []byte, r Record, flags byte, gap uint64) []byte {
-	if p.pieces > 0 && flags&recordContinued == 0 && (p.open != nil) == (flags&recordCompressed != 0) && r.follows(p.previous) {
+	if p.pieces > 0 && flags&recordContinued == 0 && p.afterSection == (flags&recordCompressed != 0) && r.follows(p.previous) {
 		return to
 	}
 	flags |= flagIf(gap > 1 || r.notes() != 0, recordGap)
@@ -236,8 +281,8 @@ func (p *Packer) Used() float64 {
 	return float64(p.stored) + max(float64(p.sectionLen()), float64(p.expanded*p.capacity)/MaxExpanded)
 }
 
-// Compressed reports whether the packet has a compressed section.
-func (p *Packer) Compressed() bool { return p.sectionLen() > 0 }
+// Tried is the work of compressing the packet, in bytes compressed alone, whether or not they shrank.
+func (p *Packer) Tried() int { return p.tried }
 
 // Close lets nothing more into the packet.
 func (p *Packer) Close() { p.closed = true }

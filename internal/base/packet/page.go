@@ -2,7 +2,6 @@ package packet
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
 )
@@ -63,6 +62,8 @@ type PageWriter struct {
 	next   func() (Entry, bool)
 	body   Record
 	packed int
+	// isReport says that body may have rivals too, which are other updates, so it must not be compressed.
+	isReport bool
 }
 
 // StartPage begins a page with that head. next gives each entry once the one before is whole, and false at the table's end.
@@ -79,19 +80,13 @@ func (p *Packer) StartPage(head Page, next func() (Entry, bool)) *PageWriter {
 // Packet returns packet n, unsigned, which follows that many updates. The page's first must start a block, and its last be in that block.
 func (w *PageWriter) Packet(n, before uint64, mayCompress bool) []byte {
 	for w.packer.start(n, before, skipPage); !w.Done; w.advance() {
-		taken, whole := w.packer.Add(w.body, w.packed, mayCompress)
+		taken, whole := w.packer.Add(w.body, w.packed, mayCompress && !w.isReport)
 		if w.packed += taken; !whole {
 			break
 		}
 	}
 	w.packer.Close()
-	// Publishers share a page's compression, so its packets' lengths would tell one of them about another's values.
-	raw := w.packer.Append(nil)
-	if short := w.packer.capacity + MaxOverhead - ed25519.SignatureSize - len(raw); short > 0 {
-		afterTerm(raw)[timeSize] |= skipPadded >> 16
-		raw = append(append(raw, paddingMark), make([]byte, short-1)...)
-	}
-	return raw
+	return w.packer.Append(nil)
 }
 
 // advance follows a body that is whole.
@@ -103,7 +98,8 @@ func (w *PageWriter) advance() {
 	}
 	body := append(w.body.Body[:0], pageEnd)
 	if e, more := w.next(); more {
-		body = AppendEntry(append(body[:0], pageEntry), e)
+		label, _, _ := e.CutLabel()
+		body, w.isReport = AppendEntry(append(body[:0], pageEntry), e), label.Sender != ""
 	}
 	w.body.Counter, w.body.Body, w.packed = w.body.Counter+1, body, 0
 }

@@ -45,7 +45,7 @@ func TestAPageIsTrueWhereverItIsCutShort(t *testing.T) {
 		for _, entries := range []int{0, 1, 200, 701} {
 			page := testPage(entries)
 			packets, whole := packPage(NewPacker(Capacity, testTerm), 0, page, compress)
-			if fits := whole[len(whole)-1] == entries; fits != (compress || entries <= 200) || len(packets) > BlockSize {
+			if fits := whole[len(whole)-1] == entries; fits != (entries <= 200) || len(packets) > BlockSize {
 				t.Fatalf("%v of %d entries are whole", whole, entries)
 			}
 			for i, raw := range packets {
@@ -56,7 +56,7 @@ func TestAPageIsTrueWhereverItIsCutShort(t *testing.T) {
 				if got, found := new(Reader).Page(packed{packets: packets[:i+1]}.source, 0); !found || !reflect.DeepEqual(got, want) {
 					t.Fatalf("%d packets of a page of %d have %d entries, not %d", i+1, entries, len(got.Entries), whole[i])
 				}
-				if p, err := Parse(raw); err != nil || !p.Page || p.Through() != 41 || p.EndsUrgent() || p.Skip != uint64(i) || len(raw) != len(packets[0]) {
+				if p, err := Parse(raw); err != nil || !p.Page || p.Through() != 41 || p.EndsUrgent() || p.Skip != uint64(i) {
 					t.Fatalf("a reader of updates sees %+v, %v", p, err)
 				}
 			}

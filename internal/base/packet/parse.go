@@ -18,7 +18,7 @@ const (
 	versionApart = 8
 	// versionWithSkip adds skips, pages, labels and padding, and its signatures cover digests.
 	versionWithSkip = 10
-	// versionWithNames is written. It adds a record's notes, and the publisher and counter of a page's entry.
+	// versionWithNames is written. It adds a record's notes, pieces that are compressed alone, and the publisher and counter of a page's entry.
 	versionWithNames = 12
 	// versionWithShare, added to any version but the first, says that a share of a signature and its length end the packet.
 	versionWithShare = 1

@@ -1,6 +1,10 @@
 package packet
 
-import "slices"
+import (
+	"slices"
+
+	"tidecast/internal/base/compress"
+)
 
 // Source returns verified packet n of one history, for the caller to keep, or nil.
 type Source func(n uint64) []byte
@@ -8,7 +12,8 @@ type Source func(n uint64) []byte
 // Reader gets the bodies of updates. It keeps the streams that it has lately expanded, so each is expanded once
 // however many read it, and in however many steps. The zero value is ready.
 type Reader struct {
-	streams []*stream // the latest used first
+	streams []*stream         // the latest used first
+	lone    *compress.Decoder // for pieces that are compressed alone, or nil
 }
 
 // located is a piece with the packet that it is in.
@@ -121,6 +126,13 @@ func (r *Reader) Piece(from Source, n uint64, p Packet, piece Piece) (body []byt
 		return piece.stored, 0, true
 	case p.version < versionApart:
 		return r.sharedPiece(from, n, p, piece)
+	case piece.streamGap != noStream:
+		return r.ownPiece(from, n, p, piece)
+	case r.lone == nil:
+		r.lone = new(compress.Decoder)
 	}
-	return r.ownPiece(from, n, p, piece)
+	if r.lone.Reset(); r.lone.Expand(piece.stored, 1, MaxExpanded) != nil {
+		return nil, n, false
+	}
+	return r.lone.Piece(0), 0, true
 }

@@ -90,7 +90,7 @@ type Piece struct {
 	index, pieces int
 	// sectionAt tells the sections of a packet apart.
 	sectionAt int
-	// streamGap is how many packets earlier its publisher's compressed stream last had a section. It is 0 if the stream starts in this packet.
+	// streamGap is how many packets earlier its publisher's compressed stream last had a section. It is 0 if the stream starts in this packet, or noStream.
 	streamGap uint64
 }
 
@@ -119,6 +119,8 @@ const (
 )
 
 const (
+	// noStream is the streamGap of a piece that is compressed alone.
+	noStream = 255
 	// longestRun is the most compressed pieces under one head, which is then one byte.
 	longestRun  = 63
 	longestName = 3 + len(Publisher{}) + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32 + nonceSize + timeSize

@@ -59,9 +59,5 @@ func (l Load) words() string {
 	if l.sample == nil {
 		return "Each update is taken to be 1 KB that does not compress. Give --sample to plan for your own.\n"
 	}
-	text := fmt.Sprintf("The sample's %d updates make %d packets, so %g updates a second make %.1f packets a second.\n", l.sampleUpdates, l.samplePackets, l.Rate, l.Packets)
-	if l.samplePackets < packet.BlockSize {
-		text += "That is a short sample. A longer one would compress better, and may need fewer relays.\n"
-	}
-	return text
+	return fmt.Sprintf("The sample's %d updates make %d packets, so %g updates a second make %.1f packets a second.\n", l.sampleUpdates, l.samplePackets, l.Rate, l.Packets)
 }

@@ -11,7 +11,7 @@ import (
 // it fills one packet. A label that starts with one of these makes another kind.
 const (
 	anySize = "~" // may share a packet, or take many
-	text    = "=" // shrinks about tenfold
+	text    = "=" // shrinks about fivefold
 	mixed   = "%" // any size, and text or not
 	photo   = "@" // 500 KB
 )

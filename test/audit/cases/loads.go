@@ -85,6 +85,9 @@ func (r *reader) delays(f feed, from int) (delays []time.Duration) {
 func textThroughANarrowLink(s *site) {
 	const cut, rate, settling, judged = 40, 200, 20, 20
 	s.open(3)
+	s.stop(post)
+	s.nodes[post].flags = []string{"--compress-together"}
+	s.start(post)
 	s.spur(cut)
 	r := s.follow(3, "1")
 	f := s.pace(post, series(text+"gauge", rate*(settling+judged)), time.Second/rate)

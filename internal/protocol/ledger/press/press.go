@@ -14,9 +14,9 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-// A packet takes about a millisecond to compress. So that the post's processor is never the limit, it compresses at most
-// mostCompressed a second, and none while it makes more than any radios could carry.
-const mostCompressed, fasterThanRadio = 500, 2000
+// So that the post's processor is never the limit, it compresses at most mostCompressed bytes a second, and none while it
+// makes more packets than any radios could carry.
+const mostCompressed, fasterThanRadio = 2 << 20, 2000
 
 // MostUnrecorded is how far a post's log may go beyond its high-water record, so a start takes a longer one for a sign of an old record.
 // It is less than a segment, so no tablet has shed the packets that a post drops on the word of a record which is that little out of date.
@@ -35,7 +35,9 @@ type Config struct {
 	Secret        ed25519.PrivateKey
 	Capacity      int
 	NoCompression bool
-	WallClock     func() time.Time // or nil
+	// Together is as in a packet.Packer.
+	Together  bool
+	WallClock func() time.Time // or nil
 }
 
 // Source is the updates that wait.
@@ -105,9 +107,11 @@ func (m *meter) add(now, span time.Duration, amount int) (rate float64) {
 // New goes on from the term's opening.
 func New(now time.Duration, config Config) *Press {
 	term := config.Term
+	packer := packet.NewPacker(config.Capacity, term.Term)
+	packer.Together = config.Together
 	return &Press{
 		config: config, Head: quorum.Position{Packets: term.First, Updates: term.Before}, Released: term.First, HighWater: term.First,
-		packer: packet.NewPacker(config.Capacity, term.Term), flushedAt: now - batchGap, promptedAt: now - roundGap,
+		packer: packer, flushedAt: now - batchGap, promptedAt: now - roundGap,
 	}
 }
 
@@ -154,11 +158,7 @@ func (p *Press) startPage(now time.Duration) {
 }
 
 func (p *Press) start(now time.Duration) {
-	compressed := 0
-	if p.packer.Compressed() {
-		compressed = 1
-	}
-	p.mayCompress = p.compressedRate.add(now, time.Second/10, compressed) < mostCompressed && p.packetRate.rate < fasterThanRadio && !p.config.NoCompression
+	p.mayCompress = p.compressedRate.add(now, time.Second/10, p.packer.Tried()) < mostCompressed && p.packetRate.rate < fasterThanRadio && !p.config.NoCompression
 	p.packer.Start(p.Head.Packets, p.Head.Updates)
 	p.unsigned = append(p.unsigned, nil)
 	p.Head.Packets, p.StartedAt = p.Head.Packets+1, now
