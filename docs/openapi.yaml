@@ -654,6 +654,7 @@ components:
         name: {type: string}
         key: {type: string, format: byte}
         listed: {type: boolean}
+        appointed: {type: boolean}
         revoked: {type: boolean}
     Holder:
       description: Holder says whose a term was.

@@ -32,23 +32,34 @@ func siteRevoke(office *enrol.Office) *cobra.Command {
 		Example: `  tidecast site revoke "Boat 5"`,
 		Args:    arguments(1, 1),
 	}
+	sure := cmd.Flags().Bool("sure", false, "withhold all of its updates that the node has not heard of, even if the node is out of touch")
 	return asClientOfOne(cmd, func(node *client.Client, args []string) error {
 		status, err := node.Status(cmd.Context())
+		var known []tidecast.Member
+		if err == nil {
+			known, err = node.Members(cmd.Context())
+		}
 		if err != nil {
 			return fmt.Errorf("%q is NOT revoked, since the mesh has not been told; run this again with a node in reach: %w", args[0], err)
 		}
 		if site.SameName(status.Name, args[0]) {
 			return fmt.Errorf("that node is %s itself, whose word on its own updates cannot be trusted: name another with --node", status.Name)
 		}
-		member, authority, err := office.RevokeUnder(status.Post, args[0])
+		var appointed []ed25519.PublicKey
+		for _, m := range known {
+			if m.Appointed {
+				appointed = append(appointed, m.Key)
+			}
+		}
+		member, authority, err := office.RevokeUnder(status.Post, args[0], appointed...)
 		if err != nil {
 			return err
 		}
-		r := &revoker{cmd: cmd, office: *office, authority: authority, node: node}
+		r := &revoker{cmd: cmd, office: *office, authority: authority, node: node, sure: *sure}
 		if office.MayBePost(member) {
 			r.patientUntil = time.Now().Add(livePatience)
 		}
-		return r.revokeMember(member)
+		return r.revokeMember(member, known)
 	})
 }
 
@@ -87,15 +98,14 @@ type revoker struct {
 	node      *client.Client
 	// patientUntil is how long the node may take to hear the post.
 	patientUntil time.Time
+	endsThePost  bool // the member is the one whose term the node is in
+	sure         bool // the operator knows that what the node has missed is not to be trusted
 	unsure       bool // the node could not say which terms must stand
 }
 
-func (r *revoker) revokeMember(member site.Member) error {
+func (r *revoker) revokeMember(member site.Member, known []tidecast.Member) error {
 	tenure, err := r.tenure(member.SignKey) // first, since retiring the shared key restarts the post's term
-	var known []tidecast.Member
-	if err == nil {
-		known, err = r.node.Members(r.cmd.Context())
-	}
+	r.endsThePost = tenure.Post != nil && site.ID(*tenure.Post) == member.ID
 	// Another copy of the site's folder may have given any member the shared key.
 	if shared := r.authority.SharedKey(); err == nil && shared != nil {
 		var sharedTenure tidecast.Tenure
@@ -147,7 +157,8 @@ func (r *revoker) revokeMember(member site.Member) error {
 	}
 	if r.unsure {
 		notice(r.cmd, "the node hears no working post, so it cannot tell which of %s's terms the site has followed. "+
-			"Run this again once it does: until then, a promotion of %[1]s among tablets that have not heard would stand", member.Name)
+			"Run this again once it does: until then, a promotion of %[1]s among tablets that have not heard would stand. "+
+			"If %[1]s is stolen, run this again now with --sure: all that the node has missed is then withheld until `tidecast republish`", member.Name)
 	} else if !tenure.Live && !tenure.Settled && r.office.MayBePost(member) {
 		notice(r.cmd, "the node hears no working post. If %s has been the post without its knowledge, what it accepted then is withheld, "+
 			"and `tidecast status` will say so", member.Name)
@@ -179,13 +190,19 @@ func (r *revoker) tenure(key ed25519.PublicKey) (tidecast.Tenure, error) {
 // restart of a post, and to end that term would take every update since out of the stream.
 func (r *revoker) revoke(member site.Member, tenure tidecast.Tenure) error {
 	mayHaveLed := len(tenure.Known) > 0 || tenure.Post == nil || member.ID == site.PostID || member.ID == site.Nobody
-	unsure := mayHaveLed && !tenure.Informed
+	unsure := mayHaveLed && !tenure.Informed && !r.sure
 	r.unsure = r.unsure || unsure && !tenure.Settled
 	// To say it again could only end more terms, for want of facts that the first node had.
 	revocation := site.Revocation{
 		ID: member.ID, Name: member.Name, Key: member.SignKey, Known: tenure.Known, Rulings: tenure.Rulings, Cutoff: tenure.Cutoff, Unsure: unsure || tenure.Settled,
+		Final: member.ID != site.Nobody || r.endsThePost, // otherwise a trusted post is at work under the shared key
 	}
-	return r.node.Revoke(r.cmd.Context(), r.authority.Sign(revocation))
+	for _, statement := range r.authority.SignAll(revocation) {
+		if err := r.node.Revoke(r.cmd.Context(), statement); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // retireSharedKey appoints the members that are known to hold it, and then revokes it. Their

@@ -186,7 +186,8 @@ func TestAPromotionThatTheRevokingNodeMissedIsWithheldUntilItIsRepublished(t *te
 	}
 }
 
-func TestANodeThatHearsNobodyEndsNoTermOfAFormerPost(t *testing.T) {
+// revokeThroughAStaleTablet revokes the post through tablet 1, which has missed a term with an update in it, and starts the other tablets.
+func revokeThroughAStaleTablet(t *testing.T, flags ...string) (_ *meshtest.Mesh, said string) {
 	longtest.Only(t)
 	t.Parallel()
 	mesh, _ := startWithSpare(t, 5)
@@ -203,16 +204,31 @@ func TestANodeThatHearsNobodyEndsNoTermOfAFormerPost(t *testing.T) {
 		node.Stop()
 	}
 	mesh.StartNode(1)
-	out, err := program(t, "site", "revoke", "post", "--dir", string(mesh.Office), "--node", stale.HTTP).CombinedOutput()
-	if err != nil || !strings.Contains(string(out), "Run this again") {
+	out, err := program(t, append([]string{"site", "revoke", "post", "--dir", string(mesh.Office), "--node", stale.HTTP}, flags...)...).CombinedOutput()
+	if err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	for _, i := range []int{2, 3, 4} {
 		mesh.StartNode(i)
 	}
-	if updates, err := stale.Read(ctx, tidecast.Cursor{}); err != nil || string(updates[0].Body) != "accepted" {
+	return mesh, string(out)
+}
+
+func TestANodeThatHearsNobodyEndsNoTermOfAFormerPost(t *testing.T) {
+	mesh, said := revokeThroughAStaleTablet(t)
+	if !strings.Contains(said, "Run this again") || !strings.Contains(said, "--sure") {
+		t.Errorf("it said %s", said)
+	}
+	if updates, err := mesh.Nodes[1].Read(meshtest.Context(t), tidecast.Cursor{}); err != nil || string(updates[0].Body) != "accepted" {
 		t.Errorf("got %+v, %v", updates, err)
 	}
+}
+
+func TestAnOperatorWhoIsSureEndsAThiefsTermThroughANodeThatHearsNobody(t *testing.T) {
+	mesh, _ := revokeThroughAStaleTablet(t, "--sure")
+	mesh.Nodes[2].Await("the update to be withheld", func(s tidecast.Status) bool {
+		return len(s.Withheld) == 1 && s.Withheld[0].Known == 1 && s.Delivered == 0
+	})
 }
 
 func TestRevokingFailsIfTheNodeKnowsAnotherKeyByThatName(t *testing.T) {
@@ -303,6 +319,7 @@ func TestRevokingASpareOfAnOlderSiteEndsTheSharedKey(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	mesh := releasedSite(t)
+	mesh.Nodes[0].Await("the spare's branch, which would otherwise be withheld", func(s tidecast.Status) bool { return s.Delivered == 67 && s.Stranded == 0 })
 	mustRunSite(t, string(mesh.Office), "revoke", "tablet-3", "--node", mesh.Nodes[1].HTTP)
 	stolenKeyFails(t, mesh, mesh.Nodes[3].Config.Dir)
 }

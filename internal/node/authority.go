@@ -176,7 +176,12 @@ func (n *Node) RepublishContext(ctx context.Context, name string, dismiss bool) 
 		return err
 	}
 	err := n.try(func(now time.Duration) (err error) {
-		if named, err = n.withheldBy(name); err != nil || dismiss {
+		named, err = n.withheldBy(name)
+		if dismiss && !slices.ContainsFunc(named, func(w ledger.Withheld) bool { return w.Open }) && n.isRevoked(name) && n.core.Ledger().DismissClaims(now) {
+			named = nil
+			return nil
+		}
+		if err != nil || dismiss {
 			return err
 		}
 		return forEach(func(w ledger.Withheld) error { return n.core.Ledger().CopyWithheld(now, w) })
@@ -199,6 +204,10 @@ func (n *Node) RepublishContext(ctx context.Context, name string, dismiss bool) 
 		return errors.New("it is too late: those updates have been published again, or some may have been. Any others now stay out of the stream")
 	}
 	return err
+}
+
+func (n *Node) isRevoked(name string) bool {
+	return slices.ContainsFunc(n.core.Ledger().Keys().RevokedMembers(), func(m site.Member) bool { return site.SameName(n.nameOfKey(m.ID, m.SignKey, nil), name) })
 }
 
 // awaitCopy returns once no more withheld packets are coming.

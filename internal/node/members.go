@@ -20,16 +20,19 @@ type Member struct {
 	Key     ed25519.PublicKey `json:"key,omitzero"`
 	Listed  bool              `json:"listed,omitzero"` // on the node's roster
 	Revoked bool              `json:"revoked,omitzero"`
+	// Appointed says that the node knows it to be a post or a spare in good standing.
+	Appointed bool `json:"appointed,omitzero"`
 }
 
 func (n *Node) Members() (members []Member, err error) {
 	err = n.look(func(now time.Duration) error {
 		keys, added := n.core.Ledger().Keys(), map[string]bool{}
-		numbers := map[site.ID]bool{}
+		numbers, appointees := map[site.ID]bool{}, keys.Appointees()
 		add := func(listed bool, all ...site.Member) {
 			for _, m := range all {
 				if m.SignKey == nil && !numbers[m.ID] || m.SignKey != nil && !added[string(m.SignKey)] {
-					members = append(members, Member{uint32(m.ID), m.Name, m.SignKey, listed, keys.Shuns(&m)})
+					appointed := slices.ContainsFunc(appointees, func(a site.Member) bool { return a.SignKey.Equal(m.SignKey) })
+					members = append(members, Member{uint32(m.ID), m.Name, m.SignKey, listed, keys.Shuns(&m), appointed})
 				}
 				numbers[m.ID], added[string(m.SignKey)] = true, true
 			}
@@ -40,6 +43,7 @@ func (n *Node) Members() (members []Member, err error) {
 		for _, l := range n.core.Status(now).Links {
 			add(false, l.Peer)
 		}
+		add(false, appointees...)
 		for _, c := range n.core.Watch().Contacts() {
 			add(false, site.Member{ID: c.ID})
 		}

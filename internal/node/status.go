@@ -266,7 +266,10 @@ func (n *Node) ownWarnings() (warnings []string) {
 	if n.core.Ledger().Election().LeadsUnderSharedKey() {
 		add(" signs with a key that every spare shares, even a revoked one: run `tidecast site upgrade`.")
 	}
-	if log := n.core.Ledger(); log.Leads() && log.Unclaimed() > 0 {
+	if log := n.core.Ledger(); log.ClaimsInDoubt(n.now()) && log.Unclaimed() > 0 {
+		add(" lacks up to %d packets that an earlier post is said to have accepted, and no member has them. Import them from a revoked tablet's folder or a stick. "+
+			"If a revoked member made them up, run `tidecast republish --dismiss` with its name.", log.Unclaimed())
+	} else if log.Leads() && log.Unclaimed() > 0 {
 		add(" lacks up to %d packets that an earlier post accepted. Bring that post, or the tablets that were with it, into reach.", log.Unclaimed())
 	}
 	if log := n.core.Ledger(); log.KeysWait() && log.ReadsFail() {

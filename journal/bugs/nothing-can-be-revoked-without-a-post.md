@@ -1,12 +1,12 @@
-# With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover
-- State: open
+# With the acting post revoked and no folder left on the key stick, nothing could be revoked until a takeover
+- State: fixed
 - Kind: security
 - Case: N117
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestATabletCanBeRevokedWithNoPostAndEveryFolderMoved` in `internal/host/enrol`
 
-With every folder moved off the key stick and the acting post revoked, not even a stolen tablet can be revoked until a takeover or `site spare`.
+**Cause.** Only the folders on the stick showed who was a spare. With those moved, any member might be [the last post](last-spare-is-revoked-if-its-folder-was-moved.md).
 
-At 89f110f the evidence was in bugs/last-spare-is-revoked-if-its-folder-was-moved, "Cost".
+**Fix.** `site.key` lists the spares. For those that an earlier release appointed, the command also counts each that its node has heard of.
 
-It has no fix yet.
+**Cost.** A field in `site.key`, and `appointed` in `/v1/members`. A spare of an earlier release that the node has never heard of needs `site spare` again.

@@ -3,10 +3,11 @@
 - Kind: security
 - Case: N93
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestARulingAdmitsNoOtherUpdateThatABranchCarriesUnderTheSameNumber` in `internal/protocol/ledger`
 
-`republish` still admits by number, and not by content, an update whose only copy another term has recovered, and all under an earlier release's ruling, so a thief with a changed program may swap it.
+A ruling has [sums of a term's own packets](thief-signs-again-what-a-spare-admitted.md). But an update that another term has recovered is judged by its first number alone, and so is all under an earlier release's ruling.
+So a thief who signs other updates under the admitted numbers, and has a post that is cut off recover them, gets them published.
 
-At 89f110f the evidence was in 0030d3b0; bugs/thief-signs-again-what-a-spare-admitted, "Cost".
+**Considered.** To refuse all that is carried would lose an honest update whose only copy that is.
 
-It has no fix yet.
+**Left to try.** A ruling could name the carrying terms and their packets, whose honest signatures fix the content. The rescuer, the holders' sweep and `export` would all have to judge by that.

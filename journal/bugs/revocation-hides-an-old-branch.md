@@ -1,12 +1,12 @@
-# On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass
-- State: open
+# On an upgraded site, a revocation could end the warning of a missing branch, and let `export` pass
+- State: fixed
 - Kind: loss
 - Case: N99
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestARevokedMembersClaimOnAnUpgradedSiteEndsOnlyOnTheOperatorsWord` in `internal/protocol/ledger`
 
-On an upgraded site, a revocation ends the warning of an earlier release's branch, and lets `export` pass, where its honest holder was itself revoked or wiped.
+**Cause.** Once every unrevoked tablet had answered without a claimed branch, [the post took the claim for a lie](revoked-liars-claim-keeps-export-failing.md). An honest holder that was revoked or wiped looks the same.
 
-At 89f110f the evidence was in bugs/revoked-liars-claim-keeps-export-failing, "Cost".
+**Fix.** The post no longer guesses. It keeps the debt, and warns that no member has those packets. The operator imports them, or ends the warning with `republish --dismiss` and the revoked member's name.
 
-It has no fix yet.
+**Cost.** A liar's claim takes one more command to end.

@@ -1,12 +1,14 @@
-# A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings
+# A revoked post's key can undo its last terms after an earlier release's revocation
 - State: open
 - Kind: security
 - Case: N92
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestAnEarlierReleasesRevocationStillLetsATermBeUndoneWithNoLoss` in `internal/protocol/ledger`, which pins it
 
-A revoked post's key can still undo its terms if the revocation is an earlier release's, or if that key has signed over 64 rulings and declarations.
+A revocation with no cutoff lets the key [disown its own terms](revoked-post-undoes-a-term-with-no-heir.md) after a second theft, until another post has built on them. Their updates are then withheld until `republish`.
 
-At 89f110f the evidence was in 0030d3b0; bugs/revoked-post-undoes-a-term-with-no-heir, "Cost".
+**Mended.** A key that had signed over 64 rulings and declarations got no cutoff, and its rulings past the 64th fell in silence. A revocation now takes as many statements as it needs, and counts once all have come.
+`TestARevokedPostThatHasMadeManyRulingsCannotUndoItsTerm` shows that.
 
-It has no fix yet.
+**Left.** A revocation from before the fifth release has no cutoff, and nodes cannot each choose one, since they would disagree. That matters only on a site that has had no post since.
+Promoting a spare ends it. So now does running `site revoke` again, as `TestARepeatedRevocationGivesAnEarlierReleasesItsCutoff` shows.

@@ -3,12 +3,12 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestAFalseClaimOnAnUpgradedSiteEndsOnceOnlyARevokedMemberCanHaveMadeIt` in `internal/protocol/ledger`
+- Test: `TestARevokedMembersClaimOnAnUpgradedSiteEndsOnlyOnTheOperatorsWord` in `internal/protocol/ledger`
 
 **Cause.** A claim is all that shows the debt of an earlier release's branch, so it [outlasts a revocation](any-revocation-ends-an-old-branchs-debt.md). It names no maker, so nothing could end a false one.
 
-**Fix.** After a revocation the post calls every tablet afresh. Once all have answered and none has claimed anything for 20 s, it drops the claims.
+**Fix.** After a revocation the post calls every tablet afresh. Once all have answered and none has claimed anything for 20 s, [the operator can dismiss the claims](revocation-hides-an-old-branch.md).
 
 **Not taken.** Signed claims would name their makers, but could not be merged as they flood.
 
-**Cost.** The warning stays while any unrevoked tablet is away. It also ends where an honest holder of such a branch was itself revoked, or was wiped before some revocation. Its claim looked just like the liar's.
+**Cost.** The warning stays while any unrevoked tablet is away.

@@ -22,6 +22,8 @@ type Authority struct {
 	reports    bool
 	members    []Member // indexed by ID, the revoked included; a number that was skipped has no name
 	revoked    map[ID]bool
+	// Spares has the members that were appointed. Earlier releases kept no such list.
+	Spares []ID
 }
 
 // Record is an Authority as it is kept.
@@ -31,16 +33,17 @@ type Record struct {
 	Members              []byte
 	Revoked              []ID
 	Reports              bool
+	Spares               []ID
 }
 
 // Record returns all that Restore needs.
 func (a *Authority) Record() Record {
-	return Record{[32]byte(a.siteSecret.Seed()), a.meshSecret, a.sharedKey, appendMembers(nil, a.members), slices.Sorted(maps.Keys(a.revoked)), a.reports}
+	return Record{[32]byte(a.siteSecret.Seed()), a.meshSecret, a.sharedKey, appendMembers(nil, a.members), slices.Sorted(maps.Keys(a.revoked)), a.reports, a.Spares}
 }
 
 // Restore returns the authority that was recorded.
 func Restore(r Record) (*Authority, error) {
-	a := &Authority{siteSecret: ed25519.NewKeyFromSeed(r.SiteSeed[:]), meshSecret: r.MeshSecret, sharedKey: r.SharedKey, reports: r.Reports, revoked: map[ID]bool{}}
+	a := &Authority{siteSecret: ed25519.NewKeyFromSeed(r.SiteSeed[:]), meshSecret: r.MeshSecret, sharedKey: r.SharedKey, reports: r.Reports, Spares: r.Spares, revoked: map[ID]bool{}}
 	for _, id := range r.Revoked {
 		a.revoked[id] = true
 	}

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"math"
@@ -10,19 +11,20 @@ import (
 )
 
 const (
-	// MaxKnownTerms and MaxKnownRulings are how many of each a revocation can name.
+	// MaxKnownTerms and MaxKnownRulings are how many of each one statement can name. More rulings take more statements.
 	MaxKnownTerms, MaxKnownRulings = 32, 64
 	// MaxRevocation is the length of the longest revocation.
-	MaxRevocation = AppointmentSize + headSize + MaxName + cutoffSize + MaxKnownRulings*digestSize + MaxKnownTerms*termSize
+	MaxRevocation = AppointmentSize + headSize + MaxName + cutoffSize + totalSize + MaxKnownRulings*digestSize + MaxKnownTerms*termSize
 
 	// The head has flags, the lengths of Name and Rulings, and Numbers. It makes a revocation longer than any earlier release's.
 	headSize   = 1 + 2 + 2 + 4
 	digestSize = 8
 	termSize   = 4 + 8
 	cutoffSize = termSize + 8
+	totalSize  = 4
 
-	// The flags. A Cutoff follows the name.
-	isUnsure, hasCutoff = 1, 2
+	// The flags. A Cutoff follows the name, and then a Total.
+	isUnsure, hasCutoff, isFinal, hasTotal = 1, 2, 4, 8
 
 	// Nobody is the ID in the revocation of a SharedKey.
 	Nobody ID = math.MaxUint32
@@ -52,6 +54,11 @@ type Revocation struct {
 	// Cutoff is as much as the revoking node had of the stream. With one, Rulings also has the key's adoptions and
 	// reliances, and no other can undo those packets. It is nil from earlier releases.
 	Cutoff *Cutoff
+	// Final says that Key's terms end at the Cutoff: no later packet of theirs is delivered or built on. Rulings then also says
+	// which of them had been recovered from. It counts for nothing if Unsure.
+	Final bool
+	// Total is how many Rulings there are in all, if they are spread over several statements.
+	Total uint32
 	// Unsure says that the site may be following a term under Key that the revoking node had not heard of.
 	Unsure bool
 	// Numbers is how many the site had given out. Sign sets it.
@@ -61,7 +68,20 @@ type Revocation struct {
 	LastCount *uint32
 }
 
-// Sign returns a revocation as CheckRevocation reads it.
+// SignAll returns the statements that make up a revocation with any number of Rulings. It counts once a node has them all.
+func (a *Authority) SignAll(r Revocation) (statements [][]byte) {
+	if len(r.Rulings) <= MaxKnownRulings {
+		return [][]byte{a.Sign(r)}
+	}
+	all := slices.Compact(slices.SortedFunc(slices.Values(r.Rulings), func(a, b Digest) int { return bytes.Compare(a[:], b[:]) }))
+	r.Total = uint32(len(all))
+	for r.Rulings = range slices.Chunk(all, MaxKnownRulings) {
+		statements = append(statements, a.Sign(r))
+	}
+	return statements
+}
+
+// Sign returns one statement as CheckRevocation reads it.
 func (a *Authority) Sign(r Revocation) []byte {
 	var flags byte
 	var cutoff []byte
@@ -71,6 +91,13 @@ func (a *Authority) Sign(r Revocation) []byte {
 	if r.Cutoff != nil {
 		flags |= hasCutoff
 		cutoff, _ = binary.Append(nil, binary.BigEndian, r.Cutoff) // it has a fixed size
+	}
+	if r.Final {
+		flags |= isFinal
+	}
+	if r.Total > 0 {
+		flags |= hasTotal
+		cutoff = binary.BigEndian.AppendUint32(cutoff, r.Total)
 	}
 	body := binary.BigEndian.AppendUint16(append(appendNamed(r.ID, r.Key), flags), uint16(len(r.Name)))
 	body = binary.BigEndian.AppendUint16(body, uint16(len(r.Rulings)))
@@ -103,16 +130,23 @@ func (i *Identity) CheckRevocation(statement []byte, verify Verifier) (r Revocat
 	if body[0]&hasCutoff != 0 {
 		cutoffEnd += cutoffSize
 	}
-	rulingsEnd := cutoffEnd + int(binary.BigEndian.Uint16(body[3:]))*digestSize
+	totalEnd := cutoffEnd
+	if body[0]&hasTotal != 0 {
+		totalEnd += totalSize
+	}
+	rulingsEnd := totalEnd + int(binary.BigEndian.Uint16(body[3:]))*digestSize
 	if len(body) < rulingsEnd || (len(body)-rulingsEnd)%termSize != 0 {
 		return Revocation{}, errMalformed
 	}
 	r.Unsure, r.Numbers, r.Name = body[0]&isUnsure != 0, ID(binary.BigEndian.Uint32(body[5:])), string(body[headSize:nameEnd])
 	if cutoffEnd > nameEnd {
-		r.Cutoff = new(Cutoff)
+		r.Cutoff, r.Final = new(Cutoff), body[0]&isFinal != 0 && !r.Unsure
 		_, _ = binary.Decode(body[nameEnd:], binary.BigEndian, r.Cutoff) // the body is long enough
 	}
-	for digest := range slices.Chunk(body[cutoffEnd:rulingsEnd], digestSize) {
+	if totalEnd > cutoffEnd {
+		r.Total = binary.BigEndian.Uint32(body[cutoffEnd:])
+	}
+	for digest := range slices.Chunk(body[totalEnd:rulingsEnd], digestSize) {
 		r.Rulings = append(r.Rulings, Digest(digest))
 	}
 	for terms := body[rulingsEnd:]; len(terms) > 0; terms = terms[termSize:] {

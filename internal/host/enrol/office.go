@@ -30,6 +30,7 @@ type authorityContent struct {
 	Members      []byte    `json:"members"`
 	Revoked      []site.ID `json:"revoked"`
 	Reports      bool      `json:"reports,omitempty"`
+	Spares       []site.ID `json:"spares,omitempty"`
 }
 
 // Office is a site's folder: the authority's file, and beside it a folder for each member.
@@ -116,14 +117,15 @@ func (o Office) Revoke(name string) (site.Member, *site.Authority, error) {
 	return o.RevokeUnder("", name)
 }
 
-// RevokeUnder is Revoke for one who knows the name of the acting post, whose folder may have been moved away.
-func (o Office) RevokeUnder(acting, name string) (member site.Member, authority *site.Authority, err error) {
+// RevokeUnder is Revoke for one who knows the name of the acting post and the keys of spares, whose folders may have been moved away.
+func (o Office) RevokeUnder(acting, name string, appointed ...ed25519.PublicKey) (member site.Member, authority *site.Authority, err error) {
 	err = o.change(func(a *site.Authority) error {
 		if member, err = a.Find(name); err != nil {
 			return err
 		}
 		mayTakeOver := func(other site.Member) bool {
-			return other.ID != member.ID && (other.ID == site.PostID || o.has(other, PostFile) || site.SameName(other.Name, acting))
+			isSpare := slices.Contains(a.Spares, other.ID) || slices.ContainsFunc(appointed, func(key ed25519.PublicKey) bool { return key.Equal(other.SignKey) })
+			return other.ID != member.ID && (other.ID == site.PostID || isSpare || o.has(other, PostFile) || site.SameName(other.Name, acting))
 		}
 		if o.MayBePost(member) && !a.Revoked(member.ID) && !slices.ContainsFunc(a.Roster(), mayTakeOver) {
 			is := "is"
@@ -171,7 +173,11 @@ func (o Office) appoint(a *site.Authority, member site.Member) error {
 	if err := os.MkdirAll(o.Folder(member.Name), 0o700); err != nil {
 		return err
 	}
-	return writePost(a, o.Folder(member.Name), member)
+	if err := writePost(a, o.Folder(member.Name), member); err != nil || slices.Contains(a.Spares, member.ID) {
+		return err
+	}
+	a.Spares = append(a.Spares, member.ID)
+	return o.save(a)
 }
 
 // Authority reads the site's secrets and members.
@@ -188,6 +194,7 @@ func (o Office) Authority() (*site.Authority, error) {
 	}
 	return site.Restore(site.Record{
 		SiteSeed: content.SiteSecret, MeshSecret: content.MeshSecret, SharedKey: shared, Members: content.Members, Revoked: content.Revoked, Reports: content.Reports,
+		Spares: content.Spares,
 	})
 }
 
@@ -219,7 +226,7 @@ func (o Office) locked(work func() error) error {
 func (o Office) save(a *site.Authority) error {
 	r := a.Record()
 	err := writeKeyFile(string(o), AuthorityFile, authorityContent{
-		SiteSecret: r.SiteSeed, MeshSecret: r.MeshSecret, SharedKey: optionalKey(r.SharedKey), Members: r.Members, Revoked: r.Revoked, Reports: r.Reports,
+		SiteSecret: r.SiteSeed, MeshSecret: r.MeshSecret, SharedKey: optionalKey(r.SharedKey), Members: r.Members, Revoked: r.Revoked, Reports: r.Reports, Spares: r.Spares,
 	})
 	if err != nil {
 		return err

@@ -178,6 +178,18 @@ func TestTheLastSpareIsSparedThoughItsFolderHasBeenMoved(t *testing.T) {
 	}
 }
 
+func TestATabletCanBeRevokedWithNoPostAndEveryFolderMoved(t *testing.T) {
+	office, _ := newOffice(t)
+	ok(office.Spare("boat"))
+	_, _, err := office.Revoke("post")
+	if err = errors.Join(err, os.RemoveAll(office.Folder("boat")), os.RemoveAll(office.Folder("Équipe 3"))); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := office.RevokeUnder("post", "Équipe 3"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestARosterHasAFormatThatEarlierReleasesRefuse(t *testing.T) {
 	office, _ := newOffice(t)
 	if text := ok(os.ReadFile(filepath.Join(office.Folder("post"), RosterFile))); !strings.Contains(string(text), `"version": 3,`) {

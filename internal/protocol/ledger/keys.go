@@ -14,7 +14,11 @@ func (l *Ledger) Keys() *authority.Keys { return l.keys }
 
 // Revocation leaves a member what this node knows it to have signed, and nothing else.
 func (l *Ledger) Revocation(m site.Member) site.Revocation {
-	return l.keys.WithCutoff(l.keys.Revocation(m), site.Cutoff{Term: l.term.ID(), Packets: l.log.End()})
+	var cutoff site.Cutoff
+	if l.term != nil {
+		cutoff = site.Cutoff{Term: l.term.Term, Packets: max(l.log.End(), l.mark.packets, l.term.First)}
+	}
+	return l.keys.WithCutoff(l.keys.Revocation(m), cutoff)
 }
 
 // Revoke tells the whole mesh, for good, of a revocation that the site signed.

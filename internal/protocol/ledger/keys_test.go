@@ -18,7 +18,9 @@ import (
 func (m *mesh) revokeAt(at, id int) {
 	authority, _ := testSite(m.t, len(m.nodes))
 	l := m.nodes[at].ledger
-	must(m.t, l.Revoke(m.now, authority.Sign(l.Revocation(m.nodes[id].identity.Member))))
+	for _, statement := range authority.SignAll(l.Revocation(m.nodes[id].identity.Member)) {
+		must(m.t, l.Revoke(m.now, statement))
+	}
 	m.nodes[at].step()
 }
 
@@ -116,11 +118,15 @@ func TestRevokingThePostKeepsItsHistoryAndEndsItsTerm(t *testing.T) {
 	}
 	m.wipe(0, 3)
 	m.start(3)
-	m.settle(p)
+	m.run(time.Minute)
 	m.promote(5)
+	m.run(time.Minute)
+	m.expectWithheld(1, kept{0, 20})
+	must(t, m.rule(5, 0, true))
+	m.settle(p)
 	p.post = 5
 	p.publish(20)
-	if recovered := m.settle(p); recovered != 0 {
+	if recovered := m.settle(p); recovered != 20 {
 		t.Errorf("%d updates changed their numbers", recovered)
 	}
 }

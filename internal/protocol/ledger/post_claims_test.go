@@ -18,8 +18,8 @@ func (m *mesh) forkInTheThirdRelease(post *Ledger) uint64 {
 	return fork
 }
 
-// On a branch of an earlier release a claim is all that shows a debt, so it outlasts the revocation of any but its maker.
-func TestAFalseClaimOnAnUpgradedSiteEndsOnceOnlyARevokedMemberCanHaveMadeIt(t *testing.T) {
+// On a branch of an earlier release a claim is all that shows a debt, and a revoked holder may have told the truth.
+func TestARevokedMembersClaimOnAnUpgradedSiteEndsOnlyOnTheOperatorsWord(t *testing.T) {
 	m, _ := campsWithSpare(t)
 	m.crash(0)
 	m.leadApart(5, 'e', 1)
@@ -36,9 +36,12 @@ func TestAFalseClaimOnAnUpgradedSiteEndsOnceOnlyARevokedMemberCanHaveMadeIt(t *t
 	m.crash(1, 0)
 	m.revokeAt(5, 1)
 	m.run(2 * time.Minute)
+	post.DismissClaims(m.now)
 	m.expectOwed(256, 5) // node 0 may hold them
 	m.start(0)
 	m.run(time.Minute)
+	m.expectOwed(256, 5)
+	post.DismissClaims(m.now)
 	if m.expectOwed(0, 5); post.Unclaimed() > 0 {
 		t.Error("the post still warns")
 	}

@@ -38,7 +38,7 @@ func (p *post) noteDebts(now time.Duration) {
 	if !open && len(l.state.Claimed) > 0 {
 		p.dropUnacceptedClaims(now)
 	}
-	p.dropRevokedClaims(now)
+	p.doubtRevokedClaims(now)
 }
 
 // dropUnacceptedClaims ends the claims that no tablet has a mark for. Their only holder may have lost them, and nothing else would.

@@ -47,7 +47,8 @@ func TestAPostThatAnEarlierReleaseRevokedGetsNothingInByARestart(t *testing.T) {
 		t.Run(fmt.Sprint("its thief's term is there when the post starts: ", early), func(t *testing.T) {
 			m, p := campsWithSpare(t)
 			m.partition(3, 4, 5)
-			p.publish(10) // in the term that the others know, so these come back unasked
+			tail := m.publisher('y')
+			tail.publish(10) // in the term that the others know, but beyond what they know of it
 			m.crash(0)
 			crew := m.leadApart(5, 'c', 5)
 			m.revokeAsOfOld(0, election.FirstTenure, 3, 4, 5)
@@ -61,9 +62,9 @@ func TestAPostThatAnEarlierReleaseRevokedGetsNothingInByARestart(t *testing.T) {
 			m.partition()
 			m.start(3, 4, 5)
 			m.settleWithout(p, crew)
-			m.expectWithheld(1, kept{0, 5})
+			m.expectWithheld(1, kept{0, 15})
 			must(t, m.rule(5, 0, true))
-			m.settle(p, crew, thief)
+			m.settle(p, crew, tail, thief)
 		})
 	}
 }

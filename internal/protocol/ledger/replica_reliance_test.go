@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -133,6 +134,34 @@ func TestARevokedPostCannotUndoATermWithNoHeirAfterASecondTheft(t *testing.T) {
 	}
 }
 
+func TestARepeatedRevocationGivesAnEarlierReleasesItsCutoff(t *testing.T) {
+	m, _, term := disownAfterASecondTheft(t, func(m *mesh) {
+		authority, _ := testSite(t, len(m.nodes))
+		l, post := m.nodes[1].ledger, m.nodes[0].identity.Member
+		must(t, l.Revoke(m.now, authority.Sign(l.keys.Revocation(post))))
+		again := l.Revocation(post)
+		again.Unsure = true
+		must(t, l.Revoke(m.now, authority.Sign(again)))
+	})
+	if m.nodes[5].ledger.keys.Void(term) {
+		t.Error("the term is undone")
+	}
+}
+
+func TestARevokedPostThatHasMadeManyRulingsCannotUndoItsTerm(t *testing.T) {
+	m, _, term := disownAfterASecondTheft(t, func(m *mesh) {
+		l, post := m.nodes[1].ledger, m.nodes[0].identity
+		for serial := range uint32(3 * site.MaxKnownRulings) {
+			l.learn(m.now, nil, l.notary.Sign(post.SignSecret, message.Ruling{Term: TermID{Count: 77}, Serial: serial + 1, Publish: true}, post.Post.Appointment))
+			l.learn(m.now, nil, l.notary.Sign(post.SignSecret, message.Adoption{Term: l.term.Term, Source: TermID{Nonce: uint64(serial + 1)}}, post.Post.Appointment))
+		}
+		m.revokeAt(1, 0)
+	})
+	if keys := m.nodes[5].ledger.keys; keys.Void(term) || !keys.IsRevoked(m.nodes[0].identity.SignKey) {
+		t.Errorf("the term is undone, or its key is not revoked\n%s", m)
+	}
+}
+
 // Sites may have lived on that judgement.
 func TestAnEarlierReleasesRevocationStillLetsATermBeUndoneWithNoLoss(t *testing.T) {
 	m, p, term := disownAfterASecondTheft(t, func(m *mesh) {
@@ -145,6 +174,7 @@ func TestAnEarlierReleasesRevocationStillLetsATermBeUndoneWithNoLoss(t *testing.
 	}
 	crew := m.leadApart(5, 'c', 5)
 	m.run(time.Minute)
+	must(t, m.rule(5, 0, true))
 	m.settle(p, crew)
 }
 
@@ -174,6 +204,8 @@ func TestWhatALostPostRecoveredUnknownToItsRevokerStaysOutAndUndoesNothingEarlie
 		must(t, errors.Join(m.nodes[2].ledger.Revoke(m.now, ofLost), m.nodes[2].ledger.Revoke(m.now, ofThief)))
 		m.run(time.Second)
 		second := m.leadApart(3, 'c', 10)
+		m.run(time.Minute)
+		must(t, m.rule(3, 1, true))
 		if m.run(time.Minute); m.settle(first, second) != 7 {
 			t.Errorf("more than the last 7 updates have new numbers\n%s", m)
 		}

@@ -18,7 +18,7 @@ func (l *replica) startReading() {
 	old := l.reading
 	l.reading, h.urgent = reading.New(h.backlog), reading.NewUrgent(h.glances, l.term)
 	// A slow disk may have lost the packet that says how many updates those were.
-	if old != nil && !l.keys.Void(l.mark.Term) && old.Packets <= min(lineage.Share(h.read, l.term).Packets, l.reachIn(l.term, l.mark.Term, l.mark.Packets)) {
+	if old != nil && !l.keys.Void(l.mark.Term) && old.Packets <= min(lineage.Share(h.read, l.term).Packets, l.reachOf(l.mark.Mark)) {
 		l.reading.Packets, l.reading.Updates = old.Packets, old.Updates
 	}
 	h.read = l.term

@@ -28,7 +28,7 @@ func (l *replica) View() View {
 		return v
 	}
 	// A node shortens a void term's mark to what it holds, which would hide a lost end.
-	v.Accepted = l.reachIn(l.term, l.mark.Term, l.mark.Packets)
+	v.Accepted = l.reachOf(l.mark.Mark)
 	v.End = max(v.End, v.Accepted, l.term.First)
 	return v
 }

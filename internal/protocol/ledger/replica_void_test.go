@@ -143,7 +143,8 @@ func TestWhatARevokedPostAcceptsAfterARestartIsWithheld(t *testing.T) {
 	for _, unsure := range []bool{false, true} {
 		m, p := campsWithSpare(t)
 		m.partition(3, 4, 5)
-		p.publish(10) // in the term that the others know, so these come back unasked
+		tail := m.publisher('y')
+		tail.publish(10) // in the term that the others know, but beyond what they know of it
 		m.crash(0)
 		m.promote(5)
 		m.awaitState(5, StateAccepting)
@@ -156,9 +157,9 @@ func TestWhatARevokedPostAcceptsAfterARestartIsWithheld(t *testing.T) {
 		m.crash(0)
 		m.partition()
 		m.settleWithout(p)
-		m.expectWithheld(1, kept{0, 5})
+		m.expectWithheld(1, kept{0, 15})
 		must(t, m.rule(5, 0, true))
-		m.settle(p, thief)
+		m.settle(p, tail, thief)
 	}
 }
 

@@ -105,11 +105,11 @@ func (k *Keys) findUnrepeated(terms []packet.Term) {
 // heirs lists other keys' sound terms that build on a term, in the newest history that does.
 func (k *Keys) heirs(id packet.Term, later []packet.Term) (heirs []packet.Term) {
 	for _, last := range slices.Backward(later) {
-		if k.standings[last] != sound || !k.tree.Find(last).IsOrFollows(id) {
+		if k.standings[last] > kept || !k.tree.Find(last).IsOrFollows(id) {
 			continue
 		}
 		for term := range k.tree.Find(last).Line {
-			if term.Term.After(id) && k.standings[term.Term] == sound && !k.terms[term.Term].Equal(k.terms[id]) {
+			if term.Term.After(id) && k.standings[term.Term] <= kept && !k.terms[term.Term].Equal(k.terms[id]) {
 				heirs = append(heirs, term.Term)
 			}
 		}
@@ -126,7 +126,8 @@ func (k *Keys) hasFallen(g ground) bool {
 	if g.isRuling() {
 		return !k.stands(g.signature())
 	}
-	return k.standings[g.source] == ended
+	wasUnheardOf := func(r site.Revocation) bool { return r.Final && !slices.Contains(r.Rulings, g.digestIn(anyTerm)) }
+	return k.standings[g.source] == ended || slices.ContainsFunc(k.revoked[string(k.terms[g.source])], wasUnheardOf)
 }
 
 // isKnown is false of a ground that a thief has made up, so as to make it fall later.

@@ -21,25 +21,47 @@ func (g ground) digestIn(term packet.Term) site.Digest {
 	return site.Digest(sum[:])
 }
 
-// WithCutoff adds one to a revocation, if that has room for all that its key has declared.
+// anyTerm stands for the adopter, where a revocation says that one of its key's terms had been recovered from.
+var anyTerm packet.Term
+
+// WithCutoff adds one to a revocation, with all that its key has declared, and which of its terms have been recovered from.
 func (k *Keys) WithCutoff(r site.Revocation, cutoff site.Cutoff) site.Revocation {
-	listed := slices.Clone(r.Rulings)
-	for _, id := range slices.SortedFunc(maps.Keys(k.declarations), packet.Term.Compare) {
-		for _, g := range k.timelyGrounds(id) {
-			if k.terms[id].Equal(r.Key) {
-				listed = append(listed, g.digestIn(id))
-			}
+	r.Rulings, r.Cutoff, r.Final = slices.Clone(r.Rulings), &cutoff, true
+	terms := slices.SortedFunc(maps.Keys(k.terms), packet.Term.Compare)
+	for _, id := range terms {
+		if !k.terms[id].Equal(r.Key) {
+			continue
 		}
-	}
-	if len(listed) <= site.MaxKnownRulings {
-		r.Rulings, r.Cutoff = listed, &cutoff
+		for _, g := range k.timelyGrounds(id) {
+			r.Rulings = append(r.Rulings, g.digestIn(id))
+		}
+		if g := (ground{source: id}); k.anyRestsOn(terms, g) || k.CameBack(id) > 0 {
+			r.Rulings = append(r.Rulings, g.digestIn(anyTerm))
+		}
 	}
 	return r
 }
 
+// End is the most packets of a term's history that may be delivered or built on. Only a revoked key's term has a limit.
+func (k *Keys) End(term *lineage.Term) uint64 {
+	end := uint64(math.MaxUint64)
+	for _, r := range k.revoked[string(k.terms[term.ID()])] {
+		// A revocation travels ahead of the term that its node was in.
+		if r.Final && term != nil && k.tree.Find(r.Cutoff.Term) != nil {
+			end = min(end, max(term.First, k.tree.Reach(term, r.Cutoff.Term, r.Cutoff.Packets)))
+		}
+	}
+	return end
+}
+
 // cutoffsBefore lists those of the revocations for which a term's ground is late.
 func (k *Keys) cutoffsBefore(id packet.Term, g ground) (cutoffs []site.Cutoff) {
-	for _, r := range inForce(k.revoked[string(k.terms[id])]) {
+	revocations := k.revoked[string(k.terms[id])]
+	// An earlier release's has none, so one that only repeats it may supply that.
+	if counted := inForce(revocations); slices.ContainsFunc(counted, func(r site.Revocation) bool { return r.Cutoff != nil }) {
+		revocations = counted
+	}
+	for _, r := range revocations {
 		if r.Cutoff != nil && !slices.Contains(r.Rulings, g.digestIn(id)) {
 			cutoffs = append(cutoffs, *r.Cutoff)
 		}
@@ -66,7 +88,7 @@ func (k *Keys) firstOn(history, term *lineage.Term, g ground) uint64 {
 
 // SoundEnd is the most packets of a history that a new term may build on.
 func (k *Keys) SoundEnd(history *lineage.Term) uint64 {
-	end := uint64(math.MaxUint64)
+	end := k.End(history)
 	for term := range history.Line {
 		for _, g := range k.grounds(term.Term) {
 			if k.hasFallen(g) {

@@ -45,6 +45,8 @@ type Keys struct {
 	revoked   map[string][]site.Revocation
 	standings map[packet.Term]standing
 	void      map[packet.Term]bool
+	// gathered has the rulings so far of each revocation that comes in several statements.
+	gathered map[string][]site.Digest
 	// revokedNumbers is what version 1 revoked.
 	revokedNumbers map[site.ID]bool
 	revokedSum     [32]byte // of both,
@@ -70,7 +72,7 @@ type bid struct {
 // New returns the Keys of a node with no facts. It keeps tree up to date.
 func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
 	k := &Keys{
-		me: me, notary: notary, tree: tree,
+		me: me, notary: notary, tree: tree, gathered: map[string][]site.Digest{},
 		terms: map[packet.Term]ed25519.PublicKey{}, opened: map[packet.Term]bool{}, closures: map[string][]closure{},
 		revoked: map[string][]site.Revocation{}, revokedNumbers: map[site.ID]bool{}, declarations: map[packet.Term][]declaration{},
 	}

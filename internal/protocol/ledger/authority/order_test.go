@@ -154,7 +154,7 @@ func (a *annals) check(keys *Keys) error {
 		}
 		for _, maker := range line {
 			for n := maker.First; n < maker.First+10; n++ {
-				if want := a.ended[maker.Term] && n >= a.admitted[maker.Term]; keys.Terms().Withholds(o.Term, n) != want {
+				if want := a.revoked[maker.Holder] && n >= a.admitted[maker.Term]; keys.Terms().Withholds(o.Term, n) != want {
 					return fmt.Errorf("packet %d of term %v is withheld: %t", n, o.Term, !want)
 				}
 			}

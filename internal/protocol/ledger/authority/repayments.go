@@ -98,7 +98,7 @@ func (k *Keys) Ruled() (ruled stretch.Set) {
 // CameBack is the last of a term's updates that have been published again. Those stay, though the term is now in doubt.
 func (k *Keys) CameBack(term packet.Term) (last uint64) {
 	for branch, updates := range k.RepaidThrough(0) {
-		if branch == term && !k.Void(term) {
+		if branch == term && !k.Void(term) && !k.hasFallen(ground{source: term}) {
 			last = max(last, updates)
 		}
 	}

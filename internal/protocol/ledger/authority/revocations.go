@@ -19,7 +19,9 @@ type standing uint8
 
 const (
 	sound standing = iota
-	// A doubted term may be followed, since the site may rest on it. But what a later term strands of it is withheld.
+	// A kept term is one that the revocation names. A thief can add to it, so what a later term strands of it is withheld.
+	kept
+	// A doubted term is not named, but is treated likewise, since the site may rest on it.
 	doubted
 	// A term that an earlier release ended is void, but its descendants are not: sites have lived on those.
 	endedAlone
@@ -53,10 +55,18 @@ func (k *Keys) Shuns(member *site.Member) bool {
 // Ended reports that a term's own key has lost it: nobody promises it.
 func (k *Keys) Ended(term packet.Term) bool { return k.standings[term] >= endedAlone }
 
+// Kept reports that a term's key is revoked, and that the revocation leaves it that term.
+func (k *Keys) Kept(term packet.Term) bool { return k.standings[term] == kept }
+
 // Void reports that a term has ended, or has taken updates from one that has with no ruling that stands: nobody follows it.
 func (k *Keys) Void(term packet.Term) bool { return k.void[term] }
 
 func (k *Keys) addRevocation(r site.Revocation) {
+	if r.Total > 0 && !r.Key.Equal(k.me.SignKey) { // the revoked node itself is told only one statement
+		if r.Rulings = k.gather(r); len(r.Rulings) < int(r.Total) {
+			return
+		}
+	}
 	k.Changed = true
 	k.noteEnrolled(r.Numbers)
 	defer k.listNumbers()
@@ -71,6 +81,17 @@ func (k *Keys) addRevocation(r site.Revocation) {
 	}
 	k.tree.Revision++
 	k.review()
+}
+
+// gather takes one of the statements of a long revocation, and returns the Rulings of all that have come.
+func (k *Keys) gather(r site.Revocation) []site.Digest {
+	name := fmt.Sprint(string(r.Key), r.Known, r.Cutoff, r.Unsure, r.Total)
+	for _, digest := range r.Rulings {
+		if !slices.Contains(k.gathered[name], digest) {
+			k.gathered[name] = append(k.gathered[name], digest)
+		}
+	}
+	return k.gathered[name]
 }
 
 // review judges every term afresh, so that the order in which the facts came plays no part.
@@ -88,11 +109,15 @@ func (k *Keys) review() {
 		for _, j := range judges[key] {
 			k.standings[id] = max(k.standings[id], j.standingOf(id))
 		}
+		if k.Kept(id) && k.isOnlyRetired(id) {
+			k.standings[id] = sound
+		}
 	}
 	k.findUnrepeated(terms)
 	for _, id := range terms {
 		term := k.tree.Find(id)
-		tainted[id] = k.standings[id] == ended || slices.ContainsFunc(k.timelyGrounds(id), k.hasFallen) || term != nil && tainted[term.Parent]
+		tainted[id] = k.standings[id] == ended || slices.ContainsFunc(k.timelyGrounds(id), k.hasFallen) ||
+			term != nil && (tainted[term.Parent] || term.First > k.End(k.tree.Find(term.Parent)))
 		if tainted[id] || k.Ended(id) {
 			k.void[id] = true
 		}
@@ -102,6 +127,12 @@ func (k *Keys) review() {
 	}
 	k.tree.Review()
 	k.Changed = k.Changed || !maps.Equal(before, k.void)
+}
+
+// isOnlyRetired reports that a term is under the shared key, and that the member who led it is in good standing.
+func (k *Keys) isOnlyRetired(id packet.Term) bool {
+	led := func(m site.Member) bool { return m.ID == k.tree.Find(id).Leader() }
+	return k.terms[id].Equal(k.me.SharedKey) && !slices.ContainsFunc(k.RevokedMembers(), led)
 }
 
 // judge is a revocation, with the terms that it leaves standing spelt out.
@@ -156,7 +187,7 @@ func (j judge) standingOf(id packet.Term) standing {
 	case j.LastCount != nil && id.Count > *j.LastCount:
 		return endedAlone
 	case j.LastCount != nil || j.named[id]:
-		return sound
+		return kept
 	case j.Unsure || j.unheard.After(id):
 		return doubted
 	}
@@ -192,14 +223,14 @@ func (k *Keys) KnownTerms(key ed25519.PublicKey) (known []packet.Term) {
 		}
 	}
 	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(k.opened), packet.Term.Compare)) {
-		if k.standings[id] == sound {
+		if k.standings[id] <= kept {
 			name(id)
 		}
 	}
 	return known
 }
 
-// Suspects lists the opened terms that a revocation has ended or put in doubt, the oldest first.
+// Suspects lists the opened terms whose keys are revoked, the oldest first.
 func (k *Keys) Suspects() (terms []*lineage.Term) {
 	for id, standing := range k.standings {
 		if term := k.tree.Find(id); term != nil && standing != sound {

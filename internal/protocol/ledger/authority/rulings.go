@@ -170,8 +170,7 @@ func (k *Keys) KnownRulings(key ed25519.PublicKey) (known []site.Digest) {
 			known = append(known, r.digest)
 		}
 	}
-	known = append(known, k.knownClosures(key)...) // the post signs afresh any that finds no room
-	return known[:min(len(known), site.MaxKnownRulings)]
+	return append(known, k.knownClosures(key)...)
 }
 
 // covers lets a Blanket reach back to the same member's earlier terms, and never to another's.
@@ -203,6 +202,9 @@ func (k *Keys) admitted(id packet.Term) (limit lineage.Shared, suspect bool) {
 	}
 	if r, _ := k.RulingOn(id); r.Publish {
 		limit = lineage.Shared{Packets: r.Packets, Updates: r.Updates}
+	}
+	if k.Kept(id) { // what came back before the revocation may be stranded again
+		limit.Updates = max(limit.Updates, k.CameBack(id))
 	}
 	return limit, true
 }

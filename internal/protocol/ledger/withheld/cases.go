@@ -38,7 +38,9 @@ func (d *Docket) Cases() (all []Case) {
 		passed := max(term.Before, lineage.Share(term, d.node.Term()).Updates)
 		ruling, ruled := d.keys.RulingOn(term.Term)
 		marked, gaps := d.seen.marked(term), d.keys.Gaps(term.Term)
-		if followed && seen.Updates <= passed && marked <= d.seen.firstWithheld(term) && !ruled {
+		back := d.keys.CameBack(term.Term)
+		allIn := followed && seen.Updates <= passed || d.keys.Kept(term.Term) && seen.Updates <= max(passed, back)
+		if allIn && marked <= d.seen.firstWithheld(term) && !ruled {
 			continue
 		}
 		key := d.keys.PostKey(term.Term)
@@ -52,7 +54,6 @@ func (d *Docket) Cases() (all []Case) {
 		w.Back = w.Back || blanketed || d.recovered[term.Term] || slices.ContainsFunc(d.keys.Repaid(), allOf(term.Term).Overlaps)
 		// A warning that only one more ruling could end would lead the operator to admit the dismissed terms.
 		w.found = w.found || blanketed || d.keys.Dismissed(term.Term) || ruling.Packets > term.First || ruling.Updates > term.Before
-		back := d.keys.CameBack(term.Term)
 		passed = max(passed, ruling.Updates, back)
 		if beyond := seen.Updates > passed || marked > max(ruling.Packets, d.seen.firstWithheld(term)); !ruled && (back == 0 || beyond) || ruling.Publish && (beyond || len(gaps) > 0 || d.mayGoFurther(term.Term)) {
 			w.Open, w.open = true, append(w.open, term)
