@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ type OldSpool struct {
 
 func (b *Bridge) isBeingConverted(spool string, files []string) bool {
 	return slices.ContainsFunc(files, func(name string) bool {
-		return strings.HasSuffix(name, OldSuffix) && strings.HasSuffix(spool, "-"+name+spoolSuffix)
+		return strings.HasSuffix(name, OldSuffix) && strings.HasSuffix(spool, "-"+name+spoolSuffix) && !b.isBar(name)
 	})
 }
 
@@ -38,7 +39,7 @@ func (b *Bridge) oldSpools(prefixes ...string) []string {
 	names, _ := b.Disk.List() // the outbox tells of a failure
 	return slices.DeleteFunc(names, func(name string) bool {
 		_, other := b.othersOldSpools.Load(name)
-		return other || !strings.HasSuffix(name, OldSuffix) || !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		return other || !strings.HasSuffix(name, OldSuffix) || !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) || b.isBar(name)
 	})
 }
 
@@ -46,6 +47,34 @@ func (b *Bridge) oldSpools(prefixes ...string) []string {
 func (b *Bridge) ConvertOldEvents(site string) {
 	write := func(name string, old *OldSpool) error { return b.WriteConverted(EventsGroup, name, site, old.Messages) }
 	b.ConvertOld(write, EventsGroup+"-"+site+"-", EventsGroup+"-starting-")
+	b.BarOld(EventsGroup + "-starting-1")
+}
+
+// barPage is a bbolt header of a format that the third release refuses. The fourth knows it by these very bytes.
+var barPage = func() []byte {
+	const pageHead, magic, format = 16, 0xED0CDAED, 3
+	page := binary.NativeEndian.AppendUint32(make([]byte, pageHead), magic)
+	page = append(binary.NativeEndian.AppendUint32(page, format), "\nThis file keeps an older tidecast from running in this folder.\n"...)
+	return append(page, make([]byte, sectorSize-len(page))...)
+}()
+
+// BarOld takes the place of the database that the third release opens first, unless that has yet to be converted.
+// It knows nothing of spools, and would leave what they hold unsent.
+func (b *Bridge) BarOld(stem string) {
+	if names, listed := b.ListFolder(); listed && !slices.Contains(names, stem+OldSuffix) {
+		_ = b.ReplaceFile(stem+OldSuffix, slices.Repeat(barPage, 2)) // a spool cannot be written either, and that is told
+	}
+}
+
+func (b *Bridge) isBar(name string) bool {
+	file, err := b.Disk.Open(name, false)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	page := make([]byte, len(barPage))
+	_, err = file.ReadAt(page, 0)
+	return err == nil && slices.Equal(page, barPage)
 }
 
 // ConvertOld gives write each database whose name has one of the prefixes, and removes it if that succeeds.
@@ -82,8 +111,6 @@ func (b *Bridge) convert(name string, write func(*OldSpool) error) {
 	if err == nil {
 		defer closeOld()
 		err = write(old)
-	} else if errors.Is(err, bolterrors.ErrVersionMismatch) { // no database, but the fourth release's bar against the third
-		err = nil
 	}
 	if err == nil && old.damage != nil {
 		b.Notice(fmt.Sprintf("%s is damaged (%v). The %d messages that could be read are sent, and it is kept as *%s", b.PathOf(name), old.damage, len(old.Messages), damagedSuffix))

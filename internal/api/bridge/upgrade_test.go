@@ -1,8 +1,6 @@
 package bridge
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	bolterrors "go.etcd.io/bbolt/errors"
 
 	"tidecast/internal/testkit/bridgetest"
 )
@@ -99,15 +99,16 @@ func TestADamagedDatabaseGivesWhatItCanAndStopsNothing(t *testing.T) {
 	}
 }
 
-func TestTheFourthReleasesBarAgainstTheThirdIsRemovedInSilence(t *testing.T) {
-	b := &Bridge{StateDir: t.TempDir(), Notice: func(text string) { t.Error(text) }}
-	page := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(make([]byte, 16), 0xED0CDAED), 3)
-	page = append(page, make([]byte, sectorSize-len(page))...)
-	if err := errors.Join(b.OpenFolder(), os.WriteFile(b.PathOf("cot-in-starting-1.db"), bytes.Repeat(page, 2), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	b.ConvertOldEvents("")
-	if left, _ := filepath.Glob(b.PathOf("cot-in*")); len(left) > 0 {
-		t.Errorf("%v are left", left)
+func TestTheThirdReleaseRefusesAFolderThatThisOneHasUsed(t *testing.T) {
+	folder := t.TempDir()
+	for range 2 {
+		b := &Bridge{StateDir: folder, Notice: func(text string) { t.Error(text) }}
+		if err := b.OpenFolder(); err != nil {
+			t.Fatal(err)
+		}
+		b.ConvertOldEvents("")
+		if _, _, err := readOldSpool(b.PathOf("cot-in-starting-1.db")); !errors.Is(err, bolterrors.ErrVersionMismatch) {
+			t.Fatalf("the database that it opens first gives %v", err)
+		}
 	}
 }

@@ -59,3 +59,12 @@ func TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings(t *testing.T) 
 		})
 	}
 }
+
+func TestABridgeThatMayWriteNothingSaysThatItCannotTestTheBroker(t *testing.T) {
+	begin(t)
+	s := startMQTTSite(t)
+	s.broker, _ = startBrokerWithNoNotes(t)
+	bridge := s.with("--session s --topic g/#")
+	s.broker.restart()
+	bridge.await("cannot test whether the broker kept")
+}

@@ -13,6 +13,8 @@ const (
 	// An event stays in the state for at least leastLife. An alert, chat or deletion stays for noticeLife after it is stale.
 	leastLife, noticeLife = time.Second, 24 * time.Hour
 	longestLife           = 10 * 365 * 24 * time.Hour
+	// alertsOwnUID ends a uid that ATAK uses for nothing but an alert. A tracker may go on to report its position under any other.
+	alertsOwnUID = "-9-1-1"
 )
 
 // labelOf keeps apart the events of one uid that do not replace each other. Its expiry is a span by the sender's own clock, which may be wrong.
@@ -27,6 +29,8 @@ func labelOf(update []byte) tidecast.Label {
 	}
 	if e.Disconnects != "" {
 		label.Subject += "/lost"
+	} else if e.IsEmergency() && !strings.HasSuffix(e.UID, alertsOwnUID) {
+		label.Subject += "/alert"
 	}
 	if len(e.To) > 0 {
 		label.Subject += "/to/" + strings.Join(e.To, ",")

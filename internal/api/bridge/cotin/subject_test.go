@@ -22,7 +22,8 @@ func TestAnEventsSubjectIsItsUID(t *testing.T) {
 		{"a-f-G", "", tidecast.Label{Subject: "cot/boat 7", Expires: time.Minute}},
 		{"b-m-p", "<archive/>", tidecast.Label{Subject: "cot/boat 7"}},
 		{"b-m-p", `<marti><dest callsign="Ann"/></marti>`, tidecast.Label{Subject: "cot/boat 7/to/Ann", Expires: time.Minute}},
-		{"b-a-o-tbl", "", tidecast.Label{Subject: "cot/boat 7", Expires: time.Minute + noticeLife}},
+		{"b-a-o-tbl", "", tidecast.Label{Subject: "cot/boat 7/alert", Expires: time.Minute + noticeLife}},
+		{"b-a-o-can", "", tidecast.Label{Subject: "cot/boat 7/alert", Expires: time.Minute + noticeLife}},
 		{"t-x-d-d", `<link uid="buoy" relation="none" type="none"/><__forcedelete/>`, tidecast.Label{Subject: "cot/buoy", Expires: time.Minute + noticeLife}},
 		{"b-m-p", "<remarks>" + strings.Repeat("x", tidecast.MaxValue) + "</remarks>", tidecast.Label{}},
 	} {

@@ -41,6 +41,7 @@ func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, lock 
 	lasting := context.WithoutCancel(ctx) // until the clients have been read
 	defer bridge.InBackground(lasting, c.keepSaving)()
 	defer bridge.InBackground(lasting, c.run)()
+	defer c.listen()()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		cotnet.Serve(ctx, b, listener, func(caller *cotnet.Caller) {

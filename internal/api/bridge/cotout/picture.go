@@ -2,6 +2,7 @@ package cotout
 
 import (
 	"cmp"
+	"crypto/rand"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	maxPictureBytes = 64 << 20
 	maxTombstones   = 400_000
 )
+
+const incompletePicture = "There are more units and markers than this tablet can keep for ATAK. Some of the oldest may be missing or out of date here."
 
 // exactPatience is how long crews' reports are held back that the state may yet replace. On a slow link it is never exact.
 const exactPatience = 3 * time.Second
@@ -58,6 +61,8 @@ type picture struct {
 	earlyReceipts []string
 	// trouble is a chat message on why nothing new is coming, or nil.
 	trouble []byte
+	// incomplete is a chat message that something which still stood has been forgotten, or nil.
+	incomplete []byte
 
 	mostUIDs, mostTombstones int
 }
@@ -172,6 +177,12 @@ func (p *picture) makeRoom(now time.Time) {
 	for _, t := range inOrder {
 		if len(p.things) <= p.mostUIDs*3/4 && p.bytes <= maxPictureBytes*3/4 {
 			break
+		}
+		if p.incomplete == nil && t.worth(now, nil) > expired {
+			p.incomplete = cot.Notice(rand.Text(), now, incompletePicture)
+			for w := range p.watchers {
+				w.put(p.incomplete)
+			}
 		}
 		for _, w := range t.words {
 			p.tombstones[p.key(w)] = tombstone{Mark: w.mark, removal: w.Deletes != "" || w.IsCancel()}

@@ -92,7 +92,7 @@ func (s screen) read(t *testing.T, events [][]byte) screen {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if s[e.UID] = e.Remarks; e.IsCancel() || e.Subject() != e.UID {
+		if s[e.UID] = e.Remarks; e.IsCancel() || e.Subject() != e.UID || e.Remarks == incompletePicture {
 			delete(s, e.UID)
 			delete(s, e.Subject())
 		}

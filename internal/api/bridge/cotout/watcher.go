@@ -17,11 +17,10 @@ func (p *picture) watch(hangUp func(), notices ...[]byte) *watcher {
 	for _, t := range p.inOrder() {
 		w.show(now, t)
 	}
-	for _, chat := range notices {
-		w.put(chat)
-	}
-	if p.trouble != nil {
-		w.put(p.trouble)
+	for _, chat := range append(notices, p.incomplete, p.trouble) {
+		if chat != nil {
+			w.put(chat)
+		}
 	}
 	p.watchers[w] = true
 	return w

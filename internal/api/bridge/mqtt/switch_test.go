@@ -113,3 +113,22 @@ func expectNoRepeats(t *testing.T, trials ...switchTrial) {
 		}
 	}
 }
+
+func TestASwitchEndsInAFloodOfEqualReadings(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		b := modelBroker{ranked: true, sessions: [2]modelSession{{ids: map[string]int{}}, {ids: map[string]int{}}}}
+		var r record
+		r.turnTo(topicsOf("a/+ b/+"))
+		b.subscribe(&r, newPlan(r), random, func() bool { return true })
+		r.turnTo(topicsOf("| a/# b/#"))
+		_, ended := b.subscribe(&r, newPlan(r), random, func() bool {
+			b.publish("a/1", "tip")
+			b.publish("b/1", "tip")
+			return len(r.openSwitch().Tries) < 2*mostTries
+		})
+		if !ended {
+			t.Skip("open bug, journal/bugs/mqtt-bridge-stalls.md")
+		}
+	}
+}

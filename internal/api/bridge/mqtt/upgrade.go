@@ -133,6 +133,7 @@ func (r *run) convertSpools(site string) {
 		}
 		return err
 	}, "mqtt-")
+	r.BarOld(groupOf(r.place(site), cmp.Or(r.Session, defaultSession(site, r.topics()))))
 }
 
 // sinceLone is asked of each update in turn. The third release noted no place in the stream, so an equal
