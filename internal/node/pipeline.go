@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"time"
 
@@ -22,7 +23,11 @@ type pipeline struct {
 }
 
 func (n *Node) newPipeline(from Publisher) *pipeline {
-	return &pipeline{Box: mailbox.New[Outcome](), node: n, publisher: publisherID(from.Name), from: from}
+	name := from.Name
+	if from.Named { // others may share its name, and each is counted by itself
+		name = rand.Text()
+	}
+	return &pipeline{Box: mailbox.New[Outcome](), node: n, publisher: publisherID(name), from: from}
 }
 
 func publisherID(name string) ledger.PublisherID {
@@ -39,7 +44,7 @@ func (p *pipeline) Send(bodies [][]byte) {
 			p.open = n.intake.Open(now, p.publisher, p.from.Sent, p.report)
 			p.open.Labelled, p.open.MayLoseLabel, p.open.Skips = p.from.Labelled, p.from.MayLoseLabel, p.from.Skips
 			if p.open.Urgent, p.open.New = p.from.Urgent, p.from.New; p.from.Named {
-				p.open.PublisherNamed = publisherID
+				p.open.PublisherNamed, p.open.Line = publisherID, publisherID(p.from.Name)
 			}
 		}
 		before := p.from.Sent

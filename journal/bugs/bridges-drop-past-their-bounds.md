@@ -3,10 +3,15 @@
 - Kind: loss
 - Case: N58
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestAFullBridgeMakesAStreamWaitAndCountsEachLostDatagram` in `internal/api/bridge/cotin` and `TestAVideoIsPassedOverWithoutBeingHeld` in `internal/api/bridge/mqtt`, which pin it
 
-A full bridge (500,000 events, or 128 MiB on a low disk) drops UDP events; events over 65,480 bytes and MQTT messages over 1 MiB are left out; past 16 MiB from ATAK while the node is down, events are not sent. All are counted. Holds for UDP; the rest are bounds.
+Each bound was read again. None drops in silence, and the code is unchanged.
 
-At 89f110f the evidence was in bridges.md, atak.md, mqtt.md.
+| Bound | What happens | Why it stays |
+| --- | --- | --- |
+| A full bridge | TCP senders and the broker wait. A datagram is lost, and the log names its uid. | See the proof. |
+| An event over 65,480 bytes | The log names its sender. | ATAK cannot take it. |
+| An MQTT message over 1 MiB | The log names its topic and size. The sensor is not told. | It could go as a file, which was not built. Left unconfirmed, it would hold up every reading behind it. |
+| 16 MiB from ATAK that wait | The crew is told `NOT SENT`. | ATAK has one connection, so to make it wait would hold its next SOS behind its markers. |
 
-It has no fix yet.
+**Proof.** This covers only the first row. A sender of datagrams cannot be slowed, and the mesh may be down for any time. So they can exceed any memory and disk, and then two different inputs must leave the same state.

@@ -3,8 +3,12 @@
 - Kind: loss
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: no test yet
+- Test: `TestACrewIsToldJustIfItsBridgeWasKilled` in `internal/api/bridge/cotout`, which pins what the crew is told
 
-CoT has no acknowledgement, so ATAK does not send them again. The crew gets no word that they have reached the post.
+CoT has no acknowledgement, so ATAK does not send them again.
 
-It has no fix yet.
+**Fixed: the silence.** The bridge's file says that it is listening, from before its first read until after its last. A run that finds that mark tells the crew in chat that what it sent just then may be lost.
+That costs two syncs for each run, and a message after each kill or power cut, even if nothing was lost.
+
+**Proof.** In one run ATAK writes an event, and the bridge is killed before it is next scheduled. In the other ATAK writes nothing. The disk and all later input are the same, so the next run cannot send the event.
+Nor can the bridge make ATAK wait, since the system completes the write unasked. It can only say that it does not know, as it now does.

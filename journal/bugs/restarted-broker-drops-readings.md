@@ -3,10 +3,11 @@
 - Kind: loss
 - Case: N72
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings` and `TestABridgeThatMayWriteNothingSaysThatItCannotTestTheBroker` in `test/system/bridges`, which pin it
 
-With an access list, mosquitto 2.0.11 drops QoS 1 readings between its restart and the bridge's next connection; loaded runs lost 150 to 1,380 each, against 180 to 600 with no witnesses, probably because the bridge now comes back later, and the only change was a sentence in the manual.
+Loaded runs lost 150 to 1,380 readings each.
 
-At 89f110f the evidence was in d99e54a5; mqtt.md; bugs/read-only-broker-repeats-at-a-takeover ("fixed").
+**Fixed: the silence.** The bridge [finds this out and warns](newer-mosquitto-drops-readings-unnoticed.md). One that may write no notes, or gets only one session, cannot make that trial. It now says so whenever it resumes a session.
 
-The bridge now [finds this out and warns](newer-mosquitto-drops-readings-unnoticed.md), if it may write its notes. The readings are still lost, and a bridge that may write nothing does not notice.
+**Proof.** The broker restarts, and a sensor connects before the bridge can. In one run the sensor sends a reading, which the broker confirms and discards. In the other it sends none.
+The broker numbers only what it queues, so it sends the bridge the same bytes in both. No waiting brings a reading of which no copy is left.

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `rollback-strands-spools`
 - Found by: review
-- Test: `TestTheFourthReleasesBarAgainstTheThirdIsRemovedInSilence` in `internal/api/bridge`
+- Test: `TestTheThirdReleaseRefusesAFolderThatThisOneHasUsed` in `internal/api/bridge`
 
 **How it showed.** After going back to that release, a bridge started as usual, and what waited was never sent.
 
@@ -17,3 +17,4 @@
 
 **Withdrawn.** The fifth release writes no such file, and removes any that it finds. Going back is not supported, and the spools stay whole for the
 next run of a release that reads them.
+The sixth [writes it again](old-bridge-strands-spools.md).

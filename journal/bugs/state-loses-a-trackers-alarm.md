@@ -1,10 +1,13 @@
 # A tracker's next position replaces its alarm in the state, so a late tablet never gets the alarm
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: no test yet
+- Test: `TestAnEventsSubjectIsItsUID` in `internal/api/bridge/cotin`
 
-Both have one uid, and so one subject. The map and `cot-out` keep an alarm that they have read.
+**Cause.** Both have one uid, and so had one subject.
 
-It has no fix yet.
+**Fix.** `cot-in` gives an alert and its cancellation the subject `cot/UID/alert`. A uid that ends in `-9-1-1` is used for nothing else, and keeps its subject.
+
+**Cost.** A program that asks for exactly `cot/UID` must ask for the other too. A deletion of the uid no longer replaces the alarm in the state, though a cancellation does.
+If a position then replaces the deletion, a late tablet gets the alarm from the state, and the deletion only with the history. A tracker at a crew's `cot-out` is not covered by this fix.

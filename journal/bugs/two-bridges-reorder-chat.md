@@ -1,12 +1,16 @@
-# Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again
+# An alert whose first copy is in a hole of the log comes again
 - State: open
 - Kind: wrong
 - Case: N104
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestChatThatSeveralBridgesOfferKeepsItsOrder` in `internal/api/bridge/cotin`, for the part that is fixed
 
-Chat that two `cot-in` bridges both offer can change order, and an alert whose first copy lies in a hole is published again.
+**Fixed: the order.** Three bridges offered the same 500 messages, and seven runs of eight had them out of order. Each bridge had a queue of its own at the post. An offer that joined another bridge's equal one
+waited in that bridge's queue, so its successor could pass it. All bridges now give their streams the same two names, and streams of one name share a queue. Twelve runs of twelve kept the order.
 
-At 89f110f the evidence was in journal/named-alerts.md.
+**Cost.** All `cot-in` bridges together get one turn at the post for small alerts and chat, where each had its own.
 
-It has no fix yet.
+**Open: the repeat.** An alert whose first copy lies in a hole of the post's log is published again.
+
+**Proof.** A bridge offers an alert to a post that has lost a stretch of its log and its index, with no other copy in reach. In one run another bridge's copy lies in that stretch, and in the other it does not.
+All that any node in reach holds is the same in both. The second needs the alert published, and the first needs it left out. The stretch may never come back, so to wait withholds a call for help for good.

@@ -21,3 +21,6 @@ A reader sees the same bytes in both runs. A rule that is right in the first is 
 
 It is no small change. A bridge writes its stamp into an event's body as it takes the event, so one that waits or is stranded is stamped before any offset can be known.
 Readers would need each pair of bridges' offset at that time. That takes a new kind of record, which must also outlast a step of either clock.
+
+**Proof.** This covers bridges that never share a clock. Two bridges on different sides of a split each hear one event of a unit, and one loses power before the heal. Exchange the true times of the two events, and offset the
+sender's clock and that side's clocks so that every stamp stays. No message crossed between the events, and the offset was lost with the power. So every node holds the same bytes for good, and the runs need different last events.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,7 +74,7 @@ func TestTheThirdReleasesEventsAreSentOnceUnderTheirNames(t *testing.T) {
 	if got := namesIn(bodies, `marker-\d+`); got != strings.Join(want, " ") || !found[0].IsOffered() || found[0].Arrived.IsZero() {
 		t.Errorf("%s came, the first as %+v", got, found[0])
 	}
-	if left, _ := filepath.Glob(b.PathOf("cot-in*")); len(left) > 0 {
+	if left, _ := filepath.Glob(b.PathOf("cot-in*")); !slices.Equal(left, []string{starting}) || !b.isBar(filepath.Base(starting)) {
 		t.Errorf("%v are left", left)
 	}
 }

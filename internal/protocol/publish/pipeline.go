@@ -27,6 +27,8 @@ type Pipeline struct {
 	Labelled bool
 	// PublisherNamed is set if each body begins with the name of a publisher of its own, and a space.
 	PublisherNamed func(name string) ledger.PublisherID
+	// Line is the queue in which such updates wait, if that is not the pipeline's own.
+	Line ledger.PublisherID
 
 	intake    *Intake
 	publisher ledger.PublisherID
@@ -149,7 +151,7 @@ func (p *Pipeline) submit(now time.Duration, o ledger.Offer) {
 			o.Done(now, ledger.Outcome{Verdict: ledger.Refused, Reason: "in a named stream, each update comes after its name and a space"})
 			return
 		}
-		o.Line, o.Publisher, o.Counter, o.Body = p.publisher, p.PublisherNamed(string(name)), 1, body
+		o.Line, o.Publisher, o.Counter, o.Body = cmp.Or(p.Line, p.publisher), p.PublisherNamed(string(name)), 1, body
 	}
 	p.intake.Post.Offer(now, o)
 }

@@ -37,11 +37,13 @@ type namedSender struct {
 }
 
 func newNamedSender(w *groupWatch) *namedSender {
-	return &namedSender{groupWatch: w, small: namedLane{work: make(chan struct{}, 1)}, large: namedLane{work: make(chan struct{}, 1)}}
+	return &namedSender{groupWatch: w, small: namedLane{name: "cot-small", work: make(chan struct{}, 1)}, large: namedLane{name: "cot-large", work: make(chan struct{}, 1)}}
 }
 
 // namedLane is the events for one stream.
 type namedLane struct {
+	// name is the same in every bridge, so that all share one queue at the post. An offer that joins another bridge's is then passed by none of its own.
+	name   string
 	events []*namedEvent
 	work   chan struct{}
 }
@@ -114,7 +116,7 @@ func (n *namedSender) stream(ctx context.Context, post *client.Client, lane *nam
 	stopFeeding := bridge.InBackground(ctx, func(ctx context.Context) { n.feed(ctx, lane, bodies, given, unlabelled) })
 	err := post.Publish(ctx, tidecast.Stream{
 		// An alert must not wait for a post that lacks old history to rule out a repeat.
-		Publisher: tidecast.Publisher{Urgent: true, New: true, Named: true, MayLoseLabel: true},
+		Publisher: tidecast.Publisher{Name: lane.name, Urgent: true, New: true, Named: true, MayLoseLabel: true},
 		Bodies:    bodies, Patience: -1,
 		Label: func(named []byte) (tidecast.Label, error) { return n.labelNamed(<-unlabelled, named), nil },
 		Report: func(a tidecast.Attempt) {

@@ -2,6 +2,7 @@ package cotin
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"slices"
@@ -182,4 +183,24 @@ func TestAnAlertWhoseNameIsOnAnEchoIsNotSentAgain(t *testing.T) {
 	if !newNamedSender(l.groupWatch).conclude(meshtest.Context(t), l.Node, e, tidecast.Outcome{Verdict: tidecast.Refused, Last: 1}) || !e.Accepted {
 		t.Error("the alert still waits")
 	}
+}
+
+func TestChatThatSeveralBridgesOfferKeepsItsOrder(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	all := []loner{newLoner(t, post), newLoner(t, post), newLoner(t, post)}
+	var said []string
+	for n := range 500 {
+		said = append(said, fmt.Sprint(n))
+		text := worded(fmt.Sprint("chat-", n, rand.Text(), rand.Text(), rand.Text()), "b-t-f", said[n], time.Now())
+		for _, l := range all {
+			l.hear(group, text)
+		}
+	}
+	var together sync.WaitGroup
+	for _, l := range all {
+		together.Go(func() { l.sendAllBut(0) })
+	}
+	together.Wait()
+	expectRemarks(t, post, said...)
 }

@@ -65,3 +65,19 @@ func TestAnEventThatIsTooLongForTheStateStillTellsItsUID(t *testing.T) {
 		t.Errorf("the boat's events are about %x and %x, and the raft's about %x", boat, again, raft)
 	}
 }
+
+// Only a label with a trailer lets the post know another bridge's copy.
+func TestAnEventWithABadClockCanBeKnownAfterASplit(t *testing.T) {
+	trailerOf := func(sent time.Time) int {
+		e, err := cot.Parse([]byte(worded("boat", "a-f-G", "", sent)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return labelOf(cot.Stamp(e.XML, time.Now())).Trailer
+	}
+	if trailerOf(time.Now()) == 0 {
+		t.Fatal("not even an event with the right time can")
+	} else if trailerOf(time.Now().Add(-time.Hour)) == 0 {
+		t.Skip("open bug, journal/bugs/event-with-a-bad-clock-comes-twice.md")
+	}
+}
