@@ -269,7 +269,7 @@ func TestAMemberCannotStretchABranchOverNumbersThatItNeverUsed(t *testing.T) {
 	m.run(10 * time.Second)
 	_, err := m.nodes[6].ledger.ReadPastNumber(new(Progress), 12, Cursor{Seq: 12}, 1)
 	if notice, told := errors.AsType[*StrandedError](err); told {
-		t.Skipf("a known issue: on a neighbour's word, a reader is sent back from 12 to %d", notice.Resume.Seq)
+		t.Fatalf("on a neighbour's word, a reader is sent back from 12 to %d", notice.Resume.Seq)
 	}
 	must(t, err)
 }

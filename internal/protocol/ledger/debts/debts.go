@@ -21,7 +21,7 @@ const claimRoom = 20 * stretch.Size
 type Account struct {
 	// Marks has the furthest of each term that is not known to be repaid.
 	Marks [][]byte `json:",omitempty"`
-	// Ends has the last numbers of those terms, where a holder has told them. Nothing proves them, so each goes with its mark.
+	// Ends has the last numbers of those terms, as their marks give them. For a mark of an earlier release it has a holder's word.
 	Ends []End `json:",omitempty"`
 	// Paid has the furthest mark of each term that is repaid. It is a debt again if its payer turns out to be a thief.
 	Paid []Paid `json:",omitempty"`
@@ -100,6 +100,10 @@ func (a *Account) EndOf(term packet.Term) uint64 {
 
 // Extend takes an End of a term that has a mark, and reports whether it is news.
 func (a *Account) Extend(end End) bool {
+	_, tail, _ := message.Decode[message.Mark](a.MarkOf(end.Term))
+	if updates, signed := message.MarkUpdates(tail); signed {
+		end.Updates = updates
+	}
 	if end.Updates <= a.EndOf(end.Term) || a.MarkOf(end.Term) == nil {
 		return false
 	}

@@ -162,6 +162,10 @@ func Encode(fields Fields, tail []byte) []byte {
 	if err != nil {
 		panic(err) // every Fields has a fixed size
 	}
+	if fields.Kind() == KindMark && len(tail) == markTailSize {
+		raw = append(raw[:packetsAt], raw[packetsAt+packetsSpare:]...)
+		raw[packetsAt] |= shortPackets
+	}
 	return append(raw, tail...)
 }
 
@@ -173,7 +177,11 @@ func Decode[T Fields](raw []byte) (fields T, tail []byte, ok bool) {
 	}
 	if mark, isMark := any(&fields).(*Mark); isMark && end > markSize { // they are too many to read by reflection
 		order := binary.BigEndian
-		*mark = Mark{packet.Term{Count: order.Uint32(raw[1:]), Nonce: order.Uint64(raw[5:])}, order.Uint64(raw[13:])}
+		*mark = Mark{packet.Term{Count: order.Uint32(raw[1:]), Nonce: order.Uint64(raw[5:])}, order.Uint64(raw[packetsAt:])}
+		if end == 1+markSize-packetsSpare+markTailSize && raw[packetsAt]&shortPackets != 0 {
+			mark.Packets = mark.Packets >> (8 * packetsSpare) & mostPackets
+			return fields, raw[end-markTailSize : end], true
+		}
 		return fields, raw[1+markSize : end], true
 	}
 	decoded := new(T)

@@ -187,13 +187,17 @@ func (p *Press) fill(now time.Duration) {
 
 // MarkTail is the tail of a mark for that many packets.
 func (p *Press) MarkTail(packets uint64) []byte {
-	var skip uint64
-	if packets > p.config.Term.First {
-		if last, err := packet.Parse(p.config.Log.Read(packets-1, nil)); err == nil && !last.EndsUrgent() {
-			skip = last.Skip + 1
-		}
+	if packets <= p.config.Term.First {
+		return message.MarkTail(0, p.config.Term.Before)
 	}
-	return message.MarkTail(skip)
+	last, err := packet.Parse(p.config.Log.Read(packets-1, nil))
+	switch {
+	case err != nil: // too high a count can only send a reader back
+		return message.MarkTail(0, p.Head.Updates)
+	case last.EndsUrgent():
+		return message.MarkTail(0, last.Through())
+	}
+	return message.MarkTail(last.Skip+1, last.Through())
 }
 
 // Unreleased is the packets that are numbered and not yet synced.
