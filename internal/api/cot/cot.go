@@ -23,6 +23,8 @@ const (
 	atomTypes                          = "a-"
 
 	allChat = "All Chat Rooms"
+	// alertsOwnUID ends a uid that ATAK uses for nothing but an alert. A tracker may go on to report its position under any other.
+	alertsOwnUID = "-9-1-1"
 )
 
 // Event is one event, and the parts of it that decide where it goes.
@@ -57,6 +59,20 @@ func (e Event) Subject() string {
 	return e.UID
 }
 
+// Label is its subject in the state. Events of one uid that do not replace each other have different ones.
+func (e Event) Label() string {
+	label := "cot/" + e.Subject()
+	if e.Disconnects != "" {
+		label += "/lost"
+	} else if e.IsEmergency() && !strings.HasSuffix(e.UID, alertsOwnUID) {
+		label += "/alert"
+	}
+	if len(e.To) > 0 {
+		label += "/to/" + strings.Join(e.To, ",")
+	}
+	return label
+}
+
 // IsPing reports that the sender wants a Pong.
 func (e Event) IsPing() bool { return e.Type == pingType }
 
@@ -75,6 +91,9 @@ func (e Event) IsCancel() bool {
 
 // IsAlarm reports a call for help. ATAK gives it a life of 10 s, but it stands until it is cancelled.
 func (e Event) IsAlarm() bool { return strings.HasPrefix(e.Type, alarmTypes) && !e.IsCancel() }
+
+// IsBreach reports an alert that a geofence has raised, and no person.
+func (e Event) IsBreach() bool { return e.Type == "b-a-g" && !e.IsCancel() }
 
 // IsChat reports a chat message.
 func (e Event) IsChat() bool { return e.chat || e.Type == chatType }
@@ -100,7 +119,7 @@ func (e Event) IsPosition() bool {
 func (e Event) IsDevice() bool { return e.device && strings.HasPrefix(e.Type, atomTypes) }
 
 // Raiser is the uid of the device that an alarm is from. ATAK's cancellation names that only in its own uid.
-func (e Event) Raiser() string { return cmp.Or(e.link, strings.TrimSuffix(e.UID, "-9-1-1")) }
+func (e Event) Raiser() string { return cmp.Or(e.link, strings.TrimSuffix(e.UID, alertsOwnUID)) }
 
 // IsFor reports whether a client that goes by these names should get an event that is addressed to those.
 func IsFor(to, names []string) bool {

@@ -99,7 +99,8 @@ const leastUnitLife = 2 * time.Minute
 
 // plainDetails only describe their own event. Others can move a client's map, change its groups or have it fetch a file.
 var plainDetails = strings.Fields(`remarks archive link link_attr __routeinfo shape color strokeColor strokeWeight strokeStyle fillColor labels_on usericon tog
-	height height_unit track status takv __group precisionlocation ce_human_input sensor _medevac_ range rangeUnits bearing bearingUnits inclination northRef`)
+	height height_unit track status takv __group precisionlocation ce_human_input sensor _medevac_ range rangeUnits bearing bearingUnits inclination northRef
+	model bullseye __milsym __milicon hideLabel extrudeMode __shapeExtras`)
 
 func (c Crew) copyDetails(out *bytes.Buffer, e Event) {
 	var open []string

@@ -3,7 +3,9 @@ package geojson
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"time"
 
@@ -33,6 +35,32 @@ type Content struct {
 type Envelope struct {
 	// arrived is when the bridge read it, if later ones may have gone ahead by another bridge.
 	arrived time.Time
+	topic   string
+	// IsCollection says that the message lists all of its topic's features.
+	IsCollection bool
+}
+
+// NameByTopic gives features that have no id their topic's, so that its next message moves them. It is for routine
+// messages only, since each urgent one may be another call for help.
+func (e *Envelope) NameByTopic(features []json.RawMessage) {
+	for i, raw := range features {
+		var f Object
+		if json.Unmarshal(raw, &f) != nil || f == nil || f.first("id") != nil {
+			continue
+		}
+		id := e.topic
+		if e.IsCollection {
+			id = fmt.Sprint(id, "#", i+1)
+		}
+		if len(id) > longestID {
+			id = fmt.Sprintf("%.16x", sha256.Sum256([]byte(id)))
+		}
+		if string(f["geometry"]) == "null" { // with no id that is no removal, but a reading with no place
+			delete(f, "geometry")
+		}
+		f["id"], _ = json.Marshal(id)    // text always encodes
+		features[i], _ = json.Marshal(f) // it was read from JSON
+	}
 }
 
 // Timing lets a reading that waited give way to those that came after it. It has no second clock, so all others keep their places.
@@ -67,7 +95,7 @@ func Legible(raw []byte) string {
 
 // Read reads GeoJSON, or a message from the MQTT bridge.
 func Read(text string) (c Content, drawn bool) {
-	if features, ok := members(text); ok {
+	if features, _, ok := members(text); ok {
 		return Content{Features: features}, true
 	}
 	var stamps Envelope
@@ -75,8 +103,8 @@ func Read(text string) (c Content, drawn bool) {
 	if !ok {
 		return c, false
 	}
-	c.Envelope = &stamps
-	if c.Features, ok = members(payload); ok {
+	c.Envelope, stamps.topic = &stamps, topic
+	if c.Features, stamps.IsCollection, ok = members(payload); ok {
 		return c, true
 	}
 	c.Words = topic + ": " + cmp.Or(payload, cleared)
@@ -89,7 +117,7 @@ func Read(text string) (c Content, drawn bool) {
 		c.Unplaced = topic
 		return c, false
 	}
-	if reading["name"] == nil {
+	if reading.first("name") == nil {
 		reading["name"], _ = json.Marshal(topic) // text always encodes
 	}
 	c.Features = NewFeature(topic, reading, GeometryOf("Point", []any{lon, lat}))
@@ -123,7 +151,7 @@ func openEnvelope(text string, stamps *Envelope) (topic, payload string, ok bool
 
 func (o Object) first(keys ...string) json.RawMessage {
 	for _, key := range keys {
-		if o[key] != nil {
+		if o[key] != nil && string(o[key]) != "null" {
 			return o[key]
 		}
 	}

@@ -31,7 +31,7 @@ func (o Object) Kind() (kind string) {
 type Feature struct {
 	Key     string // empty where it has no id
 	Removes bool   // its geometry is null
-	Unfixed bool   // it has only points at 0, 0, which devices send when they do not know where they are
+	Unfixed bool   // it gives no place: its geometry is wrong, or only at 0, 0, as devices send when they do not know where they are
 	JSON    json.RawMessage
 
 	geometry map[string]any
@@ -44,18 +44,17 @@ func (f Feature) ID() string { return strings.TrimPrefix(f.Key, KeyOf("")) }
 var ErrNoFix = errors.New("it is at 0, 0, as from a device with no GPS fix")
 
 // members returns the features of a Feature or FeatureCollection, and false for any other text.
-func members(text string) ([]json.RawMessage, bool) {
+func members(text string) (features []json.RawMessage, isCollection, ok bool) {
 	raw := []byte(strict(text))
 	var whole Object
 	if nesting(raw) > Deepest || json.Unmarshal(raw, &whole) != nil {
-		return nil, false
+		return nil, false, false
 	}
 	if whole.Kind() == "Feature" {
-		return []json.RawMessage{raw}, true
+		return []json.RawMessage{raw}, false, true
 	}
-	var features []json.RawMessage
-	ok := whole.Kind() == "FeatureCollection" && json.Unmarshal(whole["features"], &features) == nil
-	return features, ok
+	ok = whole.Kind() == "FeatureCollection" && json.Unmarshal(whole["features"], &features) == nil
+	return features, ok, ok
 }
 
 func nesting(text []byte) (most int) {
@@ -77,25 +76,27 @@ func nesting(text []byte) (most int) {
 	return most
 }
 
-// Parse keeps the members that the page uses.
+// Parse keeps the members that the page uses. Where only the geometry is wrong, the feature comes with the error, as Unfixed.
 func Parse(raw json.RawMessage) (f Feature, err error) {
 	var o Object
 	var geometry any
-	if json.Unmarshal(raw, &o) != nil || json.Unmarshal(o["geometry"], &geometry) != nil {
-		return f, errors.New("it has no geometry that can be read")
+	_ = json.Unmarshal(raw, &o) // anything but an object has no geometry
+	if f.Key, err = keyOf(o["id"]); err != nil {
+		return f, err
+	}
+	unplaced := Feature{Key: f.Key, Unfixed: true}
+	if json.Unmarshal(o["geometry"], &geometry) != nil {
+		return unplaced, errors.New("it has no geometry that can be read")
 	}
 	if f.Removes = geometry == nil; !f.Removes {
 		if err := checkGeometry(geometry); err != nil {
-			return f, err
+			return unplaced, err
 		}
 		fixed, changed := withoutUnfixed(geometry)
 		f.geometry, _ = fixed.(map[string]any)
 		if f.Unfixed = fixed == nil; changed && !f.Unfixed {
 			o["geometry"], _ = json.Marshal(fixed) // it was read from JSON
 		}
-	}
-	if f.Key, err = keyOf(o["id"]); err != nil {
-		return f, err
 	}
 	f.JSON = []byte(`{"type":"Feature"`)
 	if f.Key != "" {

@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
+
+	"github.com/mazznoer/csscolorparser"
 
 	"tidecast/internal/api/cot"
 )
@@ -39,7 +40,7 @@ func open(raw json.RawMessage) (feature, properties Object) {
 }
 
 func nameOf(feature, properties Object) string {
-	return asText(cmp.Or(string(properties["name"]), string(feature["id"]), "A feature"))
+	return asText(cmp.Or(string(properties.first("name")), string(feature.first("id")), "A feature"))
 }
 
 func details(properties Object) (parts []string) {
@@ -60,20 +61,14 @@ func asText(value string) string {
 // UsualColour is for a feature that names none, or none that is known here.
 const UsualColour = 0x1e90ff
 
-var colours = map[string]uint32{
-	"red": 0xff0000, "orange": 0xffa500, "yellow": 0xffff00, "green": 0x008000, "blue": 0x0000ff, "purple": 0x800080,
-	"brown": 0xa52a2a, "black": 0x010101, "gray": 0x808080, "grey": 0x808080, "white": 0xffffff,
-}
-
+// colourOf reads what the map's page does: any CSS colour, or hex digits with no #.
 func colourOf(name string) uint32 {
-	digits, isHex := strings.CutPrefix(name, "#")
-	if len(digits) == 3 {
-		digits = string([]byte{digits[0], digits[0], digits[1], digits[1], digits[2], digits[2]})
+	colour, err := csscolorparser.Parse(name)
+	if err != nil {
+		return UsualColour
 	}
-	if value, err := strconv.ParseUint(digits, 16, 24); err == nil && isHex {
-		return uint32(value)
-	}
-	return cmp.Or(colours[strings.ToLower(name)], UsualColour)
+	red, green, blue, _ := colour.Clamp().RGBA255()
+	return uint32(red)<<16 | uint32(green)<<8 | uint32(blue)
 }
 
 // Marker is the feature as ATAK can draw it, less its uid and time. It has no path unless that is one point, line or area.

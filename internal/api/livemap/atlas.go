@@ -76,6 +76,8 @@ type entry struct {
 	// Feature is nil if there was no room for it, or only a doubt is known.
 	Feature json.RawMessage `json:"feature,omitzero"`
 	Doubt   *doubt          `json:"doubt,omitzero"`
+	// Deleted is the last removal of its id that a later feature has taken the place of. It still ends an alarm that is read after both.
+	Deleted *mark `json:"deleted,omitzero"`
 	// Urgent has it drawn above all else.
 	Urgent bool `json:"urgent,omitzero"`
 	// Report is set for what a crew has sent, which has no Feature if it has no place. Unsure says that the state is being read again.
@@ -89,6 +91,14 @@ type entry struct {
 
 func (e entry) isRemoval() bool {
 	return e.Removed && e.Fate == standing.Stands && e.Behind == "" && e.Report == nil
+}
+
+// deletion is the last removal of its id, or nil.
+func (e entry) deletion() *mark {
+	if e.isRemoval() && e.Feature != nil {
+		return new(e.mark)
+	}
+	return e.Deleted
 }
 
 func newAtlas() *atlas {
@@ -130,7 +140,7 @@ func (a *atlas) merge(u update) {
 	} else if ends {
 		a.endEarlier(u.Subject, m, u.isRoutineValue())
 	}
-	if c.alarm != "" || u.Urgent {
+	if a.sweep(native, c, m); c.alarm != "" || u.Urgent {
 		a.sound(u, c, alert{mark: m, tenure: lasts, Text: wordsOf(u.text(), c), Carrier: u.carrier(), Time: u.Time, Feature: first, Sender: u.Sender})
 	} else if isFiller := u.Recovered && u.text() == ""; !drawn && !isFiller {
 		a.state.Skipped++
@@ -145,9 +155,9 @@ func (a *atlas) merge(u update) {
 // draw returns the key of the update's first feature.
 func (a *atlas) draw(u update, c content, e entry) (first string) {
 	// The end of an alarm may have been read before anything showed that its id was an alarm's.
-	if end := a.state.Features[geojson.KeyOf(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && end.isRemoval() && end.Feature != nil {
-		a.board.hear(c.alarm, alert{mark: end.mark, Text: c.alarm + geojson.TakenOff})
-		a.copyAlarm(c.alarm, entry{mark: end.mark, Removed: true})
+	if end := a.state.Features[geojson.KeyOf(c.alarm)].deletion(); c.alarm != "" && !a.board.knows(c.alarm) && end != nil {
+		a.board.hear(c.alarm, alert{mark: *end, Text: c.alarm + geojson.TakenOff})
+		a.copyAlarm(c.alarm, entry{mark: *end, Removed: true})
 	}
 	for i, raw := range c.features {
 		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), e)
@@ -205,6 +215,9 @@ func (a *atlas) add(raw json.RawMessage, key string, e entry) geojson.Feature {
 	if err != nil {
 		a.state.Bad++
 		a.state.LastBad = fmt.Sprintf("in update %d: %v", e.Seq, err)
+		if f.Key != "" {
+			a.addDoubt(f.Key, doubt{unplaced, e.mark})
+		}
 		return geojson.Feature{}
 	}
 	key, e.Feature, e.Removed = cmp.Or(f.Key, key), f.JSON, f.Removes
@@ -212,13 +225,18 @@ func (a *atlas) add(raw json.RawMessage, key string, e entry) geojson.Feature {
 	isDrawn := known && !old.Removed
 	if e.Doubt = old.Doubt.outlasting(e.mark); e.Removed {
 		e.tenure = tenure{}
+	} else {
+		e.Deleted = old.deletion()
 	}
 	e = a.judged(e)
 	switch ended := e.isRemoval(); {
 	case f.Unfixed:
 		a.addDoubt(key, doubt{noFix, e.mark})
+	case f.Removes && e.Before(old.mark) && cmp.Or(old.deletion(), new(mark)).Before(e.mark):
+		old.Deleted = new(e.mark)
+		a.put(key, old)
 	case known && e.Before(old.mark) || ended && f.Key == "":
-	case e.Removed || a.hasRoom(f, isDrawn):
+	case e.Removed || a.hasRoom(f, isDrawn || e.Urgent):
 		if a.put(key, e); (f.Key != "" || e.Subject != "") && !ended && !isDrawn {
 			a.state.Forgotten.drawn(e.mark)
 		}
@@ -265,8 +283,13 @@ func (a *atlas) rewind(shared string) {
 			a.put(key, e)
 		} else if e.Seq > a.state.Seq {
 			a.forget(key)
-		} else if e.Doubt != nil && e.Doubt.Seq > a.state.Seq {
-			e.Doubt = nil
+		} else {
+			if e.Doubt != nil && e.Doubt.Seq > a.state.Seq {
+				e.Doubt = nil
+			}
+			if e.Deleted != nil && e.Deleted.Seq > a.state.Seq {
+				e.Deleted = nil
+			}
 			a.put(key, e)
 		}
 	}

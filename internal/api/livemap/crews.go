@@ -42,7 +42,7 @@ func (a *atlas) putReport(key string, e entry) {
 	for _, r := range []*report{old.Report, e.Report} {
 		if r == nil {
 			continue
-		} else if a.reviewAll(a.index[r.kin()]); r.Kind == crew.Position {
+		} else if a.reviewAll(a.index[r.kin()]); r.Kind == crew.Position || r.Kind == marker {
 			a.reviewAll(a.index[callsOf(r.Sender)])
 		} else if r.Kind != photo {
 			a.reviewAll(a.index[r.photos()])
@@ -56,10 +56,28 @@ func (a *atlas) judgedReport(e entry) entry {
 		e.Fate = standing.Replaced
 	}
 	e.Removed = e.Fate != standing.Stands || e.Report.Kind == "" || a.isOutdated(e)
-	if at := a.state.Features[crew.Subject(e.Report.Sender, crew.Position)]; e.Report.Kind == crew.SOS && at.Feature != nil && (e.Feature == nil || at.Moves(e.mark)) {
+	if e.Report.Kind != crew.SOS {
+		return e
+	}
+	if at := a.positionOfCaller(e.Report); at.Feature != nil && (e.Feature == nil || at.Moves(e.mark)) {
 		e.Feature = at.Feature
 	}
 	return e
+}
+
+// positionOfCaller is the tablet's, unless the call is from another of the crew's devices, which gives its own.
+func (a *atlas) positionOfCaller(call *report) entry {
+	tablets := a.state.Features[crew.Subject(call.Sender, crew.Position)]
+	own := a.state.Features[crew.Subject(call.Sender, crew.Kind(cot.Event{UID: call.Device}.Label()))]
+	if own.Feature == nil || own.Report.isOfACall() || tablets.Report != nil && tablets.Report.Device == call.Device {
+		return tablets
+	}
+	return own
+}
+
+// hides takes another report of the same uid. Only a word on the call ends an SOS, since a tracker goes on reporting its position.
+func (e entry) hides(kin entry) bool {
+	return kin.Before(e.mark) && (kin.Report.Kind != crew.SOS || e.Report.isOfACall())
 }
 
 // isOutdated reports that the crew has since said more of the same thing, or that the post has removed every note that a photo came with.
@@ -73,7 +91,7 @@ func (a *atlas) isOutdated(e entry) bool {
 		return len(a.index[e.Report.captions()]) > 0
 	}
 	for key := range a.index[e.Report.kin()] {
-		if e.Report.Kind != crew.Position && e.Before(a.state.Features[key].mark) {
+		if e.Report.Kind != crew.Position && a.state.Features[key].hides(e) {
 			return true
 		}
 	}

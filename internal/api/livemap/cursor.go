@@ -97,5 +97,8 @@ func (u update) content() (c content, drawn bool) {
 	case standing.IsEnding(u.Subject):
 		return c, true
 	}
-	return contentOf(u.text())
+	if c, drawn = contentOf(u.text()); c.envelope != nil && !u.Urgent {
+		c.envelope.NameByTopic(c.features)
+	}
+	return c, drawn
 }

@@ -207,14 +207,14 @@ func (a *atlas) isAlarm(id string, name tidecast.Name) bool {
 func (a *atlas) sendingsBefore(r *report, seen tidecast.Name) (names []tidecast.Name) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	var last mark
+	var last entry
 	for key := range a.index[r.kin()] {
 		if e := a.state.Features[key]; e.Name == seen {
-			last = e.mark
+			last = e
 		}
 	}
 	for key := range a.index[r.kin()] {
-		if e := a.state.Features[key]; e.Before(last) && e.Fate == standing.Stands {
+		if e := a.state.Features[key]; last.hides(e) && e.Fate == standing.Stands {
 			names = append(names, e.Name)
 		}
 	}

@@ -51,6 +51,9 @@ func (a *atlas) lookAt(after string, u update) bool {
 	if ends && a.index[u.Subject] != nil {
 		a.endEarlier(u.Subject, m, u.isRoutineValue())
 	}
+	if a.index[u.Subject] != nil {
+		a.sweep(u.native(), c, m)
+	}
 	for _, raw := range c.features {
 		f, err := geojson.Parse(raw)
 		if e, known := a.state.Features[f.Key]; err == nil && f.Removes && known && !e.Removed {

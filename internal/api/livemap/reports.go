@@ -23,6 +23,7 @@ import (
 const (
 	// reportKey begins the key of a crew's report that has no subject. No id can give such a key, so no crew can move the post's features.
 	reportKey   = "report "
+	callKey     = "report of a call "
 	mostReports = 4000
 	// largestShape is in bytes. A larger one is listed, and not drawn.
 	largestShape = 16 << 10
@@ -41,8 +42,12 @@ type report struct {
 	Sent time.Time `json:"sent,omitzero"`
 	// Cursor is where the node has a photo.
 	Cursor string `json:"cursor,omitzero"`
+	// Device is the uid of the TAK client that a position or an alarm is from.
+	Device string `json:"device,omitzero"`
 
 	geometry any
+	// unplaced is the id of a marker that it gives no place.
+	unplaced string
 	message  string // as in content
 }
 
@@ -62,10 +67,11 @@ func reportOf(u tidecast.Update) report {
 		r.Kind, r.Photo, r.Cursor = photo, digest(u.Body), u.Cursor.String()
 	} else if len(u.Body) > 0 {
 		c, _ := contentOf(textOf(u.Body))
-		if r.geometry, ownID = onlyFeature(c.features); c.event != nil && len(c.features) > 0 {
-			ownID = c.event.Subject()
-		} else if ownID == "" {
-			ownID = cot.MadeUp(standing.ID(u) + "-0")
+		var f geojson.Feature
+		if r.geometry, f = onlyFeature(c.features); c.event != nil && len(c.features) > 0 {
+			ownID, r.Device = c.event.Subject(), deviceOf(*c.event)
+		} else if ownID = f.ID(); ownID == "" || f.Unfixed {
+			ownID, r.unplaced = cot.MadeUp(standing.ID(u)+"-0"), ownID
 		}
 		if c.message != "" {
 			r.message = c.event.MessageID(u.Sender)
@@ -79,11 +85,22 @@ func reportOf(u tidecast.Update) report {
 	return r
 }
 
+func deviceOf(e cot.Event) string {
+	if e.IsEmergency() {
+		return e.Raiser()
+	} else if e.IsDevice() {
+		return e.UID
+	}
+	return ""
+}
+
+func (r *report) isOfACall() bool { return r.Kind == crew.SOS || r.Kind == crew.Safe }
+
 func kindOf(c content, drawn bool) crew.Kind {
 	switch e := c.event; {
 	case e != nil && e.IsCancel():
 		return crew.Safe
-	case e != nil && e.IsEmergency():
+	case e != nil && e.IsEmergency() && !e.IsBreach():
 		return crew.SOS
 	case e != nil && e.IsPosition() && e.IsDevice():
 		return crew.Position
@@ -95,17 +112,17 @@ func kindOf(c content, drawn bool) crew.Kind {
 	return ""
 }
 
-// onlyFeature gives nothing unless there is just one feature, which can be drawn.
-func onlyFeature(features []json.RawMessage) (geometry any, id string) {
+// onlyFeature gives nothing unless there is just one feature, and no geometry unless that can be drawn.
+func onlyFeature(features []json.RawMessage) (geometry any, f geojson.Feature) {
 	if len(features) != 1 {
-		return nil, ""
+		return nil, f
 	}
 	var checked geojson.Object
 	f, err := geojson.Parse(features[0])
 	if err != nil || f.Removes || f.Unfixed || json.Unmarshal(f.JSON, &checked) != nil || len(checked["geometry"]) > largestShape {
-		return nil, ""
+		return nil, f
 	}
-	return checked["geometry"], f.ID()
+	return checked["geometry"], f
 }
 
 func isPhoto(data []byte) bool { return strings.HasPrefix(http.DetectContentType(data), "image/") }
@@ -166,9 +183,15 @@ func (a *atlas) addReport(u tidecast.Update) (key string) {
 	if r.Kind == crew.Position { // nothing could ever replace it
 		r.Kind, r.Text, r.ID = crew.Note, strings.TrimSpace("POSITION "+r.Text), cot.Crew(u.Sender).Own(standing.ID(u))
 	}
-	key = reportKey + r.ID
-	if e := r.entry(u); len(u.Body) > 0 && !e.Before(a.state.Features[key].mark) {
+	if key = reportKey + r.ID; r.isOfACall() { // which its device's next position must not replace
+		key = callKey + r.ID
+	}
+	e, old := r.entry(u), a.state.Features[key]
+	if e.Doubt = old.Doubt.outlasting(e.mark); len(u.Body) > 0 && !e.Before(old.mark) {
 		a.putReport(key, e)
+	}
+	if r.unplaced != "" {
+		a.addDoubt(reportKey+cot.Crew(u.Sender).Own(r.unplaced), doubt{unplaced, e.mark})
 	}
 	if a.reports > mostReports {
 		a.forgetReports()

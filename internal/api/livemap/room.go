@@ -47,11 +47,11 @@ func (r *room) count(key string, e entry, sign int) {
 }
 
 // hasRoom turns away features without an id first, since a feed of them never stops growing, and
-// changes to those on the map last.
-func (r *room) hasRoom(f geojson.Feature, replaces bool) bool {
+// changes to those on the map last, with what is urgent.
+func (r *room) hasRoom(f geojson.Feature, isNeeded bool) bool {
 	bytes := r.bytes - r.removedBytes + len(f.JSON)
 	switch {
-	case replaces:
+	case isNeeded:
 		return bytes <= 2*mostBytes
 	case f.Key == "" && (r.nameless >= r.mostDrawn/2 || r.namelessBytes+len(f.JSON) > mostBytes/2):
 		return false

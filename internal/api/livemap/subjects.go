@@ -45,12 +45,12 @@ func (a *atlas) noteStatus(s nodeStatus) {
 	}
 }
 
-// lastWord lets a unit keep its last place when its subject's next update has no GPS fix.
-func (e entry) lastWord() mark {
-	if e.Doubt != nil && e.Doubt.Why == noFix && !e.Shared && e.Doubt.About == e.About {
+// unplacedBy is the later update that gave it no place, if any has.
+func (e entry) unplacedBy() mark {
+	if e.Doubt != nil && e.Doubt.Why != disconnected {
 		return e.Doubt.mark
 	}
-	return e.mark
+	return mark{}
 }
 
 func (u update) isRoutineValue() bool { return !u.Urgent && !u.Removed }
@@ -68,6 +68,14 @@ func (a *atlas) endEarlier(subject string, m mark, isRoutine bool) {
 	a.replaced[subject] = true
 }
 
+// sweep takes away the features that an update ends, if it has a standing.SweepOf.
+func (a *atlas) sweep(u tidecast.Update, c content, m mark) {
+	if name := standing.SweepOf(u, c.envelope); name != "" && !m.Superseded && !m.Before(a.Latest(name)) {
+		a.put(subjectKey+name, entry{mark: m, Removed: true})
+		a.reviewAll(a.index[u.Subject])
+	}
+}
+
 // judged has Removed say whether an entry is hidden now.
 func (a *atlas) judged(e entry) entry {
 	switch {
@@ -76,8 +84,8 @@ func (a *atlas) judged(e entry) entry {
 	case e.isRemoval():
 		return e
 	}
-	if e.Fate = a.judge.Fate(e.lastWord(), e.tenure, e.Fate); e.Fate == standing.Replaced {
-		return entry{mark: e.mark, Removed: true, Doubt: e.Doubt}
+	if e.Fate = a.judge.FateOfFeature(e.mark, e.unplacedBy(), e.tenure, e.Fate); e.Fate == standing.Replaced {
+		return entry{mark: e.mark, Removed: true, Doubt: e.Doubt, Deleted: e.Deleted}
 	}
 	front := a.state.Features[e.Behind]
 	e.Removed = e.Fate != standing.Stands || e.Behind != "" && (front.Removed || !e.Before(front.mark))

@@ -16,7 +16,8 @@ const (
 	// Of each crew mostCalls are kept, each with mostWords, and mostTwins. Past those, old words may sound again.
 	mostCalls, mostWords, mostTwins = 256, 64, 4096
 	mostDevices                     = 64
-	// An alarm that the post has heard by itself is a crew's only if it is from the crew's own device, and the crew reports it within twinTime.
+	// An alarm that the post has heard by itself is a crew's only if it is from the crew's own device.
+	// If the crew had not given that device as its own before, it must report the alarm within twinTime.
 	twinTime = 30 * time.Second
 	// RepeatLife is how soon an alarm must come again to be the same alarm.
 	RepeatLife = 2 * time.Minute
@@ -28,13 +29,21 @@ type calls struct {
 	twins           map[string]twin
 	uidsOf, twinsOf map[string][]string // by crew
 	// owners has the crews that have given each device's position as their own, and devices how many each crew has.
-	owners  map[string][]string
+	owners  map[string][]owner
 	devices map[string]int
+}
+
+// owner has had its device since then, by the post's clock.
+type owner struct {
+	crew  string
+	since int64
 }
 
 type call struct {
 	subjects []string
 	words    []callWord // the urgent ones
+	// saidAt is the time of its last event by the device's clock, and heardAt by the post's.
+	saidAt, heardAt int64
 }
 
 type callWord struct {
@@ -51,7 +60,7 @@ type twin struct {
 func newCalls() calls {
 	return calls{
 		byUID: map[string]*call{}, twins: map[string]twin{}, uidsOf: map[string][]string{}, twinsOf: map[string][]string{},
-		owners: map[string][]string{}, devices: map[string]int{},
+		owners: map[string][]owner{}, devices: map[string]int{},
 	}
 }
 
@@ -61,13 +70,15 @@ type Twin struct {
 	// Alarm is the same for a beacon's repeats, and Sending is not.
 	Alarm   string `json:"alarm"`
 	Sending string `json:"sending"`
+	// SaidAt is by the device's clock.
+	SaidAt int64 `json:"said_at,omitzero"`
 }
 
 func twinOf(e cot.Event) Twin {
 	if !e.IsEmergency() || !e.HasTime() {
 		return Twin{}
 	}
-	return Twin{digest(e.Raiser()), digest(e.UID, e.Type, e.Raiser(), e.Remarks), digest(e.UID, e.Type, fmt.Sprint(e.Time.UnixMilli()))}
+	return Twin{digest(e.Raiser()), digest(e.UID, e.Type, e.Raiser(), e.Remarks), digest(e.UID, e.Type, fmt.Sprint(e.Time.UnixMilli())), e.Time.UnixMilli()}
 }
 
 func digest(parts ...string) string {
@@ -111,6 +122,9 @@ func (j *Judge) hear(u tidecast.Update) report {
 		slices.SortFunc(c.words, func(a, b callWord) int { return b.Compare(a.Mark) })
 		c.words = c.words[:min(len(c.words), mostWords)]
 	}
+	if keys.SaidAt > c.saidAt {
+		c.saidAt, c.heardAt = keys.SaidAt, millis(u.Time)
+	}
 	for _, key := range []string{keys.Sending, keys.Alarm} {
 		heard := twin{MarkOf(u), t.Call}
 		if old, known := j.calls.twins[key+u.Sender]; key != "" && !known {
@@ -124,12 +138,19 @@ func (j *Judge) hear(u tidecast.Update) report {
 }
 
 func (j *Judge) noteDevice(u tidecast.Update) {
-	if crew.OwnSubject(u.Subject) != string(crew.Position) || j.calls.devices[u.Sender] == mostDevices {
+	if crew.OwnSubject(u.Subject) != string(crew.Position) {
 		return
 	}
 	e, err := cot.Parse(u.Body)
-	if device := digest(e.UID); err == nil && e.IsDevice() && !slices.Contains(j.calls.owners[device], u.Sender) {
-		j.calls.owners[device], j.due.All = append(j.calls.owners[device], u.Sender), true
+	if err != nil || !e.IsDevice() {
+		return
+	}
+	device, claim := digest(e.UID), owner{u.Sender, millis(u.Time)}
+	owners := j.calls.owners[device]
+	if at := slices.IndexFunc(owners, func(o owner) bool { return o.crew == claim.crew }); at >= 0 && claim.since < owners[at].since {
+		owners[at], j.due.All = claim, true
+	} else if at < 0 && j.calls.devices[u.Sender] < mostDevices {
+		j.calls.owners[device], j.due.All = append(owners, claim), true
 		j.calls.devices[u.Sender]++
 	}
 }
@@ -144,16 +165,20 @@ func keepLast[V any](all map[string]V, own []string, most int, key string, value
 }
 
 // TwinsCrew names the crew whose report stands for an alarm that the post has heard by itself, if any does.
-// A beacon's repeat need not wait for its own report while the crew's call is on show.
+// A beacon's repeat need not wait for its own report while the crew's call is on show, or once the crew has said more of it.
 func (j *Judge) TwinsCrew(m Mark, t Tenure) string {
-	for _, owner := range j.calls.owners[t.Twin.Device] {
-		if same, known := j.calls.twins[t.Twin.Sending+owner]; known && same.At-m.At <= twinTime.Milliseconds() {
-			return owner
+	for _, o := range j.calls.owners[t.Twin.Device] {
+		wasOwned := o.since <= m.At
+		if same, known := j.calls.twins[t.Twin.Sending+o.crew]; known && (wasOwned || same.At-m.At <= twinTime.Milliseconds()) {
+			return o.crew
 		}
-		like := j.calls.twins[t.Twin.Alarm+owner]
+		like := j.calls.twins[t.Twin.Alarm+o.crew]
+		if c := j.calls.byUID[like.call]; c != nil && wasOwned && t.Twin.SaidAt < c.saidAt && m.At <= c.heardAt {
+			return o.crew
+		}
 		last, since := j.lastWord(like.call), m.At-like.At
 		if last.Seq > 0 && !last.allClear && !j.IsRemoved(last.Mark, like.call) && since >= 0 && since < RepeatLife.Milliseconds() {
-			return owner
+			return o.crew
 		}
 	}
 	return ""
@@ -179,6 +204,12 @@ func (j *Judge) lastWord(uid string) (last callWord) {
 		}
 	}
 	return last
+}
+
+// IsCalling reports that the crew's last word on a call is an SOS.
+func (j *Judge) IsCalling(uid string) bool {
+	last := j.lastWord(uid)
+	return last.Seq > 0 && !last.allClear
 }
 
 // RemovedCall returns the crew's last word on a call, if that is an SOS which the post has taken off every screen.

@@ -130,6 +130,26 @@ func (j *Judge) Fate(m Mark, t Tenure, was Fate) Fate {
 	return Stands
 }
 
+// FateOfFeature is for what is drawn, and not for words. It also takes the last update that gave the thing no place,
+// through which it keeps the one that it had.
+func (j *Judge) FateOfFeature(m, unplaced Mark, t Tenure, was Fate) Fate {
+	listed, last := m, m
+	if m.Before(unplaced) && t.Shared {
+		listed = unplaced
+	} else if m.Before(unplaced) && m.About == unplaced.About {
+		last = unplaced
+	}
+	if t.Subject != "" && listed.Before(j.screen.Latest(sweeps+t.Subject)) {
+		return Replaced
+	}
+	return j.Fate(last, t, was)
+}
+
+// ReplacedBy is the number of the last update that may have replaced a thing.
+func (j *Judge) ReplacedBy(m Mark, t Tenure) uint64 {
+	return max(j.screen.Latest(t.Subject).Seq, j.screen.Latest(sweeps+t.Subject).Seq, j.screen.Latest(EndingOf(m.Name)).Seq)
+}
+
 func (j *Judge) isReplaced(m Mark, subject string) bool {
 	if subject == "" {
 		return false

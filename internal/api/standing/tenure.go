@@ -56,3 +56,15 @@ func Of(u tidecast.Update, event *cot.Event, envelope *geojson.Envelope) (m Mark
 	}
 	return m, t, u.Subject != "" && !t.Shared
 }
+
+// SweepOf is a name under which a screen must keep an update's mark for Screen.Latest, or is empty. A removal, and a topic's
+// collection, end the subject's earlier features whatever comes after them.
+func SweepOf(u tidecast.Update, envelope *geojson.Envelope) string {
+	if u.Removes || envelope != nil && envelope.IsCollection && strings.HasPrefix(u.Subject, "mqtt/") {
+		return sweeps + u.Subject
+	}
+	return ""
+}
+
+// sweeps begins no subject.
+const sweeps = "\nswept "

@@ -17,13 +17,16 @@ import (
 // Picture has the texts that a screen shows as standing. Those that no shift made up are passed over.
 type Picture struct{ Orders, Drawn []string }
 
-var madeUp = regexp.MustCompile(`(order|call|marker) \d+`)
+var (
+	madeUp     = regexp.MustCompile(`(order|call|marker) \d+`)
+	madeUpMark = regexp.MustCompile(`(order|call|marker|alarm) \d+(` + regexp.QuoteMeta(LastKnown) + ")?")
+)
 
 func (p Picture) String() string {
-	gist := func(texts []string) []string {
+	gist := func(madeUp *regexp.Regexp, texts []string) []string {
 		return slices.Sorted(slices.Values(madeUp.FindAllString(strings.Join(texts, "\n"), -1)))
 	}
-	return fmt.Sprintf("the orders %q and the marks %q", gist(p.Orders), gist(p.Drawn))
+	return fmt.Sprintf("the orders %q and the marks %q", gist(madeUp, p.Orders), gist(madeUpMark, p.Drawn))
 }
 
 // Screen is a program with no node.
@@ -41,7 +44,7 @@ type Screen interface {
 func Play(t *testing.T, seeds uint64, start func(*testing.T) Screen) {
 	for seed := range longtest.Seeds(seeds) {
 		synctest.Test(t, func(t *testing.T) {
-			s, screen := &site{Rand: rand.New(rand.NewPCG(seed, 0)), turns: new(int), term: 1, now: time.Now(), state: map[string]fact{}}, start(t)
+			s, screen := newSite(seed), start(t)
 			s.work(10 + s.IntN(30))
 			s.show(screen, true)
 			crosses := seed%2 == 1
@@ -56,13 +59,36 @@ func Play(t *testing.T, seeds uint64, start func(*testing.T) Screen) {
 			s.work(1 + s.IntN(20))
 			s.pass(time.Duration(s.IntN(100)) * time.Second)
 			s.show(screen, !crosses)
-			if got, want := screen.Picture().String(), s.picture().String(); got != want {
-				for _, f := range s.stream {
-					t.Logf("%d turn %d %q removes %t recovered %t superseded %t %s for %v: %.60s", f.Cursor.Seq, f.turn, f.Subject, f.Removes, f.Recovered, f.Superseded, f.Time.Format(time.TimeOnly), f.Expires, f.Body)
-				}
-				t.Fatalf("with seed %d it has\n%s, not\n%s", seed, got, want)
-			}
+			s.check(t, screen, seed)
 		})
+	}
+}
+
+// PlayDevices has screens read, in any order and across restarts, all that sensors, trackers and crews' programs have said of a few things.
+func PlayDevices(t *testing.T, seeds uint64, start func(*testing.T) Screen) {
+	for seed := range longtest.Seeds(seeds) {
+		synctest.Test(t, func(t *testing.T) {
+			s, screen := newSite(seed), start(t)
+			for range 10 + s.IntN(30) {
+				s.pass(time.Duration(2+s.IntN(20)) * time.Second)
+				s.publish(s.drawFromDevice())
+			}
+			s.show(screen, false)
+			s.check(t, screen, seed)
+		})
+	}
+}
+
+func newSite(seed uint64) *site {
+	return &site{Rand: rand.New(rand.NewPCG(seed, 0)), turns: new(int), term: 1, now: time.Now(), state: map[string]fact{}}
+}
+
+func (s *site) check(t *testing.T, screen Screen, seed uint64) {
+	if got, want := screen.Picture().String(), s.picture().String(); got != want {
+		for _, f := range s.stream {
+			t.Logf("%d turn %d %q removes %t recovered %t superseded %t %s for %v: %.60s %q", f.Cursor.Seq, f.turn, f.Subject, f.Removes, f.Recovered, f.Superseded, f.Time.Format(time.TimeOnly), f.Expires, f.Body, f.does)
+		}
+		t.Fatalf("with seed %d it has\n%s, not\n%s", seed, got, want)
 	}
 }
 

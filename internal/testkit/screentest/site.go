@@ -22,6 +22,8 @@ type fact struct {
 	order, call, marker string
 	// outlasts says that it is an order which its subject's next update does not end.
 	outlasts bool
+	// does has what it does to the things that go by ids.
+	does map[string]string
 }
 
 // site is one history, and its state, which it works out as plainly as it can.
@@ -130,6 +132,7 @@ func (s *site) draw() fact {
 
 // picture is what stands.
 func (s *site) picture() (p Picture) {
+	p.Drawn = slices.Collect(maps.Values(s.things()))
 	for _, f := range s.stream {
 		if _, isEnded := s.state["ended/"+f.Name.String()]; isEnded || !f.outlasts && s.state[f.Subject].Name != f.Name {
 			continue

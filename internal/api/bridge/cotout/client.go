@@ -40,17 +40,19 @@ func (c *takClient) hear(e cot.Event) {
 	case e.IsServed():
 		c.courier.refuse(&errand{What: "What you shared"}, "it is another crew's or the post's. Place a marker of your own")
 	case e.IsCancel():
-		c.send("Your cancellation", e, subjectOf(e))
+		c.send("Your cancellation", e, e.Label())
 	case e.IsEmergency():
-		c.send("Your emergency alert", e, subjectOf(e))
+		c.send("Your emergency alert", e, e.Label())
 	case e.IsChat():
 		c.chat.add(e)
 	case !e.IsOnTheGround() && e.Subject() == e.UID:
 		c.courier.refuse(&errand{What: "What you shared"}, fmt.Sprintf("the mesh carries no files or tasks from ATAK (%.20s). Send a photo with the map", e.Type))
+	case e.Deletes != "":
+		c.sendDeletion(e)
 	case c.isSelf(e) && e.IsDevice() && c.courier.leads(c, e.UID):
 		c.send("Your position", e, string(crew.Position))
 	default:
-		c.send("What you shared", e, subjectOf(e))
+		c.send("What you shared", e, e.Label())
 	}
 }
 
@@ -66,14 +68,14 @@ func (c *takClient) isSelf(e cot.Event) bool {
 	return true
 }
 
-// subjectOf keeps apart what is sent to different crews, since neither replaces the other.
-func subjectOf(e cot.Event) string {
-	if len(e.To) > 0 {
-		return "cot/" + e.Subject() + "/to/" + strings.Join(e.To, ",")
-	} else if e.Disconnects != "" {
-		return "cot/" + e.Subject() + "/lost"
+// sendDeletion cancels any alarm under that uid, since an ATAK's list of emergencies heeds nothing else.
+func (c *takClient) sendDeletion(e cot.Event) {
+	if end, err := cot.Parse(cot.Cancellation(e.Deletes, e.Time)); err == nil && (c.courier.hasRaised(end.Label()) || c.picture.isOwnCallOn(e.Deletes)) {
+		if c.send("Your cancellation", end, end.Label()); end.Label() == e.Label() {
+			return
+		}
 	}
-	return "cot/" + e.Subject()
+	c.send("What you shared", e, e.Label())
 }
 
 func (c *takClient) send(what string, e cot.Event, subject string) {

@@ -102,6 +102,13 @@ func (c *courier) repeatsAlarm(subject string, e cot.Event) bool {
 	return known && last.kind == e.Type && last.remarks == e.Remarks && time.Since(last.at) < standing.RepeatLife
 }
 
+func (c *courier) hasRaised(subject string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, isRaised := c.alarms[subject]
+	return isRaised
+}
+
 // add does not wait, since the client's next event may be an alarm.
 func (c *courier) add(e *errand) {
 	c.mu.Lock()

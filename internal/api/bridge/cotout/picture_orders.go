@@ -69,6 +69,12 @@ func (p *picture) isOwnCallRemoved(uid string) bool {
 	return isRemoved
 }
 
+func (p *picture) isOwnCallOn(uid string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.judge.IsCalling(p.own.Own(uid))
+}
+
 func (p *picture) noteOwnCall(uid string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -36,6 +36,9 @@ func (p *picture) add(added *word, live bool) {
 	if m := added.mark.Untimed(); added.ends && !m.Superseded && !m.Before(p.Latest(label)) {
 		p.tombstones[p.labelKey(label)] = tombstone{m, added.removes}
 	}
+	if added.sweep != "" && !added.mark.Superseded && !added.mark.Before(p.Latest(added.sweep)) {
+		p.tombstones[p.labelKey(added.sweep)] = tombstone{added.mark, true}
+	}
 	for _, uid := range added.unfixed {
 		t := p.thingOf(uid)
 		if latest, _ := t.latestFor(nil); t.unfixed.Before(added.mark) && (latest == nil || !latest.mark.Prefers(t.unfixed, added.mark)) {
@@ -59,7 +62,7 @@ func (p *picture) add(added *word, live bool) {
 		p.addEvent(added, live && !added.hasEnded())
 		p.allDue = p.allDue || added.Deletes != "" && added.sender == "" && added.IsAboutCrew()
 	}
-	if added.ends {
+	if added.ends || added.sweep != "" {
 		p.settle(label)
 	}
 	if len(p.tombstones) > p.mostTombstones {
@@ -83,15 +86,16 @@ func (p *picture) noteTime(s tidecast.Status) {
 	p.judge.Clock.NoteStatus(s.Delivered, s.PostTime, s.LiveStale)
 }
 
-// review reports whether a word has just ended, or come back. A unit keeps its last place when its label's next update has no GPS fix.
+// review reports whether a word has just ended, or come back.
 func (p *picture) review(t *thing, w *word) (changed bool) {
-	hadEnded, last := w.hasEnded(), w.mark
-	if !w.tenure.Shared && last.Before(t.unfixed) && last.About == t.unfixed.About {
-		last = t.unfixed
+	hadEnded, was := w.hasEnded(), w.fate
+	if w.Form() != "" {
+		w.fate = p.judge.FateOfFeature(w.mark, t.unfixed, w.tenure, was)
+	} else {
+		w.fate = p.judge.Fate(w.mark, w.tenure, was)
 	}
-	was := w.fate
-	if w.fate = p.judge.Fate(last, w.tenure, was); w.fate == standing.Replaced && was != w.fate {
-		w.endedBy = max(p.Latest(w.tenure.Subject).Seq, p.Latest(standing.EndingOf(w.mark.Name)).Seq)
+	if w.fate == standing.Replaced && was != w.fate {
+		w.endedBy = p.judge.ReplacedBy(w.mark, w.tenure)
 	}
 	w.isOwn = w.isOwn || w.fate == standing.Over && p.own != "" && p.judge.TwinsCrew(w.mark, w.tenure) == string(p.own)
 	return w.hasEnded() != hadEnded

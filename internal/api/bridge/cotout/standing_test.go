@@ -71,9 +71,16 @@ func (a *playedATAK) Picture() (p screentest.Picture) {
 
 func TestEveryClientEndsWithWhatStands(t *testing.T) {
 	t.Parallel()
-	screentest.Play(t, 90, func(t *testing.T) screentest.Screen {
-		a := &playedATAK{tablet: &tablet{t: t}}
-		a.Restart()
-		return a
-	})
+	screentest.Play(t, 90, startATAK)
+}
+
+func TestEveryClientEndsWithWhatDevicesLastSaid(t *testing.T) {
+	t.Parallel()
+	screentest.PlayDevices(t, 600, startATAK)
+}
+
+func startATAK(t *testing.T) screentest.Screen {
+	a := &playedATAK{tablet: &tablet{t: t}}
+	a.Restart()
+	return a
 }

@@ -36,6 +36,8 @@ type word struct {
 	// ends says that its update ends its label's earlier words, and removes that it does no more. unfixed has the uids that it gives no place.
 	ends, removes bool
 	unfixed       []string
+	// sweep is its update's standing.SweepOf.
+	sweep string
 
 	// hadNoFix says that it is a call for help which is shown wherever its crew is.
 	hadNoFix bool

@@ -41,7 +41,10 @@ func (t *translator) wordsIn(u tidecast.Update) []*word {
 	content, drawn := geojson.Read(text)
 	if standing.IsEnding(u.Subject) {
 		content.Features = nil
+	} else if content.Envelope != nil && !u.Urgent {
+		content.Envelope.NameByTopic(content.Features)
 	}
+	plain.sweep = standing.SweepOf(u, content.Envelope)
 	var events [][]byte
 	if events, plain.unfixed = t.markers(u, content.Features); content.Unplaced != "" {
 		plain.unfixed = []string{content.Unplaced}
@@ -101,13 +104,13 @@ func (t *translator) order(u tidecast.Update, text string) []*word {
 	return words
 }
 
-// markers has only the last of the features that share an id. One that cannot be drawn removes what had its id.
+// markers has only the last of the features that share an id. One that only the map can draw removes what had its id.
 func (t *translator) markers(u tidecast.Update, features []json.RawMessage) (events [][]byte, unfixed []string) {
 	seen, source := map[string]bool{}, standing.ID(u)
 	for i, raw := range slices.Backward(features) {
 		f, err := geojson.Parse(raw)
-		if err == nil && f.Unfixed {
-			if err = geojson.ErrNoFix; f.ID() != "" {
+		if f.Unfixed {
+			if err = cmp.Or(err, geojson.ErrNoFix); f.ID() != "" {
 				unfixed = append(unfixed, f.ID())
 			}
 		}

@@ -36,7 +36,7 @@ func (t *translator) reportWords(u tidecast.Update) (words []*word) {
 	text := geojson.Legible(u.Body)
 	content, drawn := geojson.Read(text)
 	var events [][]byte
-	markers, _ := t.markers(u, content.Features)
+	markers, unfixed := t.markers(u, content.Features)
 	for _, w := range t.compose(u, markers...) {
 		events = append(events, from.Attribute(w.Event, from.Own(w.Subject()), timeOf(u)))
 	}
@@ -46,6 +46,13 @@ func (t *translator) reportWords(u tidecast.Update) (words []*word) {
 		words = append(words, t.say(u, cot.Message{From: from.Contact(""), Text: cmp.Or(content.Describe(text), notText(u))})...)
 	case !drawn:
 		t.leaveOut(u)
+	}
+	if u.Subject == "" && len(unfixed) > 0 {
+		doubt := newWord(u, cot.Event{}, sumOf(u))
+		for _, uid := range unfixed {
+			doubt.unfixed = append(doubt.unfixed, from.Own(uid))
+		}
+		words = append(words, doubt)
 	}
 	return words
 }
