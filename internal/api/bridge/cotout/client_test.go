@@ -138,8 +138,8 @@ func TestAnSOSThatIsSentAgainAfterItsRemovalIsUrgent(t *testing.T) {
 	s := newTablet(t)
 	c := newClient(s.picture, newCourier(s.Bridge, nil, s.picture.tellAll), s.atak)
 	sos, _ := cot.Parse([]byte(sosText()))
-	c.courier.repeatsAlarm(subjectOf(sos), sos)
-	s.deliver(s.next("Boat 2", subjectOf(sos), true, sosText()))
+	c.courier.repeatsAlarm(sos.Label(), sos)
+	s.deliver(s.next("Boat 2", sos.Label(), true, sosText()))
 	s.deliver(s.next("", "", false, deletionOf("crews/Boat 2/"+sos.UID)))
 	c.hear(sos)
 	var sent []*errand

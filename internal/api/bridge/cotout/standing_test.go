@@ -71,15 +71,15 @@ func (a *playedATAK) Picture() (p screentest.Picture) {
 
 func TestEveryClientEndsWithWhatStands(t *testing.T) {
 	t.Parallel()
-	screentest.Play(t, 90, startATAK)
+	screentest.Play(t, 90, newPlayedATAK)
 }
 
 func TestEveryClientEndsWithWhatDevicesLastSaid(t *testing.T) {
 	t.Parallel()
-	screentest.PlayDevices(t, 600, startATAK)
+	screentest.PlayDevices(t, 600, newPlayedATAK)
 }
 
-func startATAK(t *testing.T) screentest.Screen {
+func newPlayedATAK(t *testing.T) screentest.Screen {
 	a := &playedATAK{tablet: &tablet{t: t}}
 	a.Restart()
 	return a
