@@ -16,6 +16,7 @@ import (
 
 const (
 	keptSuffix = ".kept"
+	keptName   = "kept" + baseMapSuffix
 	keepRetry  = time.Minute
 )
 
@@ -34,7 +35,7 @@ func (k keptMap) held() (found baseMap) {
 	files, _ := os.ReadDir(k.folder) // there may be none yet
 	for _, file := range files {
 		if info, err := file.Info(); err == nil && isKey(file.Name()) {
-			found = baseMap{"The post's last base map", "files/kept" + baseMapSuffix, info.Size(), file.Name()}
+			found = baseMap{"The post's last base map", "files/" + keptName, info.Size(), file.Name()}
 		}
 	}
 	return found

@@ -64,7 +64,9 @@ func (b *baseMaps) servePosts(w http.ResponseWriter, r *http.Request) {
 	case version == b.kept.held().Version:
 		serveRanges(w, r, b.kept.path(version), version)
 	default:
-		b.kept.want(name, version)
+		if name != keptName { // by which a page may still ask for a copy that has been replaced
+			b.kept.want(name, version)
+		}
 		b.node.relay(w, r, "/v1/files/"+name)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/clock"
 )
 
 const (
@@ -37,6 +38,8 @@ var (
 // record is a line of the file: the first has the whole map, and each later one what changed since.
 type record struct {
 	state
+	// Saved lets the post's time go on while the map is stopped.
+	Saved clock.Moment `json:"saved,omitzero"`
 	// Board is that of the alerts, which were saved first.
 	Board  boardVersion `json:"board"`
 	Format int          `json:"format"`
@@ -135,7 +138,7 @@ func (a *atlas) restore(r savedRecord) {
 	r.Features = a.state.Features
 	a.state = r.state
 	a.judge.Clock = r.Clock
-	a.judge.Clock.Advance()
+	a.judge.Clock.Resume(r.Saved.Age())
 	for key, e := range saved {
 		if key, e, kept := a.convertEntry(&r, key, e); kept {
 			e.Unsure = e.Report != nil && isCrewsSubject(key)
@@ -178,7 +181,7 @@ func (f *stateFile) save() (wait time.Duration, err error) {
 	if err := f.saveAlerts(); err != nil || f.sound && c.Revision == f.revision && (!c.ticks || c.Clock.Reached.Sub(f.reached) < clockGap) {
 		return saveGap, err
 	}
-	line, err := appendLine(nil, record{c.state, c.board, fileFormat})
+	line, err := appendLine(nil, record{c.state, clock.ThisMoment(), c.board, fileFormat})
 	if err == nil {
 		err = f.write(line, c.Whole)
 	}

@@ -17,7 +17,7 @@ type Clock struct {
 	// Newest is the last time that the stream has shown, when it had Seq updates.
 	Seq    uint64    `json:"seq"`
 	Newest time.Time `json:"newest"`
-	// Reached is that, and the time from then until at. A saved one goes on from there when it is next used.
+	// Reached is that, and the time from then until at.
 	Reached time.Time `json:"reached"`
 
 	at        time.Time
@@ -36,6 +36,12 @@ func (c *Clock) Note(seq uint64, told time.Time) {
 func (c *Clock) NoteStatus(delivered uint64, postTime time.Time, liveStale *float64) {
 	c.Note(delivered, postTime)
 	c.isCurrent = !postTime.IsZero() && liveStale != nil && *liveStale < currentWithin.Seconds()
+}
+
+// Resume is for a clock that was saved at least so long ago.
+func (c *Clock) Resume(stopped time.Duration) {
+	c.Advance()
+	c.at = c.at.Add(-stopped)
 }
 
 // Advance adds the time since it was last used, and counts the tablet's sleep.

@@ -1,6 +1,8 @@
 package clock
 
 import (
+	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,4 +14,11 @@ func asleep() time.Duration {
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &all)
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake)
 	return time.Duration(all.Nano() - awake.Nano())
+}
+
+func ThisMoment() Moment {
+	var all unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &all)
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it no moment has an age
+	return Moment{strings.TrimSpace(string(boot)), time.Duration(all.Nano())}
 }

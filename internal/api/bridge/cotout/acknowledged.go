@@ -2,9 +2,12 @@ package cotout
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"tidecast"
+	"tidecast/internal/api/cot"
 )
 
 // mostEarlyReceipts are kept for orders that the picture has yet to read, as after a restart.
@@ -44,7 +47,9 @@ func (p *picture) noteAcknowledged(places []tidecast.Cursor) {
 
 func (p *picture) markIfRead(w *word) {
 	if w.private != nil && slices.Contains(p.earlyReceipts, w.private.ID) {
-		p.markRead(w)
+		if p.markRead(w); w.sender == "" && p.readElsewhere.Before(w.mark) {
+			p.readElsewhere = w.mark
+		}
 	}
 	w.read = w.read || w.urgent && w.IsChat() && slices.Contains(p.acknowledged, w.place)
 }
@@ -74,6 +79,21 @@ func (p *picture) noteRead(client *watcher, id string) {
 	for _, t := range p.things {
 		for _, w := range t.words {
 			p.markIfRead(w)
+		}
+	}
+}
+
+const confirmAbove = "Reading this line acknowledges the orders above it."
+
+// askForReceipts follows a receipt for a line that an earlier connection brought. Nothing here says which orders are above that
+// line in the client's chat, and the client sends no other receipt unless it gets a new one.
+func (p *picture) askForReceipts() {
+	mayBeAbove := func(w *word) bool { return w.urgent && !w.read && w.sender == "" && w.mark.Before(p.readElsewhere) }
+	for client := range p.watchers {
+		if client.askedAbout != p.readElsewhere && slices.ContainsFunc(client.unread, mayBeAbove) {
+			m := cot.Message{From: cot.Post, ID: fmt.Sprint(p.readElsewhere.Name, "-above-", p.readElsewhere.Seq), Text: confirmAbove, Time: time.Now()}
+			client.askedAbout, client.unread = p.readElsewhere, append(client.unread, &word{private: &m})
+			client.put(m.To(client.device))
 		}
 	}
 }

@@ -33,6 +33,7 @@ func (p *picture) release(through uint64) {
 		}
 	}
 	p.waiting = slices.Delete(p.waiting, 0, due)
+	p.askForReceipts()
 }
 
 // noteOrder tells the crew if an order comes below a later one, which may have overruled it.

@@ -20,7 +20,7 @@ func (p *picture) Latest(label string) standing.Mark { return p.tombstones[p.lab
 func (p *picture) Removal(uid string) (last standing.Mark) {
 	for _, t := range p.thingsOf([]string{uid}) {
 		for _, w := range t.words {
-			if w.Deletes != "" && w.sender == "" && last.Before(w.mark) {
+			if w.isPostsDeletion() && last.Before(w.mark) {
 				last = w.mark
 			}
 		}
@@ -60,7 +60,7 @@ func (p *picture) add(added *word, live bool) {
 		p.markIfRead(added)
 		p.listByLabel(added)
 		p.addEvent(added, live && !added.hasEnded())
-		p.allDue = p.allDue || added.Deletes != "" && added.sender == "" && added.IsAboutCrew()
+		p.allDue = p.allDue || added.isPostsDeletion() && added.IsAboutCrew()
 	}
 	if added.ends || added.sweep != "" {
 		p.settle(label)

@@ -105,7 +105,8 @@ func (w *word) stands(now time.Time) bool { return now.Before(w.until()) }
 // thing is one uid. It outlives its events, so that an older one with a later stale time does not come back.
 type thing struct {
 	uid string
-	// words has, for each list of addressees, the latest alert or cancellation, notice of a lost connection, and other event. Beside them are later ones that are stranded.
+	// words has, for each list of addressees, the latest alert or cancellation, notice of a lost connection, deletion by the post, and other event.
+	// Beside them are later ones that are stranded.
 	words []*word
 	// retraction undoes an event that has left the stream, on a client that gets nothing in its place.
 	retraction *cot.Event
@@ -173,13 +174,22 @@ func (t *thing) alertBehind(names []string) (alert *word) {
 	return alert
 }
 
+func (w *word) isPostsDeletion() bool { return w.Deletes != "" && w.sender == "" }
+
+// hasDeleted takes an alert, or nil. A crew's deletion ends none, since its next alarm may have passed that on the way.
+func (t *thing) hasDeleted(alert *word, names []string) bool {
+	return alert != nil && slices.ContainsFunc(t.words, func(w *word) bool {
+		return w.isPostsDeletion() && !w.hidden && cot.IsFor(w.To, names) && alert.mark.Before(w.mark)
+	})
+}
+
 func (w *word) isLike(other *word) bool {
 	return w.Disconnects == other.Disconnects && w.IsEmergency() == other.IsEmergency() && slices.Equal(w.To, other.To)
 }
 
 func (t *thing) indexOfKind(w *word) int {
 	return slices.IndexFunc(t.words, func(held *word) bool {
-		return w.isLike(held) && !held.mark.Stranded
+		return w.isLike(held) && w.isPostsDeletion() == held.isPostsDeletion() && !held.mark.Stranded
 	})
 }
 
@@ -197,7 +207,7 @@ func (t *thing) keep(w *word, live bool) *word {
 		if isOutdated && held.IsAlarm() && !w.IsEmergency() {
 			t.falseAlarm = cot.Cancellation(t.uid, time.Now())
 		}
-		return isOutdated
+		return isOutdated || w.isPostsDeletion() && w.isLike(held) && held.mark.Before(w.mark)
 	})
 	if i := t.indexOfKind(w); i < 0 {
 		t.words = append(t.words, w)

@@ -125,8 +125,11 @@ func (t *translator) markers(u tidecast.Update, features []json.RawMessage) (eve
 		m := f.Marker()
 		seen[uid], m.UID, m.Time = true, uid, timeOf(u)
 		event := m.Event()
+		for name := m.Name; len(event) > cot.MaxEvent && len(m.Path) > fewCorners; event = m.Event() {
+			m.Name, m.Path = name+" (rough outline)", everyOther(m.Path)
+		}
 		if len(event) > cot.MaxEvent || m.Path == nil && !f.Removes {
-			t.Count(1, "left out the feature %q of update %d: ATAK is shown only one point, line or area, of up to about 1,500 corners", uid, u.Cursor.Seq)
+			t.Count(1, "left out the feature %q of update %d: ATAK is shown only one point, line or area, in up to 64 KiB", uid, u.Cursor.Seq)
 			m.Path = nil
 			event = m.Event()
 		}
@@ -134,4 +137,14 @@ func (t *translator) markers(u tidecast.Update, features []json.RawMessage) (eve
 	}
 	slices.Reverse(events)
 	return events, unfixed
+}
+
+const fewCorners = 100
+
+// everyOther keeps both ends.
+func everyOther(path []cot.Point) (kept []cot.Point) {
+	for pair := range slices.Chunk(path[:len(path)-1], 2) {
+		kept = append(kept, pair[0])
+	}
+	return append(kept, path[len(path)-1])
 }

@@ -19,6 +19,13 @@ export const sourceOf = ({path, version}, dropped) => ({
   }),
 });
 
+/** checkUnpacked refuses a tile that the libraries would draw blank. @param {import("pmtiles").RangeResponse | undefined} tile */
+export function checkUnpacked(tile) {
+  const [first, second] = new Uint8Array(tile ? tile.data.slice(0, 2) : new ArrayBuffer(0));
+  if (first === 0x1f && second === 0x8b) throw new Error("its tiles are gzipped twice, or not as its header says");
+  return tile;
+}
+
 /** openArchive refuses one that cannot be drawn, and says why. @param {import("pmtiles").Source} source @param {number} size */
 export async function openArchive(source, size) {
   const opening = size < 127 ? "" : new TextDecoder().decode((await source.getBytes(0, 8)).data);

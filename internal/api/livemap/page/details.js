@@ -26,6 +26,7 @@ let spot = L.latLng(0, 0);
 
 /**
  * removeButton removes what was shown at the first tap, and not a newer report that has taken its place since.
+ * It removes nothing if the dispatcher has chosen something else between the taps.
  * @param {() => {target: string | null, name?: string}} shown
  */
 export function removeButton(shown) {
@@ -33,7 +34,8 @@ export function removeButton(shown) {
   /** @type {Record<string, unknown>} */
   let meant = {};
   button.addEventListener("click", () => meant = button.textContent === words ? shown() : meant);
-  return onSecondTap(button, "Tap again to take it off every map", () => sendOnce("dispatch/remove", meant));
+  return onSecondTap(button, "Tap again to take it off every map", () =>
+    meant.target === shown().target ? sendOnce("dispatch/remove", meant) : Promise.reject(new Error("you chose something else after the first tap")));
 }
 
 /** @param {Feature} feature */

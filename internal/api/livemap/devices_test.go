@@ -1,0 +1,74 @@
+package livemap
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tidecast/internal/api/crew"
+	"tidecast/internal/api/geojson"
+	"tidecast/internal/host/clock"
+)
+
+func TestAnSOSOutlastsAndFollowsItsOwnDevicesPosition(t *testing.T) {
+	a, alarm := newAtlas(), reported(1, "Boat", "cot/T/alert", event("T", "b-a-o-tbl", `lat="1" lon="1"`, "<emergency/>"))
+	moved, tablets := reported(2, "Boat", "cot/T", event("T", "a-f-G", `lat="2" lon="2"`, "")), reported(3, "Boat", "position", "3,3")
+	breach := reported(4, "Boat", "cot/fence/alert", event("fence", "b-a-g", `lat="4" lon="4"`, "<emergency/>"))
+	for _, u := range []update{alarm, moved, tablets, breach} {
+		a.apply(u)
+	}
+	exactly(a, alarm, moved, tablets, breach)
+	expectCrews(t, a, "after both have moved", "Boat marker 2,2", "Boat sos 2,2", "Boat marker 4,4", "Boat position 3,3")
+	if ended := a.sendingsBefore(a.state.Features[moved.Subject].Report, moved.Name); len(ended) > 0 {
+		t.Error("to remove the tracker's marker would end its SOS")
+	}
+}
+
+func TestThePostsTimeGoesOnWhileTheMapIsStopped(t *testing.T) {
+	var r savedRecord
+	if r.Saved = clock.ThisMoment(); r.Saved.Boot == "" {
+		t.Skip("this system does not say when it started")
+	}
+	r.Clock.Reached = time.Unix(1e9, 0)
+	r.Saved.Uptime -= time.Hour
+	for boot, want := range map[string]time.Duration{r.Saved.Boot: time.Hour, "an earlier one": 0} {
+		a := newAtlas()
+		r.Saved.Boot = boot
+		a.restore(r)
+		if got := a.changes("", 0).Clock.Reached.Sub(r.Clock.Reached).Truncate(time.Hour); got != want {
+			t.Errorf("it counted %v, not %v", got, want)
+		}
+	}
+}
+
+func TestAFullMapStillDrawsWhatIsUrgent(t *testing.T) {
+	a := newAtlas()
+	a.mostDrawn = 1
+	a.apply(labelled(t, 1, "", unit("a", "A", 5, 51)))
+	if addUrgent(a, unit("b", "Help", 5, 51)); !strings.HasPrefix(seen(a), "[1 2]") {
+		t.Errorf("it shows %s", seen(a))
+	}
+}
+
+func TestAFeatureThatWasLeftOutIsDrawnOnceThereIsRoom(t *testing.T) {
+	a := newAtlas()
+	a.mostDrawn = 1
+	for i, text := range []string{unit("a", "A", 5, 51), unit("b", "B", 5, 51), withGeometry("a", "null")} {
+		a.apply(labelled(t, uint64(i+1), "", text))
+	}
+	if c := a.changes("", 0); c.Features[geojson.KeyOf("b")].Removed && c.LeftOut == 0 {
+		t.Error("it is left out in silence")
+	} else if c.Features[geojson.KeyOf("b")].Removed {
+		t.Skip("open bug, journal/bugs/map-forgets-past-its-bounds.md")
+	}
+}
+
+func TestACallThatAThiefMadeUpGoes(t *testing.T) {
+	a, call := newAtlas(), reported(1, "Boat", "sos", string(crew.Report{Kind: crew.SOS}.Encode()))
+	a.apply(call)
+	a.rewind("0")
+	if a.withdraw(call.Cursor, 0); len(sounding(a)) > 0 {
+		expectPanel(t, a, `SOS from the crew "Boat":unconfirmed`)
+		t.Skip("open bug, journal/bugs/thiefs-alarm-stays-on-show.md")
+	}
+}
