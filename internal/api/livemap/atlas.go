@@ -333,8 +333,8 @@ type changes struct {
 	Receipts map[receipt]int `json:"receipts,omitzero"`
 
 	board boardVersion
-	// ticks says that something is yet to expire.
-	ticks bool
+	// ticks says that something is yet to expire, or a crew to fall silent.
+	ticks, hasCrews bool
 }
 
 // changes returns the features that changed after a revision, or all of them for another edition.
@@ -344,7 +344,8 @@ func (a *atlas) changes(edition string, after uint64) changes {
 	a.review()
 	a.judge.Clock.Advance()
 	a.state.Clock = a.judge.Clock
-	c := changes{state: a.state, Edition: a.edition, Revision: a.revision, AlertsDropped: a.board.waiting(), board: a.board.version, ticks: a.awaitsExpiry()}
+	c := changes{state: a.state, Edition: a.edition, Revision: a.revision, AlertsDropped: a.board.waiting(), board: a.board.version, hasCrews: a.reportBytes > 0}
+	c.ticks = a.awaitsExpiry() || c.hasCrews && c.Clock.Reached.Sub(c.Clock.Newest) < allSilentAfter
 	c.Gaps, c.Tips, c.Whole = slices.Clone(c.Gaps), maps.Clone(c.Tips), edition != a.edition || after < a.forgottenAt
 	if c.Whole || a.alertsRevision > after {
 		c.Alerts, c.Receipts = a.board.panel(), a.board.receipts()

@@ -2,6 +2,7 @@ package livemap
 
 import (
 	"strings"
+	"time"
 
 	"tidecast/internal/api/cot"
 	"tidecast/internal/api/crew"
@@ -9,6 +10,9 @@ import (
 )
 
 // The latest report on each of the crews' subjects is an entry, whose key is that subject.
+
+// allSilentAfter is a little more than the page waits for a crew's next position.
+const allSilentAfter = 6 * time.Minute
 
 func isCrewsSubject(key string) bool { return strings.HasPrefix(key, crew.Prefix) }
 

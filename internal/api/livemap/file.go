@@ -38,7 +38,7 @@ var (
 // record is a line of the file: the first has the whole map, and each later one what changed since.
 type record struct {
 	state
-	// Saved lets the post's time go on while the map is stopped.
+	// Saved lets the post's time go on while the map is stopped, if anything goes by that.
 	Saved clock.Moment `json:"saved,omitzero"`
 	// Board is that of the alerts, which were saved first.
 	Board  boardVersion `json:"board"`
@@ -181,7 +181,11 @@ func (f *stateFile) save() (wait time.Duration, err error) {
 	if err := f.saveAlerts(); err != nil || f.sound && c.Revision == f.revision && (!c.ticks || c.Clock.Reached.Sub(f.reached) < clockGap) {
 		return saveGap, err
 	}
-	line, err := appendLine(nil, record{c.state, clock.ThisMoment(), c.board, fileFormat})
+	r := record{state: c.state, Board: c.board, Format: fileFormat}
+	if c.ticks || c.hasCrews {
+		r.Saved = clock.ThisMoment()
+	}
+	line, err := appendLine(nil, r)
 	if err == nil {
 		err = f.write(line, c.Whole)
 	}

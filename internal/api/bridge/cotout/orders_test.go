@@ -123,12 +123,13 @@ func TestAnAlarmThatThePostHeardTooIsTheCrews(t *testing.T) {
 	s.deliver(s.next("Boat 1", "cot/a", true, alarm))
 	s.expect(`b-a-o-tbl A-1-9-1-1 "OTTER-Alert" at 51.5`, raised1, "ends A-1-9-1-1")
 
-	s, other := besideCrew(t, "A-9"), strings.ReplaceAll(alarm, "A-1", "A-9")
+	s, other := newTablet(t), strings.ReplaceAll(alarm, "A-1", "A-9")
 	s.deliver(s.next("", "cot/A-9-9-1-1", true, other))
+	s.deliver(s.next("Boat 1", "position", false, selfOf("A-9")))
 	copied := s.next("Boat 1", "cot/b", true, other)
 	copied.Time = copied.Time.Add(time.Minute)
 	s.deliver(copied)
-	s.expect(`b-a-o-tbl A-9-9-1-1 "OTTER-Alert" at 51.5`, strings.ReplaceAll(raised1, "A-1", "A-9"))
+	s.expect(`b-a-o-tbl A-9-9-1-1 "OTTER-Alert" at 51.5`, `a-f-G-U-C crews/Boat 1 "Boat 1: OTTER" at 51.5`, strings.ReplaceAll(raised1, "A-1", "A-9"))
 }
 
 func TestAnAlarmFromATAKWithNoFixFollowsItsCrew(t *testing.T) {

@@ -59,6 +59,8 @@ type picture struct {
 	// justRead has the orders that are yet to be acknowledged, and earlyReceipts the ids of messages that a client has read before the picture had them.
 	justRead      []tidecast.Cursor
 	earlyReceipts []string
+	// readElsewhere is the post's last message that has had such a receipt.
+	readElsewhere standing.Mark
 	// trouble is a chat message on why nothing new is coming, or nil.
 	trouble []byte
 	// incomplete is a chat message that something which still stood has been forgotten, or nil.
@@ -121,12 +123,12 @@ func (p *picture) addEvent(added *word, live bool) {
 	p.undoBelied(now, t, added)
 	p.doubt(t, added)
 	type sight struct {
-		latest, behind *word
-		hadEnded       bool
+		latest, behind      *word
+		hadEnded, isDeleted bool
 	}
 	look := func(w *watcher) sight {
 		latest, _ := t.latestFor(w.names)
-		return sight{latest, t.alertBehind(w.names), latest != nil && latest.hasEnded()}
+		return sight{latest, t.alertBehind(w.names), latest != nil && latest.hasEnded(), t.hasDeleted(t.alertBehind(w.names), w.names)}
 	}
 	before := map[*watcher]sight{}
 	for w := range p.watchers {
@@ -185,7 +187,9 @@ func (p *picture) makeRoom(now time.Time) {
 			}
 		}
 		for _, w := range t.words {
-			p.tombstones[p.key(w)] = tombstone{Mark: w.mark, removal: w.Deletes != "" || w.IsCancel()}
+			if p.tombstones[p.key(w)].Before(w.mark) {
+				p.tombstones[p.key(w)] = tombstone{Mark: w.mark, removal: w.Deletes != "" || w.IsCancel()}
+			}
 		}
 		delete(p.things, t.uid)
 		p.bytes -= t.size()

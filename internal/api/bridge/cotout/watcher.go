@@ -122,10 +122,12 @@ type watcher struct {
 	// unread has the private messages that it has been sent, in that order. lastOrder is the latest of the post's.
 	unread    []*word
 	lastOrder standing.Mark
-	ready     chan struct{}
-	hangUp    func()
-	events    []queued
-	bytes     int
+	// askedAbout is the last order for which it has had confirmAbove.
+	askedAbout standing.Mark
+	ready      chan struct{}
+	hangUp     func()
+	events     []queued
+	bytes      int
 }
 
 // show sends what makes a thing right on a client, whatever that has held before.
@@ -161,7 +163,7 @@ func (w *watcher) showAlertBehind(now time.Time, t *thing) {
 			w.put(t.falseAlarm)
 		}
 	case alert.isOwn:
-	case alert.hasEnded() || latest.Deletes != "":
+	case alert.hasEnded() || t.hasDeleted(alert, w.names):
 		w.put(cot.Cancellation(t.uid, now))
 	case alert.stands(now):
 		w.put(alert.XML)

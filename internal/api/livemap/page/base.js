@@ -50,7 +50,7 @@ async function addLayer(baseMap, showing) {
     const getTile = archive.getZxy.bind(archive), options = {attribution: asPlainCredit(metadata.attribution), maxZoom: map.getMaxZoom()};
     archive.getZxy = (...tile) => getTile(...tile).then(checkUnpacked).catch(error => Promise.reject((fail(error), error))); // the libraries would only log it
     const bounds = L.latLngBounds([header.minLat, header.minLon], [header.maxLat, header.maxLon]);
-    const layers = header.tileType === vector && layersIn(metadata);
+    const layers = layersIn(metadata);
     showing.unlisted = header.tileType === vector && !layers;
     showing.leastZoom = header.minZoom && header.minZoom + (header.tileType === vector ? 1 : -2);
     // Far below a picture's own zooms, the view would hold thousands of its tiles.

@@ -30,7 +30,7 @@ export const usualLayers = `water waterway ocean water_polygons water_lines road
  */
 export function layersIn({vector_layers: listed, json}) {
   /** @param {unknown} value */
-  const parsed = value => typeof value === "string" ? JSON.parse(value) : value;
+  const parsed = value => typeof value === "string" ? JSON.parse(value.trim() || "null") : value;
   const layers = parsed(listed || (parsed(json) || {}).vector_layers);
   return Array.isArray(layers) && layers.length > 0 ? layers.map(layer => String(layer.id)) : undefined;
 }
