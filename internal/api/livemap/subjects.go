@@ -100,7 +100,7 @@ func (a *atlas) reviewAll(keys map[string]bool) {
 
 func (a *atlas) reviewOne(key string, old entry) {
 	e := a.judged(old)
-	hasRoom := e.Removed || !old.Removed || e.Report != nil || a.drawn < a.mostDrawn
+	hasRoom := e.Removed || !old.Removed || e.Urgent || e.Report != nil || a.drawn < a.mostDrawn
 	if hasRoom && (e.Removed != old.Removed || e.Fate != old.Fate || e.Report != nil && string(e.Feature) != string(old.Feature)) {
 		a.revision++
 		a.put(key, e)
