@@ -31,6 +31,9 @@ until both clocks said otherwise, which with a slow spare was for good. A strand
 It missed the worst fault of the draft, which a test in the browser found: a cancellation's own subject is not in the state, so "CANCELLED" ended as soon as it came.
 Real nodes under faults found another: an order that came again after a split was to be acknowledged again, but nothing woke the loop that does so.
 
+Its shifts had only subjects, and a tester then found six faults in things that go by ids. `screentest.PlayDevices` adds topics' collections, readings with no place, crews' markers, and trackers that raise alarms under their own uids.
+It fails if any of those six fixes is undone. It has restarts and any order of reading, but no branches.
+
 ## The cost
 
 Each program now decodes every change of the state as JSON, beside the stream, and reads all of the state at each start. That was not measured. Each ending stays in the state, at about 250 bytes.

@@ -3,6 +3,10 @@
 - Kind: security
 - Case: none
 - Found by: a developer (a model), by reading
-- Test: no test yet
+- Test: `TestACrewThatPosesAsATrackerCannotEndItsAlarm` in `internal/api/bridge/cotout`
 
-An alarm that both `cot-in` and a crew report [is shown once](sos-heard-by-multicast-too-is-never-cleared.md), if it is from that crew's device. Nothing vouches for a device's uid. So a stolen tablet can send a position under a tracker's uid, copy its alarm within 30 s, and cancel it. Each step shows under its name.
+An alarm that both `cot-in` and a crew report [is shown once](sos-heard-by-multicast-too-is-never-cleared.md), if it is from that crew's device. Nothing vouches for a device's uid. So a stolen tablet can send a position under a tracker's uid, copy its alarm, and cancel it.
+It has 30 s for the copy, unless it sent that position before the alarm. Each step shows under its name.
+
+**What was weighed.** An honest crew that raises an alarm beside the post, moves away and cancels gives the very same updates, so no rule on the screens tells the two apart.
+To keep the post's copy, with the words "ended by that crew", would leave every such honest call on show. A cure needs the operator to say which devices each crew has.

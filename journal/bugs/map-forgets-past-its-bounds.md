@@ -1,12 +1,10 @@
-# Past its bounds, the map leaves out new features, or does not start
+# Past its bounds, the map leaves out new features, and forgets old orders
 - State: open
 - Kind: wrong
 - Case: N60
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestAFeatureThatWasLeftOutIsDrawnOnceThereIsRoom` in `internal/api/livemap`
 
-The map leaves out new features past 50,000, drops the oldest of 200 orders and alarms even if unacknowledged, shows old acknowledged orders again past 50,000, and does not start with a state file of 512 MiB. Bounds by choice; the last could set the file aside and start.
+The map leaves out new routine features past 50,000, and says so. It does not read them again once there is room. Past about 40,000 orders it forgets the oldest acknowledged ones, which may show again.
 
-At 89f110f the evidence was in map.md. [A part](map-does-not-start-with-a-huge-file.md) is fixed. [A part](one-crew-pushes-an-order-off-every-map.md) is fixed.
-
-It has no fix yet.
+**Fixed in part.** It [starts with a huge file](map-does-not-start-with-a-huge-file.md), and [orders wait for room in the panel](one-crew-pushes-an-order-off-every-map.md). A full map still draws what is urgent, up to twice its bytes (`TestAFullMapStillDrawsWhatIsUrgent`).
