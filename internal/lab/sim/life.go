@@ -44,7 +44,7 @@ func (h *host) suffer(event scenario.Event) {
 		case scenario.DiskEmpty:
 			h.damage(h.disk.replace)
 		case scenario.DiskOld:
-			h.damage(func() { h.disk.files.RestoreCopy(h.snapshot) })
+			h.damage(func() { h.disk.files.Restore(h.snapshot) })
 		}
 		h.start()
 	case scenario.Snapshot:

@@ -247,9 +247,9 @@ func TestAPostGoesByThePanelThatAnEarlierReleaseSaved(t *testing.T) {
 			u.run(10 * syncTime)
 			u.crash(id)
 		}
-		if u.start(append(answering, 0)...); len(answering) == 2 {
+		if u.start(append(answering, 0)...); answering[0] != 1 { // the spare may have led on another disk
 			u.run(40 * time.Second)
-			u.expectWait(0, 9)
+			u.expectWait(0, 1)
 		} else {
 			u.awaitSureTerm(0)
 		}

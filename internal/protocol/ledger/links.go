@@ -84,6 +84,8 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.takeover.HeardCanvass(now, port, raw)
 	case message.KindConsent:
 		l.takeover.HeardConsent(now, raw)
+	case message.KindBriefing:
+		l.takeover.HeardBriefing(raw)
 	case message.KindSecond:
 		l.takeover.HeardSecond(from.id, raw)
 	case message.KindCall:

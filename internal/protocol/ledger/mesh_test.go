@@ -221,7 +221,7 @@ func (m *mesh) start(ids ...int) {
 		for i := range seed {
 			seed[i] = byte(m.random.Uint32())
 		}
-		n.links, n.wakeAt = map[control.Port]*link{}, control.Never
+		n.links, n.wakeAt, n.stamp = map[control.Port]*link{}, control.Never, 0
 		l, err := Open(m.now, Config{
 			Identity: n.identity, FS: cmp.Or(n.folder, vfs.FS(n.disk)), Disk: n, Random: rand.NewChaCha8(seed), Verify: n.verify, Capacity: m.capacity, InMemory: n.inMemory, Quota: m.quota,
 			WallClock: m.wallClock, NoTakeover: !m.takeover,

@@ -145,3 +145,30 @@ func TestALoneSpareThatHasRestartedGivesAFarPostTimeToOutbidIt(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPostOutbidsALoneTermHoweverLateItHearsOfIt(t *testing.T) {
+	for name, hear := range map[string]func(*story){
+		"at work":      func(*story) {},
+		"as it starts": func(s *story) { s.restart(5) },
+		"just before a crash": func(s *story) {
+			for _, fact := range s.nodes[0].ledger.facts.All() {
+				s.nodes[5].ledger.facts.Add(fact)
+			}
+			s.nodes[5].ledger.facts.Save()
+			s.nodes[5].ledger.election.Resign(s.now)
+			s.run(4 * syncTime)
+			s.restart(5)
+		},
+	} {
+		s := loneTerm(t, 0)
+		last := s.nodes[5].ledger.notifier.Delivered
+		s.partition(3, 4, 5)
+		s.run(40 * time.Second)
+		hear(s)
+		s.partition()
+		s.await("every update", 2*time.Minute, func() bool { return s.accepting(5) && s.lacking(0)+s.lacking(5) == 0 })
+		if _, err := s.nodes[5].ledger.readOn(new(Progress), last, 1, nil); err != nil {
+			t.Errorf("when it hears %s: %v", name, err)
+		}
+	}
+}

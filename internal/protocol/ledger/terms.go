@@ -64,6 +64,10 @@ func (l *Ledger) Election() *election.Election { return l.election }
 // in the log's own packets, so a crash at any point, or the loss of the facts, only makes it start again.
 func (l *Ledger) align(now time.Duration) {
 	newest := l.terms.Newest()
+	if held := l.heldOutIn(newest); held != nil {
+		newest = held
+		l.choresBy(now)
+	}
 	if newest == l.term && (newest != nil || !l.keys.Void(host{l}.LogTerm())) {
 		return
 	}
@@ -140,6 +144,7 @@ func (l *Ledger) learned(now time.Duration) {
 		// Pieces of the old term that became whole after this node had answered would be stranded, and come back as recovered.
 		l.intake.reset()
 		l.intake.revision++
+		l.election.NoteSuitor()
 		l.saveState(nil)
 	}
 	l.facts.Save()

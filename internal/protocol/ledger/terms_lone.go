@@ -32,6 +32,18 @@ func (l *Ledger) holdsOut(now time.Duration, newest *lineage.Term) bool {
 	return true
 }
 
+// heldOutIn is, at a start, the term that the node had yet to leave for a lone one, or nil.
+func (l *Ledger) heldOutIn(newest *lineage.Term) *lineage.Term {
+	own := l.terms.Find(l.state.Aligned)
+	if l.term != nil || l.outbox == nil || own == nil || own == newest || own.Alone || l.keys.Void(own.Term) {
+		return nil
+	}
+	if !l.terms.OnlyLoneAfter(own.Term) || (host{l}).LogTerm().After(own.Term) {
+		return nil
+	}
+	return own
+}
+
 // wouldLoseAccepted reports that the node's history would stand but for lone terms, and is marked beyond this one's fork.
 func (l *Ledger) wouldLoseAccepted(lone *lineage.Term) bool {
 	own := l.term

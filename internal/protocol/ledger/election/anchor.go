@@ -63,7 +63,10 @@ func (e *Election) NoticeRestore(isTool bool) {
 	}
 	// The files' times also change with their owner. That costs any node its vote, but a post its log only if no anchor speaks for that.
 	if !isTool && e.clerk.Start(e.folder) || suspect {
-		r.Rivals, restored = nil, restored || !anchored
+		restored = restored || !anchored
+	}
+	if restored {
+		r.Rivals = nil
 	}
 	// Without an anchor, the files of a post that has yet to open its first term look like a copy's.
 	hasLed := r.Opening != nil || r.Anchor.Serial > 0

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/stretch"
 )
@@ -20,6 +21,9 @@ const callLife = 3 * mostCallGap
 
 // answerRoom is what an answer has for the list of its voter's packets.
 const answerRoom = 1000
+
+// mostCeded rivals take about half of that.
+const mostCeded = 80
 
 // call is the post's latest question to the whole mesh. Replies go back the way that it first came.
 // A reply that a broken link loses is asked for again by the next round, which finds new ways.
@@ -114,17 +118,22 @@ func (e *Election) passUp(voter site.ID, raw []byte) {
 // Answer tells a polling post what this node knows, once its promise is durable.
 func (e *Election) Answer(now time.Duration) {
 	c := &e.call
-	if !e.callIsOpen(now) || c.Term != e.node.Promised() || c.windows.wanting(e.me.ID) == nil {
+	if !e.callIsOpen(now) || c.windows.wanting(e.me.ID) == nil {
 		return
 	}
-	if !e.clerk.Heed(message.Bidder{Term: c.Term, ID: e.keys.Ballot.Holder, Disk: c.Bidder, Second: c.second}, e.Answer) {
+	saved := c.Term == e.node.Promised()
+	if !saved && (e.node.CanWrite() || !e.OpenedHere() || e.deposedIn != e.ownTerm()) {
+		return
+	}
+	if saved && !e.clerk.Heed(message.Bidder{Term: c.Term, ID: e.keys.Ballot.Holder, Disk: c.Bidder, Second: c.second}, e.Answer) {
 		return
 	}
 	sound, end := e.soundRuns()
 	// Damage may have shortened the log, but the mark still tells how much was accepted.
 	answer := message.Answer{Poll: c.Term, Voter: e.me.ID, Round: c.Round, Term: e.node.Term().ID(), Packets: max(end, e.node.Marked())}
-	answer.Life, answer.Disk = e.clerk.Me().Disk, e.vouchingDisk(end)
-	answer.More = len(sound)*stretch.Size > answerRoom || e.node.Shelved()
+	if answer.Traits = message.Unsaved; saved {
+		answer.Life, answer.Disk, answer.Traits = e.clerk.Me().Disk, e.vouchingDisk(end), e.traits()
+	}
 	if e.node.Term() == nil {
 		answer.Term = e.node.LogTerm()
 	}
@@ -133,7 +142,18 @@ func (e *Election) Answer(now time.Duration) {
 	if answer.Warns = caveat.Panel.After(c.Panel) || caveat.Bidder.Disk != 0; answer.Warns {
 		tail, _ = binary.Append(nil, binary.BigEndian, caveat) // it has a fixed size
 	}
-	e.passUp(e.me.ID, e.keys.Sign(answer, append(tail, sound.Encode(answerRoom)...)))
+	room := answerRoom
+	if rivals := e.toCede(); rivals != nil && len(rivals) <= mostCeded && answer.Disk != 0 {
+		answer.Traits |= message.Cedes
+		tail, _ = binary.Append(append(tail, byte(len(rivals))), binary.BigEndian, []panel.Life(rivals)) // each has a fixed size
+		room -= len(tail)
+	}
+	answer.More = len(sound)*stretch.Size > room || e.node.Shelved()
+	e.passUp(e.me.ID, e.keys.Sign(answer, append(tail, sound.Encode(room)...)))
+}
+
+func (e *Election) traits() message.Traits {
+	return e.clerk.Traits(e.node.Term().ID(), e.node.Marked())
 }
 
 func decodeVote(raw []byte) (v vote, ok bool) {
@@ -141,6 +161,11 @@ func decodeVote(raw []byte) (v vote, ok bool) {
 	if answer.Warns {
 		size, err := binary.Decode(tail, binary.BigEndian, &v.Caveat)
 		tail, ok = tail[size:], ok && err == nil
+	}
+	if answer.Traits.Has(message.Cedes) && len(tail) > 0 {
+		v.rivals = make(panel.Lives, tail[0])
+		size, err := binary.Decode(tail[1:], binary.BigEndian, []panel.Life(v.rivals))
+		tail, ok = tail[1+size:], ok && err == nil
 	}
 	v.Answer, v.sound = answer, stretch.Decode(tail)
 	return v, ok

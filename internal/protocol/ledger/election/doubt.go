@@ -72,12 +72,19 @@ func (e *Election) Start(now time.Duration) {
 		e.record.Doubt = doubtMissing
 	case newest.Term != e.ownBallot():
 		e.record.Doubt = doubtOld
-	case e.endIsUnread():
-		e.unread = e.doubtOfLength()
 	default:
-		e.record.Doubt = e.doubtOfLength()
+		e.judgeLength()
 	}
 	e.becomeCandidate(now, false)
+}
+
+// judgeLength doubts a log that is not as long as the record says.
+func (e *Election) judgeLength() {
+	if e.endIsUnread() {
+		e.unread = e.doubtOfLength()
+	} else {
+		e.record.Doubt = cmp.Or(e.record.Doubt, e.doubtOfLength())
+	}
 }
 
 // doubtOfLength compares the log with the record.

@@ -40,6 +40,8 @@ type Record struct {
 	Neighbours []site.ID `json:",omitempty"`
 	// Rivals is panel.Chair.Rivals, for the term of Opening.
 	Rivals panel.Lives `json:",omitempty"`
+	// Suitors has the last ballot of each other node to which it has given its promise.
+	Suitors map[site.ID]packet.Term `json:",omitempty"`
 	// Ahead lists tablets that have claimed more than the log ever held. That is no proof, so it is a doubt only while one is not revoked.
 	Ahead []site.ID `json:",omitempty"`
 	// PassedOver lists the tablets that a promotion went without, and no poll has heard since. site.Nobody stands for more than mostPassedOver.

@@ -28,7 +28,9 @@ func (e *Election) Unheard() []site.ID { return e.silent(e.won, e.keys.Roster) }
 func (e *Election) OutbidLone(now time.Duration) {
 	lone, ballot := e.terms.Newest(), e.keys.Ballot
 	sameReign := ballot.Holder == lone.Holder && (ballot.Term.Count-1)/Stride == (lone.Term.Count-1)/Stride
-	if sameReign && e.poll == nil && e.deposedIn == e.node.Term().ID() && e.mayLead() == nil {
+	if sameReign && e.poll == nil && e.OpenedHere() && e.mayLead() == nil {
+		e.deposedIn = e.ownTerm()
+		e.judgeLength()
 		e.bid(now, e.nextStride())
 		e.poll.resuming, e.poll.patientUntil = true, now+OutbidPatience/2 // its tablets wait twice that
 	}

@@ -132,6 +132,7 @@ func (e *Election) finishOpening(now time.Duration, p *poll) {
 	}
 	e.poll, e.won, e.outbid, e.anchoring.set = nil, p, 0, false
 	p.damaged, p.reviewAt, p.callAt, p.openedAt = e.log.Stats().Damaged, now, now, now
+	e.clerk.Brief(message.Briefing{})
 	e.node.Lead(now, opened)
 }
 

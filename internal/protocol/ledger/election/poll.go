@@ -90,7 +90,8 @@ func (e *Election) Waiting() Wait {
 type vote struct {
 	message.Answer
 	message.Caveat
-	sound stretch.Set
+	sound  stretch.Set
+	rivals panel.Lives // if it Cedes
 }
 
 // sendBallot makes the ballot durable and then known. A post that heard of a ballot of its own which
@@ -223,15 +224,23 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 func (e *Election) heardEnough(now time.Duration) bool {
 	p := e.poll
 	p.Awaited = e.keys.Roster
-	asked := e.panelToAsk()
+	asked, ceder := e.panelToAsk(), p.answers[e.node.Term().Leader()]
 	switch members := asked.IDs(); {
 	case e.hasPanelsWord(p):
 		return len(e.toCall(now, p)) == 0 || e.heardTheLast(now, p)
+	case e.doubted() != "" && e.hasRivalsWord(p) && len(p.answers) >= quorum.Size && (ceder.Traits.Has(message.Briefed) || now >= p.patientUntil):
+		return e.heardTheLast(now, p)
 	case now < p.panelOnlyUntil:
-		p.For, p.Awaited = "the answers of the panel", members
+		// The panel has said all that it can, or is slow where others could do instead.
+		if p.For, p.Awaited = "the answers of the panel", members; asked.Quorate(e.voters(p, asked)) && len(p.forerunner) == 0 || ceder.rivals != nil && now >= p.answeredAt+lastPatience {
+			p.panelOnlyUntil, p.callAt = now, now
+		}
 	case e.doubted() != "" && !e.makesDo():
-		if p.For, p.NeedsPromote = "every tablet's answer, or for `tidecast promote`, because "+e.doubted(), true; e.isHeir(p, asked) {
-			p.For = "the panel's or " + p.For
+		if p.For, p.NeedsPromote = "every tablet's answer, or for `tidecast promote`, because "+e.doubted(), true; !e.isHeir(p, asked) {
+			break
+		}
+		if p.For = "the panel's or " + p.For; asked.Quorate(e.voters(p, asked)) {
+			p.For = "all but one of the tablets' answers, because it or some of the panel have restarted, and have not heard the post since"
 		}
 	case len(p.answers) < quorum.Size:
 		p.For = "answers: fewer than two other nodes are in reach"
@@ -243,8 +252,10 @@ func (e *Election) heardEnough(now time.Duration) bool {
 		return now-p.answeredAt >= promotedQuiet
 	case e.record.Opening != nil && !e.hasRivalsWord(p):
 		p.For, p.NeedsPromote = "the answers of its panel, in case a spare has taken over", now >= p.answeredAt+lastPatience
-		if e.ownRivals(p) != nil {
-			p.Awaited = slices.Concat(e.silentRivals(p), asked.Lives()).IDs()
+		if silent := e.silentRivals(p); len(silent) > 0 {
+			p.Awaited = slices.Concat(silent, asked.Lives()).IDs()
+		} else if e.rivals(p) != nil {
+			p.For = "the answer of one tablet whose disk is not new or emptied"
 		}
 	case now >= p.patientUntil:
 		return e.heardTheLast(now, p)

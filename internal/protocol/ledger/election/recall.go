@@ -58,14 +58,13 @@ func (e *Election) Recall(now time.Duration, records []Record) {
 	}
 	r.Opening, r.Voided, r.HighWater, r.Neighbours, r.PassedOver, r.Anchor = old.Opening, old.Voided, old.HighWater, old.Neighbours, old.PassedOver, old.Anchor
 	r.Ahead, r.Polled, r.Doubted, r.Rivals = append(r.Ahead, old.Ahead...), old.Polled, old.Doubted, old.Rivals
-	switch r.Doubt = ""; {
-	case e.isRestored():
-		r.Doubt = doubtCopy
-	case e.endIsUnread():
-		e.unread = e.doubtOfLength()
-	default:
-		r.Doubt = e.doubtOfLength()
+	for id, term := range old.Suitors {
+		e.noteSuitor(id, term)
 	}
+	if r.Doubt = ""; e.isRestored() {
+		r.Doubt = doubtCopy
+	}
+	e.judgeLength()
 	e.reviewDoubts(e.poll)
 	e.poll.reviewAt = now
 }

@@ -7,6 +7,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
+	"tidecast/internal/protocol/ledger/quorum"
 )
 
 const (
@@ -31,7 +32,7 @@ func (e *Election) answerOf(p *poll, id site.ID) vote {
 		return p.answers[id]
 	}
 	_, end := e.soundRuns()
-	return vote{Answer: message.Answer{Disk: e.vouchingDisk(end)}, Caveat: message.Caveat{Bidder: e.clerk.Bidder()}}
+	return vote{Answer: message.Answer{Disk: e.vouchingDisk(end), Traits: e.traits()}, Caveat: message.Caveat{Bidder: e.clerk.Bidder()}}
 }
 
 // voters are the members of a panel that have answered, this node among them. There are none while any of them
@@ -58,10 +59,24 @@ func (e *Election) isCleared(p *poll, b message.Bidder, asked panel.Panel) bool 
 	return b.Term == p.term || !b.Term.After(asked.ID.Term) || knowsNoLater(b.ID, b.Disk) || knowsNoLater(b.Second.ID, b.Second.Disk)
 }
 
+// hasPostsWord reports that the post which named a panel has answered that it has no newer one. If it could not save its
+// promise, it may forget that. Every other member must then have given one, which leaves it nobody to resume with.
+func (e *Election) hasPostsWord(p *poll, asked panel.Panel) bool {
+	post := e.terms.Find(asked.ID.Term).Leader()
+	answer, heard := p.answers[post]
+	if !heard || answer.Panel.After(asked.ID) {
+		return false
+	}
+	if answer.Traits.Has(message.Unsaved) {
+		return len(asked.Heirs) > 0 && len(e.silent(p, e.keys.Roster)) == 0
+	}
+	return slices.Contains(asked.Heirs, panel.Life{ID: post, Disk: answer.Life})
+}
+
 // isHeir reports that the post cannot have left a panel without this poll's knowing: it would have had to tell this disk, or it answers itself.
 func (e *Election) isHeir(p *poll, asked panel.Panel) bool {
-	why, post := e.doubted(), e.terms.Find(asked.ID.Term).Leader()
-	if answer, heard := p.answers[post]; heard && !answer.Panel.After(asked.ID) && slices.Contains(asked.Heirs, panel.Life{ID: post, Disk: answer.Life}) {
+	why := e.doubted()
+	if e.hasPostsWord(p, asked) {
 		return true
 	}
 	if e.record.Promoted && len(e.silent(p, e.keys.Roster)) <= 1 { // the post has no witness that has not answered
@@ -77,7 +92,14 @@ func (e *Election) isHeir(p *poll, asked panel.Panel) bool {
 // hasPanelsWord reports that the panel's answers show all that has been marked.
 func (e *Election) hasPanelsWord(p *poll) bool {
 	asked := e.panelToAsk()
-	return asked.Quorate(e.voters(p, asked)) && e.isHeir(p, asked)
+	return asked.Quorate(e.voters(p, asked)) && e.isHeir(p, asked) && (e.OpenedHere() || e.hasPostsWord(p, asked) || e.isUpToDate(p, asked))
+}
+
+// isUpToDate reports that a takeover rests on no folder that may have been put back. Either the post has briefed this node
+// and its voters since they started, or too few are silent for an update to be on three of their disks.
+func (e *Election) isUpToDate(p *poll, asked panel.Panel) bool {
+	briefed := slices.DeleteFunc(e.voters(p, asked), func(m panel.Member) bool { return !e.answerOf(p, m.ID).Traits.Has(message.Briefed) })
+	return e.traits().Has(message.Briefed) && asked.Quorate(briefed) || len(e.silent(p, e.keys.Roster)) <= quorum.Size
 }
 
 // hasSitesWord reports that every member has answered, later than any other post or spare got its present disk. An older
@@ -95,7 +117,7 @@ func (e *Election) needsSecondRoll(p *poll) bool { return e.mandate(p).Forced &&
 
 // mandate is Forced unless the panel, every rival or every member has shown that no other post has marked more.
 func (e *Election) mandate(p *poll) panel.Mandate {
-	asked, rivals := e.panelToAsk(), e.ownRivals(p)
+	asked, rivals := e.panelToAsk(), e.rivals(p)
 	switch {
 	case e.hasPanelsWord(p) && e.record.Promoted: // or a restart before it has named itself would need the operator again
 		asked.Heirs = asked.Heirs.With(e.clerk.Me().Life())
@@ -127,6 +149,9 @@ func (e *Election) toCall(now time.Duration, p *poll) []site.ID {
 	asked := e.silent(p, p.forerunner)
 	if now >= p.panelOnlyUntil {
 		asked = e.silent(p, e.keys.Roster)
+	}
+	if post := e.node.Term().Leader(); p.answers[post].Traits.Has(message.Unsaved) { // its disk may work again
+		asked = append(asked, post)
 	}
 	if p.second.Disk != 0 { // the call tells it that it is one
 		asked = append(asked, e.silent(p, []site.ID{p.second.ID})...)

@@ -69,7 +69,7 @@ var tellingOrder = [][]message.Kind{
 	},
 	{
 		message.KindBallot, message.KindOpening, message.KindPlainOpening, message.KindNamesake, message.KindCarriage,
-		message.KindRepayment, message.KindMinRate,
+		message.KindRepayment, message.KindMinRate, message.KindRepeatedMinRate,
 	},
 	{message.KindRosterPiece},
 }

@@ -115,9 +115,27 @@ type Answer struct {
 	More bool
 	// Life is the name of its disk. So is Disk, unless the log may have lost what it vouched for: then that is 0.
 	Life, Disk Disk
+	Traits     Traits
 	// Warns says that a Caveat comes before the list. Few have one, and a poll may have thousands of answers to carry.
 	Warns bool
 }
+
+// Traits say how far a voter's word goes.
+type Traits uint8
+
+const (
+	// Briefed says that a working post has brought the voter up to date since it started.
+	Briefed Traits = 1 << iota
+	// Unused says that its disk has never heard a working post.
+	Unused
+	// Cedes says that it led Term, and has forgotten nothing of that. Its rivals then follow the Caveat, after a byte that counts them.
+	Cedes
+	// Unsaved says that it was leading Term until this poll, and cannot save its promise.
+	Unsaved
+)
+
+// Has reports whether a trait is among these.
+func (ts Traits) Has(trait Traits) bool { return ts&trait != 0 }
 
 // Caveat is what a voter knows and the Call did not show: a newer Panel, or a Bidder that may have named one.
 type Caveat struct {
@@ -148,7 +166,7 @@ func KindOf(raw []byte) Kind {
 
 func (k Kind) signatureSize() int {
 	switch k {
-	case KindPlainOpening, KindPanel, KindSeat, KindCanvass, KindConsent, KindRosterPiece, KindMinRate:
+	case KindPlainOpening, KindPanel, KindSeat, KindCanvass, KindConsent, KindBriefing, KindRosterPiece, KindMinRate, KindRepeatedMinRate:
 		return ed25519.SignatureSize
 	case KindBallot, KindOpening, KindBlanket, KindRuling, KindAdoption, KindMuster, KindClosure, KindReliance, KindNamesake, KindCarriage, KindRepayment, KindSettlement, KindMark, KindRelayed, KindCall, KindAnswer, KindRemains:
 		return ed25519.SignatureSize

@@ -2,8 +2,11 @@ package message
 
 import "tidecast/internal/base/packet"
 
-// KindMinRate is a fact.
-const KindMinRate = KindRepayment + 1
+// Both kinds are facts.
+const (
+	KindMinRate = KindRepayment + 1 + iota
+	KindRepeatedMinRate
+)
 
 // MinRate is the operator's word, at the post of Term, on which tablets may fall behind. Of two, that of the later Term and then
 // the higher Serial stands. It has the same tail and signer as the term's Ballot.
@@ -15,4 +18,11 @@ type MinRate struct {
 	Set  bool
 }
 
-func (MinRate) Kind() Kind { return KindMinRate }
+// RepeatedMinRate is a word that was given in an earlier term, and keeps its place among the others.
+type RepeatedMinRate struct {
+	MinRate
+	GivenIn packet.Term
+}
+
+func (RepeatedMinRate) Kind() Kind { return KindRepeatedMinRate }
+func (MinRate) Kind() Kind         { return KindMinRate }

@@ -12,6 +12,7 @@ const (
 	KindCanvass
 	KindConsent
 	KindSecond
+	KindBriefing
 )
 
 // Disk tells one life of a member's disk from the next. One that has lost anything takes a new name, and 0 is none.
@@ -63,6 +64,16 @@ type Canvass struct {
 	Returning bool
 	// Standby says that it hears the post, and asks only to be one of the panel's heirs.
 	Standby bool
+	// Started, with Standby, asks the post for a Briefing. With Member it asks for nothing else, and may come from any member of the panel.
+	Started, Member bool
+}
+
+// Briefing is the post's signed reply to a Canvass: its newest panel and its mark, at a time after that node started.
+type Briefing struct {
+	For    site.ID
+	Round  uint64
+	Panel  PanelID
+	Marked uint64
 }
 
 // Consent is a Voter's signed yes to a Canvass. It promises nothing.
@@ -77,8 +88,9 @@ type Consent struct {
 	Holder bool
 }
 
-func (Second) Kind() Kind  { return KindSecond }
-func (Panel) Kind() Kind   { return KindPanel }
-func (Seat) Kind() Kind    { return KindSeat }
-func (Canvass) Kind() Kind { return KindCanvass }
-func (Consent) Kind() Kind { return KindConsent }
+func (Briefing) Kind() Kind { return KindBriefing }
+func (Second) Kind() Kind   { return KindSecond }
+func (Panel) Kind() Kind    { return KindPanel }
+func (Seat) Kind() Kind     { return KindSeat }
+func (Canvass) Kind() Kind  { return KindCanvass }
+func (Consent) Kind() Kind  { return KindConsent }

@@ -24,6 +24,8 @@ type Minutes struct {
 	Panel  []byte         `json:",omitempty"`
 	Disk   message.Disk   `json:",omitempty"`
 	Bidder message.Bidder `json:",omitzero"`
+	// Unused is as in message.Traits.
+	Unused bool `json:",omitempty"`
 	// LockChanged is when the folder's lock file last changed. A node never touches that file, and most copies do.
 	LockChanged int64 `json:",omitempty"`
 }
@@ -49,6 +51,7 @@ type Clerk struct {
 	newest   Panel
 	upstream control.Port
 	heeding  bool // the Bidder is on its way to the disk
+	briefing *message.Briefing
 	// passed has the serial of each member's last seat, in the newest panel's term.
 	passed map[site.ID]uint32
 	// heard has each neighbour's last panel, which may count once this node knows more.
@@ -79,6 +82,7 @@ func (c *Clerk) Disown() { c.minutes.Disk = 0 }
 
 // rename makes this node a stranger to every panel so far. It votes again once a post has had its receipts, and has seated it.
 func (c *Clerk) rename() {
+	c.briefing = new(message.Briefing) // a new name has no past to forget
 	for was := c.minutes.Disk; c.minutes.Disk == was || c.minutes.Disk == 0; {
 		if err := binary.Read(c.random, binary.BigEndian, &c.minutes.Disk); err != nil {
 			panic(err) // under its old name it would vouch for what it has lost

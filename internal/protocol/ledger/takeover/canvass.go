@@ -22,7 +22,8 @@ type canvass struct {
 	// pending says that this node is a member, and has yet to consent.
 	pending bool
 	// passed has the round of each member's last consent, and under site.Nobody that of any holder's.
-	passed map[site.ID]uint64
+	passed  map[site.ID]uint64
+	briefed uint64 // the round of the last briefing
 }
 
 func (w *Watch) canvassOf(spare site.ID) *canvass {
@@ -43,6 +44,7 @@ func (w *Watch) nextRound() uint64 {
 	if w.lastRound == 0 { // so that no consent from an earlier life counts
 		_ = binary.Read(w.random, binary.BigEndian, &w.lastRound) // at worst, one does
 		w.lastRound /= 2
+		w.roundAtStart = w.lastRound
 	}
 	return w.lastRound + 1
 }
@@ -51,7 +53,7 @@ func (w *Watch) nextRound() uint64 {
 func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	fields, _, ok := message.Decode[message.Canvass](raw)
 	c := w.canvassOf(fields.Spare)
-	if !ok || c != nil && (fields.Round == c.Round || fields.Round < c.Round && now < c.heardAt+canvassLife) || !w.keys.SignedByAppointee(fields.Spare, raw) {
+	if !ok || c != nil && (fields.Round == c.Round || fields.Round < c.Round && now < c.heardAt+canvassLife) || !w.isSigned(fields, raw) {
 		return
 	}
 	if c == nil {
@@ -59,12 +61,14 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 		w.others = append(w.others, c)
 	} else if fields.Round < c.Round {
 		clear(c.passed)
+		c.briefed = 0
 	}
 	me := w.clerk.Me()
 	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, !fields.Standby && w.clerk.Newest().Has(me.ID, me.Disk)
 	if c.Standby {
 		w.node.Spread(from, uint64(fields.Spare), raw, control.Soon)
 		w.node.HeardSpare(now)
+		w.brief(c)
 		return
 	}
 	w.node.Spread(from, uint64(fields.Spare), raw, control.Now)
@@ -75,6 +79,14 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	if w.consider(now, c); !c.Returning && now >= w.silentAt && w.node.HoldsBranch() {
 		w.HeardConsent(now, w.keys.Sign(message.Consent{Spare: c.Spare, Round: c.Round, Voter: me.ID, Disk: me.Disk, Holder: true}, nil))
 	}
+}
+
+func (w *Watch) isSigned(fields message.Canvass, raw []byte) bool {
+	if fields.Member && fields.Standby {
+		_, signed := w.clerk.Signer(fields.Spare, fields.Disk, raw)
+		return signed
+	}
+	return w.keys.SignedByAppointee(fields.Spare, raw)
 }
 
 // consider consents to a round once the post is silent, or at once if the post's own role is asked back.

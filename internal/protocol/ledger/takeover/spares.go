@@ -26,32 +26,36 @@ func (w *Watch) Notice() []byte {
 	return message.Encode(message.Appointment{}, w.keys.Appointment)
 }
 
-// rank counts the spares that are to have their turn before this one. The post that has fallen silent is none of them.
+// rank counts the spares that are to have their turn before this one. The holder of the newest ballot has fallen silent, and is none of them.
+// If that had accepted nothing, the post that it deposed goes first. A spare that awaits its briefing goes last.
 func (w *Watch) rank() (ahead int) {
+	me, post := w.keys.Me().ID, w.keys.Terms().Newest().AtPacket(max(w.node.Marked(), 1)-1).Leader()
 	for _, m := range w.clerk.Newest().Heirs {
-		if m.ID != w.keys.Ballot.Holder && m.ID < w.keys.Me().ID {
+		if m.ID != w.keys.Ballot.Holder && m.ID != me && me != post && (m.ID < me || m.ID == post || w.clerk.AwaitsBriefing()) {
 			ahead++
 		}
 	}
 	return min(ahead, lastRank)
 }
 
-// standBy follows a pulse. A spare that cannot write could neither bid nor let the post leave its panel, so it keeps quiet.
+// standBy follows a pulse. A spare that cannot write could neither bid nor let the post leave its panel, so it does not ask to be an heir.
 func (w *Watch) standBy(now time.Duration) {
-	if !w.willing || now < w.stoodByAt+roundGap || w.own != nil || w.node.Bidding() {
+	started := w.clerk.AwaitsBriefing()
+	if !w.willing && !started || now < w.stoodByAt+roundGap || w.own != nil || w.node.Bidding() {
 		return
 	}
-	named := slices.Contains(w.clerk.Newest().Heirs, w.clerk.Me().Life())
-	if (!named || now >= w.stoodByAt+standbyGap) && w.Enabled() && w.node.CanWrite() {
+	me, newest, isSpare := w.clerk.Me(), w.clerk.Newest(), w.Enabled() && w.node.CanWrite()
+	due := started || now >= w.stoodByAt+standbyGap || !slices.Contains(newest.Heirs, me.Life())
+	if isSpare && due || started && newest.Has(me.ID, me.Disk) {
 		w.stoodByAt = now
-		w.flood(now, message.Canvass{Standby: true})
+		w.flood(now, message.Canvass{Standby: true, Started: started, Member: !isSpare})
 	}
 }
 
 // StandingBy lists the other spares that have lately been heard, in the order in which they first were.
 func (w *Watch) StandingBy(now time.Duration) (spares panel.Lives) {
 	for _, c := range w.others {
-		if now < c.heardAt+StandbyLife && c.Spare != w.keys.Me().ID && !w.keys.Revoked(c.Spare) {
+		if now < c.heardAt+StandbyLife && !c.Member && c.Spare != w.keys.Me().ID && !w.keys.Revoked(c.Spare) {
 			spares = append(spares, panel.Life{ID: c.Spare, Disk: c.Disk})
 		}
 	}
@@ -60,6 +64,21 @@ func (w *Watch) StandingBy(now time.Duration) (spares panel.Lives) {
 
 // IsHeir reports that the panel's answers would let this node take over.
 func (w *Watch) IsHeir() bool { return slices.Contains(w.clerk.Standing().Heirs, w.clerk.Me().Life()) }
+
+// postIsSpent reports that the post is not merely out of reach: it is revoked, or says that its disk is failing. It will make no
+// heirs, but the whole site's answers can take the place of that.
+func (w *Watch) postIsSpent(now time.Duration) bool {
+	return now < w.failingUntil || w.keys.Revoked(w.keys.Terms().Newest().Leader())
+}
+
+// canvassed is the panel, less any members that were revoked along with its post.
+func (w *Watch) canvassed() panel.Members {
+	members := w.clerk.Standing().Members
+	if !w.keys.Revoked(w.keys.Terms().Newest().Leader()) {
+		return members
+	}
+	return slices.DeleteFunc(slices.Clone(members), func(m panel.Member) bool { return w.keys.Revoked(m.ID) })
+}
 
 // Thwarted reports that this node hears no post, and has not been able to take over.
 func (w *Watch) Thwarted() bool {
@@ -72,12 +91,12 @@ func (w *Watch) Awaited() []site.ID {
 		return nil
 	}
 	awaited := panel.Lives{{ID: w.keys.Terms().Newest().Leader()}}
-	if members := w.clerk.Standing().Members; w.IsHeir() {
+	if members := w.canvassed(); w.IsHeir() || w.postIsSpent(w.awakeAt) {
 		voters := w.own.voters(members, w.awakeAt-slowRoundGap)
 		if members.Quorate(voters) {
 			return nil
 		}
 		awaited = awaited.With(members.Lives().Without(voters.Lives())...)
 	}
-	return slices.DeleteFunc(awaited.IDs(), func(id site.ID) bool { return id == w.keys.Me().ID })
+	return slices.DeleteFunc(awaited.IDs(), func(id site.ID) bool { return id == w.keys.Me().ID || w.keys.Revoked(id) })
 }

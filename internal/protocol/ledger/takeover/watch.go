@@ -53,6 +53,9 @@ type Node interface {
 	// Bidding reports that the node is a candidate or the post, and MayLead that it could be.
 	Bidding() bool
 	MayLead() bool
+	// Leads reports that it is the post. Marked is as in Progress.
+	Leads() bool
+	Marked() uint64
 	Progress(now time.Duration) Progress
 	// BranchWaits reports that nodes on this side hold accepted updates which only a post can give back to readers.
 	BranchWaits() bool
@@ -91,10 +94,12 @@ type Watch struct {
 	patience  time.Duration
 	lookAt    time.Duration
 	stoodByAt time.Duration
+	// failingUntil ends the last sign of a post whose disk is failing.
+	failingUntil time.Duration
 
-	own       *campaign // or nil
-	lastRound uint64
-	others    []*canvass
+	own                     *campaign // or nil
+	roundAtStart, lastRound uint64
+	others                  []*canvass
 }
 
 // campaign is this node's own canvassing, for as long as the reason lasts.
@@ -127,7 +132,7 @@ func New(now time.Duration, node Node, keys *authority.Keys, clerk *panel.Clerk,
 	return &Watch{
 		node: node, keys: keys, clerk: clerk, conduct: conduct, random: random, willing: willing && keys.Me().IsPost(),
 		silentAt: now + wakingGrace, heardAt: now - silence, awakeAt: now, ballot: keys.Ballot.Term, ballotAt: now, trial: newTrial(now), patience: ballotGrace, lookAt: now,
-		stoodByAt: now - standbyGap,
+		stoodByAt: now - standbyGap, failingUntil: now,
 	}
 }
 
@@ -145,11 +150,14 @@ func (w *Watch) Expected() bool {
 // Pulse takes the newest of the post's stamps that has come. One that is failing counts as silent. Call it whenever the node is awake.
 func (w *Watch) Pulse(now time.Duration, stamp, hops uint64, failing bool) {
 	w.noteAwake(now)
-	if stamp > w.stamp && !failing && w.keys.Terms().Newest().ID() == w.keys.Ballot.Term {
+	if stamp > w.stamp && failing {
+		w.failingUntil = now + silence
+	} else if stamp > w.stamp && w.keys.Terms().Newest().ID() == w.keys.Ballot.Term {
 		if w.quickStamps++; now > w.heardAt+busyGap {
 			w.quickStamps = 0
 		}
 		w.silentAt, w.heardAt, w.patience, w.hops = now+silence, now, ballotGrace, hops
+		w.clerk.HeardPost()
 		w.standBy(now)
 	}
 	w.stamp = stamp
@@ -258,9 +266,10 @@ func (w *Watch) campaign(now time.Duration, returning bool, progress Progress) {
 		}
 		w.flood(now, message.Canvass{Returning: returning})
 	}
-	members := w.clerk.Standing().Members
-	// A stand-in answers for itself, so the post that asks for its role back need be no heir.
-	sure := members.Quorate(c.voters(members, now)) && now < c.witnessedUntil && (returning || w.IsHeir())
+	members := w.canvassed()
+	// A stand-in answers for itself, so the post that asks for its role back need be no heir. Any other gives the heirs their turn.
+	entitled := returning || w.IsHeir() || now >= c.beganAt+ballotGrace && w.postIsSpent(now)
+	sure := members.Quorate(c.voters(members, now)) && now < c.witnessedUntil && entitled
 	rescuing := !returning && now >= c.beganAt+ballotGrace && now < c.holderUntil && w.node.BranchWaits()
 	if !sure && !rescuing {
 		c.bidAt = control.Never
