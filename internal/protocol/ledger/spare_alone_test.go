@@ -172,3 +172,13 @@ func TestAPostOutbidsALoneTermHoweverLateItHearsOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneTermDeposesNoQuietPost(t *testing.T) {
+	s := unfetchedBranch(t)
+	s.crash(8)
+	s.partition(0, 1, 2)
+	s.await("the branch", 45*time.Second, func() bool { return s.lacking(0) == 0 })
+	s.partition()
+	s.run(time.Second)
+	s.await("the post, with every update", 30*time.Second, func() bool { return s.accepting(5) && s.lacking(5) == 0 })
+}

@@ -16,7 +16,7 @@ type holdout struct {
 // holdsOut keeps a term that has accepted nothing from stranding what a working post has accepted. The node stays
 // in its history while that post outbids the term. A post that does not is gone, and the lone one is then the site's best.
 func (l *Ledger) holdsOut(now time.Duration, newest *lineage.Term) bool {
-	if newest == nil || !newest.Alone || l.outbox == nil || !l.wouldLoseAccepted(newest) { // a tool has no post to wait for
+	if newest == nil || !newest.Alone || l.outbox == nil || !l.wouldLose(newest) { // a tool has no post to wait for
 		return false
 	}
 	if l.election.SawOpen(newest.Term) {
@@ -44,9 +44,9 @@ func (l *Ledger) heldOutIn(newest *lineage.Term) *lineage.Term {
 	return own
 }
 
-// wouldLoseAccepted reports that the node's history would stand but for lone terms, and is marked beyond this one's fork.
-func (l *Ledger) wouldLoseAccepted(lone *lineage.Term) bool {
+// wouldLose reports that the node's history would stand but for lone terms, and is marked beyond this one's fork, or is its own to lead.
+func (l *Ledger) wouldLose(lone *lineage.Term) bool {
 	own := l.term
 	stands := own != nil && !own.Alone && !l.keys.Void(own.Term) && l.terms.OnlyLoneAfter(own.Term)
-	return stands && l.mark.packets > lineage.Share(own, lone).Packets
+	return stands && (l.mark.packets > lineage.Share(own, lone).Packets || l.election.OpenedHere())
 }

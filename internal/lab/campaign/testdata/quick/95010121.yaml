@@ -1,3 +1,4 @@
+# The post died as it took its role back, and another spare deposed its healthy stand-in.
 name: "campaign-95010121"
 seed: 95010121
 duration: 1m13.4334s
