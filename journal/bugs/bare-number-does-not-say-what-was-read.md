@@ -17,3 +17,8 @@ between the two runs. [Once word has come](bare-number-skips-an-order-after-a-sp
 **A second reader upheld this.** The panel does not help: the side that keeps it has no sign that the other has forced a term. Forced terms could keep their numbers apart only by leaving a gap, which `prefix` forbids.
 
 **Opened again.** A third reader (a model) did not uphold all of that. Holds in part: true once two posts may use one number, but that is the design's choice, and since this release a spare forces such a term by itself. Fix: never force a term without an operator (`--no-takeover`), or a mode that refuses bare numbers past a forced fork until it is settled. The brief's "gap-free prefix" has no exception for branches.
+
+**What is fixed.** No fault forces a term any more, so this needs a promotion, a theft or an image.
+
+**Proof.** The west keeps the post and its panel. In one run the east is switched off, and a reader that has read up to 15 in the west asks there for `after=15`. In the other the east is promoted, and the reader read its 15 there.
+The west holds and hears the same in both. The first reader must be served, or `eventual` fails whenever a spare is off. The second needs a notice.

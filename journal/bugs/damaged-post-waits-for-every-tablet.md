@@ -9,4 +9,5 @@
 
 At 89f110f the evidence was in bugs/X8.
 
-It has no fix yet.
+**What is left.** A post whose log is damaged or cut short goes on with all but one of its panel, as the test shows. It waits for every tablet only over a hole from its last term that its index has never read, and that nobody in reach can fill.
+It could open its term, and answer `unknown` to new keys, as a promoted post does. That was not built.

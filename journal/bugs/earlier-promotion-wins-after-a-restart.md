@@ -9,4 +9,6 @@
 
 At 89f110f the evidence was in 5b28868f, b38b74c1; bugs/restart-outranks-a-later-promotion, bugs/\*-makes-the-earlier-promotion-stand, bugs/import-erases-the-later-promotion, bugs/restart-forgets-the-later-promotion.
 
-It has no fix yet.
+**Proof.** This covers only wrong clocks. Two sides that share no message each see the same whichever was promoted first, if their clocks are set to match. So no rule picks the later in both runs.
+
+**What is left.** With right clocks a fix is possible. The winner would have to open a term above the other's, as an earlier release did, and [places would then go by another order](restart-outranks-a-later-promotion.md). It was not built.

@@ -1,10 +1,12 @@
 # If the panel dies during a hand-back, nothing is accepted until it or everybody answers
-- State: open
+- State: fixed
 - Kind: hang
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: no test yet
+- Test: `TestAHandBackThatLosesThePanelWaitsOnlyForTheOtherSpares` in `internal/protocol/ledger`
 
 The returning post's poll does not go by the stand-in's answer.
 
-It has no fix yet.
+**Fix.** The stand-in [cedes its term](unfinished-takeover-stops-post-and-spare.md), so the post needs only it, the other spares and two witnesses.
+
+**Cost.** Such a hand-back first gives the panel a second.

@@ -10,10 +10,11 @@ An image of the whole disk, started among tablets that know nothing newer, has t
 
 Nothing is lost: the two histories meet as a branch, and readers are told.
 
-**Why no fix is possible.** The second test runs both, and finds the same keys and bytes on every disk in reach. An image has the files' times too, and clocks may be wrong. The post that merely stopped must resume within a minute, since it is connected to
-two nodes. So the restored one does. Only hardware that counts and cannot be set back could tell them apart, and an image that is put on another device loses that too.
+**What is fixed.** A takeover [trusts no restarted spare or voter](../trusting-a-folder.md), and emptied tablets clear no post. The simulator's `old` disk is an exact image.
 
-**A second reader upheld this.** The panel narrows it, since the post learns of newer updates from any member that has them. But a whole post that has no spare must resume without its panel too, and then the two runs are alike.
-The same holds for a member of the panel that is put back from an image, while the post and the other holder are away: it answers just as one that had been switched off.
+**Proof.** What is left conflicts with the promise that a site with no spare, or whose spares all answer, goes on with any two tablets. A post runs with A and B, and all three stop. In one run nothing else happens.
+In the other an image is made, the post accepts update 11 with C and D, as that promise demands, and the image is put back. In both, the post now starts with A and B, and C and D never return. The second test finds the same bytes on all three disks.
+The first run must give out number 11, or `admission` fails, and the second must not. An image of a spare, or of a member of the panel, that answers a restarted post is alike.
+So is an image of one holder of an update, when the post and the other holder are the only members silent: a spare must take over if that tablet has merely restarted.
 
-**Opened again.** A third reader (a model) did not uphold all of that. Holds in part: an image cannot be noticed, but reuse needs the rule that a whole post resumes within 30 s without its panel. Fix: resume only with all but one of the panel, a majority, or `promote`; then only a post and its panel restored together (or a panel changed since) remain.
+**The other choice.** A post could always wait for its panel at a start. That gives up the promise, and still fails when A and B, with one more, are the panel that the image names.

@@ -9,4 +9,5 @@ A running post that loses three of its panel and a spare now accepts nothing for
 
 At 89f110f the evidence was in promises.md; journal/what-a-takeover-may-show.md.
 
-It has no fix yet.
+**Proof.** In one run the spare and all but one of the panel are dead. In the other they are cut off together. They then hear just what they would if the post had died, so the spare must take over.
+The post hears the same in both runs, and a number that it gave out in the first would be used twice in the second. So it waits, says for whom, and names `promote`.

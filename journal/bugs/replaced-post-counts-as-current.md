@@ -3,10 +3,13 @@
 - Kind: wrong
 - Case: N100
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestAPostThatIsReplacedDoesNotCountAsCurrent` in `internal/protocol/ledger`, which skips while this shows
 
 A post that is cut off, and the tablets that follow it, count as current for 5 s, though a successor may already have accepted more; the check was changed and the nodes were not.
 
 At 89f110f the evidence was in bugs/simulator-charged-an-update-to-the-wrong-post (seed 551453).
 
-It has no fix yet.
+**Cause.** An echo proves that the post had no successor when it sent that beat, and the post goes by it for 5 s after it arrives.
+
+**What was weighed.** A shorter life is only another timer, since a promotion needs no silence. The cure is to date the post's word by the beat that two of its panel have echoed, and carry that age in the pulse.
+That adds the beat's round trip to every `stale_s`, which pages and bridges hold to 5 s, so beats would have to be quicker too. It was not built, and the simulator still judges a node only by its own term's post.

@@ -9,4 +9,5 @@ The README says that a spare takes over "within seconds, with no operator", but 
 
 At 89f110f the evidence was in 9ba7a240; journal/when-the-panel-dies-with-the-post.md, journal/six-thousand-real-processes.md.
 
-It has no fix yet.
+**Proof.** In one run the post and two of its panel are dead. In the other they are cut off together, and the post must go on accepting with those two. The spare and all in its reach hear the same in both, for any length of time.
+A number that it gave out in the first would be used twice in the second. So it waits, says for whom, and names `promote`. The times above are those of 89f110f, which guessed.
