@@ -131,7 +131,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		l.election.NoteUpgrade()
 	}
 	if found := l.state.foundVersion; found < savefile.WithHeirs {
-		l.state.Minutes.Unused = found == 0
+		l.state.Unused = found == 0
 		l.election.NoteRivalsUnrecorded(found == savefile.WithPanel)
 	}
 	if l.election.NoticeRestore(outbox == nil); l.state.value.Unread() {

@@ -16,7 +16,7 @@ func (l *Ledger) SetMinRate(now time.Duration, rate float64, set bool) error {
 	if l.post == nil {
 		return errors.New(l.notLeading().Reason)
 	}
-	if word := l.keys.MinRate(); word.Term != l.term.Term || word.Rate != rate || word.Set != set { // every node keeps each for good
+	if word := l.keys.MinRate(); word.Term != l.term.Term || l.keys.MinRateIsRepeated() || word.Rate != rate || word.Set != set { // every node keeps each for good
 		l.learn(now, nil, l.keys.SignMinRate(l.term.Term, rate, set))
 	}
 	return nil
@@ -25,7 +25,7 @@ func (l *Ledger) SetMinRate(now time.Duration, rate float64, set bool) error {
 // adoptMinRate has a new post sign the word of an earlier one, so that it outlasts that post's key.
 func (l *Ledger) adoptMinRate(now time.Duration) {
 	if word := l.keys.MinRate(); !word.Term.IsZero() && !l.keys.PostKey(word.Term).Equal(l.keys.PostKey(l.term.Term)) {
-		l.learn(now, nil, l.keys.SignMinRate(l.term.Term, word.Rate, word.Set))
+		l.learn(now, nil, l.keys.RepeatMinRate(l.term.Term))
 	}
 }
 

@@ -38,3 +38,18 @@ func TestAPostKnowsOfAMinimumRateThatOnlyARevokedKeyHasSet(t *testing.T) {
 		t.Error("the operator's word has not settled it")
 	}
 }
+
+func TestATakeoverUndoesNoLaterMinimumRate(t *testing.T) {
+	u := newUnattended(t, 1, 9)
+	post := u.nodes[0].ledger
+	must(t, post.SetMinRate(u.now, 100, true))
+	u.work(time.Second)
+	u.partition(0)
+	u.awaitSureTerm(9)
+	must(t, post.SetMinRate(u.now, 0, true))
+	u.partition()
+	u.work(20 * time.Second)
+	if u.awaitSureTerm(0); post.keys.MinRate().Rate != 0 {
+		t.Errorf("the post goes by %+v", post.keys.MinRate())
+	}
+}

@@ -117,6 +117,9 @@ func (k *Keys) Apply(raw []byte) bool {
 		return k.addCarriage(heard, appointment, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.MinRate](raw); ok {
+		return k.addMinRate(message.RepeatedMinRate{MinRate: heard, GivenIn: heard.Term}, appointment, raw)
+	}
+	if heard, appointment, ok := message.Decode[message.RepeatedMinRate](raw); ok {
 		return k.addMinRate(heard, appointment, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.Namesake](raw); ok {

@@ -12,17 +12,17 @@ import (
 const MostMinRate = 1e6
 
 type minRate struct {
-	message.MinRate
+	message.RepeatedMinRate
 	signer ed25519.PublicKey
 }
 
 // addMinRate does not need the term's ballot, which may come later.
-func (k *Keys) addMinRate(heard message.MinRate, appointment, raw []byte) bool {
+func (k *Keys) addMinRate(heard message.RepeatedMinRate, appointment, raw []byte) bool {
 	signer := k.me.SharedKey
 	if appointed, ok := k.readAppointment(appointment); ok {
 		signer = appointed.Key
 	}
-	sound := heard.Rate >= 0 && heard.Rate <= MostMinRate && k.notary.Check(signer, raw)
+	sound := heard.Rate >= 0 && heard.Rate <= MostMinRate && !heard.GivenIn.After(heard.Term) && k.notary.Check(signer, raw)
 	if sound {
 		k.minRates = append(k.minRates, minRate{heard, signer})
 	}
@@ -30,21 +30,27 @@ func (k *Keys) addMinRate(heard message.MinRate, appointment, raw []byte) bool {
 }
 
 // MinRate is the word that stands, or zero. A thief can sign one at any time, so none of a revoked key does.
-func (k *Keys) MinRate() message.MinRate { return k.lastMinRate(false) }
+func (k *Keys) MinRate() message.MinRate { return k.lastMinRate(false).MinRate }
+
+// MinRateIsRepeated reports that the word which stands was given before its term.
+func (k *Keys) MinRateIsRepeated() bool {
+	word := k.lastMinRate(false)
+	return word.GivenIn != word.Term
+}
 
 // RevokedMinRate is the word that would stand in its place but for that, or zero.
 func (k *Keys) RevokedMinRate() message.MinRate {
-	if last := k.lastMinRate(true); last != k.MinRate() {
+	if last := k.lastMinRate(true).MinRate; last != k.MinRate() {
 		return last
 	}
 	return message.MinRate{}
 }
 
-func (k *Keys) lastMinRate(evenIfRevoked bool) (last message.MinRate) {
+func (k *Keys) lastMinRate(evenIfRevoked bool) (last message.RepeatedMinRate) {
 	for _, word := range k.minRates {
-		later := cmp.Or(word.Term.Compare(last.Term), cmp.Compare(word.Serial, last.Serial)) > 0
+		later := cmp.Or(word.GivenIn.Compare(last.GivenIn), cmp.Compare(word.Serial, last.Serial), word.Term.Compare(last.Term)) > 0
 		if later && word.signer.Equal(k.PostKey(word.Term)) && !k.Void(word.Term) && (evenIfRevoked || !k.IsRevoked(word.signer)) {
-			last = word.MinRate
+			last = word.RepeatedMinRate
 		}
 	}
 	return last
@@ -52,7 +58,18 @@ func (k *Keys) lastMinRate(evenIfRevoked bool) (last message.MinRate) {
 
 // SignMinRate is for the post of that term.
 func (k *Keys) SignMinRate(term packet.Term, rate float64, set bool) []byte {
-	word, appointment := message.MinRate{Term: term, Serial: uint32(len(k.minRates)), Rate: rate, Set: set}, k.Appointment
+	return k.signMinRate(term, message.MinRate{Term: term, Serial: uint32(len(k.minRates)), Rate: rate, Set: set})
+}
+
+// RepeatMinRate has the post of that term sign the word that stands.
+func (k *Keys) RepeatMinRate(term packet.Term) []byte {
+	word := k.lastMinRate(false)
+	word.Term = term
+	return k.signMinRate(term, word)
+}
+
+func (k *Keys) signMinRate(term packet.Term, word message.Fields) []byte {
+	appointment := k.Appointment
 	if k.PostKey(term).Equal(k.me.SharedKey) {
 		appointment = nil
 	}
