@@ -2,6 +2,8 @@ package sim
 
 import (
 	"flag"
+	"fmt"
+	"strings"
 	"testing"
 
 	"tidecast/internal/lab/scenario/anysite"
@@ -18,6 +20,23 @@ func TestALoopIsFilledFromBothSides(t *testing.T) {
 	if settled.Share < 0.93 {
 		t.Errorf("the worst tablet got %.3f of the cut; one side alone is 0.5", settled.Share)
 	}
+}
+
+// The search overloads so far a site for seconds, and it then carries half of its cut.
+func TestASearchIsNotMisledByTheJamThatItMakes(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	var links []string
+	for node := range 20 {
+		links = append(links, fmt.Sprintf("[%d,%d,96]", node, node+4))
+	}
+	for node := range 24 {
+		if node%4 < 3 {
+			links = append(links, fmt.Sprintf("[%d,%d,400]", node, node+1))
+		}
+	}
+	keepsPromises(t, start(t, `nodes: 24, duration: 85s, radio: {latency: 80ms, jitter: 20ms, loss: 0.02}, disk: {sync_time: 100ms},
+		load: [{pps: max}], links: [`+strings.Join(links, ",")+"]", quick), 1000)
 }
 
 func TestAnySite(t *testing.T) {

@@ -263,3 +263,42 @@ func TestOnlyATabletWithNoBetterLinksToComeBrakesAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestALeapOfThePaceDoesNotMakeALongLagLookCurrent(t *testing.T) {
+	tablet := catchUp{active: true}
+	tablet.ask(2, 9000, 0, &wire.Pulse{Pace: 400})
+	if tablet.ask(1, 9000, 0, &wire.Pulse{Pace: 20_000}); !tablet.active {
+		t.Error("the post would wait for all of its 22 s")
+	}
+}
+
+func TestATabletThatThePostWaitedForLeavesTheWindowOnlyWithACeiling(t *testing.T) {
+	var tablet catchUp
+	var ceiling float64
+	pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(80), Pace: 40, HoldingBack: true}
+	for step := range 10 * time.Second / Period {
+		tablet.gained = 40 * Period.Seconds()
+		ceiling, _ = tablet.update(Period.Seconds(), 0, Own{Awaited: 9000, Inflow: 40, Yielding: step*Period > 9*time.Second}, pulse, nil)
+	}
+	if !tablet.active || !Lower(ceiling, 40) {
+		t.Errorf("behind a link of 40 it asked for a pace of %.0f", ceiling)
+	}
+}
+
+func TestABacklogIsNotMadeLongWhileItsReadersPlaceIsUnknown(t *testing.T) {
+	tablet := catchUp{active: true, links: 1}
+	ask := func(from, to float64, lag uint64, unplaced bool) (ceiling float64) {
+		for at := from; at < to; at += Period.Seconds() {
+			tablet.gained = 40 * Period.Seconds()
+			pulse := &wire.Pulse{Stamp: stamps(100 + at), Changed: stamps(100), Head: 6500, ChangedHead: 6500, Pace: 400}
+			ceiling, _ = tablet.update(Period.Seconds(), lag, Own{Inflow: 40, Unplaced: unplaced}, pulse, nil)
+		}
+		return ceiling
+	}
+	if ceiling := ask(0, 5, 6500, true); !Lower(ceiling, 41) {
+		t.Errorf("behind a link of 40 it asked for a pace of %.0f", ceiling)
+	}
+	if ask(5, 6, 1400, false); !tablet.short {
+		t.Error("its reader lacks 35 s, and it took that for a long backlog")
+	}
+}

@@ -18,6 +18,9 @@ type cut struct {
 	former, guess float64
 	tested        bool // former is no longer the first guess
 
+	// sustained is what is carried, without its lumps, and proven the most that it has been in this search on a still site.
+	sustained, proven float64
+
 	// The peak has been near level for steady seconds.
 	level, steady float64
 
@@ -101,6 +104,10 @@ func (c *cut) followPeak(r reading, fill, turn float64) {
 	}
 	c.peak = max(c.peak, r.carried)
 	c.best = max(c.best, c.peak)
+	Smooth(&c.sustained, r.carried, r.dt, 1)
+	if c.proven = min(max(c.proven, c.sustained), r.bound); c.found || r.calm < calmTime || r.awaited || r.ChannelFull {
+		c.proven = 0
+	}
 	if c.steady += r.dt; c.peak > surprise*c.level || c.level > surprise*c.peak {
 		c.level, c.steady = c.peak, 0
 	}
@@ -165,7 +172,9 @@ func (c *cut) search(r reading, fill float64) {
 		c.rate = max(c.rate, step*c.peak)
 	}
 
-	if r.carried > gentle*c.mark || c.peak < c.mark/gentle || c.spell < r.trip || r.draining() {
+	// A pause shows no limit, unless it is the full cut that has made the post pause.
+	full := r.shortfall > 2*aimedShortfall && c.steady > r.trip+learning && c.since > r.trip && c.peak < stretch*r.carried
+	if r.carried > gentle*c.mark || c.peak < c.mark/gentle || (c.spell < r.trip || r.draining()) && !full {
 		c.mark, c.since = r.carried, 0
 	}
 	wait := plateauTrips*r.trip + 1
@@ -190,10 +199,11 @@ func (c *cut) overshot(r reading) bool {
 }
 
 // conclude ends a search. The peak is the best of many noisy readings, and can be a tenth too high. The share of the
-// last plan that fell short then gives the better answer.
+// last plan that fell short then gives the better answer. A plan past the cut jams the mesh, so what it carries in the end can be far too low.
 func (c *cut) conclude(r reading, planned float64) {
 	met := max(aboveMet*planned*(1-r.shortfall), c.peak/gentle)
 	c.rate = min(above*c.peak, max(r.bound, c.peak), met)
+	c.rate, c.peak = max(c.rate, c.proven), max(c.peak, c.proven)
 	if r.veryDeep() {
 		c.rate = min(c.rate, c.peak/aboveMet)
 	}

@@ -59,6 +59,8 @@ type Own struct {
 	Post                    bool
 	// Yielding says that its links bring history before the live stream, so its lag says nothing of the cut.
 	Yielding bool
+	// Unplaced says that a reader's place is yet to be found, so that its backlog may be far less than it seems.
+	Unplaced bool
 	// Sharers is the other tablets' copies on its channel, whose air a slower post would free for it.
 	Sharers float64
 	// Overhears says that its intake includes the live stream, however far behind it is.

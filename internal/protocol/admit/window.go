@@ -15,7 +15,7 @@ func roomy(r reading, fill float64) bool {
 func window(r reading, c *cut) (size, fill float64) {
 	flow, least := c.flow(), 0.0
 	if !c.found {
-		if r.running > linking && r.onRadios() {
+		if max(r.running, r.calm) > linking && r.onRadios() {
 			flow = max(flow, r.narrowest)
 		}
 		if c.guess > stretch*c.peak && !r.busy {

@@ -96,10 +96,10 @@ func (n *Node) messagesOverdue(p *port) bool {
 }
 
 // rideUntil is how long a link that the stream keeps busy waits for data to ride with. A frame sent into a short
-// gap would hold up all the data that follows, at every hop.
+// gap would hold up all the data that follows, at every hop. History cannot ride, and has only those gaps.
 func (n *Node) rideUntil(p *port) time.Duration {
 	rate := n.view.Links[p.number].Goodput
-	if n.view.Pace < rate || p.sent.Padding() > 0 {
+	if n.view.Pace < rate || p.sent.Padding() > 0 || p.outbox.Has(control.Spare) {
 		return 0
 	}
 	return p.dataAt + min(time.Duration(rideFrames/rate*float64(time.Second)), link.Heartbeat/2)

@@ -59,12 +59,14 @@ type Backlog struct {
 	Pressing bool
 	// Missing says that the live run needs packets which a neighbour has shed, so what the scheduler holds beyond them is of no use yet.
 	Missing bool
+	// Unplaced says that a reader's place is yet to be found, so that it may lack far less than the node does.
+	Unplaced bool
 }
 
 // Backlog takes no time, so it may be asked at every step.
 func (l *replica) Backlog() Backlog {
 	b := l.history.backlog
-	return Backlog{b.Awaited(), l.history.fetcher.Fetched(), b.Pressing(), b.Missing()}
+	return Backlog{b.Awaited(), l.history.fetcher.Fetched(), b.Pressing(), b.Missing(), b.Unplaced()}
 }
 
 // followHistory brings the live run up to date with the log and the mark.

@@ -110,7 +110,7 @@ func (l *replica) noteEnd(seq uint64) {
 		}
 	}
 	if l.Behind() {
-		b.Await(seq, backlog.Gap{From: r.Packets, To: r.Packets, Before: seq, Resume: seq})
+		b.Await(seq, backlog.Gap{From: r.Packets, To: r.Packets, Before: r.Updates, Resume: r.Updates})
 	}
 }
 

@@ -84,8 +84,11 @@ func (b *Backlog) FollowFile(from, to, n uint64, gap *Gap) (lost bool) {
 func (b *Backlog) advance(from, to, n uint64, forFile bool) {
 	if w := b.findWait(from, forFile); w != nil && from != to {
 		b.waits = append(slices.DeleteFunc(b.waits, func(other *wait) bool { return other == w || other.seq == to && other.forFile == forFile }), w)
+		w.gap.Resume = max(w.gap.Resume, to)
 		if w.seq, w.packet, w.guesses, w.question = to, n, 0, (question{}); n < b.Floor() { // one in the live run needs nothing fetched
 			w.seen, b.moved = true, true
+		} else {
+			w.lacking = 0
 		}
 	}
 }
@@ -127,14 +130,20 @@ func (b *Backlog) AwaitOnward(n uint64) (lost bool) {
 	return b.Await(onward, Gap{From: n, To: n + 1, Before: onward, Resume: onward})
 }
 
+// likelyPlace is where the readers are if the gap's updates are all of one size.
+func (w *wait) likelyPlace() uint64 {
+	gap := w.gap
+	share := float64(w.seq-gap.Before) / float64(gap.Resume-gap.Before)
+	return min(gap.From+uint64(share*float64(gap.To-gap.From)), gap.To-1)
+}
+
 // guess is a packet of the gap to look at next. The block that comes for it narrows the gap from one side.
 // Every other guess halves the gap, since a packet may hold one update or a thousand.
 func (b *Backlog) guess(w *wait) uint64 {
-	gap, share := w.gap, 0.5
-	if w.guesses%2 == 1 {
-		share = float64(w.seq-gap.Before) / float64(gap.Resume-gap.Before)
+	gap, n := w.gap, w.likelyPlace()
+	if w.guesses%2 == 0 {
+		n = gap.From + (gap.To-gap.From)/2
 	}
-	n := min(gap.From+uint64(share*float64(gap.To-gap.From)), gap.To-1)
 	if after := b.pastAbsent(n, fetch.Unfound); after < gap.To {
 		return after
 	}
@@ -187,8 +196,8 @@ func (b *Backlog) followReaders(now time.Duration) {
 func (b *Backlog) countLacking() {
 	if w := b.hindmost; w != nil {
 		from := w.packet
-		if w.guesses > 0 { // the governor plans by this, so it must not be too low
-			from = w.gap.From
+		if w.guesses > 0 { // the whole gap could make a short backlog look long, and the post would then make it so
+			from = w.likelyPlace()
 		}
 		w.lacking = stretch.Set(b.appendGaps(nil, from, b.Frontier(), b.Run)).Count()
 	}
@@ -201,6 +210,19 @@ func (b *Backlog) Awaited() uint64 {
 		return 0
 	}
 	return b.hindmost.lacking
+}
+
+// Unplaced reports a reader whose place is yet to be found, as on an emptied disk. It may lack far less than the node does.
+func (b *Backlog) Unplaced() bool {
+	if b.hindmost != nil {
+		return b.hindmost.unplaced()
+	}
+	return slices.ContainsFunc(b.waits, func(w *wait) bool { return !w.forFile && !b.hasStopped(w) && w.unplaced() })
+}
+
+// unplaced reports readers that are somewhere in a gap, or beyond all that the node holds.
+func (w *wait) unplaced() bool {
+	return w.guesses > 0 || w.gap.From == w.gap.To && w.seq > w.gap.Resume
 }
 
 // Wait is the updates from First to Last, which a reader is waiting for. The zero value is none.

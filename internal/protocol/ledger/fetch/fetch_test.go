@@ -60,6 +60,23 @@ func TestSeparatePathsAddUp(t *testing.T) {
 	}
 }
 
+func TestAHolderThatIsItselfCatchingUpIsFoundAgain(t *testing.T) {
+	m := newMesh(t, 1, [2]int{0, 2}, [2]int{1, 2})
+	const packets = 100 * block
+	slow, mate, asker := m.nodes[0], m.nodes[1], m.nodes[2]
+	slow.hold(stream, 0, packets)
+	asker.want(stream, 0, packets, false)
+	for has := uint64(0); has < packets; m.run(tick) {
+		if slow.stalled[2] = m.now/tick%16 != 0; m.now/tick%2 == 0 {
+			mate.hold(stream, has, has+1)
+			has++
+		}
+		if has%block == 0 && asker.Held(stream).Reach(stream, 0)+10*block < has {
+			t.Fatalf("at %v it is over ten blocks behind its neighbour, on a link with room", m.now)
+		}
+	}
+}
+
 func TestARelayThatWantsTheSameKeepsWhatItPassesOn(t *testing.T) {
 	m := line(t, 3)
 	m.nodes[0].hold(stream, 0, 30*block)

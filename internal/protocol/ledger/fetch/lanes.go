@@ -130,6 +130,10 @@ func (f *Fetcher) findLane(now time.Duration, p place) {
 
 // findMoreLanes searches now and then for a packet that some lane leads to.
 func (f *Fetcher) findMoreLanes(now time.Duration, p place) {
+	// A holder that is catching up itself has more by the time that its lane has run out.
+	if slices.ContainsFunc(f.lanes, func(l *lane) bool { return l.search.at.term == p.term && l.end <= p.n }) {
+		f.probeGap = min(f.probeGap, searchGap)
+	}
 	if now <= f.probedAt+f.probeGap {
 		return
 	}

@@ -1,3 +1,4 @@
+# An emptied tablet took its backlog for long until it had found its reader's place, and the post made it so.
 name: "campaign-4611686018472389795"
 seed: 45001891
 duration: 1m51.165s
