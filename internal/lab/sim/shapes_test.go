@@ -35,7 +35,7 @@ func TestASearchIsNotMisledByTheJamThatItMakes(t *testing.T) {
 			links = append(links, fmt.Sprintf("[%d,%d,400]", node, node+1))
 		}
 	}
-	keepsPromises(t, start(t, `nodes: 24, duration: 85s, radio: {latency: 80ms, jitter: 20ms, loss: 0.02}, disk: {sync_time: 100ms},
+	keepsPromises(t, start(t, `seed: 1, nodes: 24, duration: 85s, radio: {latency: 80ms, jitter: 20ms, loss: 0.02}, disk: {sync_time: 100ms},
 		load: [{pps: max}], links: [`+strings.Join(links, ",")+"]", quick), 1000)
 }
 

@@ -56,8 +56,8 @@ func TestASearchAnswersNoLessThanItHasSeenCarried(t *testing.T) {
 	f := newFunnel()
 	f.run(flatOut, 400, time.Minute)
 	c := &f.pacer.governor.(*governor).cut
-	for f.change().run(flatOut, 400, 7*second); !c.found; {
-		f.run(flatOut, 250, Period) // a plan past the cut jams the mesh
+	for f.change().run(flatOut, 400, 5500*time.Millisecond); !c.found; {
+		f.run(flatOut, 150, Period) // a plan past the cut jams the mesh
 	}
 	if c.rate < 0.95*400 {
 		t.Errorf("it took a cut of 400 for one of %.0f", c.rate)
