@@ -1,15 +1,15 @@
 # An emptied tablet on a slow link still has a backlog after a minute
-- State: open
+- State: fixed
 - Kind: promise
-- Case: campaign seed 45001891, without its staging
+- Case: campaign seed 45001891, without its staging; N24
 - Found by: the campaign
-- Test: `test/open/links/backlog-outlasts-a-minute.py`
+- Test: `TestABacklogIsNotMadeLongWhileItsReadersPlaceIsUnknown` in `internal/protocol/admit`, and the kept trial 45001891
 
-**How it shows.** After a power cut one tablet has an empty disk and a link of 40, beside two of 400, and the load is flat out. That tablet lacks 186 s of the cut, and is 173 s late.
+**How it showed.** After a power cut one tablet has an empty disk and a link of 40, beside two of 400, and the load is flat out. That tablet lacked 186 s of the cut.
 
-**What is known.** In the 20 s after the last fault, the post twice runs at over 400 packets/s, and makes 5,400 of them. After that it follows the slow link.
+**Cause.** Its reader is ahead of its disk, so its real backlog is short. Until it had found the reader's place, the tablet counted the whole log, called that long, and let the post run at ten times its link. It never judged again.
 
-The tablet's reader is ahead of its emptied disk, so its real backlog is short. Until it has found the reader's place, the tablet counts the whole gap, takes it for long, and lets the post run free. Finding the place takes 12 s on that link,
-which the live stream shares. It fails on 18 seeds of 20. Treating a backlog of unknown length as short, with the search ahead of the stream, has not been tried.
+**Fix.** A backlog is not known until the reader's place is. Meanwhile, for up to 16 s after a change, the tablet lets the post add no more than it can take in, and it then judges afresh.
+A reader inside a gap counts from its likely place, and one that has left the gap stops counting at once. The trial passes on 20 seeds of 20, where it passed on 2.
 
-Two other seeds of this entry were [a fault of the check](branch-out-of-reach-counts-as-a-backlog.md).
+**Cost.** For the few seconds that the search takes, the site goes at that tablet's rate, even if its backlog turns out to be long.
