@@ -276,9 +276,9 @@ func TestATabletThatThePostWaitedForLeavesTheWindowOnlyWithACeiling(t *testing.T
 	var tablet catchUp
 	var ceiling float64
 	pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(80), Pace: 40, HoldingBack: true}
-	for step := range 10 * time.Second / Period {
+	for at := Period; at <= 10*time.Second; at += Period {
 		tablet.gained = 40 * Period.Seconds()
-		ceiling, _ = tablet.update(Period.Seconds(), 0, Own{Awaited: 9000, Inflow: 40, Yielding: step*Period > 9*time.Second}, pulse, nil)
+		ceiling, _ = tablet.update(Period.Seconds(), 0, Own{Awaited: 9000, Inflow: 40, Yielding: at > 9*time.Second}, pulse, nil)
 	}
 	if !tablet.active || !Lower(ceiling, 40) {
 		t.Errorf("behind a link of 40 it asked for a pace of %.0f", ceiling)
