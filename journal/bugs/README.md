@@ -3,36 +3,28 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 145
+## Open: 118
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
 | loss | [New lines that are just like the published ones can pass for them](equal-lines-pass-for-published-ones.md) |
 | loss | [`publish --follow` loses lines written during a `copytruncate`, and skips those over 1 MiB](follow-loses-or-repeats-at-the-edges.md) |
+| loss | [A keyed retry that its tablet has forgotten can replace a newer report that is still queued](forgotten-retry-replaces-a-newer-report.md) |
 | loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
-| loss | [A bridge of the third release is not kept off spools that it cannot read](old-bridge-strands-spools.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
-| loss | [On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass](revocation-hides-an-old-branch.md) |
-| loss | [A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
-| loss | [An acknowledgement that no post has heard is lost with its tablet's disk](unheard-acknowledgement-dies-with-its-disk.md) |
+| loss | [A queued position, and the routine reports behind it, are lost with their tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
 | loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
-| security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
 | security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
-| security | [Lengths on the air seemed to show what two publishers share, in 3 runs of 5](lengths-may-link-two-publishers.md) |
-| security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
-| security | [A member that lies can cause needless `branch` notices](liar-stretches-a-branch.md) |
 | security | [Outside the Android app, another local program can read an unlocked map, or take a stopped map's port and be sent its key](local-program-uses-the-map.md) |
 | security | [Any member can interrupt any crowd's group frames, and is not named](member-interrupts-any-crowd.md) |
-| security | [With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover](nothing-can-be-revoked-without-a-post.md) |
-| security | [A tablet that was stolen before the upgrade, and is enrolled again after it, publishes the thief's reports. Empty its folder first](old-folder-enrolled-again-publishes-the-thiefs-reports.md) |
 | security | [`republish` admits some updates by number, so a thief with a changed program can swap them](republish-admits-by-number.md) |
-| security | [A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings](revoked-key-undoes-old-terms.md) |
+| security | [A revoked post's key can sign other packets for its old history, and a tablet that lacks it takes them](revoked-key-signs-its-history-again.md) |
+| security | [A revoked post's key can undo its last terms after an earlier release's revocation](revoked-key-undoes-old-terms.md) |
 | security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
 | security | [A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn](thiefs-alarm-stays-on-show.md) |
-| security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | wrong | [After a lost disk, a tablet whose clock was set back can leave its older report in the state](clock-set-back-favours-an-older-report.md) |
 | wrong | [A post that was copied by hand starts again at update 1 beside unused tablets](copied-post-starts-again-at-one.md) |
@@ -45,62 +37,45 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A keyed report comes twice if its tablet has lost its disk and the post lacks history](keyed-report-comes-twice-from-an-empty-disk.md) |
 | wrong | [For seconds after a change of post, the live page and `tidecast status` can give a false lag, or point to a dead spare](live-page-misleads-after-a-restart.md) |
 | wrong | [Under a tester's load scripts, a put twice never ended, and an urgent reader once differed](load-runs-failed-untraced.md) |
-| wrong | [The post answers 404 for the losing side's cursor of an order that both sides of a split logged](losers-cursor-of-a-shared-order-is-refused.md) |
-| wrong | [Past its bounds, the map leaves out new features, or does not start](map-forgets-past-its-bounds.md) |
+| wrong | [Past its bounds, the map leaves out new features, and forgets old orders](map-forgets-past-its-bounds.md) |
 | wrong | [MQTT readings can come twice after a takeover, or at a broker that allows no notes](mqtt-readings-come-twice.md) |
 | wrong | [MQTT runs have repeated readings for causes that were not traced](mqtt-repeats-are-untraced.md) |
-| wrong | [After a takeover with hundreds of orders, a crew that is off can be listed as missing though it had acknowledged](new-post-calls-an-acknowledged-crew-missing.md) |
-| wrong | [A new post lists as missing an absent tablet that had received an order](new-post-forgets-who-received.md) |
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
-| wrong | [A post that is given back its first card can use numbers again](posts-first-card-uses-numbers-again.md) |
 | wrong | [A promoted spare whose clock is ahead makes values expire early, with no warning](promoted-spares-clock-expires-values.md) |
 | wrong | [After a branch, the cancellation of an old order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
-| wrong | [A cut-off spare that rescues a branch can make a branch of all that the working post has accepted](rescuing-spare-strands-the-site.md) |
 | wrong | [After a branch, a retry on the winning side lets an older value replace the newest](retry-lets-an-older-stranded-value-beat-the-newest.md) |
 | wrong | [A request that is repeated on the losing side of a branch brings back its older value](retry-on-the-losing-side-supersedes-a-newer-value.md) |
-| wrong | [After a post is revoked, absent tablets' acknowledgements vanish until they return](revoked-post-takes-its-acknowledgements.md) |
-| wrong | [ATAK shows two cancellations if both sides of a split cancel an order, and a cut-off map counts no stopped time towards an order's expiry](screens-misjudge-cancellations-and-expiry.md) |
+| wrong | [ATAK shows two cancellations if both sides of a split cancel an order, and a map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
 | wrong | [After a branch, the older of two values can stand if the posts' clocks differ, or the post restarts during the rescue](skewed-clock-supersedes-the-newer-update.md) |
 | wrong | [A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save](slow-card-loses-a-notice.md) |
-| wrong | [A spare that `rsync -rc` has put back can take over beside a working post, and use numbers again](spare-restored-by-checksum-uses-numbers-again.md) |
 | wrong | [A split can leave an empty update that nobody published beside a keyed report or a file](split-leaves-an-empty-update.md) |
-| wrong | [A tracker's next position replaces its alarm in the state, so a late tablet never gets the alarm](state-loses-a-trackers-alarm.md) |
-| wrong | [Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again](two-bridges-reorder-chat.md) |
+| wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
 | wrong | [An SOS that could not be saved can come after its sender's later reports](unsaved-sos-can-come-late.md) |
-| wrong | [An upgraded post can use numbers again on the word of an emptied spare](upgraded-post-trusts-an-emptied-spare.md) |
+| wrong | [With no `--key`, a `publish --follow` that is killed and upgraded during a split repeats its last lines](upgraded-follow-repeats-a-branchs-lines.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
-| hang | [After a `chmod` of its folder, a post waits for a spare that the site does not have](chmod-makes-a-post-wait-for-no-spare.md) |
-| hang | [If the panel dies during a hand-back, nothing is accepted until it or everybody answers](hand-back-waits-for-a-dead-panel.md) |
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | hang | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
 | hang | [A restarted post accepts nothing until `promote` if a packet of its last block is lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
 | hang | [One bad packet at the post holds back a branch's orders until every tablet has answered](one-bad-packet-keeps-a-branchs-orders-out.md) |
 | hang | [A site of small disks stops once its only large tablet has died, until that tablet is revoked](one-dead-tablet-stops-a-site-of-small-disks.md) |
-| hang | [A post waits for good for a stand-in that has been revoked](post-waits-for-a-revoked-stand-in.md) |
-| hang | [After a promotion across a split, a publisher stays with a spare that cannot accept, though the post can. It gives the reason](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
 | hang | [A card that hangs in a read, before any write has hung for 2 s, stops its node](read-that-hangs-first-stops-a-node.md) |
 | hang | [A reader can wait with no word at a hole whose nearest holder lacks digests, or has forged packets](reader-waits-beside-a-bad-holder.md) |
-| hang | [A spare that returns never relieves a post whose disk is failing](returning-spare-never-relieves-a-failing-post.md) |
-| hang | [A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that](slow-post-stalls-under-reports.md) |
 | hang | [The state is never exact on a tablet whose links are slower than the stream](slow-tablet-never-has-a-state.md) |
-| hang | [An SOS waits for minutes behind its tablet's backlog of short urgent reports](sos-waits-behind-short-urgent-reports.md) |
 | hang | [If two of the panel die with the post, the spare does not take over within seconds](spare-waits-when-the-panel-dies.md) |
-| hang | [A takeover that is cut short leaves both the post and the spare waiting](unfinished-takeover-stops-post-and-spare.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
-| promise | [An emptied tablet on a slow link still has a backlog after a minute](backlog-outlasts-a-minute.md) |
 | promise | [A fast site keeps links that carry 84% of what others would](better-links-are-not-found-after-promotions.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [On a busy machine, the audit's nodes miss rate or delay](busy-machine-misses-the-rate.md) |
@@ -115,20 +90,18 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Four trials broke `eventual` or `admission`, and now pass for no known reason](four-seeds-were-never-traced.md) |
 | promise | [Under full load, a hand-back stops the site for up to 12 s](hand-back-stops-the-site-for-seconds.md) |
 | promise | [A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links](history-moves-slowly.md) |
-| promise | [An SOS that a neighbour brings waits 30 s at the post if its tablet had restarted](kept-sos-waits-30-s-if-its-tablet-had-restarted.md) |
 | promise | [Several kept trials miss `rate` or `delay` when only their timing changes](kept-trials-pass-by-luck.md) |
 | promise | [With no group frames, 200 tablets on one channel are 5 to 7 s late](large-crowd-without-group-frames-is-late.md) |
-| promise | [Under overload, one tablet's return can all but stop a site with fast links for 50 s](leap-of-the-pace-stops-the-site-for-a-returning-tablet.md) |
 | promise | [An Android tablet with a screen lock runs nothing after a restart until it is unlocked](locked-tablet-runs-nothing.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in 300](lossy-channel-misses-its-rate.md) |
-| promise | [A post that dies as it takes its role back costs its stand-in the role](lost-hand-back-counts-as-needless.md) |
 | promise | [Behind a link slower than `--min-rate`, a live reader leaves a reader of history next to nothing](map-starves-a-slow-tablets-reader.md) |
 | promise | [Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics](moved-topic-leaves-a-gap.md) |
 | promise | [A crowd on a full channel misses its rate when it changes a link](new-link-slows-a-trickling-crowd.md) |
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
 | promise | [After one tablet's return, the whole site can fall to a tenth of its rate for 10 s](one-return-slows-the-site.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
+| promise | [After a burst, the post can hold its pace far under the cut for 5 s](pace-falls-after-a-burst.md) |
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [Flat out, sites with poor links get 68 to 84% of what good ones would carry](poor-links-miss-the-found-cut.md) |
@@ -159,7 +132,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 
-## Fixed: 957
+## Fixed: 1009
 
 | Kind | Bug |
 | --- | --- |
@@ -204,6 +177,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`publish --follow` never learnt the name of a file that was compressed at once](follow-never-learns-a-compressed-name.md) |
 | loss | [`publish --follow` skipped a day after a quiet one](follow-skips-a-day-after-a-quiet-one.md) |
 | loss | [`--follow` skipped a day that was like a deleted one](follow-skips-a-day-like-a-deleted-one.md) |
+| loss | [After a clock was set back, `publish --follow` skipped whole files in silence](follow-skips-files-after-the-clock-goes-back.md) |
+| loss | [`publish --follow` skipped files that were named by the day or the month, in silence](follow-skips-files-named-by-day-or-folder.md) |
 | loss | [`publish --follow` said nothing of deleted files if it had stopped on an empty log](follow-stopped-on-an-empty-log-warns-of-nothing.md) |
 | loss | [`--follow` with no key took another subject's position](follow-with-no-key-takes-another-subjects-position.md) |
 | loss | [A full disk kept `cot-in` from starting, even after it had room again](full-disk-stops-cot-in.md) |
@@ -235,6 +210,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
 | loss | [An event with a zone of +24:00 could not be saved](odd-zone-spoils-a-spool-record.md) |
 | loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
+| loss | [A bridge of the third release is not kept off spools that it cannot read](old-bridge-strands-spools.md) |
 | loss | [An earlier release's roster could not vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
 | loss | [An older release opened a newer log, and wrote over it](older-release-overwrites-a-newer-log.md) |
 | loss | [One bad packet hid the rest of its block from every other node](one-bad-packet-hides-the-orders-after-it.md) |
@@ -275,6 +251,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A folder that came back with a long backlog misread another bridge's offers](returning-folder-misreads-anothers-offers.md) |
 | loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |
 | loss | [A revocation ended the debt of a branch that an earlier release had shelved](revocation-ends-the-debt-of-a-branch-shelved-before-the-upgrade.md) |
+| loss | [On an upgraded site, a revocation could end the warning of a missing branch, and let `export` pass](revocation-hides-an-old-branch.md) |
 | loss | [A revoked spare drew the publishers, or blocked them](revoked-spare-blocks-the-publishers.md) |
 | loss | [Revoking the post made its successor forget the tablets that it had enrolled](revoking-the-post-forgets-late-tablets.md) |
 | loss | [Revoking through a tablet that had been off took accepted updates out of the stream](revoking-through-a-stale-tablet-undoes-accepted-updates.md) |
@@ -313,6 +290,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A takeover could lose equal readings with neither notes nor a witness](takeover-with-no-notes-and-no-witness.md) |
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
 | loss | [Two stations with one host name lost each other's readings](two-gauges-with-one-host-name-lose-readings.md) |
+| loss | [An acknowledgement that no post has heard is lost with its tablet's disk](unheard-acknowledgement-dies-with-its-disk.md) |
 | loss | [Revoking a post with an earlier release's roster forgot late tablets that were never heard](unheard-tablet-of-a-roster-with-no-census.md) |
 | loss | [A unit that only the second `cot-in` heard never appeared while it kept reporting](unit-heard-by-second-bridge-never-appears.md) |
 | loss | [A warning of what a later term had stranded ended with a restart](unsure-warning-ends-with-a-night-off.md) |
@@ -321,6 +299,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Honest updates were withheld with the thief's term that had recovered them](void-term-swallows-honest-updates.md) |
 | loss | [After the post's disk was emptied, small tablets had none of the first updates](wiped-post-finds-its-first-updates-shed.md) |
 | loss | [A tablet shed the last copy of a packet that it had once failed to read](written-off-last-copy-is-shed.md) |
+| security | [A post that was taken while it ran could add to the term that it was in](K22.md) |
 | security | [One member could make others shed a last copy, or report a false hole](K4.md) |
 | security | [A crew that had acknowledged a thief's order was never warned](acknowledged-order-of-a-thief-is-never-withdrawn.md) |
 | security | [On Android, an app that takes the node's port first is sent its token](android-app-takes-the-nodes-port.md) |
@@ -338,8 +317,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A false report of withheld updates stretched what `republish` admitted](false-sighting-stretches-a-ruling.md) |
 | security | [An import before the upgraded post's first start let a thief's updates in](import-at-the-upgrade-lets-in-a-thief.md) |
 | security | [An import still let a thief in, at a post that the first release had made](import-into-a-post-with-its-first-key-file-lets-in-a-thief.md) |
+| security | [Lengths on the air seemed to show what two publishers share, in 3 runs of 5](lengths-may-link-two-publishers.md) |
 | security | [Lengths on the air showed whether one publisher had guessed another's secret](lengths-on-the-air-give-away-a-code.md) |
+| security | [Packet lengths showed what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
+| security | [A member that lied could cause needless `branch` notices](liar-stretches-a-branch.md) |
 | security | [Anybody on the machine could read the node's settings](nodes-token-file-is-readable-by-all.md) |
+| security | [With the acting post revoked and no folder left on the key stick, nothing could be revoked until a takeover](nothing-can-be-revoked-without-a-post.md) |
+| security | [A tablet that was stolen before the upgrade, and enrolled again after it, published the thief's reports](old-folder-enrolled-again-publishes-the-thiefs-reports.md) |
 | security | [A revocation by an earlier release kept its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
 | security | [A crew's promotion carried a thief's updates into the stream](promotion-lets-in-a-revoked-thief.md) |
 | security | [A device that was enrolled again vouched for its own thief](re-enrolled-spare-lets-in-its-thief.md) |
@@ -370,6 +354,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
 | security | [`site revoke` took two revoked nodes for the mesh](two-revoked-nodes-say-they-tell-the-mesh.md) |
 | security | [A former post that was revoked out of touch could take over from a working post](unsure-revocation-lets-a-thief-take-over.md) |
+| security | [After an unsure revocation, a thief's term stood if no post heard the word first](unsure-revocation-with-no-post.md) |
 | security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
 | wrong | [MQTT readings came twice after a kill, a takeover or a narrowed filter](K18.md) |
 | wrong | [A branch that became the stream again was copied back unchecked](K9.md) |
@@ -420,6 +405,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`cot-out` can miss a branch that its node leaves just as the bridge starts](cot-out-misses-a-branch-as-it-starts.md) |
 | wrong | [Any crew can end a tracker's alarm for everybody, by sending it back and cancelling it](crew-takes-down-a-trackers-alarm.md) |
 | wrong | [A crew's map took a bounce for a second tap, and lost things at a restart](crews-map-slips.md) |
+| wrong | [A marker that its crew removed stayed on the map](crews-removed-marker-stays-on-the-map.md) |
+| wrong | [A crew's tracker wiped its own SOS with its next position](crews-tracker-wipes-its-own-sos.md) |
 | wrong | [Ctrl-C published half a line](ctrl-c-publishes-half-a-line.md) |
 | wrong | [A slow request with no key outlasted its proxy, and was sent twice](curl-retry-publishes-twice.md) |
 | wrong | [A clean stop cut off a request with no key, which was sent twice](curl-retry-twice-after-a-stop.md) |
@@ -431,6 +418,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Updates that died unrecorded with the post's box were called forged](dead-posts-box-is-blamed-for-prefix.md) |
 | wrong | [Old reports made dead tablets current after the post had been paused](dead-tablet-shown-current-after-the-post-wakes.md) |
 | wrong | [Degrees were taken for metres if the radio's table began at 0](degrees-are-taken-for-metres.md) |
+| wrong | [A tracker's deleted alarm came back in ATAK](deleted-alarm-comes-back-in-atak.md) |
 | wrong | [Tablets whose reports must go a longer way are Silent for a while](detour-calls-working-tablets-silent.md) |
 | wrong | [Dismissed lines can never be published again](dismissed-lines-can-never-be-published-again.md) |
 | wrong | [The dispatcher's screen lost, doubled or could not end what was sent](dispatchers-screen-slips.md) |
@@ -518,6 +506,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After an upgrade, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-an-upgrade.md) |
 | wrong | [A fault in the last second hid 199 s of missed rate](late-event-hides-a-broken-rate.md) |
 | wrong | [A late reading deleted a boat from ATAK](late-reading-deletes-a-boat-from-atak.md) |
+| wrong | [An SOS that its crew reported late was shown twice, and one copy never ended](late-report-of-an-sos-leaves-its-twin-for-good.md) |
 | wrong | [A late update is superseded by an older value](late-update-is-superseded-by-an-older-value.md) |
 | wrong | [A late update replaces a newer one](late-update-replaces-a-newer-one.md) |
 | wrong | [A late update replaces its own publisher's newer one](late-update-replaces-its-publishers-newer-one.md) |
@@ -534,6 +523,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A long backlog comes twice in silence at a broker that allows no notes](long-backlog-with-no-seal-repeats.md) |
 | wrong | [`cot-out` cancelled a true emergency whose recovered copy it had yet to read](long-branch-cancels-a-true-alarm.md) |
 | wrong | [A long branch undoes a file's removal](long-branch-undoes-a-files-removal.md) |
+| wrong | [The post answers 404 for the losing side's cursor of an order that both sides of a split logged](losers-cursor-of-a-shared-order-is-refused.md) |
 | wrong | [The losing side of a split calls itself current](losing-side-calls-itself-current.md) |
 | wrong | [A post that loses its index on a failing disk publishes a retry twice](lost-index-skips-unread-packets.md) |
 | wrong | [An SOS that the node had lost was said to have arrived](lost-sos-is-said-to-have-arrived.md) |
@@ -555,6 +545,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
 | wrong | [A unit's second alarm was taken for a repeat of one that had been dismissed](new-alarm-after-deleted-one-is-not-shown.md) |
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
+| wrong | [After a takeover with hundreds of orders, a crew that is off can be listed as missing though it had acknowledged](new-post-calls-an-acknowledged-crew-missing.md) |
+| wrong | [A new post lists as missing an absent tablet that had received an order](new-post-forgets-who-received.md) |
 | wrong | [A new tablet showed its uptime as its lag](new-tablet-shows-its-uptime-as-its-lag.md) |
 | wrong | [A reading at QoS 0 passed an earlier one between two turns](new-turn-reorders-a-topic.md) |
 | wrong | [A reading at QoS 0 gave way on the map to an older one at QoS 1](newer-qos0-reading-gives-way-on-the-map.md) |
@@ -568,6 +560,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Both posts' bridges published the multicast events that they heard](old-post-publishes-multicast-again.md) |
 | wrong | [Readings that an old post's bridge had kept moved a boat back on the map](old-posts-readings-move-a-boat-back.md) |
 | wrong | [An old power cut made a tablet call shared numbers a branch](old-power-cut-calls-shared-numbers-a-branch.md) |
+| wrong | [A tablet whose clock went back left its older report in the state, though no disk was lost](old-report-beats-a-new-one-by-the-tablets-clock.md) |
 | wrong | [A post with an old roster took its answers for everybody's](old-roster-leaves-out-late-tablets.md) |
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
 | wrong | [An old urgent report took its subject back from a newer one](old-urgent-report-retakes-its-subject.md) |
@@ -575,6 +568,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [One crew's reports pushed an order off every map](one-crew-pushes-an-order-off-every-map.md) |
 | wrong | [One NaN froze a gauge on the map](one-nan-freezes-a-gauge-on-the-map.md) |
 | wrong | [A change of topics repeated the saved readings at a broker that names its clients](one-session-broker-repeats-at-a-change-of-topics.md) |
+| wrong | [An order above an expired one was never acknowledged after ATAK reconnected](order-above-an-expired-one-is-never-acknowledged.md) |
 | wrong | [Orders expired as they arrived, after the post's clock had lost time](order-expires-on-arrival-after-the-posts-power-cut.md) |
 | wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
 | wrong | [An order with one control character reached ATAK as a photo](order-reaches-atak-as-a-photo.md) |
@@ -606,6 +600,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The wait at the post started again at each retry](post-wait-forgets-with-many-publishers.md) |
 | wrong | [Tablets kept the last wait of a post that had stopped](post-wait-outlives-the-post.md) |
 | wrong | [A promoted post that lacked history said that it had everything](post-with-history-missing-says-current.md) |
+| wrong | [A post that is given back its first card can use numbers again](posts-first-card-uses-numbers-again.md) |
 | wrong | [A broker's power cut after a change of topics doubled all later readings](power-cut-after-a-change-doubles-all-later-readings.md) |
 | wrong | [`promote` named the wrong last update](promote-names-the-wrong-last-update.md) |
 | wrong | [A repeated `promote`, or one at a post that was cut off, gave the wrong order of places](promote-run-twice-outranks-a-later-promotion.md) |
@@ -623,6 +618,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The checker called a true receipt false](reader-in-a-later-term-hid-a-receipt.md) |
 | wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
 | wrong | [A reading that comes in the middle of a switch of topics is published twice](reading-in-a-switch-comes-twice.md) |
+| wrong | [A reading with an impossible position left the last one shown as current](reading-with-no-fix-leaves-a-boat-live.md) |
 | wrong | [A true SOS that a stolen spare had accepted read WITHDRAWN, beside its second copy](real-sos-is-marked-withdrawn.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [The record lost rows in a spreadsheet](record-loses-rows-in-a-spreadsheet.md) |
@@ -642,6 +638,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A removed SOS kept its alert in ATAK](removed-sos-keeps-its-alert-in-atak.md) |
 | wrong | [A removed SOS sounded on every later map](removed-sos-sounds-on-every-later-map.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
+| wrong | [A removed unit came back when its tracker reported no fix](removed-unit-comes-back-in-atak-with-no-fix.md) |
+| wrong | [A road that an MQTT topic no longer listed stayed closed](reopened-road-stays-closed-over-mqtt.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
 | wrong | [A replaced post accepts when its power returns](replaced-post-accepts-when-its-power-returns.md) |
 | wrong | [A report comes twice after the post returns on an old disk whose reads fail](report-comes-twice-after-an-old-disk.md) |
@@ -656,6 +654,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A rerun across a split leaves an old value in the state](rerun-leaves-an-old-value-in-the-state.md) |
 | wrong | [A rerun put old readings after new ones, as new updates](rerun-puts-old-readings-after-new-ones.md) |
 | wrong | [A rerun with subjects is accepted and dropped](rerun-with-subjects-is-accepted-and-dropped.md) |
+| wrong | [A cut-off spare that rescues a branch can make a branch of all that the working post has accepted](rescuing-spare-strands-the-site.md) |
 | wrong | [An order that was sent again stayed NOT CONFIRMED for good](resent-order-stays-not-confirmed.md) |
 | wrong | [A post whose clock was reset beat a later promotion](reset-clock-makes-the-earlier-promotion-stand.md) |
 | wrong | [A restart of one `cot-in` doubled a group's backlog](restart-doubles-a-groups-backlog.md) |
@@ -666,6 +665,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A restart just after a topic is made urgent swaps its messages](restart-swaps-a-moved-topic.md) |
 | wrong | [A restart out of reach gave an order its time again](restart-while-cut-off-revives-an-orders-time.md) |
 | wrong | [A cot-out that started again served old positions from the state](restarted-cot-out-serves-old-values.md) |
+| wrong | [A map that was killed showed a silent crew as live](restarted-map-shows-a-silent-crew-as-live.md) |
 | wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
 | wrong | [A restarted post took subjects far past the limit of the state](restarted-post-takes-subjects-past-the-limit.md) |
 | wrong | [A restarted tablet refused reports for values that it had already replaced](restarted-tablet-counts-markers-that-it-has-cleared.md) |
@@ -690,6 +690,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A revocation had ATAK withdraw the true post's events](revocation-withdraws-the-true-posts-events.md) |
 | wrong | [On an upgraded site, a false claim kept `export` failing after its maker was revoked](revoked-liars-claim-keeps-export-failing.md) |
 | wrong | [A lost post stays `Unanswered` after it is revoked](revoked-member-stays-unanswered.md) |
+| wrong | [After a post is revoked, absent tablets' acknowledgements vanish until they return](revoked-post-takes-its-acknowledgements.md) |
 | wrong | [A revoked tablet went on hearing the post's pulse](revoked-tablet-hears-the-pulse.md) |
 | wrong | [A post that a thief had deposed lost to an earlier promotion](revoked-thief-makes-the-earlier-promotion-stand.md) |
 | wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
@@ -728,6 +729,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An SOS that was sent on a full disk could not be ended after a restart](sos-sent-on-a-full-disk-cannot-be-ended.md) |
 | wrong | [An SOS with no fix was drawn at latitude 0 in ATAK](sos-with-no-fix-is-at-latitude-0.md) |
 | wrong | [A spare that was behind answered a removal with "no such file"](spare-denies-a-file-that-is-to-be-removed.md) |
+| wrong | [A spare that `rsync -rc` has put back can take over beside a working post, and use numbers again](spare-restored-by-checksum-uses-numbers-again.md) |
 | wrong | [A spare with a wrong date ended every expiring subject while it stood in](spares-wrong-clock-ends-every-closure.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
 | wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
@@ -736,7 +738,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
 | wrong | [A bridge that turned back to the old post for a moment published 92 markers twice](stale-survey-renames-what-the-spare-took.md) |
 | wrong | [An update that waited for its mark set a stand-in's time back](stand-in-sets-the-time-back.md) |
+| wrong | [After a quiet spell and a restart of the post, a stand-in dated its updates in the past](stand-in-turns-right-clocks-back.md) |
 | wrong | [A stand-in's own acknowledgement is called confirmed, but the next post lacks it](stand-ins-confirmed-acknowledgement-is-saved-nowhere-else.md) |
+| wrong | [A tracker's next position replaces its alarm in the state, so a late tablet never gets the alarm](state-loses-a-trackers-alarm.md) |
 | wrong | [Tablets' states stayed partial after a stick had mended the post](state-stays-partial-after-a-stick.md) |
 | wrong | [The status called updates withheld that were already in the stream](status-calls-recovered-updates-withheld.md) |
 | wrong | [An import hid that a post's folder was an earlier release's backup](stick-hides-an-earlier-releases-backup.md) |
@@ -757,6 +761,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A takeover behind a slow link to the broker repeated the backlog](takeover-on-a-slow-link-repeats-the-backlog.md) |
 | wrong | [A reading that was on its way when the post was lost came twice](takeover-repeats-readings-in-flight.md) |
 | wrong | [A spare's bridge repeated every reading that had passed a photo](takeover-repeats-readings.md) |
+| wrong | [A takeover undoes a later minimum rate](takeover-undoes-a-later-minimum-rate.md) |
 | wrong | [A team's message sounded once for each member](team-message-sounds-once-for-each-member.md) |
 | wrong | [A revoked thief's alarm stays in ATAK once its node has forgotten his term](thiefs-alarm-stays-once-its-term-is-forgotten.md) |
 | wrong | [A thief's order stayed "not confirmed" if the revocation came after the branch](thiefs-order-is-never-withdrawn.md) |
@@ -782,6 +787,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
 | wrong | [An upgraded bridge that had never stood by repeated what a spare had published](upgraded-bridge-repeats-without-standing-by.md) |
 | wrong | [After an upgrade, `publish --follow` published last month's archive](upgraded-follow-publishes-the-archive.md) |
+| wrong | [An upgraded post can use numbers again on the word of an emptied spare](upgraded-post-trusts-an-emptied-spare.md) |
 | wrong | [A change of topics behind an urgent backlog published messages twice](urgent-backlog-doubles-a-changed-topic.md) |
 | wrong | [A long backlog of urgent reports loses its order](urgent-backlog-loses-its-order.md) |
 | wrong | [An order in JSON with a `topic` was shown as a photo](urgent-json-with-topic-shown-as-photo.md) |
@@ -814,6 +820,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Bursts held up all that only the second `cot-in` had heard](bursts-hold-second-bridges-markers.md) |
 | hang | [A post that was killed under full load waited for `promote`](busy-post-takes-its-own-log-for-a-backup.md) |
 | hang | [A change of topics behind a backlog held up or doubled orders](change-behind-a-backlog-holds-up-orders.md) |
+| hang | [After a `chmod` of its folder, a post waits for a spare that the site does not have](chmod-makes-a-post-wait-for-no-spare.md) |
 | hang | [After a chmod, a post on a card with no times of birth takes its folder for a copy](chmod-makes-the-post-a-copy.md) |
 | hang | [A time of day past 2157 made the node's own clock leap](clock-in-2165-stops-a-tablet.md) |
 | hang | [A cursor from a lost side of a split waited for ever, with no word](cursor-from-a-vanished-term-waits-for-ever.md) |
@@ -828,6 +835,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A file that was changed in many places took minutes to read](file-changed-in-place-takes-minutes-to-read.md) |
 | hang | [A file froze the state of a slow tablet](file-freezes-the-state-of-a-slow-tablet.md) |
 | hang | [A post that was over a second away was taken for dead](follow-never-starts-over-a-satellite.md) |
+| hang | [If the panel dies during a hand-back, nothing is accepted until it or everybody answers](hand-back-waits-for-a-dead-panel.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
 | hang | [A card that hung froze its relay](hung-card-freezes-a-relay-after-a-minute.md) |
@@ -852,10 +860,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
 | hang | [A page from beyond a gap kept a cut-off node from giving any exact state](page-beyond-a-gap-withholds-the-state.md) |
 | hang | [The post did not say that full tablets were waiting for a dead one](post-does-not-name-the-dead-tablet.md) |
+| hang | [A post waits for good for a stand-in that has been revoked](post-waits-for-a-revoked-stand-in.md) |
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
 | hang | [A report in doubt holds up every later SOS](post-without-old-history-holds-up-every-sos-of-a-boat.md) |
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
 | hang | [After a failover, a reused key was answered `unknown` for good](publisher-gets-unknown-for-good.md) |
+| hang | [A publisher stayed with a stand-in that could not accept, though the post could](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
+| hang | [Behind nginx, a put that took over 10 s to upload was tried again for ever](put-never-ends-behind-nginx-on-a-slow-line.md) |
 | hang | [A raced test of files now and then outlasted its minute](raced-put-outlasts-its-minute.md) |
 | hang | [While its disk failed reads, the post answered nothing for half a minute at a time](read-errors-hold-the-posts-loop.md) |
 | hang | [One reader froze a node whose disk was slow to fail its reads](reader-holds-the-loop-on-a-failing-disk.md) |
@@ -866,18 +877,22 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Removing a topic behind a backlog held up all orders](removed-topic-holds-up-orders.md) |
 | hang | [One missed repeat held up all that only the second `cot-in` had heard](repeated-event-holds-second-bridges-markers.md) |
 | hang | [`republish` filled the post's disk for good](republish-fills-the-post-for-good.md) |
+| hang | [A term that only rescues a branch deposes a quiet post, and stops the site](rescue-deposes-a-quiet-post-and-stops-the-site.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
 | hang | [A restarted `cot-in` sent no alert for as long as an overload lasted](restarted-cot-in-holds-every-alert.md) |
+| hang | [A spare that returns never relieves a post whose disk is failing](returning-spare-never-relieves-a-failing-post.md) |
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
 | hang | [A second branch kept a small tablet full for good](second-branch-wedges-a-small-tablet.md) |
 | hang | [A record that failed to read at two starts kept a post waiting](second-unread-start-keeps-a-post-waiting.md) |
 | hang | [No service started on a full or read-only card](service-never-starts-on-a-bad-card.md) |
 | hang | [A file that was set aside for its read errors froze the node](set-aside-file-freezes-the-node.md) |
+| hang | [A post with a slow disk and many waiting reports stalled for minutes](slow-post-stalls-under-reports.md) |
 | hang | [Reads that failed slowly still held the post for 26 s at a time](slow-read-errors-still-hold-the-posts-loop.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | hang | [A small file never comes back to a fairly full post](small-file-never-comes-back-to-a-fairly-full-post.md) |
+| hang | [An SOS waits for minutes behind its tablet's backlog of short urgent reports](sos-waits-behind-short-urgent-reports.md) |
 | hang | [A spare with a dead card stopped a post that had lost its panel](spare-with-a-dead-card-stops-the-post.md) |
 | hang | [A stand-in ignores the roster that was copied to it](stand-in-ignores-late-tablets.md) |
 | hang | [A restarted tablet gave no exact state while the post's disk failed](state-waits-for-a-failing-post.md) |
@@ -890,6 +905,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [One line to a team held up an SOS for minutes](team-message-holds-up-an-sos.md) |
 | hang | [Making a topic urgent held up all orders while gauges kept sending](topic-made-urgent-holds-up-all-orders.md) |
 | hang | [The unfinished photos of past splits filled a tablet](unfinished-photos-of-past-splits-fill-a-tablet.md) |
+| hang | [A takeover that is cut short leaves both the post and the spare waiting](unfinished-takeover-stops-post-and-spare.md) |
 | hang | [A post that could not read `ledger.state` at its start waited for every tablet, though its disk recovered](unread-record-keeps-a-post-waiting.md) |
 | hang | [An index file that could not be opened stopped the post for good](unreadable-index-file-stops-the-post.md) |
 | hang | [A disk that is very slow to fail its reads holds its node for tens of seconds](very-slow-read-errors-hold-the-loop.md) |
@@ -917,6 +933,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The audit's faults never met a takeover, and the recorded check cut no power](audit-never-met-a-takeover.md) |
 | promise | [The audit judged a reader's gain by two looks, between which history comes in lumps](audit-took-a-lump-for-a-readers-rate.md) |
 | promise | [The audit took the first update's real wait for a false one](audit-took-the-first-updates-wait-for-a-false-one.md) |
+| promise | [An emptied tablet on a slow link still has a backlog after a minute](backlog-outlasts-a-minute.md) |
 | promise | [Three backlogs of short lines shut out every photo](backlogs-shut-out-photos.md) |
 | promise | [A post that was restored from an earlier release's backup used numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |
 | promise | [Empty, repeated and unknown parameters were ignored](bad-parameters-are-ignored.md) |
@@ -924,6 +941,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The checker took a branch out of reach for a backlog](branch-out-of-reach-counts-as-a-backlog.md) |
 | promise | [A bridge stayed away from its broker while its post was cut off](bridge-stays-away-while-the-mesh-is-down.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
+| promise | [Beside a tablet with a live reader and a long gap, the site sinks to 70% of its cut](ceilings-lower-each-other-on-links-that-thin.md) |
 | promise | [A browser was allowed to keep the map's answers](changes-may-be-cached.md) |
 | promise | [The checker asked for a state and a report that no disk in reach still had](checker-asks-for-what-a-disk-has-lost.md) |
 | promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
@@ -934,6 +952,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A cluster's post refuses a publisher on another machine](cluster-publisher-is-refused-on-another-machine.md) |
 | promise | [A converted base map was blank](converted-base-map-is-blank.md) |
 | promise | [After a restart, cot-out never said that an SOS had arrived](crew-is-never-told-that-its-sos-arrived.md) |
+| promise | [A crew's vehicle or bullseye reached no other ATAK](crews-vehicle-reaches-no-other-atak.md) |
 | promise | [A crowd that is behind all together counts on air that nobody will free](crowd-counts-on-air-that-nobody-frees.md) |
 | promise | [A crowd never takes a faster way in](crowd-never-takes-a-faster-way-in.md) |
 | promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
@@ -984,12 +1003,15 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The manual said that a stick ends a post's wait for a tablet](import-does-not-end-the-wait-for-promote.md) |
 | promise | [An interrupted copy of a base map blocked the next](interrupted-copy-of-a-base-map-blocks-the-next.md) |
 | promise | [A tablet that joins just after a burst can take over 20 s to have the exact state](joining-after-a-burst-is-slow.md) |
+| promise | [An SOS that a neighbour brings waits 30 s at the post if its tablet had restarted](kept-sos-waits-30-s-if-its-tablet-had-restarted.md) |
 | promise | [A search moves a reader's fast lane to a link that the stream fills](lane-is-moved-to-a-full-link.md) |
+| promise | [A tablet fetches history over its slow link while its neighbour already has it](lane-to-a-tablet-that-catches-up-runs-dry.md) |
 | promise | [After a restart, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-a-restart.md) |
 | promise | [A late map sat through old photos before it showed the present](late-map-behind-photos-shows-old-picture.md) |
 | promise | [On a busy machine, a link takes its own queue for a shared channel](late-peer-looks-like-a-shared-channel.md) |
 | promise | [A late search overfills a channel with a deep queue](late-search-overfills-a-channel.md) |
 | promise | [Every event of a unit with a Latin-1 name was left out](latin1-event-dropped.md) |
+| promise | [Under overload, one tablet's return can all but stop a site with fast links for 50 s](leap-of-the-pace-stops-the-site-for-a-returning-tablet.md) |
 | promise | [`--listen` did not keep a node off the satellite](listen-does-not-keep-off-the-satellite.md) |
 | promise | [A node with `--listen` would not start out of range](listen-out-of-range-stops-the-node.md) |
 | promise | [A reader of history froze the live reader on a link that had room for both](live-reader-freezes-on-a-link-with-room.md) |
@@ -998,6 +1020,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
 | promise | [Flat out, the example levee of 800 misses `delay`](long-levee-is-late.md) |
 | promise | [A long order's acknowledgement did not count for its retry](long-order-acknowledged-at-one-place.md) |
+| promise | [A post that dies as it takes its role back costs its stand-in the role](lost-hand-back-counts-as-needless.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [The map did not start with a state file of 512 MiB](map-does-not-start-with-a-huge-file.md) |
 | promise | [A test of the map waited for a count that does not last](map-test-awaited-a-passing-count.md) |
@@ -1050,6 +1073,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
 | promise | [A recovered file could fill the post's disk](recovered-file-fills-the-posts-disk.md) |
 | promise | [A recovered file starves the stream](recovered-file-starves-the-stream.md) |
+| promise | [A red area was blue in ATAK](red-area-is-blue-in-atak.md) |
 | promise | [A batch that was refused part way could get a reset for its answer](refused-batch-resets-its-connection.md) |
 | promise | [Refused reports can keep a post with a slow disk from accepting](refused-reports-hold-up-the-post.md) |
 | promise | [After the package was removed and installed again, its services stayed stopped](reinstall-leaves-services-stopped.md) |
@@ -1063,6 +1087,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
 | promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
+| promise | [Flat out, a far site can be held to half of its cut](search-takes-its-own-jam-for-the-cut.md) |
 | promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
 | promise | [A shaped link is left idle on a busy machine, and the site gets just under 85%](shaped-link-is-left-idle.md) |
 | promise | [A tablet could take over three minutes to fetch its share of old history](share-moves-slowly-over-lossy-links.md) |

@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 251 failing cases, of which 27 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 132 are open.
+Independent testers (models) found 251 failing cases, of which 15 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 119 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -100,9 +100,9 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `crews/sos-behind-a-backlog-is-kept-by-no-neighbour` | loss | [Fixed](sos-behind-a-backlog-is-kept-by-no-neighbour.md): `TestNeighboursKeepAnSOSBehindAnyBacklog`. |
 | `crews/stolen-posts-reports-on-a-subject-are-not-sent-again` | promise | [Fixed](stolen-posts-reports-on-a-subject-are-not-sent-again.md): `TestASenderTellsOfAThiefsPositionsThatItNoLongerHas`. |
 | `crews/stopped-tablet-forgets-an-order-that-it-showed` | wrong | [Fixed](stopped-tablet-forgets-an-order-that-it-showed.md): `TestATabletThatIsFarBehindFetchesOrdersThatItForgotInACrash`, `TestWhatTheStateGaveCanBeAcknowledgedAfterAStopWithNoLogOrLink`. |
-| `crews2/kept-sos-waits-30-s-if-its-tablet-had-restarted` | promise | [**Open**](kept-sos-waits-30-s-if-its-tablet-had-restarted.md): `test/open/crews2/kept-sos-waits-30-s-if-its-tablet-had-restarted.py`. |
-| `crews2/new-post-calls-an-acknowledged-crew-missing` | wrong | [**Open**](new-post-calls-an-acknowledged-crew-missing.md): `test/open/crews2/new-post-calls-an-acknowledged-crew-missing.py`. |
-| `crews2/old-folder-enrolled-again-publishes-the-thiefs-reports` | security | [**Open**](old-folder-enrolled-again-publishes-the-thiefs-reports.md): `test/open/crews2/old-folder-enrolled-again-publishes-the-thiefs-reports.py`. |
+| `crews2/kept-sos-waits-30-s-if-its-tablet-had-restarted` | promise | [Fixed](kept-sos-waits-30-s-if-its-tablet-had-restarted.md): `TestAKeptSOSDoesNotWaitForAReportThatIsPublished`. |
+| `crews2/new-post-calls-an-acknowledged-crew-missing` | wrong | [Fixed](new-post-calls-an-acknowledged-crew-missing.md): `TestANewPostsListIsNotCompleteWhileTheSheetsAreOutOfReach`. |
+| `crews2/old-folder-enrolled-again-publishes-the-thiefs-reports` | security | [Fixed](old-folder-enrolled-again-publishes-the-thiefs-reports.md): `TestAMemberSendsNothingFromAnEarlierReleasesFolderOfAnother`. |
 | `crews2/reading-history-makes-a-tablet-forget-its-newest-order` | promise | [Fixed](reading-history-makes-a-tablet-forget-its-newest-order.md): `TestReadingOldOrdersDoesNotPushTheNewestOutOfTheBook`. |
 | `crews2/restarted-tablet-counts-markers-that-it-has-cleared` | wrong | [Fixed](restarted-tablet-counts-markers-that-it-has-cleared.md): `TestARestartedSenderCountsOnlyTheNewestValueOfEachSubject`. |
 | `crews2/retry-after-the-upgrade-drops-a-newer-position` | loss | [Fixed](retry-after-the-upgrade-drops-a-newer-position.md): `TestARetryWhoseFateIsGoneReplacesNoReportFromBeforeTheStart`. |
@@ -157,14 +157,14 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `operator1/site-upgrade-freezes-subjects` | wrong | [Fixed](site-upgrade-freezes-subjects.md): `TestARepublishedUpdateYieldsToAnyNewerOne`. |
 | `operator1/tablet-revoked-while-away-is-never-told` | wrong | [Fixed](revoked-spare-blocks-the-publishers.md): `TestASpareThatWasRevokedWhileAwayIsToldWhenItCalls`, `TestANodeThatAnotherListsAsRevokedIsNeverChosen`. |
 | `operator1/tablet-upgraded-on-a-full-disk-refuses-an-sos` | promise | [Fixed](tablet-upgraded-on-a-full-disk-refuses-an-sos.md): `TestAnSOSThatCannotBeSavedLeavesFromMemory`. |
-| `order2/chmod-makes-a-post-wait-for-no-spare` | hang | [**Open**](chmod-makes-a-post-wait-for-no-spare.md): `test/open/order2/chmod-makes-a-post-wait-for-no-spare.py`. |
-| `order2/post-waits-for-a-revoked-stand-in` | hang | [**Open**](post-waits-for-a-revoked-stand-in.md): `test/open/order2/post-waits-for-a-revoked-stand-in.py`. |
-| `order2/posts-first-card-uses-numbers-again` | wrong | [**Open**](posts-first-card-uses-numbers-again.md): `test/open/order2/posts-first-card-uses-numbers-again.py`. |
-| `order2/returning-spare-never-relieves-a-failing-post` | hang | [**Open**](returning-spare-never-relieves-a-failing-post.md): `test/open/order2/returning-spare-never-relieves-a-failing-post.py`. |
-| `order2/spare-restored-by-checksum-uses-numbers-again` | wrong | [**Open**](spare-restored-by-checksum-uses-numbers-again.md): `test/open/order2/spare-restored-by-checksum-uses-numbers-again.py`. |
+| `order2/chmod-makes-a-post-wait-for-no-spare` | hang | [Fixed](chmod-makes-a-post-wait-for-no-spare.md): `TestAChmodCostsAPostWithNoSpareNothing`. |
+| `order2/post-waits-for-a-revoked-stand-in` | hang | [Fixed](post-waits-for-a-revoked-stand-in.md): `TestAPostTakesOverFromAStandInThatIsRevoked`. |
+| `order2/posts-first-card-uses-numbers-again` | wrong | [Fixed](posts-first-card-uses-numbers-again.md): `TestEmptiedTabletsDoNotClearAPostsFirstDisk`. |
+| `order2/returning-spare-never-relieves-a-failing-post` | hang | [Fixed](returning-spare-never-relieves-a-failing-post.md): `TestASpareThatWasAwayRelievesAFailingPostOnceEveryMemberHasAnswered`. |
+| `order2/spare-restored-by-checksum-uses-numbers-again` | wrong | [Fixed](spare-restored-by-checksum-uses-numbers-again.md): `TestASpareThatIsPutBackFromAnImageDoesNotTakeOverBesideItsPost`. |
 | `order2/spare-with-a-dead-card-stops-the-post` | hang | [Fixed](spare-with-a-dead-card-stops-the-post.md): `TestAPostThatNoSpareCanReplaceGoesOnWithAnyTwoTablets`. |
-| `order2/unfinished-takeover-stops-post-and-spare` | hang | [**Open**](unfinished-takeover-stops-post-and-spare.md): `test/open/order2/unfinished-takeover-stops-post-and-spare.py`. |
-| `order2/upgraded-post-trusts-an-emptied-spare` | wrong | [**Open**](upgraded-post-trusts-an-emptied-spare.md): `test/open/order2/upgraded-post-trusts-an-emptied-spare.py`. |
+| `order2/unfinished-takeover-stops-post-and-spare` | hang | [Fixed](unfinished-takeover-stops-post-and-spare.md): `TestATakeoverThatLosesThePanelGoesOnFromThePostsOwnLog`. |
+| `order2/upgraded-post-trusts-an-emptied-spare` | wrong | [Fixed](upgraded-post-trusts-an-emptied-spare.md): `TestAPostGoesByThePanelThatAnEarlierReleaseSaved`. |
 | `public/ataks-circle-is-drawn-as-a-dot` | wrong | [Fixed](ataks-circle-is-drawn-as-a-dot.md): `TestEachOfATAKsShapesCoversItsGround`. |
 | `public/converted-base-map-is-blank` | promise | [Fixed](converted-base-map-is-blank.md): `TestABaseMapIsDrawnWhereverItListsItsLayers`. |
 | `public/one-nan-freezes-a-gauge-on-the-map` | wrong | [Fixed](one-nan-freezes-a-gauge-on-the-map.md): `TestAReadingIsShownHoweverLooseOrItsOldValueIsDoubted`. |
@@ -183,7 +183,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `record1/slow-card-stops-the-site-beside-a-spare` | promise | [Fixed](slow-card-stops-the-site-beside-a-spare.md): `TestASpareStandsInWhileThePostsDiskTakesSecondsOverEachWrite`, `TestAPostWithASlowDiskAndNoSpareBlamesTheDisk`. |
 | `record1/slow-tablet-forgets-what-it-delivered` | wrong | [Fixed](slow-tablet-forgets-what-it-delivered.md): `TestANewTermTakesBackNothingThatWasDelivered`. |
 | `record1/spares-clock-empties-the-state` | wrong | [Fixed](spares-wrong-clock-ends-every-closure.md): `TestAStandInGoesOnFromThePostsTime`. |
-| `record2/leap-of-the-pace-stops-the-site-for-a-returning-tablet` | promise | [**Open**](leap-of-the-pace-stops-the-site-for-a-returning-tablet.md): `test/open/record2/leap-of-the-pace-stops-the-site-for-a-returning-tablet.py`. |
+| `record2/leap-of-the-pace-stops-the-site-for-a-returning-tablet` | promise | [Fixed](leap-of-the-pace-stops-the-site-for-a-returning-tablet.md): `TestALeapOfThePaceDoesNotMakeALongLagLookCurrent`, `TestATabletThatThePostWaitedForLeavesTheWindowOnlyWithACeiling`. |
 | `record2/map-starves-a-slow-tablets-reader` | promise | [**Open**](map-starves-a-slow-tablets-reader.md): `test/open/record2/map-starves-a-slow-tablets-reader.py`. |
 | `record2/reader-beside-a-map-never-catches-up` | promise | [**Open**](reader-beside-a-map-never-catches-up.md): `test/open/record2/reader-beside-a-map-never-catches-up.py`. |
 | `record2/relays-map-starves-the-tablet-behind-it` | promise | [**Open**](relays-map-starves-the-tablet-behind-it.md): `test/open/record2/relays-map-starves-the-tablet-behind-it.py`. |
@@ -242,7 +242,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `takeover/late-update-replaces-its-publishers-newer-one` | wrong | [Fixed](late-update-replaces-its-publishers-newer-one.md): `TestABranchReplacesOnlyWhatIsOlder`. |
 | `takeover/old-half-photo-makes-a-boat-strand-the-site` | wrong | [Fixed](old-half-photo-makes-a-boat-strand-the-site.md): `TestThePiecesOfAnUnfinishedUpdateForceNoTerm`. |
 | `takeover/publisher-is-refused-for-good-by-the-first-post` | promise | [Fixed](publisher-is-refused-for-good-by-the-first-post.md): `TestAPostThatKnowsOfNoRivalNeverCallsItsUpdatesUnpublished`. |
-| `takeover/publisher-sticks-to-a-stand-in-that-cannot-accept` | hang | [**Open**](publisher-sticks-to-a-stand-in-that-cannot-accept.md): `test/open/takeover/publisher-sticks-to-a-stand-in-that-cannot-accept.py`. |
+| `takeover/publisher-sticks-to-a-stand-in-that-cannot-accept` | hang | [Fixed](publisher-sticks-to-a-stand-in-that-cannot-accept.md): `TestAPublisherDoesNotTurnBackToALowerTermAndSaysWhyItWaits`, `TestNeitherALongSplitNorAnOldDiskExcusesABranch`. |
 | `takeover/replaced-post-accepts-when-its-power-returns` | wrong | [Fixed](replaced-post-accepts-when-its-power-returns.md): `TestAPostThatComesBackWithItsPanelHasNotBeenReplaced`. |
 | `takeover/rsync-restored-tablet-votes-for-what-it-forgot` | wrong | [Fixed](rsync-restored-tablet-votes-for-what-it-forgot.md): `TestATabletThatRsyncPutBackDoesNotVoteForWhatItForgot`, `TestAPostThatHasForgottenAnythingDoesNotTrustAPanel`. |
 | `takeover/stand-in-ignores-late-tablets` | hang | [Fixed](stand-in-ignores-late-tablets.md): `TestARunningSpareTakesARosterThatIsCopiedIntoItsFolder`, `TestAPostWithAnOldRosterLeavesTheRoleWithItsStandIn`. |
@@ -263,8 +263,8 @@ Each link leads to the bug's entry, with its cause or its proof.
 
 | Row | What | Outcome |
 | --- | --- | --- |
-| N1 | A liar stretches a branch | [**Open**](liar-stretches-a-branch.md): `TestAMemberCannotStretchABranchOverNumbersThatItNeverUsed`. |
-| N2 | Lengths show what one publisher repeats | [**Open**](lengths-show-what-one-publisher-repeats.md): `TestNoLengthShowsWhetherAPublisherRepeatsItself`. |
+| N1 | A liar stretches a branch | [Fixed](liar-stretches-a-branch.md): `TestAMemberCannotStretchABranchOverNumbersThatItNeverUsed`. |
+| N2 | Lengths show what one publisher repeats | [Fixed](lengths-show-what-one-publisher-repeats.md): `TestNoUpdatesLengthDependsOnAnothersBytes`, `TestNoPagesLengthShowsWhatItsEntriesShare`. |
 | N3 | An urgent report is published twice | [Fixed](failing-reads-publish-a-retried-report-twice.md): `TestTrialsThatOnceBrokeAPromise`. [Fixed](report-comes-twice-after-an-old-disk.md): `TestTrialsThatOnceBrokeAPromise`. |
 | N4 | An older event replaces a newer one | [**Open**](two-wrong-orders-misplace-an-event.md): `TestTwoWrongClocksLookLikeAnEventThatWasPassed`. |
 | N5 | The post forgets an acknowledgement | [Fixed](post-forgets-an-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`, `TestTrialsThatOnceBrokeAPromise`. |
@@ -286,9 +286,9 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N21 | A far ring is late after a shift | [**Open**](far-ring-is-late-after-a-shift.md): `test/open/links/leap-from-idle-misses-its-rate.py`. |
 | N22 | A poor cell recovers slowly | [**Open**](poor-cell-recovers-slowly.md): `test/open/links/poor-cell-recovers-slowly.py`. [Fixed in part](crowd-counts-on-air-that-nobody-frees.md): `TestOnlyTabletsThatAreCurrentFreeAirForABacklog`. [Fixed in part](post-in-a-crowd-stalls-for-good.md): `TestAPostInAnotherSpeakersCrowdFindsTheCut`. |
 | N23 | Churn keeps a crossing under the load | [**Open**](K32.md): `TestARiverThatChurnKeepsUnderTheLoadIsStillWellUsed`. |
-| N24 | A backlog outlasts a minute | [**Open**](backlog-outlasts-a-minute.md): `test/open/links/backlog-outlasts-a-minute.py`. |
+| N24 | A backlog outlasts a minute | [Fixed](backlog-outlasts-a-minute.md): `TestABacklogIsNotMadeLongWhileItsReadersPlaceIsUnknown`. |
 | N25 | A returning tablet gains nothing | [**Open**](two-kept-returns-pass-by-luck.md): `test/open/links/two-kept-returns-pass-by-luck.py`. |
-| N26 | A post dies as it takes its role back | [**Open**](lost-hand-back-counts-as-needless.md): `test/open/links/lost-hand-back-counts-as-needless.py`. |
+| N26 | A post dies as it takes its role back | [Fixed](lost-hand-back-counts-as-needless.md): `TestAStandInKeepsTheRoleIfThePostDiesAsItTakesItBack`. |
 | N27 | A hand-back waits for a long backlog | [**Open**](hand-back-waits-for-a-long-backlog.md): `test/open/links/hand-back-waits-for-a-long-backlog.py`. |
 | N28 | A new post overruns a slow cut | [**Open**](new-post-overruns-a-slow-cut.md): `test/open/links/new-post-overruns-a-slow-cut.py`. |
 | N29 | The levee of 800 is late | [Fixed](long-levee-is-late.md): `TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn`. |
@@ -303,44 +303,44 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N38 | No real ATAK, Android device or radio has been tried | Not a bug: nothing is known to fail. It is untested, as the README's limits say. |
 | N39 | What a small third holder has shed is lost with two disks | [No fix possible](K8.md): `TestTrialsThatOnceBrokeAPromise`. |
 | N40 | A replaced log with the same lines passes for the old one | [**Open**](equal-lines-pass-for-published-ones.md): `TestALogThatRegainsTheSameLinesIsOneThatHasGrown`. [Fixed in part](replaced-log-of-equal-lines-passes-for-the-old-one.md): `TestAReplacedLogOfEqualLinesStopsTheFollower`. |
-| N41 | A thief publishes with a running post | [**Open**](K22.md): `TestWhatARevokedPostAcceptsAfterARestartIsWithheld`. |
-| N42 | An unsure revocation leaves the thief's term | [**Open**](unsure-revocation-with-no-post.md): `TestAnUnsureRevocationLeavesATermThatTheSiteFollows`. |
+| N41 | A thief publishes with a running post | [Fixed](K22.md): `TestWhatAThiefAddsToAKnownTermIsWithheld`, `TestAThiefsTailIsWithheldThoughAPostThatHadNotHeardRecoveredIt`. |
+| N42 | An unsure revocation leaves the thief's term | [Fixed](unsure-revocation-with-no-post.md): `TestAnOperatorWhoIsSureEndsAThiefsTermThroughANodeThatHearsNobody`. |
 | N43 | A bare number crosses a split with no notice | [**Open**](bare-number-does-not-say-what-was-read.md): `TestOnlyAWholeCursorTellsTheSidesOfASplitApart`. |
 | N44 | A post with an old roster uses numbers again | [**Open**](old-roster-among-tablets-that-have-not-heard.md): `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
 | N45 | A post restored from an image uses numbers again | [**Open**](post-restored-from-an-image-uses-numbers-again.md): `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
 | N46 | A second copy of an event is not marked as one | [**Open**](second-copy-may-be-a-new-sending.md): `TestASenderWhoSaysAThenBThenAAcrossASplitEndsAtA`, `TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`. |
 | N47 | A reader of history freezes the live one | [Fixed](K30.md): `TestAReaderOfALongHistoryNeverHoldsUpALiveOne`, `TestHistoryGetsWhatALiveReaderLeaves`. |
 | N48 | A post that was copied by hand starts again at update 1 beside unused tablets | [**Open**](copied-post-starts-again-at-one.md): `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
-| N49 | A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save | [**Open**](slow-card-loses-a-notice.md): no test yet. |
+| N49 | A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save | [**Open**](slow-card-loses-a-notice.md): `TestATabletWhoseCardHungStillGivesNoticeOnTheOtherSide`. |
 | N50 | A lost post of the third release leaves late tablets unlisted | No fix possible: a second reader upheld [the proof](unheard-tablet-of-a-roster-with-no-census.md). |
 | N51 | A backup that is restored with no file times, or under a clock set back, uses numbers again | [Fixed](rsync-restored-tablet-votes-for-what-it-forgot.md): `TestATabletThatRsyncPutBackDoesNotVoteForWhatItForgot`, `TestAPostThatHasForgottenAnythingDoesNotTrustAPanel`. |
 | N52 | A branch waits on a side with no spare | [**Open**](branch-waits-for-three-disks.md): `TestABranchComesBackBesideAPostThatHasLostItsWitnesses`. |
 | N53 | On Android, an app that takes the node's port first is sent its token | [Fixed](android-app-takes-the-nodes-port.md): `TestAnAppThatHasThePortsGetsNothingAndStopsNothing`, `TestAPortIsNeverFreeWhileItsKeyIsGood`. |
-| N54 | A new post forgets its receipts | [**Open**](new-post-forgets-who-received.md): no test yet. [Fixed in part](post-forgets-an-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`, `TestTrialsThatOnceBrokeAPromise`. |
+| N54 | A new post forgets its receipts | [Fixed](new-post-forgets-who-received.md): `TestTheListsOutliveTheTabletAndThePost`. [Fixed](post-forgets-an-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`, `TestTrialsThatOnceBrokeAPromise`. |
 | N55 | Old orders have short lists | [Fixed](older-order-hides-its-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`. [Fixed](polled-orders-list-everybody-as-missing.md): `TestEveryOrderThatIsPolledGetsItsTurn`. |
-| N56 | An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject | [**Open**](reports-overtake-or-lose-their-subject.md): no test yet. [Fixed in part](restarted-tablet-queues-reports-that-lose-their-subjects.md): `TestANewPostCountsASendersShareFromTheState`, `TestARestartedSenderStillKnowsThatItsShareIsFull`. [Fixed in part](urgent-backlog-loses-its-order.md): `TestALongBacklogOfShortUrgentReportsKeepsItsOrder`. |
-| N57 | A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again | [**Open**](routine-report-has-one-copy.md): no test yet. |
-| N58 | Bridges leave out events and messages past their bounds, and only count them | [**Open**](bridges-drop-past-their-bounds.md): no test yet. |
-| N59 | Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers | [**Open**](cot-out-forgets-past-its-bounds.md): no test yet. |
-| N60 | Past its bounds, the map leaves out new features, or does not start | [**Open**](map-forgets-past-its-bounds.md): no test yet. [Fixed in part](map-does-not-start-with-a-huge-file.md): `TestAFileThatIsTooLargeIsSetAside`. [Fixed in part](one-crew-pushes-an-order-off-every-map.md): `TestNoCrewAndNoChatPushesAnOrderOrACallOutOfThePanel`. |
+| N56 | An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject | [**Open**](reports-overtake-or-lose-their-subject.md): `TestAnUrgentReportThatWasHeldUpForLongKeepsItsPlace`. [Fixed in part](restarted-tablet-queues-reports-that-lose-their-subjects.md): `TestANewPostCountsASendersShareFromTheState`, `TestARestartedSenderStillKnowsThatItsShareIsFull`. [Fixed in part](urgent-backlog-loses-its-order.md): `TestALongBacklogOfShortUrgentReportsKeepsItsOrder`. |
+| N57 | A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again | [**Open**](routine-report-has-one-copy.md): `TestANeighbourKeepsThePositionOfATabletThatIsCutOff`. |
+| N58 | Bridges leave out events and messages past their bounds, and only count them | [**Open**](bridges-drop-past-their-bounds.md): `TestAFullBridgeMakesAStreamWaitAndCountsEachLostDatagram`, `TestAVideoIsPassedOverWithoutBeingHeld`. |
+| N59 | Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers | [**Open**](cot-out-forgets-past-its-bounds.md): `TestAFullPictureSaysSoAndLetsNothingOutdatedBackIn`, `TestEveryClientIsToldThatThePictureIsIncomplete`. |
+| N60 | Past its bounds, the map leaves out new features, or does not start | [**Open**](map-forgets-past-its-bounds.md): `TestAFeatureThatWasLeftOutIsDrawnOnceThereIsRoom`. [Fixed in part](map-does-not-start-with-a-huge-file.md): `TestAFileThatIsTooLargeIsSetAside`. [Fixed in part](one-crew-pushes-an-order-off-every-map.md): `TestNoCrewAndNoChatPushesAnOrderOrACallOutOfThePanel`. |
 | N61 | A local program can use up the API's limits | Not a bug: the bounds are stated and above ordinary use, and each ends in a true refusal. |
 | N62 | An Android tablet with a screen lock runs nothing after a restart until it is unlocked | [**Open**](locked-tablet-runs-nothing.md): no test yet. |
 | N63 | One lost packet takes its batch | [Fixed](one-bad-packet-keeps-its-neighbours-from-the-site.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
-| N64 | Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made | [**Open**](stolen-tablet-holds-up-reports.md): no test yet. |
+| N64 | Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made | [**Open**](stolen-tablet-holds-up-reports.md): `TestAReportGoesRoundAThiefThatClaimsToBeNearestThePost`. |
 | N65 | A plain split gives one number to two updates | [Fixed](plain-split-gives-one-number-to-two-orders.md): `TestNoSplitHasAPostOnEachSide`. |
 | N66 | Of two promotions across a split, the earlier wins if its post has restarted | [**Open**](earlier-promotion-wins-after-a-restart.md): `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise`. |
 | N67 | If two of the panel die with the post, the spare does not take over within seconds | [**Open**](spare-waits-when-the-panel-dies.md): `TestAnUrgentReportGetsAPostOnceThePanelIsBack`. |
 | N68 | A running post that loses its panel and a spare together stops accepting | [**Open**](post-waits-without-panel-and-spare.md): `TestAPostThatLosesItsPanelAndASpareWaitsForEither`. |
 | N69 | A split can leave an empty update that nobody published beside a keyed report or a file | [**Open**](split-leaves-an-empty-update.md): `TestAKeyedReportThatBothSidesOfASplitAcceptedIsReadOnce`. |
-| N70 | After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them | [**Open**](reports-come-late-or-restated.md): `TestAReportOfAForgottenRunCannotKeepItsSubject`. |
-| N71 | A folder that loses a report's file and its receipt loses the report in silence | [**Open**](report-and-receipt-vanish-in-silence.md): no test yet. |
-| N72 | With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection | [**Open**](restarted-broker-drops-readings.md): no test yet. [Fixed in part](newer-mosquitto-drops-readings-unnoticed.md): `TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession`, `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings`. |
+| N70 | After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them | [**Open**](reports-come-late-or-restated.md): `TestAReportFromBeforeALostDiskComesInItsTurn`. |
+| N71 | A folder that loses a report's file and its receipt loses the report in silence | [**Open**](report-and-receipt-vanish-in-silence.md): `TestAReportThatLosesItsFileAndItsReceiptIsToldOf`. |
+| N72 | With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection | [**Open**](restarted-broker-drops-readings.md): `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings`, `TestABridgeThatMayWriteNothingSaysThatItCannotTestTheBroker`. [Fixed in part](newer-mosquitto-drops-readings-unnoticed.md): `TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession`, `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings`. |
 | N73 | MQTT readings can come twice after a takeover, or at a broker that allows no notes | [**Open**](mqtt-readings-come-twice.md): `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo`. |
 | N74 | Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics | [**Open**](moved-topic-leaves-a-gap.md): `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord`. |
-| N75 | A bridge of the third release is not kept off spools that it cannot read | [**Open**](old-bridge-strands-spools.md): no test yet. |
+| N75 | A bridge of the third release is not kept off spools that it cannot read | [Fixed](old-bridge-strands-spools.md): `TestTheThirdReleaseRefusesAFolderThatThisOneHasUsed`. |
 | N76 | `publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits | [**Open**](follow-loses-or-repeats-at-the-edges.md): no test yet. [Fixed in part](follow-repeats-an-edited-log.md): `TestALogThatIsWrittenAnewRepeatsNothing`. |
 | N77 | A post believes a `sent` that is too high | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. [Fixed](racing-requests-leave-updates-out-for-good.md): `TestAGapThatNothingCouldExplainIsNeverBelieved`. |
-| N78 | Any member can interrupt any crowd's group frames, and is not named | [**Open**](member-interrupts-any-crowd.md): no test yet. |
+| N78 | Any member can interrupt any crowd's group frames, and is not named | [**Open**](member-interrupts-any-crowd.md): `TestAMemberOutsideACrowdCannotInterruptItWithLowerSecrets`. |
 | N79 | Flat out, a levee of 300 hops breaks `admission` and `delay` | [**Open**](deep-levee-is-late.md): no test yet. |
 | N80 | A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s | [**Open**](design-limits-miss-the-rate.md): no test yet. |
 | N81 | Open losses were moved to the manual's limits | Not a bug of the product. Those rows are N10 and N39 to N52 here. |
@@ -351,35 +351,35 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N86 | A valley of 6,000 is up to 12.6 s stale | [**Open**](valley-of-six-thousand-is-stale.md): no test yet. |
 | N87 | A post with a damaged log can wait for every tablet | [**Open**](damaged-post-waits-for-every-tablet.md): `TestAnOldHoleHoldsUpNoPostAndIsMendedWhenItsHolderReturns`. |
 | N88 | After one tablet's return, the whole site can fall to a tenth of its rate for 10 s | [**Open**](one-return-slows-the-site.md): `TestBacklogsAtTheEdgesOfThePromiseAreCleared`. |
-| N89 | A crew's older report keeps its subject | [**Open**](clock-set-back-favours-an-older-report.md): no test yet. [Fixed in part](old-all-clear-outlives-a-later-sos.md): `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes`. |
-| N90 | A CoT event that both sides of a split heard comes twice if its time is missing or wrong | [**Open**](event-with-a-bad-clock-comes-twice.md): no test yet. |
-| N91 | A CoT sender that calls again can pass its own backlog, so that units move back | [**Open**](silent-backlog-is-passed.md): no test yet. |
-| N92 | A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings | [**Open**](revoked-key-undoes-old-terms.md): no test yet. |
-| N93 | `republish` admits some updates by number, so a thief with a changed program can swap them | [**Open**](republish-admits-by-number.md): no test yet. |
+| N89 | A crew's older report keeps its subject | [**Open**](clock-set-back-favours-an-older-report.md): `TestAClockThatIsSetBackFavoursNoOlderReport`. [Fixed in part](old-all-clear-outlives-a-later-sos.md): `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes`. |
+| N90 | A CoT event that both sides of a split heard comes twice if its time is missing or wrong | [**Open**](event-with-a-bad-clock-comes-twice.md): `TestAnEventWithABadClockCanBeKnownAfterASplit`. |
+| N91 | A CoT sender that calls again can pass its own backlog, so that units move back | [**Open**](silent-backlog-is-passed.md): `TestABacklogWithNoTimesMovesNoUnitBack`, `TestABacklogThatWasPassedMovesNoUnitBack`. |
+| N92 | A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings | [**Open**](revoked-key-undoes-old-terms.md): `TestAnEarlierReleasesRevocationStillLetsATermBeUndoneWithNoLoss`. |
+| N93 | `republish` admits some updates by number, so a thief with a changed program can swap them | [**Open**](republish-admits-by-number.md): `TestARulingAdmitsNoOtherUpdateThatABranchCarriesUnderTheSameNumber`. |
 | N94 | A power cut takes digests | [Fixed](power-cut-and-one-bad-packet-lose-a-branchs-batch.md): `TestDigestsAreAsDurableAsTheirPackets`. |
 | N95 | A tablet sheds before there is a second copy | [Fixed](slow-spare-leaves-a-segment-on-one-disk.md): `TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. [Fixed](stalled-spare-leaves-a-segment-on-one-disk.md): `TestThePostRefusesBeforeFullDisksLeaveOneCopyAndGoesOnWithTheSpare`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. |
-| N96 | A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn | [**Open**](thiefs-alarm-stays-on-show.md): no test yet. |
+| N96 | A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn | [**Open**](thiefs-alarm-stays-on-show.md): `TestACallThatAThiefMadeUpGoes`. |
 | N97 | An overlay in memory counts as a disk | [Fixed](overlay-in-memory-loses-accepted-updates.md): `TestMemoryIsSeenThroughOverlaysAndImages`. |
-| N98 | A killed `cot-out` loses an SOS | [**Open**](killed-cot-out-loses-its-socket.md): no test yet. [Fixed in part](killed-cot-out-loses-an-sos.md): `TestACallIsOnDiskAsSoonAsItIsRead`. |
-| N99 | On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass | [**Open**](revocation-hides-an-old-branch.md): no test yet. |
-| N100 | A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again | [**Open**](replaced-post-counts-as-current.md): no test yet. |
+| N98 | A killed `cot-out` loses an SOS | [**Open**](killed-cot-out-loses-its-socket.md): `TestACrewIsToldJustIfItsBridgeWasKilled`. [Fixed in part](killed-cot-out-loses-an-sos.md): `TestACallIsOnDiskAsSoonAsItIsRead`. |
+| N99 | On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass | [Fixed](revocation-hides-an-old-branch.md): `TestARevokedMembersClaimOnAnUpgradedSiteEndsOnlyOnTheOperatorsWord`. |
+| N100 | A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again | [**Open**](replaced-post-counts-as-current.md): `TestAPostThatIsReplacedDoesNotCountAsCurrent`. |
 | N101 | Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died | [**Open**](news-of-a-death-is-late-or-wrong.md): no test yet. |
-| N102 | A cut-off spare that rescues a branch can make a branch of all that the working post has accepted | [**Open**](rescuing-spare-strands-the-site.md): no test yet. [Fixed in part](lone-spare-strands-the-site.md): `TestALoneSparesTermStrandsNothingThatThePostHasAccepted`. |
-| N103 | A tablet that crashes within 4 s of a fork gives needless `branch` notices | [**Open**](crash-after-a-fork-gives-needless-notices.md): no test yet. |
-| N104 | Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again | [**Open**](two-bridges-reorder-chat.md): no test yet. |
-| N105 | MQTT runs have repeated readings for causes that were not traced | [**Open**](mqtt-repeats-are-untraced.md): no test yet. |
-| N106 | The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending | [**Open**](mqtt-bridge-stalls.md): no test yet. |
+| N102 | A cut-off spare that rescues a branch can make a branch of all that the working post has accepted | [Fixed](rescuing-spare-strands-the-site.md): `TestAPostOutbidsALoneTermHoweverLateItHearsOfIt`. [Fixed](lone-spare-strands-the-site.md): `TestALoneSparesTermStrandsNothingThatThePostHasAccepted`. |
+| N103 | A tablet that crashes within 4 s of a fork gives needless `branch` notices | [**Open**](crash-after-a-fork-gives-needless-notices.md): `TestACrashGivesNoNoticeForNumbersThatWereNeverTold`. |
+| N104 | Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again | [**Open**](two-bridges-reorder-chat.md): `TestChatThatSeveralBridgesOfferKeepsItsOrder`. |
+| N105 | MQTT runs have repeated readings for causes that were not traced | [**Open**](mqtt-repeats-are-untraced.md): `TestTwoBreaksWhileWitnessesAreReadRepeatNothing`. |
+| N106 | The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending | [**Open**](mqtt-bridge-stalls.md): `TestASwitchEndsInAFloodOfEqualReadings`. |
 | N107 | Two MQTT bridges might each drop a reading in a takeover during a change of topics, since the guard has no test | [Fixed](fence-of-a-switch-had-no-test.md): `TestASuccessorHonoursATryThatIsWonAsItTakesOver`. |
-| N108 | A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that | [**Open**](slow-post-stalls-under-reports.md): no test yet. |
+| N108 | A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that | [Fixed](slow-post-stalls-under-reports.md): `TestOneTurnOfTheGateDoesNotSearchForEveryRefusedReport`. |
 | N109 | The state is never exact on a tablet whose links are slower than the stream | [**Open**](slow-tablet-never-has-a-state.md): no test yet. |
 | N110 | Stalls can bring a large site down to a trickle | [**Open**](stalls-ratchet-a-site-down.md): no test yet. |
 | N111 | A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links | [**Open**](history-moves-slowly.md): no test yet. |
 | N112 | With no group frames, 200 tablets on one channel are 5 to 7 s late | [**Open**](large-crowd-without-group-frames-is-late.md): no test yet. |
-| N113 | Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s | [**Open**](reports-are-late-under-churn.md): no test yet. |
+| N113 | Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s | [**Open**](reports-are-late-under-churn.md): `test/open/links/reports-are-late-under-churn.py`. |
 | N114 | Three drawn sites under a tide of load break `delay` | [**Open**](sites-under-a-tide-are-late.md): `test/open/links/lossy-loops-are-late-or-slow.py`. |
 | N115 | 100 tablets under churn are over 5 s late | Not a bug: `delay` is due only a minute after the site settles. |
 | N116 | Another local program can take the map's port and read its key, and off Android can send an SOS through the map | [**Open**](local-program-uses-the-map.md): `TestAProgramThatTakesAStoppedMapsPortGetsNoKey`. |
-| N117 | With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover | [**Open**](nothing-can-be-revoked-without-a-post.md): no test yet. |
+| N117 | With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover | [Fixed](nothing-can-be-revoked-without-a-post.md): `TestATabletCanBeRevokedWithNoPostAndEveryFolderMoved`. |
 | N118 | Most planned seeds never ran | Not a bug by itself. The failures were N3, N5 and N12. Those seeds have not been run since. |
 | N119 | Sixteen failed seeds were never listed | Not known: the seeds are lost, so only a new campaign can tell. |
 | N120 | Kept trial 9090 guards nothing | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
@@ -388,7 +388,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N123 | Two kept trials failed on other seeds | [**Open**](kept-trials-pass-by-luck.md): no test yet. |
 | N124 | Seven earlier cases were called out of date | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
 | N125 | An earlier load script's failures were not all read | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N126 | Lengths on the air seemed to show what two publishers share, in 3 runs of 5 | [**Open**](lengths-may-link-two-publishers.md): no test yet. |
+| N126 | Lengths on the air seemed to show what two publishers share, in 3 runs of 5 | [Fixed](lengths-may-link-two-publishers.md): `TestNoUpdatesLengthDependsOnAnothersBytes`. |
 | N127 | The audit's cases fail on a starved machine | [**Open**](busy-machine-misses-the-rate.md): no test yet. |
 | N128 | A raced test of files outlasted its guard | [Fixed](raced-put-outlasts-its-minute.md): `TestAPutAndAGetGoOnAfterTheirNodesRestart`. |
 | N129 | Tests skip in silence | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
