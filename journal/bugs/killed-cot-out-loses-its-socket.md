@@ -8,7 +8,9 @@
 CoT has no acknowledgement, so ATAK does not send them again.
 
 **Fixed: the silence.** The bridge's file says that it is listening, from before its first read until after its last. A run that finds that mark tells the crew in chat that what it sent just then may be lost.
-That costs two syncs for each run, and a message after each kill or power cut, even if nothing was lost.
+That costs three syncs for each run, and a message after each kill or power cut, even if nothing was lost.
+
+**Wrong turn.** At first the message was kept for a day and sent to every client, so they piled up, also on clients that only listen. Two independent cases caught that. Now one goes to each client that sends, at the same site.
 
 **Proof.** In one run ATAK writes an event, and the bridge is killed before it is next scheduled. In the other ATAK writes nothing. The disk and all later input are the same, so the next run cannot send the event.
 Nor can the bridge make ATAK wait, since the system completes the write unasked. It can only say that it does not know, as it now does.

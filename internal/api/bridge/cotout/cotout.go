@@ -77,6 +77,11 @@ func serveClient(ctx context.Context, connection line, p *picture, courier *cour
 	defer reader.Wait()
 	reader.Go(func() {
 		defer hangUp()
+		tellOfKill := sync.OnceFunc(func() {
+			if chat := courier.newsOfKill(); chat != nil {
+				p.tell(c.watcher, chat)
+			}
+		})
 		for event, err := range cot.Read(connection) {
 			switch {
 			case err != nil:
@@ -84,6 +89,7 @@ func serveClient(ctx context.Context, connection line, p *picture, courier *cour
 			case event.IsPing():
 				p.tell(c.watcher, cot.Pong(time.Now()))
 			case !event.IsControl():
+				tellOfKill()
 				c.hear(event)
 			}
 		}

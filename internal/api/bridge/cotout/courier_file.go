@@ -22,8 +22,9 @@ type courierFile struct {
 	unsaved   []courierRecord
 	changed   chan struct{}
 	hasFailed bool
-	// listens says that a run may have been sent more than the file has.
-	listens bool
+	// thisRun is as it is saved, and lastRun as it was found.
+	thisRun, lastRun runMark
+	hasToldOfKill    bool
 
 	writing sync.Mutex
 	name    string
@@ -35,9 +36,9 @@ type courierFile struct {
 // courierRecord is a notice, the start or end of a run, or an errand, which replaces any earlier one with its key.
 type courierRecord struct {
 	errand
-	Ended   bool    `json:"ended,omitzero"`
-	Notice  *notice `json:"notice,omitzero"`
-	Listens *bool   `json:"listens,omitzero"`
+	Ended  bool     `json:"ended,omitzero"`
+	Notice *notice  `json:"notice,omitzero"`
+	Run    *runMark `json:"run,omitzero"`
 }
 
 func (f *courierFile) add(r courierRecord) {
@@ -62,24 +63,6 @@ func (c *courier) load(stem string) {
 		c.read(c.file.name, byKey)
 		c.upgrade(stem, byKey)
 	}
-}
-
-// listen tells the crew if the last run was killed. What its sockets held is lost, and ATAK shows that as sent.
-// done is for when all that the clients have sent has been read.
-func (c *courier) listen() (done func()) {
-	mark := func(listens bool) {
-		c.mu.Lock()
-		if listens && c.file.listens {
-			c.Notice("the last run did not stop in good order: what ATAK sent in its last moment may be lost")
-			c.say(&errand{What: "What you sent just before tidecast stopped"}, "may be lost. If you sent an alert then, and get no word of it here, send it again.", 0)
-		}
-		c.file.listens = listens
-		c.file.add(courierRecord{Listens: &listens})
-		c.mu.Unlock()
-		c.save()
-	}
-	mark(true)
-	return func() { mark(false) }
 }
 
 func (c *courier) read(name string, byKey map[string]*errand) (found bool) {
@@ -109,13 +92,13 @@ func (c *courier) restore(r *courierRecord, byKey map[string]*errand) {
 	switch known := byKey[r.Report.Key]; {
 	case r.Notice != nil:
 		c.keepNotice(*r.Notice)
-	case r.Listens != nil:
-		c.file.listens = *r.Listens
+	case r.Run != nil:
+		c.file.lastRun = *r.Run
 	case r.Ended:
 		c.end(known)
 	case known != nil:
 		known.Report, known.ID, known.Told = r.Report, r.ID, r.Told
-	case !r.Fleeting:
+	case !r.Fleeting && r.What != "":
 		byKey[r.Report.Key] = &r.errand
 		c.enter(&r.errand)
 	}
@@ -183,7 +166,7 @@ func (c *courier) takeUnsaved() (records []courierRecord, afresh bool) {
 	if f.open != nil && f.records <= 4*len(waiting)+spareRecords {
 		return records, false
 	}
-	records = []courierRecord{{Listens: new(f.listens)}}
+	records = []courierRecord{{Run: new(f.thisRun)}}
 	for _, e := range waiting {
 		records = append(records, courierRecord{errand: *e})
 	}

@@ -14,14 +14,14 @@ func TestACrewIsToldJustIfItsBridgeWasKilled(t *testing.T) {
 	for _, isKilled := range []bool{false, true} {
 		r := newErrandRig(t, 0)
 		r.restart()
-		untilPong := func() (said string) {
-			_, _ = r.Write([]byte(fromATAK("ping", "t-x-c-t", "")))
+		untilPong := func(sent string) (said string) {
+			_, _ = r.Write([]byte(sent + fromATAK("ping", "t-x-c-t", "")))
 			for e, _, more := r.next(); more && !e.IsControl(); e, _, more = r.next() {
 				said += e.Remarks
 			}
 			return said
 		}
-		if untilPong(); isKilled {
+		if untilPong(""); isKilled {
 			left := t.TempDir()
 			if err := os.CopyFS(left, os.DirFS(r.folder)); err != nil {
 				t.Fatal(err)
@@ -29,7 +29,10 @@ func TestACrewIsToldJustIfItsBridgeWasKilled(t *testing.T) {
 			r.folder = left
 		}
 		r.restart()
-		if said := untilPong(); strings.Contains(said, "may be lost") != isKilled {
+		if said := untilPong(""); strings.Contains(said, "may be lost") {
+			t.Error("a client that has sent nothing was told")
+		}
+		if said := untilPong(fromATAK("tree", "a-u-G", "")); strings.Contains(said, "may be lost") != isKilled {
 			t.Errorf("killed: %v, and the crew was told %q", isKilled, said)
 		}
 		r.stop()
