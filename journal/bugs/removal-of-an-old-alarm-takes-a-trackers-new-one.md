@@ -10,3 +10,6 @@
 **Cause.** For trackers and for publishers' own subjects, the dispatcher's screen removes the subject, and not the update that it showed.
 
 **Fixed in part.** A tracker's alarm is now ended by its name (`TestRemovingATrackersAlarmEndsOnlyTheOneThatWasSeen`). An order is not: that would leave it in the state, where other programs would take it to stand.
+
+**What was weighed.** The screen could end an order by name only while its post has passed over other tablets. But the old post's side does not know of the split, and after a plain takeover every such order would stay in the state.
+A cure needs a removal that names the value which it removes, and that the post judges when it recovers a branch.

@@ -132,6 +132,18 @@ func TestTheDispatchersScreenSurvivesSlips(t *testing.T) {
 			s.Value(`location.hash = "key=` + keys.dispatcher + `"`)
 			s.Until(`!document.body.innerText.includes("is locked")`)
 		},
+		"a second tap on something else removes nothing": func(_ *testing.T, _ *meshtest.Mesh, s *screen) {
+			s.Value(`window.said = "", import("./details.js").then(async ({removeButton}) => {
+				let target = "first";
+				const box = document.createElement("div"), button = removeButton(() => ({target}));
+				box.innerHTML = '<p class="outcome"></p>', box.append(button);
+				button.click();
+				target = "second";
+				await button.onclick();
+				window.said = box.firstChild.textContent;
+			})`)
+			s.Until(`said.includes("you chose something else")`)
+		},
 		"half a place is refused": func(_ *testing.T, _ *meshtest.Mesh, s *screen) {
 			s.open("marker")
 			s.Type("#marker-name", "Tent")
@@ -232,4 +244,13 @@ func TestAnOrderSoundsForItsOwnTabletOnceThatIsACrewsAgain(t *testing.T) {
 	expectPanel(t, a)
 	a.noteStatus(nodeStatus{postNews: postNews{Name: "spare", Post: "post", Contact: tidecast.PostHeard}})
 	expectPanel(t, a, "Go:")
+}
+
+func TestABaseMapThatIsPackedTwiceIsNamed(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	const vectorTiles = 1
+	file := archive(vectorTiles, map[string]string{"json": ""}, func(int, int, int) []byte { return []byte("\x1f\x8b\x08") })
+	s := openScreen(t, meshtest.Start(t, 3).Nodes[1], fileWith(t, "twice.pmtiles", file), keys.crewsLink, lonLat{5, 51})
+	s.shows("#no-base", "gzipped twice")
 }

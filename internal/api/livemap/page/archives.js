@@ -1,9 +1,12 @@
 // Reads PMTiles files, from the program or from a file that the user has picked.
-import {ask, atMost} from "./ask.js";
+import {ask, atMost, reasonOf} from "./ask.js";
 
 export const vector = 1;
 const lastKnownType = 5, gzip = 2;
 const inTurn = atMost(2);
+
+/** A browser gives a TypeError both for a failed request and for bad gzip. @param {string} reason @param {unknown} error */
+export const rejectAs = (reason, error) => Promise.reject(error instanceof TypeError ? new Error(reason) : error);
 
 /**
  * sourceOf reads one version of a base map, until a signal says that another is shown.
@@ -14,8 +17,8 @@ export const sourceOf = ({path, version}, dropped) => ({
   getBytes: (offset, length, unwanted) => inTurn(async () => {
     if (unwanted && unwanted.aborted) throw new DOMException("the tile has left the view", "AbortError");
     const headers = {"Range": `bytes=${offset}-${offset + length - 1}`, "If-Match": `"${version}"`};
-    const answer = await ask(`base/${encodeURIComponent(path).replace("%2F", "/")}`, {headers, signal: dropped});
-    return {data: await answer.arrayBuffer()};
+    const answer = ask(`base/${encodeURIComponent(path).replace("%2F", "/")}`, {headers, signal: dropped});
+    return {data: await answer.then(got => got.arrayBuffer()).catch(error => rejectAs(reasonOf(error), error))};
   }),
 });
 

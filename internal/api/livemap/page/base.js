@@ -1,5 +1,5 @@
 // The base map: which one is shown, and copying one from a stick.
-import {checkUnpacked, openArchive, sourceOf, vector} from "./archives.js";
+import {checkUnpacked, openArchive, rejectAs, sourceOf, vector} from "./archives.js";
 import {ask, read, reasonOf} from "./ask.js";
 import {map} from "./chart.js";
 import {Choices, find, make, tell, write} from "./lists.js";
@@ -48,7 +48,8 @@ async function addLayer(baseMap, showing) {
     const {archive, header, metadata} = await openArchive(sourceOf(baseMap, showing.dropped.signal), baseMap.size);
     if (showing !== shown) return;
     const getTile = archive.getZxy.bind(archive), options = {attribution: asPlainCredit(metadata.attribution), maxZoom: map.getMaxZoom()};
-    archive.getZxy = (...tile) => getTile(...tile).then(checkUnpacked).catch(error => Promise.reject((fail(error), error))); // the libraries would only log it
+    archive.getZxy = (...tile) => getTile(...tile).then(checkUnpacked, error => rejectAs("its tiles are damaged, or not gzipped as its header says", error))
+      .catch(error => Promise.reject((fail(error), error))); // the libraries would only log it
     const bounds = L.latLngBounds([header.minLat, header.minLon], [header.maxLat, header.maxLon]);
     const layers = layersIn(metadata);
     showing.unlisted = header.tileType === vector && !layers;
