@@ -12,3 +12,5 @@
 **Fix.** English names of days and months vary too. If the command finds, after a stop, that the log has gone to a name which fits no naming so far, it warns that later files may be unread. It cannot tell those from other programs' files.
 
 **Cost.** That warning comes even if the log was rotated only once.
+
+**A fault of the first fix.** Another tester followed `sun.log`, and got the lines of `sat_1.log` too. The words of the log's own name no longer vary (`TestADayInTheLogsOwnNameDoesNotStandForAnother`).

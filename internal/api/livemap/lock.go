@@ -80,7 +80,7 @@ func bears(r *http.Request, keys ...string) bool {
 // forCrew lets nobody act without a key. A locked map shows only the page's own files, which say nothing of the site.
 func (k keys) forCrew(next http.Handler) http.Handler {
 	keyless := guard("the map", next, func(r *http.Request) bool {
-		return r.Method != http.MethodPost && (!k.isLocked || isPageFile(r.URL.Path))
+		return (r.Method == http.MethodGet || r.Method == http.MethodHead) && (!k.isLocked || isPageFile(r.URL.Path))
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if k.crew == "" || bears(r, k.crew, k.dispatcher, k.token) {

@@ -64,8 +64,8 @@ func TestALockedPageSaysSoAndRemembersItsLink(t *testing.T) {
 func TestAMapLendsItsNodesTokenToNoOtherProgram(t *testing.T) {
 	t.Parallel()
 	address, _ := startWith(t, Config{Node: newFakeNodeWith(t, lockToken), Token: lockToken, State: holding(t, "")}, "127.0.0.1:0")
-	for _, path := range []string{"/dismiss", "/send", "/position"} {
-		if got := statusWith(t, "", http.MethodPost, address+path); got != http.StatusUnauthorized {
+	for path, method := range map[string]string{"/dismiss": http.MethodPost, "/send": http.MethodPost, "/position": http.MethodPost, "/base/copied": http.MethodPut} {
+		if got := statusWith(t, "", method, address+path); got != http.StatusUnauthorized {
 			t.Errorf("%s with no key: %d", path, got)
 		}
 	}

@@ -75,7 +75,7 @@ func (l *Log) list() (entries []entry) {
 		shapes = append(shapes, &l.shapes[i])
 	}
 	if name := filepath.Base(target); name != filepath.Base(l.path) && wholeDate.MatchString(name) {
-		shapes = append(shapes, &Shape{Folder: filepath.Dir(target), Name: shapeOf(name)})
+		shapes = append(shapes, &Shape{Folder: filepath.Dir(target), Name: l.shapeOf(name)})
 	}
 	for _, path := range slices.Compact([]string{l.path, target}) {
 		var archives []string
@@ -90,7 +90,7 @@ func (l *Log) list() (entries []entry) {
 		}
 	}
 	for _, shape := range shapes {
-		names := slices.DeleteFunc(slices.Clone(namesIn(shape.Folder)), func(name string) bool { return shapeOf(name) != shapeOf(shape.Name) })
+		names := slices.DeleteFunc(slices.Clone(namesIn(shape.Folder)), func(name string) bool { return l.shapeOf(name) != l.shapeOf(shape.Name) })
 		found := shape.withoutEarlier(find(shape.Folder, names...))
 		slices.SortStableFunc(found, func(a, b entry) int { return a.info.ModTime().Compare(b.info.ModTime()) })
 		entries = append(found, entries...)
@@ -99,6 +99,11 @@ func (l *Log) list() (entries []entry) {
 		entries = append(entries, entry{e.path, e.info, true})
 	}
 	return entries
+}
+
+// shapeOf keeps the words of the log's own name, since `sat_1.log` is no old file of `sun.log`.
+func (l *Log) shapeOf(name string) string {
+	return shapeOf(name, letterRun.FindAllString(filepath.Base(l.path), -1)...)
 }
 
 func (l *Log) namesIn(folder string) (names []string) {
@@ -177,7 +182,7 @@ func (l *Log) trace(f *file, listed []entry) bool {
 		if err != nil || !info.Mode().IsRegular() || path == f.Path || backupEnding.MatchString(path) {
 			continue
 		}
-		shape := Shape{Folder: filepath.Dir(path), Name: shapeOf(filepath.Base(path)), Since: info.ModTime()}
+		shape := Shape{Folder: filepath.Dir(path), Name: l.shapeOf(filepath.Base(path)), Since: info.ModTime()}
 		isKnown := slices.ContainsFunc(l.shapes, func(s Shape) bool {
 			return s.Folder == shape.Folder && s.Name == shape.Name && !slices.Contains(s.Earlier, shape.Since.UnixMicro())
 		})

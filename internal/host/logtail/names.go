@@ -89,7 +89,12 @@ func sortEndings(endings []string) {
 }
 
 // shapeOf is a name without what changes from one of a log's files to the next.
-func shapeOf(name string) string {
-	name = letterRun.ReplaceAllStringFunc(unpackedName(name), func(word string) string { return dayOrMonth.ReplaceAllString(word, "0") })
+func shapeOf(name string, fixedWords ...string) string {
+	name = letterRun.ReplaceAllStringFunc(unpackedName(name), func(word string) string {
+		if slices.Contains(fixedWords, word) {
+			return word
+		}
+		return dayOrMonth.ReplaceAllString(word, "0")
+	})
 	return serial.ReplaceAllString(name, "0")
 }

@@ -52,3 +52,12 @@ func TestAClockThatIsSetBackHidesNoFileOfALearntName(t *testing.T) {
 	names := [4]string{"gauges_1.log", "gauges_2.log", "gauges_3.log", "gauges_4.log"}
 	newFollowedLog(t).rotatesUnseen(readings, names, [4]int64{5, 6, 1, 2}).gives(readings(40, 100))
 }
+
+func TestADayInTheLogsOwnNameDoesNotStandForAnother(t *testing.T) {
+	withEachKindOfLine(t, func(other followedLog, readings func(int, int) string) {
+		log := followFrom(other.t, other.t.TempDir()+"/sun.log", Position{})
+		log = log.rotatesUnseen(readings, [4]string{"sun_1.log", "sun_2.log", "sun_3.log", "sun_4.log"}, [4]int64{1, 2, 3, 4})
+		log.put("sat_5.log", readings(500, 520))
+		log.gives(readings(40, 100))
+	})
+}
