@@ -19,10 +19,10 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	switch {
 	case !r.pressed:
 		Smooth(&d.lasting, r.made, r.dt, slow)
-	// Among many tablets the next dip is never far off, so the rate must recover as fast as it falls.
-	case share < 1, r.carried > d.lasting && r.Members >= largeSite:
+	// The next dip may not be far off, so the rate must recover as fast as it falls.
+	case share < 1, r.carried > d.lasting:
 		Smooth(&d.lasting, r.carried, r.dt, slow)
-	case r.carried > d.lasting || !r.travelling(d.lasting):
+	case !r.travelling(d.lasting):
 		Smooth(&d.lasting, r.carried, r.dt, 2*dipTime)
 	}
 	measuring := r.calm > calmTime && r.pressed // the search is then the better guide
@@ -42,9 +42,9 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	rate = share * d.lasting
 	room := max(d.room, d.lasting*d.trip+max(min(r.unrest-r.calm, calmTime)*d.lasting, min(d.lasting, mostSurge)))
 	// At the start nothing has lasted yet. But one tablet with weak links must not hold up the many, and nor must
-	// the slow links on which the crews of a large site hang for their first seconds.
-	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream && r.Goodput > assume.Stream
-	if weakTablet || r.forming() && r.Members >= largeSite {
+	// the slow links on which crews hang for their first seconds.
+	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream
+	if (weakTablet || r.forming()) && r.Goodput > assume.Stream {
 		rate, room = stretch*assume.Stream, slowest*aim
 	} else if !d.on {
 		return 0, 1
