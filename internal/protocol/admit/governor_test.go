@@ -64,6 +64,18 @@ func TestASearchAnswersNoLessThanItHasSeenCarried(t *testing.T) {
 	}
 }
 
+func TestAWaitForThePostsDiskIsNotTakenForTheCut(t *testing.T) {
+	f := newFunnel()
+	f.late = 100 * time.Millisecond
+	f.run(flatOut, 600, time.Minute)
+	f.run(100, 600, 10*second)
+	f.change().run(100, 600, time.Minute)
+	f.diskGap = 2 * second
+	if f.run(flatOut, 600, 1900*time.Millisecond); f.pacer.governor.(*governor).cut.peak < 0.9*600 {
+		t.Errorf("the mesh has had nothing to carry, and the limit is now %.0f", f.pacer.Limit())
+	}
+}
+
 func TestAnIdleMeshLeavesTheEstimateAsItIs(t *testing.T) {
 	for _, cut := range []float64{60, 900} {
 		f := newFunnel()
