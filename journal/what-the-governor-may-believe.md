@@ -30,3 +30,24 @@ One such reader makes its tablet jump, and the backlog then moves by the fetcher
 Leaving out crews with a lasting live reader, 162 remain. Of those, 24 failed before these changes.
 
 A tablet with a gap and no live reader might leave the window whenever it lags. That cured none, and broke two more.
+
+With the changes 12 fail. Nine of those are [crews with two ways in](bugs/crew-fetches-its-history-twice.md). In three, a live reader is late after a second absence. One of those three passed before.
+
+## Leaps from idle
+
+These are 40 far or lossy sites, idle until 62 s and then flat out. The first window is far smaller than what the post tries, so it pauses, and the pause comes back looking like a cut. I took that for the cause, and was mostly wrong.
+
+| change | fail, of 40 | mean share |
+| --- | --- | --- |
+| None | 20 | 0.829 |
+| The post is told the cut, and admits 96% of it with no window | 19 | 0.856 |
+| A first window for twice the narrowest link | 18 | 0.845 |
+| For four times | 18 | 0.852 |
+| And the answer follows the peak up just after a search | 18 | 0.854 |
+| And no search ends while there is no queue | 18 | 0.854 |
+| Those three, and a plan with a queue and little shortfall rises | 20 | 0.846 |
+| Those three, and full patience in a search | 18, and more of them late | 0.851 |
+| Four times, and links learn three times as fast after a leap | 19 | 0.845 |
+| Four times, and they learn at 0.4 of the speed | 17 | 0.851 |
+
+None was kept. A wider first window would flood a site whose cut is its one narrowest link, for a gain of two sites.

@@ -64,3 +64,5 @@ Each point of share costs about 0.1 s, and none of these was kept. What is left 
 `ring-lossy-441-photos-fades` misses `delay`, and `bridges-lossy-450002-storms-fades` misses `admission`. Both are kept with the other sites, and neither is traced.
 
 **Flat out, with losses in runs of 8.** Of 16 drawn rings, lakes and other loops, two keep every promise. The median share is 0.72. The two worst are kept with the other sites: `ring-lossy-71004-fades` gets 0.35, and `lake-lossy-71004-fades` 0.44.
+
+**Witnesses further round the ring** were tried again, up to 8 hops out. The four rings with single losses moved by under 0.2 s. With 12 hops and slowing by at most 9%, all kept `rate`, at 5.7 to 6.2 s.

@@ -23,3 +23,6 @@ A third day is kept beside them. On `lake-far-7302-photos`, bursts of photos lea
 `bridges-far-880100-photos-fades` misses both promises too, and is 5.2 s stale.
 
 `lake-far-441-photos` and `lake-far-450001` miss `delay`, the second with a p99 of 5.9 s. Both are kept, and neither is traced.
+
+**The governor is not the main cause.** Of 40 far or lossy sites that leap from idle, 20 miss `rate`. With the post given the true cut and no window, 19 still do. Links take about 4 s to carry the new rate.
+[The journal](../what-the-governor-may-believe.md#leaps-from-idle) has what else was tried.

@@ -3,10 +3,10 @@
 - Kind: promise
 - Case: N79
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `test/open/links/deep-levee-is-late.py`
 
-Flat out, a levee of 300 hops breaks `admission` and `delay` (p99 7.3 s); it is only a line in a design page, with no row, entry or scenario.
+**How it shows.** 1,200 tablets stand in four lanes. The far end gets 93% of the cut, with a p99 of 7.3 s.
 
-At 89f110f the evidence was in design/governor.md, "Limits"; journal/riding-out-dips.md.
+**Cause.** The way alone takes 4.3 s, which leaves 2 ms a hop. A link that is 93% full keeps a symbol waiting for longer than that. `admission` counts what is on its way too, so it breaks with `delay`.
 
-It has no fix yet.
+**Why it is open.** [Ending the search lower](../riding-out-dips.md#deep-sites) won half a second. Nothing more has been tried, and nothing proves that it cannot be done.

@@ -7,4 +7,8 @@
 
 **How it shows.** One of 80 newly drawn days breaks `rate` and `delay`, and is 21.8 s staler than an ideal queue. The third release keeps both promises on that seed, and is 6.1 s staler.
 
-**Why it is open.** It is not traced. One seed cannot tell a change for the worse from chance, since any change to the protocol draws the losses anew.
+**Cause.** The first load came after 29 s of idling. The first window was 143 packets, though every link was known to carry 330. The post paused, and the search ended at one side of the ring, 421 of 784. Nothing began another.
+
+**Mended in part.** The first window now trusts the narrowest link once the site has been still for 8 s, with or without a load. Together with [the mended search](search-takes-its-own-jam-for-the-cut.md), the share went from 0.71 to 0.88, and p99 from 12.2 to 5.4 s, on one seed.
+
+**Why it is open.** That is still over 5 s.

@@ -10,3 +10,9 @@ The others got 1 update a second. With [the rule for a swamped tablet](late-tabl
 The tablet itself still breaks `delay` and `admission`, since it lacks over 100 s of the cut. The window lets a quarter of a second of the stream out, which is 2,500 packets, and the stream goes on
 until the ceiling arrives. To clear in a minute, under 1,800 could be on their way, which is less than the time between two reports at 10,000 a second. So tablets would have to report every few hundred packets,
 and the governor act on each report. That has not been tried. It takes a stream far above the 400 a second of a radio.
+
+**Traced.** 5,500 packets go in during the 0.6 s before the room is taken. The tablet's word then waits in its radio for over 0.8 s, so the post forgets it and makes 1,000 more.
+
+**Proof, for far links only.** Let the stream be 10,000 a second, and the way from the post to the slowed link take 0.15 s. At the fall 1,500 packets are on their way, which is a short backlog. For 0.15 s more the post cannot tell this run from
+one with no fall, in which `rate` needs 8,500 a second. That makes over 2,700 at the full rate, and the link clears 2,400 in the minute. At 85% the same holds with a way of 0.16 s.
+The test's links are near, so this does not cover it.

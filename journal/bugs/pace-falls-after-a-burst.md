@@ -1,10 +1,14 @@
 # After a burst, the post can hold its pace far under the cut for 5 s
-- State: open
+- State: fixed
 - Kind: promise
 - Case: kept trial 694
 - Found by: the campaign
-- Test: `TestTrialsThatOnceBrokeAPromise` in `internal/lab/campaign`, with `-all-trials`
+- Test: `TestAWaitForThePostsDiskIsNotTakenForTheCut` in `internal/protocol/admit`
 
-**How it shows.** A minute after the last fault, a burst comes at 86 s. The pace rises to 696, and then stays at 237 for 5 s, with a cut of 594. The p99 delay is 5.54 s.
+**How it showed.** A minute after the last fault, a burst comes at 86 s. The pace rose to 696, and then stayed at 237 for 5 s, with a cut of 594. The p99 delay was 5.54 s.
 
-The trial passed, with 3.44 s, until [a change to restarts and takeovers](../trusting-a-folder.md) that does not touch the governor. The cause has not been traced.
+**Cause.** The post's disk has room for two small segments, and released the burst in lumps. For a second the post admitted 690 packets, and the mesh was given 230. The governor took that second for a test of the cut.
+
+**Fix.** The mesh counts as loaded only while it is given what is admitted.
+
+**Cost.** None was seen.

@@ -9,4 +9,5 @@ Two sites newly break `delay` on the performance page and have no script (`bridg
 
 At 89f110f the evidence was in performance.md.
 
-It has no fix yet.
+They are of a kind with [the lossy loops](K27.md). On `chords-lossy-1001-tide-fades` the window is full through each high tide, and the plan stays near 200 for a cut of 247, since fades keep showing a shortfall.
+[The mended search](search-takes-its-own-jam-for-the-cut.md) did not help: 2 of 5 seeds pass, from 1. The first two sites above have not been traced.

@@ -15,3 +15,6 @@ Without that change, the first fails on the same four seeds. The second fails on
 
 On seed 6 of the first, the tablet pressed for its history beside a live reader, and each got half of its intake. [It no longer does, and the check now counts both readers](K30.md). Seeds 1 to 20 failed 10 times before that, and 3 times after: 9, 11 and 17, which have not been traced.
 On seed 26 of the second, the tablet stops gaining on its backlog at 75 s, though it holds the post to 11 packets/s or less. Why is not known.
+
+**Since then,** the four failing seeds of the second pass, for no known reason. Seeds 9, 11 and 17 of the first break only `delay`, with 5.7 to 8.1 s.
+On seed 9 the post does not trickle while the tablet fetches history. It keeps the usual window of about 130 packets, and the channel carries 15 to 25 a second beside the history. No cure has been tried.
