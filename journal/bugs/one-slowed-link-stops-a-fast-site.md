@@ -13,6 +13,6 @@ and the governor act on each report. That has not been tried. It takes a stream 
 
 **Traced.** 5,500 packets go in during the 0.6 s before the room is taken. The tablet's word then waits in its radio for over 0.8 s, so the post forgets it and makes 1,000 more.
 
-**Proof, for far links only.** Let the stream be 10,000 a second, and the way from the post to the slowed link take 0.15 s. At the fall 1,500 packets are on their way, which is a short backlog. For 0.15 s more the post cannot tell this run from
-one with no fall, in which `rate` needs 8,500 a second. That makes over 2,700 at the full rate, and the link clears 2,400 in the minute. At 85% the same holds with a way of 0.16 s.
+**Proof, for far links only.** Let 10,000 be offered a second, and let the way from the post to that link take 0.17 s. To keep `rate`, a post that admits evenly sends at least 8,500. At the fall, 1,445 to 1,700 packets are on their way,
+which is a short backlog. For 0.17 s more the post cannot tell this run from one with no fall. That makes at least 2,890, and the link clears only 2,600 in the minute and the 5 s that are allowed.
 The test's links are near, so this does not cover it.

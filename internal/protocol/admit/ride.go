@@ -42,9 +42,9 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	rate = share * d.lasting
 	room := max(d.room, d.lasting*d.trip+max(min(r.unrest-r.calm, calmTime)*d.lasting, min(d.lasting, mostSurge)))
 	// At the start nothing has lasted yet. But one tablet with weak links must not hold up the many, and nor must
-	// the slow links on which crews hang for their first seconds.
-	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream
-	if (weakTablet || r.forming()) && r.Goodput > assume.Stream {
+	// the slow links on which the crews of a large site hang for their first seconds.
+	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream && r.Goodput > assume.Stream
+	if weakTablet || r.forming() && r.Members >= largeSite {
 		rate, room = stretch*assume.Stream, slowest*aim
 	} else if !d.on {
 		return 0, 1
