@@ -76,8 +76,8 @@ func revokedOutOfReach(s *site) {
 	})
 }
 
-// revokedOldPost revokes a post that is lost. What it had accepted in the term that the site knew must still come back.
-// What it accepted after a restart may be a thief's, so that must come back on the operator's word, and no sooner.
+// revokedOldPost revokes a post that is lost. What it accepted unknown to the revoking node, in either term, may be a thief's.
+// So that must come back on the operator's word, and no sooner.
 func revokedOldPost(s *site) {
 	s.fork()
 	s.publish(post, series("west", 100)...)
@@ -86,12 +86,9 @@ func revokedOldPost(s *site) {
 	s.publish(spare, "east")
 	s.revoke(post, spare)
 	s.heal()
-	s.await(patience, func() string {
-		return unless(s.status(spare).Delivered >= len(s.accepted)-1, "the known term's updates have not come back")
-	})
-	name := s.awaitWithheld(1, 1)
+	name := s.awaitWithheld(1, 101)
 	s.sleep(5 * time.Second)
-	expect(s.status(spare).Delivered == len(s.accepted)-1, "a revoked post's later term was published unasked")
+	expect(s.status(spare).Delivered == len(s.accepted)-101, "a revoked post's updates were published unasked")
 	s.run("republish", name, s.at(spare))
 	s.whole(s.all()[1:]...)
 	s.try("", "promote", s.at(post), "--wait", "8s")

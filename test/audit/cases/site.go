@@ -65,6 +65,7 @@ type node struct {
 
 // site is one case's nodes, and what its publishers have been told. Only the script's goroutine uses it.
 type site struct {
+	compressesTogether bool
 	Setting
 	ctx     context.Context
 	began   time.Time
@@ -249,6 +250,9 @@ func (s *site) launch(i int) error {
 	}, n.flags...)...)
 	if s.Binary != s.Earlier { // the cases promote, and need the post to go on whichever side of a split its panel is on
 		cmd.Args = append(cmd.Args, "--no-takeover")
+	}
+	if s.compressesTogether {
+		cmd.Args = append(cmd.Args, "--compress-together")
 	}
 	cmd.Stderr = s.Diary
 	out := must(cmd.StdoutPipe())
