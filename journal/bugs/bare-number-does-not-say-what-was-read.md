@@ -1,5 +1,5 @@
 # A bare number from the other side of a split gets no notice until the sides have met
-- State: open
+- State: no fix possible
 - Kind: wrong
 - Case: K20
 - Found by: review
@@ -22,3 +22,5 @@ between the two runs. [Once word has come](bare-number-skips-an-order-after-a-sp
 
 **Proof.** The west keeps the post and its panel. In one run the east is switched off, and a reader that has read up to 15 in the west asks there for `after=15`. In the other the east is promoted, and the reader read its 15 there.
 The west holds and hears the same in both. The first reader must be served, or `eventual` fails whenever a spare is off. The second needs a notice.
+
+**A second reader upholds this.** That was a tester (a model) who had written neither the proof nor the code.

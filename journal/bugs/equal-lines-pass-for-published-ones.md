@@ -1,5 +1,5 @@
 # New lines that are just like the published ones can pass for them
-- State: open
+- State: no fix possible
 - Kind: loss
 - Case: its test
 - Found by: review
@@ -14,3 +14,5 @@ A log that is [replaced](replaced-log-of-equal-lines-passes-for-the-old-one.md),
 **A second reader upheld this.** It holds only where every byte up to the old end is the same. A log that [differs in its middle](refilled-log-is-known-only-by-its-ends.md) is found out.
 
 **Opened again.** A third reader (a model) did not uphold all of that. Holds for a log truncated in place. Holds in part for a replaced file: a new inode or time of birth is visible, so silence is a choice, and it could warn or offer "a new file is new lines".
+
+**A second reader upholds this** again, now that a replaced file stops the command. What is left is a log that is emptied in place.

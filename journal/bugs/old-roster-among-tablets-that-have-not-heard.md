@@ -16,3 +16,5 @@ In the second, nobody is enrolled, the post's disk is emptied, and every member 
 The second test finds the same keys and bytes in reach in the last two, so a post that waits in the third waits for ever in the second.
 
 **The other choices.** Late tablets that witness only once an older one knows of them stop the first run. A `promote` after every emptied disk stops the second.
+
+A tester (a model) found the proof sound. It stays open, since the proof assumes that such a post must go on with no word from the operator, and asking for one is a fix that is left to try.

@@ -1,5 +1,5 @@
 # A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save
-- State: open
+- State: no fix possible
 - Kind: wrong
 - Case: N49
 - Found by: a reader (a model) of the manual and the journal at 89f110f
@@ -12,3 +12,5 @@ At 89f110f the evidence was in promises.md; bugs/reader-that-began-with-no-numbe
 **Proof.** A tablet's card finishes no write from some moment until the power fails. It cannot tell that card from a dead one, with which it must go on delivering. In one run it delivers 11 to 30 of a branch meanwhile, and in the other nothing is published on its side.
 It starts on the other side with the same disk in both, and is asked for `after=30`: by its old reader in the first run, and by one from a tablet on that side in the second. One needs a notice, and the other must be served.
 A longer patience than 1 s only moves the line, and holds every order up for as long when a card dies.
+
+**A second reader upholds this.** That was a tester (a model) who had written neither the proof nor the code.

@@ -1,5 +1,5 @@
 # If two of the panel die with the post, the spare does not take over within seconds
-- State: open
+- State: no fix possible
 - Kind: hang
 - Case: N67
 - Found by: a reader (a model) of the manual and the journal at 89f110f
@@ -11,3 +11,5 @@ At 89f110f the evidence was in 9ba7a240; journal/when-the-panel-dies-with-the-po
 
 **Proof.** In one run the post and two of its panel are dead. In the other they are cut off together, and the post must go on accepting with those two. The spare and all in its reach hear the same in both, for any length of time.
 A number that it gave out in the first would be used twice in the second. So it waits, says for whom, and names `promote`. The times above are those of 89f110f, which guessed.
+
+**A second reader upholds this.** That was a tester (a model) who had written neither the proof nor the code.
