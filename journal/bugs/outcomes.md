@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 251 failing cases, of which 15 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 119 are open.
+Independent testers (models) found 251 failing cases, of which 14 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 114 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -42,7 +42,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `clients2/follow-swaps-files-that-count-upwards` | wrong | [Fixed](follow-swaps-files-that-count-upwards.md): `TestQuickRotationsThatCountUpwardsKeepTheirOrder`. |
 | `clients2/follow-with-no-key-takes-another-subjects-position` | loss | [Fixed](follow-with-no-key-takes-another-subjects-position.md): `TestEachSubjectOfALogWithNoKeyHasItsOwnPosition`. |
 | `clients2/new-station-skips-an-old-stations-lines` | loss | [Fixed](new-station-skips-an-old-stations-lines.md): `TestAnotherSubjectsLinesUnderTheEarlierDefaultAreNotThisLogs`. |
-| `clients2/pipe-subscriber-falls-behind-on-a-slow-card` | promise | [**Open**](pipe-subscriber-falls-behind-on-a-slow-card.md): `test/open/clients2/pipe-subscriber-falls-behind-on-a-slow-card.py`. |
+| `clients2/pipe-subscriber-falls-behind-on-a-slow-card` | promise | [No fix possible](pipe-subscriber-falls-behind-on-a-slow-card.md): `test/open/clients2/pipe-subscriber-falls-behind-on-a-slow-card.py`. |
 | `clients2/subject-reader-stops-at-a-branch-it-never-read` | wrong | [Fixed](subject-reader-stops-at-a-branch-it-never-read.md): `TestACursorFileKeepsNoPlaceThatWasOnlyPassedOver`. |
 | `clients2/subscriber-with-two-nodes-never-starts-on-a-long-line` | hang | [Fixed](subscriber-with-two-nodes-never-starts-on-a-long-line.md): `TestAReaderOfSeveralNodesHasItsWholeTimeToConnect`. |
 | `connectors/cleared-topic-sounds-as-a-photo` | wrong | [Fixed](cleared-topic-sounds-as-a-photo.md): `TestAReadingIsShownHoweverLooseOrItsOldValueIsDoubted`. |
@@ -302,16 +302,16 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N37 | A put and a get once did not finish after their nodes restarted | [Fixed](raced-put-outlasts-its-minute.md): `TestAPutAndAGetGoOnAfterTheirNodesRestart`. |
 | N38 | No real ATAK, Android device or radio has been tried | Not a bug: nothing is known to fail. It is untested, as the README's limits say. |
 | N39 | What a small third holder has shed is lost with two disks | [No fix possible](K8.md): `TestTrialsThatOnceBrokeAPromise`. |
-| N40 | A replaced log with the same lines passes for the old one | [**Open**](equal-lines-pass-for-published-ones.md): `TestALogThatRegainsTheSameLinesIsOneThatHasGrown`. [Fixed in part](replaced-log-of-equal-lines-passes-for-the-old-one.md): `TestAReplacedLogOfEqualLinesStopsTheFollower`. |
+| N40 | A replaced log with the same lines passes for the old one | [No fix possible](equal-lines-pass-for-published-ones.md): `TestALogThatRegainsTheSameLinesIsOneThatHasGrown`. [Fixed](replaced-log-of-equal-lines-passes-for-the-old-one.md): `TestAReplacedLogOfEqualLinesStopsTheFollower`. |
 | N41 | A thief publishes with a running post | [Fixed](K22.md): `TestWhatAThiefAddsToAKnownTermIsWithheld`, `TestAThiefsTailIsWithheldThoughAPostThatHadNotHeardRecoveredIt`. |
 | N42 | An unsure revocation leaves the thief's term | [Fixed](unsure-revocation-with-no-post.md): `TestAnOperatorWhoIsSureEndsAThiefsTermThroughANodeThatHearsNobody`. |
-| N43 | A bare number crosses a split with no notice | [**Open**](bare-number-does-not-say-what-was-read.md): `TestOnlyAWholeCursorTellsTheSidesOfASplitApart`. |
+| N43 | A bare number crosses a split with no notice | [No fix possible](bare-number-does-not-say-what-was-read.md): `TestOnlyAWholeCursorTellsTheSidesOfASplitApart`. |
 | N44 | A post with an old roster uses numbers again | [**Open**](old-roster-among-tablets-that-have-not-heard.md): `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
 | N45 | A post restored from an image uses numbers again | [**Open**](post-restored-from-an-image-uses-numbers-again.md): `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
 | N46 | A second copy of an event is not marked as one | [**Open**](second-copy-may-be-a-new-sending.md): `TestASenderWhoSaysAThenBThenAAcrossASplitEndsAtA`, `TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`. |
 | N47 | A reader of history freezes the live one | [Fixed](K30.md): `TestAReaderOfALongHistoryNeverHoldsUpALiveOne`, `TestHistoryGetsWhatALiveReaderLeaves`. |
 | N48 | A post that was copied by hand starts again at update 1 beside unused tablets | [**Open**](copied-post-starts-again-at-one.md): `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
-| N49 | A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save | [**Open**](slow-card-loses-a-notice.md): `TestATabletWhoseCardHungStillGivesNoticeOnTheOtherSide`. |
+| N49 | A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save | [No fix possible](slow-card-loses-a-notice.md): `TestATabletWhoseCardHungStillGivesNoticeOnTheOtherSide`. |
 | N50 | A lost post of the third release leaves late tablets unlisted | No fix possible: a second reader upheld [the proof](unheard-tablet-of-a-roster-with-no-census.md). |
 | N51 | A backup that is restored with no file times, or under a clock set back, uses numbers again | [Fixed](rsync-restored-tablet-votes-for-what-it-forgot.md): `TestATabletThatRsyncPutBackDoesNotVoteForWhatItForgot`, `TestAPostThatHasForgottenAnythingDoesNotTrustAPanel`. |
 | N52 | A branch waits on a side with no spare | [**Open**](branch-waits-for-three-disks.md): `TestABranchComesBackBesideAPostThatHasLostItsWitnesses`. |
@@ -329,8 +329,8 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N64 | Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made | [**Open**](stolen-tablet-holds-up-reports.md): `TestAReportGoesRoundAThiefThatClaimsToBeNearestThePost`. |
 | N65 | A plain split gives one number to two updates | [Fixed](plain-split-gives-one-number-to-two-orders.md): `TestNoSplitHasAPostOnEachSide`. |
 | N66 | Of two promotions across a split, the earlier wins if its post has restarted | [**Open**](earlier-promotion-wins-after-a-restart.md): `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise`. |
-| N67 | If two of the panel die with the post, the spare does not take over within seconds | [**Open**](spare-waits-when-the-panel-dies.md): `TestAnUrgentReportGetsAPostOnceThePanelIsBack`. |
-| N68 | A running post that loses its panel and a spare together stops accepting | [**Open**](post-waits-without-panel-and-spare.md): `TestAPostThatLosesItsPanelAndASpareWaitsForEither`. |
+| N67 | If two of the panel die with the post, the spare does not take over within seconds | [No fix possible](spare-waits-when-the-panel-dies.md): `TestAnUrgentReportGetsAPostOnceThePanelIsBack`. |
+| N68 | A running post that loses its panel and a spare together stops accepting | [No fix possible](post-waits-without-panel-and-spare.md): `TestAPostThatLosesItsPanelAndASpareWaitsForEither`. |
 | N69 | A split can leave an empty update that nobody published beside a keyed report or a file | [**Open**](split-leaves-an-empty-update.md): `TestAKeyedReportThatBothSidesOfASplitAcceptedIsReadOnce`. |
 | N70 | After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them | [**Open**](reports-come-late-or-restated.md): `TestAReportFromBeforeALostDiskComesInItsTurn`. |
 | N71 | A folder that loses a report's file and its receipt loses the report in silence | [**Open**](report-and-receipt-vanish-in-silence.md): `TestAReportThatLosesItsFileAndItsReceiptIsToldOf`. |
@@ -341,7 +341,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N76 | `publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits | [**Open**](follow-loses-or-repeats-at-the-edges.md): no test yet. [Fixed in part](follow-repeats-an-edited-log.md): `TestALogThatIsWrittenAnewRepeatsNothing`. |
 | N77 | A post believes a `sent` that is too high | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. [Fixed](racing-requests-leave-updates-out-for-good.md): `TestAGapThatNothingCouldExplainIsNeverBelieved`. |
 | N78 | Any member can interrupt any crowd's group frames, and is not named | [**Open**](member-interrupts-any-crowd.md): `TestAMemberOutsideACrowdCannotInterruptItWithLowerSecrets`. |
-| N79 | Flat out, a levee of 300 hops breaks `admission` and `delay` | [**Open**](deep-levee-is-late.md): no test yet. |
+| N79 | Flat out, a levee of 300 hops breaks `admission` and `delay` | [**Open**](deep-levee-is-late.md): `test/open/links/deep-levee-is-late.py`. |
 | N80 | A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s | [**Open**](design-limits-miss-the-rate.md): no test yet. |
 | N81 | Open losses were moved to the manual's limits | Not a bug of the product. Those rows are N10 and N39 to N52 here. |
 | N82 | Four trials broke `eventual` or `admission`, and now pass for no known reason | [**Open**](four-seeds-were-never-traced.md): no test yet. |
@@ -372,7 +372,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N107 | Two MQTT bridges might each drop a reading in a takeover during a change of topics, since the guard has no test | [Fixed](fence-of-a-switch-had-no-test.md): `TestASuccessorHonoursATryThatIsWonAsItTakesOver`. |
 | N108 | A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that | [Fixed](slow-post-stalls-under-reports.md): `TestOneTurnOfTheGateDoesNotSearchForEveryRefusedReport`. |
 | N109 | The state is never exact on a tablet whose links are slower than the stream | [**Open**](slow-tablet-never-has-a-state.md): no test yet. |
-| N110 | Stalls can bring a large site down to a trickle | [**Open**](stalls-ratchet-a-site-down.md): no test yet. |
+| N110 | Stalls can bring a large site down to a trickle | [**Open**](stalls-ratchet-a-site-down.md): `TestStallsAreNotTakenForASharedChannelOnAQuietLink`. |
 | N111 | A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links | [**Open**](history-moves-slowly.md): no test yet. |
 | N112 | With no group frames, 200 tablets on one channel are 5 to 7 s late | [**Open**](large-crowd-without-group-frames-is-late.md): no test yet. |
 | N113 | Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s | [**Open**](reports-are-late-under-churn.md): `test/open/links/reports-are-late-under-churn.py`. |
