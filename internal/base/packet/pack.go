@@ -130,7 +130,7 @@ func (p *Packer) Add(r Record, packed int, mayCompress bool) (taken int, whole b
 	default:
 		p.begun = append(p.begun, begunUpdate{r.identity(), p.number, p.number})
 	}
-	if whole && r.Urgent {
+	if whole && r.Urgent && !r.Unnumbered {
 		p.quietFrom = p.number + 1
 	}
 	p.previous, p.pieces = r, p.pieces+1

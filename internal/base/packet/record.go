@@ -20,11 +20,13 @@ type Record struct {
 	Bulk      bool   // it took only the room that all others left, as a part of a file does
 	// Labelled says that Body starts with a Label. So whatever compares, compresses or recovers bodies does so for labels too.
 	Labelled bool
-	// Echo says that an earlier update from another side of a split has its Event, or is another attempt at it. Readers get it empty.
+	// Echo says that an earlier update from another side of a split has its Event. Readers get it empty.
 	Echo bool
+	// Unnumbered marks a stranded copy of an update that the stream has already. It takes no number, and no reader gets it.
+	Unnumbered bool
 	// Superseded says that it was recovered when its subject already had a later update.
 	Superseded bool
-	// Early says that an earlier release first logged it, and Unjudged that one recovered it, so that Superseded is not known.
+	// Early says that an earlier release first logged it, and Unjudged that the post which recovered it did not know whether it is Superseded.
 	Early, Unjudged bool
 	// Time is the post's wall clock when it first sent the update's end. It is zero in packets before version 4.
 	Time time.Time
@@ -69,11 +71,12 @@ func (r *Record) setFlags(flags byte) {
 
 // notes count only in an update's last piece.
 func (r *Record) notes() byte {
-	return flagIf(r.Echo, noteEcho) | flagIf(r.Superseded, noteSuperseded) | flagIf(r.Early, noteEarly)
+	return flagIf(r.Echo, noteEcho) | flagIf(r.Superseded, noteSuperseded) | flagIf(r.Early, noteEarly) | flagIf(r.Unjudged, noteUnjudged) | flagIf(r.Unnumbered, noteUnnumbered)
 }
 
 func (r *Record) setNotes(notes byte) {
 	r.Echo, r.Superseded, r.Early = notes&noteEcho != 0, notes&noteSuperseded != 0, notes&noteEarly != 0
+	r.Unjudged, r.Unnumbered = notes&noteUnjudged != 0, notes&noteUnnumbered != 0
 }
 
 // Piece is as much of an update as one packet holds. It has no Body: a Reader gets that.
@@ -116,6 +119,8 @@ const (
 	noteEcho = 1 << iota
 	noteSuperseded
 	noteEarly
+	noteUnjudged
+	noteUnnumbered
 )
 
 const (
@@ -133,25 +138,26 @@ type Unpacker struct {
 	// Seq is the number of the next update to end.
 	Seq uint64
 
-	in   fields
-	left int // of the pieces under the present head, this one included
+	in     fields
+	left   int // of the pieces under the present head, this one included
+	passed int // pieces before this one
 }
 
 // Next moves to p's next piece, if it has one. The zero value stands before the first.
 func (u *Unpacker) Next(p *Packet) bool {
 	piece := &u.Piece
 	if u.left == 0 {
-		u.in.rest, u.Seq = p.records, p.Before+1
+		u.in.rest, u.Seq, u.passed = p.records, p.Before+1, 0
 	} else {
 		piece.step()
 		piece.Continued, piece.index = false, piece.index+int(flagIf(piece.compressed, 1))
-		u.left, u.Seq = u.left-1, u.Seq+1
+		u.left, u.passed, u.Seq = u.left-1, u.passed+1, u.Seq+uint64(flagIf(!piece.Unnumbered, 1))
 	}
 	for u.left <= 0 && len(u.in.rest) > 0 && !p.Page {
 		if u.left = 1; p.version < versionTimed {
 			p.readOldHead(&u.in, piece)
 		} else {
-			u.left = min(p.readHead(&u.in, piece), maxPieces-int(u.Seq-p.Before-1))
+			u.left = min(p.readHead(&u.in, piece), maxPieces-u.passed)
 		}
 		if p.IsEarly() {
 			piece.markEarly()
@@ -161,8 +167,15 @@ func (u *Unpacker) Next(p *Packet) bool {
 	return u.left > 0 && !u.in.short
 }
 
-// NextEnd is Next for the pieces that end an update.
-func (u *Unpacker) NextEnd(p *Packet) bool { return u.Next(p) && !u.Piece.Unfinished }
+// NextEnd is Next for the pieces that end an update with a number.
+func (u *Unpacker) NextEnd(p *Packet) bool {
+	for u.Next(p) && !u.Piece.Unfinished {
+		if !u.Piece.Unnumbered {
+			return true
+		}
+	}
+	return false
+}
 
 // Pieces yields every piece, with the number of the next update to end.
 func (p Packet) Pieces() iter.Seq2[uint64, Piece] {
@@ -178,6 +191,15 @@ func (p Packet) Ends() iter.Seq2[uint64, Piece] {
 	return func(yield func(uint64, Piece) bool) {
 		var u Unpacker
 		for u.NextEnd(&p) && yield(u.Seq, u.Piece) {
+		}
+	}
+}
+
+// AllEnds is Ends, with those that are Unnumbered as number 0.
+func (p Packet) AllEnds() iter.Seq2[uint64, Piece] {
+	return func(yield func(uint64, Piece) bool) {
+		var u Unpacker
+		for u.Next(&p) && !u.Piece.Unfinished && yield(u.Seq*uint64(flagIf(!u.Piece.Unnumbered, 1)), u.Piece) {
 		}
 	}
 }

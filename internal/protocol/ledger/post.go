@@ -266,7 +266,7 @@ func (p *post) Load() rescue.Load {
 	return load
 }
 
-func (p *post) Recover(now time.Duration, record packet.Record, knownAt uint64, share float64) rescue.Fate {
+func (p *post) Recover(now time.Duration, record packet.Record, heard rescue.Heard, share float64) rescue.Fate {
 	if !p.l.docket.MayRecover(record.Origin) {
 		return rescue.Taken // a ruling has the rescuer start afresh
 	}
@@ -274,10 +274,12 @@ func (p *post) Recover(now time.Duration, record packet.Record, knownAt uint64, 
 		p.l.learn(now, nil, fact)
 	}
 	before := p.l.indexer.Searched
-	fate := p.l.desk.Recover(now, record, knownAt, share)
+	fate := p.l.desk.Recover(now, record, heard, share)
 	p.searched += p.l.indexer.Searched - before
 	return fate
 }
+
+func (p *post) TimeOfDay() time.Time { return host{p.l}.TimeOfDay() }
 
 func (p *post) MayRenumber(s stretch.Stretch) bool {
 	terms := p.l.terms

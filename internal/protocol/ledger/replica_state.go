@@ -7,6 +7,7 @@ import (
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/notices"
 	"tidecast/internal/protocol/ledger/panel"
+	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/protocol/ledger/savefile"
 	"tidecast/internal/protocol/ledger/takeover"
 	"tidecast/internal/protocol/ledger/withheld"
@@ -25,6 +26,8 @@ type state struct {
 	notices.Memory
 	// Aligned, unless it is zero, is a term whose history has every packet in the log's files, readable or not.
 	Aligned TermID `json:",omitzero"`
+	// News is what the node has heard as post, of branches that are not back yet.
+	News []rescue.News `json:",omitempty"`
 	debts.Account
 	election.Record
 	panel.Minutes

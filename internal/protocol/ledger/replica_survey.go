@@ -89,7 +89,7 @@ func (v View) branchEndings(yield func(e ending, fork uint64) bool) {
 			return v.packet(n)
 		}
 		for e := range v.endings(stretch.Set{run}, read, 0) {
-			if limit, _ := v.l.terms.Limit(e.record.Origin.Term); (!e.record.Recovered || e.record.Origin.Seq <= limit.Updates) && !yield(e, fork) {
+			if limit, _ := v.l.terms.Limit(e.record.Origin.Term); e.seq > 0 && (!e.record.Recovered || e.record.Origin.Seq <= limit.Updates) && !yield(e, fork) {
 				return
 			}
 		}

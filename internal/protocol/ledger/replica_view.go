@@ -171,7 +171,7 @@ type updateName struct {
 	counter   uint64
 }
 
-// endings yields the updates after number seq that end in some packets of one history.
+// endings yields the updates after number seq that end in some packets of one history, and the Unnumbered ones among them.
 func (v View) endings(set stretch.Set, read packet.Source, seq uint64) iter.Seq[ending] {
 	return func(yield func(ending) bool) {
 		for _, run := range set {
@@ -180,9 +180,9 @@ func (v View) endings(set stretch.Set, read packet.Source, seq uint64) iter.Seq[
 				if err != nil || p.Through() <= seq {
 					continue
 				}
-				for number, end := range p.Ends() {
+				for number, end := range p.AllEnds() {
 					record, _, whole := v.l.reading.Bodies.Update(read, n, p, end)
-					if number > seq && !yield(ending{p, number, updateName{end.Publisher, end.Counter}, record, whole}) {
+					if (number > seq || end.Unnumbered) && !yield(ending{p, number, updateName{end.Publisher, end.Counter}, record, whole}) {
 						return
 					}
 				}
@@ -199,7 +199,7 @@ func (v View) accepted(from uint64) stretch.Set {
 func (v View) Stored(seq uint64) iter.Seq[Update] {
 	return func(yield func(Update) bool) {
 		for e := range v.endings(v.accepted(0), v.packet, seq) {
-			if e.whole && !yield(v.l.update(e.in, e.seq, e.record)) {
+			if e.whole && e.seq > 0 && !yield(v.l.update(e.in, e.seq, e.record)) {
 				return
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -158,7 +159,7 @@ func TestAPartThatABranchSentAgainIsRecovered(t *testing.T) {
 	s.takeOver(winningPost)
 	part.Origin = packet.Origin{Term: first.Term, Seq: first.Seq + 1}
 	for range 2 {
-		s.nodes[winningPost].ledger.desk.Recover(s.now, part, 0, 0.5)
+		s.nodes[winningPost].ledger.desk.Recover(s.now, part, rescue.Heard{}, 0.5)
 		s.nodes[winningPost].step()
 		s.run(time.Second)
 	}
@@ -198,4 +199,119 @@ func TestAnUpdateThatWasRecoveredLateIsNoSignOfAWrongClock(t *testing.T) {
 	s.meet(0, 2)
 	s.heal()
 	s.expectValue("a", "new")
+}
+
+func TestARetryOnTheLosingSideSupersedesNothing(t *testing.T) {
+	s, _ := twoPosts(t)
+	s.say(winningPost, valueOf(1, 1, "a", "old"))
+	s.say(losingPost, valueOf(2, 1, "a", "new"))
+	s.say(losingPost, valueOf(1, 1, "a", "old"))
+	s.heal()
+	s.expectValue("a", "new")
+}
+
+func TestWhatARetryReplacedStillSupersedesAnOlderValue(t *testing.T) {
+	s, _ := twoPosts(t)
+	s.say(losingPost, valueOf(1, 1, "a", "open"))
+	s.say(losingPost, valueOf(2, 1, "a", "one lane"))
+	s.say(winningPost, valueOf(3, 1, "a", "closed"))
+	s.say(winningPost, valueOf(1, 1, "a", "open"))
+	s.heal()
+	stream := s.streamAt(1)
+	if last := stream[len(stream)-1]; string(last.Body) != "one lane" || !last.Superseded {
+		t.Errorf("the stream ends with %q, superseded: %v", last.Body, last.Superseded)
+	}
+}
+
+func TestARetryIsAsOldAsItsFirstCopyAtAnyLaterPost(t *testing.T) {
+	s, _ := twoPosts(t)
+	s.takeOver(6)
+	s.takeOver(winningPost)
+	s.say(losingPost, valueOf(1, 1, "a", "old"))
+	s.say(6, valueOf(2, 1, "a", "new"))
+	s.say(winningPost, valueOf(1, 1, "a", "old"))
+	for range 3 { // until the first branch has left its shelves
+		s.meet(0, 1)
+	}
+	s.takeOver(winningPost)
+	s.heal()
+	s.expectValue("a", "new")
+}
+
+func TestARestartedPostKnowsWhatItAcceptedAfterHearingOfABranch(t *testing.T) {
+	s, ahead := twoPosts(t)
+	for counter := range uint64(3 * packet.BlockSize) {
+		s.say(losingPost, valueOf(1, counter+1, "b", "filler"))
+	}
+	*ahead = 8 * time.Second
+	s.say(losingPost, valueOf(2, 1, "a", "old"))
+	*ahead = 0
+	s.partition()
+	s.await("a rescue", time.Minute, func() bool { return s.status(winningPost).Stranded > 0 })
+	s.run(2 * claimGap)
+	s.meet()
+	s.say(winningPost, valueOf(3, 1, "a", "new"))
+	if slices.ContainsFunc(s.streamAt(winningPost), func(u Update) bool { return string(u.Body) == "old" }) {
+		t.Fatal("the branch was back first")
+	}
+	s.takeOver(winningPost)
+	s.heal()
+	s.expectValue("a", "new")
+}
+
+func TestAnAttemptThatBothSidesAcceptedTakesOneNumber(t *testing.T) {
+	s, _ := twoPosts(t)
+	for i, post := range []int{losingPost, winningPost} {
+		sos, put := valueOf(1, 1, "crews/boat/sos", "help"), valueOf(2, 1, packet.FilePrefix+"a", fmt.Sprint("manifest", i))
+		sos.Label.Sender, sos.Label.Sent, sos.Urgent, sos.Alike, put.Alike = "boat", time.UnixMilli(int64(i+1)), true, true, true
+		s.say(post, sos)
+		s.say(post, put)
+	}
+	s.say(losingPost, valueOf(3, 1, "a", "after"))
+	s.heal()
+	s.expectEmptyShelves()
+	s.expectValue("a", "after")
+	for i, u := range s.streamAt(1) {
+		if len(u.Body) == 0 || u.Cursor.Seq != uint64(i+1) {
+			t.Errorf("update %d is %q, with number %d", i+1, u.Body, u.Cursor.Seq)
+		}
+	}
+}
+
+func TestAHoleAtThePostNeitherHoldsABranchBackNorLetsItReplaceWhatIsNewer(t *testing.T) {
+	s, _ := twoPosts(t)
+	s.say(winningPost, valueOf(1, 1, "put back", ""))
+	for i, subject := range []string{"order", "removed", "removed", "replaced", "put back"} {
+		s.say(losingPost, valueOf(2, uint64(i+1), subject, "stranded"))
+	}
+	first := s.nodes[winningPost].ledger.term.First
+	s.say(winningPost, valueOf(1, 2, "removed", ""))
+	s.say(winningPost, valueOf(1, 3, "replaced", "newer"))
+	end := s.nodes[winningPost].ledger.log.End()
+	for counter := range uint64(2 * packet.BlockSize) {
+		s.say(winningPost, valueOf(3, counter+1, "", "filler"))
+	}
+	s.run(time.Minute)
+	s.crash(4, 5)
+	for n := first; n < end; n++ {
+		s.rot(n, winningPost)
+	}
+	s.partition()
+	s.pairs = append(s.pairs, [2]int{1, winningPost}, [2]int{2, winningPost})
+	s.relink()
+	s.takeOver(winningPost)
+	s.run(time.Minute)
+	if post := s.status(winningPost); !s.accepting(winningPost) || post.Stranded > 0 {
+		t.Fatalf("the branch is not back: %+v", post)
+	}
+	s.start(4, 5)
+	s.run(time.Minute)
+	for _, id := range []int{1, winningPost, 4} {
+		state := s.stateAt(id)
+		for subject, want := range map[string]string{"order": "stranded", "removed": "", "replaced": "newer", "put back": "stranded"} {
+			if got := string(state[subject].Body); got != want {
+				t.Errorf("node %d has %q for %s, not %q", id, got, subject, want)
+			}
+		}
+	}
 }

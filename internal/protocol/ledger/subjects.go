@@ -6,6 +6,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/fold"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/table"
 )
 
@@ -74,6 +75,10 @@ type foldHost struct{ host }
 func (h foldHost) Packet(n uint64) []byte { return h.l.history.glances.Packet(n, nil) }
 func (h foldHost) Has(n uint64) bool      { return h.l.history.glances.Has(n) }
 func (h foldHost) Bodies() *packet.Reader { return &h.l.reading.Bodies }
+
+func (h foldHost) Fork(term TermID) uint64 {
+	return lineage.Share(h.l.terms.Find(term), h.l.term).Packets
+}
 
 func (h foldHost) NextHeld(n uint64) (uint64, bool) {
 	first, end := h.l.history.glances.Run(n)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/rescue"
 )
 
 // stolenWhileRunning has the post carried off with tablets 1 to 3 and revoked at tablet 5, and its thief go on in the same term. 2 and 6 are spares.
@@ -101,7 +102,7 @@ func TestARulingAdmitsNoOtherUpdateThatABranchCarriesUnderTheSameNumber(t *testi
 	m.settle(honest, crew, thief)
 	before := m.status(6).Delivered
 	swapped := packet.Record{Publisher: packet.Publisher{9}, Counter: 1, Body: []byte("never seen"), Recovered: true, Origin: packet.Origin{Term: stolen, Seq: 30}}
-	m.nodes[6].ledger.post.Recover(m.now, swapped, 0, 1)
+	m.nodes[6].ledger.post.Recover(m.now, swapped, rescue.Heard{}, 1)
 	m.nodes[6].step()
 	if m.run(10 * time.Second); m.status(6).Delivered > before {
 		t.Skip("a known fault: a carried update is admitted by its number")

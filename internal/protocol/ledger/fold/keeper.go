@@ -4,7 +4,7 @@
 //	gather.go  takes pages, the newest first
 //	cover.go   remembers up to which packet each range of subjects is known
 //	read.go    reads on from there
-//	upgrade.go judges the updates that an earlier release recovered
+//	doubt.go   judges the recovered updates that their post did not
 //	holes.go   remembers what it has had to do without, and notices when that is mended
 //	watch.go   tells a reader what has changed
 package fold
@@ -26,6 +26,8 @@ type History interface {
 	// Term may be nil. Marked is how many of its history's packets are accepted.
 	Term() *lineage.Term
 	Marked() uint64
+	// Fork is how many of them another term's history has too.
+	Fork(packet.Term) uint64
 	// Leads reports that the node is the post.
 	Leads() bool
 	// Packet is a packet.Source. It may fail for a while on one that the node Has.
@@ -116,8 +118,15 @@ func (k *Keeper) Advance(isOver func() bool) (paused bool) {
 }
 
 // Exact reports that the table is the fold of the first At packets.
-func (k *Keeper) Exact() bool {
-	return k.search.ended && k.readTo == k.At && k.cover.latest() <= k.At && k.doubts.Len() == 0
+func (k *Keeper) Exact() bool { return k.isLevel() && k.doubts.Len() == 0 }
+
+// HasFolded reports that every entry takes account of all of so many packets.
+func (k *Keeper) HasFolded(packets uint64) bool {
+	return k.isLevel() && k.At >= packets && !k.Partial()
+}
+
+func (k *Keeper) isLevel() bool {
+	return k.search.ended && k.readTo == k.At && k.cover.latest() <= k.At
 }
 
 func (k *Keeper) spend(work int) {

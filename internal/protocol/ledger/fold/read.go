@@ -15,7 +15,7 @@ func (k *Keeper) readOn() {
 		}
 		for _, e := range entries {
 			if !k.cover.has(e.Subject(), n) {
-				k.apply(e, &p)
+				k.apply(e)
 			}
 		}
 		if k.At++; !p.Term.IsZero() {
@@ -39,8 +39,13 @@ func (k *Keeper) readOn() {
 	}
 }
 
+type logged struct {
+	table.Entry
+	unjudged bool
+}
+
 // entriesIn lists the updates with subjects that end in packet n, unless it must wait. It passes over what is lost, which may be all of the packet.
-func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, ready bool) {
+func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []logged, ready bool) {
 	p, held := k.parsed(n)
 	if !held {
 		return p, nil, k.passOver(n, n)
@@ -64,7 +69,7 @@ func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, re
 			r.Origin = packet.Origin{Term: p.Term, Seq: seq}
 		}
 		if e, ok := table.NewEntry(packet.Entry{Record: r, Seq: seq}, n); ok {
-			entries = append(entries, e)
+			entries = append(entries, logged{e, end.Unjudged})
 		}
 		k.work -= len(r.Body)
 	}
@@ -84,18 +89,18 @@ func (k *Keeper) bodiesFor(n uint64) *packet.Reader {
 	return &k.bodies
 }
 
-// apply takes the next update of a subject, which ends in p.
-func (k *Keeper) apply(e table.Entry, p *packet.Packet) {
+// apply takes the next update of a subject.
+func (k *Keeper) apply(e logged) {
 	subject := e.Subject()
 	switch held := k.Table.Get(subject); {
 	case e.IsReport() && held != "" && held.IsReport():
-		k.Table.Put(table.Merge(held, e))
-	case e.Rank().IsStatement(), e.Recovered() && p.IsEarly() && k.holdsBack(e, held):
+		k.Table.Put(table.Merge(held, e.Entry))
+	case e.Rank().IsStatement(), e.unjudged && k.holdsBack(e.Entry, held):
 		return
 	case e.Removes():
 		k.Table.Delete(subject)
 	default:
-		k.Table.Put(e)
+		k.Table.Put(e.Entry)
 	}
 	k.doubts.Delete(subject)
 }

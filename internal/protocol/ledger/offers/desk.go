@@ -94,14 +94,14 @@ type ticket struct {
 	offeredAt, takenAt time.Duration
 	heard              packet.Origin // see packet.Label
 	seq                uint64
-	knownAt            uint64  // see rescue.Post
-	wentOnAt           uint64  // see repeat.Events.WentOnAt
-	queue              *queue  // while it waits
-	namesake           *ticket // see names
-	packed             int     // bytes of Body that are in packets already
-	firstPacket        uint64  // of those
-	awaited            bool    // its publisher does nothing until it is answered
-	mayRepeat          bool    // an earlier post may have taken it
+	claimed            rescue.Heard // of a stranded one
+	wentOnAt           uint64       // see repeat.Events.WentOnAt
+	queue              *queue       // while it waits
+	namesake           *ticket      // see names
+	packed             int          // bytes of Body that are in packets already
+	firstPacket        uint64       // of those
+	awaited            bool         // its publisher does nothing until it is answered
+	mayRepeat          bool         // an earlier post may have taken it
 	mayLoseLabel       bool
 	resumes            bool   // see Offer
 	skips              bool   // the post does not have its publisher's update before
@@ -224,7 +224,7 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 		record := t.Record
 		record.Recovered = t.Recovered || t.late
 		// Judged with its last piece, since a new update of its subject may pass it while it waits.
-		record.Superseded = record.Recovered && d.echoes.events.Supersedes(record, t.knownAt, t.wentOnAt)
+		record.Superseded = record.Recovered && !t.Unnumbered && d.echoes.events.Supersedes(record, t.claimed.Head, t.claimed.Time, t.wentOnAt)
 		taken, used, seq := add(record, t.packed, t.awaited || t.Urgent)
 		if t.queue == nil {
 			d.tookPart(t, taken, used)

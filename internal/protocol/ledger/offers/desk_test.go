@@ -214,7 +214,7 @@ func TestNothingThatAHoleMayHoldIsTakenWhileItCouldBeMended(t *testing.T) {
 		if taken != want.taken || outcome.Untaken == taken || outcome.Verdict != Unknown {
 			t.Errorf("%+v: %+v", want, outcome)
 		}
-		if fate := o.Recover(0, packet.Record{Publisher: packet.Publisher{'r'}, Counter: 1}, 0, 0.5); fate != want.whenRecovered {
+		if fate := o.Recover(0, packet.Record{Publisher: packet.Publisher{'r'}, Counter: 1}, rescue.Heard{}, 0.5); fate != want.whenRecovered {
 			t.Errorf("%+v: a stranded update's fate is %v", want, fate)
 		}
 	}
@@ -232,7 +232,7 @@ func TestAnEarlierCounterStaysBehindALaterOneOnlyWhileThatWaits(t *testing.T) {
 	}
 }
 
-type fullTable struct{}
+type fullTable struct{ Subjects }
 
 func (fullTable) Reserve(time.Duration, string, int, bool) (bool, error) {
 	return false, errors.New("full")
@@ -258,8 +258,8 @@ func TestAPartThatWaitsForRoomHoldsUpNoRescue(t *testing.T) {
 	for part.Publisher[0] = range byte(4) {
 		o.Offer(0, Offer{Publisher: part.Publisher, Counter: 1, Line: packet.Publisher{part.Publisher[0] / 2}, Bulk: true, Body: part.Body, Done: ignoreOutcome})
 	}
-	o.Recover(0, part, 0, 0.5)
-	if o.number(); o.Recover(0, part, 0, 0.5) != rescue.Taken || len(o.log) != 1 || o.Wanted() {
+	o.Recover(0, part, rescue.Heard{}, 0.5)
+	if o.number(); o.Recover(0, part, rescue.Heard{}, 0.5) != rescue.Taken || len(o.log) != 1 || o.Wanted() {
 		t.Errorf("the log has %v", o.log)
 	}
 }

@@ -94,7 +94,7 @@ func (d *Desk) readEvents(now time.Duration, t *ticket) bool {
 }
 
 func (e *echoes) wait(t *ticket) {
-	if event, isEvent := t.Event(); isEvent {
+	if event, isEvent := t.Event(); isEvent && !t.Unnumbered {
 		e.waiting[event.About] = append(e.waiting[event.About], waitingEvent{t, event})
 	}
 }
@@ -104,7 +104,7 @@ func (e *echoes) numbered(t *ticket, logged packet.Record, n uint64, term packet
 	if e.events == nil {
 		return
 	}
-	if e.events.Add(logged, n, term, t.seq); t.Recovered {
+	if e.events.Add(logged, n, term, t.seq); t.Recovered && !t.Unnumbered {
 		e.rescued = t.seq
 	}
 	event, _ := t.Event()

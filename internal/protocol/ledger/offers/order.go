@@ -280,14 +280,16 @@ func (t *ticket) share(again *ticket) {
 
 // Recover queues an update of a stranded branch, unless the post has it already or cannot tell. Against busy
 // publishers, those so queued get that share of the pace.
-func (d *Desk) Recover(now time.Duration, record packet.Record, knownAt uint64, share float64) rescue.Fate {
-	record.Recovered, record.Echo, record.Superseded, record.Unjudged, d.rescueShare = true, false, false, false, share
-	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now, knownAt: knownAt, mayLoseLabel: true}
-	if first := d.findWaiting(t); first != nil && first.Recovered {
+func (d *Desk) Recover(now time.Duration, record packet.Record, heard rescue.Heard, share float64) rescue.Fate {
+	wasUnnumbered := record.Unnumbered
+	record.Recovered, d.rescueShare = true, share
+	record.Echo, record.Unnumbered, record.Superseded, record.Unjudged = false, false, false, false
+	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now, claimed: heard, mayLoseLabel: true}
+	if first := d.findWaiting(t); first != nil && first.Recovered && !wasUnnumbered {
 		return rescue.Taken
 	} else if first != nil {
 		d.Bulk.hurry(first)
-		return rescue.Busy // a retry may yet be refused
+		return rescue.Busy // a retry may yet be refused, and a twin follows the copy that it dates
 	}
 	// A publisher that is retrying its way up to this update brings it itself, in order and as a new one.
 	owed, told := d.turnedAway[record.Publisher]
@@ -299,15 +301,15 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, knownAt uint64, 
 	seq, s := d.history.FindUpdate(now, record)
 	switch {
 	case s == repeat.Present:
-		d.echoes.events.Repeats(seq, record)
-		return rescue.Taken
-	case (s == repeat.Unreadable || s == repeat.Untraced || d.echoes.events.MayHide(record)) && !d.node.HolesAreFinal(now):
+		if t.Unnumbered = d.echoes.events.Repeats(record) && seq > 0; !t.Unnumbered { // or else later posts must know of it too
+			return rescue.Taken
+		}
+	case (s == repeat.Unreadable || s == repeat.Untraced) && !d.node.HolesAreFinal(now), hasSubject && d.awaitsHole(now, t):
 		return rescue.InHole
 	case s == repeat.Unindexed || d.couldPass(t) || retrying && d.awaitsRetry(now) || !d.judgeEcho(now, t):
 		return rescue.Busy
 	case seq > 0 && s != repeat.Unreadable && record.IsAttempt():
-		t.Echo = true // readers have another attempt
-		d.echoes.events.Repeats(seq, record)
+		t.Unnumbered = true // readers have another attempt
 	case d.byName.has(t.name()) && record.IsAttempt():
 		return rescue.Busy
 	}

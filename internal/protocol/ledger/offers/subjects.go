@@ -1,10 +1,35 @@
 package offers
 
-import "time"
+import (
+	"time"
+
+	"tidecast/internal/base/packet"
+)
 
 // Subjects is the post's table. See pager.Pager.
 type Subjects interface {
 	Reserve(now time.Duration, subject string, size int, optional bool) (wait bool, full error)
+	Holder(subject string, packets uint64) (_ packet.Entry, known bool)
+}
+
+// awaitsHole reports that a stranded update must wait for packets which may hold a later one of its subject.
+// If no node in reach has those, it goes Unjudged where it can, and each node that gets them judges it for its own state.
+func (d *Desk) awaitsHole(now time.Duration, t *ticket) bool {
+	events := d.echoes.events
+	end, hasRival := events.HoleFor(t.Record)
+	if end == 0 {
+		return false
+	}
+	label, _, _ := t.CutLabel()
+	if holder, known := d.Subjects.Holder(label.Subject, end); known {
+		events.AddHidden(holder)
+		return false
+	}
+	if events.Supersedes(t.Record, t.claimed.Head, t.claimed.Time, 0) || d.node.HolesAreFinal(now) {
+		return false
+	}
+	t.Unjudged = true
+	return hasRival || d.node.Mending()
 }
 
 // refuseSubject reports whether the table has no room for t, and if so answers it.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/table"
 )
 
@@ -57,4 +58,12 @@ func (p *Pager) Reserve(now time.Duration, subject string, size int, optional bo
 		r[2].growth, p.blind = r[2].growth+growth, min(p.blind+growth, blindShortRoom)
 	}
 	return false, nil
+}
+
+// Holder is the last update of a subject, if that is a value, and the table has had all of so many packets.
+func (p *Pager) Holder(subject string, packets uint64) (_ packet.Entry, known bool) {
+	if e := p.Keeper.Table.Get(subject); e != "" && p.Keeper.HasFolded(packets) {
+		return e.Record(), true
+	}
+	return packet.Entry{}, false
 }

@@ -33,14 +33,15 @@ type Events struct {
 	rereadAt       time.Duration
 	// It has looked for rescues back to packet looked, which has lookedAfter updates before it.
 	looked, lookedAfter uint64
-	// By a hash of the subject, these have the update that holds it, even if that is a removal, and the latest event that readers get.
-	subjects, latest map[uint64]version
+	// By a hash of the subject, these have its last updates, and the latest event that readers get.
+	subjects map[uint64]contest
+	latest   map[uint64]version
 }
 
 // Events is for the post, which must Add each update that it numbers from now on.
 func (x *Indexer) Events(timeOfDay func() time.Time) *Events {
 	end := x.unreleased().To
-	return &Events{x: x, timeOfDay: timeOfDay, from: end, looked: end, lookedAfter: math.MaxUint64, subjects: map[uint64]version{}, latest: map[uint64]version{}}
+	return &Events{x: x, timeOfDay: timeOfDay, from: end, looked: end, lookedAfter: math.MaxUint64, subjects: map[uint64]contest{}, latest: map[uint64]version{}}
 }
 
 // nameOf stands in the index for a publisher, whose one update has packets in the place of blocks.
@@ -51,6 +52,12 @@ func nameOf(event packet.Event) (name packet.Publisher) {
 
 // Add takes an update that ends in packet n, as a term's number seq.
 func (e *Events) Add(r packet.Record, n uint64, term packet.Term, seq uint64) {
+	if r.Unnumbered || r.Echo && !r.Urgent { // an alarm may have been raised again
+		e.Repeats(r)
+	}
+	if r.Unnumbered {
+		return
+	}
 	event, isEvent := r.Event()
 	if isEvent {
 		e.x.Add(nameOf(event), 1, n)
@@ -63,8 +70,8 @@ func (e *Events) Add(r packet.Record, n uint64, term packet.Term, seq uint64) {
 		e.latest[event.About] = e.laterOf(e.latest[event.About], v)
 	}
 	if subject, has := SubjectOf(r); has {
-		v.judged = !r.Unjudged
-		e.subjects[subject] = e.laterOf(e.subjects[subject], v)
+		v.judged = !v.byPlace
+		e.subjects[subject] = e.enter(e.subjects[subject], v)
 	}
 }
 
@@ -153,7 +160,7 @@ func (e *Events) read(n uint64, take func(r packet.Record, p packet.Packet, seq 
 	x.Searched++
 	p, err := packet.Parse(x.packet(n))
 	all = err == nil
-	for seq, end := range p.Ends() {
+	for seq, end := range p.AllEnds() {
 		if !end.Labelled {
 			continue
 		}
@@ -188,7 +195,7 @@ func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, h
 	if packets = slices.Compact(packets); err == nil && len(packets) <= mostCopies {
 		for _, n := range packets {
 			e.read(n, func(found packet.Record, p packet.Packet, seq uint64) {
-				if other, ok := found.Event(); ok && other.StandsFor(event) {
+				if other, ok := found.Event(); ok && !found.Unnumbered && other.StandsFor(event) {
 					count(found, e.versionOf(found, n, p.Term, seq), r.Recovered || !found.Recovered || e.isRecoveredSince(heard, found.Origin, seq))
 				}
 			})
@@ -200,7 +207,7 @@ func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, h
 	case !isEcho: // it is never refused
 		e.latest[event.About] = e.laterOf(e.latest[event.About], own)
 	case !r.Urgent: // an alarm may have been raised again
-		e.Repeats(shown.seq, r)
+		e.Repeats(r)
 	}
 	return isEcho
 }

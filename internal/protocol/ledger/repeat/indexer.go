@@ -136,7 +136,7 @@ func (x *Indexer) rereadIfLost(now time.Duration, err error) {
 }
 
 func (x *Indexer) addPacket(n uint64, p packet.Packet) {
-	for _, record := range p.Ends() {
+	for _, record := range p.AllEnds() {
 		x.Add(record.Publisher, record.Counter, n/packet.BlockSize)
 	}
 }

@@ -27,17 +27,25 @@ type version struct {
 	counter   uint64
 	// It is number seq of the post's history, and ends in packet n.
 	seq, n uint64
-	// place and time are where and when it was first accepted. If it repeats a stranded update, twin is the place of that.
+	// event is a hash of its packet.Event, or 0.
+	event uint64
+	// place is where it was first accepted, and twin where another side of a split had it: as the same event, or else retried on one of them. time is the earlier one's.
 	place, twin packet.Origin
 	time        time.Time
-	// The post had heard of a recovered one before it made packet knownAt.
-	knownAt                     uint64
-	recovered, judged, unjudged bool
+	// The post had heard of a recovered one before it made packet knownAt, and by knownBy if that is set.
+	knownAt uint64
+	knownBy time.Time
+	// byPlace marks an unjudged one of an earlier release.
+	recovered, retried, judged, unjudged, byPlace bool
 }
 
 // versionOf takes an update that ends in packet n, as a term's number seq.
 func (e *Events) versionOf(r packet.Record, n uint64, term packet.Term, seq uint64) version {
-	v := version{publisher: r.Publisher, counter: r.Counter, seq: seq, n: n, place: r.Origin, time: r.Time, knownAt: n, recovered: r.Recovered, unjudged: r.Unjudged}
+	v := version{publisher: r.Publisher, counter: r.Counter, seq: seq, n: n, place: r.Origin, time: r.Time, knownAt: n, recovered: r.Recovered}
+	v.unjudged, v.byPlace = r.Unjudged, r.Unjudged && r.Early
+	if event, is := r.Event(); is {
+		v.event = xxhash.Sum64(event.Name)
+	}
 	if !r.Recovered {
 		if v.place = (packet.Origin{Term: term, Seq: seq}); v.time.IsZero() {
 			v.time = e.timeOfDay() // its packet is yet to be stamped
@@ -83,38 +91,44 @@ func (e *Events) WentOnAt(now time.Duration, r packet.Record) (first uint64, kno
 
 // Supersedes reports that the subject of a stranded or late update has a later one. It follows ReadFor.
 // A late one has no origin, and stands just before number wentOnAt.
-func (e *Events) Supersedes(r packet.Record, knownAt, wentOnAt uint64) bool {
+func (e *Events) Supersedes(r packet.Record, knownAt uint64, knownBy time.Time, wentOnAt uint64) bool {
 	subject, has := SubjectOf(r)
 	if !has {
 		return false
 	}
-	if held := e.subjects[subject]; held.seq < wentOnAt {
+	if held := e.subjects[subject].holder(); held.seq < wentOnAt {
 		return held.publisher == r.Publisher && held.counter > r.Counter
 	}
 	late := e.waitingVersion(r)
-	late.knownAt = knownAt
-	return !e.follows(late, e.subjects[subject])
-}
-
-// MayHide reports that packets which cannot be read may hold such a later one.
-func (e *Events) MayHide(r packet.Record) bool {
-	subject, has := SubjectOf(r)
-	return has && e.missed.Within(store.Span{From: max(e.subjects[subject].n, e.x.firstPlaceFor(r)), To: unnumbered}) > 0
-}
-
-// Repeats says that number seq is another copy of a stranded update. A retry is as old as its first copy.
-func (e *Events) Repeats(seq uint64, r packet.Record) {
-	subject, has := SubjectOf(r)
-	if !has {
-		return
-	}
-	for _, versions := range []map[uint64]version{e.subjects, e.latest} {
-		if held := versions[subject]; held.seq == seq {
-			if held.twin = r.Origin; r.Time.Before(held.time) {
-				held.time = r.Time
-			}
-			versions[subject] = held
+	late.knownAt, late.knownBy = knownAt, knownBy
+	for _, held := range slices.Backward(e.subjects[subject]) {
+		if !e.follows(late, held) {
+			return true
+		} else if !held.retried { // a retry may have replaced something later than itself
+			break
 		}
+	}
+	return false
+}
+
+// HoleFor is the end of the unreadable packets that may hold such a later one, or 0. hasRival says that some update of that subject
+// can be read between the fork and them, which only the post could set against it.
+func (e *Events) HoleFor(r packet.Record) (end uint64, hasRival bool) {
+	subject, _ := SubjectOf(r)
+	held, from := e.subjects[subject].holder(), e.x.firstPlaceFor(r)
+	if hasRival = held.seq > 0 && held.n >= from && !held.unjudged; hasRival {
+		from = held.n
+	}
+	if e.missed.Within(store.Span{From: from, To: unnumbered}) == 0 {
+		return 0, false
+	}
+	return e.missed.End(), hasRival
+}
+
+// AddHidden takes the table's entry of a subject, which may be from a packet that cannot be read now.
+func (e *Events) AddHidden(holder packet.Entry) {
+	if subject, _ := SubjectOf(holder.Record); holder.Seq > e.subjects[subject].holder().seq {
+		e.Add(holder.Record, e.missed[0].From, holder.Origin.Term, holder.Seq)
 	}
 }
 
@@ -135,30 +149,32 @@ func (e *Events) follows(late, held version) bool {
 		return true
 	}
 	fork := lineage.Share(e.x.terms.Find(late.place.Term), e.x.term)
-	switch first := cmp.Or(held.twin, held.place); {
-	case late.unjudged:
+	switch besideTwin := held.twin.Seq > 0 && e.onOneSide(late.place, held.twin); {
+	case late.byPlace:
 		return isAfter(late.place, held.place) // as the state has it
 	case held.seq <= min(fork.Updates, late.place.Seq):
 		return true
 	case late.publisher == held.publisher && late.counter != held.counter:
 		return late.counter > held.counter
-	case e.onOneSide(late.place, first):
-		return late.place.Seq >= first.Seq
-	case !held.recovered && first == held.place && held.n >= late.knownAt:
+	case besideTwin && (late.place.Seq >= held.twin.Seq || !held.retried): // to precede what may be the retry shows nothing
+		return late.place.Seq >= held.twin.Seq
+	case e.onOneSide(late.place, held.place) && (late.place.Seq >= held.place.Seq || held.twin.Seq == 0):
+		return late.place.Seq >= held.place.Seq
+	case !held.recovered && (held.twin.Seq == 0 || besideTwin) && held.n >= late.knownAt:
 		return false
 	}
-	return late.time.After(held.time) && e.clocksAgree(fork.Packets, held.n, late.time)
+	return late.time.After(held.time) && e.clocksAgree(fork.Packets, held.n, late)
 }
 
 // clocksAgree is false if the times show that the branch's clock was ahead of this history's: the stranded update is from
 // the future, or this history's packets went back in time after the fork. An update's own time may be from any earlier branch.
-func (e *Events) clocksAgree(fork, heldIn uint64, late time.Time) bool {
+func (e *Events) clocksAgree(fork, heldIn uint64, late version) bool {
 	before, _ := packet.Parse(e.x.packet(max(fork, 1) - 1))
 	wentBack := func(n uint64) bool {
 		after, _ := packet.Parse(e.x.packet(n))
 		return !after.Time().IsZero() && before.Time().Sub(after.Time()) >= clockSlack
 	}
-	return late.Sub(e.timeOfDay()) < clockSlack && !wentBack(fork) && !wentBack(heldIn)
+	return late.time.Sub(cmp.Or(late.knownBy, e.timeOfDay())) < clockSlack && !wentBack(fork) && !wentBack(heldIn)
 }
 
 func isAfter(a, b packet.Origin) bool {

@@ -46,6 +46,8 @@ func (x *Indexer) Find(now time.Duration, r packet.Record, isWanted func(packet.
 			x.tail.Seal(n) // a packet must not grow once it has been expanded
 		}
 		switch found, _, whole := x.bodies.Update(x.packet, n, p, end); {
+		case end.Unnumbered && !r.Recovered:
+			return Absent
 		case !whole:
 			return Unreadable
 		case r.Bulk && r.Recovered && n < since:
@@ -144,7 +146,12 @@ func (x *Indexer) HasEnd(now time.Duration, publisher packet.Publisher, counter 
 // judge says what a record with the right publisher and counter, which ends in packet n, amounts to.
 type judge func(n uint64, p packet.Packet, end packet.Piece) Standing
 
-func anyContent(uint64, packet.Packet, packet.Piece) Standing { return Present }
+func anyContent(_ uint64, _ packet.Packet, end packet.Piece) Standing {
+	if end.Unnumbered {
+		return Absent
+	}
+	return Present
+}
 
 // search does not ask whether the publisher has gone past the counter, if the update may be late.
 func (x *Indexer) search(now time.Duration, publisher packet.Publisher, counter uint64, mayBeLate bool, judge judge) (seq uint64, s Standing) {
@@ -209,7 +216,7 @@ func (x *Indexer) searchBlocks(now time.Duration, publisher packet.Publisher, co
 				s = max(s, Unreadable)
 				continue
 			}
-			for number, found := range p.Ends() {
+			for number, found := range p.AllEnds() {
 				if found.Counter != counter || found.Publisher != publisher {
 					continue
 				}

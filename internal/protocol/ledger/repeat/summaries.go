@@ -46,7 +46,7 @@ func (s *summaries) add(n uint64, p packet.Packet) {
 		return
 	}
 	var names []uint64
-	for _, end := range p.Ends() {
+	for _, end := range p.AllEnds() {
 		names = append(names, nameSum(end.Publisher, end.Counter))
 	}
 	slices.Sort(names)

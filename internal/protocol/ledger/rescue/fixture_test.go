@@ -149,6 +149,7 @@ func (n *node) open() {
 		Log: n.log, Terms: terms, FS: n.disk, Disk: n, Outbox: n, OpenLog: openLog, OpenFailingLog: openLog, Verified: verified, Fetcher: n,
 		Proven:          func(_ packet.Term, _ uint64, loose *fetch.Block) { clear(loose[:]) },
 		Crowded:         func() bool { return n.crowded },
+		News:            new([]News),
 		Allowance:       n.allowance,
 		Dismissed:       func(packet.Term) bool { return false },
 		CameBackEarlier: func(stretch.Stretch) bool { return false },
@@ -215,7 +216,7 @@ func (n *node) Knows(_ time.Duration, _ packet.Publisher, counter uint64, _ []by
 	return slices.Contains(n.counters(), counter)
 }
 
-func (n *node) Recover(_ time.Duration, record packet.Record, _ uint64, share float64) Fate {
+func (n *node) Recover(_ time.Duration, record packet.Record, _ Heard, share float64) Fate {
 	n.searched, n.share = n.searched+1, share
 	if n.fate != nil && n.fate(record) != Taken {
 		return n.fate(record)
@@ -303,3 +304,5 @@ func (n *node) expectPublished(runs ...uint64) {
 		n.t.Fatalf("the stream has updates %v, not the runs %v", got, runs)
 	}
 }
+
+func (n *node) TimeOfDay() time.Time { return time.Time{} }

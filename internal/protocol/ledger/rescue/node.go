@@ -4,6 +4,7 @@
 //	unread.go   sets aside whatever file of it fails to read
 //	shelf.go    and keeps it as a branch
 //	claims/     its claim reaches the post
+//	news.go     which notes when
 //	fetch.go    the post has the packets fetched, and verifies them
 //	rescuer.go  queues the updates that its log lacks, and says when they are accepted
 //	sweep.go    the holder reads them in its own history
@@ -55,6 +56,8 @@ type Node struct {
 	HandOverBy func(at time.Duration)
 	Affords    func(spare int64) bool
 	Fetcher    Fetcher
+	// News is saved before the post marks any further packet.
+	News *[]News
 	// Rescuer is the post's, or nil at any other node.
 	Rescuer func() *Rescuer
 }

@@ -32,9 +32,9 @@ const (
 // Post is the node in the term that it leads.
 type Post interface {
 	Load() Load
-	// Recover queues an update, of whose packet the post had heard before it made its own packet knownAt.
-	// Against busy publishers, those so queued get that share of the pace.
-	Recover(now time.Duration, record packet.Record, knownAt uint64, share float64) Fate
+	// Recover queues an update. Against busy publishers, those so queued get that share of the pace.
+	Recover(now time.Duration, record packet.Record, heard Heard, share float64) Fate
+	TimeOfDay() time.Time
 	// MayRenumber is false for packets that no mark covers, at a post that has no witnesses for them.
 	MayRenumber(packets stretch.Stretch) bool
 	// Knows reports whether the log has an update under that publisher and counter, whose body ends with those bytes.
@@ -89,7 +89,7 @@ type Rescuer struct {
 	ready []stranded
 	files files
 	// news has what was first claimed at each time, and heard all of that.
-	news  []news
+	news  []News
 	heard stretch.Set
 	// searched is the Load's at the last rest, which lasts until restUntil.
 	searched  uint64
@@ -120,17 +120,14 @@ type Rescuer struct {
 
 type stranded struct {
 	packet.Record
-	knownAt uint64
-}
-
-type news struct {
-	claimed stretch.Set
-	head    uint64
+	heard Heard
 }
 
 // NewRescuer returns a rescuer with nothing to do yet.
 func NewRescuer(shelf *Shelf, post Post, fetcher Fetcher) *Rescuer {
-	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher, Numbered: map[packet.Term]uint64{}, blocks: map[place]*fetch.Block{}, startedAt: control.Never, revision: shelf.grounds()}
+	rs := &Rescuer{shelf: shelf, post: post, fetcher: fetcher, Numbered: map[packet.Term]uint64{}, blocks: map[place]*fetch.Block{}, startedAt: control.Never, revision: shelf.grounds()}
+	rs.recallNews()
+	return rs
 }
 
 // Review does what can be done just now, and returns when to look again. Call it also after the shelf has
@@ -164,22 +161,6 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 	}
 	rs.startedAt = control.Never
 	return rs.retryAt
-}
-
-func (rs *Rescuer) noteClaims() {
-	if more := rs.shelf.Claims.Claimed.Minus(rs.heard); len(more) > 0 {
-		rs.news, rs.heard = append(rs.news, news{more, rs.post.Load().Head}), stretch.Join(slices.Concat(rs.heard, more))
-	}
-}
-
-// knownAt counts the packets that the post had made when it first heard of a stranded one. Any that it has made since is the later, whatever the clocks say.
-func (rs *Rescuer) knownAt(branch packet.Term, n uint64) uint64 {
-	for _, news := range rs.news {
-		if news.claimed.Reach(branch, n) > n {
-			return news.head
-		}
-	}
-	return rs.post.Load().Head
 }
 
 // doubtDone forgets what is done once the log has lost packets, which may have been the new copies, or a ruling
@@ -247,7 +228,7 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 		if err != nil { // the post's own disk has just failed to give it
 			rs.postpone(stretch.Stretch{Branch: branch, From: n, To: n + 1})
 		}
-		for seq, last := range p.Ends() {
+		for seq, last := range p.AllEnds() {
 			rs.Numbered[p.Term] = max(rs.Numbered[p.Term], seq)
 			record, lacking, whole := rs.shelf.bodies.Update(source, n, p, last)
 			if !whole {
@@ -264,7 +245,7 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 				record.Origin = packet.Origin{Term: p.Term, Seq: seq}
 			}
 			if !rs.leavesOut(record, n-min(n, p.Back)) {
-				rs.ready = append(rs.ready, stranded{record, rs.knownAt(branch, n)})
+				rs.ready = append(rs.ready, stranded{record, rs.heardOf(branch, n)})
 			}
 		}
 	}
@@ -315,7 +296,7 @@ func (rs *Rescuer) queueReady(now time.Duration) bool {
 		if load.Waiting >= max(share, leastShare)*float64(load.Room) || now < rs.restUntil {
 			return false
 		}
-		switch rs.post.Recover(now, rs.ready[0].Record, rs.ready[0].knownAt, share) {
+		switch rs.post.Recover(now, rs.ready[0].Record, rs.ready[0].heard, share) {
 		case Busy:
 			return false
 		case InHole:

@@ -213,7 +213,7 @@ func (s *Shelf) seek(fork uint64) (over, waits bool) {
 func (s *Shelf) strikeOff(n uint64) {
 	w := &s.sweeper
 	p, _ := packet.Parse(s.history(n))
-	for _, end := range p.Ends() {
+	for _, end := range p.AllEnds() {
 		update := name{end.Publisher, end.Counter}
 		pieces, sought := w.sought[update]
 		if !sought {

@@ -89,6 +89,20 @@ func (e Entry) Place() packet.Origin {
 // After goes by ranks if both have one, and otherwise by places.
 func (e Entry) After(other Entry) bool { return e.compare(other) > 0 }
 
+// Outdates reports that e is later than an unjudged update. An earlier release's pages went by places, and so must any fold of its packets.
+func (e Entry) Outdates(unjudged Entry) bool {
+	if unjudged.IsEarly() || e.Place().Term == unjudged.Place().Term {
+		return e.After(unjudged)
+	}
+	if e[publisherAt:counterAt] == unjudged[publisherAt:counterAt] {
+		return e.field(counterAt) > unjudged.field(counterAt)
+	}
+	return e.field(timeAt) >= unjudged.field(timeAt)
+}
+
+// IsEarly reports that an earlier release first logged it.
+func (e Entry) IsEarly() bool { return e[flagsAt]&early != 0 }
+
 func (e Entry) compare(other Entry) int {
 	a, b := e.Place(), other.Place()
 	return cmp.Or(e.Rank().Compare(other.Rank()), a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq))
@@ -133,7 +147,7 @@ func (e Entry) deadline() int64 {
 // Record undoes NewEntry. Its body is the caller's to keep.
 func (e Entry) Record() packet.Entry {
 	r := packet.Record{Labelled: true, Body: []byte(e[bodyAt:e.rivalsAt()]), Origin: e.Place(), Recovered: e.Recovered(), Urgent: e[flagsAt]&urgent != 0}
-	r.Publisher, r.Counter, r.Early = packet.Publisher([]byte(e[publisherAt:counterAt])), e.field(counterAt), e[flagsAt]&early != 0
+	r.Publisher, r.Counter, r.Early = packet.Publisher([]byte(e[publisherAt:counterAt])), e.field(counterAt), e.IsEarly()
 	if at := e.field(timeAt); at > 0 {
 		r.Time = time.UnixMilli(int64(at)).UTC()
 	}

@@ -6,14 +6,14 @@ import (
 	"tidecast/internal/protocol/ledger/table"
 )
 
-// An earlier release never said whether an update that it recovered is superseded. Its pages went by first places, and so must any fold of its packets.
+// A post with a hole in its log may not know whether an update that it recovers is superseded, and earlier releases never said.
 //
 // A table keeps nothing of a subject that was removed or has expired. So such an update whose subject has no entry is held back,
 // while the log is read again from where its branch parted, for any update of that subject with a later place.
 
 // holdsBack reports whether an unjudged update is to change nothing just now.
 func (k *Keeper) holdsBack(e, held table.Entry) bool {
-	if doubted := k.doubts.Get(e.Subject()); held != "" && held.After(e) || doubted != "" && doubted.After(e) {
+	if doubted := k.doubts.Get(e.Subject()); held != "" && held.Outdates(e) || doubted != "" && doubted.Outdates(e) {
 		return true
 	}
 	if held == "" && !e.Removes() && !e.IsReport() {
@@ -41,6 +41,9 @@ func (k *Keeper) doubt(e table.Entry) {
 			from = term.First
 		}
 	}
+	if !e.IsEarly() {
+		from = min(from, k.history.Fork(place.Term))
+	}
 	if d.Put(e); !d.more || from < d.from {
 		d.from, d.more = from, true
 	}
@@ -57,7 +60,7 @@ func (k *Keeper) settleDoubts() {
 			return
 		}
 		for _, e := range entries {
-			if doubted := d.Get(e.Subject()); doubted != "" && e.After(doubted) {
+			if doubted := d.Get(e.Subject()); doubted != "" && e.Outdates(doubted) {
 				d.Delete(e.Subject())
 			}
 		}
