@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A split with no operator strands 250,000 short readings. The stand-in dies while it publishes them again.
+"""A split with `promote` strands 250,000 short readings. The stand-in dies while it publishes them again.
 
 Expected: the next post answers for its status throughout, with never a second of its processor's time between two answers.
 Happens: in some runs one turn takes longer.
@@ -36,8 +36,7 @@ def probe(n: int) -> None:
 m.start(*m.nodes), accepting(m), time.sleep(5), publish(min(3000, COUNT // 2))
 for n in (0, 1, 2):
     aside(probe, n)
-panel = m.status(0)["panel"]
-m.split([0] + sorted(range(3, 8), key=lambda n: f"tablet-{n}" in panel)[:2]), accepting(m, 1), publish(COUNT), m.split()
+m.split([0, 3, 4]), m.promote(0), m.promote(1), m.promote(1), accepting(m, 0), accepting(m, 1), publish(COUNT), m.split()
 assert until(lambda: min(m.status(n)["delivered"] for n in (1, 2)) >= COUNT * 0.6, 120), "the rescue did not start"
 m.kill(1), until(lambda: m.status(0)["term"] > 2000, 30), m.start(1)
 assert until(lambda: m.status(1)["delivered"] >= COUNT, 120), "not all are back"

@@ -301,7 +301,7 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, heard rescue.Hea
 	seq, s := d.history.FindUpdate(now, record)
 	switch {
 	case s == repeat.Present:
-		if t.Unnumbered = d.echoes.events.Repeats(record) && seq > 0; !t.Unnumbered { // or else later posts must know of it too
+		if t.Unnumbered = d.echoes.events.Repeats(record); !t.Unnumbered { // news is logged, for later posts
 			return rescue.Taken
 		}
 	case (s == repeat.Unreadable || s == repeat.Untraced) && !d.node.HolesAreFinal(now), hasSubject && d.awaitsHole(now, t):

@@ -190,13 +190,14 @@ func (s *site) newNode() *node {
 	return n
 }
 
-func (n *node) Term() *lineage.Term    { return n.terms.Newest() }
-func (n *node) Marked() uint64         { return uint64(cmp.Or(n.unmarkedFrom, len(n.log))) }
-func (n *node) Leads() bool            { return n.post == n }
-func (n *node) Bodies() *packet.Reader { return &n.bodies }
-func (n *node) GoLive()                {}
-func (n *node) Await(at uint64) bool   { return n.Seek(at) }
-func (n *node) Has(at uint64) bool     { return (n.Leads() || n.got[at]) && !n.lost[at] }
+func (n *node) Term() *lineage.Term     { return n.terms.Newest() }
+func (n *node) Marked() uint64          { return uint64(cmp.Or(n.unmarkedFrom, len(n.log))) }
+func (n *node) Leads() bool             { return n.post == n }
+func (n *node) Fork(packet.Term) uint64 { return 0 }
+func (n *node) Bodies() *packet.Reader  { return &n.bodies }
+func (n *node) GoLive()                 {}
+func (n *node) Await(at uint64) bool    { return n.Seek(at) }
+func (n *node) Has(at uint64) bool      { return (n.Leads() || n.got[at]) && !n.lost[at] }
 
 func (n *node) NextHeld(at uint64) (uint64, bool) {
 	for at < n.Marked() && !n.Has(at) {

@@ -44,7 +44,7 @@ type Config struct {
 type Source interface {
 	Wanted() bool
 	// Pack calls add for packet n until an update does not end there. add takes a body from an offset on, and returns how many bytes it
-	// took, how much of the packet they use, and the update's number if they were its last. A publisher waits for an awaited one.
+	// took, how much of the packet they use, and the last number given if they were its last. A publisher waits for an awaited one.
 	Pack(now time.Duration, n uint64, add func(r packet.Record, from int, awaited bool) (taken int, used float64, seq uint64))
 }
 
@@ -174,7 +174,9 @@ func (p *Press) fill(now time.Duration) {
 		taken, whole := p.packer.Add(r, from, p.mayCompress)
 		if whole {
 			p.config.Pages.Ended(p.Head.Packets-1, r)
-			p.Head.Updates++
+			if !r.Unnumbered {
+				p.Head.Updates++
+			}
 			seq, p.awaited = p.Head.Updates, p.awaited || awaited
 			p.dense = p.updateRate.add(now, time.Second, 1) >= busyFeed && p.Holds() >= 2*p.config.Capacity
 		}

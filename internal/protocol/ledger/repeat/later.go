@@ -3,6 +3,7 @@ package repeat
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/stretch"
 )
 
 // mostSavedNews keeps the node's state small, since a post saves it with every round.
