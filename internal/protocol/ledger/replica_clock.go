@@ -1,12 +1,23 @@
 package ledger
 
-import "time"
+import (
+	"time"
 
-// clockSlack is how far a stand-in's clock may be from the post's, and still be used. It is well over the time that a packet takes to come.
-const clockSlack = time.Minute
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+)
+
+const (
+	// clockSlack is how far a spare's clock may be from the post's, and still be used. Word that a packet was made waits for a sync and a pulse.
+	clockSlack = 3 * time.Second
+	// A packet that dates the post's clock back by under longestSync may only have waited for a stalled disk.
+	longestSync = time.Minute
+	// Two clocks drift apart by less than one part in steadiness.
+	steadiness = 5000
+)
 
 // postClock is the time of day at the post, as a spare has followed it. Subjects expire for good by the times of packets,
-// so a spare that stands in, which nobody has asked it to, must not move that time.
+// and those order the two sides of a split, so a spare that takes over must not move that time.
 type postClock struct {
 	// newest is the post's last packet in that term, and awaited the one whose time is taken once it is marked.
 	term            TermID
@@ -14,6 +25,14 @@ type postClock struct {
 	// The last such packet had the time told, and had just come at heardAt.
 	told         time.Time
 	heardAt, now time.Duration
+	// lead is how far the node's own clock was ahead of that when it was promoted, if it has been. It has been otherwise since movedAt.
+	lead    *time.Duration
+	movedAt time.Duration
+}
+
+// at returns the post's time at some moment, and how far the clocks may have drifted since that was told.
+func (c *postClock) at(now time.Duration) (_ time.Time, drift time.Duration) {
+	return c.told.Add(now - c.heardAt), (now - c.heardAt) / steadiness
 }
 
 // sighting is when the post was first heard to have made so many packets. They and their mark may come any time later, so those date nothing.
@@ -27,7 +46,7 @@ type sighting struct {
 // FollowClock is due whenever the node is awake.
 func (l *replica) FollowClock(now time.Duration, touch func(time.Duration) Touch) {
 	c := &l.postClock
-	if c.now = now; !l.me.IsPost() || l.term == nil || l.role() != follower {
+	if c.now = now; !l.me.IsPost() || l.me.ID == site.PostID || l.term == nil || l.role() != follower {
 		return
 	}
 	if c.term != l.term.ID() {
@@ -35,7 +54,7 @@ func (l *replica) FollowClock(now time.Duration, touch func(time.Duration) Touch
 	}
 	t := touch(now)
 	if t.Head != c.newest.packets {
-		c.newest = sighting{packets: t.Head, at: now, taken: t.Head <= max(t.Old, l.term.First)}
+		c.newest = sighting{packets: t.Head, at: now - t.Age, taken: t.Head <= max(t.Old, l.term.First)}
 	}
 	if !c.newest.taken && (c.awaited.packets == 0 || c.awaited.packets > c.newest.packets) {
 		c.awaited, c.newest.taken = c.newest, true
@@ -44,7 +63,10 @@ func (l *replica) FollowClock(now time.Duration, touch func(time.Duration) Touch
 		return
 	}
 	if p, held := l.parsed(c.awaited.packets - 1); held {
-		c.told, c.heardAt = p.Time(), c.awaited.at
+		expected, drift := c.at(c.awaited.at)
+		if back := expected.Sub(p.Time()); back <= drift || back > longestSync {
+			c.told, c.heardAt, c.lead = p.Time(), c.awaited.at, nil
+		}
 	}
 	c.awaited = sighting{}
 }
@@ -52,8 +74,25 @@ func (l *replica) FollowClock(now time.Duration, touch func(time.Duration) Touch
 // streamTime is the time to give packets when the node's own clock shows own.
 func (l *replica) streamTime(own time.Time) time.Time {
 	c := &l.postClock
-	if carried := c.told.Add(c.now - c.heardAt); l.term != nil && l.term.StandIn && !c.told.IsZero() && own.Sub(carried).Abs() > clockSlack {
-		return carried
+	if l.term == nil || c.told.IsZero() {
+		return own
 	}
-	return own
+	carried, drift := c.at(c.now)
+	if lead, slack := own.Sub(carried), clockSlack+drift; !l.term.StandIn && c.wasSet(lead, slack) || lead.Abs() <= slack {
+		return own
+	}
+	return carried
+}
+
+// wasSet reports that a promoted spare's clock has been set. It is the post for good, so that sets the site's time.
+func (c *postClock) wasSet(lead, slack time.Duration) bool {
+	if c.lead == nil {
+		c.lead = new(lead)
+	}
+	if (lead - *c.lead).Abs() <= slack {
+		c.movedAt = control.Never
+		return false
+	}
+	c.movedAt = min(c.movedAt, c.now)
+	return c.now > c.movedAt // a pause looks the same until the next step
 }

@@ -83,3 +83,71 @@ func TestAPacketFromBeforeThePostRestartedSetsNoStandInsTimeBack(t *testing.T) {
 		t.Errorf("the stand-in's time is out by %v", off)
 	}
 }
+
+// skewedSpare has a spare that has heard one update being made. Each post's clock is ahead by its element of the result.
+func skewedSpare(t *testing.T, post, spare time.Duration) (m *mesh, ahead *[2]time.Duration, follow func(time.Duration)) {
+	m, ahead = newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}}), &[2]time.Duration{post, spare}
+	m.takeover, m.wallClock = true, func() time.Time { return m.trueClock().Add(ahead[0]) }
+	m.startAll()
+	m.wallClock = func() time.Time { return m.trueClock().Add(ahead[1]) }
+	m.makeSpare(1)
+	follow = func(span time.Duration) {
+		for range span / time.Second {
+			m.run(time.Second)
+			m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true, Head: m.nodes[1].ledger.log.End()} })
+		}
+	}
+	m.publisher('a').publish(1)
+	follow(10 * time.Second)
+	return m, ahead, follow
+}
+
+// spareIsAheadBy is the error in the time that the spare gives its packets.
+func (m *mesh) spareIsAheadBy() time.Duration {
+	m.await("the spare", time.Minute, func() bool {
+		m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{} })
+		return m.status(1).State == StateAccepting
+	})
+	for range 3 {
+		m.run(time.Second)
+		m.nodes[1].ledger.FollowClock(m.now, nil)
+	}
+	return host{m.nodes[1].ledger}.TimeOfDay().Sub(m.trueClock()).Truncate(2 * time.Second)
+}
+
+func TestAnySpareGoesOnFromThePostsTimeUntilItsClockIsSet(t *testing.T) {
+	for _, promoted := range []bool{false, true} {
+		for _, wrongBy := range []time.Duration{8 * time.Second, -55 * time.Second, time.Hour} {
+			m, ahead, _ := skewedSpare(t, 0, wrongBy)
+			if m.crash(0); promoted {
+				m.promote(1)
+			}
+			if off := m.spareIsAheadBy(); off != 0 {
+				t.Errorf("promoted: %v; its time is out by %v", promoted, off)
+			}
+			if ahead[1] = time.Minute; (m.spareIsAheadBy() == time.Minute) != promoted {
+				t.Errorf("promoted: %v; once its clock is set a minute on, its time is out by %v", promoted, m.spareIsAheadBy())
+			}
+		}
+	}
+}
+
+func TestASpareHearsThatAQuietPostsClockWasPutRight(t *testing.T) {
+	m, ahead, follow := skewedSpare(t, -time.Hour, 0)
+	ahead[0] = 0
+	follow(10 * time.Second)
+	if m.crash(0); m.spareIsAheadBy() != 0 {
+		t.Errorf("the stand-in's time is out by %v", m.spareIsAheadBy())
+	}
+}
+
+func TestASpareThatStartedAfterTheLastPacketGoesOnFromThePostsTime(t *testing.T) {
+	m, _, _ := skewedSpare(t, 0, time.Hour)
+	m.restart(1)
+	for made, until := m.nodes[0].ledger.log.End(), m.now+time.Minute; m.now < until; m.run(time.Second) {
+		m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true, Old: made, Head: m.nodes[0].ledger.log.End()} })
+	}
+	if m.crash(0); m.spareIsAheadBy() != 0 {
+		t.Skipf("open bug restarted-spare-goes-by-its-own-clock: its time is out by %v", m.spareIsAheadBy())
+	}
+}

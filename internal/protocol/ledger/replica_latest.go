@@ -16,6 +16,8 @@ type Touch struct {
 	Live bool
 	// Old counts the packets that the post had made before the node last came into touch with it, and Head all that it is known to have made.
 	Old, Head uint64
+	// Age is the time since the post told that Head.
+	Age time.Duration
 }
 
 // Latest is the place of a reader that wants only what is new, until that place has a cursor. The zero value is ready.

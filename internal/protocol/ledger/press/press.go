@@ -18,6 +18,9 @@ import (
 // makes more packets than any radios could carry.
 const mostCompressed, fasterThanRadio = 2 << 20, 2000
 
+// A packet may hold a thousand updates, so a turn also ends after turnUpdates, and leaves the node to its links for turnRest.
+const turnUpdates, turnRest = 8192, time.Millisecond
+
 // MostUnrecorded is how far a post's log may go beyond its high-water record, so a start takes a longer one for a sign of an old record.
 // It is less than a segment, so no tablet has shed the packets that a post drops on the word of a record which is that little out of date.
 const MostUnrecorded = 8192
@@ -128,8 +131,12 @@ func (p *Press) Holds() int { return p.packer.Holds() }
 func (p *Press) Admit(now time.Duration, packets int, pace float64) (made int) {
 	p.pace = pace
 	p.fill(now)
-	unrecorded := int(p.Head.Packets - p.HighWater)
+	unrecorded, before := int(p.Head.Packets-p.HighWater), p.Head.Updates
 	for packets = min(packets, p.config.Log.Room()-len(p.unsigned), MostUnrecorded-unrecorded); made < packets && (p.config.Source.Wanted() || p.config.Pages.Wanted()); made++ {
+		if p.Head.Updates >= before+turnUpdates {
+			p.config.Post.ReviewBy(now + turnRest)
+			break
+		}
 		if p.startPage(now); !p.paged {
 			p.start(now)
 			p.fill(now)

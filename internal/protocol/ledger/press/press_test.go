@@ -2,6 +2,7 @@ package press
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -165,3 +166,16 @@ type noPages struct{}
 func (noPages) Wanted() bool                                                         { return false }
 func (noPages) Packet(time.Duration, *packet.Packer, uint64, uint64, float64) []byte { return nil }
 func (noPages) Ended(uint64, packet.Record)                                          {}
+
+func TestOneTurnPacksOnlySoManyShortUpdates(t *testing.T) {
+	const updates = 100_000
+	s := newShop(t)
+	s.waiting = slices.Repeat([]int{1}, updates)
+	for turn := 0; s.counter < updates; turn++ {
+		before := s.counter
+		if s.press.Admit(s.Now, MostUnrecorded, ample); s.counter > before+10_000 || turn == 100 {
+			t.Fatalf("turn %d packed %d updates", turn, s.counter-before)
+		}
+		s.run(time.Second)
+	}
+}

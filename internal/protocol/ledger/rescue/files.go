@@ -8,7 +8,8 @@ import (
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
-// A branch that is too long to come back within rescueTime is read twice. The first reading leaves out its files, so that no order waits behind a map.
+// A branch that is too long to come back within rescueTime, and comes faster than it is published, is read twice.
+// The first reading leaves out its files, so that no order waits behind a map.
 // The second brings those, with fileShare of the pace and whatever the stream leaves.
 const fileShare = 0.1
 
@@ -31,7 +32,7 @@ func (rs *Rescuer) leavesOut(r packet.Record, from uint64) bool {
 	if inTurn && !r.Bulk { // a manifest follows its parts
 		inTurn = !slices.ContainsFunc(rs.unread().Within(f.due), stretch.Stretch{Branch: rs.block.Branch, To: rs.block.To}.Overlaps)
 	}
-	if (inTurn || len(f.left) == 0 && float64(rs.unread().Count()) <= leastShare*rs.post.Load().Pace*rescueTime.Seconds()) && rs.sparesDisk(inTurn) {
+	if (inTurn || len(f.left) == 0 && (rs.isShort() || rs.awaitsLinks())) && rs.sparesDisk(inTurn) {
 		return false
 	}
 	if label.Subject != "" {
@@ -39,6 +40,17 @@ func (rs *Rescuer) leavesOut(r packet.Record, from uint64) bool {
 	}
 	f.left = f.left.With(stretch.Stretch{Branch: rs.block.Branch, From: packet.BlockStart(from), To: rs.block.To})
 	return true
+}
+
+func (rs *Rescuer) isShort() bool { return rs.unread().Count() <= rs.publishedIn(rescueTime) }
+
+// awaitsLinks reports that the post publishes a branch as fast as that comes. To leave a file out would then bring nothing sooner.
+func (rs *Rescuer) awaitsLinks() bool {
+	return rs.unread().Within(rs.held()).Count() <= min(rs.publishedIn(patience), fetchAhead/2)
+}
+
+func (rs *Rescuer) publishedIn(span time.Duration) (packets uint64) {
+	return uint64(leastShare * rs.post.Load().Pace * span.Seconds())
 }
 
 // sparesDisk reports that the stream has its room. A put leaves it more of a small disk, but a file that is accepted should come back if it can.

@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/fetch"
+	"tidecast/internal/protocol/ledger/stretch"
 )
 
 // branchWithFile has 30 updates, and then parts up to a manifest with that counter.
@@ -51,5 +52,25 @@ func TestOnlySmallFilesComeBackToAFairlyFullPost(t *testing.T) {
 			post.supply(branch, part(0, uint64(len(branch.packets))))
 		}
 		post.expectPublished(1, last)
+	}
+}
+
+func TestAFileThatComesSlowerThanThePaceIsFetchedOnce(t *testing.T) {
+	const manifest = 1000
+	branch, post, sent := branchWithFile(manifest), newPost(t), 0
+	whole := stretch.Set{part(0, uint64(len(branch.packets)))}
+	post.pace = 40
+	for ; post.now < 10*time.Minute && !slices.Contains(post.counters(), manifest); post.run(2 * time.Second) {
+		post.claim(whole)
+		for want := range post.rescuer.Wants {
+			var block fetch.Block
+			start := packet.BlockStart(want.From)
+			sent += copy(block[:], branch.packets[start:])
+			post.rescuer.Take(post.now, oldTerm, start, &block)
+			break
+		}
+	}
+	if post.expectPublished(1, manifest); sent != len(branch.packets) {
+		t.Errorf("%d packets were fetched for a branch of %d", sent, len(branch.packets))
 	}
 }

@@ -261,11 +261,7 @@ func (n *node) hearSettled(run stretch.Stretch) {
 // supply is a neighbour that claims some of a branch, and sends what is wanted of that, the last block first.
 // It returns how many packets it sent.
 func (n *node) supply(branch *history, held ...stretch.Stretch) (sent int) {
-	for range 2 { // the first claim may start a round
-		n.serial++
-		n.Heard(n.now, 1, message.Encode(message.Claim{Serial: n.serial, Round: n.Claims.Latest.Round}, stretch.Set(held).Encode(claims.Room)))
-		n.run(tick)
-	}
+	n.claim(held)
 	var wanted stretch.Set
 	for want := range n.rescuer.Wants {
 		wanted = wanted.With(want.Stretch)
@@ -306,3 +302,11 @@ func (n *node) expectPublished(runs ...uint64) {
 }
 
 func (n *node) TimeOfDay() time.Time { return time.Time{} }
+
+func (n *node) claim(held stretch.Set) {
+	for range 2 { // the first claim may start a round
+		n.serial++
+		n.Heard(n.now, 1, message.Encode(message.Claim{Serial: n.serial, Round: n.Claims.Latest.Round}, held.Encode(claims.Room)))
+		n.run(tick)
+	}
+}

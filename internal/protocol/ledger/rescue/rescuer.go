@@ -18,8 +18,8 @@ const (
 	// reviewGap is how often a rescuer with work in hand looks again.
 	reviewGap = 100 * time.Millisecond
 	// Each update costs a search of the log, which may read a block of thousands. A turn ends once those have read
-	// mostSearched packets, and leaves the node to its links for searchRest.
-	mostSearched, searchRest = 1024, 30 * time.Millisecond
+	// mostSearched packets, or after mostTried updates, and leaves the node to its links for searchRest.
+	mostSearched, mostTried, searchRest = 1024, 8192, 30 * time.Millisecond
 	// patience is how long a rescuer waits for packets that it lacks. What follows a gap waits for that to fill,
 	// which keeps each publisher's order.
 	patience = 10 * time.Second
@@ -91,9 +91,9 @@ type Rescuer struct {
 	// news has what was first claimed at each time, and heard all of that.
 	news  []News
 	heard stretch.Set
-	// searched is the Load's at the last rest, which lasts until restUntil.
-	searched  uint64
-	restUntil time.Duration
+	// searched is the Load's at the last rest, which lasts until restUntil. tried counts the updates since.
+	searched, tried uint64
+	restUntil       time.Duration
 	// What is postponed is tried again at retryAt.
 	postponed stretch.Set
 	retryAt   time.Duration
@@ -282,16 +282,17 @@ func (rs *Rescuer) postpone(run stretch.Stretch) {
 // queueReady reports whether all the ready updates have gone to the waiting room.
 func (rs *Rescuer) queueReady(now time.Duration) bool {
 	left := float64(rs.shelf.Claims.Claimed.Minus(rs.done).Count())
+	partsYield := len(rs.ready) > 0 && !rs.isShort() && rs.awaitsLinks()
 	for ; len(rs.ready) > 0; rs.ready = rs.ready[1:] {
 		load, share := rs.post.Load(), leastShare
 		if needed := left / load.Pace / (rescueTime - (now - rs.startedAt)).Seconds(); needed > leastShare && needed <= 1 {
 			share = mostShare
 		}
-		if rs.files.due.Covers(rs.block) {
+		if rs.files.due.Covers(rs.block) || partsYield && rs.ready[0].Bulk {
 			share = fileShare
 		}
-		if load.Searched >= rs.searched+mostSearched {
-			rs.searched, rs.restUntil = load.Searched, now+searchRest
+		if rs.tried++; load.Searched >= rs.searched+mostSearched || rs.tried == mostTried {
+			rs.searched, rs.tried, rs.restUntil = load.Searched, 0, now+searchRest
 		}
 		if load.Waiting >= max(share, leastShare)*float64(load.Room) || now < rs.restUntil {
 			return false
