@@ -17,19 +17,23 @@ Only the last option was built, so the others have no figures.
 
 1. The holder is from before the fork.
 2. They have one publisher, whose counter orders them.
-3. One history had both. A retry counts at the place of its first copy.
+3. One history had both. Of a retried update's two copies either may be the first, so only to follow one counts.
 4. The post accepted the holder after it had heard of the stranded packet.
 5. Their times. If the stranded one is from the future, or time ran backwards at the fork, by over 10 s, the holder stays.
+
+If the holder is a retry, the update must also follow what that replaced.
 
 **Wrong guesses.**
 
 - *Judge it as it joins the waiting room.* A new update of its subject can pass it there. It is judged as its last piece is packed.
 - *Echoes need no change.* With times in play, a recovered event can now beat the winner's later one. Its successor must then not be an echo, so echoes use the same rule.
 - *A holder that is older than the fork shows a wrong clock.* It may have been recovered from an earlier branch. Under load, 6 of 759 recovered updates were wrongly superseded in one run. Only packets' times count now.
-- *The old doubts can go.* Pages of earlier releases hold the old rule's results, and a fold of their packets must agree with those. It stays in `fold/upgrade.go`, for those packets alone.
+- *The old doubts can go.* Pages of earlier releases hold the old rule's results, and a fold of their packets must agree with those. It stays in `fold/doubt.go`.
+- *The stranded copy is the first.* [It may be the retry](bugs/retry-on-the-losing-side-supersedes-a-newer-value.md).
+- *Memory will do for retries, since a new post reads the branch again.* Its holders may have let it go before a third side comes. So the stranded copy is logged. As an echo it would be an empty update for each subject of a rerun, so it takes no number.
+- *Wait for any hole that could hide a later update.* [One bad packet then held back every order](bugs/one-bad-packet-keeps-a-branchs-orders-out.md). An index of subjects by block would be exact, but costs an unbroken stream an entry for each update. The table and the doubts cost it nothing.
 
-**Cost.** The post reads its log since the fork before it recovers an update with a subject, 1,024 packets each 30 ms, and keeps about 150 bytes for each subject there. Neither was measured.
-If a hole there could hide a later update, the stranded one waits until the hole is mended or no tablet can mend it.
+**Cost.** The post reads its log since the fork before it recovers an update with a subject, 1,024 packets each 30 ms, and keeps about 200 bytes for each subject and publisher there. Neither was measured.
 
-**Limits.** Clocks that differ by less than they can be seen to decide wrongly between updates that nothing else orders. What rules 3 and 4 know of retries and claims is in memory, so after a restart in the
-middle of a rescue times may decide those too. A spare could measure its clock against the post's while it follows, and put that in its opening. That was not built.
+**Limits.** A spare goes on from the post's time to within 3 s, if it has heard a packet being made. Clocks that differ by less, or that are set during the split, decide wrongly between updates that nothing else orders.
+Rule 4 outlasts a restart, but another node that takes over does not know what the post had heard. A retry that has [replaced a newer value](bugs/retry-lets-an-older-stranded-value-beat-the-newest.md) in the stream stays.

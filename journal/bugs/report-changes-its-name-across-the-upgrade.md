@@ -9,4 +9,5 @@
 
 **Cause.** An earlier release's copy is named by its place or rank, and the copy that is sent again by its publisher.
 
-It has no fix yet.
+**Weighed, and not built.** An earlier release's pages have no publishers, so a tablet that has only those cannot name an update by one. A name from the text alone would give two orders one name, and so one acknowledgement.
+To ignore those pages would leave a cut-off tablet with no state. Saved maps and acknowledgements are also upgraded by place, and would each need the old packets.

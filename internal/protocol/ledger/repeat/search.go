@@ -46,7 +46,7 @@ func (x *Indexer) Find(now time.Duration, r packet.Record, isWanted func(packet.
 			x.tail.Seal(n) // a packet must not grow once it has been expanded
 		}
 		switch found, _, whole := x.bodies.Update(x.packet, n, p, end); {
-		case end.Unnumbered && !(r.Recovered && whole && isWanted(found)):
+		case end.Unnumbered && (!r.Recovered || !whole || !isWanted(found)):
 			return Absent
 		case !whole:
 			return Unreadable
