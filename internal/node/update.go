@@ -24,7 +24,7 @@ type Update struct {
 	// may be older than updates before it: see Replaces.
 	Recovered bool
 	// Superseded marks a recovered update whose subject already had a later one, or an empty one that only fills a number. It changes nothing in the state.
-	// Unjudged marks one that an earlier release recovered, which never said so.
+	// Unjudged marks one whose post did not say, since it had a hole in its log or ran an earlier release.
 	Superseded, Unjudged bool
 	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,
 	// for one that its publisher sent after later ones, and for one that was recovered into a log of format 1.

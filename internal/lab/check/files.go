@@ -73,31 +73,6 @@ func (j *judge) entryOf(u *update) (entry int, isManifest bool) {
 	return offer.Entry, offer.Step == record.FileManifest
 }
 
-// echoedManifest is the manifest that an empty recovered update stands for, or nil. It is the one at its origin. If no reader
-// saw that place, it is one that was stored and never delivered, of a put that has ended under another number.
-func (j *judge) echoedManifest(content record.Content) *update {
-	if content.Hash != record.Hash(nil) {
-		return nil
-	}
-	if c, known := j.stream.delivery(content.OriginTerm, content.OriginSeq); known {
-		if _, isManifest := j.entryOf(c.update); isManifest {
-			return c.update
-		}
-		return nil
-	}
-	for _, p := range j.stream.pieces {
-		isIt := func(other record.Content) bool { return other.Hash == p.Hash }
-		endsItsPut := func(other *filePiece) bool {
-			return other.offer.Step == record.FileManifest && other.offer.Entry == p.offer.Entry && other.delivered != never
-		}
-		if p.offer.Step == record.FileManifest && p.delivered == never && len(p.copies) > 0 && !slices.ContainsFunc(j.run.Contents, isIt) &&
-			slices.ContainsFunc(j.stream.pieces, endsItsPut) {
-			return &p.update
-		}
-	}
-	return nil
-}
-
 // files: a reader gets exactly the bytes of the version that it opened, and gets them all if its node's reader of everything has every part.
 func (j *judge) files() (figures []File, found breaches) {
 	type download struct {

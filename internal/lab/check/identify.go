@@ -58,10 +58,6 @@ func (j *judge) identifyContents() {
 	}
 	for _, content := range recovered {
 		origin := place{content.OriginTerm, content.OriginSeq}
-		if manifest := j.echoedManifest(content); manifest != nil {
-			s.claim(content, manifest)
-			continue
-		}
 		u := cmp.Or(s.holder(place{content.Term, content.Seq}, content.Hash), s.holder(origin, content.Hash))
 		if u == nil {
 			u = s.unanswered(origin, content.Hash)
@@ -90,7 +86,7 @@ func (s *identifier) claim(content record.Content, u *update) {
 	kept := content.Recovered && content.OriginSeq == 0 && s.cannotBeRestated(u, content.At)
 	fromTail := content.Recovered && u != nil && !u.certain() &&
 		!slices.ContainsFunc(s.claims[content.OriginSeq], func(c claim) bool { return c.term == content.OriginTerm })
-	s.claims[content.Seq] = append(s.claims[content.Seq], claim{content.Term, content.At, u, true, content.Recovered, kept, fromTail, place{content.OriginTerm, content.OriginSeq}, isStatement(content), u != nil && u.Hash != content.Hash})
+	s.claims[content.Seq] = append(s.claims[content.Seq], claim{content.Term, content.At, u, true, content.Recovered, kept, fromTail, place{content.OriginTerm, content.OriginSeq}, isStatement(content)})
 }
 
 func isStatement(content record.Content) bool {

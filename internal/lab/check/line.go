@@ -42,7 +42,7 @@ func (j *judge) lineOf(v view) *line {
 				continue
 			}
 			if entry, isManifest := j.entryOf(c.update); isManifest {
-				if c.echo != ended[entry] {
+				if ended[entry] {
 					j.misread.add("%v's reader did not get the end of the file %q once, at number %d", oneNode(v.node), j.scenario.Files[entry].Name, seq)
 				}
 				ended[entry] = true

@@ -100,7 +100,7 @@ func (f *fold) extend(j *judge, labels map[uint64]record.Label, seq uint64) bool
 	for ; f.through < seq; f.through++ {
 		at := place{f.view.termAt(f.through + 1), f.through + 1}
 		c, known := j.stream.delivery(at.term, at.seq)
-		if c.statement || c.echo {
+		if c.statement {
 			continue
 		}
 		if !known || c.update == nil {

@@ -58,8 +58,6 @@ type claim struct {
 	origin   place // of a recovered one
 	// statement says that it is a tablet's word on the order of its runs, which readers get empty.
 	statement bool
-	// echo says that it is a manifest which readers got empty, as they must if its put has ended before.
-	echo bool
 }
 
 // size counts an empty update as a byte, so that a reader that lacks it is seen to be behind.

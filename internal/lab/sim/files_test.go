@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidecast/internal/lab/check"
@@ -79,14 +81,27 @@ func TestAPutThatTwoPostsAcceptEndsOnceAndTheCheckerWouldKnow(t *testing.T) {
 	if got, err := check.Judge(run.scenario, records); err != nil || got.Broken() != nil {
 		t.Fatal(err, got.Broken())
 	}
-	echo := slices.IndexFunc(records.Contents, func(c record.Content) bool { return c.Hash == record.Hash(nil) })
-	if echo < 0 {
-		t.Fatal("no manifest was echoed")
+	entries, ended := map[uint64]int{}, map[int]record.Content{}
+	for _, row := range records.Files {
+		if row.Step == record.FileManifest {
+			entries[row.Hash] = row.Entry
+		}
 	}
-	second := &records.Contents[echo]
-	first := slices.IndexFunc(records.Contents, func(c record.Content) bool { return c.Term == second.OriginTerm && c.Seq == second.OriginSeq })
-	second.Hash = records.Contents[first].Hash
-	if got, err := check.Judge(run.scenario, records); err != nil || got.Broken() == nil {
+	var stranded record.Content
+	for _, c := range records.Contents {
+		if entry, isManifest := entries[c.Hash]; isManifest && !c.Recovered {
+			if other, twice := ended[entry]; twice && other.Hash != c.Hash {
+				stranded = slices.MinFunc([]record.Content{c, other}, func(a, b record.Content) int { return cmp.Compare(a.Term.Count, b.Term.Count) })
+			}
+			ended[entry] = c
+		}
+	}
+	if stranded.Seq == 0 {
+		t.Fatal("no put was accepted by both posts")
+	}
+	second := &records.Contents[slices.IndexFunc(records.Contents, func(c record.Content) bool { return c.Recovered })]
+	second.Hash, second.OriginTerm, second.OriginSeq = stranded.Hash, stranded.Term, stranded.Seq
+	if got, err := check.Judge(run.scenario, records); err != nil || !strings.Contains(fmt.Sprint(got), "did not get the end of the file") {
 		t.Errorf("a put that ends twice passes: %v", err)
 	}
 }
