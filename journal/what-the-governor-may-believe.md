@@ -51,3 +51,14 @@ These are 40 far or lossy sites, idle until 62 s and then flat out. The first wi
 | Four times, and they learn at 0.4 of the speed | 17 | 0.851 |
 
 None was kept. A wider first window would flood a site whose cut is its one narrowest link, for a gain of two sites.
+
+## The rules for 64 tablets
+
+There were two. The rate that has lasted now recovers in 3 s on every site, and no kept trial minds.
+
+The room for a site that is forming is still only for large ones. [Giving it to any post whose links carry the stream](lost/room-for-every-forming-site.patch) broke no kept trial's `rate`, `delay` or `admission`.
+It stays out only because small far and lossy sites, which would have to pay that room back, have not been run with it.
+
+## Cost
+
+In one run of a valley of 200, with the first five mends and a variant of these two, staleness at the 95th percentile went from 1.7 to 1.4 s, and at worst from 5.5 to 5.0 s.

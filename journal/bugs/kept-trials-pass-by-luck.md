@@ -3,10 +3,11 @@
 - Kind: promise
 - Case: N122
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `test/open/links/new-post-overruns-a-slow-cut.py`
 
 Kept trials `7541277` (untraced), `7742949`, `930043-seed-801` and `storms-on-a-far-tight-site` each failed when only the order of dials changed, so the product still draws needless lots "in which they happen to pass"; `three-ways-that-fade` fails 6 of 60 seeds, and has a rule that helps only its own.
 
 At 89f110f the evidence was in aad285ca, 54e0c76a; journal/raising-the-weakest-cut.md, journal/trials-that-passed-by-luck.md. [A part](post-crawls-after-a-tablet-has-caught-up.md) is fixed. [A part](a-dip-brings-feeders-back.md) is fixed. [A part](late-search-overfills-a-channel.md) is fixed. [A part](pages-hold-up-the-stream-that-brings-them.md) is fixed. [A part](post-crawls-after-a-catch-up.md) is fixed.
 
-It has no fix yet.
+**Where it stands.** `7541277` and `930043-seed-801` each pass on 20 seeds of 20, and [`7742949`](new-post-overruns-a-slow-cut.md) on 18. `three-ways-that-fade` and `43008321` pass on their own seeds again, but only because timing moved, so they stay in `test/open`.
+The needless lots are still drawn.
