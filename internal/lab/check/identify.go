@@ -83,10 +83,9 @@ func (s *identifier) claim(content record.Content, u *update) {
 	if u != nil {
 		u.delivered = min(u.delivered, content.At)
 	}
-	kept := content.Recovered && content.OriginSeq == 0 && s.cannotBeRestated(u, content.At)
 	fromTail := content.Recovered && u != nil && !u.certain() &&
 		!slices.ContainsFunc(s.claims[content.OriginSeq], func(c claim) bool { return c.term == content.OriginTerm })
-	s.claims[content.Seq] = append(s.claims[content.Seq], claim{content.Term, content.At, u, true, content.Recovered, kept, fromTail, place{content.OriginTerm, content.OriginSeq}, isStatement(content)})
+	s.claims[content.Seq] = append(s.claims[content.Seq], claim{content.Term, content.At, u, true, content.Recovered, fromTail, place{content.OriginTerm, content.OriginSeq}, isStatement(content)})
 }
 
 func isStatement(content record.Content) bool {

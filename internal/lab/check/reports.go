@@ -114,11 +114,7 @@ func (j *judge) reports() (found breaches) {
 		}
 	}
 	for _, content := range j.run.Contents {
-		if c, _ := j.stream.delivery(content.Term, content.Seq); c.kept {
-			if r := j.stream.reports[c.update.ID-firstReportID]; !j.senderWasAway(r, content.At) {
-				found.add("%v's report %d is marked as recovered, though it stayed in reach", oneNode(r.sent.Node), r.sent.ID)
-			}
-		} else if c.restates() {
+		if c, _ := j.stream.delivery(content.Term, content.Seq); c.restates() {
 			r := j.stream.reports[c.update.ID-firstReportID]
 			if !j.mayBeOutranked(r, r) {
 				found.add("%v's report %d came again as number %d, and no older one could have replaced it", oneNode(r.sent.Node), r.sent.ID, content.Seq)
@@ -129,22 +125,6 @@ func (j *judge) reports() (found breaches) {
 		j.checkReportOrder(l, &found)
 	}
 	return found
-}
-
-// cannotBeRestated is true of a routine report that has no subject, or has yet to be delivered.
-func (s *stream) cannotBeRestated(u *update, at time.Duration) bool {
-	if u == nil || u.Urgent || u.ID < firstReportID || u.ID-firstReportID >= uint64(len(s.reports)) {
-		return false
-	}
-	return s.reports[u.ID-firstReportID].sent.Subject == "" || u.delivered >= at
-}
-
-func (j *judge) senderWasAway(r *report, by time.Duration) bool {
-	away := j.stoppedIn(r, r.Offered, by)
-	for at := r.Offered; at <= min(by, j.end) && !away; at += time.Second {
-		away = !j.mesh.at(at).connected[r.sent.Node]
-	}
-	return away
 }
 
 // copyIsInReach reports that a disk in reach of its sender must have a report that has been accepted.
@@ -300,7 +280,7 @@ func (j *judge) checkReportOrder(l *line, found *breaches) {
 
 // restates is true of a report's marked copy, with which its sender takes a subject back from an older one.
 func (c claim) restates() bool {
-	return c.recovered && !c.kept && c.origin.seq == 0 && c.update != nil && c.update.ID >= firstReportID
+	return c.recovered && c.origin.seq == 0 && c.update != nil && c.update.ID >= firstReportID
 }
 
 // ranksMayMislead is true if a disk was lost between two reports, and the newer one's run had heard nothing to show that it is the later.

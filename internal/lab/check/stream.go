@@ -51,8 +51,6 @@ type claim struct {
 	at                   time.Duration
 	update               *update // nil if nobody published these bytes
 	delivered, recovered bool
-	// kept says that it is a routine report which a neighbour has brought.
-	kept bool
 	// fromTail says that it was recovered from a place of which nobody had been told: a post had left its offer in doubt.
 	fromTail bool
 	origin   place // of a recovered one

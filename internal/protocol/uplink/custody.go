@@ -10,7 +10,7 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
-// custody has the reports for which this node answers: its own, and those that it keeps for neighbours.
+// custody has the reports for which this node answers: its own, and its neighbours' urgent ones.
 type custody struct {
 	*Config
 	notary *notary
@@ -102,7 +102,7 @@ func (c *custody) own(id ID, since uint64, urgent bool, data []byte) *kept {
 }
 
 func ward(pieces []*piece) *kept {
-	return &kept{Entry: Entry{ID: pieces[0].ID, Fate: Queued, Urgent: pieces[0].Urgent}, lane: pieces[0].name().Lane, pieces: pieces, count: len(pieces), saved: true}
+	return &kept{Entry: Entry{ID: pieces[0].ID, Fate: Queued, Urgent: true}, lane: pieces[0].name().Lane, pieces: pieces, count: len(pieces), saved: true}
 }
 
 func (c *custody) findQueue(of lane) int {
@@ -171,11 +171,7 @@ func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectle
 	if r.saveAgain != nil {
 		r.saveAgain, r.file, r.receipt = nil, "", ""
 	}
-	if r.isKeepsake() {
-		c.dropFile(r)
-	} else {
-		c.keepAccepted(r)
-	}
+	c.keepAccepted(r)
 	c.due = now
 	r.answer(nil)
 }

@@ -63,8 +63,6 @@ func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
 	}
 }
 
-func (r *kept) isKeepsake() bool { return r.pieces != nil && !r.Urgent }
-
 func (r *kept) isShort() bool { return r.count <= shortPieces }
 
 // turn is a report, its place in its lane, and the one that it must follow.
@@ -205,8 +203,6 @@ func (c *custody) begin(now time.Duration, r *kept) {
 		r.patience = urgentPatience
 	}
 	switch c.await(r); {
-	case r.isKeepsake():
-		r.askAt = now + longestPatience
 	case r.pieces != nil:
 		r.askAt = now + firstPatience // its own sender goes first
 	case r.mayRepeat:
@@ -222,25 +218,9 @@ func (c *custody) cut(r *kept, index int, after *Entry, asks bool) *piece {
 	if r.pieces != nil {
 		return r.pieces[index]
 	}
-	h := heading{premise: c.premiseOf(r, after), Asks: asks}
-	if !r.Urgent && !c.known && after.ID == 0 && index == 0 {
-		h.Role = greeting
-	}
-	return c.sealPiece(r, index, h)
-}
-
-// cutForKeeper has the last piece ask, since a keeper cannot sign a question of its own.
-func (c *custody) cutForKeeper(r *kept, index int, after *Entry) *piece {
-	h := heading{premise: c.premiseOf(r, after), Asks: index == r.count-1}
-	if !r.Urgent {
-		h.Role = keepsake
-	}
-	return c.sealPiece(r, index, h)
-}
-
-func (c *custody) sealPiece(r *kept, index int, h heading) *piece {
 	room := c.notary.room()
-	h.ID, h.Since, h.Turn, h.Index, h.Count, h.Urgent = r.ID, r.since, uint32(r.number), uint16(index), uint16(r.count), r.Urgent
+	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Turn: uint32(r.number), Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks}
+	h.Greets = !r.Urgent && !c.known && after.ID == 0 && index == 0
 	return c.notary.seal(h, r.data[index*room:min((index+1)*room, len(r.data))])
 }
 
@@ -250,14 +230,14 @@ func (c *custody) answered(now time.Duration, a answer) {
 		return
 	}
 	r := c.find(a.Name)
-	if r == nil || !r.begun || r.isKeepsake() && !r.asks && a.Standing != published { // that answers its sender
+	if r == nil || !r.begun {
 		return
 	}
 	if a.Standing == renumbered {
 		c.renumber(now, a)
 		return
 	}
-	c.known = c.known || !r.Urgent && r.pieces == nil
+	c.known = c.known || !r.Urgent
 	if reports := c.reportsOf(r.lane); a.Standing == barred && r == reports[0] {
 		for _, later := range reports[1:] {
 			later.startAgain()

@@ -53,8 +53,6 @@ type line struct {
 	pieces   int
 	// The ledger has had doubts about some of them from the first time to the second.
 	doubtedSince, doubtedAt time.Duration
-	// senderUntil is when a living sender will have been heard again.
-	senderUntil time.Duration
 	// rationedSince is when its ration last had room for any report.
 	rationedSince time.Duration
 	// asked is the latest question. Only the oldest reports ask, so it speaks for those behind it too.
@@ -70,7 +68,6 @@ type arrival struct {
 	label   packet.Label
 	body    []byte
 	since   uint64
-	kept    bool // it is a keepsake, which its sender has not brought
 	offered bool // the ledger has it, and has yet to answer
 	doubted bool // by its last answer
 	why     string
@@ -87,8 +84,8 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		decode(p.data, &age)
 		return says(dated, encode(g.marks.date(now, age)))
 	}
-	current, kept := p.Epoch == g.Stream.Epoch(), p.Role == keepsake
-	if !p.Urgent && !kept {
+	current := p.Epoch == g.Stream.Epoch()
+	if !p.Urgent {
 		if !current {
 			return answer{}
 		}
@@ -97,9 +94,6 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		}
 	}
 	l := g.lineOf(now, p)
-	if !kept {
-		l.senderUntil = now + longestPatience + firstPatience
-	}
 	if p.Asks {
 		l.asked, l.askedAt = p.heading, now
 	}
@@ -115,9 +109,6 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 			return g.publishedAt(p.name(), cursor)
 		}
 	}
-	if kept && now < l.senderUntil {
-		return says(held, nil) // its sender goes first
-	}
 	if a == nil {
 		if !g.Allowed {
 			return says(barred, []byte(notAllowed))
@@ -125,15 +116,15 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		if need := l.pieces + int(p.Count); need > lanePieces || g.pieces > gatePieces && need > mostUrgentPieces {
 			return says(barred, []byte(gateIsFull))
 		}
-		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, turn: p.Turn, premise: p.premise, kept: kept, since: math.MaxUint64}
+		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, turn: p.Turn, premise: p.premise, since: math.MaxUint64}
 		l.arrivals, l.byID[p.ID] = append(l.arrivals, a), a
 		l.pieces, g.pieces = l.pieces+len(a.pieces), g.pieces+len(a.pieces)
 	}
 	if a.heardAt = now; a.lacking > 0 {
 		a.since = min(a.since, g.since(now, p))
 	}
-	if current || kept || !g.holds(l, a.premise) {
-		a.premise, a.kept = p.premise, kept
+	if current || !g.holds(l, a.premise) {
+		a.premise = p.premise
 	}
 	if a.add(p) {
 		a.wholeAt, a.orphanedAt, g.tries = now, now, turnReports
@@ -197,7 +188,7 @@ func (g *gate) advance(now time.Duration, l *line, a *arrival) {
 
 func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 	offer := ledger.Offer{
-		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0), Alike: true, Late: a.kept && g.mayBePassed(l, a.premise),
+		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0), Alike: true,
 		Body: a.body, Label: a.label, Urgent: l.Urgent && !a.label.Rank.IsStatement(), Streamed: !l.Urgent, New: g.Stream.HasRead(a.since),
 		Done: func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
 	}

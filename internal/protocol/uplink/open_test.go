@@ -70,8 +70,8 @@ func TestAReportGoesRoundAThiefThatClaimsToBeNearestThePost(t *testing.T) {
 }
 
 func TestANeighbourKeepsThePositionOfATabletThatIsCutOff(t *testing.T) {
-	if !sendUnanswered(t, Report{}, [2]float64{}).carried(0, kindWard) {
-		t.Fatal("it keeps no routine report at all")
+	if !sendUnanswered(t, Report{Urgent: true}, [2]float64{}).carried(0, kindWard) {
+		t.Fatal("it keeps no report at all")
 	}
 	showsBug(t, !sendUnanswered(t, Report{Subject: "at"}, [2]float64{}).carried(0, kindWard), "routine-report-has-one-copy")
 }

@@ -74,9 +74,6 @@ func (g *gate) isNext(now time.Duration, l *line, a *arrival) bool {
 	if whole && !before.offered {
 		return l.Urgent && before.doubted && !a.doubted && l.doubtedAt >= max(a.wholeAt, l.doubtedSince+orphanPatience)
 	}
-	if a.kept {
-		return g.Stream.Continues(a.Epoch, a.updates()) && (whole || a.After == 0 || g.has(now, l, a.After))
-	}
 	return g.holds(l, a.premise) && (whole || g.hasPassed(l, a.premise) || l.Urgent && g.hasLogged(now, l, a.premise)) || l.Urgent && now-a.orphanedAt >= orphanPatience
 }
 
@@ -141,12 +138,6 @@ func (g *gate) holds(l *line, p premise) bool {
 	}
 	run := g.runs.byKey[string(l.sender.SignKey)]
 	return p.Epoch == g.Stream.Epoch() && run != nil && run.latest == p.Run
-}
-
-// mayBePassed reports that a later run of the sender may have had a routine report published.
-func (g *gate) mayBePassed(l *line, p premise) bool {
-	run := g.runs.byKey[string(l.sender.SignKey)]
-	return p.Epoch != g.Stream.Epoch() || g.runs.epoch == p.Epoch && run != nil && run.latest != p.Run
 }
 
 func (c *custody) premiseOf(r *kept, after *Entry) premise {

@@ -49,21 +49,12 @@ type heading struct {
 	Urgent       bool
 	// Asks says that the report may have been sent before, and that the post is to answer.
 	Asks bool
-	Role role
+	// Greets asks only for an answer, since the post may not know this run of the sender.
+	Greets bool
 	// Inquires marks a piece of no report. It asks for the horizon of a run whose age is its data.
 	Inquires        bool
 	CertificateSize uint8
 }
-
-// role is zero for most pieces.
-type role uint8
-
-const (
-	// greeting asks only for an answer, since the post may not know this run of the sender.
-	greeting role = iota + 1
-	// keepsake is a routine piece that was cut for a neighbour to keep, and so may outlive its run and its term.
-	keepsake
-)
 
 var headingSize = binary.Size(heading{})
 
@@ -74,7 +65,7 @@ type piece struct {
 	data, raw []byte
 }
 
-func (h heading) wantsAnswer() bool { return h.Asks || h.Role == greeting || h.Inquires }
+func (h heading) wantsAnswer() bool { return h.Asks || h.Greets || h.Inquires }
 
 func (p *piece) name() name { return name{lane{p.sender.ID, p.Urgent}, p.ID} }
 

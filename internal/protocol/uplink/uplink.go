@@ -2,7 +2,7 @@
 //
 //	custody.go  the sender keeps a report, on its disk (spool.go), until it sees it in the stream
 //	fates.go    it then remembers how that ended, also after a restart (load.go)
-//	wards.go    its neighbours do the same for an urgent one, and for a routine one that has no way to go (copier.go)
+//	wards.go    its neighbours do the same for an urgent one
 //	relay.go    back-pressure moves its signed pieces (piece.go) uphill
 //	gate.go     the post puts them together, and offers each sender's reports in order (order.go)
 //	rank.go     orders a sender's reports on a subject, also after a lost disk (horizon.go, generation.go, remind.go, restate.go)
@@ -200,13 +200,10 @@ func (u *Uplink) Wake(now time.Duration) {
 	if u.custody.horizon.follows {
 		u.custody.followClock(now, u.hasWay())
 	}
-	sends := u.custody.due <= now
-	if sends {
+	if u.custody.due <= now {
 		u.custody.send(now, &u.relay, u.hasWay())
 	}
-	if u.wards.wake(now); sends && !u.hasWay() {
-		u.wards.copyRoutine(now)
-	}
+	u.wards.wake(now)
 	if leads {
 		u.relay.drain(now, func(p *piece) { u.takeAtPost(now, p) })
 	} else if u.relay.due <= now {

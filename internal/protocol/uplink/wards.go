@@ -19,7 +19,7 @@ const (
 	wardKeys = 1 << 63
 )
 
-// wards has neighbours keep each other's reports, so that those outlive their tablet.
+// wards has neighbours keep each other's urgent reports, so that an SOS outlives its tablet.
 type wards struct {
 	*Config
 	custody    *custody
@@ -29,15 +29,13 @@ type wards struct {
 	shareAt, saveAt time.Duration
 	added           uint64 // custody's count at the last pass
 	saving          *kept
-	copier          copier
 }
 
 type neighbour struct {
-	id            site.ID
-	partial       map[ID]*assembly
-	partialPieces int
-	reminded      map[reminder]bool
-	short, long   sharing
+	id          site.ID
+	partial     map[ID]*assembly
+	reminded    map[reminder]bool
+	short, long sharing
 }
 
 // sharing paces the reports of one size that go to a neighbour.
@@ -55,9 +53,7 @@ type keeping struct {
 func (w *wards) ownReports() []*kept { return w.custody.reportsOf(lane{w.Identity.ID, true}) }
 
 func (w *wards) joined(now time.Duration, port control.Port, peer site.ID) {
-	if w.neighbours[port] = (&neighbour{id: peer}); w.copier.port == port {
-		w.copier.report = nil
-	}
+	w.neighbours[port] = &neighbour{id: peer}
 	for _, r := range w.ownReports() {
 		r.shared[port], w.shareAt = false, now
 	}
@@ -111,6 +107,7 @@ func (n *neighbour) sharingOf(r *kept) *sharing {
 	return &n.long
 }
 
+// give has the last piece of each report ask, since a keeper cannot sign a question of its own.
 func (w *wards) give(now time.Duration, port control.Port, reports []turn) {
 	for _, t := range reports {
 		s, urgency := w.neighbours[port].sharingOf(t.kept), control.Now
@@ -122,7 +119,7 @@ func (w *wards) give(now time.Duration, port control.Port, reports []turn) {
 			return
 		}
 		for i := range t.count {
-			raw := w.custody.cutForKeeper(t.kept, i, t.after).raw
+			raw := w.custody.cut(t.kept, i, t.after, i == t.count-1).raw
 			s.ration = s.ration.spend(now, len(raw))
 			w.tell(port, kindWard, raw, urgency)
 		}
@@ -136,11 +133,11 @@ func (w *wards) tell(port control.Port, kind byte, body []byte, urgency control.
 }
 
 func (w *wards) heardKeeping(now time.Duration, port control.Port, word keeping) {
-	switch r := w.custody.findOwn(word.ID); {
+	switch r := w.custody.find(name{lane{w.Identity.ID, true}, word.ID}); {
 	case r == nil:
 	case word.Saved:
 		r.copied = true
-	case r.Urgent:
+	default:
 		r.shared[port], w.neighbours[port].sharingOf(r).fullUntil, w.shareAt = false, now+longestPatience, now
 	}
 }
@@ -148,7 +145,7 @@ func (w *wards) heardKeeping(now time.Duration, port control.Port, word keeping)
 func (w *wards) tellKeeping(r *kept, saved bool) {
 	for port, n := range w.neighbours {
 		if n != nil && n.id == r.lane.Sender {
-			w.tell(control.Port(port), kindKeeping, encode(keeping{r.ID, saved}), control.Soon)
+			w.tell(control.Port(port), kindKeeping, encode(keeping{r.ID, saved}), control.Idle)
 		}
 	}
 }
@@ -156,7 +153,7 @@ func (w *wards) tellKeeping(r *kept, saved bool) {
 // heard takes a report into custody at once. It is delivered from memory if the disk fails.
 func (w *wards) heard(now time.Duration, port control.Port, p *piece) {
 	n := w.neighbours[port]
-	if p.sender.ID != n.id || n.id == w.Identity.ID || !p.Urgent && p.Role != keepsake {
+	if p.name().Lane != (lane{n.id, true}) || n.id == w.Identity.ID {
 		return
 	}
 	if r := w.custody.find(p.name()); r != nil {
@@ -165,28 +162,27 @@ func (w *wards) heard(now time.Duration, port control.Port, p *piece) {
 		}
 		return
 	}
+	if n.partial == nil || len(n.partial) > urgentWindow {
+		n.partial = map[ID]*assembly{}
+	}
 	if n.partial[p.ID] == nil {
-		if n.partial == nil || n.partialPieces > lanePieces {
-			n.partial, n.partialPieces = map[ID]*assembly{}, 0
-		}
-		n.partial[p.ID], n.partialPieces = new(newAssembly(p.Count)), n.partialPieces+int(p.Count)
+		n.partial[p.ID] = new(newAssembly(p.Count))
 	}
 	a := n.partial[p.ID]
 	if !a.add(p) {
 		return
 	}
 	delete(n.partial, p.ID)
-	n.partialPieces -= len(a.pieces)
 	if r := ward(a.pieces); w.hasRoom(r) {
 		w.custody.add(r)
 		w.custody.await(r)
-		w.custody.due, w.saveAt = now, now
+		w.custody.due = now
 	} else {
 		w.tellKeeping(r, false)
 	}
 }
 
-// hasRoom gives neighbours as much of the disk as the archive has, their long urgent reports half of that, and routine ones a quarter.
+// hasRoom gives neighbours as much of the disk as the archive has, and their long reports half of that.
 func (w *wards) hasRoom(r *kept) bool {
 	all, alike := r.count, r.count
 	for _, q := range w.custody.queues {
@@ -197,13 +193,10 @@ func (w *wards) hasRoom(r *kept) bool {
 		}
 	}
 	room := int(w.custody.archiveRoom() / vfs.BlockSize(w.FS))
-	if !r.Urgent {
-		return all <= room/4 && (w.Quota == 0 || int64(all)*vfs.BlockSize(w.FS) <= w.Quota/archiveShare)
-	}
 	return alike <= urgentWindow && all <= room+sparePieces || r.isShort() && all <= room || all <= room/2
 }
 
-// saveNext saves one report at a time, urgent before routine and short before long, until each has a file.
+// saveNext saves one report at a time, the short ones first, until each has a file.
 func (w *wards) saveNext(now time.Duration) {
 	c := w.custody
 	if w.saveAt = control.Never; w.saving != nil {
@@ -212,7 +205,7 @@ func (w *wards) saveNext(now time.Duration) {
 	var next *kept
 	for _, q := range c.queues {
 		for _, r := range q.reports {
-			if r.pieces != nil && r.file == "" && (next == nil || r.Urgent && (!next.Urgent || r.isShort() && !next.isShort())) {
+			if r.pieces != nil && r.file == "" && (next == nil || r.isShort() && !next.isShort()) {
 				next = r
 			}
 		}
@@ -224,11 +217,7 @@ func (w *wards) saveNext(now time.Duration) {
 		return
 	}
 	w.saving = next
-	disk := w.Disk
-	if next.Urgent {
-		disk = cmp.Or(w.WardDisk, disk)
-	}
-	disk.Run(c.newFile(next), func(now time.Duration, err error) {
+	cmp.Or(w.WardDisk, w.Disk).Run(c.newFile(next), func(now time.Duration, err error) {
 		if w.saving, w.saveAt = nil, now; err != nil {
 			next.file, w.saveAt = "", now+rereadGap
 		} else {
