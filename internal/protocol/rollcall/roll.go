@@ -41,11 +41,11 @@ func (r *RollCall) Ask(now time.Duration, search *ledger.OrderSearch, at ledger.
 	if err != nil {
 		return Roll{}, err
 	}
-	tablets := c.tablets()
-	if slices.ContainsFunc(tablets, func(m site.Member) bool { return one.state(m.ID) == Missing }) {
+	members := c.members()
+	if slices.ContainsFunc(members.tablets, func(m site.Member) bool { return one.state(m.ID) == Missing }) {
 		c.ask(now, one)
 	}
-	return c.show(now, one, tablets), nil
+	return c.show(now, one, members), nil
 }
 
 func (c *caller) rollAt(search *ledger.OrderSearch, at ledger.Cursor) (*roll, error) {
@@ -80,14 +80,15 @@ func (r *RollCall) Newest(now time.Duration) (rolls []Roll) {
 	if !r.leads() || r.isOutdated() || len(r.caller.newest) == 0 {
 		return nil
 	}
-	tablets := r.caller.tablets()
+	members := r.caller.members()
 	for _, one := range slices.Backward(r.caller.newest) {
-		rolls = append(rolls, r.caller.show(now, one, tablets))
+		rolls = append(rolls, r.caller.show(now, one, members))
 	}
 	return rolls
 }
 
-func (c *caller) show(now time.Duration, r *roll, tablets []site.Member) Roll {
+func (c *caller) show(now time.Duration, r *roll, members members) Roll {
+	tablets := members.tablets
 	states := make([]State, len(tablets))
 	for i, tablet := range tablets {
 		// Two copies of the site's key can give out one number.
@@ -97,9 +98,12 @@ func (c *caller) show(now time.Duration, r *roll, tablets []site.Member) Roll {
 	}
 	sheets := c.recorder.shelf.byOrder // an earlier release's book names every order by its place
 	for _, s := range slices.Concat(sheets[r.order.Name], sheets[packet.NameByPlace(r.order.FirstPlace())]) {
-		if s.Kind == ownWord || c.isHonest(s.Term) {
-			for _, i := range s.among(tablets) {
-				states[i] = max(states[i], s.state())
+		if s.Kind != ownWord && !c.isHonest(s.Term) || s.meansOthersThan(members.all) {
+			continue
+		}
+		for id := range s.ids {
+			if at, listed := slices.BinarySearchFunc(tablets, id, byID); listed {
+				states[at] = max(states[at], s.state())
 			}
 		}
 	}
@@ -109,37 +113,42 @@ func (c *caller) show(now time.Duration, r *roll, tablets []site.Member) Roll {
 	return Roll{r.order.Update, r.askedAt, gathering, tablets, states}
 }
 
-// among finds a sheet's members in a list. It finds none if the sheet is known to mean another member by one of the numbers.
-func (s *sheet) among(tablets []site.Member) (places []int) {
-	sum, knowsAll := uint32(0), true
+// meansOthersThan reports that a sheet is known to mean another member by one of its numbers.
+func (s *sheet) meansOthersThan(members []site.Member) bool {
+	sum := uint32(0)
 	for id := range s.ids {
-		if at, listed := slices.BinarySearchFunc(tablets, id, byID); listed {
-			places, sum = append(places, at), sum+keySum(&tablets[at])
-			knowsAll = knowsAll && tablets[at].SignKey != nil
-		} else {
-			knowsAll = false
+		at, known := slices.BinarySearchFunc(members, id, byID)
+		if !known {
+			return false
 		}
+		sum += keySum(&members[at])
 	}
-	if knowsAll && sum != s.Keys {
-		return nil
-	}
-	return places
+	return sum != s.Keys
 }
 
-// tablets includes those that are newer than the roster. They have only their numbers until they have answered.
-func (c *caller) tablets() []site.Member {
-	tablets := slices.Clone(c.Roster())
-	include := func(m site.Member) {
-		if at, listed := slices.BinarySearchFunc(tablets, m.ID, byID); !listed {
-			tablets = slices.Insert(tablets, at, m)
-		}
-	}
+// members has two lists, in the order of their numbers.
+type members struct {
+	// all are those whose keys the post knows. It and the revoked are among them, since sheets count them too.
+	all []site.Member
+	// tablets are those that a roll shows. Any that are newer than the roster have only their numbers until they have answered.
+	tablets []site.Member
+}
+
+func (c *caller) members() members {
+	all := slices.Clone(c.Roster())
 	for _, from := range c.senders {
-		include(from.Member)
+		all = including(all, from.Member)
 	}
-	tablets = slices.DeleteFunc(tablets, func(m site.Member) bool { return c.Stream.Shuns(&m) })
+	tablets := slices.DeleteFunc(slices.Clone(all), func(m site.Member) bool { return c.Stream.Shuns(&m) })
 	for _, id := range c.Unlisted() {
-		include(site.Member{ID: id})
+		tablets = including(tablets, site.Member{ID: id})
 	}
-	return slices.DeleteFunc(tablets, func(m site.Member) bool { return m.ID == c.Identity.ID })
+	return members{including(all, c.Identity.Member), slices.DeleteFunc(tablets, func(m site.Member) bool { return m.ID == c.Identity.ID })}
+}
+
+func including(list []site.Member, m site.Member) []site.Member {
+	if at, listed := slices.BinarySearchFunc(list, m.ID, byID); !listed {
+		return slices.Insert(list, at, m)
+	}
+	return list
 }

@@ -72,7 +72,7 @@ func (r *rig) acknowledgement(maker, number, certified site.ID) receipt {
 }
 
 func (r *rig) listed() (ids []site.ID) {
-	roll := r.caller.show(0, r.roll, r.caller.tablets())
+	roll := r.caller.show(0, r.roll, r.caller.members())
 	for i, tablet := range roll.Tablets {
 		if roll.States[i] != Missing {
 			ids = append(ids, tablet.ID)
@@ -194,5 +194,22 @@ func TestThePostComesBackToAPacketThatItCouldNotRead(t *testing.T) {
 	log.mended = true
 	if r.caller.wake(r.caller.deadline()); len(r.caller.newest) != 2 {
 		t.Error("it has not found the order")
+	}
+}
+
+func TestAReceiptCountsForNoOtherMemberWithItsNumber(t *testing.T) {
+	for name, revoked := range map[string]site.ID{"beside the post's": 3, "beside a revoked member's": 2} {
+		r := newRig(t)
+		for _, tablet := range r.nodes[1:3] {
+			r.caller.recorder.record(entryOf(r.roll.order.Update), &tablet.Identity.Member)
+		}
+		if r.caller.wake(recordGap); !slices.Equal(r.listed(), []site.ID{1, 2}) {
+			t.Fatalf("%s: at first the post lists %v", name, r.listed())
+		}
+		roster := slices.Clone(r.caller.Roster())
+		roster[1].LinkKey, r.stream.revoked = r.nodes[4].Identity.LinkKey, revoked
+		if r.caller.Roster = func() []site.Member { return roster }; slices.Contains(r.listed(), 1) {
+			t.Errorf("%s: a member that never ran is listed", name)
+		}
 	}
 }
