@@ -28,7 +28,7 @@ type identityContent struct {
 	SignSecret  key32     `json:"sign_secret"`
 	LinkSecret  key32     `json:"link_secret"`
 	MeshSecret  key32     `json:"mesh_secret"`
-	Made        time.Time `json:"made,omitzero"` // earlier releases wrote none
+	Made        time.Time `json:"made,omitzero"` // from version 3
 }
 
 type postContent struct {

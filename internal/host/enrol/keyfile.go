@@ -15,8 +15,8 @@ import (
 
 // versionOf is the version in which a file is written. Every earlier one is read.
 func versionOf(name string) int {
-	if name == RosterFile || name == AuthorityFile {
-		return 3 // one has a census, and the other a setting that earlier releases would drop as they wrote it again
+	if name == RosterFile || name == AuthorityFile || name == IdentityFile {
+		return 3 // they have gained a census, a setting and a date
 	}
 	return 2
 }

@@ -204,6 +204,13 @@ func TestTheSitesKeyHasAFormatThatNoEarlierReleaseWritesOver(t *testing.T) {
 	}
 }
 
+func TestADatedIdentityHasAFormatThatEarlierReleasesRefuse(t *testing.T) {
+	office, _ := newOffice(t)
+	if text := ok(os.ReadFile(filepath.Join(office.Folder("post"), IdentityFile))); !strings.Contains(string(text), `"version": 3,`) {
+		t.Errorf("it begins %.60s", text)
+	}
+}
+
 // A service that waits for its keys must not find them before the mark of a new site. Here that cannot be made.
 func TestAPostGetsItsKeysOnlyAfterTheSitesFirstStart(t *testing.T) {
 	office, _ := newOffice(t)
@@ -239,7 +246,7 @@ func TestBadFoldersAreRefusedWithTheCause(t *testing.T) {
 		text []byte
 		want string
 	}{
-		{IdentityFile, bytes.Replace(identity, []byte(`"version": 2`), []byte(`"version": 3`), 1), "has format 3"},
+		{IdentityFile, bytes.Replace(identity, []byte(`"version": 3`), []byte(`"version": 4`), 1), "has format 4"},
 		{IdentityFile, nil, "it is empty"},
 		{IdentityFile, append(bytes.Clone(identity), make([]byte, maxKeyFile)...), "limit of 64 KiB"},
 		{PostFile, ok(os.ReadFile(filepath.Join(office.Folder("boat"), PostFile))), "made for another member"},
