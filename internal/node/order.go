@@ -28,7 +28,7 @@ type Order struct {
 	Sender string `json:"sender,omitzero"`
 	// Asked is for how many seconds this post has been asking. In the first few, receipts are still on their way.
 	Asked float64 `json:"asked_s"`
-	// Gathering says that the lists are not complete yet: some of the missing may not have had time to answer, or may have answered an earlier post.
+	// Gathering says that the lists are not complete yet: some tablets may not have had time to answer, or may have answered an earlier post.
 	Gathering bool        `json:"gathering,omitzero"`
 	Counts    OrderCounts `json:"counts"`
 }

@@ -96,6 +96,7 @@ func (c *caller) show(now time.Duration, r *roll, members members) Roll {
 			states[i] = state
 		}
 	}
+	answers := slices.Clone(states)
 	sheets := c.recorder.shelf.byOrder // an earlier release's book names every order by its place
 	for _, s := range slices.Concat(sheets[r.order.Name], sheets[packet.NameByPlace(r.order.FirstPlace())]) {
 		if s.Kind != ownWord && !c.isHonest(s.Term) || s.meansOthersThan(members.all) {
@@ -107,9 +108,13 @@ func (c *caller) show(now time.Duration, r *roll, members members) Roll {
 			}
 		}
 	}
+	awaited := false
+	for i, state := range states {
+		awaited = awaited || answers[i] == Missing && state != Acknowledged
+	}
 	// No time is enough for an earlier post's order, since all that hold its sheets may be out of reach.
 	inherited := r.order.FirstPlace().Term != c.Stream.TermID()
-	gathering := slices.Contains(states, Missing) && (inherited || now < r.askedAt+gatherTime || slices.Contains(c.wanted, r))
+	gathering := awaited && (inherited || now < r.askedAt+gatherTime || slices.Contains(c.wanted, r))
 	return Roll{r.order.Update, r.askedAt, gathering, tablets, states}
 }
 

@@ -213,3 +213,21 @@ func TestAReceiptCountsForNoOtherMemberWithItsNumber(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierPostsReceiptDoesNotShowThatACrewHasNotAcknowledged(t *testing.T) {
+	r := newRig(t)
+	for _, tablet := range r.nodes[1:3] {
+		r.caller.recorder.record(entryOf(r.roll.order.Update), &tablet.Identity.Member)
+	}
+	r.caller.wake(recordGap)
+	for _, tablet := range r.nodes[1:3] {
+		if !r.caller.show(2*gatherTime, r.roll, r.caller.members()).Gathering {
+			t.Errorf("the list is called complete before %q has answered this post", tablet.Identity.Name)
+		}
+		one, _ := tablet.sealReceipt(tablet.sharedKey(r.stream.post.LinkKey), receipt{tablet: tablet.Identity.ID, answers: appendAnswer(nil, answer{number: 1, state: Received})})
+		r.caller.take(one)
+	}
+	if r.caller.show(2*gatherTime, r.roll, r.caller.members()).Gathering {
+		t.Error("all have answered, and it still gathers")
+	}
+}
