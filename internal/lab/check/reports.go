@@ -109,7 +109,7 @@ func (j *judge) reports() (found breaches) {
 		case r.replaced && r.delivered != never && j.mesh.disks[r.sent.Node].wiped < r.queued:
 			found.add("%v said that its report %d was replaced, and it was delivered at %v", node, r.sent.ID, r.delivered)
 		case r.replaced || replaceable && r.ack != nil && j.stolenBy(r.ack.At) && j.stoppedIn(r, r.queued, never): // a thief's outdated position is not sent again
-		case j.isOwed(r) && !r.isLost() && j.readers[r.sent.Node].line.seqOf[r.index] == 0 && (r.delivered == never || j.copyIsInReach(r)):
+		case j.isOwedByAKeeper(r) && !r.isLost() && j.readers[j.witnessOf(r)].line.seqOf[r.index] == 0 && (r.delivered == never || j.copyIsInReach(r)):
 			found.add("%v queued its report %d at %v and stayed connected, and the stream lacks it", node, r.sent.ID, r.queued)
 		}
 	}
@@ -127,9 +127,9 @@ func (j *judge) reports() (found breaches) {
 	return found
 }
 
-// copyIsInReach reports that a disk in reach of its sender must have a report that has been accepted.
+// copyIsInReach reports that a disk in reach of its witness must have a report that has been accepted.
 func (j *judge) copyIsInReach(r *report) bool {
-	present := j.presentAt[r.sent.Node]
+	present := j.presentAt[j.witnessOf(r)]
 	if present != nil && present[r.index] || j.mesh.postDamaged > j.end {
 		return true
 	}
@@ -211,22 +211,38 @@ func (j *judge) stopsOf(node int) []time.Duration {
 	return stops
 }
 
-// isOwed is true of a queued report that its own disk or a neighbour must keep, if at the end its node is connected to a post that may accept.
+// isOwed is true of a report that its sender must see published.
+func (j *judge) isOwed(r *report) bool { return j.witnessOf(r) == r.sent.Node && j.isOwedByAKeeper(r) }
+
+// isOwedByAKeeper is true of a queued report that its own disk or a neighbour must keep, if at the end that keeper is connected to a post that may accept.
 // A run does not end while such a node has a report waiting, until the time for `eventual` has passed.
-func (j *judge) isOwed(r *report) bool {
+func (j *judge) isOwedByAKeeper(r *report) bool {
 	end, node := j.end+time.Second, r.sent.Node
-	kept := r.queued != never && (j.mesh.disks[node].wiped < r.queued || j.neighbourKeeps(r))
-	return kept && j.mesh.at(end).connected[node] && j.mesh.whyNotAccepting(end) == "" && !j.diedWithItsDisk(r)
+	kept := r.queued != never && (j.mesh.disks[node].wiped < r.queued && j.mesh.at(end).connected[node] || j.neighbourKeeps(r))
+	return kept && j.mesh.whyNotAccepting(end) == "" && !j.diedWithItsDisk(r)
+}
+
+// witnessOf is the node whose stream must have a report that is owed: its sender, or the post if that is gone.
+func (j *judge) witnessOf(r *report) int {
+	if end := j.mesh.at(j.end + time.Second); !end.connected[r.sent.Node] {
+		return end.post
+	}
+	return r.sent.Node
 }
 
 // copyTime is how long an urgent report may take to be saved by a neighbour.
 const copyTime = 5 * time.Second
 
-// neighbourKeeps is true of an urgent report whose node had a link for long enough, if no other disk was harmed and all are in reach at the end.
+// neighbourKeeps is true of an urgent report whose node had a link for long enough, if no other disk was harmed and all others are in reach at the end.
 func (j *judge) neighbourKeeps(r *report) bool {
 	node, by := r.sent.Node, r.queued+copyTime
-	if !r.Urgent || j.stoppedIn(r, r.Offered, by) || j.mesh.firstSpoiltBut(node) != never || !j.mesh.at(j.end+time.Second).whole() {
+	if !r.Urgent || j.stoppedIn(r, r.Offered, by) || j.mesh.firstSpoiltBut(node) != never {
 		return false
+	}
+	for other, connected := range j.mesh.at(j.end + time.Second).connected {
+		if !connected && other != node {
+			return false
+		}
 	}
 	return !slices.ContainsFunc(j.mesh.moments[j.mesh.second(r.queued):j.mesh.second(by)+1], func(m *moment) bool {
 		return !slices.ContainsFunc(m.held, func(link flow.Edge) bool { return link.A == node || link.B == node })

@@ -82,3 +82,18 @@ func TestAQueuedReportMustBeInTheStreamOnceAndInOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestANeighboursCopyIsOwedThoughItsSenderIsGone(t *testing.T) {
+	t.Parallel()
+	for queued, broken := range map[time.Duration]string{sec: "reports", 7 * sec: ""} { // the second leaves no time for a copy
+		st := newStory(t, twoBridges+light+"\nevents: [{at: 8s, do: power_loss, nodes: [5]}]", 100)
+		st.got[5] = slices.DeleteFunc(st.got[5], func(d delivery) bool { return d.at >= 8*sec })
+		run := st.record(record.Meta{SeesDisks: true}, func(time.Duration) bool { return true })
+		run.Reports = []record.Report{{At: queued, Node: 5, ID: 1, Step: record.ReportSent, Hash: 1, Urgent: true}, {At: queued, Node: 5, ID: 1, Step: record.ReportQueued}}
+		result, err := Judge(st.scenario, run)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expect(t, result, broken, "")
+	}
+}

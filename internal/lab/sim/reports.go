@@ -146,10 +146,16 @@ func (h *host) noteReportDestroyed(file []byte) {
 	}
 }
 
-// awaitsReports reports that a running node has some of its own in its outbox.
+// awaitsReports reports that a running node has some of its own in its outbox, or may have those of one that is down.
 func (h *host) awaitsReports() bool {
 	waiting, _ := h.node.Uplink().Waiting()
-	return len(waiting) > 0
+	return len(waiting) > 0 || h.hasUnacceptedReport() && slices.ContainsFunc(h.sim.hosts, func(other *host) bool { return !other.running() })
+}
+
+func (h *host) hasUnacceptedReport() bool {
+	defer h.disk.suspendFaults()()
+	names, _ := h.disk.files.List() // that never fails
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "report-") && !strings.Contains(name, ".at-") })
 }
 
 func (h *host) checkSender(u *ledger.Update) {
