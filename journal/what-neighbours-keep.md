@@ -13,7 +13,7 @@ The options were weighed by arithmetic, and only the chosen ones were built.
 
 ## When a new post's list is complete
 
-A longer wait than 30 s only moves the limit, since every keeper of the sheets may be off. So a list of an earlier post's order says `gathering` for as long as anybody is missing from it.
+A longer wait than 30 s only moves the limit, since every keeper of the sheets may be off. So a list of an earlier post's order says `gathering` until each tablet has acknowledged it or answered this post.
 
 ## Routine reports
 
@@ -23,10 +23,21 @@ A longer wait than 30 s only moves the limit, since every keeper of the sheets m
 | The keeper hands it back to its sender | A tablet that has sunk never returns. |
 | The keeper has positions too | It could publish one that its sender has since called replaced. |
 | The keeper has the reports behind a position | They would pass that position if its sender lives. |
-| **One neighbour keeps those that can no longer be replaced, up to the first that can, while there is no way to the post** | Chosen. [Positions still have one copy](bugs/routine-report-has-one-copy.md). |
+| One neighbour keeps those that can no longer be replaced, up to the first that can, while there is no way to the post | Built, and undone. [The patch](lost/neighbours-keep-routine-reports.patch) has it. |
 
 **Two wrong guesses.** At first the post turned a keeper away while it held any piece from the sender itself. But a dead sender's pieces wait at relays, and the keeper's questions kept them from being abandoned: 10 of 41 reports came.
 It now waits 20 s from the sender's last piece. And with four pieces on their way, a photo of 200 KB took 13 s to reach the keeper, so there are now 32.
+
+**Why it was undone.** A tester (a model) broke it in four ways within an hour. A kept report can arrive after its sender, on a new disk, has had a later one published. The post then has three choices:
+
+| Choice | What goes wrong |
+| --- | --- |
+| Publish it unmarked | A sender's routine reports lose their order, and an old marker replaces a new one. |
+| Mark it as recovered | This was built. No branch allows the mark, so the checker needed an excuse. After a restart the post cannot tell whether the report was passed, so it [marked a crew's newest](bugs/newest-report-is-marked-as-the-oldest.md). The screens [read the mark the other way](bugs/kept-old-marker-replaces-a-newer-one.md). |
+| Take it only in its own term and run, like any routine piece | Not built. It is safe, and would save a sunk boat's reports. But any restart of the post would void every copy, with no sender left to tell. |
+
+Kept reports also waited for good [behind one that nobody had](bugs/neighbours-reports-wait-for-good-behind-a-lost-one.md), and [after a split](bugs/kept-reports-never-come-after-a-split.md).
+The wrong guess was that "recovered" could stand for "perhaps older". A sound design gives every report a rank that readers compare, as those with a subject have. Until then [a routine report has one copy](bugs/routine-report-has-one-copy.md).
 
 ## Whether the report before an SOS has had its turn
 

@@ -29,7 +29,7 @@ No trial needed any of these, so no change to the product followed. Few trials r
 | N140 | A node's count in a term that its reader has left is no evidence that it had an order. |
 | N141 | A post's finished list may not drop an acknowledgement that it has shown, even if that tablet's disk is lost. The final lists are owed by a post that cannot accept too. |
 | N142 | A report that was called replaced may not come late. A theft or a later term no longer counts as having heard no news. A sender that has read the whole log must have its last report in the state. |
-| N143 | An urgent report is owed after its disk is lost, if its node had a link for 5 s and the other disks are sound. |
+| N143 | An urgent report is owed after its disk is lost or its tablet is gone, if its node had a link for 5 s and the other disks are sound. |
 | N145 | A put must be accepted where the site had room for it. A hole excuses only the file that it is in. |
 | N147 | A stranded update is owed with or without a spare. So [that open bug](bugs/branch-waits-for-three-disks.md) can now fail a trial. |
 | N149 | A takeover is owed in 12 s, and not 30. It is owed after a theft, and from a post whose disk takes no writes. A fault that cannot silence a post excuses no needless one. |
@@ -46,8 +46,7 @@ And a report that was never accepted counts as replaced only if its node says so
 | row | allowance | the words that grant it |
 | --- | --- | --- |
 | N137 | After a change of post, an offer that was left in doubt may come as recovered (1 trial). | "Every offer ends as accepted, refused (and then never delivered) or unknown (safe to retry)", and "a retried update once". The mark no longer gives an earlier place by itself, and `superseded` is held against the true order. |
-| N143 | A report is not owed if its only disk has died, or if its tablet ends out of reach before it is accepted. | "It is never lost while any copy survives", and "every node that stays connected". |
-| N143 | A routine report may come marked as recovered, if its tablet stopped or was out of reach first. It must still come once. | "It is never lost while any copy survives", since a neighbour's copy may come after later reports. |
+| N143 | A report that no neighbour must keep is not owed if its only disk has died, or if its tablet ends out of reach before it is accepted. | "It is never lost while any copy survives", and "every node that stays connected". |
 | N144 | The state of a node that has restarted owes only what its island has kept (1 trial). | "A restarted node resumes from its saved prefix", and "connected to a copy holder". |
 | N151 | In a crowd, a backlog is turned into seconds by what the post accepted, up to what group frames could carry. | "Stays under 5 s of the cut", where the cut is "the smallest max-flow from the post to a connected tablet over the links held". That takes no account of shared air. |
 | N153 | `admission` leaves out what no disk in reach has (2 trials). | "Accepted minus the worst current tablet's prefix", read with "connected to a copy holder". The letter would count them, but then no system could pass once every copy is lost. |

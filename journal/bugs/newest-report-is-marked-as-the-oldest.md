@@ -1,0 +1,14 @@
+# A crew's newest report was marked as older than any other
+- State: fixed
+- Kind: wrong
+- Case: `crews4/newest-report-is-marked-as-the-oldest`
+- Found by: an independent tester (a model)
+- Test: `TestACrewsNewestReportIsNotMarkedAfterThePostRestarts` in `internal/lab/sim`
+
+**How it showed.** The post restarted while a crew was cut off, and a neighbour brought that crew's newest report. It came as recovered with no origin, so a reader that followed the manual kept the older one. No release had this.
+
+**Cause.** After any change of term the post could not tell whether a kept report had been passed, and marked it as if it had.
+
+**Fix.** Neighbours [no longer keep routine reports](../what-neighbours-keep.md#routine-reports), and the checker no longer allows such a mark.
+
+**Cost.** [A routine report is lost with its tablet's disk](routine-report-has-one-copy.md), as in 89f110f.
