@@ -177,7 +177,7 @@ func (d *Desk) busy(reason string) Outcome {
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
-	t.late, t.mayLoseLabel = offer.Late || offer.Label.Rank.IsCopy(), offer.MayLoseLabel || offer.Alike
+	t.late, t.mayLoseLabel = offer.Label.Rank.IsCopy(), offer.MayLoseLabel || offer.Alike
 	t.heard, offer.Label.Heard = offer.Label.Heard, packet.Origin{}
 	var err error
 	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Bulk: offer.Bulk, Body: offer.Body}.WithLabel(offer.Label)

@@ -38,8 +38,6 @@ type Offer struct {
 	Bulk bool
 	// New says that no post can have taken the update before, so that it need not wait for a hole to be read.
 	New bool
-	// Late has it marked as recovered, since it may follow later updates of its source.
-	Late bool
 	// Alike says that all updates under this publisher and counter mean the same, so one with other bytes is a repeat too.
 	Alike bool
 	// Resumes says that the publisher has had the update before this one accepted. Without that word, an offer is taken only
