@@ -13,8 +13,8 @@ const (
 	StampBytes                 = len(stampOpening) + len(timeLayout) + len(stampClosing)
 )
 
-// HeldAfter is the wait in a bridge from which later events may have gone ahead by another.
-const HeldAfter = time.Second
+// heldAfter is the wait in a bridge from which later events may have gone ahead by another.
+const heldAfter = time.Second
 
 // Stamp returns an event's XML with the time at which a bridge read it. Parse takes the stamp off again.
 func Stamp(xml []byte, arrived time.Time) []byte {
@@ -52,7 +52,7 @@ func (e Event) Waited(published time.Time) time.Duration {
 
 // Timing takes the time of the event's update, and whether that was recovered.
 func (e Event) Timing(published time.Time, recovered bool) Timing {
-	t := Timing{Held: e.Waited(published) >= HeldAfter, Stranded: recovered, Urgent: e.IsUrgent()}
+	t := Timing{Held: e.Waited(published) >= heldAfter, Stranded: recovered, Urgent: e.IsUrgent()}
 	if arrived := cmp.Or(e.Arrived, published); !arrived.IsZero() {
 		t.Arrived = arrived.UnixMilli()
 	}
@@ -64,7 +64,7 @@ func (e Event) Timing(published time.Time, recovered bool) Timing {
 
 // mayTrail reports that an event may have been passed by one that is before it in the stream.
 func (t Timing) mayTrail(first Timing) bool {
-	return t.Held || first.Urgent && !t.Urgent && first.Arrived-t.Arrived < HeldAfter.Milliseconds()
+	return t.Held || first.Urgent && !t.Urgent && first.Arrived-t.Arrived < heldAfter.Milliseconds()
 }
 
 // Compare orders two events of one uid, given how their places in the stream compare.

@@ -47,12 +47,11 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	}
 	return o.RunBeside(ctx, prepare, func(ctx context.Context) error {
 		var readers sync.WaitGroup
-		streams := &streamed{Outbox: o}
 		for _, port := range ports {
 			b.Notice("taking events " + port.String())
 			readers.Go(func() { readDatagrams(ctx, b, port, func(e cot.Event) { addDatagram(o, port, e) }) })
 			if port.streams != nil {
-				serve := func(c *cotnet.Caller) { serveSender(ctx, b, c, func(e cot.Event) { streams.add(ctx, c, e) }) }
+				serve := func(c *cotnet.Caller) { serveSender(ctx, b, c, func(e cot.Event) { addFrom(ctx, o, c, e) }) }
 				readers.Go(func() { cotnet.Serve(ctx, b, port.streams, serve) })
 			}
 		}
@@ -61,8 +60,8 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	})
 }
 
-func messageOf(e cot.Event, stamp time.Time) *bridge.Message {
-	m := &bridge.Message{Subject: e.Subject(), Body: cot.Stamp(e.XML, stamp), Urgent: e.IsUrgent()}
+func messageOf(o *bridge.Outbox, e cot.Event) *bridge.Message {
+	m := &bridge.Message{Subject: e.Subject(), Body: cot.Stamp(e.XML, stampOf(o, e)), Urgent: e.IsUrgent()}
 	if e.IsPosition() && len(e.To) == 0 {
 		m.Position, m.NoFix = e.Time, e.Lat == 0 && e.Lon == 0
 	}
@@ -72,9 +71,16 @@ func messageOf(e cot.Event, stamp time.Time) *bridge.Message {
 	return m
 }
 
+// addFrom gives a backlog the room of alerts while another connection waits for it, since that one may bring an alert.
+func addFrom(ctx context.Context, o *bridge.Outbox, c *cotnet.Caller, e cot.Event) {
+	m := messageOf(o, e)
+	o.AwaitRoom(ctx, func() bool { return m.Urgent || c.HoldsUpAnother() })
+	o.Add(m)
+}
+
 // addDatagram cannot make its sender wait.
 func addDatagram(o *bridge.Outbox, port *Port, e cot.Event) {
-	m := messageOf(e, stampOf(o, e))
+	m := messageOf(o, e)
 	if port.group != nil {
 		m.Group, m.Key = port.group.String(), keyOf(e)
 	}

@@ -14,7 +14,7 @@ func TestAnEventIsPublishedWithItsTimeOfArrival(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := cot.Parse(messageOf(sent, stampOf(newBarn(t).open().Outbox, sent)).Update()); err != nil || got.Arrived.IsZero() || !bytes.Equal(got.XML, sent.XML) {
+	if got, err := cot.Parse(messageOf(newBarn(t).open().Outbox, sent).Update()); err != nil || got.Arrived.IsZero() || !bytes.Equal(got.XML, sent.XML) {
 		t.Errorf("%s arrived at %v: %v", got.XML, got.Arrived, err)
 	}
 }

@@ -28,20 +28,11 @@ const (
 // eventEnd also allows for UTF-16, and for a ping with no end tag.
 var eventEnd = regexp.MustCompile(`(e\x00?v\x00?e\x00?n\x00?t\s*\x00?|<event\s[^<]*/)>$`)
 
-// Call is where a connection came from, and when.
-type Call struct {
-	host netip.Addr
-	at   time.Time
-}
-
-// Precedes reports that the same host has made the other call since.
-func (c Call) Precedes(other Call) bool { return c.host == other.host && c.at.Before(other.at) }
-
 // Caller is a connection, with what tells whether its sender has a backlog. Its one reader must have dealt with all that it has read
 // before it reads again.
 type Caller struct {
 	*net.TCPConn
-	Call
+	host    netip.Addr
 	queued  atomic.Bool  // behind earlier connections, so its handler has not begun
 	awaited atomic.Int32 // by later ones
 	done    chan struct{}
@@ -57,7 +48,7 @@ type Caller struct {
 }
 
 func NewCaller(connection *net.TCPConn) *Caller {
-	return &Caller{TCPConn: connection, Call: Call{connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), time.Now()}, done: make(chan struct{}), wholeReads: 1}
+	return &Caller{TCPConn: connection, host: connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), done: make(chan struct{}), wholeReads: 1}
 }
 
 func (c *Caller) Read(into []byte) (int, error) {
