@@ -42,6 +42,9 @@ func (n *Node) describePost(now time.Duration, status *Status, log *ledger.Statu
 		status.PostHeard = new(heard.Age.Seconds())
 	}
 	status.Sure, status.StandIn, status.Takeover, status.ForcedSteps = log.Sure, log.StandIn, log.Takeover, log.Forced
+	if log.Unready { // a spare's panel is read as a sign that it can take over
+		log.Panel = nil
+	}
 	for _, id := range log.Panel {
 		status.Panel = append(status.Panel, name(id))
 	}

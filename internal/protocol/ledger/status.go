@@ -51,8 +51,9 @@ type Status struct {
 	// its holder took over by itself.
 	Panel         []site.ID
 	Sure, StandIn bool
-	// Takeover says that this node takes over by itself from a post that is silent.
-	Takeover bool
+	// Takeover says that this node takes over by itself from a post that is silent. Unready says that it is a spare which is
+	// meant to, but whose panel's answers would not do yet.
+	Takeover, Unready bool
 	// Forced is Ledger.Forced.
 	Forced int
 	// Unanswered lists the tablets that a recovering post has not heard from, and in its term
@@ -97,6 +98,9 @@ func (l *Ledger) Status(now time.Duration) Status {
 		s.Post, s.Sure, s.StandIn = l.term.Holder, l.term.Sure, l.term.StandIn
 	}
 	s.Panel, s.Takeover, s.Forced = l.clerk.Standing().IDs(), l.takeover.Enabled(), l.forced
+	if s.Takeover && l.role() == follower && !l.takeover.IsReady(l.term.ID()) {
+		s.Takeover, s.Unready = false, true
+	}
 	if p := l.post; p != nil && len(p.chair.Counted()) > 0 {
 		s.Panel = p.chair.Counted().IDs()
 	}

@@ -30,7 +30,7 @@ type Anchor struct {
 	ChangedBy int64 `json:",omitempty"`
 }
 
-// anchoring is the anchor's upkeep during a poll and a term.
+// anchoring is the anchor's upkeep. A spare renames its own only when the panel changes.
 type anchoring struct {
 	set    bool   // at least once
 	marked uint64 // when it last was
@@ -103,12 +103,12 @@ func (e *Election) isRestored() bool {
 }
 
 func (e *Election) anchorIsDue() bool {
-	if e.won == nil {
+	if e.poll != nil || !e.me.IsPost() || e.won == nil && len(e.clerk.Newest().Members) == 0 {
 		return false
 	}
 	_, dated := e.folder.(vfs.Dated)
 	a := &e.anchoring
-	return dated && !a.busy && (!a.set || a.marked != e.node.Marked() || a.panel != e.clerk.Newest().ID)
+	return dated && !a.busy && (!a.set || e.won != nil && a.marked != e.node.Marked() || a.panel != e.clerk.Newest().ID)
 }
 
 // anchorPoll gives a candidate an anchor if it has none, since a backup may be made while it waits.

@@ -17,12 +17,12 @@ func (w *Watch) brief(c *canvass) {
 func (w *Watch) HeardBriefing(raw []byte) {
 	b, _, ok := message.Decode[message.Briefing](raw)
 	c := w.canvassOf(b.For)
-	if !ok || c == nil || b.Round > c.Round || b.Round <= c.briefed || w.keys.Ended(b.Panel.Term) || !w.keys.SignedByPost(b.Panel.Term, raw) {
+	if !ok || c == nil || !c.hasAsked(b.Round) || b.Round <= c.briefed || w.keys.Ended(b.Panel.Term) || !w.keys.SignedByPost(b.Panel.Term, raw) {
 		return
 	}
 	if c.briefed = b.Round; c.upstream != panel.Here {
 		w.node.Tell(c.upstream, uint64(b.For), raw, control.Now)
-	} else if b.For == w.keys.Me().ID && b.Round > w.roundAtStart {
+	} else if b.For == w.keys.Me().ID && runOf(b.Round) == runOf(w.lastRound) {
 		w.clerk.Brief(b)
 	}
 }

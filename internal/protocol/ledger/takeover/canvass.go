@@ -11,8 +11,13 @@ import (
 	"tidecast/internal/protocol/ledger/panel"
 )
 
-// canvassLife is how long a round stands. A spare that restarts stays quiet for longer, so its rounds may start anywhere.
+// canvassLife is how long a round stands.
 const canvassLife = wakingGrace - headStart
+
+// The low roundBits of a round count up. The rest are drawn at each start, and name that run of the node. Others remember its last mostRuns.
+const roundBits, mostRuns = 32, 8
+
+func runOf(round uint64) uint64 { return round >> roundBits }
 
 // canvass is the latest round of one spare, which may be this node. Consents go back the way that it first came.
 type canvass struct {
@@ -24,6 +29,20 @@ type canvass struct {
 	// passed has the round of each member's last consent, and under site.Nobody that of any holder's.
 	passed  map[site.ID]uint64
 	briefed uint64 // the round of the last briefing
+	// ended has its earlier runs, whose rounds may still be on their way.
+	ended []uint64
+}
+
+// isNews lets an ended run back once the latest is silent, since the two may have been heard out of order.
+func (c *canvass) isNews(now time.Duration, round uint64) bool {
+	if runOf(round) == runOf(c.Round) {
+		return round > c.Round
+	}
+	return !slices.Contains(c.ended, runOf(round)) || now >= c.heardAt+canvassLife
+}
+
+func (c *canvass) hasAsked(round uint64) bool {
+	return runOf(round) == runOf(c.Round) && round <= c.Round
 }
 
 func (w *Watch) canvassOf(spare site.ID) *canvass {
@@ -43,8 +62,7 @@ func (w *Watch) flood(now time.Duration, fields message.Canvass) {
 func (w *Watch) nextRound() uint64 {
 	if w.lastRound == 0 { // so that no consent from an earlier life counts
 		_ = binary.Read(w.random, binary.BigEndian, &w.lastRound) // at worst, one does
-		w.lastRound /= 2
-		w.roundAtStart = w.lastRound
+		w.lastRound = runOf(w.lastRound) << roundBits
 	}
 	return w.lastRound + 1
 }
@@ -53,15 +71,15 @@ func (w *Watch) nextRound() uint64 {
 func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	fields, _, ok := message.Decode[message.Canvass](raw)
 	c := w.canvassOf(fields.Spare)
-	if !ok || c != nil && (fields.Round == c.Round || fields.Round < c.Round && now < c.heardAt+canvassLife) || !w.isSigned(fields, raw) {
+	if !ok || c != nil && !c.isNews(now, fields.Round) || !w.isSigned(fields, raw) {
 		return
 	}
 	if c == nil {
 		c = &canvass{passed: map[site.ID]uint64{}}
 		w.others = append(w.others, c)
-	} else if fields.Round < c.Round {
+	} else if runOf(fields.Round) != runOf(c.Round) {
 		clear(c.passed)
-		c.briefed = 0
+		c.briefed, c.ended = 0, append(c.ended[max(0, len(c.ended)+1-mostRuns):], runOf(c.Round))
 	}
 	me := w.clerk.Me()
 	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, !fields.Standby && w.clerk.Newest().Has(me.ID, me.Disk)
@@ -105,7 +123,7 @@ func (w *Watch) HeardConsent(now time.Duration, raw []byte) {
 	if consent.Holder { // one is as good as thousands
 		speaksFor = site.Nobody
 	}
-	if !ok || c == nil || consent.Round > c.Round || consent.Round <= c.passed[speaksFor] {
+	if !ok || c == nil || !c.hasAsked(consent.Round) || consent.Round <= c.passed[speaksFor] {
 		return
 	}
 	member, signed := w.clerk.Signer(consent.Voter, consent.Disk, raw)

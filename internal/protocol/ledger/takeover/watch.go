@@ -97,9 +97,9 @@ type Watch struct {
 	// failingUntil ends the last sign of a post whose disk is failing.
 	failingUntil time.Duration
 
-	own                     *campaign // or nil
-	roundAtStart, lastRound uint64
-	others                  []*canvass
+	own       *campaign // or nil
+	lastRound uint64
+	others    []*canvass
 }
 
 // campaign is this node's own canvassing, for as long as the reason lasts.
