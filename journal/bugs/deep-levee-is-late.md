@@ -5,8 +5,8 @@
 - Found by: a reader (a model) of the manual and the journal at 89f110f
 - Test: `test/open/links/deep-levee-is-late.py`
 
-**How it shows.** 1,200 tablets stand in four lanes. The far end gets 93% of the cut, with a p99 of 7.3 s.
+**How it shows.** 1,200 tablets stand in four lanes. The far end gets 88% of the cut, with a p99 of 7.2 s.
 
-**Cause.** The way alone takes 4.3 s, which leaves 2 ms a hop. A link that is 93% full keeps a symbol waiting for longer than that. `admission` counts what is on its way too, so it breaks with `delay`.
+**Cause.** The way alone takes 4.3 s, which leaves 2 ms a hop. A link that is that full keeps a symbol waiting for longer than that. `admission` counts what is on its way too, so it breaks with `delay`.
 
 **Why it is open.** [Ending the search lower](../riding-out-dips.md#deep-sites) won half a second. Nothing more has been tried, and nothing proves that it cannot be done.

@@ -9,5 +9,5 @@ Kept trials `7541277` (untraced), `7742949`, `930043-seed-801` and `storms-on-a-
 
 At 89f110f the evidence was in aad285ca, 54e0c76a; journal/raising-the-weakest-cut.md, journal/trials-that-passed-by-luck.md. [A part](post-crawls-after-a-tablet-has-caught-up.md) is fixed. [A part](a-dip-brings-feeders-back.md) is fixed. [A part](late-search-overfills-a-channel.md) is fixed. [A part](pages-hold-up-the-stream-that-brings-them.md) is fixed. [A part](post-crawls-after-a-catch-up.md) is fixed.
 
-**Where it stands.** `7541277` and `930043-seed-801` each pass on 20 seeds of 20, and [`7742949`](new-post-overruns-a-slow-cut.md) on 18. `three-ways-that-fade` and `43008321` pass on their own seeds again, but only because timing moved, so they stay in `test/open`.
+**Where it stands.** `7541277` and `930043-seed-801` each pass on 20 seeds of 20, and [`7742949`](new-post-overruns-a-slow-cut.md) on 17. `three-ways-that-fade` and `43008321` pass on their own seeds again, but only because timing moved, so they stay in `test/open`.
 The needless lots are still drawn.

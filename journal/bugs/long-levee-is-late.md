@@ -1,9 +1,9 @@
 # Flat out, the example levee of 800 misses `delay`
-- State: fixed
+- State: open
 - Kind: promise
 - Case: `scenarios/levee-800.yaml`, N29
 - Found by: regenerating the performance page
-- Test: `TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn` in `internal/protocol/link`
+- Test: `test/open/links/long-levee-is-late.py`, and for the part that is mended `TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn` in `internal/protocol/link`
 
 **How it showed.** Its p99 was 5.36 s, where cc24e33 had 4.66 s. When it was traced, it had become 8.65 s, and `admission` broke too.
 
@@ -16,3 +16,6 @@ The governor hears only what tablets hold, so it saw nothing. Which long message
 **Wrong guess.** I first had the post slow for a smaller backlog on a long way. The p99 was then 9.24 s, and `rate` broke as well.
 
 **Cost.** None was measured. Losses could already reorder messages.
+
+**Why it is open again.** The same seed now has a p99 of 5.4 s, and breaks `admission` too, both with and without [the mended search](search-takes-its-own-jam-for-the-cut.md).
+The search ends at 319 on a cut of 317, and the mean share is 0.96. It passed at 0.889. Aiming lower on so deep a site has not been tried since the marks were mended.

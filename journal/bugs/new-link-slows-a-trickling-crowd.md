@@ -16,4 +16,4 @@ The bidders were the tablets that bring the stream in. Their signs of a full cha
 
 **Mended in part.** A tablet that has a link in such a crowd [bids for no other there](crowd-never-takes-a-faster-way-in.md). Seeds 1 to 20 failed 7 times before, and none does now.
 
-**Why it is open.** Of seeds 21 to 48, two still fail: 43 with 79% and a p99 of 6.8 s, and 46 with 5.3 s. They have not been traced, and a trickle still rises slowly.
+**Why it is open.** Of seeds 21 to 48, two still fail: 43 with 79% and a p99 of 6.8 s, and 46 with 5.3 s. They have not been traced, and a trickle still rises slowly. With today's timing, the two that fail of 48 are 22 and 36.

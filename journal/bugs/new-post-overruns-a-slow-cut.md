@@ -15,7 +15,7 @@
 | 3, and probably 14 | An overloaded post made 128 a second over the link of 40, for the 8 s that a tablet is given to win links. This one had no other in reach. | Such a tablet asks at once. |
 | 5, and probably 16 and 18 | The tablet lacks 58 s of its link at the last change, so it takes its backlog for long, and the checker takes it for short. | None |
 
-**Why it is open.** None of the 20 now breaks `admission`. Seeds 5 and 18 miss `rate` in the first window, with 78 and 71%.
+**Why it is open.** None of the 20 now breaks `admission`. Seeds 5, 16 and 18 miss `rate`, with 54 to 71%.
 
 On seed 18 the new post has dropped its own branch, and must fetch all 2,812 packets of the other over the link of 40. That link is full throughout, and the post opens 65 s after the last fault.
 The checker excuses a post that lacks over 45 s, but does not excuse this one. By reading, `postRefilled` counts as held what the post's reader had of the dropped branch. The check has not been changed, since that wants a second reader.

@@ -18,3 +18,4 @@ On seed 26 of the second, the tablet stops gaining on its backlog at 75 s, thoug
 
 **Since then,** the four failing seeds of the second pass, for no known reason. Seeds 9, 11 and 17 of the first break only `delay`, with 5.7 to 8.1 s.
 On seed 9 the post does not trickle while the tablet fetches history. It keeps the usual window of about 130 packets, and the channel carries 15 to 25 a second beside the history. No cure has been tried.
+In a later build seeds 1 to 20 all pass. Which change did that is not known, so the test may not show it, and the bug stays open.
