@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/radio"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/overhear"
 )
 
@@ -30,9 +31,11 @@ func (n *Node) newAir(config Config) *overhear.Air {
 	if !mixes { // the policy has no use for group frames
 		config.Radio = nil
 	}
+	me := config.Ledger.Identity
 	return overhear.New(overhear.Config{
 		Radio: groupRadio{radio.SpeakerOf(config.Radio), n}, Blocks: blocks, Ledger: n.ledger, View: &n.view,
 		Outbox: outbox{n, airParty}, Random: config.Random, Cipher: n.sealing.Cipher,
+		Identity: me, Verify: message.NewNotary(me.Site, config.Ledger.Verify).Verify, Shuns: n.ledger.Keys().Shuns,
 	})
 }
 

@@ -1,6 +1,7 @@
 package overhear
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 
 	"tidecast/internal/base/control"
@@ -54,6 +55,8 @@ type frame struct {
 	train, place   uint8
 	content        []byte
 }
+
+func (f *frame) asks() bool { return f.kind == pleaFrame || f.kind == wishFrame }
 
 func (f *frame) appendTo(b []byte) []byte {
 	first := byte(f.kind)
@@ -112,12 +115,16 @@ func parseFrame(body []byte) (f frame, ok bool) {
 // A message on a link is its kind, and then its fields.
 type message interface{ kind() byte }
 
-// keyOffer is the secret, and the revocations that were known where it was drawn. Serial orders those on one link, from 1.
+// keyOffer is a speaker's secret, and the revocations that it knew of. Serial orders one speaker's. Its certificate and signature follow.
 type keyOffer struct {
 	Serial          uint64
 	Revoked, Secret [32]byte
-	Started         bool // the link is in a group that uses it
 }
+
+var keyOfferSize = 1 + binary.Size(keyOffer{})
+
+// start says that the link is in a group that uses group frames.
+type start struct{}
 
 // hearing is a voice's highest number so far, when that came in the listener's microseconds, and how many have.
 type hearing struct {
@@ -139,6 +146,7 @@ type timing struct {
 func (keyOffer) kind() byte { return 0 }
 func (hearing) kind() byte  { return 1 }
 func (timing) kind() byte   { return 2 }
+func (start) kind() byte    { return 3 }
 
 func appendMessage(b []byte, m message) []byte {
 	b, _ = binary.Append(append(b, m.kind()), binary.BigEndian, m) // its size is fixed
@@ -152,7 +160,10 @@ func (a *Air) tell(n *neighbour, m message, urgency control.Urgency) {
 
 // parseMessage returns nil for one that is malformed.
 func parseMessage(raw []byte) message {
-	for _, parse := range [...]func([]byte) message{parseAs[keyOffer], parseAs[hearing], parseAs[timing]} {
+	if len(raw) > keyOfferSize+ed25519.SignatureSize {
+		return parseAs[keyOffer](raw[:keyOfferSize])
+	}
+	for _, parse := range [...]func([]byte) message{parseAs[hearing], parseAs[timing], parseAs[start]} {
 		if m := parse(raw); m != nil {
 			return m
 		}

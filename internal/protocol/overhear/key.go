@@ -2,142 +2,168 @@ package overhear
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/cipher"
-	"crypto/sha256"
-	"encoding/binary"
-	"math"
+	"crypto/ed25519"
 	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/base/radio"
+	"tidecast/internal/base/site"
 )
+
+// Each speaker seals with a secret of its own, which it signs. So no other member's word changes what its crowd can read of it.
+// A secret passes only between members that know of the same revocations, so a revoked one never gets any that was drawn since.
+// It passes over every link, since the links within a group need not join it up.
 
 const (
-	// keyWait is how long a new link has to bring the key, before this node would draw another.
-	// It has longKeyWait while frames come that this node cannot read, since a new key would interrupt their speaker.
-	keyWait, longKeyWait = 500 * time.Millisecond, 5 * time.Second
 	// keySpread is how long a new key is given to reach the crowd.
 	keySpread = 300 * time.Millisecond
-	// mostVoices bounds the memory against replays.
-	mostVoices = 4096
+	// A speaker signs its key again after keyRenewal. New links are not told of one that is older than keyLife.
+	keyRenewal, keyLife = 4 * time.Minute, 5 * time.Minute
+	// mostOffers bounds those of one neighbour that wait for this node to learn of a revocation.
+	mostOffers = 1024
 )
 
-// groupKey is the secret for group frames. It is drawn by, and passes only between, members that know of the same revocations.
-// So a revoked member never gets one that was drawn after its revocation, whatever it offered before. Of two, the lower wins.
-//
-// It passes over every link, and serves all groups. The links within a group need not join it up, and parts with keys of their own
-// would each say the whole stream.
-type groupKey struct {
-	revoked, secret [32]byte
-	held            bool
-	changedAt       time.Duration
+// speakerKey is one member's secret.
+type speakerKey struct {
+	keyOffer
+	owner   site.Member
+	signed  []byte // the whole message
+	takenAt time.Duration
 
 	epoch  uint64
-	cipher cipher.AEAD       // for the secret in that epoch, or nil
-	seen   map[uint64]recent // by voice
+	cipher cipher.AEAD // for the secret in that epoch
 }
 
-// voice is the nonce of one sender. All share the key, so it is long, and drawn afresh in each life.
-type voice struct {
-	voice  uint64
-	number uint32 // of its last frame
+// keyring has the latest key of each member that has drawn one since those revocations.
+type keyring struct {
+	revoked [32]byte
+	all     []*speakerKey
+	drawnAt time.Duration     // this node's own
+	seen    map[uint64]recent // by voice
 }
 
-// recent is a voice's highest number, and a bit for that and each before it that has come.
-type recent struct {
-	highest uint32
-	came    uint64
+func (r *keyring) placeOf(owner ed25519.PublicKey) int {
+	return slices.IndexFunc(r.all, func(k *speakerKey) bool { return bytes.Equal(k.owner.SignKey, owner) })
 }
 
-func (a *Air) drawKey(now time.Duration) {
-	var secret [32]byte
-	_, _ = a.Random.Read(secret[:]) // it never fails
-	a.takeKey(now, secret)
-}
-
-func (a *Air) takeKey(now time.Duration, secret [32]byte) {
-	a.key = groupKey{revoked: a.Ledger.RevokedSum(), secret: secret, held: true, changedAt: now}
-}
-
-// renewKey drops a key that a revoked member may know. Only a node that has a use for one draws another.
-func (a *Air) renewKey(now time.Duration) {
-	if a.key.held && a.key.revoked != a.Ledger.RevokedSum() {
-		a.key = groupKey{}
+// common is the key for a crowd in which nobody has spoken, or nil.
+func (r *keyring) common() *speakerKey {
+	if len(r.all) == 0 {
+		return nil
 	}
-	if !a.key.held && slices.ContainsFunc(a.groups, func(g *group) bool { return g.started }) {
-		a.drawKey(now)
+	return slices.MinFunc(r.all, func(a, b *speakerKey) int { return cmp.Compare(a.owner.ID, b.owner.ID) })
+}
+
+func (r *keyring) put(k *speakerKey) {
+	if at := r.placeOf(k.owner.SignKey); at >= 0 {
+		r.all[at] = k
+	} else {
+		r.all = append(r.all, k)
 	}
 }
 
-// tradeKeys also starts a group off: it has no group frames until some node finds its channel shared.
-func (a *Air) tradeKeys(now time.Duration, n *neighbour, shared bool) {
-	a.renewKey(now)
-	k, g, theirs := &a.key, n.group, n.offered
-	if theirs.Serial > 0 && (!k.held || bytes.Compare(theirs.Secret[:], k.secret[:]) < 0) && theirs.Revoked == a.Ledger.RevokedSum() {
-		a.takeKey(now, theirs.Secret)
-		n.told = theirs
-	}
-	if g != nil && !g.started {
-		waited := now-n.joinedAt > keyWait && (k.held || now-g.unreadAt > keyWait || now-n.joinedAt > longKeyWait)
-		g.started = k.held && theirs.Started || shared && g.crowd >= leastCrowd && waited
-		a.renewKey(now)
-	}
-	if mine := (keyOffer{n.told.Serial, k.revoked, k.secret, g != nil && g.started}); k.held && mine != n.told {
-		n.told, n.told.Serial = mine, uint64(now-n.joinedAt)+1
-		a.tell(n, n.told, control.Now)
+// dropRevokedKeys forgets all that a revoked member may know.
+func (a *Air) dropRevokedKeys() {
+	if revoked := a.Ledger.RevokedSum(); revoked != a.keys.revoked {
+		a.keys = keyring{revoked: revoked}
 	}
 }
 
-// usable reports whether group frames may be sent and taken now, and readies the cipher for that.
-func (g *group) usable(now time.Duration) bool {
-	k, epoch := &g.key, g.Ledger.Epoch()
-	if !g.started || epoch == 0 || len(g.neighbours) == 0 || g.distrusts(now) {
-		return false
+// ownKey draws one, or signs it again, if that is due. Only a node that has something to say calls it.
+func (a *Air) ownKey(now time.Duration) *speakerKey {
+	at := a.keys.placeOf(a.Identity.SignKey)
+	if at < 0 {
+		offer := keyOffer{Revoked: a.keys.revoked}
+		_, _ = a.Random.Read(offer.Secret[:]) // it never fails
+		a.keys.drawnAt = now
+		return a.signAfter(now, offer)
 	}
-	if g.renewKey(now); k.cipher == nil || k.epoch != epoch {
-		bound := binary.BigEndian.AppendUint64(slices.Concat([]byte("tidecast group frames\x00"), k.secret[:]), epoch)
-		k.cipher, k.epoch, k.seen = g.Cipher(sha256.Sum256(bound)), epoch, map[uint64]recent{}
+	own := a.keys.all[at]
+	if now-own.takenAt > keyRenewal {
+		return a.signAfter(now, own.keyOffer)
 	}
-	for _, v := range [...]*voice{&g.speech, &g.asides} {
-		if v.voice == 0 || v.number > math.MaxInt32 {
-			*v = voice{voice: g.random.Uint64()>>8 | 1} // the first byte is copyMark
+	return own
+}
+
+// keySpreadAt is when the crowd will have this node's key.
+func (a *Air) keySpreadAt(now time.Duration) time.Duration {
+	if a.keys.placeOf(a.Identity.SignKey) < 0 {
+		a.ownKey(now)
+	}
+	return a.keys.drawnAt + keySpread
+}
+
+func (a *Air) signAfter(now time.Duration, offer keyOffer) *speakerKey {
+	offer.Serial++
+	signed := append(appendMessage(nil, offer), a.Identity.Certificate...)
+	signed = append(signed, ed25519.Sign(a.Identity.SignSecret, a.keyStatement(signed))...)
+	own := &speakerKey{keyOffer: offer, owner: a.Identity.Member, signed: signed, takenAt: now}
+	a.keys.put(own)
+	return own
+}
+
+func (a *Air) keyStatement(unsigned []byte) []byte {
+	return slices.Concat([]byte("tidecast speaker's key\x00"), a.Identity.Site[:], unsigned)
+}
+
+func (n *neighbour) noteOffer(offer keyOffer, signed []byte) {
+	n.offered = append(n.offered[max(len(n.offered)+1-mostOffers, 0):], &speakerKey{keyOffer: offer, signed: bytes.Clone(signed)})
+}
+
+// takeKey keeps an offered key if that is the latest of a member in good standing. It returns that member's latest, or nil.
+func (a *Air) takeKey(now time.Duration, k *speakerKey) *speakerKey {
+	if at := slices.IndexFunc(a.keys.all, func(held *speakerKey) bool { return bytes.Equal(held.signed, k.signed) }); at >= 0 {
+		return a.keys.all[at]
+	}
+	end := len(k.signed) - ed25519.SignatureSize
+	owner, err := a.Identity.CheckCertificate(k.signed[keyOfferSize:end], a.Verify)
+	if err != nil || a.Shuns(&owner) || !a.Verify(owner.SignKey, a.keyStatement(k.signed[:end]), k.signed[end:]) {
+		return nil
+	}
+	fromEarlierLife := owner.SignKey.Equal(a.Identity.SignKey)
+	if at := a.keys.placeOf(owner.SignKey); at >= 0 {
+		held := a.keys.all[at]
+		if cmp.Or(cmp.Compare(k.Serial, held.Serial), bytes.Compare(k.Secret[:], held.Secret[:])) <= 0 {
+			return held
+		}
+		if fromEarlierLife {
+			return a.signAfter(now, keyOffer{k.Serial, held.Revoked, held.Secret})
 		}
 	}
-	return true
+	if k.owner, k.takenAt = owner, now; fromEarlierLife { // others may have had it for long
+		k.takenAt -= keyRenewal
+	}
+	a.keys.put(k)
+	return k
 }
 
-func (k *groupKey) seal(buffer []byte, from *voice, f *frame) []byte {
-	from.number++
-	nonce := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(slices.Grow(buffer[:0], radio.MaxFrame), from.voice), from.number)
-	return k.cipher.Seal(nonce, nonce, f.appendTo(nonce)[nonceSize:], nil)
+func (a *Air) tradeKeys(now time.Duration, n *neighbour) {
+	a.dropRevokedKeys()
+	n.offered = slices.DeleteFunc(n.offered, func(k *speakerKey) bool {
+		if k.Revoked != a.keys.revoked {
+			return false
+		}
+		switch latest := a.takeKey(now, k); {
+		case latest == nil:
+		case latest.keyOffer == k.keyOffer:
+			n.told[a.keys.placeOf(latest.owner.SignKey)] = latest
+		case now-latest.takenAt >= keyLife: // its owner has restarted, and must hear what to outbid
+			a.tellKey(n, a.keys.placeOf(latest.owner.SignKey))
+		}
+		return true
+	})
+	common := a.keys.common()
+	for at, k := range a.keys.all {
+		if (now-k.takenAt < keyLife || k == common) && n.told[at] != k {
+			a.tellKey(n, at)
+		}
+	}
 }
 
-// open works in place. It refuses a frame that has come before, or that this node sent.
-func (a *Air) open(sealed []byte) (f frame, ok bool) {
-	k := &a.key
-	if len(sealed) <= nonceSize+k.cipher.Overhead() {
-		return f, false
-	}
-	body, err := k.cipher.Open(sealed[nonceSize:nonceSize], sealed[:nonceSize], sealed[nonceSize:], nil)
-	if err != nil {
-		return f, false
-	}
-	f, ok = parseFrame(body)
-	f.from = voice{binary.BigEndian.Uint64(sealed), binary.BigEndian.Uint32(sealed[8:])}
-	own := slices.ContainsFunc(a.groups, func(g *group) bool { return f.from.voice == g.speech.voice || f.from.voice == g.asides.voice })
-	return f, ok && !own && k.isNew(f.from)
-}
-
-func (k *groupKey) isNew(from voice) bool {
-	r, known := k.seen[from.voice]
-	if !known && len(k.seen) == mostVoices {
-		clear(k.seen)
-	}
-	if from.number > r.highest {
-		r = recent{from.number, r.came << (from.number - r.highest)}
-	}
-	bit := uint64(1) << (r.highest - from.number)
-	k.seen[from.voice] = recent{r.highest, r.came | bit}
-	return bit&^r.came != 0
+func (a *Air) tellKey(n *neighbour, at int) {
+	k := a.keys.all[at]
+	n.told[at] = k
+	a.Outbox.Tell(n.port, uint64(at)<<8|uint64(k.kind()), k.signed, control.Now)
 }

@@ -160,7 +160,7 @@ func (g *group) plead(now time.Duration, t *tally) {
 	g.listener.snubbed = g.listener.snubbed || lack > 0 && t.pleas == mostPleas
 	if t.pleadAt = 0; lack > 0 && t.pleas < mostPleas && g.listener.relies {
 		t.pleas++
-		g.say(&g.asides, &frame{kind: pleaFrame, block: t.block, level: t.level - lack, spares: min(t.spares+lack, mostSpares)})
+		g.say(now, &g.asides, &frame{kind: pleaFrame, block: t.block, level: t.level - lack, spares: min(t.spares+lack, mostSpares)})
 		g.pleadAfter(now+pleaRetry, t, lack)
 	}
 }

@@ -4,7 +4,8 @@
 // the group, and the air has yet to carry. So nobody is elected: whoever has news speaks, and the links serve what is left.
 // docs/design/overhearing.md has the reasons.
 //
-//	key.go      nodes agree on a key over their links
+//	key.go      each speaker's key spreads over the links
+//	sealing.go  which key seals a frame, and opens it
 //	frame.go    group frames, and the messages on links
 //	tally.go    how much of each block the air has carried
 //	speaker.go  what to say next, and when to leave it to another
@@ -19,6 +20,7 @@ package overhear
 import (
 	"cmp"
 	"crypto/cipher"
+	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -73,35 +75,41 @@ type Config struct {
 	Outbox control.Outbox
 	Random *rand.ChaCha8
 	Cipher func(key [32]byte) cipher.AEAD
+
+	Identity *site.Identity
+	Verify   site.Verifier           // not nil
+	Shuns    func(*site.Member) bool // reports that it is revoked
 }
 
 // neighbour is one joined link.
 type neighbour struct {
-	port              control.Port
-	addr              radio.Addr
-	joinedAt, heardAt time.Duration
-	group             *group   // or nil
-	offered, told     keyOffer // its latest, and this node's
-	witness           witness  // of its speech
-	path              path     // of this node's speech to it
+	port               control.Port
+	addr               radio.Addr
+	joinedAt, heardAt  time.Duration
+	group              *group              // or nil
+	offered            []*speakerKey       // and not yet checked
+	told               map[int]*speakerKey // those that it has, by their places in the ring
+	started, toldStart bool                // it has sent a start, and has been sent one
+	witness            witness             // of its speech
+	path               path                // of this node's speech to it
 }
 
 // group is the nodes that one group frame can reach.
 type group struct {
 	*Air
-	number     int
-	neighbours []*neighbour
-	crowd      int           // the others in reach
-	started    bool          // some node has found its channel shared
-	unreadAt   time.Duration // when a frame last came that it could not take
-	tallies    tallies
-	speaker    speaker
-	pace       pace
-	trial      trial
-	listener   listener
-	wishes     wishes
-	wisher     wisher
-	replayer   replayer
+	number      int
+	neighbours  []*neighbour
+	crowd       int  // the others in reach
+	started     bool // some node has found its channel shared
+	lastSpeaker ed25519.PublicKey
+	tallies     tallies
+	speaker     speaker
+	pace        pace
+	trial       trial
+	listener    listener
+	wishes      wishes
+	wisher      wisher
+	replayer    replayer
 	// Symbols and marks are numbered apart from the rest, so that a gap in them is a loss.
 	speech, asides voice
 }
@@ -109,13 +117,13 @@ type group struct {
 // Air is a node's part in all its groups. It is a control.Party, which does nothing until a link is placed in a group.
 type Air struct {
 	Config
-	random  *rand.Rand
-	ports   [control.MaxPorts]*neighbour
-	groups  []*group
-	key     groupKey
-	inReach int
-	source  *group // of the symbol that Blocks is taking in
-	buffer  []byte
+	random         *rand.Rand
+	ports          [control.MaxPorts]*neighbour
+	groups         []*group
+	keys           keyring
+	inReach        int
+	source         *group // of the symbol that Blocks is taking in
+	buffer, opened []byte
 }
 
 // New returns an Air with no groups.
@@ -123,7 +131,7 @@ func New(config Config) *Air { return &Air{Config: config, random: rand.New(conf
 
 // Joined implements control.Party.
 func (a *Air) Joined(now time.Duration, port control.Port, _ site.Member) {
-	a.ports[port] = &neighbour{port: port, joinedAt: now}
+	a.ports[port] = &neighbour{port: port, joinedAt: now, told: map[int]*speakerKey{}}
 }
 
 // Left implements control.Party.
@@ -159,8 +167,18 @@ func (a *Air) group(number int) *group {
 func (a *Air) Place(now time.Duration, port control.Port, peer radio.Addr, shared bool) {
 	n := a.ports[port]
 	a.putInGroup(n, peer)
-	a.tradeKeys(now, n, shared)
+	a.tradeKeys(now, n)
+	if g := n.group; g != nil {
+		g.started = g.started || n.started || shared && g.crowd >= leastCrowd && now-n.joinedAt > startWait
+		if g.started && !n.toldStart {
+			n.toldStart = true
+			a.tell(n, start{}, control.Now)
+		}
+	}
 }
+
+// startWait is how long a new link has to bring the keys that are in use, before it may start a group off.
+const startWait = 500 * time.Millisecond
 
 func (a *Air) putInGroup(n *neighbour, peer radio.Addr) {
 	number := a.Radio.GroupOf(peer)
@@ -205,9 +223,9 @@ func (a *Air) Heard(now time.Duration, port control.Port, message []byte) {
 	n := a.ports[port]
 	switch m := parseMessage(message).(type) {
 	case keyOffer:
-		if m.Serial > n.offered.Serial {
-			n.offered = m
-		}
+		n.noteOffer(m, message)
+	case start:
+		n.started = true
 	case hearing:
 		if g := n.group; g != nil && m.Voice == g.speech.voice {
 			g.heardOfSpeech(now, n, m)
@@ -222,13 +240,10 @@ func (a *Air) Heard(now time.Duration, port control.Port, message []byte) {
 // Overhear takes a group frame, or a frame on a link for which IsCopy holds. It reports whether that had a symbol, and whether it helped.
 func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbol, grew bool) {
 	g := a.group(a.Radio.GroupOf(from))
-	if g == nil {
-		return false, false
-	} else if !g.usable(now) {
-		g.unreadAt = now
+	if g == nil || !g.usable(now) {
 		return false, false
 	}
-	f, ok := a.open(sealed)
+	f, ok := g.open(sealed)
 	if !ok {
 		return false, false
 	}
@@ -242,7 +257,7 @@ func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbo
 	if f.from.voice == g.wisher.heard.voice {
 		g.wisher.heard = f.from
 	}
-	if f.kind != pleaFrame && f.kind != wishFrame {
+	if !f.asks() {
 		g.replayer.silentFrom = now
 	}
 	switch f.kind {
@@ -351,8 +366,7 @@ func (a *Air) VoiceOn(now time.Duration, port control.Port) (voice Voice, speaki
 }
 
 // say sends a group frame. The radio finds the group by a peer, which had better not be dead.
-func (g *group) say(from *voice, f *frame) {
-	g.buffer = g.key.seal(g.buffer, from, f)
+func (g *group) say(now time.Duration, from *voice, f *frame) {
 	liveliest := slices.MaxFunc(g.neighbours, func(a, b *neighbour) int { return cmp.Compare(a.heardAt, b.heardAt) })
-	g.Radio.Speak(liveliest.addr, g.buffer)
+	g.Radio.Speak(liveliest.addr, g.seal(now, from, f))
 }

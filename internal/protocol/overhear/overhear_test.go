@@ -2,6 +2,8 @@ package overhear
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -44,6 +46,11 @@ func (*member) PeerRank(control.Port, uint64) int  { return 0 }
 func (*member) Wary() bool                         { return false }
 func (*member) Waiting(control.Port) int           { return 0 }
 
+// shuns takes the last byte of the sum for the number of a revoked tablet.
+func (m *member) shuns(other *site.Member) bool {
+	return other.ID > 0 && other.ID == site.ID(m.revoked[31])
+}
+
 func (m *member) GroupOf(peer radio.Addr) int {
 	if other := m.links[int(peer)]; m.outside || other != nil && other.outside {
 		return 0
@@ -81,12 +88,20 @@ func newRoom(size int) *room { return roomOf(size, -1, func(int, int) bool { ret
 
 // roomOf links some pairs, each named in rising order.
 func roomOf(size, outsider int, linked func(a, b int) bool) *room {
-	r := &room{}
+	r, names := &room{}, make([]string, size)
+	for i := range names {
+		names[i] = fmt.Sprint("tablet-", i)
+	}
+	identities, err := site.Generate(rand.NewChaCha8([32]byte{}), names)
+	if err != nil {
+		panic(err)
+	}
 	for i := range size {
 		m := &member{number: i, outside: i == outsider, links: map[int]*member{}, epoch: 1, ranks: map[uint64]int{}}
 		m.Air = New(Config{
 			Radio: m, Blocks: m, Ledger: m, Outbox: m, View: &schedule.View{Links: make([]schedule.LinkView, size)},
 			Random: rand.NewChaCha8([32]byte{byte(i)}), Cipher: new(seal.Config).Cipher,
+			Identity: identities[i], Verify: ed25519.Verify, Shuns: m.shuns,
 		})
 		for _, other := range r.members {
 			if !linked(other.number, i) {
@@ -117,12 +132,19 @@ func (r *room) settle() {
 	}
 }
 
+// speaker returns a member's group, once all have its key.
+func (r *room) speaker(number int) *group {
+	g := r.members[number].groups[0]
+	if g.usable(r.now); g.keySpreadAt(r.now) > r.now {
+		r.settle()
+	}
+	return g
+}
+
 // say returns a member's group frame with that text.
 func (r *room) say(speaker int, text string) []byte {
-	m := r.members[speaker]
-	g := m.groups[0]
-	g.usable(r.now)
-	g.say(&g.speech, &frame{kind: markFrame, content: []byte(text)})
+	m, g := r.members[speaker], r.speaker(speaker)
+	g.say(r.now, &g.speech, &frame{kind: markFrame, content: []byte(text)})
 	return m.spoken
 }
 
@@ -171,11 +193,8 @@ func TestPartsOfAGroupThatAreLinkedOnlyFromOutsideHearEachOther(t *testing.T) {
 
 func TestARevokedMemberReadsNoNewFrameThoughItPlantedAKey(t *testing.T) {
 	const thief = 4
-	r, revoked := newRoom(5), [32]byte{thief}
-	lowest := keyOffer{Serial: 1 << 60, Revoked: revoked}
-	for _, m := range r.members[:thief] {
-		m.Heard(r.now, thief, appendMessage(nil, lowest))
-	}
+	r, revoked := newRoom(5), [32]byte{31: thief}
+	planted := r.members[thief].signAfter(r.now, keyOffer{Serial: 1 << 60, Revoked: revoked})
 	r.settle()
 	for _, m := range r.members[:thief] { // each learns in turn, while the rest still have links to the thief
 		m.revoked = revoked
@@ -190,7 +209,10 @@ func TestARevokedMemberReadsNoNewFrameThoughItPlantedAKey(t *testing.T) {
 		}
 	}
 	r.members[thief].revoked = revoked
-	r.members[thief].groups[0].takeKey(r.now, lowest.Secret)
+	r.members[thief].keys = keyring{revoked: revoked, all: []*speakerKey{planted}}
+	if r.members[1].keys.placeOf(planted.owner.SignKey) >= 0 {
+		t.Error("the planted key was taken")
+	}
 	if readers := r.readers(0, r.say(0, "secret")); !slices.Equal(readers, []int{1, 2, 3}) {
 		t.Errorf("at last the readers were %v", readers)
 	}
@@ -201,14 +223,14 @@ func FuzzFramesAndMessagesSurviveTheWire(f *testing.F) {
 	f.Add([]byte{byte(wishFrame), 9, 1, 20, 64, 3, 7})
 	f.Add([]byte{byte(pleaFrame), 9, 0x81, 1})
 	f.Add(appendMessage(nil, hearing{Voice: 1, Highest: 2, Others: true}))
-	f.Add(appendMessage(nil, keyOffer{Serial: 1}))
+	f.Add(append(appendMessage(nil, keyOffer{Serial: 1}), make([]byte, 2*ed25519.SignatureSize)...))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if first, ok := parseFrame(raw); ok {
 			if again, ok := parseFrame(first.appendTo(nil)); !ok || !reflect.DeepEqual(first, again) {
 				t.Errorf("%+v became %+v", first, again)
 			}
 		}
-		if m := parseMessage(raw); m != nil && parseMessage(appendMessage(nil, m)) != m {
+		if m := parseMessage(raw); m != nil && parseMessage(append(appendMessage(nil, m), raw[len(appendMessage(nil, m)):]...)) != m {
 			t.Errorf("%+v changed", m)
 		}
 	})
@@ -222,10 +244,10 @@ func FuzzASpeakerKeepsAPaceWhateverAMemberSays(f *testing.F) {
 	f.Add(slices.Concat(appendMessage(nil, hearing{Highest: 1, At: 1 << 31}), []byte{0xfe}, appendMessage(nil, hearing{Highest: 2, At: 1<<31 + 1, Came: 1 << 31})))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		r := newRoom(4)
-		speaker, liar := r.members[0], r.members[1].groups[0]
-		g := speaker.groups[0]
+		speaker, liar := r.members[0], r.speaker(1)
+		g := r.speaker(0)
 		speaker.View.Post, g.trial.arrives, g.trial.pays = true, true, true
-		g.startAfresh()
+		g.startAfresh(r.now)
 		for raw := range bytes.SplitSeq(input, []byte{0xfe}) {
 			r.now += hearingGap
 			speaker.ranks[1] = min(speaker.ranks[1]+1, packet.BlockSize)
@@ -234,7 +256,7 @@ func FuzzASpeakerKeepsAPaceWhateverAMemberSays(f *testing.F) {
 				t.Fatalf("it is next due in %v, at a pace of %v", due-r.now, g.pace.goodput())
 			}
 			if said, ok := parseFrame(raw); ok {
-				speaker.Overhear(r.now, 1, liar.key.seal(nil, &liar.speech, &said))
+				speaker.Overhear(r.now, 1, liar.seal(r.now, &liar.speech, &said))
 			}
 			if h, ok := parseMessage(raw).(hearing); ok {
 				h.Voice = g.speech.voice

@@ -10,7 +10,7 @@ func TestATrainThatWasReadAllAtOnceDoesNotSetThePace(t *testing.T) {
 	r := newRoom(4)
 	g := r.members[0].groups[0]
 	g.trial.rates[1] = 1e6
-	g.startAfresh()
+	g.startAfresh(r.now)
 	heard := hearing{Voice: g.speech.voice}
 	var freeAt, toldAt time.Duration
 	for end := r.now + 10*time.Second; r.now < end; r.now = max(g.pace.freeAt, r.now+time.Microsecond) {
@@ -33,12 +33,12 @@ func TestATrainThatWasReadAllAtOnceDoesNotSetThePace(t *testing.T) {
 func TestASpeakerThatSharesTheAirTellsWhatAllOfItBrings(t *testing.T) {
 	const channel, own = 1000, 250
 	r := newRoom(4)
-	speaker, other := r.members[0].groups[0], r.members[1].groups[0]
+	speaker, other := r.speaker(0), r.speaker(1)
 	speaker.trial.pays, speaker.trial.rates[1] = true, channel
 	speaker.pace.start(own)
 	for range 4 * (channel - own) {
 		r.now += time.Second / (channel - own)
-		speaker.Overhear(r.now, 1, other.key.seal(nil, &other.speech, &frame{kind: newsFrame, level: 1, content: []byte{0}}))
+		speaker.Overhear(r.now, 1, other.seal(r.now, &other.speech, &frame{kind: newsFrame, level: 1, content: []byte{0}}))
 	}
 	speaker.speaker.spokeAt = r.now
 	if voice, _ := speaker.VoiceOn(r.now, 1); voice.Goodput < 0.8*channel || voice.Goodput > channel {

@@ -12,9 +12,9 @@ const oldBlock, newBlock = 1, 9
 
 // speaking makes the first member a post that holds an old block, and has all of a new one to say.
 func (r *room) speaking() *group {
-	m, g := r.members[0], r.members[0].groups[0]
+	m, g := r.members[0], r.speaker(0)
 	m.View.Post, g.trial.arrives, g.trial.pays, g.trial.rates = true, true, true, [2]float64{1000, 1000}
-	g.startAfresh()
+	g.startAfresh(r.now)
 	m.ranks[oldBlock], m.ranks[newBlock], g.speaker.spokeAt = packet.BlockSize, packet.BlockSize, r.now
 	for rank := range packet.BlockSize {
 		m.Gained(r.now, newBlock, rank+1, len(r.members))
@@ -87,12 +87,12 @@ func TestDearGroupFramesReplayOnlyForMany(t *testing.T) {
 
 func TestAnEmptyPromiseSoonLeavesHistoryToTheLinks(t *testing.T) {
 	r := newRoom(5)
-	m, poser := r.members[1], r.members[2].groups[0]
+	m, poser := r.members[1], r.speaker(2)
 	m.View.Head = newBlock * packet.BlockSize
 	var left time.Duration
 	for range 300 {
 		r.now += markGap
-		m.Overhear(r.now, 2, poser.key.seal(nil, &poser.speech, &frame{kind: markFrame, block: newBlock}))
+		m.Overhear(r.now, 2, poser.seal(r.now, &poser.speech, &frame{kind: markFrame, block: newBlock}))
 		if m.Step(r.now); m.View.Links[0].Overhears && m.View.Links[0].AirFrom == 0 {
 			left += markGap
 		}

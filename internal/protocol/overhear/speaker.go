@@ -150,7 +150,7 @@ func (g *group) speak(now time.Duration) time.Duration {
 	if !g.trial.passed(now) {
 		return control.Never
 	}
-	if spread := g.key.changedAt + keySpread; now < spread {
+	if spread := g.keySpreadAt(now); now < spread {
 		return spread
 	}
 	markDue := g.speakMark(now)
@@ -180,7 +180,7 @@ func (g *group) speak(now time.Duration) time.Duration {
 }
 
 func (g *group) sayPaced(now time.Duration, f *frame) {
-	g.say(&g.speech, f)
+	g.say(now, &g.speech, f)
 	g.pace.spend(now, g.speech.number)
 	g.trial.spoke(now)
 }

@@ -109,9 +109,9 @@ func (g *group) try(now time.Duration) time.Duration {
 		return control.Never
 	case t.interrupted:
 		t.train, t.dueAt = (t.train+1)|1, now+knockGap
-		g.say(&g.asides, &frame{kind: probeFrame, train: t.train})
-	case !t.awaited && now < g.key.changedAt+keySpread:
-		t.dueAt = g.key.changedAt + keySpread + g.within(keySpread)
+		g.say(now, &g.asides, &frame{kind: probeFrame, train: t.train})
+	case !t.awaited && now < g.keySpreadAt(now):
+		t.dueAt = g.keySpreadAt(now) + g.within(keySpread)
 	case !t.awaited:
 		t.timings = [2]timing{}
 		g.sendTrain(now, (t.train+1)|1)
@@ -129,10 +129,9 @@ func (g *group) sendTrain(now time.Duration, train uint8) {
 	f, to := frame{kind: probeFrame, train: train, content: make([]byte, probeSize)}, g.neighbours[g.random.IntN(len(g.neighbours))]
 	for f.place = range uint8(trainFrames) {
 		if train%2 == 1 {
-			g.say(&g.asides, &f)
+			g.say(now, &g.asides, &f)
 		} else {
-			g.buffer = g.key.seal(g.buffer, &g.asides, &f)
-			g.Radio.Send(to.addr, g.buffer)
+			g.Radio.Send(to.addr, g.seal(now, &g.asides, &f))
 		}
 	}
 	if t.passed(now) {
@@ -161,7 +160,7 @@ func (g *group) judge(now time.Duration) {
 	pays := t.arrives && cmp.Or(t.groupRate(), blindRate/2)*newsShare(firstLoss) > g.toBeat()
 	if t.gap = min(max(2*t.gap, firstTrialGap), longestTrialGap); pays != t.pays {
 		t.gap = firstTrialGap
-		g.startAfresh()
+		g.startAfresh(now)
 	}
 	if t.groupRate() > 0 {
 		t.gap = max(t.gap, min(time.Duration(trainFrames/t.groupRate()/trialShare*float64(time.Second)), longestTrialGap))
@@ -187,13 +186,13 @@ func (g *group) toBeat() float64 {
 }
 
 // startAfresh leaves to the links whatever this node had yet to say.
-func (g *group) startAfresh() {
+func (g *group) startAfresh(now time.Duration) {
 	for _, t := range g.tallies {
 		t.unsaid, t.run, t.owed, t.answers = 0, 0, 0, false
 	}
 	if g.speaker.spokeAt > g.speaker.otherAt {
 		for range farewells {
-			g.say(&g.asides, &frame{kind: farewellFrame})
+			g.say(now, &g.asides, &frame{kind: farewellFrame})
 		}
 		g.listener.credit, g.listener.relies = 0, false
 	}
@@ -216,14 +215,14 @@ func (g *group) checkSpeech(now time.Duration) {
 	case t.unheard >= unheardFrames && now-t.unheardFrom > unheardTime:
 		t.arrives, t.pays, t.awaited, t.gap, t.dueAt = false, false, false, 0, now
 		t.interrupted = true
-		g.startAfresh()
+		g.startAfresh(now)
 	case t.talkedOver > mostTalkedOver+int(g.speech.voice>>1%(4*mostTalkedOver)): // two that are deaf should not both stop
 		t.deafRest = min(max(2*t.deafRest, deafRest), firstRest)
 		t.restUntil = now + t.deafRest + g.within(t.deafRest)
-		g.startAfresh()
+		g.startAfresh(now)
 	case t.poor > poorTime:
 		t.rest = min(max(2*t.rest, firstRest), longestRest)
 		t.restUntil = now + t.rest + g.within(t.rest)
-		g.startAfresh()
+		g.startAfresh(now)
 	}
 }

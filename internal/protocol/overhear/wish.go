@@ -185,7 +185,7 @@ func (g *group) wish(now time.Duration) {
 	}
 	if due || now-max(w.wishedAt, w.beganAt) > wishBeat || !g.listener.relies && w.wishedAt < w.beganAt {
 		w.wishedAt = now
-		g.say(&g.asides, &frame{kind: wishFrame, more: awaited, heard: w.heard, needs: needs})
+		g.say(now, &g.asides, &frame{kind: wishFrame, more: awaited, heard: w.heard, needs: needs})
 		g.wishes.note(&wish{voice: g.asides.voice, needs: needs, at: now})
 	}
 }
