@@ -57,7 +57,7 @@ type Keys struct {
 	// unrepeated has what review has found that a revoked key alone says of a term.
 	unrepeated map[packet.Term][]ground
 	repayments []repayment
-	carriages  []carriage
+	carriages  []signedCarriage
 	minRates   []minRate
 }
 

@@ -78,20 +78,26 @@ type Admission struct {
 	Gaps, Checked stretch.Set
 	// SumAt gives the Sum of each packet that is Checked.
 	SumAt func(n uint64) Sum
+	// Carriers has the last place admitted in each branch that has recovered the term's updates.
+	Carriers []packet.Origin
 }
 
 // SignAdmission returns the facts that make up a ruling to publish.
 func (k *Keys) SignAdmission(r message.Ruling, a Admission) (facts [][]byte) {
 	head := slices.Concat(k.Appointment, a.Gaps.Encode(MostGaps*stretch.Size))
 	room := (control.MaxMessage - len(message.Encode(r, head)) - binary.Size(summed{}) - 1 - ed25519.SignatureSize) / len(Sum{})
-	sign := func(from, to uint64) {
+	sign := func(from, to uint64, pieces ...Sum) {
 		tail, _ := binary.Append(slices.Clone(head), binary.BigEndian, summed{a.First, from, to}) // it has a fixed size
-		var count byte
-		for ; from < to; from, count = packet.BlockStart(from)+packet.BlockSize, count+1 {
-			sum := sumOfPiece(stretch.Stretch{From: from, To: min(to, packet.BlockStart(from)+packet.BlockSize)}, a.SumAt)
+		for ; from < to; from = packet.BlockStart(from) + packet.BlockSize {
+			pieces = append(pieces, sumOfPiece(stretch.Stretch{From: from, To: min(to, packet.BlockStart(from)+packet.BlockSize)}, a.SumAt))
+		}
+		for _, sum := range pieces {
 			tail = append(tail, sum[:]...)
 		}
-		facts = append(facts, k.Sign(r, append(tail, count)))
+		facts = append(facts, k.Sign(r, append(tail, byte(len(pieces)))))
+	}
+	for _, last := range a.Carriers {
+		sign(0, 0, carrierName(last))
 	}
 	for _, run := range a.Checked {
 		for run.Valid() {

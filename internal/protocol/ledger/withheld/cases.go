@@ -55,9 +55,10 @@ func (d *Docket) Cases() (all []Case) {
 		// A warning that only one more ruling could end would lead the operator to admit the dismissed terms.
 		w.found = w.found || blanketed || d.keys.Dismissed(term.Term) || ruling.Packets > term.First || ruling.Updates > term.Before
 		passed = max(passed, ruling.Updates, back)
-		if beyond := seen.Updates > passed || marked > max(ruling.Packets, d.seen.firstWithheld(term)); !ruled && (back == 0 || beyond) || ruling.Publish && (beyond || len(gaps) > 0 || d.mayGoFurther(term.Term)) {
+		carried := uint64(min(len(d.unadmitted(term.Term)), 1)) // at least, since they may have the numbers of others
+		if beyond := carried > 0 || seen.Updates > passed || marked > max(ruling.Packets, d.seen.firstWithheld(term)); !ruled && (back == 0 || beyond) || ruling.Publish && (beyond || len(gaps) > 0 || d.mayGoFurther(term.Term)) {
 			w.Open, w.open = true, append(w.open, term)
-			w.Updates += max(max(seen.Updates, passed)-passed, d.copy.tallies[term.Term].inGaps)
+			w.Updates += max(max(seen.Updates, passed)-passed, d.copy.tallies[term.Term].inGaps, carried)
 			w.Here += max(d.seen.shelved(term).Updates, passed) - passed
 		} else if ruling.Publish {
 			w.unfound = append(w.unfound, term)

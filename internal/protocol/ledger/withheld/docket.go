@@ -75,8 +75,8 @@ type Docket struct {
 	*parts
 	seen sightings
 	copy copier
-	// carried has the last update of each suspect term that this node, as the post, has read in another term's packets.
-	carried map[packet.Term]uint64
+	// carried has what this node, as the post, has refused of suspect terms in others' packets.
+	carried []authority.Carriage
 	// recovered has the terms whose updates it has taken for publishing again, since it started.
 	recovered map[packet.Term]bool
 	unmarked  *Unmarked
@@ -87,7 +87,7 @@ type Docket struct {
 // New has seen nothing. The node saves unmarked.
 func New(node Node, keys *authority.Keys, terms *lineage.Tree, debts Debts, unmarked *Unmarked, shelf Shelf, fetcher Fetcher) *Docket {
 	p := &parts{node, keys, terms, debts, shelf, fetcher}
-	d := &Docket{parts: p, unmarked: unmarked, carried: map[packet.Term]uint64{}, recovered: map[packet.Term]bool{}}
+	d := &Docket{parts: p, unmarked: unmarked, recovered: map[packet.Term]bool{}}
 	d.seen = sightings{p, map[packet.Term]message.Sighting{}}
 	d.copy = copier{
 		parts: p, seen: &d.seen, blocks: map[stretch.Stretch]*fetch.Block{}, tallies: map[packet.Term]tally{},

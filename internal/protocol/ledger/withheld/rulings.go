@@ -87,8 +87,12 @@ func (d *Docket) Admit(now time.Duration, on Case) (rulings [][]byte, _ error) {
 		}
 		next, gaps := d.admission(term)
 		next.Term, next.Serial = term.Term, d.keys.NextSerial(term.Term, true)
+		var carriers []packet.Origin
+		for _, c := range d.unadmitted(term.Term) {
+			next.Updates, carriers = max(next.Updates, c.Updates), append(carriers, c.Last)
+		}
 		rulings = append(rulings, d.keys.SignAdmission(next, authority.Admission{
-			First: withheld[0].From, Gaps: gaps, Checked: d.copy.fetched.Within(withheld),
+			First: withheld[0].From, Gaps: gaps, Checked: d.copy.fetched.Within(withheld), Carriers: carriers,
 			SumAt: func(n uint64) authority.Sum {
 				return d.copy.sums[blockAt(term.Term, packet.BlockStart(n))][n%packet.BlockSize]
 			},
@@ -101,7 +105,7 @@ func (d *Docket) Admit(now time.Duration, on Case) (rulings [][]byte, _ error) {
 // admission is a ruling for all that is known of a term, and the gaps in that which are not admissible.
 func (d *Docket) admission(term *lineage.Term) (r message.Ruling, gaps stretch.Set) {
 	_, updates := d.keys.OnceAdmitted(term.Term)
-	r = message.Ruling{Publish: true, Updates: max(updates, d.seen.shelved(term).Updates, d.copy.tallies[term.Term].last, d.carried[term.Term], d.keys.Carried(term.Term))}
+	r = message.Ruling{Publish: true, Updates: max(updates, d.seen.shelved(term).Updates, d.copy.tallies[term.Term].last)}
 	have := d.copy.admissible(term.Term)
 	if r.Packets = d.seen.sighted(term).To; len(have) > 0 {
 		r.Packets = max(r.Packets, have[len(have)-1].To)
