@@ -61,7 +61,7 @@ var bugs = []struct {
 	},
 	{
 		"a term that stands on a void one", "ledger/authority/revocations.go",
-		" || term != nil && tainted[term.Parent]", " || term != nil && false", "prefix", aTheft,
+		"(tainted[term.Parent] || ", "(false || ", "prefix", aTheft,
 	},
 	{
 		"a term that keeps what it recovered from a thief", "ledger/authority/adoptions.go",
@@ -69,7 +69,7 @@ var bugs = []struct {
 	},
 	{
 		"a rescue that takes a thief's updates from an honest term", "ledger/withheld/recovery.go",
-		"origin.Seq > limit.Updates", "limit.Updates > 0 && false", "prefix", aTheft,
+		"!d.keys.Admits(origin, at)", "false", "prefix", aTheft,
 	},
 	{
 		"a read that is silent about a missing end", "../host/stick/read.go",

@@ -267,17 +267,23 @@ func (p *post) Load() rescue.Load {
 	return load
 }
 
-func (p *post) Recover(now time.Duration, record packet.Record, heard rescue.Heard, share float64) rescue.Fate {
-	if !p.l.docket.MayRecover(record.Origin) {
+func (p *post) Recover(now time.Duration, record packet.Record, at packet.Origin, heard rescue.Heard, share float64) rescue.Fate {
+	defer func(before uint64) { p.searched += p.l.indexer.Searched - before }(p.l.indexer.Searched)
+	if limit, _ := p.l.terms.Limit(record.Origin.Term); record.Origin.Seq <= limit.Updates && !p.l.keys.Admits(record.Origin, at) {
+		// Most likely it is a copy of one that the ruling has admitted, about which the operator need not be asked again.
+		if p.Knows(now, record.Publisher, record.Counter, record.Body) {
+			return rescue.Taken
+		} else if p.Load().Recovered > 0 {
+			return rescue.Busy
+		}
+	}
+	if !p.l.docket.MayRecover(record.Origin, at) {
 		return rescue.Taken // a ruling has the rescuer start afresh
 	}
 	if fact := p.l.keys.SignAdoption(p.l.term.Term, record.Origin.Term); fact != nil {
 		p.l.learn(now, nil, fact)
 	}
-	before := p.l.indexer.Searched
-	fate := p.l.desk.Recover(now, record, heard, share)
-	p.searched += p.l.indexer.Searched - before
-	return fate
+	return p.l.desk.Recover(now, record, heard, share)
 }
 
 func (p *post) TimeOfDay() time.Time { return host{p.l}.TimeOfDay() }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
@@ -89,7 +90,7 @@ func (v View) branchEndings(yield func(e ending, fork uint64) bool) {
 			return v.packet(n)
 		}
 		for e := range v.endings(stretch.Set{run}, read, 0) {
-			if limit, _ := v.l.terms.Limit(e.record.Origin.Term); e.seq > 0 && (!e.record.Recovered || e.record.Origin.Seq <= limit.Updates) && !yield(e, fork) {
+			if at := (packet.Origin{Term: e.in.Term, Seq: e.seq}); e.seq > 0 && (!e.record.Recovered || v.l.keys.Admits(e.record.Origin, at)) && !yield(e, fork) {
 				return
 			}
 		}

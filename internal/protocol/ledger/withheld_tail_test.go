@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/authority"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/rescue"
 )
 
@@ -93,19 +95,40 @@ func TestRevokingALostPostWhoseBranchIsBackUndoesNothing(t *testing.T) {
 }
 
 func TestARulingAdmitsNoOtherUpdateThatABranchCarriesUnderTheSameNumber(t *testing.T) {
-	m, honest, thief := stolenWhileRunning(t)
+	m, _, _ := stolenWhileRunning(t)
 	stolen := m.status(5).Term
-	crew := m.leadApart(6, 'c', 5)
-	m.partition()
-	m.run(time.Minute)
-	must(t, m.rule(6, 0, true))
-	m.settle(honest, crew, thief)
-	before := m.status(6).Delivered
+	m.leadApart(6, 'c', 5)
+	m.leadApart(2, 'u', 5)
 	swapped := packet.Record{Publisher: packet.Publisher{9}, Counter: 1, Body: []byte("never seen"), Recovered: true, Origin: packet.Origin{Term: stolen, Seq: 30}}
-	m.nodes[6].ledger.post.Recover(m.now, swapped, rescue.Heard{}, 1)
-	m.nodes[6].step()
-	if m.run(10 * time.Second); m.status(6).Delivered > before {
-		t.Skip("a known fault: a carried update is admitted by its number")
+	m.run(10 * time.Second)
+	m.nodes[2].ledger.post.Recover(m.now, swapped, swapped.Origin, rescue.Heard{}, 1) // as if the thief had served it
+	m.nodes[2].step()
+	m.run(10 * time.Second)
+	published := func(at int) bool {
+		return m.nodes[at].ledger.index().HasEnd(m.now, swapped.Publisher, swapped.Counter, swapped.Body)
+	}
+	if !published(2) {
+		t.Fatal("the post that is cut off has not recovered it")
+	}
+	post := m.nodes[6].ledger
+	admission := message.Ruling{Term: stolen, Serial: 1, Publish: true, Updates: 90}
+	post.learn(m.now, nil, post.keys.SignAdmission(admission, authority.Admission{})...)
+	m.crash(2)
+	m.partition()
+	m.run(30 * time.Second)
+	m.promote(6)
+	if m.run(2 * time.Minute); published(6) {
+		t.Fatal("it was admitted by its number")
+	}
+	if cases := post.Withheld(); len(cases) != 1 || !cases[0].Open {
+		t.Fatalf("the operator is told of %+v", cases)
+	}
+	must(t, m.rule(6, 0, true))
+	if m.run(2 * time.Minute); !published(6) || post.Withheld()[0].Open {
+		t.Error("a ruling that names the branch has not brought it")
+	}
+	if got, want := post.Delivered(), uint64(20+70+5+5+1); got != want {
+		t.Errorf("%d updates are delivered, and not %d", got, want)
 	}
 }
 

@@ -216,7 +216,7 @@ func (n *node) Knows(_ time.Duration, _ packet.Publisher, counter uint64, _ []by
 	return slices.Contains(n.counters(), counter)
 }
 
-func (n *node) Recover(_ time.Duration, record packet.Record, _ Heard, share float64) Fate {
+func (n *node) Recover(_ time.Duration, record packet.Record, _ packet.Origin, _ Heard, share float64) Fate {
 	n.searched, n.share = n.searched+1, share
 	if n.fate != nil && n.fate(record) != Taken {
 		return n.fate(record)

@@ -32,8 +32,8 @@ const (
 // Post is the node in the term that it leads.
 type Post interface {
 	Load() Load
-	// Recover queues an update. Against busy publishers, those so queued get that share of the pace.
-	Recover(now time.Duration, record packet.Record, heard Heard, share float64) Fate
+	// Recover queues an update that has been read at that place. Against busy publishers, those so queued get that share of the pace.
+	Recover(now time.Duration, record packet.Record, at packet.Origin, heard Heard, share float64) Fate
 	TimeOfDay() time.Time
 	// MayRenumber is false for packets that no mark covers, at a post that has no witnesses for them.
 	MayRenumber(packets stretch.Stretch) bool
@@ -120,6 +120,7 @@ type Rescuer struct {
 
 type stranded struct {
 	packet.Record
+	at    packet.Origin
 	heard Heard
 }
 
@@ -241,11 +242,12 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 				}
 				continue
 			}
+			at := packet.Origin{Term: p.Term, Seq: seq}
 			if !record.Recovered {
-				record.Origin = packet.Origin{Term: p.Term, Seq: seq}
+				record.Origin = at
 			}
 			if !rs.leavesOut(record, n-min(n, p.Back)) {
-				rs.ready = append(rs.ready, stranded{record, rs.heardOf(branch, n)})
+				rs.ready = append(rs.ready, stranded{record, at, rs.heardOf(branch, n)})
 			}
 		}
 	}
@@ -297,7 +299,7 @@ func (rs *Rescuer) queueReady(now time.Duration) bool {
 		if load.Waiting >= max(share, leastShare)*float64(load.Room) || now < rs.restUntil {
 			return false
 		}
-		switch rs.post.Recover(now, rs.ready[0].Record, rs.ready[0].heard, share) {
+		switch rs.post.Recover(now, rs.ready[0].Record, rs.ready[0].at, rs.ready[0].heard, share) {
 		case Busy:
 			return false
 		case InHole:
