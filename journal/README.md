@@ -292,3 +292,4 @@ These record what was found, and decide nothing by themselves.
 | [A paused node that left in silence](a-paused-node-that-left-in-silence.md) | Why did a test's post end with no word? | The shell that had started the test ended while the post was paused, so the kernel sent it SIGHUP. |
 | [What neighbours keep](what-neighbours-keep.md) | How does an acknowledgement or a routine report outlive its tablet? | Two neighbours keep a signed word of the first. Keeping the second gave wrong answers, and was undone. |
 | [Reports in their sender's order](reports-in-their-senders-order.md) | Which of a crew's reports is a subject's value? | The one that is proved later, or else has the higher signed rank. Marking old ones mended only a case at a time. |
+| [A key for each speaker](a-key-for-each-speaker.md) | Who chooses the secret for group frames? | Each speaker, and it signs it. Any member could replace one that all shared. |

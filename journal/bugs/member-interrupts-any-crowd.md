@@ -1,16 +1,12 @@
-# Any member can interrupt any crowd's group frames, and is not named
-- State: open
+# Any member could interrupt any crowd's group frames
+- State: fixed
 - Kind: security
 - Case: N78
 - Found by: a reader (a model) of the manual and the journal at 89f110f
 - Test: `TestAMemberOutsideACrowdCannotInterruptItWithLowerSecrets` in `internal/protocol/overhear`
 
-One secret serves every crowd, and of two the lower wins. So any member can interrupt every crowd by offering ever lower ones. One that is in a crowd can also pose as its speaker, and is not named.
-On copies a crowd of 100 gets 9 updates a second in place of about 800, and the post follows it. Nothing forged is delivered.
+**Cause.** One secret served every crowd, and of two the lower won. So any member could interrupt every crowd by offering ever lower ones. On copies a crowd of 100 gets 9 updates a second in place of about 800.
 
-| considered | why it would not do |
-| --- | --- |
-| Order secrets by their hashes | A member can sort a million beforehand, and offer them in turn. |
-| Take a new secret only after a wait that doubles | Nodes would change at different times, which parts the crowd for longer. |
+**Fix.** [Each speaker has a secret of its own](../a-key-for-each-speaker.md), which it signs and only it can replace. A member on a crowd's own channel [can still pose as its speaker](listener-poses-as-its-speaker.md).
 
-**Left to try.** Each speaker could have a secret of its own, which it signs and only it can replace. Naming a forger also takes a signature on each frame.
+**Cost.** Each link carries about 300 bytes for each speaker, when it joins and every 4 minutes. A frame of an unknown voice is tried under each key.

@@ -19,4 +19,4 @@ The operator has run `republish` at a spare, or the post has restarted or been r
 | **A sum for each block, in as many copies of the ruling as that takes** | Built. |
 
 **Cost.** Every node keeps 1.2 KB of facts for each 3,900 packets admitted. A packet that is destroyed on every holder after the ruling holds up the rest of its block, until `republish` is run again.
-An update whose only copy another term has recovered is still admitted by its number.
+An update whose only copy another term has recovered is [admitted by its branch](republish-admits-by-number.md).
