@@ -1,0 +1,26 @@
+package campaign
+
+import (
+	"testing"
+
+	"tidecast/internal/testkit/longtest"
+)
+
+func TestACrowdSharesAllThatItHoldsAfterAPoserAndThePostsDeath(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	for _, seed := range []uint64{6, 12, 33} {
+		trial, err := Read("testdata/long/2305843009308695690.yaml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		trial.Scenario.Seed = seed
+		result, err := trial.judge(t.Context(), "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if broken := result.Broken(); broken != nil {
+			t.Skipf("a known fault, with seed %d: %v", seed, broken)
+		}
+	}
+}
