@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidecast/internal/base/promise"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/protocol/ledger"
@@ -64,18 +63,11 @@ func (r *roamer) roam(s *Sim, fromLatest bool) {
 			r.reader, r.held, r.askedIn = reader{latest: new(ledger.Latest)}, nil, 0
 		}
 	}
-	if h := s.hosts[r.at]; h.running() && !owesHistory(s, h) && (!fromLatest || r.latest != nil || r.askedIn > 0) {
+	if h := s.hosts[r.at]; h.running() && (!fromLatest || r.latest != nil || r.askedIn > 0) {
 		defer h.catch()
 		h.stir()
 		r.visit(h)
 	}
-}
-
-// owesHistory reports a node whose rate is about to be judged by a reader of history. A roamer would take the node's links from that
-// reader, as any live reader does, and no record would show what it got instead.
-func owesHistory(s *Sim, h *host) bool {
-	events := s.scenario.Events
-	return len(events) > 0 && events[len(events)-1].At+promise.Settle-promise.Delay <= s.now && s.now < s.scenario.Duration && h.node.Ledger().Backlog().Awaited > 0
 }
 
 func (r *roamer) visit(h *host) {
