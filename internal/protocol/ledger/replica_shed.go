@@ -126,6 +126,10 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Doubtful: l.log.Doubtful()}
 	self.DiskWait, self.HasSpare = l.log.TrimWait(), len(l.keepingSpares()) > 0
+	self.Overfull = len(held) - int(l.roomWithin(0))
+	for _, post := range l.keys.Appointees() {
+		h.plan.Met(post.ID)
+	}
 	for from, to := range l.log.SyncedRuns {
 		self.Held.Add(store.Span{From: from, To: to})
 	}
@@ -157,14 +161,14 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 		h.shedAt = min(h.shedAt, now+shedGap/20)
 	}
 	// A quota is not worth a second copy, nor the site's standing still until there is another.
-	if l.log.Refuse(nil); stuck && (!h.plan.PostHasAll() || len(held) > int(l.roomWithin(0))) {
+	if l.log.Refuse(nil); stuck && (!h.plan.PostHasAll() || self.Overfull > 0) {
 		l.log.Refuse(errLastCopy)
 	}
 	h.fetcher.Review() // the share may have changed
 }
 
 // keepingSpares lists the spares that have made themselves known, and neither lead nor have been revoked.
-// A post that was replaced is taken to be lost, but one that only stood in is a spare again.
+// A post that was replaced counts as any other member, but one that only stood in is a spare again.
 func (l *replica) keepingSpares() []site.Member {
 	spares := l.keys.Appointees()
 	for term := range l.term.Line {
