@@ -151,6 +151,11 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	if !l.log.CanTrim(now) {
 		excess, h.shedAt = 0, min(h.shedAt, now+shedGap)
 	}
+	if reader, outrun := h.backlog.Outrun(); outrun && self.Overfull <= 0 { // a quota is not worth a reader that never catches up
+		held = slices.DeleteFunc(held, func(segment uint32) bool { return uint64(segment) >= reader/size })
+	} else if outrun {
+		excess = min(excess, self.Overfull)
+	}
 	surplus, waiting, stuck := h.plan.Shed(now, held, excess, uint32(min(filling, l.mark.packets)/size), uint32(l.mark.packets/size))
 	for _, leave := range surplus {
 		start := uint64(leave.Segment) * size

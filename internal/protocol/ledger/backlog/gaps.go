@@ -103,6 +103,9 @@ func (b *Backlog) wants() (wants []fetch.Want) {
 	if b.missing {
 		want(fetch.Urgent, b.appendGaps(nil, frontier, min(packet.BlockStart(frontier)+packet.BlockSize, marked), b.log.Run)...)
 	}
+	if w := b.hindmost; w != nil && !b.starvesNeighbour() {
+		want(fetch.Pressing, b.appendGaps(nil, packet.BlockStart(w.packet), min(b.dueBefore, packet.BlockStart(w.packet)+packet.BlockSize), b.Run)...)
+	}
 	for _, w := range b.waits {
 		if b.pressing && b.hasStopped(w) {
 			continue // its blocks would be hurried along with those of the reader that waits

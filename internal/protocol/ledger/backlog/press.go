@@ -18,6 +18,11 @@ const (
 	lookGap = time.Second
 	// liveLooks is for how many looks a reader of the live stream counts. On a slow link it gets something only that often.
 	liveLooks = 3
+	// A live run that has stood still takes seconds to give anything new. So the links go back to it only for a reader that stays for leastStay,
+	// and asks every askGap.
+	leastStay, askGap = promise.Delay - lookGap, waitSpan / 2
+	// leastShare of the intake goes to a waiting reader where the post leaves it nothing. It is what the governor would leave.
+	leastShare = 0.07
 )
 
 type press struct {
@@ -28,11 +33,20 @@ type press struct {
 	made [2]float64
 	// live counts down the looks since a reader had all of the live run.
 	live int
-	// leftBehind does the same once the run has jumped, and left that reader in a gap.
+	// Such readers have kept asking from cameAt to askedAt. asked says that one has since the last Update.
+	asked           bool
+	cameAt, askedAt time.Duration
+	// leftBehind counts down as live does once the run has jumped, and left that reader in a gap.
 	leftBehind int
 	// crowdedOut says that the fetcher got almost nothing between the last two looks.
 	crowdedOut bool
 	pressing   bool
+	pressedAt time.Duration // when that began
+	// due is the packets that a waiting reader is short of its leastShare. For those, all before dueBefore go ahead of the stream.
+	due       float64
+	dueBefore uint64
+	// outrun is a reader that gives way to a live one, and gains less than the stream does.
+	outrun *wait
 }
 
 // look is how the stream and the node's counts of packets stood at one moment.
@@ -53,13 +67,26 @@ func (b *Backlog) look(now time.Duration) {
 	b.intake += (float64(gained)/span - b.intake) / 3
 	b.crowdedOut = fetched < gained/4
 	b.made = [2]float64{b.made[1], float64(made) / span}
-	b.sweeps.look(now, fetched > 0 && b.made[1] < lullRate, b.isLittle(behind, promise.Delay))
+	current := b.isLittle(behind, promise.Delay)
+	b.sweeps.look(now, fetched > 0 && b.made[1] < lullRate, current)
 	if w != nil && w.seq != onward { // that reader gives way to the state, so both would crawl
 		b.sweeps.expectedUntil = 0
 	}
+	if b.dueBefore = 0; !was {
+		b.pressedAt = now
+	}
 	if w != nil && w.packet < b.passed && !b.node.Posting() {
 		starved := fetched < max(made, gained-fetched) // the scheduler may have a backlog of its own
-		b.pressing = (starved || was) && b.live == 0 && !b.hasDependant(w.packet)
+		yields := b.live > 0 && (b.cameAt < b.pressedAt+promise.Delay || b.askedAt >= b.cameAt+leastStay)
+		b.pressing = (starved || was) && !yields && !b.hasDependant(w.packet)
+		if yields && fetched < made && w.seq != onward {
+			b.outrun = w
+		}
+		if intake, stream := b.Rates(); !b.pressing && !current && stream > intake {
+			if b.due = min(max(b.due+leastShare*float64(gained)-float64(fetched), -packet.BlockSize), packet.BlockSize); b.due > 0 {
+				b.dueBefore = packet.BlockStart(w.packet) + packet.BlockSize
+			}
+		}
 	} else { // the reader may have reached a live run that has stood still meanwhile
 		b.pressing = was && (b.live > 0 || w != nil) && !b.isLittle(behind, time.Second) && !b.hasDependant(b.Frontier())
 	}
@@ -67,6 +94,24 @@ func (b *Backlog) look(now time.Duration) {
 		b.tellFloor(control.Soon)
 		b.fetcher.Review()
 	}
+}
+
+func (b *Backlog) followLiveReaders(now time.Duration) {
+	if !b.asked {
+		return
+	}
+	if now > b.askedAt+askGap {
+		b.cameAt = now
+	}
+	b.asked, b.askedAt = false, now
+}
+
+// Outrun returns the place of a reader that would never catch up, if it had to fetch again what the log now holds ahead of it.
+func (b *Backlog) Outrun() (n uint64, found bool) {
+	if !slices.Contains(b.waits, b.outrun) {
+		return 0, false
+	}
+	return b.outrun.packet, true
 }
 
 // isLittle reports whether the node takes in so many packets, give or take a block, within that time.

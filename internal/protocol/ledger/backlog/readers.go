@@ -88,7 +88,7 @@ func (b *Backlog) advance(from, to, n uint64, forFile bool) {
 		if w.seq, w.packet, w.guesses, w.question = to, n, 0, (question{}); n < b.Floor() { // one in the live run needs nothing fetched
 			w.seen, b.moved = true, true
 		} else {
-			w.lacking = 0
+			w.lacking, w.seen = 0, w.seen || w == b.outrun && n+ShortGap < b.Frontier()
 		}
 	}
 }

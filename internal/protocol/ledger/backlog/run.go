@@ -71,7 +71,8 @@ func (b *Backlog) Own(n uint64) {
 // Live says that a reader wants the stream from accepted packet n on, and nothing older.
 func (b *Backlog) Live(n uint64) {
 	b.Pass(n)
-	b.live = liveLooks
+	b.live, b.asked = liveLooks, true
+	b.moved = b.moved || b.pressing
 }
 
 // Skip is Live for a reader that has had the stream up to about packet n elsewhere. The node is still to get that part soon.
@@ -94,7 +95,7 @@ func (b *Backlog) placeRun(now time.Duration) {
 		b.Pass(b.liveStart())
 		b.stuckAt, b.missing = control.Never, false
 	}
-	if now >= b.last.at+lookGap {
+	if b.followLiveReaders(now); now >= b.last.at+lookGap {
 		if b.look(now); b.idleShare(frontier+ShortGap) > mostIdle || b.lacksShortPackets() {
 			b.Pass(b.liveStart())
 		}
