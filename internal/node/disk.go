@@ -28,6 +28,7 @@ func (d disk) Run(work func() error, done func(now time.Duration, err error)) {
 }
 
 func (n *Node) serveDisk() {
+	n.folder.Watch()
 	for {
 		select {
 		case <-n.disk.jobs.Ready():
@@ -42,7 +43,7 @@ func (n *Node) serveDisk() {
 func (n *Node) runJobs() bool {
 	jobs := n.disk.jobs.Take(nil)
 	for _, j := range jobs {
-		err := n.folder.Watch(j.work)
+		err := j.work()
 		if !n.turn(func(now time.Duration) { j.done(now, err) }) {
 			n.mu.Lock()
 			j.done(n.now(), err)

@@ -1,7 +1,7 @@
 package vfs
 
 // OpenToRead opens a file that is not to be changed. A file system that has stopped taking writes can hold up Open, and not this.
-// Nor can one that has stopped altogether, once the folder's Watchdog has noticed.
+// Nor can one that has stopped altogether, once the folder's Watchdog watches.
 func OpenToRead(folder FS, name string) (File, error) {
 	switch f := folder.(type) {
 	case prefixed:

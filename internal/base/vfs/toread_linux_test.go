@@ -20,7 +20,7 @@ func TestAFileThatIsOpenedToReadAsksForNoWriting(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	flags, err := unix.FcntlInt(file.(watchedFile).File.(interface{ Fd() uintptr }).Fd(), unix.F_GETFL, 0)
+	flags, err := unix.FcntlInt(file.(*watchedFile).File.(interface{ Fd() uintptr }).Fd(), unix.F_GETFL, 0)
 	if err = errors.Join(err, made.Close(), file.Close(), folder.Close()); err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY {
 		t.Errorf("its flags are %#x: %v", flags, err)
 	}

@@ -21,13 +21,12 @@ func (f gatedFile) ReadAt(into []byte, _ int64) (int, error) {
 func TestADiskThatHangsHoldsUpOneReadAndAFrozenOneIsStillRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var w Watchdog
-		gate, mended := make(chan bool, 1), make(chan bool)
-		go func() { _ = w.Watch(func() error { <-mended; return nil }) }()
-		time.Sleep(stuckAfter)
+		gate := make(chan bool, 1)
+		w.Watch()
 		expect := func(want error, after time.Duration) {
 			t.Helper()
 			began, got := time.Now(), make([]byte, 1)
-			if _, err := (watchedFile{gatedFile{gate: gate}, &w}).ReadAt(got, 0); !errors.Is(err, want) || time.Since(began) != after || err == nil && got[0] != 'x' {
+			if _, err := (&watchedFile{File: gatedFile{gate: gate}, watchdog: &w}).ReadAt(got, 0); !errors.Is(err, want) || time.Since(began) != after || err == nil && got[0] != 'x' {
 				t.Errorf("after %v it gives %q, %v", time.Since(began), got, err)
 			}
 		}
@@ -38,6 +37,5 @@ func TestADiskThatHangsHoldsUpOneReadAndAFrozenOneIsStillRead(t *testing.T) {
 		close(gate)
 		synctest.Wait()
 		expect(nil, 0)
-		close(mended)
 	})
 }

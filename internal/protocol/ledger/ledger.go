@@ -126,7 +126,9 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		l.readBy += unreadPatience
 		l.facts.Add(l.takeover.Notice())
 	}
-	l.restoreMark()
+	if l.restoreMark(); outbox != nil {
+		l.relistUnmarked()
+	}
 	if l.docket.NoteUpgrade() {
 		l.election.NoteUpgrade()
 	}

@@ -53,6 +53,20 @@ func (l *replica) verifyEach(term, carrier TermID, start uint64, block *fetch.Bl
 	return block.VerifyEach(start, fetch.Nothing, verified, func(loose *fetch.Block) { l.history.seeker.Sift(term, carrier, start, loose) })
 }
 
+// relistUnmarked saves any digests that a crash has kept from following their packets, where the node may yet give a receipt for those.
+func (l *replica) relistUnmarked() {
+	const mostInOneJob = 16384
+	source, end := func(n uint64) []byte { return l.log.Read(n, nil) }, l.log.End()
+	for n := max(l.mark.packets, end-min(end, mostInOneJob)); n < end; n++ {
+		if digests, whole := packet.DigestsOf(source, n); whole && digests.Len() > 1 {
+			if len(slices.Collect(l.digests.Listing(n, source(n)))) == 0 {
+				l.digests.Add(digests)
+			}
+			n = digests.End() - 1
+		}
+	}
+}
+
 // sweepDigests lets go of those of what the node has shed.
 func (l *replica) sweepDigests() {
 	shelved := append(l.shelf.Held(), l.shelf.Unreadable()...)

@@ -35,7 +35,7 @@ type Config struct {
 	// Belongs, unless nil, says whether a packet on the disk is of the history that the log now holds. One that was
 	// unreadable for a while, or that an old backup has brought back, may not be. It is then lost.
 	Belongs func(n uint64, packet []byte) bool
-	// Written, unless nil, is shown the packets that a job makes durable, in order. It runs as a part of that job, and first unless the last job failed.
+	// Written, unless nil, is shown the packets that a job makes durable, in order. It runs as a part of that job, perhaps while they are being written.
 	Written func(packets iter.Seq2[uint64, []byte])
 	// Failing says that the files are known to give read errors, which can be slow. Open then reads no packet, writes nothing and trusts
 	// no seal. All start as lost, so that only the Disk's jobs wait for them.

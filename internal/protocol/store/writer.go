@@ -63,10 +63,15 @@ func (w *writer) commit(b *batch) error {
 	if b.refusal != nil && len(b.packets) > 0 {
 		return b.refusal
 	}
-	// What goes with the packets is saved first, so that no crash leaves them without it. A failing disk is spared that at each try.
 	if !b.retry {
+		vfs.Together(w.folder, func() { w.tellWritten(b) }, func() { err = w.writePackets(b) })
+	} else if err = w.writePackets(b); err == nil { // a failing disk is spared the rest at each try
 		w.tellWritten(b)
 	}
+	return err
+}
+
+func (w *writer) writePackets(b *batch) error {
 	rest := b.slots
 	for next := b.packets.next(0); !next.empty(); {
 		segment := w.segment(next.From)
@@ -94,9 +99,6 @@ func (w *writer) commit(b *batch) error {
 		if err != nil {
 			return err
 		}
-	}
-	if b.retry {
-		w.tellWritten(b)
 	}
 	return nil
 }
