@@ -54,6 +54,8 @@ type poll struct {
 	callAt  time.Duration
 
 	startedAt, answeredAt, refilledAt, reviewAt, openedAt time.Duration
+	// A refill that has stood still is said to until stuckUntil, which outlasts a new round of asking.
+	stuckUntil time.Duration
 	// patientUntil ends a whole post's wait for particular tablets. enoughAt is when it first had the answers that it needs.
 	patientUntil, enoughAt time.Duration
 	// rescuing says that it is a takeover for which a stranded branch waits.
@@ -136,7 +138,7 @@ func (e *Election) Refilled(now time.Duration) {
 	if e.log.End() > p.end {
 		e.doubt(doubtOld)
 	}
-	p.refilledAt, p.reviewAt = now, min(p.reviewAt, now+newsGap)
+	p.refilledAt, p.stuckUntil, p.reviewAt = now, 0, min(p.reviewAt, now+newsGap)
 }
 
 // silent lists the tablets that have not answered.
@@ -217,6 +219,9 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 			longest = max(longest, e.record.HighWater)
 		}
 		e.refill(now, longest, silent)
+	}
+	if now < p.stuckUntil && p.opening == nil && !e.makesDo() {
+		p.For, p.NeedsPromote, p.Awaited = "packets that no node in reach holds, or for `tidecast promote`", true, silent
 	}
 }
 

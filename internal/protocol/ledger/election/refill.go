@@ -53,7 +53,7 @@ func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 	if unsure || short && (!stuck || !e.makesDo()) {
 		p.For = "its log to be refilled"
 		if stuck {
-			p.For, p.NeedsPromote, p.Awaited = "packets that no node in reach holds, or for `tidecast promote`", true, silent
+			p.stuckUntil = now + 2*refillPatience
 			e.askAgain(now, first)
 		}
 		return
