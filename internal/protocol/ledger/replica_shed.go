@@ -27,10 +27,11 @@ const (
 var errLastCopy = errors.New("there is no room, and this tablet keeps old updates that no other disk in reach is known to have, or only one")
 
 type shedding struct {
-	plan   *keep.Keeper
-	quota  int64  // less the digests' share
-	grown  uint64 // packets taken since the disk was last measured
-	shedAt time.Duration
+	plan     *keep.Keeper
+	quota    int64  // less the digests' share
+	grown    uint64 // packets taken since the disk was last measured
+	shedAt   time.Duration
+	metSince TermID // see noteMet
 }
 
 // SegmentRoom is what a segment of that shape may take of a quota or a disk, with its digests.
@@ -127,9 +128,7 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Doubtful: l.log.Doubtful()}
 	self.DiskWait, self.HasSpare = l.log.TrimWait(), len(l.keepingSpares()) > 0
 	self.Overfull = len(held) - int(l.roomWithin(0))
-	for _, post := range l.keys.Appointees() {
-		h.plan.Met(post.ID)
-	}
+	l.noteMet()
 	for from, to := range l.log.SyncedRuns {
 		self.Held.Add(store.Span{From: from, To: to})
 	}
@@ -170,6 +169,27 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 		l.log.Refuse(errLastCopy)
 	}
 	h.fetcher.Review() // the share may have changed
+}
+
+// noteMet tells the keeper of the posts and neighbours since the last forced promotion, by which an operator gave up on all who were silent.
+func (l *replica) noteMet() {
+	h := &l.history
+	var met []site.ID
+	for term := range l.term.Line {
+		if met = append(met, term.Holder); !term.Sure {
+			if h.metSince != term.Term && !h.metSince.IsZero() {
+				h.plan.ForgetMet()
+			}
+			h.metSince = term.Term
+			break
+		}
+	}
+	for _, n := range l.neighbours {
+		met = append(met, n.id)
+	}
+	for _, id := range met {
+		h.plan.Met(id)
+	}
 }
 
 // keepingSpares lists the spares that have made themselves known, and neither lead nor have been revoked.

@@ -107,7 +107,10 @@ func (k *Keeper) Met(id site.ID) {
 	}
 }
 
-// misses reports that one of those is silent, and is not known to lack room for so many segments.
+// ForgetMet undoes every Met.
+func (k *Keeper) ForgetMet() { clear(k.rooms) }
+
+// misses reports that a member which was met is silent, and is not known to lack room for so many segments.
 // Where the roll is full, silence means only that others are roomier.
 func (k *Keeper) misses(old uint32) bool {
 	if len(k.answers) >= maxAnswers-1 {
