@@ -22,7 +22,7 @@ type Status = node.Status
 // Wait is the updates from First to Last, which the node is fetching for a reader. Where the node
 // holds none after them, Last is a lower limit.
 //
-// Fields: First, Last, OutOfReach, HoldsUpLive.
+// Fields: First, Last, OutOfReach.
 // See [tidecast/internal/node.Wait] for what each means.
 type Wait = node.Wait
 

@@ -814,12 +814,11 @@ components:
     Wait:
       description: Wait is the updates from First to Last, which the node is fetching for a reader.
       type: object
-      required: [first, last, out_of_reach, holds_up_live]
+      required: [first, last, out_of_reach]
       properties:
         first: {type: integer, format: int64}
         last: {type: integer, format: int64}
         out_of_reach: {type: boolean}
-        holds_up_live: {type: boolean}
     Withheld:
       description: Withheld is what a member accepted as the post, in terms that the end of its key has undone.
       type: object

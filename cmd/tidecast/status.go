@@ -92,7 +92,6 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	if w := s.WaitingFor; w != nil {
 		row(!w.OutOfReach, "Reader\twaits for updates %d to %d, which are on their way", w.First, w.Last)
 		row(w.OutOfReach, "Reader\twaits for updates %d to %d, which no node in reach holds", w.First, w.Last)
-		row(w.HoldsUpLive, "Newest updates\theld up by that reader, as the links cannot bring both: stop it to get them at once")
 	}
 	row(!s.HoldingBack, "Pace\t%.0f packets/s", s.Pace)
 	row(s.HoldingBack, "Pace\t%.0f packets/s, and the post is holding back", s.Pace)

@@ -127,8 +127,6 @@ type Wait struct {
 	Last  uint64 `json:"last"`
 	// OutOfReach says that no node in reach holds the first of them. The reader waits until one does.
 	OutOfReach bool `json:"out_of_reach"`
-	// HoldsUpLive says that the links cannot bring both these and the newest updates, so readers from Latest wait too.
-	HoldsUpLive bool `json:"holds_up_live"`
 }
 
 // LinkStatus is one authenticated link.

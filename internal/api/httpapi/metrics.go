@@ -58,13 +58,11 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		add("waiting_for_first_update", "The first of the older updates that a reader here waits for.", float64(wait.First))
 		add("waiting_for_last_update", "The last of them.", float64(wait.Last))
 		add("waiting_for_out_of_reach", "1 while no node in reach has the first of them.", oneIf(wait.OutOfReach))
-		add("waiting_for_holds_up_live", "1 while readers of the newest updates wait for them too.", oneIf(wait.HoldsUpLive))
 	}
 	var withheld uint64
 	for _, w := range s.Withheld {
 		withheld += w.Updates
 	}
-	add("withheld_updates", "Updates here that were accepted under a key which is now retired or revoked.", float64(withheld))
 	add("unanswered_tablets", "Tablets that a starting or promoted post has not heard from.", float64(len(s.Unanswered)))
 	add("awaited_tablets", "Nodes that this post or spare waits for.", float64(len(s.Awaited)))
 	add("revoked_members", "Members that this node knows to be revoked.", float64(len(s.Revoked)))

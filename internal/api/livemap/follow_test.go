@@ -28,7 +28,6 @@ type fakeNode struct {
 	address    string
 	texts      []string
 	postWait   float64
-	heldUp     bool
 	token      string
 	news       string // members of its status, each with a comma after it
 	busy       int    // how many more readers it turns away
@@ -76,7 +75,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	look := func() {
 		n.change(func() {
 			now.texts, now.fetching, now.lacksAfter, now.lacksThrough = n.texts, n.fetching, n.lacksAfter, n.lacksThrough
-			now.postWait, now.heldUp, now.token, now.slowly, now.behind, now.news = n.postWait, n.heldUp, n.token, n.slowly, n.behind, n.news
+			now.postWait, now.token, now.slowly, now.behind, now.news = n.postWait, n.token, n.slowly, n.behind, n.news
 		})
 	}
 	lacks := func(after uint64) bool { return after >= now.lacksAfter && after < now.lacksThrough }
@@ -86,8 +85,8 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusUnauthorized)
 		return
 	case r.URL.Path == "/v1/status":
-		fmt.Fprintf(w, `{%s"delivered":%d,"packets_made":%d,"live_stale_s":%[3]d.3,"post_wait_s":%v,"waiting_for":{"holds_up_live":%t}}`,
-			now.news, len(now.texts), now.behind, now.postWait, now.heldUp)
+		fmt.Fprintf(w, `{%s"delivered":%d,"packets_made":%d,"live_stale_s":%[3]d.3,"post_wait_s":%v}`,
+			now.news, len(now.texts), now.behind, now.postWait)
 		return
 	case r.URL.Path == "/v1/state":
 		n.serveState(w, r, now.texts)
@@ -263,17 +262,6 @@ func TestThePageIsNotLiveWhileUpdatesWaitAtThePost(t *testing.T) {
 	tab.Until(`document.querySelector("header.stale") && !document.body.innerText.includes("Live")`)
 	node.change(func() { node.postWait = 5 })
 	tab.Await("Live.")
-}
-
-func TestThePageSaysWhenAnotherProgramHoldsItUp(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	node := newFakeNode(t)
-	node.change(func() { node.heldUp = true })
-	tab := showMap(t, node.address)
-	tab.Await("Another program on this tablet is reading old updates")
-	node.change(func() { node.heldUp = false })
-	tab.Until(`!document.body.innerText.includes("Another program")`)
 }
 
 func TestAShortGapThatIsSlowToFillHoldsUpNothing(t *testing.T) {

@@ -41,10 +41,8 @@ type condition struct {
 	// PostWait is how long updates wait to be sent, which Stale does not count.
 	PostWait float64 `json:"post_wait_s"`
 	// Backlog is the packets that the node knows of, and has yet to get.
-	Backlog   uint64 `json:"backlog,omitzero"`
-	HasOrders bool   `json:"has_orders"`
-	// HeldUp says that the node gives its links to another program, which reads a long history.
-	HeldUp      bool   `json:"held_up,omitzero"`
+	Backlog     uint64 `json:"backlog,omitzero"`
+	HasOrders   bool   `json:"has_orders"`
 	Unsaved     string `json:"unsaved,omitzero"` // why the last save failed
 	SentDamaged bool   `json:"sent_damaged,omitzero"`
 	postNews
@@ -104,7 +102,7 @@ func (h *health) condition(seq uint64) condition {
 	defer h.mu.Unlock()
 	h.settle(seq)
 	s := h.status
-	c := condition{Connected: h.answering, PostWait: s.PostWait, Backlog: s.backlog(), HasOrders: h.hasOrders, HeldUp: s.WaitingFor.HoldsUpLive, SentDamaged: h.sentDamaged, postNews: s.postNews}
+	c := condition{Connected: h.answering, PostWait: s.PostWait, Backlog: s.backlog(), HasOrders: h.hasOrders, SentDamaged: h.sentDamaged, postNews: s.postNews}
 	for _, name := range slices.Sorted(maps.Keys(h.unsaved)) {
 		c.Unsaved = h.unsaved[name].Error()
 	}

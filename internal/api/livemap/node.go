@@ -144,9 +144,8 @@ type nodeStatus struct {
 	HistoryMissing uint64  `json:"history_missing"`
 	PostWait       float64 `json:"post_wait_s"`
 	WaitingFor     struct {
-		First       uint64 `json:"first"`
-		Last        uint64 `json:"last"`
-		HoldsUpLive bool   `json:"holds_up_live"`
+		First uint64 `json:"first"`
+		Last  uint64 `json:"last"`
 	} `json:"waiting_for"`
 	// PostTime is zero if the node does not know it.
 	PostTime time.Time `json:"post_time"`

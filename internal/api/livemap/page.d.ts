@@ -90,7 +90,6 @@ declare global {
     post_wait_s: number;
     backlog?: number;
     has_orders?: boolean;
-    held_up?: boolean;
     unsaved?: string;
     sent_damaged?: boolean;
     name?: string;

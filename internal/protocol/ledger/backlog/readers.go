@@ -230,8 +230,6 @@ type Wait struct {
 	First, Last uint64
 	// OutOfReach says that no node in reach holds the first of them.
 	OutOfReach bool
-	// HoldsUpLive is always false, since readers of the newest updates come first.
-	HoldsUpLive bool
 }
 
 // Waiting is what the reader that is furthest back is waiting for in a gap.
