@@ -24,3 +24,17 @@ One proof must still do where the site has no room for two copies ([K8](bugs/K8.
 
 A post that was replaced does not count until it answers again. It is usually destroyed, and every takeover would otherwise need a revocation before the tablets could shed.
 An answer to the roll now has the member's true room, so that a remembered one lapses when the stream outgrows it.
+
+## What a silent member is worth
+
+That rule was wrong both ways. A large tablet that was off before the first roll [did not count](bugs/unheard-room-is-not-counted.md), and one that died after it [stopped the site](bugs/one-dead-tablet-stops-a-site-of-small-disks.md).
+No node can tell a dead tablet from one that is off, so the question is what the doubt may cost.
+
+| option | verdict |
+| --- | --- |
+| Every silent member stops a full disk from shedding | One drowned tablet stops all orders. |
+| Every member on the roster counts against a quota | Tablets have no roster, and one that never leaves its box would undo every quota. |
+| Every member that has run counts against a quota, for good | Built. After a post was lost and replaced by hand, tablets never shed again. |
+| **The same, since the last forced promotion** | Chosen. An operator who forces one has given up on the silent. |
+
+A spare is there to be the second copy, so it is still waited for with full disks.

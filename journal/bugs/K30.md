@@ -11,7 +11,7 @@
 This entry once said that no fix was possible. But the sum does not say who gives way, and the brief promises a rate to each node, not to each of its readers.
 
 **Fix.** A tablet never presses for a gap while the live stream has a reader. History gets what the stream leaves, and the governor keeps about 7% of the intake for that. The 48 s of grace, the balance and the taking of turns are deleted.
-`holds_up_live` stays in the status, and is always false.
+So is `holds_up_live`.
 
 That showed a second fault. A reader that had asked for the latest, and whose place the live run had jumped over, counted as live while it waited for history. It kept the tablet from pressing for that very place, for 90 s in kept trial 5001800. It now counts as a reader of history.
 
@@ -21,6 +21,9 @@ The old rule also shut out other readers of history. Without it, one that had go
 
 - A reader from the latest on a tablet that was catching up was excused from `delay`. It no longer is, unless its own backlog is long.
 - Such a tablet's rate now counts the different updates that both of its readers get.
-- The simulator's two roaming readers are live readers that leave no record. With them, kept trials 5001800 and 7742949 showed a backlog that did not shrink. From 55 s after the last event until publishing ends, they now pass by a node whose reader waits for history. The old rule gave them nothing there from 48 s on.
+
+**Readers that only pass by.** The simulator's roaming readers stay at a node for a second or so. Each visit took the links from history for 3 s and got nothing new for it, so a backlog did not shrink in kept trial 5001800. For a while the roamers were made to pass such nodes by, which hid that.
+Now a tablet that has pressed for 5 s gives way only to a live reader that has kept asking for 4 s (`TestHistoryGivesWayToALiveReaderThatStaysAndNotToOneThatPasses`). A map that is opened there starts that much later.
+Counting the seconds in which any reader came, and giving way at once after a jump, was tried first: the trial's worst share rose from 0 to 0.32, where it is now 0.90.
 
 **Cost.** Beside a live reader on a full link, a reader of history gets about 7% of the link, where it got all of it. The tablet has the whole stream no later.

@@ -24,5 +24,5 @@ A second reader (a model) found that these later changes ask for less than befor
 
 - The simulator's `old` disk is a copy of files, which a node can notice. The campaign draws no image of a disk.
 - All the audit's scripted cases run with `--no-takeover`.
-- A tablet that is catching up counts its live reader towards `rate`, and simulated roamers pass by a node that awaits history.
+- A tablet that is catching up counts its live reader towards `rate`.
 - `TestAPutAndAGetGoOnAfterTheirNodesRestart` allows a minute without progress, and not a minute in all.

@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: none of its own; the stop itself is still open
 - Found by: an independent tester (a model)
-- Test: `TestThePostNamesTheDeadTabletThatFullDisksWaitForAndGoesOnOnceItIsRevoked` in `internal/protocol/ledger`
+- Test: `TestThePostNamesTheDeadSpareThatFullDisksWaitForAndGoesOnOnceItIsBack` in `internal/protocol/ledger`
 
 **How it showed.** A site had no spare, three small disks and one large tablet, which died. Once the small disks were full the post refused everything, and its reason named neither the disks nor the tablet.
 

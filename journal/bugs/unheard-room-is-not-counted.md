@@ -3,8 +3,13 @@
 - Kind: loss
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: no test yet
+- Test: `TestAnUnheardMemberStillCountsAfterAllWhoMetItHaveRestarted` in `internal/protocol/ledger`, which skips while it shows
 
 Only spares, and tablets that have answered a roll in this term, count as room for a second copy.
 
-It has no fix yet.
+**Fixed in part.** Every member that a node has met, as a neighbour or as a post, now counts as room until it says otherwise. An answer to the roll says whether one of them is silent. [The journal](../no-timer-for-a-second-copy.md#what-a-silent-member-is-worth) has the rule.
+`TestAQuotaIsNotWorthASecondCopyWhileAMemberIsUnheard` and `TestAReplacedPostThatIsOffCountsAsRoom` fail without it.
+
+**Cost.** On a site with no other room for two copies, tablets go over their quotas while any member that has run is off.
+
+**What is left.** Meetings are not saved, so a tablet is forgotten once all its neighbours have restarted. A forced promotion forgets all who are silent. And a disk that is really full does not wait for a silent tablet.
