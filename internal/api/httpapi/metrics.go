@@ -63,6 +63,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, w := range s.Withheld {
 		withheld += w.Updates
 	}
+	add("withheld_updates", "Updates here that were accepted under a key which is now retired or revoked.", float64(withheld))
 	add("unanswered_tablets", "Tablets that a starting or promoted post has not heard from.", float64(len(s.Unanswered)))
 	add("awaited_tablets", "Nodes that this post or spare waits for.", float64(len(s.Awaited)))
 	add("revoked_members", "Members that this node knows to be revoked.", float64(len(s.Revoked)))

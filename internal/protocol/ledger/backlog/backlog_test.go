@@ -197,7 +197,7 @@ func TestThePostIsNotSlowedForWhatCannotCome(t *testing.T) {
 	r.run(2*time.Second, 0, r.readerAt(segment, 64000))
 	r.expectAwaited(0)
 	gap := Gap{From: segment, To: 64000, Before: segment, Resume: 64000}
-	if wait := r.Backlog.Waiting(); r.Await(segment, gap) || wait != (Wait{segment + 1, 64000, true, false}) || r.Refilling(0) {
+	if wait := r.Backlog.Waiting(); r.Await(segment, gap) || wait != (Wait{segment + 1, 64000, true}) || r.Refilling(0) {
 		t.Errorf("a reader of what is out of reach waits for %+v", wait)
 	}
 	if r.absence = fetch.Lost; !r.Await(segment, gap) {
