@@ -21,6 +21,8 @@ const (
 	// A live run that has stood still takes seconds to give anything new. So the links go back to it only for a reader that stays for leastStay,
 	// and asks every askGap.
 	leastStay, askGap = promise.Delay - lookGap, waitSpan / 2
+	// One that asks for no jump, though the run is over staleAfter behind, is reading history too. It must stay for staleStay.
+	staleAfter, staleStay = 2 * promise.Delay, 3 * promise.Delay
 	// leastShare of the intake goes to a waiting reader where the post leaves it nothing. It is what the governor would leave.
 	leastShare = 0.07
 )
@@ -77,7 +79,7 @@ func (b *Backlog) look(now time.Duration) {
 	}
 	if w != nil && w.packet < b.passed && !b.node.Posting() {
 		starved := fetched < max(made, gained-fetched) // the scheduler may have a backlog of its own
-		yields := b.live > 0 && (b.cameAt < b.pressedAt+promise.Delay || b.askedAt >= b.cameAt+leastStay)
+		yields := b.live > 0 && (!was || b.hasStayed(behind))
 		b.pressing = (starved || was) && !yields && !b.hasDependant(w.packet)
 		if yields && fetched < made && w.seq != onward {
 			b.outrun = w
@@ -104,6 +106,14 @@ func (b *Backlog) followLiveReaders(now time.Duration) {
 		b.cameAt = now
 	}
 	b.asked, b.askedAt = false, now
+}
+
+// hasStayed reports that a reader at the end of the live run, which is so many packets behind, is no passer-by.
+func (b *Backlog) hasStayed(behind uint64) bool {
+	if !b.isLittle(behind, staleAfter) {
+		return b.askedAt >= b.cameAt+staleStay
+	}
+	return b.cameAt < b.pressedAt+promise.Delay || b.askedAt >= b.cameAt+leastStay
 }
 
 // Outrun returns the place of a reader that would never catch up, if it had to fetch again what the log now holds ahead of it.

@@ -19,8 +19,13 @@ func TestHistoryGivesWayToALiveReaderThatStaysAndNotToOneThatPasses(t *testing.T
 		}
 		r.run(time.Second, 280, history)
 	}
+	if r.run(staleStay+lookGap, 280, history, live); r.Pressing() {
+		t.Error("a reader at the end of the run is still held up")
+	}
+	r.run(20*time.Second, 280, history)
+	r.Live(r.marked)
 	if r.run(promise.Delay, 280, history, live); r.Pressing() {
-		t.Error("a live reader is still held up")
+		t.Error("a reader of the latest is still held up")
 	}
 }
 
