@@ -107,8 +107,8 @@ func (b *Backlog) wants() (wants []fetch.Want) {
 		want(fetch.Pressing, b.appendGaps(nil, packet.BlockStart(w.packet), min(b.dueBefore, packet.BlockStart(w.packet)+packet.BlockSize), b.Run)...)
 	}
 	for _, w := range b.waits {
-		if b.pressing && b.hasStopped(w) {
-			continue // its blocks would be hurried along with those of the reader that waits
+		if b.pressing && (b.hasStopped(w) || w != b.hindmost && w.seq != onward && w.missedAt < w.since+leastStay) {
+			continue // it has gone or may be passing by, and its blocks would be hurried along with those of the reader that waits
 		}
 		if start, unasked := b.unaskedRemains(w.gap); unasked {
 			want(fetch.Usual, stretch.Stretch{Branch: RemainsOf(b.term), From: start, To: start + packet.BlockSize})

@@ -43,7 +43,7 @@ type press struct {
 	// crowdedOut says that the fetcher got almost nothing between the last two looks.
 	crowdedOut bool
 	pressing   bool
-	pressedAt time.Duration // when that began
+	pressedAt  time.Duration // when that began
 	// due is the packets that a waiting reader is short of its leastShare. For those, all before dueBefore go ahead of the stream.
 	due       float64
 	dueBefore uint64
