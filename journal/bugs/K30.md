@@ -24,7 +24,7 @@ The old rule also shut out other readers of history. Without it, one that had go
 
 **Readers that only pass by.** The simulator's roaming readers stay at a node for a second or so. Each visit took the links from history for 3 s and got nothing new for it, so a backlog did not shrink in kept trial 5001800. For a while the roamers were made to pass such nodes by, which hid that.
 Now a tablet that has pressed for 5 s gives way only to a live reader that has kept asking for 4 s (`TestHistoryGivesWayToALiveReaderThatStaysAndNotToOneThatPasses`). A map that is opened there starts that much later.
-A reader whose own place is over 10 s old must stay for 15 s. With 4 s for those too, seed 41 of the campaign failed. One that stays longer still stops the other's backlog from shrinking.
-Counting the seconds in which any reader came, and giving way at once after a jump, was tried first: the trial's worst share rose from 0 to 0.32, where it is now 0.90.
+A reader whose own place is over 10 s old must stay for 15 s. With 4 s for those too, seed 41 of the campaign failed. One that stays longer still stops the other's backlog from shrinking. A second reader of history waits 4 s for its first turn too.
+Counting the seconds in which any reader came, and giving way at once after a jump, was tried first: the trial's worst share rose from 0 to 0.32.
 
 **Cost.** Beside a live reader on a full link, a reader of history gets about 7% of the link, where it got all of it. The tablet has the whole stream no later.

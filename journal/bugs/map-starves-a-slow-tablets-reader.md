@@ -9,6 +9,6 @@
 
 **Cause.** History relies on room that the post leaves, and the post leaves none for a tablet that it has let fall behind.
 
-**Fix.** Where the live run is over 5 s behind and the stream is faster than the links, the tablet itself gives a waiting reader 7% of its intake, a block at a time. In the case it got 12.8 a second.
+**Fix.** Where the live run is over 5 s behind and the stream is faster than the links, the tablet itself gives a reader that has waited for 48 s 7% of its intake, a block at a time. Starting sooner, before the post had slowed, made kept trial 930043 miss `rate`. In the case it got 12.8 a second.
 
 **Cost.** A live reader that is falling behind anyway gets 7% less.

@@ -23,7 +23,7 @@ const (
 	leastStay, askGap = promise.Delay - lookGap, waitSpan / 2
 	// One that asks for no jump, though the run is over staleAfter behind, is reading history too. It must stay for staleStay.
 	staleAfter, staleStay = 2 * promise.Delay, 3 * promise.Delay
-	// leastShare of the intake goes to a waiting reader where the post leaves it nothing. It is what the governor would leave.
+	// leastShare of the intake goes to a waiting reader where the post has had time to leave it some, and has not. It is what the governor would leave.
 	leastShare = 0.07
 )
 
@@ -84,7 +84,7 @@ func (b *Backlog) look(now time.Duration) {
 		if yields && fetched < made && w.seq != onward {
 			b.outrun = w
 		}
-		if intake, stream := b.Rates(); !b.pressing && !current && stream > intake {
+		if intake, stream := b.Rates(); !b.pressing && !current && stream > intake && now >= w.since+settledAfter {
 			if b.due = min(max(b.due+leastShare*float64(gained)-float64(fetched), -packet.BlockSize), packet.BlockSize); b.due > 0 {
 				b.dueBefore = packet.BlockStart(w.packet) + packet.BlockSize
 			}
