@@ -749,7 +749,7 @@ components:
         text: {type: string, description: "The start of its body, as one line."}
         sender: {type: string}
         asked_s: {type: number, description: For how long this post has been asking.}
-        gathering: {type: boolean, description: Some of the missing may not have had time to answer or may have answered an earlier post.}
+        gathering: {type: boolean, description: Some tablets may not have had time to answer or may have answered an earlier post.}
         counts: {$ref: "#/components/schemas/OrderCounts"}
     OrderCounts:
       description: OrderCounts counts each tablet once.
@@ -770,7 +770,7 @@ components:
         text: {type: string, description: "The start of its body, as one line."}
         sender: {type: string}
         asked_s: {type: number, description: For how long this post has been asking.}
-        gathering: {type: boolean, description: Some of the missing may not have had time to answer or may have answered an earlier post.}
+        gathering: {type: boolean, description: Some tablets may not have had time to answer or may have answered an earlier post.}
         counts: {$ref: "#/components/schemas/OrderCounts"}
         acknowledged: {type: array, items: {type: string}}
         received: {type: array, items: {type: string}}
