@@ -2,11 +2,13 @@ package authority
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 )
 
 // A post that has not heard of a revocation may recover a thief's updates into its own term. So a post says whose
@@ -19,6 +21,9 @@ import (
 // ground is what a term falls with: the term whose updates it has recovered, or else the ruling that admitted them.
 type ground struct {
 	source packet.Term
+	// reach is how far the post may read a branch for those. A thief can add to a term, so each further stretch is a ground of its own.
+	// It is zero in a term's first adoption of a source, and in an earlier release's.
+	reach site.Cutoff
 
 	by     site.ID
 	key    [ed25519.PublicKeySize]byte
@@ -38,14 +43,24 @@ func (g ground) factOf(term packet.Term) message.Fields {
 	return message.Adoption{Term: term, Source: g.source}
 }
 
+// tail follows the appointment in a ground's fact.
+func (g ground) tail() (tail []byte) {
+	if g.reach != (site.Cutoff{}) {
+		tail, _ = binary.Append(nil, binary.BigEndian, g.reach) // it has a fixed size
+	}
+	return tail
+}
+
 // declaration is an adoption or a reliance, and the key that signed it.
 type declaration struct {
 	ground
 	signer ed25519.PublicKey
 }
 
-func (k *Keys) addDeclaration(term packet.Term, g ground, appointment, raw []byte) bool {
-	by, ok := k.signer(appointment, raw)
+func (k *Keys) addDeclaration(term packet.Term, g ground, tail, raw []byte) bool {
+	end := len(tail) - len(tail)%site.AppointmentSize
+	_, _ = binary.Decode(tail[end:], binary.BigEndian, &g.reach) // it may have none
+	by, ok := k.signer(tail[:end], raw)
 	if ok {
 		if k.declarations[term] = append(k.declarations[term], declaration{g, by.Key}); k.AnyRevoked() {
 			k.review()
@@ -159,6 +174,18 @@ func (k *Keys) SignAdoption(term, source packet.Term) []byte {
 	return k.declare(term, g)
 }
 
+// SignReach returns the fact that must follow an adoption before the term takes updates from a block, or nil if one covers that block.
+// The block's branch is known to have that many packets.
+func (k *Keys) SignReach(term, source packet.Term, block stretch.Stretch, packets uint64) []byte {
+	covers := func(g ground) bool {
+		return g.source == source && g.reach.Term == block.Branch && g.reach.Packets >= block.To
+	}
+	if k.standings[source] != sound || !k.isAnothers(term, ground{source: source}) || slices.ContainsFunc(k.grounds(term), covers) {
+		return nil
+	}
+	return k.declare(term, ground{source: source, reach: site.Cutoff{Term: block.Branch, Packets: packets}})
+}
+
 // SignInheritance returns the facts that must go out before a term of this node's own is opened on the first packets of parent.
 func (k *Keys) SignInheritance(term, parent packet.Term, first uint64) (facts [][]byte) {
 	said := k.grounds(term)
@@ -176,13 +203,15 @@ func (k *Keys) SignInheritance(term, parent packet.Term, first uint64) (facts []
 	return facts
 }
 
-func (k *Keys) declare(term packet.Term, g ground) []byte { return k.signFact(term, g.factOf(term)) }
+func (k *Keys) declare(term packet.Term, g ground) []byte {
+	return k.signFact(term, g.factOf(term), g.tail()...)
+}
 
 // signFact signs as the post of a term, with what another node needs to check that before it knows the term.
-func (k *Keys) signFact(term packet.Term, fact message.Fields) []byte {
+func (k *Keys) signFact(term packet.Term, fact message.Fields, tail ...byte) []byte {
 	var appointment []byte
 	if k.terms[term].Equal(k.me.SignKey) {
 		appointment = k.Appointment
 	}
-	return k.SignAsPost(term, fact, appointment)
+	return k.SignAsPost(term, fact, slices.Concat(appointment, tail))
 }

@@ -17,18 +17,23 @@ import (
 // the next post builds on nothing beyond the cutoff, and the rescue judges each update there by its origin.
 
 func (g ground) digestIn(term packet.Term) site.Digest {
-	sum := sha256.Sum256(message.Encode(g.factOf(term), nil))
+	sum := sha256.Sum256(message.Encode(g.factOf(term), g.tail()))
 	return site.Digest(sum[:])
 }
 
 // anyTerm stands for the adopter, where a revocation says that one of its key's terms had been recovered from.
 var anyTerm packet.Term
 
-// WithCutoff adds one to a revocation, with all that its key has declared, and which of its terms have been recovered from.
+// WithCutoff adds one to a revocation, with all that its key has declared, and how far its terms have been recovered from.
 func (k *Keys) WithCutoff(r site.Revocation, cutoff site.Cutoff) site.Revocation {
 	r.Rulings, r.Cutoff, r.Final = slices.Clone(r.Rulings), &cutoff, true
 	terms := slices.SortedFunc(maps.Keys(k.terms), packet.Term.Compare)
 	for _, id := range terms {
+		for _, g := range k.grounds(id) {
+			if g.tail() != nil && k.terms[g.source].Equal(r.Key) && !slices.Contains(r.Rulings, g.digestIn(anyTerm)) {
+				r.Rulings = append(r.Rulings, g.digestIn(anyTerm))
+			}
+		}
 		if !k.terms[id].Equal(r.Key) {
 			continue
 		}

@@ -60,7 +60,7 @@ func (k *Keys) SignRepayment(term packet.Term, s stretch.Stretch, updates uint64
 func (k *Keys) RepaidThrough(update uint64) iter.Seq2[packet.Term, uint64] {
 	return func(yield func(packet.Term, uint64) bool) {
 		for _, r := range k.repayments {
-			if r.Updates < update || r.Branch == r.Term || !r.key.Equal(k.terms[r.Term]) || k.Void(r.Term) && !k.counts(r.Term, k.Repaid()) {
+			if r.Updates < update || !k.isStanding(r) {
 				continue
 			}
 			if !yield(r.Branch, r.Updates) {
@@ -68,6 +68,10 @@ func (k *Keys) RepaidThrough(update uint64) iter.Seq2[packet.Term, uint64] {
 			}
 		}
 	}
+}
+
+func (k *Keys) isStanding(r repayment) bool {
+	return r.Branch != r.Term && r.key.Equal(k.terms[r.Term]) && (!k.Void(r.Term) || k.counts(r.Term, k.Repaid()))
 }
 
 // SignLastMarked is for a term of this node's own that has ended.
@@ -97,9 +101,13 @@ func (k *Keys) Ruled() (ruled stretch.Set) {
 
 // CameBack is the last of a term's updates that have been published again. Those stay, though the term is now in doubt.
 func (k *Keys) CameBack(term packet.Term) (last uint64) {
-	for branch, updates := range k.RepaidThrough(0) {
-		if branch == term && !k.Void(term) && !k.hasFallen(ground{source: term}) {
-			last = max(last, updates)
+	if k.Void(term) || k.hasFallen(ground{source: term}) {
+		return 0
+	}
+	wentTooFar := func(g ground) bool { return g.source == term && k.hasFallen(g) }
+	for _, r := range k.repayments {
+		if r.Branch == term && k.isStanding(r) && !slices.ContainsFunc(k.grounds(r.Term), wentTooFar) {
+			last = max(last, r.Updates)
 		}
 	}
 	return last
