@@ -15,3 +15,12 @@ The shared key of a first-release site gets the flag only when the acting post i
 **A mistake on the way.** A void post's repayment made the thief's tail look as if it were back, so it was withheld with no warning, and `republish` found nothing. A repayment now counts only if the revoking node knew of that recovery.
 
 **The cost** is one `republish` after revoking a post whose tail the revoking node lacked.
+
+**Two things that this missed.** A dismissal and an adoption each still named a whole term, though a term now had a part that stays and a part that does not.
+So [a second revocation dropped 20 updates in silence](bugs/second-revocation-drops-accepted-updates-in-silence.md), and [5 of a thief's got in behind a recovered one](bugs/thiefs-tail-gets-in-behind-a-recovered-update.md). Both now say how far they go.
+
+| when two revocations differ | verdict |
+| --- | --- |
+| The greater cutoff counts | Not built. To repeat the command among the thief's tablets would admit all that they had heard. |
+| A node that hears no post gives no cutoff | Not built. That is the usual state just after the post is stolen. |
+| **The lesser counts, with a warning** | Kept. It is the only one whose mistake the operator can undo. |

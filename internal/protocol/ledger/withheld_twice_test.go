@@ -13,6 +13,7 @@ func TestADismissalDoesNotCoverWhatASecondRevocationTakesOutOfTheStream(t *testi
 	early, honest, thief := m.publisher('a'), m.publisher('b'), m.publisher('x')
 	early.publish(10)
 	m.settle(early)
+	m.run(10 * time.Second)
 	m.crash(7)
 	honest.publish(20)
 	m.run(5 * time.Second)
