@@ -65,7 +65,7 @@ var bugs = []struct {
 	},
 	{
 		"a term that keeps what it recovered from a thief", "ledger/authority/adoptions.go",
-		"k.standings[g.source] == ended", "false", "prefix", aTheft,
+		"k.standings[g.source] == ended || ", "false && ", "prefix", aTheft,
 	},
 	{
 		"a rescue that takes a thief's updates from an honest term", "ledger/withheld/recovery.go",

@@ -283,6 +283,10 @@ func (p *post) Recover(now time.Duration, record packet.Record, at packet.Origin
 	if fact := p.l.keys.SignAdoption(p.l.term.Term, record.Origin.Term); fact != nil {
 		p.l.learn(now, nil, fact)
 	}
+	block, packets := p.rescuer.Reading()
+	if fact := p.l.keys.SignReach(p.l.term.Term, record.Origin.Term, block, packets); fact != nil {
+		p.l.learn(now, nil, fact)
+	}
 	return p.l.desk.Recover(now, record, heard, share)
 }
 

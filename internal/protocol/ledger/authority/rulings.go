@@ -24,8 +24,9 @@ var everything = lineage.Shared{Packets: math.MaxUint64, Updates: math.MaxUint64
 // ruling is a Ruling, or a Blanket as a Ruling with no serial and no limit.
 type ruling struct {
 	message.Ruling
-	gaps stretch.Set
-	sums *sums // nil in a dismissal, and from an earlier release
+	gaps  stretch.Set
+	sums  *sums // nil in a dismissal, and from an earlier release
+	shown *Span // only in a dismissal
 	signature
 }
 
@@ -52,6 +53,9 @@ func decodeRuling(raw []byte) (r ruling, appointment []byte, ok bool) {
 	heard, tail, ok := message.Decode[message.Ruling](raw)
 	if !ok || heard.Serial == 0 || len(tail) < site.AppointmentSize {
 		return r, nil, false
+	}
+	if !heard.Publish {
+		return ruling{Ruling: heard, shown: decodeSpan(tail[site.AppointmentSize:])}, tail[:site.AppointmentSize], true
 	}
 	gaps, sums, ok := cutSums(tail[site.AppointmentSize:])
 	return ruling{Ruling: heard, gaps: stretch.Decode(gaps), sums: sums}, tail[:site.AppointmentSize], ok
@@ -91,11 +95,6 @@ func (k *Keys) NextSerial(id packet.Term, publish bool) uint32 {
 		return last.Serial + 1
 	}
 	return (last.Serial/dismissalStep + 1) * dismissalStep
-}
-
-// SignDismissal returns a ruling that leaves a term's updates out.
-func (k *Keys) SignDismissal(id packet.Term) []byte {
-	return k.Sign(message.Ruling{Term: id, Serial: k.NextSerial(id, false)}, k.Appointment)
 }
 
 // Gaps lists the packets that the ruling on a suspect term asks for but does not admit, since its signer could not get them.

@@ -6,6 +6,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 )
@@ -27,6 +28,9 @@ type Case struct {
 	found   bool
 	// rulings has those that were in force.
 	rulings map[packet.Term]message.Ruling
+	// shown has what each term had out of the stream, and limits where the open part ends if the rest is dismissed.
+	shown  map[packet.Term]authority.Span
+	limits map[packet.Term]lineage.Shared
 	// wait is that of the command that has listed it.
 	wait *copyWait
 }
@@ -35,7 +39,7 @@ type Case struct {
 func (d *Docket) Cases() (all []Case) {
 	for _, term := range d.keys.Suspects() {
 		seen, followed := d.seen.furthest[term.Term], d.node.Term().IsOrFollows(term.Term)
-		passed := max(term.Before, lineage.Share(term, d.node.Term()).Updates)
+		passed := d.passed(term)
 		ruling, ruled := d.keys.RulingOn(term.Term)
 		marked, gaps := d.seen.marked(term), d.keys.Gaps(term.Term)
 		back := d.keys.CameBack(term.Term)
@@ -46,17 +50,28 @@ func (d *Docket) Cases() (all []Case) {
 		key := d.keys.PostKey(term.Term)
 		at := slices.IndexFunc(all, func(w Case) bool { return w.Holder == term.Holder && w.Key.Equal(key) })
 		if at < 0 {
-			at, all = len(all), append(all, Case{Holder: term.Holder, Key: key, rulings: map[packet.Term]message.Ruling{}, wait: new(copyWait)})
+			at, all = len(all), append(all, Case{
+				Holder: term.Holder, Key: key, wait: new(copyWait),
+				rulings: map[packet.Term]message.Ruling{}, shown: map[packet.Term]authority.Span{}, limits: map[packet.Term]lineage.Shared{},
+			})
 		}
 		w := &all[at]
-		w.terms, w.rulings[term.Term] = append(w.terms, term), ruling
+		w.terms, w.rulings[term.Term], w.shown[term.Term] = append(w.terms, term), ruling, d.outOfStream(term)
 		blanketed := d.keys.WasBlanketed(term.Term) // an earlier release left no word of what came back
 		w.Back = w.Back || blanketed || d.recovered[term.Term] || slices.ContainsFunc(d.keys.Repaid(), allOf(term.Term).Overlaps)
 		// A warning that only one more ruling could end would lead the operator to admit the dismissed terms.
 		w.found = w.found || blanketed || d.keys.Dismissed(term.Term) || ruling.Packets > term.First || ruling.Updates > term.Before
 		passed = max(passed, ruling.Updates, back)
+		if from, dismissed := d.dismissedFrom(term, ruling); dismissed {
+			if from.Updates > passed || len(gaps) > 0 {
+				w.Open, w.open, w.limits[term.Term] = true, append(w.open, term), from
+				w.Updates += max(max(from.Updates, passed)-passed, d.copy.tallies[term.Term].inGaps)
+				w.Here += max(min(d.seen.shelved(term).Updates, from.Updates), passed) - passed
+			}
+			continue
+		}
 		carried := uint64(min(len(d.unadmitted(term.Term)), 1)) // at least, since they may have the numbers of others
-		if beyond := carried > 0 || seen.Updates > passed || marked > max(ruling.Packets, d.seen.firstWithheld(term)); !ruled && (back == 0 || beyond) || ruling.Publish && (beyond || len(gaps) > 0 || d.mayGoFurther(term.Term)) {
+		if beyond := carried > 0 || seen.Updates > passed || marked > max(ruling.Packets, d.seen.firstWithheld(term)); beyond || !ruled && back == 0 || ruling.Publish && (len(gaps) > 0 || d.mayGoFurther(term.Term)) {
 			w.Open, w.open = true, append(w.open, term)
 			w.Updates += max(max(seen.Updates, passed)-passed, d.copy.tallies[term.Term].inGaps, carried)
 			w.Here += max(d.seen.shelved(term).Updates, passed) - passed

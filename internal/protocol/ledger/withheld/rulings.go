@@ -58,7 +58,7 @@ func (d *Docket) Dismiss(on Case) (rulings [][]byte, _ error) {
 	}
 	for _, term := range on.terms {
 		d.copy.stopAwaiting(term.Term)
-		rulings = append(rulings, d.keys.SignDismissal(term.Term))
+		rulings = append(rulings, d.keys.SignDismissal(term.Term, on.shown[term.Term]))
 	}
 	return rulings, nil
 }
@@ -90,6 +90,10 @@ func (d *Docket) Admit(now time.Duration, on Case) (rulings [][]byte, _ error) {
 		var carriers []packet.Origin
 		for _, c := range d.unadmitted(term.Term) {
 			next.Updates, carriers = max(next.Updates, c.Updates), append(carriers, c.Last)
+		}
+		if limit, limited := on.limits[term.Term]; limited {
+			next.Packets, next.Updates, withheld[0].To = min(next.Packets, limit.Packets), min(next.Updates, limit.Updates), limit.Packets
+			gaps = gaps.Within(withheld)
 		}
 		rulings = append(rulings, d.keys.SignAdmission(next, authority.Admission{
 			First: withheld[0].From, Gaps: gaps, Checked: d.copy.fetched.Within(withheld), Carriers: carriers,
