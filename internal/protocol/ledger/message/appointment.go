@@ -29,7 +29,7 @@ const (
 
 // Ruling says whether the updates of a revoked key's term are to be published again, and up to which packet
 // and number. Its tail is the appointment of the post or spare that signs it, then any stretches that it leaves out, and then the sums of
-// what it admits.
+// what it admits. A dismissal has the span that it is about in place of those two.
 // It counts until a higher Serial replaces it, or a revocation of its signer leaves it out.
 type Ruling struct {
 	Term             packet.Term
@@ -52,7 +52,7 @@ type Sighting struct {
 }
 
 // Adoption says that a term has recovered updates which Source first accepted, and so falls if Source does. It has a
-// Ballot's tail and signature.
+// Ballot's tail and signature. The tail may end with a branch, and how many of its packets are read for them.
 type Adoption struct{ Term, Source packet.Term }
 
 // Reliance says that a term has recovered withheld updates on another member's ruling, and so falls if that ruling does. It
