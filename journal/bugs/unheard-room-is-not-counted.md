@@ -12,4 +12,4 @@ Only spares, and tablets that have answered a roll in this term, count as room f
 
 **Cost.** On a site with no other room for two copies, tablets go over their quotas while any member that has run is off.
 
-**What is left.** Meetings are not saved, so a tablet is forgotten once all its neighbours have restarted. A forced promotion forgets all who are silent. And a disk that is really full does not wait for a silent tablet.
+**What is left.** Meetings are not saved, so a tablet is forgotten once all its neighbours have restarted. A forced promotion forgets all who are silent. And a disk that is really full does not wait for a silent tablet that has never told its room.

@@ -24,8 +24,8 @@ func twoSmallDisks(t *testing.T, spare bool) (*mesh, *publisher) {
 	return m, p
 }
 
-func TestThePostNamesTheDeadSpareThatFullDisksWaitForAndGoesOnOnceItIsBack(t *testing.T) {
-	m, p := twoSmallDisks(t, true)
+func awaitingNode3(t *testing.T, spare bool) (*mesh, *publisher) {
+	m, p := twoSmallDisks(t, spare)
 	p.total += 10 * smallSegment
 	m.run(3 * time.Minute)
 	reason := m.status(0).Reason
@@ -34,16 +34,19 @@ func TestThePostNamesTheDeadSpareThatFullDisksWaitForAndGoesOnOnceItIsBack(t *te
 			t.Errorf("the post says %q, without %q", reason, want)
 		}
 	}
+	return m, p
+}
+
+func TestThePostNamesTheDeadSpareThatFullDisksWaitForAndGoesOnOnceItIsBack(t *testing.T) {
+	m, p := awaitingNode3(t, true)
 	m.start(3)
 	p.publish(0)
 }
 
-func TestADeadTabletDoesNotStopASiteOfSmallDisks(t *testing.T) {
-	m, p := twoSmallDisks(t, false)
-	p.publish(10 * smallSegment)
-	if m.run(20 * time.Second); m.status(0).Scarce == 0 {
-		t.Error("the post does not warn of too few copies")
-	}
+func TestThePostNamesTheDeadTabletThatFullDisksWaitForAndGoesOnOnceItIsRevoked(t *testing.T) {
+	m, p := awaitingNode3(t, false)
+	m.revokeAt(0, 3)
+	p.publish(0)
 }
 
 // firstOnNoneOf returns a marked packet that all those nodes lack.

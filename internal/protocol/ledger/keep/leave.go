@@ -2,6 +2,7 @@ package keep
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,24 +50,27 @@ func (k *Keeper) allowFor(took time.Duration) {
 }
 
 // enough is how many other disks must prove a segment. Where the site has room for two copies it is two, however long that takes.
-// A silent member may have that room, or be gone for good. That doubt is worth a quota, and not the site's standing still for a full disk.
+// A disk that could hold everything counts though it has stopped answering, since it may only be restarting or stalled.
+// One that has never told its room is worth a quota, and not the site's standing still for a full disk.
 func (k *Keeper) enough(segment uint32, diskIsFull bool) int {
 	mayHaveRoom := k.own.Misses || slices.ContainsFunc(k.answers, func(a answer) bool { return a.Misses })
-	if p := k.current(); p.roomForTwo || k.self.HasSpare || mayHaveRoom && !diskIsFull || p.copies[segment] >= 2 && !k.mine.holds[segment] {
+	if p := k.current(); p.roomForTwo || k.self.HasSpare || len(k.roomy) > 0 || mayHaveRoom && !diskIsFull || p.copies[segment] >= 2 && !k.mine.holds[segment] {
 		return 2
 	}
 	return 1
 }
 
-// Missed lists the spares that are silent, if some tablet that answers is over its own room.
-func (k *Keeper) Missed(spares []site.Member) (ids []site.ID) {
+// Missed lists the silent members that count as room for a second copy, if some tablet that answers is over its own room.
+func (k *Keeper) Missed(spares []site.Member) []site.ID {
+	if !slices.ContainsFunc(k.answers, k.isOverfull) {
+		return nil
+	}
+	ids := slices.Collect(maps.Keys(k.roomy))
 	for _, spare := range spares {
-		if !k.hears(spare.ID) && slices.ContainsFunc(k.answers, k.isOverfull) {
-			ids = append(ids, spare.ID)
-		}
+		ids = append(ids, spare.ID)
 	}
 	slices.Sort(ids)
-	return slices.Compact(ids)
+	return slices.DeleteFunc(slices.Compact(ids), k.hears)
 }
 
 func (k *Keeper) isOverfull(a answer) bool {

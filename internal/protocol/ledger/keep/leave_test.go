@@ -61,7 +61,6 @@ func TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo(t *testing.T) {
 		"a spare has never answered": func(c *camp, roomy *member) { c.hasSpare, roomy.away = true, true },
 		"a large tablet falls silent": func(c *camp, roomy *member) {
 			roomy.room = 100
-			c.members[0].Met(roomy.own.ID)
 			c.grow(1, time.Second)
 			roomy.away = true
 		},

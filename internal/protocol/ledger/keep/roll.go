@@ -88,6 +88,8 @@ type Keeper struct {
 	// own is what this node would answer now, and said what it last did.
 	own, said answer
 	saidAt    time.Duration
+	// roomy has the members of this epoch whose last answers had room for every old segment, and how many that was.
+	roomy map[site.ID]uint32
 	// rooms has the members that this node has met, and their room as last heard. It is Unlimited until then.
 	rooms map[site.ID]uint32
 
@@ -97,7 +99,7 @@ type Keeper struct {
 
 // New returns a keeper that has heard nothing, for segments of so many packets.
 func New(me site.ID, segment uint64, node Node) *Keeper {
-	return &Keeper{segment: segment, node: node, rooms: map[site.ID]uint32{}, own: answer{Holding: message.Holding{ID: me}}}
+	return &Keeper{segment: segment, node: node, roomy: map[site.ID]uint32{}, rooms: map[site.ID]uint32{}, own: answer{Holding: message.Holding{ID: me}}}
 }
 
 // Met says that a member has run, and so has a disk.
@@ -156,6 +158,9 @@ func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) 
 		}
 	}
 	k.enter(now, heard.Round)
+	if _, known := k.roomy[heard.ID]; heard.ID != k.self.Post && (known || len(k.roomy) < maxAnswers) {
+		k.roomy[heard.ID] = heard.Room
+	}
 	if _, met := k.rooms[heard.ID]; met {
 		k.rooms[heard.ID] = heard.Room
 	}
@@ -203,6 +208,7 @@ func (k *Keeper) answerTime() time.Duration { return 2*k.turn() + patience }
 func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (due time.Duration) {
 	if self.Epoch != k.self.Epoch {
 		k.proofs, k.questions = proofs{}, nil
+		clear(k.roomy)
 	}
 	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return gone(id) })
 	k.Met(self.Post)
@@ -212,7 +218,9 @@ func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (
 	if len(k.answers) != before {
 		k.plan = nil
 	}
-	if k.describe(self); self.Epoch == 0 || k.round == 0 && (self.Head == 0 || k.own.Room > self.Head) {
+	k.describe(self)
+	maps.DeleteFunc(k.roomy, func(id site.ID, room uint32) bool { return room < k.own.Old || gone(id) })
+	if self.Epoch == 0 || k.round == 0 && (self.Head == 0 || k.own.Room > self.Head) {
 		return control.Never
 	}
 	rank, _ := slices.BinarySearchFunc(k.answers, k.own, answer.compare)
