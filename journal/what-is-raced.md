@@ -29,7 +29,6 @@ Every test still runs plainly, and every test in real time is still raced. In vi
 | --- | --- |
 | Every quick test | about 2,200 |
 | The long tests of the checker, the planner and the world, which share out their work | 130 |
-| The long tests of the MQTT bridge, which has goroutines of its own | 1,740 |
 | Sixteen drawn scenarios, half with a crowd, on three workers. Each must also be judged as on one. This is new. | 880 |
 | A site of 800 through a power cut, and a shelter that loses its speakers | 340 |
 
