@@ -3,25 +3,27 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 114
+## Open: 108
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
 | loss | [`publish --follow` loses lines written during a `copytruncate`, and skips those over 1 MiB](follow-loses-or-repeats-at-the-edges.md) |
 | loss | [A keyed retry that its tablet has forgotten can replace a newer report that is still queued](forgotten-retry-replaces-a-newer-report.md) |
+| loss | [A boat that sinks on a split's losing side loses its routine reports](kept-reports-never-come-after-a-split.md) |
 | loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
+| loss | [A boat that changes neighbours and then sinks loses its routine reports](neighbours-reports-wait-for-good-behind-a-lost-one.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
-| loss | [A queued position, and the routine reports behind it, are lost with their tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
+| loss | [A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
 | loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
 | security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
+| security | [A member in a crowd can pose as its speaker, and is not named](listener-poses-as-its-speaker.md) |
 | security | [Outside the Android app, another local program can read an unlocked map, or take a stopped map's port and be sent its key](local-program-uses-the-map.md) |
-| security | [Any member can interrupt any crowd's group frames, and is not named](member-interrupts-any-crowd.md) |
-| security | [`republish` admits some updates by number, so a thief with a changed program can swap them](republish-admits-by-number.md) |
 | security | [A revoked post's key can sign other packets for its old history, and a tablet that lacks it takes them](revoked-key-signs-its-history-again.md) |
 | security | [A revoked post's key can undo its last terms after an earlier release's revocation](revoked-key-undoes-old-terms.md) |
+| security | [A ruling from before 89f110f admits by number, so a thief with a changed program can swap what is not yet back](ruling-with-no-sums-admits-by-number.md) |
 | security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
 | security | [A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn](thiefs-alarm-stays-on-show.md) |
 | wrong | [After a lost disk, a tablet whose clock was set back can leave its older report in the state](clock-set-back-favours-an-older-report.md) |
@@ -41,31 +43,25 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
-| wrong | [A promoted spare whose clock is ahead makes values expire early, with no warning](promoted-spares-clock-expires-values.md) |
 | wrong | [After a branch, the cancellation of an old order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
+| wrong | [A spare with a wrong clock ends values early if it takes over having heard no update since it started](restarted-spare-goes-by-its-own-clock.md) |
 | wrong | [After a branch, a retry on the winning side lets an older value replace the newest](retry-lets-an-older-stranded-value-beat-the-newest.md) |
-| wrong | [A request that is repeated on the losing side of a branch brings back its older value](retry-on-the-losing-side-supersedes-a-newer-value.md) |
 | wrong | [ATAK shows two cancellations if both sides of a split cancel an order, and a map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
-| wrong | [After a branch, the older of two values can stand if the posts' clocks differ, or the post restarts during the rescue](skewed-clock-supersedes-the-newer-update.md) |
-| wrong | [A split can leave an empty update that nobody published beside a keyed report or a file](split-leaves-an-empty-update.md) |
 | wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
 | wrong | [An SOS that could not be saved can come after its sender's later reports](unsaved-sos-can-come-late.md) |
 | wrong | [With no `--key`, a `publish --follow` that is killed and upgraded during a split repeats its last lines](upgraded-follow-repeats-a-branchs-lines.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
-| hang | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
 | hang | [A restarted post accepts nothing until `promote` if a packet of its last block is lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
-| hang | [One bad packet at the post holds back a branch's orders until every tablet has answered](one-bad-packet-keeps-a-branchs-orders-out.md) |
 | hang | [A site of small disks stops once its only large tablet has died, until that tablet is revoked](one-dead-tablet-stops-a-site-of-small-disks.md) |
-| hang | [A card that hangs in a read, before any write has hung for 2 s, stops its node](read-that-hangs-first-stops-a-node.md) |
 | hang | [A reader can wait with no word at a hole whose nearest holder lacks digests, or has forged packets](reader-waits-beside-a-bad-holder.md) |
 | hang | [The state is never exact on a tablet whose links are slower than the stream](slow-tablet-never-has-a-state.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
@@ -79,6 +75,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Some checks ask for less than the promises, and could hide a wrong answer](checks-ask-for-less-than-the-promises.md) |
 | promise | [A crew with two ways in fetches a part of its history over both, and the site misses `rate`](crew-fetches-its-history-twice.md) |
 | promise | [A crowd with no group frames is held to its slowest way in](crowd-is-fed-by-its-slow-way-in.md) |
+| promise | [After forged group frames and the post's death, a tablet may never get the last updates that its crowd holds](crowd-stays-apart-after-a-poser.md) |
 | promise | [A post with a damaged log can wait for every tablet](damaged-post-waits-for-every-tablet.md) |
 | promise | [Flat out, a levee of 300 hops breaks `admission` and `delay`](deep-levee-is-late.md) |
 | promise | [A levee of 200 with 21 orders a second missed `delay`](dense-orders-on-a-levee-are-late.md) |
@@ -92,8 +89,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [With no group frames, 200 tablets on one channel are 5 to 7 s late](large-crowd-without-group-frames-is-late.md) |
 | promise | [An Android tablet with a screen lock runs nothing after a restart until it is unlocked](locked-tablet-runs-nothing.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
+| promise | [Flat out, the example levee of 800 misses `delay`](long-levee-is-late.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in 300](lossy-channel-misses-its-rate.md) |
-| promise | [Behind a link slower than `--min-rate`, a live reader leaves a reader of history next to nothing](map-starves-a-slow-tablets-reader.md) |
 | promise | [Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics](moved-topic-leaves-a-gap.md) |
 | promise | [A crowd on a full channel misses its rate when it changes a link](new-link-slows-a-trickling-crowd.md) |
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
@@ -102,8 +99,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [Flat out, sites with poor links get 68 to 84% of what good ones would carry](poor-links-miss-the-found-cut.md) |
 | promise | [The post can take over 100 MB while 200,000 subjects are published flat out](post-passes-100-mb.md) |
-| promise | [On a tablet with a quota and a live reader, a reader of history can fall behind for good](reader-beside-a-map-never-catches-up.md) |
-| promise | [A recovered file crosses a slow link twice, and takes twice as long](recovered-file-crosses-a-slow-link-twice.md) |
 | promise | [A returning relay's live reader starves a reader of history on the tablet behind it](relays-map-starves-the-tablet-behind-it.md) |
 | promise | [Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s](reports-are-late-under-churn.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
@@ -111,7 +106,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A link that has slowed, and counts as shared, claims its old rate](shared-link-claims-a-rate-that-it-has-lost.md) |
 | promise | [Three drawn sites under a tide of load break `delay`](sites-under-a-tide-are-late.md) |
 | promise | [6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300](six-thousand-processes-collapse.md) |
-| promise | [On cards whose syncs take nearly half a second, updates are over 5 s late](slow-cards-miss-the-delay.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
@@ -134,7 +128,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1012
+## Fixed: 1033
 
 | Kind | Bug |
 | --- | --- |
@@ -264,6 +258,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [What was saved under another `--broker` was left behind, or came twice](second-broker-doubles-readings.md) |
 | loss | [A second broker's equal readings cancelled those of the first](second-brokers-readings-cancel-the-firsts.md) |
 | loss | [A second machine's local broker was never read](second-local-broker-is-never-read.md) |
+| loss | [A second revocation took accepted updates out of the stream in silence](second-revocation-drops-accepted-updates-in-silence.md) |
 | loss | [After a restart, a publisher's second update was taken before its first](second-update-overtakes-the-first.md) |
 | loss | [A warning of more withheld updates ended with a restart](second-warning-ends-with-a-night-off.md) |
 | loss | [A limit on messages that the broker does not announce broke every connection](size-limit-breaks-every-connection.md) |
@@ -323,6 +318,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Lengths on the air showed whether one publisher had guessed another's secret](lengths-on-the-air-give-away-a-code.md) |
 | security | [Packet lengths showed what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [A member that lied could cause needless `branch` notices](liar-stretches-a-branch.md) |
+| security | [Any member could interrupt any crowd's group frames](member-interrupts-any-crowd.md) |
 | security | [Anybody on the machine could read the node's settings](nodes-token-file-is-readable-by-all.md) |
 | security | [With the acting post revoked and no folder left on the key stick, nothing could be revoked until a takeover](nothing-can-be-revoked-without-a-post.md) |
 | security | [A tablet that was stolen before the upgrade, and enrolled again after it, published the thief's reports](old-folder-enrolled-again-publishes-the-thiefs-reports.md) |
@@ -332,6 +328,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A device that was enrolled again took over on its thief's promotion](re-enrolled-spare-takes-over-by-itself.md) |
 | security | [A post that had not heard of a revocation made a thief's updates its own](recovered-thief-stays-in-an-honest-term.md) |
 | security | [The rescue of a crew's branch published the thief's updates beneath it](recovery-lets-in-a-revoked-thief.md) |
+| security | [`republish` admitted carried updates by number, so a thief with a changed program could swap them](republish-admits-by-number.md) |
 | security | [`republish` also let in what that key accepted afterwards](republish-lets-in-a-later-thief.md) |
 | security | [`republish` let in dismissed updates beside those that its warning counted](republish-lets-in-more-than-its-warning-counts.md) |
 | security | [Republishing one member let in another who was dismissed](republishing-one-spare-lets-in-a-dismissed-thief.md) |
@@ -354,6 +351,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A spare made with the other key stick was revoked as a plain tablet](spare-from-the-other-key-stick-is-revoked-in-silence.md) |
 | security | [After a state file was cut, every save seemed to work and could not be read](state-file-cut-while-running-never-saves-again.md) |
 | security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
+| security | [A thief's updates got in behind one that had been recovered](thiefs-tail-gets-in-behind-a-recovered-update.md) |
 | security | [`site revoke` took two revoked nodes for the mesh](two-revoked-nodes-say-they-tell-the-mesh.md) |
 | security | [A former post that was revoked out of touch could take over from a working post](unsure-revocation-lets-a-thief-take-over.md) |
 | security | [After an unsure revocation, a thief's term stood if no post heard the word first](unsure-revocation-with-no-post.md) |
@@ -491,6 +489,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [On an idle site, an old report can keep its subject though its tablet has heard the post since](idle-post-cannot-order-two-runs.md) |
 | wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
 | wrong | [An import made a post forget when it was promoted](import-erases-the-later-promotion.md) |
+| wrong | [A neighbour's copy of an old report replaced the crew's newer one](kept-old-marker-replaces-a-newer-one.md) |
 | wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
 | wrong | [A put under its old key does not mend a file](keyed-put-does-not-mend-a-file.md) |
 | wrong | [A keyed report came twice after a split](keyed-report-comes-twice-after-a-split.md) |
@@ -519,6 +518,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reader of the latest was moved on after it had been given its place](latest-skips-after-a-break.md) |
 | wrong | [Common EventSource clients lost their place, and skipped an update in silence](latest-skips-with-nodes-eventsource.md) |
 | wrong | [Names that were not UTF-8 shared one subject](latin1-ids-share-one-subject.md) |
+| wrong | [A restarted post called its list complete, with a crew that had acknowledged listed as not having done so](list-is-complete-on-an-earlier-posts-receipts.md) |
 | wrong | [The live page misled about relays, takeovers and the minimum rate](live-page-misleads.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
@@ -552,6 +552,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A new tablet showed its uptime as its lag](new-tablet-shows-its-uptime-as-its-lag.md) |
 | wrong | [A reading at QoS 0 passed an earlier one between two turns](new-turn-reorders-a-topic.md) |
 | wrong | [A reading at QoS 0 gave way on the map to an older one at QoS 1](newer-qos0-reading-gives-way-on-the-map.md) |
+| wrong | [A crew's newest report was marked as older than any other](newest-report-is-marked-as-the-oldest.md) |
 | wrong | [A restart of the node made cot-out send an SOS twice](node-restart-makes-cot-out-send-an-sos-twice.md) |
 | wrong | [An old all-clear outlives a later SOS](old-all-clear-outlives-a-later-sos.md) |
 | wrong | [An earlier release's backup that was copied over the post's folder gave out used numbers](old-backup-copied-over-gives-used-numbers.md) |
@@ -608,6 +609,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A repeated `promote`, or one at a post that was cut off, gave the wrong order of places](promote-run-twice-outranks-a-later-promotion.md) |
 | wrong | [`promote` did nothing at a post that was cut off and replaced](promote-says-a-fenced-post-needs-no-promotion.md) |
 | wrong | [`promote` said that every tablet had answered, when two had not](promote-says-every-tablet-has-answered.md) |
+| wrong | [A promoted spare whose clock is ahead makes values expire early, with no warning](promoted-spares-clock-expires-values.md) |
 | wrong | [A publisher is told to skip updates that a neighbour has, or that were never accepted](publisher-skips-what-a-neighbour-has.md) |
 | wrong | [The Python and JavaScript clients called a delivered order refused](python-client-gives-up-behind-nginx.md) |
 | wrong | [A message at QoS 0 passes the backlog of a topic that has been made urgent](qos0-swaps-a-moved-topic.md) |
@@ -685,6 +687,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A retried report comes twice at a post without history](retried-report-comes-twice-at-a-post-without-history.md) |
 | wrong | [A retried report lets others overtake](retried-report-lets-others-overtake.md) |
 | wrong | [A retry across a split restores an old file](retry-across-a-split-restores-an-old-file.md) |
+| wrong | [A request that is repeated on the losing side of a branch brings back its older value](retry-on-the-losing-side-supersedes-a-newer-value.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
 | wrong | [A folder that came back gave a new name to the last reading that another bridge had confirmed](returning-folder-renames-the-last-confirmed-reading.md) |
 | wrong | [A returning relay publishes an old SOS again](returning-relay-publishes-an-old-sos-again.md) |
@@ -722,6 +725,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The simulator called a true status false, after a post had led for under a quarter of a second](simulator-misses-a-short-reign.md) |
 | wrong | [`site add` gave out a number that the post knew to be used](site-add-gives-a-number-the-post-knows-is-used.md) |
 | wrong | [`site upgrade` in a split freezes subjects](site-upgrade-freezes-subjects.md) |
+| wrong | [After a branch, the older of two values can stand if the posts' clocks differ, or the post restarts during the rescue](skewed-clock-supersedes-the-newer-update.md) |
 | wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A slow tablet's `delivered` fell to 0 when the post restarted](slow-tablet-forgets-what-it-delivered.md) |
@@ -733,8 +737,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An SOS with no fix was drawn at latitude 0 in ATAK](sos-with-no-fix-is-at-latitude-0.md) |
 | wrong | [A spare that was behind answered a removal with "no such file"](spare-denies-a-file-that-is-to-be-removed.md) |
 | wrong | [A spare that `rsync -rc` has put back can take over beside a working post, and use numbers again](spare-restored-by-checksum-uses-numbers-again.md) |
+| wrong | [A spare whose clock was under a minute ahead ended values early](spare-under-a-minute-ahead-ends-values.md) |
 | wrong | [A spare with a wrong date ended every expiring subject while it stood in](spares-wrong-clock-ends-every-closure.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
+| wrong | [A split can leave an empty update that nobody published beside a keyed report or a file](split-leaves-an-empty-update.md) |
 | wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | wrong | [A reading that both sides of a split had published came again when it healed](split-repeats-what-both-sides-had.md) |
 | wrong | [In a split, the two posts' bridges both published a backlog](split-with-a-backlog-repeats-readings.md) |
@@ -758,6 +764,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A switch of topics can repeat readings if it is cut short, or they are equal](switch-that-is-cut-short-repeats.md) |
 | wrong | [Nodes beside a replaced post said that they were current](tablet-beside-a-replaced-post-says-current.md) |
 | wrong | [A tablet that was catching up out of the post's reach called an old state exact](tablet-that-is-catching-up-calls-an-old-state-exact.md) |
+| wrong | [A tablet that had never run was listed as having received an order](tablet-that-never-ran-is-listed-as-received.md) |
 | wrong | [A tablet that had been off called unused numbers a branch](tablet-that-was-off-calls-unused-numbers-a-branch.md) |
 | wrong | [A takeover in a split repeats readings at a broker that allows only subscriptions](takeover-in-a-split-with-only-witnesses.md) |
 | wrong | [A takeover in a switch repeats readings if the broker keeps no record](takeover-in-a-switch-with-no-record.md) |
@@ -841,6 +848,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [If the panel dies during a hand-back, nothing is accepted until it or everybody answers](hand-back-waits-for-a-dead-panel.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
+| hang | [Publishing a huge branch of short updates again holds up the post](huge-branch-holds-up-the-post.md) |
 | hang | [A card that hung froze its relay](hung-card-freezes-a-relay-after-a-minute.md) |
 | hang | [A hung card keeps saved reports on the tablet](hung-card-keeps-saved-reports-on-the-tablet.md) |
 | hang | [A tablet whose disk had hung stood still when a split healed](hung-disk-freezes-a-holder.md) |
@@ -858,6 +866,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Eight or nine photos held up every order](nine-photos-hold-up-an-order.md) |
 | hang | [`file put` gave up at a working post, and never at one that was cut off](ninth-put-gives-up.md) |
 | hang | [A disk with no room for both copies of a branch stayed full for good](old-post-never-clears-its-branch.md) |
+| hang | [One bad packet at the post holds back a branch's orders until every tablet has answered](one-bad-packet-keeps-a-branchs-orders-out.md) |
 | hang | [One unfinished photo kept every later block of a branch](one-unproven-update-keeps-a-whole-branch.md) |
 | hang | [A crew that heard deaf peers never bid for a place in the site](one-way-peers-keep-a-crew-out.md) |
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
@@ -872,6 +881,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Behind nginx, a put that took over 10 s to upload was tried again for ever](put-never-ends-behind-nginx-on-a-slow-line.md) |
 | hang | [A raced test of files now and then outlasted its minute](raced-put-outlasts-its-minute.md) |
 | hang | [While its disk failed reads, the post answered nothing for half a minute at a time](read-errors-hold-the-posts-loop.md) |
+| hang | [A card that hangs in a read, before any write has hung for 2 s, stops its node](read-that-hangs-first-stops-a-node.md) |
 | hang | [One reader froze a node whose disk was slow to fail its reads](reader-holds-the-loop-on-a-failing-disk.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
 | hang | [A recovered branch kept its room on the disk for good](recovered-branch-never-frees-its-room.md) |
@@ -958,6 +968,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a restart, cot-out never said that an SOS had arrived](crew-is-never-told-that-its-sos-arrived.md) |
 | promise | [A crew's vehicle or bullseye reached no other ATAK](crews-vehicle-reaches-no-other-atak.md) |
 | promise | [A crowd that is behind all together counts on air that nobody will free](crowd-counts-on-air-that-nobody-frees.md) |
+| promise | [A crowd that had begun to overhear was held for 13 s to a pace that copies had set](crowd-is-held-to-what-copies-carried.md) |
 | promise | [A crowd never takes a faster way in](crowd-never-takes-a-faster-way-in.md) |
 | promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
@@ -1003,6 +1014,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Twenty readers of history made a live reader 10 s late](history-readers-stall-others.md) |
 | promise | [A hole stayed for minutes with its holder in reach](hole-stays-with-a-holder-in-reach.md) |
 | promise | [The test of a hole could leave a good copy of its packet](hole-test-left-a-good-copy.md) |
+| promise | [`identity.key` gained a field and kept its format number](identity-key-changed-with-no-new-number.md) |
 | promise | [`subscribe --json` held back a notice until the next update](idle-stream-holds-back-subscribes-notice.md) |
 | promise | [The manual said that a stick ends a post's wait for a tablet](import-does-not-end-the-wait-for-promote.md) |
 | promise | [An interrupted copy of a base map blocked the next](interrupted-copy-of-a-base-map-blocks-the-next.md) |
@@ -1022,11 +1034,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A live reader was forgotten after three seconds of giving way](live-reader-is-forgotten-after-three-seconds.md) |
 | promise | [The test of the log wanted a seventh change of state, which the log holds back](log-test-outran-the-logs-limit.md) |
 | promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
-| promise | [Flat out, the example levee of 800 misses `delay`](long-levee-is-late.md) |
 | promise | [A long order's acknowledgement did not count for its retry](long-order-acknowledged-at-one-place.md) |
 | promise | [A post that dies as it takes its role back costs its stand-in the role](lost-hand-back-counts-as-needless.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [The map did not start with a state file of 512 MiB](map-does-not-start-with-a-huge-file.md) |
+| promise | [Behind a link slower than `--min-rate`, a live reader leaves a reader of history next to nothing](map-starves-a-slow-tablets-reader.md) |
 | promise | [A test of the map waited for a count that does not last](map-test-awaited-a-passing-count.md) |
 | promise | [One damaged packet kept a tablet in trouble until it restarted](mended-damage-is-trouble-for-good.md) |
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
@@ -1073,9 +1085,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A tablet stayed over its quota after a split](quota-is-exceeded-after-a-split.md) |
 | promise | [Racing requests leave updates out for good](racing-requests-leave-updates-out-for-good.md) |
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
+| promise | [On a tablet with a quota and a live reader, a reader of history can fall behind for good](reader-beside-a-map-never-catches-up.md) |
 | promise | [A reader of the whole history delays a new tablet's exact state](reader-of-history-holds-up-the-state.md) |
 | promise | [Reading old orders made a tablet forget its newest](reading-history-makes-a-tablet-forget-its-newest-order.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
+| promise | [A recovered file crosses a slow link twice, and takes twice as long](recovered-file-crosses-a-slow-link-twice.md) |
 | promise | [A recovered file could fill the post's disk](recovered-file-fills-the-posts-disk.md) |
 | promise | [A recovered file starves the stream](recovered-file-starves-the-stream.md) |
 | promise | [A red area was blue in ATAK](red-area-is-blue-in-atak.md) |
@@ -1102,6 +1116,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`site add` pointed to a roster that it no longer wrote](site-add-points-at-a-stale-roster.md) |
 | promise | [Photos that were sent side by side could not be read once they were shed](sixteen-photos-unreadable-once-shed.md) |
 | promise | [A slow card stops the site beside a spare](slow-card-stops-the-site-beside-a-spare.md) |
+| promise | [On cards whose syncs take nearly half a second, updates are over 5 s late](slow-cards-miss-the-delay.md) |
 | promise | [On a slow machine `cot-out` sent an old position before the latest](slow-cot-out-sends-an-old-position-first.md) |
 | promise | [Slow, lossy links behind a shaper were taken for a shared channel](slow-lossy-links-halve-the-site.md) |
 | promise | [On a slow machine, a late map read older history before it had finished the newest](slow-map-reads-older-history-first.md) |

@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 251 failing cases, of which 14 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 114 are open.
+Independent testers (models) found 251 failing cases, of which 8 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 111 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -123,9 +123,9 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `disks/slow-spare-leaves-a-segment-on-one-disk` | loss | [Fixed](slow-spare-leaves-a-segment-on-one-disk.md): `TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. |
 | `disks/stalled-spare-leaves-a-segment-on-one-disk` | loss | [Fixed](stalled-spare-leaves-a-segment-on-one-disk.md): `TestThePostRefusesBeforeFullDisksLeaveOneCopyAndGoesOnWithTheSpare`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. |
 | `disks/tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet` | loss | [Fixed](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md): `TestATabletShedsNoLastCopyBesideABadPacket`. |
-| `disks2/lost-packet-in-the-last-block-stops-the-post` | hang | [**Open**](lost-packet-in-the-last-block-stops-the-post.md): `test/open/disks2/lost-packet-in-the-last-block-stops-the-post.py`. |
-| `disks2/one-dead-tablet-stops-a-site-of-small-disks` | hang | [**Open**](one-dead-tablet-stops-a-site-of-small-disks.md): `test/open/disks2/one-dead-tablet-stops-a-site-of-small-disks.py`. |
-| `disks2/slow-cards-miss-the-delay` | promise | [**Open**](slow-cards-miss-the-delay.md): `test/open/disks2/slow-cards-miss-the-delay.py`. |
+| `disks2/lost-packet-in-the-last-block-stops-the-post` | hang | [**Open**](lost-packet-in-the-last-block-stops-the-post.md): `TestAPostResumesThoughAPacketOfItsLastBlockIsLostEverywhere`. |
+| `disks2/one-dead-tablet-stops-a-site-of-small-disks` | hang | [**Open**](one-dead-tablet-stops-a-site-of-small-disks.md): `TestThePostNamesTheDeadTabletThatFullDisksWaitForAndGoesOnOnceItIsRevoked`. |
+| `disks2/slow-cards-miss-the-delay` | promise | [Fixed](slow-cards-miss-the-delay.md): `TestPacketsDoNotWaitForWhatGoesWithThemAndTheirSyncWaitsForBoth`, `TestAStartListsAgainWhatACrashLeftUnmarkedAndWithoutDigests`. |
 | `disks2/spare-that-once-stood-in-counts-for-nothing` | loss | [Fixed](spare-that-once-stood-in-counts-for-nothing.md): `TestASpareThatOnceStoodInStillCountsAsRoom`. |
 | `disks2/stand-in-sets-the-time-back` | wrong | [Fixed](stand-in-sets-the-time-back.md): `TestAPacketThatWaitedForItsMarkSetsNoStandInsTimeBack`. |
 | `field/half-revoked-tablet-is-on-no-list` | wrong | [Fixed](half-revoked-tablet-is-on-no-list.md): `TestARevocationGoesThroughOneNodeThatItDoesNotRevokeOrIsNotBegun`. |
@@ -142,8 +142,8 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `history/returning-relay-publishes-an-old-sos-again` | wrong | [Fixed](returning-relay-publishes-an-old-sos-again.md): `TestAReportIsNewOnlyIfNoHoleCanHideIt`. |
 | `names2/late-update-is-superseded-by-an-older-value` | wrong | [Fixed](late-update-is-superseded-by-an-older-value.md): `TestALateUpdateReplacesWhatCameBeforeItsPublisherWentOn`. |
 | `names2/long-branch-undoes-a-files-removal` | wrong | [Fixed](long-branch-undoes-a-files-removal.md): `TestAFilesRemovalStaysBehindAManifestThatWasLeftOut`. |
-| `names2/one-bad-packet-keeps-a-branchs-orders-out` | hang | [**Open**](one-bad-packet-keeps-a-branchs-orders-out.md): `test/open/names2/one-bad-packet-keeps-a-branchs-orders-out.py`. |
-| `names2/recovered-file-crosses-a-slow-link-twice` | promise | [**Open**](recovered-file-crosses-a-slow-link-twice.md): `test/open/names2/recovered-file-crosses-a-slow-link-twice.py`. |
+| `names2/one-bad-packet-keeps-a-branchs-orders-out` | hang | [Fixed](one-bad-packet-keeps-a-branchs-orders-out.md): `TestAHoleAtThePostNeitherHoldsABranchBackNorLetsItReplaceWhatIsNewer`. |
+| `names2/recovered-file-crosses-a-slow-link-twice` | promise | [Fixed](recovered-file-crosses-a-slow-link-twice.md): `TestAFileThatComesSlowerThanThePaceIsFetchedOnce`. |
 | `names2/recovered-file-is-listed-before-its-parts` | wrong | [Fixed](recovered-file-is-listed-before-its-parts.md): `TestAManifestWaitsForPartsWhoseHolderLeftBetweenTheReadings`. |
 | `names2/report-changes-its-name-across-the-upgrade` | wrong | [**Open**](report-changes-its-name-across-the-upgrade.md): `test/open/names2/report-changes-its-name-across-the-upgrade.py`. |
 | `names2/retry-lets-an-older-stranded-value-beat-the-newest` | wrong | [**Open**](retry-lets-an-older-stranded-value-beat-the-newest.md): `test/open/names2/retry-lets-an-older-stranded-value-beat-the-newest.py`. |
@@ -184,8 +184,8 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `record1/slow-tablet-forgets-what-it-delivered` | wrong | [Fixed](slow-tablet-forgets-what-it-delivered.md): `TestANewTermTakesBackNothingThatWasDelivered`. |
 | `record1/spares-clock-empties-the-state` | wrong | [Fixed](spares-wrong-clock-ends-every-closure.md): `TestAStandInGoesOnFromThePostsTime`. |
 | `record2/leap-of-the-pace-stops-the-site-for-a-returning-tablet` | promise | [Fixed](leap-of-the-pace-stops-the-site-for-a-returning-tablet.md): `TestALeapOfThePaceDoesNotMakeALongLagLookCurrent`, `TestATabletThatThePostWaitedForLeavesTheWindowOnlyWithACeiling`. |
-| `record2/map-starves-a-slow-tablets-reader` | promise | [**Open**](map-starves-a-slow-tablets-reader.md): `test/open/record2/map-starves-a-slow-tablets-reader.py`. |
-| `record2/reader-beside-a-map-never-catches-up` | promise | [**Open**](reader-beside-a-map-never-catches-up.md): `test/open/record2/reader-beside-a-map-never-catches-up.py`. |
+| `record2/map-starves-a-slow-tablets-reader` | promise | [Fixed](map-starves-a-slow-tablets-reader.md): `TestAReaderOfHistoryHasItsShareOfALinkThatIsSlowerThanTheStream`. |
+| `record2/reader-beside-a-map-never-catches-up` | promise | [Fixed](reader-beside-a-map-never-catches-up.md): `TestOnlyAReaderThatGivesWayAndIsSlowerThanTheStreamIsOutrun`. |
 | `record2/relays-map-starves-the-tablet-behind-it` | promise | [**Open**](relays-map-starves-the-tablet-behind-it.md): `test/open/record2/relays-map-starves-the-tablet-behind-it.py`. |
 | `screens2/acknowledged-beacon-sounds-again-when-its-report-lags` | wrong | [Fixed](acknowledged-beacon-sounds-again-when-its-report-lags.md): `TestABeaconsRepeatIsItsCrewsOnlyWhileThatCallStandsAndIsFresh`. |
 | `screens2/crew-takes-down-a-trackers-alarm` | wrong | [Fixed](crew-takes-down-a-trackers-alarm.md): `TestACrewThatPassesOnAnothersAlarmCannotEndIt`. |
@@ -197,7 +197,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `screens2/sos-sent-again-after-its-removal-sounds-nowhere` | promise | [Fixed](sos-sent-again-after-its-removal-sounds-nowhere.md): `TestAnSOSThatIsSentAgainAfterItsRemovalIsUrgent`. |
 | `screens2/unit-with-no-fix-leaves-the-map` | wrong | [Fixed](unit-with-no-fix-leaves-the-map.md): `TestAUnitIsDrawnThoughAnotherSubjectGivesItNoFix`, `TestAUnitStaysThoughAnotherSubjectGivesItNoFix`. |
 | `screens2/upgrade-repeats-an-sos-and-never-ends-it` | wrong | [Fixed](upgrade-repeats-an-sos-and-never-ends-it.md): `TestAnSOSThatAnEarlierReleaseSavedEndsWithItsCall`, `TestAReportOnASubjectKeepsItsChatLineWhenAnUpgradeNamesIt`. |
-| `splits/retry-on-the-losing-side-supersedes-a-newer-value` | wrong | [**Open**](retry-on-the-losing-side-supersedes-a-newer-value.md): `test/open/splits/retry-on-the-losing-side-supersedes-a-newer-value.py`. |
+| `splits/retry-on-the-losing-side-supersedes-a-newer-value` | wrong | [Fixed](retry-on-the-losing-side-supersedes-a-newer-value.md): `TestARetryOnTheLosingSideSupersedesNothing`. |
 | `state/cut-off-tablet-gives-an-old-state` | wrong | [Fixed](cut-off-tablet-gives-an-old-state.md): `TestACutOffTabletReadsPastDamageAndSaysPartialUntilThatIsMended`. |
 | `state/empty-partial-state-fills-every-disk` | hang | [Fixed](empty-partial-state-fills-every-disk.md): `TestAPostRestsThoughItsTableIsEmptyAndPartial`. |
 | `state/file-freezes-the-state-of-a-slow-tablet` | hang | [Fixed](file-freezes-the-state-of-a-slow-tablet.md): `TestASlowTabletsStateDoesNotWaitForAFile`. |
@@ -291,11 +291,11 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N26 | A post dies as it takes its role back | [Fixed](lost-hand-back-counts-as-needless.md): `TestAStandInKeepsTheRoleIfThePostDiesAsItTakesItBack`. |
 | N27 | A hand-back waits for a long backlog | [**Open**](hand-back-waits-for-a-long-backlog.md): `test/open/links/hand-back-waits-for-a-long-backlog.py`. |
 | N28 | A new post overruns a slow cut | [**Open**](new-post-overruns-a-slow-cut.md): `test/open/links/new-post-overruns-a-slow-cut.py`. |
-| N29 | The levee of 800 is late | [Fixed](long-levee-is-late.md): `TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn`. |
+| N29 | The levee of 800 is late | [**Open**](long-levee-is-late.md): `test/open/links/long-levee-is-late.py`, `TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn`. |
 | N30 | A long corridor misses its rate | [**Open**](long-corridor-misses-its-rate.md): `test/open/links/long-corridor-misses-its-rate.py`. |
 | N31 | Reports miss the cut | [**Open**](reports-miss-the-cut.md): `test/open/links/reports-miss-the-cut.py`. |
 | N32 | A new link slows a crowd | [**Open**](new-link-slows-a-trickling-crowd.md): `test/open/links/new-link-slows-a-trickling-crowd.py`. |
-| N33 | A huge branch holds up the post | [**Open**](huge-branch-holds-up-the-post.md): `test/open/terms/huge-branch-holds-up-the-post.py`. |
+| N33 | A huge branch holds up the post | [Fixed](huge-branch-holds-up-the-post.md): `TestOneTurnPacksOnlySoManyShortUpdates`. |
 | N34 | 6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300 | [**Open**](six-thousand-processes-collapse.md): no test yet. |
 | N35 | An ATAK that was frozen reads 1 to 2 s of old events as new | [**Open**](frozen-atak-reads-old-events.md): `TestAClientThatReadsNothingIsDroppedThoughItsBufferHasRoom`. |
 | N36 | On a busy machine, the audit's nodes miss rate or delay | [**Open**](busy-machine-misses-the-rate.md): no test yet. |
@@ -331,7 +331,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N66 | Of two promotions across a split, the earlier wins if its post has restarted | [**Open**](earlier-promotion-wins-after-a-restart.md): `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise`. |
 | N67 | If two of the panel die with the post, the spare does not take over within seconds | [No fix possible](spare-waits-when-the-panel-dies.md): `TestAnUrgentReportGetsAPostOnceThePanelIsBack`. |
 | N68 | A running post that loses its panel and a spare together stops accepting | [No fix possible](post-waits-without-panel-and-spare.md): `TestAPostThatLosesItsPanelAndASpareWaitsForEither`. |
-| N69 | A split can leave an empty update that nobody published beside a keyed report or a file | [**Open**](split-leaves-an-empty-update.md): `TestAKeyedReportThatBothSidesOfASplitAcceptedIsReadOnce`. |
+| N69 | A split can leave an empty update that nobody published beside a keyed report or a file | [Fixed](split-leaves-an-empty-update.md): `TestAnAttemptThatBothSidesAcceptedTakesOneNumber`. |
 | N70 | After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them | [**Open**](reports-come-late-or-restated.md): `TestAReportFromBeforeALostDiskComesInItsTurn`. |
 | N71 | A folder that loses a report's file and its receipt loses the report in silence | [**Open**](report-and-receipt-vanish-in-silence.md): `TestAReportThatLosesItsFileAndItsReceiptIsToldOf`. |
 | N72 | With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection | [**Open**](restarted-broker-drops-readings.md): `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings`, `TestABridgeThatMayWriteNothingSaysThatItCannotTestTheBroker`. [Fixed in part](newer-mosquitto-drops-readings-unnoticed.md): `TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession`, `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings`. |
@@ -340,7 +340,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N75 | A bridge of the third release is not kept off spools that it cannot read | [Fixed](old-bridge-strands-spools.md): `TestTheThirdReleaseRefusesAFolderThatThisOneHasUsed`. |
 | N76 | `publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits | [**Open**](follow-loses-or-repeats-at-the-edges.md): no test yet. [Fixed in part](follow-repeats-an-edited-log.md): `TestALogThatIsWrittenAnewRepeatsNothing`. |
 | N77 | A post believes a `sent` that is too high | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. [Fixed](racing-requests-leave-updates-out-for-good.md): `TestAGapThatNothingCouldExplainIsNeverBelieved`. |
-| N78 | Any member can interrupt any crowd's group frames, and is not named | [**Open**](member-interrupts-any-crowd.md): `TestAMemberOutsideACrowdCannotInterruptItWithLowerSecrets`. |
+| N78 | Any member can interrupt any crowd's group frames, and is not named | [Fixed](member-interrupts-any-crowd.md): `TestAMemberOutsideACrowdCannotInterruptItWithLowerSecrets`. |
 | N79 | Flat out, a levee of 300 hops breaks `admission` and `delay` | [**Open**](deep-levee-is-late.md): `test/open/links/deep-levee-is-late.py`. |
 | N80 | A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s | [**Open**](design-limits-miss-the-rate.md): no test yet. |
 | N81 | Open losses were moved to the manual's limits | Not a bug of the product. Those rows are N10 and N39 to N52 here. |
@@ -353,9 +353,9 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N88 | After one tablet's return, the whole site can fall to a tenth of its rate for 10 s | [**Open**](one-return-slows-the-site.md): `TestBacklogsAtTheEdgesOfThePromiseAreCleared`. |
 | N89 | A crew's older report keeps its subject | [**Open**](clock-set-back-favours-an-older-report.md): `TestAClockThatIsSetBackFavoursNoOlderReport`. [Fixed in part](old-all-clear-outlives-a-later-sos.md): `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes`. |
 | N90 | A CoT event that both sides of a split heard comes twice if its time is missing or wrong | [**Open**](event-with-a-bad-clock-comes-twice.md): `TestAnEventWithABadClockCanBeKnownAfterASplit`. |
-| N91 | A CoT sender that calls again can pass its own backlog, so that units move back | [**Open**](silent-backlog-is-passed.md): `TestABacklogWithNoTimesMovesNoUnitBack`, `TestABacklogThatWasPassedMovesNoUnitBack`. |
+| N91 | A CoT sender that calls again can pass its own backlog, so that units move back | [**Open**](silent-backlog-is-passed.md): `TestABacklogThatWasPassedMovesNoUnitBack`. |
 | N92 | A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings | [**Open**](revoked-key-undoes-old-terms.md): `TestAnEarlierReleasesRevocationStillLetsATermBeUndoneWithNoLoss`. |
-| N93 | `republish` admits some updates by number, so a thief with a changed program can swap them | [**Open**](republish-admits-by-number.md): `TestARulingAdmitsNoOtherUpdateThatABranchCarriesUnderTheSameNumber`. |
+| N93 | `republish` admits some updates by number, so a thief with a changed program can swap them | [Fixed](republish-admits-by-number.md): `TestARulingAdmitsNoOtherUpdateThatABranchCarriesUnderTheSameNumber`. |
 | N94 | A power cut takes digests | [Fixed](power-cut-and-one-bad-packet-lose-a-branchs-batch.md): `TestDigestsAreAsDurableAsTheirPackets`. |
 | N95 | A tablet sheds before there is a second copy | [Fixed](slow-spare-leaves-a-segment-on-one-disk.md): `TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. [Fixed](stalled-spare-leaves-a-segment-on-one-disk.md): `TestThePostRefusesBeforeFullDisksLeaveOneCopyAndGoesOnWithTheSpare`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. |
 | N96 | A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn | [**Open**](thiefs-alarm-stays-on-show.md): `TestACallThatAThiefMadeUpGoes`. |
@@ -384,8 +384,8 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N119 | Sixteen failed seeds were never listed | Not known: the seeds are lost, so only a new campaign can tell. |
 | N120 | Kept trial 9090 guards nothing | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
 | N121 | The campaign never runs the governor's rule for large sites | [**Open**](two-kept-returns-pass-by-luck.md): `test/open/links/two-kept-returns-pass-by-luck.py`. |
-| N122 | Several kept trials miss `rate` or `delay` when only their timing changes | [**Open**](kept-trials-pass-by-luck.md): no test yet. [Fixed in part](a-dip-brings-feeders-back.md): `TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn`, `TestOnlyALastingFallBringsFeedersBack`. [Fixed in part](late-search-overfills-a-channel.md): `TestLossyAndDeepChannelsKeepEveryPromise`, `TestALateSearchOnAFullChannelTakesSmallSteps`. [Fixed in part](pages-hold-up-the-stream-that-brings-them.md): `TestTrialsThatOnceBrokeAPromise`. [Fixed in part](post-crawls-after-a-catch-up.md): `TestGivingUpFeedersDoesNotHoldThePostToTheFlowOfACatchUp`. [Fixed in part](post-crawls-after-a-tablet-has-caught-up.md): `TestTrialsThatOnceBrokeAPromise`. |
-| N123 | Two kept trials failed on other seeds | [**Open**](kept-trials-pass-by-luck.md): no test yet. |
+| N122 | Several kept trials miss `rate` or `delay` when only their timing changes | [**Open**](kept-trials-pass-by-luck.md): `test/open/links/new-post-overruns-a-slow-cut.py`. [Fixed in part](a-dip-brings-feeders-back.md): `TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn`, `TestOnlyALastingFallBringsFeedersBack`. [Fixed in part](late-search-overfills-a-channel.md): `TestLossyAndDeepChannelsKeepEveryPromise`, `TestALateSearchOnAFullChannelTakesSmallSteps`. [Fixed in part](pages-hold-up-the-stream-that-brings-them.md): `TestTrialsThatOnceBrokeAPromise`. [Fixed in part](post-crawls-after-a-catch-up.md): `TestGivingUpFeedersDoesNotHoldThePostToTheFlowOfACatchUp`. [Fixed in part](post-crawls-after-a-tablet-has-caught-up.md): `TestTrialsThatOnceBrokeAPromise`. |
+| N123 | Two kept trials failed on other seeds | [**Open**](kept-trials-pass-by-luck.md): `test/open/links/new-post-overruns-a-slow-cut.py`. |
 | N124 | Seven earlier cases were called out of date | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
 | N125 | An earlier load script's failures were not all read | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
 | N126 | Lengths on the air seemed to show what two publishers share, in 3 runs of 5 | [Fixed](lengths-may-link-two-publishers.md): `TestNoUpdatesLengthDependsOnAnothersBytes`. |
