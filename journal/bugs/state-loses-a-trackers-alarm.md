@@ -9,5 +9,4 @@
 
 **Fix.** `cot-in` gives an alert and its cancellation the subject `cot/UID/alert`. A uid that ends in `-9-1-1` is used for nothing else, and keeps its subject.
 
-**Cost.** A program that asks for exactly `cot/UID` must ask for the other too. A deletion of the uid no longer replaces the alarm in the state, though a cancellation does.
-If a position then replaces the deletion, a late tablet gets the alarm from the state, and the deletion only with the history. A tracker at a crew's `cot-out` is not covered by this fix.
+**Cost.** A program that asks for exactly `cot/UID` must ask for the other too. A deletion of the uid no longer replaces the alarm, so [the bridge adds a cancellation](deleted-alarm-stays-in-the-state.md). A tracker at a crew's `cot-out` is not covered by this fix.

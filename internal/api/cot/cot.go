@@ -64,7 +64,7 @@ func (e Event) Label() string {
 	label := "cot/" + e.Subject()
 	if e.Disconnects != "" {
 		label += "/lost"
-	} else if e.IsEmergency() && !strings.HasSuffix(e.UID, alertsOwnUID) {
+	} else if e.IsOtherAlert() {
 		label += "/alert"
 	}
 	if len(e.To) > 0 {
@@ -83,6 +83,9 @@ func (e Event) IsControl() bool {
 
 // IsEmergency reports an alert of any kind, or the end of one.
 func (e Event) IsEmergency() bool { return e.emergency || strings.HasPrefix(e.Type, alertTypes) }
+
+// IsOtherAlert reports an alert or cancellation whose uid is not that of ATAK's own SOS, such as a tracker's or a geofence's.
+func (e Event) IsOtherAlert() bool { return e.IsEmergency() && !strings.HasSuffix(e.UID, alertsOwnUID) }
 
 // IsCancel reports that the alarm with this uid is over.
 func (e Event) IsCancel() bool {

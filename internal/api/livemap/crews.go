@@ -1,6 +1,7 @@
 package livemap
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -28,7 +29,7 @@ func (a *atlas) refreshReport(subject string) {
 	case unsure:
 		e = old
 	}
-	if e.Report != nil && e.Report.Kind == crew.Position && e.Feature == nil && old.Feature != nil {
+	if e.Report != nil && old.Feature != nil && e.Report.unplaces(old.Report) {
 		old.Doubt = &doubt{noFix, e.mark}
 		e = old
 	} else if e.Name == old.Name {
@@ -63,25 +64,31 @@ func (a *atlas) judgedReport(e entry) entry {
 	if e.Report.Kind != crew.SOS {
 		return e
 	}
-	if at := a.positionOfCaller(e.Report); at.Feature != nil && (e.Feature == nil || at.Moves(e.mark)) {
+	if at := a.positionOfCaller(e); at.Feature != nil && (e.Feature == nil || at.Moves(e.mark)) {
 		e.Feature = at.Feature
 	}
 	return e
 }
 
-// positionOfCaller is the tablet's, unless the call is from another of the crew's devices, which gives its own.
-func (a *atlas) positionOfCaller(call *report) entry {
+// positionOfCaller is that of the device which raised the call. The tablet's stands in for another's only if the call has no place.
+func (a *atlas) positionOfCaller(e entry) entry {
+	call := e.Report
 	tablets := a.state.Features[crew.Subject(call.Sender, crew.Position)]
 	own := a.state.Features[crew.Subject(call.Sender, crew.Kind(cot.Event{UID: call.Device}.Label()))]
-	if own.Feature == nil || own.Report.isOfACall() || tablets.Report != nil && tablets.Report.Device == call.Device {
+	switch leader := cmp.Or(tablets.Report, new(report)).Device; {
+	case call.Device == "" || call.Device == leader:
+		return tablets
+	case own.Feature != nil && !own.Report.isOfACall():
+		return own
+	case e.Feature == nil || leader == "" && call.Alert == "" && own.Report == nil: // the tablet's ATAK has called, and its map gives the position
 		return tablets
 	}
-	return own
+	return entry{}
 }
 
-// hides takes another report of the same uid. Only a word on the call ends an SOS, since a tracker goes on reporting its position.
+// hides takes another report of the same uid. A tracker's alert and its position do not end each other, though an SOS is drawn in its place.
 func (e entry) hides(kin entry) bool {
-	return kin.Before(e.mark) && (kin.Report.Kind != crew.SOS || e.Report.isOfACall())
+	return kin.Before(e.mark) && (e.Report.Kind == crew.SOS || e.Report.Kind == crew.Safe && kin.Report.isOfAnAlert() || !e.Report.isOfACall() && kin.Report.Kind != crew.SOS)
 }
 
 // isOutdated reports that the crew has since said more of the same thing, or that the post has removed every note that a photo came with.

@@ -8,6 +8,7 @@ declare global {
   interface CrewReport {
     kind: "position" | "sos" | "safe" | "note" | "marker" | "photo";
     sender: string;
+    alert?: string;
     text?: string;
     photo?: string;
     cursor?: string;

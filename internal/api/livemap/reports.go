@@ -44,6 +44,8 @@ type report struct {
 	Cursor string `json:"cursor,omitzero"`
 	// Device is the uid of the TAK client that a position or an alarm is from.
 	Device string `json:"device,omitzero"`
+	// Alert is the uid that it raises or cancels, unless that is the crew's own SOS.
+	Alert string `json:"alert,omitzero"`
 
 	geometry any
 	// unplaced is the id of a marker that it gives no place.
@@ -69,7 +71,11 @@ func reportOf(u tidecast.Update) report {
 		c, _ := contentOf(textOf(u.Body))
 		var f geojson.Feature
 		if r.geometry, f = onlyFeature(c.features); c.event != nil && len(c.features) > 0 {
-			ownID, r.Device = c.event.Subject(), deviceOf(*c.event)
+			if ownID, r.Device = c.event.Subject(), deviceOf(*c.event); c.event.IsOtherAlert() {
+				r.Alert = ownID
+			} else if f.Unfixed && u.Subject != "" && !c.event.IsEmergency() {
+				r.unplaced = ownID
+			}
 		} else if ownID = f.ID(); ownID == "" || f.Unfixed {
 			ownID, r.unplaced = cot.MadeUp(standing.ID(u)+"-0"), ownID
 		}
@@ -95,6 +101,13 @@ func deviceOf(e cot.Event) string {
 }
 
 func (r *report) isOfACall() bool { return r.Kind == crew.SOS || r.Kind == crew.Safe }
+
+func (r *report) isOfAnAlert() bool { return r.isOfACall() || r.Alert != "" }
+
+// unplaces reports that it gives no place to what an earlier report has drawn.
+func (r *report) unplaces(drawn *report) bool {
+	return r.Kind == crew.Position && r.geometry == nil || r.unplaced != "" && cot.Crew(r.Sender).Own(r.unplaced) == drawn.ID && !drawn.isOfAnAlert()
+}
 
 func kindOf(c content, drawn bool) crew.Kind {
 	switch e := c.event; {
@@ -140,7 +153,9 @@ func (r report) words() string {
 	case crew.SOS:
 		words = "SOS from the crew " + who
 	case crew.Safe:
-		words = "The crew " + who + " has ended its SOS"
+		if words = "The crew " + who + " has ended its SOS"; r.Alert != "" {
+			words = "The crew " + who + " has ended the alert " + quoted(r.Alert)
+		}
 	case photo:
 		words = "A photo from the crew " + who
 	}

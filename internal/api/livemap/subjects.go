@@ -88,7 +88,7 @@ func (a *atlas) judged(e entry) entry {
 		return entry{mark: e.mark, Removed: true, Doubt: e.Doubt, Deleted: e.Deleted}
 	}
 	front := a.state.Features[e.Behind]
-	e.Removed = e.Fate != standing.Stands || e.Behind != "" && (front.Removed || !e.Before(front.mark))
+	e.Removed = e.Fate != standing.Stands || e.Behind != "" && front.Seq > 0 && !e.Before(front.mark)
 	return e
 }
 

@@ -58,9 +58,9 @@ func Of(u tidecast.Update, event *cot.Event, envelope *geojson.Envelope) (m Mark
 }
 
 // SweepOf is a name under which a screen must keep an update's mark for Screen.Latest, or is empty. A removal, and a topic's
-// collection, end the subject's earlier features whatever comes after them.
+// routine collection, end the subject's earlier features whatever comes after them. An urgent one may be another call for help.
 func SweepOf(u tidecast.Update, envelope *geojson.Envelope) string {
-	if u.Removes || envelope != nil && envelope.IsCollection && strings.HasPrefix(u.Subject, "mqtt/") {
+	if u.Removes || envelope != nil && envelope.IsCollection && !u.Urgent && strings.HasPrefix(u.Subject, "mqtt/") {
 		return sweeps + u.Subject
 	}
 	return ""

@@ -47,11 +47,20 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	}
 	return o.RunBeside(ctx, prepare, func(ctx context.Context) error {
 		var readers sync.WaitGroup
+		var raised alarms
+		if !raised.learn(ctx, b.Node, firstLook) {
+			readers.Go(func() {
+				for sleep.For(ctx, bridge.RetryGap) && !raised.learn(ctx, b.Node, laterLook) {
+				}
+			})
+		}
 		for _, port := range ports {
 			b.Notice("taking events " + port.String())
-			readers.Go(func() { readDatagrams(ctx, b, port, func(e cot.Event) { addDatagram(o, port, e) }) })
+			readers.Go(func() { readDatagrams(ctx, b, port, raised.ending(func(e cot.Event) { addDatagram(o, port, e) })) })
 			if port.streams != nil {
-				serve := func(c *cotnet.Caller) { serveSender(ctx, b, c, func(e cot.Event) { addFrom(ctx, o, c, e) }) }
+				serve := func(c *cotnet.Caller) {
+					serveSender(ctx, b, c, raised.ending(func(e cot.Event) { addFrom(ctx, o, c, e) }))
+				}
 				readers.Go(func() { cotnet.Serve(ctx, b, port.streams, serve) })
 			}
 		}

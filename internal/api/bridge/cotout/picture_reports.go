@@ -17,6 +17,11 @@ func (p *picture) addReport(subject string, words []*word, isLive func(*word) bo
 	defer p.mu.Unlock()
 	var uids []string
 	for _, w := range words {
+		if !w.isEvent() {
+			p.noteUnfixed(w)
+			uids = append(uids, w.unfixed...)
+			continue
+		}
 		w.report, uids = subject, append(uids, w.Subject())
 		p.locate(w)
 		p.review(p.thingOf(w.Subject()), w)

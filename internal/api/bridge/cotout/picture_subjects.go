@@ -39,18 +39,7 @@ func (p *picture) add(added *word, live bool) {
 	if added.sweep != "" && !added.mark.Superseded && !added.mark.Before(p.Latest(added.sweep)) {
 		p.tombstones[p.labelKey(added.sweep)] = tombstone{added.mark, true}
 	}
-	for _, uid := range added.unfixed {
-		t := p.thingOf(uid)
-		if latest, _ := t.latestFor(nil); t.unfixed.Before(added.mark) && (latest == nil || !latest.mark.Prefers(t.unfixed, added.mark)) {
-			wasCurrent := latest != nil && !t.hasOutdated(latest)
-			if t.unfixed = added.mark; wasCurrent && t.hasOutdated(latest) {
-				p.showAgain(t, latest)
-			}
-		}
-		if len(p.things) > p.mostUIDs {
-			p.makeRoom(time.Now())
-		}
-	}
+	p.noteUnfixed(added)
 	if added.isEvent() {
 		// The state may be a moment ahead of the live stream, all of which a client gets.
 		if p.review(cmp.Or(p.things[added.Subject()], new(thing)), added); live && added.fate == standing.Absent && added.sender == "" {
@@ -67,6 +56,21 @@ func (p *picture) add(added *word, live bool) {
 	}
 	if len(p.tombstones) > p.mostTombstones {
 		p.thinTombstones()
+	}
+}
+
+func (p *picture) noteUnfixed(added *word) {
+	for _, uid := range added.unfixed {
+		t := p.thingOf(uid)
+		if latest, _ := t.latestFor(nil); t.unfixed.Before(added.mark) && (latest == nil || !latest.mark.Prefers(t.unfixed, added.mark)) {
+			wasCurrent := latest != nil && !t.hasOutdated(latest)
+			if t.unfixed = added.mark; wasCurrent && t.hasOutdated(latest) {
+				p.showAgain(t, latest)
+			}
+		}
+		if len(p.things) > p.mostUIDs {
+			p.makeRoom(time.Now())
+		}
 	}
 }
 
@@ -128,7 +132,7 @@ func (p *picture) settle(label string) {
 
 func (p *picture) showAgain(t *thing, changed *word) {
 	for w := range p.watchers {
-		if latest, _ := t.latestFor(w.names); latest == changed || changed.Disconnects != "" || t.alertBehind(w.names) == changed {
+		if alert, _, other := t.lastFor(w.names); changed == alert || changed == other || changed.Disconnects != "" {
 			w.show(time.Now(), t)
 		}
 	}

@@ -121,17 +121,42 @@ type thing struct {
 	reshaped bool
 }
 
-// latestFor returns the last event that a client may see, and the notice that greys it out, if that is later.
-func (t *thing) latestFor(names []string) (event, notice *word) {
+// lastFor returns the last of each kind that a client may see: an alert or cancellation, a notice of a lost connection, and any other event.
+func (t *thing) lastFor(names []string) (alert, notice, other *word) {
 	for _, w := range t.words {
-		latest := &event
+		last := &other
 		if w.Disconnects != "" {
-			latest = &notice
+			last = &notice
+		} else if w.IsEmergency() {
+			last = &alert
 		}
-		if !w.hidden && (w.Disconnects == "" || !w.hasEnded()) && cot.IsFor(w.To, names) && (*latest == nil || (*latest).mark.Before(w.mark)) {
-			*latest = w
+		if !w.hidden && (w.Disconnects == "" || !w.hasEnded()) && cot.IsFor(w.To, names) && (*last == nil || (*last).mark.Before(w.mark)) {
+			*last = w
 		}
 	}
+	return alert, notice, other
+}
+
+// inFront chooses what has a client's one marker for the uid. The end of a position leaves the alert there, and a crew's
+// cancellation leaves the position, since a crew's urgent and routine reports pass each other.
+func (t *thing) inFront(alert, other *word, names []string) *word {
+	if alert == nil || other == nil {
+		return cmp.Or(alert, other)
+	}
+	isRaised, isPlaced := !alert.IsCancel() && !alert.hasEnded() && !t.hasDeleted(alert, names), other.Deletes == "" && !other.hasEnded()
+	switch {
+	case isPlaced && alert.IsCancel() && alert.sender != "":
+		return other
+	case !isPlaced && isRaised && alert.stands(time.Now()), other.mark.Before(alert.mark):
+		return alert
+	}
+	return other
+}
+
+// latestFor returns the event that a client is to show, and the notice that greys it out, if that is later.
+func (t *thing) latestFor(names []string) (event, notice *word) {
+	alert, notice, other := t.lastFor(names)
+	event = t.inFront(alert, other, names)
 	if event != nil && notice != nil && notice.mark.Before(event.mark) {
 		return event, nil
 	}
@@ -161,14 +186,10 @@ func (t *thing) retractionFor(names []string) *cot.Event {
 
 func (t *thing) hasOutdated(w *word) bool { return w.Form() != "" && w.mark.Before(t.unfixed) }
 
-// alertBehind is the last alert or cancellation, if an event of another kind is later. Some trackers raise an alarm under their own uid, and go on reporting.
-func (t *thing) alertBehind(names []string) (alert *word) {
-	for _, w := range t.words {
-		if w.IsEmergency() && !w.hidden && cot.IsFor(w.To, names) && (alert == nil || alert.mark.Before(w.mark)) {
-			alert = w
-		}
-	}
-	if latest, _ := t.latestFor(names); latest == alert {
+// alertBehind is the last alert or cancellation, if an event of another kind is in front. Some trackers raise an alarm under their own uid, and go on reporting.
+func (t *thing) alertBehind(names []string) *word {
+	alert, _, other := t.lastFor(names)
+	if t.inFront(alert, other, names) == alert {
 		return nil
 	}
 	return alert

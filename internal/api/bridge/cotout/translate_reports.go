@@ -47,7 +47,7 @@ func (t *translator) reportWords(u tidecast.Update) (words []*word) {
 	case !drawn:
 		t.leaveOut(u)
 	}
-	if u.Subject == "" && len(unfixed) > 0 {
+	if len(unfixed) > 0 {
 		doubt := newWord(u, cot.Event{}, sumOf(u))
 		for _, uid := range unfixed {
 			doubt.unfixed = append(doubt.unfixed, from.Own(uid))

@@ -34,7 +34,7 @@ function listed() {
 /** @param {HTMLElement} card @param {Listed} listed */
 function drawReport(card, {key, report}) {
   const show = find("button", ".show", card), who = isolate(report.sender);
-  drawCard(card, {title: report.kind === "sos" ? `SOS from ${who}` : report.kind === "safe" ? `${who} has ended its SOS` : who, words: report.text || "", small: timesOf(report)});
+  drawCard(card, {title: report.kind === "sos" ? `SOS from ${who}` : report.kind === "safe" ? `${who} has ended ${report.alert ? "an alert" : "its SOS"}` : who, words: report.text || "", small: timesOf(report)});
   card.className = report.kind === "sos" ? "call" : "";
   showPhoto(find("span", ".photo", card), report);
   show.hidden = !features.has(key);

@@ -1,0 +1,60 @@
+package cotout
+
+import (
+	"strings"
+	"testing"
+
+	"tidecast/internal/api/cot"
+)
+
+// expectLast checks the type of the last event about a uid, at the client and at a new one.
+func (s *tablet) expectLast(uid, want string) {
+	s.t.Helper()
+	for _, client := range []*watcher{s.atak, s.picture.watch(nil)} {
+		var got string
+		for _, text := range s.picture.take(client) {
+			if e, _ := cot.Parse(text); e.Subject() == uid {
+				got = e.Type
+			}
+		}
+		if got != want {
+			s.t.Errorf("a client was left with %q, not %q", got, want)
+		}
+	}
+}
+
+func TestACrewsDeletionLeavesTheMarkerOfAnAlarmThatStands(t *testing.T) {
+	s := newTablet(t)
+	s.deliver(s.next("Boat 1", "cot/T/alert", true, fromATAK("T", "b-a-o-tbl", "<emergency/>")))
+	s.deliver(s.next("Boat 1", "cot/T", false, deletionOf("T")))
+	s.expectLast("crews/Boat 1/T", "b-a-o-tbl")
+}
+
+func TestACrewsCancellationLeavesItsTrackerInATAK(t *testing.T) {
+	s := newTablet(t)
+	s.deliver(s.next("Boat 1", "cot/T", false, fromATAK("T", "a-f-G", "")))
+	s.deliver(s.next("Boat 1", "cot/T/alert", true, fromATAK("T", "b-a-o-can", "")))
+	s.expectLast("crews/Boat 1/T", "a-f-G")
+}
+
+func TestAnAlarmKeepsAMarkerAfterItsTrackersPositionIsRemoved(t *testing.T) {
+	s := newTablet(t)
+	s.deliver(s.next("", "cot/T/alert", true, fromATAK("T", "b-a-o-tbl", "<emergency/>")))
+	s.deliver(s.next("", "cot/T", false, fromATAK("T", "a-f-G", "")))
+	removal := s.next("", "cot/T", false, "")
+	removal.Removes = true
+	s.deliver(removal)
+	s.expectLast("T", "b-a-o-tbl")
+}
+
+func TestACrewsMarkerOnASubjectStaysAsLastKnown(t *testing.T) {
+	s := newTablet(t)
+	for _, at := range []string{"5,51", "0,0", "0,0"} {
+		s.deliver(s.next("Boat 1", "drone", false, `{"type":"Feature","id":"d","geometry":{"type":"Point","coordinates":[`+at+`]}}`))
+	}
+	if got := s.served(); !strings.Contains(got, "(last known)") || strings.Contains(got, "t-x-d-d") {
+		t.Errorf("the client got %s", got)
+	}
+	s.deliver(s.next("Boat 1", "drone", false, "landed"))
+	s.expectLast("crews/Boat 1/d", "t-x-d-d")
+}
