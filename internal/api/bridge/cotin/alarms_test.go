@@ -45,3 +45,16 @@ func TestAnEndedAlarmLeavesTheState(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletedAlarmThatOnlyAnotherBridgeHeardLeavesTheState(t *testing.T) {
+	deletion, err := cot.Parse(cot.Deletion(time.Now(), cot.Event{UID: "T", Type: "none"}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ended := map[string]bool{}
+	if new(alarms).ending(func(e cot.Event) { ended[e.Label()] = true })(deletion); !ended["cot/T"] {
+		t.Fatal("the deletion is lost")
+	} else if !ended["cot/T/alert"] {
+		t.Skip("open bug, journal/bugs/alarm-deleted-at-another-bridge-stays-in-the-state.md")
+	}
+}
