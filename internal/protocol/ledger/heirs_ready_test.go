@@ -52,3 +52,15 @@ func TestASpareThatJoinedAQuietSiteIsNotTakenForACopy(t *testing.T) {
 	u.restart(9)
 	u.awaitSureTerm(9)
 }
+
+func TestASpareTakesOverOnASitesFirstPanel(t *testing.T) {
+	for seed := range uint64(8) {
+		m := newMesh(t, seed, ladder)
+		m.takeover = true
+		m.nodes[9].identity = m.nodes[9].identity.AsSpare(m.nodes[0].identity)
+		m.startAll()
+		m.await("panel", time.Minute, func() bool { return len(m.status(1).Panel) > 0 })
+		m.powerLoss(0)
+		m.awaitSureTerm(9)
+	}
+}

@@ -30,7 +30,7 @@ type Anchor struct {
 	ChangedBy int64 `json:",omitempty"`
 }
 
-// anchoring is the anchor's upkeep. A spare renames its own only when the panel changes.
+// anchoring is the anchor's upkeep, at a post or a spare.
 type anchoring struct {
 	set    bool   // at least once
 	marked uint64 // when it last was
@@ -108,7 +108,7 @@ func (e *Election) anchorIsDue() bool {
 	}
 	_, dated := e.folder.(vfs.Dated)
 	a := &e.anchoring
-	return dated && !a.busy && (!a.set || e.won != nil && a.marked != e.node.Marked() || a.panel != e.clerk.Newest().ID)
+	return dated && !a.busy && (!a.set || a.marked != e.node.Marked() || a.panel != e.clerk.Newest().ID)
 }
 
 // anchorPoll gives a candidate an anchor if it has none, since a backup may be made while it waits.

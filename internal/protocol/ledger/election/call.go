@@ -122,7 +122,7 @@ func (e *Election) Answer(now time.Duration) {
 		return
 	}
 	saved := c.Term == e.node.Promised()
-	if !saved && (e.node.CanWrite() || !e.OpenedHere() || e.deposedIn != e.ownTerm()) {
+	if !saved && (e.node.CanWrite() || !e.OpenedHere() || e.deposedIn != e.ownTerm() && !e.resumesOwnTerm()) {
 		return
 	}
 	if saved && !e.clerk.Heed(message.Bidder{Term: c.Term, ID: e.keys.Ballot.Holder, Disk: c.Bidder, Second: c.second}, e.Answer) {

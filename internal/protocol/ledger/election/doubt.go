@@ -63,14 +63,14 @@ func (e *Election) Start(now time.Duration) {
 	if e.mayLead() != nil || !e.keys.NewestIsOwn() {
 		return
 	}
-	if newest.Term != e.ownBallot() {
+	if newest.Term.After(e.ownBallot()) {
 		e.noteEarlierLife(newest.Term)
 	}
 	switch {
 	case e.record.Doubt != "":
 	case e.record.Opening == nil && (e.log.End() > 0 || !e.isNewSite()):
 		e.record.Doubt = doubtMissing
-	case newest.Term != e.ownBallot():
+	case newest.Term.After(e.ownBallot()): // its own is the newer if it was deposed before that went out
 		e.record.Doubt = doubtOld
 	default:
 		e.judgeLength()

@@ -66,6 +66,8 @@ type Canvass struct {
 	Standby bool
 	// Started, with Standby, asks the post for a Briefing. With Member it asks for nothing else, and may come from any member of the panel.
 	Started, Member bool
+	// Failing, with Standby, asks for nothing. It stands for the pulse of a post that cannot write, and so cannot open a term.
+	Failing bool
 }
 
 // Briefing is the post's signed reply to a Canvass: its newest panel and its mark, at a time after that node started.

@@ -86,6 +86,9 @@ func (c *Chair) Steer(wanted, holders Members, spares Lives) bool {
 	switch rest := c.counted.Among(wanted); {
 	case c.asking:
 		return false
+	case len(c.counted) == 0 && c.rivals != nil && len(spares.Without(c.recorded)) > 0:
+		c.rivals = c.rivals.With(spares...) // so that even the first panel has them as heirs
+		return false
 	case len(c.counted) == 0:
 		c.counted = wanted
 	case c.sitting && len(rest) >= Least && len(rest.Among(holders)) >= Pair:

@@ -24,7 +24,7 @@ type Minutes struct {
 	Panel  []byte         `json:",omitempty"`
 	Disk   message.Disk   `json:",omitempty"`
 	Bidder message.Bidder `json:",omitzero"`
-	// Unused is as in message.Traits.
+	// Unused is as in message.Traits. A folder that was put back has forgotten as much as an empty one.
 	Unused bool `json:",omitempty"`
 	// LockChanged is when the folder's lock file last changed. A node never touches that file, and most copies do.
 	LockChanged int64 `json:",omitempty"`
@@ -71,14 +71,14 @@ func (c *Clerk) Start(folder vfs.FS) (copied bool) {
 		changed = disk.Changed(vfs.LockName)
 	}
 	if copied = c.minutes.Disk != 0 && c.minutes.LockChanged != changed; copied || c.minutes.Disk == 0 {
-		c.minutes.LockChanged = changed
+		c.minutes.LockChanged, c.minutes.Unused = changed, c.minutes.Unused || copied
 		c.rename()
 	}
 	return copied
 }
 
 // Disown takes its name from a disk that may have been put back from a copy. It comes before Start.
-func (c *Clerk) Disown() { c.minutes.Disk = 0 }
+func (c *Clerk) Disown() { c.minutes.Disk, c.minutes.Unused = 0, true }
 
 // rename makes this node a stranger to every panel so far. It votes again once a post has had its receipts, and has seated it.
 func (c *Clerk) rename() {

@@ -83,6 +83,9 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	}
 	me := w.clerk.Me()
 	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, !fields.Standby && w.clerk.Newest().Has(me.ID, me.Disk)
+	if c.Failing && c.Spare == w.keys.Terms().Newest().Leader() {
+		w.failingUntil = now + silence
+	}
 	if c.Standby {
 		w.node.Spread(from, uint64(fields.Spare), raw, control.Soon)
 		w.node.HeardSpare(now)

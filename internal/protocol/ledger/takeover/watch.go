@@ -187,6 +187,9 @@ func (w *Watch) Learned(now time.Duration) {
 // HeardCandidate takes a call as the pulse of a term that is yet to open, for as long as this node has patience with it.
 // It has no end of patience with a promotion that is getting on, since a takeover would undo the operator's word.
 func (w *Watch) HeardCandidate(now time.Duration, promoted bool) {
+	if w.keys.Terms().Newest() == nil {
+		w.standBy(now) // so that a site's first panel names it
+	}
 	if promoted {
 		w.ballotAt = now
 	}
@@ -196,7 +199,7 @@ func (w *Watch) HeardCandidate(now time.Duration, promoted bool) {
 // Deadline is when Wake is next due, or control.Never.
 func (w *Watch) Deadline() time.Duration {
 	due := control.Never
-	if w.willing {
+	if w.keys.Me().IsPost() {
 		due = w.lookAt
 	}
 	for _, c := range w.others {
@@ -213,7 +216,8 @@ func (w *Watch) Wake(now time.Duration) {
 	for _, c := range w.others {
 		w.consider(now, c)
 	}
-	if w.willing && w.lookAt <= now {
+	if w.keys.Me().IsPost() && w.lookAt <= now {
+		w.confessFailing(now)
 		w.look(now)
 	}
 }
