@@ -23,6 +23,12 @@ A takeover without briefed nodes needs every member but the post and one other. 
 - I expected to delete the anchor and the checks of file times. They stay: a post that restarts has nobody to brief it, and [no rule can tell its image](bugs/post-restored-from-an-image-uses-numbers-again.md) from a post that must go on. They catch its ordinary copies, and only ever make a node wait.
 - I let an upgraded post trust a spare whose folder was upgraded too. That folder may have been emptied before the upgrade.
 - I let a failing post's unsaved answer count towards a fresh panel. After a restart it could then bid on the old one, so the spare must inherit that.
+- I let the status go on showing `takeover` for a spare that was only set to take over, and assumed that a restarted spare is quiet for 4 s. [Both left sites waiting](bugs/spare-looks-ready-before-it-is.md).
+
+## A takeover on every other member's answer
+
+It is tempting to let a spare that is no heir take over once everyone but the post has answered. It was reasoned, and not built. That post counts no rival, so it must go on with any two tablets.
+Cut it off, and give it two that were emptied after they answered, or two that it has enrolled unknown to the spare. Both posts then accept. So the spare needs the post's answer, its revocation or `promote`.
 
 ## Cost
 
