@@ -71,7 +71,8 @@ func (c *Clerk) Start(folder vfs.FS) (copied bool) {
 		changed = disk.Changed(vfs.LockName)
 	}
 	if copied = c.minutes.Disk != 0 && c.minutes.LockChanged != changed; copied || c.minutes.Disk == 0 {
-		c.minutes.LockChanged, c.minutes.Unused = changed, c.minutes.Unused || copied
+		c.minutes.Unused = c.minutes.Unused || copied
+		c.minutes.LockChanged = changed
 		c.rename()
 	}
 	return copied
