@@ -9,6 +9,6 @@
 
 **Cause.** A post needs the answer of one disk that would know of a later life of its own. An empty disk was discounted, but one that was known to be a copy was not.
 
-**Fix.** A disk that is noticed to be a copy counts as unused until it hears a post.
+**Fix.** A disk whose lock file, anchor or backdated state shows a copy counts as unused until it hears a post. [A restore with none of those signs](tablet-restored-by-checksum-clears-a-posts-first-card.md) still passes.
 
 **Cost.** If the owner or mode of every folder in reach has changed, a post that starts waits for one other tablet, or for all members.

@@ -59,7 +59,7 @@ func (e *Election) NoticeRestore(isTool bool) {
 	restored := e.isRestored()
 	suspect := restored || e.node.LooksBackdated()
 	if suspect {
-		e.clerk.Disown()
+		e.clerk.Disown(anchored || e.node.LooksBackdated())
 	}
 	// The files' times also change with their owner. That costs any node its vote, but a post its log only if no anchor speaks for that.
 	if !isTool && e.clerk.Start(e.folder) || suspect {

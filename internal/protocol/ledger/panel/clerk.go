@@ -71,7 +71,7 @@ func (c *Clerk) Start(folder vfs.FS) (copied bool) {
 		changed = disk.Changed(vfs.LockName)
 	}
 	if copied = c.minutes.Disk != 0 && c.minutes.LockChanged != changed; copied || c.minutes.Disk == 0 {
-		c.minutes.Unused = c.minutes.Unused || copied
+		c.minutes.Unused = c.minutes.Unused || c.minutes.LockChanged != 0 && c.minutes.LockChanged != changed
 		c.minutes.LockChanged = changed
 		c.rename()
 	}
@@ -79,7 +79,10 @@ func (c *Clerk) Start(folder vfs.FS) (copied bool) {
 }
 
 // Disown takes its name from a disk that may have been put back from a copy. It comes before Start.
-func (c *Clerk) Disown() { c.minutes.Disk, c.minutes.Unused = 0, true }
+// touched says that some tool has surely been at the folder, which otherwise may only be young.
+func (c *Clerk) Disown(touched bool) {
+	c.minutes.Disk, c.minutes.Unused = 0, c.minutes.Unused || touched
+}
 
 // rename makes this node a stranger to every panel so far. It votes again once a post has had its receipts, and has seated it.
 func (c *Clerk) rename() {
