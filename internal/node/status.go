@@ -43,7 +43,7 @@ type Status struct {
 	StandIn bool `json:"stand_in,omitzero"`
 	// Panel names the nodes whose receipts the post counts. A spare needs all but one of them to take over.
 	Panel []string `json:"panel,omitzero"`
-	// Takeover says that this node takes over by itself from a post that is silent.
+	// Takeover says that this node takes over by itself from a post that is silent. Until a spare is ready to, it shows neither this nor a Panel.
 	Takeover bool `json:"takeover"`
 	// PostContact is PostHeard, PostSilent, CutOff or Searching. PostHeard is the age of the newest word of a post,
 	// and nil if there has been none since this node started.
