@@ -11,4 +11,4 @@
 
 **Fix.** Such a post floods word of its disk in a canvass, once a second. It answers unsaved whenever it could have resumed its own term. Every other member must still answer.
 
-**Cost.** A canvass is a byte longer.
+**Cost.** One flood a second while it lasts. A first version made each canvass a byte longer, and that alone made trial 930043 miss `rate` (84.0%). That fault is not traced, and dropping the byte does not fix it.

@@ -66,9 +66,10 @@ type Canvass struct {
 	Standby bool
 	// Started, with Standby, asks the post for a Briefing. With Member it asks for nothing else, and may come from any member of the panel.
 	Started, Member bool
-	// Failing, with Standby, asks for nothing. It stands for the pulse of a post that cannot write, and so cannot open a term.
-	Failing bool
 }
+
+// Failing reports that it asks for nothing. It stands for the pulse of a post that has returned, but cannot write and so cannot open a term.
+func (c Canvass) Failing() bool { return c.Returning && c.Standby }
 
 // Briefing is the post's signed reply to a Canvass: its newest panel and its mark, at a time after that node started.
 type Briefing struct {

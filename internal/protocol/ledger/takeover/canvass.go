@@ -83,7 +83,7 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	}
 	me := w.clerk.Me()
 	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, !fields.Standby && w.clerk.Newest().Has(me.ID, me.Disk)
-	if c.Failing && c.Spare == w.keys.Terms().Newest().Leader() {
+	if c.Failing() && c.Spare == w.keys.Terms().Newest().Leader() {
 		w.failingUntil = now + silence
 	}
 	if c.Standby {

@@ -56,7 +56,7 @@ func (w *Watch) standBy(now time.Duration) {
 // StandingBy lists the other spares that have lately been heard, in the order in which they first were.
 func (w *Watch) StandingBy(now time.Duration) (spares panel.Lives) {
 	for _, c := range w.others {
-		if now < c.heardAt+StandbyLife && !c.Member && !c.Failing && c.Spare != w.keys.Me().ID && !w.keys.Revoked(c.Spare) {
+		if now < c.heardAt+StandbyLife && !c.Member && !c.Failing() && c.Spare != w.keys.Me().ID && !w.keys.Revoked(c.Spare) {
 			spares = append(spares, panel.Life{ID: c.Spare, Disk: c.Disk})
 		}
 	}
@@ -74,7 +74,7 @@ func (w *Watch) IsReady(term packet.Term) bool {
 // confessFailing is for a post that has no pulse to say so in.
 func (w *Watch) confessFailing(now time.Duration) {
 	if term := w.keys.Terms().Newest(); term != nil && term.Holder == w.keys.Me().ID && w.node.Bidding() && !w.node.Leads() && !w.node.CanWrite() {
-		w.flood(now, message.Canvass{Standby: true, Failing: true})
+		w.flood(now, message.Canvass{Standby: true, Returning: true})
 	}
 }
 
