@@ -519,7 +519,7 @@ components:
         part: {type: boolean, description: This number went to a part of a file. Pass over it.}
         recovered: {type: boolean}
         superseded: {type: boolean, description: It was recovered when its subject already had a later update.}
-        unjudged: {type: boolean, description: "An earlier release recovered it, and never said whether it is superseded."}
+        unjudged: {type: boolean, description: "Nobody could say whether it is superseded, since an earlier release recovered it, or its post had a hole in its log."}
         origin: {$ref: "#/components/schemas/Cursor"}
         urgent: {type: boolean}
         time: {type: string, format: date-time}
