@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -10,65 +11,80 @@ import (
 const (
 	// clockSlack is how far a spare's clock may be from the post's, and still be used. Word that a packet was made waits for a sync and a pulse.
 	clockSlack = 3 * time.Second
-	// A packet that dates the post's clock back by under longestSync may only have waited for a stalled disk.
-	longestSync = time.Minute
 	// Two clocks drift apart by less than one part in steadiness.
 	steadiness = 5000
 )
 
 // postClock is the time of day at the post, as a spare has followed it. Subjects expire for good by the times of packets,
 // and those order the two sides of a split, so a spare that takes over must not move that time.
+// It leaves its own clock only if the newest packet that it can date, in the post's last term, shows that the two differ.
 type postClock struct {
-	// newest is the post's last packet in that term, and awaited the one whose time is taken once it is marked.
-	term            TermID
+	term TermID
+	now  time.Duration
+	// newest is the post's last packet, and awaited the one whose time is taken once it is marked. The post had made no more at quietAt.
 	newest, awaited sighting
-	// The last such packet had the time told, and had just come at heardAt.
-	told         time.Time
-	heardAt, now time.Duration
+	quietAt         time.Duration
+	// dated is the last that was taken. At its sighting the post's time was from told to told plus its doubt, and most probably likely.
+	dated        sighting
+	told, likely time.Time
 	// lead is how far the node's own clock was ahead of that when it was promoted, if it has been. It has been otherwise since movedAt.
 	lead    *time.Duration
 	movedAt time.Duration
 }
 
-// at returns the post's time at some moment, and how far the clocks may have drifted since that was told.
-func (c *postClock) at(now time.Duration) (_ time.Time, drift time.Duration) {
-	return c.told.Add(now - c.heardAt), (now - c.heardAt) / steadiness
-}
-
 // sighting is when the post was first heard to have made so many packets. They and their mark may come any time later, so those date nothing.
 type sighting struct {
 	packets uint64
-	at      time.Duration
-	// taken is true from the start for packets that were made while the node was not listening.
+	// The last of them was made up to doubt before at.
+	at, doubt time.Duration
+	// taken is true from the start for packets that may be of any age.
 	taken bool
 }
 
 // FollowClock is due whenever the node is awake.
 func (l *replica) FollowClock(now time.Duration, touch func(time.Duration) Touch) {
 	c := &l.postClock
-	if c.now = now; !l.me.IsPost() || l.me.ID == site.PostID || l.term == nil || l.role() != follower {
+	if c.now = now; !l.me.IsPost() || l.me.ID == site.PostID || l.term == nil || l.term.Leader() == l.me.ID {
 		return
 	}
-	if c.term != l.term.ID() {
-		c.term, c.newest, c.awaited = l.term.ID(), sighting{}, sighting{}
+	if c.term != l.term.ID() { // it may have another clock
+		*c = postClock{term: l.term.ID(), now: now, quietAt: now}
 	}
-	t := touch(now)
-	if t.Head != c.newest.packets {
-		c.newest = sighting{packets: t.Head, at: now - t.Age, taken: t.Head <= max(t.Old, l.term.First)}
+	if t := touch(now); t.Live {
+		c.hear(t, l.term.First)
+	}
+	if c.awaited.packets == 0 || c.awaited.packets > l.mark.packets || l.reading.Packets < l.mark.packets {
+		return
+	}
+	if p, held := l.parsed(c.awaited.packets - 1); held {
+		c.take(c.awaited, p.Time())
+	}
+	c.awaited = sighting{}
+}
+
+// hear takes in the word of a post whose term began after so many packets.
+func (c *postClock) hear(t Touch, first uint64) {
+	at := c.now - t.Age
+	if before := c.newest.packets; t.Head != before {
+		c.newest = sighting{packets: t.Head, at: at, doubt: max(at-c.quietAt, 0), taken: t.Head <= max(cmp.Or(before, t.Old), first)}
+	}
+	if !t.Failing {
+		c.quietAt = at
 	}
 	if !c.newest.taken && (c.awaited.packets == 0 || c.awaited.packets > c.newest.packets) {
 		c.awaited, c.newest.taken = c.newest, true
 	}
-	if !t.Live || c.awaited.packets == 0 || c.awaited.packets > l.mark.packets || l.reading.Packets < l.mark.packets {
-		return
+}
+
+// take dates the post's clock by a packet. Earlier ones only tell how long it waited, which a disk may make it do for hungAfter unannounced.
+func (c *postClock) take(s sighting, told time.Time) {
+	since := s.at - c.dated.at
+	waited := c.likely.Add(since - since/steadiness).Sub(told)
+	if waited < 0 || waited > s.doubt+hungAfter {
+		waited = 0
 	}
-	if p, held := l.parsed(c.awaited.packets - 1); held {
-		expected, drift := c.at(c.awaited.at)
-		if back := expected.Sub(p.Time()); back <= drift || back > longestSync {
-			c.told, c.heardAt, c.lead = p.Time(), c.awaited.at, nil
-		}
-	}
-	c.awaited = sighting{}
+	s.doubt = max(s.doubt, waited)
+	c.dated, c.told, c.likely, c.lead = s, told, told.Add(waited), nil
 }
 
 // streamTime is the time to give packets when the node's own clock shows own.
@@ -77,8 +93,9 @@ func (l *replica) streamTime(own time.Time) time.Time {
 	if l.term == nil || c.told.IsZero() {
 		return own
 	}
-	carried, drift := c.at(c.now)
-	if lead, slack := own.Sub(carried), clockSlack+drift; !l.term.StandIn && c.wasSet(lead, slack) || lead.Abs() <= slack {
+	since := c.now - c.dated.at
+	carried, ahead, slack := c.likely.Add(since), own.Sub(c.told.Add(since)), clockSlack+since/steadiness
+	if !l.term.StandIn && c.wasSet(own.Sub(carried), slack) || -slack <= ahead && ahead <= c.dated.doubt+slack {
 		return own
 	}
 	return carried

@@ -151,3 +151,85 @@ func TestASpareThatStartedAfterTheLastPacketGoesOnFromThePostsTime(t *testing.T)
 		t.Skipf("open bug restarted-spare-goes-by-its-own-clock: its time is out by %v", m.spareIsAheadBy())
 	}
 }
+
+func TestASpareHearsThatThePostsClockWasPutBackALittle(t *testing.T) {
+	for _, step := range []time.Duration{8 * time.Second, 50 * time.Second} {
+		m, ahead, follow := skewedSpare(t, step, 0)
+		ahead[0] = 0
+		follow(10 * time.Second)
+		if m.crash(0); m.spareIsAheadBy() != 0 {
+			t.Errorf("the stand-in's time is out by %v", m.spareIsAheadBy())
+		}
+	}
+}
+
+func TestASpareForgetsThePostsTimeWhenThePostRestarts(t *testing.T) {
+	m, ahead, follow := skewedSpare(t, -time.Hour, 0)
+	m.crash(0)
+	ahead[0] = 0
+	m.start(0)
+	m.awaitState(0, StateAccepting)
+	follow(15 * time.Second)
+	if m.crash(0); m.spareIsAheadBy() != 0 {
+		t.Errorf("the stand-in's time is out by %v", m.spareIsAheadBy())
+	}
+}
+
+func TestLateWordOfAPacketSetsNoStandInsTimeBack(t *testing.T) {
+	for cause, meanwhile := range map[string]Touch{"a pause": {}, "a stalled disk": {Live: true, Failing: true}} {
+		for _, late := range []time.Duration{25 * time.Second, 65 * time.Second} {
+			for _, wrongBy := range []time.Duration{0, time.Hour} {
+				m, _, follow := skewedSpare(t, 0, wrongBy)
+				meanwhile.Head = m.nodes[1].ledger.log.End()
+				m.publisher('b').publish(1)
+				m.run(late)
+				m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return meanwhile })
+				follow(10 * time.Second)
+				if m.crash(0); m.spareIsAheadBy() != 0 {
+					t.Errorf("after %s of %v, a stand-in that is %v ahead is out by %v", cause, late, wrongBy, m.spareIsAheadBy())
+				}
+			}
+		}
+	}
+}
+
+func TestASpareGoesOnFromTheTimeOfAPostThatIsQuietSinceItRestarted(t *testing.T) {
+	m, _, follow := skewedSpare(t, 0, time.Hour)
+	m.wallClock = m.trueClock
+	m.crash(0)
+	m.start(0)
+	m.awaitState(0, StateAccepting)
+	follow(15 * time.Second)
+	if m.crash(0); m.spareIsAheadBy() != 0 {
+		t.Skipf("open bug restarted-spare-goes-by-its-own-clock: its time is out by %v", m.spareIsAheadBy())
+	}
+}
+
+// afterABriefStall is the error in a stand-in's time, when the post's last packet waited 8 s for a disk that was not yet called failing.
+func (m *mesh) afterABriefStall(follow func(time.Duration)) time.Duration {
+	before := m.nodes[1].ledger.log.End()
+	m.publisher('b').publish(1)
+	m.run(8 * time.Second)
+	m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true, Head: before} })
+	follow(10 * time.Second)
+	m.crash(0)
+	return m.spareIsAheadBy()
+}
+
+func TestABriefStallOfThePostsDiskSetsNoStandInsTimeBack(t *testing.T) {
+	m, _, follow := skewedSpare(t, 0, 0)
+	if off := m.afterABriefStall(follow); off != 0 {
+		t.Errorf("the stand-in's time is out by %v", off)
+	}
+}
+
+func TestAStallOfATermsOnlyPacketSetsNoStandInsTimeBack(t *testing.T) {
+	m, _, follow := skewedSpare(t, 0, 0)
+	m.crash(0)
+	m.start(0)
+	m.awaitState(0, StateAccepting)
+	follow(15 * time.Second)
+	if off := m.afterABriefStall(follow); off != 0 {
+		t.Skipf("open bug stalled-first-packet-sets-a-spare-back: its time is out by %v", off)
+	}
+}

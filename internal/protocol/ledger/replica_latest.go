@@ -18,6 +18,8 @@ type Touch struct {
 	Old, Head uint64
 	// Age is the time since the post told that Head.
 	Age time.Duration
+	// Failing says that the post's disk is slow or broken, so that it may have made packets beyond Head.
+	Failing bool
 }
 
 // Latest is the place of a reader that wants only what is new, until that place has a cursor. The zero value is ready.
