@@ -150,6 +150,7 @@ func (s *Server) putWithProgress(w http.ResponseWriter, r *http.Request, upload 
 	_, _ = r.Body.Read(nil) // which answers an Expect header
 	answerUnread(w, r, func() {
 		w.Header().Set("Content-Type", apiwire.OutcomeLines)
+		w.Header().Set("X-Accel-Buffering", "no") // or nginx holds the progress back
 		if file, err := s.node.PutFile(r.Context(), upload); err != nil {
 			_, outcome := setback(w, err)
 			last.Failure = &outcome
