@@ -24,7 +24,7 @@ func TestAMemberSendsNothingFromAnEarlierReleasesFolderOfAnother(t *testing.T) {
 		if strings.HasPrefix(filepath.Base(file), "member-") {
 			return os.Remove(file)
 		}
-		return os.Chtimes(file, time.Time{}, time.Now().Add(-time.Hour))
+		return os.Chtimes(file, time.Time{}, time.Unix(-1, 0)) // before the enrolment by any clock
 	})
 }
 

@@ -57,7 +57,9 @@ func TestFilesOverHTTP(t *testing.T) {
 
 	answers(post, "PUT "+path+"?sha256="+strings.Trim(old, `"`), "newer", 400, "may have changed")
 	answers(post, "GET "+path, "", 304, "", "If-None-Match", old)
-	answers(post, "PUT "+path+"?progress=true", "newer", 200, `{"accepted_bytes":5,"file":`)
+	if answers(post, "PUT "+path+"?progress=true", "newer", 200, `{"accepted_bytes":5,"file":`).Get("X-Accel-Buffering") != "no" {
+		t.Error("nginx would hold a put's progress back")
+	}
 	answers(post, "GET "+path, "", 200, "newer", "Range", "bytes=2-", "If-Range", old)
 	answers(post, "GET "+path, "", 412, "", "Range", "bytes=2-", "If-Match", old)
 	answers(post, "PUT "+path, content, 200, "")

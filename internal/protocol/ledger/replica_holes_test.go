@@ -31,11 +31,8 @@ func shortOfRoom(t testing.TB, pairs [][2]int, segments int64, down ...int) (*me
 		n.reader.paused = true
 		n.useSmallSegments()
 	}
-	for id := range m.nodes {
-		if !slices.Contains(down, id) { // one that had run would count as room for a second copy
-			m.start(id)
-		}
-	}
+	m.startAll()
+	m.crash(down...)
 	p := m.publisher('a')
 	p.window = 200
 	return m, p
