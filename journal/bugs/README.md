@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 108
+## Open: 112
 
 | Kind | Bug |
 | --- | --- |
@@ -26,6 +26,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A ruling from before 89f110f admits by number, so a thief with a changed program can swap what is not yet back](ruling-with-no-sums-admits-by-number.md) |
 | security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
 | security | [A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn](thiefs-alarm-stays-on-show.md) |
+| wrong | [A tracker's alarm stays in the state if it is deleted at a bridge that does not know of it](alarm-deleted-at-another-bridge-stays-in-the-state.md) |
 | wrong | [After a lost disk, a tablet whose clock was set back can leave its older report in the state](clock-set-back-favours-an-older-report.md) |
 | wrong | [A post that was copied by hand starts again at update 1 beside unused tablets](copied-post-starts-again-at-one.md) |
 | wrong | [Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers](cot-out-forgets-past-its-bounds.md) |
@@ -48,11 +49,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
-| wrong | [A spare with a wrong clock ends values early if it takes over having heard no update since it started](restarted-spare-goes-by-its-own-clock.md) |
+| wrong | [A spare with a wrong clock ends values early if it takes over having heard no update since it or the post started](restarted-spare-goes-by-its-own-clock.md) |
 | wrong | [After a branch, a retry on the winning side lets an older value replace the newest](retry-lets-an-older-stranded-value-beat-the-newest.md) |
 | wrong | [ATAK shows two cancellations if both sides of a split cancel an order, and a map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
 | wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
+| wrong | [A spare takes over up to 10 s behind the time if the only packet that it heard in a term waited for the post's disk](stalled-first-packet-sets-a-spare-back.md) |
+| wrong | [Tablets that `rsync -rc` has put back let a post's earlier card use numbers again](tablet-restored-by-checksum-clears-a-posts-first-card.md) |
 | wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
 | wrong | [An SOS that could not be saved can come after its sender's later reports](unsaved-sos-can-come-late.md) |
@@ -106,6 +109,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A link that has slowed, and counts as shared, claims its old rate](shared-link-claims-a-rate-that-it-has-lost.md) |
 | promise | [Three drawn sites under a tide of load break `delay`](sites-under-a-tide-are-late.md) |
 | promise | [6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300](six-thousand-processes-collapse.md) |
+| promise | [A site of four behind two slow links can miss its rate under bursts](small-site-misses-its-rate-under-bursts.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
@@ -128,7 +132,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1033
+## Fixed: 1052
 
 | Kind | Bug |
 | --- | --- |
@@ -369,6 +373,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An acknowledged SOS sounds again if `cot-in` hears a repeat before the crew's own report comes](acknowledged-beacon-sounds-again-when-its-report-lags.md) |
 | wrong | [The loss of one file lost a crew's acknowledgements](acknowledgement-had-one-file.md) |
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
+| wrong | [An alarm from before the upgrade stayed in the state once cancelled](alarm-from-before-the-upgrade-stays-in-the-state.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
 | wrong | [A cut-off crew was told that its answer had got through](answer-shown-as-through-while-cut-off.md) |
 | wrong | [ATAK's circle was drawn as a dot](ataks-circle-is-drawn-as-a-dot.md) |
@@ -405,6 +410,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`cot-out` can miss a branch that its node leaves just as the bridge starts](cot-out-misses-a-branch-as-it-starts.md) |
 | wrong | [Any crew can end a tracker's alarm for everybody, by sending it back and cancelling it](crew-takes-down-a-trackers-alarm.md) |
 | wrong | [A crew's map took a bounce for a second tap, and lost things at a restart](crews-map-slips.md) |
+| wrong | [A crew's marker on a subject vanished when it lost its fix](crews-marker-with-no-fix-vanishes.md) |
 | wrong | [A marker that its crew removed stayed on the map](crews-removed-marker-stays-on-the-map.md) |
 | wrong | [A crew's tracker wiped its own SOS with its next position](crews-tracker-wipes-its-own-sos.md) |
 | wrong | [Ctrl-C published half a line](ctrl-c-publishes-half-a-line.md) |
@@ -419,6 +425,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Old reports made dead tablets current after the post had been paused](dead-tablet-shown-current-after-the-post-wakes.md) |
 | wrong | [Degrees were taken for metres if the radio's table began at 0](degrees-are-taken-for-metres.md) |
 | wrong | [A tracker's deleted alarm came back in ATAK](deleted-alarm-comes-back-in-atak.md) |
+| wrong | [A tracker's deleted alarm stayed in the state](deleted-alarm-stays-in-the-state.md) |
 | wrong | [Tablets whose reports must go a longer way are Silent for a while](detour-calls-working-tablets-silent.md) |
 | wrong | [Dismissed lines can never be published again](dismissed-lines-can-never-be-published-again.md) |
 | wrong | [The dispatcher's screen lost, doubled or could not end what was sent](dispatchers-screen-slips.md) |
@@ -426,6 +433,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An emptied post trusts a panel that it had left](emptied-post-trusts-a-panel-that-it-had-left.md) |
 | wrong | [An empty or repeated flag was misread in silence](empty-or-repeated-flag-is-misread.md) |
 | wrong | [An empty update is listed as an order](empty-update-is-listed-as-an-order.md) |
+| wrong | [The end of a geofence's alert was called the end of an SOS](end-of-a-breach-is-called-the-end-of-an-sos.md) |
 | wrong | [A busy crew's SOS was drawn as a note, and outlived its end](ended-sos-of-a-busy-crew-stays-on-the-map.md) |
 | wrong | [Expired orders sounded again under a spare with a slow clock](expired-orders-sound-again-under-a-spare-with-a-slow-clock.md) |
 | wrong | [One expired reading doubled the backlog behind it](expired-reading-doubles-the-backlog.md) |
@@ -556,6 +564,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A restart of the node made cot-out send an SOS twice](node-restart-makes-cot-out-send-an-sos-twice.md) |
 | wrong | [An old all-clear outlives a later SOS](old-all-clear-outlives-a-later-sos.md) |
 | wrong | [An earlier release's backup that was copied over the post's folder gave out used numbers](old-backup-copied-over-gives-used-numbers.md) |
+| wrong | [A crew's older deletion took its new SOS's marker off ATAK](old-deletion-takes-a-new-sos-off-atak.md) |
 | wrong | [An old echo made a cut-off post say that it accepts](old-echo-revives-a-witness.md) |
 | wrong | [An old "We are safe" took down a new SOS](old-end-of-sos-takes-down-a-new-sos.md) |
 | wrong | [Half of an old photo makes a boat strand the site](old-half-photo-makes-a-boat-strand-the-site.md) |
@@ -588,6 +597,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A pause in the stream showed far tablets as Silent](pause-in-the-stream-calls-far-tablets-silent.md) |
 | wrong | [A bridge that woke from a pause stamped old readings as new](paused-bridge-moves-a-boat-back.md) |
 | wrong | [A bridge that woke from a pause published what its successor already had](paused-mqtt-bridge-repeats-old-readings.md) |
+| wrong | [A spare that had been paused dated its updates in the past](paused-spare-falls-behind-the-time.md) |
 | wrong | [A clean stop repeated up to 64 KB into a pipe](pipe-repeats-after-sigterm.md) |
 | wrong | [After a power cut, a pipe got thousands of updates again](pipe-repeats-thousands-after-a-power-cut.md) |
 | wrong | [A plain split gives one number to two orders](plain-split-gives-one-number-to-two-orders.md) |
@@ -597,6 +607,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The planner took each line of an update for an update](plan-is-too-thin-for-updates-of-several-lines.md) |
 | wrong | [Positions rounded to one decimal were planned for](plan-trusts-rounded-positions.md) |
 | wrong | [Polled orders list everybody as missing](polled-orders-list-everybody-as-missing.md) |
+| wrong | [A tracker's cancellation hid the position that it sent next](position-passes-its-trackers-cancellation.md) |
 | wrong | [A reader was told of a hole that the post had only failed to read](post-calls-unread-packets-lost.md) |
 | wrong | [A post forgets an acknowledgement that its tablet can no longer repeat](post-forgets-an-acknowledgement.md) |
 | wrong | [A post that was fetching its own newest updates said that it was current](post-that-refetches-says-it-is-current.md) |
@@ -643,6 +654,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A removed SOS sounded on every later map](removed-sos-sounds-on-every-later-map.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A removed unit came back when its tracker reported no fix](removed-unit-comes-back-in-atak-with-no-fix.md) |
+| wrong | [Removing a tracker's position hid its alarm](removing-a-tracker-hides-its-standing-alarm.md) |
 | wrong | [A road that an MQTT topic no longer listed stayed closed](reopened-road-stays-closed-over-mqtt.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
 | wrong | [A replaced post accepts when its power returns](replaced-post-accepts-when-its-power-returns.md) |
@@ -676,6 +688,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A restarted tablet queues reports that lose their subjects](restarted-tablet-queues-reports-that-lose-their-subjects.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
 | wrong | [A post that was restored from a backup gave out used numbers](restored-post-uses-numbers-again.md) |
+| wrong | [Restored tablets let a post's earlier card use numbers again](restored-tablet-clears-a-posts-first-card.md) |
 | wrong | [A segment from an old backup was delivered as the stream](restored-tablet-delivers-an-old-branch.md) |
 | wrong | [The cursor in a notice led back into the branch at another node](resume-cursor-leads-back-into-the-branch.md) |
 | wrong | [The cursor in a notice led back into a thief's branch at another node](resume-leads-back-into-a-void-branch.md) |
@@ -712,6 +725,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A `republish` after an earlier release's made every export fail](second-republish-after-an-upgrade-owes-for-ever.md) |
 | wrong | [A second tap on Dismiss removed the next order too](second-tap-dismisses-the-next-order.md) |
 | wrong | [The second tap on Remove could remove a feature that was no longer chosen](second-tap-removes-another-feature.md) |
+| wrong | [A second call on an urgent MQTT topic wiped the first](second-urgent-call-wipes-the-first.md) |
 | wrong | [The map acknowledges a second urgent removal of a marker without showing it](second-urgent-removal-is-acknowledged-unseen.md) |
 | wrong | [A sender that called again while cot-in stopped passed its own backlog](sender-passes-its-own-backlog-during-a-stop.md) |
 | wrong | [A sender that closes behind a backlog and calls again can pass it](sender-passes-its-own-backlog.md) |
@@ -732,10 +746,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [An SOS from ATAK with no fix was never placed](sos-from-atak-with-no-fix-is-never-placed.md) |
 | wrong | [An SOS that the post also heard by multicast was never cleared](sos-heard-by-multicast-too-is-never-cleared.md) |
+| wrong | [An SOS jumped to the boat when its device lost its fix](sos-jumps-to-the-boat-when-its-device-loses-its-fix.md) |
 | wrong | [An SOS mark stayed behind after its tablet's clock was corrected](sos-mark-stays-behind-after-a-clock-is-corrected.md) |
 | wrong | [An SOS that was sent on a full disk could not be ended after a restart](sos-sent-on-a-full-disk-cannot-be-ended.md) |
 | wrong | [An SOS with no fix was drawn at latitude 0 in ATAK](sos-with-no-fix-is-at-latitude-0.md) |
+| wrong | [A spare brought back the wrong time that the post had before it restarted](spare-brings-back-the-time-of-a-restarted-post.md) |
 | wrong | [A spare that was behind answered a removal with "no such file"](spare-denies-a-file-that-is-to-be-removed.md) |
+| wrong | [A spare kept a time that the post had put back by under a minute](spare-keeps-a-time-that-the-post-has-corrected.md) |
+| wrong | [A restored stand-in lets the post that it replaced use numbers again](spare-restored-by-checksum-lets-a-replaced-post-go-on.md) |
 | wrong | [A spare that `rsync -rc` has put back can take over beside a working post, and use numbers again](spare-restored-by-checksum-uses-numbers-again.md) |
 | wrong | [A spare whose clock was under a minute ahead ended values early](spare-under-a-minute-ahead-ends-values.md) |
 | wrong | [A spare with a wrong date ended every expiring subject while it stood in](spares-wrong-clock-ends-every-closure.md) |
@@ -879,6 +897,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [After a failover, a reused key was answered `unknown` for good](publisher-gets-unknown-for-good.md) |
 | hang | [A publisher stayed with a stand-in that could not accept, though the post could](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
 | hang | [Behind nginx, a put that took over 10 s to upload was tried again for ever](put-never-ends-behind-nginx-on-a-slow-line.md) |
+| hang | [A spare that joined a quiet site takes its own folder for a copy at its next start](quiet-spare-is-taken-for-a-copy.md) |
 | hang | [A raced test of files now and then outlasted its minute](raced-put-outlasts-its-minute.md) |
 | hang | [While its disk failed reads, the post answered nothing for half a minute at a time](read-errors-hold-the-posts-loop.md) |
 | hang | [A card that hangs in a read, before any write has hung for 2 s, stops its node](read-that-hangs-first-stops-a-node.md) |
@@ -893,9 +912,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A term that only rescues a branch deposes a quiet post, and stops the site](rescue-deposes-a-quiet-post-and-stops-the-site.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
 | hang | [A restarted `cot-in` sent no alert for as long as an overload lasted](restarted-cot-in-holds-every-alert.md) |
+| hang | [A spare that was away never relieves a post that has restarted with a failing disk](restarted-failing-post-is-never-relieved.md) |
+| hang | [A spare that has just restarted is not briefed for 4 s, and cannot take over](restarted-spare-is-briefed-late.md) |
 | hang | [A spare that returns never relieves a post whose disk is failing](returning-spare-never-relieves-a-failing-post.md) |
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
+| hang | [A post doubts its whole log after the spare that outbid it is revoked](revoking-a-bidder-does-not-end-the-wait.md) |
 | hang | [A second branch kept a small tablet full for good](second-branch-wedges-a-small-tablet.md) |
 | hang | [A record that failed to read at two starts kept a post waiting](second-unread-start-keeps-a-post-waiting.md) |
 | hang | [No service started on a full or read-only card](service-never-starts-on-a-bad-card.md) |
@@ -906,6 +928,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | hang | [A small file never comes back to a fairly full post](small-file-never-comes-back-to-a-fairly-full-post.md) |
 | hang | [An SOS waits for minutes behind its tablet's backlog of short urgent reports](sos-waits-behind-short-urgent-reports.md) |
+| hang | [A spare shows the panel and `takeover` before it could take over](spare-looks-ready-before-it-is.md) |
 | hang | [A spare with a dead card stopped a post that had lost its panel](spare-with-a-dead-card-stops-the-post.md) |
 | hang | [A stand-in ignores the roster that was copied to it](stand-in-ignores-late-tablets.md) |
 | hang | [A restarted tablet gave no exact state while the post's disk failed](state-waits-for-a-failing-post.md) |
