@@ -30,9 +30,6 @@ type reading struct {
 	fitting float64 // how long a steady load has gone in without waiting
 
 	made, fastest float64 // the rate admitted, and its recent best
-	// unreleased is the packets that have lately been admitted, and that the post's own disk keeps back from the head.
-	unreleased float64
-	head       uint64
 	// carried is the rate at which the worst tablet's rank grows. Past the cut, that is the cut.
 	carried       float64
 	held, stamped trend
@@ -69,9 +66,6 @@ func (r *reading) still() bool { return r.calm > calmTime || r.calm >= r.running
 // draining reports a backlog that clears while little goes in, which shows no limit.
 func (r *reading) draining() bool { return r.made < drainShare*r.carried }
 
-// starved reports that the mesh is not being given what is admitted.
-func (r *reading) starved() bool { return r.unreleased > packet.BlockSize+2*Period.Seconds()*r.made }
-
 // travelling reports a long way on which no tablet has a backlog of a stream at that rate. What arrives then only repeats what went in.
 func (r *reading) travelling(rate float64) bool {
 	return r.trip > patientTrip && r.standing < quick*rate
@@ -106,7 +100,6 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 	r.Post, r.tablets, r.fewBehind = post, pulse.Tablets, max(pulse.Behind, 1) <= few*pulse.Tablets
 	r.depth = float64(pulse.Deepest)
 	Smooth(&r.made, admitted, dt, quick)
-	r.unreleased, r.head = max(r.unreleased/(1+dt/slow)+admitted*dt-(float64(pulse.Head)-float64(r.head)), 0), pulse.Head
 	if r.fitting += dt; r.pressed || r.made < r.fastest/2 {
 		r.fitting = 0
 	}
