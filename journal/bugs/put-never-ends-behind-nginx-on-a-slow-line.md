@@ -1,15 +1,13 @@
-# Behind nginx, a put that took over 10 s to upload was tried again for ever
-- State: fixed
+# Behind nginx, a large file cannot be put over a slow line
+- State: open
 - Kind: hang
 - Case: `clients3/put-never-ends-behind-nginx-on-a-slow-line`
 - Found by: an independent tester (a model)
-- Test: `TestAPutGoesOnWhileAProxyGathersItsBytes`
+- Test: `test/open/clients3/put-never-ends-behind-nginx-on-a-slow-line.py`
 
-**How it showed.** A put of 4 MB over 2 Mbit/s had sent 23 MB after 90 s, and had not ended. 89f110f gave up with an error.
+**How it shows.** It takes plain use. The tester saw this: `file put --patience 20s` of 4 MB over 2 Mbit/s to nginx was still running after 90 s and 23 MB, with one line said. Without nginx it ends.
 
-**Cause.** The client took 10 s with no answer for a dead post, though its own bytes were moving. A proxy that gathers a request lets no answer come until the end.
+**Cause.** client/files_put.go `putFile` counts `putSilence` while its own bytes are flowing, and nginx gathers the request first. `awaitOutage` never gives up while the post accepts.
 
-**Fix.** A byte that is sent counts as a sign of life. Since the last ones may lie in buffers, each silent attempt gives the next half as long again.
-That alone was called a fix before the case had been run again, and the case still failed: nginx also held back the lines of progress. The node now asks it not to.
-
-**Cost.** A put at a frozen post notices once its socket's buffer is full, and later if the attempt before was silent too.
+**Mended in part.** A byte that is sent now counts as a sign of life (`TestAPutGoesOnWhileAProxyGathersItsBytes`), and the node asks nginx not to hold back its progress. The case still fails: the whole file crosses, and then no answer comes.
+A guess, not traced, is that nginx stops passing on a request once its answer has begun. The command now gives up once an attempt has been silent for longer than its patience, and says to name the post itself.

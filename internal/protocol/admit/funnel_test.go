@@ -29,6 +29,10 @@ type funnel struct {
 	// near adds news that is not late.
 	near func(*wire.Worst)
 
+	// diskGap, if not 0, is how often the post's disk releases what has been admitted.
+	diskGap    time.Duration
+	unreleased int
+
 	pile, backlog float64 // at the post, and before the cut
 	standing      float64
 }
@@ -54,6 +58,11 @@ func (f *funnel) run(offered, cut float64, span time.Duration) (o outcome) {
 		admitted := min(f.pacer.Allowance(f.now), int(f.pile))
 		f.pile -= float64(admitted)
 		f.pacer.Spend(f.now, admitted, int(f.pile))
+		if f.unreleased += admitted; f.diskGap == 0 || f.now%f.diskGap == 0 {
+			admitted, f.unreleased = f.unreleased, 0
+		} else {
+			admitted = 0
+		}
 		crossed := min(f.backlog+float64(admitted), cut*step.Seconds())
 		f.backlog += float64(admitted) - crossed
 		f.pulse.Head += uint64(admitted)

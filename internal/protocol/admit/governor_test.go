@@ -64,7 +64,6 @@ func TestASearchAnswersNoLessThanItHasSeenCarried(t *testing.T) {
 	}
 }
 
-<<<<<<< HEAD
 func TestAWaitForThePostsDiskIsNotTakenForTheCut(t *testing.T) {
 	f := newFunnel()
 	f.late = 100 * time.Millisecond
@@ -77,8 +76,6 @@ func TestAWaitForThePostsDiskIsNotTakenForTheCut(t *testing.T) {
 	}
 }
 
-=======
->>>>>>> parent of 8255ec15 (Do not take a wait for the post's disk for the cut)
 func TestAnIdleMeshLeavesTheEstimateAsItIs(t *testing.T) {
 	for _, cut := range []float64{60, 900} {
 		f := newFunnel()
