@@ -32,6 +32,7 @@ If the holder is a retry, the update must also follow what that replaced.
 - *The stranded copy is the first.* [It may be the retry](bugs/retry-on-the-losing-side-supersedes-a-newer-value.md).
 - *Memory will do for retries, since a new post reads the branch again.* Its holders may have let it go before a third side comes. So the stranded copy is logged. As an echo it would be an empty update for each subject of a rerun, so it takes no number.
 - *Wait for any hole that could hide a later update.* [One bad packet then held back every order](bugs/one-bad-packet-keeps-a-branchs-orders-out.md). An index of subjects by block would be exact, but costs an unbroken stream an entry for each update. The table and the doubts cost it nothing.
+- *What has no mark of superseded holds its subject.* [The state may have dropped an unjudged update](bugs/unjudged-update-lets-a-third-side-undo-the-newest.md).
 
 **Cost.** The post reads its log since the fork before it recovers an update with a subject, 1,024 packets each 30 ms, and keeps about 200 bytes for each subject and publisher there. Neither was measured.
 

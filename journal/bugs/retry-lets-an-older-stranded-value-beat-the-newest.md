@@ -16,3 +16,6 @@ The first breaks `prefix`, and the second the promise of an exact state.
 
 **Weighed, and not built.** A marked second copy of "closed" would put the state and the screens right, but the checker would need an excuse for a repeat.
 A record that only the state reads would leave the stream's readers at "open", and the screens with neither value.
+
+**Objection.** An independent tester (a model) holds that a signed correcting record would keep the state right. The proof takes the state for a fold of updates alone, so it does not rule out such a record, which the post would log once it has learned of the first copy.
+The reason above for not building one is about the stream's readers, and is no proof for the state. Nor does the proof cover [a newest value that is yet to be recovered](third-side-loses-to-a-retry.md).

@@ -315,3 +315,51 @@ func TestAHoleAtThePostNeitherHoldsABranchBackNorLetsItReplaceWhatIsNewer(t *tes
 		}
 	}
 }
+
+func TestAnUnjudgedUpdateDoesNotLetAThirdSideReplaceWhatIsNewer(t *testing.T) {
+	for about, c := range map[string]struct {
+		newest    string
+		mendedFor time.Duration
+	}{
+		"a value":   {"closed", time.Minute},
+		"a removal": {"", time.Minute},
+		"a value that comes back with the third side": {"closed", 0},
+	} {
+		t.Run(about, func(t *testing.T) {
+			s, _ := twoPosts(t)
+			s.takeOver(6)
+			s.takeOver(winningPost)
+			s.say(losingPost, valueOf(1, 1, "a", "open"))
+			s.say(6, valueOf(2, 1, "a", "one lane"))
+			first := s.nodes[winningPost].ledger.log.End()
+			s.say(winningPost, valueOf(3, 1, "a", c.newest))
+			end := s.nodes[winningPost].ledger.log.End()
+			for counter := range uint64(2 * packet.BlockSize) {
+				s.say(winningPost, valueOf(4, counter+1, "", "filler"))
+			}
+			s.run(time.Minute)
+			s.crash(4, 5)
+			for n := first; n < end; n++ {
+				s.rot(n, winningPost)
+			}
+			s.pairs = append(s.pairs, [2]int{1, winningPost}, [2]int{2, winningPost})
+			s.cut = map[int]int{6: 1, 7: 1, 8: 1}
+			s.relink()
+			s.takeOver(winningPost)
+			s.run(time.Minute)
+			s.start(4, 5)
+			s.run(c.mendedFor)
+			s.heal()
+			stream := s.streamAt(1)
+			if !stream[len(stream)-2].Unjudged {
+				t.Fatal("the first branch was judged")
+			}
+			if last := stream[len(stream)-1]; string(last.Body) != "one lane" || !last.Superseded && (c.mendedFor > 0 || !last.Unjudged) {
+				t.Errorf("the stream ends with %q, superseded: %v", last.Body, last.Superseded)
+			}
+			if got := string(s.stateAt(1)["a"].Body); got != c.newest {
+				t.Errorf("the state has %q, not %q", got, c.newest)
+			}
+		})
+	}
+}

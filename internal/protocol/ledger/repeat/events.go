@@ -70,7 +70,7 @@ func (e *Events) Add(r packet.Record, n uint64, term packet.Term, seq uint64) {
 		e.latest[event.About] = e.laterOf(e.latest[event.About], v)
 	}
 	if subject, has := SubjectOf(r); has {
-		v.judged = !v.byPlace
+		v.judged = !v.unjudged
 		e.subjects[subject] = e.enter(e.subjects[subject], v)
 	}
 }

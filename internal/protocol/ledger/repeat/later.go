@@ -128,7 +128,8 @@ func (e *Events) HoleFor(r packet.Record) (end uint64, hasRival bool) {
 
 // AddHidden takes the table's entry of a subject, which may be from a packet that cannot be read now.
 func (e *Events) AddHidden(holder packet.Entry) {
-	if subject, _ := SubjectOf(holder.Record); holder.Seq > e.subjects[subject].holder().seq {
+	subject, _ := SubjectOf(holder.Record)
+	if held := e.subjects[subject].holder(); holder.Seq > held.seq || held.unjudged { // the table may have dropped that one
 		e.Add(holder.Record, e.missed[0].From, holder.Origin.Term, holder.Seq)
 	}
 }
