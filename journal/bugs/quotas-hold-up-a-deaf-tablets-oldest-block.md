@@ -1,16 +1,18 @@
 # Each search for the cut leaves a crowd's deaf tablet seconds behind
-- State: fixed
+- State: open
 - Kind: promise
 - Case: `TestACrowdGetsMostOfItsChannel` in `internal/lab/sim`
 - Found by: that test, when a few more messages at the start moved its timing
-- Test: `TestOnlyAPeerThatMissesTheAirIsServedPastItsQuotaWithNoWait` in `internal/protocol/schedule/coded`
+- Test: no test yet
 
 **How it showed.** Flat out, the one tablet of 16 that hears no group frames lacked 5.0 s of the cut at 73 s. In traces, the post searches again and the pace leaps from 450 to about 700. That tablet then reads almost nothing for up to 4 s.
 
 **Cause.** Its links have what air the speaker leaves them, which moves too fast for their quotas to add up to a block. A request past a quota was put behind up to 2.5 s of newer blocks, to wait for another way round a loop.
 Links on a full channel skip that wait, but a channel with a speaker does not count as full.
 
-**Fix.** A node that relies on the air skips the wait for a peer in its group that does not. That includes a tablet that has yet to begin listening, or shuns the air.
+That test passes again, but only since its timing has moved.
+
+**Built, and not taken,** for the cost below. In [the patch](../lost/no-wait-for-a-deaf-tablet.patch), a node that relies on the air skips the wait for a peer in its group that does not. That includes a tablet that has yet to begin listening, or shuns the air.
 
 | 20 seeds, once settled | before | after |
 | --- | --- | --- |

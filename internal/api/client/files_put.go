@@ -82,6 +82,9 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 			return file, err
 		}
 		if errors.Is(err, errSilent) {
+			if u.Patience != 0 && silence > max(u.Patience, putSilence) {
+				return file, fmt.Errorf("no word of the put's progress comes back; if a proxy is in the way, name the post itself: %w", err)
+			}
 			silence += silence / 2 // the bytes may still have been in a slow line's buffers
 		}
 		if isNew = false; u.Trouble != nil {
