@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 112
+## Open: 116
 
 | Kind | Bug |
 | --- | --- |
@@ -56,6 +56,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
 | wrong | [A spare takes over up to 10 s behind the time if the only packet that it heard in a term waited for the post's disk](stalled-first-packet-sets-a-spare-back.md) |
 | wrong | [Tablets that `rsync -rc` has put back let a post's earlier card use numbers again](tablet-restored-by-checksum-clears-a-posts-first-card.md) |
+| wrong | [When three sides meet at once, a retry of an older value supersedes the newest](third-side-loses-to-a-retry.md) |
 | wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
 | wrong | [An SOS that could not be saved can come after its sender's later reports](unsaved-sos-can-come-late.md) |
@@ -65,6 +66,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A restarted post accepts nothing until `promote` if a packet of its last block is lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
 | hang | [A site of small disks stops once its only large tablet has died, until that tablet is revoked](one-dead-tablet-stops-a-site-of-small-disks.md) |
+| hang | [Behind nginx, a large file cannot be put over a slow line](put-never-ends-behind-nginx-on-a-slow-line.md) |
 | hang | [A reader can wait with no word at a hole whose nearest holder lacks digests, or has forged packets](reader-waits-beside-a-bad-holder.md) |
 | hang | [The state is never exact on a tablet whose links are slower than the stream](slow-tablet-never-has-a-state.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
@@ -99,9 +101,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
 | promise | [After one tablet's return, the whole site can fall to a tenth of its rate for 10 s](one-return-slows-the-site.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
+| promise | [After a burst, the post can hold its pace far under the cut for 5 s](pace-falls-after-a-burst.md) |
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [Flat out, sites with poor links get 68 to 84% of what good ones would carry](poor-links-miss-the-found-cut.md) |
 | promise | [The post can take over 100 MB while 200,000 subjects are published flat out](post-passes-100-mb.md) |
+| promise | [Each search for the cut leaves a crowd's deaf tablet seconds behind](quotas-hold-up-a-deaf-tablets-oldest-block.md) |
 | promise | [A returning relay's live reader starves a reader of history on the tablet behind it](relays-map-starves-the-tablet-behind-it.md) |
 | promise | [Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s](reports-are-late-under-churn.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
@@ -132,7 +136,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1052
+## Fixed: 1051
 
 | Kind | Bug |
 | --- | --- |
@@ -804,6 +808,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`unanswered` named tablets that were back](unanswered-names-tablets-that-are-back.md) |
 | wrong | [After a post was restored from an old disk, updates were marked as recovered with no branch](unanswered-tail-comes-back-as-recovered.md) |
 | wrong | [A unit leaves the map and ATAK when it reports no fix under another subject](unit-with-no-fix-leaves-the-map.md) |
+| wrong | [After an unjudged update, a third side's older value replaces the newest](unjudged-update-lets-a-third-side-undo-the-newest.md) |
 | wrong | [A tablet that could not open files at its start went on without its acknowledgements](unopened-book-hides-acknowledgements.md) |
 | wrong | [A thief's alarm stayed in ATAK if his term was only in doubt](unsure-revocation-leaves-a-thiefs-alarm.md) |
 | wrong | [An unsure revocation had ATAK withdraw events that were already recovered](unsure-revocation-withdraws-recovered-events.md) |
@@ -896,7 +901,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
 | hang | [After a failover, a reused key was answered `unknown` for good](publisher-gets-unknown-for-good.md) |
 | hang | [A publisher stayed with a stand-in that could not accept, though the post could](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
-| hang | [Behind nginx, a put that took over 10 s to upload was tried again for ever](put-never-ends-behind-nginx-on-a-slow-line.md) |
 | hang | [A spare that joined a quiet site takes its own folder for a copy at its next start](quiet-spare-is-taken-for-a-copy.md) |
 | hang | [A raced test of files now and then outlasted its minute](raced-put-outlasts-its-minute.md) |
 | hang | [While its disk failed reads, the post answered nothing for half a minute at a time](read-errors-hold-the-posts-loop.md) |
@@ -1089,7 +1093,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An outbox crawls after the post was blocked](outbox-crawls-after-the-post-was-blocked.md) |
 | promise | [Overlapping topics were widened into one that the broker refused](overlapping-topics-refused-by-broker.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
-| promise | [After a burst, the post can hold its pace far under the cut for 5 s](pace-falls-after-a-burst.md) |
 | promise | [A current tablet fetches pages ahead of the stream that is bringing them](pages-hold-up-the-stream-that-brings-them.md) |
 | promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
 | promise | [A tablet's own photos took four times its quota](photos-overrun-the-quota.md) |
