@@ -35,6 +35,6 @@ No node can tell a dead tablet from one that is off, so the question is what the
 | Every silent member stops a full disk from shedding | One drowned tablet stops all orders. |
 | Every member on the roster counts against a quota | Tablets have no roster, and one that never leaves its box would undo every quota. |
 | Every member that has run counts against a quota, for good | Built. After a post was lost and replaced by hand, tablets never shed again. |
-| The same, since the last forced promotion | Built, and [undone](bugs/unheard-room-is-not-counted.md). Small tablets across a split passed for large ones. |
+| **The same, since the last forced promotion** | Chosen. An operator who forces one has given up on the silent. |
 
 A spare is there to be the second copy, so it is still waited for with full disks. So is a tablet that has said that it is large: giving up on that one was built too, and undone, since its silence is a timer.

@@ -3,11 +3,13 @@
 - Kind: loss
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: `TestALargeTabletThatWasOffBeforeAnyRollCountsAsRoom` in `internal/protocol/ledger`, which skips while it shows
+- Test: `TestAnUnheardMemberStillCountsAfterAllWhoMetItHaveRestarted` in `internal/protocol/ledger`, which skips while it shows
 
 Only spares, and tablets that have answered a roll in this term, count as room for a second copy.
 
-**Tried, and undone.** In [a patch](../lost/silent-members-count-as-room.patch), every member that a node had met counted as room until it said otherwise. Small tablets tell their room only once some disk is nearly full.
-So after an earlier split, each side took the other's small tablets for large ones, and ignored its quotas. The audit's `branch-beyond-quotas` failed. The patch also forgot the silent at a restart, so it mended only part of this.
+**Fixed in part.** Every member that a node has met, as a neighbour or as a post, now counts as room until it says otherwise. An answer to the roll says whether one of them is silent. [The journal](../no-timer-for-a-second-copy.md#what-a-silent-member-is-worth) has the rule.
+`TestAQuotaIsNotWorthASecondCopyWhileAMemberIsUnheard` and `TestAReplacedPostThatIsOffCountsAsRoom` fail without it.
 
-**Left to try.** Each tablet could tell its room when it first joins, in a fact that every node saves.
+**Cost.** On a site with no other room for two copies, tablets go over their quotas while any member that has run is off.
+
+**What is left.** Meetings are not saved, so a tablet is forgotten once all its neighbours have restarted. A forced promotion forgets all who are silent. And a disk that is really full does not wait for a silent tablet that has never told its room.

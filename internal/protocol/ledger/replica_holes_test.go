@@ -31,8 +31,11 @@ func shortOfRoom(t testing.TB, pairs [][2]int, segments int64, down ...int) (*me
 		n.reader.paused = true
 		n.useSmallSegments()
 	}
-	m.startAll()
-	m.crash(down...)
+	for id := range m.nodes {
+		if !slices.Contains(down, id) { // one that had run would count as room for a second copy
+			m.start(id)
+		}
+	}
 	p := m.publisher('a')
 	p.window = 200
 	return m, p

@@ -27,10 +27,11 @@ const (
 var errLastCopy = errors.New("there is no room, and this tablet keeps old updates that no other disk in reach is known to have, or only one")
 
 type shedding struct {
-	plan   *keep.Keeper
-	quota  int64  // less the digests' share
-	grown  uint64 // packets taken since the disk was last measured
-	shedAt time.Duration
+	plan     *keep.Keeper
+	quota    int64  // less the digests' share
+	grown    uint64 // packets taken since the disk was last measured
+	shedAt   time.Duration
+	metSince TermID // see noteMet
 }
 
 // SegmentRoom is what a segment of that shape may take of a quota or a disk, with its digests.
@@ -126,6 +127,8 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Doubtful: l.log.Doubtful()}
 	self.DiskWait, self.HasSpare = l.log.TrimWait(), len(l.keepingSpares()) > 0
+	self.Overfull = len(held) - int(l.roomWithin(0))
+	l.noteMet()
 	for from, to := range l.log.SyncedRuns {
 		self.Held.Add(store.Span{From: from, To: to})
 	}
@@ -147,10 +150,10 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	if !l.log.CanTrim(now) {
 		excess, h.shedAt = 0, min(h.shedAt, now+shedGap)
 	}
-	if reader, outrun := h.backlog.Outrun(); outrun && len(held)-int(l.roomWithin(0)) <= 0 { // a quota is not worth a reader that never catches up
+	if reader, outrun := h.backlog.Outrun(); outrun && self.Overfull <= 0 { // a quota is not worth a reader that never catches up
 		held = slices.DeleteFunc(held, func(segment uint32) bool { return uint64(segment) >= reader/size })
 	} else if outrun {
-		excess = min(excess, len(held)-int(l.roomWithin(0)))
+		excess = min(excess, self.Overfull)
 	}
 	surplus, waiting, stuck := h.plan.Shed(now, held, excess, uint32(min(filling, l.mark.packets)/size), uint32(l.mark.packets/size))
 	for _, leave := range surplus {
@@ -162,14 +165,35 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 		h.shedAt = min(h.shedAt, now+shedGap/20)
 	}
 	// A quota is not worth a second copy, nor the site's standing still until there is another.
-	if l.log.Refuse(nil); stuck && (!h.plan.PostHasAll() || len(held) > int(l.roomWithin(0))) {
+	if l.log.Refuse(nil); stuck && (!h.plan.PostHasAll() || self.Overfull > 0) {
 		l.log.Refuse(errLastCopy)
 	}
 	h.fetcher.Review() // the share may have changed
 }
 
+// noteMet tells the keeper of the posts and neighbours since the last forced promotion, by which an operator gave up on all who were silent.
+func (l *replica) noteMet() {
+	h := &l.history
+	var met []site.ID
+	for term := range l.term.Line {
+		if met = append(met, term.Holder); !term.Sure {
+			if h.metSince != term.Term && !h.metSince.IsZero() {
+				h.plan.ForgetMet()
+			}
+			h.metSince = term.Term
+			break
+		}
+	}
+	for _, n := range l.neighbours {
+		met = append(met, n.id)
+	}
+	for _, id := range met {
+		h.plan.Met(id)
+	}
+}
+
 // keepingSpares lists the spares that have made themselves known, and neither lead nor have been revoked.
-// A post that was replaced is taken to be lost, but one that only stood in is a spare again.
+// A post that was replaced counts as any other member, but one that only stood in is a spare again.
 func (l *replica) keepingSpares() []site.Member {
 	spares := l.keys.Appointees()
 	for term := range l.term.Line {

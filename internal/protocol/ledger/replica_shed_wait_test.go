@@ -59,11 +59,51 @@ func (m *mesh) firstOnNoneOf(ids ...int) (n uint64, found bool) {
 	return 0, false
 }
 
-func TestALargeTabletThatWasOffBeforeAnyRollCountsAsRoom(t *testing.T) {
+// largeTabletIsOff has switched node 3 off before any roll.
+func largeTabletIsOff(t *testing.T) (*mesh, *publisher) {
 	m, p := shortOfRoom(t, triangleAndOne, 2)
 	p.publish(10)
 	m.run(5 * time.Second)
 	m.crash(3)
+	return m, p
+}
+
+func TestAQuotaIsNotWorthASecondCopyWhileAMemberIsUnheard(t *testing.T) {
+	for _, restarted := range [][]int{nil, {0, 1}} {
+		m, p := largeTabletIsOff(t)
+		m.restart(restarted...)
+		p.publish(5 * smallSegment)
+		m.run(time.Minute)
+		if n, found := m.firstOnNoneOf(1, 2); found {
+			t.Fatalf("after restarts of %v, no tablet has packet %d", restarted, n)
+		}
+		m.quota = 0
+		m.start(3)
+		m.await("shedding", 2*time.Minute, func() bool { _, found := m.firstOnNoneOf(1, 2); return found })
+	}
+}
+
+func TestAReplacedPostThatIsOffCountsAsRoom(t *testing.T) {
+	m, p := shortOfRoom(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}}, 2)
+	m.makeSpare(3)
+	p.publish(10)
+	m.run(5 * time.Second)
+	m.crash(0)
+	m.restart(1, 2, 3)
+	m.promote(3)
+	m.awaitState(3, StateAccepting)
+	p.post = 3
+	p.publish(5 * smallSegment)
+	m.run(time.Minute)
+	if n, found := m.firstOnNoneOf(1, 2); found {
+		t.Fatalf("no tablet has packet %d", n)
+	}
+}
+
+func TestAnUnheardMemberStillCountsAfterAllWhoMetItHaveRestarted(t *testing.T) {
+	m, p := largeTabletIsOff(t)
+	m.run(20 * time.Second)
+	m.restart(0, 1, 2)
 	p.publish(5 * smallSegment)
 	m.run(time.Minute)
 	if n, found := m.firstOnNoneOf(1, 2); found {

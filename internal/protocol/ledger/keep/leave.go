@@ -51,8 +51,10 @@ func (k *Keeper) allowFor(took time.Duration) {
 
 // enough is how many other disks must prove a segment. Where the site has room for two copies it is two, however long that takes.
 // A disk that could hold everything counts though it has stopped answering, since it may only be restarting or stalled.
-func (k *Keeper) enough(segment uint32) int {
-	if p := k.current(); p.roomForTwo || k.self.HasSpare || len(k.roomy) > 0 || p.copies[segment] >= 2 && !k.mine.holds[segment] {
+// One that has never told its room is worth a quota, and not the site's standing still for a full disk.
+func (k *Keeper) enough(segment uint32, diskIsFull bool) int {
+	mayHaveRoom := k.own.Misses || slices.ContainsFunc(k.answers, func(a answer) bool { return a.Misses })
+	if p := k.current(); p.roomForTwo || k.self.HasSpare || len(k.roomy) > 0 || mayHaveRoom && !diskIsFull || p.copies[segment] >= 2 && !k.mine.holds[segment] {
 		return 2
 	}
 	return 1
@@ -68,9 +70,7 @@ func (k *Keeper) Missed(spares []site.Member) []site.ID {
 		ids = append(ids, spare.ID)
 	}
 	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id site.ID) bool {
-		return slices.ContainsFunc(k.answers, func(a answer) bool { return a.ID == id })
-	})
+	return slices.DeleteFunc(slices.Compact(ids), k.hears)
 }
 
 func (k *Keeper) isOverfull(a answer) bool {
@@ -100,13 +100,13 @@ func (k *Keeper) noteWait(now time.Duration, segment uint32) {
 }
 
 // leave returns the deadline by which a segment may go, or 0. hopeful says that one will come if others' claims are true.
-func (k *Keeper) leave(now time.Duration, segment uint32) (by time.Duration, hopeful bool) {
+func (k *Keeper) leave(now time.Duration, segment uint32, diskIsFull bool) (by time.Duration, hopeful bool) {
 	provers := k.provers(segment)
 	if len(provers) == 0 || len(provers) == 1 && provers[0].Room != Unlimited {
 		return 0, false
 	}
 	k.noteWait(now, segment)
-	enough := k.enough(segment)
+	enough := k.enough(segment, diskIsFull)
 	if provers[0].Room != Unlimited {
 		enough = 2
 	}

@@ -28,6 +28,8 @@ type Self struct {
 	Epoch uint64
 	// Room is how many segments it may keep, and Head the stream's newest.
 	Room, Head uint32
+	// Overfull is how many segments must go for its disk's sake, whatever its quota.
+	Overfull int
 	// Held is what it has synced.
 	Held store.Spans
 	// Present is all that it can read, and Doubtful what its disk has failed to read but may have whole.
@@ -67,7 +69,7 @@ func (a answer) compare(b answer) int {
 
 // differs reports whether two answers would make different plans.
 func (a answer) differs(b answer) bool {
-	return a.Epoch != b.Epoch || a.Room != b.Room || a.Old != b.Old || !slices.Equal(a.held, b.held)
+	return a.Epoch != b.Epoch || a.Room != b.Room || a.Old != b.Old || a.Misses != b.Misses || !slices.Equal(a.held, b.held)
 }
 
 // after compares rounds, whose numbers may wrap. Round 0 is before all.
@@ -88,6 +90,8 @@ type Keeper struct {
 	saidAt    time.Duration
 	// roomy has the members of this epoch whose last answers had room for every old segment, and how many that was.
 	roomy map[site.ID]uint32
+	// rooms has the members that this node has met, and their room as last heard. It is Unlimited until then.
+	rooms map[site.ID]uint32
 
 	shedder
 	proofs
@@ -95,7 +99,35 @@ type Keeper struct {
 
 // New returns a keeper that has heard nothing, for segments of so many packets.
 func New(me site.ID, segment uint64, node Node) *Keeper {
-	return &Keeper{segment: segment, node: node, roomy: map[site.ID]uint32{}, own: answer{Holding: message.Holding{ID: me}}}
+	return &Keeper{segment: segment, node: node, roomy: map[site.ID]uint32{}, rooms: map[site.ID]uint32{}, own: answer{Holding: message.Holding{ID: me}}}
+}
+
+// Met says that a member has run, and so has a disk.
+func (k *Keeper) Met(id site.ID) {
+	if _, met := k.rooms[id]; !met && id != k.own.ID {
+		k.rooms[id] = Unlimited
+	}
+}
+
+// ForgetMet undoes every Met.
+func (k *Keeper) ForgetMet() { clear(k.rooms) }
+
+// misses reports that a member which was met is silent, and is not known to lack room for so many segments.
+// Where the roll is full, silence means only that others are roomier.
+func (k *Keeper) misses(old uint32) bool {
+	if len(k.answers) >= maxAnswers-1 {
+		return false
+	}
+	for id, room := range k.rooms {
+		if room >= old && !k.hears(id) {
+			return true
+		}
+	}
+	return false
+}
+
+func (k *Keeper) hears(id site.ID) bool {
+	return slices.ContainsFunc(k.answers, func(a answer) bool { return a.ID == id })
 }
 
 // Greeting is what a new neighbour is to be told, or nil. It has no answers: one that was kept is not recent.
@@ -128,6 +160,9 @@ func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) 
 	k.enter(now, heard.Round)
 	if _, known := k.roomy[heard.ID]; heard.ID != k.self.Post && (known || len(k.roomy) < maxAnswers) {
 		k.roomy[heard.ID] = heard.Room
+	}
+	if _, met := k.rooms[heard.ID]; met {
+		k.rooms[heard.ID] = heard.Room
 	}
 	heard.Room = usefulRoom(heard)
 	a := answer{heard, decodeRuns(runs, k.segment), control.Never}
@@ -175,14 +210,16 @@ func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (
 		k.proofs, k.questions = proofs{}, nil
 		clear(k.roomy)
 	}
-	k.describe(self)
-	maps.DeleteFunc(k.roomy, func(id site.ID, room uint32) bool { return room < k.own.Old || gone(id) })
+	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return gone(id) })
+	k.Met(self.Post)
 	k.forgetProofs(now, gone)
 	before := len(k.answers)
 	k.answers = slices.DeleteFunc(k.answers, func(a answer) bool { return a.Epoch != self.Epoch || now >= a.dropAt || gone(a.ID) })
 	if len(k.answers) != before {
 		k.plan = nil
 	}
+	k.describe(self)
+	maps.DeleteFunc(k.roomy, func(id site.ID, room uint32) bool { return room < k.own.Old || gone(id) })
 	if self.Epoch == 0 || k.round == 0 && (self.Head == 0 || k.own.Room > self.Head) {
 		return control.Never
 	}
@@ -224,7 +261,7 @@ func (s Self) oldRoom() uint32 {
 func (k *Keeper) describe(self Self) {
 	k.self = self
 	own := answer{Holding: message.Holding{Epoch: self.Epoch, ID: k.own.ID, Room: self.oldRoom(), Old: max(self.Head+1, Recent) - Recent}}
-	own.Room = usefulRoom(own.Holding)
+	own.Room, own.Misses = usefulRoom(own.Holding), k.misses(own.Old)
 	own.held = self.Held.Clip(store.Span{To: uint64(own.Old) * k.segment})
 	if own.differs(k.own) {
 		k.own, k.plan = own, nil

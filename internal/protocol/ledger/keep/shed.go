@@ -124,7 +124,7 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 		}
 		if k.replaces(k.Stick, segment) {
 			shed = append(shed, Leave{segment, control.Never})
-		} else if by, hopeful := k.leave(now, segment); by > 0 {
+		} else if by, hopeful := k.leave(now, segment, len(shed)+proving < k.self.Overfull); by > 0 {
 			shed = append(shed, Leave{segment, by})
 		} else if hopeful {
 			proving, waitingSince = proving+1, min(waitingSince, k.waits[segment].since)

@@ -24,6 +24,8 @@ type Holding struct {
 	Epoch            uint64
 	ID               site.ID
 	Round, Old, Room uint32
+	// Misses says that a member which this one has met is silent, and may have room for them all.
+	Misses bool
 }
 
 // Challenge floods a call for a member to read a segment from its disk, in this round or a later one. Its tail has the IDs of any others who are to.
