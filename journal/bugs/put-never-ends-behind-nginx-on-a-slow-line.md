@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: `clients3/put-never-ends-behind-nginx-on-a-slow-line`
 - Found by: an independent tester (a model)
-- Test: `test/open/clients3/put-never-ends-behind-nginx-on-a-slow-line.py`
+- Test: `test/open/clients2/put-never-ends-behind-nginx-on-a-slow-line.py`
 
 **How it shows.** It takes plain use. The tester saw this: `file put --patience 20s` of 4 MB over 2 Mbit/s to nginx was still running after 90 s and 23 MB, with one line said. Without nginx it ends.
 

@@ -13,3 +13,6 @@ Only spares, and tablets that have answered a roll in this term, count as room f
 **Cost.** On a site with no other room for two copies, tablets go over their quotas while any member that has run is off.
 
 **What is left.** Meetings are not saved, so a tablet is forgotten once all its neighbours have restarted. A forced promotion forgets all who are silent. And a disk that is really full does not wait for a silent tablet that has never told its room.
+
+**A wrong turn.** This was undone once, because the audit's `branch-beyond-quotas` stayed over its quota: small tablets across a split pass for large ones. A tester (a model) then showed that without it, 16,363 of 36,000 updates can be lost after large tablets go off and the post restarts.
+So it is back, and that case now restarts the shedding side to stage its loss of copies.

@@ -61,7 +61,7 @@ var bugs = []struct {
 	},
 	{
 		"a term that stands on a void one", "ledger/authority/revocations.go",
-		"(tainted[term.Parent] || ", "(false || ", "prefix", aTheft,
+		"term != nil && (tainted[term.Parent] || ", "false && (tainted[term.Parent] || ", "prefix", aTheft,
 	},
 	{
 		"a term that keeps what it recovered from a thief", "ledger/authority/adoptions.go",

@@ -12,7 +12,7 @@ folders = "".join(f"{kind}_temp_path {HOME}/t; " for kind in ("client_body", "pr
 open(f"{HOME}/nginx.conf", "w").write(f"daemon off; master_process off; user root; pid {HOME}/pid; events {{}} http {{ access_log off; {folders} client_max_body_size 0;"
                                       f"server {{ listen 127.0.0.1:8080; location / {{ proxy_pass http://{m.api(0)}; }} }} }}")
 spawn("nginx", "-e", f"{HOME}/nginx.log", "-c", f"{HOME}/nginx.conf")
-assert until(lambda: listening(8080), 10)
+assert until(lambda: socket.socket().connect_ex(("127.0.0.1", 8080)) == 0, 10)
 line, carried = socket.create_server(("127.0.0.1", 8081)), []
 def carry(source, sink, rate):
     try:
@@ -31,4 +31,4 @@ open("/proc/sys/net/ipv4/tcp_wmem", "w").write("4096 16384 131072")  # this name
 open(f"{HOME}/area.pmtiles", "wb").write(os.urandom(4_000_000))
 put = spawn(m.binary, "file", "put", "--node", "127.0.0.1:8081", "--patience", "20s", "area.pmtiles", stdout=sp.DEVNULL, stderr=open(f"{HOME}/said", "w"))
 until(lambda: put.poll() is not None, 90)
-finish(put.poll() == 0, f"exit code {put.poll()} after {sum(carried) / 1e6:.0f} MB had crossed the line; listed: {must(m, 'file', 'list')[:22]!r}; it said {open(HOME + '/said').read()[-200:]!r}")
+finish(put.poll() == 0, f"exit code {put.poll()} after {sum(carried) / 1e6:.0f} MB had crossed the line; it said {open(HOME + '/said').read()[-200:]!r}")
