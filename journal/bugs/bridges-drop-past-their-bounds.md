@@ -15,3 +15,5 @@ Each bound was read again. None drops in silence, and the code is unchanged.
 | 16 MiB from ATAK that wait | The crew is told `NOT SENT`. | ATAK has one connection, so to make it wait would hold its next SOS behind its markers. |
 
 **Proof.** This covers only the first row. A sender of datagrams cannot be slowed, and the mesh may be down for any time. So they can exceed any memory and disk, and then two different inputs must leave the same state.
+
+**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.

@@ -22,7 +22,10 @@
 
 A second reader (a model) found that these later changes ask for less than before:
 
-- The simulator's `old` disk is a copy of files, which a node can notice. The campaign draws no image of a disk.
 - All the audit's scripted cases run with `--no-takeover`.
 - A tablet that is catching up counts its live reader towards `rate`.
 - `TestAPutAndAGetGoOnAfterTheirNodesRestart` allows a minute without progress, and not a minute in all.
+- The audit's three cases of text run only under `--compress-together`, and three bounds on compression are looser.
+- Tests of revocation expect a revoked post's honest tail only after `republish`.
+- `branch-beyond-quotas` restarts the shedding side, so that it forgets its silent neighbours.
+- `TestAnAlarmThatThePostHeardTooIsTheCrews` holds to 30 s only a device that is claimed after its alarm.

@@ -9,3 +9,5 @@ Where nothing else orders two of a crew's reports, the tablet's clock does. It l
 
 **Proof.** A tablet starts on an empty disk, leaves report A with one cut-off neighbour, and is emptied. It then leaves B with another, and stops for good. In run 2 the two lives come in the other order, with the same readings of the clock.
 The neighbours have since lost power, and their clocks may be wrong too. Every disk and message is the same, and the later report differs. No more news can come, and a state with neither value is wrong in both runs.
+
+**Does the argument hold?** A tester (a model) who had not written it says: not in full. It needs the neighbours to have lost power too. Otherwise their ages of the reports, or the tablet's boot id and uptime, could order them.

@@ -12,3 +12,5 @@ At 89f110f the evidence was in 5b28868f, b38b74c1; bugs/restart-outranks-a-later
 **Proof.** This covers only wrong clocks. Two sides that share no message each see the same whichever was promoted first, if their clocks are set to match. So no rule picks the later in both runs.
 
 **What is left.** With right clocks a fix is possible. The winner would have to open a term above the other's, as an earlier release did, and [places would then go by another order](restart-outranks-a-later-promotion.md). It was not built.
+
+**Does the argument hold?** A tester (a model) who had not written it says: only for wrong clocks. With right ones, the later promotion could outbid the earlier.

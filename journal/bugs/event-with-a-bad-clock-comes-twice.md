@@ -13,3 +13,5 @@ At 89f110f the evidence was in 960d1dfa; bugs/split-repeats-an-event-that-both-s
 Every node sees the same, also after the heal. The first run needs one update, and the second two.
 
 A clock that is wrong but runs does tell events apart, and is not covered. The label would have to depend on what the bridge has heard before, and so be saved with the event. That was not built.
+
+**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.

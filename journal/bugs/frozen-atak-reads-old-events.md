@@ -11,3 +11,5 @@ An ATAK that was frozen reads 1 to 2 s of old events as if new. It is in no coun
 Up to the write the bridge sees the same, so it must write in both or serve nobody. Bytes in another program's socket cannot be taken back or changed, and they already carry the event's true times.
 
 That covers the first write after the freeze. The bridge goes on writing for up to a second more. To wait until each write is read would narrow that, and was not built.
+
+**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.

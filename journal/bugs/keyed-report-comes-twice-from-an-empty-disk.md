@@ -11,3 +11,5 @@ Neither the tablet nor the post can tell that the key has been used.
 Every disk and request is the same. Run 2 must publish it, and run 1 must not. Waiting brings nothing back, and "not known" would be the answer to every keyed SOS of that tablet for good.
 
 **Not covered by the proof.** The post may only lack history that others still hold. It could wait for that, but such waiting [held up every SOS of a boat](post-without-old-history-holds-up-every-sos-of-a-boat.md).
+
+**Does the argument hold?** A tester (a model) who had not written it says: not at all. The node could answer `unknown`, and let the caller send it with no key.

@@ -14,3 +14,5 @@ That costs three syncs for each run, and a message after each kill or power cut,
 
 **Proof.** In one run ATAK writes an event, and the bridge is killed before it is next scheduled. In the other ATAK writes nothing. The disk and all later input are the same, so the next run cannot send the event.
 Nor can the bridge make ATAK wait, since the system completes the write unasked. It can only say that it does not know, as it now does.
+
+**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.

@@ -14,3 +14,5 @@ and the broker sends that under the freed packet id into the dead connection. Th
 Nothing that comes later tells them apart. The bridge publishes it, and has warned of such a broker.
 
 The other two cases have no proof and no fix.
+
+**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.

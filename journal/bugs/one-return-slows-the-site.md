@@ -14,3 +14,5 @@ The promise lets the post slow "no sooner" than that takes. A post that keeps it
 Spreading the cost would avoid the dip, and break "no sooner". [That was measured](../slowing-late.md): tablets that never left fell 130 s behind, against 23 s.
 
 The proof covers only a backlog that is due. Dips that no promise needs [are mended](leap-of-the-pace-stops-the-site-for-a-returning-tablet.md).
+
+**Does the argument hold?** A tester (a model) who had not written it says: only on a literal reading of "no sooner". A steady 63% of the cut clears the same backlog with no dip.

@@ -12,3 +12,5 @@
 **Proof.** Take the 40 s that the case judges. `rate` has the post accept at least 85% of 170 a second, or 5,780 updates. The relay's live reader is due each within 5 s, so at least 4,930 of them cross the narrow link in that time.
 The boat's reader is due 5,780 old updates, which neither tablet had. That is 10,710, and the link carries 8,000. Fetching ahead does not help for long, since the two need 289 a second of 200 for as long as the gap lasts.
 So one of the three must give way. The proof takes the relay's live reader to be due `delay`, as [K30](K30.md) does. It is the reader of history that waits, since the other may be waiting for an order.
+
+**Does the argument hold?** A tester (a model) who had not written it says: if the live reader is due `delay`.

@@ -10,3 +10,5 @@
 **Proof.** This is for a tablet with no link. In run 1 it queues a report and stops, and the folder loses all that was written for that report. In run 2 it only stops.
 The two folders are the same, which the test checks, and no other node has heard anything. Run 1 needs a warning and run 2 needs none. Waiting brings no news, and a warning at every start would say nothing.
 A third file would only move the fault to the loss of three.
+
+**Does the argument hold?** A tester (a model) who had not written it says: only for a tablet with no link. A linked one could learn its count from a neighbour.

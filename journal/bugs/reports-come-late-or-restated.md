@@ -11,3 +11,5 @@ A report can come late after a split or a lost disk. To keep the state right, a 
 The running nodes cannot tell them apart. Run 2 must publish B, so run 1 does, and A is then late or lost.
 
 **Not covered by the proof.** The empty updates and the copies. Ranks that travel outside the numbered stream would end them, which has not been built.
+
+**Does the argument hold?** A tester (a model) who had not written it says: for lateness, and not for the copies or the empty updates.

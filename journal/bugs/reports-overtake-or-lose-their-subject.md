@@ -10,3 +10,5 @@ A report past a tablet's 512 KiB of state is published without its subject, with
 
 **Proof.** This is for the overtaking alone. The post has an SOS that names an earlier report, and hears no more. In run 1 the tablet has sunk with the only copy of that one. In run 2 it is out of reach for longer than the post waits.
 Run 1 must publish the SOS in the end. Until then run 2 is the same, so it does too, and the earlier report is late or lost.
+
+**Does the argument hold?** A tester (a model) who had not written it says: not in full. Custody in order at each hop would cost only delay, and a report that would lose its subject could be refused.

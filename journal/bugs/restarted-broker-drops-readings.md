@@ -11,3 +11,5 @@ Loaded runs lost 150 to 1,380 readings each.
 
 **Proof.** The broker restarts, and a sensor connects before the bridge can. In one run the sensor sends a reading, which the broker confirms and discards. In the other it sends none.
 The broker numbers only what it queues, so it sends the bridge the same bytes in both. No waiting brings a reading of which no copy is left.
+
+**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.

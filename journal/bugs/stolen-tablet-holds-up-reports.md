@@ -13,3 +13,5 @@ Flooding an unanswered SOS would get round the thief. It was not built, since ev
 
 **Proof.** This is for the saves that it claims. In run 1 a member saves a packet and signs that it has. In run 2 its thief signs the same, and keeps the packet in memory to answer any question.
 Every message is the same. Run 1 must count the copy, or nothing is ever accepted, so run 2 counts it too.
+
+**Does the argument hold?** A tester (a model) who had not written it says: only for the false save. Bounded flooding would end the hold-up.

@@ -14,3 +14,5 @@ waited in that bridge's queue, so its successor could pass it. All bridges now g
 
 **Proof.** A bridge offers an alert to a post that has lost a stretch of its log and its index, with no other copy in reach. In one run another bridge's copy lies in that stretch, and in the other it does not.
 All that any node in reach holds is the same in both. The second needs the alert published, and the first needs it left out. The stretch may never come back, so to wait withholds a call for help for good.
+
+**Does the argument hold?** A tester (a model) who had not written it says: in part. Once the hole is mended, later readers could drop the second copy by its name.

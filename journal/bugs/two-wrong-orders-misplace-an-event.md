@@ -24,3 +24,5 @@ Readers would need each pair of bridges' offset at that time. That takes a new k
 
 **Proof.** This covers bridges that never share a clock. Two bridges on different sides of a split each hear one event of a unit, and one loses power before the heal. Exchange the true times of the two events, and offset the
 sender's clock and that side's clocks so that every stamp stays. No message crossed between the events, and the offset was lost with the power. So every node holds the same bytes for good, and the runs need different last events.
+
+**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.
