@@ -66,7 +66,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A restarted post accepts nothing until `promote` if a packet of its last block is lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
 | hang | [A site of small disks stops once its only large tablet has died, until that tablet is revoked](one-dead-tablet-stops-a-site-of-small-disks.md) |
-| hang | [Behind nginx, a large file cannot be put over a slow line](put-never-ends-behind-nginx-on-a-slow-line.md) |
+| hang | [Behind nginx, a large put over a slow line is tried again for ever](put-never-ends-behind-nginx-on-a-slow-line.md) |
 | hang | [A reader can wait with no word at a hole whose nearest holder lacks digests, or has forged packets](reader-waits-beside-a-bad-holder.md) |
 | hang | [The state is never exact on a tablet whose links are slower than the stream](slow-tablet-never-has-a-state.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |

@@ -1,4 +1,4 @@
-# Behind nginx, a large file cannot be put over a slow line
+# Behind nginx, a large put over a slow line is tried again for ever
 - State: open
 - Kind: hang
 - Case: `clients3/put-never-ends-behind-nginx-on-a-slow-line`
@@ -10,4 +10,4 @@
 **Cause.** client/files_put.go `putFile` counts `putSilence` while its own bytes are flowing, and nginx gathers the request first. `awaitOutage` never gives up while the post accepts.
 
 **Mended in part.** A byte that is sent now counts as a sign of life (`TestAPutGoesOnWhileAProxyGathersItsBytes`), and the node asks nginx not to hold back its progress. The case still fails: the whole file crosses, and then no answer comes.
-A guess, not traced, is that nginx stops passing on a request once its answer has begun. The command now gives up once an attempt has been silent for longer than its patience, and says to name the post itself.
+A guess, not traced, is that nginx stops passing on a request once its answer has begun. A rule was added to give up once an attempt has been silent for longer than the patience. It has no test, and it does not end this case, which still ran after 150 s. By reading, any line of progress resets it, even one that gains nothing.
