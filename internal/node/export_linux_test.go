@@ -110,7 +110,8 @@ func exportDuringRescue(t *testing.T, shelvesLate bool) {
 	_, err := stick.Read(t.Context(), to, stick.Reading{Update: func(ledger.Update) error { count++; return nil }, Gap: func(_, _ uint64) {}})
 	// An export that had the branch's file open can still read it once the node has deleted it, and then carries the branch itself.
 	inStream := count == all && err == nil
-	asBranch := count == shared && fmt.Sprint(err) == fmt.Sprint(all-shared, " updates of a stranded branch are not shown: import them into a node, and the post publishes them")
+	asBranch := count == shared && fmt.Sprint(err) == fmt.Sprint(all-shared,
+		" updates of a stranded branch are not in the stream, and can be shown only after it: import them into a node, and the post publishes them")
 	if exportErr != nil || !inStream && !asBranch {
 		t.Errorf("the export gave %v, and the stick %d updates and %v", exportErr, count, err)
 	}

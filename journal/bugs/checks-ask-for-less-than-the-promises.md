@@ -29,3 +29,5 @@ A second reader (a model) found that these later changes ask for less than befor
 - Tests of revocation expect a revoked post's honest tail only after `republish`.
 - `branch-beyond-quotas` restarts the shedding side, so that it forgets its silent neighbours.
 - `TestAnAlarmThatThePostHeardTooIsTheCrews` holds to 30 s only a device that is claimed after its alarm.
+- Three planted bugs of revocation each disable more than one guard.
+- In the ledger's tests of small disks, nodes that are down have never started. The campaign draws images of disks, and no longer copies.
