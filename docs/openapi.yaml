@@ -200,6 +200,7 @@ paths:
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: "The same key, name and content are put once, so a retry never replaces a later version."}
         - {name: new, in: query, schema: {type: boolean}, description: The key has never been used. Leave it out of a retry.}
         - {name: progress, in: query, schema: {type: boolean}, description: Answer 200 at once and then a line at least each second.}
+        - {name: answer_last, in: query, schema: {type: boolean}, description: Give only the last line of progress.}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses:
         "200":

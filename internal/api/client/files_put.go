@@ -66,13 +66,13 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 		u.Key = rand.Text()
 	}
 	var most int64
-	for silence := putSilence; ; sleep.For(ctx, askGap) {
+	for answerLast := false; ; sleep.For(ctx, askGap) {
 		post, err := n.Best(ctx)
 		if err != nil {
 			return tidecast.File{}, err
 		}
-		file, err := post.putFile(ctx, u, fmt.Sprintf("sha256=%x&new=%t", sum.Sum(nil), isNew), silence, unchanged, func(accepted int64) {
-			if most, silence = max(most, accepted), putSilence; u.Progress != nil {
+		file, err := post.putFile(ctx, u, fmt.Sprintf("sha256=%x&new=%t", sum.Sum(nil), isNew), answerLast, unchanged, func(accepted int64) {
+			if most = max(most, accepted); u.Progress != nil {
 				u.Progress(most)
 			}
 		})
@@ -81,12 +81,8 @@ func (n Nodes) PutFile(ctx context.Context, u Upload) (tidecast.File, error) {
 		} else if err == nil || !n.mayTakeLater(ctx, err, u.Patience == 0) {
 			return file, err
 		}
-		if errors.Is(err, errSilent) {
-			if u.Patience != 0 && silence > max(u.Patience, putSilence) {
-				return file, fmt.Errorf("no word of the put's progress comes back; if a proxy is in the way, name the post itself: %w", err)
-			}
-			silence += silence / 2 // the bytes may still have been in a slow line's buffers
-		}
+		// A working post is never silent, so a proxy is in the way. nginx passes on no more of a request once its answer has begun.
+		answerLast = answerLast || errors.Is(err, errSilent) && post.isAccepting(ctx)
 		if isNew = false; u.Trouble != nil {
 			u.Trouble(err)
 		}
@@ -134,13 +130,29 @@ func (n Nodes) mayTakeLater(ctx context.Context, err error, patient bool) bool {
 	return errors.Is(err, ErrUnreachable)
 }
 
-func (c *Client) putFile(ctx context.Context, u Upload, query string, silence time.Duration, unchanged func() error, progress func(int64)) (_ tidecast.File, err error) {
+func (c *Client) isAccepting(ctx context.Context) bool {
+	status, err := c.Status(ctx)
+	return err == nil && status.Accepting
+}
+
+// putFile is one attempt. With answerLast it hears of no progress, and waits for as long as the post's status says that it works.
+func (c *Client) putFile(ctx context.Context, u Upload, query string, answerLast bool, unchanged func() error, progress func(int64)) (_ tidecast.File, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	silent := time.AfterFunc(silence, func() { stop(silentFor(silence)) })
-	defer silent.Stop()
+	var watcher sync.WaitGroup
+	silent := time.AfterFunc(putSilence, func() { stop(silentFor(putSilence)) })
+	defer func() { stop(nil); watcher.Wait(); silent.Stop() }()
+	if answerLast {
+		query += "&answer_last=true"
+		watcher.Go(func() {
+			for sleep.For(ctx, time.Second) {
+				if c.isAccepting(ctx) {
+					silent.Reset(putSilence)
+				}
+			}
+		})
+	}
 	told := make(chan int64, 1)
-	body := guardedEnd{u.Content, u.Size, func() { silent.Reset(silence) }, func() error {
+	body := guardedEnd{u.Content, u.Size, func() { silent.Reset(putSilence) }, func() error {
 		awaitLastPart(ctx, u.Size, told)
 		if err := unchanged(); err != nil {
 			stop(err)
@@ -157,7 +169,7 @@ func (c *Client) putFile(ctx context.Context, u Upload, query string, silence ti
 		return tidecast.File{}, err
 	}
 	defer func() { _ = answer.Close() }()
-	for lines := json.NewDecoder(answer); ; silent.Reset(silence) {
+	for lines := json.NewDecoder(answer); ; silent.Reset(putSilence) {
 		var line apiwire.PutProgress
 		if err := lines.Decode(&line); err != nil {
 			return tidecast.File{}, c.unreachable(ctx, err)

@@ -1,9 +1,13 @@
 package client_test
 
 import (
+	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"io"
+	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -105,5 +109,38 @@ func TestAPutGoesOnWhileAProxyGathersItsBytes(t *testing.T) {
 	line.isOpen.Store(true)
 	if _, err := proxy.PutFile(t.Context(), client.Upload{Name: "plan", Content: line, Size: line.Size()}); err != nil || attempts.Load() != 1 {
 		t.Errorf("it took %d attempts: %v", attempts.Load(), err)
+	}
+}
+
+// nginx passes on no more of a request once its answer has begun.
+func TestAPutEndsBehindAProxyThatDropsTheRestOfAnAnsweredRequest(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	post, ctx := meshtest.Start(t, 3).Nodes[0], meshtest.Context(t)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		onward, err := net.Dial("tcp", post.HTTP)
+		if err != nil {
+			return
+		}
+		context.AfterFunc(r.Context(), func() { _ = onward.Close() })
+		var request bytes.Buffer
+		r.Body, r.Host = io.NopCloser(bytes.NewReader(body)), post.HTTP
+		_ = r.Write(&request)
+		if !r.URL.Query().Has("answer_last") {
+			request.Truncate(request.Len() - len(body)/2)
+		}
+		_, _ = request.WriteTo(onward)
+		if answer, err := http.ReadResponse(bufio.NewReader(onward), r); err == nil {
+			maps.Copy(w.Header(), answer.Header)
+			_, _ = io.Copy(w, answer.Body)
+			_ = answer.Body.Close()
+		}
+	}))
+	defer proxy.Close()
+	content := meshtest.Noise(1, 100_000)
+	file, err := client.Nodes{client.New(proxy.Listener.Addr().String(), "")}.PutFile(ctx, client.Upload{Name: "map", Content: bytes.NewReader(content), Size: 100_000})
+	if err != nil || file.Size != 100_000 {
+		t.Errorf("it gave %v: %v", file, err)
 	}
 }

@@ -142,8 +142,9 @@ func (s *Server) putWithProgress(w http.ResponseWriter, r *http.Request, upload 
 	tell := func() { // a client that has gone ends the request's context
 		_, _, toldAt = json.NewEncoder(w).Encode(last), http.NewResponseController(w).Flush(), time.Now()
 	}
+	everyLine := !isSet(r, "answer_last")
 	upload.Progress = func(accepted int64) {
-		if last.Accepted = accepted; time.Since(toldAt) >= progressGap || upload.Size > 0 && files.OnlyLastPartIsLeft(upload.Size, accepted) {
+		if last.Accepted = accepted; everyLine && (time.Since(toldAt) >= progressGap || upload.Size > 0 && files.OnlyLastPartIsLeft(upload.Size, accepted)) {
 			tell()
 		}
 	}

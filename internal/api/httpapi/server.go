@@ -76,7 +76,7 @@ func Listen(node *tidecast.Node, address, token string, origins ...Origin) (*Ser
 	s.routes.Handle("GET /v1/state", strictly(s.state, 0, "subject", "watch"))
 	s.routes.Handle("GET /v1/files", strictly(s.listFiles, 0))
 	s.routes.Handle("GET /v1/files/{name}", strictly(aboutFile(s.getFile), 0))
-	s.routes.Handle("PUT /v1/files/{name}", strictly(aboutFile(s.putFile), math.MaxInt64, "sha256", "new", "progress"))
+	s.routes.Handle("PUT /v1/files/{name}", strictly(aboutFile(s.putFile), math.MaxInt64, "sha256", "new", "progress", "answer_last"))
 	s.routes.Handle("DELETE /v1/files/{name}", strictly(aboutFile(s.removeFile), 0))
 	s.routes.Handle("PUT /v1/files/{name...}", aboutFile(nil)) // which says why a name cannot be empty, or have a slash
 	s.routes.Handle("GET /v1/published", strictly(s.published, 0, "publisher", "after"))
