@@ -1,11 +1,20 @@
-# A tracker's alarm stays in the state if it is deleted at a bridge that does not know of it
+# A tracker's alarm stays in the state if it is deleted at a bridge that restarts before it learns of that alarm
 - State: open
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: `TestADeletedAlarmThatOnlyAnotherBridgeHeardLeavesTheState` in `internal/api/bridge/cotin`
+- Test: `TestADeletionOutlastsItsBridge`, which skips while it shows, and for the part that is fixed `TestADeletedAlarmThatOnlyAnotherBridgeHeardLeavesTheState` and `TestAnEndedAlarmLeavesTheState` in `internal/api/bridge/cotin`
 
-`cot-in` [cancels a deleted alarm](deleted-alarm-stays-in-the-state.md) only if it has heard it, or found it in the state when it started, and only if it has no addressees.
-Any other stays in the state for a day. If a position replaces the deletion there, a late tablet shows the alarm until it has read the history.
+**How it showed.** `cot-in` [cancelled a deleted alarm](deleted-alarm-stays-in-the-state.md) only if it had heard it, or found it in the state when it started, and only if it had no addressees.
+Any other stayed in the state for a day. Once a position had replaced the deletion there, a late tablet showed the alarm until it had read the history.
 
-**What was weighed.** A cancellation with every deletion would sound on every map. To ask the node at each deletion would hold up the events behind it, and has no answer while the node is down.
+**Cause.** The bridge looked at the state once.
+
+**Fixed in part.** It goes on to read every urgent update, so it knows other bridges' alarms too, and cancels each for its own addressees. An alarm that reaches it only after its deletion, as after a split or an outage, is ended by its name, under `ended/`.
+That needs both the sender's clock and the bridges' to say that the alarm came first.
+
+**Ways that lost.** A cancellation with every deletion would sound on every map. To ask the node at each deletion would hold up the events behind it. A late cancellation could take the place of a newer alarm in the state.
+
+**Cost.** One reader of urgent updates for each bridge.
+
+**Open.** Deletions are remembered only in memory. If the bridge restarts between a deletion and its first sight of the alarm, a late tablet learns of the deletion with the history.

@@ -76,8 +76,16 @@ func (c Contact) alert(uid, kind string, at Point, since time.Time, life time.Du
 }
 
 // Cancellation ends the alarm with that uid.
-func Cancellation(uid string, since time.Time) []byte {
-	return compose(uid, cancelType, since, time.Minute, func(out *bytes.Buffer) { newTag("emergency", "cancel", "true").write(out, "/>") })
+func Cancellation(uid string, since time.Time, to ...string) []byte {
+	return compose(uid, cancelType, since, time.Minute, func(out *bytes.Buffer) {
+		if newTag("emergency", "cancel", "true").write(out, "/>"); len(to) > 0 {
+			out.WriteString("<marti>")
+			for _, name := range to {
+				newTag("dest", "uid", name).write(out, "/>")
+			}
+			out.WriteString("</marti>")
+		}
+	})
 }
 
 // Form tells apart the things that a client will not turn into each other: a marker, and each type of drawing or route. It is empty for any other event.

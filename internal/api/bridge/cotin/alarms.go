@@ -2,77 +2,140 @@ package cotin
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"tidecast"
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
 	"tidecast/internal/api/standing"
+	"tidecast/internal/host/sleep"
 )
 
 // Events wait for the first look at the state, and for no later one.
-const firstLook, laterLook = 250 * time.Millisecond, time.Minute
+const firstLook = 250 * time.Millisecond
 
-// alarms knows which subjects have an alert in the state: those that had one when the bridge started, and those that it has heard since.
+// alarms sees to it that a deleted alert does not stand in the state, whichever bridge heard it. The deletion itself cannot,
+// since it has another subject, where the sender's next position replaces it.
 type alarms struct {
-	mu       sync.Mutex
-	isRaised recent[string, bool]
+	mu    sync.Mutex
+	units recent[string, *unit]
 }
 
-// learn reports whether the node has answered.
-func (a *alarms) learn(ctx context.Context, node standing.Node, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	state, err := node.State(ctx, "cot/")
-	a.noteValues(state.Values)
-	return err == nil
+// unit is what is known of one uid.
+type unit struct {
+	// raised has the addressees of each subject that has an alert.
+	raised map[string][]string
+	// latest is the last time in any of its alerts, or their cancellations.
+	latest time.Time
+	// deletion has only the times and addressees of its last one, and heardThen is what latest was.
+	deletion  cot.Event
+	heardThen time.Time
 }
 
-func (a *alarms) noteValues(values []tidecast.Update) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, u := range values {
-		if _, isHeard := a.isRaised.get(u.Subject); isHeard || !u.Urgent {
-			continue
-		} else if e, err := cot.Parse(u.Body); err == nil && raises(e) {
-			a.isRaised.put(u.Subject, true)
+func (a *alarms) unitOf(uid string) *unit {
+	u, known := a.units.get(uid)
+	if !known {
+		u = &unit{raised: map[string][]string{}}
+	}
+	a.units.put(uid, u)
+	return u
+}
+
+// follow learns of other bridges' alerts until ctx ends. It calls looked when it has read the state, and end for an alert that was deleted before that.
+func (a *alarms) follow(ctx context.Context, node *client.Client, looked func(), end func(tidecast.Name)) {
+	learn := func(updates []tidecast.Update) error {
+		for _, u := range updates {
+			if a.learn(u) {
+				end(u.Name)
+			}
+		}
+		return nil
+	}
+	for running := true; running; running = sleep.For(ctx, bridge.RetryGap) {
+		state, err := node.State(ctx, "cot/")
+		_ = learn(state.Values)
+		if looked(); err == nil || state.Cursor.Seq > 0 {
+			_ = node.SubscribeUrgent(ctx, state.Cursor, learn) // after a branch or a hole, the state says what stands
 		}
 	}
 }
 
 func raises(e cot.Event) bool { return e.IsEmergency() && !e.IsCancel() }
 
-// note reports whether the event takes an alert's place in the state.
-func (a *alarms) note(e cot.Event) bool {
+// learn reports an alert which this bridge has heard deleted, by both its own clock and the sender's, and did not know of then.
+func (a *alarms) learn(u tidecast.Update) (wasDeleted bool) {
+	if !u.Urgent || u.Sender != "" || u.Superseded {
+		return false
+	}
+	e, err := cot.Parse(u.Body)
+	if err != nil || !e.IsEmergency() {
+		return false
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	wasRaised, _ := a.isRaised.get(e.Label())
-	if wasRaised || e.IsEmergency() {
-		a.isRaised.put(e.Label(), raises(e))
+	known := a.unitOf(e.UID)
+	if d := known.deletion; raises(e) && e.Time.After(known.heardThen) && !e.Time.After(d.Time) && e.Arrived.Before(d.Arrived) && reaches(d, e.To) {
+		return true
+	} else if e.Time.After(known.latest) && u.Subject != "" { // what the bridge has heard itself may be ahead of the stream
+		known.note(u.Subject, e)
 	}
-	return wasRaised
+	return false
 }
 
-// ending passes each event on. A deletion and a cancellation both end an alert on the screens, but only one has its subject,
-// so that one is added if the sender gives the other.
+func reaches(deletion cot.Event, to []string) bool {
+	return len(deletion.To) == 0 || slices.Equal(deletion.To, to)
+}
+
+func (u *unit) note(subject string, e cot.Event) {
+	if delete(u.raised, subject); raises(e) {
+		u.raised[subject] = e.To
+	}
+	if e.IsEmergency() && e.Time.After(u.latest) {
+		u.latest = e.Time
+	}
+}
+
+// ending passes each event on, after what ends under their own subjects the alerts that it ends on the screens.
 func (a *alarms) ending(take func(cot.Event)) func(cot.Event) {
 	return func(e cot.Event) {
-		a.note(e)
-		if other, isEnding := otherEnding(e); isEnding && a.note(other) {
+		for _, other := range a.hear(e) {
 			take(other)
 		}
 		take(e)
 	}
 }
 
-func otherEnding(e cot.Event) (_ cot.Event, isEnding bool) {
-	if len(e.To) > 0 || e.Deletes == "" && !e.IsCancel() {
-		return e, false
+func (a *alarms) hear(e cot.Event) (others []cot.Event) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, isKnown := a.units.get(e.Subject()); !isKnown && !e.IsEmergency() && e.Deletes == "" {
+		return nil
 	}
-	xml := cot.Cancellation(e.Deletes, e.Time)
-	if e.IsCancel() { // earlier releases have stored alerts under the uid's own subject
-		xml = cot.Deletion(e.Time, cot.Event{UID: e.UID, Type: "none"})
+	known := a.unitOf(e.Subject())
+	if known.note(e.Label(), e); e.Deletes != "" {
+		known.deletion, known.heardThen = cot.Event{Time: e.Time, Arrived: time.Now(), To: e.To}, known.latest
 	}
-	other, err := cot.Parse(xml)
-	return other, err == nil
+	for _, subject := range slices.Sorted(maps.Keys(known.raised)) {
+		var xml []byte
+		if to := known.raised[subject]; e.Deletes != "" && reaches(e, to) {
+			xml = cot.Cancellation(e.Deletes, e.Time, to...)
+		} else if e.IsCancel() && len(e.To) == 0 { // earlier releases have stored alerts under the uid's own subject
+			xml = cot.Deletion(e.Time, cot.Event{UID: e.UID, Type: "none"})
+		}
+		if other, err := cot.Parse(xml); err == nil && other.Label() == subject {
+			known.note(subject, other)
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// endingOf ends that very alert. A cancellation that came so late could end a newer one.
+func endingOf(alert tidecast.Name) *bridge.Message {
+	subject := standing.EndingOf(alert)
+	return &bridge.Message{Subject: subject, Body: []byte(subject)}
 }

@@ -1,12 +1,19 @@
 package cotin
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"tidecast"
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/standing"
+	"tidecast/internal/host/sleep"
+	"tidecast/internal/testkit/meshtest"
 )
 
 func TestAnEndedAlarmLeavesTheState(t *testing.T) {
@@ -20,6 +27,7 @@ func TestAnEndedAlarmLeavesTheState(t *testing.T) {
 	}{
 		"deleted":                    {"", [][]byte{alarm, deletion, position}, "map[cot/T:a-f-G cot/T/alert:b-a-o-can]"},
 		"raised again":               {"", [][]byte{alarm, deletion, alarm}, "map[cot/T:t-x-d-d cot/T/alert:b-a-o-tbl]"},
+		"with addressees":            {"", [][]byte{bytes.Replace(alarm, []byte("</detail>"), []byte(`<marti><dest callsign="B"/></marti></detail>`), 1), deletion}, "map[cot/T:t-x-d-d cot/T/alert/to/B:b-a-o-can]"},
 		"never raised":               {"", [][]byte{position, deletion}, "map[cot/T:t-x-d-d]"},
 		"cancelled":                  {"", [][]byte{position, alarm, cancellation}, "map[cot/T:a-f-G cot/T/alert:b-a-o-can]"},
 		"deleted after a restart":    {"cot/T/alert", [][]byte{deletion}, "map[cot/T:t-x-d-d cot/T/alert:b-a-o-can]"},
@@ -30,7 +38,7 @@ func TestAnEndedAlarmLeavesTheState(t *testing.T) {
 		state := map[string]string{}
 		if c.storedUnder != "" {
 			state[c.storedUnder] = "b-a-o-tbl"
-			raised.noteValues([]tidecast.Update{{Label: tidecast.Label{Subject: c.storedUnder}, Body: alarm, Urgent: true}})
+			raised.learn(tidecast.Update{Label: tidecast.Label{Subject: c.storedUnder}, Body: alarm, Urgent: true})
 		}
 		take := raised.ending(func(e cot.Event) { state[labelOf(e.XML).Subject] = e.Type })
 		for _, text := range c.heard {
@@ -47,14 +55,52 @@ func TestAnEndedAlarmLeavesTheState(t *testing.T) {
 }
 
 func TestADeletedAlarmThatOnlyAnotherBridgeHeardLeavesTheState(t *testing.T) {
-	deletion, err := cot.Parse(cot.Deletion(time.Now(), cot.Event{UID: "T", Type: "none"}))
-	if err != nil {
-		t.Fatal(err)
+	ctx, post, now := meshtest.Context(t), meshtest.Start(t, 3).Nodes[0], time.Now()
+	var raised alarms
+	looked, ended := make(chan struct{}, 1), make(chan tidecast.Name, 1)
+	defer bridge.InBackground(ctx, func(ctx context.Context) {
+		raised.follow(ctx, client.New(post.HTTP, ""), func() { sleep.Wake(looked) }, func(name tidecast.Name) { put(ctx, ended, name) })
+	})()
+	raise := func(uid string, at time.Time) tidecast.Name {
+		alarm := cot.Stamp([]byte(worded(uid, "b-a-o-tbl", "", at)), at)
+		_, err := post.PublishBatch(ctx, tidecast.Batch{Bodies: [][]byte{alarm}, Urgent: true, Label: tidecast.Labelling{Label: labelOf(alarm)}.Of})
+		state, _ := post.State(ctx, labelOf(alarm).Subject)
+		if err != nil || len(state.Values) != 1 {
+			t.Fatal(err, state)
+		}
+		return state.Values[0].Name
 	}
-	ended := map[string]bool{}
-	if new(alarms).ending(func(e cot.Event) { ended[e.Label()] = true })(deletion); !ended["cot/T"] {
-		t.Fatal("the deletion is lost")
-	} else if !ended["cot/T/alert"] {
+	remove := func(uid string) (labels []string) {
+		deletion, _ := cot.Parse(cot.Deletion(now, cot.Event{UID: uid, Type: "none"}))
+		raised.ending(func(e cot.Event) { labels = append(labels, e.Label()) })(deletion)
+		return labels
+	}
+	<-looked
+	remove("late")
+	remove("again")
+	raise("known", now.Add(-time.Second))
+	raise("again", now.Add(time.Second))
+	late := raise("late", now.Add(-time.Second))
+	select {
+	case name := <-ended:
+		if got := labelOf(endingOf(name).Body).Subject; got != standing.EndingOf(late) {
+			t.Errorf("it publishes under %q, which does not end the alarm that came after its deletion", got)
+		}
+	case <-ctx.Done():
+		t.Fatal("an alarm that came after its deletion stands")
+	}
+	if got := fmt.Sprint(remove("known")); got != "[cot/known/alert cot/known]" {
+		t.Errorf("a deletion gave %s", got)
+	}
+}
+
+func TestADeletionOutlastsItsBridge(t *testing.T) {
+	raisedAt, first, restarted := time.Now().Add(-time.Second), new(alarms), new(alarms)
+	deletion, _ := cot.Parse(cot.Deletion(time.Now(), cot.Event{UID: "T", Type: "none"}))
+	alarm := tidecast.Update{Label: tidecast.Label{Subject: "cot/T/alert"}, Urgent: true, Body: cot.Stamp([]byte(worded("T", "b-a-o-tbl", "", raisedAt)), raisedAt)}
+	if first.hear(deletion); !first.learn(alarm) {
+		t.Fatal("the bridge that heard the deletion does not end the alarm")
+	} else if !restarted.learn(alarm) {
 		t.Skip("open bug, journal/bugs/alarm-deleted-at-another-bridge-stays-in-the-state.md")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
@@ -48,12 +49,10 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	return o.RunBeside(ctx, prepare, func(ctx context.Context) error {
 		var readers sync.WaitGroup
 		var raised alarms
-		if !raised.learn(ctx, b.Node, firstLook) {
-			readers.Go(func() {
-				for sleep.For(ctx, bridge.RetryGap) && !raised.learn(ctx, b.Node, laterLook) {
-				}
-			})
-		}
+		looking, looked := context.WithTimeout(ctx, firstLook)
+		defer looked()
+		readers.Go(func() { raised.follow(ctx, b.Node, looked, func(alert tidecast.Name) { o.Add(endingOf(alert)) }) })
+		<-looking.Done()
 		for _, port := range ports {
 			b.Notice("taking events " + port.String())
 			readers.Go(func() { readDatagrams(ctx, b, port, raised.ending(func(e cot.Event) { addDatagram(o, port, e) })) })
