@@ -110,7 +110,7 @@ var ErrValueTooLong = node.ErrValueTooLong
 
 // Label says what an update is about. The zero value says nothing.
 //
-// Fields: Subject, Removes, Expires, Trailer, Heard, About.
+// Fields: Subject, Removes, AsOf, Expires, Trailer, Heard, About.
 //
 // Methods: Check, WithoutSubject.
 // See [tidecast/internal/node.Label] for what each means.

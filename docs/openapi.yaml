@@ -52,6 +52,7 @@ paths:
         - $ref: "#/components/parameters/subject_from"
         - $ref: "#/components/parameters/expires"
         - {name: remove, in: query, schema: {type: boolean}, description: Remove the subject from the state. Send no body.}
+        - {name: as_of, in: query, schema: {type: string, format: date-time}, description: "With `remove`, the `time` of the value that is meant. A newer one from the other side of a split stays."}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses:
         "200": {$ref: "#/components/responses/Outcome"}

@@ -27,6 +27,9 @@ type Label struct {
 	Subject string
 	// Removes takes the subject out of the state. Such an update has no body.
 	Removes bool
+	// AsOf, if set, is the Time of the value that a removal is meant for. It then spares a later value from another side of a split.
+	// Readers are not told it.
+	AsOf time.Time
 	// Expires, unless 0, does that so long after the update's Time, if no other has replaced it by then.
 	Expires time.Duration
 	// Trailer, unless 0, says that publishers on both sides of a split may hear this event, and that their updates differ only in so many
@@ -67,6 +70,8 @@ func (l Label) Check(size int) error {
 		return fmt.Errorf("the expiry is %v, and must be above zero", l.Expires)
 	case l.Removes && (size > 0 || l.Expires > 0):
 		return errors.New("a removal takes a subject, and no body or expiry")
+	case !l.AsOf.IsZero() && (!l.Removes || l.AsOf.UnixMilli() <= 0):
+		return errors.New("only a removal can be as of a time, which must be that of an update")
 	case size > MaxValue:
 		return fmt.Errorf("%d bytes is %w", size, ErrValueTooLong)
 	}
@@ -75,11 +80,11 @@ func (l Label) Check(size int) error {
 
 func (l Label) packed() packet.Label {
 	heard := packet.Origin{Term: l.Heard.Term, Seq: l.Heard.Seq}
-	return packet.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires, Trailer: l.Trailer, Heard: heard, About: l.About}
+	return packet.Label{Subject: l.Subject, Removes: l.Removes, AsOf: l.AsOf, Expires: l.Expires, Trailer: l.Trailer, Heard: heard, About: l.About}
 }
 
 func labelOf(l packet.Label) Label {
-	return Label{l.Subject, l.Removes, l.Expires, l.Trailer, Cursor{Term: l.Heard.Term, Seq: l.Heard.Seq}, l.About}
+	return Label{l.Subject, l.Removes, l.AsOf, l.Expires, l.Trailer, Cursor{Term: l.Heard.Term, Seq: l.Heard.Seq}, l.About}
 }
 
 // withLabel gives a body the form that Publisher.Labelled describes.
@@ -99,7 +104,7 @@ func checkOffered(body []byte, labelled bool) (err error) {
 	var label packet.Label
 	if labelled {
 		if label, body, err = packet.CutPrefix(body); err != nil || labelOf(label).packed() != label {
-			return errors.New("each update must start with a label, which may give only a subject or its hash, a removal, an expiry, a trailer and a cursor")
+			return errors.New("each update must start with a label, which may give only a subject or its hash, a removal and its time, an expiry, a trailer and a cursor")
 		}
 	}
 	if len(body) > MaxUpdate {

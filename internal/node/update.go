@@ -43,7 +43,8 @@ type Name = ledger.Name
 
 // UpdateOf is for tidecast's own commands, which also read logs with no node.
 func UpdateOf(u ledger.Update) Update {
-	if u.Label.Trailer, u.Label.About = 0, 0; u.Bulk {
+	u.Label.Trailer, u.Label.About, u.Label.AsOf = 0, 0, time.Time{}
+	if u.Bulk {
 		u.Body = []byte{}
 	}
 	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Recovered, u.Superseded, u.Unjudged, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk}

@@ -1,15 +1,18 @@
 # After a branch, the cancellation of an old order takes away a newer one on its subject
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: `screens2/removal-of-an-old-alarm-takes-a-trackers-new-one`
 - Found by: an independent tester (a model)
-- Test: `test/open/screens2/removal-of-an-old-alarm-takes-a-trackers-new-one.py`
+- Test: `TestARemovalSparesWhatIsNewerThanTheValueThatItIsMeantFor` in `internal/protocol/ledger`, and `TestACancellationSaysWhichValueItIsMeantFor` and `TestRemovingATrackersAlarmEndsOnlyTheOneThatWasSeen` in `internal/api/livemap`
 
-**How it shows.** It takes several faults. The tester saw this: in a split, a tracker raises a new alarm and the post gives a new order under `orders/boats`. The spare's dispatcher then removes the old alarm and cancels the old order. After the meeting the new alarm is off the map, the panel and ATAK, and the crews read "CANCELLED: new: leave the water now".
+**How it showed.** In a split, a tracker raised a new alarm and the post gave a new order under `orders/boats`. The spare's dispatcher then removed the old alarm and cancelled the old order. After the meeting the new alarm was off the map, the panel and ATAK, and the crews read "CANCELLED: new: leave the water now".
 
-**Cause.** For trackers and for publishers' own subjects, the dispatcher's screen removes the subject, and not the update that it showed.
+**Cause.** The dispatcher's screen removed the subject, and not the update that it showed. The removal was made last, so the post took it for the later word.
 
-**Fixed in part.** A tracker's alarm is now ended by its name (`TestRemovingATrackersAlarmEndsOnlyTheOneThatWasSeen`). An order is not: that would leave it in the state, where other programs would take it to stand.
+**Fix.** A tracker's alarm is ended by its name. Any other removal from the screen carries the time of the value that the dispatcher saw (`as_of`), and against another side of a split counts as made then.
+So it ranks just above its value, by the rules that order all updates, whichever side wins.
 
-**What was weighed.** The screen could end an order by name only while its post has passed over other tablets. But the old post's side does not know of the split, and after a plain takeover every such order would stay in the state.
-A cure needs a removal that names the value which it removes, and that the post judges when it recovers a branch.
+**Ways that lost.** To end every order by its name would leave it in the state, where other programs take it to stand. To do so only during a split fails because the old post's side does not know of one.
+To let every value beat every removal from the other side would change what publishers were promised.
+
+**Cost.** A label field of 8 bytes, which earlier releases pass over, and one parameter. A post with a hole in its log judges nothing, so readers then go by terms, as for any [unjudged update](../superseded-updates.md).

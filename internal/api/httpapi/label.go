@@ -19,6 +19,9 @@ func labelRule(r *http.Request) (func([]byte) (tidecast.Label, error), error) {
 			return nil, fmt.Errorf("expires is %.40q: want a time above zero with its unit, such as 90s, 10m or 48h", text)
 		}
 	}
+	if text := query.Get("as_of"); text != "" && l.AsOf.UnmarshalText([]byte(text)) != nil {
+		return nil, fmt.Errorf("as_of is %.40q: want an update's time, such as 2030-01-31T09:00:02.118Z", text)
+	}
 	if bodyFormat(r) == apiwire.Labelled && l != (tidecast.Labelling{}) {
 		return nil, errors.New("with format=labelled each update brings its own subject and expiry")
 	}

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"tidecast"
@@ -86,8 +87,19 @@ func (d dispatcher) cancel(ctx context.Context, r removal) error {
 	case order.Subject == "" || order.Shared || order.Fate != standing.Stands:
 		return d.publish(ctx, r.Key, url.Values{"urgent": {"true"}, "subject": {standing.EndingOf(order.Name)}}, []byte("CANCELLED: "+order.Text))
 	default:
-		return d.publish(ctx, r.Key, url.Values{"urgent": {"true"}, "subject": {order.Subject}, "remove": {"true"}}, nil)
+		query := removalOf(order.Subject, order.mark)
+		query.Set("urgent", "true")
+		return d.publish(ctx, r.Key, query, nil)
 	}
+}
+
+// removalOf is meant for the value that the dispatcher saw. Another side of a split may have given the subject a newer one.
+func removalOf(subject string, seen mark) url.Values {
+	query := url.Values{"subject": {subject}, "remove": {"true"}}
+	if seen.At > 0 {
+		query.Set("as_of", time.UnixMilli(seen.At).UTC().Format(time.RFC3339Nano))
+	}
+	return query
 }
 
 type newMarker struct {
@@ -129,7 +141,7 @@ func (d dispatcher) remove(ctx context.Context, r removal) error {
 	case e.Behind != "" || e.Shared && d.atlas.isAlarm(id, e.Name): // its subject may have a newer alarm, on the other side of a split
 		subject = standing.EndingOf(e.Name)
 	case ownsSubject:
-		return d.publish(ctx, r.Key, url.Values{"subject": {e.Subject}, "remove": {"true"}}, nil)
+		return d.publish(ctx, r.Key, removalOf(e.Subject, e.mark), nil)
 	case !isNamed:
 		return errors.New("it has no id, and no subject of its own, so nothing can take it off the map")
 	}

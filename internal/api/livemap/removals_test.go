@@ -20,6 +20,20 @@ func deskOf(t *testing.T, a *atlas) (context.Context, dispatcher) {
 	})), dispatcher{follower{node: sourceAt("127.0.0.1:0"), atlas: a}}
 }
 
+func TestACancellationSaysWhichValueItIsMeantFor(t *testing.T) {
+	const given = "2030-01-31T09:00:02.118Z"
+	a, asOf := newAtlas(), ""
+	a.apply(labelled(t, 1, `"urgent":true,"subject":"s","time":"`+given+`"`, "Go"))
+	_, desk := deskOf(t, a)
+	ctx := servedBy(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asOf = r.FormValue("as_of")
+		reply(w, struct{}{})
+	}))
+	if err := desk.cancel(ctx, removal{Key: "k", Target: a.board.panel()[0].Key}); err != nil || asOf != given {
+		t.Errorf("it is as of %q: %v", asOf, err)
+	}
+}
+
 func TestEachUrgentRemovalOfARoutineValueSounds(t *testing.T) {
 	const removal = `"urgent":true,"subject":"s","removed":true`
 	for _, second := range []string{removal, removal + `,"recovered":true`} {

@@ -15,6 +15,8 @@ type Label struct {
 	Subject string
 	// Removes says that the subject is gone.
 	Removes bool
+	// AsOf, if set, is the time of the value that a removal is meant for. Against another side of a split it counts as made just then.
+	AsOf time.Time
 	// Expires, unless 0, is how long after the update's time the subject goes. It is stored in milliseconds, rounded up.
 	Expires time.Duration
 	// Sender names the tablet whose report this is, and Sent is when that queued it, by its own clock. The post's own updates have neither.
@@ -49,6 +51,7 @@ const (
 	tagName
 	tagSuperseded
 	tagUnjudged
+	tagAsOf
 )
 
 // longestExpiry is the most milliseconds in a time.Duration.
@@ -84,6 +87,7 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	add(!l.Name.IsZero(), tagName, l.Name[:])
 	add(l.Superseded, tagSuperseded, nil)
 	add(l.Unjudged, tagUnjudged, nil)
+	add(!l.AsOf.IsZero(), tagAsOf, appendTime(nil, l.AsOf))
 	if len(all) == 0 {
 		return r, nil
 	}
@@ -190,6 +194,8 @@ func (l *Label) read(tag uint64, value *fields) {
 		l.Superseded = true
 	case tagUnjudged:
 		l.Unjudged = true
+	case tagAsOf:
+		l.AsOf = timeOf(value.fixed(timeSize))
 	case tagHeard:
 		l.Heard = value.origin()
 	case tagTrailer:

@@ -15,7 +15,7 @@ var fullLabel = Label{
 var storedLabel = "\x1d\x01\x08crews/b7\x02\x00\x03\x03\xc0\xcf\x24\x04\x02b7\x05\x06\x01\xa3\x18\x5c\x50\x00"
 
 func TestALabelComesBackBesideAnUpdateOfAnySize(t *testing.T) {
-	for _, label := range []Label{{}, {Subject: "gauges/weir"}, {Subject: "a", Removes: true}, {Sender: "Löschzug 3"}, fullLabel} {
+	for _, label := range []Label{{}, {Subject: "gauges/weir"}, {Subject: "a", Removes: true, AsOf: fullLabel.Sent}, {Sender: "Löschzug 3"}, fullLabel} {
 		for _, size := range []int{0, 100, MaxUpdate} {
 			body := bytes.Repeat([]byte("x"), size)
 			r, err := Record{Counter: 1, Body: body}.WithLabel(label)

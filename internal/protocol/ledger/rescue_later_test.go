@@ -363,3 +363,24 @@ func TestAnUnjudgedUpdateDoesNotLetAThirdSideReplaceWhatIsNewer(t *testing.T) {
 		})
 	}
 }
+
+func TestARemovalSparesWhatIsNewerThanTheValueThatItIsMeantFor(t *testing.T) {
+	for _, remover := range []int{losingPost, winningPost} {
+		for other, want := range map[string]string{"none": "", "older": "", "newer": "newer"} {
+			t.Run(fmt.Sprint(remover, other), func(t *testing.T) {
+				s, _ := twoPosts(t)
+				if other == "older" {
+					s.say(losingPost+winningPost-remover, valueOf(1, 1, "a", other))
+					s.say(remover, valueOf(2, 1, "a", "seen"))
+				}
+				removal := valueOf(3, 1, "a", "")
+				if removal.Label.AsOf = s.stateAt(remover)["a"].Time; other == "newer" {
+					s.say(losingPost+winningPost-remover, valueOf(1, 1, "a", other))
+				}
+				s.say(remover, removal)
+				s.heal()
+				s.expectValue("a", want)
+			})
+		}
+	}
+}

@@ -38,6 +38,8 @@ type version struct {
 	knownBy time.Time
 	// byPlace marks an unjudged one of an earlier release.
 	recovered, retried, judged, unjudged, byPlace bool
+	// backdated marks a removal whose time is that of the value which it is meant for.
+	backdated bool
 }
 
 // versionOf takes an update that ends in packet n, as a term's number seq.
@@ -51,6 +53,9 @@ func (e *Events) versionOf(r packet.Record, n uint64, term packet.Term, seq uint
 		if v.place = (packet.Origin{Term: term, Seq: seq}); v.time.IsZero() {
 			v.time = e.timeOfDay() // its packet is yet to be stamped
 		}
+	}
+	if label, _, _ := r.CutLabel(); !label.AsOf.IsZero() && label.AsOf.Before(v.time) {
+		v.time, v.backdated = label.AsOf.Add(time.Millisecond-1), true
 	}
 	return v
 }
@@ -162,7 +167,7 @@ func (e *Events) follows(late, held version) bool {
 		return late.place.Seq >= held.twin.Seq
 	case e.onOneSide(late.place, held.place) && (late.place.Seq >= held.place.Seq || held.twin.Seq == 0):
 		return late.place.Seq >= held.place.Seq
-	case !held.recovered && (held.twin.Seq == 0 || besideTwin) && held.n >= late.knownAt:
+	case !held.recovered && !held.backdated && (held.twin.Seq == 0 || besideTwin) && held.n >= late.knownAt:
 		return false
 	}
 	return late.time.After(held.time) && e.clocksAgree(fork.Packets, held.n, late)
