@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"tidecast/internal/lab/record"
@@ -73,7 +72,7 @@ func (r *reporter) send(h *host, kind *scenario.Reports) {
 		}
 	})
 	if lag > 0 && len(r.retries) >= lag {
-		r.retries[0].Sent = h.timeOfDay()
+		r.retries[0].Sent = report.Sent
 		h.node.Uplink().Send(h.clock(), r.retries[0], func(uplink.Entry, error) {}) // the checker sees any harm that it does
 		r.retries = r.retries[1:]
 	}
@@ -129,7 +128,7 @@ func (h *host) corrupt() {
 
 // reportFile is nil for a file of another kind.
 func (h *host) reportFile(name string) []byte {
-	if !strings.HasPrefix(name, "report-") {
+	if !uplink.IsReport(name) {
 		return nil
 	}
 	file, _ := h.disk.files.Open(name, false) // it was just listed
@@ -155,7 +154,7 @@ func (h *host) awaitsReports() bool {
 func (h *host) hasUnacceptedReport() bool {
 	defer h.disk.suspendFaults()()
 	names, _ := h.disk.files.List() // that never fails
-	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "report-") && !strings.Contains(name, ".at-") })
+	return slices.ContainsFunc(names, uplink.IsUnacceptedReport)
 }
 
 func (h *host) checkSender(u *ledger.Update) {

@@ -221,6 +221,9 @@ func (c *custody) cut(r *kept, index int, after *Entry, asks bool) *piece {
 	room := c.notary.room()
 	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Turn: uint32(r.number), Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks}
 	h.Greets = !r.Urgent && !c.known && after.ID == 0 && index == 0
+	if !r.saved {
+		h.Purpose, h.Greets = ofUnsaved, index == 0
+	}
 	return c.notary.seal(h, r.data[index*room:min((index+1)*room, len(r.data))])
 }
 

@@ -68,6 +68,7 @@ type arrival struct {
 	label   packet.Label
 	body    []byte
 	since   uint64
+	unsaved bool // by all of its pieces
 	offered bool // the ledger has it, and has yet to answer
 	doubted bool // by its last answer
 	why     string
@@ -79,17 +80,17 @@ type arrival struct {
 // take returns how the piece's report then stands. That is zero for one whose sender will start again anyway, when it hears of this term.
 func (g *gate) take(now time.Duration, p *piece) answer {
 	says := func(s standing, detail []byte) answer { return answer{verdict{Name: p.name(), Standing: s}, detail} }
-	if p.Inquires {
+	if p.Purpose == forHorizon {
 		var age time.Duration
 		decode(p.data, &age)
 		return says(dated, encode(g.marks.date(now, age)))
 	}
 	current := p.Epoch == g.Stream.Epoch()
-	if !p.Urgent {
+	if !p.Urgent || p.Purpose == ofUnsaved {
 		if !current {
 			return answer{}
 		}
-		if change := g.runs.meet(p); change != nil {
+		if change := g.runs.in(p.Epoch).meet(p); change != nil {
 			return says(renumbered, encode(change))
 		}
 	}
@@ -116,11 +117,11 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		if need := l.pieces + int(p.Count); need > lanePieces || g.pieces > gatePieces && need > mostUrgentPieces {
 			return says(barred, []byte(gateIsFull))
 		}
-		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, turn: p.Turn, premise: p.premise, since: math.MaxUint64}
+		a = &arrival{assembly: newAssembly(p.Count), id: p.ID, turn: p.Turn, premise: p.premise, since: math.MaxUint64, unsaved: true}
 		l.arrivals, l.byID[p.ID] = append(l.arrivals, a), a
 		l.pieces, g.pieces = l.pieces+len(a.pieces), g.pieces+len(a.pieces)
 	}
-	if a.heardAt = now; a.lacking > 0 {
+	if a.heardAt, a.unsaved = now, a.unsaved && p.Purpose == ofUnsaved; a.lacking > 0 {
 		a.since = min(a.since, g.since(now, p))
 	}
 	if current || !g.holds(l, a.premise) {
@@ -176,7 +177,7 @@ func (g *gate) locate(now time.Duration, l *line, id ID) (ledger.Cursor, bool) {
 
 // advance offers a report if its turn has come, and then those that waited for it. A review comes to any that it has no tries for.
 func (g *gate) advance(now time.Duration, l *line, a *arrival) {
-	for a.lacking == 0 && !a.offered && a.retryAt <= now && g.isNext(now, l, a) {
+	for a.lacking == 0 && !a.offered && a.retryAt <= now && !g.isStale(l, a) && g.isNext(now, l, a) {
 		g.offer(now, l, a)
 		next := slices.IndexFunc(l.arrivals, func(b *arrival) bool { return b.After == a.id })
 		if next < 0 || g.tries == 0 {
@@ -192,7 +193,9 @@ func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 		Body: a.body, Label: a.label, Urgent: l.Urgent && !a.label.Rank.IsStatement(), Streamed: !l.Urgent, New: g.Stream.HasRead(a.since),
 		Done: func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
 	}
-	a.offered, a.why = true, ""
+	if a.offered, a.why = true, ""; l.Urgent {
+		g.runs.in(g.Stream.Epoch()).noteUrgent(string(l.sender.SignKey), a.Run)
+	}
 	price := g.price(now, l, a)
 	if g.Stream.Offer(now, offer); l.Urgent && a.offered {
 		g.rations.spend(now, l.Sender, price)
@@ -274,7 +277,7 @@ func (g *gate) reviewLine(now time.Duration, l *line) bool {
 			a.heardAt = max(a.heardAt, l.askedAt)
 		}
 		switch {
-		case closed || now-a.heardAt > abandoned:
+		case closed || now-a.heardAt > abandoned || g.isStale(l, a):
 			g.drop(l, a)
 		case a.retryAt > 0 && g.has(now, l, a.id):
 			g.notePassed(l, a.id, a.Run)

@@ -106,7 +106,7 @@ func (c *custody) askHorizon(now time.Duration, to *relay, hasWay bool) {
 	case h.askAt <= now:
 		h.patience = min(max(2*h.patience, firstPatience), longestPatience)
 		h.askAt, h.anchor = now+h.patience, ledger.Cursor{}
-		to.enqueue(now, parcel{piece: c.notary.seal(heading{ID: c.inquiry().ID, Count: 1, Inquires: true}, encode(now-h.began))})
+		to.enqueue(now, parcel{piece: c.notary.seal(heading{ID: c.inquiry().ID, Count: 1, Purpose: forHorizon}, encode(now-h.began))})
 	}
 	c.due = min(c.due, h.askAt)
 }

@@ -120,22 +120,3 @@ func TestAnUrgentReportThatWasHeldUpForLongKeepsItsPlace(t *testing.T) {
 	}
 	showsBug(t, strings.HasSuffix(r.offers[0].Label.Subject, "second"), "reports-overtake-or-lose-their-subject")
 }
-
-func TestAnUnsavedSOSNeverFollowsItsSendersLaterReport(t *testing.T) {
-	tablet, post := newRig(t, 2), newRig(t, 0)
-	firstPiece := func(text string) []byte {
-		links := new(deafLinks)
-		tablet.config.Outbox, tablet.config.Uphill = links, func(control.Port) float64 { return 400 }
-		tablet.Joined(0, 0, tablet.members[1].Member)
-		must(t, tablet.send(Report{Body: []byte(text), Urgent: true}))
-		tablet.Wake(0)
-		return links.sent[0][slices.IndexFunc(links.sent[0], func(m []byte) bool { return m[0] == kindPiece })][1+serialSize:]
-	}
-	tablet.config.FS.(*vfs.Sim).SetCapacity(1)
-	sos := firstPiece("SOS")
-	tablet.config.FS.(*vfs.Sim).SetCapacity(0)
-	tablet.Uplink = New(0, tablet.config)
-	post.hear(firstPiece("safe"))
-	post.hear(sos)
-	showsBug(t, string(post.offers[len(post.offers)-1].Body) == "SOS", "unsaved-sos-can-come-late")
-}

@@ -33,8 +33,9 @@ func stampOf(sent time.Time) uint64 { return (uint64(sent.UnixMilli())<<1 | 1) <
 // runs is the gate's record of which run of each sender is the latest, in one epoch. No clock or disk can be trusted to say.
 // So it takes the first that it meets, and gives any other a higher number to come back with, which only a living one can do.
 type runs struct {
-	epoch uint64
-	byKey map[string]*runNumbers
+	epoch    uint64
+	byKey    map[string]*runNumbers
+	speakers map[string]speaker
 }
 
 // runNumbers may wrap round.
@@ -43,21 +44,34 @@ type runNumbers struct{ latest, given uint32 }
 // renumbering is the detail of an answer to a run that is not known to be the latest.
 type renumbering struct{ From, To uint32 }
 
+// in forgets any other epoch.
+func (r *runs) in(epoch uint64) *runs {
+	if r.byKey == nil || r.epoch != epoch {
+		*r = runs{epoch, map[string]*runNumbers{}, map[string]speaker{}}
+	}
+	return r
+}
+
+func (r *runs) numbersOf(p *piece) *runNumbers {
+	key := string(p.sender.SignKey)
+	if r.byKey[key] == nil {
+		r.byKey[key] = &runNumbers{p.Run, p.Run}
+	}
+	return r.byKey[key]
+}
+
 // meet returns nil if the piece is of its sender's latest run.
 func (r *runs) meet(p *piece) *renumbering {
-	if r.byKey == nil || r.epoch != p.Epoch {
-		*r = runs{p.Epoch, map[string]*runNumbers{}}
+	if p.Urgent {
+		return r.admitUnsaved(p)
 	}
-	switch n := r.byKey[string(p.sender.SignKey)]; {
-	case n == nil:
-		r.byKey[string(p.sender.SignKey)] = &runNumbers{p.Run, p.Run}
-	case p.Run-n.latest <= n.given-n.latest:
+	n := r.numbersOf(p)
+	if p.Run-n.latest <= n.given-n.latest {
 		n.latest = p.Run
-	default:
-		n.given++
-		return &renumbering{p.Run, n.given}
+		return nil
 	}
-	return nil
+	n.given++
+	return &renumbering{p.Run, n.given}
 }
 
 // isNext lets an urgent report go on in the end, since its sender may have died with the one before it, or that may stay in doubt.
@@ -147,13 +161,13 @@ func (c *custody) premiseOf(r *kept, after *Entry) premise {
 	return premise{after.ID, c.recall.epoch, stampOf(after.Sent) | max(c.recall.furthest[r.lane], c.recall.archived), c.run}
 }
 
-// renumber sends the lane again. The post took none of it under the old number, so that makes none a repeat.
+// renumber sends the lane again. The post took no routine report under the old number, so that makes none a repeat.
 func (c *custody) renumber(now time.Duration, a answer) {
 	var change renumbering
 	if _, sound := decode(a.detail, &change); sound && change.From == c.run {
 		c.run, c.due = change.To, now
 		for _, r := range c.reportsOf(a.Name.Lane) {
-			r.flight = flight{mayRepeat: r.mayRepeat}
+			r.flight = flight{mayRepeat: r.mayRepeat || r.Urgent && r.left}
 		}
 	}
 }

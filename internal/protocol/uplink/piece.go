@@ -50,11 +50,22 @@ type heading struct {
 	// Asks says that the report may have been sent before, and that the post is to answer.
 	Asks bool
 	// Greets asks only for an answer, since the post may not know this run of the sender.
-	Greets bool
-	// Inquires marks a piece of no report. It asks for the horizon of a run whose age is its data.
-	Inquires        bool
+	Greets          bool
+	Purpose         purpose
 	CertificateSize uint8
 }
+
+type purpose uint8
+
+const (
+	// ofSaved is part of a report that its sender has on its disk.
+	ofSaved purpose = iota
+	// forHorizon is of no report. It asks for the horizon of a run whose age is its data.
+	forHorizon
+	// ofUnsaved is part of an urgent report that its sender has only in memory.
+	ofUnsaved
+	purposes
+)
 
 var headingSize = binary.Size(heading{})
 
@@ -65,7 +76,7 @@ type piece struct {
 	data, raw []byte
 }
 
-func (h heading) wantsAnswer() bool { return h.Asks || h.Greets || h.Inquires }
+func (h heading) wantsAnswer() bool { return h.Asks || h.Greets || h.Purpose == forHorizon }
 
 func (p *piece) name() name { return name{lane{p.sender.ID, p.Urgent}, p.ID} }
 
@@ -109,7 +120,7 @@ func (n *notary) open(raw []byte) *piece {
 	p := &piece{raw: bytes.Clone(raw)}
 	rest, sound := decode(p.raw, &p.heading)
 	if !sound || len(rest) < int(p.CertificateSize)+ed25519.SignatureSize || len(raw) > control.MaxMessage-1-serialSize ||
-		p.Index >= p.Count || p.Count > mostPieces || p.Urgent && p.Count > mostUrgentPieces || p.ID == 0 {
+		p.Index >= p.Count || p.Count > mostPieces || p.Urgent && p.Count > mostUrgentPieces || p.ID == 0 || p.Purpose >= purposes {
 		return nil
 	}
 	if p.sender = n.member(rest[:p.CertificateSize]); p.sender == nil || n.Stream.Shuns(p.sender) {

@@ -48,7 +48,12 @@ func (c *custody) addPlace(from string, at ledger.Cursor) string {
 
 // placeOf undoes addPlace.
 func (c *custody) placeOf(file string) (at ledger.Cursor, accepted bool) {
+	at, accepted = placeIn(file)
 	at.Site = c.Identity.Site
+	return at, accepted
+}
+
+func placeIn(file string) (at ledger.Cursor, accepted bool) {
 	_, marks, _ := strings.Cut(file, ".")
 	_, err := fmt.Sscanf("."+marks, placeMark, &at.Term.Count, &at.Term.Nonce, &at.Seq)
 	return at, err == nil
