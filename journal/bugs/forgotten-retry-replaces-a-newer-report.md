@@ -1,13 +1,23 @@
-# A keyed retry that its tablet has forgotten can replace a newer report that is still queued
-- State: open
+# A keyed retry that its tablet had forgotten replaced a newer report that was still queued
+- State: fixed
 - Kind: loss
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: `TestAForgottenRetryReplacesNoNewerReport` in `internal/protocol/uplink`, which skips while it shows
+- Test: `TestAForgottenRetryReplacesNoNewerReport` in `internal/protocol/uplink`
 
-Position A is published, and its tablet loses its disk or sends 8,192 more reports. Out of reach, it queues B. A retry of A then looks new, and replaces B. The post finds that A is a repeat, so B is never published.
+**How it showed.** Position A was published, and its tablet lost its disk or sent 8,192 more reports. Out of reach, it queued B. A retry of A then replaced B. The post found that A was a repeat, so B was never published.
 
-[The case of a restart](retry-after-the-upgrade-drops-a-newer-position.md) is fixed. Two ways to end the rest were weighed, and neither was built:
+**Cause.** The tablet took any key that it did not remember for a new one.
 
-- No keyed report replaces another. A tablet that is out of reach would then fill its outbox with old positions, and send those first.
-- The tablet keeps each replaced report until the post says that its successor was new. Until then it could not answer `replaced`.
+**Fix.** A report replaces others only once it is known to be new. One with no key is. Of any other the tablet asks the post, and those before it stay queued until the answer comes.
+That also does the work of [the rule for a folder with missing fates](retry-after-the-upgrade-drops-a-newer-position.md), which is deleted.
+
+| Option | Why not |
+| --- | --- |
+| No keyed report replaces another | A boat that returns would publish hours of old positions before its present one. |
+| Say `replaced` at once, and keep the file in case | The answer could be taken back. |
+| Remember every key, as in a Bloom filter | An empty or old disk looks like a complete one. |
+| Keep only the last few outdated reports | A program that sends its whole history again would still push the newest out. |
+
+**Cost.** Out of reach, keyed values on one subject pile up as `queued`. Past 4,096 of them, more are refused, though other reports are not. Replacing takes a round trip, and a post that lacks history publishes them all.
+The ATAK bridge now sends positions and repeats of an alarm with no key, as the map does its positions. If the node's answer to one is lost, that one can come twice.

@@ -1,11 +1,15 @@
-# An SOS that could not be saved can come after its sender's later reports
-- State: open
+# An SOS that could not be saved came after its sender's later reports
+- State: fixed
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: `TestAnUnsavedSOSNeverFollowsItsSendersLaterReport` in `internal/protocol/uplink`, which skips while it shows
+- Test: `TestAnUnsavedSOSNeverFollowsItsSendersLaterReport` in `internal/protocol/uplink`
 
-It may wait at a relay while its sender restarts and forgets it.
+**How it showed.** The SOS waited at a relay while its sender restarted and forgot it. It then followed "we are safe".
 
-The post could take such a piece only from a run that proves to be alive, as it does a routine one. Its caller was told "not known", so that would break no promise.
-It was not built, since it would drop the SOS of a tablet that has sunk with a dead card.
+**Cause.** The next run could not name it as the report before, and the post took an urgent piece from any run.
+
+**Fix.** A piece says that its report is not saved. The post takes it only in the term in which it was cut, and only while no other run's urgent report has gone first. After that its run must prove to be alive, by coming back with a new number.
+To ask for that proof every time would drop the SOS of a tablet that has sunk with a dead card.
+
+**Cost.** An unsaved SOS takes one more round trip if an earlier run has sent an urgent report in that term. If its tablet dies within that trip, or the post changes after it has died, it is not published. Its caller was never told "queued".

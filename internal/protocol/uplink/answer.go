@@ -27,6 +27,8 @@ const (
 	renumbered                     // the post keeps none of it, and the detail is a renumbering
 	dated                          // it is an inquiry, and the detail is a dating
 	doubted                        // held, but the post cannot tell whether it has published it before, so later urgent ones may pass
+	unused                         // it is asked about its novelty, and has not been published
+	untraced                       // likewise, but the post lacks the history to tell
 )
 
 type verdict struct {

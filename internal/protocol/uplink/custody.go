@@ -68,6 +68,9 @@ type kept struct {
 	left   bool // some of it may be on its way
 	marked bool // the disk says that none is
 	doomed bool // a report that replaces it is being saved
+	// outdated waits to hear whether a later report on its subject is new.
+	outdated bool
+	novelty  novelty
 	// unranked waits for the horizon. If that has changed its rank, the file has yet to follow.
 	unranked, reranked bool
 	// passes says that it is short, and does not wait for the long ones before it.

@@ -98,7 +98,7 @@ func (f *fates) nextRecord(e Entry, outdated bool) fateRecord {
 func (c *custody) recordFate(e Entry, outdated bool) {
 	record := c.fates.nextRecord(e, outdated)
 	c.fates.enter(record)
-	c.Disk.Run(func() error { return record.write(c.FS) }, func(time.Duration, error) {})
+	c.Disk.Run(func() error { return writeFates(c.FS, record) }, func(time.Duration, error) {})
 }
 
 // enter has a report that has ended be known for as long as its record is in the ring.
@@ -113,17 +113,19 @@ func (f *fates) enter(record fateRecord) {
 	f.slots[record.Serial], f.serial = record.ID, max(f.serial, record.Serial)
 }
 
-func (r fateRecord) write(folder vfs.FS) error {
+func writeFates(folder vfs.FS, records ...fateRecord) error {
 	file, err := folder.Open(fatesName, true)
 	if err != nil {
 		return err
 	}
-	slot := make([]byte, fateSlot)
-	copy(slot, encode(crc32.ChecksumIEEE(encode(r)), encode(r)))
-	if _, err = file.WriteAt(slot, int64((r.Serial-1)%mostRemembered)*fateSlot); err == nil {
-		err = file.Sync()
+	for _, r := range records {
+		slot := make([]byte, fateSlot)
+		copy(slot, encode(crc32.ChecksumIEEE(encode(r)), encode(r)))
+		if _, err = file.WriteAt(slot, int64((r.Serial-1)%mostRemembered)*fateSlot); err != nil {
+			return errors.Join(err, file.Close())
+		}
 	}
-	return errors.Join(err, file.Close())
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // parseFates passes over slots that are spoilt, and lists the others with the oldest first.

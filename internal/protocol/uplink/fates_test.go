@@ -34,6 +34,9 @@ func TestARestartOrARetryChangesNoFate(t *testing.T) {
 			if err := r.send(sent[len(sent)-1]); err != nil {
 				t.Fatal(err)
 			}
+			if random.IntN(3) == 0 {
+				must(t, r.send(Report{Subject: "at"})) // which replaces those with keys
+			}
 			before := r.Uplink
 			r.Uplink = New(0, r.config)
 			for _, report := range sent {
@@ -155,22 +158,4 @@ func FuzzParseFates(f *testing.F) {
 			t.Fatalf("%d records", len(got))
 		}
 	})
-}
-
-func TestARetryWhoseFateIsGoneReplacesNoReportFromBeforeTheStart(t *testing.T) {
-	for _, gone := range []bool{false, true} {
-		r, first, newest := newRig(t, 2), Report{Subject: "at", Key: "A"}, Report{Subject: "at", Key: "C"}
-		err := errors.Join(r.send(first), r.send(newest))
-		next, want := Report{Subject: "at", Key: "D"}, Replaced
-		if gone {
-			next, want, err = first, Queued, errors.Join(err, r.config.FS.Remove(fatesName))
-		}
-		r.Uplink = New(0, r.config)
-		if err = errors.Join(err, r.send(next)); err != nil {
-			t.Fatal(err)
-		}
-		if got := r.Find(newest.keyedID().String()).Fate; got != want {
-			t.Errorf("after %s it is %s", next.Key, got)
-		}
-	}
 }

@@ -103,6 +103,7 @@ func inTurn(reports []*kept) iter.Seq[turn] {
 // sendLane gives the urgent reports that pass others, and those that may be passed, windows of their own.
 func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
 	if !q.Urgent {
+		c.settleOutdated(now, q, to)
 		c.sendWindow(now, q, to, windowPieces, func(*kept) bool { return true })
 		return
 	}
@@ -118,7 +119,7 @@ func (c *custody) sendWindow(now time.Duration, q *queue, to *relay, room int, i
 		if !includes(r) {
 			continue
 		}
-		if i, room = i+1, room-r.count; !r.mayLeave() || r.doomed || i >= windowReports || room < 0 || t.place > 0 && q.reports[0].barred {
+		if i, room = i+1, room-r.count; !r.mayLeave() || r.doomed || r.outdated || i >= windowReports || room < 0 || t.place > 0 && q.reports[0].barred {
 			return
 		}
 		if !r.begun && len(to.queues[q.lane]) < feed {
@@ -166,7 +167,7 @@ func (c *custody) unmark(now time.Duration, reports []*kept) {
 	}
 	var files []string
 	for _, r := range reports[:min(len(reports), max(feed/reports[0].count, 1))] {
-		if !r.marked || !r.saved || r.doomed || c.awaitsHorizon(r) {
+		if !r.marked || !r.saved || r.doomed || r.outdated || c.awaitsHorizon(r) {
 			break
 		}
 		if r.reranked {
@@ -233,6 +234,10 @@ func (c *custody) answered(now time.Duration, a answer) {
 		return
 	}
 	r := c.find(a.Name)
+	if r != nil && r.replaceable() {
+		c.heardNovelty(now, r, a)
+		return
+	}
 	if r == nil || !r.begun {
 		return
 	}

@@ -85,6 +85,9 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		decode(p.data, &age)
 		return says(dated, encode(g.marks.date(now, age)))
 	}
+	if p.Purpose == forNovelty {
+		return g.judgeNovelty(now, p)
+	}
 	current := p.Epoch == g.Stream.Epoch()
 	if !p.Urgent || p.Purpose == ofUnsaved {
 		if !current {

@@ -126,16 +126,28 @@ func (c *custody) takeHorizon(now time.Duration, a answer) {
 	h.mark, h.tied = told.Horizon, true
 	c.ranks.raise(packet.Tick{Heard: told.Horizon})
 	c.ranks.raise(packet.Tick{Heard: told.Latest})
-	for _, subject := range slices.Sorted(maps.Keys(h.values)) {
-		v := h.values[subject]
-		if r := c.find(v.name); r != nil && r.unranked && !r.left {
-			v.level = c.clock()
-			v.level.Number, r.clock = v.label.Rank.Number, c.ranks.last
-			r.reranked = v.level != v.label.Rank.Tick
-			c.setRank(r, packet.Rank{Tick: v.level, Earlier: c.ranks.earlier()})
+	isPassed := map[string]bool{} // by a value whose rank stays, above which none before it may rise
+	for _, r := range slices.Backward(c.reportsOf(lane{c.Identity.ID, false})) {
+		passed, seen := isPassed[r.Subject]
+		if v := h.values[r.Subject]; !seen {
+			passed = v == nil || v.name != name{r.lane, r.ID}
+		}
+		if isPassed[r.Subject] = passed || !r.unranked || r.left; !isPassed[r.Subject] {
+			c.rerank(r)
 		}
 	}
 	c.passHorizon(now)
+}
+
+func (c *custody) rerank(r *kept) {
+	label, _, _ := packet.CutPrefix(r.data) // this node wrote it
+	level := c.clock()
+	level.Number, r.clock = label.Rank.Number, c.ranks.last
+	r.reranked = r.reranked || level != label.Rank.Tick
+	c.setRank(r, packet.Rank{Tick: level, Earlier: c.ranks.earlier()})
+	if v := c.horizon.values[r.Subject]; v != nil && v.name.ID == r.ID {
+		v.level = level
+	}
 }
 
 func (c *custody) canPassHorizon() bool {

@@ -17,13 +17,11 @@ const rereadGap, mostRereads, lateRereadGap = time.Second, 30, 10 * time.Second
 
 // loading is how far the node has come with the files that it found at its start.
 type loading struct {
-	unread  error   // why it has not begun
-	failing []*kept // stand-ins for the reports whose files could not be read
-	noFates bool    // nor could the file of fates
-	// forgotUpTo is the number of the last file at the start, if some report before that has left no fate.
-	forgotUpTo uint64
-	rereads    int
-	rereadAt   time.Duration
+	unread   error   // why it has not begun
+	failing  []*kept // stand-ins for the reports whose files could not be read
+	noFates  bool    // nor could the file of fates
+	rereads  int
+	rereadAt time.Duration
 }
 
 func (c *custody) reread(now time.Duration) {
@@ -56,7 +54,6 @@ func (c *custody) load(now time.Duration, hurried bool) {
 		c.rereads, c.recall.epoch = 0, 0
 		c.readReports(now, names)
 		c.noFates = slices.Contains(names, fatesName) && c.readFates() != nil
-		c.noteForgotten()
 		for _, e := range c.fates.byID {
 			c.ranks.noteSent(e.Sent)
 		}
@@ -67,17 +64,6 @@ func (c *custody) load(now time.Duration, hurried bool) {
 	}
 	c.rereadAt = now + rereadGap
 	c.reread(now)
-}
-
-// noteForgotten finds out whether more files have been numbered than the node can account for, as in an earlier release's folder.
-func (c *custody) noteForgotten() {
-	known := len(c.fates.byID) + len(c.lost)
-	for _, q := range c.queues {
-		known += len(q.reports)
-	}
-	if uint64(known) < c.files {
-		c.forgotUpTo = c.files
-	}
 }
 
 // readReports leaves to the archive the accepted ones that recall has no room for, or that cannot be read just now.

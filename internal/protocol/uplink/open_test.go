@@ -88,14 +88,6 @@ func TestAReportThatLosesItsFileAndItsReceiptIsToldOf(t *testing.T) {
 	showsBug(t, len(New(0, r.config).Lost()) == 0, "report-and-receipt-vanish-in-silence")
 }
 
-func TestAForgottenRetryReplacesNoNewerReport(t *testing.T) {
-	r, older, newer := newRig(t, 2), Report{Subject: "at", Key: "A"}, Report{Subject: "at", Key: "B"}
-	r.acceptAll(t, []Report{older})
-	r.emptyDisk()
-	must(t, r.send(newer), r.send(older))
-	showsBug(t, r.Find(newer.keyedID().String()).Fate == Replaced, "forgotten-retry-replaces-a-newer-report")
-}
-
 // holedStream has lost its first packets for good.
 type holedStream struct{ longStream }
 

@@ -79,18 +79,12 @@ func (u *Uplink) Send(now time.Duration, report Report, done func(Entry, error))
 	}
 	if report.Key == "" {
 		_ = binary.Read(c.Random, binary.BigEndian, &r.ID) // the node's source never fails
+		r.novelty = isNew
 	} else if r.ID = report.keyedID(); c.answerRetry(r, done) {
 		return
 	}
 	q := c.queueOf(r.lane)
-	var old *kept
-	isOutdated := func(k *kept) bool {
-		mayBeNewer := report.Key != "" && k.number <= c.forgotUpTo // r may be the retry of a report that is forgotten
-		return k.replaceable() && !k.doomed && k.Subject == r.Subject && !mayBeNewer
-	}
-	if at := slices.IndexFunc(q.reports, isOutdated); at >= 0 {
-		old = q.reports[at]
-	} else if len(q.reports) >= MaxWaiting || q.bytes+r.Bytes > MaxWaitingBytes {
+	if !q.hasRoomFor(r) {
 		done(Entry{}, fmt.Errorf("%w: %d reports of %d bytes in all wait for the post, and it holds %d, or %d bytes", ErrFull, len(q.reports), q.bytes, MaxWaiting, MaxWaitingBytes))
 		return
 	}
@@ -102,6 +96,10 @@ func (u *Uplink) Send(now time.Duration, report Report, done func(Entry, error))
 	forget := c.watchValue(now, r)
 	if r.callers, r.answerAt = append(r.callers, done), now+diskPatience; r.Urgent {
 		c.due = min(c.due, r.answerAt)
+	}
+	var old []*kept
+	if r.novelty == isNew {
+		old = q.outdatedBy(r)
 	}
 	c.save(r, old, func() bool {
 		goesOn := r.Urgent && u.hasWay()

@@ -64,6 +64,8 @@ const (
 	forHorizon
 	// ofUnsaved is part of an urgent report that its sender has only in memory.
 	ofUnsaved
+	// forNovelty has none of its report. It asks whether that has been published, for the run whose name is its data.
+	forNovelty
 	purposes
 )
 

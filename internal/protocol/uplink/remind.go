@@ -20,7 +20,7 @@ type reminder struct {
 
 // label is zero but in a report's first piece.
 func (p *piece) label() (l packet.Label) {
-	if p.Index == 0 && p.Purpose != forHorizon {
+	if p.Index == 0 && p.Purpose != forHorizon && p.Purpose != forNovelty {
 		l, _, _ = packet.CutPrefix(p.data)
 	}
 	return l

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
-	"tidecast/internal/protocol/ledger"
 )
 
 const (
@@ -29,35 +28,26 @@ func (c *custody) newFile(r *kept) (write func() error) {
 	return func() error { return writeFile(c.FS, file, receipt, cover, content, &mayStay) }
 }
 
-// save adds a report of the node's own, in place of old unless that is nil. The old file goes before the new report can leave,
-// or a power cut could bring it back behind its successor. If the disk fails, goesOn says whether the report is to leave all the same.
-func (c *custody) save(r, old *kept, goesOn func() bool) {
+// save adds a report of the node's own, in place of any old ones. If the disk fails, goesOn says whether the report is to leave all the same.
+func (c *custody) save(r *kept, outdated []*kept, goesOn func() bool) {
 	write, disk := c.newFile(r), c.Disk
 	if c.add(r); r.Urgent {
 		disk = cmp.Or(c.UrgentDisk, disk)
 	}
-	var replacement fateRecord
-	if old != nil {
-		old.doomed, replacement = true, c.fates.nextRecord(old.Entry, true)
-	}
-	replaced := false
+	old, replaced := c.doom(outdated), false
 	job := func() error {
 		err := write()
-		replaced = err == nil && old != nil && replacement.write(c.FS) == nil && removeReceipt(c.FS, old.receipt) == nil && removeFile(c.FS, old.file) == nil
+		replaced = err == nil && old.erase(c.FS) == nil
 		return err
 	}
 	var finish func(time.Duration, error)
 	finish = func(now time.Duration, err error) {
-		if c.due = now; old != nil {
-			old.doomed = false
-		}
+		c.due = now
+		c.endReplaced(old, replaced)
 		switch {
 		case r.Fate != Queued: // it has been accepted meanwhile
 		case err == nil:
-			if c.noteSaved(r); replaced && old.saved {
-				c.end(old, Replaced, ledger.Cursor{}, "")
-				c.fates.enter(replacement)
-			}
+			c.noteSaved(r)
 			r.answer(nil)
 		case r.Urgent && vfs.IsFull(err) && c.makeRoom():
 			disk.Run(job, finish)

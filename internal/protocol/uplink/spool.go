@@ -51,7 +51,7 @@ func writeFile(folder vfs.FS, name, receipt string, c cover, content []byte, may
 		if err == nil {
 			return nil
 		}
-		*mayStay = errors.Join(removeReceipt(folder, receipt), removeFile(folder, name)) != nil
+		*mayStay = errors.Join(removeReceipt(folder, receipt), removeFiles(folder, name)) != nil
 	}
 	if _ = folder.Remove(draftName); *mayStay { // a draft only takes room
 		return fmt.Errorf("%w: %w", ErrInDoubt, err)
@@ -80,9 +80,15 @@ func writeDraft(folder vfs.FS, c cover, content []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-func removeFile(folder vfs.FS, name string) error {
-	if err := folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+// removeFiles passes over empty names.
+func removeFiles(folder vfs.FS, names ...string) error {
+	for _, name := range names {
+		if name == "" {
+			continue
+		}
+		if err := folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return folder.SyncDir()
 }

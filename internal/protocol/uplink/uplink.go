@@ -1,10 +1,11 @@
 // Package uplink carries tablets' reports to the post, which publishes them like any update.
 //
 //	custody.go  the sender keeps a report, on its disk (spool.go), until it sees it in the stream
-//	fates.go    it then remembers how that ended, also after a restart (load.go)
+//	replace.go  a new one takes the place of those on its subject that have not left
+//	fates.go    the sender remembers how each ended, also after a restart (load.go)
 //	wards.go    its neighbours do the same for an urgent one
 //	relay.go    back-pressure moves its signed pieces (piece.go) uphill
-//	gate.go     the post puts them together, and offers each sender's reports in order (order.go)
+//	gate.go     the post puts them together, and offers each sender's reports in order (order.go, unsaved.go)
 //	rank.go     orders a sender's reports on a subject, also after a lost disk (horizon.go, generation.go, remind.go, restate.go)
 //	answer.go   a sender that has waited long asks, and the post's answer retraces the question's way
 //
@@ -57,6 +58,7 @@ type Stream interface {
 	Ends(n uint64) iter.Seq2[ledger.Cursor, packet.Piece]
 	Offer(now time.Duration, offer ledger.Offer)
 	Locate(now time.Duration, publisher ledger.PublisherID) (ledger.Cursor, bool)
+	Published(now time.Duration, publisher ledger.PublisherID, counter uint64) (body []byte, seq uint64, _ error)
 	SubjectOf(seq uint64) (subject string, known bool)
 	UpdateAt(seq uint64) (u ledger.Update, known bool)
 	Packet(n uint64, into []byte) []byte

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,6 +30,8 @@ type rig struct {
 	serial  uint32
 	heard   packet.Origin
 	values  map[string]int
+	logged  map[ledger.PublisherID]ledger.Cursor
+	doubt   error // about what is not logged
 }
 
 func newRig(t testing.TB, member int) *rig {
@@ -65,8 +68,13 @@ func (r *rig) Offer(_ time.Duration, offer ledger.Offer)              { r.offers
 
 func (r *rig) ValueSizes(string) (map[string]int, bool) { return r.values, true }
 
-func (r *rig) Locate(time.Duration, ledger.PublisherID) (ledger.Cursor, bool) {
-	return ledger.Cursor{}, false
+func (r *rig) Locate(_ time.Duration, publisher ledger.PublisherID) (ledger.Cursor, bool) {
+	at, found := r.logged[publisher]
+	return at, found
+}
+
+func (r *rig) Published(time.Duration, ledger.PublisherID, uint64) ([]byte, uint64, error) {
+	return nil, 0, cmp.Or(r.doubt, io.EOF)
 }
 
 func (r *rig) PostKeys() (ed25519.PublicKey, ed25519.PrivateKey) {

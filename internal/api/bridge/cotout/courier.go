@@ -114,7 +114,10 @@ func (c *courier) add(e *errand) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.waiting.laneOf(e)
-	switch e.Report.Key = rand.Text(); {
+	if !e.Fleeting { // under a key, each would wait at a node that is cut off, and replace none
+		e.Report.Key = rand.Text()
+	}
+	switch {
 	case e.Report.Subject == string(crew.Position):
 		c.fix = e
 	case l.bytes > errandsRoom:
