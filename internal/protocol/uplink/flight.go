@@ -220,7 +220,7 @@ func (c *custody) cut(r *kept, index int, after *Entry, asks bool) *piece {
 		return r.pieces[index]
 	}
 	room := c.notary.room()
-	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Turn: uint32(r.number), Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks}
+	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Turn: uint32(r.number), Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks, Purpose: ofSaved}
 	h.Greets = !r.Urgent && !c.known && after.ID == 0 && index == 0
 	if !r.saved {
 		h.Purpose, h.Greets = ofUnsaved, index == 0
