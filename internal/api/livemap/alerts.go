@@ -71,6 +71,8 @@ type board struct {
 	// cursor is that of the last update that it has an alert from.
 	cursor  string
 	version boardVersion
+	// member is the key of the node whose crew has dismissed them.
+	member string
 	// changed has the keys that are still to be saved. It is nil if all must be.
 	changed map[string]bool
 

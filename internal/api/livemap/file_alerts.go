@@ -26,6 +26,7 @@ type alertRecord struct {
 	Cursor  *string       `json:"cursor,omitzero"`
 	Alert   *alert        `json:"alert,omitzero"`
 	Version *boardVersion `json:"version,omitzero"`
+	Member  string        `json:"member,omitzero"` // which comes with Version
 }
 
 // loadAlerts takes the version that the features were saved with.
@@ -44,7 +45,7 @@ func (f *stateFile) loadAlerts(wanted boardVersion) {
 		case r.Alert != nil:
 			b.put(convertAlert(*r.Alert, line))
 		case r.Version != nil:
-			saved, cutShort = *r.Version, false
+			saved, b.member, cutShort = *r.Version, r.Member, false
 		}
 	}
 	b.version, b.changed = saved, map[string]bool{}
@@ -102,5 +103,5 @@ func (a *atlas) unsavedAlerts(file *journal) (records []alertRecord, whole bool)
 		records = append(records, alertRecord{Alert: new(b.alerts[key])})
 	}
 	b.changed = map[string]bool{}
-	return append(records, alertRecord{Version: new(b.version)}), whole
+	return append(records, alertRecord{Version: new(b.version), Member: b.member}), whole
 }

@@ -147,6 +147,7 @@ type nodeStatus struct {
 		First uint64 `json:"first"`
 		Last  uint64 `json:"last"`
 	} `json:"waiting_for"`
+	Key string `json:"key"`
 	// PostTime is zero if the node does not know it.
 	PostTime time.Time `json:"post_time"`
 	// Stale leaves out history that is still to come, which the map tells of by its gaps.

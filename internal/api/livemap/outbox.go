@@ -33,6 +33,8 @@ type message struct {
 	Kind crew.Kind `json:"kind"`
 	Text string    `json:"text,omitzero"`
 	Time time.Time `json:"time"`
+	// Member is the key of the node that it is for, or empty until one is known.
+	Member string `json:"member,omitzero"`
 	// Placed says that it tells where the crew is.
 	Placed bool `json:"placed"`
 	// Parts are its words, and then any photo.
@@ -55,7 +57,7 @@ type progress struct {
 }
 
 func (p part) waits() bool {
-	return p.Fate != tidecast.ReportAccepted && p.Fate != tidecast.ReportReplaced
+	return p.Fate != tidecast.ReportAccepted && p.Fate != tidecast.ReportReplaced && p.Fate != formerly
 }
 
 func (m message) waits() bool { return slices.ContainsFunc(m.Parts, part.waits) }
@@ -158,8 +160,8 @@ func (o *outbox) copy() []message {
 	return all
 }
 
-func (o *outbox) forPage() []message {
-	all := o.copy()
+func (o *outbox) forPage(member string) []message {
+	all := slices.DeleteFunc(o.copy(), func(m message) bool { return m.Member != "" && m.Member != member && !m.waits() })
 	for _, m := range all {
 		for i := range m.Parts {
 			m.Parts[i].Body = nil
@@ -187,13 +189,19 @@ func (o *outbox) note(key string, index int, now progress) {
 }
 
 // deliver goes on until ctx ends.
-func (o *outbox) deliver(ctx context.Context, n node) {
+func (o *outbox) deliver(ctx context.Context, f follower) {
 	for ctx.Err() == nil {
 		var again <-chan time.Time
-		if all := o.copy(); slices.ContainsFunc(all, message.waits) {
-			queued, err := n.queued(ctx)
-			o.advance(ctx, n, all, true, queued, err)
-			o.advance(ctx, n, all, false, queued, err)
+		if slices.ContainsFunc(o.copy(), message.waits) {
+			var queued map[string]progress
+			member, err := f.confirmMember(ctx)
+			if err == nil {
+				o.keepFor(member)
+				queued, err = f.node.queued(ctx)
+			}
+			all := o.copy()
+			o.advance(ctx, f.node, all, true, queued, err)
+			o.advance(ctx, f.node, all, false, queued, err)
 			again = time.After(outboxGap)
 		}
 		select {

@@ -70,9 +70,10 @@ func (n *fakeOutbox) after(wait time.Duration, change func()) []string {
 func TestAMessageHasGotThroughOnlyWhenTheNodeSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fake, o := &fakeOutbox{fates: map[string]tidecast.Fate{}, routineFull: true}, newOutbox(nil, func([]message, message) error { return nil })
-		go o.deliver(servedBy(t.Context(), fake), sourceAt("127.0.0.1:0"))
+		f := follower{node: sourceAt("127.0.0.1:0"), atlas: newAtlas()}
+		go o.deliver(servedBy(t.Context(), fake), f)
 		add := func(key string, kind crew.Kind) {
-			if err := (server{outbox: o, locator: &locator{}}).send(t.Context(), draft{Key: key, Kind: kind, Text: "x"}); err != nil {
+			if err := (server{follower: f, outbox: o, locator: &locator{}}).send(t.Context(), draft{Key: key, Kind: kind, Text: "x"}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -91,7 +92,7 @@ func TestAMessageHasGotThroughOnlyWhenTheNodeSaysSo(t *testing.T) {
 		} {
 			sent := fake.after(time.Minute, step.change)
 			var fates []string
-			for _, m := range o.forPage() {
+			for _, m := range o.forPage("") {
 				fates = append(fates, fmt.Sprint(m.Parts[0].Fate, ": ", m.Parts[0].Reason))
 			}
 			if fmt.Sprint(sent[seen:]) != step.sent || fmt.Sprint(fates) != step.fates {

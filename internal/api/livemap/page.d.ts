@@ -55,7 +55,7 @@ declare global {
     text?: string;
     time: string;
     placed: boolean;
-    parts: {status: "unsent" | "queued" | "accepted" | "replaced", reason?: string}[];
+    parts: {status: "unsent" | "queued" | "accepted" | "replaced" | "former", reason?: string}[];
   }
 
   interface Fix {

@@ -27,7 +27,7 @@ const onNode, atPost, notTaken receipt = "saved", "confirmed", "refused"
 func (f follower) acknowledge(ctx context.Context, dismissed <-chan struct{}) {
 	refusals := map[string]int{}
 	for ctx.Err() == nil {
-		for key, cursor := range f.atlas.owed() {
+		for key, cursor := range f.owedByMember(ctx) {
 			var answer struct{ Confirmed bool }
 			err := f.node.briefly(ctx, http.MethodPost, "/v1/orders/"+cursor+"/ack", &answer)
 			switch failed, answered := errors.AsType[*failure](err); {
@@ -49,6 +49,15 @@ func (f follower) acknowledge(ctx context.Context, dismissed <-chan struct{}) {
 		case <-time.After(acknowledgeGap):
 		}
 	}
+}
+
+func (f follower) owedByMember(ctx context.Context) map[string]string {
+	if len(f.atlas.owed()) == 0 {
+		return nil
+	} else if _, err := f.confirmMember(ctx); err != nil {
+		return nil
+	}
+	return f.atlas.owed()
 }
 
 // followBook takes down the alerts that the crew has acknowledged in another program, such as ATAK.

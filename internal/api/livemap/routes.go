@@ -74,7 +74,7 @@ func (s server) changes(w http.ResponseWriter, r *http.Request) {
 		Here        fix       `json:"here,omitzero"`
 		Sent        []message `json:"sent,omitzero"`
 		CallRemoved bool      `json:"sos_removed,omitzero"`
-	}{c, s.health.condition(c.Seq), s.atlas.list(c.Alerts), s.locator.last(), s.outbox.forPage(), s.atlas.ownCallIsRemoved()})
+	}{c, s.health.condition(c.Seq), s.atlas.list(c.Alerts), s.locator.last(), s.outbox.forPage(s.atlas.member()), s.atlas.ownCallIsRemoved()})
 }
 
 // dismiss takes the texts that the user saw, by key.
@@ -89,6 +89,7 @@ func (s server) send(_ context.Context, d draft) error {
 	if err != nil {
 		return err
 	}
+	m.Member = s.atlas.member()
 	return s.outbox.add(m)
 }
 

@@ -33,6 +33,7 @@ func (a *atlas) noteStatus(s nodeStatus) {
 	defer a.mu.Unlock()
 	a.judge.Clock.NoteStatus(s.Delivered, s.PostTime, s.Stale)
 	a.learnName(s.Name)
+	a.learnMember(s.Key)
 	wasCrew := a.isCrew
 	if a.isCrew = s.Contact == tidecast.PostHeard && s.Post != s.Name; wasCrew || !a.isCrew {
 		return

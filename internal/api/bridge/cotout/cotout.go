@@ -38,6 +38,9 @@ func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, lock 
 	c := newCourier(b, b.Node, p.tellAll)
 	b.Node = append(client.Nodes{b.Node}, b.Spares...).Any()
 	c.load(fmt.Sprint("cot-out-", listener.Addr().(*net.TCPAddr).Port))
+	looking, looked := context.WithTimeout(ctx, firstLook)
+	c.confirmMember(looking)
+	looked()
 	lasting := context.WithoutCancel(ctx) // until the clients have been read
 	defer bridge.InBackground(lasting, c.keepSaving)()
 	defer bridge.InBackground(lasting, c.run)()

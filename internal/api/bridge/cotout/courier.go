@@ -184,6 +184,9 @@ func (c *courier) run(ctx context.Context) {
 
 // handOver stops at a report that the node does not take, so that the rest keep their order.
 func (c *courier) handOver(ctx context.Context, l *lane) {
+	if len(c.due(time.Now(), l, false)) == 0 || !c.confirmMember(ctx) {
+		return
+	}
 	for _, e := range c.due(time.Now(), l, false) {
 		var status tidecast.ReportStatus
 		var err error

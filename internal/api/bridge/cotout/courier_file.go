@@ -2,6 +2,7 @@ package cotout
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -25,6 +26,8 @@ type courierFile struct {
 	// thisRun is as it is saved, and lastRun as it was found.
 	thisRun, lastRun runMark
 	hasToldOfKill    bool
+	// member is the key of the node that it is all for, or nil until one is known.
+	member ed25519.PublicKey
 
 	writing sync.Mutex
 	name    string
@@ -33,12 +36,13 @@ type courierFile struct {
 	records int
 }
 
-// courierRecord is a notice, the start or end of a run, or an errand, which replaces any earlier one with its key.
+// courierRecord is a notice, the start or end of a run, a member, before whose notices none counts, or an errand, which replaces any earlier one with its key.
 type courierRecord struct {
 	errand
-	Ended  bool     `json:"ended,omitzero"`
-	Notice *notice  `json:"notice,omitzero"`
-	Run    *runMark `json:"run,omitzero"`
+	Ended  bool              `json:"ended,omitzero"`
+	Notice *notice           `json:"notice,omitzero"`
+	Run    *runMark          `json:"run,omitzero"`
+	Member ed25519.PublicKey `json:"member,omitzero"`
 }
 
 func (f *courierFile) add(r courierRecord) {
@@ -92,6 +96,11 @@ func (c *courier) restore(r *courierRecord, byKey map[string]*errand) {
 	switch known := byKey[r.Report.Key]; {
 	case r.Notice != nil:
 		c.keepNotice(*r.Notice)
+	case r.Member != nil:
+		if c.file.member != nil {
+			c.notices = nil
+		}
+		c.file.member = r.Member
 	case r.Run != nil:
 		c.file.lastRun = *r.Run
 	case r.Ended:
@@ -167,6 +176,9 @@ func (c *courier) takeUnsaved() (records []courierRecord, afresh bool) {
 		return records, false
 	}
 	records = []courierRecord{{Run: new(f.thisRun)}}
+	if f.member != nil {
+		records = append(records, courierRecord{Member: f.member})
+	}
 	for _, e := range waiting {
 		records = append(records, courierRecord{errand: *e})
 	}

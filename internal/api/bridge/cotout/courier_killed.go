@@ -10,7 +10,6 @@ import (
 type runMark struct {
 	// Doubt is the id of the message that is due if the run ends now, or empty if none is.
 	Doubt string `json:"doubt,omitzero"`
-	Site  string `json:"site,omitzero"`
 }
 
 // listen comes before the first read, and done after the last. A doubt that nobody has been told of passes to the next run.
@@ -38,12 +37,12 @@ func (c *courier) markRun(change func(*runMark)) {
 	}
 }
 
-// newsOfKill is for a client that sends, since one that only listens has lost nothing. It is nil unless that happened at this site.
+// newsOfKill is for a client that sends, since one that only listens has lost nothing. It is nil if there was no kill.
 func (c *courier) newsOfKill() []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	last, site := c.file.lastRun, c.file.thisRun.Site
-	if last.Doubt == "" || last.Site != "" && site != "" && last.Site != site {
+	last := c.file.lastRun
+	if last.Doubt == "" {
 		return nil
 	}
 	c.file.hasToldOfKill = true

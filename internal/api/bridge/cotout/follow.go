@@ -107,7 +107,7 @@ func (c *courier) identify(ctx context.Context) (_ *translator, isNamed bool) {
 	status, err := c.node.Status(ctx)
 	if err == nil {
 		c.name.Store(new(cot.Crew(status.Name)))
-		c.markRun(func(m *runMark) { m.Site = status.Site })
+		c.learnMember(status.Key)
 	}
 	return &translator{Bridge: c.Bridge, own: cot.Crew(status.Name), atPost: status.Role == "post" || status.Role == "spare"}, err == nil
 }

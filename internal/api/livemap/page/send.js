@@ -20,6 +20,7 @@ function fateOf({parts}, withReason) {
   const waiting = parts.find(part => part.status !== "accepted");
   if (!waiting) return ["through", "Got through"];
   if (waiting.status === "replaced") return ["", "Overtaken by a later one"];
+  if (waiting.status === "former") return ["failed", withReason ? "NOT SENT: this tablet has since been enrolled anew" : "NOT SENT"];
   const reason = withReason ? `${waiting.reason ? `: ${waiting.reason}` : ""}. The tablet keeps trying` : "";
   return ["waiting", `${waiting === parts[0] ? "Not through yet" : "Photo not through yet"}${reason}`];
 }

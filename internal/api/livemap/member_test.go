@@ -1,0 +1,45 @@
+package livemap
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidecast/internal/api/crew"
+)
+
+func TestANewMemberSendsAndAcknowledgesNothingOfTheLastOnes(t *testing.T) {
+	for key, isSame := range map[string]bool{"stolen": true, "new": false} {
+		name := holding(t, "")
+		file := open(t, name)
+		file.atlas.noteStatus(nodeStatus{Key: "stolen"})
+		file.atlas.apply(update{Seq: 7, Cursor: cursorAt(7, 1), Text: "Go", Urgent: true})
+		dismissAll(file.atlas)
+		s := server{follower: follower{atlas: file.atlas}, outbox: newOutbox(nil, file.saveMessages), locator: &locator{}}
+		if err := s.send(t.Context(), draft{Key: "k", Kind: crew.SOS}); err != nil {
+			t.Fatal(err)
+		}
+		file.close()
+		file = open(t, name)
+		synctest.Test(t, func(t *testing.T) {
+			var given atomic.Int32
+			ctx, stop := context.WithTimeout(servedBy(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodPost {
+					given.Add(1)
+				}
+				reply(w, map[string]any{"key": key, "confirmed": true, "status": "accepted"})
+			})), time.Minute)
+			defer stop()
+			f, o := follower{node: sourceAt("127.0.0.1:0"), atlas: file.atlas}, newOutbox(file.messages, file.saveMessages)
+			go o.deliver(ctx, f)
+			f.acknowledge(ctx, nil)
+			fate := o.forPage(key)[0].Parts[0].Fate
+			if isSame && given.Load() != 2 || !isSame && (given.Load() > 0 || fate != formerly || len(sounding(f.atlas)) != 1) {
+				t.Errorf("the %s member's node got %d requests, the SOS is %s, and the panel has %q", key, given.Load(), fate, sounding(f.atlas))
+			}
+		})
+	}
+}
