@@ -172,7 +172,7 @@ func (n *Node) moments(now time.Duration) (whole, live moment) {
 // Touch says whether the node hears a working post now, for the ledger's readers.
 func (n *Node) Touch(now time.Duration) ledger.Touch {
 	if f := &n.freshness; !n.leads() && f.epoch == n.ledger.Epoch() {
-		return ledger.Touch{Live: f.hears(now) && f.confirmed, Old: f.spell.old, Head: f.head, Age: now - f.made.at, Failing: n.gauge.Pulse.Failing}
+		return ledger.Touch{Live: f.hears(now) && f.confirmed, Old: f.spell.old}
 	}
 	return ledger.Touch{Live: n.ledger.Confirmed(now)}
 }

@@ -99,6 +99,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
 		choresAt: control.Never, filesAt: now + filesGap, inMemory: config.InMemory, segmentPackets: config.SegmentPackets,
+		postClock: postClock{now: now},
 	}
 	// These come first, since opening the log raises its format, and a folder that is refused must stay as it was.
 	err := errors.Join(l.openState(), l.openFacts())

@@ -85,7 +85,7 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 	case message.KindConsent:
 		l.takeover.HeardConsent(now, raw)
 	case message.KindBriefing:
-		l.takeover.HeardBriefing(raw)
+		l.takeover.HeardBriefing(now, raw)
 	case message.KindSecond:
 		l.takeover.HeardSecond(from.id, raw)
 	case message.KindCall:

@@ -58,8 +58,7 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 	if !l.term.Sure && (l.term.Term.Count > 1 || !l.term.Parent.IsZero()) {
 		l.forced++
 	}
-	hasSpare := func() bool { spare, _ := h.Rivals(); return spare }
-	p.pager = pager.New(pager.Config{Keeper: l.keeper, Queue: l.desk, First: l.term.First, NoCompression: l.noCompression, WallClock: h.TimeOfDay, HasSpare: hasSpare})
+	p.pager = pager.New(pager.Config{Keeper: l.keeper, Queue: l.desk, First: l.term.First, NoCompression: l.noCompression, WallClock: h.TimeOfDay})
 	opened.Digest.Proved = l.digests.Expect
 	p.press = press.New(now, press.Config{
 		Source: l.desk, Pages: p.pager, Post: p, Log: l.log, Tally: p.tally, Term: l.term, Digest: opened.Digest, Secret: l.keys.PostSecret(l.term.Term),

@@ -1,108 +1,93 @@
 package ledger
 
 import (
-	"cmp"
 	"time"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/takeover"
 )
 
-const (
-	// clockSlack is how far a spare's clock may be from the post's, and still be used. Word that a packet was made waits for a sync and a pulse.
-	clockSlack = 3 * time.Second
-	// Two clocks drift apart by less than one part in steadiness.
-	steadiness = 5000
-)
+// Two clocks drift apart by less than one part in steadiness.
+const steadiness = 5000
 
-// postClock is the time of day at the post, as a spare has followed it. Subjects expire for good by the times of packets,
+// postClock is the time of day at the post, as its briefings have told a spare. Subjects expire for good by the times of packets,
 // and those order the two sides of a split, so a spare that takes over must not move that time.
-// It leaves its own clock only if the newest packet that it can date, in the post's last term, shows that the two differ.
 type postClock struct {
-	term TermID
-	now  time.Duration
-	// newest is the post's last packet, and awaited the one whose time is taken once it is marked. The post had made no more at quietAt.
-	newest, awaited sighting
-	quietAt         time.Duration
-	// dated is the last that was taken. At its sighting the post's time was from told to told plus its doubt, and most probably likely.
-	dated        sighting
-	told, likely time.Time
+	now time.Duration
+	// At heardAt the time of that term's post was from told to told plus doubt, and most probably likely.
+	term           TermID
+	heardAt, doubt time.Duration
+	told, likely   time.Time
 	// lead is how far the node's own clock was ahead of that when it was promoted, if it has been. It has been otherwise since movedAt.
 	lead    *time.Duration
 	movedAt time.Duration
 }
 
-// sighting is when the post was first heard to have made so many packets. They and their mark may come any time later, so those date nothing.
-type sighting struct {
-	packets uint64
-	// The last of them was made up to doubt before at.
-	at, doubt time.Duration
-	// taken is true from the start for packets that may be of any age.
-	taken bool
-}
-
-// FollowClock is due whenever the node is awake.
-func (l *replica) FollowClock(now time.Duration, touch func(time.Duration) Touch) {
-	c := &l.postClock
-	if c.now = now; !l.me.IsPost() || l.me.ID == site.PostID || l.term == nil || l.term.Leader() == l.me.ID {
+// HeardTime takes a time that the post read from its clock at most doubt ago. Earlier ones only tell how long it took to come.
+func (h host) HeardTime(now time.Duration, term TermID, told time.Time, doubt time.Duration) {
+	l, c := h.l, &h.l.postClock
+	if l.wallClock == nil || !l.me.IsPost() || l.me.ID == site.PostID {
 		return
 	}
-	if c.term != l.term.ID() { // it may have another clock
-		*c = postClock{term: l.term.ID(), now: now, quietAt: now}
+	since := now - c.heardAt
+	likely := c.likely.Add(since - since/steadiness)
+	if likely.Before(told) || likely.After(told.Add(doubt)) {
+		likely = told
 	}
-	if t := touch(now); t.Live {
-		c.hear(t, l.term.First)
-	}
-	if c.awaited.packets == 0 || c.awaited.packets > l.mark.packets || l.reading.Packets < l.mark.packets {
-		return
-	}
-	if p, held := l.parsed(c.awaited.packets - 1); held {
-		c.take(c.awaited, p.Time())
-	}
-	c.awaited = sighting{}
-}
-
-// hear takes in the word of a post whose term began after so many packets.
-func (c *postClock) hear(t Touch, first uint64) {
-	at := c.now - t.Age
-	if before := c.newest.packets; t.Head != before {
-		c.newest = sighting{packets: t.Head, at: at, doubt: max(at-c.quietAt, 0), taken: t.Head <= max(cmp.Or(before, t.Old), first)}
-	}
-	if !t.Failing {
-		c.quietAt = at
-	}
-	if !c.newest.taken && (c.awaited.packets == 0 || c.awaited.packets > c.newest.packets) {
-		c.awaited, c.newest.taken = c.newest, true
+	*c = postClock{now: now, term: term, heardAt: now, doubt: doubt, told: told, likely: likely}
+	own := l.wallClock()
+	if lead := own.Sub(c.nearest(own)); (lead - l.state.ClockLead).Abs() > takeover.ClockSlack {
+		l.state.ClockLead = lead
+		h.SaveNext(now)
 	}
 }
 
-// take dates the post's clock by a packet. Earlier ones only tell how long it waited, which a disk may make it do for hungAfter unannounced.
-func (c *postClock) take(s sighting, told time.Time) {
-	since := s.at - c.dated.at
-	waited := c.likely.Add(since - since/steadiness).Sub(told)
-	if waited < 0 || waited > s.doubt+hungAfter {
-		waited = 0
+// carried is the post's time now, and how far from that a clock may be and still be used.
+func (c *postClock) carried() (likely time.Time, slack time.Duration) {
+	since := c.now - c.heardAt
+	return c.likely.Add(since), takeover.ClockSlack + since/steadiness
+}
+
+// nearest is own, unless the post's time is known to differ.
+func (c *postClock) nearest(own time.Time) time.Time {
+	likely, slack := c.carried()
+	if ahead := own.Sub(c.told.Add(c.now - c.heardAt)); -slack <= ahead && ahead <= c.doubt+slack {
+		return own
 	}
-	s.doubt = max(s.doubt, waited)
-	c.dated, c.told, c.likely, c.lead = s, told, told.Add(waited), nil
+	return likely
 }
 
 // streamTime is the time to give packets when the node's own clock shows own.
-func (l *replica) streamTime(own time.Time) time.Time {
+func (l *Ledger) streamTime(own time.Time) time.Time {
 	c := &l.postClock
-	if l.term == nil || c.told.IsZero() {
+	if l.term == nil {
 		return own
 	}
-	since := c.now - c.dated.at
-	carried, ahead, slack := c.likely.Add(since), own.Sub(c.told.Add(since)), clockSlack+since/steadiness
-	if !l.term.StandIn && c.wasSet(own.Sub(carried), slack) || -slack <= ahead && ahead <= c.dated.doubt+slack {
+	if c.told.IsZero() && l.state.ClockLead != 0 && (l.term.StandIn || l.term.Leader() != l.me.ID) {
+		c.told = l.timeAfterRestart(own)
+		c.term, c.heardAt, c.likely = l.term.ID(), c.now, c.told
+	}
+	if c.told.IsZero() || l.keys.Void(c.term) || !l.term.StandIn && c.wasSet(own) {
 		return own
 	}
-	return carried
+	return c.nearest(own)
+}
+
+// timeAfterRestart is for a spare whose clock was wrong, and may or may not have been put right. Of the two times it takes the
+// earlier, which ends no value too soon, unless the stream is already past that.
+func (l *Ledger) timeAfterRestart(own time.Time) time.Time {
+	earlier := own.Add(-max(l.state.ClockLead, 0))
+	if l.PostTime().Sub(earlier) > takeover.ClockSlack {
+		return own.Add(-min(l.state.ClockLead, 0))
+	}
+	return earlier
 }
 
 // wasSet reports that a promoted spare's clock has been set. It is the post for good, so that sets the site's time.
-func (c *postClock) wasSet(lead, slack time.Duration) bool {
+func (c *postClock) wasSet(own time.Time) bool {
+	likely, slack := c.carried()
+	lead := own.Sub(likely)
 	if c.lead == nil {
 		c.lead = new(lead)
 	}

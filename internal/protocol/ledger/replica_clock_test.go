@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +19,6 @@ func TestAStandInGoesOnFromThePostsTime(t *testing.T) {
 		p := m.publisher('a')
 		p.publish(1)
 		m.run(10 * time.Second)
-		m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true, Head: m.nodes[0].ledger.log.End()} })
 		m.crash(0)
 		m.awaitState(1, StateAccepting)
 		p.post = 1
@@ -35,25 +35,19 @@ func TestAPacketThatWaitedForItsMarkSetsNoStandInsTimeBack(t *testing.T) {
 	m.takeover, m.wallClock = true, m.trueClock
 	m.startAll()
 	m.makeSpare(1)
-	follow := func(span time.Duration, live bool) {
-		for range span / time.Second {
-			m.run(time.Second)
-			m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: live, Head: m.nodes[1].ledger.log.End()} })
-		}
-	}
 	p := m.publisher('a')
 	p.publish(1)
-	follow(10*time.Second, true)
+	m.run(10 * time.Second)
 	m.unheard = func(to int, kind message.Kind) bool {
 		return to == 0 && (kind == message.KindReceipt || kind == message.KindRelayed)
 	}
 	p.total++
-	follow(80*time.Second, false)
+	m.run(80 * time.Second)
 	m.unheard = nil
-	follow(15*time.Second, true)
+	m.run(15 * time.Second)
 	m.crash(0)
 	m.awaitState(1, StateAccepting)
-	follow(time.Second, true)
+	m.run(time.Second)
 	if off := m.nodes[1].ledger.streamTime(m.trueClock()).Sub(m.trueClock()); off != 0 {
 		t.Errorf("the stand-in's time is out by %v", off)
 	}
@@ -64,61 +58,42 @@ func TestAPacketFromBeforeThePostRestartedSetsNoStandInsTimeBack(t *testing.T) {
 	m.takeover, m.wallClock = true, m.trueClock
 	m.startAll()
 	m.makeSpare(1)
-	follow := func(span time.Duration) {
-		for range span / time.Second {
-			m.run(time.Second)
-			m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true, Head: m.nodes[0].ledger.log.End()} })
-		}
-	}
 	m.publisher('a').publish(1)
-	follow(2 * time.Minute)
+	m.run(2 * time.Minute)
 	m.crash(0)
 	m.start(0)
 	m.awaitState(0, StateAccepting)
-	follow(15 * time.Second)
+	m.run(15 * time.Second)
 	m.crash(0)
 	m.awaitState(1, StateAccepting)
-	m.nodes[1].ledger.FollowClock(m.now, nil)
 	if off := m.nodes[1].ledger.streamTime(m.trueClock()).Sub(m.trueClock()); off != 0 {
 		t.Errorf("the stand-in's time is out by %v", off)
 	}
 }
 
 // skewedSpare has a spare that has heard one update being made. Each post's clock is ahead by its element of the result.
-func skewedSpare(t *testing.T, post, spare time.Duration) (m *mesh, ahead *[2]time.Duration, follow func(time.Duration)) {
+func skewedSpare(t *testing.T, post, spare time.Duration) (m *mesh, ahead *[2]time.Duration) {
 	m, ahead = newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}}), &[2]time.Duration{post, spare}
 	m.takeover, m.wallClock = true, func() time.Time { return m.trueClock().Add(ahead[0]) }
 	m.startAll()
 	m.wallClock = func() time.Time { return m.trueClock().Add(ahead[1]) }
 	m.makeSpare(1)
-	follow = func(span time.Duration) {
-		for range span / time.Second {
-			m.run(time.Second)
-			m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true, Head: m.nodes[1].ledger.log.End()} })
-		}
-	}
 	m.publisher('a').publish(1)
-	follow(10 * time.Second)
-	return m, ahead, follow
+	m.run(10 * time.Second)
+	return m, ahead
 }
 
 // spareIsAheadBy is the error in the time that the spare gives its packets.
 func (m *mesh) spareIsAheadBy() time.Duration {
-	m.await("the spare", time.Minute, func() bool {
-		m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{} })
-		return m.status(1).State == StateAccepting
-	})
-	for range 3 {
-		m.run(time.Second)
-		m.nodes[1].ledger.FollowClock(m.now, nil)
-	}
+	m.awaitState(1, StateAccepting)
+	m.run(3 * time.Second)
 	return host{m.nodes[1].ledger}.TimeOfDay().Sub(m.trueClock()).Truncate(2 * time.Second)
 }
 
 func TestAnySpareGoesOnFromThePostsTimeUntilItsClockIsSet(t *testing.T) {
 	for _, promoted := range []bool{false, true} {
 		for _, wrongBy := range []time.Duration{8 * time.Second, -55 * time.Second, time.Hour} {
-			m, ahead, _ := skewedSpare(t, 0, wrongBy)
+			m, ahead := skewedSpare(t, 0, wrongBy)
 			if m.crash(0); promoted {
 				m.promote(1)
 			}
@@ -133,30 +108,28 @@ func TestAnySpareGoesOnFromThePostsTimeUntilItsClockIsSet(t *testing.T) {
 }
 
 func TestASpareHearsThatAQuietPostsClockWasPutRight(t *testing.T) {
-	m, ahead, follow := skewedSpare(t, -time.Hour, 0)
+	m, ahead := skewedSpare(t, -time.Hour, 0)
 	ahead[0] = 0
-	follow(10 * time.Second)
+	m.run(10 * time.Second)
 	if m.crash(0); m.spareIsAheadBy() != 0 {
 		t.Errorf("the stand-in's time is out by %v", m.spareIsAheadBy())
 	}
 }
 
 func TestASpareThatStartedAfterTheLastPacketGoesOnFromThePostsTime(t *testing.T) {
-	m, _, _ := skewedSpare(t, 0, time.Hour)
+	m, _ := skewedSpare(t, 0, time.Hour)
 	m.restart(1)
-	for made, until := m.nodes[0].ledger.log.End(), m.now+time.Minute; m.now < until; m.run(time.Second) {
-		m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true, Old: made, Head: m.nodes[0].ledger.log.End()} })
-	}
+	m.run(time.Minute)
 	if m.crash(0); m.spareIsAheadBy() != 0 {
-		t.Skipf("open bug restarted-spare-goes-by-its-own-clock: its time is out by %v", m.spareIsAheadBy())
+		t.Errorf("its time is out by %v", m.spareIsAheadBy())
 	}
 }
 
 func TestASpareHearsThatThePostsClockWasPutBackALittle(t *testing.T) {
 	for _, step := range []time.Duration{8 * time.Second, 50 * time.Second} {
-		m, ahead, follow := skewedSpare(t, step, 0)
+		m, ahead := skewedSpare(t, step, 0)
 		ahead[0] = 0
-		follow(10 * time.Second)
+		m.run(10 * time.Second)
 		if m.crash(0); m.spareIsAheadBy() != 0 {
 			t.Errorf("the stand-in's time is out by %v", m.spareIsAheadBy())
 		}
@@ -164,72 +137,118 @@ func TestASpareHearsThatThePostsClockWasPutBackALittle(t *testing.T) {
 }
 
 func TestASpareForgetsThePostsTimeWhenThePostRestarts(t *testing.T) {
-	m, ahead, follow := skewedSpare(t, -time.Hour, 0)
+	m, ahead := skewedSpare(t, -time.Hour, 0)
 	m.crash(0)
 	ahead[0] = 0
 	m.start(0)
 	m.awaitState(0, StateAccepting)
-	follow(15 * time.Second)
+	m.run(15 * time.Second)
 	if m.crash(0); m.spareIsAheadBy() != 0 {
 		t.Errorf("the stand-in's time is out by %v", m.spareIsAheadBy())
 	}
 }
 
-func TestLateWordOfAPacketSetsNoStandInsTimeBack(t *testing.T) {
-	for cause, meanwhile := range map[string]Touch{"a pause": {}, "a stalled disk": {Live: true, Failing: true}} {
-		for _, late := range []time.Duration{25 * time.Second, 65 * time.Second} {
-			for _, wrongBy := range []time.Duration{0, time.Hour} {
-				m, _, follow := skewedSpare(t, 0, wrongBy)
-				meanwhile.Head = m.nodes[1].ledger.log.End()
-				m.publisher('b').publish(1)
-				m.run(late)
-				m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return meanwhile })
-				follow(10 * time.Second)
-				if m.crash(0); m.spareIsAheadBy() != 0 {
-					t.Errorf("after %s of %v, a stand-in that is %v ahead is out by %v", cause, late, wrongBy, m.spareIsAheadBy())
+func TestASpareGoesOnFromTheTimeOfAPostThatIsQuietSinceItRestarted(t *testing.T) {
+	m, _ := skewedSpare(t, 0, time.Hour)
+	m.wallClock = m.trueClock
+	m.crash(0)
+	m.start(0)
+	m.awaitState(0, StateAccepting)
+	m.run(15 * time.Second)
+	if m.crash(0); m.spareIsAheadBy() != 0 {
+		t.Errorf("its time is out by %v", m.spareIsAheadBy())
+	}
+}
+
+func TestALateBriefingSetsNoStandInsTimeBack(t *testing.T) {
+	for _, late := range []time.Duration{8 * time.Second, 25 * time.Second, 50 * time.Second} {
+		for _, wrongBy := range []time.Duration{0, time.Hour} {
+			m, _ := skewedSpare(t, 0, wrongBy)
+			var held []byte
+			m.rewrite = func(to int, raw []byte) []byte {
+				if message.KindOf(raw) != message.KindBriefing {
+					return raw
+				} else if held == nil {
+					held = slices.Clone(raw)
 				}
+				return raw[:1]
+			}
+			m.await("a briefing", time.Minute, func() bool { return held != nil })
+			m.run(late)
+			spare := m.nodes[1].ledger
+			if spare.takeover.HeardBriefing(m.now, held); spare.postClock.doubt < late {
+				t.Fatal("the spare has not taken it")
+			}
+			if m.crash(0); m.spareIsAheadBy() != 0 {
+				t.Errorf("after a wait of %v, a stand-in that is %v ahead is out by %v", late, wrongBy, m.spareIsAheadBy())
 			}
 		}
 	}
 }
 
-func TestASpareGoesOnFromTheTimeOfAPostThatIsQuietSinceItRestarted(t *testing.T) {
-	m, _, follow := skewedSpare(t, 0, time.Hour)
-	m.wallClock = m.trueClock
-	m.crash(0)
-	m.start(0)
-	m.awaitState(0, StateAccepting)
-	follow(15 * time.Second)
-	if m.crash(0); m.spareIsAheadBy() != 0 {
-		t.Skipf("open bug restarted-spare-goes-by-its-own-clock: its time is out by %v", m.spareIsAheadBy())
-	}
-}
-
-// afterABriefStall is the error in a stand-in's time, when the post's last packet waited 8 s for a disk that was not yet called failing.
-func (m *mesh) afterABriefStall(follow func(time.Duration)) time.Duration {
-	before := m.nodes[1].ledger.log.End()
-	m.publisher('b').publish(1)
-	m.run(8 * time.Second)
-	m.nodes[1].ledger.FollowClock(m.now, func(time.Duration) Touch { return Touch{Live: true, Head: before} })
-	follow(10 * time.Second)
-	m.crash(0)
-	return m.spareIsAheadBy()
-}
-
-func TestABriefStallOfThePostsDiskSetsNoStandInsTimeBack(t *testing.T) {
-	m, _, follow := skewedSpare(t, 0, 0)
-	if off := m.afterABriefStall(follow); off != 0 {
-		t.Errorf("the stand-in's time is out by %v", off)
-	}
-}
-
 func TestAStallOfATermsOnlyPacketSetsNoStandInsTimeBack(t *testing.T) {
-	m, _, follow := skewedSpare(t, 0, 0)
+	for _, wrongBy := range []time.Duration{0, time.Hour} {
+		m, _ := skewedSpare(t, 0, wrongBy)
+		m.wallClock = m.trueClock
+		m.restart(0)
+		m.awaitState(0, StateAccepting)
+		m.run(15 * time.Second)
+		m.nodes[0].busyTill = m.now + 8*time.Second
+		m.publisher('b').publish(1)
+		m.run(2 * time.Second)
+		if m.crash(0); m.spareIsAheadBy() != 0 {
+			t.Errorf("a stand-in that is %v ahead is out by %v", wrongBy, m.spareIsAheadBy())
+		}
+	}
+}
+
+func TestASpareHearsAtOnceThatThePostsClockWasSet(t *testing.T) {
+	for wait := range 4 { // each second between two of its questions
+		m, ahead := skewedSpare(t, -time.Hour, 0)
+		m.run(time.Duration(wait) * time.Second)
+		ahead[0] = 0
+		m.run(1200 * time.Millisecond)
+		if m.crash(0); m.spareIsAheadBy() != 0 {
+			t.Errorf("the stand-in's time is out by %v", m.spareIsAheadBy())
+		}
+	}
+}
+
+func TestASpareThatOnlyAnOperatorPromotesGoesOnFromThePostsTime(t *testing.T) {
+	m, _ := skewedSpare(t, 0, time.Hour)
+	m.takeover = false
+	m.wipe(1)
+	m.start(1)
+	m.run(10 * time.Second)
 	m.crash(0)
-	m.start(0)
-	m.awaitState(0, StateAccepting)
-	follow(15 * time.Second)
-	if off := m.afterABriefStall(follow); off != 0 {
-		t.Skipf("open bug stalled-first-packet-sets-a-spare-back: its time is out by %v", off)
+	if m.promote(1); m.spareIsAheadBy() != 0 {
+		t.Errorf("its time is out by %v", m.spareIsAheadBy())
+	}
+}
+
+func TestASpareThatHasHeardNoPostSinceItStartedGoesOnFromThePostsTime(t *testing.T) {
+	for _, wrongBy := range []time.Duration{time.Hour, -time.Hour} {
+		for _, putRight := range []bool{false, true} {
+			m, ahead := skewedSpare(t, 0, wrongBy)
+			if m.crash(0, 1); putRight {
+				ahead[1] = 0
+			}
+			if m.start(1); m.spareIsAheadBy() != 0 {
+				t.Errorf("its clock was out by %v, put right: %v; its time is out by %v", wrongBy, putRight, m.spareIsAheadBy())
+			}
+			if m.restart(1); m.spareIsAheadBy() != 0 {
+				t.Errorf("its clock was out by %v, put right: %v; a restart puts it out by %v", wrongBy, putRight, m.spareIsAheadBy())
+			}
+		}
+	}
+}
+
+func TestAPromotedSpareTurnsToItsOwnClockWhenItRestarts(t *testing.T) {
+	m, _ := skewedSpare(t, -time.Hour, 0)
+	m.crash(0)
+	m.promote(1)
+	m.awaitState(1, StateAccepting)
+	if m.restart(1); m.spareIsAheadBy() != 0 {
+		t.Errorf("its time is out by %v", m.spareIsAheadBy())
 	}
 }

@@ -14,12 +14,8 @@ const latestPatience = 3 * time.Second
 type Touch struct {
 	// Live says that it hears that post now, and that two witnesses stand by the post.
 	Live bool
-	// Old counts the packets that the post had made before the node last came into touch with it, and Head all that it is known to have made.
-	Old, Head uint64
-	// Age is the time since the post told that Head.
-	Age time.Duration
-	// Failing says that the post's disk is slow or broken, so that it may have made packets beyond Head.
-	Failing bool
+	// Old counts the packets that the post had made before the node last came into touch with it.
+	Old uint64
 }
 
 // Latest is the place of a reader that wants only what is new, until that place has a cursor. The zero value is ready.

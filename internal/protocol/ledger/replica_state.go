@@ -28,6 +28,8 @@ type state struct {
 	Aligned TermID `json:",omitzero"`
 	// News is what the node has heard as post, of branches that are not back yet.
 	News []rescue.News `json:",omitempty"`
+	// ClockLead is how far a spare's clock was last found to be ahead of the post's.
+	ClockLead time.Duration `json:",omitempty"`
 	debts.Account
 	election.Record
 	panel.Minutes

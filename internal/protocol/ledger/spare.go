@@ -14,6 +14,7 @@ import (
 // Pulse takes the newest of the post's stamps that has come, by which the node knows whether the post is silent, and how far away.
 // The node calls it whenever it is awake.
 func (l *Ledger) Pulse(now time.Duration, stamp, hops uint64, failing bool) {
+	l.postClock.now = now
 	l.takeover.Pulse(now, stamp, hops, failing)
 }
 

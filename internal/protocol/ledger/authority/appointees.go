@@ -26,3 +26,8 @@ func (k *Keys) SignedByMember(member *site.Member, raw []byte) bool {
 func (k *Keys) SignedByAppointee(id site.ID, raw []byte) bool {
 	return slices.ContainsFunc(k.appointees, func(m site.Member) bool { return m.ID == id && k.SignedByMember(&m, raw) })
 }
+
+// SignedBySharedKey checks the word of a spare that has no appointment, unless the site has retired that key.
+func (k *Keys) SignedBySharedKey(raw []byte) bool {
+	return !k.IsRevoked(k.me.SharedKey) && k.notary.Check(k.me.SharedKey, raw)
+}

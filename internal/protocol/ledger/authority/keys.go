@@ -224,10 +224,11 @@ func (k *Keys) Sign(fields message.Fields, tail []byte) []byte {
 
 // SignBallot signs a bid of the node's own: under its appointment, or if it has none with the shared key.
 func (k *Keys) SignBallot(term packet.Term) []byte {
-	return k.signAsBidder(message.Ballot{Term: term, Holder: k.me.ID}, k.Appointment)
+	return k.SignAsBidder(message.Ballot{Term: term, Holder: k.me.ID}, k.Appointment)
 }
 
-func (k *Keys) signAsBidder(fields message.Fields, tail []byte) []byte {
+// SignAsBidder signs with the key of this node's ballots.
+func (k *Keys) SignAsBidder(fields message.Fields, tail []byte) []byte {
 	secret := k.me.SignSecret
 	if k.Appointment == nil {
 		secret = k.me.Post.SharedSecret

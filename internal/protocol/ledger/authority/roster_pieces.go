@@ -84,7 +84,7 @@ func (k *Keys) SignRosterPieces(signed []byte) (facts [][]byte) {
 	}
 	var next pieceName
 	for i, data := range slices.Backward(slices.Collect(slices.Chunk(signed, rosterPieceSize))) {
-		raw := k.signAsBidder(message.RosterPiece{First: i == 0, Size: uint16(len(data)), Next: next}, slices.Concat(data, k.Appointment))
+		raw := k.SignAsBidder(message.RosterPiece{First: i == 0, Size: uint16(len(data)), Next: next}, slices.Concat(data, k.Appointment))
 		facts, next = append(facts, raw), sha256.Sum256(raw)
 	}
 	return facts

@@ -1,5 +1,5 @@
 // Package pager is what a post does about subjects: it writes its table into the log as pages, makes a packet when a subject
-// expires or the clock is set on an idle site, and keeps the table within its limit. It does nothing while no subject has a value.
+// expires on an idle site, and keeps the table within its limit. It does nothing while no subject has a value.
 //
 //	pager.go  decides which packets are pages
 //	sweep.go  decides when the whole table is worth writing at once
@@ -7,7 +7,6 @@
 package pager
 
 import (
-	"cmp"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -25,8 +24,6 @@ const (
 	mostPackets = packet.BlockSize - 2
 	// reviewGap is how often a pager with a table looks at it, and the least time between packets that only tell the time.
 	reviewGap = time.Second
-	// leastStep is the smallest change of the clock that spares are told of.
-	leastStep = 3 * time.Second
 )
 
 // Queue is the updates that wait for packets.
@@ -44,8 +41,6 @@ type Config struct {
 	First         uint64
 	NoCompression bool
 	WallClock     func() time.Time
-	// HasSpare, unless nil, reports that another node follows the time of the packets.
-	HasSpare func() bool
 }
 
 // Pager is a press.Pages and an offers.Subjects.
@@ -56,7 +51,6 @@ type Pager struct {
 	unfolded  uint64
 	published uint64        // one more than the last in which any update ends
 	madeAt    time.Duration // of the last packet
-	zeroTime  time.Time     // the wall clock less the node's own, then
 	tickDue   bool
 	mends     int // the keeper's, when it was last exact
 
@@ -97,7 +91,7 @@ func (p *Pager) isEmpty() bool {
 // Review brings the table up to the mark, and returns when it is next due.
 func (p *Pager) Review(now time.Duration) (due time.Duration) {
 	k := p.Keeper
-	if p.tickDue = p.hasNewTime(now); p.isEmpty() && p.head > p.First {
+	if p.tickDue = false; p.isEmpty() && p.head > p.First {
 		p.sweep = sweep{}
 		return control.Never
 	}
@@ -113,21 +107,11 @@ func (p *Pager) Review(now time.Duration) (due time.Duration) {
 	due = min(now+reviewGap, p.sweep.review(now, k.Table.Weight, p.head, k.Exact()))
 	if expiry, any := k.Table.NextDue(); any {
 		at := max(now+min(expiry.Sub(p.WallClock()), reviewGap), p.madeAt+reviewGap)
-		if p.tickDue = p.tickDue || at <= now && k.At == p.head; at > now {
+		if p.tickDue = at <= now && k.At == p.head; at > now {
 			due = min(due, at)
 		}
 	}
 	return due
-}
-
-// hasNewTime reports that the clock has been set since the last packet, so that a spare would go on from the wrong time.
-func (p *Pager) hasNewTime(now time.Duration) bool {
-	if p.HasSpare == nil || p.WallClock().IsZero() {
-		return false
-	}
-	zeroTime := p.WallClock().Add(-now).Round(0)
-	p.zeroTime = cmp.Or(p.zeroTime, zeroTime)
-	return zeroTime.Sub(p.zeroTime).Abs() > leastStep && p.HasSpare()
 }
 
 // Wanted reports that packets should be made even if no update waits.
@@ -143,7 +127,7 @@ func (p *Pager) Ended(n uint64, r packet.Record) {
 
 // Packet is asked before each packet is begun. It returns that packet if it is a page's, and otherwise nil.
 func (p *Pager) Packet(now time.Duration, packer *packet.Packer, n, before uint64, pace float64) []byte {
-	p.head, p.madeAt, p.zeroTime, p.tickDue = n+1, now, p.WallClock().Add(-now), false
+	p.head, p.madeAt, p.tickDue = n+1, now, false
 	p.sweep.count(packer.Used()/packet.Capacity, pace)
 	if p.page != nil && p.givesWay(now) {
 		p.endPage(now)

@@ -1,28 +1,61 @@
 package takeover
 
 import (
+	"time"
+
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
 )
 
-// brief has the post answer a node that has started.
-func (w *Watch) brief(c *canvass) {
-	if newest := w.clerk.Newest().ID; c.Started && w.node.Leads() && newest.Term == w.keys.Ballot.Term {
-		w.HeardBriefing(w.keys.SignAsPost(newest.Term, message.Briefing{For: c.Spare, Round: c.Round, Panel: newest, Marked: w.node.Marked()}, nil))
+// ClockSlack is how far two clocks may differ, and still count as one.
+const ClockSlack = 3 * time.Second
+
+// datedRounds is how many of its own rounds a node knows the times of. A briefing that is later than that tells no time.
+const datedRounds = 64
+
+// brief has the post answer a node that stands by.
+func (w *Watch) brief(now time.Duration, c *canvass) {
+	newest := w.clerk.Newest().ID
+	if !c.Standby || c.Failing() || c.upstream == panel.Here || !w.node.Leads() || newest.Term != w.keys.Ballot.Term {
+		return
+	}
+	b := message.Briefing{For: c.Spare, Round: c.Round, Panel: newest, Marked: w.node.Marked(), Steps: w.clockSteps}
+	if clock := w.node.TimeOfDay(); !clock.IsZero() {
+		b.Time = clock.UnixMilli()
+	}
+	w.HeardBriefing(now, w.keys.SignAsPost(newest.Term, b, nil))
+}
+
+// briefOfNewTime has a post whose clock has been set answer each node again.
+func (w *Watch) briefOfNewTime(now time.Duration) {
+	if !w.node.Leads() || w.node.TimeOfDay().IsZero() {
+		return
+	}
+	before := w.zeroTime
+	if w.zeroTime = w.node.TimeOfDay().Add(-now).Round(0); before.IsZero() || w.zeroTime.Sub(before).Abs() <= ClockSlack {
+		return
+	}
+	w.clockSteps++
+	for _, c := range w.others {
+		if now < c.heardAt+StandbyLife {
+			w.brief(now, c)
+		}
 	}
 }
 
 // HeardBriefing takes a briefing that this node has asked for since it started, and passes any other on.
-func (w *Watch) HeardBriefing(raw []byte) {
+func (w *Watch) HeardBriefing(now time.Duration, raw []byte) {
 	b, _, ok := message.Decode[message.Briefing](raw)
 	c := w.canvassOf(b.For)
-	if !ok || c == nil || !c.hasAsked(b.Round) || b.Round <= c.briefed || w.keys.Ended(b.Panel.Term) || !w.keys.SignedByPost(b.Panel.Term, raw) {
+	if !ok || c == nil || !c.hasAsked(b.Round) || !b.After(c.briefed) || w.keys.Ended(b.Panel.Term) || !w.keys.SignedByPost(b.Panel.Term, raw) {
 		return
 	}
-	if c.briefed = b.Round; c.upstream != panel.Here {
+	if c.briefed = b; c.upstream != panel.Here {
 		w.node.Tell(c.upstream, uint64(b.For), raw, control.Now)
 	} else if b.For == w.keys.Me().ID && runOf(b.Round) == runOf(w.lastRound) {
-		w.clerk.Brief(b)
+		if w.clerk.Brief(b); b.Time != 0 && w.lastRound-b.Round < datedRounds {
+			w.node.HeardTime(now, b.Panel.Term, time.UnixMilli(b.Time), now-w.askedAt[b.Round%datedRounds])
+		}
 	}
 }

@@ -28,7 +28,7 @@ type canvass struct {
 	pending bool
 	// passed has the round of each member's last consent, and under site.Nobody that of any holder's.
 	passed  map[site.ID]uint64
-	briefed uint64 // the round of the last briefing
+	briefed message.Briefing // the last
 	// ended has its earlier runs, whose rounds may still be on their way.
 	ended []uint64
 }
@@ -55,8 +55,13 @@ func (w *Watch) canvassOf(spare site.ID) *canvass {
 // flood begins a round of this node's own.
 func (w *Watch) flood(now time.Duration, fields message.Canvass) {
 	w.lastRound = w.nextRound()
+	w.askedAt[w.lastRound%datedRounds] = now
 	fields.Spare, fields.Disk, fields.Round, fields.Promised = w.keys.Me().ID, w.clerk.Me().Disk, w.lastRound, w.ballot
-	w.HeardCanvass(now, panel.Here, w.keys.Sign(fields, nil))
+	if w.keys.Me().IsPost() && w.node.MayLead() {
+		w.HeardCanvass(now, panel.Here, w.keys.SignAsBidder(fields, nil))
+	} else {
+		w.HeardCanvass(now, panel.Here, w.keys.Sign(fields, nil))
+	}
 }
 
 func (w *Watch) nextRound() uint64 {
@@ -79,7 +84,7 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 		w.others = append(w.others, c)
 	} else if runOf(fields.Round) != runOf(c.Round) {
 		clear(c.passed)
-		c.briefed, c.ended = 0, append(c.ended[max(0, len(c.ended)+1-mostRuns):], runOf(c.Round))
+		c.briefed, c.ended = message.Briefing{}, append(c.ended[max(0, len(c.ended)+1-mostRuns):], runOf(c.Round))
 	}
 	me := w.clerk.Me()
 	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, !fields.Standby && w.clerk.Newest().Has(me.ID, me.Disk)
@@ -89,7 +94,7 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	if c.Standby {
 		w.node.Spread(from, uint64(fields.Spare), raw, control.Soon)
 		w.node.HeardSpare(now)
-		w.brief(c)
+		w.brief(now, c)
 		return
 	}
 	w.node.Spread(from, uint64(fields.Spare), raw, control.Now)
@@ -105,7 +110,7 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 func (w *Watch) isSigned(fields message.Canvass, raw []byte) bool {
 	if fields.Member && fields.Standby {
 		_, signed := w.clerk.Signer(fields.Spare, fields.Disk, raw)
-		return signed
+		return signed || w.keys.SignedByAppointee(fields.Spare, raw) || w.keys.SignedBySharedKey(raw)
 	}
 	return w.keys.SignedByAppointee(fields.Spare, raw)
 }

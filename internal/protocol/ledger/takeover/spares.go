@@ -40,16 +40,17 @@ func (w *Watch) rank() (ahead int) {
 }
 
 // standBy follows a pulse. A spare that cannot write could neither bid nor let the post leave its panel, so it does not ask to be an heir.
+// One that never takes over by itself still asks for the time, since it may be promoted.
 func (w *Watch) standBy(now time.Duration) {
-	started := w.clerk.AwaitsBriefing()
-	if !w.willing && !started || now < w.stoodByAt+roundGap || w.own != nil || w.node.Bidding() {
+	started, mayLead := w.clerk.AwaitsBriefing(), w.keys.Me().IsPost() && w.node.MayLead()
+	if !mayLead && !started || now < w.stoodByAt+roundGap || w.own != nil || w.node.Bidding() {
 		return
 	}
 	me, newest, isSpare := w.clerk.Me(), w.clerk.Newest(), w.Enabled() && w.node.CanWrite()
-	due := started || now >= w.stoodByAt+standbyGap || !slices.Contains(newest.Heirs, me.Life())
-	if isSpare && due || started && newest.Has(me.ID, me.Disk) {
+	due := started || now >= w.stoodByAt+standbyGap || isSpare && !slices.Contains(newest.Heirs, me.Life())
+	if due && (isSpare || mayLead && !w.Enabled()) || started && newest.Has(me.ID, me.Disk) {
 		w.stoodByAt = now
-		w.flood(now, message.Canvass{Standby: true, Started: started, Member: !isSpare})
+		w.flood(now, message.Canvass{Standby: true, Member: !isSpare})
 	}
 }
 

@@ -65,6 +65,9 @@ type Node interface {
 	CanWrite() bool
 	// HeardSpare says that StandingBy may have changed.
 	HeardSpare(now time.Duration)
+	// TimeOfDay is the stream's, or zero. HeardTime has one that a term's post read at most doubt ago.
+	TimeOfDay() time.Time
+	HeardTime(now time.Duration, term packet.Term, told time.Time, doubt time.Duration)
 	// Bid asks for a term, with no word from the operator.
 	Bid(now time.Duration, how election.Succession)
 	Neighbours() []site.ID
@@ -99,7 +102,12 @@ type Watch struct {
 
 	own       *campaign // or nil
 	lastRound uint64
+	askedAt   [datedRounds]time.Duration
 	others    []*canvass
+
+	// zeroTime is a post's time of day less its own time, and clockSteps how often that has moved.
+	zeroTime   time.Time
+	clockSteps uint32
 }
 
 // campaign is this node's own canvassing, for as long as the reason lasts.
@@ -218,6 +226,7 @@ func (w *Watch) Wake(now time.Duration) {
 	}
 	if w.keys.Me().IsPost() && w.lookAt <= now {
 		w.confessFailing(now)
+		w.briefOfNewTime(now)
 		w.look(now)
 	}
 }
