@@ -34,24 +34,27 @@ func TestATermOpensPastAHoleAndUpdatesKeepTheirNumbers(t *testing.T) {
 	}
 }
 
-func TestAPostWithANewHoleWaitsForTheTabletThatMayFillIt(t *testing.T) {
+func TestAPostWithAnUnreadHoleGoesOnAndGuessesNoKey(t *testing.T) {
 	s := newStory(t, twoCamps)
-	s.publishAt(0, 200)
+	s.publishAt(0, 100)
+	first := s.insist(0, keyNumber(77), 1, "order")
+	s.publishAt(0, 100)
 	s.run(3 * time.Second)
 	s.crash(0, 5)
 	must(t, s.nodes[0].disk.Remove("index.state"))
 	s.rot(100, 0, 1, 2, 3, 4)
-	s.awaitState(0, StateNeedsPromote)
-	if awaited := s.status(0).Awaited; len(awaited) != 1 || awaited[0].ID != 5 {
-		t.Fatalf("it waits for %v", awaited)
+	s.awaitState(0, StateAccepting)
+	if o := s.send(0, keyNumber(77), 1, "order"); o.Verdict != Unknown || !s.nodes[0].ledger.KeysWait() {
+		t.Fatalf("a key that is in the hole gets %+v", o)
 	}
-	s.promote(0)
-	s.awaitState(0, StateAccepting)
-	s.crash(0)
-	s.start(0) // the hole is an old one now
-	s.awaitState(0, StateAccepting)
+	if !s.publishOneAt(0) || s.status(0).Accepted != 202 {
+		t.Fatalf("a running publisher's next number is not 202\n%s", s.mesh)
+	}
 	s.start(5)
 	s.await("the hole to be filled", time.Minute, func() bool { return !s.nodes[0].ledger.KeysWait() })
+	if o := s.insist(0, keyNumber(77), 1, "order"); o.Verdict != Accepted || o.Cursor.Seq != first.Cursor.Seq {
+		t.Errorf("the key had %+v, and now gets %+v", first, o)
+	}
 	s.end()
 }
 

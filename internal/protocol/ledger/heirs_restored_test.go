@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -27,9 +28,65 @@ func firstDiskAmongRestoredTablets(t *testing.T, state vfs.Ages) *unattended {
 	return u
 }
 
+// restoreByChecksum puts a backup's files in the place of those that differ. Only an anchor that it has to make is born anew.
+func (n *node) restoreByChecksum(backup *vfs.Sim, deletes bool) {
+	t, born := n.mesh.t.(*testing.T), int64(1)
+	if !deletes {
+		copyOver(t, backup, n.disk)
+		return
+	}
+	present := filesOf(t, n.disk)
+	for name := range filesOf(t, backup) {
+		if _, kept := present[name]; !kept && strings.HasPrefix(name, "anchor-") {
+			born++
+		}
+	}
+	n.disk, n.folder = backup, birthsKept{backup, born}
+}
+
 func TestTabletsRestoredByChecksumDoNotClearAPostsFirstDisk(t *testing.T) {
-	if firstDiskAmongRestoredTablets(t, vfs.Ages{}).status(0).State == StateAccepting {
-		t.Skip("a known fault: their files have the times of a young tablet's")
+	for _, deletes := range []bool{true, false} {
+		u, old := withOtherWitnesses(t), map[int]*vfs.Sim{}
+		for _, id := range []int{7, 8} {
+			u.nodes[id].folder = birthsKept{u.nodes[id].disk, 1}
+			u.restart(id)
+			u.work(3 * time.Second)
+			old[id] = u.nodes[id].disk.Snapshot()
+		}
+		first := u.nodes[0].disk
+		u.wipe(0)
+		u.start(0)
+		u.work(5 * time.Second)
+		u.crash(0, 7, 8)
+		u.nodes[0].disk = first
+		u.nodes[7].restoreByChecksum(old[7], deletes)
+		u.nodes[8].restoreByChecksum(old[8], deletes)
+		u.partition(0, 7, 8)
+		u.startAll()
+		u.run(45 * time.Second)
+		u.expectWait(0, 1)
+		u.partition()
+		u.expect(0, 0)
+	}
+}
+
+func TestAMemberOfThePanelLosesItsSeatOnlyIfItIsRestored(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		u := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {0, 3}})
+		n, p := u.nodes[1], u.publisher('a')
+		n.folder = birthsKept{n.disk, 1}
+		u.startAll()
+		p.publish(10)
+		u.run(3 * time.Second)
+		backup, seat := n.disk.Snapshot(), n.ledger.clerk.Me()
+		p.publish(10)
+		u.run(3 * time.Second)
+		if u.crash(n.id); restored {
+			n.restoreByChecksum(backup, true)
+		}
+		if u.start(n.id); (n.ledger.clerk.Me() != seat) != restored {
+			t.Errorf("restored: %v, and its disk was %v and is %v", restored, seat.Disk, n.ledger.clerk.Me().Disk)
+		}
 	}
 }
 

@@ -78,8 +78,6 @@ func (h host) Index(now time.Duration, packets uint64) bool {
 	return h.l.index().ReadUpTo(now, packets)
 }
 
-func (h host) Unindexed(from, to uint64) bool { return h.l.index().Unread(from, to) }
-
 func (h host) Neighbours() (ids []site.ID) {
 	for _, n := range h.l.neighbours {
 		ids = append(ids, n.id)

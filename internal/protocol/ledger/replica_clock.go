@@ -27,8 +27,8 @@ type postClock struct {
 // HeardTime takes a time that the post read from its clock at most doubt ago. Earlier ones only tell how long it took to come.
 func (h host) HeardTime(now time.Duration, term TermID, told time.Time, doubt time.Duration) {
 	l, c := h.l, &h.l.postClock
-	if l.wallClock == nil || !l.me.IsPost() || l.me.ID == site.PostID {
-		return
+	if l.wallClock == nil || !l.me.IsPost() || l.me.ID == site.PostID && l.terms.Find(term).Home() == l.me.ID {
+		return // the first post sets the site's time, until another is promoted
 	}
 	since := now - c.heardAt
 	likely := c.likely.Add(since - since/steadiness)
@@ -64,7 +64,7 @@ func (l *Ledger) streamTime(own time.Time) time.Time {
 	if l.term == nil {
 		return own
 	}
-	if c.told.IsZero() && l.state.ClockLead != 0 && (l.term.StandIn || l.term.Leader() != l.me.ID) {
+	if c.told.IsZero() && l.state.ClockLead != 0 && l.term.Home() != l.me.ID {
 		c.told = l.timeAfterRestart(own)
 		c.term, c.heardAt, c.likely = l.term.ID(), c.now, c.told
 	}

@@ -252,3 +252,30 @@ func TestAPromotedSpareTurnsToItsOwnClockWhenItRestarts(t *testing.T) {
 		t.Errorf("its time is out by %v", m.spareIsAheadBy())
 	}
 }
+
+func TestAFormerPostStandsInByItsSuccessorsTime(t *testing.T) {
+	m, ahead := skewedSpare(t, 0, 0)
+	m.crash(0)
+	m.promote(1)
+	m.awaitState(1, StateAccepting)
+	ahead[0], m.wallClock = 24*time.Hour, func() time.Time { return m.trueClock().Add(ahead[0]) }
+	m.start(0)
+	m.run(20 * time.Second)
+	m.crash(1)
+	m.awaitState(0, StateAccepting)
+	if off := (host{m.nodes[0].ledger}).TimeOfDay().Sub(m.trueClock()); off.Abs() > time.Second {
+		t.Errorf("its time is out by %v", off)
+	}
+}
+
+func TestASpareThatWasAwayGoesOnFromThePostsTime(t *testing.T) {
+	m, _ := skewedSpare(t, 0, 80*time.Second)
+	m.partition(1)
+	m.run(90 * time.Second)
+	m.publisher('b').publish(1)
+	m.partition()
+	m.run(10 * time.Second)
+	if m.crash(0); m.spareIsAheadBy() != 0 {
+		t.Errorf("its time is out by %v", m.spareIsAheadBy())
+	}
+}

@@ -33,7 +33,7 @@ func (h host) HeardCandidate(now time.Duration, promoted bool) {
 func (h host) Progress(now time.Duration) takeover.Progress {
 	l := h.l
 	packets, whole := l.DeliveredPackets()
-	fit := l.term != nil && whole && !l.Failing() && !l.Behind() && h.Index(now, packets) && !h.Unindexed(0, packets)
+	fit := l.term != nil && whole && !l.Failing() && !l.Behind() && h.Index(now, packets) && !l.index().Unread(0, packets)
 	return takeover.Progress{Held: packets, Marked: l.mark.packets, Writable: !l.Failing(), Fit: fit}
 }
 

@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/message"
 )
 
-// A backup has the very bytes of a post that stopped at that moment, so its files' content cannot show it to be old. The post
-// therefore keeps an empty file, its anchor, which it renames as the stream grows or its panel changes. A backup that replaces the folder
+// A backup has the very bytes of a node that stopped at that moment, so its files' content cannot show it to be old. Each node
+// therefore keeps an empty file, its anchor, which it renames whenever it has more to answer for. A backup that replaces the folder
 // brings an anchor with another time of birth. One that is copied over the folder leaves an anchor with a later name. Where files have
-// no time of birth, the first shows in an anchor that has changed since the post last renamed it.
+// no time of birth, the first shows in an anchor that has changed since the node last renamed it.
 
 const (
 	anchorName = "anchor-%d"
@@ -26,15 +27,21 @@ const (
 type Anchor struct {
 	Serial uint64
 	Born   int64
-	// ChangedBy, unless it is 0, is no earlier than the post's own last change to the file.
+	// ChangedBy, unless it is 0, is no earlier than the node's own last change to the file.
 	ChangedBy int64 `json:",omitempty"`
 }
 
-// anchoring is the anchor's upkeep, at a post or a spare.
+// duties is what a node answers for. A tablet with no seat has only its promise.
+type duties struct {
+	promised packet.Term
+	marked   uint64
+	panel    message.PanelID
+}
+
+// anchoring is the anchor's upkeep.
 type anchoring struct {
 	set    bool   // at least once
-	marked uint64 // when it last was
-	panel  message.PanelID
+	duties duties // when it last was
 	busy   bool
 	dueAt  time.Duration
 }
@@ -79,7 +86,7 @@ func (e *Election) NoticeRestore(isTool bool) {
 	e.node.Save(nil)
 }
 
-// isRestored reports that the folder is not as this post left it. From then on it takes the folder as it is.
+// isRestored reports that the folder is not as this node left it. From then on it takes the folder as it is.
 func (e *Election) isRestored() bool {
 	disk, dated := e.folder.(vfs.Dated)
 	if !dated {
@@ -102,13 +109,20 @@ func (e *Election) isRestored() bool {
 	return true
 }
 
+func (e *Election) duties() duties {
+	d, me, newest := duties{promised: e.node.Promised()}, e.clerk.Me(), e.clerk.Newest()
+	if e.me.IsPost() || newest.Has(me.ID, me.Disk) {
+		d.marked, d.panel = e.node.Marked(), newest.ID
+	}
+	return d
+}
+
 func (e *Election) anchorIsDue() bool {
-	if e.poll != nil || !e.me.IsPost() || e.won == nil && len(e.clerk.Newest().Members) == 0 {
+	if _, dated := e.folder.(vfs.Dated); !dated || e.poll != nil || e.won == nil && len(e.clerk.Newest().Members) == 0 {
 		return false
 	}
-	_, dated := e.folder.(vfs.Dated)
 	a := &e.anchoring
-	return dated && !a.busy && (!a.set || a.marked != e.node.Marked() || a.panel != e.clerk.Newest().ID)
+	return !a.busy && (!a.set || a.duties != e.duties())
 }
 
 // anchorPoll gives a candidate an anchor if it has none, since a backup may be made while it waits.
@@ -124,7 +138,7 @@ func (e *Election) anchorPoll(now time.Duration) {
 func (e *Election) moveAnchor(now time.Duration) {
 	a, own := &e.anchoring, &e.record.Anchor
 	own.Serial++
-	*a = anchoring{marked: e.node.Marked(), panel: e.clerk.Newest().ID, busy: true, dueAt: now + anchorGap}
+	*a = anchoring{duties: e.duties(), busy: true, dueAt: now + anchorGap}
 	if own.ChangedBy = 0; !e.node.TimeOfDay().IsZero() {
 		own.ChangedBy = e.node.TimeOfDay().Add(renameTime).UnixNano()
 	}

@@ -74,8 +74,6 @@ type Node interface {
 	LooksBackdated() bool
 	// Index takes a step towards knowing every update in the first packets, and reports whether it does.
 	Index(now time.Duration, packets uint64) bool
-	// Unindexed reports that the index has never read some packet from one up to another.
-	Unindexed(from, to uint64) bool
 
 	// Save makes the Record and the newest ballot durable. Promised is the term of the one that is.
 	Save(done store.Done)

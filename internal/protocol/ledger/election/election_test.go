@@ -44,7 +44,6 @@ func (h host) LogTerm() packet.Term                { return packet.Term{} }
 func (h host) TimeOfDay() time.Time                { return time.Time{} }
 func (h host) Marked() uint64                      { return h.m.marked }
 func (h host) Verifiable() store.Spans             { return store.Spans{{To: h.m.Log.End()}} }
-func (h host) Unindexed(uint64, uint64) bool       { return false }
 func (h host) LooksCopied() bool                   { return false }
 func (h host) BranchWaits() bool                   { return false }
 func (h host) HeardCandidate(time.Duration, bool)  {}

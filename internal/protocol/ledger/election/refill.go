@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
-	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
@@ -44,13 +43,10 @@ func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 	offered := slices.ContainsFunc(votes, e.offersMore)
 	short := first < longest || offered
 	indexed := !short && e.node.Index(now, first)
-	// A silent tablet may hold a new hole whose keys the post does not know, and until then it could take no unknown key.
-	own, _, _ := message.DecodeOpening(e.record.Opening)
-	unsure := indexed && len(silent) > 0 && !e.makesDo() && e.node.Unindexed(own.First, first)
 	// A mark outruns its packets, so after a split it often names some that nobody on this side has.
 	hopeless := !offered && len(e.log.Doubtful()) == 0 && !slices.ContainsFunc(votes, func(v vote) bool { return v.More })
 	stuck := now-p.refilledAt >= refillPatience || e.makesDo() && hopeless && now-p.refilledAt >= promotedQuiet
-	if unsure || short && (!stuck || !e.makesDo()) {
+	if short && (!stuck || !e.makesDo()) {
 		p.For = "its log to be refilled"
 		if stuck {
 			p.stuckUntil = now + 2*refillPatience
