@@ -39,6 +39,7 @@ func TestAPostWithAnUnreadHoleGoesOnAndGuessesNoKey(t *testing.T) {
 	s.publishAt(0, 100)
 	first := s.insist(0, keyNumber(77), 1, "order")
 	s.publishAt(0, 100)
+	s.insist(0, keyNumber(78), 1, "reading")
 	s.run(3 * time.Second)
 	s.crash(0, 5)
 	must(t, s.nodes[0].disk.Remove("index.state"))
@@ -47,8 +48,8 @@ func TestAPostWithAnUnreadHoleGoesOnAndGuessesNoKey(t *testing.T) {
 	if o := s.send(0, keyNumber(77), 1, "order"); o.Verdict != Unknown || !s.nodes[0].ledger.KeysWait() {
 		t.Fatalf("a key that is in the hole gets %+v", o)
 	}
-	if !s.publishOneAt(0) || s.status(0).Accepted != 202 {
-		t.Fatalf("a running publisher's next number is not 202\n%s", s.mesh)
+	if o := s.insist(0, keyNumber(78), 2, "next reading"); o.Cursor.Seq != 203 {
+		t.Fatalf("a running publisher gets %+v", o)
 	}
 	s.start(5)
 	s.await("the hole to be filled", time.Minute, func() bool { return !s.nodes[0].ledger.KeysWait() })
