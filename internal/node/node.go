@@ -128,7 +128,10 @@ func (n *Node) open(config Config) (err error) {
 		},
 		UrgentDisk: n.urgentDisks.reports, WardDisk: n.urgentDisks.wards, OrderDisk: n.urgentDisks.orders,
 		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
-		Opened:   func() (err error) { n.hasFormer, err = takeFolder(config.Dir, n.folder, n.identity.Member); return err },
+		Opened: func(claimed bool) (err error) {
+			n.hasFormer, err = takeFolder(n.folder, n.identity.Member, !claimed && enrol.MarksLog(config.Dir))
+			return err
+		},
 		PostWait: n.postWait, Room: n.room, Build: build.Version(), AllowReports: config.AllowReports || n.identity.IsPost() && n.identity.Post.Reports,
 	})
 	if err != nil {

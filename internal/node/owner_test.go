@@ -21,11 +21,32 @@ func TestAMemberSendsNothingThatAnotherSavedInItsFolder(t *testing.T) {
 func TestAMemberSendsNothingFromAnEarlierReleasesFolderOfAnother(t *testing.T) {
 	t.Parallel()
 	inheritFolder(t, func(file string) error {
-		if strings.HasPrefix(filepath.Base(file), "member-") {
-			return os.Remove(file)
+		if name := filepath.Base(file); strings.HasPrefix(name, "member-") || name == "ledger.state" {
+			return os.Remove(file) // all that shows this release
 		}
-		return os.Chtimes(file, time.Time{}, time.Unix(-1, 0)) // before the enrolment by any clock
+		return os.Chtimes(file, time.Time{}, time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)) // the thief has set the clock
 	})
+}
+
+func TestAMemberKeepsItsOwnReportsInAFolderThatItCouldNotMark(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 4)
+	crew := mesh.Nodes[3]
+	for i := range 3 {
+		mesh.Nodes[i].Stop()
+	}
+	if _, err := crew.Send(meshtest.Context(t), tidecast.Report{Body: []byte("SOS"), Urgent: true}); err != nil {
+		t.Fatal(err)
+	}
+	crew.Stop()
+	files, _ := filepath.Glob(filepath.Join(disk.Node(crew.Config.Dir).Log(), "member-*"))
+	if len(files) != 1 || os.Remove(files[0]) != nil {
+		t.Fatalf("its marks are %q", files)
+	}
+	mesh.StartNode(3)
+	if outbox, err := crew.Outbox(); len(outbox.Waiting) != 1 {
+		t.Errorf("it has %+v; %v", outbox, err)
+	}
 }
 
 func inheritFolder(t *testing.T, change func(file string) error) {

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"tidecast/internal/base/site"
 )
@@ -21,14 +20,14 @@ const (
 )
 
 type identityContent struct {
-	Name        string    `json:"name"` // for a person; the certificate is what counts
-	SiteKey     key32     `json:"site_key"`
-	SharedKey   *key32    `json:"post_key,omitempty"`
-	Certificate []byte    `json:"certificate"`
-	SignSecret  key32     `json:"sign_secret"`
-	LinkSecret  key32     `json:"link_secret"`
-	MeshSecret  key32     `json:"mesh_secret"`
-	Made        time.Time `json:"made,omitzero"` // from version 3
+	Name        string `json:"name"` // for a person; the certificate is what counts
+	SiteKey     key32  `json:"site_key"`
+	SharedKey   *key32 `json:"post_key,omitempty"`
+	Certificate []byte `json:"certificate"`
+	SignSecret  key32  `json:"sign_secret"`
+	LinkSecret  key32  `json:"link_secret"`
+	MeshSecret  key32  `json:"mesh_secret"`
+	MarksLog    bool   `json:"marks_log,omitzero"` // from version 3
 }
 
 type postContent struct {
@@ -150,7 +149,7 @@ func WriteFolder(a *site.Authority, folder string, identity *site.Identity) erro
 	return writeKeyFile(folder, IdentityFile, identityContent{
 		Name:        identity.Name,
 		SiteKey:     key32(identity.SiteKey),
-		Made:        time.Now().UTC(),
+		MarksLog:    true,
 		SharedKey:   optionalKey(identity.SharedKey),
 		Certificate: identity.Certificate,
 		SignSecret:  key32(identity.SignSecret.Seed()),

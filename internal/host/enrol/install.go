@@ -58,12 +58,9 @@ func copyKeys(from, to string, prepare func() error) error {
 	if err := prepare(); err != nil {
 		return err
 	}
-	if err := disownLog(to); err != nil {
-		return err
-	}
-	names := []string{IdentityFile}
+	var names []string
 	if identity.IsPost() {
-		names = []string{RosterFile, PostFile, IdentityFile}
+		names = []string{RosterFile, PostFile}
 	}
 	for _, name := range names {
 		text, err := os.ReadFile(filepath.Join(from, name))
@@ -74,5 +71,5 @@ func copyKeys(from, to string, prepare func() error) error {
 			return err
 		}
 	}
-	return nil
+	return copyIdentity(from, to)
 }

@@ -16,7 +16,7 @@ import (
 // versionOf is the version in which a file is written. Every earlier one is read.
 func versionOf(name string) int {
 	if name == RosterFile || name == AuthorityFile || name == IdentityFile {
-		return 3 // they have gained a census, a setting and a date
+		return 3 // they have gained a census, a setting and MarksLog
 	}
 	return 2
 }

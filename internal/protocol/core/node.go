@@ -41,7 +41,8 @@ type Config struct {
 	// These, if set, save the node's urgent reports, its neighbours', and acknowledgements, in turn with the ledger's jobs. They find room on a full disk.
 	UrgentDisk, WardDisk, OrderDisk ledger.Disk
 	// Opened, if set, is called once the ledger has accepted the folder, before reports and acknowledgements are read.
-	Opened func() error
+	// claimed says that it has returned nil for this folder before.
+	Opened func(claimed bool) error
 	// Build is the program's version, which neighbours show to people.
 	Build string
 	// Primitives replaces the links' cryptography in a large simulation, and is otherwise nil.
@@ -150,7 +151,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 		return nil, err
 	}
 	if config.Opened != nil {
-		if err := config.Opened(); err != nil {
+		if err := n.ledger.ClaimFolder(now, config.Opened); err != nil {
 			return nil, errors.Join(err, n.ledger.Close(now))
 		}
 	}

@@ -29,7 +29,8 @@ type state struct {
 	// News is what the node has heard as post, of branches that are not back yet.
 	News []rescue.News `json:",omitempty"`
 	// ClockLead is how far a spare's clock was last found to be ahead of the post's.
-	ClockLead time.Duration `json:",omitempty"`
+	ClockLead     time.Duration `json:",omitempty"`
+	FolderClaimed bool          `json:",omitempty"` // see ClaimFolder
 	debts.Account
 	election.Record
 	panel.Minutes
@@ -57,6 +58,16 @@ func (l *replica) openState() (err error) {
 	s.foundVersion = s.Version
 	s.Version, s.aligned = savefile.Version, s.Aligned
 	l.noteRemnants(store.Remnants(l.folder, stateName))
+	return err
+}
+
+// ClaimFolder tells claim whether it has worked before. Unlike a new file, that can be saved on a full disk, and is saved again if it is lost.
+func (l *Ledger) ClaimFolder(now time.Duration, claim func(before bool) error) error {
+	err := claim(l.state.FolderClaimed)
+	if err == nil && !l.state.FolderClaimed {
+		l.state.FolderClaimed = true
+		host{l}.SaveNext(now)
+	}
 	return err
 }
 
