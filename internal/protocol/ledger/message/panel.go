@@ -65,26 +65,25 @@ type Canvass struct {
 	// Standby says that it hears the post, and asks only for a Briefing and to be one of the panel's heirs.
 	Standby bool
 	// Member, with Standby, asks for the Briefing alone. It may also come from a member of the panel, or a spare with no appointment.
-	Member bool
+	// Timed asks for a Clock in it.
+	Timed, Member bool
 }
 
 // Failing reports that it asks for nothing. It stands for the pulse of a post that has returned, but cannot write and so cannot open a term.
 func (c Canvass) Failing() bool { return c.Returning && c.Standby }
 
-// Briefing is the post's signed reply to a Canvass: its newest panel, its mark and its time of day, from after that node asked.
+// Briefing is the post's signed reply to a Canvass: its newest panel and its mark, at a time after that node started.
 type Briefing struct {
 	For    site.ID
 	Round  uint64
 	Panel  PanelID
 	Marked uint64
-	// Time is in Unix milliseconds, or 0. Steps counts how often the post's clock has been set, since it then answers again.
-	Time  int64
-	Steps uint32
 }
 
-// After orders the briefings for one run of a node.
-func (b Briefing) After(other Briefing) bool {
-	return b.Round > other.Round || b.Round == other.Round && b.Steps > other.Steps
+// Clock is the tail of a spare's Briefing. Steps counts how often the post's clock has been set, since it then answers again.
+type Clock struct {
+	UnixMilli int64
+	Steps     uint32
 }
 
 // Consent is a Voter's signed yes to a Canvass. It promises nothing.

@@ -1,6 +1,7 @@
 package takeover
 
 import (
+	"encoding/binary"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -20,14 +21,14 @@ func (w *Watch) brief(now time.Duration, c *canvass) {
 	if !c.Standby || c.Failing() || c.upstream == panel.Here || !w.node.Leads() || newest.Term != w.keys.Ballot.Term {
 		return
 	}
-	b := message.Briefing{For: c.Spare, Round: c.Round, Panel: newest, Marked: w.node.Marked(), Steps: w.clockSteps}
-	if clock := w.node.TimeOfDay(); !clock.IsZero() {
-		b.Time = clock.UnixMilli()
+	var tail []byte
+	if clock := w.node.TimeOfDay(); c.Timed && !clock.IsZero() {
+		tail, _ = binary.Append(nil, binary.BigEndian, message.Clock{UnixMilli: clock.UnixMilli(), Steps: w.clockSteps}) // it has a fixed size
 	}
-	w.HeardBriefing(now, w.keys.SignAsPost(newest.Term, b, nil))
+	w.HeardBriefing(now, w.keys.SignAsPost(newest.Term, message.Briefing{For: c.Spare, Round: c.Round, Panel: newest, Marked: w.node.Marked()}, tail))
 }
 
-// briefOfNewTime has a post whose clock has been set answer each node again.
+// briefOfNewTime has a post whose clock has been set answer each spare again.
 func (w *Watch) briefOfNewTime(now time.Duration) {
 	if !w.node.Leads() || w.node.TimeOfDay().IsZero() {
 		return
@@ -38,7 +39,7 @@ func (w *Watch) briefOfNewTime(now time.Duration) {
 	}
 	w.clockSteps++
 	for _, c := range w.others {
-		if now < c.heardAt+StandbyLife {
+		if c.Timed && now < c.heardAt+StandbyLife {
 			w.brief(now, c)
 		}
 	}
@@ -46,16 +47,21 @@ func (w *Watch) briefOfNewTime(now time.Duration) {
 
 // HeardBriefing takes a briefing that this node has asked for since it started, and passes any other on.
 func (w *Watch) HeardBriefing(now time.Duration, raw []byte) {
-	b, _, ok := message.Decode[message.Briefing](raw)
+	b, tail, ok := message.Decode[message.Briefing](raw)
+	var clock message.Clock
+	_, untimed := binary.Decode(tail, binary.BigEndian, &clock)
 	c := w.canvassOf(b.For)
-	if !ok || c == nil || !c.hasAsked(b.Round) || !b.After(c.briefed) || w.keys.Ended(b.Panel.Term) || !w.keys.SignedByPost(b.Panel.Term, raw) {
+	if !ok || c == nil || !c.hasAsked(b.Round) || b.Round < c.briefed || b.Round == c.briefed && clock.Steps <= c.steps {
 		return
 	}
-	if c.briefed = b; c.upstream != panel.Here {
+	if w.keys.Ended(b.Panel.Term) || !w.keys.SignedByPost(b.Panel.Term, raw) {
+		return
+	}
+	if c.briefed, c.steps = b.Round, clock.Steps; c.upstream != panel.Here {
 		w.node.Tell(c.upstream, uint64(b.For), raw, control.Now)
 	} else if b.For == w.keys.Me().ID && runOf(b.Round) == runOf(w.lastRound) {
-		if w.clerk.Brief(b); b.Time != 0 && w.lastRound-b.Round < datedRounds {
-			w.node.HeardTime(now, b.Panel.Term, time.UnixMilli(b.Time), now-w.askedAt[b.Round%datedRounds])
+		if w.clerk.Brief(b); untimed == nil && w.lastRound-b.Round < datedRounds {
+			w.node.HeardTime(now, b.Panel.Term, time.UnixMilli(clock.UnixMilli), now-w.askedAt[b.Round%datedRounds])
 		}
 	}
 }

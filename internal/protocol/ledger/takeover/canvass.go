@@ -28,7 +28,8 @@ type canvass struct {
 	pending bool
 	// passed has the round of each member's last consent, and under site.Nobody that of any holder's.
 	passed  map[site.ID]uint64
-	briefed message.Briefing // the last
+	briefed uint64 // the round of the last briefing
+	steps   uint32 // of its Clock
 	// ended has its earlier runs, whose rounds may still be on their way.
 	ended []uint64
 }
@@ -84,7 +85,7 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 		w.others = append(w.others, c)
 	} else if runOf(fields.Round) != runOf(c.Round) {
 		clear(c.passed)
-		c.briefed, c.ended = message.Briefing{}, append(c.ended[max(0, len(c.ended)+1-mostRuns):], runOf(c.Round))
+		c.briefed, c.ended = 0, append(c.ended[max(0, len(c.ended)+1-mostRuns):], runOf(c.Round))
 	}
 	me := w.clerk.Me()
 	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, !fields.Standby && w.clerk.Newest().Has(me.ID, me.Disk)
