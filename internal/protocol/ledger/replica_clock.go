@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/takeover"
 )
 
@@ -15,27 +14,27 @@ const steadiness = 5000
 // and those order the two sides of a split, so a spare that takes over must not move that time.
 type postClock struct {
 	now time.Duration
-	// At heardAt the time of that term's post was from told to told plus doubt, and most probably likely.
+	// At heardAt the time of that term's post was from told to told plus doubt.
 	term           TermID
 	heardAt, doubt time.Duration
-	told, likely   time.Time
+	told           time.Time
 	// lead is how far the node's own clock was ahead of that when it was promoted, if it has been. It has been otherwise since movedAt.
 	lead    *time.Duration
 	movedAt time.Duration
 }
 
-// HeardTime takes a time that the post read from its clock at most doubt ago. Earlier ones only tell how long it took to come.
+// HeardTime takes a time that the post read from its clock at most doubt ago. The node whose role it is takes none from a stand-in.
 func (h host) HeardTime(now time.Duration, term TermID, told time.Time, doubt time.Duration) {
 	l, c := h.l, &h.l.postClock
-	if l.wallClock == nil || !l.me.IsPost() || l.me.ID == site.PostID && l.terms.Find(term).Home() == l.me.ID {
-		return // the first post sets the site's time, until another is promoted
+	if l.wallClock == nil || l.terms.Find(term).Home() == l.me.ID {
+		return
 	}
 	since := now - c.heardAt
-	likely := c.likely.Add(since - since/steadiness)
-	if likely.Before(told) || likely.After(told.Add(doubt)) {
-		likely = told
+	// A briefing that has been long on its way says less than the last, and replaces that only if the two disagree.
+	if known, agreed := c.doubt+2*since/steadiness, c.told.Add(since).Sub(told); known < doubt && -known <= agreed && agreed <= doubt {
+		told, doubt = c.told.Add(since-since/steadiness), known
 	}
-	*c = postClock{now: now, term: term, heardAt: now, doubt: doubt, told: told, likely: likely}
+	*c = postClock{now: now, term: term, heardAt: now, doubt: doubt, told: told}
 	own := l.wallClock()
 	if lead := own.Sub(c.nearest(own)); (lead - l.state.ClockLead).Abs() > takeover.ClockSlack {
 		l.state.ClockLead = lead
@@ -46,13 +45,13 @@ func (h host) HeardTime(now time.Duration, term TermID, told time.Time, doubt ti
 // carried is the post's time now, and how far from that a clock may be and still be used.
 func (c *postClock) carried() (likely time.Time, slack time.Duration) {
 	since := c.now - c.heardAt
-	return c.likely.Add(since), takeover.ClockSlack + since/steadiness
+	return c.told.Add(since), takeover.ClockSlack + since/steadiness
 }
 
 // nearest is own, unless the post's time is known to differ.
 func (c *postClock) nearest(own time.Time) time.Time {
 	likely, slack := c.carried()
-	if ahead := own.Sub(c.told.Add(c.now - c.heardAt)); -slack <= ahead && ahead <= c.doubt+slack {
+	if ahead := own.Sub(likely); -slack <= ahead && ahead <= c.doubt+slack {
 		return own
 	}
 	return likely
@@ -65,8 +64,7 @@ func (l *Ledger) streamTime(own time.Time) time.Time {
 		return own
 	}
 	if c.told.IsZero() && l.state.ClockLead != 0 && l.term.Home() != l.me.ID {
-		c.told = l.timeAfterRestart(own)
-		c.term, c.heardAt, c.likely = l.term.ID(), c.now, c.told
+		c.term, c.heardAt, c.told = l.term.ID(), c.now, l.timeAfterRestart(own)
 	}
 	if c.told.IsZero() || l.keys.Void(c.term) || !l.term.StandIn && c.wasSet(own) {
 		return own

@@ -162,7 +162,7 @@ func TestASpareGoesOnFromTheTimeOfAPostThatIsQuietSinceItRestarted(t *testing.T)
 
 func TestALateBriefingSetsNoStandInsTimeBack(t *testing.T) {
 	for _, late := range []time.Duration{8 * time.Second, 25 * time.Second, 50 * time.Second} {
-		for _, wrongBy := range []time.Duration{0, time.Hour} {
+		for _, wrongBy := range []time.Duration{0, time.Hour, -7 * time.Second} {
 			m, _ := skewedSpare(t, 0, wrongBy)
 			var held []byte
 			m.rewrite = func(to int, raw []byte) []byte {
@@ -176,7 +176,7 @@ func TestALateBriefingSetsNoStandInsTimeBack(t *testing.T) {
 			m.await("a briefing", time.Minute, func() bool { return held != nil })
 			m.run(late)
 			spare := m.nodes[1].ledger
-			if spare.takeover.HeardBriefing(m.now, held); spare.postClock.doubt < late {
+			if spare.takeover.HeardBriefing(m.now, held); spare.postClock.heardAt != m.now {
 				t.Fatal("the spare has not taken it")
 			}
 			if m.crash(0); m.spareIsAheadBy() != 0 {
@@ -277,5 +277,18 @@ func TestASpareThatWasAwayGoesOnFromThePostsTime(t *testing.T) {
 	m.run(10 * time.Second)
 	if m.crash(0); m.spareIsAheadBy() != 0 {
 		t.Errorf("its time is out by %v", m.spareIsAheadBy())
+	}
+}
+
+func TestAPromotedSpareThatRestartsTakesNoTimeFromItsStandIn(t *testing.T) {
+	m, ahead := skewedSpare(t, -time.Hour, 0)
+	m.promote(1)
+	m.awaitSureTerm(1)
+	m.run(10 * time.Second)
+	m.crash(1)
+	m.awaitState(0, StateAccepting)
+	ahead[1] = time.Minute
+	if m.start(1); m.spareIsAheadBy() != time.Minute {
+		t.Errorf("its time is %v ahead, and its clock a minute", m.spareIsAheadBy())
 	}
 }
