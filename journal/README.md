@@ -131,6 +131,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Signs of life](signs-of-life.md) | Wait for a rival only while it is silent, and for a candidate only while it calls. | A near bidder's death costs 3 s, not 25, and a lost panel 1.5 s, not 15 |
 | [Heirs of a panel](heirs-of-a-panel.md) | No timer forces a term. A panel names the spares that may take over, and the post leaves it once they know. | Only a promotion or a theft makes a branch |
 | [Trusting a folder](trusting-a-folder.md) | A node that has started counts in a takeover only once the post has briefed it. | A restored spare need not be noticed |
+| [What a starting post needs](what-a-starting-post-needs.md) | Keep the rule, with an anchor at every node. Tell spares the time in their briefings. | No rule catches an image and goes on with any two tablets |
 | [When the panel dies with the post](when-the-panel-dies-with-the-post.md) | A spare forces a term on most of the roster, but only for something that waits on its side. | 15 s on real nodes, where the site waited for ever. A split whose publisher is served moves nothing |
 | [A post for every branch](a-post-for-every-branch.md) | A spare beside a stranded branch forces a term when it hears no post. | The branch is back in about half a minute, where it waited for an operator |
 | [Settling by rounds](settling-by-rounds.md) | Make a settlement the start of a round of claims, and keep a rescue's progress as sets of packets. | One flood in place of two, at the same speed; an update across two holders comes back |

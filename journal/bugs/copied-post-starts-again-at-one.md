@@ -3,13 +3,15 @@
 - Kind: wrong
 - Case: N48
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestNothingInReachShowsAPostThatItsNumbersAreUsed`, which pins it
+- Test: `TestNothingInReachShowsAPostThatItsNumbersAreUsed` in `internal/protocol/ledger`, which pins it
 
-A post copied by hand, or rebuilt from a second key stick made before the install, starts again at update 1 beside tablets that were never used. Holds in part: only while a first start needs no act of the operator. Fix: an explicit "this site is new" at the first start, in place of a file that copies carry.
+A post that is copied by hand, or rebuilt from a second key stick made before the install, starts again at update 1 beside tablets that were never used. [`site install` prevents that](rebuilt-post-starts-again-at-one.md).
 
-At 89f110f the evidence was in promises.md; bugs/rebuilt-post-starts-again-at-one ("fixed").
+**Proof.** It uses only [the two demands of issue 49](post-restored-from-an-image-uses-numbers-again.md). Take a new site of a post and tablets A, B, C and D, with no spare. Let F be the post's folder once the operator has done all that a first start asks.
 
-**Proof.** In one run a new post starts beside two unused tablets, and must accept. In the other, a copy of its folder has first accepted updates with two others, which are now away. The test finds the same keys and bytes in reach in both.
-So it accepts in both, unless every first start waits for all tablets or for a word from the operator. The first breaks `admission`. The second stops every new site that is started unattended, and a word in a service's file is copied too.
+1. F starts beside A and B alone. By progress it accepts update 1.
+2. A copy of F accepts update 1 with C and D, by progress, and is lost. Then F starts beside A and B alone. By safety it must never accept an update 1.
 
-A tester (a model) found the proof sound. It stays open, since the proof assumes that such a post must go on with no word from the operator, and asking for one is a fix that is left to try.
+F, A and B have the same bytes and messages in both runs, so one demand fails. A flag in a service's file is part of F. Only a word that a person gives after the start is not, and that is `promote`: the site of run 1 then waits for one, against progress.
+
+**Noticed and mended.** The test then brings C and D back. Within 15 s every node has one stream with all the updates of both histories, and the losing side's readers have had their notice.

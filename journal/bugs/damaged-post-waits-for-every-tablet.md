@@ -1,13 +1,14 @@
 # A post with a damaged log can wait for every tablet
-- State: open
+- State: fixed
 - Kind: promise
 - Case: N87
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestAnOldHoleHoldsUpNoPostAndIsMendedWhenItsHolderReturns`, which pins it
+- Test: `TestAPostWithAnUnreadHoleGoesOnAndGuessesNoKey` in `internal/protocol/ledger`
 
-"A post with a damaged log waits for every tablet" was closed by rewriting the manual round the panel, and its test was deleted.
+A post with a hole that its index had never read, and that nobody in reach could fill, accepted nothing until every tablet had answered.
 
-At 89f110f the evidence was in bugs/X8.
+**Cause.** It could not tell a new key from one in the hole, and waited before its term for that. But a post in its term already answers `unknown` to such keys.
 
-**What is left.** A post whose log is damaged or cut short goes on with all but one of its panel, as the test shows. It waits for every tablet only over a hole from its last term that its index has never read, and that nobody in reach can fill.
-It could open its term, and answer `unknown` to new keys, as a promoted post does. That was not built.
+**Fix.** The wait is deleted. The post opens its term on the usual proof, and takes running publishers and updates with no key. The test that demanded the wait now demands that a key in the hole is never taken for new.
+
+**Cost.** None. New keys wait as long as they did, and the status warns of that.

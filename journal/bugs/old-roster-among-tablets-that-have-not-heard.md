@@ -3,18 +3,16 @@
 - Kind: wrong
 - Case: none
 - Found by: review
-- Test: `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf` in `internal/protocol/ledger` and `TestNothingInReachShowsAPostThatItsNumbersAreUsed` there
+- Test: `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf`, and `TestNothingInReachShowsAPostThatItsNumbersAreUsed` in `internal/protocol/ledger`, which pins it
 
-A post is rebuilt from keys that are older than two tablets. All the others answer, and have been out of reach since before those two were enrolled. So it resumes, and gives out numbers that only the two hold.
+A post is rebuilt from keys that are older than two tablets. All the others answer, and have been out of reach since before those two were enrolled. So it gives out numbers that only the two hold.
+[Where any tablet in reach has heard](old-roster-leaves-out-late-tablets.md), it waits.
 
-Its disk, and every message that it hears, are the same as on a site that never enrolled them. There it is promised to resume once every tablet has answered. [Where any tablet in reach has heard](old-roster-leaves-out-late-tablets.md), it waits.
+**Proof.** It uses [the two demands of issue 49](post-restored-from-an-image-uses-numbers-again.md), and its third: whoever waits goes on by itself when the missing nodes return. Take a post and tablets A and B, with no spare. All have updates 1 to 10, and A and B are then cut off.
 
-Nothing is lost: the late tablets' updates come back as a branch.
+1. The post is rebuilt from its first keys, and A and B return. No node is missing, so it accepts update 11 with no operator.
+2. C and D are enrolled. They are two tablets, so by progress the post accepts update 11 with them. They leave. The post is rebuilt from its first keys, and A and B return. By safety it must never accept an update 11.
 
-**Proof.** Take three runs. In the first, two tablets are enrolled while all the older ones are away. The post must go on with those two, as with any two.
-In the second, nobody is enrolled, the post's disk is emptied, and every member answers. No other node could be accepting, so `admission` demands that it resume. The third is the first, and then a rebuilding from the older keys, beside the older tablets.
-The second test finds the same keys and bytes in reach in the last two, so a post that waits in the third waits for ever in the second.
+The three nodes have the same bytes and messages in both runs from the rebuilding on, so one demand fails. To let late tablets witness only once an older one knows of them breaks progress in run 2. To ask for `promote` after every emptied disk breaks it in run 1.
 
-**The other choices.** Late tablets that witness only once an older one knows of them stop the first run. A `promote` after every emptied disk stops the second.
-
-A tester (a model) found the proof sound. It stays open, since the proof assumes that such a post must go on with no word from the operator, and asking for one is a fix that is left to try.
+**Noticed and mended.** The test then brings C and D back. Within 15 s every node has one stream with all the updates of both histories, and the losing side's readers have had their notice.

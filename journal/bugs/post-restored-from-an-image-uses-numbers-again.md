@@ -3,19 +3,21 @@
 - Kind: wrong
 - Case: K16
 - Found by: review
-- Test: `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain` in `internal/protocol/ledger` and `TestNothingInReachShowsAPostThatItsNumbersAreUsed` there, which pins it
+- Test: `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain`, and `TestNothingInReachShowsAPostThatItsNumbersAreUsed` in `internal/protocol/ledger`, which pins it
 
-An image of the whole disk, started among tablets that know nothing newer, has the same bytes and hears the same messages as a post that stopped when the image was made. That one is promised to resume with two tablets, so both do.
-[Other backups are noticed](restored-post-uses-numbers-again.md).
+An image of the whole disk, started among tablets that know nothing newer, gives out numbers that are in use. [Other backups are noticed](restored-post-uses-numbers-again.md).
 
-Nothing is lost: the two histories meet as a branch, and readers are told.
+**What is fixed.** A takeover [trusts no restarted spare or voter](../trusting-a-folder.md), and emptied or restored tablets clear no post.
 
-**What is fixed.** A takeover [trusts no restarted spare or voter](../trusting-a-folder.md), and emptied tablets clear no post. The simulator's `old` disk is an exact image.
+**Proof.** Issue 49 makes two demands. *Safety:* no old or empty disk gives a number to two updates. *Progress:* a site with no spare must go on with any two tablets. The checker's `admission` excuses a post that reaches two only if another node could be accepting.
+Take a post and tablets A, B, C and D, with no spare. All have updates 1 to 10. The post is then cut off from A and B, which run on.
 
-**Proof.** What is left conflicts with the promise that a site with no spare, or whose spares all answer, goes on with any two tablets. A post runs with A and B, and all three stop. In one run nothing else happens.
-In the other an image is made, the post accepts update 11 with C and D, as that promise demands, and the image is put back. In both, the post now starts with A and B, and C and D never return. The second test finds the same bytes on all three disks.
-The first run must give out number 11, or `admission` fails, and the second must not. An image of a spare, or of a member of the panel, that answers a restarted post is alike.
-So is a stand-in's image that joins the cut-off post which it had replaced (`TestAStandInsImageDoesNotLetTheReplacedPostGoOn`): that post must go on if its spare was merely off.
-So is an image of one holder of an update, when the post and the other holder are the only members silent: a spare must take over if that tablet has merely restarted.
+1. The post stops, and starts again beside A and B alone. By progress it accepts update 11, with no operator.
+2. An image is made of the post at the same instant. By progress it accepts update 11 with C and D. The image is put back, and starts beside A and B alone, at the same time as in run 1. By safety it must never accept an update 11 there.
 
-**The other choice.** A post could always wait for its panel at a start. That gives up the promise, and still fails when A and B, with one more, are the panel that the image names.
+The three nodes have the same bytes, clocks and messages in both runs. So waiting breaks progress in the first, and going on breaks safety in the second. It does not help that A and B have never restarted.
+A stand-in's image that joins the post which it had replaced is alike (`TestAStandInsImageDoesNotLetTheReplacedPostGoOn`): that post must go on if its spare answers, and was merely off.
+
+**Noticed and mended.** The test then brings C and D back. Within 15 s every node has one stream with all the updates of both histories, and the losing side's readers have had their notice.
+
+[The rules that give up progress](../what-a-starting-post-needs.md) were weighed.

@@ -1,11 +1,12 @@
 # A spare with a wrong clock ends values early if it takes over having heard no update since it or the post started
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: `TestASpareThatStartedAfterTheLastPacketGoesOnFromThePostsTime` and `TestASpareGoesOnFromTheTimeOfAPostThatIsQuietSinceItRestarted`, which skip while it shows
+- Test: `TestASpareThatStartedAfterTheLastPacketGoesOnFromThePostsTime`, `TestASpareGoesOnFromTheTimeOfAPostThatIsQuietSinceItRestarted` and `TestASpareThatHasHeardNoPostSinceItStartedGoesOnFromThePostsTime` in `internal/protocol/ledger`
 
-A spare learns the post's time only from packets that it hears being made, [in the post's last term](spare-brings-back-the-time-of-a-restarted-post.md).
+**Cause.** A spare learnt the post's time only from packets that it heard being made, and kept that in memory.
 
-**Weighed, and not built.** A saved difference is wrong if the restart has put the clock right. The pulse is not signed, so any tablet could end every value with a false time in it.
-An empty packet each 30 s would cost an idle site 3 MB of log a day. One for each start of a spare would do, but the post is not told of those. One for each term, once the spare listens, would cover the post's starts.
+**Fix.** [The post's signed briefing tells the time](../what-a-starting-post-needs.md#the-posts-time). A spare also saves how far out its own clock is. If it starts and hears no post, its clock may or may not have been put right. It takes the earlier of those two times, unless the stream is already past that.
+
+**Cost.** A spare that was ahead, and was put right while it and the post were off, can be behind by its old error. Values then end late. A clock that jumps ahead while both are off looks like time that has passed, as it does at a post.

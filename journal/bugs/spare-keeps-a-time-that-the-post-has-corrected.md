@@ -9,9 +9,6 @@
 
 **Cause.** [An earlier fix](spare-under-a-minute-ahead-ends-values.md) passed over every packet that seemed under a minute late, since a disk might have stalled.
 
-**Fix.** No packet is passed over. The newest gives a range for the post's time, from the last pulse that lacked it to the first that told of it. A spare whose clock is in that range uses it.
-A pulse that says that the disk is failing does not narrow the range. A disk may stall for 10 s before it is called failing, so the range reaches up to 10 s further if earlier packets point there (`TestABriefStallOfThePostsDiskSetsNoStandInsTimeBack`).
+**Fix.** [The post's signed briefing tells the time](../what-a-starting-post-needs.md#the-posts-time). A post whose clock is set briefs its spares again within a second.
 
-**Weighed, and not built.** To take the newest packet as exact turns a right clock back by any stall or pause. To add 10 s to every range lets a spare that is 13 s ahead end values early.
-
-**Cost.** If the post's clock is put back by under 10 s, a spare whose own clock is wrong goes on from the time before that.
+**Cost.** None.

@@ -1,10 +1,12 @@
 # A spare takes over up to 10 s behind the time if the only packet that it heard in a term waited for the post's disk
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: `TestAStallOfATermsOnlyPacketSetsNoStandInsTimeBack`, which skips while it shows
+- Test: `TestAStallOfATermsOnlyPacketSetsNoStandInsTimeBack` in `internal/protocol/ledger`
 
-A pulse tells of a packet only once it is synced, and of a stalled disk only after 10 s. With no earlier packet to go by, the wait looks like a difference between the clocks.
+**Cause.** A spare dated the post's clock by packets, and could not know how long one had waited for the disk.
 
-**Weighed, and not built.** Allowing every first packet 10 s lets a spare that is that far ahead end values early. An empty packet after each slow sync would do, but must not feed itself on a disk that is always slow.
+**Fix.** [The post's signed briefing tells the time](../what-a-starting-post-needs.md#the-posts-time). It waits for no disk, and the spare knows how long ago it asked.
+
+**Cost.** About 130 bytes from the post to each spare every 4 s.

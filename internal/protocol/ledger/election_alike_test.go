@@ -26,18 +26,23 @@ func filesOf(t *testing.T, disk *vfs.Sim) map[string][]byte {
 
 // Each story ends with the post and tablets 1 and 2 about to start, and all others off. If used, the post has meanwhile
 // accepted updates with tablets 3 and 4 alone. The three have the same keys and disks either way, so no rule could
-// have them accept in one run, as is promised, and wait in the other.
+// have them accept in one run, as is promised, and wait in the other. The branch is mended once 3 and 4 are back.
 func TestNothingInReachShowsAPostThatItsNumbersAreUsed(t *testing.T) {
+	var publishers []*publisher
+	publish := func(m *mesh, name byte) {
+		publishers = append(publishers, m.publisher(name))
+		publishers[len(publishers)-1].publish(10)
+	}
 	useNumbers := func(m *mesh, used bool) {
 		if used {
 			m.start(0, 3, 4)
-			m.publisher('u').publish(10)
+			publish(m, 'u')
 			m.crash(0, 3, 4)
 		}
 	}
 	runWithout3And4 := func(m *mesh) {
 		m.start(0, 1, 2)
-		m.publisher('a').publish(10)
+		publish(m, 'a')
 		m.run(3 * time.Second)
 		m.crash(1, 2)
 	}
@@ -69,13 +74,21 @@ func TestNothingInReachShowsAPostThatItsNumbersAreUsed(t *testing.T) {
 			var seen [2][]any
 			for i, used := range []bool{false, true} {
 				m := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {0, 3}, {0, 4}})
+				publishers = nil
 				story(m, used)
 				for _, n := range m.nodes[:3] {
 					seen[i] = append(seen[i], n.identity, filesOf(t, n.disk))
 				}
-				if !used {
-					m.start(0, 1, 2)
-					m.awaitState(0, StateAccepting)
+				m.start(0, 1, 2)
+				m.awaitState(0, StateAccepting)
+				publish(m, 'n')
+				m.start(3, 4)
+				metAt := m.now
+				if recovered := m.settle(publishers...); (recovered > 0) != used || m.now > metAt+15*time.Second {
+					t.Errorf("used: %v, and %d updates were recovered in %v", used, recovered, m.now-metAt)
+				}
+				if told := m.nodes[1].reader.notices+m.nodes[3].reader.notices > 0; told != used {
+					t.Errorf("used: %v, and a reader was told: %v", used, told)
 				}
 			}
 			if !reflect.DeepEqual(seen[0], seen[1]) {
