@@ -1,15 +1,16 @@
-# An ATAK that was frozen reads 1 to 2 s of old events as new
+# An ATAK that was frozen reads its last batch of events as new
 - State: open
 - Kind: wrong
 - Case: N35
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestAClientThatReadsNothingIsDroppedThoughItsBufferHasRoom`, which pins it
+- Test: `TestAClientThatReadsNothingIsDroppedThoughItsBufferHasRoom` in `internal/api/bridge/cotout`, which pins it
 
-An ATAK that was frozen reads 1 to 2 s of old events as if new. It is in no count.
+An ATAK that was frozen reads the last events that it was sent as if they were new.
 
-**Proof.** The bridge writes a fresh event to a client that has read all before it. In one run the client reads it at once. In the other it freezes just then, and reads it a minute later.
-Up to the write the bridge sees the same, so it must write in both or serve nobody. Bytes in another program's socket cannot be taken back or changed, and they already carry the event's true times.
+**Fixed: all but one batch.** The bridge went on writing for 1 to 2 s after a freeze. It now sends up to 64 KiB, or one event, and no more until the client has read that. What goes stale meanwhile is left out.
+That costs a look at the socket after each batch, and a client that acknowledges late can hold the next one for 40 ms. Where the system does not show another program's socket, the bridge sees only what that has yet to acknowledge.
 
-That covers the first write after the freeze. The bridge goes on writing for up to a second more. To wait until each write is read would narrow that, and was not built.
+**Proof.** The bridge writes fresh events to a client that has read all before them. In one run the client reads them at once. In the other it freezes just then, and reads them a minute later.
+Up to the write the bridge sees the same, so it must write in both or serve nobody. Bytes in another program's socket cannot be taken back or changed, and they already carry the events' true times.
 
-**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.
+**Does the argument hold?** A tester (a model) who had not written it says: for the first write after the freeze. That is now the only one, which no second reader has checked.

@@ -103,29 +103,18 @@ func serveClient(ctx context.Context, connection line, p *picture, courier *cour
 
 // feed sends a client its events, until ctx ends or it has read nothing for too long.
 func (c *takClient) feed(ctx context.Context, connection line, patience time.Duration) {
-	looks := time.NewTicker(bridge.RetryGap)
-	defer looks.Stop()
-	for taken, ready := (uptake{}), c.watcher.ready; ctx.Err() == nil; {
+	for {
 		select {
 		case <-ctx.Done():
-		case <-looks.C:
-			switch stalled := taken.stalledFor(time.Now(), socket.UnreadByPeer(connection.socket)); {
-			case stalled >= patience:
-				c.Count(1, "dropped the TAK client at %v, which has read nothing for %v", connection.RemoteAddr(), patience)
-				_ = connection.socket.SetLinger(0) // or the system would still send what it holds
-				return
-			case stalled >= stallTime:
-				ready = nil
-			default:
-				ready = c.watcher.ready
-			}
-		case <-ready:
-			events := c.picture.take(c.watcher)
-			if cotnet.Send(connection, events...) != nil {
-				_ = connection.socket.SetLinger(0)
-				return
-			}
-			taken.sent = int(connection.sent.Load())
+			return
+		case <-c.watcher.ready:
+		}
+		if cotnet.Send(connection, c.picture.takeUpTo(c.watcher, mostAtOnce)...) != nil {
+			break
+		} else if !awaitUptake(ctx, func() int { return socket.UnreadByPeer(connection.socket) }, patience) {
+			c.Count(1, "dropped the TAK client at %v, which has read nothing for %v", connection.RemoteAddr(), patience)
+			break
 		}
 	}
+	_ = connection.socket.SetLinger(0) // or the system would still send what it holds
 }

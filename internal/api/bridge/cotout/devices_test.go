@@ -2,12 +2,14 @@ package cotout
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/standing"
 )
 
 func (s *tablet) served() string {
@@ -114,7 +116,15 @@ func TestAnOrderThatBothSidesOfASplitCancelIsCancelledOnceInChat(t *testing.T) {
 	first.Removes, second.Removes, second.Recovered = true, true, true
 	s.deliver(first)
 	s.expect(fromPost+"go", fromPost+"CANCELLED: go")
-	if s.deliver(second); strings.Contains(s.served(), "CANCELLED") {
-		t.Skip("open bug, journal/bugs/screens-misjudge-cancellations-and-expiry.md")
+	s.deliver(second)
+	s.expect()
+	s.picture.noteRead(s.atak, standing.ID(first))
+	if s.release(); !slices.Contains(s.picture.justRead, second.Cursor) {
+		t.Errorf("reading the first has acknowledged only %v", s.picture.justRead)
 	}
+	s.deliver(s.next("", "s", true, "stay"))
+	third := s.next("", "s", true, "")
+	third.Removes, third.Recovered = true, true
+	s.deliver(third)
+	s.expect(fromPost+"stay", fromPost+"CANCELLED: stay")
 }

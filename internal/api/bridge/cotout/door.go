@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"sync/atomic"
 
 	"tidecast/internal/api/bridge/cotnet"
 )
@@ -13,25 +12,12 @@ import (
 type line struct {
 	net.Conn
 	socket *net.TCPConn
-	// sent is the bytes that the socket has been given.
-	sent *atomic.Int64
-}
-
-type counted struct {
-	net.Conn
-	sent *atomic.Int64
-}
-
-func (c counted) Write(data []byte) (int, error) {
-	size, err := c.Conn.Write(data)
-	c.sent.Add(int64(size))
-	return size, err
 }
 
 // admit has a client show its certificate, unless lock is nil.
 func admit(ctx context.Context, caller *cotnet.Caller, lock *tls.Config) (line, error) {
-	l := line{socket: caller.TCPConn, sent: new(atomic.Int64)}
-	if l.Conn = (counted{caller, l.sent}); lock == nil {
+	l := line{caller, caller.TCPConn}
+	if lock == nil {
 		return l, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, cotnet.HangUpTime)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidecast"
@@ -194,10 +195,13 @@ func TestAnEventThatOutstaysItsLifeAtTheNodeIsNotLive(t *testing.T) {
 }
 
 func TestAClientThatReadsSlowlyHasNotStalled(t *testing.T) {
-	now, u := time.Now(), uptake{sent: 100}
-	for i, c := range []struct{ sent, unread, stalled int }{{100, 100, 0}, {200, 200, 1}, {300, 299, 0}, {300, 299, 1}, {300, 299, 2}, {300, 0, 0}, {300, 0, 0}} {
-		if u.sent = c.sent; u.stalledFor(now.Add(time.Duration(i)), c.unread) != time.Duration(c.stalled) {
-			t.Errorf("look %d is wrong", i)
+	synctest.Test(t, func(t *testing.T) {
+		for stopsAt, hasReadAll := range map[int]bool{0: true, 1: false} {
+			began := time.Now()
+			unread := func() int { return max(100-int(time.Since(began)/time.Second), stopsAt) }
+			if got := awaitUptake(t.Context(), unread, 2*time.Second); got != hasReadAll || unread() != stopsAt {
+				t.Errorf("with %d bytes unread, it gave %v", unread(), got)
+			}
 		}
-	}
+	})
 }

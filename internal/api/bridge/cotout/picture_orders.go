@@ -34,6 +34,14 @@ func (p *picture) release(through uint64) {
 	}
 	p.waiting = slices.Delete(p.waiting, 0, due)
 	p.askForReceipts()
+	for w := range p.watchers {
+		for repeat, had := range w.repeats {
+			if had.read {
+				p.markRead(repeat)
+				delete(w.repeats, repeat)
+			}
+		}
+	}
 }
 
 // noteOrder tells the crew if an order comes below a later one, which may have overruled it.
@@ -44,6 +52,22 @@ func (w *watcher) noteOrder(order *word) {
 	} else {
 		w.lastOrder = order.mark.Untimed()
 	}
+}
+
+// hasHadTheLike takes each message that is due. It reports one that cancels what the other side of a split has cancelled to this client already.
+func (w *watcher) hasHadTheLike(message *word) bool {
+	subject := message.tenure.Subject
+	had := w.cancellations[subject]
+	switch {
+	case !message.tenure.Cancels && !standing.IsEnding(subject):
+		delete(w.cancellations, subject)
+	case had != nil && had.mark.Name != message.mark.Name && (message.mark.Recovered || had.mark.Recovered || had.mark.Stranded):
+		w.repeats[message] = had
+		return true
+	default:
+		w.cancellations[subject] = message
+	}
+	return false
 }
 
 const callRemoved = "The command post has taken your SOS off every map. Send it again if you still need help."

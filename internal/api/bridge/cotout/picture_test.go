@@ -3,6 +3,7 @@ package cotout
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -208,3 +209,5 @@ func TestAClientThatWasFrozenIsSentNothingThatWentStaleMeanwhile(t *testing.T) {
 		}
 	})
 }
+
+func (p *picture) take(w *watcher) [][]byte { return p.takeUpTo(w, math.MaxInt) }

@@ -13,7 +13,7 @@ import (
 func (p *picture) watch(hangUp func(), notices ...[]byte) *watcher {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w, now := &watcher{ready: make(chan struct{}, 1), hangUp: hangUp}, time.Now()
+	w, now := &watcher{ready: make(chan struct{}, 1), hangUp: hangUp, cancellations: map[string]*word{}, repeats: map[*word]*word{}}, time.Now()
 	for _, t := range p.inOrder() {
 		w.show(now, t)
 	}
@@ -84,26 +84,25 @@ func (p *picture) tellAll(chat []byte) {
 	}
 }
 
-// take leaves out what has gone stale while it waited.
-func (p *picture) take(w *watcher) (events [][]byte) {
+// takeUpTo stops once it has so many bytes. It leaves out what has gone stale while it waited.
+func (p *picture) takeUpTo(w *watcher, bytes int) (events [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	for _, e := range w.events {
+	for len(w.events) > 0 && bytes > 0 {
+		e := w.events[0]
+		w.events[0], w.events, w.bytes = queued{}, w.events[1:], w.bytes-len(e.xml)
 		if e.word == nil || now.Before(e.staleAt) {
-			continue
+			events, bytes = append(events, e.xml), bytes-len(e.xml)
 		} else if t := p.things[e.word.Subject()]; t != nil {
 			if latest, _ := t.latestFor(w.names); latest == e.word {
 				w.show(now, t)
 			}
 		}
 	}
-	for _, e := range w.events {
-		if e.word == nil || now.Before(e.staleAt) {
-			events = append(events, e.xml)
-		}
+	if len(w.events) > 0 {
+		sleep.Wake(w.ready)
 	}
-	w.events, w.bytes = nil, 0
 	return events
 }
 
@@ -124,10 +123,13 @@ type watcher struct {
 	lastOrder standing.Mark
 	// askedAbout is the last order for which it has had confirmAbove.
 	askedAbout standing.Mark
-	ready      chan struct{}
-	hangUp     func()
-	events     []queued
-	bytes      int
+	// cancellations has the subjects whose last message to it was one. repeats are those that it was spared, each with the one that it had.
+	cancellations map[string]*word
+	repeats       map[*word]*word
+	ready         chan struct{}
+	hangUp        func()
+	events        []queued
+	bytes         int
 }
 
 // show sends what makes a thing right on a client, whatever that has held before.
@@ -172,7 +174,7 @@ func (w *watcher) showAlertBehind(now time.Time, t *thing) {
 
 // putUntil is for an event that a client would show as fresh, however late it read it.
 func (w *watcher) putUntil(t *thing, event *word, staleAt time.Time) {
-	if !event.waitsSince.IsZero() || event.private != nil && !w.greeted {
+	if !event.waitsSince.IsZero() || event.private != nil && (!w.greeted || w.hasHadTheLike(event)) {
 		return
 	} else if t.reshaped && event.Form() != "" {
 		w.put(cot.Deletion(time.Now(), event.Event))
