@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: a tester
-- Test: `TestThePageExplainsTheMinimumRate` and `TestThePageSaysHowItsNodeStandsWithThePost` in `internal/api/httpapi`, and `TestARelayIsAdvisedForEveryTabletThatIsLeftBehind` in `internal/host/overview`
+- Test: `TestThePageExplainsTheMinimumRate` and `TestThePageSaysHowItsNodeStandsWithThePost` in `internal/api/httpapi`, and `TestARelayIsAdvisedForEveryTabletThatIsLeftBehind`, `TestThePageAdvisesARelayForBothTabletsThatFallBehind`, `TestThePageOfARestartedPostShowsNoLagLongerThanTheStream` and `TestTheBannerStopsBlamingATabletThatIsLetGo` in `internal/host/overview`
 
 | What showed | Fix |
 | --- | --- |

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -93,15 +90,7 @@ func showing(t *testing.T, overview http.HandlerFunc) browsertest.Tab {
 }
 
 func showingRoutes(t *testing.T, handlers map[string]http.HandlerFunc) browsertest.Tab {
-	mesh := meshtest.Start(t, 3)
-	routes := http.NewServeMux()
-	routes.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: mesh.Nodes[0].HTTP}))
-	for path, handler := range handlers {
-		routes.HandleFunc(path, handler)
-	}
-	server := httptest.NewServer(routes)
-	t.Cleanup(server.Close)
-	return browsertest.Open(t, server.URL)
+	return browsertest.OpenWith(t, meshtest.Start(t, 3).Nodes[0].HTTP, handlers)
 }
 
 func serving(o overview.Overview) http.HandlerFunc {

@@ -2,6 +2,10 @@ package livemap
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -9,6 +13,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/crew"
+	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -115,6 +120,21 @@ func TestTheDispatchersScreenSurvivesSlips(t *testing.T) {
 			s.removeFirstReport()
 			s.Until(noAlerts)
 		},
+		"a crew's next call is removed after a removal had no answer": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			s.loseAnswers()
+			for _, words := range []string{"first", "second"} {
+				sendReport(t, mesh.Nodes[1], callOf(crew.Report{Kind: crew.SOS, Text: words}))
+				s.shows("#alerts", words)
+				s.removeFirstReport()
+				s.Until(noAlerts)
+			}
+		},
+		"a search of the orders ignores accents": func(_ *testing.T, _ *meshtest.Mesh, s *screen) {
+			s.sendOrder("Évacuez", "0")
+			s.sendOrder("Stay", "0")
+			s.Type("#order-words", "evacuez")
+			s.shows("#order-list li:only-child", "Évacuez")
+		},
 		"a note goes with its photo": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
 			picture := []byte("\xff\xd8\xff\xe0\x00\x10JFIF")
 			sendReport(t, mesh.Nodes[1], tidecast.Report{Body: crew.Report{Kind: crew.Note, Text: "Levee", Photo: digest(picture)}.Encode()})
@@ -215,6 +235,82 @@ func TestACrewsMapSurvivesSlips(t *testing.T) {
 			s.Until(named("SOS: tablet-2") + `?.unsure && !document.body.innerText.includes("It has no position")`)
 		},
 	})
+}
+
+func TestASparesCrewGetsTheOrderThatWasSentFromItsTablet(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh := meshtest.New(t, 5)
+	if _, err := mesh.Office.Spare("tablet-1"); err != nil {
+		t.Fatal(err)
+	}
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	mesh.Nodes[0].Await("a term", func(s tidecast.Status) bool { return s.Accepting })
+	publish(t, mesh, "first")
+	s := openScreen(t, mesh.Nodes[1], "", keys.dispatchersLink, lonLat{5, 51})
+	s.Slow(1)
+	mesh.Nodes[1].Await("readiness", func(s tidecast.Status) bool { return s.Takeover })
+	mesh.Nodes[0].Stop()
+	mesh.Nodes[1].Await("a takeover", func(s tidecast.Status) bool { return s.Accepting })
+	s.sendOrder("Go", "0")
+	s.press("#order-list .who")
+	s.shows("#order-list li:first-child", "not acknowledged: tablet-2, tablet-3, tablet-4")
+	s.Until(noAlerts)
+	mesh.StartNode(0)
+	s.Do(chromedp.Navigate("http://" + s.address + "/"))
+	s.shows("#alerts", "Go")
+}
+
+func TestALateTabletShowsNoOrderThatItsStateLacks(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	ctx, mesh := meshtest.Context(t), meshtest.Start(t, 3)
+	post := mesh.Nodes[0]
+	for _, subject := range []string{"cancelled", "standing"} {
+		if _, err := post.PublishBatch(ctx, tidecast.Batch{Bodies: [][]byte{[]byte(subject)}, Urgent: true, Label: tidecast.Labelling{Label: tidecast.Label{Subject: subject}}.Of}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := post.PublishLabelled(ctx, "", tidecast.Label{Subject: "cancelled", Removes: true}, nil); err != nil {
+		t.Fatal(err)
+	}
+	publish(t, mesh, "last")
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: post.HTTP})
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/updates" && r.FormValue("urgent") == "" { // the routine removal never comes
+			<-r.Context().Done()
+			return
+		}
+		node.ServeHTTP(w, r)
+	}))
+	t.Cleanup(slow.Close)
+	openScreen(t, &meshtest.Node{HTTP: slow.Listener.Addr().String()}, "", keys.crewsLink, lonLat{5, 51}).shows("#alert-list li:only-child", "standing")
+}
+
+func TestALateTabletNamesNoPostByItsNumberAndCountsNoEmptyUpdate(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	name := holding(t, "")
+	file := open(t, name)
+	file.atlas.apply(update{Seq: 1, Cursor: cursorAt(1, 1), Recovered: true})
+	saved(t, file)
+	file.close()
+	node := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/status" {
+			<-r.Context().Done()
+		}
+		reply(w, postNews{Name: "Boat", Post: "post", PreviousPost: "#1", PostChanged: 5})
+	})
+	server := httptest.NewServer(node)
+	t.Cleanup(server.Close)
+	address, _ := start(t, server.Listener.Addr().String(), name, "127.0.0.1:0")
+	tab := browsertest.Open(t, "http://"+address)
+	tab.Await("The command post is now post.", "Update 1.")
+	if text := tab.Value("document.body.innerText"); strings.Contains(text, "Other updates") {
+		t.Errorf("the page says %q", text)
+	}
 }
 
 func TestTheDispatcherIsToldWhyASpareCannotTakeOver(t *testing.T) {
