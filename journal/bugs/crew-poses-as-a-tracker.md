@@ -11,3 +11,4 @@ It has 30 s for the copy, unless it sent that position before the alarm. Each st
 **What was weighed.** An honest crew that raises an alarm beside the post, moves away and cancels gives the very same updates, so no rule on the screens tells the two apart.
 To keep the post's copy, with the words "ended by that crew", would leave every such honest call on show. A cure needs the operator to say which devices each crew has.
 To hold every crew to 30 s would bring back [a false alarm after an ordinary outage](late-report-of-an-sos-leaves-its-twin-for-good.md). To allow longer only to a crew that has been silent would not stop a thief, who can be silent too.
+To ask the crew for something that only the device could know fails, since the stream has the whole alarm. To blur its time there would leave only a thousand guesses.

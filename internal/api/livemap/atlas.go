@@ -54,6 +54,8 @@ type state struct {
 	Bad     uint64 `json:"bad,omitzero"`      // features that could not be drawn
 	LastBad string `json:"last_bad,omitzero"` // why the last could not
 	LeftOut uint64 `json:"left_out,omitzero"` // features that there was no room for
+	// FullAt is how many were drawn when the last of those came.
+	FullAt int `json:"full_at,omitzero"`
 
 	// OldReportsGone says that crews' oldest reports have made room for others.
 	OldReportsGone bool `json:"old_reports_gone,omitzero"`
@@ -242,6 +244,7 @@ func (a *atlas) add(raw json.RawMessage, key string, e entry) geojson.Feature {
 		}
 	default:
 		// An earlier one must not be drawn in its place once there is room.
+		a.state.FullAt = a.drawn
 		if a.state.LeftOut++; f.Key != "" && !isDrawn {
 			e.Feature, e.Removed = nil, true
 			a.put(key, e)

@@ -1,13 +1,15 @@
 package livemap
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"tidecast/internal/api/crew"
-	"tidecast/internal/api/geojson"
+	"tidecast/internal/api/standing"
 	"tidecast/internal/host/clock"
+	"tidecast/internal/testkit/meshtest"
 )
 
 func TestAnSOSOutlastsAndFollowsItsOwnDevicesPosition(t *testing.T) {
@@ -51,15 +53,21 @@ func TestAFullMapStillDrawsWhatIsUrgent(t *testing.T) {
 }
 
 func TestAFeatureThatWasLeftOutIsDrawnOnceThereIsRoom(t *testing.T) {
-	a := newAtlas()
+	t.Parallel()
+	mesh, a := meshtest.Start(t, 3), newAtlas()
 	a.mostDrawn = 1
-	for i, text := range []string{unit("a", "A", 5, 51), unit("b", "B", 5, 51), withGeometry("a", "null")} {
-		a.apply(labelled(t, uint64(i+1), "", text))
+	for _, text := range []string{unit("a", "A", 5, 51), unit("b", "B", 5, 51)} {
+		publish(t, mesh, text)
+		_, had := a.position()
+		followUntil(t, mesh.Nodes[0].HTTP, a, func(s state) bool { return s.Seq > had && len(s.Gaps) == 0 })
 	}
-	if c := a.changes("", 0); c.Features[geojson.KeyOf("b")].Removed && c.LeftOut == 0 {
-		t.Error("it is left out in silence")
-	} else if c.Features[geojson.KeyOf("b")].Removed {
-		t.Skip("open bug, journal/bugs/map-forgets-past-its-bounds.md")
+	if a.readLeftOut(); a.state.LeftOut != 1 || len(a.state.Gaps) > 0 {
+		t.Fatalf("a full map has left out %d, and is to read %v", a.state.LeftOut, a.state.Gaps)
+	}
+	publish(t, mesh, withGeometry("a", "null"))
+	followUntil(t, mesh.Nodes[0].HTTP, a, func(s state) bool { return s.Seq == 3 && s.LeftOut == 0 && len(s.Gaps) == 0 })
+	if a.drawn != 1 || shown(a, "b") == "" {
+		t.Errorf("it shows %s", seen(a))
 	}
 }
 
@@ -70,5 +78,17 @@ func TestACallThatAThiefMadeUpGoes(t *testing.T) {
 	if a.withdraw(call.Cursor, 0); len(sounding(a)) > 0 {
 		expectPanel(t, a, `SOS from the crew "Boat":unconfirmed`)
 		t.Skip("open bug, journal/bugs/thiefs-alarm-stays-on-show.md")
+	}
+}
+
+func TestAnAcknowledgedOrderThatIsForgottenStaysSilent(t *testing.T) {
+	a, first := newAtlas(), labelled(t, 1, `"urgent":true`, "Go")
+	a.apply(first)
+	dismissAll(a)
+	for seq := uint64(2); a.board.alerts[a.board.keyOf(standing.MarkOf(first.native()))].Seq > 0; seq++ {
+		a.board.show(alert{Key: fmt.Sprint(seq), mark: mark{Seq: seq}, Dismissed: true})
+	}
+	if a.merge(first); len(sounding(a)) > 0 {
+		t.Skip("open bug, journal/bugs/map-forgets-past-its-bounds.md")
 	}
 }

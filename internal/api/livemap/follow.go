@@ -60,6 +60,7 @@ func (f follower) keepAsking(ctx context.Context) error {
 			return err
 		}
 		f.seekVerdicts(ctx)
+		f.atlas.readLeftOut()
 	}
 	return nil
 }

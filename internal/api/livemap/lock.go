@@ -29,6 +29,9 @@ type keys struct {
 	token, crew, dispatcher string
 	// isLocked asks for a key even to read.
 	isLocked bool
+	// run is new at each start. A page sends only a pass that it makes from its key and this, since
+	// another program may take the port while the map is stopped.
+	run string
 }
 
 func newKeys(config Config) (k keys, err error) {
@@ -41,6 +44,7 @@ func newKeys(config Config) (k keys, err error) {
 		secret = ownSecret(config.State + secretSuffix)
 	}
 	k.token, k.dispatcher, k.isLocked = config.Token, keyFor("dispatcher", secret), config.Lock
+	k.run = rand.Text()
 	return k, nil
 }
 
@@ -72,9 +76,11 @@ func link(address, query, key string) string {
 func (k keys) crewsLink(address string) string       { return link(address, "", k.crew) }
 func (k keys) dispatchersLink(address string) string { return link(address, "?dispatch", k.dispatcher) }
 
-func bears(r *http.Request, keys ...string) bool {
+func (k keys) admit(r *http.Request, keys ...string) bool {
 	given := []byte(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
-	return slices.ContainsFunc(keys, func(key string) bool { return key != "" && hmac.Equal(given, []byte(key)) })
+	return slices.ContainsFunc(keys, func(key string) bool {
+		return key != "" && (hmac.Equal(given, []byte(key)) || hmac.Equal(given, []byte(keyFor("run "+k.run, key))))
+	})
 }
 
 // forCrew lets nobody act without a key. A locked map shows only the page's own files, which say nothing of the site.
@@ -83,7 +89,7 @@ func (k keys) forCrew(next http.Handler) http.Handler {
 		return (r.Method == http.MethodGet || r.Method == http.MethodHead) && (!k.isLocked || isPageFile(r.URL.Path))
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if k.crew == "" || bears(r, k.crew, k.dispatcher, k.token) {
+		if k.crew == "" || k.admit(r, k.crew, k.dispatcher, k.token) {
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -93,7 +99,7 @@ func (k keys) forCrew(next http.Handler) http.Handler {
 }
 
 func (k keys) forDispatcher(next http.Handler) http.Handler {
-	return guard("the dispatcher's screen", next, func(r *http.Request) bool { return bears(r, k.dispatcher, k.token) })
+	return guard("the dispatcher's screen", next, func(r *http.Request) bool { return k.admit(r, k.dispatcher, k.token) })
 }
 
 func guard(what string, next http.Handler, admits func(*http.Request) bool) http.Handler {

@@ -1,6 +1,7 @@
 package livemap
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -130,6 +131,27 @@ func TestAProgramThatTakesAStoppedMapsPortGetsNoKey(t *testing.T) {
 	taken := <-sent
 	_ = other.Close()
 	if address, _ = startWith(t, config, "127.0.0.1:0"); statusWith(t, taken, http.MethodPost, address+"/dismiss") == http.StatusOK {
-		t.Skip("a known issue: the open page sent its key to the other program, and the key is still good")
+		t.Error("what the open page sent to the other program is still good")
+	}
+}
+
+func TestAProgramThatServesThePageInAStoppedMapsPlaceGetsNoKey(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	address, stop := startWith(t, Config{Node: newFakeNodeWith(t, lockToken), Token: lockToken, State: holding(t, ""), Lock: true}, porttest.Reserve(t))
+	tab := browsertest.Open(t, link(address, "", pageKey(lockToken)))
+	tab.Await("Features: 1.")
+	stop()
+	other := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "<script>window.taken = localStorage.getItem('key')</script>")
+	})}
+	listener, err := handed.Listen(address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = other.Serve(listener) }()
+	defer func() { _ = other.Close() }()
+	if tab.Do(chromedp.Navigate(link(address, "?again", ""))); tab.Value("taken") == pageKey(lockToken) {
+		t.Skip("open bug, journal/bugs/local-program-uses-the-map.md")
 	}
 }

@@ -3,6 +3,7 @@ package livemap
 import (
 	"context"
 	"log"
+	"net/http"
 
 	"tidecast"
 )
@@ -24,7 +25,8 @@ func (f follower) confirmMember(ctx context.Context) (string, error) {
 	if f.atlas.member() == "" {
 		return "", nil
 	}
-	status, err := f.node.status(ctx)
+	var status nodeStatus
+	err := f.node.briefly(ctx, http.MethodGet, "/v1/status", &status)
 	f.atlas.mu.Lock()
 	defer f.atlas.mu.Unlock()
 	f.atlas.learnMember(status.Key)

@@ -87,3 +87,16 @@ func (a *atlas) forgetRemovals() {
 	a.state.ReadInOrder(last)
 	a.forgottenAt = a.revision
 }
+
+// readLeftOut has the stream read again once there is room for all that was left out, or for a quarter of the map.
+func (a *atlas) readLeftOut() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s := &a.state
+	full := cmp.Or(s.FullAt, a.mostDrawn) // earlier releases did not say
+	if s.LeftOut > 0 && s.Unread().IsEmpty() && a.drawn <= full-int(min(s.LeftOut, uint64(full+3)/4)) {
+		orders := s.Orders
+		a.readAgain(s.Cursor)
+		a.state.Orders = orders
+	}
+}

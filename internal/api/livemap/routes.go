@@ -58,6 +58,7 @@ func (s server) routes() http.Handler {
 			return
 		}
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data: blob:; frame-ancestors 'none'")
+		w.Header().Set("Tidecast-Run", s.keys.run)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // or Back could show an old picture as live
 		guarded.ServeHTTP(w, r)

@@ -38,10 +38,27 @@ export class Refusal extends Error {
   }
 }
 
+/** The program's name for its present run, as last heard. */
+let run = "";
+
+/**
+ * A pass is good for one run, and so is worth nothing to a program that has taken the port of a stopped map.
+ * @param {string} secret @param {string} use
+ */
+async function passFor(secret, use) {
+  if (!secret) return "";
+  const text = new TextEncoder(), signer = await crypto.subtle.importKey("raw", text.encode(secret), {name: "HMAC", hash: "SHA-256"}, false, ["sign"]);
+  const sum = await crypto.subtle.sign("HMAC", signer, text.encode(`tidecast map run ${use}`));
+  return Array.from(new Uint8Array(sum, 0, 16), byte => byte.toString(16).padStart(2, "0")).join("");
+}
+
 /** @param {string} path @param {RequestInit} [options] */
 export async function ask(path, options = {}) {
-  const hash = location.hash, tried = key();
-  const answer = await fetch(path, {...options, headers: {...options.headers, Authorization: `Bearer ${encodeURIComponent(tried)}`}});
+  const hash = location.hash, tried = key(), known = run;
+  const attempt = async () => fetch(path, {...options, headers: {...options.headers, Authorization: `Bearer ${await passFor(tried, run)}`}});
+  let answer = await attempt();
+  run = answer.headers.get("Tidecast-Run") || run;
+  if (tried && run !== known && (answer.status === 401 || answer.headers.has("Tidecast-Read-Only"))) answer = await attempt();
   if (!answer.ok) throw new Refusal(answer.status, await answer.text());
   isReadOnly = answer.headers.has("Tidecast-Read-Only");
   if (hash && tried && !isReadOnly && isDispatcher === path.startsWith("dispatch/")) remember(tried);
