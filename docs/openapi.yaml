@@ -521,6 +521,7 @@ components:
         part: {type: boolean, description: This number went to a part of a file. Pass over it.}
         recovered: {type: boolean}
         superseded: {type: boolean, description: It was recovered when its subject already had a later update.}
+        again: {type: boolean, description: "It is a second copy of an update or an event. After a split, an older one had come behind the first."}
         unjudged: {type: boolean, description: "Nobody could say whether it is superseded, since an earlier release recovered it, or its post had a hole in its log."}
         origin: {$ref: "#/components/schemas/Cursor"}
         urgent: {type: boolean}

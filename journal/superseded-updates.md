@@ -21,7 +21,17 @@ Only the last option was built, so the others have no figures.
 4. The post accepted the holder after it had heard of the stranded packet.
 5. Their times. If the stranded one is from the future, or time ran backwards at the fork, by over 10 s, the holder stays.
 
-If the holder is a retry, the update must also follow what that replaced.
+**Retries.** The holder may be a retry that the post took for new. Once its first copy comes to light, all versions since the last that nothing could follow are ordered again by the same rule, each by its first copy.
+If the latest is not the holder, the post logs it a second time, marked `again`. Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| Judge each stranded update against what retries have replaced | The rule before. It stopped further harm, but left the subject at the retry. |
+| Read all claimed branches before judging any | Does nothing for a value that the winner had delivered, or for a branch that comes later. |
+| A record that only the state reads | The stream stays free of copies, but its readers and the screens keep the older value, and the state is no longer their fold. |
+| **A marked second copy** | Chosen. Every reader that applies what is not superseded ends right. Crews' reports are restated in the same way. |
+
+The copy waits until the branches in reach are in, since a later update on them often makes it needless.
 
 **Wrong guesses.**
 
@@ -37,4 +47,4 @@ If the holder is a retry, the update must also follow what that replaced.
 **Cost.** The post reads its log since the fork before it recovers an update with a subject, 1,024 packets each 30 ms, and keeps about 200 bytes for each subject and publisher there. Neither was measured.
 
 **Limits.** A spare goes on from the post's time to within 3 s, if it has heard a packet being made. Clocks that differ by less, or that are set during the split, decide wrongly between updates that nothing else orders.
-Rule 4 outlasts a restart, but another node that takes over does not know what the post had heard. A retry that has [replaced a newer value](bugs/retry-lets-an-older-stranded-value-beat-the-newest.md) in the stream stays.
+Rule 4 outlasts a restart, but another node that takes over does not know what the post had heard. The post keeps 64 versions of a subject, so a value under retries by 64 different publishers is not restated.

@@ -71,6 +71,9 @@ func jsonLine(value any) []byte {
 
 func describeRecovered(u tidecast.Update) string {
 	text := fmt.Sprintf("update %d is recovered from a stranded branch, and may be older than those before it", u.Cursor.Seq)
+	if u.Again {
+		text = fmt.Sprintf("update %d is a second copy, since an older update came after the first in a split", u.Cursor.Seq)
+	}
 	if u.Origin != (tidecast.Cursor{}) {
 		text += ": it was first accepted as " + u.Origin.String()
 	}

@@ -98,6 +98,7 @@ func marksOf(u tidecast.Update, stranded bool) string {
 	mark(u.Recovered && !u.Part, "recovered")
 	mark(u.Removes, "removed")
 	mark(u.Superseded, "superseded")
+	mark(u.Again, "again")
 	mark(stranded, "stranded")
 	return cmp.Or(strings.Join(marks, ","), "-")
 }

@@ -26,6 +26,8 @@ type Update struct {
 	// Superseded marks a recovered update whose subject already had a later one, or an empty one that only fills a number. It changes nothing in the state.
 	// Unjudged marks one whose post did not say, since it had a hole in its log or ran an earlier release.
 	Superseded, Unjudged bool
+	// Again marks a second copy of an update or of an ATAK event. After a split, an older one had come behind the first.
+	Again bool
 	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,
 	// for one that its publisher sent after later ones, and for one that was recovered into a log of format 1.
 	Origin Cursor
@@ -47,7 +49,7 @@ func UpdateOf(u ledger.Update) Update {
 	if u.Bulk {
 		u.Body = []byte{}
 	}
-	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Recovered, u.Superseded, u.Unjudged, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk}
+	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Recovered, u.Superseded, u.Unjudged, u.Again, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk}
 }
 
 // Replaces reports whether u is to be kept in the place of held, which is of the same history and about the same thing.

@@ -1,21 +1,18 @@
 # After a branch, a retry on the winning side lets an older value replace the newest
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: `names2/retry-lets-an-older-stranded-value-beat-the-newest`
 - Found by: an independent tester (a model)
-- Test: `test/open/names2/retry-lets-an-older-stranded-value-beat-the-newest.py`
+- Test: `TestARetryGivesItsSubjectBackOnceItsFirstCopyIsKnown` and `TestEachSubjectEndsAtTheUpdateThatWasFirstAcceptedLast` in `internal/protocol/ledger`
 
-**How it shows.** The loser has "open" (keyed) and "one lane". Later the winner has "closed", and a retry of "open". The state ends at "open", as at 89f110f, though "closed" is the newest.
+**How it showed.** The loser has "open" (keyed) and "one lane". Later the winner has "closed", and a retry of "open". The state ended at "open", as at 89f110f, though "closed" is the newest.
 
-**What is fixed.** "one lane" was recovered unmarked, and took the state. The retry was dated back to its first copy, and the value that it had replaced was forgotten.
-The post now remembers the last update of a subject from each of nine publishers, and judges a stranded one against all that retries have replaced. `TestWhatARetryReplacedStillSupersedesAnOlderValue` fails without that.
+**Cause.** The winner cannot tell that retry from a new update, so it delivers it unmarked. When it later found the first copy, it dated the retry back only for updates that were yet to come.
 
-**Proof.** This is for the rest. In run 1 the loser has accepted "open" under its key. In run 2 it has accepted nothing, and never returns. The winner cannot tell them apart, and was promoted so as not to wait.
-So in both it delivers "closed" and then "open", unmarked. An exact state is the fold of the stream. For run 1 to end at "closed", the stream must have it a second time, or the state must differ from the fold.
-The first breaks `prefix`, and the second the promise of an exact state.
+**Fix.** Whenever a first copy comes to light, the post orders the subject's versions again. If readers hold another than the latest, it [logs the latest a second time](../superseded-updates.md), marked `again`, before it settles the branch.
+The second test is a seeded property over two and three sides, with retries, removals, publishers that change sides, and restarts. It failed at seed 23 before.
 
-**Weighed, and not built.** A marked second copy of "closed" would put the state and the screens right, but the checker would need an excuse for a repeat.
-A record that only the state reads would leave the stream's readers at "open", and the screens with neither value.
+**A wrong proof.** This entry once held that no fix was possible, since the stream would have to repeat "closed". A second reader objected that a signed correction would do. A marked copy is one.
 
-**Objection.** An independent tester (a model) holds that a signed correcting record would keep the state right. The proof takes the state for a fold of updates alone, so it does not rule out such a record, which the post would log once it has learned of the first copy.
-The reason above for not building one is about the stream's readers, and is no proof for the state. Nor does the proof cover [a newest value that is yet to be recovered](third-side-loses-to-a-retry.md).
+**Cost.** In this case a reader gets one update twice, under one name. Packets have a new note, and deliveries a new field. The post keeps up to 64 versions of each subject since the fork, where it kept 9.
+A value that lies under retries by 64 or more different publishers is forgotten, and stays replaced. The checker allows a marked copy only behind a retry of an older update, and holds it against the true order.

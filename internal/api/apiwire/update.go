@@ -25,6 +25,7 @@ type Update struct {
 	Origin     tidecast.Cursor `json:"origin,omitzero"`
 	Superseded bool            `json:"superseded,omitzero"`
 	Unjudged   bool            `json:"unjudged,omitzero"`
+	Again      bool            `json:"again,omitzero"`
 	Urgent     bool            `json:"urgent,omitzero"`
 	Time       time.Time       `json:"time,omitzero"`
 	Part       bool            `json:"part,omitzero"`
@@ -34,7 +35,7 @@ type Update struct {
 func NewUpdate(u tidecast.Update) Update {
 	update := Update{Seq: u.Cursor.Seq, Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time.UTC(), Part: u.Part}
 	update.Subject, update.Removed, update.Expires, update.Sender, update.Sent = u.Subject, u.Removes, u.Expires.Seconds(), u.Sender, u.Sent.UTC()
-	update.Name, update.Superseded, update.Unjudged = u.Name, u.Superseded, u.Unjudged
+	update.Name, update.Superseded, update.Unjudged, update.Again = u.Name, u.Superseded, u.Unjudged, u.Again
 	if utf8.Valid(u.Body) {
 		update.Text = new(string(u.Body))
 	} else {
@@ -47,7 +48,7 @@ func NewUpdate(u tidecast.Update) Update {
 func (u Update) Native() tidecast.Update {
 	update := tidecast.Update{
 		Cursor: u.Cursor, Body: u.Base64, Sender: u.Sender, Sent: u.Sent, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time, Part: u.Part,
-		Name: u.Name, Superseded: u.Superseded, Unjudged: u.Unjudged,
+		Name: u.Name, Superseded: u.Superseded, Unjudged: u.Unjudged, Again: u.Again,
 		Label: tidecast.Label{Subject: u.Subject, Removes: u.Removed, Expires: time.Duration(math.Round(u.Expires*1000)) * time.Millisecond},
 	}
 	if u.Text != nil {

@@ -30,9 +30,9 @@ type Label struct {
 	Heard Origin
 	// About is a hash of the subject that such an event has had to go without.
 	About uint64
-	// Name is that of the report which a copy restates. A framed delivery has its update's here, and these two of its Record.
-	Name                 Name
-	Superseded, Unjudged bool
+	// Name is that of the report which a copy restates. A framed delivery has its update's here, and these three of its Record.
+	Name                        Name
+	Superseded, Unjudged, Again bool
 }
 
 // A label is a list of tagged fields. A reader passes over any tag that it does not know.
@@ -52,6 +52,7 @@ const (
 	tagSuperseded
 	tagUnjudged
 	tagAsOf
+	tagAgain
 )
 
 // longestExpiry is the most milliseconds in a time.Duration.
@@ -88,6 +89,7 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	add(l.Superseded, tagSuperseded, nil)
 	add(l.Unjudged, tagUnjudged, nil)
 	add(!l.AsOf.IsZero(), tagAsOf, appendTime(nil, l.AsOf))
+	add(l.Again, tagAgain, nil)
 	if len(all) == 0 {
 		return r, nil
 	}
@@ -196,6 +198,8 @@ func (l *Label) read(tag uint64, value *fields) {
 		l.Unjudged = true
 	case tagAsOf:
 		l.AsOf = timeOf(value.fixed(timeSize))
+	case tagAgain:
+		l.Again = true
 	case tagHeard:
 		l.Heard = value.origin()
 	case tagTrailer:

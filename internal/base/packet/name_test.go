@@ -26,7 +26,7 @@ func TestACopyHasTheNameOfItsOwnSendersReportOnly(t *testing.T) {
 }
 
 func TestNotesAreReadBackAndThoseOfEarlierReleasesAreKnown(t *testing.T) {
-	for notes := range byte(2 * noteUnnumbered) {
+	for notes := range byte(2 * noteAgain) {
 		p, r := NewPacker(Capacity, testTerm), Record{Counter: 1, Recovered: true}
 		r.setNotes(notes)
 		p.Start(0, 0)

@@ -41,6 +41,12 @@ func (j *judge) lineOf(v view) *line {
 			if c.update == nil || c.restates() {
 				continue
 			}
+			if c.again {
+				if !j.takesBack(l, c.update) {
+					j.misread.add("%v's reader got update %d again as number %d, though no retry of an older one had replaced it", oneNode(v.node), c.update.ID, seq)
+				}
+				continue
+			}
 			if entry, isManifest := j.entryOf(c.update); isManifest {
 				if ended[entry] {
 					j.misread.add("%v's reader did not get the end of the file %q once, at number %d", oneNode(v.node), j.scenario.Files[entry].Name, seq)
@@ -55,6 +61,16 @@ func (j *judge) lineOf(v view) *line {
 		}
 	}
 	return l
+}
+
+// takesBack reports that a line has had an update, and also a retried one of its subject that was first offered before it was accepted.
+// The fold then holds the copy against the true order.
+func (j *judge) takesBack(l *line, u *update) bool {
+	labels := j.labels()
+	subject := labels[u.ID].Subject
+	return l.seqOf[u.index] > 0 && subject != "" && slices.ContainsFunc(l.updates, func(retried *update) bool {
+		return retried != nil && retried != u && labels[retried.ID].Subject == subject && retried.Offered <= u.acceptedAt() && (len(retried.answers) > 1 || retried.twins > 0)
+	})
 }
 
 // startsWith need only compare each stretch's ends, since a term has one content for each number. It must compare

@@ -32,8 +32,9 @@ type folded struct {
 	made      time.Duration
 }
 
-func (j *judge) readStates() {
-	labels, stamps, folds := map[uint64]record.Label{}, map[place]uint64{}, map[int]*fold{}
+// labels are by update.
+func (j *judge) labels() map[uint64]record.Label {
+	labels := map[uint64]record.Label{}
 	for _, label := range j.run.Labels {
 		labels[label.Update] = label
 	}
@@ -45,6 +46,11 @@ func (j *judge) readStates() {
 			labels[p.ID] = record.Label{Subject: "files/" + j.scenario.Files[p.offer.Entry].Name}
 		}
 	}
+	return labels
+}
+
+func (j *judge) readStates() {
+	labels, stamps, folds := j.labels(), map[place]uint64{}, map[int]*fold{}
 	for _, stamp := range j.run.Stamps {
 		stamps[place{stamp.Term, stamp.Seq}] = stamp.Time
 	}

@@ -56,6 +56,7 @@ type claim struct {
 	origin   place // of a recovered one
 	// statement says that it is a tablet's word on the order of its runs, which readers get empty.
 	statement bool
+	again     bool // see record.Recovery
 }
 
 // size counts an empty update as a byte, so that a reader that lacks it is seen to be behind.

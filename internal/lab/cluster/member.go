@@ -310,7 +310,7 @@ func (m *member) read(l *life) {
 					hash = record.HiddenPart
 				}
 				m.reader.Got(now, record.Term(m.cursor.Term), m.cursor.Seq, hash,
-					record.Recovery{Recovered: update.Recovered, OriginTerm: record.Term(update.Origin.Term), OriginSeq: update.Origin.Seq, Superseded: update.Superseded})
+					record.Recovery{Recovered: update.Recovered, OriginTerm: record.Term(update.Origin.Term), OriginSeq: update.Origin.Seq, Superseded: update.Superseded, Again: update.Again})
 			}
 			return nil
 		})

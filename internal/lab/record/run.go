@@ -133,6 +133,8 @@ type Recovery struct {
 	OriginSeq  uint64
 	// Superseded says that its subject already had a later update.
 	Superseded bool
+	// Again marks a second copy, which takes its subject back from a retry.
+	Again bool
 }
 
 // NoticeKind is why a reader's cursor moved without a delivery.

@@ -80,7 +80,7 @@ func (h *host) readFor(r *reader) bool {
 		}
 		for i := range updates {
 			u := &updates[i]
-			recovery := record.Recovery{Recovered: u.Recovered, OriginTerm: record.Term(u.Origin.Term), OriginSeq: u.Origin.Seq, Superseded: u.Superseded}
+			recovery := record.Recovery{Recovered: u.Recovered, OriginTerm: record.Term(u.Origin.Term), OriginSeq: u.Origin.Seq, Superseded: u.Superseded, Again: u.Again}
 			r.record.Got(h.now, record.Term(u.Cursor.Term), u.Cursor.Seq, record.Hash(u.Body), recovery)
 			r.cursor = u.Cursor
 			h.noteDelivered(r)

@@ -42,7 +42,7 @@ func (l *Ledger) ReadPastNumber(progress *Progress, number uint64, after Cursor,
 	}
 	found, err := l.readOn(progress, after, limit, nil)
 	for i := range found {
-		if !found[i].Recovered {
+		if u := found[i]; !u.Recovered || u.Again && l.Shared(u.Origin) == u.Origin.Seq {
 			continue
 		}
 		if notice := l.notifier.JudgeRecovered(number, found[i].Origin); notice != nil && i == 0 {

@@ -174,7 +174,7 @@ func (u *Update) fill(record *packet.Record) {
 	if record.Recovered && record.Origin.Seq > 0 {
 		u.Origin = Cursor{Site: u.Cursor.Site, Term: record.Origin.Term, Seq: record.Origin.Seq}
 	}
-	u.Superseded, u.Unjudged = record.Superseded || empty, record.Unjudged && !empty
+	u.Superseded, u.Unjudged, u.Again = record.Superseded || empty, record.Unjudged && !empty, record.Restated || record.Again
 	first := cmp.Or(u.Origin, u.Cursor)
 	if place := (packet.Origin{Term: first.Term, Seq: first.Seq}); empty {
 		u.Name = packet.NameByPlace(place) // or it could be taken for the attempt that readers got

@@ -44,6 +44,8 @@ func (l *Ledger) isCrowded() bool {
 	return l.history.quota > 0 && l.log.Stats().Bytes > l.history.quota
 }
 
+func (p *post) Restate(now time.Duration) bool { return p.l.desk.Restate(now) }
+
 func (l *Ledger) heardOfBranch(now time.Duration, from *neighbour, raw []byte) {
 	l.shelf.Heard(now, from.port, raw)
 	l.reviewPostBy(now + claimGap)

@@ -208,6 +208,11 @@ func TestASenderWhoSaysAThenBThenAAcrossASplitEndsAtA(t *testing.T) {
 	s.run(2 * time.Second)
 	s.expectEvents(1, "aB aA aA")
 	s.expectInState("a", "aA@3")
+	for i, u := range s.streamAt(1) {
+		if isSecondCopy := string(u.Body) == "aA@3"; u.Again != isSecondCopy {
+			t.Errorf("update %d is %.20q, and says that it is a second copy: %v", i+1, u.Body, u.Again)
+		}
+	}
 }
 
 func TestABacklogWithACursorOfTheLosingSideIsReadOnce(t *testing.T) {
@@ -259,4 +264,20 @@ func TestAnEventThatIsSentAgainComesWholeThoughItWaitsThroughAnotherRescue(t *te
 	winner.hear("a1 b1")
 	s.run(2 * time.Second)
 	s.expectEvents(1, "a1 a2 b1 a1")
+}
+
+func TestASecondCopyThatBringsTheSubjectIsMarked(t *testing.T) {
+	s := threeIslands(t)
+	first, second := valueOf(1, 1, "a", "event@0"), valueOf(2, 1, "a", "event@3")
+	first.Label.Trailer, second.Label.Trailer = 2, 2
+	first.Label = first.Label.WithoutSubject()
+	s.say(0, first)
+	s.takeOver(3)
+	second.Label.Heard = s.placeAt(3)
+	s.heal()
+	s.say(3, second)
+	s.run(time.Second)
+	if stream := s.streamAt(1); string(stream[len(stream)-1].Body) != "event@3" || !stream[len(stream)-1].Again {
+		t.Errorf("the stream ends with %+v", stream[len(stream)-1])
+	}
 }

@@ -218,9 +218,10 @@ func TestWhatARetryReplacedStillSupersedesAnOlderValue(t *testing.T) {
 	s.say(winningPost, valueOf(1, 1, "a", "open"))
 	s.heal()
 	stream := s.streamAt(1)
-	if last := stream[len(stream)-1]; string(last.Body) != "one lane" || !last.Superseded {
-		t.Errorf("the stream ends with %q, superseded: %v", last.Body, last.Superseded)
+	if last := stream[len(stream)-2]; string(last.Body) != "one lane" || !last.Superseded {
+		t.Errorf("the branch ends with %q, superseded: %v", last.Body, last.Superseded)
 	}
+	s.expectValue("a", "closed")
 }
 
 func TestARetryIsAsOldAsItsFirstCopyAtAnyLaterPost(t *testing.T) {

@@ -67,9 +67,9 @@ type Update struct {
 	// and for one in a packet of version 1.
 	Origin Cursor
 	// See packet.Record.
-	Superseded, Unjudged bool
-	Urgent               bool
-	Bulk                 bool // it is a part of a file
+	Superseded, Unjudged, Again bool
+	Urgent                      bool
+	Bulk                        bool // it is a part of a file
 	// Time is the post's wall clock when it first sent the update. It is zero where an earlier release logged it.
 	Time time.Time
 }

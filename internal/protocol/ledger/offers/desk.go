@@ -224,7 +224,11 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 		record := t.Record
 		record.Recovered = t.Recovered || t.late
 		// Judged with its last piece, since a new update of its subject may pass it while it waits.
-		record.Superseded = record.Recovered && !t.Unnumbered && d.echoes.events.Supersedes(record, t.claimed.Head, t.claimed.Time, t.wentOnAt)
+		if t.Restated {
+			record.Unnumbered = !d.echoes.events.Owes(record)
+		} else if record.Recovered && !t.Unnumbered {
+			record.Superseded = d.echoes.events.Supersedes(record, t.claimed.Head, t.claimed.Time, t.wentOnAt)
+		}
 		taken, used, seq := add(record, t.packed, t.awaited || t.Urgent)
 		if t.queue == nil {
 			d.tookPart(t, taken, used)

@@ -34,7 +34,7 @@ type waitingEvent struct {
 func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
 	e := &d.echoes
 	if !t.Recovered && !e.mayFollowRescue(t, d.term.Term) {
-		if e.events == nil || now >= e.until && d.recovered == 0 && !slices.ContainsFunc(d.queued(), func(other *ticket) bool { return other.late }) {
+		if e.events == nil || now >= e.until && !d.mayNeedEvents() {
 			*e = echoes{rescued: e.rescued}
 		} else {
 			e.wait(t)
@@ -63,9 +63,14 @@ func (d *Desk) judgeEcho(now time.Duration, t *ticket) (judged bool) {
 	if undecided && !outranks && (!t.Recovered || d.awaitsRetry(now)) {
 		return false
 	}
-	t.Echo = !outranks && e.events.Admit(now, t.Record, event, t.heard, ahead)
+	t.Echo, t.Again = e.events.Admit(now, t.Record, event, t.heard, ahead, outranks)
 	e.wait(t)
 	return true
+}
+
+func (d *Desk) mayNeedEvents() bool {
+	coming, _ := d.node.KnownBranches()
+	return coming || d.recovered > 0 || slices.ContainsFunc(d.queued(), func(other *ticket) bool { return other.late })
 }
 
 // mayFollowRescue reports that a stranded event may have been taken in since a new one was heard.
@@ -94,7 +99,7 @@ func (d *Desk) readEvents(now time.Duration, t *ticket) bool {
 }
 
 func (e *echoes) wait(t *ticket) {
-	if event, isEvent := t.Event(); isEvent && !t.Unnumbered {
+	if event, isEvent := t.Event(); isEvent && !t.Unnumbered && !t.Restated {
 		e.waiting[event.About] = append(e.waiting[event.About], waitingEvent{t, event})
 	}
 }

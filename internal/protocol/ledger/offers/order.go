@@ -170,7 +170,7 @@ var (
 // joinEarlier reports whether t's publisher and counter are or may be taken. If so it gives t the
 // fate of the first, or refuses it where their contents differ.
 func (d *Desk) joinEarlier(now time.Duration, t *ticket, alike bool) bool {
-	if first := d.findWaiting(t); first != nil {
+	if first := d.findWaiting(t); first != nil && !first.Unnumbered && !first.Restated {
 		d.repaid(now, t)
 		first.share(t)
 		return true
@@ -283,9 +283,10 @@ func (t *ticket) share(again *ticket) {
 func (d *Desk) Recover(now time.Duration, record packet.Record, heard rescue.Heard, share float64) rescue.Fate {
 	wasUnnumbered := record.Unnumbered
 	record.Recovered, d.rescueShare = true, share
-	record.Echo, record.Unnumbered, record.Superseded, record.Unjudged = false, false, false, false
+	record.Echo, record.Unnumbered, record.Superseded, record.Unjudged, record.Restated, record.Again = false, false, false, false, false, false
+	_, hasSubject := repeat.SubjectOf(record)
 	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now, claimed: heard, mayLoseLabel: true}
-	if first := d.findWaiting(t); first != nil && first.Recovered && !wasUnnumbered {
+	if first := d.findWaiting(t); first != nil && first.Recovered && !wasUnnumbered && (!hasSubject || first.Origin == record.Origin) {
 		return rescue.Taken
 	} else if first != nil {
 		d.Bulk.hurry(first)
@@ -294,7 +295,6 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, heard rescue.Hea
 	// A publisher that is retrying its way up to this update brings it itself, in order and as a new one.
 	owed, told := d.turnedAway[record.Publisher]
 	retrying := told && owed.counter <= record.Counter && now-owed.at < maxWait
-	_, hasSubject := repeat.SubjectOf(record)
 	if hasSubject && !d.readEvents(now, t) {
 		return rescue.Busy
 	}

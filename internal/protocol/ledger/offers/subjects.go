@@ -32,6 +32,19 @@ func (d *Desk) awaitsHole(now time.Duration, t *ticket) bool {
 	return hasRival || d.node.Mending()
 }
 
+// Restate queues a second copy of each update that has proved later than the retry which replaced it. It reports that none is left to queue or to pack.
+func (d *Desk) Restate(now time.Duration) (done bool) {
+	events := d.echoes.events
+	return events == nil || events.Restate(now, func(r packet.Record) bool {
+		t := &ticket{Record: r, done: ignoreOutcome, offeredAt: now}
+		if load := d.RescueLoad(); 2*load.Waiting >= float64(max(load.Room, 1)) || d.awaitsHole(now, t) {
+			return false
+		}
+		d.enqueue(t, d.node.Holds())
+		return true
+	}) && d.recovered == 0
+}
+
 // refuseSubject reports whether the table has no room for t, and if so answers it.
 func (d *Desk) refuseSubject(now time.Duration, t *ticket, offer Offer) bool {
 	if offer.Label.Subject == "" || offer.Label.Removes {

@@ -36,6 +36,8 @@ type Events struct {
 	// By a hash of the subject, these have its last updates, and the latest event that readers get.
 	subjects map[uint64]contest
 	latest   map[uint64]version
+	// disputed are the subjects of which a second copy has come to light since the last Restate.
+	disputed []uint64
 }
 
 // Events is for the post, which must Add each update that it numbers from now on.
@@ -59,18 +61,18 @@ func (e *Events) Add(r packet.Record, n uint64, term packet.Term, seq uint64) {
 		return
 	}
 	event, isEvent := r.Event()
-	if isEvent {
+	if isEvent && !r.Restated {
 		e.x.Add(nameOf(event), 1, n)
 	}
-	if !r.Labelled || r.Echo || r.Superseded {
+	if !r.Labelled || r.Echo {
 		return
 	}
 	v := e.versionOf(r, n, term, seq)
-	if isEvent {
+	if isEvent && !r.Superseded {
 		e.latest[event.About] = e.laterOf(e.latest[event.About], v)
 	}
 	if subject, has := SubjectOf(r); has {
-		v.judged = !v.unjudged
+		v.judged, v.superseded = !v.unjudged, r.Superseded
 		e.subjects[subject] = e.enter(e.subjects[subject], v)
 	}
 }
@@ -120,7 +122,7 @@ func (e *Events) isRecoveredSince(heard, origin packet.Origin, seq uint64) bool 
 
 func (e *Events) reachForkOf(r packet.Record) {
 	if since := e.x.firstPlaceFor(r); since < e.from {
-		e.unread.Add(store.Span{From: since, To: e.from})
+		e.unread.Add(store.Span{From: since, To: e.x.unreleased().To}) // all again, since a later packet may date an update of these
 		e.from = since
 	}
 }
@@ -173,10 +175,11 @@ func (e *Events) read(n uint64, take func(r packet.Record, p packet.Packet, seq 
 }
 
 // Admit judges an update that is about to wait for its number, behind some others of the same event.
-// It is an echo if readers get that event from other sides of a split more often than its own side has had it so far.
+// It is a second copy if readers get that event from other sides of a split more often than its own side has had it so far.
 // A copy that the history had before a new update was heard is of an earlier sending, and does not count.
-func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, heard packet.Origin, waiting []packet.Record) (isEcho bool) {
-	own, surplus, shown := e.waitingVersion(r), 0, version{}
+// A second copy is an echo, unless readers need it again, as they do if it isOutranked by one that waits.
+func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, heard packet.Origin, waiting []packet.Record, isOutranked bool) (isEcho, isAgain bool) {
+	own, surplus, withoutSubject, shown := e.waitingVersion(r), 0, 0, version{}
 	count := func(other packet.Record, v version, mayBeSame bool) {
 		if e.onOneSide(v.place, own.place) {
 			surplus--
@@ -195,12 +198,19 @@ func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, h
 	if packets = slices.Compact(packets); err == nil && len(packets) <= mostCopies {
 		for _, n := range packets {
 			e.read(n, func(found packet.Record, p packet.Packet, seq uint64) {
-				if other, ok := found.Event(); ok && !found.Unnumbered && other.StandsFor(event) {
-					count(found, e.versionOf(found, n, p.Term, seq), r.Recovered || !found.Recovered || e.isRecoveredSince(heard, found.Origin, seq))
+				other, ok := found.Event()
+				v, mayBeSame := e.versionOf(found, n, p.Term, seq), r.Recovered || !found.Recovered || e.isRecoveredSince(heard, found.Origin, seq)
+				switch {
+				case !ok || found.Unnumbered || found.Restated:
+				case other.StandsFor(event):
+					count(found, v, mayBeSame)
+				case event.StandsFor(other) && mayBeSame && !found.Echo && !e.onOneSide(v.place, own.place):
+					withoutSubject++
 				}
 			})
 		}
-		isEcho = surplus > 0 && !e.needsPlace(event, shown, own, r.Urgent && !r.Recovered)
+		isEcho = surplus > 0 && !isOutranked && !e.needsPlace(event, shown, own, r.Urgent && !r.Recovered)
+		isAgain = surplus+withoutSubject > 0 && !isEcho
 	}
 	switch {
 	case !r.Recovered:
@@ -209,7 +219,7 @@ func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, h
 	case !r.Urgent: // an alarm may have been raised again
 		e.Repeats(r)
 	}
-	return isEcho
+	return isEcho, isAgain
 }
 
 // needsPlace reports that readers would keep an older update of the subject, unless they got this copy of the event too.

@@ -3,7 +3,6 @@ package repeat
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -36,8 +35,8 @@ type version struct {
 	// The post had heard of a recovered one before it made packet knownAt, and by knownBy if that is set.
 	knownAt uint64
 	knownBy time.Time
-	// byPlace marks an unjudged one of an earlier release.
-	recovered, retried, judged, unjudged, byPlace bool
+	// byPlace marks an unjudged one of an earlier release, and predated a retry whose twin is the first copy.
+	recovered, retried, predated, judged, superseded, unjudged, byPlace bool
 	// backdated marks a removal whose time is that of the value which it is meant for.
 	backdated bool
 }
@@ -102,26 +101,19 @@ func (e *Events) Supersedes(r packet.Record, knownAt uint64, knownBy time.Time, 
 	if !has {
 		return false
 	}
-	if held := e.subjects[subject].holder(); held.seq < wentOnAt {
+	if held := e.subjects[subject].holder; held.seq < wentOnAt {
 		return held.publisher == r.Publisher && held.counter > r.Counter
 	}
 	late := e.waitingVersion(r)
 	late.knownAt, late.knownBy = knownAt, knownBy
-	for _, held := range slices.Backward(e.subjects[subject]) {
-		if !e.follows(late, held) {
-			return true
-		} else if !held.retried { // a retry may have replaced something later than itself
-			break
-		}
-	}
-	return false
+	return !e.follows(late, e.latestOf(e.subjects[subject]))
 }
 
 // HoleFor is the end of the unreadable packets that may hold such a later one, or 0. hasRival says that some update of that subject
 // can be read between the fork and them, which only the post could set against it.
 func (e *Events) HoleFor(r packet.Record) (end uint64, hasRival bool) {
 	subject, _ := SubjectOf(r)
-	held, from := e.subjects[subject].holder(), e.x.firstPlaceFor(r)
+	held, from := e.subjects[subject].holder, e.x.firstPlaceFor(r)
 	if hasRival = held.seq > 0 && held.n >= from && !held.unjudged; hasRival {
 		from = held.n
 	}
@@ -134,7 +126,7 @@ func (e *Events) HoleFor(r packet.Record) (end uint64, hasRival bool) {
 // AddHidden takes the table's entry of a subject, which may be from a packet that cannot be read now.
 func (e *Events) AddHidden(holder packet.Entry) {
 	subject, _ := SubjectOf(holder.Record)
-	if held := e.subjects[subject].holder(); holder.Seq > held.seq || held.unjudged { // the table may have dropped that one
+	if held := e.subjects[subject].holder; holder.Seq > held.seq || held.unjudged { // the table may have dropped that one
 		e.Add(holder.Record, e.missed[0].From, holder.Origin.Term, holder.Seq)
 	}
 }

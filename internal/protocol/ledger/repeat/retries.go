@@ -1,42 +1,76 @@
 package repeat
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
 )
 
-// mostReplaced is how many publishers' last updates of a subject are remembered, in case those that replaced them are only retries.
-const mostReplaced = 8
+// An update is as old as its first copy. A post may take a retry for new, and learn better only from a branch.
+// If readers then hold an older update of the subject than the latest, the post gives them the latest again. See journal/superseded-updates.md.
 
-// contest has the last update of each publisher of a subject, in order. The last holds it, even if that is a removal.
-type contest []version
+// mostVersions of a subject are remembered. Each publisher needs one for each side on which it has written.
+const mostVersions = 64
 
-func (c contest) holder() (v version) {
-	if len(c) > 0 {
-		v = c[len(c)-1]
-	}
-	return v
+// contest is what the history since the fork says of one subject.
+type contest struct {
+	// holder is what readers have, even if that is a removal.
+	holder version
+	// versions may yet prove to be the latest, though superseded or replaced. They are in the order of the stream.
+	versions []version
 }
 
-// enter takes the versions of a subject in any order.
+// enter takes the versions of a subject in any order, and however often.
 func (e *Events) enter(c contest, v version) contest {
-	at := len(c)
-	for at > 0 && e.laterOf(c[at-1], v).place != v.place {
-		at--
+	if !v.superseded && (v.seq > c.holder.seq || !v.isCopyOf(c.holder)) {
+		c.holder = e.laterOf(c.holder, v)
 	}
-	isSamePublisher := func(other version) bool { return other.publisher == v.publisher }
-	if slices.ContainsFunc(c[at:], isSamePublisher) {
+	if v.superseded && v.place.Seq == 0 || slices.ContainsFunc(c.versions, func(other version) bool { return v.isCopyOf(other) || e.outlasts(other, v) }) {
 		return c
 	}
-	if own := slices.IndexFunc(c, isSamePublisher); own >= 0 {
-		if c[own].seq == v.seq { // it has been read again, and its twin may not be
-			return c
-		}
-		c, at = slices.Delete(c, own, own+1), at-1
+	c.versions = slices.DeleteFunc(c.versions, func(other version) bool { return e.outlasts(v, other) })
+	at, _ := slices.BinarySearchFunc(c.versions, v.seq, func(other version, seq uint64) int { return cmp.Compare(other.seq, seq) })
+	c.versions = slices.Insert(c.versions, at, v)
+	c.versions = slices.Delete(c.versions, 0, max(len(c.versions)-mostVersions, 0))
+	return c
+}
+
+func (v version) isCopyOf(other version) bool {
+	return v.publisher == other.publisher && v.counter == other.counter && v.place == other.place
+}
+
+// outlasts reports that no first copy of the earlier version could change which is the latest.
+func (e *Events) outlasts(v, earlier version) bool {
+	return v.publisher == earlier.publisher && v.counter > earlier.counter &&
+		(earlier.superseded || v.seq > earlier.seq && (!v.recovered || e.onOneSide(v.place, earlier.place)))
+}
+
+// latestOf is the holder, unless a retry has proved older than it was taken to be. All since the last update that nothing could follow are then judged again.
+func (e *Events) latestOf(c contest) (latest version) {
+	from := len(c.versions) - 1
+	for from > 0 && (c.versions[from].predated || c.versions[from].recovered && c.versions[from].place.Seq > 0) {
+		from--
 	}
-	c = slices.Insert(c, at, v)
-	return slices.Delete(c, 0, max(len(c)-1-mostReplaced, 0))
+	open := c.versions[max(from, 0):]
+	if !c.holder.predated && !slices.ContainsFunc(open, func(v version) bool { return v.predated }) {
+		return c.holder
+	}
+	for _, v := range open {
+		if e.follows(v.firstCopy(), latest) {
+			latest = v
+		}
+	}
+	return latest
+}
+
+func (v version) firstCopy() version {
+	if v.predated {
+		v.place, v.recovered, v.knownAt = v.twin, true, unnumbered
+	}
+	return v
 }
 
 // Repeats says that the stream has another copy of a stranded update, which is as old as the first of the two.
@@ -50,8 +84,16 @@ func (e *Events) Repeats(r packet.Record) (isNews bool) {
 	if latest, has := e.latest[subject]; has && e.pair(&latest, stranded) {
 		e.latest[subject] = latest
 	}
-	for i := range e.subjects[subject] {
-		isNews = e.pair(&e.subjects[subject][i], stranded) || isNews
+	c, has := e.subjects[subject]
+	if !has {
+		return false
+	}
+	isNews = e.pair(&c.holder, stranded)
+	for i := range c.versions {
+		isNews = e.pair(&c.versions[i], stranded) || isNews
+	}
+	if e.subjects[subject] = c; isNews {
+		e.disputed = append(e.disputed, subject)
 	}
 	return isNews
 }
@@ -64,7 +106,53 @@ func (e *Events) pair(v *version, stranded version) bool {
 		return false
 	}
 	if v.twin, v.retried = stranded.place, isRetry; isFirst {
-		v.time = stranded.time
+		v.time, v.predated = stranded.time, isRetry && !e.isFromBeforeItsFork(stranded)
 	}
 	return true
+}
+
+// isFromBeforeItsFork shows a branch whose clock was behind.
+func (e *Events) isFromBeforeItsFork(stranded version) bool {
+	fork := lineage.Share(e.x.terms.Find(stranded.place.Term), e.x.term)
+	before, _ := packet.Parse(e.x.packet(max(fork.Packets, 1) - 1))
+	return before.Time().Sub(stranded.time) >= clockSlack
+}
+
+// Restate offers a copy of each subject's latest update, where readers hold another. It stops at one that is not taken, and reports whether all were.
+func (e *Events) Restate(now time.Duration, take func(packet.Record) bool) (all bool) {
+	if len(e.disputed) > 0 && !e.readOn(now) {
+		return false
+	}
+	slices.Sort(e.disputed)
+	for e.disputed = slices.Compact(e.disputed); len(e.disputed) > 0; e.disputed = e.disputed[1:] {
+		latest, isOwed := e.owed(e.disputed[0])
+		if !isOwed {
+			continue
+		}
+		taken := true // one that is lost for good leaves nothing to give
+		e.read(latest.n, func(r packet.Record, _ packet.Packet, seq uint64) {
+			if seq == latest.seq {
+				r.Body, r.Origin, r.Recovered, r.Restated = slices.Clone(r.Body), latest.place, true, true
+				r.Superseded, r.Unjudged, r.Again = false, false, false
+				taken = take(r)
+			}
+		})
+		if !taken {
+			return false
+		}
+	}
+	return true
+}
+
+// Owes reports that readers still need a copy that Restate has offered.
+func (e *Events) Owes(r packet.Record) bool {
+	subject, _ := SubjectOf(r)
+	latest, isOwed := e.owed(subject)
+	return isOwed && latest.isCopyOf(e.waitingVersion(r))
+}
+
+func (e *Events) owed(subject uint64) (latest version, isOwed bool) {
+	c := e.subjects[subject]
+	latest = e.latestOf(c)
+	return latest, !latest.isCopyOf(c.holder)
 }

@@ -48,6 +48,8 @@ func (x *Indexer) Find(now time.Duration, r packet.Record, isWanted func(packet.
 		switch found, _, whole := x.bodies.Update(x.packet, n, p, end); {
 		case end.Unnumbered && (!r.Recovered || !whole || !isWanted(found)):
 			return Absent
+		case end.Restated && !r.Recovered:
+			return Absent // so a retry is answered with the number that it had
 		case !whole:
 			return Unreadable
 		case r.Bulk && r.Recovered && n < since:

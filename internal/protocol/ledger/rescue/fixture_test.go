@@ -228,6 +228,8 @@ func (n *node) Recover(_ time.Duration, record packet.Record, _ packet.Origin, _
 	return Taken
 }
 
+func (*node) Restate(time.Duration) bool { return true }
+
 func (*node) Review() {}
 
 func (*node) Retry() {}

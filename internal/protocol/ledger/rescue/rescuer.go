@@ -34,6 +34,8 @@ type Post interface {
 	Load() Load
 	// Recover queues an update that has been read at that place. Against busy publishers, those so queued get that share of the pace.
 	Recover(now time.Duration, record packet.Record, at packet.Origin, heard Heard, share float64) Fate
+	// Restate puts right the subjects whose order the recovered updates have changed, and reports that the log has all of that.
+	Restate(now time.Duration) (done bool)
 	TimeOfDay() time.Time
 	// MayRenumber is false for packets that no mark covers, at a post that has no witnesses for them.
 	MayRenumber(packets stretch.Stretch) bool
@@ -152,7 +154,7 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 	}
 	// Each settlement has holders read their history, so it waits for packets that are still coming.
 	coming := len(lacking.Minus(rs.broken)) > 0 && now < rs.movedAt+patience
-	if load := rs.post.Load(); !busy && !coming && load.Recovered == 0 {
+	if load := rs.post.Load(); !busy && !coming && load.Recovered == 0 && rs.post.Restate(now) {
 		rs.noteOffered(load.Head)
 	}
 	if rs.settle(now, lacking); now < rs.restUntil {

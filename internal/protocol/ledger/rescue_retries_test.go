@@ -1,0 +1,110 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/testkit/longtest"
+)
+
+func TestARetryGivesItsSubjectBackOnceItsFirstCopyIsKnown(t *testing.T) {
+	for _, newest := range []string{"closed", ""} {
+		s, _ := twoPosts(t)
+		s.say(losingPost, valueOf(1, 1, "a", "open"))
+		first := s.say(winningPost, valueOf(3, 1, "a", newest)).Cursor
+		s.say(winningPost, valueOf(1, 1, "a", "open"))
+		s.heal()
+		s.expectValue("a", newest)
+		stream := s.streamAt(1)
+		if again := stream[len(stream)-1]; !again.Again || again.Origin != first || again.Name != stream[first.Seq-1].Name {
+			t.Errorf("the stream ends with %+v", again)
+		}
+		if retried := s.say(winningPost, valueOf(3, 1, "a", newest)).Cursor; retried != first {
+			t.Errorf("number %d is retried, and is said to be %d", first.Seq, retried.Seq)
+		}
+	}
+}
+
+// Whichever branch is read first has a value that the winner's retry seems to follow.
+func TestAThirdSidesValueComesBackFromUnderARetry(t *testing.T) {
+	s, _ := twoPosts(t)
+	s.takeOver(6)
+	s.say(0, valueOf(1, 1, "a", "open"))
+	s.say(3, valueOf(2, 1, "b", "open"))
+	s.say(3, valueOf(3, 1, "a", "closed"))
+	s.say(0, valueOf(4, 1, "b", "closed"))
+	for counter := range uint64(2 * packet.BlockSize) {
+		s.say(0, valueOf(5, counter+1, "", "filler"))
+		s.say(3, valueOf(6, counter+1, "", "filler"))
+	}
+	s.say(6, valueOf(1, 1, "a", "open"))
+	s.say(6, valueOf(2, 1, "b", "open"))
+	s.heal()
+	s.expectValue("a", "closed")
+	s.expectValue("b", "closed")
+}
+
+func TestARetryOnABranchWithASlowClockGivesNothingBack(t *testing.T) {
+	s, ahead := twoPosts(t)
+	s.say(winningPost, valueOf(3, 1, "a", "old"))
+	s.say(winningPost, valueOf(1, 1, "a", "new"))
+	*ahead = -time.Hour
+	s.say(losingPost, valueOf(1, 1, "a", "new"))
+	*ahead = 0
+	s.heal()
+	s.expectValue("a", "new")
+}
+
+// Publishers move between the sides, and send any of their earlier updates again. Sides meet and part, and posts restart.
+func TestEachSubjectEndsAtTheUpdateThatWasFirstAcceptedLast(t *testing.T) {
+	for seed := range longtest.Seeds(uint64(120)) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		s, _ := twoPosts(t)
+		meetings := [][]int{{0, 1}, {}}[random.IntN(2):]
+		if seed%3 > 0 {
+			s.takeOver(6)
+			meetings = [][]int{{0, 1}, {0, 2}, {1, 2}, {}}[random.IntN(4):]
+		}
+		var said []Offer
+		want, counters := map[string]string{}, map[byte]uint64{}
+		for _, meeting := range meetings {
+			for range 10 {
+				posts := slices.DeleteFunc([]int{0, 3, 6}, func(id int) bool { return !s.accepting(id) })
+				post := posts[random.IntN(len(posts))]
+				if len(said) > 0 && random.IntN(5) < 2 {
+					retry, answered := said[random.IntN(len(said))], false
+					retry.Done = func(time.Duration, Outcome) { answered = true } // not every post can take it
+					s.nodes[post].ledger.Offer(s.now, retry)
+					s.nodes[post].step()
+					s.await("an outcome", time.Minute, func() bool { return answered })
+					continue
+				}
+				publisher, subject, value := byte(1+random.IntN(6)), fmt.Sprint(random.IntN(2)), []string{fmt.Sprint(len(said)), ""}[random.IntN(4)/3]
+				counters[publisher]++
+				said, want[subject] = append(said, valueOf(publisher, counters[publisher], subject, value)), value
+				s.say(post, said[len(said)-1])
+			}
+			if s.meet(meeting...); random.IntN(3) == 0 {
+				s.takeOver(3 * random.IntN(2))
+			}
+		}
+		s.heal()
+		for subject, value := range want {
+			s.expectValue(subject, value)
+		}
+		got := map[Name]bool{}
+		for _, u := range s.streamAt(1) {
+			if got[u.Name] != u.Again {
+				t.Errorf("number %d has come before: %v, and says so: %v", u.Cursor.Seq, got[u.Name], u.Again)
+			}
+			got[u.Name] = true
+		}
+		if t.Failed() {
+			t.Fatalf("with seed %d", seed)
+		}
+	}
+}
