@@ -52,13 +52,14 @@ type update struct {
 	Origin     string `json:"origin"`
 	Superseded bool   `json:"superseded,omitzero"`
 	Unjudged   bool   `json:"unjudged,omitzero"`
+	Again      bool   `json:"again,omitzero"`
 }
 
 // native has a body only for a crew's report, since nothing reads any other's there.
 func (u update) native() tidecast.Update {
 	n := tidecast.Update{
 		Cursor: cursorOf(u.Cursor), Name: u.Name, Sender: u.Sender, Sent: u.Sent, Urgent: u.Urgent, Time: u.Time,
-		Recovered: u.Recovered, Origin: cursorOf(u.Origin), Superseded: u.Superseded, Unjudged: u.Unjudged,
+		Recovered: u.Recovered, Origin: cursorOf(u.Origin), Superseded: u.Superseded, Unjudged: u.Unjudged, Again: u.Again,
 		Label: tidecast.Label{Subject: u.Subject, Removes: u.Removed, Expires: time.Duration(u.Expires * float64(time.Second)).Round(time.Millisecond)},
 	}
 	if n.Cursor.Seq = max(n.Cursor.Seq, u.Seq); u.Sender != "" {

@@ -124,5 +124,5 @@ func (b *board) keyOf(m mark) string {
 	if old, known := b.alerts[m.Place.Name().String()]; known && old.Sender != "" {
 		return old.Key
 	}
-	return m.Name.String()
+	return m.Key()
 }

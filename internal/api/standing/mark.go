@@ -2,6 +2,7 @@ package standing
 
 import (
 	"cmp"
+	"fmt"
 	"hash/crc32"
 	"math"
 	"time"
@@ -39,6 +40,8 @@ type Mark struct {
 	Recovered  bool   `json:"recovered,omitzero"`
 	Superseded bool   `json:"superseded,omitzero"`
 	Unjudged   bool   `json:"unjudged,omitzero"`
+	// Again is the number of a second copy, or 0. That is news to a crew, which has been shown an older update since the first.
+	Again uint64 `json:"again,omitzero"`
 	// Stranded says that the stream has left its branch, so that Seq means nothing.
 	Stranded bool `json:"stranded,omitzero"`
 	// Timing is that of an event from ATAK or a sensor's reading, which may have waited on its way into the stream.
@@ -52,10 +55,21 @@ func MarkOf(u tidecast.Update) Mark {
 	if m.Name = u.Name; m.Name.IsZero() {
 		m.Name = m.Place.Name()
 	}
+	if u.Again {
+		m.Again = m.Seq
+	}
 	if u.Subject != "" && u.Sender == "" && !isBridged(u.Subject) {
 		m.About, m.Superseded = crc32.ChecksumIEEE([]byte(u.Subject))|1, u.Superseded
 	}
 	return m
+}
+
+// Key is the name, and tells a second copy from the first.
+func (m Mark) Key() string {
+	if m.Again == 0 {
+		return m.Name.String()
+	}
+	return fmt.Sprint(m.Name, "-again-", m.Again)
 }
 
 func millis(t time.Time) int64 {

@@ -64,6 +64,32 @@ func Play(t *testing.T, seeds uint64, start func(*testing.T) Screen) {
 	}
 }
 
+// PlayRetries has screens read, in any order, shifts in which the post gives values again because retries had replaced or superseded them.
+func PlayRetries(t *testing.T, seeds uint64, start func(*testing.T) Screen) {
+	for seed := range longtest.Seeds(seeds) {
+		synctest.Test(t, func(t *testing.T) {
+			s, screen := newSite(seed), start(t)
+			s.work(s.IntN(10))
+			var owed []fact
+			for range 3 {
+				owed = append(owed, s.hideBehindARetry())
+			}
+			if seed%2 == 0 {
+				s.show(screen, false)
+			}
+			for _, f := range owed {
+				if s.state[f.Subject].turn == f.turn+1 {
+					f.Recovered, f.Again, f.Origin, f.turn = true, true, f.Place(), f.turn+1
+					s.publish(f)
+				}
+			}
+			s.work(s.IntN(3))
+			s.show(screen, false)
+			s.check(t, screen, seed)
+		})
+	}
+}
+
 // PlayDevices has screens read, in any order and across restarts, all that sensors, trackers and crews' programs have said of a few things.
 func PlayDevices(t *testing.T, seeds uint64, start func(*testing.T) Screen) {
 	for seed := range longtest.Seeds(seeds) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast"
@@ -68,6 +69,24 @@ func (s *site) recoverFrom(lost *site, shared int) {
 		f.Recovered, f.Origin = true, f.Cursor
 		s.publish(f)
 	}
+}
+
+// hideBehindARetry publishes a value, and an older one of its subject that the post takes for the later.
+func (s *site) hideBehindARetry() fact {
+	var value, retry fact
+	for value.Subject == "" || value.Subject != retry.Subject || value.outlasts || value.Sender != "" || retry.Removes || strings.HasPrefix(value.Subject, "ended/") {
+		value, retry = s.draw(), s.draw()
+	}
+	if s.pass(time.Second); s.IntN(2) == 0 {
+		s.publish(value)
+		value = s.stream[len(s.stream)-1]
+		s.publish(retry)
+	} else {
+		s.publish(retry)
+		value.Recovered, value.Origin, value.Time = true, bridgetest.Place(s.term+1, uint64(len(s.stream))), s.now
+		s.publish(value)
+	}
+	return value
 }
 
 func (s *site) work(steps int) {
@@ -134,7 +153,7 @@ func (s *site) draw() fact {
 func (s *site) picture() (p Picture) {
 	p.Drawn = slices.Collect(maps.Values(s.things()))
 	for _, f := range s.stream {
-		if _, isEnded := s.state["ended/"+f.Name.String()]; isEnded || !f.outlasts && s.state[f.Subject].Name != f.Name {
+		if _, isEnded := s.state["ended/"+f.Name.String()]; isEnded || f.Again || !f.outlasts && s.state[f.Subject].Name != f.Name {
 			continue
 		}
 		p.Orders, p.Drawn = append(p.Orders, f.order), append(p.Drawn, f.call, f.marker)

@@ -84,3 +84,7 @@ func newPlayedATAK(t *testing.T) screentest.Screen {
 	a.Restart()
 	return a
 }
+
+func TestAValueThatIsGivenAgainStandsInATAK(t *testing.T) {
+	screentest.PlayRetries(t, 90, newPlayedATAK)
+}

@@ -216,7 +216,8 @@ func (t *thing) indexOfKind(w *word) int {
 
 // keep does nothing if a later word of the same kind is known. It returns the word that stands for this one, which is another if it has had that update before.
 func (t *thing) keep(w *word, live bool) *word {
-	if at := slices.IndexFunc(t.words, func(held *word) bool { return w.isLike(held) && held.mark.Name == w.mark.Name || w.belies(held) }); at >= 0 {
+	isSame := func(held *word) bool { return held.mark.Name == w.mark.Name && held.mark.Again == w.mark.Again }
+	if at := slices.IndexFunc(t.words, func(held *word) bool { return w.isLike(held) && isSame(held) || w.belies(held) }); at >= 0 {
 		held := t.words[at]
 		if t.words = slices.Delete(t.words, at, at+1); !held.renamed && !held.dropped && !w.belies(held) {
 			held.mark, held.tenure, held.fate, held.cursor, held.place = w.mark, w.tenure, w.fate, w.cursor, w.place
