@@ -1,12 +1,16 @@
 # With no `--key`, a `publish --follow` that is killed and upgraded during a split repeats its last lines
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: `core3/upgraded-follow-repeats-a-branchs-lines`
 - Found by: an independent tester (a model)
-- Test: `test/open/core3/upgraded-follow-repeats-a-branchs-lines.py`
+- Test: `TestLinesThatABranchMayHoldGoUnderTheEarlierKey` in `internal/api/follow`
 
-**How it shows.** It takes several faults (a keyless `--follow` is killed and upgraded during a split with `promote`). The tester saw this: the 10 lines that the losing post accepted after the last saved position came twice, with no remark (3 of 3). Each release alone passes, so it is only in the step from 89f110f. It is slight: the changelog says to upgrade in one piece, and to give a `--key`.
+**How it showed.** It takes several faults (a keyless `--follow` is killed and upgraded during a split with `promote`). The 10 lines that the losing post accepted after the last saved position came twice, with no remark (3 of 3).
 
-**Cause.** api/follow/station.go `leaveSharedKey` moves to the new default key as soon as the present post lists no more lines under the old one. A branch still holds some under the old key, and the post cannot match them with their new copies.
+**Cause.** `leaveSharedKey` moved to the new default key as soon as the present post listed no more lines under the old one. A branch still held some under the old key, and the post cannot match them with their new copies.
 
-No fix has been built. Keeping the old key for the lines that are in the log at the upgrade would mend it, but stations that share that key would then lose some of those.
+**Fix.** While the post has a branch to recover, or has passed over tablets that are not back, the lines that the log has already go under the old key. The run moves to its own key at the log's end.
+
+**Weighed.** To do so at every upgrade would cover a post that does not know of the other side's promotion. But stations that share the old key could then lose equal lines with no fault at all.
+
+**Cost.** Such stations run that risk if they are upgraded during a split, as they did under 89f110f. A run that was killed at the promoted post, and starts again at the one that it replaced, can still repeat its last lines.

@@ -55,10 +55,12 @@ type run struct {
 	defaultKey  string
 	save        func() (saved bool)
 	hasPosition bool
-	lastRead    logtail.End
-	offering    sync.WaitGroup // see offerAgain
-	trouble     string         // the last that was told
-	toldAt      time.Time
+	// mayHaveBranch is as the post last said, and isLeaving ends the publishing once it hasCaughtUp with the log. See leaveSharedKey.
+	mayHaveBranch, isLeaving, hasCaughtUp bool
+	lastRead                              logtail.End
+	offering                              sync.WaitGroup // see offerAgain
+	trouble                               string         // the last that was told
+	toldAt                                time.Time
 
 	mu        sync.Mutex // so that a saved position has the publisher and the log at one line
 	site      string
@@ -95,7 +97,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		r.save()
 		err := r.publish(ctx)
-		if r.publisher.Sent != before.Sent {
+		if r.hasCaughtUp = r.hasCaughtUp && err == nil; r.publisher.Sent != before.Sent {
 			refusals = 0
 		}
 		if err == nil { // the next lines must be placed first
@@ -200,7 +202,8 @@ func (r *run) offer(yield func([]byte, error) bool) bool {
 	for {
 		lines, unplaced := r.log.Read()
 		if lines == nil {
-			return !unplaced
+			r.hasCaughtUp = !unplaced
+			return !unplaced && !r.isLeaving
 		}
 		// The position names each file before any of its lines goes, so that the next run need not guess where they came from.
 		if !lines[0].SameFile(r.lastRead) {

@@ -170,6 +170,7 @@ func (r *run) findPost(ctx context.Context) (*client.Client, error) {
 		return nil, fmt.Errorf("%w: %s", errNoPost, s.Status.Reason)
 	}
 	r.enterSite(s.Status.Site)
+	r.mayHaveBranch = len(s.Status.Unanswered)+s.Status.Stranded > 0
 	return s.Node, nil
 }
 

@@ -25,8 +25,11 @@ func defaultKey(path, subject string) string {
 }
 
 // leaveSharedKey goes on under this station's default key if the position has another, which other stations may have too.
+// While a branch may hold lines under that one, those that the log has already go first, since a post can match copies only under one key.
 func (r *run) leaveSharedKey(ctx context.Context) error {
 	if r.Key != "" || r.station == r.defaultKey {
+		return nil
+	} else if r.isLeaving = r.mayHaveBranch && !r.hasCaughtUp; r.isLeaving {
 		return nil
 	}
 	var own series

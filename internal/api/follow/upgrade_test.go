@@ -7,7 +7,10 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/api/client"
 	"tidecast/internal/host/logtail"
+	"tidecast/internal/testkit/longtest"
+	"tidecast/internal/testkit/meshtest"
 )
 
 // earlierPosition is what 89f110f saved after two lines of "tip".
@@ -83,4 +86,28 @@ func TestAPositionThatIsLostAfterAnUpgradeRepeatsNothing(t *testing.T) {
 	g.StateDir = t.TempDir()
 	g.write("", "a b c d e f")
 	g.run("f")
+}
+
+// A post matches a branch's lines with their new copies only under one key.
+func TestLinesThatABranchMayHoldGoUnderTheEarlierKey(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	g, mesh := newGauge(t, ""), meshtest.Start(t, 4)
+	mesh.Strand(1, 2)
+	g.post, g.Nodes = mesh.Nodes[0], client.Nodes{client.New(mesh.Nodes[0].HTTP, "")}
+	g.read = g.post.Await("a post that accepts", func(s tidecast.Status) bool { return s.Accepting && len(s.Unanswered) > 0 }).Cursor
+	machine, _ := os.Hostname()
+	shared, file := machine+":"+g.Path, newPositionFile(g.StateDir, "", g.Path)
+	g.publish(tidecast.Publisher{Name: shared}, "tip tip")
+	g.write("", "tip tip dry")
+	g.saveEarlierPosition(shared)
+	defer g.start()()
+	g.expect("dry")
+	if found, err := readSeries(t.Context(), g.Nodes[0], shared, 0); err != nil || found.count != 3 {
+		t.Fatalf("the earlier key has %d lines: %v", found.count, err)
+	}
+	g.post.Await("the station's own key", func(tidecast.Status) bool {
+		saved, _ := file.load()
+		return saved.Publisher != shared
+	})
 }
