@@ -3,10 +3,17 @@
 - Kind: promise
 - Case: N74
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord`, which pins it
+- Test: `TestARemovedTopicIsDrainedAndThenNotKept` and `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord` in `test/system/bridges`, which pin it
 
-A change of MQTT topics at a broker that retains nothing, or has no subscription identifiers, was "fixed" by refusing it, and a removed topic is no longer kept, so moving one leaves a gap unless the other bridge starts first.
-
+A removed topic is not kept, so moving one leaves a gap unless the other bridge starts first. A change of topics at a broker that retains nothing, or has no subscription identifiers, is refused.
 At 89f110f the evidence was in bugs/takeover-in-a-switch-with-no-record, bugs/removed-topic-comes-back-with-another; CHANGELOG.md.
 
-It has no fix yet.
+**Fixed: the silence.** A bridge that starts without a topic which it had now says that the broker keeps no more readings on it.
+
+**Proof.** In one run the operator removes a topic to be rid of it, and a week later wants it again, from then on. In the other the operator is moving it, and wants what came between. Both give the same commands at the same times.
+A broker keeps a reading only for a subscription that exists when it comes. So the bridge that loses the topic must choose alike in both, and the one that gains it must publish that week in both or in neither.
+Either is [a bug that testers have reported](removed-topic-comes-back-with-another.md). To wait is to keep the week. Only the operator can tell the runs apart, which starting the other bridge first does.
+This does not rule out a bridge that refuses a removal until the operator says which is meant. That would be a new flag, and would stop the change that the released manual describes.
+
+The refusal loses and repeats nothing, and names a way round. With no identifiers, one reading's two copies are the same bytes as two equal readings, one on each side of the time in which both subscriptions stand.
+A broker that has identifiers and retains nothing is not covered: its notes wait in a queue, and the record of a change could too. That was not built.

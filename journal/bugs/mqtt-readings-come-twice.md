@@ -1,18 +1,27 @@
-# MQTT readings can come twice after a takeover, or at a broker that allows no notes
+# MQTT readings can come twice where the broker keeps no proof that they were confirmed
 - State: open
 - Kind: wrong
 - Case: N73
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo`, which pins it
+- Test: `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo`, `TestABridgeSaysThatAReadingWhichItWasConfirmingMayComeTwice` and `TestABridgeSaysThatItsBrokerHasGoneBackToItsLastSave` in `internal/api/bridge/mqtt`, which pin it
 
-MQTT's table of "what may come twice" gained three cases (no notes, a lost broker across a split, a takeover in an upgrade), as their rows left the known issues; loaded runs repeated up to 1,147 readings, and a broker that allows neither notes nor subscriptions now repeats at every break, which the old model did not allow.
+Loaded runs of 89f110f repeated up to 1,147 readings. The evidence was in e9d8c152, 895e6fd0, abee7602, and bugs/takeover-with-no-notes-and-no-witness.
 
-At 89f110f the evidence was in e9d8c152, 895e6fd0, abee7602; bugs/takeover-with-no-notes-and-no-witness, bugs/takeover-in-a-split-with-only-witnesses (both "fixed").
+**Fixed: [a lost broker across a split](bridge-without-its-broker-repeats-across-a-split.md).** That needed no fault of the broker's.
 
-**Proof.** This covers a broker that keeps neither notes nor witnesses. A bridge has published a reading, and dies as it confirms it. In one run the confirmation is lost. In the other it arrives, the gauge sends the same value,
-and the broker sends that under the freed packet id into the dead connection. The next bridge is sent the same packet in both, and finds the same stream and folder. The first run needs it left out, and the second published.
-Nothing that comes later tells them apart. The bridge publishes it, and has warned of such a broker.
+**Proof.** A reading has no name but its packet id, which is free once it is confirmed. Each case has two runs, one of which needs the packet left out and the other published.
+In both the bridge is sent the same bytes, and finds the same stream and folder. Nothing that comes later tells them apart, and to hold the reading for good would lose it.
 
-The other two cases have no proof and no fix.
+| case | one run | the other | what the bridge says |
+| --- | --- | --- | --- |
+| The broker keeps neither notes nor witnesses. | A bridge has published a reading and dies as it confirms it. The confirmation is lost. | It arrives, the gauge sends the same value, and the broker sends that under the freed id into the dead connection. | At each start, that a takeover can repeat readings. Then how many may be repeats. |
+| The broker keeps notes, and uses a freed id at once. | The same. | The same. A note is another packet than the confirmation, so the break can fall between them. | That this reading may be a repeat. |
+| The broker goes back to its last save. | The save has a reading that was waiting, and the bridge has published it since. | That reading came just after the save, and is forgotten. The gauge sends the same value before the bridge is back, and it gets the same id. | How many may come twice. |
 
-**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.
+A tester (a model) who had not written it upheld the first row. The other two are new, and so is what the bridge says of them.
+
+**Not proved, and not fixed.**
+
+- A bridge that restarts along with its broker does not notice the lost save, since it keeps the broker's last place only in memory.
+- A takeover in the middle of an upgrade from the fourth release, at a broker that keeps no notes. The bridge gives its warning of such a broker.
+- A change to a shared subscription. The bridge now says so (`TestABridgeSaysThatAChangeOfASharedTopicCanRepeatReadings`).

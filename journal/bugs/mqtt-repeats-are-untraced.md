@@ -1,17 +1,21 @@
-# MQTT runs have repeated readings for causes that were not traced
+# At a broker that allows no notes, two breaks in a row can repeat readings
 - State: open
 - Kind: wrong
 - Case: N105
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestTwoBreaksWhileWitnessesAreReadRepeatNothing` in `internal/api/bridge/mqtt`, which skips while it shows
+- Test: `TestWhatTwoBreaksRepeatWhileWitnessesAreReadIsCounted` in `internal/api/bridge/mqtt`, which pins it
 
 MQTT runs repeated readings for causes that were not traced: 2 in a change of topics, 512 and 16,834 with restarts of the broker, and 301 to 713 under rapid kills.
-
 At 89f110f the evidence was in bugs/reading-in-a-switch-comes-twice, bugs/read-only-broker-repeats-at-a-takeover; journal/a-witness-names-the-offer.md.
 
 **What is known now.** The 2 came from a way of switching that has since been replaced. All the others were at a broker that allows no notes. There, asking for a witness ends it, and each has two copies.
-So two connections in a row that break while they ask leave no proof, and the readings on their way go again. The test shows that in the model. It fits the runs with rapid kills, but those were not run again.
-
+So two connections in a row that break while they ask leave no proof, and the readings on their way go again. That fits the runs with rapid kills, but those were not run again.
 With notes, ten new seeds of `connectors/load_mqtt.py` with every kind of fault lost and repeated none of 109,152 readings. Five ran on mosquitto 2.0.11, and five on 2.0.20.
 
-**Not built.** The bridge could refuse a broker that allows no notes, and the witnesses could go. A site whose broker is somebody else's would then get no readings at all.
+**Proof.** Take [the two runs](mqtt-readings-come-twice.md) in which a confirmation was lost, or arrived and was followed by an equal reading, and let the first bridge's folder be lost. At such a broker they differ only in which subscriptions exist, and those are finitely many.
+The only request whose answer shows a subscription is the one that ends it. So a bridge acts alike in both runs up to its first request for one in which they differ. Let the connection break once the broker has obeyed that, and before the answer comes.
+The bridge has learnt nothing, and the runs differ in one subscription less. After enough such breaks they do not differ at all. A bridge that never asks never publishes the new reading.
+
+More copies would raise the number of breaks that it takes, and slow every reading. The bridge warns of such a broker at each start, and counts the readings that may be repeats. The test breaks two connections at every point, and demands that the count covers each repeat.
+
+**Not built.** The bridge could refuse a broker that allows no notes, and some 800 lines could go. A site whose broker is somebody else's would then get no readings at all.

@@ -183,9 +183,6 @@ func (o *Outbox) feedLanes() {
 
 // labeller relies on a stream's labelling each body once, in order.
 func (o *Outbox) labeller(f *feed) func([]byte) (tidecast.Label, error) {
-	if !o.SavesHeard {
-		return o.Label
-	}
 	return func(update []byte) (tidecast.Label, error) {
 		label, err := o.Label(update)
 		o.mu.Lock()

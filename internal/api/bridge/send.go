@@ -23,7 +23,7 @@ type feed struct {
 	bodies chan []byte // nil once it is closed
 	last   Offer
 	given  int // of the lane's offers
-	// unlabelled are the messages that the stream has been given and has yet to label, if they have cursors to give.
+	// unlabelled are the messages that the stream has been given and has yet to label.
 	unlabelled []*Message
 	// turnedAway says that the post took nothing of the last attempt, and could not say whether it had before.
 	turnedAway bool
@@ -193,10 +193,8 @@ func (o *Outbox) feedLane(kind laneKind) {
 			f.bodies = nil
 			return
 		}
-		if f.bodies <- m.Update(); o.SavesHeard {
-			f.unlabelled = append(f.unlabelled, m)
-		}
-		f.last, m.tried = m.Offer, true
+		f.bodies <- m.Update()
+		f.unlabelled, f.last, m.tried = append(f.unlabelled, m), m.Offer, true
 	}
 }
 

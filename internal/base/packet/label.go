@@ -124,14 +124,26 @@ func (r Record) SameContent(other Record) bool {
 	return r.Labelled == other.Labelled && r.Bulk == other.Bulk && bytes.Equal(r.Body, other.Body)
 }
 
-// SameButForLabel is SameContent where either may have gone without its label, because a table was full.
+// SameButForLabel is SameContent where either may have gone without its label, because a table was full,
+// or may have become an event by a mark that its bridge added.
 func (r Record) SameButForLabel(other Record) bool {
 	mine, body, _ := r.CutLabel()
 	theirs, otherBody, _ := other.CutLabel()
 	if r.Labelled != other.Labelled || mine.isBareEvent() || theirs.isBareEvent() {
 		r.Body, other.Body = body, otherBody
+	} else if mine.Subject == theirs.Subject && mine.Trailer+theirs.Trailer == 1 {
+		return isMarked(body, otherBody) && mine.Trailer == 1 || isMarked(otherBody, body) && theirs.Trailer == 1
 	}
 	return r.Bulk == other.Bulk && bytes.Equal(r.Body, other.Body)
+}
+
+// isMarked reports that marked is plain, with something or nothing put in at one place.
+func isMarked(marked, plain []byte) bool {
+	same := 0
+	for same < min(len(marked), len(plain)) && marked[same] == plain[same] {
+		same++
+	}
+	return len(marked) >= len(plain) && bytes.HasSuffix(marked, plain[same:])
 }
 
 // FilePrefix starts the subjects of files' manifests.

@@ -78,7 +78,9 @@ func TestARemovedTopicIsDrainedAndThenNotKept(t *testing.T) {
 	s := startMQTTSite(t)
 	s.with("--topic gauges --topic rain --topic cams").stop(syscall.SIGTERM)
 	s.broker.send("cams", 1, 5)
-	s.with("--topic gauges").stop(syscall.SIGTERM)
+	removed := s.with("--topic gauges")
+	removed.await(`keeps no readings on \["cams" "rain"\]`)
+	removed.stop(syscall.SIGTERM)
 	s.broker.send("cams", 6, 10)
 	s.broker.send("rain", 6, 10)
 	s.with("--topic gauges --topic rain").await("resumed session")
@@ -86,6 +88,14 @@ func TestARemovedTopicIsDrainedAndThenNotKept(t *testing.T) {
 	if s.expectOnce("rain", 0); len(s.readings("cams")) != 5 {
 		t.Errorf("a removed topic gave %v", s.readings("cams"))
 	}
+}
+
+func TestABridgeSaysThatAChangeOfASharedTopicCanRepeatReadings(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.with("--topic z --topic $share/all/g/+").stop(syscall.SIGTERM)
+	s.with("--topic z --topic $share/all/g/#").await("shared subscription")
 }
 
 func TestBridgesAreSplitAndMergedWithoutLosingWhatWaits(t *testing.T) {

@@ -1,6 +1,7 @@
 package bridges
 
 import (
+	"bytes"
 	"io"
 	"log"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -174,5 +176,39 @@ func TestAnEventThatBothSidesOfASplitHeardComesOnce(t *testing.T) {
 	expectMarkersOnce(t, s.stream, 3)
 	if alarms := strings.Count(s.stream.String(), `uid="sos"`); alarms != 1 {
 		t.Errorf("the alarm came %d times", alarms)
+	}
+}
+
+func TestWhatABridgePublishesWithoutItsBrokerComesOnceAcrossASplit(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	for name, pagesHeard := range map[string]int32{"the broker has no offer": 0, "only its answer is lost": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, middle := startSplittableSite(t)
+			middle.stop(syscall.SIGKILL)
+			s.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })
+			var pages atomic.Int32
+			old := s.with("--topic g/# --broker " + strictWay(t, s.broker.address, func(_ byte, body []byte) bool {
+				isPage := bytes.Contains(body, []byte("/p0"))
+				if isPage && pages.Add(1) > pagesHeard || !isPage && pages.Load() > 0 {
+					<-t.Context().Done()
+				}
+				return false
+			}))
+			s.broker.send("g/1", 1, 5)
+			s.await(2, "the old post's side to have them", func(s tidecast.Status) bool { return s.Delivered == 5 })
+			old.stop(syscall.SIGKILL)
+			run(t, s.program, "publish", "--node", s.post, "the old side's last")
+			run(t, s.program, "promote", "--node", s.http[3])
+			s.with("--topic g/# --node " + s.http[3] + " --state " + t.TempDir())
+			s.await(4, "the new post's side to have them", func(s tidecast.Status) bool { return s.Delivered == 5 })
+			middle.again()
+			s.awaitCount("the old side's last", 1)
+			s.broker.send("g/1", 6, 6)
+			if s.awaitCount(`{"reading":6,`, 1); strings.Count(s.stream.String(), `"topic":"g/1"`) != 6 {
+				t.Errorf("6 readings came as:\n%s", s.stream)
+			}
+		})
 	}
 }

@@ -294,6 +294,12 @@ func (ch *change) announce(earlier record) {
 	} else if ch.shelf.root == "" {
 		ch.Say("the broker lets this bridge keep no notes, so a takeover can repeat readings; " + allowNotes)
 	}
+	if removed := uncovered(earlier.Topics.all(), ch.plan.all()); len(removed) > 0 {
+		ch.Say("the broker keeps no readings on %q from now on, but for those that another topic or a running bridge takes", removed)
+	}
+	if d := (topicSwitch{From: ch.plan.record.Before, To: stage{ch.plan.record.Session, ch.plan.topics}}).sides(); len(d.movers()) > 0 && !d.canBeTried() {
+		ch.Say("a shared subscription has changed, so readings of this moment may come twice")
+	}
 	for _, c := range ch.connections {
 		if life := c.Properties.SessionExpiryInterval; life != nil && float64(*life) < sessionLife.Seconds() {
 			ch.Say("the broker keeps readings for only %v after this bridge has gone; raise its limit on a session's life", time.Duration(*life)*time.Second)

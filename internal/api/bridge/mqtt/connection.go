@@ -72,6 +72,7 @@ type connection struct {
 // serve reads the connection until it breaks or ctx ends.
 func (c *connection) serve(ctx context.Context, fail func(error)) {
 	status := c.latest.Load().Status
+	c.noteCursor(status.Cursor)
 	if post := hashOf(xxhash.Sum64String(status.Name), uint64(status.Term)); c.shelf.witnessRoot != "" {
 		c.useWitnesses(post, func(marks []uint64) []bool { return c.askWitnesses(ctx, marks) }, c.tellWitnesses)
 	} else if c.shelf.root == "" {

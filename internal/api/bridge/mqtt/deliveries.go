@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tidecast"
 	"tidecast/internal/api/bridge"
 )
 
@@ -35,6 +36,8 @@ type deliveries struct {
 	next uint64
 	// reusesIDs says that the broker has been seen to go back to a packet id that was free, where most count on.
 	reusesIDs bool
+	// toldHead is the last summary's Head that the broker has shown that it has read.
+	toldHead uint64
 	sitting
 }
 
@@ -45,7 +48,9 @@ type sitting struct {
 	witnesses   *witnesses // nil if the broker keeps notes
 	sessionKept bool
 	salt        uint64
-	lastNew     uint16 // the packet id of the latest delivery that was no repeat
+	// since is where the post's stream was before the search for marks.
+	since   tidecast.Cursor
+	lastNew uint16 // the packet id of the latest delivery that was no repeat
 	// repeats counts the deliveries that the broker had sent before, and inherited says that the first was unknown here.
 	repeats   int
 	inherited bool
@@ -89,6 +94,10 @@ func (d *deliveries) reconnected(found legacy, room int, sessionKept bool) []not
 	for _, m := range d.earlier {
 		m.Withheld = true
 	}
+	if lost := d.toldHead - found.Head; sessionKept && found.Head < d.toldHead && lost < placesInASession {
+		d.outbox.Count(int(lost), "the broker has gone back to an earlier save, so up to %d readings may come twice, and any that it took since then and had not sent are lost", lost)
+	}
+	d.toldHead = 0
 	opening := found.summary
 	d.handover.last.By = 0 // so that it is written
 	if !d.knowsAll() {
@@ -111,6 +120,12 @@ func (d *deliveries) reconnected(found legacy, room int, sessionKept bool) []not
 		return nil
 	}
 	return d.handover.news(opening)
+}
+
+func (d *deliveries) noteCursor(at tidecast.Cursor) {
+	d.outbox.Lock()
+	defer d.outbox.Unlock()
+	d.since = at
 }
 
 // knowsAll reports that no other folder's bridge has had the session since this one's.
@@ -172,7 +187,8 @@ func (d *deliveries) unpark() {
 
 func (d *deliveries) place(a *arrival, m *bridge.Message) {
 	name := bridge.Delivery{Session: d.session, PacketID: a.packetID, Hash: a.hash, QoS: a.qos}
-	d.next += (uint64(a.packetID) + mqttWindow - d.next%mqttWindow) % mqttWindow
+	skipped := (uint64(a.packetID) + mqttWindow - d.next%mqttWindow) % mqttWindow
+	d.next += skipped
 	var known *bridge.Message
 	if a.again && !d.repeatsEnded && !d.hasGoneBack(name) {
 		if known = d.recall(name); d.witnesses != nil && d.witnesses.unproven[known] {
@@ -195,11 +211,17 @@ func (d *deliveries) place(a *arrival, m *bridge.Message) {
 		m.Delivery, m.Place, m.After, m.Withheld = name, d.next, d.outbox.Delivered(), !d.resumed || d.isFar(len(d.owed))
 		if !d.repeatsEnded {
 			m.Accepted, m.After = m.Accepted || d.isPublished(m), min(m.After, d.found.publishedAfter(m))
+			if hasLastID := skipped == mqttWindow-1; hasLastID && d.repeats == 1 && !m.Accepted && d.found.Head > 0 && d.found.entryOf(m) == (entry{}) {
+				d.outbox.Count(1, "a reading on %.100q may be a repeat: it has the packet id of the one that was being confirmed when the connection broke", m.Subject)
+			}
 		}
 		if d.witnesses == nil || d.witnesses.ask == nil || !a.expires { // a witness would outlast it
 			m.Link = d.linkOf(m)
 		}
 		d.outbox.AddLocked(m)
+	}
+	if !d.repeatsEnded && !d.knowsAll() && d.handover.room > 0 { // another bridge may have marked it, on another side of a split
+		m.Heard = cmp.Or(m.Heard, d.since)
 	}
 	if d.witnesses != nil && lasts && m.Link == 0 {
 		d.witnesses.unlinked[m] = true

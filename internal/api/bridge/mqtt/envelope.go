@@ -62,11 +62,15 @@ func isAllJSON(envelope []byte) bool {
 	return !bytes.HasPrefix(envelope[len(topicField.Find(envelope)):], []byte(`,"bytes":`))
 }
 
-// labelOf names an envelope by its topic.
+// labelOf names an envelope by its topic. One whose mark fits no other delivery is an event, so readers get it once though two sides of a split publish it.
 func labelOf(envelope []byte) tidecast.Label {
 	var topic string
 	if json.Unmarshal(bytes.TrimPrefix(topicField.Find(envelope), []byte(`{"topic":`)), &topic) != nil {
 		return tidecast.Label{}
 	}
-	return tidecast.Label{Subject: "mqtt/" + topic}
+	label := tidecast.Label{Subject: "mqtt/" + topic}
+	if _, mark := bridge.WithoutMark(envelope); mark != 0 && !isWitnessedMark(mark) {
+		label.Trailer = len("}")
+	}
+	return label
 }

@@ -14,6 +14,7 @@ type errand struct {
 	notes []note
 	acks  []bridge.Delivery
 	round int
+	head  uint64 // of its summary
 	// followsUp says that nobody waited for the answer to an earlier one, on which offers may depend.
 	followsUp bool
 	// Before the acknowledgements, stale subscriptions end, the memory's seal and witnesses are made, and then those end that these replace.
@@ -41,6 +42,7 @@ func (d *deliveries) nextErrand(withAcks bool) (e errand) {
 			d.addWitnesses(&e)
 		}
 		h := d.handover
+		e.head = h.last.Head
 		if e.round, e.followsUp = h.round, withAcks && h.lastSent > h.confirmed; !e.isEmpty() {
 			h.lastSent = e.round
 		}
@@ -95,7 +97,9 @@ func (d *deliveries) summary() summary {
 func (d *deliveries) done(e errand) {
 	d.outbox.Lock()
 	d.outbox.Disown(d.owed[:len(e.acks)]...)
-	d.isDeaf = false
+	if d.isDeaf = false; d.handover.room > 0 && len(e.notes) > 0 {
+		d.toldHead = e.head
+	}
 	d.owed, d.confirming, d.handover.confirmed, d.handover.stalled = d.owed[len(e.acks):], 0, e.round, false
 	d.unpark()
 	d.outbox.Unlock()

@@ -416,3 +416,48 @@ func TestAnUnprovenReadingThatComesAfterALullIsPublishedAndToldOf(t *testing.T) 
 		t.Errorf("it tells of %d that may be repeats", told)
 	}
 }
+
+func (h hand) said() *string {
+	said := new(string)
+	h.Notice = func(text string) { *said += text + "\n" }
+	return said
+}
+
+// The broker sends the same in both runs, so the bridge can only publish, and say so.
+func TestABridgeSaysThatItsBrokerHasGoneBackToItsLastSave(t *testing.T) {
+	for _, goesBack := range []bool{false, true} {
+		s := newShed(t)
+		h := s.newHand()
+		said := h.said()
+		h.noteLull(true)
+		h.deliver(false, 2, "tip")
+		h.publish(true)
+		saved := maps.Clone(s.notes)
+		h.deliver(false, 3, tips(3)...)
+		if h.publish(true); goesBack {
+			s.notes = saved
+		}
+		if h.connect(); strings.Contains(*said, "up to 3 readings") != goesBack {
+			t.Errorf("gone back: %v, and it said %q", goesBack, *said)
+		}
+	}
+}
+
+func TestABridgeSaysThatAReadingWhichItWasConfirmingMayComeTwice(t *testing.T) {
+	for _, id := range []int{1, 2} {
+		s := newShed(t)
+		h := s.newHand()
+		said := h.said()
+		h.noteLull(true)
+		h.deliver(false, 1, "tip")
+		h.publish(false)
+		s.notes.store(h.nextErrand(true).notes...) // the acknowledgement may be lost
+		h.connect()
+		h.deliver(true, id, "tip")
+		h.noteLull(false)
+		h.publish(true)
+		if s.expect(2); strings.Contains(*said, "may be a repeat") != (id == 1) {
+			t.Errorf("after packet %d it said %q", id, *said)
+		}
+	}
+}

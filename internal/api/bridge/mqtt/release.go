@@ -13,7 +13,8 @@ import (
 	"tidecast/internal/api/bridge"
 )
 
-// mayRelease reports whether a successor could know of an offer. It marks one of which the broker cannot be told.
+// mayRelease reports whether a successor could know of an offer. It marks one of which the broker cannot be told,
+// and one that the last bridge may have marked for that reason.
 func (d *deliveries) mayRelease(m *bridge.Message) bool {
 	h := d.handover
 	switch _, isTold := h.told[m]; {
@@ -26,7 +27,7 @@ func (d *deliveries) mayRelease(m *bridge.Message) bool {
 		return d.mayGo(m) || h.stalled && d.isDeaf
 	case isTold && h.tell(m):
 		return true
-	case h.stalled:
+	case h.stalled || !m.Heard.Term.IsZero():
 		d.outbox.MarkOffer(m)
 	}
 	return h.tell(m) || h.room == 0 || h.stalled && (m.Offer.Ahead || d.isDeaf)

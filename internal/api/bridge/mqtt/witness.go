@@ -97,6 +97,9 @@ func (d *deliveries) witnessedLink(m *bridge.Message) uint64 {
 	return link
 }
 
+// isWitnessedMark is true of one that an equal reading may have too.
+func isWitnessedMark(mark uint64) bool { return mark&^cameAgain>>32 == 1 }
+
 func checkOf(m *bridge.Message) uint32 {
 	return uint32(tagOf(m.Delivery.Session))<<16 | uint32(m.Delivery.PacketID)
 }

@@ -225,7 +225,8 @@ func TestAWitnessThatIsWithdrawnAtOnceIsInNeitherCopy(t *testing.T) {
 	}
 }
 
-func TestTwoBreaksWhileWitnessesAreReadRepeatNothing(t *testing.T) {
+// No bridge can avoid these repeats: see journal/bugs/mqtt-repeats-are-untraced.md.
+func TestWhatTwoBreaksRepeatWhileWitnessesAreReadIsCounted(t *testing.T) {
 	payloads := tips(3)
 	for quarters, broke := 0, true; broke; quarters++ {
 		s := newShedWithWitnesses(t)
@@ -237,9 +238,9 @@ func TestTwoBreaksWhileWitnessesAreReadRepeatNothing(t *testing.T) {
 		s.newHand().resumeUntilABreak(quarters, payloads)
 		last := s.newHand()
 		last.resumeUntilABreak(math.MaxInt, payloads)
-		if last.publish(true); len(s.post.Log) > len(payloads) {
-			t.Skip("open bug, journal/bugs/mqtt-repeats-are-untraced.md")
+		last.publish(true)
+		if repeats := len(s.post.Log) - len(payloads); repeats < 0 || repeats > last.doubtful() {
+			t.Fatalf("after %d quarters %d came twice, and the bridge tells of %d", quarters, repeats, last.doubtful())
 		}
-		s.expect(len(payloads))
 	}
 }
