@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -18,7 +20,7 @@ func TestARoutineReportFromALostDiskNeverFollowsANewerOne(t *testing.T) {
 			{at: 23s, do: heal}, {at: 30s, do: restart, nodes: [4]}]`, Options{StandIn: true})
 	keepsPromises(t, run, 1)
 	got := reportsAt(t, run, 1)
-	if len(got) == 0 || !slices.IsSortedFunc(got, func(a, b ledger.Update) int { return a.Label.Sent.Compare(b.Label.Sent) }) {
+	if len(got) == 0 || !inOrderOfSending(got) {
 		t.Errorf("%d came, and the newest is not the last", len(got))
 	}
 }
@@ -53,9 +55,42 @@ func TestRoutineReportsOutliveATabletThatWasCutOffWithANeighbour(t *testing.T) {
 				t.Fatalf("%d of 2 were queued", sent)
 			}
 			if !slices.ContainsFunc(reportsAt(t, run, 1), func(u ledger.Update) bool { return len(u.Body) == 99 }) {
-				t.Skipf("open bug, journal/bugs/%s.md", entry)
+				t.Error("the report that a neighbour had is not published")
 			}
 		})
+	}
+}
+
+func TestAKeeperBringsASunkBoatsNotesAndPhotoInOrderThoughAllRestart(t *testing.T) {
+	t.Parallel()
+	run := start(t, twoBoats+`reports: [{at: 1s, nodes: [3]}, {at: 15s, every: 1s, until: 20s, nodes: [3]}, {at: 17500ms, bytes: 300000, nodes: [3]}],
+		events: [{at: 3s, do: partition, nodes: [3, 4]}, {at: 25s, do: power_loss, nodes: [3]}, {at: 26s, do: restart, nodes: [0, 4]}, {at: 28s, do: heal}]`, Options{StandIn: true})
+	runUntil(t, run, 60)
+	got := reportsAt(t, run, 1)
+	if sent := len(run.hosts[3].reporter.queued); len(got) != sent || !inOrderOfSending(got) {
+		t.Errorf("%d of %d came, or not in order", len(got), sent)
+	}
+}
+
+func inOrderOfSending(reports []ledger.Update) bool {
+	return !slices.ContainsFunc(reports, func(u ledger.Update) bool { return u.Recovered }) &&
+		slices.IsSortedFunc(reports, func(a, b ledger.Update) int { return a.Label.Sent.Compare(b.Label.Sent) })
+}
+
+func TestKeptReportsNeverBreakTheirSendersOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		random, events := rand.New(rand.NewPCG(seed, 0)), "{at: 2s, do: partition, nodes: [3, 4]}, "
+		faults := []string{"partition, nodes: [3, 4]", "partition, nodes: [3]", "partition, nodes: [4]", "heal", "restart, nodes: [0]", "restart, nodes: [4]",
+			"restart, nodes: [3]", "restart, nodes: [3], disk: empty", "restart, nodes: [3], disk: empty"}
+		for at := 15; at < 60; at += 1 + random.IntN(8) {
+			events += fmt.Sprintf("{at: %ds, do: %s}, ", at, faults[random.IntN(len(faults))])
+		}
+		run := start(t, twoBoats+`reports: [{at: 500ms, every: 3s, until: 60s, bytes: 2000, nodes: [3]}], events: [`+events+`{at: 60s, do: heal}]`, Options{StandIn: true})
+		keepsPromises(t, run, 1)
+		if !inOrderOfSending(reportsAt(t, run, 1)) {
+			t.Errorf("seed %d: one is late or marked, after %s", seed, events)
+		}
 	}
 }
 

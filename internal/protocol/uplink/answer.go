@@ -26,7 +26,7 @@ const (
 	barred                         // the post keeps none of it, and the detail says why
 	renumbered                     // the post keeps none of it, and the detail is a renumbering
 	dated                          // it is an inquiry, and the detail is a dating
-	doubted                        // held, but the post cannot tell whether it has published it before, so later urgent ones may pass
+	doubted                        // held, but the post cannot tell whether it has published it before, so later urgent ones may pass; or it is a kept one that is out of turn
 	unused                         // it is asked about its novelty, and has not been published
 	untraced                       // likewise, but the post lacks the history to tell
 )

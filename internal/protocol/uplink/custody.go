@@ -10,14 +10,14 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
-// custody has the reports for which this node answers: its own, and its neighbours' urgent ones.
+// custody has the reports for which this node answers: its own, and those that its neighbours have given it.
 type custody struct {
 	*Config
 	notary *notary
 
 	queues      []*queue
 	files       uint64 // the highest number that one has had
-	urgentAdded uint64 // goes up when there may be something new to share or to keep
+	wardNews    uint64 // goes up when there may be something new to share or to keep
 	damaged     []string
 	lost        []string // receipts
 	fates       fates
@@ -75,7 +75,7 @@ type kept struct {
 	unranked, reranked bool
 	// passes says that it is short, and does not wait for the long ones before it.
 	passes bool
-	// shared has the links on which it has gone to a keeper, and copied says that one has saved it.
+	// shared has the links on which it has gone to a keeper, or if routine has been saved by one, and copied says that one has saved it.
 	shared [control.MaxPorts]bool
 	copied bool
 	flight
@@ -89,6 +89,8 @@ type kept struct {
 func (r *kept) cover() cover {
 	return cover{spoolFormat, r.ID, r.since, r.Urgent, r.pieces != nil, r.clock}
 }
+
+func (r *kept) isKeptRoutine() bool { return r.pieces != nil && !r.Urgent }
 
 func (r *kept) replaceable() bool { return r.Subject != "" && !r.Urgent && !r.left }
 
@@ -105,7 +107,7 @@ func (c *custody) own(id ID, since uint64, urgent bool, data []byte) *kept {
 }
 
 func ward(pieces []*piece) *kept {
-	return &kept{Entry: Entry{ID: pieces[0].ID, Fate: Queued, Urgent: true}, lane: pieces[0].name().Lane, pieces: pieces, count: len(pieces), saved: true}
+	return &kept{Entry: Entry{ID: pieces[0].ID, Fate: Queued, Urgent: pieces[0].Urgent}, lane: pieces[0].name().Lane, pieces: pieces, count: len(pieces), saved: true}
 }
 
 func (c *custody) findQueue(of lane) int {
@@ -142,8 +144,8 @@ func (c *custody) add(r *kept) {
 	for at > 0 && q.reports[at-1].follows(r) {
 		at--
 	}
-	if q.reports, q.bytes = slices.Insert(q.reports, at, r), q.bytes+r.Bytes; r.Urgent {
-		c.urgentAdded++
+	if q.reports, q.bytes = slices.Insert(q.reports, at, r), q.bytes+r.Bytes; r.Urgent || r.pieces != nil {
+		c.wardNews++
 	}
 }
 
@@ -174,7 +176,11 @@ func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectle
 	if r.saveAgain != nil {
 		r.saveAgain, r.file, r.receipt = nil, "", ""
 	}
-	c.keepAccepted(r)
+	if r.isKeptRoutine() {
+		c.dropFile(r) // the room for accepted reports is for the node's own, and for calls for help
+	} else {
+		c.keepAccepted(r)
+	}
 	c.due = now
 	r.answer(nil)
 }

@@ -58,7 +58,9 @@ func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
 		if hasWay {
 			c.sendLane(now, q, to)
 		} else if len(q.reports) > 0 {
-			c.due = now + idlePoll
+			if c.due = now + idlePoll; q.reports[0].isKeptRoutine() {
+				q.quietUntil = now + firstPatience // their own sender goes first
+			}
 		}
 	}
 }
@@ -102,6 +104,11 @@ func inTurn(reports []*kept) iter.Seq[turn] {
 
 // sendLane gives the urgent reports that pass others, and those that may be passed, windows of their own.
 func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
+	if len(q.reports) > 0 && q.reports[0].isKeptRoutine() {
+		c.sendFirst(now, q, to, false)
+		c.sendFirst(now, q, to, true)
+		return
+	}
 	if !q.Urgent {
 		c.settleOutdated(now, q, to)
 		c.sendWindow(now, q, to, windowPieces, func(*kept) bool { return true })
@@ -110,6 +117,14 @@ func (c *custody) sendLane(now time.Duration, q *queue, to *relay) {
 	c.sendWindow(now, q, to, urgentWindow, func(r *kept) bool { return !r.doubted && r.passes })
 	c.sendWindow(now, q, to, urgentWindow, func(r *kept) bool { return !r.doubted && !r.passes })
 	c.sendWindow(now, q, to, urgentWindow, func(r *kept) bool { return r.doubted })
+}
+
+// sendFirst sends one of a neighbour's routine reports, since the post takes none before the last is in its log.
+func (c *custody) sendFirst(now time.Duration, q *queue, to *relay, doubted bool) {
+	if at := slices.IndexFunc(q.reports, func(r *kept) bool { return r.doubted == doubted }); at >= 0 {
+		first := q.reports[at]
+		c.sendWindow(now, q, to, windowPieces, func(r *kept) bool { return r == first })
+	}
 }
 
 func (c *custody) sendWindow(now time.Duration, q *queue, to *relay, room int, includes func(*kept) bool) {
@@ -204,6 +219,8 @@ func (c *custody) begin(now time.Duration, r *kept) {
 		r.patience = urgentPatience
 	}
 	switch c.await(r); {
+	case r.isKeptRoutine():
+		r.patience = urgentPatience
 	case r.pieces != nil:
 		r.askAt = now + firstPatience // its own sender goes first
 	case r.mayRepeat:
@@ -219,12 +236,20 @@ func (c *custody) cut(r *kept, index int, after *Entry, asks bool) *piece {
 	if r.pieces != nil {
 		return r.pieces[index]
 	}
-	room := c.notary.room()
+	return c.seal(r, c.headingOf(r, index, after, asks))
+}
+
+func (c *custody) headingOf(r *kept, index int, after *Entry, asks bool) heading {
 	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Turn: uint32(r.number), Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks, Purpose: ofSaved}
 	h.Greets = !r.Urgent && !c.known && after.ID == 0 && index == 0
 	if !r.saved {
 		h.Purpose, h.Greets = ofUnsaved, index == 0
 	}
+	return h
+}
+
+func (c *custody) seal(r *kept, h heading) *piece {
+	room, index := c.notary.room(), int(h.Index)
 	return c.notary.seal(h, r.data[index*room:min((index+1)*room, len(r.data))])
 }
 
@@ -245,7 +270,7 @@ func (c *custody) answered(now time.Duration, a answer) {
 		c.renumber(now, a)
 		return
 	}
-	c.known = c.known || !r.Urgent
+	c.known = c.known || !r.Urgent && r.pieces == nil
 	if reports := c.reportsOf(r.lane); a.Standing == barred && r == reports[0] {
 		for _, later := range reports[1:] {
 			later.startAgain()

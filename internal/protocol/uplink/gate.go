@@ -23,8 +23,9 @@ const (
 	// Each try searches the log, so a review goes in turns of at most turnReports, and leaves turnGap between them for the links.
 	turnReports, turnGap = 256, 10 * time.Millisecond
 
-	notAllowed = "the site was made by an earlier release, and takes no reports until its post runs with --allow-reports"
-	gateIsFull = "the post holds as many reports as it has room for"
+	notAllowed       = "the site was made by an earlier release, and takes no reports until its post runs with --allow-reports"
+	earlierIsAwaited = "the post waits for an earlier report of this tablet"
+	gateIsFull       = "the post holds as many reports as it has room for"
 )
 
 // gate is where reports enter the stream. It is all in memory, since their senders still have them.
@@ -68,13 +69,15 @@ type arrival struct {
 	label   packet.Label
 	body    []byte
 	since   uint64
+	kept    bool // by its last piece
+	trace   trace
 	unsaved bool // by all of its pieces
 	offered bool // the ledger has it, and has yet to answer
 	doubted bool // by its last answer
 	why     string
 	review  uint64 // the last that came to it
 
-	heardAt, wholeAt, orphanedAt, retryAt time.Duration
+	heardAt, wholeAt, orphanedAt, retryAt, senderUntil time.Duration
 }
 
 // take returns how the piece's report then stands. That is zero for one whose sender will start again anyway, when it hears of this term.
@@ -89,7 +92,8 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		return g.judgeNovelty(now, p)
 	}
 	current := p.Epoch == g.Stream.Epoch()
-	if !p.Urgent || p.Purpose == ofUnsaved {
+	kept := p.Purpose == ofKept
+	if !p.Urgent && !kept || p.Purpose == ofUnsaved {
 		if !current {
 			return answer{}
 		}
@@ -98,7 +102,7 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		}
 	}
 	l := g.lineOf(now, p)
-	if p.Asks {
+	if p.Asks && !kept {
 		l.asked, l.askedAt = p.heading, now
 	}
 	a := l.byID[p.ID]
@@ -113,6 +117,11 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 			return g.publishedAt(p.name(), cursor)
 		}
 	}
+	if kept && a != nil && now < a.senderUntil {
+		return says(held, []byte(a.why))
+	} else if kept && g.awaitsEarlier(now, l, p.premise) {
+		return says(doubted, []byte(earlierIsAwaited))
+	}
 	if a == nil {
 		if !g.Allowed {
 			return says(barred, []byte(notAllowed))
@@ -124,11 +133,17 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		l.arrivals, l.byID[p.ID] = append(l.arrivals, a), a
 		l.pieces, g.pieces = l.pieces+len(a.pieces), g.pieces+len(a.pieces)
 	}
-	if a.heardAt, a.unsaved = now, a.unsaved && p.Purpose == ofUnsaved; a.lacking > 0 {
+	if a.heardAt, a.unsaved = now, a.unsaved && p.Purpose == ofUnsaved; a.lacking > 0 || kept {
 		a.since = min(a.since, g.since(now, p))
 	}
-	if current || !g.holds(l, a.premise) {
+	if kept && (!a.kept || a.After != p.After) || !kept && a.kept {
+		a.trace, a.doubted = trace{}, false
+	}
+	if current || kept || !g.holds(l, a.premise) {
 		a.premise = p.premise
+	}
+	if a.kept = kept; !kept {
+		a.senderUntil = now + senderPatience
 	}
 	if a.add(p) {
 		a.wholeAt, a.orphanedAt, g.tries = now, now, turnReports
@@ -199,6 +214,9 @@ func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 	if a.offered, a.why = true, ""; l.Urgent {
 		g.runs.in(g.Stream.Epoch()).noteUrgent(string(l.sender.SignKey), a.Run)
 	}
+	for _, other := range l.arrivals {
+		other.trace.head = 0
+	}
 	price := g.price(now, l, a)
 	if g.Stream.Offer(now, offer); l.Urgent && a.offered {
 		g.rations.spend(now, l.Sender, price)
@@ -208,7 +226,7 @@ func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 // since is the first packet that could hold an earlier copy. A piece may wait at a relay for any time, so a first sending
 // proves only that the report is no older than the term for which it was sent.
 func (g *gate) since(now time.Duration, p *piece) uint64 {
-	if g.marks.note(now, g.Stream); p.Asks || p.Epoch != g.Stream.Epoch() {
+	if g.marks.note(now, g.Stream); p.Asks || p.Purpose == ofKept || p.Epoch != g.Stream.Epoch() {
 		return p.Since
 	}
 	return max(p.Since, g.marks[0].mark.Seq)

@@ -54,7 +54,9 @@ func (c *custody) watchStream(now time.Duration) {
 	for end := c.next + lookPackets; c.next < end && c.hasNews(); c.next++ {
 		for at, record := range c.Stream.Ends(c.next) {
 			if r := c.awaited[record.Publisher]; r != nil {
-				c.queueOf(r.lane).quietUntil = now + min(r.patience, firstPatience)
+				if !r.isKeptRoutine() { // the next has yet to ask
+					c.queueOf(r.lane).quietUntil = now + min(r.patience, firstPatience)
+				}
 				c.acceptSeen(now, r, at)
 			}
 		}

@@ -80,10 +80,13 @@ func (g *gate) isNext(now time.Duration, l *line, a *arrival) bool {
 		a.why = "this tablet has used its share of the lane for urgent updates"
 		return false
 	}
+	if a.kept {
+		return g.isUnpassed(now, l, a)
+	}
 	before := l.byID[a.After]
 	whole := before != nil && before.lacking == 0
 	if a.why == "" {
-		a.why = "the post waits for an earlier report of this tablet"
+		a.why = earlierIsAwaited
 	}
 	if whole && !before.offered {
 		return l.Urgent && before.doubted && !a.doubted && l.doubtedAt >= max(a.wholeAt, l.doubtedSince+orphanPatience)

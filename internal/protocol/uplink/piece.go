@@ -66,6 +66,8 @@ const (
 	ofUnsaved
 	// forNovelty has none of its report. It asks whether that has been published, for the run whose name is its data.
 	forNovelty
+	// ofKept is part of a routine report, cut for a neighbour to keep. It names the one before it even if that is accepted.
+	ofKept
 	purposes
 )
 
@@ -122,7 +124,7 @@ func (n *notary) open(raw []byte) *piece {
 	p := &piece{raw: bytes.Clone(raw)}
 	rest, sound := decode(p.raw, &p.heading)
 	if !sound || len(rest) < int(p.CertificateSize)+ed25519.SignatureSize || len(raw) > control.MaxMessage-1-serialSize ||
-		p.Index >= p.Count || p.Count > mostPieces || p.Urgent && p.Count > mostUrgentPieces || p.ID == 0 || p.Purpose >= purposes {
+		p.Index >= p.Count || p.Count > mostPieces || p.Urgent && p.Count > mostUrgentPieces || p.ID == 0 || p.Purpose >= purposes || p.Urgent && p.Purpose == ofKept {
 		return nil
 	}
 	if p.sender = n.member(rest[:p.CertificateSize]); p.sender == nil || n.Stream.Shuns(p.sender) {

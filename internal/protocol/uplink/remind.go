@@ -48,7 +48,7 @@ func (u *Uplink) remind(port control.Port, p *piece) {
 // remindOfAll is for a neighbour that has just joined.
 func (u *Uplink) remindOfAll(port control.Port) {
 	peer := u.wards.neighbours[port].id
-	for _, r := range slices.Concat(u.custody.reportsOf(lane{peer, true}), u.custody.recall.reports) {
+	for _, r := range slices.Concat(u.custody.reportsOf(lane{peer, true}), u.custody.reportsOf(lane{peer, false}), u.custody.recall.reports) {
 		if r.pieces != nil {
 			u.remind(port, r.pieces[0])
 		}

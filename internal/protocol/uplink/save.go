@@ -64,7 +64,7 @@ func (c *custody) save(r *kept, outdated []*kept, goesOn func() bool) {
 
 func (c *custody) noteSaved(r *kept) {
 	if r.saved = true; r.Urgent {
-		c.urgentAdded++
+		c.wardNews++
 	}
 	c.forgetLoss(r.ID)
 	delete(c.fates.byID, r.ID)

@@ -3,9 +3,9 @@
 //	custody.go  the sender keeps a report, on its disk (spool.go), until it sees it in the stream
 //	replace.go  a new one takes the place of those on its subject that have not left
 //	fates.go    the sender remembers how each ended, also after a restart (load.go)
-//	wards.go    its neighbours do the same for an urgent one
+//	wards.go    its neighbours do the same for an urgent one, and out of reach for a routine one (copies.go)
 //	relay.go    back-pressure moves its signed pieces (piece.go) uphill
-//	gate.go     the post puts them together, and offers each sender's reports in order (order.go, unsaved.go)
+//	gate.go     the post puts them together, and offers each sender's reports in order (order.go, unsaved.go, trace.go)
 //	rank.go     orders a sender's reports on a subject, also after a lost disk (horizon.go, generation.go, remind.go, restate.go)
 //	answer.go   a sender that has waited long asks, and the post's answer retraces the question's way
 //
@@ -76,7 +76,7 @@ type Stream interface {
 const (
 	kindPiece   = iota + 1 // a serial on that link, and a piece to pass on
 	kindRelease            // how many pieces wait at the node, and the serials of some that it has passed on
-	kindWard               // a piece of the neighbour's own urgent report, to keep
+	kindWard               // a piece of the neighbour's own report, to keep
 	kindAnswer
 	kindGeneration // the highest of any rank that the node has heard of
 	kindReminder   // the first piece of one of the neighbour's own reports
@@ -202,10 +202,13 @@ func (u *Uplink) Wake(now time.Duration) {
 	if u.custody.horizon.follows {
 		u.custody.followClock(now, u.hasWay())
 	}
-	if u.custody.due <= now {
+	sends := u.custody.due <= now
+	if sends {
 		u.custody.send(now, &u.relay, u.hasWay())
 	}
-	u.wards.wake(now)
+	if u.wards.wake(now); sends && !u.hasWay() {
+		u.wards.copyRoutine(now)
+	}
 	if leads {
 		u.relay.drain(now, func(p *piece) { u.takeAtPost(now, p) })
 	} else if u.relay.due <= now {

@@ -19,7 +19,7 @@ const (
 	wardKeys = 1 << 63
 )
 
-// wards has neighbours keep each other's urgent reports, so that an SOS outlives its tablet.
+// wards has neighbours keep each other's reports, so that those outlive their tablet.
 type wards struct {
 	*Config
 	custody    *custody
@@ -36,6 +36,7 @@ type neighbour struct {
 	partial     map[ID]*assembly
 	reminded    map[reminder]bool
 	short, long sharing
+	copying     copying
 }
 
 // sharing paces the reports of one size that go to a neighbour.
@@ -57,18 +58,21 @@ func (w *wards) joined(now time.Duration, port control.Port, peer site.ID) {
 	for _, r := range w.ownReports() {
 		r.shared[port], w.shareAt = false, now
 	}
+	for _, r := range w.custody.reportsOf(lane{w.Identity.ID, false}) {
+		r.shared[port] = false
+	}
 }
 
 func (w *wards) due() time.Duration {
-	if w.added != w.custody.urgentAdded {
+	if w.added != w.custody.wardNews {
 		return 0
 	}
 	return min(w.shareAt, w.saveAt)
 }
 
 func (w *wards) wake(now time.Duration) {
-	if w.added != w.custody.urgentAdded {
-		w.added, w.shareAt, w.saveAt = w.custody.urgentAdded, now, now
+	if w.added != w.custody.wardNews {
+		w.added, w.shareAt, w.saveAt = w.custody.wardNews, now, now
 	}
 	if w.shareAt <= now {
 		w.shareAt = control.Never
@@ -133,8 +137,12 @@ func (w *wards) tell(port control.Port, kind byte, body []byte, urgency control.
 }
 
 func (w *wards) heardKeeping(now time.Duration, port control.Port, word keeping) {
-	switch r := w.custody.find(name{lane{w.Identity.ID, true}, word.ID}); {
+	switch r := w.custody.findOwn(word.ID); {
 	case r == nil:
+	case !r.Urgent && word.Saved:
+		r.shared[port], w.custody.due = true, now
+	case !r.Urgent:
+		w.neighbours[port].copying = copying{fullUntil: now + longestPatience}
 	case word.Saved:
 		r.copied = true
 	default:
@@ -153,13 +161,17 @@ func (w *wards) tellKeeping(r *kept, saved bool) {
 // heard takes a report into custody at once. It is delivered from memory if the disk fails.
 func (w *wards) heard(now time.Duration, port control.Port, p *piece) {
 	n := w.neighbours[port]
-	if p.name().Lane != (lane{n.id, true}) || n.id == w.Identity.ID {
+	if p.sender.ID != n.id || !p.Urgent && p.Purpose != ofKept || n.id == w.Identity.ID {
 		return
 	}
 	if r := w.custody.find(p.name()); r != nil {
 		if p.Asks && r.file != "" && r != w.saving {
 			w.tellKeeping(r, true)
 		}
+		return
+	}
+	if !p.Urgent && p.Asks && !w.hasRoom(&kept{count: int(p.Count)}) {
+		w.tellKeeping(ward([]*piece{p}), false)
 		return
 	}
 	if n.partial == nil || len(n.partial) > urgentWindow {
@@ -175,14 +187,15 @@ func (w *wards) heard(now time.Duration, port control.Port, p *piece) {
 	delete(n.partial, p.ID)
 	if r := ward(a.pieces); w.hasRoom(r) {
 		w.custody.add(r)
-		w.custody.await(r)
-		w.custody.due = now
+		if w.custody.due = now; r.Urgent {
+			w.custody.await(r)
+		}
 	} else {
 		w.tellKeeping(r, false)
 	}
 }
 
-// hasRoom gives neighbours as much of the disk as the archive has, and their long reports half of that.
+// hasRoom gives neighbours as much of the disk as the archive has, their long urgent reports half of that, and their routine ones a quarter.
 func (w *wards) hasRoom(r *kept) bool {
 	all, alike := r.count, r.count
 	for _, q := range w.custody.queues {
@@ -193,10 +206,13 @@ func (w *wards) hasRoom(r *kept) bool {
 		}
 	}
 	room := int(w.custody.archiveRoom() / vfs.BlockSize(w.FS))
+	if !r.Urgent {
+		return all <= room/4 && (w.Quota == 0 || int64(all)*vfs.BlockSize(w.FS) <= w.Quota/archiveShare)
+	}
 	return alike <= urgentWindow && all <= room+sparePieces || r.isShort() && all <= room || all <= room/2
 }
 
-// saveNext saves one report at a time, the short ones first, until each has a file.
+// saveNext saves one report at a time, the most pressing first, until each has a file.
 func (w *wards) saveNext(now time.Duration) {
 	c := w.custody
 	if w.saveAt = control.Never; w.saving != nil {
@@ -205,7 +221,7 @@ func (w *wards) saveNext(now time.Duration) {
 	var next *kept
 	for _, q := range c.queues {
 		for _, r := range q.reports {
-			if r.pieces != nil && r.file == "" && (next == nil || r.isShort() && !next.isShort()) {
+			if r.pieces != nil && r.file == "" && (next == nil || r.Urgent && (!next.Urgent || r.isShort() && !next.isShort())) {
 				next = r
 			}
 		}
@@ -216,8 +232,11 @@ func (w *wards) saveNext(now time.Duration) {
 		w.saveAt = now + rereadGap
 		return
 	}
-	w.saving = next
-	cmp.Or(w.WardDisk, w.Disk).Run(c.newFile(next), func(now time.Duration, err error) {
+	disk := w.Disk
+	if w.saving = next; next.Urgent {
+		disk = cmp.Or(w.WardDisk, disk)
+	}
+	disk.Run(c.newFile(next), func(now time.Duration, err error) {
 		if w.saving, w.saveAt = nil, now; err != nil {
 			next.file, w.saveAt = "", now+rereadGap
 		} else {

@@ -1,0 +1,81 @@
+package uplink
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+)
+
+// A tablet with no way to the post gives each neighbour its routine reports: in order, and each once the one before is saved there.
+// So a keeper never has a report without those before it, and needs no other keeper. The post keeps their order (trace.go).
+
+// copyWindow is the pieces that wait on a link.
+const copyWindow = 32
+
+// copying is how far a routine report has gone to a neighbour.
+type copying struct {
+	id        ID
+	sent      int
+	fullUntil time.Duration
+}
+
+// nextToCopy stops at a report that a newer one may replace, since a keeper could publish it after it was called replaced.
+func (w *wards) nextToCopy(port control.Port) (next *kept, after *Entry) {
+	own := lane{w.Identity.ID, false}
+	for _, r := range w.custody.reportsOf(own) {
+		switch {
+		case !r.saved || r.unread || r.replaceable():
+			return nil, nil
+		case r.shared[port]:
+			after = &r.Entry
+		case after == nil:
+			return r, w.custody.recall.latestOf(own)
+		default:
+			return r, after
+		}
+	}
+	return nil, nil
+}
+
+// copyTo starts with the last piece, to which a neighbour answers at once if it has the report, or no room for it.
+func (w *wards) copyTo(now time.Duration, port control.Port) {
+	c := &w.neighbours[port].copying
+	r, after := w.nextToCopy(port)
+	if r == nil || now < c.fullUntil {
+		return
+	}
+	if r.mayRepeat = true; c.id != r.ID {
+		*c = copying{id: r.ID}
+	}
+	for ; c.sent < r.count && w.Outbox.Waiting(port) < copyWindow; c.sent++ {
+		h := w.custody.headingOf(r, (c.sent+r.count-1)%r.count, after, c.sent == 0)
+		h.Purpose, h.Greets = ofKept, false
+		w.tell(port, kindWard, w.custody.seal(r, h).raw, control.Spare)
+	}
+	if c.sent < r.count {
+		w.custody.due = min(w.custody.due, now+sharePoll)
+	}
+}
+
+// copyRoutine yields to any urgent report that waits to be shared.
+func (w *wards) copyRoutine(now time.Duration) {
+	if w.custody.archive.reading > 0 || w.shareAt <= now+sharePoll {
+		return
+	}
+	for port, n := range w.neighbours {
+		if n != nil {
+			w.copyTo(now, control.Port(port))
+		}
+	}
+}
+
+// latestOf is the lane's last report in the stream, or zero if the node has none in memory.
+func (m *recall) latestOf(of lane) *Entry {
+	latest := new(Entry)
+	for _, r := range m.reports {
+		if r.lane == of && r.Cursor.Seq > latest.Cursor.Seq {
+			latest = &r.Entry
+		}
+	}
+	return latest
+}
