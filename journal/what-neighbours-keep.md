@@ -37,7 +37,21 @@ It now waits 20 s from the sender's last piece. And with four pieces on their wa
 | Take it only in its own term and run, like any routine piece | Not built. It is safe, and would save a sunk boat's reports. But any restart of the post would void every copy, with no sender left to tell. |
 
 Kept reports also waited for good [behind one that nobody had](bugs/neighbours-reports-wait-for-good-behind-a-lost-one.md), and [after a split](bugs/kept-reports-never-come-after-a-split.md).
-The wrong guess was that "recovered" could stand for "perhaps older". A sound design gives every report a rank that readers compare, as those with a subject have. Until then [a routine report has one copy](bugs/routine-report-has-one-copy.md).
+The wrong guess was that "recovered" could stand for "perhaps older". A sound design gives every report a rank that readers compare, as those with a subject have.
+
+### The second design: the log says whose turn it is
+
+That last claim was wrong too. The post need not order a kept report among others, if it takes one only when it is next. The log shows that, with no clock, run or term.
+
+| Choice | Outcome |
+| --- | --- |
+| **The copy names the report before it, even an accepted one. The log must have that, and no later routine report of the sender.** | Chosen. It outlasts a restart of anyone, and a split. No mark is needed, and the checker has no new excuse. Without the second half, 2 tests fail. |
+| **Each neighbour gets the whole lane, one report after another** | Chosen. No keeper depends on another. A photo crosses each link, but those are idle in a part that is cut off. |
+| A copy goes on without its predecessor after 30 s, as an SOS does | Not built. A split alone would then break a living tablet's order. |
+| A copy that has been passed is published as recovered | Not built. The report that seems to have passed it may be from an earlier disk, and only clocks could say. |
+| Positions are kept too, and stay `queued` until a later one is accepted | Not built. Every position of a boat that is cut off would stay on its disk and on each neighbour's. |
+
+In the simulator, a keeper brings a sunk boat's notes and a photo of 300 KB in order, after it and the post have both restarted. [Some reports still have one copy](bugs/routine-report-has-one-copy.md).
 
 ## Whether the report before an SOS has had its turn
 

@@ -9,6 +9,6 @@
 
 **Cause.** The post marked the late report as recovered, with no origin. The screens ordered such a report by when it was published.
 
-**Fix.** Neighbours [no longer keep routine reports](../what-neighbours-keep.md#routine-reports), and the checker no longer allows such a mark.
+**Fix.** The post never marks a neighbour's copy, and the checker allows no such mark. It [takes the copy only if the log shows that it is next](../what-neighbours-keep.md#the-second-design-the-log-says-whose-turn-it-is).
 
-**Cost.** [A routine report is lost with its tablet's disk](routine-report-has-one-copy.md), as in 89f110f.
+**Cost.** [A copy that a later report has passed is not published](routine-report-has-one-copy.md). 89f110f lost it too.

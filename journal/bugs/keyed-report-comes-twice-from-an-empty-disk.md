@@ -13,3 +13,6 @@ Every disk and request is the same. Run 2 must publish it, and run 1 must not. W
 **Not covered by the proof.** The post may only lack history that others still hold. It could wait for that, but such waiting [held up every SOS of a boat](post-without-old-history-holds-up-every-sos-of-a-boat.md).
 
 **Does the argument hold?** A tester (a model) who had not written it says: not at all. The node could answer `unknown`, and let the caller send it with no key.
+
+**Weighed, and not built.** No tablet can tell that its disk is whole, since an old copy looks the same. So every keyed report would be in doubt at such a post, and the map and ATAK give every SOS a key.
+To wait would hold each of those for good. To answer `unknown` needs a new fate in the API, and both screens would then send the SOS again with no key, which publishes it twice as now.

@@ -9,6 +9,6 @@
 
 **Cause.** After any change of term the post could not tell whether a kept report had been passed, and marked it as if it had.
 
-**Fix.** Neighbours [no longer keep routine reports](../what-neighbours-keep.md#routine-reports), and the checker no longer allows such a mark.
+**Fix.** The post never marks a neighbour's copy, and the checker allows no such mark. It [takes the copy only if the log shows that it is next](../what-neighbours-keep.md#the-second-design-the-log-says-whose-turn-it-is).
 
-**Cost.** [A routine report is lost with its tablet's disk](routine-report-has-one-copy.md), as in 89f110f.
+**Cost.** [A copy that a later report has passed is not published](routine-report-has-one-copy.md). 89f110f lost it too.

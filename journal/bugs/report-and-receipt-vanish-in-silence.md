@@ -5,7 +5,7 @@
 - Found by: a reader (a model) of the manual and the journal at 89f110f
 - Test: `TestAReportThatLosesItsFileAndItsReceiptIsToldOf` in `internal/protocol/uplink`, which skips while it shows
 
-**Fixed in part.** A neighbour now delivers a routine report of a tablet that was cut off, as it does an urgent one. [Some still have one copy](routine-report-has-one-copy.md).
+**Fixed in part.** A neighbour now delivers a routine report of a tablet that was cut off, as it does an urgent one. [Some still have one copy](routine-report-has-one-copy.md), and the loss of those is still silent.
 
 **Proof.** This is for a tablet with no link. In run 1 it queues a report and stops, and the folder loses all that was written for that report. In run 2 it only stops.
 The two folders are the same, which the test checks, and no other node has heard anything. Run 1 needs a warning and run 2 needs none. Waiting brings no news, and a warning at every start would say nothing.

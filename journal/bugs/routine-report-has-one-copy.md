@@ -1,13 +1,19 @@
-# A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again
+# A queued position, and some other routine reports, are lost with their tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again
 - State: open
 - Kind: loss
 - Case: N57
 - Found by: a reader (a model) of the manual and the journal at 89f110f
 - Test: `TestANeighbourKeepsThePositionOfATabletThatIsCutOff` in `internal/protocol/uplink`, which skips while it shows
 
-**Tried.** One neighbour kept the routine reports of a tablet that was cut off. That gave wrong answers, and [was undone](../what-neighbours-keep.md#routine-reports).
+**Fixed in part.** Neighbours keep the routine reports of a tablet that cannot get through, and [the post takes a copy when its log shows that it is next](../what-neighbours-keep.md#the-second-design-the-log-says-whose-turn-it-is).
+The tests are `TestRoutineReportsOutliveATabletThatWasCutOffWithANeighbour` and `TestKeptReportsNeverBreakTheirSendersOrder` in `internal/lab/sim`.
+
+**Cost.** Each such report crosses each of its sender's links, and takes a sync and room at each neighbour. On the way back each keeper asks the post about it. For a sunk boat the post searches its log, at about 8,000 packets a second, and takes one report at a time.
+A copy that cannot be published keeps its room, and its keeper asks about one such every 16 s.
 
 **Still open.**
 
-- A routine report has one copy until the post has it. The whole story is in `TestRoutineReportsOutliveATabletThatWasCutOffWithANeighbour` in `internal/lab/sim`, which skips while it shows.
+- A report with a subject has one copy while a newer one may replace it, and so have those behind it. A keeper could otherwise publish one that was called replaced.
+- A tablet that has a way to the post makes copies only after 28 s with no answer.
+- A copy is not published once the tablet has had a report from another disk published. Nor is it while the one before it is lost, with a branch or on the keeper's disk. It stays on that disk, and no warning says so.
 - Reports that a stolen post accepted are not sent again past 64 MiB. The outbox says so, and they can be republished.

@@ -6,11 +6,20 @@ import (
 	"tidecast/internal/base/control"
 )
 
-// A tablet with no way to the post gives each neighbour its routine reports: in order, and each once the one before is saved there.
+// A tablet that cannot get through to the post gives each neighbour its routine reports: in order, and each once the one before is saved there.
 // So a keeper never has a report without those before it, and needs no other keeper. The post keeps their order (trace.go).
 
-// copyWindow is the pieces that wait on a link.
-const copyWindow = 32
+const (
+	// copyWindow is the pieces that wait on a link.
+	copyWindow = 32
+	// mostUnanswered questions take 28 s. The post is then off, or the way to it leads through a thief.
+	mostUnanswered = 3
+)
+
+func (c *custody) isUnanswered() bool {
+	reports := c.reportsOf(lane{c.Identity.ID, false})
+	return len(reports) > 0 && reports[0].questions >= mostUnanswered
+}
 
 // copying is how far a routine report has gone to a neighbour.
 type copying struct {

@@ -33,6 +33,7 @@ type flight struct {
 	doubted   bool  // likewise
 	unsent    []int // pieces
 	asks      bool  // the last of those does
+	questions int   // since the last answer
 	patience  time.Duration
 	askAt     time.Duration
 }
@@ -152,6 +153,7 @@ func (c *custody) sendWindow(now time.Duration, q *queue, to *relay, room int, i
 		}
 		if r.begun && len(r.unsent) == 0 && max(r.askAt, q.quietUntil) <= now && i < mostAsking {
 			r.unsent, r.asks, r.patience = []int{r.count - 1}, true, min(2*r.patience, longestPatience)
+			r.questions++
 		}
 		for ; len(r.unsent) > 0 && len(to.queues[q.lane]) < feed; r.unsent = r.unsent[1:] {
 			to.enqueue(now, parcel{piece: c.cut(r, r.unsent[0], t.after, r.asks && len(r.unsent) == 1)})
@@ -270,7 +272,7 @@ func (c *custody) answered(now time.Duration, a answer) {
 		c.renumber(now, a)
 		return
 	}
-	c.known = c.known || !r.Urgent && r.pieces == nil
+	r.questions, c.known = 0, c.known || !r.Urgent && r.pieces == nil
 	if reports := c.reportsOf(r.lane); a.Standing == barred && r == reports[0] {
 		for _, later := range reports[1:] {
 			later.startAgain()

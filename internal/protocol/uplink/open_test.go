@@ -64,8 +64,15 @@ func TestAnUnansweredReportTriesAnotherWayUphill(t *testing.T) {
 	}
 }
 
+func TestAnUnansweredReportGoesToANeighbourThatIsNotUphill(t *testing.T) {
+	if !sendUnanswered(t, Report{}, [2]float64{400, 0}).carried(1, kindWard) {
+		t.Error("only the neighbour that drops it has had it")
+	}
+}
+
+// A keeper's way may lead through the thief too, and a position has no keeper.
 func TestAReportGoesRoundAThiefThatClaimsToBeNearestThePost(t *testing.T) {
-	links := sendUnanswered(t, Report{}, [2]float64{400, 0})
+	links := sendUnanswered(t, Report{Subject: "at"}, [2]float64{400, 0})
 	showsBug(t, !links.carried(1, kindPiece) && !links.carried(1, kindWard), "stolen-tablet-holds-up-reports")
 }
 

@@ -206,7 +206,7 @@ func (u *Uplink) Wake(now time.Duration) {
 	if sends {
 		u.custody.send(now, &u.relay, u.hasWay())
 	}
-	if u.wards.wake(now); sends && !u.hasWay() {
+	if u.wards.wake(now); sends && (!u.hasWay() || u.custody.isUnanswered()) {
 		u.wards.copyRoutine(now)
 	}
 	if leads {
