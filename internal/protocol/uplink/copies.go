@@ -23,9 +23,10 @@ func (c *custody) isUnanswered() bool {
 
 // copying is how far a routine report has gone to a neighbour.
 type copying struct {
-	id        ID
-	sent      int
-	fullUntil time.Duration
+	id   ID
+	sent int
+	// againAt is when it starts again, if the neighbour has had no room for it, or has not said.
+	againAt time.Duration
 }
 
 // nextToCopy stops at a report that a newer one may replace, since a keeper could publish it after it was called replaced.
@@ -50,16 +51,17 @@ func (w *wards) nextToCopy(port control.Port) (next *kept, after *Entry) {
 func (w *wards) copyTo(now time.Duration, port control.Port) {
 	c := &w.neighbours[port].copying
 	r, after := w.nextToCopy(port)
-	if r == nil || now < c.fullUntil {
+	if r == nil {
 		return
 	}
-	if r.mayRepeat = true; c.id != r.ID {
+	if r.mayRepeat = true; c.id != r.ID || c.sent >= r.count && now >= c.againAt {
 		*c = copying{id: r.ID}
 	}
 	for ; c.sent < r.count && w.Outbox.Waiting(port) < copyWindow; c.sent++ {
 		h := w.custody.headingOf(r, (c.sent+r.count-1)%r.count, after, c.sent == 0)
 		h.Purpose, h.Greets = ofKept, false
 		w.tell(port, kindWard, w.custody.seal(r, h).raw, control.Spare)
+		c.againAt = now + longestPatience
 	}
 	if c.sent < r.count {
 		w.custody.due = min(w.custody.due, now+sharePoll)

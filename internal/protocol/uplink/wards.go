@@ -34,6 +34,7 @@ type wards struct {
 type neighbour struct {
 	id          site.ID
 	partial     map[ID]*assembly
+	routine     ID // of partial
 	reminded    map[reminder]bool
 	short, long sharing
 	copying     copying
@@ -142,7 +143,7 @@ func (w *wards) heardKeeping(now time.Duration, port control.Port, word keeping)
 	case !r.Urgent && word.Saved:
 		r.shared[port], w.custody.due = true, now
 	case !r.Urgent:
-		w.neighbours[port].copying = copying{fullUntil: now + longestPatience}
+		w.neighbours[port].copying = copying{r.ID, r.count, now + longestPatience}
 	case word.Saved:
 		r.copied = true
 	default:
@@ -178,6 +179,10 @@ func (w *wards) heard(now time.Duration, port control.Port, p *piece) {
 		n.partial = map[ID]*assembly{}
 	}
 	if n.partial[p.ID] == nil {
+		if !p.Urgent { // they come one at a time, and may be long
+			delete(n.partial, n.routine)
+			n.routine = p.ID
+		}
 		n.partial[p.ID] = new(newAssembly(p.Count))
 	}
 	a := n.partial[p.ID]
