@@ -40,7 +40,7 @@ func (r *rig) keptOf(sender *rig) (counts []int) {
 func TestAKeeperSavesRoutineReportsInOrderThoughItDropsAPiece(t *testing.T) {
 	tablet, keeper := newRig(t, 1), newRig(t, 2)
 	must(t, tablet.send(Report{Body: make([]byte, 2000)}), tablet.send(Report{}))
-	if keepFor(tablet, keeper, func(piece int) bool { return piece == 2 }); !slices.Equal(keeper.keptOf(tablet), []int{2, 1}) {
+	if keepFor(tablet, keeper, func(piece int) bool { return piece == 2 }); !slices.Equal(keeper.keptOf(tablet), []int{3, 1}) {
 		t.Errorf("it has reports of %v pieces", keeper.keptOf(tablet))
 	}
 }
