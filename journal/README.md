@@ -291,6 +291,6 @@ These record what was found, and decide nothing by themselves.
 | [Winning back speed](winning-back-speed.md) | Why had real processes slowed since the second release? | JSON answers, a pause that outlasted its cause, and a timer. Short runs on a LAN mostly time the governor's start. |
 | [Reading the manual back](reading-the-manual-back.md) | Can a model that has not seen the code follow the manual? | In outline, yes. Rules for rare cases came back wrong where they had no example, and were rewritten. |
 | [A paused node that left in silence](a-paused-node-that-left-in-silence.md) | Why did a test's post end with no word? | The shell that had started the test ended while the post was paused, so the kernel sent it SIGHUP. |
-| [What neighbours keep](what-neighbours-keep.md) | How does an acknowledgement or a routine report outlive its tablet? | Two neighbours keep a signed word of the first. Keeping the second gave wrong answers, and was undone. |
+| [What neighbours keep](what-neighbours-keep.md) | How does an acknowledgement or a routine report outlive its tablet? | Two neighbours keep a signed word of the first. The post takes a neighbour's copy of the second only when its log shows that it is next. |
 | [Reports in their sender's order](reports-in-their-senders-order.md) | Which of a crew's reports is a subject's value? | The one that is proved later, or else has the higher signed rank. Marking old ones mended only a case at a time. |
 | [A key for each speaker](a-key-for-each-speaker.md) | Who chooses the secret for group frames? | Each speaker, and it signs it. Any member could replace one that all shared. |
