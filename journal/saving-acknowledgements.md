@@ -16,6 +16,6 @@ A sheet is only the post's word, so a thief could sign false ones. A post theref
 
 The first plan saved all sheets as one value, which would rewrite up to 2 MB on the witnesses' disks at each batch. They are slots in a file instead.
 
-A post lists an acknowledgement as soon as it hears it, and confirms it once it is saved. To list it only then would show "not acknowledged" for as long as the disks failed.
+A post at first listed an acknowledgement as soon as it heard it, lest failing disks should show "not acknowledged". That [let a restart take one back](bugs/listed-acknowledgement-is-not-yet-saved.md). It now lists one once it is saved, and says until then that it is still gathering.
 
 Who has only received an order is still not saved. That would cost the same writes for every urgent update, and "missing" sends the dispatcher to the voice radio, which is safe.

@@ -184,14 +184,17 @@ func (c *caller) take(one receipt) (_ proof, sound bool) {
 	}
 	for a := range readAnswers(one.answers) {
 		e := entry{Name: a.name, State: a.state}
+		var answered []*roll
 		for _, r := range c.rolls {
 			if r.number == a.number || a.number == 0 && r.order.Name == a.name {
-				e.Name, e.Place = r.order.Name, placeOf(r.order.Cursor)
-				r.raise(from.ID, a.state)
+				e.Name, e.Place, answered = r.order.Name, placeOf(r.order.Cursor), append(answered, r)
 			}
 		}
 		if counts := a.state == Acknowledged || e.Place.Seq > 0; counts && (e.Name.IsZero() || !c.recorder.record(e, &from.Member)) {
-			p = proof{}
+			p, answered = proof{}, nil
+		}
+		for _, r := range answered {
+			r.raise(from.ID, a.state)
 		}
 	}
 	return p, p != proof{}

@@ -20,7 +20,7 @@ const (
 	mostUnsent, mostUnconfirmed = 256, 4 * mostQueued
 )
 
-// recorder is how the post saves receipts, on its own disk and its neighbours'. It confirms no acknowledgement before that.
+// recorder is how the post saves receipts, on its own disk and its neighbours'. It confirms and lists no acknowledgement before that.
 type recorder struct {
 	*Config
 	shelf *shelf
@@ -32,6 +32,7 @@ type recorder struct {
 
 type batch struct {
 	sheets []sheet
+	added  map[addition]bool
 	begun  map[site.ID]int // counts them by their first members, so that none can fill the batch
 	// asked and saved have a bit for each port, and for ownPort.
 	asked, saved []uint32
@@ -40,7 +41,14 @@ type batch struct {
 	confirmOwn func(now time.Duration)
 }
 
-func newBatch() *batch { return &batch{begun: map[site.ID]int{}} }
+// addition is a member that a batch adds to an order's sheet.
+type addition struct {
+	order  ledger.Name
+	member site.ID
+	state  State
+}
+
+func newBatch() *batch { return &batch{added: map[addition]bool{}, begun: map[site.ID]int{}} }
 
 type confirmation struct {
 	port  control.Port
@@ -54,7 +62,9 @@ func (r *recorder) record(e entry, by *site.Member) bool {
 		id.Kind = whoReceived
 	}
 	if at := slices.IndexFunc(r.open.sheets, func(s sheet) bool { return s.sheetID == id }); at >= 0 {
-		r.open.sheets[at].add(by)
+		if r.open.sheets[at].add(by) {
+			r.open.added[addition{e.Name, by.ID, e.State}] = true
+		}
 		return true
 	} else if len(r.open.sheets) == mostUnsent || r.open.begun[by.ID] == mostQuestions+mostUnasked {
 		return false
@@ -66,8 +76,15 @@ func (r *recorder) record(e entry, by *site.Member) bool {
 	if s.add(by) {
 		r.open.sheets = append(r.open.sheets, s)
 		r.open.begun[by.ID]++
+		r.open.added[addition{e.Name, by.ID, e.State}] = true
 	}
 	return true
+}
+
+// isSaving reports that a member's acknowledgement has been recorded, and is on no disk yet.
+func (r *recorder) isSaving(order ledger.Name, member site.ID) bool {
+	added := addition{order, member, Acknowledged}
+	return r.open.added[added] || r.saving != nil && r.saving.added[added]
 }
 
 // recordOwn saves what the post's own crew has acknowledged, one batch at a time, since a later post will list that crew.

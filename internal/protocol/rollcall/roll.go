@@ -97,24 +97,37 @@ func (c *caller) show(now time.Duration, r *roll, members members) Roll {
 		}
 	}
 	answers := slices.Clone(states)
+	// An acknowledgement shows only once it is saved, so that no restart takes it back.
+	saved := func(id site.ID, state State) State {
+		if c.recorder.isSaving(r.order.Name, id) {
+			return min(state, Received)
+		}
+		return state
+	}
+	for i, tablet := range tablets {
+		states[i] = saved(tablet.ID, states[i])
+	}
 	sheets := c.recorder.shelf.byOrder // an earlier release's book names every order by its place
 	for _, s := range slices.Concat(sheets[r.order.Name], sheets[packet.NameByPlace(r.order.FirstPlace())]) {
 		if s.Kind != ownWord && !c.isHonest(s.Term) || s.meansOthersThan(members.all) {
 			continue
 		}
 		for id := range s.ids {
-			if at, listed := slices.BinarySearchFunc(tablets, id, byID); listed {
+			if at, listed := slices.BinarySearchFunc(tablets, id, byID); listed && s.Term == c.Stream.TermID() && s.Kind != ownWord {
+				states[at] = max(states[at], saved(id, s.state()))
+			} else if listed {
 				states[at] = max(states[at], s.state())
 			}
 		}
 	}
-	awaited := false
+	awaited, unsaved := false, false
 	for i, state := range states {
 		awaited = awaited || answers[i] == Missing && state != Acknowledged
+		unsaved = unsaved || state != Acknowledged && c.recorder.isSaving(r.order.Name, tablets[i].ID)
 	}
 	// No time is enough for an earlier post's order, since all that hold its sheets may be out of reach.
 	inherited := r.order.FirstPlace().Term != c.Stream.TermID()
-	gathering := awaited && (inherited || now < r.askedAt+gatherTime || slices.Contains(c.wanted, r))
+	gathering := unsaved || awaited && (inherited || now < r.askedAt+gatherTime || slices.Contains(c.wanted, r))
 	return Roll{r.order.Update, r.askedAt, gathering, tablets, states}
 }
 
