@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 )
@@ -45,8 +47,17 @@ func (o Office) moveFirstStart(from, to string) error {
 	if _, err := os.Stat(newSitePath(from)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	// A folder that cannot take it, as when sudo is forgotten, must not spend it.
+	logFolder := filepath.Join(to, site.LogFolder)
+	if err := os.MkdirAll(logFolder, 0o700); err != nil {
+		return err
+	}
+	log, err := os.ReadDir(logFolder)
+	if err := errors.Join(err, unix.Access(logFolder, unix.W_OK)); err != nil {
+		return err
+	}
 	word := rand.Text()
-	err := writeWord(filepath.Join(string(o), startedFile), word, os.O_EXCL, startedMode)
+	err = writeWord(filepath.Join(string(o), startedFile), word, os.O_EXCL, startedMode)
 	given := errors.Is(err, fs.ErrExist)
 	if err != nil && !given {
 		return err
@@ -54,7 +65,7 @@ func (o Office) moveFirstStart(from, to string) error {
 	if err := unmarkNewSite(from); err != nil {
 		return err
 	}
-	if log, _ := os.ReadDir(filepath.Join(to, site.LogFolder)); given || len(log) > 0 {
+	if given || len(log) > 0 {
 		return nil
 	}
 	return markNewSite(to, word)
