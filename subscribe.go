@@ -83,7 +83,8 @@ type PendingCursor = node.PendingCursor
 func (n *Node) AskCursor() (*PendingCursor, error) { return n.inner().AskCursor() }
 
 // Subscribe yields every update that follows after, in order, and waits for more. The node keeps
-// nothing for a reader, so a slow one costs the mesh nothing. The last pair holds one of Read's errors.
+// nothing for a reader, so a slow one harms no other. History that the node must first fetch shares
+// the links with the stream. The last pair holds one of Read's errors.
 func (n *Node) Subscribe(ctx context.Context, after Cursor) iter.Seq2[Update, error] {
 	return n.inner().Subscribe(ctx, after)
 }

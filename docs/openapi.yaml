@@ -148,6 +148,7 @@ paths:
         "200": {description: It is synced on this node., content: {application/json: {schema: {$ref: "#/components/schemas/ReportStatus"}}}}
         "413": {$ref: "#/components/responses/Outcome"}
         "503": {$ref: "#/components/responses/Outcome"}
+        "504": {$ref: "#/components/responses/Problem"}
         "507": {$ref: "#/components/responses/Outcome"}
         "400": {$ref: "#/components/responses/BadRequest"}
         default: {$ref: "#/components/responses/Problem"}

@@ -31,12 +31,14 @@ func asClient(cmd *cobra.Command, run func(node *client.Client, args []string) e
 
 // asClientOfOne is asClient for a command that must not guess which node is meant.
 func asClientOfOne(cmd *cobra.Command, run func(node *client.Client, args []string) error) *cobra.Command {
-	return asClientOfAll(cmd, func(nodes client.Nodes, args []string) error {
+	asClientOfAll(cmd, func(nodes client.Nodes, args []string) error {
 		if len(nodes) > 1 {
 			return fmt.Errorf("%s acts on one node: name it with --node", cmd.Name())
 		}
 		return run(nodes[0], args)
 	})
+	cmd.Flags().Lookup("node").Usage = "the node's HTTP `host[:port]`; or set $TIDECAST_NODE"
+	return cmd
 }
 
 // asClientOfAll is asClient for a command that outlasts a node.

@@ -37,7 +37,7 @@ func newPlanCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "plan FILE",
 		Short: "Say whether a site can carry a rate, and propose relays",
-		Long: `Read named places in latitude and longitude, from CSV, GPX, KML or GeoJSON. Say who is out of reach and where the
+		Long: `Read named places in latitude and longitude, from CSV, GPX, KML, KMZ or GeoJSON. Say who is out of reach and where the
 narrowest cut is, propose the fewest relays that can be found, and try the whole in the simulator.
 Rates follow from distance alone: hills and buildings are not known. It exits 0 if it has a plan that works.`,
 		Example: "  tidecast plan places.csv --rate 300 --sample updates.ndjson",
@@ -49,7 +49,7 @@ Rates follow from distance alone: hills and buildings are not known. It exits 0 
 	flags := cmd.Flags()
 	flags.Float64Var(&f.rate, "rate", 300, "`updates` a second")
 	flags.StringVar(&f.sample, "sample", "", "a `file` of the site's own updates, one to a line (default 1 KB each, which does not compress)")
-	flags.StringVar(&f.post, "post", "", "the post's `name` (default the place that is called the command post, or else the first)")
+	flags.StringVar(&f.post, "post", "", "the post's `name` (default the place that is called the command post, HQ, headquarters or ICP, or else the first)")
 	flags.StringVar(&f.radio, "radio", "", "take the radio's range, loss, links and cells from this `scenario`")
 	flags.StringVar(&f.out, "out", "plan", "`folder` for relays.geojson, scenario.yaml and report.html")
 	flags.BoolVar(&f.noTrial, "no-trial", false, "do not confirm the plan in the simulator")
