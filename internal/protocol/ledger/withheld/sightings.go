@@ -33,8 +33,13 @@ func (s *sightings) sight(from control.Port, news message.Sighting) {
 	news.Packets, news.Updates = max(news.Packets, known.Packets), max(news.Updates, known.Updates)
 	s.furthest[news.Term] = news
 	s.fetcher.Review()
-	s.node.Spread(from, news.Term.Nonce, message.Encode(news, nil), control.Now)
+	if s.maySpeak() {
+		s.node.Spread(from, news.Term.Nonce, message.Encode(news, nil), control.Now)
+	}
 }
+
+// maySpeak is false for a revoked node. Nobody can fetch from it, so what it alone holds would keep a warning up for good.
+func (s *sightings) maySpeak() bool { return !s.keys.Shuns(&s.keys.Me().Member) }
 
 // shelved is how far the node's own shelf has a term's own packets. It leaves out an end with no signature, as after a torn write, since nobody could copy that.
 func (s *sightings) shelved(term *lineage.Term) message.Sighting {
@@ -91,6 +96,9 @@ func (d *Docket) Heard(from control.Port, raw []byte) {
 
 // Joined tells a new neighbour of every sighting.
 func (d *Docket) Joined(port control.Port) {
+	if !d.seen.maySpeak() {
+		return
+	}
 	for _, term := range slices.SortedFunc(maps.Keys(d.seen.furthest), packet.Term.Compare) {
 		d.node.Tell(port, term.Nonce, message.Encode(d.seen.furthest[term], nil), control.Now)
 	}
