@@ -56,6 +56,7 @@ type Node struct {
 	core        *core.Node // nil once closed
 	radio       radio.Driver
 	roster      []site.Member // empty on a tablet
+	rosterErr   error         // why the file that was last copied in cannot be read
 	armed       time.Duration // when the alarm will ring
 	restUntil   time.Duration // of the ledger's timers
 	intake      publish.Intake

@@ -29,10 +29,15 @@ func (n *Node) followRoster() {
 		if err != nil || seen != nil && file.Size() == seen.Size() && file.ModTime().Equal(seen.ModTime()) {
 			continue
 		}
-		if saved, err := enrol.Load(n.dir); err == nil {
+		saved, err := enrol.Load(n.dir)
+		if err == nil {
 			seen = file
-			n.turn(func(now time.Duration) { n.adoptRoster(now, saved) })
 		}
+		n.turn(func(now time.Duration) {
+			if n.rosterErr = err; err == nil {
+				n.adoptRoster(now, saved)
+			}
+		})
 	}
 }
 

@@ -276,7 +276,9 @@ func (n *Node) ownWarnings() (warnings []string) {
 		add(" lacks old history, and takes no update under a key that it does not know. " +
 			"Bring every tablet into reach, or run `tidecast promote --forget-keys`.")
 	}
-	if log := n.core.Ledger(); log.Keys().Unlisted() > 0 {
+	if n.rosterErr != nil {
+		add(" cannot read its keys, and so cannot take a newer list of members: %v", n.rosterErr)
+	} else if log := n.core.Ledger(); log.Keys().Unlisted() > 0 {
 		add(" has an old list of members, which lacks %d of them. Copy site/roster.key into its folder.", log.Keys().Unlisted())
 	}
 	if word := n.core.Ledger().Keys().RevokedMinRate(); word.Set && n.core.Ledger().Leads() {

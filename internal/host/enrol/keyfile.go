@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"tidecast/internal/base/vfs"
 )
 
@@ -53,11 +55,15 @@ func writeKeyFile(folder, name string, content any) error {
 	return ReplaceFile(folder, name, append(text, '\n'))
 }
 
-// ReplaceFile writes folder/name whole and durably, readable by its owner alone.
+// ReplaceFile writes folder/name whole and durably, readable by the folder's owner alone.
 func ReplaceFile(folder, name string, text []byte) error {
 	file, err := os.CreateTemp(folder, name+".*.new")
 	if err != nil {
 		return err
+	}
+	// Under sudo it would be root's, which a node that runs as a user of its own cannot read. Only root may give a file away, and FAT has no owners.
+	if owner := new(unix.Stat_t); unix.Stat(folder, owner) == nil {
+		_ = file.Chown(int(owner.Uid), -1)
 	}
 	_, err = file.Write(text)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
