@@ -3,30 +3,27 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 116
+## Open: 103
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
 | loss | [`publish --follow` loses lines written during a `copytruncate`, and skips those over 1 MiB](follow-loses-or-repeats-at-the-edges.md) |
-| loss | [A keyed retry that its tablet has forgotten can replace a newer report that is still queued](forgotten-retry-replaces-a-newer-report.md) |
-| loss | [A boat that sinks on a split's losing side loses its routine reports](kept-reports-never-come-after-a-split.md) |
 | loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
-| loss | [A boat that changes neighbours and then sinks loses its routine reports](neighbours-reports-wait-for-good-behind-a-lost-one.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
-| loss | [A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
+| loss | [A queued position, and some other routine reports, are lost with their tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
 | loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
 | security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | security | [A member in a crowd can pose as its speaker, and is not named](listener-poses-as-its-speaker.md) |
-| security | [Outside the Android app, another local program can read an unlocked map, or take a stopped map's port and be sent its key](local-program-uses-the-map.md) |
+| security | [Outside the Android app, another local program can read an unlocked map, or serve a page in a stopped map's place and take its key](local-program-uses-the-map.md) |
 | security | [A revoked post's key can sign other packets for its old history, and a tablet that lacks it takes them](revoked-key-signs-its-history-again.md) |
 | security | [A revoked post's key can undo its last terms after an earlier release's revocation](revoked-key-undoes-old-terms.md) |
 | security | [A ruling from before 89f110f admits by number, so a thief with a changed program can swap what is not yet back](ruling-with-no-sums-admits-by-number.md) |
 | security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
 | security | [A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn](thiefs-alarm-stays-on-show.md) |
-| wrong | [A tracker's alarm stays in the state if it is deleted at a bridge that does not know of it](alarm-deleted-at-another-bridge-stays-in-the-state.md) |
+| wrong | [A tracker's alarm stays in the state if it is deleted at a bridge that restarts before it learns of that alarm](alarm-deleted-at-another-bridge-stays-in-the-state.md) |
 | wrong | [After a lost disk, a tablet whose clock was set back can leave its older report in the state](clock-set-back-favours-an-older-report.md) |
 | wrong | [A post that was copied by hand starts again at update 1 beside unused tablets](copied-post-starts-again-at-one.md) |
 | wrong | [Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers](cot-out-forgets-past-its-bounds.md) |
@@ -34,39 +31,30 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Of two promotions across a split, the earlier wins if its post has restarted](earlier-promotion-wins-after-a-restart.md) |
 | wrong | [A CoT event that both sides of a split heard comes twice if its time is missing or wrong](event-with-a-bad-clock-comes-twice.md) |
 | wrong | [With no `--key` and no saved position, `publish --follow` repeats a whole log whose folder has been made anew](follow-repeats-a-log-whose-folder-was-copied.md) |
-| wrong | [An ATAK that was frozen reads 1 to 2 s of old events as new](frozen-atak-reads-old-events.md) |
+| wrong | [An ATAK that was frozen reads its last batch of events as new](frozen-atak-reads-old-events.md) |
 | wrong | [A keyed report comes twice if its tablet has lost its disk and the post lacks history](keyed-report-comes-twice-from-an-empty-disk.md) |
 | wrong | [For seconds after a change of post, the live page and `tidecast status` can give a false lag, or point to a dead spare](live-page-misleads-after-a-restart.md) |
 | wrong | [Under a tester's load scripts, a put twice never ended, and an urgent reader once differed](load-runs-failed-untraced.md) |
-| wrong | [Past its bounds, the map leaves out new features, and forgets old orders](map-forgets-past-its-bounds.md) |
-| wrong | [MQTT readings can come twice after a takeover, or at a broker that allows no notes](mqtt-readings-come-twice.md) |
-| wrong | [MQTT runs have repeated readings for causes that were not traced](mqtt-repeats-are-untraced.md) |
+| wrong | [Past 40,000 orders, the map forgets that the oldest were acknowledged](map-forgets-past-its-bounds.md) |
+| wrong | [MQTT readings can come twice where the broker keeps no proof that they were confirmed](mqtt-readings-come-twice.md) |
+| wrong | [At a broker that allows no notes, two breaks in a row can repeat readings](mqtt-repeats-are-untraced.md) |
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
-| wrong | [After a branch, the cancellation of an old order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
-| wrong | [A spare with a wrong clock ends values early if it takes over having heard no update since it or the post started](restarted-spare-goes-by-its-own-clock.md) |
-| wrong | [After a branch, a retry on the winning side lets an older value replace the newest](retry-lets-an-older-stranded-value-beat-the-newest.md) |
-| wrong | [ATAK shows two cancellations if both sides of a split cancel an order, and a map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
-| wrong | [A second copy that may be a new sending must be given whole](second-copy-may-be-a-new-sending.md) |
+| wrong | [A map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
+| wrong | [A copy that may be a new sending must be given whole, and unmarked](second-copy-may-be-a-new-sending.md) |
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
-| wrong | [A spare takes over up to 10 s behind the time if the only packet that it heard in a term waited for the post's disk](stalled-first-packet-sets-a-spare-back.md) |
-| wrong | [Tablets that `rsync -rc` has put back let a post's earlier card use numbers again](tablet-restored-by-checksum-clears-a-posts-first-card.md) |
-| wrong | [When three sides meet at once, a retry of an older value supersedes the newest](third-side-loses-to-a-retry.md) |
 | wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
-| wrong | [An SOS that could not be saved can come after its sender's later reports](unsaved-sos-can-come-late.md) |
-| wrong | [With no `--key`, a `publish --follow` that is killed and upgraded during a split repeats its last lines](upgraded-follow-repeats-a-branchs-lines.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | hang | [A restarted post accepts nothing until `promote` if a packet of its last block is lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
 | hang | [A site of small disks stops once its only large tablet has died, until that tablet is revoked](one-dead-tablet-stops-a-site-of-small-disks.md) |
-| hang | [Behind nginx, a large put over a slow line is tried again for ever](put-never-ends-behind-nginx-on-a-slow-line.md) |
 | hang | [A reader can wait with no word at a hole whose nearest holder lacks digests, or has forged packets](reader-waits-beside-a-bad-holder.md) |
 | hang | [The state is never exact on a tablet whose links are slower than the stream](slow-tablet-never-has-a-state.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
@@ -81,7 +69,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A crew with two ways in fetches a part of its history over both, and the site misses `rate`](crew-fetches-its-history-twice.md) |
 | promise | [A crowd with no group frames is held to its slowest way in](crowd-is-fed-by-its-slow-way-in.md) |
 | promise | [After forged group frames and the post's death, a tablet may never get the last updates that its crowd holds](crowd-stays-apart-after-a-poser.md) |
-| promise | [A post with a damaged log can wait for every tablet](damaged-post-waits-for-every-tablet.md) |
 | promise | [Flat out, a levee of 300 hops breaks `admission` and `delay`](deep-levee-is-late.md) |
 | promise | [A levee of 200 with 21 orders a second missed `delay`](dense-orders-on-a-levee-are-late.md) |
 | promise | [A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s](design-limits-miss-the-rate.md) |
@@ -136,7 +123,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1051
+## Fixed: 1073
 
 | Kind | Bug |
 | --- | --- |
@@ -185,12 +172,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`publish --follow` skipped files that were named by the day or the month, in silence](follow-skips-files-named-by-day-or-folder.md) |
 | loss | [`publish --follow` said nothing of deleted files if it had stopped on an empty log](follow-stopped-on-an-empty-log-warns-of-nothing.md) |
 | loss | [`--follow` with no key took another subject's position](follow-with-no-key-takes-another-subjects-position.md) |
+| loss | [A keyed retry that its tablet had forgotten replaced a newer report that was still queued](forgotten-retry-replaces-a-newer-report.md) |
 | loss | [A full disk kept `cot-in` from starting, even after it had room again](full-disk-stops-cot-in.md) |
 | loss | [Full tablets deleted true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
 | loss | [A change of post forgets the tablets that a promotion went without](hand-back-forgets-the-unanswered-tablets.md) |
 | loss | [The account of what branches owe missed some debts, and could not pay its thirteenth](holder-leaves-and-export-passes.md) |
 | loss | [Holders deleted blocks that a stranded update passed over](holders-delete-the-middle-of-a-stranded-update.md) |
 | loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
+| loss | [A boat that sank on a split's losing side lost its routine reports](kept-reports-never-come-after-a-split.md) |
 | loss | [A killed cot-out lost an SOS that it had read](killed-cot-out-loses-an-sos.md) |
 | loss | [A tablet shed the last copy a few seconds after the post's file was cut](last-copy-is-shed-after-the-posts-file-is-cut.md) |
 | loss | [A late acknowledgement is dropped at once](late-acknowledgement-is-dropped-at-once.md) |
@@ -206,6 +195,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Moving a topic between bridges, or splitting one, lost readings](moved-topic-loses-readings.md) |
 | loss | [A neighbour whose disk is full for a moment drops an SOS](neighbour-with-a-full-disk-drops-an-sos.md) |
 | loss | [A bridge wiped the readings that waited for a stopped neighbour with another user](neighbour-with-another-user-wipes-readings.md) |
+| loss | [A boat that changed neighbours and then sank lost its routine reports](neighbours-reports-wait-for-good-behind-a-lost-one.md) |
 | loss | [Other topics and another folder at once left the old session's readings behind](new-folder-leaves-readings-behind.md) |
 | loss | [A new station skipped lines that were like an old station's](new-station-skips-an-old-stations-lines.md) |
 | loss | [A new token made cot-out delete a saved SOS](new-token-throws-away-a-saved-sos.md) |
@@ -319,6 +309,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Two `republish` commands at a cut-off spare overruled a later `--dismiss`](dismiss-is-undone-by-an-earlier-republish-at-a-spare.md) |
 | security | [An interrupted `republish` overruled a later `--dismiss`](dismiss-is-undone-by-an-interrupted-republish.md) |
 | security | [Enrolling a device again publishes its thief's reports](enrolling-again-publishes-the-thiefs-reports.md) |
+| security | [Enrolling a device again published what its thief had left in the map and in `cot-out`](enrolling-again-publishes-what-the-thief-left-in-the-map.md) |
 | security | [A false report of withheld updates stretched what `republish` admitted](false-sighting-stretches-a-ruling.md) |
 | security | [An import before the upgraded post's first start let a thief's updates in](import-at-the-upgrade-lets-in-a-thief.md) |
 | security | [An import still let a thief in, at a post that the first release had made](import-into-a-post-with-its-first-key-file-lets-in-a-thief.md) |
@@ -395,6 +386,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Boxes stopped before a crew walked into reach](boxes-end-before-a-crew-walks-in.md) |
 | wrong | [A healed split brought back 200 dismissed orders](branch-brings-back-all-dismissed-orders.md) |
 | wrong | [A branch that had become the stream again was still called stranded](branch-that-wins-again-is-still-called-stranded.md) |
+| wrong | [Readings that a bridge published without its broker came twice after a split](bridge-without-its-broker-repeats-across-a-split.md) |
 | wrong | [A broker that names clients after their user made a bridge's connections end each other](broker-that-names-clients-by-user-doubles-readings.md) |
 | wrong | [With no subscription identifiers, orders that waited during a stop came twice](broker-without-ids-doubles-orders.md) |
 | wrong | [A call whose removal lay in a hole was drawn at full strength](call-removed-in-hole-stays-unfaded.md) |
@@ -480,6 +472,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The simulator missed a forced term whose post died before leading it](forced-term-that-was-never-led.md) |
 | wrong | [`promote --forget-keys` did nothing while a hole was filling, and said that it had](forget-keys-does-nothing-while-history-comes.md) |
 | wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
+| wrong | [After a promotion, the first post stood in by its own wrong clock](former-post-stands-in-by-its-own-clock.md) |
 | wrong | [Four requests were half obeyed in silence](four-requests-were-half-obeyed.md) |
 | wrong | [A post that hung for 45 s passed on real processes](frozen-post-passes-in-cluster.md) |
 | wrong | [`cot-out` cancelled a true emergency that its tablet had not kept](full-card-cancels-a-true-alarm.md) |
@@ -531,6 +524,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Common EventSource clients lost their place, and skipped an update in silence](latest-skips-with-nodes-eventsource.md) |
 | wrong | [Names that were not UTF-8 shared one subject](latin1-ids-share-one-subject.md) |
 | wrong | [A restarted post called its list complete, with a crew that had acknowledged listed as not having done so](list-is-complete-on-an-earlier-posts-receipts.md) |
+| wrong | [A post listed an acknowledgement before it had saved it, and took it back after a restart](listed-acknowledgement-is-not-yet-saved.md) |
 | wrong | [The live page misled about relays, takeovers and the minimum rate](live-page-misleads.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
@@ -647,6 +641,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
+| wrong | [After a branch, the cancellation of an old order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
 | wrong | [The removal of an old SOS took a new one off every map](removal-of-an-old-sos-takes-a-new-one.md) |
 | wrong | [A tracker's removed alarm is drawn again at its next position](removed-alarm-is-drawn-again-at-the-next-position.md) |
 | wrong | [After a split, removed markers came back to ATAK for good](removed-marker-returns-to-atak.md) |
@@ -669,6 +664,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A tablet's reports changed order after a branch](reports-change-order-after-a-branch.md) |
 | wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
 | wrong | [`republish` freezes subjects and files](republish-freezes-subjects-and-files.md) |
+| wrong | [A warning of withheld updates outlasted every `republish`](republish-never-ends-its-warning.md) |
 | wrong | [The map called a republished order withdrawn](republished-order-is-withdrawn-again.md) |
 | wrong | [A rerun at the losing post brings back old readings](rerun-at-the-losing-post-brings-back-old-readings.md) |
 | wrong | [A rerun across a split leaves an old value in the state](rerun-leaves-an-old-value-in-the-state.md) |
@@ -688,6 +684,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A map that was killed showed a silent crew as live](restarted-map-shows-a-silent-crew-as-live.md) |
 | wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
 | wrong | [A restarted post took subjects far past the limit of the state](restarted-post-takes-subjects-past-the-limit.md) |
+| wrong | [A spare with a wrong clock ends values early if it takes over having heard no update since it or the post started](restarted-spare-goes-by-its-own-clock.md) |
 | wrong | [A restarted tablet refused reports for values that it had already replaced](restarted-tablet-counts-markers-that-it-has-cleared.md) |
 | wrong | [A restarted tablet queues reports that lose their subjects](restarted-tablet-queues-reports-that-lose-their-subjects.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
@@ -704,6 +701,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A retried report comes twice at a post without history](retried-report-comes-twice-at-a-post-without-history.md) |
 | wrong | [A retried report lets others overtake](retried-report-lets-others-overtake.md) |
 | wrong | [A retry across a split restores an old file](retry-across-a-split-restores-an-old-file.md) |
+| wrong | [After a branch, a retry on the winning side lets an older value replace the newest](retry-lets-an-older-stranded-value-beat-the-newest.md) |
 | wrong | [A request that is repeated on the losing side of a branch brings back its older value](retry-on-the-losing-side-supersedes-a-newer-value.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
 | wrong | [A folder that came back gave a new name to the last reading that another bridge had confirmed](returning-folder-renames-the-last-confirmed-reading.md) |
@@ -759,6 +757,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A spare kept a time that the post had put back by under a minute](spare-keeps-a-time-that-the-post-has-corrected.md) |
 | wrong | [A restored stand-in lets the post that it replaced use numbers again](spare-restored-by-checksum-lets-a-replaced-post-go-on.md) |
 | wrong | [A spare that `rsync -rc` has put back can take over beside a working post, and use numbers again](spare-restored-by-checksum-uses-numbers-again.md) |
+| wrong | [A spare that had been out of reach stood in by its own wrong clock](spare-that-was-away-goes-by-its-own-clock.md) |
 | wrong | [A spare whose clock was under a minute ahead ended values early](spare-under-a-minute-ahead-ends-values.md) |
 | wrong | [A spare with a wrong date ended every expiring subject while it stood in](spares-wrong-clock-ends-every-closure.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
@@ -768,6 +767,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [In a split, the two posts' bridges both published a backlog](split-with-a-backlog-repeats-readings.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
 | wrong | [A bridge that turned back to the old post for a moment published 92 markers twice](stale-survey-renames-what-the-spare-took.md) |
+| wrong | [A spare takes over up to 10 s behind the time if the only packet that it heard in a term waited for the post's disk](stalled-first-packet-sets-a-spare-back.md) |
 | wrong | [An update that waited for its mark set a stand-in's time back](stand-in-sets-the-time-back.md) |
 | wrong | [After a quiet spell and a restart of the post, a stand-in dated its updates in the past](stand-in-turns-right-clocks-back.md) |
 | wrong | [A stand-in's own acknowledgement is called confirmed, but the next post lacks it](stand-ins-confirmed-acknowledgement-is-saved-nowhere-else.md) |
@@ -785,6 +785,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`subscribe` repeated lines on a FAT card after a reboot](subscribe-repeats-on-a-stick.md) |
 | wrong | [A switch of topics can repeat readings if it is cut short, or they are equal](switch-that-is-cut-short-repeats.md) |
 | wrong | [Nodes beside a replaced post said that they were current](tablet-beside-a-replaced-post-says-current.md) |
+| wrong | [Tablets that `rsync -rc` has put back let a post's earlier card use numbers again](tablet-restored-by-checksum-clears-a-posts-first-card.md) |
 | wrong | [A tablet that was catching up out of the post's reach called an old state exact](tablet-that-is-catching-up-calls-an-old-state-exact.md) |
 | wrong | [A tablet that had never run was listed as having received an order](tablet-that-never-ran-is-listed-as-received.md) |
 | wrong | [A tablet that had been off called unused numbers a branch](tablet-that-was-off-calls-unused-numbers-a-branch.md) |
@@ -797,6 +798,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A team's message sounded once for each member](team-message-sounds-once-for-each-member.md) |
 | wrong | [A revoked thief's alarm stays in ATAK once its node has forgotten his term](thiefs-alarm-stays-once-its-term-is-forgotten.md) |
 | wrong | [A thief's order stayed "not confirmed" if the revocation came after the branch](thiefs-order-is-never-withdrawn.md) |
+| wrong | [When three sides meet at once, a retry of an older value supersedes the newest](third-side-loses-to-a-retry.md) |
 | wrong | [Making a topic urgent swapped its orders](topic-made-urgent-swaps-orders.md) |
 | wrong | [A torn batch was counted as a stranded branch for good](torn-batch-is-stranded-for-good.md) |
 | wrong | [A tracker that lost its fix vanished from ATAK](tracker-with-no-fix-vanishes-from-atak.md) |
@@ -810,6 +812,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A unit leaves the map and ATAK when it reports no fix under another subject](unit-with-no-fix-leaves-the-map.md) |
 | wrong | [After an unjudged update, a third side's older value replaces the newest](unjudged-update-lets-a-third-side-undo-the-newest.md) |
 | wrong | [A tablet that could not open files at its start went on without its acknowledgements](unopened-book-hides-acknowledgements.md) |
+| wrong | [An SOS that could not be saved came after its sender's later reports](unsaved-sos-can-come-late.md) |
 | wrong | [A thief's alarm stayed in ATAK if his term was only in doubt](unsure-revocation-leaves-a-thiefs-alarm.md) |
 | wrong | [An unsure revocation had ATAK withdraw events that were already recovered](unsure-revocation-withdraws-recovered-events.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
@@ -820,6 +823,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
 | wrong | [An upgraded bridge that had never stood by repeated what a spare had published](upgraded-bridge-repeats-without-standing-by.md) |
 | wrong | [After an upgrade, `publish --follow` published last month's archive](upgraded-follow-publishes-the-archive.md) |
+| wrong | [With no `--key`, a `publish --follow` that is killed and upgraded during a split repeats its last lines](upgraded-follow-repeats-a-branchs-lines.md) |
 | wrong | [An upgraded post can use numbers again on the word of an emptied spare](upgraded-post-trusts-an-emptied-spare.md) |
 | wrong | [A change of topics behind an urgent backlog published messages twice](urgent-backlog-doubles-a-changed-topic.md) |
 | wrong | [A long backlog of urgent reports loses its order](urgent-backlog-loses-its-order.md) |
@@ -878,6 +882,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [After a kill at a notice, `subscribe` went back only with the next update](idle-stream-holds-back-the-owed-notice.md) |
 | hang | [A revocation that came on a stick stopped an honest post](import-of-a-revocation-stops-the-post.md) |
 | hang | [A publisher was answered `unknown` for good, after the post had dropped its unaccepted tail](index-remembers-a-dropped-update.md) |
+| hang | [An install that failed spent the site's first start](install-without-sudo-spends-the-first-start.md) |
 | hang | [A card that was mounted late would keep the node from starting](late-card-keeps-the-service-off.md) |
 | hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
 | hang | [Nodes that listened on a card's second address never linked](listen-on-a-second-address-never-links.md) |
@@ -901,6 +906,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
 | hang | [After a failover, a reused key was answered `unknown` for good](publisher-gets-unknown-for-good.md) |
 | hang | [A publisher stayed with a stand-in that could not accept, though the post could](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
+| hang | [Behind nginx, a large put was tried again for ever](put-never-ends-behind-nginx-on-a-slow-line.md) |
 | hang | [A spare that joined a quiet site takes its own folder for a copy at its next start](quiet-spare-is-taken-for-a-copy.md) |
 | hang | [A raced test of files now and then outlasted its minute](raced-put-outlasts-its-minute.md) |
 | hang | [While its disk failed reads, the post answered nothing for half a minute at a time](read-errors-hold-the-posts-loop.md) |
@@ -932,6 +938,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | hang | [A small file never comes back to a fairly full post](small-file-never-comes-back-to-a-fairly-full-post.md) |
 | hang | [An SOS waits for minutes behind its tablet's backlog of short urgent reports](sos-waits-behind-short-urgent-reports.md) |
+| hang | [A spare passed over a roster that it could not read, in silence](spare-ignores-a-roster-installed-with-sudo.md) |
 | hang | [A spare shows the panel and `takeover` before it could take over](spare-looks-ready-before-it-is.md) |
 | hang | [A spare with a dead card stopped a post that had lost its panel](spare-with-a-dead-card-stops-the-post.md) |
 | hang | [A stand-in ignores the roster that was copied to it](stand-in-ignores-late-tablets.md) |
@@ -1001,6 +1008,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
 | promise | [History that was out of reach hid the history that the node held](cut-off-map-ignores-own-node.md) |
+| promise | [A post with a damaged log can wait for every tablet](damaged-post-waits-for-every-tablet.md) |
 | promise | [An import from a stick with holes filled a small tablet's disk](damaged-stick-fills-a-small-tablet.md) |
 | promise | [A far node that dies as it bids stops the site for 18 s](dead-bidder-stops-the-site.md) |
 | promise | [A tablet with a dead card slowed the post past the minute](dead-card-dates-the-change-late.md) |
@@ -1130,6 +1138,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A restarted post lists no orders](restarted-post-lists-no-orders.md) |
 | promise | [A report that its tablet restated had no `time`](restated-report-has-no-time.md) |
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
+| promise | [The runbook's order of upgrading left the post waiting](runbooks-upgrade-leaves-the-post-waiting.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
 | promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
 | promise | [Flat out, a far site can be held to half of its cut](search-takes-its-own-jam-for-the-cut.md) |

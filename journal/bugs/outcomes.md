@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 251 failing cases, of which 8 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 111 are open.
+Independent testers (models) found 251 failing cases, of which 6 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 110 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -102,10 +102,10 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `crews/stopped-tablet-forgets-an-order-that-it-showed` | wrong | [Fixed](stopped-tablet-forgets-an-order-that-it-showed.md): `TestATabletThatIsFarBehindFetchesOrdersThatItForgotInACrash`, `TestWhatTheStateGaveCanBeAcknowledgedAfterAStopWithNoLogOrLink`. |
 | `crews2/kept-sos-waits-30-s-if-its-tablet-had-restarted` | promise | [Fixed](kept-sos-waits-30-s-if-its-tablet-had-restarted.md): `TestAKeptSOSDoesNotWaitForAReportThatIsPublished`. |
 | `crews2/new-post-calls-an-acknowledged-crew-missing` | wrong | [Fixed](new-post-calls-an-acknowledged-crew-missing.md): `TestANewPostsListIsNotCompleteWhileTheSheetsAreOutOfReach`. |
-| `crews2/old-folder-enrolled-again-publishes-the-thiefs-reports` | security | [Fixed](old-folder-enrolled-again-publishes-the-thiefs-reports.md): `TestAMemberSendsNothingFromAnEarlierReleasesFolderOfAnother`. |
+| `crews2/old-folder-enrolled-again-publishes-the-thiefs-reports` | security | [Fixed](old-folder-enrolled-again-publishes-the-thiefs-reports.md): `TestAMemberSendsNothingFromAnEarlierReleasesFolderOfAnother`, `TestAMemberKeepsItsOwnReportsInAFolderThatItCouldNotMark`. |
 | `crews2/reading-history-makes-a-tablet-forget-its-newest-order` | promise | [Fixed](reading-history-makes-a-tablet-forget-its-newest-order.md): `TestReadingOldOrdersDoesNotPushTheNewestOutOfTheBook`. |
 | `crews2/restarted-tablet-counts-markers-that-it-has-cleared` | wrong | [Fixed](restarted-tablet-counts-markers-that-it-has-cleared.md): `TestARestartedSenderCountsOnlyTheNewestValueOfEachSubject`. |
-| `crews2/retry-after-the-upgrade-drops-a-newer-position` | loss | [Fixed](retry-after-the-upgrade-drops-a-newer-position.md): `TestARetryWhoseFateIsGoneReplacesNoReportFromBeforeTheStart`. |
+| `crews2/retry-after-the-upgrade-drops-a-newer-position` | loss | [Fixed](retry-after-the-upgrade-drops-a-newer-position.md): `TestAForgottenRetryReplacesNoNewerReport`. |
 | `crews2/stand-ins-confirmed-acknowledgement-is-saved-nowhere-else` | wrong | [Fixed](stand-ins-confirmed-acknowledgement-is-saved-nowhere-else.md): `TestAStandInsOwnAcknowledgementsAreConfirmedOnceTheyAreInSheets`. |
 | `crews2/tablet-upgraded-on-a-full-card-cannot-acknowledge` | promise | [Fixed](tablet-upgraded-on-a-full-card-cannot-acknowledge.md): `TestABallastThatFoundNoRoomBorrowsOnlyPartOfAnother`. |
 | `crews2/upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed` | wrong | [Fixed](upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed.md): `TestAnAcknowledgementThatNamesAReportByItsPlaceIsListed`. |
@@ -146,7 +146,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `names2/recovered-file-crosses-a-slow-link-twice` | promise | [Fixed](recovered-file-crosses-a-slow-link-twice.md): `TestAFileThatComesSlowerThanThePaceIsFetchedOnce`. |
 | `names2/recovered-file-is-listed-before-its-parts` | wrong | [Fixed](recovered-file-is-listed-before-its-parts.md): `TestAManifestWaitsForPartsWhoseHolderLeftBetweenTheReadings`. |
 | `names2/report-changes-its-name-across-the-upgrade` | wrong | [**Open**](report-changes-its-name-across-the-upgrade.md): `test/open/names2/report-changes-its-name-across-the-upgrade.py`. |
-| `names2/retry-lets-an-older-stranded-value-beat-the-newest` | wrong | [**Open**](retry-lets-an-older-stranded-value-beat-the-newest.md): `test/open/names2/retry-lets-an-older-stranded-value-beat-the-newest.py`. |
+| `names2/retry-lets-an-older-stranded-value-beat-the-newest` | wrong | [Fixed](retry-lets-an-older-stranded-value-beat-the-newest.md): `TestARetryGivesItsSubjectBackOnceItsFirstCopyIsKnown`, `TestEachSubjectEndsAtTheUpdateThatWasFirstAcceptedLast`. |
 | `names2/small-file-never-comes-back-to-a-fairly-full-post` | hang | [Fixed](small-file-never-comes-back-to-a-fairly-full-post.md): `TestOnlySmallFilesComeBackToAFairlyFullPost`. |
 | `operator1/dismissed-lines-can-never-be-published-again` | wrong | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. |
 | `operator1/enabled-service-spoils-the-first-start` | hang | [Fixed](enabled-service-spoils-the-first-start.md): `TestAPostGetsItsKeysOnlyAfterTheSitesFirstStart`. |
@@ -190,7 +190,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `screens2/acknowledged-beacon-sounds-again-when-its-report-lags` | wrong | [Fixed](acknowledged-beacon-sounds-again-when-its-report-lags.md): `TestABeaconsRepeatIsItsCrewsOnlyWhileThatCallStandsAndIsFresh`. |
 | `screens2/crew-takes-down-a-trackers-alarm` | wrong | [Fixed](crew-takes-down-a-trackers-alarm.md): `TestACrewThatPassesOnAnothersAlarmCannotEndIt`. |
 | `screens2/moving-units-are-deleted-and-drawn-again` | wrong | [Fixed](moving-units-are-deleted-and-drawn-again.md): `TestAUnitMovesWithoutADeletionThoughTheStateIsAhead`, `TestAUnitStaysUntilTheMapHasReadItsMoveOrPassedOverThat`. |
-| `screens2/removal-of-an-old-alarm-takes-a-trackers-new-one` | wrong | [**Open**](removal-of-an-old-alarm-takes-a-trackers-new-one.md): `test/open/screens2/removal-of-an-old-alarm-takes-a-trackers-new-one.py`. |
+| `screens2/removal-of-an-old-alarm-takes-a-trackers-new-one` | wrong | [Fixed](removal-of-an-old-alarm-takes-a-trackers-new-one.md): `TestARemovalSparesWhatIsNewerThanTheValueThatItIsMeantFor`, `TestACancellationSaysWhichValueItIsMeantFor`. |
 | `screens2/removed-alarm-is-drawn-again-at-the-next-position` | wrong | [Fixed](removed-alarm-is-drawn-again-at-the-next-position.md): `TestARemovedAlarmDoesNotComeBackWithItsTracker`. |
 | `screens2/removed-marker-stays-in-atak` | wrong | [Fixed](removed-marker-stays-in-atak.md): `TestRemovingACrewsMarkerEndsEachSendingOfIt`. |
 | `screens2/second-urgent-removal-is-acknowledged-unseen` | wrong | [Fixed](second-urgent-removal-is-acknowledged-unseen.md): `TestEachUrgentRemovalOfARoutineValueSounds`. |
@@ -308,7 +308,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N43 | A bare number crosses a split with no notice | [No fix possible](bare-number-does-not-say-what-was-read.md): `TestOnlyAWholeCursorTellsTheSidesOfASplitApart`. |
 | N44 | A post with an old roster uses numbers again | [**Open**](old-roster-among-tablets-that-have-not-heard.md): `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
 | N45 | A post restored from an image uses numbers again | [**Open**](post-restored-from-an-image-uses-numbers-again.md): `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
-| N46 | A second copy of an event is not marked as one | [**Open**](second-copy-may-be-a-new-sending.md): `TestASenderWhoSaysAThenBThenAAcrossASplitEndsAtA`, `TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`. |
+| N46 | A second copy of an event is not marked as one | [**Open**](second-copy-may-be-a-new-sending.md): `TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`. |
 | N47 | A reader of history freezes the live one | [Fixed](K30.md): `TestAReaderOfALongHistoryNeverHoldsUpALiveOne`, `TestHistoryGetsWhatALiveReaderLeaves`. |
 | N48 | A post that was copied by hand starts again at update 1 beside unused tablets | [**Open**](copied-post-starts-again-at-one.md): `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
 | N49 | A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save | [No fix possible](slow-card-loses-a-notice.md): `TestATabletWhoseCardHungStillGivesNoticeOnTheOtherSide`. |
@@ -322,7 +322,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N57 | A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again | [**Open**](routine-report-has-one-copy.md): `TestANeighbourKeepsThePositionOfATabletThatIsCutOff`. |
 | N58 | Bridges leave out events and messages past their bounds, and only count them | [**Open**](bridges-drop-past-their-bounds.md): `TestAFullBridgeMakesAStreamWaitAndCountsEachLostDatagram`, `TestAVideoIsPassedOverWithoutBeingHeld`. |
 | N59 | Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers | [**Open**](cot-out-forgets-past-its-bounds.md): `TestAFullPictureSaysSoAndLetsNothingOutdatedBackIn`, `TestEveryClientIsToldThatThePictureIsIncomplete`. |
-| N60 | Past its bounds, the map leaves out new features, or does not start | [**Open**](map-forgets-past-its-bounds.md): `TestAFeatureThatWasLeftOutIsDrawnOnceThereIsRoom`. [Fixed in part](map-does-not-start-with-a-huge-file.md): `TestAFileThatIsTooLargeIsSetAside`. [Fixed in part](one-crew-pushes-an-order-off-every-map.md): `TestNoCrewAndNoChatPushesAnOrderOrACallOutOfThePanel`. |
+| N60 | Past its bounds, the map leaves out new features, or does not start | [**Open**](map-forgets-past-its-bounds.md): `TestAnAcknowledgedOrderThatIsForgottenStaysSilent`, `TestAFeatureThatWasLeftOutIsDrawnOnceThereIsRoom`. [Fixed in part](map-does-not-start-with-a-huge-file.md): `TestAFileThatIsTooLargeIsSetAside`. [Fixed in part](one-crew-pushes-an-order-off-every-map.md): `TestNoCrewAndNoChatPushesAnOrderOrACallOutOfThePanel`. |
 | N61 | A local program can use up the API's limits | Not a bug: the bounds are stated and above ordinary use, and each ends in a true refusal. |
 | N62 | An Android tablet with a screen lock runs nothing after a restart until it is unlocked | [**Open**](locked-tablet-runs-nothing.md): no test yet. |
 | N63 | One lost packet takes its batch | [Fixed](one-bad-packet-keeps-its-neighbours-from-the-site.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
@@ -335,8 +335,8 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N70 | After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them | [**Open**](reports-come-late-or-restated.md): `TestAReportFromBeforeALostDiskComesInItsTurn`. |
 | N71 | A folder that loses a report's file and its receipt loses the report in silence | [**Open**](report-and-receipt-vanish-in-silence.md): `TestAReportThatLosesItsFileAndItsReceiptIsToldOf`. |
 | N72 | With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection | [**Open**](restarted-broker-drops-readings.md): `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings`, `TestABridgeThatMayWriteNothingSaysThatItCannotTestTheBroker`. [Fixed in part](newer-mosquitto-drops-readings-unnoticed.md): `TestTheBridgeFindsOutABrokerThatKeepsNothingForAnAbsentSession`, `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings`. |
-| N73 | MQTT readings can come twice after a takeover, or at a broker that allows no notes | [**Open**](mqtt-readings-come-twice.md): `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo`. |
-| N74 | Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics | [**Open**](moved-topic-leaves-a-gap.md): `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord`. |
+| N73 | MQTT readings can come twice after a takeover, or at a broker that allows no notes | [**Open**](mqtt-readings-come-twice.md): `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo`, `TestABridgeSaysThatAReadingWhichItWasConfirmingMayComeTwice`. |
+| N74 | Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics | [**Open**](moved-topic-leaves-a-gap.md): `TestARemovedTopicIsDrainedAndThenNotKept`, `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord`. |
 | N75 | A bridge of the third release is not kept off spools that it cannot read | [Fixed](old-bridge-strands-spools.md): `TestTheThirdReleaseRefusesAFolderThatThisOneHasUsed`. |
 | N76 | `publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits | [**Open**](follow-loses-or-repeats-at-the-edges.md): no test yet. [Fixed in part](follow-repeats-an-edited-log.md): `TestALogThatIsWrittenAnewRepeatsNothing`. |
 | N77 | A post believes a `sent` that is too high | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. [Fixed](racing-requests-leave-updates-out-for-good.md): `TestAGapThatNothingCouldExplainIsNeverBelieved`. |
@@ -349,7 +349,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N84 | A tablet in reach waits over a minute for a link if more than 15 others must move first | [**Open**](tablet-waits-for-a-long-chain.md): no test yet. |
 | N85 | A levee of 200 with 21 orders a second missed `delay` | [**Open**](dense-orders-on-a-levee-are-late.md): no test yet. |
 | N86 | A valley of 6,000 is up to 12.6 s stale | [**Open**](valley-of-six-thousand-is-stale.md): no test yet. |
-| N87 | A post with a damaged log can wait for every tablet | [**Open**](damaged-post-waits-for-every-tablet.md): `TestAnOldHoleHoldsUpNoPostAndIsMendedWhenItsHolderReturns`. |
+| N87 | A post with a damaged log can wait for every tablet | [Fixed](damaged-post-waits-for-every-tablet.md): `TestAPostWithAnUnreadHoleGoesOnAndGuessesNoKey`. |
 | N88 | After one tablet's return, the whole site can fall to a tenth of its rate for 10 s | [**Open**](one-return-slows-the-site.md): `TestBacklogsAtTheEdgesOfThePromiseAreCleared`. |
 | N89 | A crew's older report keeps its subject | [**Open**](clock-set-back-favours-an-older-report.md): `TestAClockThatIsSetBackFavoursNoOlderReport`. [Fixed in part](old-all-clear-outlives-a-later-sos.md): `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes`. |
 | N90 | A CoT event that both sides of a split heard comes twice if its time is missing or wrong | [**Open**](event-with-a-bad-clock-comes-twice.md): `TestAnEventWithABadClockCanBeKnownAfterASplit`. |
@@ -367,7 +367,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N102 | A cut-off spare that rescues a branch can make a branch of all that the working post has accepted | [Fixed](rescuing-spare-strands-the-site.md): `TestAPostOutbidsALoneTermHoweverLateItHearsOfIt`. [Fixed](lone-spare-strands-the-site.md): `TestALoneSparesTermStrandsNothingThatThePostHasAccepted`. |
 | N103 | A tablet that crashes within 4 s of a fork gives needless `branch` notices | [**Open**](crash-after-a-fork-gives-needless-notices.md): `TestACrashGivesNoNoticeForNumbersThatWereNeverTold`. |
 | N104 | Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again | [**Open**](two-bridges-reorder-chat.md): `TestChatThatSeveralBridgesOfferKeepsItsOrder`. |
-| N105 | MQTT runs have repeated readings for causes that were not traced | [**Open**](mqtt-repeats-are-untraced.md): `TestTwoBreaksWhileWitnessesAreReadRepeatNothing`. |
+| N105 | MQTT runs have repeated readings for causes that were not traced | [**Open**](mqtt-repeats-are-untraced.md): `TestWhatTwoBreaksRepeatWhileWitnessesAreReadIsCounted`. |
 | N106 | The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending | [**Open**](mqtt-bridge-stalls.md): `TestASwitchEndsInAFloodOfEqualReadings`. |
 | N107 | Two MQTT bridges might each drop a reading in a takeover during a change of topics, since the guard has no test | [Fixed](fence-of-a-switch-had-no-test.md): `TestASuccessorHonoursATryThatIsWonAsItTakesOver`. |
 | N108 | A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that | [Fixed](slow-post-stalls-under-reports.md): `TestOneTurnOfTheGateDoesNotSearchForEveryRefusedReport`. |
@@ -378,7 +378,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N113 | Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s | [**Open**](reports-are-late-under-churn.md): `test/open/links/reports-are-late-under-churn.py`. |
 | N114 | Three drawn sites under a tide of load break `delay` | [**Open**](sites-under-a-tide-are-late.md): `test/open/links/lossy-loops-are-late-or-slow.py`. |
 | N115 | 100 tablets under churn are over 5 s late | Not a bug: `delay` is due only a minute after the site settles. |
-| N116 | Another local program can take the map's port and read its key, and off Android can send an SOS through the map | [**Open**](local-program-uses-the-map.md): `TestAProgramThatTakesAStoppedMapsPortGetsNoKey`. |
+| N116 | Another local program can take the map's port and read its key, and off Android can send an SOS through the map | [**Open**](local-program-uses-the-map.md): `TestAProgramThatServesThePageInAStoppedMapsPlaceGetsNoKey`, `TestAProgramThatTakesAStoppedMapsPortGetsNoKey`. |
 | N117 | With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover | [Fixed](nothing-can-be-revoked-without-a-post.md): `TestATabletCanBeRevokedWithNoPostAndEveryFolderMoved`. |
 | N118 | Most planned seeds never ran | Not a bug by itself. The failures were N3, N5 and N12. Those seeds have not been run since. |
 | N119 | Sixteen failed seeds were never listed | Not known: the seeds are lost, so only a new campaign can tell. |
