@@ -1,11 +1,14 @@
-# With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection
+# With an access list, mosquitto can drop readings between its restart and the bridge's next connection
 - State: open
 - Kind: loss
 - Case: N72
 - Found by: a reader (a model) of the manual and the journal at 89f110f
 - Test: `TestTheBridgeWarnsJustIfARestartedBrokerHasDiscardedReadings` and `TestABridgeThatMayWriteNothingSaysThatItCannotTestTheBroker` in `test/system/bridges`, which pin it
 
-Loaded runs lost 150 to 1,380 readings each.
+Loaded runs lost 150 to 1,380 readings each at 2.0.11.
+
+**An upgrade is not enough.** The bridge used to advise one. But at 2.0.20, four loaded runs with no user name lost 32 to 136 readings each, and two without restarts of the broker lost none.
+mosquitto's own client shows the same: after a restart, its session gets a reading if it has a user name or there is no access list, and otherwise none. The warning and the manual now say to give a `--user`.
 
 **Fixed: the silence.** The bridge [finds this out and warns](newer-mosquitto-drops-readings-unnoticed.md). One that may write no notes, or gets only one session, cannot make that trial. It now says so whenever it resumes a session.
 

@@ -151,7 +151,7 @@ func (ch *change) make(ctx context.Context, earlier record) error {
 	if shelf := ch.shelf; shelf.root != "" && !ch.hasOneSession {
 		askers.Go(func() { ch.watchForDiscards(ctx, shelf, ch.chosen.session) })
 	} else if len(kept) > 0 {
-		ch.Say("cannot test whether the broker kept the readings that came while this bridge was away, as mosquitto 2.0.11 does not after its own restart; the test needs notes, and a second client id")
+		ch.Say("cannot test whether the broker kept the readings that came while this bridge was away, as mosquitto with an access list may not after its own restart; the test needs notes, and a second client id")
 	}
 	if !ch.passBarrier(ctx) {
 		return nil

@@ -31,7 +31,7 @@ func (r *run) watchForDiscards(ctx context.Context, s shelf, session string) {
 		}
 		if err == nil && wasSubscribed && !came {
 			r.Say("the broker discards readings while this bridge is away: a trial message was lost, and so are any readings since the bridge's last connection or the broker's restart; " +
-				"for mosquitto, take per_listener_settings out of its settings, and upgrade it if it has an access list")
+				"for mosquitto, take per_listener_settings out of its settings, and if it has an access list, upgrade it and give this bridge a --user")
 		}
 		if err != nil || wasSubscribed {
 			return
