@@ -18,4 +18,4 @@ So any end of the change repeats a reading in one run, or loses one in the other
 
 The proof does not cover mosquitto, which keeps order across topics: a message of the bridge's own could cut both queues at one point. Nor does it cover a change within one queue. Neither was built.
 
-Ten new seeds of `connectors/load_mqtt.py` did not stall. Their broker allows notes, and the two that stalled did not, so the untraced run stays untraced.
+Ten new seeds of `connectors/load_mqtt.py` did not stall. Their broker allows notes, and the two that stalled did not, so the untraced run stays untraced. Seventeen runs at a broker that allows none did not stall either.

@@ -80,6 +80,9 @@ func (t *turn) renew(ctx context.Context, s bridge.Survey) (held bool, err error
 	}
 	asked := time.Now()
 	t.latest.Store(&s)
+	if age := s.Status.LiveStale; age != nil { // a post may lack old history
+		t.confirmed.Store(new(asked.Add(-time.Duration(*age * float64(time.Second)))))
+	}
 	switch held, err := s.Post.Lease(ctx, t.leaseOf(t.chosen.session), t.holder); {
 	case err != nil:
 		return !lapsed && !t.renewed.IsZero(), nil

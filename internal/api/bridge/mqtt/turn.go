@@ -46,7 +46,9 @@ type turn struct {
 	renewed time.Time
 	latest  atomic.Pointer[bridge.Survey] // that found a post
 	// accepting is whether the post was, when last asked.
-	accepting   atomic.Bool
+	accepting atomic.Bool
+	// confirmed is when it last knew that it was still the post.
+	confirmed   atomic.Pointer[time.Time]
 	hasNamesake atomic.Bool
 	cutOff      atomic.Bool // from the broker, since it last had a connection
 }
@@ -180,12 +182,18 @@ func (t *turn) mayTakeBack(ctx context.Context) bool {
 		return false
 	}
 	// A post that is cut off may have been replaced. By the time that a lease runs out, the record names any successor, and a new turn reads that.
-	for lost := time.Now(); !t.accepting.Load() && sleep.For(ctx, bridge.RetryGap); {
+	// With no record, only the post's witnesses can show that it has not been, and it says that it accepts for some seconds after they have gone.
+	for lost := time.Now(); (!t.accepting.Load() || !t.shelf.retains && !t.isConfirmedSince(lost)) && sleep.For(ctx, bridge.RetryGap); {
 		if t.shelf.retains && time.Since(lost) > leasePatience {
 			return false
 		}
 	}
 	return true
+}
+
+func (t *turn) isConfirmedSince(then time.Time) bool {
+	at := t.confirmed.Load()
+	return at != nil && at.After(then)
 }
 
 // searcher reads at a post that accepts, since only that has the whole stream.
