@@ -5,10 +5,15 @@
 - Found by: a reader (a model) of the manual and the journal at 89f110f
 - Test: `TestACrashGivesNoNoticeForNumbersThatWereNeverTold` in `internal/protocol/ledger`, which skips while this shows
 
-A tablet that crashes within 4 s of a forced fork gives needless `branch` notices until the old post is heard.
+A tablet that crashes within 4 s of a forced fork gives `branch` notices for a few numbers that it never delivered, until the old post is heard. Only a reader that keeps a bare number gets one, and it then reads again from the fork.
 
-At 89f110f the evidence was in bugs/reader-that-began-with-no-number-misses-a-notice, "Cost".
+**Cause.** While the stream flows, a tablet saves a number that is 4 s ahead, so that no reader waits for its card. After a crash it cannot know how much of that it delivered.
 
-**Cause.** While the stream flows, a tablet saves a number that is 4 s ahead, so that no reader waits for its card. After a crash it cannot know how much of that it delivered, and gives the notice, which is the safe answer.
+**Proof.** No node can hand an update to a reader and write to its disk in one step. Let it hand over update 21 of a branch, crash, and start on the other side, where 21 is another update.
 
-**What was weighed.** A sync before each delivery would shrink the doubt to one batch, and put the card into every update's delay. It cannot end it: a crash between the save and the delivery leaves the same disk as one just after both. It was not built.
+1. It crashes just after handing 21 over. The reader then asks for what follows 21, and `prefix` demands a notice.
+2. It crashes just before. A reader then gets the other side's 21, and asks for what follows. No notice is needed.
+
+The disk and the request are the same in both. So the node does not know, and the notice is how it says so. To wait would keep the stream from the second reader for as long as the split lasts.
+
+**What the proof leaves.** It needs a doubt of one update, and the doubt is 4 s of them. A sync before each delivery would shrink it to one batch, and put the card into every update's delay. That was not built.

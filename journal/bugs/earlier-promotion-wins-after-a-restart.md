@@ -3,14 +3,14 @@
 - Kind: wrong
 - Case: N66
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise`, which pins it
+- Test: `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise` in `internal/protocol/ledger`, which pins it
 
-"The later promotion stands" was given up, so the side that was promoted first wins if it has restarted, and its older values take the later places; one open bug was closed that way, and six entries that still count as fixed have lost their fix.
+Two spares are promoted across a split. The one that was promoted first stays the post if it has restarted meanwhile, since its term is then the higher.
 
-At 89f110f the evidence was in 5b28868f, b38b74c1; bugs/restart-outranks-a-later-promotion, bugs/\*-makes-the-earlier-promotion-stand, bugs/import-erases-the-later-promotion, bugs/restart-forgets-the-later-promotion.
+**What is fixed.** Its older values no longer replace the other side's newer ones, since [recovered updates are judged by their age](../superseded-updates.md). `TestTheLaterValueStandsThoughTheEarlierPromotionWins` shows that.
+What is left is only which of the two has the role. The other says `fenced`, and `promote` there moves it.
 
-**Proof.** This covers only wrong clocks. Two sides that share no message each see the same whichever was promoted first, if their clocks are set to match. So no rule picks the later in both runs.
+**Proof.** This covers only wrong clocks. Two sides that share no message each see the same whichever was promoted first, if their clocks are set to match. So no rule picks the later in both runs. A tester (a model) upheld that much.
 
-**What is left.** With right clocks a fix is possible. The winner would have to open a term above the other's, as an earlier release did, and [places would then go by another order](restart-outranks-a-later-promotion.md). It was not built.
-
-**Does the argument hold?** A tester (a model) who had not written it says: only for wrong clocks. With right ones, the later promotion could outbid the earlier.
+**Weighed, and not built.** With right clocks the later could promote itself again when they meet. But the other may be cut off again by then, so one `promote` would make a second branch.
+It could instead ask for the role as a post does from its stand-in, which makes no branch. That needs the first term of each promotion to be dated and kept, and a hand-back that ends a promotion.

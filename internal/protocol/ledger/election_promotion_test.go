@@ -183,3 +183,13 @@ func TestAPromotionAtAWorkingPostStandsThoughItsRivalIsOff(t *testing.T) {
 		t.Errorf("it is fenced\n%s", m)
 	}
 }
+
+func TestTheLaterValueStandsThoughTheEarlierPromotionWins(t *testing.T) {
+	s := &story{mesh: promotedApart(t)}
+	s.say(1, valueOf(1, 1, "road", "open"))
+	s.run(time.Second)
+	s.say(4, valueOf(2, 1, "road", "closed"))
+	s.expectPostAfterHeal(1, 4)
+	s.run(10 * time.Second)
+	s.expectValue("road", "closed")
+}

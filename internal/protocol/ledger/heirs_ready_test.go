@@ -64,3 +64,71 @@ func TestASpareTakesOverOnASitesFirstPanel(t *testing.T) {
 		m.awaitSureTerm(9)
 	}
 }
+
+func TestASpareThatLacksTheStreamIsNotReady(t *testing.T) {
+	m := newMesh(t, 1, fourInReach)
+	m.takeover = true
+	m.startAll()
+	m.publisher('a').publish(5000)
+	m.tamper = func(_, to int, _ uint64, raw []byte) []byte {
+		if to == 1 {
+			return nil
+		}
+		return raw
+	}
+	m.wipe(1)
+	m.makeSpare(1)
+	if m.run(5 * time.Second); m.status(1).Takeover {
+		t.Errorf("it says that it would take over\n%s", m)
+	}
+	m.tamper = nil
+	m.awaitReady(1, time.Minute)
+}
+
+var fourInReach = [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}}
+
+// spareWithAHole has one old packet spoilt on those disks.
+func spareWithAHole(t *testing.T, ids ...int) (*mesh, *publisher) {
+	m := newMesh(t, 1, fourInReach)
+	m.takeover = true
+	m.startAll()
+	m.makeSpare(1)
+	p := m.publisher('a')
+	p.publish(300)
+	m.run(5 * time.Second)
+	m.crash(0, 1, 2, 3)
+	for _, id := range ids {
+		m.nodes[id].spoil(100, 3)
+	}
+	for _, n := range m.nodes {
+		n.reader.paused = true
+	}
+	return m, p
+}
+
+func TestASpareTakesOverAndHandsBackOverAHoleThatThePostHasToo(t *testing.T) {
+	for wait := range 5 { // so that the post dies at each stage of the spare's searches
+		m, p := spareWithAHole(t, 0, 1, 2, 3)
+		must(t, m.nodes[1].disk.Remove("index.state"))
+		m.startAll()
+		m.run(time.Minute + time.Duration(wait)*2500*time.Millisecond)
+		if m.nodes[1].ledger.log.Has(100) || !m.status(1).Takeover {
+			t.Fatalf("the spare has no hole, or is not ready\n%s", m)
+		}
+		m.crash(0)
+		m.awaitSureTerm(1)
+		p.post = 1
+		p.publish(10)
+		m.start(0)
+		m.awaitSureTerm(0)
+	}
+}
+
+func TestASpareDoesNotTakeOverOverAHoleThatThePostCouldFill(t *testing.T) {
+	m, _ := spareWithAHole(t, 1, 2, 3)
+	must(t, m.nodes[1].disk.Remove("index.state"))
+	m.start(1, 2, 3)
+	if m.run(time.Minute); m.status(1).State == StateAccepting {
+		t.Errorf("it calls the packet lost\n%s", m)
+	}
+}

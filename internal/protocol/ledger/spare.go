@@ -29,13 +29,20 @@ func (h host) HeardCandidate(now time.Duration, promoted bool) {
 	h.l.takeover.HeardCandidate(now, promoted)
 }
 
-// Progress wants a log with no hole. A term that opened over one would call it lost, though the old post may only be out of reach.
 func (h host) Progress(now time.Duration) takeover.Progress {
 	l := h.l
 	packets, whole := l.DeliveredPackets()
-	fit := l.term != nil && whole && !l.Failing() && !l.Behind() && h.Index(now, packets) && !l.index().Unread(0, packets)
+	fit := l.holdsStream() && !l.Failing() && h.Index(now, packets) && (!whole || !l.index().Unread(0, packets))
 	return takeover.Progress{Held: packets, Marked: l.mark.packets, Writable: !l.Failing(), Fit: fit}
 }
+
+// holdsStream allows only the holes that the post has too. A term that opened over another would call it lost, though the old post may only be out of reach.
+func (l *Ledger) holdsStream() bool {
+	_, whole := l.DeliveredPackets()
+	return l.term != nil && !l.Behind() && (whole || l.history.backlog.LacksOnlyLost())
+}
+
+func (h host) HeardPost() { h.l.history.backlog.NoteLost() }
 
 // BranchWaits counts only accepted packets, and only those up to whose fork this node has the whole stream.
 func (h host) BranchWaits() bool {

@@ -98,7 +98,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 		s.Post, s.Sure, s.StandIn = l.term.Holder, l.term.Sure, l.term.StandIn
 	}
 	s.Panel, s.Takeover, s.Forced = l.clerk.Standing().IDs(), l.takeover.Enabled(), l.forced
-	if s.Takeover && l.role() == follower && !l.takeover.IsReady(l.term.ID()) {
+	if s.Takeover && l.role() == follower && (!l.takeover.IsReady(l.term.ID()) || !l.holdsStream()) {
 		s.Takeover, s.Unready = false, true
 	}
 	if p := l.post; p != nil && len(p.chair.Counted()) > 0 {

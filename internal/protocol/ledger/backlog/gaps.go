@@ -62,6 +62,14 @@ func (b *Backlog) FirstLacking() uint64 {
 	return math.MaxUint64
 }
 
+// NoteLost remembers the gaps that the post lacks too, since later searches forget that once it is gone.
+func (b *Backlog) NoteLost() {
+	b.lost = slices.DeleteFunc(b.gaps(), func(gap stretch.Stretch) bool { return !b.isLost(Gap{From: gap.From, To: gap.To}) })
+}
+
+// LacksOnlyLost reports that NoteLost has found every gap to be so, in the node's term.
+func (b *Backlog) LacksOnlyLost() bool { return len(b.lost) > 0 && len(b.gaps().Minus(b.lost)) == 0 }
+
 // Refilling reports that some of those, from packet n on, may be on their way: no two searches have found them nowhere in reach.
 func (b *Backlog) Refilling(n uint64) bool {
 	return slices.ContainsFunc(b.gaps(), func(gap stretch.Stretch) bool { return b.pastAbsent(max(gap.From, n), fetch.OutOfReach) < gap.To })

@@ -50,6 +50,7 @@ func (w *Watch) standBy(now time.Duration) {
 	due := started || now >= w.stoodByAt+standbyGap || isSpare && !slices.Contains(newest.Heirs, me.Life())
 	if due && (isSpare || mayLead && !w.Enabled()) || started && newest.Has(me.ID, me.Disk) {
 		w.stoodByAt = now
+		w.node.HeardPost()
 		w.flood(now, message.Canvass{Standby: true, Timed: mayLead, Member: !isSpare})
 	}
 }

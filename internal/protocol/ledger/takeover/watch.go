@@ -63,6 +63,8 @@ type Node interface {
 	HoldsBranch() bool
 	// CanWrite is as in Progress, which costs more.
 	CanWrite() bool
+	// HeardPost is called whenever a spare stands by.
+	HeardPost()
 	// HeardSpare says that StandingBy may have changed.
 	HeardSpare(now time.Duration)
 	// TimeOfDay is the stream's, or zero. HeardTime has one that a term's post read at most doubt ago.
