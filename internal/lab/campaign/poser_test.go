@@ -9,7 +9,7 @@ import (
 func TestACrowdSharesAllThatItHoldsAfterAPoserAndThePostsDeath(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	for _, seed := range []uint64{6, 12, 33} {
+	for _, seed := range []uint64{6, 12, 22} {
 		trial, err := Read("testdata/long/2305843009308695690.yaml")
 		if err != nil {
 			t.Fatal(err)
@@ -20,7 +20,7 @@ func TestACrowdSharesAllThatItHoldsAfterAPoserAndThePostsDeath(t *testing.T) {
 			t.Fatal(err)
 		}
 		if broken := result.Broken(); broken != nil {
-			t.Skipf("a known fault, with seed %d: %v", seed, broken)
+			t.Errorf("with seed %d: %v", seed, broken)
 		}
 	}
 }

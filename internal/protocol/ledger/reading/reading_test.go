@@ -109,3 +109,18 @@ func TestAReaderIsToldOfAGapWhereHeldPacketsCannotBeRead(t *testing.T) {
 		t.Errorf("the reader stands at %+v, with the gap %+v", place, gap)
 	}
 }
+
+// A live run that has jumped may never get a packet, while the gap behind it fills.
+func TestReadersGoAsFarAsWhatIsHeldBeforeAnEmptyLiveRun(t *testing.T) {
+	whole, _ := pack(false)
+	const liveRun = 4 * packet.BlockSize
+	held := make(history, len(whole))
+	copy(held[liveRun+packet.BlockSize:], whole[liveRun+packet.BlockSize:])
+	s := New(held)
+	for _, filled := range [][2]uint64{{0, 70}, {70, 100}, {128, 200}} {
+		copy(held[filled[0]:filled[1]], whole[filled[0]:])
+		if s.Extend(liveRun); s.Packets != filled[1] {
+			t.Fatalf("readers may go to packet %d of %d", s.Packets, filled[1])
+		}
+	}
+}
