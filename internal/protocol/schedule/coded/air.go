@@ -77,6 +77,9 @@ func (s *Scheduler) overhears() bool {
 	return slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.link.Overhears })
 }
 
+// missesTheAir reports a peer that takes copies in a group whose air brings this node the stream.
+func (n *neighbour) missesTheAir() bool { return n.link.Overhears && !n.peer.overhears }
+
 // leftToTheAir reports that a link is not to be asked for a block.
 func (n *neighbour) leftToTheAir(index uint64) bool {
 	return n.link.Overhears && index >= n.link.AirFrom
