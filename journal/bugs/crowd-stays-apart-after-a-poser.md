@@ -10,6 +10,6 @@
 **Cause.** I suspected the air, and then the marks. But those tablets had the same packets and the same mark as the rest. The poser had only left the crowd behind, so that its live run jumped ahead, to a block that never came.
 Readers were let go to the live run's end only if the packet before it was held. One way of filling the gap behind it had a rule of its own for that, and the others had none.
 
-**Fix.** Readers may always go to the last held packet before the live run's end and the mark.
+**Fix.** Readers may go to the last held packet before the live run's end and the mark. That waits while reads fail: my first try went back through the whole log then, and lost each packet in turn.
 
 **Cost.** None.

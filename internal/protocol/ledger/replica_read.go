@@ -27,7 +27,11 @@ func (e *GapError) Error() string {
 // deliver lets readers have what is both held and marked.
 func (l *replica) deliver(now time.Duration) {
 	l.followHistory(now)
-	l.reading.Extend(min(l.frontier(), l.mark.packets))
+	end := min(l.frontier(), l.mark.packets)
+	if !l.log.LastReadFailed() { // or each packet in turn would be tried, and lost
+		end = l.reading.HeldBefore(end) // the live run may have got nothing since a jump
+	}
+	l.reading.Extend(end)
 	l.deliverUrgent()
 	l.noteDelivered()
 }

@@ -42,8 +42,8 @@ type Take func(p packet.Packet, seq uint64, record packet.Record)
 // New returns a stream with nothing to read yet.
 func New(source Source) *Stream { return &Stream{source: source} }
 
-// Extend lets readers go as far as the last held packet before limit.
-func (s *Stream) Extend(limit uint64) {
+// HeldBefore is the end of the last held packet before limit, or Packets if that is more.
+func (s *Stream) HeldBefore(limit uint64) uint64 {
 	packets := s.Packets
 	for packets < limit {
 		first, end := s.source.Run(packets)
@@ -52,7 +52,12 @@ func (s *Stream) Extend(limit uint64) {
 		}
 		packets = min(end, limit)
 	}
-	if packets == s.Packets {
+	return packets
+}
+
+// Extend lets readers go as far as that many packets, if the last of them is held.
+func (s *Stream) Extend(packets uint64) {
+	if packets <= s.Packets {
 		return
 	}
 	if p, ok := s.readable(packets - 1); ok {

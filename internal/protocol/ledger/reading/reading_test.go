@@ -119,7 +119,7 @@ func TestReadersGoAsFarAsWhatIsHeldBeforeAnEmptyLiveRun(t *testing.T) {
 	s := New(held)
 	for _, filled := range [][2]uint64{{0, 70}, {70, 100}, {128, 200}} {
 		copy(held[filled[0]:filled[1]], whole[filled[0]:])
-		if s.Extend(liveRun); s.Packets != filled[1] {
+		if s.Extend(s.HeldBefore(liveRun)); s.Packets != filled[1] {
 			t.Fatalf("readers may go to packet %d of %d", s.Packets, filled[1])
 		}
 	}
