@@ -167,6 +167,37 @@ func TestALineThatIsTooLongIsReportedAndPassedOver(t *testing.T) {
 	}
 }
 
+func TestALineThatIsTooLongIsNamedByItsPlace(t *testing.T) {
+	t.Parallel()
+	g, longest := newGauge(t, "gauges"), strings.Repeat("x", tidecast.MaxUpdate)
+	g.write("", "a "+longest+"y "+longest+" b")
+	g.run("a " + longest + " b")
+	if want := "the line at byte 2 of " + g.Path + " is not published: "; !strings.HasPrefix(g.notices, want) || strings.Count(g.notices, "over the limit") != 1 {
+		t.Errorf("it said %q", g.notices)
+	}
+}
+
+// See journal/bugs/follow-repeats-a-log-whose-folder-was-copied.md.
+func TestALogWithNoKeyInANewFolderIsNotRepeatedInSilence(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "")
+	g.write("", "a b")
+	g.run("a b")
+	folder, away := filepath.Dir(g.Path), filepath.Join(t.TempDir(), "away")
+	g.notices, g.StateDir = "", t.TempDir()
+	g.write("", "a b c")
+	if g.run("c"); g.notices != "" {
+		t.Errorf("in the same folder it said %q", g.notices)
+	}
+	if err := errors.Join(os.Rename(folder, away), os.CopyFS(folder, os.DirFS(away))); err != nil {
+		t.Fatal(err)
+	}
+	g.StateDir = t.TempDir()
+	if g.run("a b c"); !strings.Contains(g.notices, "--key prevents that") {
+		t.Errorf("it said %q", g.notices)
+	}
+}
+
 func TestAPositionThatIsDamagedOrAnotherSitesIsNotUsed(t *testing.T) {
 	t.Parallel()
 	g, other := newGauge(t, "gauges"), newGauge(t, "gauges")

@@ -48,9 +48,13 @@ func (r *run) place(ctx context.Context, found series) error {
 			missing.add(found.count-later, body)
 		}
 	}
+	mayRepeat := r.Key == "" && !r.hasPosition && len(found.Lines) == 0 && r.log.Unplaced()
 	ahead, err := r.log.Place(found.Record)
 	if err != nil {
 		return err
+	} else if mayRepeat {
+		r.say("%s has no key and no saved position, so it is published from its start. "+
+			"If it was published before its folder was copied or made anew, those lines come twice; --key prevents that", r.Path)
 	}
 	if slices.Contains(found.Lines[found.Covered:], uint64(apiwire.Unreadable)) {
 		r.say("the lines with the number 0 are in a part of the stream that no node in reach has; they are not published again, unless the post finds that it never had them")

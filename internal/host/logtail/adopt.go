@@ -2,6 +2,7 @@ package logtail
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -47,13 +48,18 @@ func (m *matching) adoptStrangers() {
 		}
 		return isBlank
 	})
-	if len(m.strangers) == 0 {
+	if m.strangers, m.aside = append(m.aside, m.strangers...), nil; len(m.strangers) == 0 {
 		return
 	}
 	newest := m.newest()
 	m.learnDirection(newest)
+	listed := maps.Clone(m.places)
+	m.putInTurn(newest)
 	for _, c := range m.strangers {
-		c.Origin = m.originOf(c, newest)
+		// Only a file on whose place all the evidence agrees is taken without asking the post.
+		if c.Origin = m.originOf(c, newest); c.Origin == align.Proved && !c.Live && listed[c] < listed[newest] {
+			c.Origin = align.Fresh
+		}
 		if c.Live && c.Origin == align.Unknown && newest != nil && c.beginsWith(newest.Sample) {
 			c.Inherited = newest.Size
 		}
@@ -62,6 +68,7 @@ func (m *matching) adoptStrangers() {
 	if newest != nil && !m.isFound(newest) {
 		m.judgeBreak(newest)
 	}
+	m.leaveOutEarlier(newest)
 	for _, c := range mergeSeries(m.strangers, newest == nil) {
 		at := len(m.files)
 		if c.Origin == align.Stray && m.isFound(newest) && (newest.Live || c.Written.Before(newest.Written)) {

@@ -62,9 +62,11 @@ func (m *matching) isToldByText(f, c *file) bool {
 	if f == m.newest() || f.Live || f.spansTime() && !slices.ContainsFunc(m.files, beginsAlike) {
 		return true
 	}
-	isPackedInPlace := isPacked(c.Path) && unpackedName(c.Path) == f.Path // which holds even if the counts are listed backwards
-	return isPackedInPlace || !c.Live && m.keepsOrder(f, c) && !m.passesMissing(f, c)
+	return isPackedInPlace(f, c) || !c.Live && m.keepsOrder(f, c) && !m.passesMissing(f, c)
 }
+
+// isPackedInPlace holds wherever the listing has put the two.
+func isPackedInPlace(f, c *file) bool { return isPacked(c.Path) && unpackedName(c.Path) == f.Path }
 
 // passesMissing is true if a missing file that is later than f has its last possible copy in c, or before it.
 func (m *matching) passesMissing(f, c *file) bool {
@@ -80,7 +82,7 @@ func (m *matching) passesMissing(f, c *file) bool {
 
 // isNextInOrder finds a text that may recur, which therefore counts only in the place that a rotation would give it.
 func (m *matching) isNextInOrder(f, c *file) bool {
-	if f.Gone || !m.mayBecome(f, c) || !c.beginsWith(f.Sample) || !m.keepsOrder(f, c) || m.isAnothersCopy(f, c) {
+	if f.Gone || !m.mayBecome(f, c) || !c.beginsWith(f.Sample) || !m.keepsOrder(f, c) && (c.Size != f.Size || !isPackedInPlace(f, c)) || m.isAnothersCopy(f, c) {
 		return false
 	} else if c.Live { // some disks number their files afresh when they are mounted
 		return f.Live && f.source == nil && f.Born != 0 && f.Born == c.Born
@@ -170,11 +172,15 @@ func (m *matching) claim(f, c *file) {
 	} else if f.hasLinesAfter(max(f.offset, c.Size)) {
 		m.warn(c.Path + " lacks the last lines of the file that it was copied from; any of them that had not been read are lost")
 	}
+	if f.Live && !c.Live && m.atPath != nil && (f.Inode == 0 || f.Born != 0 && IDOf(m.path) == f.FileID) {
+		m.warnOnce("%s is rotated by copying and emptying it, which loses any line that is written between the two; have it renamed instead", m.path)
+	}
 	m.noteMove(f, c.Path)
 	c.Copy, c.Origin, c.Placed, c.Inherited = f.Copy, f.Origin, f.Placed, f.Inherited
 	if _, times := c.variety(); times > 0 && f.Origin == align.Proved && !f.isTelling() {
 		c.Origin = align.Fresh // a heading is poor proof, and the post can tell
 	}
+	m.shapeOf[f] = m.shapeOf[c]
 	m.places[f], f.Mark, f.source, f.traced, f.reported, f.emptyLooks = m.places[c], c.Mark, c.source, false, false, 0
 	isClaimed := func(other *file) bool { return other == c }
 	m.files, m.strangers = slices.DeleteFunc(m.files, isClaimed), slices.DeleteFunc(m.strangers, isClaimed)

@@ -19,9 +19,9 @@ func (l *Log) identify() bool {
 	if !slices.EqualFunc(entries, l.list(), func(a, b entry) bool { return os.SameFile(a.info, b.info) }) {
 		return false
 	}
-	m := matching{Log: l, places: map[*file]int{}}
+	m := matching{Log: l, places: map[*file]int{}, shapeOf: map[*file]*Shape{}}
 	defer func() {
-		for _, f := range m.strangers {
+		for _, f := range slices.Concat(m.strangers, m.aside) {
 			f.source.close()
 		}
 	}()
@@ -34,13 +34,17 @@ func (l *Log) identify() bool {
 	if m.learnRising() {
 		return l.identify()
 	}
-	if m.matchByText(); m.unmaskLive() {
+	if m.matchByText(); m.unmaskLive() || m.learnNeighbour() {
 		return l.identify()
 	}
 	if m.isMidRotation() && l.mayWait() || !l.refreshAll(l.files) {
 		return false
 	}
+	m.warnOfUnlisted(entries)
 	m.adoptStrangers()
+	for i := range l.shapes {
+		l.shapes[i].Since = time.Time{}
+	}
 	m.forgetMissing()
 	return true
 }
@@ -55,9 +59,11 @@ func (l *Log) mayWait() bool {
 // matching is one attempt to pair a listing with the known files.
 type matching struct {
 	*Log
-	places    map[*file]int // in the listing
-	strangers []*file       // listed, and not known so far
-	unread    bool          // a new file cannot be read yet, so it may be any that is missing
+	places    map[*file]int    // in the listing
+	strangers []*file          // listed, and not known so far
+	shapeOf   map[*file]*Shape // see entry
+	aside     []*file          // strangers from before their shape was learnt, which are no known file's copies
+	unread    bool             // a new file cannot be read yet, so it may be any that is missing
 }
 
 func (m *matching) missing() []*file {
@@ -83,6 +89,9 @@ func (m *matching) open(entries []entry) bool {
 		switch {
 		case err == nil:
 			m.noteMove(f, e.path)
+			if m.shapeOf[f] = e.shape; e.shape != nil && f.Path == "" && f.Written.Before(e.shape.Since) {
+				m.strangers, m.aside = m.strangers[:len(m.strangers)-1], append(m.aside, f)
+			}
 			m.places[f], f.Path, f.Live, f.Gone, f.Closed, f.traced, f.emptyLooks = place, e.path, e.live, false, false, false, 0
 		case errors.Is(err, errNoText):
 		case errors.Is(err, fs.ErrNotExist) || m.isFresh(e.info) && m.mayWait():

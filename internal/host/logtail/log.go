@@ -1,8 +1,10 @@
 // Package logtail gives each line of a log once, oldest first, however the log is rotated.
 //
 //	list.go      finds the log's files by their names
+//	shapes.go    learns other names from a rotation, and tells of files that only may be the log's
 //	identify.go  tells which of them are known, by their inodes and times of birth
 //	claim.go     finds the known ones that have been copied or compressed, by their text
+//	order.go     gives the others their turns, by the evidence that holds
 //	adopt.go     says of each other file whether a rotation proves it new
 //	place.go     has the list of published lines judge the rest, or reports a doubt
 //	lines.go     reads on in each from where it had got to
@@ -108,6 +110,7 @@ type Log struct {
 	counts Direction
 	// looked is the time of the last look, and watchedSince that of the first after a stop.
 	looked, watchedSince time.Time
+	wasAway              bool        // and has not looked for rotations that it missed
 	atPath               fs.FileInfo // as of the last look, or nil
 	listDue              time.Time
 	waitingSince         time.Time              // for a rotation to finish, or zero
@@ -117,7 +120,10 @@ type Log struct {
 
 // Open goes on from a position, or from the start of the oldest file. Its path need not exist yet. No fault ends it: warn hears of each, and it tries again.
 func Open(path string, from Position, warn func(string)) *Log {
-	l := &Log{path: path, warn: warn, now: time.Now, shapes: slices.Clone(from.Shapes), counts: from.Counts, damaged: map[uint64]fs.FileInfo{}, warned: map[string]bool{}}
+	l := &Log{path: path, warn: warn, now: time.Now, counts: from.Counts, damaged: map[uint64]fs.FileInfo{}, warned: map[string]bool{}}
+	for _, shape := range from.Shapes {
+		l.shapes = append(l.shapes, l.withOwnNumbers(shape))
+	}
 	for _, mark := range from.Files {
 		f := &file{Mark: mark, reading: reading{offset: mark.Done}}
 		f.settled.Store(mark.Done)
@@ -140,7 +146,7 @@ func (l *Log) Look() (whole bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.now().Sub(l.looked) > longestWait {
-		l.watchedSince = l.now()
+		l.watchedSince, l.wasAway = l.now(), true
 	}
 	l.looked = l.now()
 	before := l.atPath

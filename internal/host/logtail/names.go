@@ -87,14 +87,3 @@ func sortEndings(endings []string) {
 		return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(b, a))
 	})
 }
-
-// shapeOf is a name without what changes from one of a log's files to the next.
-func shapeOf(name string, fixedWords ...string) string {
-	name = letterRun.ReplaceAllStringFunc(unpackedName(name), func(word string) string {
-		if slices.Contains(fixedWords, word) {
-			return word
-		}
-		return dayOrMonth.ReplaceAllString(word, "0")
-	})
-	return serial.ReplaceAllString(name, "0")
-}

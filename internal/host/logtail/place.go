@@ -207,7 +207,11 @@ func (l *Log) leaveOutArchives(files []*file, texts []align.File, matches []alig
 		case !isSibling(files[first]) && slices.ContainsFunc(files[first:], isSibling): // that is a late copy, amid this file's series
 		case !f.Written.After(files[first].Written):
 			m.Count = all
-			l.warn(f.Path + " is older than the lines that have been published, so it is left out; to send it too, give its text to publish as standard input")
+			l.warnOfLeavingOut(f)
 		}
 	}
+}
+
+func (l *Log) warnOfLeavingOut(f *file) {
+	l.warn(f.Path + " is older than the lines that have been published, so it is left out; to send it too, give its text to publish as standard input")
 }

@@ -187,7 +187,22 @@ func TestFollowingRepeatsNothingOfACopyThatLacksTheLastLines(t *testing.T) {
 	log.add(".1", "a\n")
 	log.must(os.WriteFile(log.path, append(make([]byte, 3<<20), "c\n"...), 0o600)) // by a logger that keeps its offset
 	log.gives("c\n")
-	log.warned()
+	log.warned("copying and emptying")
+}
+
+// See journal/bugs/follow-loses-or-repeats-at-the-edges.md.
+func TestALineBetweenCopyingAndEmptyingLeavesNoTrace(t *testing.T) {
+	t.Parallel()
+	for _, between := range []string{"", "lost\n"} {
+		log := newFollowedLog(t)
+		log.logs("a\n")
+		log.add(".1", "a\n")
+		log.add("", between)
+		log.must(os.Truncate(log.path, 0))
+		log.add("", "b\n")
+		log.gives("b\n")
+		log.warned("loses any line that is written between the two")
+	}
 }
 
 func TestFollowingGoesOnInALogThatHasLostItsFirstLines(t *testing.T) {
