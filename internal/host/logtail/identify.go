@@ -183,7 +183,7 @@ func (m *matching) recognise(e entry, sameInode []*file) (*file, error) {
 		source.close()
 		return nil, cmp.Or(err, errNoText)
 	}
-	stranger.Stored, stranger.Written, m.strangers = source.info.Size(), source.info.ModTime(), append(m.strangers, stranger)
+	stranger.Stored, stranger.Written, m.strangers = source.info.Size(), source.written(), append(m.strangers, stranger)
 	return stranger, nil
 }
 

@@ -202,7 +202,7 @@ func (l *Log) refresh(f *file) bool {
 		f.source.info = before
 		l.warnOnce("%v; trying again", sampleErr)
 	default:
-		f.Sample, f.Stored, f.Written = sample, f.source.info.Size(), f.source.info.ModTime()
+		f.Sample, f.Stored, f.Written = sample, f.source.info.Size(), f.source.written()
 	}
 	return true
 }

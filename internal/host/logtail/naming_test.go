@@ -72,7 +72,9 @@ func (d *diarist) zipAnew(path string) {
 	d.must(err)
 	var packed bytes.Buffer
 	archive := zip.NewWriter(&packed)
-	inner, _ := archive.Create(filepath.Base(path))
+	info, err := os.Stat(path)
+	d.must(err)
+	inner, _ := archive.CreateHeader(&zip.FileHeader{Name: info.Name(), Modified: info.ModTime()})
 	_, err = inner.Write(text)
 	d.must(errors.Join(err, archive.Close(), os.WriteFile(path+".zip", packed.Bytes(), 0o600), os.Chtimes(path+".zip", time.Time{}, d.day), os.Remove(path)))
 }
@@ -233,7 +235,6 @@ func TestEveryNamingGivesEachLineOnceAndInOrder(t *testing.T) {
 				"gauge@.log.02-01-06", "gauge@-2006-01-02.log", "gauge@_02.log", "gauge@-02Jan06.log", "2006-01/gauge@-02.log", "2006/01/02/gauge@.log", "20060102-gauge@.log")
 			d := newDiarist(t, "gauge1.log", naming, fmt.Sprint("2025-12-", 20+random.IntN(12)))
 			d.isUntimed, d.zips, d.hasRival = random.IntN(3) == 0, random.IntN(2) == 0, random.IntN(2) == 0
-			d.zips = d.zips && (!d.isUntimed || strings.Contains(naming, "#")) // or nothing is left that shows the order
 			if strings.HasPrefix(naming, "gauge@.log") || strings.HasPrefix(naming, "gauge@-2006") {
 				d.begin(0) // a first run reads what it knows by name
 			} else {

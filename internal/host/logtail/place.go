@@ -213,5 +213,5 @@ func (l *Log) leaveOutArchives(files []*file, texts []align.File, matches []alig
 }
 
 func (l *Log) warnOfLeavingOut(f *file) {
-	l.warn(f.Path + " is older than the lines that have been published, so it is left out; to send it too, give its text to publish as standard input")
+	l.warn(f.Path + " is older than the lines that have been published, so it is left out; to send any lines that the post lacks, give them to publish as standard input")
 }

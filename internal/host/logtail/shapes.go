@@ -152,12 +152,14 @@ func (l *Log) trace(f *file, listed []entry) bool {
 		if err != nil || !info.Mode().IsRegular() || path == l.path || backupEnding.MatchString(path) {
 			continue
 		}
-		if !isListed(info, listed) && fileHolds(path, f.Sample) {
+		if isListed(info, listed) {
+			continue
+		} else if written, held := fileHolds(path, f.Sample); held {
 			name := unpackedName(filepath.Base(path))
 			if f.source == nil && (len(l.shapes) > 0 || shapeOf(name) == name) {
 				l.warnOnce("the log became %s while it was not being followed; if it was rotated again, to a name of another form, that file's lines are not read", path)
 			}
-			l.shapes = append(l.shapes[max(len(l.shapes)-mostShapes, 0):], Shape{Folder: filepath.Dir(path), Name: name, Since: info.ModTime()})
+			l.shapes = append(l.shapes[max(len(l.shapes)-mostShapes, 0):], Shape{Folder: filepath.Dir(path), Name: name, Since: written})
 			return true
 		}
 	}
@@ -242,14 +244,14 @@ func (m *matching) warnOfUnlisted(listed []entry) {
 	}
 }
 
-func fileHolds(path string, sample Sample) bool {
+func fileHolds(path string, sample Sample) (written time.Time, held bool) {
 	source, err := openSource(path, nil)
 	if err != nil {
-		return false
+		return written, false
 	}
 	defer source.close()
-	held, _ := source.holds(sample)
-	return held
+	held, _ = source.holds(sample)
+	return source.written(), held
 }
 
 // nearby lists what is in a folder, and so many levels below it. The parts of a date count as none.

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
@@ -80,6 +81,22 @@ func (s *source) close() {
 }
 
 func (s *source) isPacked() bool { return isPacked(s.file.Name()) }
+
+// written is when the text was last added to. Other packers keep that time, but a zip has it inside.
+func (s *source) written() time.Time {
+	if filepath.Ext(s.file.Name()) != ".zip" {
+		return s.info.ModTime()
+	}
+	archive, err := zip.NewReader(s.file, s.info.Size())
+	if err != nil || len(archive.File) != 1 || archive.File[0].Modified.Year() <= 1980 { // which stands for none
+		return s.info.ModTime()
+	}
+	at := archive.File[0].Modified
+	if at.Location() == time.UTC { // it names no zone
+		return time.Date(at.Year(), at.Month(), at.Day(), at.Hour(), at.Minute(), at.Second(), 0, time.Local)
+	}
+	return at
+}
 
 // ReadAt is slow when it goes back in a compressed file to before the last read.
 func (s *source) ReadAt(into []byte, offset int64) (int, error) {
