@@ -1,14 +1,18 @@
-# `publish --follow` loses lines written during a `copytruncate`, and skips those over 1 MiB
+# `publish --follow` loses lines that are written during a `copytruncate`
 - State: open
 - Kind: loss
 - Case: N76
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `TestALineBetweenCopyingAndEmptyingLeavesNoTrace` in `internal/host/logtail`, `TestALineThatIsTooLongIsNamedByItsPlace` in `internal/api/follow`
 
-`publish --follow` loses lines written during a `copytruncate`, and reports and skips lines over 1 MiB.
+**How it shows.** logrotate's `copytruncate` copies the log and then empties it. A line that is written between the two is never published, unless the command happens to look just then.
 
-At 89f110f the evidence was in 565e4538, 383d3df6; cli.md; bugs/refilled-log-is-known-only-by-its-ends. [A part](follow-repeats-an-edited-log.md) is fixed.
+**Proof.** The command is stopped, or is between two reads of the log. In one run the log is copied, the logger adds the line `x`, and the log is emptied. In another the logger adds `y` instead, and in a third nothing.
+Emptying the log discards its bytes, and sets its size and times anew. So afterwards the copy, the log, the position and the post are the same in all three runs, and stay so. The command must publish `x` in the first, `y` in the second
+and nothing in the third, and no later input depends on which it was. Waiting or refusing publishes nothing, and does not hold the logger up. Nor can the command prevent the emptying: it is another program's, may come while the command is not running,
+and takes no notice of advisory locks. So no follower can deliver that line.
 
-The first are in no file once the log is emptied, and the second fit in no update. So no fix seems possible, but no second reader has checked that.
+**What the proof leaves.** The command can say that it does not know, and now does: it warns at the first such rotation of each run, and says to rename the log instead. It goes on, since a stop would only hold back the lines that survive.
 
-**Does the argument hold?** A tester (a model) who had not written it says: only for `copytruncate`. A line of over 1 MiB could stop the command, and repeats after an edit have no argument.
+**The other parts of this row.** A line of over 1 MiB is past the stated limit of an update. It is refused at once, with its file, its byte and the limit, and the lines after it go on. A line of exactly 1 MiB is published.
+Stopping there was [a bug of its own](one-long-line-stops-follow-for-good.md). Repeats after an edit [are fixed](follow-repeats-an-edited-log.md).

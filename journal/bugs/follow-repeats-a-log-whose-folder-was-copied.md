@@ -9,4 +9,9 @@
 
 **Cause.** The default key includes the folder's inode and time of birth. Without them, cloned stations would share a key and lose lines.
 
-It has no fix yet.
+**What was tried.** The repeat is no longer silent. A run with no key, no position and no lines at the post says that it publishes the log from its start, and that `--key` prevents a repeat (`TestALogWithNoKeyInANewFolderIsNotRepeatedInSilence`).
+Every first run with no key says so too, since it looks the same. The lines still come twice. These fixes were weighed and not built:
+
+- Leave a folder in memory out of the key. Clones with log2ram would then share one, which turns a repeat into a loss.
+- Stop at each such run. That stops every first run with no key as well.
+- Search the stream for the log's first lines, and stop only if they are there. This would be right, but each first run would read the whole stream before it starts.

@@ -9,6 +9,6 @@
 
 **Cause.** When the command learns a naming, it leaves out the files that were there before. It knew those as "older than this time", and new files then were.
 
-**Fix.** It lists those files' own times once, and leaves out only them. A position of the last release gets its list at its first look. Names and inodes would not do, since rotation and compression change them.
+**Fix.** It lists those files once, and leaves out only them. A position of the last release gets its list at its first look. At first the list had their times, which [zipping changes](follow-takes-a-zipped-old-file-for-the-newest.md), so it now has their text.
 
-**Cost.** About 17 bytes of the position for each such file.
+**Cost.** About 900 bytes of the position for each such file.

@@ -1,0 +1,43 @@
+# A file's place in a log
+
+## The problem
+
+`publish --follow` [proves a line new](proving-a-line-new.md) from the order of the log's files, but it took that order, and which files were the log's, from one witness each: names for the usual
+namings, and file times for learnt ones. A tester broke each in plain use, and found five bugs. Two lost whole days in silence.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| A rule for each of the five | Not built. The tester's load script already had four more namings. |
+| Order everything by the times in the lines | Not built. Many logs have none, and a clock that is set back would turn counted files round, which was a bug before. |
+| Stop after every rotation that was not watched | Not built. It is the least code, but the manual promises that a stop needs no operator. |
+| Fix every number in a name until it has been seen to vary | Not built. A month is first seen to vary in the very stop that loses it. |
+| **Use each witness only where it cannot be wrong, and say when none is left** | Chosen. |
+
+## How it decides
+
+| question | evidence | with none |
+| --- | --- | --- |
+| Is it the log's? | It is named like a file that the log was seen to become. Only what the rotation added may vary, and a date in the folder. | A newer file with a like name is named in a warning. |
+| What is its turn? | Names that begin with the year, or count on without starting again. Otherwise times that end with the log itself: the lines', or else the files'. | It warns that the order is not known. |
+| Was it there before? | Its turn is before the file from which the naming was learnt. From then on it is known by its text. | Each file that is left out is named. |
+
+A file that this moves past the last known one is not taken as proved: the post is asked about its lines.
+
+## What the model found
+
+A seeded logger has 14 namings, lines with or without times, a numbered neighbour, files from before the first run, zipping, and a clock that goes back. It is stopped for up to five days, around New Year.
+
+| rules | failed |
+| --- | --- |
+| The direction of a count is that of most steps in time | 1 of the first 34 seeds |
+| It is the one in which the clock goes back less often, counting the step to the log itself | 0 of 2,500 |
+
+The wrong guess was that a clock which is set back spoils only one step of the vote. With three files, that step is half of it.
+
+## Costs
+
+- The code has grown by about 450 lines. Only the list of earlier files' times could be deleted.
+- Earlier files of a learnt naming stay open and are in the position, like those of a usual naming.
+- This is still evidence, and not a proof in logic. A logger that changes to a wholly different naming during a stop leaves files that nothing ties to the log.
