@@ -15,4 +15,4 @@ and takes no notice of advisory locks. So no follower can deliver that line.
 **What the proof leaves.** The command can say that it does not know, and now does: it warns at the first such rotation of each run, and says to rename the log instead. It goes on, since a stop would only hold back the lines that survive.
 
 **The other parts of this row.** A line of over 1 MiB is past the stated limit of an update. It is refused at once, with its file, its byte and the limit, and the lines after it go on. A line of exactly 1 MiB is published.
-Stopping there was [a bug of its own](one-long-line-stops-follow-for-good.md). Repeats after an edit [are fixed](follow-repeats-an-edited-log.md).
+Stopping there was a bug of its own (`reports/one-long-line-stops-follow-for-good`). Repeats after an edit [are fixed](follow-repeats-an-edited-log.md).

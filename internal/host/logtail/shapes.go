@@ -81,8 +81,9 @@ func cutNumbered(name, word string) (before, after string, found bool) {
 
 // withOwnNumbers mends a shape of format 2, whose name has a 0 for every number.
 func (l *Log) withOwnNumbers(shape Shape) Shape {
-	if serial.ReplaceAllString(shape.Name, "0") == shape.Name {
-		for _, word := range numberedWord.FindAllString(filepath.Base(l.path), -1) {
+	own := filepath.Base(l.path)
+	if serial.ReplaceAllString(shape.Name, "0") == shape.Name && shapeOf(shape.Name) != shapeOf(own) { // or else it is those that vary
+		for _, word := range numberedWord.FindAllString(own, -1) {
 			shape.Name = strings.Replace(shape.Name, serial.ReplaceAllString(word, "0"), word, 1)
 		}
 	}
