@@ -194,6 +194,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Who moves a reader's cursor](who-moves-a-cursor.md) | Only the node, in that reader's own stream. | Four cases of lost or repeated updates ended. |
 | [Following a log](following-a-log.md) | Know files by their text, save a position, and ask the post what came after it. | Any ordinary rotation, and under 1% of a core when idle |
 | [Proving a line new](proving-a-line-new.md) | Only a traced rotation makes a file new. The post's list judges any other, or the command stops. | No failure in 6,000 seeds under logrotate |
+| [A file's place in a log](a-files-place-in-a-log.md) | Names and times each count only where they cannot be wrong. Otherwise the command says that it does not know. | No failure in 2,500 seeds of 14 namings |
 | [Web apps and clients](web-apps-and-clients.md) | Let in exact origins only, and compare a hand-kept OpenAPI file with the server. | A page, Python and JavaScript can publish and read. The clients follow a cursor through a branch. |
 
 ## The map
