@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -103,7 +104,12 @@ func TestLinesThatABranchMayHoldGoUnderTheEarlierKey(t *testing.T) {
 	g.saveEarlierPosition(shared)
 	defer g.start()()
 	g.expect("dry")
-	if found, err := readSeries(t.Context(), g.Nodes[0], shared, 0); err != nil || found.count != 3 {
+	ctx := meshtest.Context(t)
+	found, err := readSeries(ctx, g.Nodes[0], shared, 0)
+	for errors.Is(err, client.ErrUnreachable) && pause(ctx, retryGap) == nil { // it lists a line only once that is accepted
+		found, err = readSeries(ctx, g.Nodes[0], shared, 0)
+	}
+	if err != nil || found.count != 3 {
 		t.Fatalf("the earlier key has %d lines: %v", found.count, err)
 	}
 	g.post.Await("the station's own key", func(tidecast.Status) bool {
