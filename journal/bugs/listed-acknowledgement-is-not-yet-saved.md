@@ -9,6 +9,6 @@
 
 **Cause.** The list came from memory, and the save follows up to a second later. The case had passed only because the first save came at once. When the post began to save its own receipt of each order, that took the first turn.
 
-**Fix.** An acknowledgement is listed only once a disk has it. Until then the list says that it is still being gathered.
+**Fix.** An acknowledgement is listed only once a disk has it. Until then that tablet is listed as it was, and the list says that it is still being gathered.
 
 **Cost.** An acknowledgement shows up to a second later.

@@ -32,6 +32,8 @@ type roll struct {
 	number  uint64 // of its question
 	askedAt time.Duration
 	states  []State // by member
+	// before has each member's state until it acknowledged.
+	before []State
 }
 
 func (r *roll) state(id site.ID) State {
@@ -43,7 +45,10 @@ func (r *roll) state(id site.ID) State {
 
 func (r *roll) raise(id site.ID, to State) {
 	r.states = append(r.states, make([]State, max(int(id)+1-len(r.states), 0))...)
-	r.states[id] = max(r.states[id], to)
+	r.before = append(r.before, make([]State, len(r.states)-len(r.before))...)
+	if r.states[id] = max(r.states[id], to); r.states[id] != Acknowledged {
+		r.before[id] = r.states[id]
+	}
 }
 
 // caller is the post's part, for one term.
@@ -225,7 +230,7 @@ func (c *caller) senderOf(one receipt) (from sender, known bool) {
 	}
 	for _, r := range c.rolls { // two copies of the site's key can give out one number
 		if r.state(from.ID) != Missing {
-			r.states[from.ID] = Missing
+			r.states[from.ID], r.before[from.ID] = Missing, Missing
 		}
 	}
 	from.key = c.sharedKey(from.LinkKey)

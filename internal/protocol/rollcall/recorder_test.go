@@ -38,7 +38,7 @@ func TestAnAcknowledgementIsListedOnlyOnceItIsSaved(t *testing.T) {
 	r := newRig(t)
 	r.caller.take(r.acknowledgement(1, 1, 1))
 	r.caller.take(r.acknowledgement(2, 2, 2))
-	if roll := r.caller.show(2*gatherTime, r.roll, r.caller.members()); roll.States[0] != Received || !roll.Gathering {
+	if roll := r.caller.show(2*gatherTime, r.roll, r.caller.members()); roll.States[0] != Missing || !roll.Gathering {
 		t.Errorf("before it is saved, the state is %d and gathering is %t", roll.States[0], roll.Gathering)
 	}
 	r.caller.wake(leastGap + recordGap)

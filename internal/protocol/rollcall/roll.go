@@ -97,15 +97,11 @@ func (c *caller) show(now time.Duration, r *roll, members members) Roll {
 		}
 	}
 	answers := slices.Clone(states)
-	// An acknowledgement shows only once it is saved, so that no restart takes it back.
-	saved := func(id site.ID, state State) State {
-		if c.recorder.isSaving(r.order.Name, id) {
-			return min(state, Received)
-		}
-		return state
-	}
+	// An acknowledgement shows only once it is saved, so that no restart takes it back. Until then the list is as it was.
 	for i, tablet := range tablets {
-		states[i] = saved(tablet.ID, states[i])
+		if states[i] == Acknowledged && c.recorder.isSaving(r.order.Name, tablet.ID) {
+			states[i] = r.before[tablet.ID]
+		}
 	}
 	sheets := c.recorder.shelf.byOrder // an earlier release's book names every order by its place
 	for _, s := range slices.Concat(sheets[r.order.Name], sheets[packet.NameByPlace(r.order.FirstPlace())]) {
@@ -113,9 +109,8 @@ func (c *caller) show(now time.Duration, r *roll, members members) Roll {
 			continue
 		}
 		for id := range s.ids {
-			if at, listed := slices.BinarySearchFunc(tablets, id, byID); listed && s.Term == c.Stream.TermID() && s.Kind != ownWord {
-				states[at] = max(states[at], saved(id, s.state()))
-			} else if listed {
+			isUnsaved := s.Kind == whoAcknowledged && s.Term == c.Stream.TermID() && c.recorder.isSaving(r.order.Name, id)
+			if at, listed := slices.BinarySearchFunc(tablets, id, byID); listed && !isUnsaved {
 				states[at] = max(states[at], s.state())
 			}
 		}

@@ -71,7 +71,9 @@ func (r *rig) acknowledgement(maker, number, certified site.ID) receipt {
 	return one
 }
 
+// listed first lets the post save what it has heard.
 func (r *rig) listed() (ids []site.ID) {
+	r.caller.recorder.wake(r.caller.recorder.startedAt + recordGap)
 	roll := r.caller.show(0, r.roll, r.caller.members())
 	for i, tablet := range roll.Tablets {
 		if roll.States[i] != Missing {
