@@ -8,20 +8,22 @@ import json
 import math
 import operator
 import sys
+import urllib.parse
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 Fields = dict[str, Any]
 Verdicts = Iterator[tuple[str, bool, object]]
 
+HEARING_TIME = 10  # seconds in which a reader learns that the site is whole
+
 
 def number(cursor: str) -> int:
     return int(cursor.split("@")[0])
 
 
-def place(cursor: str) -> tuple[int, int, int]:
-    _, term, nonce = cursor.split(".")
-    return int(term), int(nonce, 16), number(cursor)
+def term(cursor: str) -> int:
+    return int(cursor.split(".")[1])
 
 
 def seconds(update: Fields) -> float:
@@ -44,8 +46,10 @@ class Record:
         self.of = grouped(entries, "kind")
         self.final = [e["update"] for e in self.of["final"]]
         self.made = {e["name"]: e for e in self.of["made"]}
-        self.copies = grouped(self.final, "name")
+        self.copies = grouped((u for u in self.final if not u.get("again")), "name")
         self.at_cursor = {u["cursor"]: u for u in [e["update"] for e in self.of["read"]] + self.final}
+        self.tries = grouped(self.of["publish"], "key")
+        self.keys = {e["answer"]["cursor"]: e["key"] for e in self.answered("publish")}
         self.branched = bool(self.of["branch"]) or any("origin" in u for u in self.final)
 
     def answered(self, kind: str) -> list[Fields]:
@@ -53,6 +57,24 @@ class Record:
 
     def lost_disk(self, node: int, since: float, until: float = math.inf) -> bool:
         return any(e["node"] == node and since < e["at"] < until for e in self.of["disk lost"])
+
+    def tries_of(self, update: Fields) -> list[Fields]:
+        """The requests that published it. A removal has no name, so it is found by its cursor."""
+        key = update["name"] or self.keys.get(update["cursor"]) or self.keys.get(update.get("origin"))
+        return self.tries.get(key, [])
+
+    def accepted_at(self, update: Fields) -> float:
+        return min((float(e["at"]) for e in self.tries_of(update) if e["code"] == 200), default=math.inf)
+
+    def is_older_retry(self, retry: Fields, other: Fields) -> bool:
+        """Whether a post may have taken the first update more than once, and first before the other was accepted."""
+        taken = [e for e in self.tries_of(retry) if e["code"] in (0, 200, 504)]
+        return len(taken) > 1 and taken[0]["began"] < self.accepted_at(other)
+
+    def in_trouble(self, at: float) -> bool:
+        """Whether a node had been stopped or cut off since the site was last whole."""
+        since = max((e["at"] for e in self.of["whole"] if e["at"] < at - HEARING_TIME), default=0)
+        return any(since < e["at"] < at for e in self.of["stopped"] + self.of["split"])
 
     def out_of_reach(self, node: int, since: float, until: float) -> bool:
         """Whether the node was stopped, or had no link, for all of that time."""
@@ -185,20 +207,36 @@ def late_updates(r: Record) -> Verdicts:
     stranded = {u["name"] for cursor, u in r.at_cursor.items() if cursor not in kept}
     for u in r.final:
         held = table.get(u.get("subject", ""))
-        if u.get("superseded") and "subject" in u:
+        if u.get("again"):
+            first = [v for v in r.final[:u["seq"] - 1] if v.get("origin", v["cursor"]) == u.get("origin") and v["sha"] == u["sha"]]
+            yield "state/again", bool(first) and bool(r.of["promoted"]) and held is not None and r.is_older_retry(held, u), (u, held)
+        elif u.get("superseded") and "subject" in u:
             yield "state/exact", held is not None and seconds(held) >= seconds(u), ("superseded by an older one", u, held)
         elif held and "origin" in u and held["name"] not in stranded:
             yield "state/exact", seconds(u) >= seconds(held), ("replaced a newer one", u, held)
         table |= fold([u])
 
 
+def last_values(r: Record) -> Verdicts:
+    """This goes by the clients' own times, and not by the post's marks: no value stays if another was first offered after its acceptance."""
+    table = fold(r.final)
+    for tries in r.tries.values():
+        subject = urllib.parse.parse_qs(tries[0]["path"].partition("?")[2]).get("subject", [""])[0]
+        if subject in table and any(e["code"] == 200 for e in tries):
+            yield "state/latest", tries[0]["began"] < r.accepted_at(table[subject]), (table[subject], tries[0])
+
+
 def state(r: Record) -> Verdicts:
     at_number = grouped(r.at_cursor.values(), "seq")
     kept = {u["cursor"] for u in r.final}
-    standing = {place(cursor)[0] for cursor in kept} - {place(cursor)[0] for cursor in r.at_cursor.keys() - kept}
+    standing = {*map(term, kept)} - {*map(term, r.at_cursor.keys() - kept)}
     yield from late_updates(r)
     for e in r.of["state"]:
-        yield "state/whole", not e["partial"], (e["node"], e["at"])
+        yield "state/whole", not e["partial"] or not e["end"] and r.in_trouble(e["at"]), (e["node"], e["at"])
+        strays = {s: name for s, name in e["values"].items() if not s.startswith("files/") and r.made.get(name, {}).get("subject") != s}
+        yield "state/as-sent", not strays, (e["node"], e["at"], strays)
+        if e["partial"]:
+            continue
         seq = number(e["cursor"] or "0")
         if not r.branched or e["term"] in standing:
             yield "state/fresh", seq >= e["delivered"], (e["node"], e["at"], e["cursor"], e["delivered"])
@@ -243,7 +281,7 @@ def report(entries: list[Fields]) -> list[str]:
     """Prints how often each promise was judged, and the first evidence against it. Returns those that were broken."""
     record, broken = Record(entries), collections.defaultdict(list)
     judged: collections.Counter[str] = collections.Counter()
-    for check in (operation, stream, publishing, following, reports, receipts, state, files):
+    for check in (operation, stream, publishing, following, reports, receipts, state, last_values, files):
         before = judged.total()
         for promise, kept, evidence in check(record):
             judged[promise] += 1

@@ -106,7 +106,7 @@ class Clients:
         began = self.clock()
         code, _, text = self.call(node, method, path, body, {"Idempotency-Key": key} if key else None)
         answer = json.loads(text) if code else {}
-        self.note(kind, began=began, node=node, code=code, answer=answer, key=key, **facts)
+        self.note(kind, began=began, node=node, code=code, answer=answer, key=key, path=path, **facts)
         return code, answer
 
     def insist(self, rng: random.Random, kind: str, node: int, *request: Any, **facts: Any) -> int:

@@ -48,6 +48,8 @@ class Faults:
 
     def split(self, *sides: list[int], one_way: bool = False) -> None:
         self.note("joined", nodes=self.site.nodes)
+        if sides:
+            self.note("split", sides=sides)
         self.site.split(*sides, one_way=one_way)
         if sides and len(sides[0]) == 1 and not one_way:
             self.note("alone", nodes=sides[0])
@@ -106,6 +108,7 @@ class Faults:
     def promote(self, n: int | None = None) -> None:
         n = self.rng.choice(self.posts) if n is None else n
         self.start([n])
+        self.note("promoted", node=n)
         self.site.promote(n)
 
     def two_posts(self) -> None:
@@ -143,6 +146,8 @@ class Faults:
             return all(s["delivered"] >= goal and not s["history_missing"] and not s["never_current"] for s in every)
 
         mended: bool = until(whole, 100)
-        if not mended:
+        if mended:
+            self.note("whole")
+        else:
             self.note("trouble", what="the site did not become whole", statuses=[self.site.status(n) for n in self.site.nodes])
         return mended
