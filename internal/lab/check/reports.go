@@ -234,9 +234,10 @@ func (j *judge) witnessOf(r *report) int {
 const copyTime = 5 * time.Second
 
 // neighbourKeeps is true of an urgent report whose node had a link for long enough, if no other disk was harmed and all others are in reach at the end.
+// A revoked member's reports are dropped on their way.
 func (j *judge) neighbourKeeps(r *report) bool {
 	node, by := r.sent.Node, r.queued+copyTime
-	if !r.Urgent || j.stoppedIn(r, r.Offered, by) || j.mesh.firstSpoiltBut(node) != never {
+	if !r.Urgent || j.isRevoked(node) || j.stoppedIn(r, r.Offered, by) || j.mesh.firstSpoiltBut(node) != never {
 		return false
 	}
 	for other, connected := range j.mesh.at(j.end + time.Second).connected {
@@ -247,6 +248,10 @@ func (j *judge) neighbourKeeps(r *report) bool {
 	return !slices.ContainsFunc(j.mesh.moments[j.mesh.second(r.queued):j.mesh.second(by)+1], func(m *moment) bool {
 		return !slices.ContainsFunc(m.held, func(link flow.Edge) bool { return link.A == node || link.B == node })
 	})
+}
+
+func (j *judge) isRevoked(node int) bool {
+	return slices.ContainsFunc(j.run.Faults, func(f record.Fault) bool { return f.Node == node && f.Kind == record.Revoked })
 }
 
 // diedWithItsDisk is true if a report's disk is dead for good, its node has stopped since, and no other disk got it.
