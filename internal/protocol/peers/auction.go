@@ -20,8 +20,8 @@ const (
 	ownDoublings, memberDoublings = 2, 6
 	// After hopelessDials failures in a row, a dial is no reason to put off a bid.
 	hopelessDials = 3
-	// The toll starts too small to stop a real gain. It grows more slowly for trials of peers with no signal, which are no tug of war.
-	firstToll, tollGrowth, trialTollGrowth, mostToll = 0.004, 2.0, 1.3, 100
+	// The toll starts too small to stop a real gain.
+	firstToll, tollGrowth, mostToll = 0.004, 2.0, 100
 	// tollKept is the share of the toll that is left after each scan.
 	tollKept = 0.998
 )
@@ -149,11 +149,9 @@ func (c *Chooser) swap(now time.Duration, given *slot, p *peer) *slot {
 	a := &c.auction
 	if given != nil {
 		c.drop(now, given, false)
-		growth := tollGrowth
-		if p.blind && !p.tried {
-			growth = trialTollGrowth
+		if !p.blind || p.tried { // each peer with no signal is tried once, so those trials are no tug of war
+			a.toll = min(tollGrowth*a.toll+firstToll, mostToll)
 		}
-		a.toll = min(growth*a.toll+firstToll, mostToll)
 	}
 	a.withdraw()
 	a.restTo = max(a.restTo, now+restTime)
