@@ -2,6 +2,7 @@ package peers
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"tidecast/internal/base/assume"
@@ -76,5 +77,23 @@ func TestLargeSitesFindGoodLinksAndKeepThem(t *testing.T) {
 		if each := float64(m.changes-before) / float64(len(m.nodes)); each >= 0.1 {
 			t.Errorf("%s: %.2f link changes a node and minute", text, each)
 		}
+	}
+}
+
+// The crew's nearest tablets give links of 100 to 140, and the rest down to 50. Only trials can tell which they are.
+func TestAPairWithNoSignalFindsTheNearestOfAFarCrew(t *testing.T) {
+	longtest.Middling(t)
+	const found = 715
+	p := &plan{radio: "signal: false", load: "max", nodes: 14, positions: strings.Fields(`[436,727] [1682,596] [1794,542] [1730,467] [1773,588]
+		[1613,505] [1703,717] [345,775] [1814,631] [1733,458] [1592,561] [1599,475] [1740,624] [1744,508]`)}
+	const seeds = 20
+	var sum float64
+	for seed := range seeds {
+		m := p.start(t, seed)
+		m.runTo(70)
+		sum += m.stream.cut
+	}
+	if share := sum / seeds / found; share < 0.945 {
+		t.Errorf("the links carry %.3f of what the best do, on average", share)
 	}
 }

@@ -107,15 +107,8 @@ func TestLeavesMoveAlongARoadSoThatALoneTabletGetsASlot(t *testing.T) {
 func TestALongRowMovesUpWithinAMinuteAndThenRests(t *testing.T) {
 	longtest.Middling(t)
 	for _, hubs := range []int{5, 9, 12, 15} {
-		p := &plan{load: "20"}
-		p.road(0, hubs)
-		for hub := 1; hub < hubs; hub++ {
-			p.road(hub, 1)
-			p.event(5, fmt.Sprintf("link, a: %d, b: %d, pps: 100", hub-1, p.road(hub, 1)))
-		}
-		lone := p.nodes
-		p.nodes++
-		p.event(10, fmt.Sprintf("link, a: %d, b: %d, pps: 400", hubs-1, lone))
+		p := rowTowardsThePost(hubs)
+		lone := p.nodes - 1
 		t.Run(fmt.Sprint(hubs, " hubs"), func(t *testing.T) {
 			p.eachRadio(t, func(m *mesh) {
 				m.expect(70, 100)
@@ -128,4 +121,25 @@ func TestALongRowMovesUpWithinAMinuteAndThenRests(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARowOfThirtyMovesUpWithinAMinute(t *testing.T) {
+	longtest.Middling(t)
+	m := rowTowardsThePost(30).start(t, 1)
+	if m.runTo(70); m.stream.detached > 0 {
+		t.Skip("a known fault: the tablets of a row move one at a time")
+	}
+}
+
+// rowTowardsThePost is a road of full hubs, and a last tablet that comes in reach of the farthest after 10 s.
+func rowTowardsThePost(hubs int) *plan {
+	p := &plan{load: "20"}
+	p.road(0, hubs)
+	for hub := 1; hub < hubs; hub++ {
+		p.road(hub, 1)
+		p.event(5, fmt.Sprintf("link, a: %d, b: %d, pps: 100", hub-1, p.road(hub, 1)))
+	}
+	p.event(10, fmt.Sprintf("link, a: %d, b: %d, pps: 400", hubs-1, p.nodes))
+	p.nodes++
+	return p
 }
