@@ -22,16 +22,17 @@ Only the last option was built, so the others have no figures.
 5. Their times. If the stranded one is from the future, or time ran backwards at the fork, by over 10 s, the holder stays.
 
 **Retries.** The holder may be a retry that the post took for new. Once its first copy comes to light, all versions since the last that nothing could follow are ordered again by the same rule, each by its first copy.
-If the latest is not the holder, the post logs it a second time, marked `again`. Only the last option was built.
+If the latest is not the holder, the post logs it a second time, marked `again`.
 
 | option | verdict |
 | --- | --- |
 | Judge each stranded update against what retries have replaced | The rule before. It stopped further harm, but left the subject at the retry. |
-| Read all claimed branches before judging any | Does nothing for a value that the winner had delivered, or for a branch that comes later. |
+| Read the branches in reach in order of time, where an update would be superseded | Built too, since it spares a copy. It does nothing for a value that the winner had delivered, or for a branch that comes later. |
 | A record that only the state reads | The stream stays free of copies, but its readers and the screens keep the older value, and the state is no longer their fold. |
 | **A marked second copy** | Chosen. Every reader that applies what is not superseded ends right. Crews' reports are restated in the same way. |
 
 The copy waits until the branches in reach are in, since a later update on them often makes it needless.
+At first any stranded copy dated a retry. So a frozen post's unaccepted try brought a second copy after a sure takeover, which the fault test found. Now only a side that a forced term has parted counts.
 
 **Wrong guesses.**
 

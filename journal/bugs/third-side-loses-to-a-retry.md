@@ -9,6 +9,7 @@
 
 **Cause.** `Supersedes` dates the winner's retry by its own time while its first copy is on a branch that is yet to be read, and the post then forgot what it had superseded.
 
-**Fix.** Superseded updates stay among a subject's versions, so the rule for [a retry that has replaced a newer value](retry-lets-an-older-stranded-value-beat-the-newest.md) covers this too, however late the third side comes.
+**Fix.** An update that would be superseded now waits, with the rest of its branch, until the other branches in reach have been read up to its time. This entry once said that such waits would deadlock.
+They cannot, since a first copy matters only if it is the earlier. If the other branch comes later, the post [gives the value again](value-comes-again-after-a-split.md).
 
-**Cost.** That update comes twice: superseded, and then `again`. The tester's script counted exactly 605 updates, so it was run with that count raised by one.
+**Cost.** When three sides meet, one branch's later updates can wait while another is read, or for 10 s if that does not come.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -29,11 +30,14 @@ func TestARetryGivesItsSubjectBackOnceItsFirstCopyIsKnown(t *testing.T) {
 	}
 }
 
-// Whichever branch is read first has a value that the winner's retry seems to follow.
+// Each branch has a value that the winner's retry seems to follow, and the first copy that the other needs.
 func TestAThirdSidesValueComesBackFromUnderARetry(t *testing.T) {
 	s, _ := twoPosts(t)
 	s.takeOver(6)
 	s.say(0, valueOf(1, 1, "a", "open"))
+	for counter := range uint64(8 * packet.BlockSize) {
+		s.say(3, valueOf(7, counter+1, "", "filler"))
+	}
 	s.say(3, valueOf(2, 1, "b", "open"))
 	s.say(3, valueOf(3, 1, "a", "closed"))
 	s.say(0, valueOf(4, 1, "b", "closed"))
@@ -46,6 +50,57 @@ func TestAThirdSidesValueComesBackFromUnderARetry(t *testing.T) {
 	s.heal()
 	s.expectValue("a", "closed")
 	s.expectValue("b", "closed")
+	if slices.ContainsFunc(s.streamAt(1), func(u Update) bool { return u.Again }) {
+		t.Error("a value came twice, though both branches were in reach")
+	}
+}
+
+// No post can both give "closed" once and end at it: see journal/bugs/value-comes-again-after-a-split.md.
+func TestUntilTheSidesMeetARetryIsLikeANewUpdate(t *testing.T) {
+	var streams [2]string
+	for run, want := range []string{"closed open", "closed open closed"} {
+		s, _ := twoPosts(t)
+		read := func() (values string) {
+			for _, u := range s.streamAt(winningPost) {
+				if u.Label.Subject == "road" && !u.Superseded {
+					values += " " + string(u.Body)
+				}
+			}
+			return values[1:]
+		}
+		s.say(losingPost, valueOf(byte(2-run), 1, []string{"other", "road"}[run], "open"))
+		s.say(winningPost, valueOf(3, 1, "road", "closed"))
+		s.say(winningPost, valueOf(1, 1, "road", "open"))
+		s.run(time.Second)
+		streams[run] = read()
+		if s.heal(); read() != want {
+			t.Errorf("run %d ends with %q", run, read())
+		}
+	}
+	if streams[0] != streams[1] {
+		t.Errorf("the winner could tell the runs apart: %q", streams)
+	}
+}
+
+func TestAFirstTryThatWasNeverAcceptedDatesNoRetry(t *testing.T) {
+	s := newStory(t, [][2]int{{0, 1}, {1, 2}, {0, 2}})
+	s.wallClock = s.trueClock
+	tried := packet.Record{Publisher: PublisherID{'v', 1}, Counter: 1, Body: []byte("open"), Time: s.trueClock()}
+	tried, _ = tried.WithLabel(packet.Label{Subject: "a"})
+	last := s.say(0, valueOf(2, 1, "b", "accepted")).Cursor
+	tried.Origin = packet.Origin{Term: last.Term, Seq: last.Seq + 1}
+	s.run(5 * time.Second)
+	s.restart(0)
+	s.await("a sure term", time.Minute, func() bool { return s.accepting(0) && s.nodes[0].ledger.term.Sure })
+	s.say(0, valueOf(3, 1, "a", "closed"))
+	s.say(0, valueOf(1, 1, "a", "open"))
+	for desk, turn := s.nodes[0].ledger.desk, 0; turn < 3; turn++ {
+		desk.Recover(s.now, tried, rescue.Heard{}, 0.5)
+		desk.Restate(s.now)
+		s.nodes[0].step()
+		s.run(time.Second)
+	}
+	s.expectValue("a", "open")
 }
 
 func TestARetryOnABranchWithASlowClockGivesNothingBack(t *testing.T) {

@@ -105,10 +105,26 @@ func (e *Events) pair(v *version, stranded version) bool {
 	if !isRetry && (v.event == 0 || v.event != stranded.event) || e.onOneSide(v.place, stranded.place) || v.twin.Seq > 0 && !isFirst {
 		return false
 	}
+	if isRetry && e.wasNeverAccepted(stranded) {
+		return false
+	}
 	if v.twin, v.retried = stranded.place, isRetry; isFirst {
 		v.time, v.predated = stranded.time, isRetry && !e.isFromBeforeItsFork(stranded)
 	}
 	return true
+}
+
+// wasNeverAccepted reports that no term has been forced on either side since the fork, so that this history has all that any post accepted.
+func (e *Events) wasNeverAccepted(stranded version) bool {
+	theirs := e.x.terms.Find(stranded.place.Term)
+	for common := range theirs.Line {
+		for own := range e.x.term.Line {
+			if own == common {
+				return e.x.term.SureSince(common.ID()) && theirs.SureSince(common.ID())
+			}
+		}
+	}
+	return false
 }
 
 // isFromBeforeItsFork shows a branch whose clock was behind.

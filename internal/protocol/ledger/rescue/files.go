@@ -71,10 +71,10 @@ func (rs *Rescuer) unread() stretch.Set { return rs.claimed().Minus(rs.done).Min
 // turnToFiles starts the second reading, once the first has read all that is in reach.
 func (rs *Rescuer) turnToFiles(now time.Duration) {
 	f := &rs.files
-	if len(f.left) == 0 || len(rs.ready) > 0 || rs.post.Load().Recovered > 0 || !rs.sparesDisk(true) {
+	if len(f.left) == 0 || rs.hasReady() || rs.post.Load().Recovered > 0 || !rs.sparesDisk(true) {
 		return
 	}
-	if unread := rs.unread(); len(unread.Within(rs.held())) > 0 || len(unread) > 0 && now < rs.movedAt+patience {
+	if rs.isComing(now, rs.unread()) {
 		return
 	}
 	rs.done, *f = rs.done.Minus(f.left), files{due: stretch.Join(slices.Concat(f.due, f.left))}

@@ -34,6 +34,8 @@ type Post interface {
 	Load() Load
 	// Recover queues an update that has been read at that place. Against busy publishers, those so queued get that share of the pace.
 	Recover(now time.Duration, record packet.Record, at packet.Origin, heard Heard, share float64) Fate
+	// MaySupersede is false if the stream is known to have nothing later of a stranded update's subject.
+	MaySupersede(now time.Duration, record packet.Record, heard Heard) bool
 	// Restate puts right the subjects whose order the recovered updates have changed, and reports that the log has all of that.
 	Restate(now time.Duration) (done bool)
 	TimeOfDay() time.Time
@@ -89,7 +91,9 @@ type Rescuer struct {
 	done  stretch.Set
 	block stretch.Stretch
 	ready []stranded
-	files files
+	// paused are other branches' ready ones.
+	paused []paused
+	files  files
 	// news has what was first claimed at each time, and heard all of that.
 	news  []News
 	heard stretch.Set
@@ -170,7 +174,7 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 // may have admitted more. It waits for the work in hand, or a failing disk could keep a long rescue at its start.
 func (rs *Rescuer) doubtDone() {
 	revision := rs.shelf.grounds()
-	if revision == rs.revision || len(rs.ready) > 0 || len(rs.claimed().Minus(rs.done).Minus(rs.postponed).Minus(rs.offered)) > 0 {
+	if revision == rs.revision || rs.hasReady() || len(rs.claimed().Minus(rs.done).Minus(rs.postponed).Minus(rs.offered)) > 0 {
 		return
 	}
 	if rs.revision = revision; len(rs.done) > 0 {
@@ -184,18 +188,22 @@ func (rs *Rescuer) takesBack() bool { return rs.damage != rs.shelf.Claims.Latest
 
 // publish takes a step through what the post holds, and reports whether there is more to do at once.
 func (rs *Rescuer) publish(now time.Duration) (busy bool) {
-	for blocks := 0; rs.queueReady(now) && blocks < step/packet.BlockSize; blocks++ {
+	for blocks := 0; rs.queueReady(now) && blocks < step/packet.BlockSize; {
+		if rs.resumes(now) {
+			continue
+		}
 		passed := stretch.Join(slices.Concat(rs.done, rs.postponed))
-		todo := rs.held().Minus(passed)
+		todo := slices.DeleteFunc(rs.held().Minus(passed), rs.isPaused)
 		todo = slices.Concat(todo.Minus(rs.files.due), todo.Within(rs.files.due))
 		at := slices.IndexFunc(todo, func(run stretch.Stretch) bool {
 			afterGap := rs.shelf.shared(run.Branch, run.From) < run.From && passed.Reach(run.Branch, run.From-1) < run.From
 			return !afterGap || now >= rs.movedAt+patience
 		})
 		if at < 0 {
-			return false
+			return rs.hasReady()
 		}
 		rs.readBlock(now, todo[at].Branch, todo[at].From)
+		blocks++
 	}
 	return true
 }
@@ -283,7 +291,7 @@ func (rs *Rescuer) postpone(run stretch.Stretch) {
 	rs.done, rs.postponed = rs.done.Minus(stretch.Set{run}), rs.postponed.With(run)
 }
 
-// queueReady reports whether all the ready updates have gone to the waiting room.
+// queueReady reports whether all the ready updates have gone to the waiting room, or are paused.
 func (rs *Rescuer) queueReady(now time.Duration) bool {
 	left := float64(rs.shelf.Claims.Claimed.Minus(rs.done).Count())
 	partsYield := len(rs.ready) > 0 && !rs.isShort() && rs.awaitsLinks()
@@ -300,6 +308,9 @@ func (rs *Rescuer) queueReady(now time.Duration) bool {
 		}
 		if load.Waiting >= max(share, leastShare)*float64(load.Room) || now < rs.restUntil {
 			return false
+		}
+		if rs.pauses(now) {
+			return true
 		}
 		switch rs.post.Recover(now, rs.ready[0].Record, rs.ready[0].at, rs.ready[0].heard, share) {
 		case Busy:

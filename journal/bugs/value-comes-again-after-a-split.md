@@ -1,0 +1,21 @@
+# After `promote`, a value that a retry had replaced is delivered a second time
+- State: open
+- Kind: wrong
+- Case: its test
+- Found by: a developer (a model), as the cost of [a fix](retry-lets-an-older-stranded-value-beat-the-newest.md)
+- Test: `TestUntilTheSidesMeetARetryIsLikeANewUpdate` in `internal/protocol/ledger`, which pins it
+
+The loser accepts "open" under a key. The winner accepts "closed", and then a retry of "open". When the sides meet, the post gives "closed" again, marked `again` and under the same name. `prefix` promises each update once.
+
+**Proof.** In run 1 the loser has accepted "open" under that key, before the winner accepted "closed". In run 2 it has not, so "open" is new, and the latest. Until the sides meet, the winner's side sees the same in both.
+The operator has promoted it to accept without the other side. To hold back every update that may be a retry is to accept none, and in run 2 the other side may never return, so "open" must be accepted and delivered (`eventual`).
+To call it "perhaps a retry" changes nothing, since a reader must still hold one of the two values, and in run 2 that must be "open". So in both runs a reader applies "closed" and then "open", and may keep no more than that.
+In run 1 it must end at "closed", and only a further delivery can bring it there. So the post either gives that value a second time, or leaves the older one for good.
+
+The same holds if "closed" is on a third side, which meets the winner before the loser does. It must then be delivered, since the loser may never come, and in run 2 it must not replace "open".
+
+**Where it does not come.** It needs a forced term since the fork (`TestAFirstTryThatWasNeverAcceptedDatesNoRetry`). A branch in reach is read before a value is superseded (`TestAThirdSidesValueComesBackFromUnderARetry`).
+The copy waits until the branches in reach are in, and is dropped if a later update has taken the subject.
+
+**Not covered.** After a forced term, the post does not know which of a branch's last updates were accepted, so an unaccepted first try can date a retry.
+A branch counts as in reach once its claim has come, and the post does not wait for claims.
