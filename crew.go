@@ -49,6 +49,11 @@ type ReportStatus = node.ReportStatus
 // See [tidecast/internal/node.Outbox] for what each means.
 type Outbox = node.Outbox
 
+// StuckReport is a neighbour's report that a node keeps, and that the post will not publish out of its turn.
+//
+// See [tidecast/internal/node.StuckReport] for its fields.
+type StuckReport = node.StuckReport
+
 // Send returns once a report is synced on this node, which needs no link. The node then sees to it that the report is published, once.
 func (n *Node) Send(ctx context.Context, report Report) (ReportStatus, error) {
 	return n.inner().Send(ctx, report)

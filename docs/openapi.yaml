@@ -143,6 +143,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/urgent"
         - {name: subject, in: query, schema: {type: string}, description: What the report is about. It is put under crews/NAME/.}
+        - {name: new, in: query, schema: {type: boolean}, description: The key has never been used. Leave it out of a retry.}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses:
         "200": {description: It is synced on this node., content: {application/json: {schema: {$ref: "#/components/schemas/ReportStatus"}}}}
@@ -522,6 +523,7 @@ components:
         part: {type: boolean, description: This number went to a part of a file. Pass over it.}
         recovered: {type: boolean}
         superseded: {type: boolean, description: It was recovered when its subject already had a later update.}
+        may_repeat: {type: boolean, description: "It is a report that may have come before, under the same name, in a part of the log that the post lacked."}
         again: {type: boolean, description: "It is a second copy of an update or an event. After a split, an older one had come behind the first."}
         unjudged: {type: boolean, description: "Nobody could say whether it is superseded, since an earlier release recovered it, or its post had a hole in its log."}
         origin: {$ref: "#/components/schemas/Cursor"}
@@ -619,6 +621,19 @@ components:
         damaged: {type: array, items: {type: string}, description: The files of reports that the disk has spoilt.}
         lost: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
         withheld: {type: array, items: {type: string}, description: "Of each revoked post's term, the cursor of the last report that is too old to send again."}
+        stuck:
+          type: array
+          description: Copies of neighbours' reports that the post will not publish for now.
+          items:
+            type: object
+            required: [sender, bytes, since, reason]
+            properties:
+              sender: {type: string}
+              bytes: {type: integer}
+              since: {type: string, format: date-time}
+              reason: {type: string}
+              start: {type: string, description: "Its first 1,024 bytes, if they are text."}
+              file: {type: string, description: Its file in the log's folder.}
         without_subject: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
     Published:
       description: Published lists some of one publisher's accepted updates, in order.

@@ -99,6 +99,7 @@ func marksOf(u tidecast.Update, stranded bool) string {
 	mark(u.Removes, "removed")
 	mark(u.Superseded, "superseded")
 	mark(u.Again, "again")
+	mark(u.MayRepeat, "may_repeat")
 	mark(stranded, "stranded")
 	return cmp.Or(strings.Join(marks, ","), "-")
 }

@@ -39,6 +39,8 @@ type Report struct {
 	Urgent bool
 	// Key, if set, makes Send safe to try again: a tablet's reports with the same key and content are published once.
 	Key string
+	// New says that this is the first try under Key, so that it waits for no history that the post lacks. Leave it out of a retry.
+	New bool `json:",omitzero"`
 }
 
 // Fate is what has become of a report.
@@ -93,13 +95,34 @@ type Outbox struct {
 	WithoutSubject []ReportStatus `json:"without_subject,omitempty"`
 	// Withheld has, of each revoked post's term, the last report that the node is too late to send again. Only `republish` brings those back.
 	Withheld []Cursor `json:"withheld,omitempty"`
+	// Stuck has the neighbours' routine reports that this node keeps, and that the post will not publish out of their turn.
+	Stuck []StuckReport `json:"stuck,omitempty"`
+}
+
+// StuckReport describes one of those. It may be the only copy.
+type StuckReport struct {
+	Sender string    `json:"sender"`
+	Bytes  int       `json:"bytes"`
+	Since  time.Time `json:"since"`
+	Reason string    `json:"reason"`
+	// Start is its first 1,024 bytes, if they are text. File is in the log's folder.
+	Start string `json:"start,omitzero"`
+	File  string `json:"file,omitzero"`
+}
+
+func stuckReportOf(r uplink.Stuck) StuckReport {
+	start := bytes.ToValidUTF8(r.Start, nil) // the cut may split a letter
+	if len(r.Start)-len(start) >= utf8.UTFMax {
+		start = nil
+	}
+	return StuckReport{r.Sender, r.Bytes, r.Sent.UTC(), r.Why, string(start), r.File}
 }
 
 func (n *Node) Send(ctx context.Context, report Report) (ReportStatus, error) {
 	var status ReportStatus
 	saved := make(chan error, 1)
 	n.turn(func(now time.Duration) {
-		n.core.Uplink().Send(now, uplink.Report{Body: report.Body, Subject: report.Subject, Urgent: report.Urgent, Sent: time.Now(), Key: report.Key}, func(e uplink.Entry, err error) {
+		n.core.Uplink().Send(now, uplink.Report{Body: report.Body, Subject: report.Subject, Urgent: report.Urgent, Sent: time.Now(), Key: report.Key, New: report.New}, func(e uplink.Entry, err error) {
 			if err == nil {
 				status = statusOfReport(e)
 			}
@@ -127,6 +150,9 @@ func (n *Node) Outbox() (Outbox, error) {
 		}
 		for _, e := range n.core.Uplink().Lost() {
 			outbox.Lost = append(outbox.Lost, statusOfReport(e))
+		}
+		for _, r := range n.core.Uplink().Stuck() {
+			outbox.Stuck = append(outbox.Stuck, stuckReportOf(r))
 		}
 		for _, at := range n.core.Uplink().Withheld() {
 			outbox.Withheld = append(outbox.Withheld, Cursor(at))
@@ -173,10 +199,11 @@ func (u Update) Attributed() []byte {
 		return u.Body
 	}
 	wrapped := struct {
-		Sender string  `json:"sender"`
-		Text   *string `json:"text,omitzero"`
-		Base64 []byte  `json:"base64,omitzero"`
-	}{Sender: u.Sender, Base64: u.Body}
+		Sender    string  `json:"sender"`
+		MayRepeat bool    `json:"may_repeat,omitzero"`
+		Text      *string `json:"text,omitzero"`
+		Base64    []byte  `json:"base64,omitzero"`
+	}{Sender: u.Sender, MayRepeat: u.MayRepeat, Base64: u.Body}
 	// JSON leaves these as they are, though they can start a new line or reverse this one.
 	misleads := func(r rune) bool { return r > ' ' && unicode.In(r, unicode.Cc, unicode.Bidi_Control) }
 	if utf8.Valid(u.Body) && !bytes.ContainsFunc(u.Body, misleads) {

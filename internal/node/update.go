@@ -20,6 +20,8 @@ type Update struct {
 	// Sender names the tablet whose report this is, and Sent is when that queued it, by its own clock. The post's own updates have neither.
 	Sender string
 	Sent   time.Time
+	// MayRepeat marks a report that may have come before, under the same Name, in a part of the log that the post lacked.
+	MayRepeat bool
 	// Recovered marks an update that was published again from a stranded branch. It comes late, so it
 	// may be older than updates before it: see Replaces.
 	Recovered bool
@@ -49,7 +51,7 @@ func UpdateOf(u ledger.Update) Update {
 	if u.Bulk {
 		u.Body = []byte{}
 	}
-	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Recovered, u.Superseded, u.Unjudged, u.Again, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk}
+	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Label.MayRepeat, u.Recovered, u.Superseded, u.Unjudged, u.Again, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk}
 }
 
 // Replaces reports whether u is to be kept in the place of held, which is of the same history and about the same thing.

@@ -21,6 +21,9 @@ func (c *Client) Send(ctx context.Context, report tidecast.Report) (status tidec
 	if report.Subject != "" {
 		query.Set("subject", report.Subject)
 	}
+	if report.New {
+		query.Set("new", "true")
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, savePatience, silentFor(savePatience))
 	defer cancel()
 	err = c.withKey(report.Key).await(ctx, http.MethodPost, "/v1/outbox?"+query.Encode(), report.Body, &status)

@@ -16,7 +16,7 @@ func (s *Server) send(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
-	switch status, err := s.node.Send(r.Context(), tidecast.Report{Body: body, Subject: r.URL.Query().Get("subject"), Urgent: isUrgent(r), Key: key}); {
+	switch status, err := s.node.Send(r.Context(), tidecast.Report{Body: body, Subject: r.URL.Query().Get("subject"), Urgent: isUrgent(r), Key: key, New: isSet(r, "new")}); {
 	case err == nil:
 		reply(w, http.StatusOK, status)
 	case r.Context().Err() != nil || errors.Is(err, tidecast.ErrClosed) || errors.Is(err, tidecast.ErrReportInDoubt):

@@ -47,6 +47,8 @@ type part struct {
 	Urgent  bool   `json:"urgent,omitzero"`
 	Body    []byte `json:"body,omitzero"`
 	progress
+	// untried says that the node has never been offered it.
+	untried bool
 }
 
 // progress is the part of a report's status that the map uses.
@@ -132,6 +134,9 @@ func (o *outbox) add(m message) error {
 	if m.Kind == crew.Note && waiting >= mostWaiting {
 		return fmt.Errorf("%d messages are still waiting to leave this tablet", waiting)
 	}
+	for i := range m.Parts {
+		m.Parts[i].untried = true
+	}
 	o.messages = withoutOldest(append(o.messages, m))
 	o.unsaved = o.save(o.messages, m)
 	sleep.Wake(o.added)
@@ -170,7 +175,7 @@ func (o *outbox) forPage(member string) []message {
 	return all
 }
 
-func (o *outbox) note(key string, index int, now progress) {
+func (o *outbox) note(key string, index int, now progress, tried bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, m := range o.messages {
@@ -179,6 +184,7 @@ func (o *outbox) note(key string, index int, now progress) {
 		}
 		p := &m.Parts[index]
 		before := p.progress
+		p.untried = p.untried && !tried
 		if p.progress = now; !p.waits() {
 			p.Body = nil
 		}
@@ -220,7 +226,8 @@ func (o *outbox) advance(ctx context.Context, n node, all []message, urgent bool
 				continue
 			}
 			now, isQueued := queued[p.ID]
-			if !isQueued && trouble == nil {
+			tried := !isQueued && trouble == nil
+			if tried {
 				overtaken := p.Subject != "" && slices.ContainsFunc(all[at+1:], func(m message) bool {
 					later := m.Parts[0]
 					return later.Subject == p.Subject && (!later.waits() || queued[later.ID].ID != "")
@@ -230,7 +237,7 @@ func (o *outbox) advance(ctx context.Context, n node, all []message, urgent bool
 			if !isQueued && trouble != nil {
 				now = progress{p.ID, p.Fate, trouble.Error()}
 			}
-			o.note(m.Key, index, now)
+			o.note(m.Key, index, now, tried)
 		}
 	}
 }
@@ -256,6 +263,9 @@ func (n node) send(ctx context.Context, key string, p part) (now progress, err e
 	query := url.Values{"urgent": {fmt.Sprint(p.Urgent)}}
 	if p.Subject != "" {
 		query.Set("subject", p.Subject)
+	}
+	if p.untried {
+		query.Set("new", "true")
 	}
 	err = n.exchange(ctx, http.MethodPost, "/v1/outbox?"+query.Encode(), key, p.Body, &now)
 	return now, err

@@ -26,6 +26,7 @@ type fakeOutbox struct {
 	sent        []string // the key and the words of each
 	fates       map[string]tidecast.Fate
 	routineFull bool
+	calledNew   []string
 }
 
 func (n *fakeOutbox) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -38,6 +39,9 @@ func (n *fakeOutbox) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		report, _ := crew.Parse("", body)
 		n.sent = append(n.sent, strings.TrimSpace(fmt.Sprint(r.Header.Get("Idempotency-Key"), " ", report.Kind)))
+		if r.FormValue("new") == "true" {
+			n.calledNew = append(n.calledNew, n.sent[len(n.sent)-1])
+		}
 		id = fmt.Sprint(len(n.sent))
 		n.fates[id] = tidecast.ReportQueued
 		fallthrough
@@ -100,6 +104,11 @@ func TestAMessageHasGotThroughOnlyWhenTheNodeSaysSo(t *testing.T) {
 			}
 			seen = len(sent)
 		}
+		fake.after(0, func() {
+			if fmt.Sprint(fake.calledNew) != "[map s 0 sos map e 0 safe]" {
+				t.Errorf("%q were called new, and only first tries are", fake.calledNew)
+			}
+		})
 	})
 }
 
@@ -117,7 +126,7 @@ func TestMessagesOutlastARestartAndDamageIsToldOf(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	o.note("a", 0, progress{ID: "1", Fate: tidecast.ReportAccepted})
+	o.note("a", 0, progress{ID: "1", Fate: tidecast.ReportAccepted}, true)
 	if got, damaged := f.loadMessages(); damaged || len(got) != 2 || got[0].waits() || !strings.Contains(string(got[1].Parts[0].Body), "Help b") {
 		t.Errorf("it loads %+v", got)
 	}

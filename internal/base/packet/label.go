@@ -22,6 +22,8 @@ type Label struct {
 	// Sender names the tablet whose report this is, and Sent is when that queued it, by its own clock. The post's own updates have neither.
 	Sender string
 	Sent   time.Time
+	// MayRepeat says that the post could not tell whether it had published that report before.
+	MayRepeat bool
 	// Rank orders the reports on one subject.
 	Rank Rank
 	// Trailer, unless 0, says that other publishers may have heard the same event, and that their updates differ only in so many last bytes.
@@ -53,6 +55,7 @@ const (
 	tagUnjudged
 	tagAsOf
 	tagAgain
+	tagMayRepeat
 )
 
 // longestExpiry is the most milliseconds in a time.Duration.
@@ -90,6 +93,7 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	add(l.Unjudged, tagUnjudged, nil)
 	add(!l.AsOf.IsZero(), tagAsOf, appendTime(nil, l.AsOf))
 	add(l.Again, tagAgain, nil)
+	add(l.MayRepeat, tagMayRepeat, nil)
 	if len(all) == 0 {
 		return r, nil
 	}
@@ -210,6 +214,8 @@ func (l *Label) read(tag uint64, value *fields) {
 		l.Unjudged = true
 	case tagAsOf:
 		l.AsOf = timeOf(value.fixed(timeSize))
+	case tagMayRepeat:
+		l.MayRepeat = true
 	case tagAgain:
 		l.Again = true
 	case tagHeard:

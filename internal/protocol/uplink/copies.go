@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 )
 
 // A tablet that cannot get through to the post gives each neighbour its routine reports: in order, and each once the one before is saved there.
@@ -14,6 +15,11 @@ const (
 	copyWindow = 32
 	// mostUnanswered questions take 28 s. The post is then off, or the way to it leads through a thief.
 	mostUnanswered = 3
+	// settleTime is how long a report must go unreplaced before neighbours get it, after which nothing replaces it.
+	// It doubles with each such report on a subject, so that a long trail of positions leaves only a few.
+	settleTime = 30 * time.Second
+	// longestStart is how much of a stuck report is shown.
+	longestStart = 1 << 10
 )
 
 func (c *custody) isUnanswered() bool {
@@ -29,12 +35,33 @@ type copying struct {
 	againAt time.Duration
 }
 
-// nextToCopy stops at a report that a newer one may replace, since a keeper could publish it after it was called replaced.
-func (w *wards) nextToCopy(port control.Port) (next *kept, after *Entry) {
+// settle reports whether the disk says that a report may have left. A keeper could otherwise publish one that was called replaced.
+func (c *custody) settle(now time.Duration, r *kept) bool {
+	if r.replaceable() && !r.doomed {
+		if r.settleAt == 0 {
+			wait := settleTime
+			for _, other := range c.reportsOf(r.lane) {
+				if other.left && other.Subject == r.Subject {
+					wait = min(2*wait, 24*time.Hour)
+				}
+			}
+			r.settleAt = now + wait
+		}
+		if now < r.settleAt {
+			return false
+		}
+		if r.left, r.outdated = true, false; r.marked {
+			c.unmark(now, []*kept{r})
+		}
+	}
+	return !r.replaceable() && !r.marked
+}
+
+func (w *wards) nextToCopy(now time.Duration, port control.Port) (next *kept, after *Entry) {
 	own := lane{w.Identity.ID, false}
 	for _, r := range w.custody.reportsOf(own) {
 		switch {
-		case !r.saved || r.unread || r.replaceable():
+		case !r.saved || r.unread || !w.custody.settle(now, r):
 			return nil, nil
 		case r.shared[port]:
 			after = &r.Entry
@@ -50,7 +77,7 @@ func (w *wards) nextToCopy(port control.Port) (next *kept, after *Entry) {
 // copyTo starts with the last piece, to which a neighbour answers at once if it has the report, or no room for it.
 func (w *wards) copyTo(now time.Duration, port control.Port) {
 	c := &w.neighbours[port].copying
-	r, after := w.nextToCopy(port)
+	r, after := w.nextToCopy(now, port)
 	if r == nil {
 		return
 	}
@@ -89,4 +116,26 @@ func (m *recall) latestOf(of lane) *Entry {
 		}
 	}
 	return latest
+}
+
+// Stuck is a neighbour's routine report that the post will not take from this node, since it is out of turn.
+type Stuck struct {
+	Sender, Why, File string
+	Sent              time.Time
+	Bytes             int
+	Start             []byte // of its body
+}
+
+// Stuck lists those that the node keeps.
+func (u *Uplink) Stuck() (all []Stuck) {
+	for _, q := range u.custody.queues {
+		for _, r := range q.reports {
+			if !r.isKeptRoutine() || !r.doubted {
+				continue
+			}
+			label, body, _ := packet.CutPrefix(joinData(r.pieces)) // no honest sender signs a malformed one
+			all = append(all, Stuck{r.pieces[0].sender.Name, r.Why, r.file, label.Sent, len(body), body[:min(len(body), longestStart)]})
+		}
+	}
+	return all
 }

@@ -71,6 +71,7 @@ type kept struct {
 	// outdated waits to hear whether a later report on its subject is new.
 	outdated bool
 	novelty  novelty
+	settleAt time.Duration // unless 0, when it ceases to be replaceable if it still cannot get through
 	// unranked waits for the horizon. If that has changed its rank, the file has yet to follow.
 	unranked, reranked bool
 	// passes says that it is short, and does not wait for the long ones before it.

@@ -28,7 +28,7 @@ const (
 // flight is how far the sending of a report has come.
 type flight struct {
 	begun     bool
-	mayRepeat bool  // an earlier life, or its own sender, may have sent it
+	mayRepeat bool  // an earlier life, a keeper or its own sender may have sent it
 	barred    bool  // by the post's last answer
 	doubted   bool  // likewise
 	unsent    []int // pieces

@@ -25,6 +25,7 @@ const (
 
 	notAllowed       = "the site was made by an earlier release, and takes no reports until its post runs with --allow-reports"
 	earlierIsAwaited = "the post waits for an earlier report of this tablet"
+	laterIsPublished = "a later report of its tablet has been published"
 	gateIsFull       = "the post holds as many reports as it has room for"
 )
 
@@ -69,6 +70,7 @@ type arrival struct {
 	label   packet.Label
 	body    []byte
 	since   uint64
+	usedKey bool
 	kept    bool // by its last piece
 	trace   trace
 	unsaved bool // by all of its pieces
@@ -134,7 +136,7 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 		l.pieces, g.pieces = l.pieces+len(a.pieces), g.pieces+len(a.pieces)
 	}
 	if a.heardAt, a.unsaved = now, a.unsaved && p.Purpose == ofUnsaved; a.lacking > 0 || kept {
-		a.since = min(a.since, g.since(now, p))
+		a.since, a.usedKey = min(a.since, g.since(now, p)), a.usedKey || p.Since&usedKey != 0
 	}
 	if kept && (!a.kept || a.After != p.After) || !kept && a.kept {
 		a.trace, a.doubted = trace{}, false
@@ -208,9 +210,11 @@ func (g *gate) advance(now time.Duration, l *line, a *arrival) {
 func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 	offer := ledger.Offer{
 		Publisher: l.publisher(a.id), Counter: 1, Line: l.publisher(0), Alike: true,
-		Body: a.body, Label: a.label, Urgent: l.Urgent && !a.label.Rank.IsStatement(), Streamed: !l.Urgent, New: g.Stream.HasRead(a.since),
+		Body: a.body, Label: a.label, Urgent: l.Urgent && !a.label.Rank.IsStatement(), Streamed: !l.Urgent,
 		Done: func(now time.Duration, outcome ledger.Outcome) { g.settle(now, l, a, outcome) },
 	}
+	mayRepeat, waits := g.judgeRepeat(now, l, a)
+	offer.Label.MayRepeat, offer.New = mayRepeat, !waits
 	if a.offered, a.why = true, ""; l.Urgent {
 		g.runs.in(g.Stream.Epoch()).noteUrgent(string(l.sender.SignKey), a.Run)
 	}
@@ -221,15 +225,6 @@ func (g *gate) offer(now time.Duration, l *line, a *arrival) {
 	if g.Stream.Offer(now, offer); l.Urgent && a.offered {
 		g.rations.spend(now, l.Sender, price)
 	}
-}
-
-// since is the first packet that could hold an earlier copy. A piece may wait at a relay for any time, so a first sending
-// proves only that the report is no older than the term for which it was sent.
-func (g *gate) since(now time.Duration, p *piece) uint64 {
-	if g.marks.note(now, g.Stream); p.Asks || p.Purpose == ofKept || p.Epoch != g.Stream.Epoch() {
-		return p.Since
-	}
-	return max(p.Since, g.marks[0].mark.Seq)
 }
 
 func (g *gate) settle(now time.Duration, l *line, a *arrival, outcome ledger.Outcome) {

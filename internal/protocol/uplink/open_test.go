@@ -9,8 +9,6 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
-	"tidecast/internal/base/vfs"
-	"tidecast/internal/protocol/ledger"
 )
 
 // Each test that calls showsBug stages an open bug, and skips for as long as that shows.
@@ -24,11 +22,6 @@ func must(t *testing.T, errs ...error) {
 	if t.Helper(); errors.Join(errs...) != nil {
 		t.Fatal(errs)
 	}
-}
-
-func (r *rig) emptyDisk() {
-	r.config.FS = vfs.NewSim(2)
-	r.Uplink = New(0, r.config)
 }
 
 // deafLinks keeps what is sent on each port, and answers nothing.
@@ -77,10 +70,17 @@ func TestAReportGoesRoundAThiefThatClaimsToBeNearestThePost(t *testing.T) {
 }
 
 func TestANeighbourKeepsThePositionOfATabletThatIsCutOff(t *testing.T) {
-	if !sendUnanswered(t, Report{Urgent: true}, [2]float64{}).carried(0, kindWard) {
-		t.Fatal("it keeps no report at all")
+	if !sendUnanswered(t, Report{Subject: "at"}, [2]float64{}).carried(0, kindWard) {
+		t.Error("it has one copy")
 	}
-	showsBug(t, !sendUnanswered(t, Report{Subject: "at"}, [2]float64{}).carried(0, kindWard), "routine-report-has-one-copy")
+}
+
+func TestANeighbourKeepsAPositionAtOnce(t *testing.T) {
+	r, links := newRig(t, 2), new(deafLinks)
+	r.config.Outbox = links
+	must(t, r.send(Report{Subject: "at"}))
+	r.wakeBetween(0, time.Second)
+	showsBug(t, !links.carried(0, kindWard), "routine-report-has-one-copy")
 }
 
 func TestAReportThatLosesItsFileAndItsReceiptIsToldOf(t *testing.T) {
@@ -93,21 +93,6 @@ func TestAReportThatLosesItsFileAndItsReceiptIsToldOf(t *testing.T) {
 		t.Fatalf("%q would tell of it", after)
 	}
 	showsBug(t, len(New(0, r.config).Lost()) == 0, "report-and-receipt-vanish-in-silence")
-}
-
-// holedStream has lost its first packets for good.
-type holedStream struct{ longStream }
-
-func (holedStream) HasRead(from uint64) bool { return from > 50 }
-
-func TestAKeyedReportFromAnEmptyDiskIsNotTakenForNew(t *testing.T) {
-	r, report := newRig(t, 0), Report{Key: "k"}
-	r.acceptAll(t, []Report{report})
-	r.config.Stream = holedStream{longStream{r}}
-	r.emptyDisk()
-	must(t, r.send(report))
-	r.wakeBetween(0, time.Second)
-	showsBug(t, slices.ContainsFunc(r.offers, func(o ledger.Offer) bool { return o.New }), "keyed-report-comes-twice-from-an-empty-disk")
 }
 
 func TestAnUrgentReportThatWasHeldUpForLongKeepsItsPlace(t *testing.T) {

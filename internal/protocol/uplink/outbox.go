@@ -40,6 +40,8 @@ type Report struct {
 	Sent    time.Time
 	// Key, if set, makes it the same report as any other with that key and content.
 	Key string
+	// New says that no report has been sent under Key before.
+	New bool
 }
 
 // Fate is what has become of a report.
@@ -79,9 +81,13 @@ func (u *Uplink) Send(now time.Duration, report Report, done func(Entry, error))
 	}
 	if report.Key == "" {
 		_ = binary.Read(c.Random, binary.BigEndian, &r.ID) // the node's source never fails
-		r.novelty = isNew
 	} else if r.ID = report.keyedID(); c.answerRetry(r, done) {
 		return
+	}
+	if report.Key == "" || report.New && !r.mayRepeat {
+		r.novelty = isNew
+	} else if !r.mayRepeat {
+		r.since |= usedKey
 	}
 	q := c.queueOf(r.lane)
 	if !q.hasRoomFor(r) {
@@ -124,7 +130,7 @@ func (c *custody) answerRetry(r *kept, done func(Entry, error)) bool {
 	}
 	e := c.fateOf(r.ID)
 	if e.Fate == "" || e.Fate == Lost {
-		if e.Fate == Lost || c.noFates { // the first try may be anywhere in the stream
+		if e.Fate == Lost { // the first try may be anywhere in the stream
 			r.since, r.mayRepeat = 0, true
 		}
 		return false

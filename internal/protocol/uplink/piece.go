@@ -41,7 +41,7 @@ type name struct {
 type heading struct {
 	ID ID
 	premise
-	// Since is how many packets the stream had at least, when the report was queued. No hole before that can hide it.
+	// Since is how many packets the stream had at least, when the report was queued. No hole before that can hide it, unless it has the bit usedKey.
 	Since uint64
 	// Turn rises with each report of a lane. It only tells relays which piece to pass first.
 	Turn         uint32
@@ -187,4 +187,11 @@ func (a *assembly) bytes() (size int) {
 		size += len(p.raw)
 	}
 	return size
+}
+
+func joinData(pieces []*piece) (data []byte) {
+	for _, p := range pieces {
+		data = append(data, p.data...)
+	}
+	return data
 }

@@ -11,7 +11,7 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
-// A report replaces those on its subject only once it is known to be new. One with no key is new by its making. Any other may be
+// A report replaces those on its subject only once it is known to be new. One with no key is, and so is one whose caller says so. Any other may be
 // a retry that the node has forgotten, so those before it wait, as outdated, until the post has said.
 
 // novelty is what is known of whether a report has been published before.

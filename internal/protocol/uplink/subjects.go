@@ -85,11 +85,7 @@ func (s *share) count(subject string, size int) {
 
 // read makes an update of a whole report. Of its sender's label it believes only the time, the rank, the name of what it restates, and a subject in the sender's own part of the state.
 func (s *subjectShares) read(sender *site.Member, pieces []*piece) (packet.Label, []byte) {
-	var data []byte
-	for _, p := range pieces {
-		data = append(data, p.data...)
-	}
-	claimed, body, _ := packet.CutPrefix(data)                                                                 // no honest sender signs a malformed one, so that report is left empty
+	claimed, body, _ := packet.CutPrefix(joinData(pieces))                                                     // no honest sender signs a malformed one, so that report is left empty
 	label := packet.Label{Sender: sender.Name, Rank: packet.Rank{Lift: claimed.Rank.Lift}, Name: claimed.Name} // a copy is marked even if it loses its subject
 	if year := claimed.Sent.UTC().Year(); year > 0 && year <= lastYear {
 		label.Sent = claimed.Sent

@@ -66,7 +66,9 @@ func (g *gate) isUnpassed(now time.Duration, l *line, a *arrival) bool {
 			g.tries--
 		}
 	}
-	a.doubted = t.passed
+	if a.doubted = t.passed; t.passed {
+		a.why = laterIsPublished
+	}
 	return false
 }
 

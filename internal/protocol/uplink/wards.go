@@ -128,7 +128,7 @@ func (w *wards) give(now time.Duration, port control.Port, reports []turn) {
 			s.ration = s.ration.spend(now, len(raw))
 			w.tell(port, kindWard, raw, urgency)
 		}
-		t.shared[port] = true
+		t.shared[port], t.mayRepeat = true, true
 	}
 }
 

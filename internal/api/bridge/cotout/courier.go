@@ -114,10 +114,7 @@ func (c *courier) add(e *errand) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.waiting.laneOf(e)
-	if !e.Fleeting { // under a key, each would wait at a node that is cut off, and replace none
-		e.Report.Key = rand.Text()
-	}
-	switch {
+	switch e.Report.Key, e.untried = rand.Text(), true; {
 	case e.Report.Subject == string(crew.Position):
 		c.fix = e
 	case l.bytes > errandsRoom:
@@ -190,17 +187,31 @@ func (c *courier) handOver(ctx context.Context, l *lane) {
 	for _, e := range c.due(time.Now(), l, false) {
 		var status tidecast.ReportStatus
 		var err error
+		isNew := c.noteTry(e)
+		send := func() (tidecast.ReportStatus, error) {
+			report := e.Report
+			report.New = isNew
+			return c.node.Send(ctx, report)
+		}
 		if e.isAcknowledgement() {
 			err = c.node.Acknowledge(ctx, e.Order)
-		} else if status, err = c.node.Send(ctx, e.Report); lacksRoomInState(err) && !e.Fleeting {
+		} else if status, err = send(); lacksRoomInState(err) && !e.Fleeting {
 			c.Count(1, "trying an event from ATAK without its subject: %v", err)
 			c.dropSubject(e)
-			status, err = c.node.Send(ctx, e.Report)
+			status, err = send()
 		}
 		if err != nil && c.isHeldUp(e, err) || err == nil && !c.settle(e, status) {
 			return
 		}
 	}
+}
+
+// noteTry reports whether it is the first.
+func (c *courier) noteTry(e *errand) (isFirst bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isFirst, e.untried = e.untried, false
+	return isFirst
 }
 
 func lacksRoomInState(err error) bool {

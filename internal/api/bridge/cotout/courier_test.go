@@ -25,6 +25,9 @@ import (
 	"tidecast/internal/testkit/meshtest"
 )
 
+// noAnswer is the code of a node that breaks the connection.
+const noAnswer = -1
+
 // outboxNode is a node's outbox, whose fates the test decides.
 type outboxNode struct {
 	sync.Mutex
@@ -33,6 +36,8 @@ type outboxNode struct {
 	attempts int
 	reports  []tidecast.ReportStatus
 	bodies   []string
+	// tries has the key of each attempt, and whether it said that it was new.
+	tries [][2]string
 }
 
 func (n *outboxNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -47,10 +52,13 @@ func (n *outboxNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case r.Method == http.MethodPost:
 		n.attempts++
+		n.tries = append(n.tries, [2]string{r.Header.Get("Idempotency-Key"), r.URL.Query().Get("new")})
 		if id = fmt.Sprintf("%s%x", r.Header.Get("Idempotency-Key"), r.URL.Query().Get("subject")); find() < 0 && (n.code == 0 || n.code == http.StatusGatewayTimeout) {
 			n.reports, n.bodies = append(n.reports, tidecast.ReportStatus{ID: id, Fate: tidecast.ReportQueued}), append(n.bodies, string(body))
 		}
-		if code = n.code; code == 0 {
+		if code = n.code; code == noAnswer {
+			panic(http.ErrAbortHandler)
+		} else if code == 0 {
 			code, answer = http.StatusOK, n.reports[find()]
 		}
 	case isAsked && find() < 0:
@@ -142,6 +150,18 @@ func TestACallIsSentOnceWhateverErrorTheNodeGives(t *testing.T) {
 			r.acceptTheOneCall()
 		})
 	}
+}
+
+func TestAPositionWhoseAnswerIsLostIsSentAgainUnderItsKey(t *testing.T) {
+	t.Parallel()
+	r := newErrandRig(t, noAnswer)
+	r.restart()
+	r.send(strings.NewReplacer("b-a-o-tbl", "a-f-G", "<detail>", `<detail><takv platform="ATAK"/><contact callsign="Boat" endpoint="*:-1:stcp"/>`).Replace(sosText()))
+	r.when(func(n *outboxNode) bool { return n.attempts >= 2 }, func(n *outboxNode) {
+		if key := n.tries[0][0]; key == "" || n.tries[0][1] != "true" || n.tries[1] != [2]string{key, ""} {
+			t.Errorf("the keys, and whether each was called new: %q", n.tries)
+		}
+	})
 }
 
 func TestACallThatTheNodeHasLostIsSentAgain(t *testing.T) {

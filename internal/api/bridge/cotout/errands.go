@@ -24,6 +24,7 @@ type errand struct {
 	// Told is where the crew was last told that it waits.
 	Told stage `json:"told,omitzero"`
 
+	untried bool // by this run, which made its key
 	stage   stage
 	since   time.Time     // when it reached that stage
 	reason  string        // why it waits there
