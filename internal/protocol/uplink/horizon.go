@@ -50,6 +50,8 @@ type value struct {
 	label packet.Label
 	// level is its rank, or its last statement's.
 	level packet.Tick
+	// lastUrgent is the number in the rank of the latest urgent one, which is never raised.
+	lastUrgent uint32
 }
 
 func newHorizon(now time.Duration) horizon {
@@ -71,7 +73,12 @@ func (c *custody) watchValue(now time.Duration, r *kept) (undo func()) {
 		h.follows, h.heard = true, label.Rank.Tick
 	}
 	label.Subject = r.Subject
-	before, v := h.values[r.Subject], &value{name{r.lane, r.ID}, label, label.Rank.Tick}
+	before, v := h.values[r.Subject], &value{name{r.lane, r.ID}, label, label.Rank.Tick, 0}
+	if r.Urgent {
+		v.lastUrgent = label.Rank.Number
+	} else if before != nil {
+		v.lastUrgent = before.lastUrgent
+	}
 	h.values[r.Subject] = v
 	h.tied = h.tied || !h.isBelow(v.level.Heard)
 	return func() {
@@ -129,8 +136,12 @@ func (c *custody) takeHorizon(now time.Duration, a answer) {
 	isPassed := map[string]bool{} // by a value whose rank stays, above which none before it may rise
 	for _, r := range slices.Backward(c.reportsOf(lane{c.Identity.ID, false})) {
 		passed, seen := isPassed[r.Subject]
-		if v := h.values[r.Subject]; !seen {
+		v := h.values[r.Subject]
+		if !seen {
 			passed = v == nil || v.name != name{r.lane, r.ID}
+		}
+		if label, _, _ := packet.CutPrefix(r.data); v != nil && label.Rank.Number < v.lastUrgent {
+			passed = true
 		}
 		if isPassed[r.Subject] = passed || !r.unranked || r.left; !isPassed[r.Subject] {
 			c.rerank(r)

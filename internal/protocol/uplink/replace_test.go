@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger"
 )
 
@@ -68,5 +69,20 @@ func TestATrailOfKeyedPositionsKeepsOutNoNoteAndOnlyItsLastLeaves(t *testing.T) 
 	tablet.meet(post)
 	if got := tablet.meet(post); !slices.Equal(got, []string{fmt.Sprint(MaxWaiting), "note"}) {
 		t.Errorf("the post took %d, from %.5q", len(got), got)
+	}
+}
+
+func TestAPositionThatWaitedNeverOutranksALaterSOS(t *testing.T) {
+	tablet := newRig(t, 2)
+	must(t, tablet.send(position("before")), tablet.send(Report{Subject: "at", Urgent: true}), tablet.send(position("after")))
+	told := dating{Horizon: packet.Origin{Seq: 5}, Latest: packet.Origin{Seq: 9}}
+	tablet.custody.takeHorizon(0, answer{verdict{Name: tablet.custody.inquiry(), Standing: dated}, encode(told)})
+	var ranks []packet.Rank
+	for _, urgent := range []bool{false, true} {
+		label, _, _ := packet.CutPrefix(tablet.custody.reportsOf(lane{tablet.config.Identity.ID, urgent})[0].data)
+		ranks = append(ranks, label.Rank)
+	}
+	if ranks[0].Compare(ranks[1]) > 0 {
+		t.Errorf("the SOS would have to be published again: %+v", ranks)
 	}
 }
