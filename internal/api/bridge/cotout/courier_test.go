@@ -156,7 +156,7 @@ func TestAPositionWhoseAnswerIsLostIsSentAgainUnderItsKey(t *testing.T) {
 	t.Parallel()
 	r := newErrandRig(t, noAnswer)
 	r.restart()
-	r.send(strings.NewReplacer("b-a-o-tbl", "a-f-G", "<detail>", `<detail><takv platform="ATAK"/><contact callsign="Boat" endpoint="*:-1:stcp"/>`).Replace(sosText()))
+	r.send(selfOf("A-1"))
 	r.when(func(n *outboxNode) bool { return n.attempts >= 2 }, func(n *outboxNode) {
 		if key := n.tries[0][0]; key == "" || n.tries[0][1] != "true" || n.tries[1] != [2]string{key, ""} {
 			t.Errorf("the keys, and whether each was called new: %q", n.tries)
