@@ -49,6 +49,7 @@ That last claim was wrong too. The post need not order a kept report among other
 | **Each neighbour gets the whole lane, one report after another** | Chosen. No keeper depends on another. A photo crosses each link, but those are idle in a part that is cut off. |
 | A copy goes on without its predecessor after 30 s, as an SOS does | Not built. A split alone would then break a living tablet's order. |
 | A copy that has been passed is published as recovered | Not built. The report that seems to have passed it may be from an earlier disk, and only clocks could say. |
+| **A report with a subject is kept once it has stood for 30 s, doubling with each on its subject** | Chosen. It then counts as having left, so no fate is taken back. A boat that keeps moving leaves none. |
 | Positions are kept too, and stay `queued` until a later one is accepted | Not built. Every position of a boat that is cut off would stay on its disk and on each neighbour's. |
 
 In the simulator, a keeper brings a sunk boat's notes and a photo of 300 KB in order, after it and the post have both restarted. [Some reports still have one copy](bugs/routine-report-has-one-copy.md).

@@ -11,3 +11,6 @@ Where nothing else orders two of a crew's reports, the tablet's clock does. It l
 The neighbours have since lost power, and their clocks may be wrong too. Every disk and message is the same, and the later report differs. No more news can come, and a state with neither value is wrong in both runs.
 
 **Does the argument hold?** A tester (a model) who had not written it says: not in full. It needs the neighbours to have lost power too. Otherwise their ages of the reports, or the tablet's boot id and uptime, could order them.
+
+**Weighed, and not built.** A keeper's age of a report is not signed by its sender, so a stolen keeper could choose a crew's latest value. A boot's name and uptime in the rank would order two runs of one boot.
+That needs a new field in every rank, and a rule in the state's merge that stays the same in any order of arrival. It does nothing once the tablet has been restarted, as after most lost disks.

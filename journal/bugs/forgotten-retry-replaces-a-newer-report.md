@@ -9,7 +9,7 @@
 
 **Cause.** The tablet took any key that it did not remember for a new one.
 
-**Fix.** A report replaces others only once it is known to be new. One with no key is. Of any other the tablet asks the post, and those before it stay queued until the answer comes.
+**Fix.** A report replaces others only once it is known to be new. One with no key is, and so is one whose caller says so. Of any other the tablet asks the post, and those before it stay queued until the answer comes.
 That also does the work of [the rule for a folder with missing fates](retry-after-the-upgrade-drops-a-newer-position.md), which is deleted.
 
 | Option | Why not |
@@ -19,5 +19,4 @@ That also does the work of [the rule for a folder with missing fates](retry-afte
 | Remember every key, as in a Bloom filter | An empty or old disk looks like a complete one. |
 | Keep only the last few outdated reports | A program that sends its whole history again would still push the newest out. |
 
-**Cost.** Out of reach, keyed values on one subject pile up as `queued`. Past 4,096 of them, more are refused, though other reports are not. Replacing takes a round trip, and a post that lacks history publishes them all.
-The ATAK bridge now sends positions and repeats of an alarm with no key, as the map does its positions. If the node's answer to one is lost, that one can come twice.
+**Cost.** Out of reach, keyed values on one subject pile up as `queued`. Past 4,096 of them, more are refused, though other reports are not. Replacing takes a round trip, and a post that lacks history gets them all. A caller is spared all that if it calls its first tries new.

@@ -1,18 +1,23 @@
 # A keyed report comes twice if its tablet has lost its disk and the post lacks history
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: `TestAKeyedReportFromAnEmptyDiskIsNotTakenForNew` in `internal/protocol/uplink`, which skips while it shows
+- Test: `TestAKeyedReportFromAnEmptyDiskIsNotTakenForNew` in `internal/protocol/uplink`
 
-Neither the tablet nor the post can tell that the key has been used.
+**Cause.** A tablet said that a report was no older than the moment at which it was queued. That is false of a retry that the tablet has forgotten, so a post with a hole took the retry for new.
 
-**Proof.** This is for history of which every copy is lost. In run 1 the lost packets held the report, and its caller retries on an emptied tablet. In run 2 they held another, and the caller sends this one for the first time.
-Every disk and request is the same. Run 2 must publish it, and run 1 must not. Waiting brings nothing back, and "not known" would be the answer to every keyed SOS of that tablet for good.
+**Fix.** The post never guesses. A report needs no history if it has no key, or its caller says that the key is new, as the map and `cot-out` do on a first try.
+Any other needs all of it. A routine one waits for that. An urgent one goes after 2 s, marked `may_repeat`. A routine one has that mark too if the hole proves final.
 
-**Not covered by the proof.** The post may only lack history that others still hold. It could wait for that, but such waiting [held up every SOS of a boat](post-without-old-history-holds-up-every-sos-of-a-boat.md).
+| Option | Why not |
+| --- | --- |
+| Every keyed report waits | It holds up an SOS for good. |
+| Answer `unknown` | The caller would send the SOS again with no key, and readers would get it twice with no mark and two names. |
+| An urgent one goes at once | A post that is about to read the hole would repeat it for nothing. |
 
-**Does the argument hold?** A tester (a model) who had not written it says: not at all. The node could answer `unknown`, and let the caller send it with no key.
+**Proof** that an SOS in doubt can come twice. In run 1 a hole holds the SOS, and its caller retries on an emptied tablet. In run 2 the hole holds another, and the caller sends this one for the first time without calling it new.
+Every disk in reach and every request is the same. Run 2 may not hold up the SOS, so run 1 publishes it too. What is left is to say that it is not known, which the mark does.
 
-**Weighed, and not built.** No tablet can tell that its disk is whole, since an old copy looks the same. So every keyed report would be in doubt at such a post, and the map and ATAK give every SOS a key.
-To wait would hold each of those for good. To answer `unknown` needs a new fate in the API, and both screens would then send the SOS again with no key, which publishes it twice as now.
+**Cost.** At such a post a routine keyed report that is not called new holds up its tablet's routine lane until every tablet has answered. That includes a note which the map or `cot-out` had to try twice.
+An urgent report that may have left during the hole used to wait for good, and now goes after 30 s with the mark. Labels have one more tag.

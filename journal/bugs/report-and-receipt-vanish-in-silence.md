@@ -12,3 +12,6 @@ The two folders are the same, which the test checks, and no other node has heard
 A third file would only move the fault to the loss of three.
 
 **Does the argument hold?** A tester (a model) who had not written it says: only for a tablet with no link. A linked one could learn its count from a neighbour.
+
+**What is left for a linked tablet.** Neighbours now keep a report with a subject too, once it has stood. So the silent loss needs both files to go before the report has left or been copied.
+A count at a neighbour was weighed, and not built. It needs a signed message for each report, saved by the neighbour, and the post's word on whether each missing one was published.

@@ -13,3 +13,6 @@ The running nodes cannot tell them apart. Run 2 must publish B, so run 1 does, a
 **Not covered by the proof.** The empty updates and the copies. Ranks that travel outside the numbered stream would end them, which has not been built.
 
 **Does the argument hold?** A tester (a model) who had not written it says: for lateness, and not for the copies or the empty updates.
+
+**Fixed in part.** One kind of copy [needed no lost disk at all](waiting-position-outranks-a-later-sos.md). A keyed report that both sides of a split accepted leaves no empty update.
+Statements could take no number in the same way. That was not built: the state, its pages and the sender's own search all find a statement by its number.

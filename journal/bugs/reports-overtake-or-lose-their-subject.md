@@ -12,3 +12,8 @@ A report past a tablet's 512 KiB of state is published without its subject, with
 Run 1 must publish the SOS in the end. Until then run 2 is the same, so it does too, and the earlier report is late or lost.
 
 **Does the argument hold?** A tester (a model) who had not written it says: not in full. Custody in order at each hop would cost only delay, and a report that would lose its subject could be refused.
+
+**Proof** that custody in order is no way out. A link lasts long enough for an SOS, and not for the backlog before it. Then the tablet is cut off: for good in run 1, and for an hour in run 2.
+A neighbour must get a new SOS whatever waits before it, so in both runs it has the SOS alone. The first proof then applies. This one rests on the rule that no backlog may hold up an SOS.
+
+**Not covered by either.** The lost subject. A tablet refuses a routine report that it knows will not fit. The post cannot refuse one that was called `queued`, and to hold it would stop that tablet's routine reports for good.

@@ -9,7 +9,7 @@
 A question carries the whole of a short report.
 After 28 s with no answer, a sender also gives its routine reports to every neighbour, which brings them by its own way (`TestAnUnansweredReportGoesToANeighbourThatIsNotUphill`).
 
-**Still open.** A thief that claims to be nearer the post than any other neighbour is the only way uphill. That still holds up a report with a subject, which has no keeper, and any whose keepers' ways all lead through the thief. The other pieces of a long report, and receipts, still take the best link.
+**Still open.** A thief that claims to be nearer the post than any other neighbour is the only way uphill. That still holds up a report with a subject for 30 s more, or for as long as newer ones keep replacing it, and any whose keepers' ways all lead through the thief. The other pieces of a long report, and receipts, still take the best link.
 Flooding an unanswered SOS would get round the thief. It was not built, since every waiting SOS would then flood the mesh whenever the post dies, and replays would need a bound.
 
 **Proof.** This is for the saves that it claims. In run 1 a member saves a packet and signs that it has. In run 2 its thief signs the same, and keeps the packet in memory to answer any question.

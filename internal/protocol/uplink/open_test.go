@@ -63,7 +63,7 @@ func TestAnUnansweredReportGoesToANeighbourThatIsNotUphill(t *testing.T) {
 	}
 }
 
-// A keeper's way may lead through the thief too, and a position has no keeper.
+// A keeper's way may lead through the thief too, and a position has no keeper until it has stood for long.
 func TestAReportGoesRoundAThiefThatClaimsToBeNearestThePost(t *testing.T) {
 	links := sendUnanswered(t, Report{Subject: "at"}, [2]float64{400, 0})
 	showsBug(t, !links.carried(1, kindPiece) && !links.carried(1, kindWard), "stolen-tablet-holds-up-reports")
