@@ -25,7 +25,7 @@ var ErrNoSuchReport = node.ErrNoSuchReport
 
 // Report is what a crew sends to the post, which publishes it with the tablet's name as its Sender.
 //
-// Fields: Body, Subject, Urgent, Key.
+// Fields: Body, Subject, Urgent, Key, New.
 // See [tidecast/internal/node.Report] for what each means.
 type Report = node.Report
 
@@ -45,13 +45,14 @@ type ReportStatus = node.ReportStatus
 
 // Outbox is what a node has yet to see in the stream.
 //
-// Fields: Waiting, Damaged, Lost, WithoutSubject, Withheld.
+// Fields: Waiting, Damaged, Lost, WithoutSubject, Withheld, Stuck.
 // See [tidecast/internal/node.Outbox] for what each means.
 type Outbox = node.Outbox
 
 // StuckReport is a neighbour's report that a node keeps, and that the post will not publish out of its turn.
 //
-// See [tidecast/internal/node.StuckReport] for its fields.
+// Fields: Sender, Bytes, Since, Reason, Start, File.
+// See [tidecast/internal/node.StuckReport] for what each means.
 type StuckReport = node.StuckReport
 
 // Send returns once a report is synced on this node, which needs no link. The node then sees to it that the report is published, once.
