@@ -17,6 +17,10 @@ func (f *Folder) generation(name string) int64 {
 		return 0
 	}
 	defer func() { _ = file.Close() }()
+	// A FUSE driver may answer this call with whatever was in its memory.
+	if system := new(unix.Statfs_t); unix.Fstatfs(int(file.Fd()), system) != nil || system.Type == unix.FUSE_SUPER_MAGIC {
+		return 0
+	}
 	generation, _ := unix.IoctlGetInt(int(file.Fd()), getVersion)
 	return int64(generation)
 }

@@ -33,3 +33,29 @@ func TestACardWithNoTimesOfBirthTellsAChmodFromACopy(t *testing.T) {
 		t.Error("a copy in its place, which gets the same inode, has the same birth")
 	}
 }
+
+func TestAFileOnExFATKeepsItsBirthWhenTheCardIsMountedAgain(t *testing.T) {
+	dir := t.TempDir()
+	shell := func(script string) ([]byte, error) {
+		command := exec.CommandContext(t.Context(), "sh", "-c", script)
+		command.Dir = dir
+		return command.CombinedOutput()
+	}
+	if said, err := shell("truncate -s 8M image && mkfs.exfat image && mkdir card"); err != nil {
+		t.Skipf("cannot make a card: %s", said)
+	}
+	var births []int64
+	for range 3 {
+		if said, err := shell("mount -o loop -t exfat-fuse image card && touch card/anchor"); err != nil {
+			t.Skipf("cannot mount a card: %s", said)
+		}
+		folder, err := OpenFolder(filepath.Join(dir, "card"))
+		must(t, err)
+		births = append(births, folder.Born("anchor"))
+		must(t, folder.Close())
+		must(t, syscall.Unmount(filepath.Join(dir, "card"), 0))
+	}
+	if births[0] != births[1] || births[1] != births[2] {
+		t.Errorf("its births are %v", births)
+	}
+}

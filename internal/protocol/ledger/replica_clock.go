@@ -64,6 +64,9 @@ func (l *Ledger) streamTime(own time.Time) time.Time {
 		return own
 	}
 	if c.told.IsZero() && l.state.ClockLead != 0 && l.term.Home() != l.me.ID {
+		if l.post == nil { // its log may yet grow
+			return l.timeAfterRestart(own)
+		}
 		c.term, c.heardAt, c.told = l.term.ID(), c.now, l.timeAfterRestart(own)
 	}
 	if c.told.IsZero() || l.keys.Void(c.term) || !l.term.StandIn && c.wasSet(own) {
@@ -73,13 +76,16 @@ func (l *Ledger) streamTime(own time.Time) time.Time {
 }
 
 // timeAfterRestart is for a spare whose clock was wrong, and may or may not have been put right. Of the two times it takes the
-// earlier, which ends no value too soon, unless the stream is already past that.
+// nearer to the stream's last, and never goes back before that.
 func (l *Ledger) timeAfterRestart(own time.Time) time.Time {
-	earlier := own.Add(-max(l.state.ClockLead, 0))
-	if l.PostTime().Sub(earlier) > takeover.ClockSlack {
-		return own.Add(-min(l.state.ClockLead, 0))
+	last, likely := l.PostTime(), own.Add(-l.state.ClockLead)
+	if own.Sub(last).Abs() < likely.Sub(last).Abs() {
+		likely = own
 	}
-	return earlier
+	if likely.Before(last) {
+		return last
+	}
+	return likely
 }
 
 // wasSet reports that a promoted spare's clock has been set. It is the post for good, so that sets the site's time.

@@ -292,3 +292,27 @@ func TestAPromotedSpareThatRestartsTakesNoTimeFromItsStandIn(t *testing.T) {
 		t.Errorf("its time is %v ahead, and its clock a minute", m.spareIsAheadBy())
 	}
 }
+
+func TestASpareWhoseClockWasPutRightAddsNoOldErrorToIt(t *testing.T) {
+	m, ahead := skewedSpare(t, 2*time.Minute, -24*time.Hour)
+	m.crash(0, 1)
+	ahead[1] = 0
+	if m.start(1); m.spareIsAheadBy() > 2*time.Minute {
+		t.Errorf("its time is out by %v", m.spareIsAheadBy())
+	}
+}
+
+func TestARestartedSpareChoosesItsTimeOnlyOnceItHasTheStream(t *testing.T) {
+	m, ahead := skewedSpare(t, 0, 50*time.Second)
+	m.crash(1)
+	m.run(55 * time.Second)
+	m.publisher('b').publish(1)
+	m.crash(0)
+	ahead[1] = 0
+	m.start(1)
+	host{m.nodes[1].ledger}.TimeOfDay()
+	m.run(3 * time.Second)
+	if m.promote(1); m.spareIsAheadBy() != 0 {
+		t.Errorf("its time is out by %v", m.spareIsAheadBy())
+	}
+}
