@@ -1,7 +1,9 @@
 package check
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -173,4 +175,18 @@ func TestALaterPromotionExcusesNoNumberThatWasUsedTwiceBeforeIt(t *testing.T) {
 	again.Term, again.Seq = secondTerm, 2
 	st.answers = slices.Insert(st.answers, 3, again)
 	expect(t, st.judge(), "prefix", "with no branch to allow it")
+}
+
+// Both terms began before the promotion. The first tells its number 9 only at 8 s, as a forced term does that marks an old tail.
+func TestAForkIsDatedByWhenTheEarlierTermsNumberWasTold(t *testing.T) {
+	t.Parallel()
+	for promotion, allowed := range map[string]bool{"6s": true, "9600ms": false} {
+		st := newStory(t, twoBridges+"duration: 12s\nload: [{at: 0s, pps: 1}]\nevents: [{at: "+promotion+", do: promote, spare: 2}]", 1000)
+		again := st.answers[2]
+		again.Term, again.Seq = secondTerm, 9
+		st.answers = slices.Insert(st.answers, 3, again)
+		if err := st.judge().Broken(); strings.Contains(fmt.Sprint(err), "number 9 holds both") == allowed {
+			t.Errorf("with a promotion at %s: %v", promotion, err)
+		}
+	}
 }

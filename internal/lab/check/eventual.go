@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"tidecast/internal/base/flow"
@@ -146,6 +147,9 @@ func (j *judge) checkGapNotices(found *breaches) {
 	for _, fault := range j.run.Faults {
 		if fault.Kind == record.ToldToSkip && fault.At < j.mesh.holesFrom {
 			found.add("%v had its publisher skip an update at %v, though it had lost none", oneNode(fault.Node), fault.At)
+		}
+		if id, _ := strconv.ParseUint(fault.Note, 10, 64); fault.Kind == record.ToldToSkip && j.stream.byID[id] != nil && len(j.stream.byID[id].copies) == 0 {
+			found.add("%v had its publisher skip update %d at %v, which no disk has ever had", oneNode(fault.Node), id, fault.At)
 		}
 		if fault.Kind == record.ToldOfGap && fault.At < j.mesh.holesFrom && !told[fault.Node] {
 			told[fault.Node] = true

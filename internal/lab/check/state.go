@@ -206,7 +206,16 @@ func (j *judge) checkStateEnds(kept []uint64, found *breaches) {
 		if got < whole && (!stopped || got < kept[node]) {
 			found.add("%v's state is last exact at number %d, and its other reader has %d", oneNode(node), got, whole)
 		}
+		if last[node].Partial && kept[node] == math.MaxUint64 && j.hasAllInReach(node) {
+			found.add("%v's state ends partial, beside a post and a copy of every update", oneNode(node))
+		}
 	}
+}
+
+// hasAllInReach reports that the disks in a node's reach hold every update that its reader has passed.
+func (j *judge) hasAllInReach(node int) bool {
+	r, present := &j.readers[node], j.presentAt[node]
+	return present != nil && len(r.skips) == 0 && !slices.ContainsFunc(r.line.updates, func(u *update) bool { return u != nil && !present[u.index] })
 }
 
 // noteKept gives each member the last number that the island must hold, which beside a working post is any.

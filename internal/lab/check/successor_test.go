@@ -73,7 +73,10 @@ func TestATakeoverAloneExcusesNoHole(t *testing.T) {
 		"updates are gone": {told(record.ToldOfGap), "eventual"},
 		"skip an update":   {told(record.ToldToSkip), "eventual"},
 		"called itself partial": {func(run *record.Run) {
-			run.States = []record.State{{At: 21 * sec, Node: 4, Term: firstTerm, Seq: 100, Partial: true}}
+			partial := record.State{At: 21 * sec, Node: 4, Term: firstTerm, Seq: 100, Partial: true}
+			mended := partial
+			mended.At, mended.Partial = 22*sec, false
+			run.States = []record.State{partial, mended}
 		}, "prefix"},
 	} {
 		expect(t, takenOver(t, lostPost).judgeWith(c.claim), c.broken, phrase)
@@ -98,5 +101,16 @@ func TestAPutMustBeAcceptedWhereTheSiteHasRoom(t *testing.T) {
 	t.Parallel()
 	for load, broken := range map[string]string{light: "files", flatOut: ""} {
 		expect(t, newStory(t, twoBridges+load+"files: [{at: 1s, name: plan, bytes: 100000}]", 100).judge(), broken, "")
+	}
+}
+
+func TestAPublisherMaySkipOnlyWhatADiskHasHad(t *testing.T) {
+	t.Parallel()
+	for skipped, broken := range map[string]string{"100": "", "101": "eventual"} {
+		expect(t, takenOver(t, lostPost+", {at: 11s, do: corrupt, nodes: [2]}").judgeWith(func(run *record.Run) {
+			run.Updates = append(run.Updates, record.Update{ID: 101, Offered: 20 * sec, Bytes: 1, Hash: hashOf(101)})
+			run.Answers = append(run.Answers, record.Answer{Update: 101, Post: 1, Sent: 20 * sec, At: 20 * sec, Verdict: record.Unknown})
+			run.Faults = []record.Fault{{At: 20 * sec, Node: 1, Kind: record.ToldToSkip, Note: skipped}}
+		}), broken, "")
 	}
 }

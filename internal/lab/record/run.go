@@ -244,7 +244,7 @@ const (
 	Forced FaultKind = "forced"
 	// ToldOfGap says that the node told a reader that the updates which it waits for will not come.
 	ToldOfGap FaultKind = "told of a gap"
-	// ToldToSkip says that the post told a publisher that an update was published into what is now a hole.
+	// ToldToSkip says that the post told a publisher that an update was published into what is now a hole. The note may have its ID.
 	ToldToSkip FaultKind = "told to skip"
 	// Failed nodes panicked, exited, would not start or gave a reader an error. The run fails.
 	Failed FaultKind = "failed"

@@ -2,14 +2,17 @@ package sim
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sort"
 	"time"
 
 	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/scenario"
 )
 
 // freshness fails a node that claims to be fresher than it is, in every run: one that says that it was current at
-// some time must have each update that the post of its term had accepted by then.
+// some time must have each update that any post had accepted by then. Once the history may have forked, only its own term's post counts.
 type freshness struct {
 	samples  int
 	accepted map[uint64][]acceptance // by epoch, in order
@@ -81,8 +84,14 @@ func (f *freshness) judge(s *Sim, h *host) error {
 	if !live.Known || currentAt <= at.since {
 		return nil
 	}
-	if last := f.acceptedBy(at.epoch, int(currentAt/record.SampleEvery)); last > log.Delivered() {
-		return fmt.Errorf("it says that it was current at %v, and lacks update %d, which was accepted by then", currentAt, last)
+	for _, epoch := range slices.Sorted(maps.Keys(f.accepted)) {
+		if last := f.acceptedBy(epoch, int(currentAt/record.SampleEvery)); last > log.Delivered() && (epoch == at.epoch || !s.mayHaveForked()) {
+			return fmt.Errorf("it says that it was current at %v, and lacks update %d, which was accepted by then", currentAt, last)
+		}
 	}
 	return nil
+}
+
+func (s *Sim) mayHaveForked() bool {
+	return s.usurped || slices.ContainsFunc(s.scenario.Events, func(e scenario.Event) bool { return e.Do == scenario.Promote && e.At <= s.now })
 }

@@ -56,3 +56,14 @@ func TestTheLosingSideOfASplitDoesNotCallItselfCurrent(t *testing.T) {
 		t.Errorf("it says that it had everything %v ago: %+v", whole.Age, tablet.Ledger().Status(now))
 	}
 }
+
+func TestWithNoForkANodeIsHeldToWhatAnyPostHadAccepted(t *testing.T) {
+	t.Parallel()
+	run := start(t, triangle+"duration: 20s, load: [{pps: 20}, {at: 5s, pps: 0}]", quick)
+	runUntil(t, run, 10)
+	successor := run.hosts[0].node.Ledger().Epoch() + 1
+	run.publisher.acceptedIn[successor] = run.Accepted() + 1
+	if err := run.RunUntil(14 * time.Second); err == nil || !strings.Contains(err.Error(), "says that it was current") {
+		t.Errorf("the nodes of a replaced post may say that they are current (%v)", err)
+	}
+}

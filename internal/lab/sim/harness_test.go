@@ -82,3 +82,21 @@ func TestAPromotionOutlastsTheSparesTroubles(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUpdateIsHeldIfItsPacketsSurviveOnDifferentDisks(t *testing.T) {
+	t.Parallel()
+	run := start(t, triangle+"duration: 20s, load: [{pps: 4, bytes: 20000}, {at: 2s, pps: 0}]", quick)
+	runUntil(t, run, 15)
+	for node := range 3 {
+		if err := run.Rot(node, uint64(5+node)); err != nil {
+			t.Fatal(err)
+		}
+		if _, broken := run.hosts[node].readable(); len(broken) == 0 {
+			t.Fatalf("node %d can read everything by itself", node)
+		}
+	}
+	run.surveyDisks()
+	if copies := run.recorder.Take().Copies; !slices.ContainsFunc(copies, func(c record.Copy) bool { return c.Fate == record.Held && c.First == 1 }) {
+		t.Errorf("the first update is not held: %v", copies)
+	}
+}

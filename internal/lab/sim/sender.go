@@ -131,9 +131,13 @@ func (s *sender) answered(outcome ledger.Outcome) {
 
 // passOver goes on past updates that were published into what is now a hole, as `tidecast publish` does. They stay on record as unknown.
 func (s *sender) passOver(count uint64) {
-	s.publisher.post.record(record.ToldToSkip, "")
 	s.window.Send(0)
 	for range min(count, uint64(s.window.Len())) {
+		skipped := fmt.Sprint(s.open.ids[0])
+		if s.key == reusedKey {
+			skipped = "" // its counter may have been used for other input
+		}
+		s.publisher.post.record(record.ToldToSkip, skipped)
 		if s.key != reusedKey && s.window.Untried() {
 			s.publisher.post.fail(fmt.Errorf("it has its publisher skip update %d, which no post can have taken", s.open.ids[0]))
 		}

@@ -42,7 +42,10 @@ func (h *host) survey() {
 		}
 	}
 	whole, broken := h.readable()
-	if h.disk.readFault != nil || h.disk.openFault != nil {
+	if len(broken) > 0 {
+		whole, broken = h.readable(h.logsInReach()...)
+	}
+	if h.disk.failsReads() {
 		report(record.Destroyed, whole)
 	} else {
 		report(record.Held, whole)
@@ -50,6 +53,18 @@ func (h *host) survey() {
 	report(record.Broken, broken)
 	report(record.Destroyed, h.disk.destroyed)
 	report(record.Shed, h.rightlyShed())
+}
+
+func (d *disk) failsReads() bool { return d.readFault != nil || d.openFault != nil }
+
+// logsInReach are those from which the node could mend its own.
+func (h *host) logsInReach() (logs []packet.Source) {
+	for _, number := range h.sim.islandOf(h.number)[1:] {
+		if other := h.sim.hosts[number]; !other.disk.failsReads() {
+			logs = append(logs, other.provable(""))
+		}
+	}
+	return logs
 }
 
 // rightlyShed leaves out the updates whose last copy a fault has taken, unless a node has warned of too few copies.
@@ -65,20 +80,29 @@ func (h *host) rightlyShed() holdings {
 }
 
 // readable sorts the updates that end on the node's disk by whether it has every packet that they need, and a proof of each.
-func (h *host) readable() (whole, broken holdings) {
+// It may take a packet that it lacks from those other logs.
+func (h *host) readable(others ...packet.Source) (whole, broken holdings) {
 	defer h.disk.suspendFaults()()
 	whole, broken = holdings{}, holdings{}
 	for prefix, packets := range h.packets() {
 		provable, bodies := h.provable(prefix), new(packet.Reader)
 		for _, stored := range packets {
-			p, err := packet.Parse(provable(stored.n))
+			last := provable(stored.n)
+			p, err := packet.Parse(last)
 			if err != nil {
 				broken.add(stored.term, stored.ends)
 				continue
 			}
+			pooled := func(n uint64) []byte {
+				raw := provable(n)
+				for i := 0; raw == nil && i < len(others); i++ {
+					raw = ofOneTerm(others[i], last)(n)
+				}
+				return raw
+			}
 			for seq, end := range p.Ends() {
 				fate := broken
-				if _, _, ok := bodies.Update(provable, stored.n, p, end); ok {
+				if _, _, ok := bodies.Update(pooled, stored.n, p, end); ok {
 					fate = whole
 				}
 				fate.add(p.Term, store.Span{From: seq, To: seq + 1})
