@@ -33,3 +33,11 @@ Eight more ran with the first of those fixed. In one, [a keyed report came twice
 | `flipped-bit-moves-marker` | The spool has a new format. | Not ported |
 
 Seed 17 of an earlier load script fails on the warning "cannot take over". The warning is true. Its split leaves each of two spares with one tablet and no post for 20 s, and all 34 sightings fall between 12 s into that split and 0.3 s after it. The script allows no such warning.
+
+## With today's promises
+
+Two of five trials failed on a value that was marked `again`, which the manual now allows after a split. The check allows one only after a promotion, and only over a retry that was first tried before it was accepted.
+In one of the two, [no promotion had caused it](superseded-updates.md): a frozen post's unaccepted first try did. That was a bug.
+
+The check had rejected every partial state, though a node that is cut off may rightly give one. It now allows one only from a fault until the site is whole again. No trial has yet met one.
+It also holds each subject's last value to the clients' own times, so that the post's marks cannot hide an older one.

@@ -41,6 +41,18 @@ And every post was held to what any had listed. In seed 91 a post that was cut o
 Two more went [later](what-neighbours-keep.md), and the kept trials pass without them. No complete list may take back a receipt or an acknowledgement, even after a harmed disk or a branch (N141).
 And a report that was never accepted counts as replaced only if its node says so, which the simulated crew asks again after a restart (N143).
 
+A second reader (a model) then took out four more. No kept trial needed them.
+
+| row | what is now asked | its test |
+| --- | --- | --- |
+| N144 | Beside a post and a copy of every update, no state may end partial, even after damage. | `TestAStateEndsPartialOnlyIfAnUpdateIsOutOfReach` |
+| N146 | An update is owed if its packets survive on different disks in reach. | `TestAnUpdateIsHeldIfItsPacketsSurviveOnDifferentDisks` |
+| N154 | Until a promotion or a theft, a node that says it is current is held to what any post had accepted. After one there may be a branch, which the promises allow. | `TestWithNoForkANodeIsHeldToWhatAnyPostHadAccepted` |
+| N156 | A publisher may be told to skip only an update that some disk has had. | `TestAPublisherMaySkipOnlyWhatADiskHasHad` |
+
+**A wrong guess.** For N140, a node whose reader is held up was made to show the order on its disk. Eight kept trials then failed, such as 930043. "Received" does not mean saved: a far tablet writes up to 2 s late, and a small one sheds from memory.
+The eight were not traced one by one. Evidence would have to be taken from the node's memory as the order arrives, without changing what the node does.
+
 ## Granted by the promises
 
 | row | allowance | the words that grant it |
@@ -48,6 +60,12 @@ And a report that was never accepted counts as replaced only if its node says so
 | N137 | After a change of post, an offer that was left in doubt may come as recovered (1 trial). | "Every offer ends as accepted, refused (and then never delivered) or unknown (safe to retry)", and "a retried update once". The mark no longer gives an earlier place by itself, and `superseded` is held against the true order. |
 | N143 | A report that no neighbour must keep is not owed if its only disk has died, or if its tablet ends out of reach before it is accepted. | "It is never lost while any copy survives", and "every node that stays connected". |
 | N144 | The state of a node that has restarted owes only what its island has kept (1 trial). | "A restarted node resumes from its saved prefix", and "connected to a copy holder". |
+| N143 | A neighbour's copy of a revoked member's report is not owed (seed 540006). | The report must come "if its tablet stays connected", and a revoked one has no links. |
+| N145 | A file is owed only to a node that has begun to read it. | `files` is a promise to "whoever reads a file". The check of states makes each watcher hear of the latest. On real processes, the recorded check sees a repeated manifest. |
+| N148 | Tablets may shed down to one copy, with a warning, unless two disks have no limit. | "It is never lost while any copy survives." To delete the last copy fails a run, whatever the node says. |
+| N152 | A cell's air lowers a tablet's max-flow (`history-beside-a-trickle`). | The deadline is by "its max-flow from those holders". The checker gives the tablet the cell's whole air and all its other links, and no flow can be more. The first reader did not grant this, since the promises speak only of links that do not interfere. |
+| N155 | `CutFile` spares one of the two files of orders. | To lose both is to lose every copy. |
+| N156 | A publisher goes on past an update that is in a hole. | "Every offer ends as accepted, refused (and then never delivered) or unknown." It stays unknown. |
 | N151 | In a crowd, a backlog is turned into seconds by what the post accepted, up to what group frames could carry. | "Stays under 5 s of the cut", where the cut is "the smallest max-flow from the post to a connected tablet over the links held". That takes no account of shared air. |
 | N153 | `admission` leaves out what no disk in reach has (2 trials). | "Accepted minus the worst current tablet's prefix", read with "connected to a copy holder". The letter would count them, but then no system could pass once every copy is lost. |
 
@@ -63,10 +81,23 @@ These are [open](bugs/checks-ask-for-less-than-the-promises.md). Each is needed 
 | N143 | A position that has a successor, and was accepted after a theft, may be missing once its node has stopped. | Not tried | Keeping the files of outdated positions |
 | N144 | A state on a history that no reader had is not compared. | 11 trials, such as 155 | Folding what the disks hold |
 | N147 | With no post in reach, an update is owed only if its mark is there too. | 6 trials, such as 57 | `eventual` is "judged from whoever holds a copy, also with the post down". But a holder with no mark cannot know that three disks have held it, which `prefix` demands. Three holders in reach of each other could. |
-| N152 | A cell's air lowers a tablet's max-flow. | `history-beside-a-trickle` | Nothing in the product, since the air cannot carry more. The promises define a max-flow only for links that do not interfere. |
 
-Three were not tried. In a crowd, `rate` is still due only on what copies could carry (N151). Once any disk is harmed, a publisher still skips on the post's word (N156).
-And `CutFile` still spares one file of orders, and each report's receipt (N155). With both files of orders cut, the four trials that reach them still passed.
+In a crowd, `rate` is still due only on what copies could carry (N151). That was not tried.
 
-"Current" is still judged against the post of the node's own term (N154). The probe for that was wrong, since it put epochs in order, and they are random.
-`TestAPostThatHasBeenReplacedDoesNotCallItselfCurrent` stages the fault that it could hide, and passes.
+## Tests that were seen to fail without their fixes
+
+Two kept trials pass with their fixes gone, and ten earlier cases no longer stage their faults. Each has a test, which was run with one edit to the code.
+
+| case | test | the edit that fails it |
+| --- | --- | --- |
+| Trial 9090 | `TestAForkIsDatedByWhenTheEarlierTermsNumberWasTold` | `mayFork` goes only by when the terms began. |
+| Trial 92001795 | `TestAcknowledgementsOutliveTheLossOfEachFileInTurnWhileTheTabletIsOff` | The book has one file. |
+| `photo-under-limit-dropped` | `TestAPayloadThatIsTooLongForJSONFollowsALineOfIt` | Every payload is put in JSON. |
+| `flipped-bit-moves-marker`, `flipped-bit-crashes-every-start` | `TestAnyFlippedBitInASpoolIsMended` | A record's content is not checked. |
+| `damaged-free-list-crashes-every-start` | The same. A spool has no free list now. | A record's length is not checked. |
+| `recovery-lets-in-a-revoked-thief` | `TestTheRescueOfABranchPassesOverAThiefsPartOfIt` | The rescuer asks neither `Withholds` nor `Admits`. It passes without the first alone, which was that fix, since the second now covers it. |
+| `read-stops-at-a-void-term-on-an-upgraded-site` | `TestAStickIsReadPastAVoidTermOfTheSharedKey` | The stick is not opened again with the shared key. |
+| `restart-forgets-damage-and-last-copy-is-shed` | `TestDamageThatWasFoundIsKnownAfterARestart` | Damage leaves the seal on. |
+| `hole-stays-with-a-holder-in-reach` | `TestEachOfManyLossesIsSearchedForInTime` | One search each 10 s |
+| `rerun-puts-old-readings-after-new-ones` | `TestARerunPutsNoOldUpdateAfterANewOne` | A counter that was passed is taken for new. |
+| `later-promotion-has-the-earlier-place` | `TestOfTwoPromotionsMadeApartTheLaterHasTheLaterPlaces` | A nonce does not begin with the time. The rest of that case is [open](bugs/earlier-promotion-wins-after-a-restart.md). |

@@ -3,31 +3,37 @@
 - Kind: promise
 - Case: the rows below
 - Found by: a reader (a model) of the checks at 89f110f
-- Test: no test yet
+- Test: `TestAStateOnAHistoryThatNoReaderHadIsJudged` in `internal/lab/check`, which skips while N144 shows
 
-[The journal](../what-the-checker-excuses.md#not-granted-and-still-there) lists the checker's allowances that are left, with the seeds that fail without each. [The outcomes](outcomes.md) give the state of every row. These gaps lie outside the checker:
+[The journal](../what-the-checker-excuses.md) says which allowances have gone, and which the promises grant. These are left:
 
 | rows | gap |
 | --- | --- |
-| N120, N155 | The kept trials 9090 and 92001795 pass without the changes that they were kept for. The first was a change to the checker. The second is guarded by `TestAcknowledgementsOutliveTheLossOfEachFileInTurnWhileTheTabletIsOff`, which fails with one file of orders. |
-| N124, N125 | Ten earlier cases no longer stage their faults. Nine have Go tests, which their entries name, but those have not been run without their fixes. The tenth is N66. An earlier load script's failures were put down to the script. |
+| N138, N142 | The checker allows empty statements, and late or restated reports, because the nodes make them. That is [an open bug](reports-come-late-or-restated.md), and they must go with it. |
+| N140 | A node whose reader is held up has an order once its own count has passed it. |
+| N144 | A state on a history that no reader had is not compared. |
+| N147 | With no post in reach, an update is owed only if its mark is there too. That is [an open bug](holder-with-no-mark-delivers-nothing.md). |
+| N151 | In a crowd, `rate` is due only on what copies could carry. Only the simulator's tests of overhearing would see the loss of all group frames. |
+| N155 | No trial deletes a report's receipt with its file. That is [an open bug](report-and-receipt-vanish-in-silence.md), with a test of its own. |
+| N125 | An earlier load script's failures were put down to the script. |
 | N129 | CI makes sure of FUSE, namespaces and mounts. A test still skips there if the kernel or the file system lacks something else. |
 | N130 | No independent fault test has covered the Android app. |
 | N134, N135 | After a promotion, a fork is still dated by when it was told. |
-| N146, N148 | An update whose packets survive only on different disks is not owed. A second copy is demanded only beside two disks with no limit. |
 | N158, N160 | The campaign's cells charge by the byte, and most planted bugs are caught only by trials that aim at them. |
 | N163, N164 | One audit case lets a bare number be sent back, and the audit's nodes seldom stall. |
-| N165, N166 | The recorded check does not judge the order of urgent reports, nor that of a tablet which has lost a disk, nor a branch's states. CI does not run it, since its races differ each time, and can meet [an open bug](retry-on-the-losing-side-supersedes-a-newer-value.md). |
+| N165, N166 | The recorded check does not judge the order of urgent reports, nor that of a tablet which has lost a disk, nor whether a branch's states are exact. CI does not run it, since its races differ each time and it has deadlines. |
 | N168 | Of the open bugs' scripts, CI runs only those that replay trials. The rest are long, or depend on the machine's load. |
 
-A second reader (a model) found that these later changes ask for less than before:
+These later changes also ask for less than before. Each was weighed against the promises by a reader (a model) who had not made it, from its description and without putting it back.
 
-- All the audit's scripted cases run with `--no-takeover`.
-- A tablet that is catching up counts its live reader towards `rate`.
-- `TestAPutAndAGetGoOnAfterTheirNodesRestart` allows a minute without progress, and not a minute in all.
-- The audit's three cases of text run only under `--compress-together`, and three bounds on compression are looser.
-- Tests of revocation expect a revoked post's honest tail only after `republish`.
-- `branch-beyond-quotas` restarts the shedding side, so that it forgets its silent neighbours.
-- `TestAnAlarmThatThePostHeardTooIsTheCrews` holds to 30 s only a device that is claimed after its alarm.
-- Three planted bugs of revocation each disable more than one guard.
-- In the ledger's tests of small disks, nodes that are down have never started. The campaign draws images of disks, and no longer copies.
+| change | verdict |
+| --- | --- |
+| All the audit's scripted cases run with `--no-takeover`. | Not granted, since sites run with takeovers on. One of the audit's stories and the recorded check have them on. |
+| A tablet that is catching up counts its live reader towards `rate`. | Not granted. The promise is on its "in-order rate". |
+| `TestAPutAndAGetGoOnAfterTheirNodesRestart` allows a minute without progress, and not a minute in all. | Granted: "a fault may cost time", and a file has no deadline. |
+| The audit's three cases of text run only under `--compress-together`, and three bounds on compression are looser. | Granted. `rate` is in packets, and no ratio is promised. |
+| Tests of revocation expect a revoked post's honest tail only after `republish`. | Not granted by the letter of `eventual`. It is the cost of [keeping a thief's updates out](K22.md). |
+| `branch-beyond-quotas` restarts the shedding side, so that it forgets its silent neighbours. | Not granted. It stages [a bug](unheard-room-is-not-counted.md) to get its fault. |
+| `TestAnAlarmThatThePostHeardTooIsTheCrews` holds to 30 s only a device that is claimed after its alarm. | Not judged. The promises do not speak of it. |
+| Three planted bugs of revocation each disable more than one guard. | No promise is asked less. One guard alone is not tested. |
+| In the ledger's tests of small disks, nodes that are down have never started. The campaign draws images of disks, and no longer copies. | No promise is asked less, but fewer faults are drawn. |

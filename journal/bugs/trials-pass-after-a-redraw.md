@@ -1,10 +1,15 @@
-# Five trials that missed `rate` or `delay` now pass only because timing changed
+# Three trials that missed `rate` or `delay` pass only because timing changed
 - State: open
 - Kind: promise
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: no test yet
+- Test: `test/open/links/two-kept-returns-pass-by-luck.py`, which shows other trials of this kind
 
-They include the kept trials `many-equal-cuts` and `60012061`. None was traced.
+Five were listed, and only two by name. Those two do not pass by luck: each keeps every promise on five seeds of five.
 
-It has no fix yet.
+| kept trial | share of what better links give | with a swap required to double the cut |
+| --- | --- | --- |
+| `many-equal-cuts` | 0.86 to 0.95, so its margin is thin | It fails, at 0.38. |
+| `60012061` | 0.96 to 0.98 | It passes, and does so even if no swap may widen a cut. So it no longer guards [its fix](K29.md). `TestASlowLinkOfACutGivesWayToAFasterOne` and `TestANearPeerIsTriedWithNoSignal` do, and both fail. |
+
+The other three were not recorded, so they cannot be replayed.
