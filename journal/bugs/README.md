@@ -3,21 +3,23 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 103
+## Open: 106
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
-| loss | [`publish --follow` loses lines written during a `copytruncate`, and skips those over 1 MiB](follow-loses-or-repeats-at-the-edges.md) |
+| loss | [`publish --follow` loses lines that are written during a `copytruncate`](follow-loses-or-repeats-at-the-edges.md) |
 | loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
+| loss | [An MQTT bridge whose topics are all replaced leaves the readings that waited on the old ones](replacing-every-topic-leaves-readings-behind.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
-| loss | [With an access list, mosquitto 2.0.11 drops readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
-| loss | [A queued position, and some other routine reports, are lost with their tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
+| loss | [With an access list, mosquitto can drop readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
+| loss | [A routine report can be lost with its tablet's disk in its first half minute or more, though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
 | loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
 | security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | security | [A member in a crowd can pose as its speaker, and is not named](listener-poses-as-its-speaker.md) |
 | security | [Outside the Android app, another local program can read an unlocked map, or serve a page in a stopped map's place and take its key](local-program-uses-the-map.md) |
+| security | [`read` prints an update that somebody has altered on the stick, and exits 0](read-prints-a-forged-update.md) |
 | security | [A revoked post's key can sign other packets for its old history, and a tablet that lacks it takes them](revoked-key-signs-its-history-again.md) |
 | security | [A revoked post's key can undo its last terms after an earlier release's revocation](revoked-key-undoes-old-terms.md) |
 | security | [A ruling from before 89f110f admits by number, so a thief with a changed program can swap what is not yet back](ruling-with-no-sums-admits-by-number.md) |
@@ -32,14 +34,15 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A CoT event that both sides of a split heard comes twice if its time is missing or wrong](event-with-a-bad-clock-comes-twice.md) |
 | wrong | [With no `--key` and no saved position, `publish --follow` repeats a whole log whose folder has been made anew](follow-repeats-a-log-whose-folder-was-copied.md) |
 | wrong | [An ATAK that was frozen reads its last batch of events as new](frozen-atak-reads-old-events.md) |
-| wrong | [A keyed report comes twice if its tablet has lost its disk and the post lacks history](keyed-report-comes-twice-from-an-empty-disk.md) |
 | wrong | [For seconds after a change of post, the live page and `tidecast status` can give a false lag, or point to a dead spare](live-page-misleads-after-a-restart.md) |
 | wrong | [Under a tester's load scripts, a put twice never ended, and an urgent reader once differed](load-runs-failed-untraced.md) |
+| wrong | [A post takes a used key for new, once the part of the log that had it is lost on every disk](lost-keys-are-taken-for-new.md) |
 | wrong | [Past 40,000 orders, the map forgets that the oldest were acknowledged](map-forgets-past-its-bounds.md) |
 | wrong | [MQTT readings can come twice where the broker keeps no proof that they were confirmed](mqtt-readings-come-twice.md) |
 | wrong | [At a broker that allows no notes, two breaks in a row can repeat readings](mqtt-repeats-are-untraced.md) |
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
+| wrong | [After a kill, `subscribe --cursor` into a pipe can repeat 4,096 bytes, or skip what its reader had not taken](pipe-repeats-or-loses-its-last-lines.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
@@ -50,6 +53,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
 | wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
+| wrong | [After `promote`, a value that a retry had replaced is delivered a second time](value-comes-again-after-a-split.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | hang | [A restarted post accepts nothing until `promote` if a packet of its last block is lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
@@ -68,15 +72,15 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Some checks ask for less than the promises, and could hide a wrong answer](checks-ask-for-less-than-the-promises.md) |
 | promise | [A crew with two ways in fetches a part of its history over both, and the site misses `rate`](crew-fetches-its-history-twice.md) |
 | promise | [A crowd with no group frames is held to its slowest way in](crowd-is-fed-by-its-slow-way-in.md) |
-| promise | [After forged group frames and the post's death, a tablet may never get the last updates that its crowd holds](crowd-stays-apart-after-a-poser.md) |
 | promise | [Flat out, a levee of 300 hops breaks `admission` and `delay`](deep-levee-is-late.md) |
 | promise | [A levee of 200 with 21 orders a second missed `delay`](dense-orders-on-a-levee-are-late.md) |
 | promise | [A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s](design-limits-miss-the-rate.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
 | promise | [Very fast links with 300 ms of latency get a quarter of their cut](fast-far-links-miss-their-rate.md) |
-| promise | [Four trials broke `eventual` or `admission`, and now pass for no known reason](four-seeds-were-never-traced.md) |
+| promise | [Two crowds that were called fixed still break `admission` or `delay` after a burst](four-seeds-were-never-traced.md) |
 | promise | [Under full load, a hand-back stops the site for up to 12 s](hand-back-stops-the-site-for-seconds.md) |
 | promise | [A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links](history-moves-slowly.md) |
+| promise | [A tablet that holds an accepted update does not deliver it, if all who knew of its acceptance are gone](holder-with-no-mark-delivers-nothing.md) |
 | promise | [Several kept trials miss `rate` or `delay` when only their timing changes](kept-trials-pass-by-luck.md) |
 | promise | [With no group frames, 200 tablets on one channel are 5 to 7 s late](large-crowd-without-group-frames-is-late.md) |
 | promise | [An Android tablet with a screen lock runs nothing after a restart until it is unlocked](locked-tablet-runs-nothing.md) |
@@ -92,7 +96,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [Flat out, sites with poor links get 68 to 84% of what good ones would carry](poor-links-miss-the-found-cut.md) |
 | promise | [The post can take over 100 MB while 200,000 subjects are published flat out](post-passes-100-mb.md) |
-| promise | [Each search for the cut leaves a crowd's deaf tablet seconds behind](quotas-hold-up-a-deaf-tablets-oldest-block.md) |
 | promise | [A returning relay's live reader starves a reader of history on the tablet behind it](relays-map-starves-the-tablet-behind-it.md) |
 | promise | [Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s](reports-are-late-under-churn.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
@@ -106,7 +109,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
 | promise | [A tablet in reach waits over a minute for a link if more than 15 others must move first](tablet-waits-for-a-long-chain.md) |
 | promise | [Three trials miss `rate` or `delay`, and are not traced](three-trials-are-slow.md) |
-| promise | [Five trials that missed `rate` or `delay` now pass only because timing changed](trials-pass-after-a-redraw.md) |
+| promise | [Three trials that missed `rate` or `delay` pass only because timing changed](trials-pass-after-a-redraw.md) |
 | promise | [Two kept trials in which a tablet catches up fail on other seeds](two-kept-returns-pass-by-luck.md) |
 | promise | [A valley of 6,000 is up to 12.6 s stale](valley-of-six-thousand-is-stale.md) |
 | promise | [Through a bad hour, a valley with cells is too stale](valley-with-cells-is-stale.md) |
@@ -123,7 +126,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1073
+## Fixed: 1090
 
 | Kind | Bug |
 | --- | --- |
@@ -161,6 +164,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Folders in memory count as three disks](folders-in-memory-count-as-disks.md) |
 | loss | [`--follow` dropped a heading with two dates](follow-drops-a-heading-with-two-dates.md) |
 | loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
+| loss | [`publish --follow` skipped files if the clock went back before it had learnt their naming](follow-learns-a-naming-after-the-clock-goes-back.md) |
 | loss | [`publish --follow` lost deleted files in silence at a restart](follow-loses-deleted-files-in-silence.md) |
 | loss | [`publish --follow` passed over a file whose name it did not know](follow-misses-files-with-the-date-inside.md) |
 | loss | [`publish --follow` missed an old file's late lines if lines ended with CR](follow-misses-late-lines-that-end-with-cr.md) |
@@ -168,6 +172,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`publish --follow` never learnt the name of a file that was compressed at once](follow-never-learns-a-compressed-name.md) |
 | loss | [`publish --follow` skipped a day after a quiet one](follow-skips-a-day-after-a-quiet-one.md) |
 | loss | [`--follow` skipped a day that was like a deleted one](follow-skips-a-day-like-a-deleted-one.md) |
+| loss | [`publish --follow` skipped the files in a new month's folder, in silence](follow-skips-a-new-months-folder.md) |
 | loss | [After a clock was set back, `publish --follow` skipped whole files in silence](follow-skips-files-after-the-clock-goes-back.md) |
 | loss | [`publish --follow` skipped files that were named by the day or the month, in silence](follow-skips-files-named-by-day-or-folder.md) |
 | loss | [`publish --follow` said nothing of deleted files if it had stopped on an empty log](follow-stopped-on-an-empty-log-warns-of-nothing.md) |
@@ -371,6 +376,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An alarm from before the upgrade stayed in the state once cancelled](alarm-from-before-the-upgrade-stays-in-the-state.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
 | wrong | [A cut-off crew was told that its answer had got through](answer-shown-as-through-while-cut-off.md) |
+| wrong | [ATAK's position, or the repeat of an alarm, was sent twice if the node's answer was lost](atak-position-comes-twice-after-a-lost-answer.md) |
 | wrong | [ATAK's circle was drawn as a dot](ataks-circle-is-drawn-as-a-dot.md) |
 | wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |
 | wrong | [A backup of a spare kept a promotion that had been used](backup-keeps-an-old-promotion.md) |
@@ -452,6 +458,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A folder that had lost its packets and its mark was read as empty, with no error](folder-without-its-mark-reads-as-empty.md) |
 | wrong | [`--follow` forgot what the earlier release had published](follow-forgets-what-the-earlier-release-published.md) |
 | wrong | [`publish --follow` joined one file's unfinished line to the next file's first](follow-joins-two-files-lines.md) |
+| wrong | [`publish --follow` read files out of turn if their names started again](follow-misorders-names-that-wrap-round.md) |
+| wrong | [`publish --follow gauge1.log` published the old files of `gauge2.log`](follow-publishes-a-numbered-neighbour.md) |
 | wrong | [`--follow` repeated a copied log with a long heading](follow-repeats-a-copied-log-with-a-long-heading.md) |
 | wrong | [`publish --follow` repeated a dated backup](follow-repeats-a-dated-backup.md) |
 | wrong | [`--follow` repeated a day when a quiet one was deleted](follow-repeats-a-day-when-a-quiet-one-expires.md) |
@@ -467,6 +475,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`publish --follow` repeated lines that came before late ones](follow-repeats-lines-beside-late-ones.md) |
 | wrong | [`publish --follow` read its files backwards after a clock was set](follow-runs-backwards-after-a-clock-is-set.md) |
 | wrong | [`--follow` swapped files that count upwards](follow-swaps-files-that-count-upwards.md) |
+| wrong | [`publish --follow` took an old file for the newest once it was zipped](follow-takes-a-zipped-old-file-for-the-newest.md) |
 | wrong | [`publish --follow` published a linked log over and over](follow-through-a-link-repeats-for-ever.md) |
 | wrong | [The readings behind one whose confirmation was lost can come twice too](followers-of-a-forgotten-reading-come-twice.md) |
 | wrong | [The simulator missed a forced term whose post died before leading it](forced-term-that-was-never-led.md) |
@@ -498,6 +507,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
 | wrong | [A put under its old key does not mend a file](keyed-put-does-not-mend-a-file.md) |
 | wrong | [A keyed report came twice after a split](keyed-report-comes-twice-after-a-split.md) |
+| wrong | [A keyed report comes twice if its tablet has lost its disk and the post lacks history](keyed-report-comes-twice-from-an-empty-disk.md) |
 | wrong | [`subscribe` left a gap if it was killed just after a notice](kill-after-a-notice-leaves-a-gap.md) |
 | wrong | [Events that moved between two spools were sent from both](kill-at-start-doubles-events.md) |
 | wrong | [A kill brought back a dismissed order, and hid the standing one](kill-brings-back-dismissed-order.md) |
@@ -657,6 +667,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A road that an MQTT topic no longer listed stayed closed](reopened-road-stays-closed-over-mqtt.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
 | wrong | [A replaced post accepts when its power returns](replaced-post-accepts-when-its-power-returns.md) |
+| wrong | [At a broker that allows no notes, a plain split repeated readings](replaced-posts-bridge-takes-the-session-back.md) |
 | wrong | [A report comes twice after the post returns on an old disk whose reads fail](report-comes-twice-after-an-old-disk.md) |
 | wrong | [A report followed a recovered one, and passed earlier ones](report-follows-a-recovered-one-out-of-turn.md) |
 | wrong | [A late report from a run that its sender has forgotten takes its subject](report-of-a-forgotten-run-takes-its-subject.md) |
@@ -685,6 +696,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
 | wrong | [A restarted post took subjects far past the limit of the state](restarted-post-takes-subjects-past-the-limit.md) |
 | wrong | [A spare with a wrong clock ends values early if it takes over having heard no update since it or the post started](restarted-spare-goes-by-its-own-clock.md) |
+| wrong | [A spare whose clock had been put right stood in a day ahead, or turned the stream back](restarted-spare-picks-the-wrong-time.md) |
 | wrong | [A restarted tablet refused reports for values that it had already replaced](restarted-tablet-counts-markers-that-it-has-cleared.md) |
 | wrong | [A restarted tablet queues reports that lose their subjects](restarted-tablet-queues-reports-that-lose-their-subjects.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
@@ -751,12 +763,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An SOS jumped to the boat when its device lost its fix](sos-jumps-to-the-boat-when-its-device-loses-its-fix.md) |
 | wrong | [An SOS mark stayed behind after its tablet's clock was corrected](sos-mark-stays-behind-after-a-clock-is-corrected.md) |
 | wrong | [An SOS that was sent on a full disk could not be ended after a restart](sos-sent-on-a-full-disk-cannot-be-ended.md) |
+| wrong | [An SOS that a neighbour had delivered was taken for new by a later post that lacked history](sos-that-a-keeper-brought-is-taken-for-new.md) |
 | wrong | [An SOS with no fix was drawn at latitude 0 in ATAK](sos-with-no-fix-is-at-latitude-0.md) |
 | wrong | [A spare brought back the wrong time that the post had before it restarted](spare-brings-back-the-time-of-a-restarted-post.md) |
 | wrong | [A spare that was behind answered a removal with "no such file"](spare-denies-a-file-that-is-to-be-removed.md) |
 | wrong | [A spare kept a time that the post had put back by under a minute](spare-keeps-a-time-that-the-post-has-corrected.md) |
 | wrong | [A restored stand-in lets the post that it replaced use numbers again](spare-restored-by-checksum-lets-a-replaced-post-go-on.md) |
 | wrong | [A spare that `rsync -rc` has put back can take over beside a working post, and use numbers again](spare-restored-by-checksum-uses-numbers-again.md) |
+| wrong | [A spare that lacked most of the stream said that it would take over](spare-says-ready-but-cannot-take-over.md) |
 | wrong | [A spare that had been out of reach stood in by its own wrong clock](spare-that-was-away-goes-by-its-own-clock.md) |
 | wrong | [A spare whose clock was under a minute ahead ended values early](spare-under-a-minute-ahead-ends-values.md) |
 | wrong | [A spare with a wrong date ended every expiring subject while it stood in](spares-wrong-clock-ends-every-closure.md) |
@@ -830,6 +844,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An order in JSON with a `topic` was shown as a photo](urgent-json-with-topic-shown-as-photo.md) |
 | wrong | [An order with one Latin-1 accent was shown as a photo](urgent-latin1-shown-as-photo.md) |
 | wrong | [An urgent removal read just like the call that it closed](urgent-removal-reads-as-new-call.md) |
+| wrong | [A position that had waited outranked a later urgent one, which was then published again](waiting-position-outranks-a-later-sos.md) |
 | wrong | [A spare that wakes with two of the panel strands the site](waking-spare-strands-the-site.md) |
 | wrong | [The simulator stopped as a tablet walked into reach](walker-is-blamed-as-it-comes-back.md) |
 | wrong | [A warning said that no tablet had what one in reach did](warning-says-nobody-has-what-a-tablet-in-reach-has.md) |
@@ -895,6 +910,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [`file put` gave up at a working post, and never at one that was cut off](ninth-put-gives-up.md) |
 | hang | [A disk with no room for both copies of a branch stayed full for good](old-post-never-clears-its-branch.md) |
 | hang | [One bad packet at the post holds back a branch's orders until every tablet has answered](one-bad-packet-keeps-a-branchs-orders-out.md) |
+| hang | [One old packet that was lost on every disk ended all takeovers](one-lost-packet-ends-all-takeovers.md) |
 | hang | [One unfinished photo kept every later block of a branch](one-unproven-update-keeps-a-whole-branch.md) |
 | hang | [A crew that heard deaf peers never bid for a place in the site](one-way-peers-keep-a-crew-out.md) |
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
@@ -916,6 +932,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A recovered branch kept its room on the disk for good](recovered-branch-never-frees-its-room.md) |
 | hang | [A recovered file is never readable](recovered-file-is-never-readable.md) |
 | hang | [Recovered reports hold up an outbox for minutes](recovered-reports-hold-up-an-outbox-for-minutes.md) |
+| hang | [Tablets on exFAT cards took themselves for restored copies after each restart](remounted-exfat-tablets-pass-for-copies.md) |
 | hang | [Removing a topic behind a backlog held up all orders](removed-topic-holds-up-orders.md) |
 | hang | [One missed repeat held up all that only the second `cot-in` had heard](repeated-event-holds-second-bridges-markers.md) |
 | hang | [`republish` filled the post's disk for good](republish-fills-the-post-for-good.md) |
@@ -1004,6 +1021,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A crowd that is behind all together counts on air that nobody will free](crowd-counts-on-air-that-nobody-frees.md) |
 | promise | [A crowd that had begun to overhear was held for 13 s to a pace that copies had set](crowd-is-held-to-what-copies-carried.md) |
 | promise | [A crowd never takes a faster way in](crowd-never-takes-a-faster-way-in.md) |
+| promise | [After forged group frames and the post's death, a tablet may never get the last updates that its crowd holds](crowd-stays-apart-after-a-poser.md) |
 | promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
@@ -1117,6 +1135,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A quiet gauge got a sixth of its readings through beside sixty busy publishers](quiet-gauge-starves-among-many-publishers.md) |
 | promise | [A window that a backlog had opened let a later burst past the turn-taking](quiet-gauge-waits-behind-busy-one.md) |
 | promise | [A tablet stayed over its quota after a split](quota-is-exceeded-after-a-split.md) |
+| promise | [Each search for the cut leaves a crowd's deaf tablet seconds behind](quotas-hold-up-a-deaf-tablets-oldest-block.md) |
 | promise | [Racing requests leave updates out for good](racing-requests-leave-updates-out-for-good.md) |
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
 | promise | [On a tablet with a quota and a live reader, a reader of history can fall behind for good](reader-beside-a-map-never-catches-up.md) |
@@ -1191,6 +1210,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |
 | promise | [The test of three hops failed when a position was replaced, as the manual says that it is](three-hop-test-forbade-a-replaced-position.md) |
 | promise | [Three tests failed if the machine was slow](three-tests-raced-a-busy-machine.md) |
+| promise | [With no signal strength, tolls end the trials of peers before the good ones are found](tolls-end-the-trials-of-peers.md) |
 | promise | [Two Greek names shared one folder on exFAT](two-names-share-a-folder-on-exfat.md) |
 | promise | [A MultiPoint at 0, 0 replaced a unit's last known place](unit-with-no-fix-moves-to-0-0.md) |
 | promise | [One failing lookup was logged as many troubles](unknown-peer-name-uses-up-the-log.md) |

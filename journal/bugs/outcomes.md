@@ -319,7 +319,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N54 | A new post forgets its receipts | [Fixed](new-post-forgets-who-received.md): `TestTheListsOutliveTheTabletAndThePost`. [Fixed](post-forgets-an-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`, `TestTrialsThatOnceBrokeAPromise`. |
 | N55 | Old orders have short lists | [Fixed](older-order-hides-its-acknowledgement.md): `TestTheAcknowledgementOfAnOldOrderIsConfirmedAndOutlastsARestart`. [Fixed](polled-orders-list-everybody-as-missing.md): `TestEveryOrderThatIsPolledGetsItsTurn`. |
 | N56 | An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject | [**Open**](reports-overtake-or-lose-their-subject.md): `TestAnUrgentReportThatWasHeldUpForLongKeepsItsPlace`. [Fixed in part](restarted-tablet-queues-reports-that-lose-their-subjects.md): `TestANewPostCountsASendersShareFromTheState`, `TestARestartedSenderStillKnowsThatItsShareIsFull`. [Fixed in part](urgent-backlog-loses-its-order.md): `TestALongBacklogOfShortUrgentReportsKeepsItsOrder`. |
-| N57 | A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again | [**Open**](routine-report-has-one-copy.md): `TestANeighbourKeepsThePositionOfATabletThatIsCutOff`. |
+| N57 | A queued routine report is lost with its tablet's disk though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again | [**Open**](routine-report-has-one-copy.md): `TestANeighbourKeepsAPositionAtOnce`. |
 | N58 | Bridges leave out events and messages past their bounds, and only count them | [**Open**](bridges-drop-past-their-bounds.md): `TestAFullBridgeMakesAStreamWaitAndCountsEachLostDatagram`, `TestAVideoIsPassedOverWithoutBeingHeld`. |
 | N59 | Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers | [**Open**](cot-out-forgets-past-its-bounds.md): `TestAFullPictureSaysSoAndLetsNothingOutdatedBackIn`, `TestEveryClientIsToldThatThePictureIsIncomplete`. |
 | N60 | Past its bounds, the map leaves out new features, or does not start | [**Open**](map-forgets-past-its-bounds.md): `TestAnAcknowledgedOrderThatIsForgottenStaysSilent`, `TestAFeatureThatWasLeftOutIsDrawnOnceThereIsRoom`. [Fixed in part](map-does-not-start-with-a-huge-file.md): `TestAFileThatIsTooLargeIsSetAside`. [Fixed in part](one-crew-pushes-an-order-off-every-map.md): `TestNoCrewAndNoChatPushesAnOrderOrACallOutOfThePanel`. |
@@ -338,15 +338,15 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N73 | MQTT readings can come twice after a takeover, or at a broker that allows no notes | [**Open**](mqtt-readings-come-twice.md): `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo`, `TestABridgeSaysThatAReadingWhichItWasConfirmingMayComeTwice`. |
 | N74 | Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics | [**Open**](moved-topic-leaves-a-gap.md): `TestARemovedTopicIsDrainedAndThenNotKept`, `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord`. |
 | N75 | A bridge of the third release is not kept off spools that it cannot read | [Fixed](old-bridge-strands-spools.md): `TestTheThirdReleaseRefusesAFolderThatThisOneHasUsed`. |
-| N76 | `publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits | [**Open**](follow-loses-or-repeats-at-the-edges.md): no test yet. [Fixed in part](follow-repeats-an-edited-log.md): `TestALogThatIsWrittenAnewRepeatsNothing`. |
+| N76 | `publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits | [**Open**](follow-loses-or-repeats-at-the-edges.md): `TestALineBetweenCopyingAndEmptyingLeavesNoTrace`, `TestALineThatIsTooLongIsNamedByItsPlace`. [Fixed in part](follow-repeats-an-edited-log.md): `TestALogThatIsWrittenAnewRepeatsNothing`. |
 | N77 | A post believes a `sent` that is too high | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. [Fixed](racing-requests-leave-updates-out-for-good.md): `TestAGapThatNothingCouldExplainIsNeverBelieved`. |
 | N78 | Any member can interrupt any crowd's group frames, and is not named | [Fixed](member-interrupts-any-crowd.md): `TestAMemberOutsideACrowdCannotInterruptItWithLowerSecrets`. |
 | N79 | Flat out, a levee of 300 hops breaks `admission` and `delay` | [**Open**](deep-levee-is-late.md): `test/open/links/deep-levee-is-late.py`. |
 | N80 | A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s | [**Open**](design-limits-miss-the-rate.md): no test yet. |
 | N81 | Open losses were moved to the manual's limits | Not a bug of the product. Those rows are N10 and N39 to N52 here. |
-| N82 | Four trials broke `eventual` or `admission`, and now pass for no known reason | [**Open**](four-seeds-were-never-traced.md): no test yet. |
+| N82 | Four trials broke `eventual` or `admission`, and now pass for no known reason | [**Open**](four-seeds-were-never-traced.md): `test/open/links/four-seeds-were-never-traced.py`. |
 | N83 | Flat out, sites with poor links get 68 to 84% of what good ones would carry | [**Open**](poor-links-miss-the-found-cut.md): no test yet. |
-| N84 | A tablet in reach waits over a minute for a link if more than 15 others must move first | [**Open**](tablet-waits-for-a-long-chain.md): no test yet. |
+| N84 | A tablet in reach waits over a minute for a link if more than 15 others must move first | [**Open**](tablet-waits-for-a-long-chain.md): `TestARowOfThirtyMovesUpWithinAMinute`. |
 | N85 | A levee of 200 with 21 orders a second missed `delay` | [**Open**](dense-orders-on-a-levee-are-late.md): no test yet. |
 | N86 | A valley of 6,000 is up to 12.6 s stale | [**Open**](valley-of-six-thousand-is-stale.md): no test yet. |
 | N87 | A post with a damaged log can wait for every tablet | [Fixed](damaged-post-waits-for-every-tablet.md): `TestAPostWithAnUnreadHoleGoesOnAndGuessesNoKey`. |
@@ -382,52 +382,52 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N117 | With the acting post revoked and no folder left on the key stick, nothing can be revoked until a takeover | [Fixed](nothing-can-be-revoked-without-a-post.md): `TestATabletCanBeRevokedWithNoPostAndEveryFolderMoved`. |
 | N118 | Most planned seeds never ran | Not a bug by itself. The failures were N3, N5 and N12. Those seeds have not been run since. |
 | N119 | Sixteen failed seeds were never listed | Not known: the seeds are lost, so only a new campaign can tell. |
-| N120 | Kept trial 9090 guards nothing | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N120 | Kept trial 9090 guards nothing | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
 | N121 | The campaign never runs the governor's rule for large sites | [**Open**](two-kept-returns-pass-by-luck.md): `test/open/links/two-kept-returns-pass-by-luck.py`. |
 | N122 | Several kept trials miss `rate` or `delay` when only their timing changes | [**Open**](kept-trials-pass-by-luck.md): `test/open/links/new-post-overruns-a-slow-cut.py`. [Fixed in part](a-dip-brings-feeders-back.md): `TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn`, `TestOnlyALastingFallBringsFeedersBack`. [Fixed in part](late-search-overfills-a-channel.md): `TestLossyAndDeepChannelsKeepEveryPromise`, `TestALateSearchOnAFullChannelTakesSmallSteps`. [Fixed in part](pages-hold-up-the-stream-that-brings-them.md): `TestTrialsThatOnceBrokeAPromise`. [Fixed in part](post-crawls-after-a-catch-up.md): `TestGivingUpFeedersDoesNotHoldThePostToTheFlowOfACatchUp`. [Fixed in part](post-crawls-after-a-tablet-has-caught-up.md): `TestTrialsThatOnceBrokeAPromise`. |
 | N123 | Two kept trials failed on other seeds | [**Open**](kept-trials-pass-by-luck.md): `test/open/links/new-post-overruns-a-slow-cut.py`. |
-| N124 | Seven earlier cases were called out of date | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N125 | An earlier load script's failures were not all read | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N124 | Seven earlier cases were called out of date | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
+| N125 | An earlier load script's failures were not all read | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
 | N126 | Lengths on the air seemed to show what two publishers share, in 3 runs of 5 | [Fixed](lengths-may-link-two-publishers.md): `TestNoUpdatesLengthDependsOnAnothersBytes`. |
 | N127 | The audit's cases fail on a starved machine | [**Open**](busy-machine-misses-the-rate.md): no test yet. |
 | N128 | A raced test of files outlasted its guard | [Fixed](raced-put-outlasts-its-minute.md): `TestAPutAndAGetGoOnAfterTheirNodesRestart`. |
-| N129 | Tests skip in silence | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
-| N130 | No independent fault test covered the Android app | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N129 | Tests skip in silence | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
+| N130 | No independent fault test covered the Android app | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
 | N131 | A delivered report may vanish after a takeover | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
 | N132 | A false hole passes after a takeover | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
 | N133 | A long split excuses a branch | [Fixed](checker-excused-a-branch-after-any-long-split.md): `TestNeitherALongSplitNorAnOldDiskExcusesABranch`, `TestATermThatNobodyAskedForIsABreachEvenWithNoBranch`. [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N134 | A later cause excuses an earlier fork | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-excused-a-branch-after-any-long-split.md): `TestNeitherALongSplitNorAnOldDiskExcusesABranch`, `TestATermThatNobodyAskedForIsABreachEvenWithNoBranch`. |
-| N135 | A late cause excuses a recovered mark | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-excused-a-branch-after-any-long-split.md): `TestNeitherALongSplitNorAnOldDiskExcusesABranch`, `TestATermThatNobodyAskedForIsABreachEvenWithNoBranch`. |
+| N134 | A later cause excuses an earlier fork | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](checker-excused-a-branch-after-any-long-split.md): `TestNeitherALongSplitNorAnOldDiskExcusesABranch`, `TestATermThatNobodyAskedForIsABreachEvenWithNoBranch`. |
+| N135 | A late cause excuses a recovered mark | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](checker-excused-a-branch-after-any-long-split.md): `TestNeitherALongSplitNorAnOldDiskExcusesABranch`, `TestATermThatNobodyAskedForIsABreachEvenWithNoBranch`. |
 | N136 | A term that never led excuses a branch | [Fixed](checker-excused-a-branch-after-any-long-split.md): `TestNeitherALongSplitNorAnOldDiskExcusesABranch`, `TestATermThatNobodyAskedForIsABreachEvenWithNoBranch`. |
 | N137 | A spare that never led excuses a recovered mark | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N138 | Empty statements are only counted | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N138 | Empty statements are only counted | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
 | N139 | Any empty recovered update passes for a manifest | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N140 | A node's own counter shows that it had an order | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N141 | Lists that go back pass | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N142 | Reports may be out of order | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N143 | Some queued reports are not owed | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N144 | Some states are not compared | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N145 | A put that is never accepted passes | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N146 | A damaged block is excused whole | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](one-bad-packet-hides-the-orders-after-it.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
-| N147 | With no post, some copies are not owed | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N148 | Shedding passes on the node's word | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md): `TestATabletShedsNoLastCopyBesideABadPacket`. |
+| N140 | A node's own counter shows that it had an order | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N141 | Lists that go back pass | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N142 | Reports may be out of order | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N143 | Some queued reports are not owed | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N144 | Some states are not compared | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N145 | A put that is never accepted passes | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N146 | A damaged block is excused whole | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](one-bad-packet-hides-the-orders-after-it.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
+| N147 | With no post, some copies are not owed | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N148 | Shedding passes on the node's word | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md): `TestATabletShedsNoLastCopyBesideABadPacket`. |
 | N149 | A slow or needless takeover passes | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
 | N150 | A move of the role starts a new minute of grace | [Fixed](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N151 | A crowd is judged by two different cuts | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N152 | A cell's air lengthens deadlines | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N151 | A crowd is judged by two different cuts | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
+| N152 | A cell's air lengthens deadlines | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
 | N153 | `admission` leaves out what is out of reach | Not a bug: [the promises grant it](../what-the-checker-excuses.md#granted-by-the-promises). |
-| N154 | A node beside a replaced post may call itself current | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N155 | Some files are never cut | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N156 | A publisher skips on the post's word | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
-| N157 | Simulated crews never retry | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N158 | The campaign's cells are kinder than drawn | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N159 | Few seeds have reports or files | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N160 | Planted bugs are caught only by aimed trials | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N154 | A node beside a replaced post may call itself current | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
+| N155 | Some files are never cut | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
+| N156 | A publisher skips on the post's word | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](checker-let-a-delivered-report-vanish.md): `TestADeliveredReportIsOwedAfterATakeoverWhileACopyIsInReach`, `TestATakeoverAloneExcusesNoHole`. |
+| N157 | Simulated crews never retry | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
+| N158 | The campaign's cells are kinder than drawn | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
+| N159 | Few seeds have reports or files | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
+| N160 | Planted bugs are caught only by aimed trials | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
 | N161 | The audit's stories run with no takeovers | [Fixed](audit-never-met-a-takeover.md): `test/open/run.py`. |
 | N162 | CI runs no takeover story | [Fixed](audit-never-met-a-takeover.md): `test/open/run.py`. |
-| N163 | A case lets a bare number be sent back | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N164 | The audit sees few stalls | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
-| N165 | The recorded check cuts no power, and excuses reports | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
-| N166 | The recorded check excuses receipts and branches | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. |
+| N163 | A case lets a bare number be sent back | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
+| N164 | The audit sees few stalls | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
+| N165 | The recorded check cuts no power, and excuses reports | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
+| N166 | The recorded check excuses receipts and branches | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
 | N167 | The MQTT bridge's long tests are not raced | [Fixed](audit-never-met-a-takeover.md): `test/open/run.py`. |
-| N168 | CI does not run the open bugs' scripts | [**Open**](checks-ask-for-less-than-the-promises.md): no test yet. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
+| N168 | CI does not run the open bugs' scripts | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
