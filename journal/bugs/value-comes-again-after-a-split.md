@@ -19,3 +19,5 @@ The copy waits until the branches in reach are in, and is dropped if a later upd
 
 **Not covered.** After a forced term, the post does not know which of a branch's last updates were accepted, so an unaccepted first try can date a retry.
 A branch counts as in reach once its claim has come, and the post does not wait for claims.
+
+**Also open.** The two copies share their receipts, so the post lists a crew that read only the first as having acknowledged the second.

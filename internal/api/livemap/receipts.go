@@ -70,7 +70,7 @@ func (f follower) followBook(ctx context.Context, dismissed chan<- struct{}) {
 	}
 }
 
-// dismissAcknowledged leaves up a warning about a branch, and an order that is back after one: the crew has seen neither.
+// dismissAcknowledged leaves up a warning about a branch, an order that is back after one, and a second copy: the crew may have seen none of them.
 func (a *atlas) dismissAcknowledged(cursors []string) (some bool) {
 	places := map[place]bool{}
 	for _, cursor := range cursors {
@@ -79,7 +79,7 @@ func (a *atlas) dismissAcknowledged(cursors []string) (some bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, shown := range a.board.byClaim() {
-		if places[shown.Place] && shown.Astray == "" && shown.Receipt == "" && shown.Owed == "" {
+		if places[shown.Place] && shown.Again == 0 && shown.Astray == "" && shown.Receipt == "" && shown.Owed == "" {
 			shown.Receipt, some = onNode, true
 			a.changeAlert(shown.dismissed())
 		}

@@ -84,3 +84,11 @@ func TestAnOrderThatComesAgainIsAcknowledgedAgainWithNoTap(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondCopySoundsThoughTheFirstWasAcknowledged(t *testing.T) {
+	a, first := newAtlas(), cursorAt(2, 1)
+	a.merge(update{Seq: 4, Cursor: cursorAt(4, 1), Origin: first, Recovered: true, Again: true, Urgent: true, Subject: "bridge", Text: "closed"})
+	if a.dismissAcknowledged([]string{first}); len(sounding(a)) != 1 {
+		t.Errorf("the map sounds %q", sounding(a))
+	}
+}

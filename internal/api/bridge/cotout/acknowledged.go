@@ -51,7 +51,8 @@ func (p *picture) markIfRead(w *word) {
 			p.readElsewhere = w.mark
 		}
 	}
-	w.read = w.read || w.urgent && w.IsChat() && slices.Contains(p.acknowledged, w.place)
+	// The node cannot say whether a second copy was read, or only the first.
+	w.read = w.read || w.urgent && w.IsChat() && w.mark.Again == 0 && slices.Contains(p.acknowledged, w.place)
 }
 
 func (p *picture) markRead(w *word) {

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/api/cot"
 	"tidecast/internal/api/crew"
+	"tidecast/internal/api/standing"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -53,6 +55,17 @@ func TestACrewIsToldThatThePostHasRemovedItsSOS(t *testing.T) {
 			s.expect("ends "+uid, "tidecast-post to A-2: "+callRemoved)
 		} else {
 			s.expect("ends " + uid)
+		}
+	}
+}
+
+func TestASecondCopyIsServedThoughTheFirstWasAcknowledged(t *testing.T) {
+	first := tidecast.Cursor{Seq: 2}
+	p := picture{acknowledged: []tidecast.Cursor{first}}
+	for again, wantRead := range map[uint64]bool{0: true, 4: false} {
+		order := word{Event: cot.Event{Type: "b-t-f"}, urgent: true, place: first, mark: standing.Mark{Again: again}}
+		if p.markIfRead(&order); order.read != wantRead {
+			t.Errorf("with again at %d, read is %t", again, order.read)
 		}
 	}
 }
