@@ -49,11 +49,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
 | wrong | [A map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
-| wrong | [A copy that may be a new sending must be given whole, and unmarked](second-copy-may-be-a-new-sending.md) |
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
 | wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
 | wrong | [After `promote`, a value that a retry had replaced is delivered a second time](value-comes-again-after-a-split.md) |
+| wrong | [After a three-way split, a stale retry can come as the newest value, and the true one again, though all sides are in reach](value-comes-again-though-all-sides-are-in-reach.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | hang | [A restarted post accepts nothing until `promote` if a packet of its last block is lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
@@ -114,19 +114,20 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A valley of 6,000 is up to 12.6 s stale](valley-of-six-thousand-is-stale.md) |
 | promise | [Through a bad hour, a valley with cells is too stale](valley-with-cells-is-stale.md) |
 
-## No fix possible: 7
+## No fix possible: 8
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 | loss | [New lines that are just like the published ones can pass for them](equal-lines-pass-for-published-ones.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
+| wrong | [A copy that may be a new sending must be given whole, and unmarked](second-copy-may-be-a-new-sending.md) |
 | wrong | [A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save](slow-card-loses-a-notice.md) |
 | hang | [If two of the panel die with the post, the spare does not take over within seconds](spare-waits-when-the-panel-dies.md) |
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1090
+## Fixed: 1091
 
 | Kind | Bug |
 | --- | --- |
@@ -376,6 +377,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An alarm from before the upgrade stayed in the state once cancelled](alarm-from-before-the-upgrade-stays-in-the-state.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
 | wrong | [A cut-off crew was told that its answer had got through](answer-shown-as-through-while-cut-off.md) |
+| wrong | [A crew that had acknowledged an order was never shown its second copy](atak-never-shows-an-order-that-comes-again.md) |
 | wrong | [ATAK's position, or the repeat of an alarm, was sent twice if the node's answer was lost](atak-position-comes-twice-after-a-lost-answer.md) |
 | wrong | [ATAK's circle was drawn as a dot](ataks-circle-is-drawn-as-a-dot.md) |
 | wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |

@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 251 failing cases, of which 6 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 110 are open.
+Independent testers (models) found 251 failing cases, of which 6 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 109 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -308,7 +308,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N43 | A bare number crosses a split with no notice | [No fix possible](bare-number-does-not-say-what-was-read.md): `TestOnlyAWholeCursorTellsTheSidesOfASplitApart`. |
 | N44 | A post with an old roster uses numbers again | [**Open**](old-roster-among-tablets-that-have-not-heard.md): `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
 | N45 | A post restored from an image uses numbers again | [**Open**](post-restored-from-an-image-uses-numbers-again.md): `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
-| N46 | A second copy of an event is not marked as one | [**Open**](second-copy-may-be-a-new-sending.md): `TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`. |
+| N46 | A second copy of an event is not marked as one | [No fix possible](second-copy-may-be-a-new-sending.md): `TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`. |
 | N47 | A reader of history freezes the live one | [Fixed](K30.md): `TestAReaderOfALongHistoryNeverHoldsUpALiveOne`, `TestHistoryGetsWhatALiveReaderLeaves`. |
 | N48 | A post that was copied by hand starts again at update 1 beside unused tablets | [**Open**](copied-post-starts-again-at-one.md): `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
 | N49 | A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save | [No fix possible](slow-card-loses-a-notice.md): `TestATabletWhoseCardHungStillGivesNoticeOnTheOtherSide`. |

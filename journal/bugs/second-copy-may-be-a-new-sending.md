@@ -1,5 +1,5 @@
 # A copy that may be a new sending must be given whole, and unmarked
-- State: open
+- State: no fix possible
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
@@ -25,3 +25,5 @@ The node cannot tell it from a reader that resumes at the same cursor.
 Its offers are the same, and only trusted clocks could tell the runs apart. The second run needs the update whole. A cursor from before the event, or from a tablet that may be behind, would make it empty.
 
 The third reader upheld that proof. [Two wider cases](second-copy-is-sometimes-given-whole.md) are fixed.
+
+A second reader upholds this in full, given that no clock is trusted.

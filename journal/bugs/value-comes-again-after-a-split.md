@@ -21,3 +21,6 @@ The copy waits until the branches in reach are in, and is dropped if a later upd
 A branch counts as in reach once its claim has come, and the post does not wait for claims.
 
 **Also open.** The two copies share their receipts, so the post lists a crew that read only the first as having acknowledged the second.
+
+**Does the argument hold?** A tester (a model) who had not written it says: not in full, since [a first copy that is in reach](value-comes-again-though-all-sides-are-in-reach.md) is not always looked for.
+It also notes that the promises grant the checker no allowance for the copy. The checker allows one copy for each older retry, and only after a promotion or theft.

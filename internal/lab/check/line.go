@@ -23,7 +23,7 @@ func (j *judge) lineOf(v view) *line {
 	}
 	l := &line{stretches: v.stretches, bytes: []int64{0}, seqOf: make([]uint64, j.stream.count())}
 	j.lines = append(j.lines, l)
-	again, ended := map[*update]int{}, map[int]bool{}
+	again, ended, takenBack := map[*update]int{}, map[int]bool{}, map[*update]int{}
 	for _, s := range v.stretches {
 		if !s.unrecorded && j.splices(l, s) {
 			j.misread.add("%v's reader crossed to another branch at number %d without notice", oneNode(v.node), s.first)
@@ -42,7 +42,7 @@ func (j *judge) lineOf(v view) *line {
 				continue
 			}
 			if c.again {
-				if !j.takesBack(l, c.update) {
+				if takenBack[c.update]++; takenBack[c.update] > l.olderRetries(j.labels(), c.update) {
 					j.misread.add("%v's reader got update %d again as number %d, though no retry of an older one had replaced it", oneNode(v.node), c.update.ID, seq)
 				}
 				continue
@@ -63,14 +63,19 @@ func (j *judge) lineOf(v view) *line {
 	return l
 }
 
-// takesBack reports that a line has had an update, and also a retried one of its subject that was first offered before it was accepted.
-// The fold then holds the copy against the true order.
-func (j *judge) takesBack(l *line, u *update) bool {
-	labels := j.labels()
-	subject := labels[u.ID].Subject
-	return l.seqOf[u.index] > 0 && subject != "" && slices.ContainsFunc(l.updates, func(retried *update) bool {
-		return retried != nil && retried != u && labels[retried.ID].Subject == subject && retried.Offered <= u.acceptedAt() && (len(retried.answers) > 1 || retried.twins > 0)
-	})
+// olderRetries counts the retried updates of an update's subject that were first offered before it was accepted. Each may cost it one more copy,
+// if the line has had both. The fold then holds that copy against the true order.
+func (l *line) olderRetries(labels map[uint64]record.Label, u *update) int {
+	subject, retries := labels[u.ID].Subject, map[*update]bool{}
+	if l.seqOf[u.index] == 0 || subject == "" {
+		return 0
+	}
+	for _, other := range l.updates {
+		if other != nil && other != u && labels[other.ID].Subject == subject && other.Offered <= u.acceptedAt() && (len(other.answers) > 1 || other.twins > 0) {
+			retries[other] = true
+		}
+	}
+	return len(retries)
 }
 
 // startsWith need only compare each stretch's ends, since a term has one content for each number. It must compare

@@ -220,6 +220,8 @@ func TestWhatARetryReplacedStillSupersedesAnOlderValue(t *testing.T) {
 	stream := s.streamAt(1)
 	if last := stream[len(stream)-2]; string(last.Body) != "one lane" || !last.Superseded {
 		t.Errorf("the branch ends with %q, superseded: %v", last.Body, last.Superseded)
+	} else if again := stream[len(stream)-1]; string(again.Body) != "closed" || !again.Again {
+		t.Errorf("the stream ends with %q, again: %v", again.Body, again.Again)
 	}
 	s.expectValue("a", "closed")
 }

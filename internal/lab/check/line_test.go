@@ -1,0 +1,30 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"tidecast/internal/lab/record"
+)
+
+func TestOnlyAnOlderRetryOfItsSubjectExcusesACopyAndOnlyOne(t *testing.T) {
+	t.Parallel()
+	value := &update{Update: record.Update{ID: 1}, ack: &record.Answer{At: time.Second}}
+	for name, c := range map[string]struct {
+		subject string
+		offered time.Duration
+		answers int
+		want    int
+	}{
+		"an older retry":  {"road", 0, 2, 1},
+		"no retry":        {"road", 0, 1, 0},
+		"a later retry":   {"road", 2 * time.Second, 2, 0},
+		"another subject": {"bridge", 0, 2, 0},
+	} {
+		other := &update{Update: record.Update{ID: 2, Offered: c.offered}, index: 1, answers: make([]record.Answer, c.answers)}
+		l := line{updates: []*update{value, other, other}, seqOf: []uint64{1, 2}}
+		if got := l.olderRetries(map[uint64]record.Label{1: {Subject: "road"}, 2: {Subject: c.subject}}, value); got != c.want {
+			t.Errorf("%s excuses %d copies", name, got)
+		}
+	}
+}
