@@ -11,7 +11,6 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
-	"tidecast/internal/api/standing"
 	"tidecast/internal/host/sleep"
 )
 
@@ -31,9 +30,6 @@ type unit struct {
 	raised map[string][]string
 	// latest is the last time in any of its alerts, or their cancellations.
 	latest time.Time
-	// deletion has only the times and addressees of its last one, and heardThen is what latest was.
-	deletion  cot.Event
-	heardThen time.Time
 }
 
 func (a *alarms) unitOf(uid string) *unit {
@@ -45,13 +41,11 @@ func (a *alarms) unitOf(uid string) *unit {
 	return u
 }
 
-// follow learns of other bridges' alerts until ctx ends. It calls looked when it has read the state, and end for an alert that was deleted before that.
-func (a *alarms) follow(ctx context.Context, node *client.Client, looked func(), end func(tidecast.Name)) {
+// follow learns of other bridges' alerts until ctx ends. It calls looked when it has read the state.
+func (a *alarms) follow(ctx context.Context, node *client.Client, looked func()) {
 	learn := func(updates []tidecast.Update) error {
 		for _, u := range updates {
-			if a.learn(u) {
-				end(u.Name)
-			}
+			a.learn(u)
 		}
 		return nil
 	}
@@ -66,24 +60,20 @@ func (a *alarms) follow(ctx context.Context, node *client.Client, looked func(),
 
 func raises(e cot.Event) bool { return e.IsEmergency() && !e.IsCancel() }
 
-// learn reports an alert which this bridge has heard deleted, by both its own clock and the sender's, and did not know of then.
-func (a *alarms) learn(u tidecast.Update) (wasDeleted bool) {
-	if !u.Urgent || u.Sender != "" || u.Superseded {
-		return false
+// learn ends nothing. An alert that this bridge learns of after a deletion may have been raised after it, whatever any clock says.
+func (a *alarms) learn(u tidecast.Update) {
+	if !u.Urgent || u.Sender != "" || u.Superseded || u.Subject == "" {
+		return
 	}
 	e, err := cot.Parse(u.Body)
 	if err != nil || !e.IsEmergency() {
-		return false
+		return
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	known := a.unitOf(e.UID)
-	if d := known.deletion; raises(e) && e.Time.After(known.heardThen) && !e.Time.After(d.Time) && e.Arrived.Before(d.Arrived) && reaches(d, e.To) {
-		return true
-	} else if e.Time.After(known.latest) && u.Subject != "" { // what the bridge has heard itself may be ahead of the stream
+	if known := a.unitOf(e.UID); e.Time.After(known.latest) { // what the bridge has heard itself may be ahead of the stream
 		known.note(u.Subject, e)
 	}
-	return false
 }
 
 func reaches(deletion cot.Event, to []string) bool {
@@ -112,13 +102,11 @@ func (a *alarms) ending(take func(cot.Event)) func(cot.Event) {
 func (a *alarms) hear(e cot.Event) (others []cot.Event) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if _, isKnown := a.units.get(e.Subject()); !isKnown && !e.IsEmergency() && e.Deletes == "" {
+	if _, isKnown := a.units.get(e.Subject()); !isKnown && !e.IsEmergency() {
 		return nil
 	}
 	known := a.unitOf(e.Subject())
-	if known.note(e.Label(), e); e.Deletes != "" {
-		known.deletion, known.heardThen = cot.Event{Time: e.Time, Arrived: time.Now(), To: e.To}, known.latest
-	}
+	known.note(e.Label(), e)
 	for _, subject := range slices.Sorted(maps.Keys(known.raised)) {
 		var xml []byte
 		if to := known.raised[subject]; e.Deletes != "" && reaches(e, to) {
@@ -132,10 +120,4 @@ func (a *alarms) hear(e cot.Event) (others []cot.Event) {
 		}
 	}
 	return others
-}
-
-// endingOf ends that very alert. A cancellation that came so late could end a newer one.
-func endingOf(alert tidecast.Name) *bridge.Message {
-	subject := standing.EndingOf(alert)
-	return &bridge.Message{Subject: subject, Body: []byte(subject)}
 }

@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
@@ -51,7 +50,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 		var raised alarms
 		looking, looked := context.WithTimeout(ctx, firstLook)
 		defer looked()
-		readers.Go(func() { raised.follow(ctx, b.Node, looked, func(alert tidecast.Name) { o.Add(endingOf(alert)) }) })
+		readers.Go(func() { raised.follow(ctx, b.Node, looked) })
 		<-looking.Done()
 		for _, port := range ports {
 			b.Notice("taking events " + port.String())

@@ -153,15 +153,15 @@ func TestChatMessagesKeepTheirOrder(t *testing.T) {
 }
 
 // A rescue passes over an update that the stream has under the same name and with the same bytes.
-func TestAnAlertIsOfferedInTheSameBytesHoweverLateAndByWhicheverBridge(t *testing.T) {
+func TestChatIsOfferedInTheSameBytesHoweverLateAndByWhicheverBridge(t *testing.T) {
 	t.Parallel()
 	post := meshtest.Start(t, 3).Nodes[0]
 	var l loner
 	var e cot.Event
 	for time.Since(e.Time) >= sameMoment { // unless this machine stalls, that is once
-		alarm := worded("boat", "b-a-o-tbl", "help", time.Now())
-		l = newLoner(t, post).hear(direct, alarm)
-		e, _ = cot.Parse([]byte(alarm))
+		chat := worded("boat", "b-t-f", "help", time.Now())
+		l = newLoner(t, post).hear(direct, chat)
+		e, _ = cot.Parse([]byte(chat))
 	}
 	l.AllHeld()[0].Arrived = time.Now().Add(-time.Minute)
 	l.sendAllBut(0)
@@ -170,6 +170,23 @@ func TestAnAlertIsOfferedInTheSameBytesHoweverLateAndByWhicheverBridge(t *testin
 	close(bodies)
 	var answer tidecast.Attempt
 	again := tidecast.Stream{Publisher: tidecast.Publisher{Name: nameOf(keyOf(e), 1)}, Bodies: bodies, Report: func(a tidecast.Attempt) { answer = a }}
+	if err := post.PublishStream(meshtest.Context(t), again); err != nil || !answer.Repeat {
+		t.Errorf("the post does not know it: %v", err)
+	}
+}
+
+func TestAnAlertIsOfferedInTheSameBytesHoweverLate(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	l := newLoner(t, post).hear(direct, worded("boat", "b-a-o-tbl", "help", time.Now()))
+	m, bodies := l.AllHeld()[0], make(chan []byte, 1)
+	heard, _ := l.BodyOf(m)
+	bodies <- heard
+	close(bodies)
+	m.Arrived = time.Now().Add(-time.Minute)
+	l.sendAllBut(0)
+	var answer tidecast.Attempt
+	again := tidecast.Stream{Publisher: tidecast.Publisher{Name: nameOf(m.Key, 1)}, Bodies: bodies, Report: func(a tidecast.Attempt) { answer = a }}
 	if err := post.PublishStream(meshtest.Context(t), again); err != nil || !answer.Repeat {
 		t.Errorf("the post does not know it: %v", err)
 	}

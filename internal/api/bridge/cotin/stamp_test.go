@@ -18,3 +18,20 @@ func TestAnEventIsPublishedWithItsTimeOfArrival(t *testing.T) {
 		t.Errorf("%s arrived at %v: %v", got.XML, got.Arrived, err)
 	}
 }
+
+func TestASlowClockDoesNotPutAnAlarmBeforeADeletion(t *testing.T) {
+	o := newBarn(t).open().Outbox
+	timingOf := func(text []byte) cot.Timing {
+		heard, _ := cot.Parse(text)
+		published, err := cot.Parse(messageOf(o, heard).Update())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return published.Timing(time.Now().Add(time.Minute), false)
+	}
+	deletion := timingOf(cot.Deletion(time.Now(), cot.Event{UID: "T", Type: "none"}))
+	alarm := timingOf([]byte(worded("T", "b-a-o-tbl", "", time.Now().Add(-sameMoment/4))))
+	if alarm.Compare(deletion, 1) != 1 {
+		t.Errorf("readers put the alarm %+v before the deletion %+v", alarm, deletion)
+	}
+}

@@ -80,8 +80,8 @@ func serveClient(ctx context.Context, connection line, p *picture, courier *cour
 	defer reader.Wait()
 	reader.Go(func() {
 		defer hangUp()
-		tellOfKill := sync.OnceFunc(func() {
-			if chat := courier.newsOfKill(); chat != nil {
+		tellOfLosses := sync.OnceFunc(func() {
+			for _, chat := range courier.newsForSender() {
 				p.tell(c.watcher, chat)
 			}
 		})
@@ -92,7 +92,7 @@ func serveClient(ctx context.Context, connection line, p *picture, courier *cour
 			case event.IsPing():
 				p.tell(c.watcher, cot.Pong(time.Now()))
 			case !event.IsControl():
-				tellOfKill()
+				tellOfLosses()
 				c.hear(event)
 			}
 		}

@@ -37,14 +37,14 @@ func (c *courier) markRun(change func(*runMark)) {
 	}
 }
 
-// newsOfKill is for a client that sends, since one that only listens has lost nothing. It is nil if there was no kill.
-func (c *courier) newsOfKill() []byte {
+// newsForSender is for a client that sends, since one that only listens has lost nothing.
+func (c *courier) newsForSender() [][]byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	last := c.file.lastRun
+	chat, last := c.daysNotices(true), c.file.lastRun
 	if last.Doubt == "" {
-		return nil
+		return chat
 	}
 	c.file.hasToldOfKill = true
-	return notice{last.Doubt, "What you sent just before tidecast stopped", "may be lost. If you sent an alert then, and get no word of it here, send it again.", time.Now()}.chat()
+	return append(chat, notice{last.Doubt, "What you sent just before tidecast stopped", "may be lost. If you sent an alert then, and get no word of it here, send it again.", time.Now()}.chat())
 }

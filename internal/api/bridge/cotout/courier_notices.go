@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/api/cot"
@@ -26,6 +27,9 @@ type notice struct {
 }
 
 func (n notice) chat() []byte { return cot.Notice(n.ID, n.Time, n.What+" "+n.News) }
+
+// isForSenders says that it may be another site's, so that a client which only listens is not given it later.
+func (n notice) isForSenders() bool { return strings.Contains(n.News, enrolledAnew) }
 
 // say is silent if that was the last news of the same kind of thing, less than gap ago.
 func (c *courier) say(of *errand, news string, gap time.Duration) {
@@ -58,13 +62,16 @@ func (c *courier) keepNotice(n notice) {
 func (c *courier) retell(join func(chat [][]byte)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var chat [][]byte
+	join(c.daysNotices(false))
+}
+
+func (c *courier) daysNotices(forSenders bool) (chat [][]byte) {
 	for _, n := range c.notices {
-		if time.Since(n.Time) < messageLife {
+		if time.Since(n.Time) < messageLife && n.isForSenders() == forSenders {
 			chat = append(chat, n.chat())
 		}
 	}
-	join(chat)
+	return chat
 }
 
 func (c *courier) tellOfWaits(now time.Time) {

@@ -128,3 +128,18 @@ func TestAnOrderThatBothSidesOfASplitCancelIsCancelledOnceInChat(t *testing.T) {
 	s.deliver(third)
 	s.expect(fromPost+"stay", fromPost+"CANCELLED: stay")
 }
+
+func TestTheSideThatLosesASplitReadsOneCancellation(t *testing.T) {
+	s := newTablet(t)
+	order := s.next("", "s", true, "go")
+	s.deliver(order)
+	ours, theirs := s.next("", "s", true, ""), s.next("", "s", true, "")
+	ours.Removes, theirs.Removes = true, true
+	theirs.Cursor.Term.Count++
+	s.deliver(ours)
+	s.expect(fromPost+"go", fromPost+"CANCELLED: go")
+	s.picture.strand(order.Cursor.Seq)
+	if s.deliver(theirs); strings.Contains(s.served(), "CANCELLED") {
+		t.Error("it read the winner's too")
+	}
+}

@@ -2,6 +2,7 @@ package cotout
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"strconv"
 	"sync"
@@ -43,21 +44,26 @@ type follower struct {
 
 // follow runs until ctx ends, or the node turns out to be another site's.
 func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *courier) error {
+	var member ed25519.PublicKey // whose picture it is
 	for told := new(contact); ; sleep.For(ctx, bridge.RetryGap) {
 		status, err := b.Status(ctx)
 		if err != nil {
 			return err
 		}
 		s.load(status.Site)
+		own := c.identify(ctx)
+		if own.Key != nil {
+			if member != nil && !member.Equal(own.Key) {
+				p.startAfresh()
+			}
+			member = own.Key
+			c.noteAcknowledged(ctx, p)
+		}
 		p.noteTime(status)
 		readers, reading := errgroup.WithContext(ctx)
 		f := &follower{Bridge: b, picture: p, served: s, contact: told, readers: readers, courier: c}
-		var isNamed bool
-		if f.translator, isNamed = c.identify(ctx); !isNamed {
-			readers.Go(func() error { return c.awaitName(reading) })
-		} else {
-			c.noteAcknowledged(ctx, p)
-		}
+		f.translator = &translator{Bridge: b, own: cot.Crew(own.Name), atPost: own.Role == "post" || own.Role == "spare"}
+		readers.Go(func() error { return c.awaitMemberOtherThan(reading, own.Key) })
 		p.setOwn(f.translator.own)
 		f.present.start(time.Now(), status)
 		f.place = placeAt(status.Delivered)
@@ -100,25 +106,6 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served, c *cou
 			return err
 		}
 	}
-}
-
-// identify asks this tablet's own node, which may be down while another is read.
-func (c *courier) identify(ctx context.Context) (_ *translator, isNamed bool) {
-	status, err := c.node.Status(ctx)
-	if err == nil {
-		c.name.Store(new(cot.Crew(status.Name)))
-		c.learnMember(status.Key)
-	}
-	return &translator{Bridge: c.Bridge, own: cot.Crew(status.Name), atPost: status.Role == "post" || status.Role == "spare"}, err == nil
-}
-
-func (c *courier) awaitName(ctx context.Context) error {
-	for sleep.For(ctx, lookGap) {
-		if _, isNamed := c.identify(ctx); isNamed {
-			return errReadAgain
-		}
-	}
-	return nil
 }
 
 // placeAt has the last update read twice. The live reader gets a whole cursor by it, which notices a branch while nothing is new.

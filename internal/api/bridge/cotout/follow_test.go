@@ -196,11 +196,13 @@ func TestAnEventThatOutstaysItsLifeAtTheNodeIsNotLive(t *testing.T) {
 
 func TestAClientThatReadsSlowlyHasNotStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for stopsAt, hasReadAll := range map[int]bool{0: true, 1: false} {
+		const patience, lateBy = 2 * time.Second, 100 * time.Millisecond
+		for stopsAt, wait := range map[int]time.Duration{0: 100 * time.Second, 1: 99*time.Second + patience, 100: patience} {
 			began := time.Now()
 			unread := func() int { return max(100-int(time.Since(began)/time.Second), stopsAt) }
-			if got := awaitUptake(t.Context(), unread, 2*time.Second); got != hasReadAll || unread() != stopsAt {
-				t.Errorf("with %d bytes unread, it gave %v", unread(), got)
+			hasReadAll := awaitUptake(t.Context(), unread, patience)
+			if took := time.Since(began); hasReadAll != (stopsAt == 0) || took < wait || took > wait+lateBy {
+				t.Errorf("with %d bytes unread, it gave %v after %v, not %v", unread(), hasReadAll, took, wait)
 			}
 		}
 	})

@@ -29,7 +29,18 @@ const exactPatience = 3 * time.Second
 // picture is the latest word on each uid, and the clients that watch it. The same events give the same picture,
 // in whatever order and however often they are added.
 type picture struct {
-	mu     sync.Mutex
+	mu       sync.Mutex
+	watchers map[*watcher]bool
+	onFull   func()
+	// trouble is a chat message on why nothing new is coming, or nil.
+	trouble []byte
+	contents
+
+	mostUIDs, mostTombstones int
+}
+
+// contents is what a picture has read for one member, and knows that member to have read.
+type contents struct {
 	things map[string]*thing
 	bytes  int
 	// tombstones keep out what is older than a word that was forgotten for room. They are by the word's key.
@@ -52,8 +63,6 @@ type picture struct {
 	// searches counts those that have begun, and hasDoubts says that another is due.
 	searches  int
 	hasDoubts bool
-	watchers  map[*watcher]bool
-	onFull    func()
 	// acknowledged has the places of the orders that the node says are so.
 	acknowledged []tidecast.Cursor
 	// justRead has the orders that are yet to be acknowledged, and earlyReceipts the ids of messages that a client has read before the picture had them.
@@ -61,12 +70,8 @@ type picture struct {
 	earlyReceipts []string
 	// readElsewhere is the post's last message that has had such a receipt.
 	readElsewhere standing.Mark
-	// trouble is a chat message on why nothing new is coming, or nil.
-	trouble []byte
 	// incomplete is a chat message that something which still stood has been forgotten, or nil.
 	incomplete []byte
-
-	mostUIDs, mostTombstones int
 }
 
 type tombstone struct {
@@ -76,13 +81,22 @@ type tombstone struct {
 }
 
 func newPicture(onFull func()) *picture {
-	p := &picture{
-		things: map[string]*thing{}, tombstones: map[uint64]tombstone{}, seed: maphash.MakeSeed(), watchers: map[*watcher]bool{},
-		labelled: map[string]map[string]bool{}, reported: map[string][]string{}, ownCalls: map[string]*word{}, unplaced: map[string][]string{},
-		onFull: onFull, mostUIDs: maxUIDs, mostTombstones: maxTombstones,
-	}
-	p.judge = standing.NewJudge(p, exactPatience)
+	p := &picture{watchers: map[*watcher]bool{}, onFull: onFull, mostUIDs: maxUIDs, mostTombstones: maxTombstones}
+	p.startAfresh()
 	return p
+}
+
+// startAfresh is for a new member. Its clients stay connected, and all of the stream must be added again.
+func (p *picture) startAfresh() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.contents = contents{
+		things: map[string]*thing{}, tombstones: map[uint64]tombstone{}, seed: maphash.MakeSeed(), judge: standing.NewJudge(p, exactPatience),
+		labelled: map[string]map[string]bool{}, reported: map[string][]string{}, ownCalls: map[string]*word{}, unplaced: map[string][]string{},
+	}
+	for w := range p.watchers {
+		w.conversation = newConversation()
+	}
 }
 
 func (p *picture) thingOf(uid string) *thing {

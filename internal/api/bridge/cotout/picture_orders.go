@@ -59,8 +59,12 @@ func (w *watcher) hasHadTheLike(message *word) bool {
 	subject := message.tenure.Subject
 	had := w.cancellations[subject]
 	switch {
+	case subject == "":
 	case !message.tenure.Cancels && !standing.IsEnding(subject):
-		delete(w.cancellations, subject)
+		if !w.given[message.private.ID] { // an order is sent again when its cancellation is stranded, and a client drops that copy
+			delete(w.cancellations, subject)
+		}
+		w.given[message.private.ID] = true
 	case had != nil && had.mark.Name != message.mark.Name && (message.mark.Recovered || had.mark.Recovered || had.mark.Stranded):
 		w.repeats[message] = had
 		return true

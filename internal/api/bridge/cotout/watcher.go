@@ -13,7 +13,7 @@ import (
 func (p *picture) watch(hangUp func(), notices ...[]byte) *watcher {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w, now := &watcher{ready: make(chan struct{}, 1), hangUp: hangUp, cancellations: map[string]*word{}, repeats: map[*word]*word{}}, time.Now()
+	w, now := &watcher{ready: make(chan struct{}, 1), hangUp: hangUp, conversation: newConversation()}, time.Now()
 	for _, t := range p.inOrder() {
 		w.show(now, t)
 	}
@@ -118,6 +118,17 @@ type watcher struct {
 	names   []string
 	device  string
 	greeted bool
+	conversation
+	ready  chan struct{}
+	hangUp func()
+	events []queued
+	bytes  int
+}
+
+// conversation is the private messages that a client has been sent.
+type conversation struct {
+	// given has the ids of the messages on subjects.
+	given map[string]bool
 	// unread has the private messages that it has been sent, in that order. lastOrder is the latest of the post's.
 	unread    []*word
 	lastOrder standing.Mark
@@ -126,10 +137,10 @@ type watcher struct {
 	// cancellations has the subjects whose last message to it was one. repeats are those that it was spared, each with the one that it had.
 	cancellations map[string]*word
 	repeats       map[*word]*word
-	ready         chan struct{}
-	hangUp        func()
-	events        []queued
-	bytes         int
+}
+
+func newConversation() conversation {
+	return conversation{given: map[string]bool{}, cancellations: map[string]*word{}, repeats: map[*word]*word{}}
 }
 
 // show sends what makes a thing right on a client, whatever that has held before.
