@@ -13,7 +13,7 @@ A bare hash was not enough, for three reasons.
 
 | Trouble | Options | Chosen |
 | --- | --- | --- |
-| Each bridge stamps an event with its arrival, so the bytes differ. | With no stamp, a cancellation that waited in a dead post's bridge could be ordered only by its sender's clock. With a stamp always, a split still repeats the event. | Its own time is its stamp, if that is within 2 s and it is alone of its uid. Otherwise the post refuses the second copy and names the first, which the bridge reads. |
+| Each bridge stamps an event with its arrival, so the bytes differ. | With no stamp, a cancellation that waited in a dead post's bridge could be ordered only by its sender's clock. With a stamp always, a split still repeats the event. | A chat message's own time is its stamp, if that is within 2 s and it is alone of its uid. For an alert that [gave one clock two votes](bugs/one-slow-clock-lets-a-deletion-end-a-later-alarm.md). Otherwise the post refuses the second copy and names the first, which the bridge reads. |
 | An alarm may be raised again in the same bytes, by a sender with no clock or a stopped one. | Leaving those to the timers would have kept the timers. | The name counts the sendings. If the update under it is from before this one was heard, the bridge tries the next name. Only a time within ten minutes of the bridge's shows that equal bytes are one event. |
 | An alert now passes a position that another bridge is still sending. | Waiting for the position is what held alerts up. | Readers let the clocks decide for a routine event that is under a second behind an urgent one. |
 

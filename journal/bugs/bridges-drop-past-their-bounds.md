@@ -17,6 +17,8 @@ Each bound was read again. None drops in silence, and the code is unchanged.
 **Proof.** This covers only the first row. A sender of datagrams cannot be slowed, and the mesh may be down for any time. So they can exceed any memory and disk, and then two different inputs must leave the same state.
 
 The last row is a refusal, and loses nothing that was confirmed: the crew is told of each event. The proof's bound applies to it too, so the bridge must refuse or wait, and to wait would hold up an SOS.
-The second row refuses input past a stated limit. Neither argument has had a second reader.
+The second row refuses input past a stated limit.
 
 **Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.
+Another read the whole entry, and does not uphold it in full. That ATAK cannot take an event is no reason to keep it from the stream's other readers: `cot-in` could publish it, and only `cot-out` leave it out.
+That is not built. The limit is in the one parser that both bridges, the map and the judge of what stands share, so each would need a rule for an event that only some screens show.

@@ -16,6 +16,8 @@ That costs three syncs for each run, and a message after each kill or power cut,
 Nor can the bridge make ATAK wait, since the system completes the write unasked. It can only say that it does not know, as it now does.
 
 The same holds for an event that has been read, until its sync ends. In one run the power fails then, before the disk has any of it, and in the other ATAK wrote nothing. Again the disk and all later input are the same.
-Not to read before the last sync has ended only leaves the event in the socket, which is the first case. The crew is told of an alert's arrival only after the post has it, so nothing that was confirmed is lost. No second reader has checked this paragraph.
+Not to read before the last sync has ended only leaves the event in the socket, which is the first case. The crew is told of an alert's arrival only after the post has it, so nothing that was confirmed is lost.
 
 **Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.
+Another read the whole entry, and does not uphold it in full. Its reasons were not kept, and nothing was built, so the bug does not count as impossible.
+One gap is plain: the proof assumes that the socket dies with the bridge. Another process could hold it for the next run.

@@ -14,4 +14,7 @@ We think that the system completed the two handshakes out of order, but have not
 Two testers (models) then ran two programs behind one address, one with a wrong clock. A tracker's new alarm reached no ATAK, and a marker froze. That is worse than a unit that moves back until its next report.
 
 **Proof.** In one run a sender writes A, calls again and writes B, and the network holds A back. In the other, two programs on that host send B and later A, the second with a slow clock, over a connection that was idle.
-The bridge sees the same, and the runs need different last events. It cannot wait to find out, since an idle connection may stay so for good. No second reader has checked this.
+The bridge sees the same, and the runs need different last events. It cannot wait to find out, since an idle connection may stay so for good.
+
+**Does the argument hold?** A tester (a model) who had not written it does not uphold it in full. The proof needs an idle connection, but an event whose first bytes came before the new call is provably the earlier.
+That is not built. To wait for its rest would hold a new alert behind each connection that has died in mid-event. To stamp it with its first bytes' time is the better way, and needs the reader to tell those from a declaration or a ping that came long before.

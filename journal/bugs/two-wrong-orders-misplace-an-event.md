@@ -26,3 +26,4 @@ Readers would need each pair of bridges' offset at that time. That takes a new k
 sender's clock and that side's clocks so that every stamp stays. No message crossed between the events, and the offset was lost with the power. So every node holds the same bytes for good, and the runs need different last events.
 
 **Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.
+Another does not uphold it in full, and showed that [one wrong clock was enough](one-slow-clock-lets-a-deletion-end-a-later-alarm.md), since an alert's stamp could be its sender's time. That is fixed. The bridges' common clock is still not built.
