@@ -8,7 +8,8 @@
 A new connection [waits only so long](sender-passes-its-own-backlog.md) for its host's earlier ones. What those bring afterwards is behind newer events in the stream.
 
 The case `bridges/connection-per-event-loses-order` failed in 2 of about 90 runs on a busy machine. In the one that was traced, a cancellation entered the stream just after the alert from the next connection, and so cleared it.
-We think that the system completed the two handshakes out of order, but have not shown that.
+The system completes the two handshakes out of order. The case puts a queue on loopback, and there the bridge read 36 of 60,000 connections out of turn, as their stamps show. A bare listener in Python was handed 4 of 60,000 out of turn, and none on a loopback with no queue.
+So any link that reorders packets can do this, and the proof below does not cover it: the first connection's SYN did come first. A cure must order a host's connections by their SYNs, and wait for any that is half open. A listener is told neither, and that is not built.
 
 **Tried, and undone.** [A patch](../lost/backdated-backlog.patch) called an event late if it came over a host's earlier connection, with a time before that of its uid's last event from a later one.
 Two testers (models) then ran two programs behind one address, one with a wrong clock. A tracker's new alarm reached no ATAK, and a marker froze. That is worse than a unit that moves back until its next report.
