@@ -61,7 +61,7 @@ func TestACrewIsToldThatThePostHasRemovedItsSOS(t *testing.T) {
 
 func TestASecondCopyIsServedThoughTheFirstWasAcknowledged(t *testing.T) {
 	first := tidecast.Cursor{Seq: 2}
-	p := picture{acknowledged: []tidecast.Cursor{first}}
+	p := picture{contents: contents{acknowledged: []tidecast.Cursor{first}}}
 	for again, wantRead := range map[uint64]bool{0: true, 4: false} {
 		order := word{Event: cot.Event{Type: "b-t-f"}, urgent: true, place: first, mark: standing.Mark{Again: again}}
 		if p.markIfRead(&order); order.read != wantRead {
