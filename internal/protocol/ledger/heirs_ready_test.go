@@ -132,3 +132,18 @@ func TestASpareDoesNotTakeOverOverAHoleThatThePostCouldFill(t *testing.T) {
 		t.Errorf("it calls the packet lost\n%s", m)
 	}
 }
+
+func TestASpareTakesOverFromAPostThatRestartsAndDiesOverAHole(t *testing.T) {
+	for _, life := range []time.Duration{time.Second, 6 * time.Second} {
+		m, _ := spareWithAHole(t, 0, 1, 2, 3)
+		m.startAll()
+		m.run(time.Minute)
+		m.restart(0)
+		m.awaitSureTerm(0)
+		if m.run(life); !m.status(1).Takeover {
+			t.Errorf("the spare is not ready %v after the restart\n%s", life, m)
+		}
+		m.crash(0)
+		m.awaitSureTerm(1)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/savefile"
 	"tidecast/internal/protocol/ledger/takeover"
 )
 
@@ -160,4 +161,57 @@ func TestAStandInsImageDoesNotLetTheReplacedPostGoOn(t *testing.T) {
 	if standInIsPutBack(t, 1).status(0).State == StateAccepting {
 		t.Skip("a known fault: nothing tells an image from a spare that stopped when it was made")
 	}
+}
+
+// downgrade leaves a node switched off, with a folder as the last release would have saved it.
+func (u *unattended) downgrade(id int) {
+	s := &u.nodes[id].ledger.state
+	s.Version, s.Rivals = savefile.WithPanel, nil
+	u.nodes[id].ledger.saveState(nil)
+	u.run(10 * syncTime)
+	u.crash(id)
+}
+
+func TestTabletsRestoredFromBeforeTheUpgradeDoNotClearAPostsFirstDisk(t *testing.T) {
+	for _, story := range []struct{ deletes, postIsAsOld bool }{{true, false}, {false, false}, {false, true}} {
+		u, old := withOtherWitnesses(t), map[int]*vfs.Sim{}
+		for _, id := range []int{7, 8} {
+			u.downgrade(id)
+			old[id] = u.nodes[id].disk.Snapshot()
+			u.nodes[id].folder = birthsKept{u.nodes[id].disk, 1}
+			u.start(id)
+		}
+		if u.work(3 * time.Second); story.postIsAsOld {
+			u.nodes[0].ledger.election.Resign(u.now)
+			u.downgrade(0)
+		}
+		first := u.nodes[0].disk
+		u.wipe(0)
+		u.start(0)
+		u.work(5 * time.Second)
+		u.crash(0, 7, 8)
+		u.nodes[0].disk = first
+		u.nodes[7].restoreByChecksum(old[7], story.deletes)
+		u.nodes[8].restoreByChecksum(old[8], story.deletes)
+		u.partition(0, 7, 8)
+		u.startAll()
+		u.run(45 * time.Second)
+		u.expectWait(0, 1)
+		u.partition()
+		u.expect(0, 0)
+	}
+}
+
+func TestAPostIsUpgradedAndRestartedWithAnyTwoTablets(t *testing.T) {
+	u := withOtherWitnesses(t)
+	u.nodes[0].ledger.election.Resign(u.now)
+	for id := range u.nodes {
+		u.downgrade(id)
+	}
+	u.start(0, 7, 8)
+	u.awaitState(0, StateAccepting)
+	u.run(3 * time.Second)
+	u.crash(0, 7, 8)
+	u.start(0, 7, 8)
+	u.awaitState(0, StateAccepting)
 }

@@ -134,7 +134,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		l.election.NoteUpgrade()
 	}
 	if found := l.state.foundVersion; found < savefile.WithHeirs {
-		l.state.Unused = found == 0
+		l.state.Unused, l.state.Upgraded = found == 0, found > 0
 		l.election.NoteRivalsUnrecorded(found == savefile.WithPanel)
 	}
 	if l.election.NoticeRestore(outbox == nil); l.state.value.Unread() {

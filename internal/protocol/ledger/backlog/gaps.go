@@ -63,8 +63,19 @@ func (b *Backlog) FirstLacking() uint64 {
 }
 
 // NoteLost remembers the gaps that the post lacks too, since later searches forget that once it is gone.
+// A gap stays noted until some of it has come.
 func (b *Backlog) NoteLost() {
-	b.lost = slices.DeleteFunc(b.gaps(), func(gap stretch.Stretch) bool { return !b.isLost(Gap{From: gap.From, To: gap.To}) })
+	b.lost = slices.DeleteFunc(b.gaps(), func(gap stretch.Stretch) bool {
+		return !b.isLost(Gap{From: gap.From, To: gap.To}) && !slices.Contains(b.lost, gap)
+	})
+}
+
+// CarryLost follows Enter, for another term of the same post that shares so many packets with the last.
+func (b *Backlog) CarryLost(last packet.Term, shared uint64) {
+	b.lost = b.lost.Within(stretch.Set{{Branch: last, To: shared}})
+	for i := range b.lost {
+		b.lost[i].Branch = b.term
+	}
 }
 
 // LacksOnlyLost reports that NoteLost has found every gap to be so, in the node's term.

@@ -62,11 +62,11 @@ func anchorsIn(folder vfs.FS) (serials []uint64, err error) {
 // NoticeRestore comes before anything is written to a folder, by a node in any role or by a tool, since that can wipe out the signs.
 // A backup's promotion may have been used since, so it needs the operator's word again.
 func (e *Election) NoticeRestore(isTool bool) {
-	r, anchored := e.record, e.record.Anchor.Born != 0
+	r, anchored, serial := e.record, e.record.Anchor.Born != 0, e.record.Anchor.Serial
 	restored := e.isRestored()
 	suspect := restored || e.node.LooksBackdated()
 	if suspect {
-		e.clerk.Disown(anchored || e.node.LooksBackdated())
+		e.clerk.Disown(anchored || r.Anchor.Serial > serial || e.node.LooksBackdated())
 	}
 	// The files' times also change with their owner. That costs any node its vote, but a post its log only if no anchor speaks for that.
 	if !isTool && e.clerk.Start(e.folder) || suspect {

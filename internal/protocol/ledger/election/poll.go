@@ -260,7 +260,7 @@ func (e *Election) heardEnough(now time.Duration) bool {
 		if silent := e.silentRivals(p); len(silent) > 0 {
 			p.Awaited = slices.Concat(silent, asked.Lives()).IDs()
 		} else if e.rivals(p) != nil {
-			p.For = "the answer of one tablet whose disk is not new or emptied"
+			p.For = "the answer of one tablet whose disk is not new, emptied or just upgraded"
 		}
 	case now >= p.patientUntil:
 		return e.heardTheLast(now, p)

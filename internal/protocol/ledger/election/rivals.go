@@ -97,9 +97,11 @@ func (e *Election) silentRivals(p *poll) panel.Lives {
 }
 
 // hasRivalsWord reports that nobody can have led since the newest term's post did. That post may itself have, on another
-// disk. Every member answered it then, so any that has kept its own would know.
+// disk. Every member answered it then, so any that has kept its own would know. An earlier release's folder has no anchor to show
+// that it has, so it counts only at the upgrade itself.
 func (e *Election) hasRivalsWord(p *poll) bool {
-	wouldKnow := func(v vote) bool { return !v.Traits.Has(message.Unused) && !v.Traits.Has(message.Cedes) }
+	unknowing := message.Unused | message.Cedes | message.Upgraded&^e.clerk.Traits(packet.Term{}, 0)
+	wouldKnow := func(v vote) bool { return !v.Traits.Has(unknowing) }
 	return e.rivals(p) != nil && len(e.silentRivals(p)) == 0 && (e.everHeld() == 0 || slices.ContainsFunc(slices.Collect(maps.Values(p.answers)), wouldKnow))
 }
 

@@ -132,9 +132,11 @@ const (
 	Cedes
 	// Unsaved says that it was leading Term until this poll, and cannot save its promise.
 	Unsaved
+	// Upgraded says that its disk has heard no working post since an earlier release had it. It may be a backup that nothing shows to be one.
+	Upgraded
 )
 
-// Has reports whether a trait is among these.
+// Has reports whether any of some traits is among these.
 func (ts Traits) Has(trait Traits) bool { return ts&trait != 0 }
 
 // Caveat is what a voter knows and the Call did not show: a newer Panel, or a Bidder that may have named one.

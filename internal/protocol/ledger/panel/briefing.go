@@ -26,13 +26,16 @@ func (c *Clerk) Traits(term packet.Term, marked uint64) (traits message.Traits) 
 	if c.minutes.Unused {
 		traits |= message.Unused
 	}
+	if c.minutes.Upgraded {
+		traits |= message.Upgraded
+	}
 	return traits
 }
 
 // HeardPost says that a post is at work.
 func (c *Clerk) HeardPost() {
-	if c.minutes.Unused {
-		c.minutes.Unused = false
+	if c.minutes.Unused || c.minutes.Upgraded {
+		c.minutes.Unused, c.minutes.Upgraded = false, false
 		c.node.Save(nil)
 	}
 }

@@ -26,6 +26,8 @@ type Minutes struct {
 	Bidder message.Bidder `json:",omitzero"`
 	// Unused is as in message.Traits. A folder that was put back has forgotten as much as an empty one.
 	Unused bool `json:",omitempty"`
+	// Upgraded is as in message.Traits.
+	Upgraded bool `json:",omitempty"`
 	// LockChanged is when the folder's lock file last changed. A node never touches that file, and most copies do.
 	LockChanged int64 `json:",omitempty"`
 }
@@ -169,6 +171,7 @@ func (c *Clerk) take(now time.Duration, from control.Port, raw []byte) {
 	}
 	isSecond := c.minutes.Bidder.Term == id.Term && c.minutes.Bidder.Second == message.Second{ID: me.ID, Disk: me.Disk}
 	c.newest, c.minutes.Panel, c.upstream = heard, raw, from
+	c.minutes.Upgraded = c.minutes.Upgraded && from != Here // a post hears no pulse
 	c.keys.NotePanel(heard.IDs())
 	if c.node.Spread(from, 0, raw, control.Soon); !heard.Has(me.ID, me.Disk) && !isSecond && !c.keys.Me().IsPost() {
 		c.node.SaveSoon(now)
