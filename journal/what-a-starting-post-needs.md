@@ -17,7 +17,7 @@ All but the last were reasoned, and not built.
 | `promote` | Caught | Caught | Caught | No |
 | **What it needs today, with an anchor at every node** | Passes | Passes | Passes | Yes |
 
-Every rule that catches one of the three stops a site that issue 49 says must go on. Each entry has the proof: [image](bugs/post-restored-from-an-image-uses-numbers-again.md), [copy](bugs/copied-post-starts-again-at-one.md), [roster](bugs/old-roster-among-tablets-that-have-not-heard.md).
+The table applies each rule to every start, and I concluded that any which catches one of the three stops a site that must go on. A second reader showed that this holds only for the image: a rule for first starts alone catches the copy. Each entry has the argument and the verdict: [image](bugs/post-restored-from-an-image-uses-numbers-again.md), [copy](bugs/copied-post-starts-again-at-one.md), [roster](bugs/old-roster-among-tablets-that-have-not-heard.md).
 The fourth bug leaves a sign on the disk, so [it is fixed](bugs/tablet-restored-by-checksum-clears-a-posts-first-card.md).
 
 I expected the anchor to replace the checks of the lock's and the state's times. It trails the stream by up to a second, and they catch most copies from within that second, so they stay.

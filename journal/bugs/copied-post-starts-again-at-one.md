@@ -15,3 +15,8 @@ A post that is copied by hand, or rebuilt from a second key stick made before th
 F, A and B have the same bytes and messages in both runs, so one demand fails. A flag in a service's file is part of F. Only a word that a person gives after the start is not, and that is `promote`: the site of run 1 then waits for one, against progress.
 
 **Noticed and mended.** The test then brings C and D back. Within 15 s every node has one stream with all the updates of both histories, and the losing side's readers have had their notice.
+
+**A second reader rejects the proof.** Run 1 assumes that a first start must go on unasked, which issue 49 withdraws for this case. The reader named two fixes.
+
+- A folder with `new-site` could need most of the roster, or `promote`. No restart would pay. That was weighed and not taken, since the runbook starts a site with two tablets, and so do the independent cases.
+- An anchor made by `site init` and `site install` would show a copy that was made by hand, though not an image. That is not built.

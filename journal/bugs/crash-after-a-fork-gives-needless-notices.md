@@ -17,3 +17,5 @@ A tablet that crashes within 4 s of a forced fork gives `branch` notices for a f
 The disk and the request are the same in both. So the node does not know, and the notice is how it says so. To wait would keep the stream from the second reader for as long as the split lasts.
 
 **What the proof leaves.** It needs a doubt of one update, and the doubt is 4 s of them. A sync before each delivery would shrink it to one batch, and put the card into every update's delay. That was not built.
+
+**A second reader upholds the proof only for the last batch,** and names the fix: sync the number before each hand-over to a reader that keeps a bare number.

@@ -14,3 +14,5 @@ What is left is only which of the two has the role. The other says `fenced`, and
 
 **Weighed, and not built.** With right clocks the later could promote itself again when they meet. But the other may be cut off again by then, so one `promote` would make a second branch.
 It could instead ask for the role as a post does from its stand-in, which makes no branch. That needs the first term of each promotion to be dated and kept, and a hand-back that ends a promotion.
+
+**A second reader upholds the proof only for wrong clocks,** and names the dated hand-back as the fix.

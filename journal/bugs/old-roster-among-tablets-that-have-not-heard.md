@@ -16,3 +16,5 @@ A post is rebuilt from keys that are older than two tablets. All the others answ
 The three nodes have the same bytes and messages in both runs from the rebuilding on, so one demand fails. To let late tablets witness only once an older one knows of them breaks progress in run 2. To ask for `promote` after every emptied disk breaks it in run 1.
 
 **Noticed and mended.** The test then brings C and D back. Within 15 s every node has one stream with all the updates of both histories, and the losing side's readers have had their notice.
+
+**A second reader rejects the proof.** It stretches "any two tablets" to an emptied post, and to tablets whose enrolment no other member has saved. The reader's fix is that a late tablet witnesses only once an earlier one has saved the new count, or else that a rebuilt post needs `promote`.

@@ -11,4 +11,4 @@
 
 **Fix.** While it hears the post, it notes the holes that the post has signed that it lacks too. Those stop neither a takeover nor a hand-back. Any other still does.
 
-**Cost.** A spare learns that again after each start and in each term, which takes about 15 s. If it has never read those packets, it answers `unknown` to new keys until every member has answered.
+**Cost.** A spare learns that again after each start and under each new post, which takes about 15 s. If it has never read those packets, it answers `unknown` to new keys until every member has answered.

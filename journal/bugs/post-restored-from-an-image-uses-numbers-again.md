@@ -1,5 +1,5 @@
 # A post that is restored from a disk image gives out used numbers
-- State: open
+- State: no fix possible
 - Kind: wrong
 - Case: K16
 - Found by: review
@@ -21,3 +21,5 @@ A stand-in's image that joins the post which it had replaced is alike (`TestASta
 **Noticed and mended.** The test then brings C and D back. Within 15 s every node has one stream with all the updates of both histories, and the losing side's readers have had their notice.
 
 [The rules that give up progress](../what-a-starting-post-needs.md) were weighed.
+
+**A second reader upholds this** in full. It rests on two things: "any two tablets" covers a restart with a whole log, as issue 49 says, and the post has no counter off its disk, such as a TPM's.

@@ -16,3 +16,5 @@ Promoting a spare ends the fault, and so does running `site revoke` again (`Test
 2. The post's thief signed it later. The term is honest.
 
 Every node has the same facts in both, since a thief can sign any date. So it does not know whether the term is honest. It keeps the updates, withholds them, and waits for the operator's word, which is what the test pins.
+
+**A second reader rejects the proof.** The facts are the same in both runs, but the packets are not. With no cutoff, the heir could read the term, and cut it at the first update that was recovered from the thief. That is not built.
