@@ -16,4 +16,8 @@ Nothing is lost in any of them.
 
 Two causes are mended: [a post that believed nothing arrived](post-in-a-crowd-stalls-for-good.md), and [a crowd that counted on air which nobody would free](crowd-counts-on-air-that-nobody-frees.md).
 
-What is left is in the fetching. In 704274 the post all but stops from 36 s on, and each tablet still gains only 45 a second of 80. In 694082 each gains 25 of 40. No pace can clear those backlogs in time. Why the copies are that slow has not been traced.
+What is left is in the fetching. In 704274 the post all but stops from 36 s on, and each tablet still gains only 45 a second of 80. In 694082 each gains 25 of 40. No pace can clear those backlogs in time.
+
+**A trace of 704274.** The new post is in the cell, and accepts nothing until it has the history. That takes until 88 s, at about 43 a second, all through one link whose allowance moves between 32 and 64.
+Copies of history take only idle air, even with no stream to give way to. Without that rule they come at 58 a second, and are done at 79 s, which is still late. The trickle then starts from 5 a second, and takes over 30 s to reach 80.
+So it needs both that and a quicker start, and neither was built.

@@ -24,3 +24,6 @@ These are in the fluid rig, flat out and with no signal. Each cell has the mean 
 **Cost.** Trials go on for longer. On crews of 60, links change 1.2 times a node and minute in that time, from 0.25.
 
 **What stays.** Other layouts of 14 still [miss the cut found](poor-links-miss-the-found-cut.md) with real packets: that trial's seeds 7 and 14 get 84% and 79%, from 85% and 84%.
+
+The kept trial `many-equal-cuts` also depends on timing: 6 of 40 fluid runs hold under 0.88. In a real run that got 84%, one tablet's own links were the cut. Its best peer could spare no link, and the next would have gained 8.5%, where a settled node wants 10%.
+Asking only 2% of such a tablet raised the links from 865 to 952. But its late swaps then left the worst 20 s at 80%, so that was not taken.
