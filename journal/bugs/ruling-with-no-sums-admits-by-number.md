@@ -1,11 +1,13 @@
-# A ruling from before 89f110f admits by number, so a thief with a changed program can swap what is not yet back
-- State: open
+# A ruling from before 89f110f admitted by number, so a thief with a changed program could swap what was not yet back
+- State: fixed
 - Kind: security
 - Case: N93
 - Found by: a reader (a model) of the manual and the journal at 89f110f
 - Test: `TestARulingWithNoSumsAdmitsNoOtherPackets` in `internal/protocol/ledger`
 
-This is what is left of [a wider fault](republish-admits-by-number.md). Such a ruling has no sums, and names no branch.
-An update under a number that had come back before the revocation is also still admitted by that number, in case it has been stranded again.
+**Cause.** This was left of [a wider fault](republish-admits-by-number.md). Such a ruling has no sums and names no branch, so any packet under the revoked key passed.
 
-**Left to try.** Such a ruling could admit nothing more, and the post ask for `republish` again. Those releases left no word of what came back, so it would also ask at sites where all has.
+**Fix.** It admits nothing more, alone or beside a later ruling. What has come back stays, and terms that rest on it stay sound. The post warns of whatever a holder still keeps, and `republish` then signs a ruling with sums.
+[Two narrower cases still go by number](own-term-is-admitted-by-number.md).
+
+**Cost.** A site that upgrades from before 89f110f in the middle of a `republish` must run it again.

@@ -170,12 +170,30 @@ func TestARevocationSparesTheTermOfANodeThatHasNoneOfItsPackets(t *testing.T) {
 }
 
 func TestARulingWithNoSumsAdmitsNoOtherPackets(t *testing.T) {
-	m, _, _ := withheldInReach(t)
-	post := m.nodes[0].ledger
-	stolen := post.keys.Suspects()[1]
-	post.learn(m.now, nil, post.keys.Sign(message.Blanket{Term: stolen.Term, Publish: true}, post.keys.Appointment))
-	other := func(uint64) []byte { return []byte("never seen") }
-	if unproven, _ := post.terms.Unproven(stolen.Term, packet.BlockStart(stolen.First), other); len(unproven) == 0 {
-		t.Skip("a known fault: an earlier release's ruling admits by number")
+	for name, ruling := range map[string]func(TermID) message.Fields{
+		"a blanket": func(term TermID) message.Fields { return message.Blanket{Term: term, Publish: true} },
+		"by number": func(term TermID) message.Fields {
+			return message.Ruling{Term: term, Serial: 1, Publish: true, Packets: 1000, Updates: 1000}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, west, east := withheldInReach(t)
+			post := m.nodes[0].ledger
+			stolen, before := post.keys.Suspects()[1], post.Delivered()
+			post.learn(m.now, nil, post.keys.Sign(ruling(stolen.Term), post.keys.Appointment))
+			if m.run(time.Minute); post.Delivered() != before || !post.terms.Withholds(stolen.Term, stolen.First) {
+				t.Fatalf("it has published %d updates that nobody has summed", post.Delivered()-before)
+			}
+			if cases := post.Withheld(); len(cases) != 1 || !cases[0].Open || cases[0].Updates == 0 {
+				t.Fatalf("the operator is told of %+v", cases)
+			}
+			must(t, m.rule(0, 5, true))
+			m.settleWithout(west, east)
+			m.expectWithheld(0)
+			other := func(uint64) []byte { return []byte("never seen") }
+			if unproven, _ := post.terms.Unproven(stolen.Term, packet.BlockStart(stolen.First), other); len(unproven) == 0 {
+				t.Error("the old ruling still lets other packets in")
+			}
+		})
 	}
 }

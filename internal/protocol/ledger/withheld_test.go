@@ -130,6 +130,23 @@ func TestWithheldUpdatesUnderTheSharedKeyReturnUnaskedWithTheirSpare(t *testing.
 	m.expectWithheld(0)
 }
 
+// This is expected to fail, and skips while it does: see journal/bugs/own-term-is-admitted-by-number.md.
+func TestASpareAdmitsNoOtherPacketsOfItsOwnTerm(t *testing.T) {
+	m, shared := sharedKeyMesh(t)
+	authority, _ := testSite(t, len(m.nodes))
+	m.acceptApart()
+	post, own := m.nodes[0].ledger, m.nodes[5].ledger.term
+	must(t, post.Appoint(m.now, authority.Appoint(m.nodes[0].identity.Member)))
+	must(t, post.Revoke(m.now, authority.Sign(site.Revocation{ID: site.Nobody, Key: shared, Known: post.keys.KnownTerms(shared)})))
+	must(t, post.Appoint(m.now, authority.Appoint(m.nodes[5].identity.Member)))
+	m.partition()
+	m.await("the spare's word", time.Minute, func() bool { return !post.terms.Withholds(own.Term, own.First) && post.keys.Void(own.Term) })
+	other := func(uint64) []byte { return []byte("never seen") }
+	if unproven, _ := post.terms.Unproven(own.Term, own.First, other); len(unproven) == 0 {
+		t.Skip("a known fault: its word has no sums")
+	}
+}
+
 // The post is lost, and the only mark of its last updates is the void term's.
 func TestAVoidTermsMarkCountsForWhatCameBeforeIt(t *testing.T) {
 	m, p := campsWithSpare(t)
@@ -499,10 +516,10 @@ func TestARulingAfterAnEarlierReleasesOwesNoMoreThanThereIs(t *testing.T) {
 	m, west, east := withheldInReach(t)
 	post := m.nodes[0].ledger
 	post.learn(m.now, nil, post.keys.Sign(message.Blanket{Term: post.keys.Suspects()[1].Term, Publish: true}, post.keys.Appointment))
-	m.settleWithout(west, east)
 	m.nightOff(0) // for the upgrade
 	for _, publish := range []bool{true, false, true} {
 		must(t, m.rule(0, 5, publish))
+		m.settleWithout(west, east)
 		m.expectOwed(0, 0)
 		m.expectWithheld(0)
 	}

@@ -33,6 +33,7 @@ func TestTheSameFactsGiveTheSameAuthorityInAnyOrder(t *testing.T) {
 		message.Encode(message.Revocation{}, office.Sign(site.Revocation{ID: 1, Key: members[1].SignKey})),
 		message.Encode(message.Revocation{}, office.Sign(site.Revocation{ID: 2, Key: members[2].SignKey})),
 		sign(0, message.Blanket{Term: good, Publish: true}),
+		New(members[0], notary, new(lineage.Tree)).SignAdmission(message.Ruling{Term: good, Serial: 1, Publish: true, Packets: 6}, Admission{})[0],
 		sign(0, message.Blanket{Term: good}),
 		sign(2, message.Blanket{Term: stolen, Publish: true}),
 		sign(0, message.MinRate{Term: first, Rate: 50, Set: true}),

@@ -115,9 +115,13 @@ func (a *annals) draw(random *rand.Rand) {
 		r := message.Ruling{Term: o.Term, Serial: serial + 1, Publish: random.IntN(2) == 0}
 		if r.Publish {
 			r.Packets = o.First + random.Uint64N(10)
+			signer := New(a.members[ruler], a.notary, new(lineage.Tree))
+			signer.Appointment = a.office.Appoint(a.members[ruler].Member)
+			a.facts = append(a.facts, signer.SignAdmission(r, Admission{})...)
+		} else {
+			a.sign(ruler, r)
 		}
 		a.admitted[o.Term] = r.Packets
-		a.sign(ruler, r)
 	}
 }
 

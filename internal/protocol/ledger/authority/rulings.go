@@ -61,6 +61,14 @@ func decodeRuling(raw []byte) (r ruling, appointment []byte, ok bool) {
 	return ruling{Ruling: heard, gaps: stretch.Decode(gaps), sums: sums}, tail[:site.AppointmentSize], ok
 }
 
+// goesByNumber is true of an earlier release's ruling to publish. It has no sums, so a thief could swap what it was about.
+// What rests on it stands, but it admits nothing more. A member's Blanket on its own terms is no operator's ruling.
+func (k *Keys) goesByNumber(r ruling) bool {
+	term := k.tree.Find(r.Term)
+	isOwn := r.Serial == 0 && term != nil && k.IsHolder(message.Ballot{Term: r.Term, Holder: term.Holder}, r.by.ID, r.by.SignKey)
+	return r.Publish && r.sums == nil && !isOwn
+}
+
 // admits lists the places of a term that a ruling to publish covers.
 func (r ruling) admits(id packet.Term) stretch.Set {
 	return stretch.Set{}.With(stretch.Stretch{Branch: id, To: min(r.Packets, stretch.Limit)}).Minus(r.gaps)
@@ -82,9 +90,9 @@ func (k *Keys) rank(r ruling, counts func(ruling) bool) uint32 {
 	return rank
 }
 
-// WasBlanketed reports that a Blanket has admitted a term, whether or not that has since been overruled.
-func (k *Keys) WasBlanketed(id packet.Term) bool {
-	_, ruled := k.latestRuling(id, func(r ruling) bool { return r.Publish && r.Serial == 0 && k.stands(r.signature) })
+// WasAdmittedUnsummed reports that a ruling with no sums has admitted a term, whether or not that has since been overruled.
+func (k *Keys) WasAdmittedUnsummed(id packet.Term) bool {
+	_, ruled := k.latestRuling(id, func(r ruling) bool { return r.Publish && r.sums == nil && k.stands(r.signature) })
 	return ruled
 }
 
@@ -111,7 +119,7 @@ func (k *Keys) Gaps(id packet.Term) stretch.Set {
 func (k *Keys) OnceAdmitted(id packet.Term) (packets stretch.Set, updates uint64) {
 	inForce, _ := k.standingRuling(id)
 	for _, r := range k.rulings {
-		if r.Publish && k.covers(r.Ruling, id) && (r.digest == inForce.digest || r.Serial > 0 && !k.Shuns(&r.by)) {
+		if r.Publish && !k.goesByNumber(r) && k.covers(r.Ruling, id) && (r.digest == inForce.digest || r.Serial > 0 && !k.Shuns(&r.by)) {
 			packets, updates = stretch.Join(append(packets, r.admits(id)...)), max(updates, r.Updates)
 		}
 	}
@@ -125,7 +133,10 @@ func (k *Keys) RulingOn(id packet.Term) (latest message.Ruling, ruled bool) {
 }
 
 func (k *Keys) standingRuling(id packet.Term) (latest ruling, ruled bool) {
-	return k.latestRuling(id, func(r ruling) bool { return k.stands(r.signature) })
+	if latest, ruled = k.latestRuling(id, func(r ruling) bool { return k.stands(r.signature) }); k.goesByNumber(latest) {
+		latest.Packets, latest.Updates, latest.gaps = 0, 0, nil
+	}
+	return latest, ruled
 }
 
 // Dismissed reports that a term's updates are withheld, and that the ruling is to leave them out.

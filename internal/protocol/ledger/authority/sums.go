@@ -126,26 +126,23 @@ func (k *Keys) unmatched(own stretch.Stretch, source packet.Source) (unmatched s
 	var differing stretch.Set
 	unmatched = stretch.Set{own}
 	for _, r := range k.rulings {
-		switch {
-		case !r.Publish || r.Term != own.Branch || r.Serial == 0 || !k.stands(r.signature):
-		case r.sums == nil:
-			unmatched = unmatched.Minus(r.admits(own.Branch))
-		default:
-			unmatched = unmatched.Minus(stretch.Set{}.With(stretch.Stretch{Branch: own.Branch, To: r.sums.First}))
-			piece, sum, whole := r.sums.in(own.Branch, packet.BlockStart(own.From))
-			if !whole || !own.Covers(piece) {
-				continue
-			}
-			found := sumOfPiece(piece, func(n uint64) Sum {
-				raw := source(n)
-				whole = whole && raw != nil
-				return SumOf(raw)
-			})
-			if found == sum {
-				unmatched = unmatched.Minus(stretch.Set{piece})
-			} else if whole {
-				differing = differing.With(piece)
-			}
+		if r.Term != own.Branch || r.sums == nil || !k.stands(r.signature) {
+			continue
+		}
+		unmatched = unmatched.Minus(stretch.Set{}.With(stretch.Stretch{Branch: own.Branch, To: r.sums.First}))
+		piece, sum, whole := r.sums.in(own.Branch, packet.BlockStart(own.From))
+		if !whole || !own.Covers(piece) {
+			continue
+		}
+		found := sumOfPiece(piece, func(n uint64) Sum {
+			raw := source(n)
+			whole = whole && raw != nil
+			return SumOf(raw)
+		})
+		if found == sum {
+			unmatched = unmatched.Minus(stretch.Set{piece})
+		} else if whole {
+			differing = differing.With(piece)
 		}
 	}
 	return unmatched, len(unmatched.Within(differing)) > 0

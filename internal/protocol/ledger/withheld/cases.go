@@ -57,10 +57,10 @@ func (d *Docket) Cases() (all []Case) {
 		}
 		w := &all[at]
 		w.terms, w.rulings[term.Term], w.shown[term.Term] = append(w.terms, term), ruling, d.outOfStream(term)
-		blanketed := d.keys.WasBlanketed(term.Term) // an earlier release left no word of what came back
-		w.Back = w.Back || blanketed || d.recovered[term.Term] || slices.ContainsFunc(d.keys.Repaid(), allOf(term.Term).Overlaps)
+		unsummed := d.keys.WasAdmittedUnsummed(term.Term) // an earlier release left no word of what came back
+		w.Back = w.Back || unsummed || d.recovered[term.Term] || slices.ContainsFunc(d.keys.Repaid(), allOf(term.Term).Overlaps)
 		// A warning that only one more ruling could end would lead the operator to admit the dismissed terms.
-		w.found = w.found || blanketed || d.keys.Dismissed(term.Term) || ruling.Packets > term.First || ruling.Updates > term.Before
+		w.found = w.found || unsummed || d.keys.Dismissed(term.Term) || ruling.Packets > term.First || ruling.Updates > term.Before
 		passed = max(passed, ruling.Updates, back)
 		if from, dismissed := d.dismissedFrom(term, ruling); dismissed {
 			if from.Updates > passed || len(gaps) > 0 {

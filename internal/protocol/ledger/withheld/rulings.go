@@ -76,8 +76,8 @@ func (d *Docket) Admit(now time.Duration, on Case) (rulings [][]byte, _ error) {
 		}
 	}
 	for _, term := range on.toPublish() {
-		if last, _ := d.keys.RulingOn(term.Term); last.Publish && last.Serial == 0 {
-			continue // a Blanket admits it all already
+		if last, _ := d.keys.RulingOn(term.Term); last.Serial == 0 && last.Packets > 0 {
+			continue // its own Blanket admits it all already
 		}
 		if err := d.copy.shelveTerm(now, term.Term); err != nil {
 			return nil, fmt.Errorf("keep a copy of the withheld updates: %w", err)
