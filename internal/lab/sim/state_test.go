@@ -55,6 +55,26 @@ func TestANewTabletGetsTheStateWithoutTheHistory(t *testing.T) {
 	}
 }
 
+func TestATabletSlowerThanTheStreamGivesTheStateAsOfWhenItWasAsked(t *testing.T) {
+	t.Parallel()
+	const asks = 20 * time.Second
+	run := start(t, `nodes: 4, links: [`+fastCore+`, [2,3,60]], duration: 1h, load: [{pps: 300, subjects: 150}]`, Options{StandIn: true, MinRate: 330})
+	run.ReadState(3) // a watcher shares the table
+	run.FreezeReader(3, true)
+	runUntil(t, run, asks.Seconds())
+	h, known := run.hosts[3], run.Accepted()
+	var asked stateView
+	for asked.watch.OnlyExact = true; !asked.exact && run.Now() < asks+150*time.Second; h.stir() {
+		runUntil(t, run, (run.Now() + statePoll).Seconds())
+		for h.stateReader.takeTurn(h, &asked) {
+		}
+	}
+	got := h.node.ReadTable(h.clock(), &asked.watch, nil)
+	if t.Logf("it took %v", run.Now()-asks); !got.Exact || got.Partial || got.Through+300 < known || len(asked.values) != 150 {
+		t.Errorf("exact: %t, with %d values at number %d, and the post had %d", got.Exact, len(asked.values), got.Through, known)
+	}
+}
+
 func TestATabletThatJoinsAsABurstEndsDoesNotHoldUpTheSweep(t *testing.T) {
 	t.Parallel()
 	longtest.Only(t)

@@ -41,7 +41,7 @@ func (k *Keeper) wantsPages(marked uint64) bool {
 		return true
 	case len(s.open) > 0 || s.next > max(s.floor, k.At):
 		return false
-	case k.used > 0 && k.At < s.top && s.top <= max(k.At, k.cover.latest())+farBehind && k.isRacing() && !k.history.Has(marked-min(marked, packet.PageSlot)):
+	case k.used > 0 && k.keepsToItsPages(marked) && !k.history.Has(marked-min(marked, packet.PageSlot)):
 		return false // its links are going to making it exact, which each newer page would put off
 	case k.At+packet.BlockSize < s.top && marked > s.top && (s.cut || packet.BlockStart(marked-1) >= s.top):
 		return true // the post may have written a sweep, and then have nothing more to say
@@ -51,11 +51,15 @@ func (k *Keeper) wantsPages(marked uint64) bool {
 	return marked >= s.top+packet.PageSlot || s.missed && k.At >= s.at+packet.PageSlot
 }
 
-// isRacing reports that the links bring about what the post makes. On much faster ones newer pages hardly put off being
-// exact, and on much slower ones they are the only way to fresh values.
-func (k *Keeper) isRacing() bool {
+// keepsToItsPages is true where the links bring about what the post makes. On much faster ones newer pages hardly put off being
+// exact. On much slower ones they are the only way to fresh values, and are skipped only for a reader that takes nothing less than exact.
+func (k *Keeper) keepsToItsPages(marked uint64) bool {
 	intake, stream := k.history.Rates()
-	return stream/2 <= intake && intake < 4*stream
+	top := k.search.top
+	if intake >= 4*stream || top > max(k.At, k.cover.latest())+farBehind {
+		return false
+	}
+	return marked < k.heldUntil || stream/2 <= intake && k.At < top
 }
 
 func (k *Keeper) beginSearch(marked uint64) {

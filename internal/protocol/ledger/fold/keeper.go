@@ -79,6 +79,8 @@ type attempt struct {
 	begunAt uint64 // the mark then
 	holes   holes
 	whole   bool
+	// heldUntil is the mark until which a reader that takes only an exact table is still thought to wait, and the pages are new enough for it.
+	heldUntil uint64
 
 	cover  cover
 	search search

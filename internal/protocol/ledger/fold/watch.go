@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/table"
 )
 
@@ -66,6 +67,9 @@ func (k *Keeper) Tell(w *Watch, made uint64) (news News) {
 	news.Exact = !w.Unsettled && (k.Exact() && k.At >= max(min(w.due, marked), made) || k.stranded && (k.Exact() || w.OnlyExact))
 	if !k.seekMissing() && w.OnlyExact { // a watcher will hear of a mend, and this reader would not
 		news.Exact = false
+	}
+	if w.OnlyExact && !news.Exact && k.search.top+farBehind >= w.due {
+		k.heldUntil = marked + packet.PageGap
 	}
 	news.Whole, news.Partial, news.Through, news.Time = news.Exact || k.whole, k.Partial() || k.stranded, k.last.through, k.last.time
 	news.Behind = !news.Exact || k.At < marked || len(k.holes.missing) > 0
