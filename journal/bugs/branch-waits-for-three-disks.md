@@ -15,4 +15,5 @@ A tablet that holds none of it counts none.
 **What is fixed.** A spare with under three disks [opens a term that only renumbers](../a-post-for-every-branch.md).
 
 **Not built.** A post could reopen at its mark in the same way, but it has no canvass to show that a holder is still in reach.
+And such a term accepts nothing until every member has answered. So a post that lost its witnesses for a while would stay stopped, on a site with one dead tablet, where it now goes on with any two.
 A side with no spare, and none of the winner's updates, could go on giving the branch under its old numbers.

@@ -1,14 +1,18 @@
-# A restarted post accepts nothing until `promote` if a packet of its last block is lost on every disk
-- State: open
+# A restarted post accepted nothing until `promote` if a packet of its last block was lost on every disk
+- State: fixed
 - Kind: hang
 - Case: `disks2/lost-packet-in-the-last-block-stops-the-post`
 - Found by: an independent tester (a model)
-- Test: `TestAPostResumesThoughAPacketOfItsLastBlockIsLostEverywhere` in `internal/protocol/ledger`, which skips while it shows
+- Test: `TestAPostResumesThoughAPacketOfItsLastBlockIsLostEverywhere` in `internal/protocol/ledger`
 
-**How it shows.** It takes several faults (the same packet on every disk). The tester saw this: With every member in reach, the restarted post accepts nothing in 70 s. It "waits for its log to be refilled" in 91% of samples, falsely says "fewer than two other nodes are in reach" in 7%, and names `promote`, which does end it, in 1.4%. A packet lost in an earlier block costs no wait.
+**How it showed.** It takes several faults (the same packet on every disk). With every member in reach, the restarted post accepted nothing in 70 s, and mostly said that it "waits for its log to be refilled".
 
-**Cause.** By reading, the rest of that block cannot be checked, so its refill never ends. Each new round of asking also hides the advice to promote.
+**Cause.** A term could open only where the log had its block whole, and live runs start only with a block. So the refill never ended.
 
-**Fixed in part.** Once the refill has stood still for 10 s, the status steadily names the cause and `promote`, until a packet comes. `TestAPostWhoseRefillHasStoppedKeepsSayingSo` fails without that.
+**Fix.** Once the refill has stood still for 10 s, a post whose own log is otherwise whole opens its term at the log's end. It fills that block with empty packets, and all live runs start with the next one.
+Tablets fetch the rest of the holed block as history. A receipt never steps over a packet beyond the mark, so witnesses hold all of it first.
 
-**What is left.** The post still waits. To open before the hole would give numbers again, which only an operator may cause. To open after it, a term's digest and every live run would have to start inside a block. That was not built.
+**What was weighed.** To open before the hole would give numbers again. To open at the next block with no padding would let an unmarked packet of the old term fill the space. A flag in the opening would have changed a stored format, so tablets go by a neighbour's live run.
+
+**Cost.** A wait of 10 s, and up to 63 empty packets. A post that has lost its very last packet does not know where its numbers end, and a spare cannot learn from answers what follows such a hole.
+Both still wait for `promote`, and steadily say so (`TestAPostWhoseRefillHasStoppedKeepsSayingSo`).

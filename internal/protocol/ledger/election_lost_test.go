@@ -6,13 +6,13 @@ import (
 )
 
 // lostInTheLastBlock restarts a site on every disk of which one of the last packets is spoilt.
-func lostInTheLastBlock(t *testing.T) *mesh {
+func lostInTheLastBlock(t *testing.T, lost uint64) *mesh {
 	m, p := shortOfRoom(t, triangleAndOne, 0)
 	p.publish(300)
 	m.run(5 * time.Second)
 	m.crash(0, 1, 2, 3)
 	for _, n := range m.nodes {
-		n.spoil(280, 3)
+		n.spoil(lost, 3)
 	}
 	m.start(0, 1, 2, 3)
 	m.run(30 * time.Second)
@@ -20,10 +20,10 @@ func lostInTheLastBlock(t *testing.T) *mesh {
 }
 
 func TestAPostWhoseRefillHasStoppedKeepsSayingSo(t *testing.T) {
-	m := lostInTheLastBlock(t)
+	m := lostInTheLastBlock(t, 299)
 	for range 300 {
 		m.run(200 * time.Millisecond)
-		if s := m.status(0); s.State != StateNeedsPromote && s.State != StateAccepting {
+		if s := m.status(0); s.State != StateNeedsPromote {
 			t.Fatalf("at %v it says %q", m.now, s.Reason)
 		}
 	}
@@ -32,7 +32,24 @@ func TestAPostWhoseRefillHasStoppedKeepsSayingSo(t *testing.T) {
 }
 
 func TestAPostResumesThoughAPacketOfItsLastBlockIsLostEverywhere(t *testing.T) {
-	if s := lostInTheLastBlock(t).status(0); s.State != StateAccepting {
-		t.Skipf("a known fault: it says %q", s.Reason)
+	for _, lost := range []uint64{256, 280, 298} {
+		m := lostInTheLastBlock(t, lost)
+		for i := range uint64(2) {
+			if s := m.status(0); s.State != StateAccepting {
+				t.Fatalf("without packet %d it says %q\n%s", lost, s.Reason, m)
+			}
+			if got := m.offer(0, 'b', i+1, nil); got.Verdict != Accepted || got.Cursor.Seq != 301+i {
+				t.Fatalf("without packet %d, the next update gets %+v", lost, got)
+			}
+			m.run(30 * time.Second)
+			for id, n := range m.nodes {
+				if l := n.ledger; l.Delivered() != 301+i || l.log.Count(0) != l.log.End()-1 || len(l.shelf.Held()) > 0 {
+					t.Fatalf("without packet %d, node %d has %d of %d packets\n%s", lost, id, l.log.Count(0), l.log.End(), m)
+				}
+			}
+			m.crash(0)
+			m.start(0)
+			m.run(30 * time.Second)
+		}
 	}
 }

@@ -71,6 +71,9 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 	l.post, l.office = p, p.office
 	l.deliver(now)      // a post's readers pass any hole that its term was opened over
 	p.pager.Review(now) // the table may be of another history
+	if opened.Holed {
+		p.press.Pad(now)
+	}
 	l.assignDuties(now)
 	l.openAccounts(now)
 	l.adoptMinRate(now)

@@ -23,7 +23,7 @@ func (h historyHost) Proves(term TermID, digests packet.Digests, n uint64, raw [
 	return err == nil && p.Term == maker && digests.Lists(n, raw) && digests.SignedBy(l.me.Site, l.keys.PostKey(maker), l.notary.Verify)
 }
 
-// readDigests appends what travels as the digests of packet n of a term's history, or returns nil if the node lacks that packet.
+// readDigests appends what travels as the digests of packet n of a term's history, or returns nil if the node lacks them.
 func (h historyHost) readDigests(term TermID, n uint64, into []byte) []byte {
 	source := func(n uint64) []byte { return h.Read(term, n, nil) }
 	if _, glanced := h.l.history.glances.Held(n); glanced != nil && n < h.shared(term) {
@@ -39,7 +39,30 @@ func (h historyHost) readDigests(term TermID, n uint64, into []byte) []byte {
 	if digests, found := h.l.history.seeker.Find(term, n, raw); found {
 		return digests.Append(into)
 	}
+	if p, err := packet.Parse(raw); err == nil && p.HasSkip() {
+		return nil
+	}
 	return append(into, filler)
+}
+
+// heldDigests is the packets that the node holds, less those of near's block whose digests it lacks. Only a run that is cut short can have any such.
+func (h historyHost) heldDigests(term TermID, near uint64) stretch.Set {
+	var held []stretch.Stretch
+	lacks := func(n uint64) bool {
+		return packet.BlockStart(n) == packet.BlockStart(near) && h.readDigests(term, n, nil) == nil
+	}
+	for _, run := range h.Held(term, near) {
+		for run.Valid() && lacks(run.From) {
+			run.From++
+		}
+		for run.Valid() && lacks(run.To-1) {
+			run.To--
+		}
+		if run.Valid() {
+			held = append(held, run)
+		}
+	}
+	return held
 }
 
 // proven takes out of some packets of a block of a term's history those that no digests prove.

@@ -19,6 +19,6 @@ func TestDigestsComeFromBeyondAHolderThatLacksThem(t *testing.T) {
 	if log := m.nodes[4].ledger.log; !log.Has(200) {
 		t.Fatal("it has fetched nothing")
 	} else if !log.Has(71) {
-		t.Skip("a known fault: it lacks the packet beside the hole")
+		t.Error("it lacks the packet beside the hole")
 	}
 }

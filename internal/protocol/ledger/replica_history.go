@@ -46,8 +46,10 @@ func (l *replica) frontier() uint64 { return l.history.backlog.Frontier() }
 // Floor is the first packet of the live run. Packet may return nil for any before it.
 func (l *replica) Floor() uint64 { return l.history.backlog.Floor() }
 
-// synced is how far the live run is durable. What a full disk has dropped beyond Passed is no gap to step over.
-func (l *replica) synced() uint64 { return l.log.Unsynced(min(l.Floor(), l.history.backlog.Passed())) }
+// synced is how far the live run is durable. What a full disk has dropped beyond Passed is no gap to step over, and nor is anything beyond the mark.
+func (l *replica) synced() uint64 {
+	return l.log.Unsynced(min(l.Floor(), l.history.backlog.Passed(), l.mark.packets))
+}
 
 // Backlog is the history before Missing(0) that the post is to slow for.
 type Backlog struct {
@@ -78,7 +80,10 @@ func (l *replica) followHistory(now time.Duration) {
 	}
 	if l.role() == leader {
 		h.backlog.Pass(l.term.First)
+		h.backlog.Pass(l.office.press.Padded())
 		h.backlog.Own(l.mark.packets)
+	} else if l.term != nil {
+		h.backlog.PassHoledBlock(l.term.First)
 	}
 	h.backlog.Update(now)
 	h.glances.Update(now)
@@ -170,12 +175,12 @@ func (h historyHost) shared(term TermID) uint64 {
 	return h.l.reachIn(h.l.term, term, h.l.office.sendable())
 }
 
-func (h historyHost) Held(term TermID) stretch.Set {
+func (h historyHost) Held(term TermID, near uint64) stretch.Set {
 	if h.l.isRemains(term) {
 		return h.l.heldRemains()
 	}
 	if digested, is := h.l.digested(term); is {
-		term = digested
+		return h.heldDigests(digested, near)
 	}
 	held := h.l.shelf.Offered(term)
 	if _, suspect := h.l.terms.Limit(term); suspect {

@@ -112,7 +112,13 @@ func (s *Seeker) Update(now time.Duration) {
 			s.fetcher.Forget(d.carrier, d.n)
 			return true
 		case now >= d.since+patience:
-			d.due, s.dueAt = true, min(s.dueAt, d.since+doubtLife)
+			if absence, _, _ := s.fetcher.Absent(fetch.DigestsOf(d.term), d.n); absence > 0 && !d.answered {
+				d.answered = true
+				s.fetcher.HandOverAgain(d.carrier, packet.BlockStart(d.n))
+			}
+			if d.due, s.dueAt = true, min(s.dueAt, d.since+doubtLife); !d.answered {
+				s.dueAt = min(s.dueAt, now+patience)
+			}
 			s.fetcher.Review()
 		default:
 			s.dueAt = min(s.dueAt, d.since+patience)

@@ -17,6 +17,7 @@ import (
 type opening struct {
 	message.Opening
 	digest     *packet.Digest
+	holed      bool // see Opened
 	synced     bool // the log
 	passedOver []site.ID
 	polled     site.ID
@@ -28,6 +29,8 @@ type opening struct {
 type Opened struct {
 	// Digest stands at the term's first packet.
 	Digest *packet.Digest
+	// Holed says that a packet before that one, in its block, is lost.
+	Holed bool
 	// PassedOver lists the tablets whose answers a promotion went without, in this term or an earlier one of this post.
 	PassedOver []site.ID
 	Mandate    panel.Mandate
@@ -59,7 +62,12 @@ func (e *Election) startOpening(now time.Duration, first uint64, complete bool) 
 		}
 		o.Before = last.Through()
 	}
-	for o.digest.Rewind(first); o.digest.Next() < first; {
+	if o.holed = first > 0 && e.log.Missing(packet.BlockStart(first-1)) < first && first == e.endBeyondHole(); o.holed {
+		o.digest.Seek(first)
+	} else {
+		o.digest.Rewind(first)
+	}
+	for o.digest.Next() < first {
 		raw := e.log.Read(o.digest.Next(), nil)
 		if raw == nil {
 			return // the next review sees the hole
@@ -93,7 +101,11 @@ func (e *Election) continueOpening(now time.Duration, p *poll) {
 	switch {
 	case !o.synced:
 		e.log.Sync(now, then(func(now time.Duration) {
-			if o.synced = e.log.Unsynced(packet.BlockStart(max(o.First, 1)-1)) >= o.First; !o.synced {
+			from := packet.BlockStart(max(o.First, 1) - 1)
+			if o.holed {
+				from = min(e.log.RunStart(o.First), e.node.Marked())
+			}
+			if o.synced = e.log.Unsynced(from) >= o.First; !o.synced {
 				p.opening = nil
 				e.node.Align(now)
 				return
@@ -126,7 +138,7 @@ func (e *Election) finishOpening(now time.Duration, p *poll) {
 		p.reviewAt = now + reviewGap
 		return
 	}
-	opened := Opened{Mandate: p.opening.mandate, Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
+	opened := Opened{Mandate: p.opening.mandate, Digest: p.opening.digest, Holed: p.opening.holed, PassedOver: e.silent(p, p.opening.passedOver)}
 	if p.opening.remembered {
 		opened.Second = p.second
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/stretch"
 )
@@ -24,6 +25,16 @@ func (e *Election) soundRuns() (sound stretch.Set, end uint64) {
 	return sound, end
 }
 
+// endBeyondHole is where a post can go on with its own term though its last block has a hole, or 0. Answers say nothing of what
+// follows such a hole, so only a post that knows all that it has made can do so. The next signature must not depend on that block.
+func (e *Election) endBeyondHole() uint64 {
+	end := e.log.End()
+	if e.doubted() != "" || e.node.Term().ID() != e.ownTerm() || end < e.everHeld() || e.log.RunStart(end) > e.node.Marked() || !packet.SignedApart(e.log.Read(end-1, nil)) {
+		return 0
+	}
+	return end
+}
+
 // offersMore reports whether a voter has packets of the post's history that its log lacks.
 func (e *Election) offersMore(v vote) bool {
 	return slices.ContainsFunc(v.sound, func(s stretch.Stretch) bool { return e.log.Missing(s.From) < e.reach(v.Term, s.To) })
@@ -41,6 +52,11 @@ func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 	}
 	votes := slices.Collect(maps.Values(p.answers))
 	offered := slices.ContainsFunc(votes, e.offersMore)
+	if first < longest && !offered && now-p.refilledAt >= refillPatience {
+		if end := e.endBeyondHole(); end >= longest {
+			first = end
+		}
+	}
 	short := first < longest || offered
 	indexed := !short && e.node.Index(now, first)
 	// A mark outruns its packets, so after a split it often names some that nobody on this side has.

@@ -71,7 +71,7 @@ func TestAHolderThatIsItselfCatchingUpIsFoundAgain(t *testing.T) {
 			mate.hold(stream, has, has+1)
 			has++
 		}
-		if has%block == 0 && asker.Held(stream).Reach(stream, 0)+10*block < has {
+		if has%block == 0 && asker.Held(stream, 0).Reach(stream, 0)+10*block < has {
 			t.Fatalf("at %v it is over ten blocks behind its neighbour, on a link with room", m.now)
 		}
 	}
@@ -164,6 +164,18 @@ func TestAForgerIsPassedOver(t *testing.T) {
 	m.nodes[2].forges = true
 	m.nodes[3].want(stream, 0, 1000, false)
 	m.await(15 * time.Second)
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/forger-hides-a-further-holder.md.
+func TestAForgerBeyondARelayIsPassedOver(t *testing.T) {
+	m := newMesh(t, 1, [2]int{0, 1}, [2]int{1, 2}, [2]int{2, 3}, [2]int{2, 4})
+	m.nodes[0].hold(stream, 0, block)
+	m.nodes[4].hold(stream, 0, block)
+	m.nodes[4].forges = true
+	m.nodes[3].want(stream, 0, block, false)
+	if m.run(2 * time.Minute); !m.nodes[3].held[place{stream, 0}] {
+		t.Skip("a known fault: the relay always leads to the nearer holder")
+	}
 }
 
 // Links come and go, and messages are late and repeated. Each packet is at some one node, and several want them all.
@@ -309,10 +321,10 @@ func TestASlowLinkAddsWhatItCanAndHoldsUpNoBlock(t *testing.T) {
 	}
 	busy(10 * time.Second)
 	for range 5 {
-		before := asker.Held(stream).Reach(stream, 0)
+		before := asker.Held(stream, 0).Reach(stream, 0)
 		busy(8 * time.Second)
 		// The links carry 100 and 12.5 packets a second, and the count moves by blocks.
-		if got := asker.Held(stream).Reach(stream, 0) - before; got < 900-block {
+		if got := asker.Held(stream, 0).Reach(stream, 0) - before; got < 900-block {
 			t.Errorf("in the 8 s to %v, %d packets came in order", m.now, got)
 		}
 	}

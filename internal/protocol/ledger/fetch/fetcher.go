@@ -67,8 +67,8 @@ const (
 
 // Node is what a Fetcher needs of the node that it runs in.
 type Node interface {
-	// Held lists, in order, the packets of a term's history that Read can return.
-	Held(term packet.Term) stretch.Set
+	// Held lists, in order, the packets of a term's history that Read can return. It need be exact only in the block of packet near.
+	Held(term packet.Term, near uint64) stretch.Set
 	Read(term packet.Term, n uint64, into []byte) []byte
 	// Leads reports whether the node is the post of that term.
 	Leads(term packet.Term) bool

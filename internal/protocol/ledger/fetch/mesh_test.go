@@ -185,7 +185,7 @@ func (n *node) lacking() (packets uint64) {
 
 func content(p place) []byte { return fmt.Append(nil, p) }
 
-func (n *node) Held(term packet.Term) stretch.Set {
+func (n *node) Held(term packet.Term, _ uint64) stretch.Set {
 	var all []stretch.Stretch
 	for p := range n.held {
 		if p.term == term {

@@ -109,7 +109,7 @@ func (f *Fetcher) reviewOrders(now time.Duration) {
 	f.cancel(func(o *order) bool { return now >= o.movedAt+orderPatience })
 	f.retire(func(o *order) bool {
 		// The node may want for its log what it can read from its cache.
-		if at := o.first(); f.node.Read(at.term, at.n, nil) != nil && (o.asker != nobody || f.node.Held(at.term).Reach(at.term, at.n) > at.n) {
+		if at := o.first(); f.node.Read(at.term, at.n, nil) != nil && (o.asker != nobody || f.node.Held(at.term, at.n).Reach(at.term, at.n) > at.n) {
 			f.serve(o)
 		}
 		f.wakeBy(now + serveGap)

@@ -170,7 +170,7 @@ func (f *Fetcher) stalestSearch() *search {
 
 // ownLead is the first stretch that the node holds from a packet on, and the end of the one before.
 func (f *Fetcher) ownLead(at place) (own lead, below uint64) {
-	for _, held := range f.node.Held(at.term) {
+	for _, held := range f.node.Held(at.term, at.n) {
 		if held.To > at.n {
 			return lead{start: held.From, end: held.To, first: max(held.From, at.n)}, below
 		}

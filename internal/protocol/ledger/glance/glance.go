@@ -150,6 +150,9 @@ func (g *Glances) date(now time.Duration, s *sought) {
 	g.dueAt = min(g.dueAt, s.askedAt+askLife)
 	switch from := s.since + g.leftToScheduler(s); {
 	case s.due:
+		if absence, _, _ := g.fetcher.Absent(fetch.DigestsOf(g.term), s.n); absence > 0 && s.raw != nil && !s.wholeBlock {
+			g.seekBlock(s)
+		}
 	case now < from:
 		g.dueAt = min(g.dueAt, from)
 	case s.priority == fetch.Early && (s.n >= g.backlog.Frontier() || g.backlog.Awaited() > 0) && !g.affords(now): // the reader asks again
@@ -297,6 +300,10 @@ func (g *Glances) prove(s *sought) {
 		g.hold(s.n, s.raw, s.digests)
 		return
 	}
+	g.seekBlock(s)
+}
+
+func (g *Glances) seekBlock(s *sought) {
 	s.wholeBlock = true
 	g.fetcher.Forget(g.term, s.n)
 }

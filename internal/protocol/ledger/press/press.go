@@ -83,6 +83,7 @@ type Press struct {
 	unsigned [][]byte       // the packets before Head that wait for the disk to be free
 	packer   *packet.Packer // at the last packet
 	paged    bool           // which is a page's
+	padded   uint64         // see Pad
 	awaited  bool           // a publisher waits for an update in unsigned
 
 	packetRate, updateRate, compressedRate meter
@@ -146,6 +147,23 @@ func (p *Press) Admit(now time.Duration, packets int, pace float64) (made int) {
 	p.Flush(now)
 	return made
 }
+
+// Pad fills the term's first block with empty packets, so that live runs can start beyond a hole in it.
+func (p *Press) Pad(now time.Duration) {
+	for p.Head.Packets%packet.BlockSize != 0 {
+		if p.startPage(now); !p.paged {
+			p.start(now)
+			p.unsigned[len(p.unsigned)-1] = p.packer.Append(nil)
+		}
+	}
+	p.padded = p.Head.Packets
+	p.config.Tally.Numbered(now, p.Head)
+	p.packer.Close()
+	p.Flush(now)
+}
+
+// Padded is where those end, once they may travel. Otherwise it is no further than the term's first block.
+func (p *Press) Padded() uint64 { return min(p.padded, p.Released) }
 
 // TopUp lets updates into the last packet, which admission has paid for, while that waits for its batch.
 func (p *Press) TopUp(now time.Duration) {
