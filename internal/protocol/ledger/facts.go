@@ -45,6 +45,7 @@ func (l *Ledger) learn(now time.Duration, from *neighbour, heard ...[]byte) {
 		l.expectFacts(now)
 		l.learned(now)
 		l.closeRevocations(now, false)
+		l.learn(now, nil, l.docket.AdmitOwn(now)...)
 		l.tellEnrolment(now)
 	}
 }

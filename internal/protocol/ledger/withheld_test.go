@@ -130,7 +130,6 @@ func TestWithheldUpdatesUnderTheSharedKeyReturnUnaskedWithTheirSpare(t *testing.
 	m.expectWithheld(0)
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/own-term-is-admitted-by-number.md.
 func TestASpareAdmitsNoOtherPacketsOfItsOwnTerm(t *testing.T) {
 	m, shared := sharedKeyMesh(t)
 	authority, _ := testSite(t, len(m.nodes))
@@ -143,7 +142,7 @@ func TestASpareAdmitsNoOtherPacketsOfItsOwnTerm(t *testing.T) {
 	m.await("the spare's word", time.Minute, func() bool { return !post.terms.Withholds(own.Term, own.First) && post.keys.Void(own.Term) })
 	other := func(uint64) []byte { return []byte("never seen") }
 	if unproven, _ := post.terms.Unproven(own.Term, own.First, other); len(unproven) == 0 {
-		t.Skip("a known fault: its word has no sums")
+		t.Error("its word has no sums")
 	}
 }
 

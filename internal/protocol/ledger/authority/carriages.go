@@ -71,7 +71,7 @@ func (k *Keys) Admits(origin, at packet.Origin) bool {
 		return true
 	}
 	return slices.ContainsFunc(k.rulings, func(r ruling) bool {
-		return r.Publish && !k.goesByNumber(r) && k.covers(r.Ruling, origin.Term) && origin.Seq <= r.Updates && (r.sums == nil || r.sums.namesCarrier(at)) && k.stands(r.signature)
+		return r.Publish && !k.goesByNumber(r, origin.Term) && k.covers(r.Ruling, origin.Term) && origin.Seq <= r.Updates && (r.sums == nil || r.sums.namesCarrier(at)) && k.stands(r.signature)
 	})
 }
 

@@ -61,12 +61,17 @@ func decodeRuling(raw []byte) (r ruling, appointment []byte, ok bool) {
 	return ruling{Ruling: heard, gaps: stretch.Decode(gaps), sums: sums}, tail[:site.AppointmentSize], ok
 }
 
-// goesByNumber is true of an earlier release's ruling to publish. It has no sums, so a thief could swap what it was about.
-// What rests on it stands, but it admits nothing more. A member's Blanket on its own terms is no operator's ruling.
-func (k *Keys) goesByNumber(r ruling) bool {
-	term := k.tree.Find(r.Term)
-	isOwn := r.Serial == 0 && term != nil && k.IsHolder(message.Ballot{Term: r.Term, Holder: term.Holder}, r.by.ID, r.by.SignKey)
-	return r.Publish && r.sums == nil && !isOwn
+// goesByNumber is true of a ruling to publish that has no sums, so that a thief could swap what it was about. What rests on it
+// stands, but it admits nothing more. No thief can sign for a term whose key is good, so its own holder's Blanket needs none.
+func (k *Keys) goesByNumber(r ruling, id packet.Term) bool {
+	return r.Publish && r.sums == nil && (r.Serial > 0 || k.IsRevoked(k.PostKey(id)) || !r.by.SignKey.Equal(k.PostKey(id)))
+}
+
+// AwaitsOwnSums reports that the ruling in force is this node's Blanket on a term of its own, and goesByNumber.
+func (k *Keys) AwaitsOwnSums(id packet.Term) bool {
+	r, _ := k.standingRuling(id)
+	own := message.Ballot{Term: id, Holder: k.tree.Find(id).Holder}
+	return r.Serial == 0 && k.goesByNumber(r, id) && r.by.SignKey.Equal(k.me.SignKey) && k.IsHolder(own, k.me.ID, k.me.SignKey)
 }
 
 // admits lists the places of a term that a ruling to publish covers.
@@ -119,7 +124,7 @@ func (k *Keys) Gaps(id packet.Term) stretch.Set {
 func (k *Keys) OnceAdmitted(id packet.Term) (packets stretch.Set, updates uint64) {
 	inForce, _ := k.standingRuling(id)
 	for _, r := range k.rulings {
-		if r.Publish && !k.goesByNumber(r) && k.covers(r.Ruling, id) && (r.digest == inForce.digest || r.Serial > 0 && !k.Shuns(&r.by)) {
+		if r.Publish && !k.goesByNumber(r, id) && k.covers(r.Ruling, id) && (r.digest == inForce.digest || r.Serial > 0 && !k.Shuns(&r.by)) {
 			packets, updates = stretch.Join(append(packets, r.admits(id)...)), max(updates, r.Updates)
 		}
 	}
@@ -133,7 +138,7 @@ func (k *Keys) RulingOn(id packet.Term) (latest message.Ruling, ruled bool) {
 }
 
 func (k *Keys) standingRuling(id packet.Term) (latest ruling, ruled bool) {
-	if latest, ruled = k.latestRuling(id, func(r ruling) bool { return k.stands(r.signature) }); k.goesByNumber(latest) {
+	if latest, ruled = k.latestRuling(id, func(r ruling) bool { return k.stands(r.signature) }); k.goesByNumber(latest, id) {
 		latest.Packets, latest.Updates, latest.gaps = 0, 0, nil
 	}
 	return latest, ruled

@@ -106,6 +106,18 @@ func (d *Docket) Admit(now time.Duration, on Case) (rulings [][]byte, _ error) {
 	return rulings, nil
 }
 
+// AdmitOwn follows up this node's Blanket with the sums of what it has shelved of its own terms. Any more waits for the operator.
+func (d *Docket) AdmitOwn(now time.Duration) (rulings [][]byte) {
+	var own Case
+	for _, term := range d.keys.Suspects() {
+		if d.keys.AwaitsOwnSums(term.Term) && d.seen.shelved(term).Packets > 0 {
+			own.terms = append(own.terms, term)
+		}
+	}
+	rulings, _ = d.Admit(now, own) // the warning stays if it fails
+	return rulings
+}
+
 // admission is a ruling for all that is known of a term, and the gaps in that which are not admissible.
 func (d *Docket) admission(term *lineage.Term) (r message.Ruling, gaps stretch.Set) {
 	_, updates := d.keys.OnceAdmitted(term.Term)
