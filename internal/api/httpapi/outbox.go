@@ -10,13 +10,13 @@ import (
 )
 
 func (s *Server) send(w http.ResponseWriter, r *http.Request) {
-	key, _ := idempotencyKey(w, r)
+	key, drawn := idempotencyKey(w, r)
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		refuse(w, err)
 		return
 	}
-	switch status, err := s.node.Send(r.Context(), tidecast.Report{Body: body, Subject: r.URL.Query().Get("subject"), Urgent: isUrgent(r), Key: key, New: isSet(r, "new")}); {
+	switch status, err := s.node.Send(r.Context(), tidecast.Report{Body: body, Subject: r.URL.Query().Get("subject"), Urgent: isUrgent(r), Key: key, New: drawn || isSet(r, "new")}); {
 	case err == nil:
 		reply(w, http.StatusOK, status)
 	case r.Context().Err() != nil || errors.Is(err, tidecast.ErrClosed) || errors.Is(err, tidecast.ErrReportInDoubt):
