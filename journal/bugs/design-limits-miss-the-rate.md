@@ -3,10 +3,12 @@
 - Kind: promise
 - Case: N80
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `test/open/links/emptied-tablet-in-a-full-cut-is-late.py`
 
 The design pages list more misses with no row: a tablet that catches up inside a full cut, a backlog near 45 s, a tablet whose reader is ahead of its lost disk, a nearly full tablet behind neighbours that have shed, and orders on a link under 90 packets/s.
 
 At 89f110f the evidence was in design/governor.md, scheduler.md and history.md, "Limits"; e982acc5.
+
+The test shows one case: a tablet in a full cut loses its disk, and a minute later lacks 5.2 s of the cut, with a p99 of 5.1 s. Seed 2 passes. The miss was not traced, and the other cases have no test.
 
 It has no fix yet.

@@ -9,4 +9,6 @@ With no group frames, 200 tablets on one channel are 5 to 7 s late; radios of 30
 
 At 89f110f the evidence was in journal/quiet-crowds.md, journal/one-queue-for-all-links.md.
 
+One simulated run did not show it: 200 tablets, flat out for 90 s on a `radio.channel` of 863 packets/s with a queue of 100, kept every promise on seed 1. That run did not turn group frames off explicitly.
+
 It has no fix yet.

@@ -3,9 +3,9 @@
 - Kind: promise
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: `test/open/links/two-kept-returns-pass-by-luck.py`, which shows other trials of this kind
+- Test: `test/open/links/many-equal-cuts-passes-by-luck.py`
 
-Five were listed, and only two by name. Those two do not pass by luck: each keeps every promise on five seeds of five.
+Five were listed, and only two by name. Each of those kept every promise on five seeds of five. But of seeds 1 to 8, `many-equal-cuts` misses `rate` on 5 and 8, with 76% and 80% of what better links would carry.
 
 | kept trial | share of what better links give | with a swap required to double the cut |
 | --- | --- | --- |
