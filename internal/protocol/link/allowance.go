@@ -20,13 +20,16 @@ const (
 	firstAllowance = 10
 	// It stays within the link's own rate, or overUse times what it sends. A rate that was measured among others' frames may be far too low.
 	overUse = 1.5
+	// One that was not is the link's own, and a faster one before it is forgotten over fastestMemory seconds, down to
+	// overUse times it: an allowance that could never pass the rate would leave the link idle after each fall.
+	fastestMemory = 10
 )
 
 // allowance is a link's part of a shared channel. The meter takes others' frames for changes of its own
 // link, and is no guide there.
 type allowance struct {
 	rate     float64       // frames of data a second
-	fastest  float64       // that the meter has ever been sure of
+	fastest  float64       // that the meter has been sure of
 	paidAt   time.Duration // when the frames sent so far are paid for
 	givesWay bool          // a queue of over two frames is bad
 }
@@ -77,6 +80,9 @@ func (m *meter) share(frame *departure, delay float64) {
 		return
 	}
 	if !m.vague {
+		if s.behindOthers == 0 && !s.crowding.on {
+			a.fastest = max(a.fastest*math.Exp(-took/fastestMemory), min(a.fastest, overUse/m.air))
+		}
 		a.fastest = max(a.fastest, 1/m.air)
 	}
 	if s.endRound(frame.at, m.loss.share()); !s.isShared {

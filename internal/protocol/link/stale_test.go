@@ -15,6 +15,6 @@ func TestASharedLinkDoesNotClaimARateThatItHasLost(t *testing.T) {
 	a.load = 19
 	r.watch = func() { a.sent.PeerOnFullChannel(a.time()) }
 	if r.run(time.Minute); a.sent.Goodput() > 2*40 {
-		t.Skipf("a known issue: a link of 40 claims %.0f", a.sent.Goodput())
+		t.Errorf("a link of 40 claims %.0f", a.sent.Goodput())
 	}
 }

@@ -96,7 +96,7 @@ func (b *Backlog) placeRun(now time.Duration) {
 		b.stuckAt, b.missing = control.Never, false
 	}
 	if b.followLiveReaders(now); now >= b.last.at+lookGap {
-		if b.look(now); b.idleShare(frontier+ShortGap) > mostIdle || b.lacksShortPackets() {
+		if b.look(now); b.idleShare(frontier+b.shortGap()) > mostIdle || b.lacksShortPackets() {
 			b.Pass(b.liveStart())
 		}
 	}
@@ -111,6 +111,11 @@ func (b *Backlog) placeRun(now time.Duration) {
 		b.told = floor
 		b.tellFloor(control.Idle)
 	}
+}
+
+// shortGap is as much of ShortGap as the node takes in within the promised delay.
+func (b *Backlog) shortGap() uint64 {
+	return min(ShortGap, packet.BlockSize+uint64(b.intake*promise.Delay.Seconds()))
 }
 
 // lacksShortPackets reports a long backlog that the fetcher would bring sooner, to judge by its start. That puts
