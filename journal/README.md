@@ -37,6 +37,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [A cut that changed unseen](a-cut-that-changed-unseen.md) | Doubt the peak after a change that no load has tested, and leap to twice the peak once a loop is mended. | 120 of 120 drawn returns keep their promises, against 112, and 240 of 240 narrow sites, against 224 |
 | [Catching up](catching-up.md) | A returning tablet asks for a ceiling on the pace. Its timing was **replaced** by [slowing late](slowing-late.md). | 1 failed return in 400, from 46 |
 | [What the governor may believe](what-the-governor-may-believe.md) | No one bound serves. Drop each belief that a trace shows to be false. | 20 of 20 seeds of a long backlog pass, from 2 |
+| [One bound on the backlog](one-bound-on-the-backlog.md) | Bound what a tablet may lack by what has been heard to arrive, after every estimate. | A cable that falls to 40 keeps every promise on 19 seeds of 20, for 12% of a LAN's rate |
 | [Slowing late](slowing-late.md) | Slow for a returning tablet only as late as the promise allows. | Where tablets keep leaving, the others are 3 s behind, from 58 |
 | [Trials that passed by luck](trials-that-passed-by-luck.md) | Let less in after a fall of the cut, keep the peak through lumps, and plan more slack while queues stand. | Two trials pass 12 of 12 seeds, from 8 and 9; one that fades passes 7, from 4 |
 | [Riding out dips](riding-out-dips.md) | Each tablet queues its own dips, and the post follows only a backlog that lasts. On a deep site it listens to the nearest one. | A bad hour leaves tablets 2 to 3 s stale, from 15 s |

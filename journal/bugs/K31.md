@@ -26,3 +26,5 @@ A third day is kept beside them. On `lake-far-7302-photos`, bursts of photos lea
 
 **The governor is not the main cause.** Of 40 far or lossy sites that leap from idle, 20 miss `rate`. With the post given the true cut and no window, 19 still do. Links take about 4 s to carry the new rate.
 [The journal](../what-the-governor-may-believe.md#leaps-from-idle) has what else was tried.
+
+**`lake-far-441-photos`, traced.** A burst lasts 4 s at the post, and its shortfall of a tenth shows only as it ends. So no search concludes, and the plan is back at 556 for a cut of 466 by the next burst. Concluding on a shortfall that comes just after the load has not been tried.

@@ -12,3 +12,6 @@
 **Mended in part.** The first window now trusts the narrowest link once the site has been still for 8 s, with or without a load. Together with [the mended search](search-takes-its-own-jam-for-the-cut.md), the share went from 0.71 to 0.88, and p99 from 12.2 to 5.4 s, on one seed.
 
 **Why it is open.** That is still over 5 s.
+
+**Traced again.** The late updates are now those of the last shift, at 549 of a known 784 after 20 s of idling. No window or search holds them. For 5 s the worst tablet gains under 460 a second, and its reader falls 2,250 packets behind while it lacks only 1,000 in rank.
+Links plan for just 5% over the load meanwhile. So it is [a leap from idle](K31.md).

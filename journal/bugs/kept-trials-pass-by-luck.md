@@ -11,3 +11,8 @@ At 89f110f the evidence was in aad285ca, 54e0c76a; journal/raising-the-weakest-c
 
 **Where it stands.** `7541277` and `930043-seed-801` each pass on 20 seeds of 20, and [`7742949`](new-post-overruns-a-slow-cut.md) on 17. `three-ways-that-fade` and `43008321` pass on their own seeds again, but only because timing moved, so they stay in `test/open`.
 The needless lots are still drawn.
+
+On a later build, `694` and `930043` each passed on seeds 1 to 20, and `7541277` on 19. On its seed 3 a tablet nearly stops the post in time for an intake of 320, which then falls to 180 as it fetches the last of its gap. It is 4 s late, and lacks 18 s of the cut.
+Why the intake falls was not traced. Slowing as late as will do leaves no room for that. 
+Seed 27 of `930043` [is mended](small-site-misses-its-rate-under-bursts.md), but its own seed still passes by timing. In a build where it failed, a link fell from 400 to 40, overflowed its own queue, and was taken for shared.
+The post still counted its channel as full 85 s later, and its search ended at 68 of 80.

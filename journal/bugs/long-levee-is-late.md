@@ -1,9 +1,9 @@
 # Flat out, the example levee of 800 misses `delay`
-- State: open
+- State: fixed
 - Kind: promise
 - Case: `scenarios/levee-800.yaml`, N29
 - Found by: regenerating the performance page
-- Test: `test/open/links/long-levee-is-late.py`, and for the part that is mended `TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn` in `internal/protocol/link`
+- Test: `TestTheLeveeOf800IsOnTimeFlatOut` in `internal/lab/sim`, and `TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn` in `internal/protocol/link`
 
 **How it showed.** Its p99 was 5.36 s, where cc24e33 had 4.66 s. When it was traced, it had become 8.65 s, and `admission` broke too.
 
@@ -17,5 +17,19 @@ The governor hears only what tablets hold, so it saw nothing. Which long message
 
 **Cost.** None was measured. Losses could already reorder messages.
 
-**Why it is open again.** The same seed now has a p99 of 5.4 s, and breaks `admission` too, both with and without [the mended search](search-takes-its-own-jam-for-the-cut.md).
-The search ends at 319 on a cut of 317, and the mean share is 0.96. It passed at 0.889. Aiming lower on so deep a site has not been tried since the marks were mended.
+**It came back.** The same seed then had a p99 of 5.4 s, and broke `admission` too, at a share of 0.94. It had passed only because its search ended low.
+
+**Second cause.** The post slows once the way and the backlog together are late, but always allowed a second of backlog. On a way of 3.8 s that is too much, and the trace shows it settling at 1.2 s.
+
+**Second fix.** The backlog is allowed only what the way leaves, which here is nothing. Only sites whose round trip is over 4.7 s are touched. Each row is one run of the shipped seed.
+
+| the least that a backlog is allowed | share | p99 in seconds |
+| --- | --- | --- |
+| 1 s, as it was | 0.939 | 5.40 |
+| 0.2 s | 0.878 | 5.36, and 4.77 on seed 2 over 85 s |
+| **Nothing** | 0.898 | 4.50 |
+| Less than nothing, so that the way itself slows the post | 0.889 | 4.18 |
+
+With 0.2 s, a queue of half a second stood from 94 to 110 s, though the post slowed all that it may. Its cause was not found, so another seed may meet it. The last row has more room for that, and would cost deeper sites more.
+
+**Its cost.** 4% of the rate on such sites. [The levee of 300 hops](deep-levee-is-late.md) now misses `rate` too, with 0.846.

@@ -20,3 +20,5 @@
 On seed 18 the new post has dropped its own branch, and must fetch all 2,812 packets of the other over the link of 40. That link is full throughout, and the post opens 65 s after the last fault.
 The checker excuses a post that lacks over 45 s, but does not excuse this one. By reading, `postRefilled` counts as held what the post's reader had of the dropped branch. The check has not been changed, since that wants a second reader.
 The product could avoid the wait only by reusing those updates, or by accepting before its log is whole.
+
+[The bound](../one-bound-on-the-backlog.md) does not bear on these seeds, since the post accepts too little on them, and not too much.

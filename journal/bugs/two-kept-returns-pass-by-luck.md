@@ -19,3 +19,15 @@ On seed 26 of the second, the tablet stops gaining on its backlog at 75 s, thoug
 **Since then,** the four failing seeds of the second pass, for no known reason. Seeds 9, 11 and 17 of the first break only `delay`, with 5.7 to 8.1 s.
 On seed 9 the post does not trickle while the tablet fetches history. It keeps the usual window of about 130 packets, and the channel carries 15 to 25 a second beside the history. No cure has been tried.
 In a later build seeds 1 to 20 all pass. Which change did that is not known, so the test may not show it, and the bug stays open.
+
+**Two causes were traced since,** both in tablets that took in less than they had counted on.
+
+| trial | cause | fix | seeds that pass |
+| --- | --- | --- | --- |
+| `a-second-of-history` | Most neighbours had shed a backlog of under 2,048 packets, so the tablet did not jump. It came at 60 a second over links of 470, while the post was held to 4. | It jumps once they have shed over 5 s of its intake. | With [the mend of earned symbols](small-site-misses-its-rate-under-bursts.md) alone, 4 of the 6 that failed among seeds 1 to 20. With both, all 6. |
+| `history-beside-a-trickle-of-copies` | It counted on all the air of the others' copies, or 85 a second, and got 50. So it slowed the post too late. | It counts on half. That replaces a margin of 15%. | 20 of 20, from 18 |
+
+Seeds 14 and 9 are kept trials. The cost is that such a tablet slows the post a few seconds sooner.
+
+**Why it is open.** `history-beside-a-trickle` passes on seeds 1 to 20, but was 5.6 s late on its own seed when two messages changed size. Nothing that was traced for it has been mended.
+The room for a forming roster of 64 [is still there](../one-bound-on-the-backlog.md#the-design), and the campaign still does not reach it.

@@ -44,6 +44,20 @@ func TestASwampedTabletLeavesTheOthersTheirRate(t *testing.T) {
 	}
 }
 
+func TestATabletWhoseCableFallsToTheSlowestLinkIsCurrentInAMinute(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	keepsPromises(t, start(t, "seed: 1, nodes: 4, duration: 90s, radio: {latency: 300us}, links: ["+cables+`, [2,3,20000]],
+		load: [{at: 3s, pps: 10000}], events: [{at: 6s, do: link, a: 2, b: 3, pps: 40}]`, Options{StandIn: true}), 30_000)
+}
+
+func TestTheLeveeOf800IsOnTimeFlatOut(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	keepsPromises(t, start(t, "seed: 1, nodes: 800, duration: 85s, layout: {kind: levee}, radio: {loss: 0.01, jitter: 2ms}, load: [{pps: max}]",
+		Options{StandIn: true}), 18_000)
+}
+
 func TestAThinSpareLineCostsNothing(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

@@ -92,6 +92,7 @@ func (c *cut) followPeak(r reading, fill, turn float64) {
 		least = min(c.peak, r.narrowest)
 	}
 	switch {
+	case r.unfed():
 	case c.doubted && c.spell > r.trip+1:
 		c.peak, c.doubted = r.carried, false
 	case r.busy && c.peak > stretch*r.carried: // the window is sized by the peak, and must shut even if no offer waits

@@ -72,7 +72,7 @@ func TestAWaitForThePostsDiskIsNotTakenForTheCut(t *testing.T) {
 	f.change().run(100, 600, time.Minute)
 	f.diskGap = 2 * second
 	if f.run(flatOut, 600, 1900*time.Millisecond); f.pacer.governor.(*governor).cut.peak < 0.9*600 {
-		t.Skip("a known issue: the mesh has had nothing to carry, and its peak fell")
+		t.Error("the mesh has had nothing to carry, and its peak fell")
 	}
 }
 

@@ -46,6 +46,7 @@ type reading struct {
 	fewBehind   bool    // nearly all tablets are current
 	depth       float64 // of the deepest tablet, in hops
 	trip        float64 // to the worst tablet and back
+	age         float64 // of that tablet's last word
 	queue       float64 // the longest that stands along a path
 	busy        bool    // the queue is long just now, so the worst tablet gets all that the cut can carry
 	shortfall   float64
@@ -70,6 +71,9 @@ func (r *reading) draining() bool { return r.made < drainShare*r.carried }
 func (r *reading) travelling(rate float64) bool {
 	return r.trip > patientTrip && r.standing < quick*rate
 }
+
+// unfed reports that far less is on its way than has been admitted, as when the post's disk holds that up. The mesh is then not tested.
+func (r *reading) unfed() bool { return r.outstanding < r.made*r.trip/2 }
 
 // veryDeep reports a site on which a plan past the cut leaves a queue at every hop for a minute.
 func (r *reading) veryDeep() bool { return r.trip > 2*longTrip }
@@ -123,7 +127,8 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 	r.outstanding, r.standing = float64(pulse.Head-held), float64(pulse.Standing)
 	Smooth(&r.unread, float64(pulse.Lag), dt, 1)
 	if pulse.Echo > 0 {
-		gain := r.followWorst(float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), SecondsBetween(pulse.Echo, pulse.Stamp))
+		r.age = SecondsBetween(pulse.Echo, pulse.Stamp)
+		gain := r.followWorst(float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), r.age)
 		if r.shifting -= dt; held+packet.BlockSize < r.leastRank {
 			r.shifting = calmTime
 		}
@@ -144,7 +149,7 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 // followShift stands in for the least rank. Each lost link hides all that lies beyond it until depths have settled, so on a deep
 // site the far end keeps coming back into hearing. Its older news is neither a fall in what is carried, nor a backlog.
 func (r *reading) followShift(pulse *wire.Pulse) (gain float64) {
-	if r.trip = max(r.trip, SecondsBetween(pulse.Echo, pulse.Stamp)); pulse.Standing == 0 {
+	if r.trip = max(r.trip, r.age); pulse.Standing == 0 {
 		return r.made
 	}
 	return pulse.Gain

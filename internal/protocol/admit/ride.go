@@ -8,13 +8,12 @@ type ride struct {
 	on      bool    // false while offers wait on a still site whose window holds
 	lasting float64 // the rate that has been getting through
 	room    float64 // the packets that a tablet may lack after the last change
-	trip    float64 // the seconds of stream that count as on their way
+	earned  float64 // the packets that one may lack because the site keeps changing
 }
 
 // follow takes in a reading, and returns the rate that may be admitted whatever the cut carries just now. Of any higher
 // rate only the share open may go in, which is none once the room is taken.
 func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
-	const slowest = 0.9 * assume.SlowestLink // after loss
 	share := max(stretch-(stretch-1)*r.standing/(windowTime*max(d.lasting, leastPace)), 1-payback)
 	switch {
 	case !r.pressed:
@@ -33,27 +32,25 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	if r.changed {
 		d.room = min(calmTime*d.lasting, loneDip)
 	}
-	// A tablet whose link has collapsed answers ever later. At a LAN's rates, room for that would swamp it within a second.
-	if r.onLAN() && r.calm < calmTime && !r.forming() {
-		standing(&d.trip, r.trip, r.dt)
-	} else {
-		d.trip = r.trip
-	}
 	rate = share * d.lasting
-	room := max(d.room, d.lasting*d.trip+max(min(r.unrest-r.calm, calmTime)*d.lasting, min(d.lasting, mostSurge)))
+	restless := min(r.unrest-r.calm, calmTime)
+	room := max(d.room, d.lasting*r.trip+max(restless*d.lasting, min(d.lasting, mostSurge)))
+	if d.earned = 0; d.on {
+		d.earned = max(d.room, (r.trip+restless)*min(d.lasting, fastestRadios))
+	}
 	// At the start nothing has lasted yet. But one tablet with weak links must not hold up the many, and nor must
 	// the slow links on which the crews of a large site hang for their first seconds.
 	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream && r.Goodput > assume.Stream
 	if weakTablet || r.forming() && r.Members >= largeSite {
-		rate, room = stretch*assume.Stream, slowest*aim
+		rate, room = stretch*assume.Stream, slowestGoodput*aim
 	} else if !d.on {
 		return 0, 1
 	}
 	left := max(aim-r.calm, 0) // until the promises fall due
-	clearable := max(slowest*left, d.lasting*min(d.trip, left)+left*max(payback*min(r.carried, d.lasting), loneDip/aim))
+	clearable := max(slowestGoodput*left, d.lasting*min(r.trip, left)+left*max(payback*min(r.carried, d.lasting), loneDip/aim))
 	room = max(min(room, clearable), 1)
 	if open = 1; r.calm < calmTime {
-		open = within(r.outstanding, max(room, flow*d.trip+max(mostSurge, flow/4)))
+		open = within(r.outstanding, max(room, flow*r.trip+max(mostSurge, flow/4)))
 	}
 	return rate * within(r.outstanding+1, room), open
 }

@@ -46,6 +46,6 @@ func opening(fill float64) float64 { return min(max(1-(fill-1)/closing, 0), 1) }
 
 // slowing is how much less is admitted than links plan for, so that queues clear.
 func slowing(r reading, flow float64) float64 {
-	late := r.unread/flow - max(mostDelay-r.trip/2, 1) // no slowing shortens the way itself
+	late := r.unread/flow - max(mostDelay-r.trip/2, 0) // a long way leaves a backlog less of the promised delay
 	return min((max(r.queue-quietQueue, 0)+2*max(late, 0))/queueTime, mostSlowing)
 }

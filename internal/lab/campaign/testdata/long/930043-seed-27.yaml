@@ -1,4 +1,4 @@
-# A tablet misses its rate long after the faults. The cause is not known.
+# Both links of a tablet that was catching up sent it the same packets, which they had earned under a light load.
 seed: 27
 duration: 1m46.5717s
 nodes: 4
