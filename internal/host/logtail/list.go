@@ -63,7 +63,7 @@ func (l *Log) list() (entries []entry) {
 	for _, shape := range shapes {
 		var found []entry
 		fits := l.fitting(shape)
-		for _, folder := range l.foldersLike(shape.Folder) {
+		for _, folder := range l.foldersLike(shape.Folder, shape.Name) {
 			found = append(found, find(folder, slices.DeleteFunc(slices.Clone(namesIn(folder)), func(name string) bool { return !fits(name) })...)...)
 		}
 		for i := range found {

@@ -1,7 +1,9 @@
 // Package logtail gives each line of a log once, oldest first, however the log is rotated.
 //
 //	list.go      finds the log's files by their names
-//	shapes.go    learns other names from a rotation, and tells of files that only may be the log's
+//	shapes.go    learns other names from a rotation
+//	neighbour.go tells another log's files that have such names
+//	unlisted.go  warns of files that only may be the log's
 //	identify.go  tells which of them are known, by their inodes and times of birth
 //	claim.go     finds the known ones that have been copied or compressed, by their text
 //	order.go     gives the others their turns, by the evidence that holds

@@ -75,10 +75,9 @@ func sortEndings(endings []string) {
 			}
 		}
 	}
-	// Numbers are made equally wide, so that 10 sorts after 9.
 	keys := map[string]string{}
 	for _, ending := range endings {
-		keys[ending] = digitRun.ReplaceAllStringFunc(yearLast.ReplaceAllString(ending, yearFirst), func(digits string) string { return fmt.Sprintf("%020s", digits) })
+		keys[ending] = withWideNumbers(yearLast.ReplaceAllString(ending, yearFirst))
 	}
 	slices.SortFunc(endings, func(a, b string) int {
 		if len(a) > longestCount && len(b) > longestCount {
@@ -86,4 +85,9 @@ func sortEndings(endings []string) {
 		}
 		return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(b, a))
 	})
+}
+
+// withWideNumbers has 10 sort after 9.
+func withWideNumbers(name string) string {
+	return digitRun.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
 }

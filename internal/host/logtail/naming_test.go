@@ -3,6 +3,7 @@ package logtail
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -19,8 +20,12 @@ import (
 type diarist struct {
 	followedLog
 	// naming is a layout of time, in which # is a count, ! the day of the week from 1, and @ the station's number.
-	naming                    string
-	day                       time.Time
+	naming string
+	day    time.Time
+	// stamp is the layout of the lines' times, if not RFC 3339, and station stands for @ in place of 1.
+	stamp, station string
+	// step is how long a file lasts, if not a day.
+	step                      time.Duration
 	isUntimed, zips, hasRival bool
 	old                       []string
 	written, got              string
@@ -40,14 +45,16 @@ func (d *diarist) beside(name string) string { return filepath.Join(filepath.Dir
 func (d *diarist) putDay(name, station string) (text string) {
 	for hour := range 12 {
 		if d.lines++; !d.isUntimed {
-			text += d.day.Add(time.Duration(hour)*time.Hour).Format(time.RFC3339) + " "
+			text += d.day.Add(time.Duration(hour)*d.span()/24).Format(cmp.Or(d.stamp, time.RFC3339)) + " "
 		}
 		text += fmt.Sprintf("station %s reading %d\n", station, d.lines)
 	}
 	d.put(name, text)
-	d.must(os.Chtimes(d.beside(name), time.Time{}, d.day.Add(12*time.Hour)))
+	d.must(os.Chtimes(d.beside(name), time.Time{}, d.day.Add(d.span()/2)))
 	return text
 }
+
+func (d *diarist) span() time.Duration { return cmp.Or(d.step, 24*time.Hour) }
 
 func (d *diarist) oldName(station string) string {
 	return strings.NewReplacer("#", fmt.Sprint(len(d.old)+1), "!", fmt.Sprint(int(d.day.Weekday()+6)%7+1), "@", station).Replace(d.day.Format(d.naming))
@@ -57,11 +64,11 @@ func (d *diarist) write() { d.written += d.putDay(filepath.Base(d.path), "1") }
 
 // rotate moves the clock by so many days.
 func (d *diarist) rotate(days int) {
-	name := d.oldName("1")
+	name := d.oldName(cmp.Or(d.station, "1"))
 	if d.moveTo(name); d.hasRival {
 		d.putDay(d.oldName("2"), "2")
 	}
-	d.old, d.day = append(d.old, name), d.day.AddDate(0, 0, days)
+	d.old, d.day = append(d.old, name), d.day.Add(time.Duration(days)*d.span())
 	if d.write(); d.zips && len(d.old) > 3 {
 		d.zipAnew(d.beside(d.old[len(d.old)-4]))
 	}

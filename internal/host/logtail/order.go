@@ -1,13 +1,12 @@
 package logtail
 
 import (
-	"bytes"
-	"iter"
 	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -19,15 +18,14 @@ const (
 )
 
 var (
-	yearFirst = regexp.MustCompile(`(^|\D)(19|20)\d\d[._-]?[01]\d`)
-	clockTime = regexp.MustCompile(`^((?:19|20)\d\d)\D?(\d\d?)\D?(\d\d?)\D{0,3}(\d\d?):?(\d\d):?(\d\d)?`)
-	epochTime = regexp.MustCompile(`^1\d{9}(\D|$)`)
+	yearFirst = regexp.MustCompile(`(^|\D)((19|20)\d\d[._-]?[01]\d|1[6-9]\d{8}(\D|$))`) // or a count of seconds since 1970
+	dayInPath = regexp.MustCompile(`^.*\D((?:19|20)\d\d[._/-]?[01]\d[._/-]?[0-3]\d|1[6-9]\d{8}\b)(.*)`)
 )
 
 // putInTurn has the last word on the order of new files. Names can start again, and clocks can be set back, so neither is trusted alone:
 //
 //   - Names prove an order if they begin with the year, or count on without starting again.
-//   - Otherwise times do, if they end with the log itself: those in the lines, or else those of the files.
+//   - Otherwise the files' times do, if they end with the log itself. Those in the lines are no witness, since they can be read in many ways.
 //   - Otherwise the order is not known, and it says so.
 func (m *matching) putInTurn(newest *file) {
 	var log *file
@@ -74,6 +72,12 @@ func (m *matching) turnOf(run []*file, newest, log *file) []*file {
 		return nil
 	}
 	byTime, endsWithLog := inOrderOfTime(run, log, isJoined)
+	if isShaped && !slices.ContainsFunc(run, func(f *file) bool { return !dayInPath.MatchString(f.Path) }) {
+		if isJoined && log != nil && log.Written.Before(newest.Written) {
+			m.warnOfOrder(run[0])
+		}
+		return inOrderOfDay(byTime, endsWithLog)
+	}
 	counts := countsOf(byTime)
 	if counts == nil {
 		counts = []int{highestCount + 1}
@@ -90,10 +94,26 @@ func (m *matching) turnOf(run []*file, newest, log *file) []*file {
 		return nil
 	case endsWithLog:
 		return byTime
-	case isJoined && (!slices.Equal(run, byTime) || log != nil && log.Written.Before(byTime[len(run)-1].Written)):
-		m.warnOnce("the names and times of %s and the files like it do not show their order, so their lines may come out of turn", run[0].Path)
+	case !slices.Equal(run, byTime) || log != nil && log.Written.Before(byTime[len(run)-1].Written):
+		m.warnOfOrder(run[0])
 	}
 	return nil
+}
+
+func (l *Log) warnOfOrder(f *file) {
+	l.warnOnce("the names and times of %s and the files like it do not show their order, so their lines may come out of turn", f.Path)
+}
+
+// inOrderOfDay leaves the files of one day to their times, if those can be believed, since an hour comes twice when summer time ends.
+func inOrderOfDay(byTime []*file, believesTimes bool) []*file {
+	key := func(f *file) string {
+		parts := dayInPath.FindStringSubmatch(unpackedName(f.Path))
+		if believesTimes {
+			return parts[1]
+		}
+		return withWideNumbers(parts[1] + parts[2])
+	}
+	return slices.SortedStableFunc(slices.Values(byTime), func(a, b *file) int { return strings.Compare(key(a), key(b)) })
 }
 
 func (m *matching) isCounted(f *file) bool {
@@ -104,18 +124,6 @@ func (m *matching) isCounted(f *file) bool {
 // inOrderOfTime also reports whether the times can be believed. Those of files that are found with no position may be a copy's.
 func inOrderOfTime(run []*file, log *file, isJoined bool) (sorted []*file, endsWithLog bool) {
 	sorted = slices.SortedStableFunc(slices.Values(run), func(a, b *file) int { return a.Written.Compare(b.Written) })
-	times := map[*file]time.Time{}
-	for _, f := range run {
-		if at := f.timeInLines(); !at.IsZero() {
-			times[f] = at
-		}
-	}
-	if len(times) == len(run) {
-		byLines := slices.SortedStableFunc(slices.Values(sorted), func(a, b *file) int { return times[a].Compare(times[b]) })
-		if last := byLines[len(run)-1]; log == nil || !log.hasLinesOlderThan(last) {
-			return byLines, true
-		}
-	}
 	var slack time.Duration
 	if !isJoined {
 		slack = time.Minute
@@ -166,7 +174,7 @@ func inOrderOfCount(files []*file, counts []int, log *file) []*file {
 	slices.Reverse(falling)
 	setbacks := func(turn []*file) (count int) {
 		for i, next := range append(slices.Clone(turn[1:]), log) {
-			if next != nil && next.isOlderThan(turn[i]) {
+			if next != nil && next.Written.Before(turn[i].Written) {
 				count++
 			}
 		}
@@ -176,58 +184,4 @@ func inOrderOfCount(files []*file, counts []int, log *file) []*file {
 		return falling
 	}
 	return rising
-}
-
-func (f *file) isOlderThan(other *file) bool {
-	if own, others := f.timeInLines(), other.timeInLines(); !own.IsZero() && !others.IsZero() && !own.Equal(others) {
-		return own.Before(others)
-	}
-	return f.Written.Before(other.Written)
-}
-
-func (f *file) hasLinesOlderThan(other *file) bool {
-	at := f.timeInLines()
-	return !at.IsZero() && at.Before(other.timeInLines())
-}
-
-// wasWrittenBeside is true of two texts whose times overlap, as those of one log do only if its clock is set back.
-func (f *file) wasWrittenBeside(other *file) bool {
-	beginsBeforeEnd := func(a, b *file) bool {
-		opening, all := a.openingTimes(), append(b.openingTimes(), timesOf(bytes.Lines(b.Tail))...)
-		return len(opening) > 0 && len(all) > 0 && opening[(len(opening)-1)/2].Before(all[len(all)-1]) // the first may be a heading's
-	}
-	return !bytes.Equal(f.Head, other.Head) && beginsBeforeEnd(f, other) && beginsBeforeEnd(other, f)
-}
-
-// timeInLines is that of a line near the file's start, and past any heading, or zero.
-func (f *file) timeInLines() time.Time {
-	if times := f.openingTimes(); len(times) > 0 {
-		return times[len(times)-1]
-	}
-	return time.Time{}
-}
-
-func (f *file) openingTimes() []time.Time {
-	lines := f.openingLines()
-	if f.Size > openingBytes || !bytes.ContainsAny(f.Tail[len(f.Tail)-1:], lineEnds) { // the last is cut short
-		lines = lines[:max(len(lines)-1, 0)]
-	}
-	return timesOf(slices.Values(lines))
-}
-
-// timesOf knows only times that can be read in one way: those with the year first, and counts of seconds.
-func timesOf(lines iter.Seq[[]byte]) (times []time.Time) {
-	for line := range lines {
-		stamp := timeOfLine(line)
-		if seconds, err := strconv.ParseInt(string(epochTime.Find(stamp)), 10, 64); err == nil {
-			times = append(times, time.Unix(seconds, 0))
-		} else if fields := clockTime.FindSubmatch(stamp); fields != nil {
-			var n [6]int
-			for i := range n {
-				n[i], _ = strconv.Atoi(string(fields[i+1])) // the seconds may be missing
-			}
-			times = append(times, time.Date(n[0], time.Month(n[1]), n[2], n[3], n[4], n[5], 0, time.UTC))
-		}
-	}
-	return times
 }

@@ -19,10 +19,10 @@ const (
 )
 
 var (
-	numberedWord   = regexp.MustCompile(`\pL*[\d._-]*\d`)
-	firstNumbered  = regexp.MustCompile(`^(\D*\d+)\D+\d`)
-	beginsWithDate = regexp.MustCompile(`^\D*((19|20)\d\d|\d\d?[._-]?(\d\d?|\pL{3})[._-]?(19|20)\d\d(\D|$))`)
-	yearInName     = regexp.MustCompile(`(^|\D)(\d{4})?(19|20)\d\d([01]\d(\d\d){0,2})?(\D|$)`)
+	numberedWord       = regexp.MustCompile(`\pL*[\d._-]*\d`)
+	partedDate         = regexp.MustCompile(`(?:^|\D)((?:19|20)\d\d(?:-\d\d-|_\d\d_|\.\d\d\.)\d\d)`)
+	partedDateYearLast = regexp.MustCompile(`(?:^|\D)(\d\d?(?:-\d\d?-|_\d\d?_|\.\d\d?\.|[._-]?\pL{3}[._-]?)(?:19|20)\d\d)(?:\D|$)`)
+	yearInName         = regexp.MustCompile(`(^|\D)(\d{4})?(19|20)\d\d([01]\d(\d\d){0,2})?(\D|$)`)
 )
 
 // Shape describes old files that no rule of names would find. It is learnt when the log is seen to become one.
@@ -50,33 +50,52 @@ func shapeOf(name string, fixedWords ...string) string {
 
 // fitting tells a shape's names from others. `sat_1.log` is no old file of `sun.log`, nor `gauge2_1.log` of `gauge1.log`.
 func (l *Log) fitting(shape Shape) func(name string) bool {
-	return l.alike(shape, shapeOf)
+	return l.alike(shape.Name, append(l.ownNumbers(), shape.Fixed...), shapeOf)
 }
 
-func (l *Log) alike(shape Shape, reduce func(name string, fixedWords ...string) string) func(name string) bool {
-	own := filepath.Base(l.path)
-	words, numbered := letterRun.FindAllString(own, -1), append(numberedWord.FindAllString(own, -1), shape.Fixed...)
-	form := func(name string) (form string) {
-		for _, word := range numbered {
-			if before, after, found := cutNumbered(name, word); found {
-				form, name = form+reduce(before, words...)+word, after
+func (l *Log) ownNumbers() []string { return numberedWord.FindAllString(filepath.Base(l.path), -1) }
+
+// alike tells names that have a model's form, and each numbered word just where the model has it.
+func (l *Log) alike(model string, numbered []string, reduce func(name string, fixedWords ...string) string) func(name string) bool {
+	words := letterRun.FindAllString(filepath.Base(l.path), -1)
+	form, fixed := reduce(model, words...), [][3]string{}
+	for _, word := range numbered {
+		for _, at := range placesOf(word, model) {
+			if isInDate(model, at, at+len(word)) {
+				continue
+			}
+			if fixed = append(fixed, [3]string{reduce(model[:at], words...), word, reduce(model[at+len(word):], words...)}); at == 0 {
+				break // the rest is what the rotation added
 			}
 		}
-		return form + reduce(name, words...)
 	}
-	want := form(shape.Name)
-	return func(name string) bool { return form(name) == want }
+	return func(name string) bool {
+		return reduce(name, words...) == form && !slices.ContainsFunc(fixed, func(want [3]string) bool {
+			return !slices.ContainsFunc(placesOf(want[1], name), func(at int) bool {
+				return reduce(name[:at], words...) == want[0] && reduce(name[at+len(want[1]):], words...) == want[2]
+			})
+		})
+	}
 }
 
-// cutNumbered does not find `gauge1` in `gauge12`.
-func cutNumbered(name, word string) (before, after string, found bool) {
+// placesOf does not find `gauge1` in `gauge12`.
+func placesOf(word, name string) (places []int) {
 	isDigit := func(at int) bool { return at >= 0 && at < len(name) && '0' <= name[at] && name[at] <= '9' }
 	for at := range name {
-		if end := at + len(word); strings.HasPrefix(name[at:], word) && !isDigit(end) && (!isDigit(at) || !isDigit(at-1)) {
-			return name[:at], name[end:], true
+		if strings.HasPrefix(name[at:], word) && !isDigit(at+len(word)) && (!isDigit(at) || !isDigit(at-1)) {
+			places = append(places, at)
 		}
 	}
-	return "", "", false
+	return places
+}
+
+// isInDate is true of a part of a name's date. With dates at both ends, as in `01-02-2026-01-29`, it is the one that begins with the year.
+func isInDate(name string, from, to int) bool {
+	date := partedDate.FindStringSubmatchIndex(name)
+	if date == nil {
+		date = partedDateYearLast.FindStringSubmatchIndex(name)
+	}
+	return date != nil && date[2] <= from && to <= date[3]
 }
 
 // withOwnNumbers mends a shape of format 2, whose name has a 0 for every number.
@@ -90,18 +109,25 @@ func (l *Log) withOwnNumbers(shape Shape) Shape {
 	return shape
 }
 
+// isBareNumber is true of a word that may stand in a name by chance, as a day, an hour or a count.
+func isBareNumber(word string) bool { return !letterRun.MatchString(word) }
+
 func isDated(folder string) bool { return yearInName.MatchString(folder) }
 
-// foldersLike lets the numbers vary from the year on. Any other number in a folder's name may be a station's.
-func (l *Log) foldersLike(folder string) (folders []string) {
+// foldersLike lets the numbers vary from the year on. Any other number in a folder's name may be a station's, and so may the log's own, unless the file's name has that.
+func (l *Log) foldersLike(folder, file string) (folders []string) {
 	parent, name := filepath.Dir(folder), filepath.Base(folder)
 	if parent == folder || strings.HasPrefix(l.path, folder+string(filepath.Separator)) {
 		return []string{folder}
 	}
 	own := strings.Split(l.path, string(filepath.Separator))
-	added := slices.DeleteFunc(strings.Split(folder, string(filepath.Separator)), func(part string) bool { return slices.Contains(own, part) })
-	varies, fits := !slices.Contains(own, name) && slices.ContainsFunc(added, isDated), l.fitting(Shape{Name: name})
-	for _, above := range l.foldersLike(parent) {
+	added := strings.Split(folder, string(filepath.Separator))
+	for i := 0; i < len(own) && len(added) > 0 && own[i] == added[0]; i++ {
+		added = added[1:]
+	}
+	numbered := slices.DeleteFunc(l.ownNumbers(), func(word string) bool { return placesOf(word, file) != nil && isBareNumber(word) })
+	varies, fits := !slices.Contains(own, name) && slices.ContainsFunc(added, isDated), l.alike(name, numbered, shapeOf)
+	for _, above := range l.foldersLike(parent, file) {
 		names := []string{name}
 		if varies {
 			names = slices.DeleteFunc(l.namesIn(above), func(other string) bool { return !fits(other) })
@@ -167,34 +193,6 @@ func (l *Log) trace(f *file, listed []entry) bool {
 	return false
 }
 
-// learnNeighbour sees that a file of a shape was written at the same time as one of the log's, and differs in its first number, which is no date.
-// That number then names the log.
-func (m *matching) learnNeighbour() bool {
-	for i := range m.shapes {
-		shape := &m.shapes[i]
-		own := firstNumbered.FindStringSubmatch(shape.Name)
-		if own == nil || len(shape.Fixed) > 0 || beginsWithDate.MatchString(shape.Name) {
-			continue
-		}
-		isOther := func(f *file) bool {
-			_, _, hasWord := cutNumbered(filepath.Base(f.Path), own[1])
-			return m.shapeOf[f] != nil && m.shapeOf[f].Name == shape.Name && !hasWord
-		}
-		known := slices.DeleteFunc(slices.Clone(m.files), func(f *file) bool { return !m.isFound(f) || !f.isInChain() })
-		if slices.ContainsFunc(known, isOther) { // it has been seen to vary
-			continue
-		}
-		for _, c := range slices.Concat(m.strangers, m.aside) {
-			if isOther(c) && slices.ContainsFunc(known[max(len(known)-2, 0):], c.wasWrittenBeside) {
-				shape.Fixed = []string{own[1]}
-				m.warn(fmt.Sprintf("%s was written at the same time as the log, so only files that begin with %q are taken for the log's", c.Path, own[1]))
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func isListed(info os.FileInfo, listed []entry) bool {
 	return slices.ContainsFunc(listed, func(e entry) bool { return os.SameFile(e.info, info) })
 }
@@ -211,36 +209,6 @@ func (m *matching) leaveOutEarlier(newest *file) {
 			c.Placed, c.offset = c.Size, c.Size
 			c.settled.Store(c.Size)
 			m.warnOfLeavingOut(c)
-		}
-	}
-}
-
-// warnOfUnlisted names the files that a missed rotation may have made, though nothing shows that they are the log's.
-// They are newer than the last that was read, and named like it but for some words, or for their folder.
-func (m *matching) warnOfUnlisted(listed []entry) {
-	newest, wasAway := m.newest(), m.wasAway
-	if m.wasAway = false; !wasAway || !m.isFound(newest) || newest.Live {
-		return
-	}
-	folder, name := filepath.Dir(newest.Path), filepath.Base(newest.Path)
-	isAlike := m.alike(Shape{Name: name}, func(name string, fixedWords ...string) string {
-		return letterRun.ReplaceAllStringFunc(shapeOf(name, fixedWords...), func(word string) string {
-			if slices.Contains(fixedWords, word) {
-				return word
-			}
-			return "a"
-		})
-	})
-	var paths []string
-	if folder != filepath.Dir(m.path) {
-		paths = nearby(filepath.Dir(folder), 1)
-	} else if shapeOf(name) != unpackedName(name) { // or trace has warned
-		paths = nearby(folder, 0)
-	}
-	for _, path := range paths {
-		if info, err := os.Stat(path); err == nil && isAlike(filepath.Base(path)) && info.Size() > 0 && info.ModTime().After(newest.Written) && !isListed(info, listed) {
-			m.warnOnce("%s may have been the log while it was not being followed, but nothing shows that, so it is left out; "+
-				"if it was, give its text to publish as standard input", path)
 		}
 	}
 }

@@ -1,0 +1,94 @@
+package logtail
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// warnOfUnlisted names the files that may be the log's, though nothing shows that they are.
+func (m *matching) warnOfUnlisted(listed []entry) {
+	newest, wasAway := m.newest(), m.wasAway
+	if m.wasAway = false; wasAway && m.isFound(newest) && !newest.Live {
+		m.warnOfMissed(newest, listed)
+	} else if wasAway && newest == nil {
+		m.warnOfOtherTargets(listed)
+	}
+}
+
+// warnOfMissed takes the files that are newer than the last that was read, and are named like it, or have a naming that is new.
+func (l *Log) warnOfMissed(last *file, listed []entry) {
+	folder, name := filepath.Dir(last.Path), filepath.Base(last.Path)
+	isAlike := l.alike(name, slices.DeleteFunc(l.ownNumbers(), isBareNumber), func(name string, fixedWords ...string) string {
+		return letterRun.ReplaceAllStringFunc(shapeOf(name, fixedWords...), func(word string) string {
+			if slices.Contains(fixedWords, word) {
+				return word
+			}
+			return "a"
+		})
+	})
+	isBeside := folder == filepath.Dir(l.path)
+	unlisted, wasInUse := l.unlistedNear(folder, listed), map[string]bool{}
+	for _, e := range unlisted {
+		if !e.info.ModTime().After(last.Written) {
+			wasInUse[seriesOf(e.path)] = true
+		}
+	}
+	for _, e := range unlisted {
+		isNamedAlike := isAlike(filepath.Base(e.path)) && (!isBeside || filepath.Dir(e.path) == folder && shapeOf(name) != unpackedName(name)) // or trace has warned
+		if e.info.ModTime().After(last.Written) && (isNamedAlike || !wasInUse[seriesOf(e.path)] && l.mayBeOldFile(e.path, last)) {
+			l.warnOnce("%s may have been the log while it was not being followed, but nothing shows that, so it is left out; "+
+				"if it was, give its text to publish as standard input", e.path)
+		}
+	}
+}
+
+// mayBeOldFile is true of a file with a number, a day or the log's name in its own, and a line that differs from one of the log's only in its numbers.
+// If it has both, it need have no such line.
+func (l *Log) mayBeOldFile(path string, known *file) bool {
+	log, name := filepath.Base(l.path), filepath.Base(path)
+	hasStem, varies := placesOf(strings.TrimSuffix(log, filepath.Ext(log)), name) != nil, shapeOf(name) != unpackedName(name)
+	if hasStem == varies {
+		return hasStem
+	}
+	source, err := openSource(path, nil)
+	if err != nil {
+		return false
+	}
+	defer source.close()
+	forms := map[string]bool{}
+	for _, line := range known.openingLines() {
+		forms[shapeOf(string(line))] = true
+	}
+	lines := (&file{Mark: Mark{Sample: Sample{Size: openingBytes}}, source: source}).openingLines()
+	return slices.ContainsFunc(lines, func(line []byte) bool { return forms[shapeOf(string(line))] })
+}
+
+// warnOfOtherTargets tells a first run of the files that a link may have led to before. They may as well be a neighbour's, and many.
+func (l *Log) warnOfOtherTargets(listed []entry) {
+	target, err := filepath.EvalSymlinks(l.path)
+	if _, notLink := os.Readlink(l.path); err != nil || notLink != nil {
+		return
+	}
+	fits := l.fitting(Shape{Name: filepath.Base(target)})
+	others := slices.DeleteFunc(l.unlistedNear(filepath.Dir(target), listed), func(e entry) bool { return !fits(filepath.Base(e.path)) })
+	if len(others) > 0 {
+		l.warnOnce("%d files, from %s to %s, are named like %s but for a number, and nothing shows that they were the log, so they are left out; "+
+			"if they were, give their text to publish as standard input", len(others), others[0].path, others[len(others)-1].path, target)
+	}
+}
+
+// unlistedNear looks in the log's folder and those below it, and in one of its files' folder and those beside that.
+func (l *Log) unlistedNear(folder string, listed []entry) (unlisted []entry) {
+	paths := nearby(filepath.Dir(l.path), 1)
+	if folder != filepath.Dir(l.path) {
+		paths = append(paths, nearby(filepath.Dir(folder), 1)...)
+	}
+	for _, path := range slices.Compact(slices.Sorted(slices.Values(paths))) {
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 && !backupEnding.MatchString(path) && !isListed(info, listed) {
+			unlisted = append(unlisted, entry{path: path, info: info})
+		}
+	}
+	return unlisted
+}
