@@ -19,8 +19,8 @@ namings, and file times for learnt ones. A tester broke each in plain use, and f
 
 | question | evidence | with none |
 | --- | --- | --- |
-| Is it the log's? | It is named like a file that the log was seen to become. Only what the rotation added may vary, and a date in the folder. | A newer file with a like name is named in a warning. |
-| What is its turn? | Names that begin with the year, or count on without starting again. Otherwise times that end with the log itself: the lines', or else the files'. | It warns that the order is not known. |
+| Is it the log's? | It is named like a file that the log was seen to become. Only what the rotation added may vary, and a date in the folder. | A newer file with a like name, or a new naming and like lines, is named in a warning. |
+| What is its turn? | Names that begin with the year, or count on without starting again. Otherwise the files' times, if they end with the log itself. | It warns that the order is not known. |
 | Was it there before? | Its turn is before the file from which the naming was learnt. From then on it is known by its text. | Each file that is left out is named. |
 
 A file that this moves past the last known one is not taken as proved: the post is asked about its lines.
@@ -36,8 +36,19 @@ A seeded logger has 14 namings, lines with or without times, a numbered neighbou
 
 The wrong guess was that a clock which is set back spoils only one step of the vote. With three files, that step is half of it.
 
+## Two more wrong guesses
+
+A tester then broke two of the witnesses. The model had missed both, since its station was always `gauge1` and its lines were in UTC.
+
+| guess | what broke it | choice |
+| --- | --- | --- |
+| The lines' times are better than the files' | [A 12-hour clock, and the end of summer time](bugs/follow-misorders-files-by-misread-times.md) | Removed. Reading zones and AM or PM would leave local times with no zone just as wrong. |
+| The log's number names it wherever it stands | [`12.log` on the 12th](bugs/follow-skips-the-date-that-has-the-logs-number.md) | Only where the learnt name has it. Taking any one of several such places would let in a neighbour's January beside station `01`. |
+
+A second model has stations with bare numbers, four kinds of clock and a change of naming. The earlier rules failed 14 of its first 34 seeds.
+
 ## Costs
 
 - The code has grown by about 450 lines. Only the list of earlier files' times could be deleted.
 - Earlier files of a learnt naming stay open and are in the position, like those of a usual naming.
-- This is still evidence, and not a proof in logic. A logger that changes to a wholly different naming during a stop leaves files that nothing ties to the log.
+- This is still evidence, and not a proof in logic. A logger that changes to a wholly different naming during a stop [leaves files that nothing ties to the log](bugs/follow-misses-files-of-a-naming-that-began-during-a-stop.md).

@@ -1,5 +1,5 @@
 # `publish --follow` loses lines that are written during a `copytruncate`
-- State: open
+- State: no fix possible
 - Kind: loss
 - Case: N76
 - Found by: a reader (a model) of the manual and the journal at 89f110f
@@ -10,7 +10,7 @@
 **Proof.** The command is stopped, or is between two reads of the log. In one run the log is copied, the logger adds the line `x`, and the log is emptied. In another the logger adds `y` instead, and in a third nothing.
 Emptying the log discards its bytes, and sets its size and times anew. So afterwards the copy, the log, the position and the post are the same in all three runs, and stay so. The command must publish `x` in the first, `y` in the second
 and nothing in the third, and no later input depends on which it was. Waiting or refusing publishes nothing, and does not hold the logger up. Nor can the command prevent the emptying: it is another program's, may come while the command is not running,
-and takes no notice of advisory locks. So no follower can deliver that line.
+and takes no notice of advisory locks. So no follower can deliver that line. A second reader upholds this.
 
 **What the proof leaves.** The command can say that it does not know, and now does: it warns at the first such rotation of each run, and says to rename the log instead. It goes on, since a stop would only hold back the lines that survive.
 

@@ -9,6 +9,6 @@
 
 **Cause.** Any digits after the log's name were ordered as a number.
 
-**Fix.** Names prove an order only if they begin with the year, or count on without starting again. Otherwise the times in the lines give it, or else the files' times. If those do not end with the log itself, it warns. See [a file's place in a log](../a-files-place-in-a-log.md).
+**Fix.** Names prove an order only if they begin with the year, or count on without starting again. Otherwise the files' times give it. The lines' times did at first, [which was a bug](follow-misorders-files-by-misread-times.md). If those do not end with the log itself, it warns. See [a file's place in a log](../a-files-place-in-a-log.md).
 
-**Cost.** It reads the first 16 KiB of new old files again. A file whose name and time disagree makes it ask the post for the key's lines.
+**Cost.** A file whose name and time disagree makes it ask the post for the key's lines.

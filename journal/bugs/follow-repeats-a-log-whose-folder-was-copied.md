@@ -10,7 +10,8 @@
 **Cause.** The default key includes the folder's inode and time of birth. Without them, cloned stations would share a key and lose lines.
 
 **What was tried.** The repeat is no longer silent. A run with no key, no position and no lines at the post says that it publishes the log from its start, and that `--key` prevents a repeat (`TestALogWithNoKeyInANewFolderIsNotRepeatedInSilence`).
-Every first run with no key says so too, since it looks the same. The lines still come twice. These fixes were weighed and not built:
+At first every first run with no key said so. It now takes two signs: the site has updates, and a file was made within a minute of its folder, or has not grown since its first minute (`TestAFirstRunSpeaksOfACopyOnlyOnASign`).
+A disk that keeps no times of birth counts as the second. A file that is copied into an older folder and grows before the command starts shows neither. The lines still come twice. These fixes were weighed and not built:
 
 - Leave a folder in memory out of the key. Clones with log2ram would then share one, which turns a repeat into a loss.
 - Stop at each such run. That stops every first run with no key as well.

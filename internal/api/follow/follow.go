@@ -55,6 +55,8 @@ type run struct {
 	defaultKey  string
 	save        func() (saved bool)
 	hasPosition bool
+	// siteHasUpdates is as the post last said.
+	siteHasUpdates bool
 	// mayHaveBranch is as the post last said, and isLeaving ends the publishing once it hasCaughtUp with the log. See leaveSharedKey.
 	mayHaveBranch, isLeaving, hasCaughtUp bool
 	lastRead                              logtail.End

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
@@ -195,6 +196,22 @@ func TestALogWithNoKeyInANewFolderIsNotRepeatedInSilence(t *testing.T) {
 	g.StateDir = t.TempDir()
 	if g.run("a b c"); !strings.Contains(g.notices, "--key prevents that") {
 		t.Errorf("it said %q", g.notices)
+	}
+}
+
+func TestAFirstRunSpeaksOfACopyOnlyOnASign(t *testing.T) {
+	t.Parallel()
+	g := newGauge(t, "")
+	g.write("", "a b")
+	if g.run("a b"); g.notices != "" {
+		t.Errorf("on a new site it said %q", g.notices)
+	}
+	const hour = int64(time.Hour)
+	for hours, want := range map[[2]int64]bool{{2, 3}: false, {1, 3}: true, {2, 2}: true, {2, 1}: true, {0, 3}: true} {
+		file := logtail.Mark{FileID: logtail.FileID{Born: hours[0] * hour}, Written: time.Unix(0, hours[1]*hour)}
+		if mayBeCopy(file, logtail.FileID{Born: hour}) != want {
+			t.Errorf("a file that was made and written at the hours %d seems copied: %t", hours, !want)
+		}
 	}
 }
 

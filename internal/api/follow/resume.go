@@ -48,7 +48,7 @@ func (r *run) place(ctx context.Context, found series) error {
 			missing.add(found.count-later, body)
 		}
 	}
-	mayRepeat := r.Key == "" && !r.hasPosition && len(found.Lines) == 0 && r.log.Unplaced()
+	mayRepeat := r.Key == "" && !r.hasPosition && len(found.Lines) == 0 && r.log.Unplaced() && r.siteHasUpdates && r.seemsCopied()
 	ahead, err := r.log.Place(found.Record)
 	if err != nil {
 		return err
@@ -175,6 +175,7 @@ func (r *run) findPost(ctx context.Context) (*client.Client, error) {
 	}
 	r.enterSite(s.Status.Site)
 	r.mayHaveBranch = len(s.Status.Unanswered)+s.Status.Stranded > 0
+	r.siteHasUpdates = s.Status.Delivered > 0
 	return s.Node, nil
 }
 

@@ -8,11 +8,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/api/client"
 	"tidecast/internal/host/logtail"
 )
+
+// copyingTime is enough to copy a folder of logs.
+const copyingTime = time.Minute
 
 // defaultKey is the same at each run, so that a lost position repeats nothing. Machines that run from one disk image share their name
 // and their paths, so it has all else that may tell them apart.
@@ -22,6 +26,16 @@ func defaultKey(path, subject string) string {
 	board, _ := os.ReadFile("/sys/firmware/devicetree/base/serial-number")
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %v", installation, board, subject, logtail.IDOf(filepath.Dir(path))))
 	return fmt.Sprintf("%s:%s:%x", machine, path, sum[:8])
+}
+
+// seemsCopied is true if one of the log's files was made with its folder, or has not grown since it was made, or if the disk cannot tell.
+func (r *run) seemsCopied() bool {
+	folder := logtail.IDOf(filepath.Dir(r.Path))
+	return slices.ContainsFunc(r.log.Position().Files, func(f logtail.Mark) bool { return mayBeCopy(f, folder) })
+}
+
+func mayBeCopy(f logtail.Mark, folder logtail.FileID) bool {
+	return f.Born == 0 || time.Duration(f.Born-folder.Born).Abs() < copyingTime || f.Written.Sub(time.Unix(0, f.Born)) < copyingTime
 }
 
 // leaveSharedKey goes on under this station's default key if the position has another, which other stations may have too.

@@ -173,3 +173,17 @@ func TestNoStationsNumberOrKindOfClockLosesOrMovesALine(t *testing.T) {
 		})
 	}
 }
+
+func TestANumberedNeighbourIsNotTakenForANewNaming(t *testing.T) {
+	t.Parallel()
+	d := newDiarist(t, "gauge1.log", "gauge@.log.#", "2026-01-10")
+	d.hasRival = true
+	d.begin(0)
+	d.watched(1)
+	d.followedLog = d.stopped()
+	d.rotate(1)
+	d.putDay("gauge2.log", "2")
+	d.watched(0)
+	d.gaveAll()
+	d.warned()
+}

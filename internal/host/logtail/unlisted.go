@@ -29,23 +29,26 @@ func (l *Log) warnOfMissed(last *file, listed []entry) {
 		})
 	})
 	isBeside := folder == filepath.Dir(l.path)
-	unlisted, wasInUse := l.unlistedNear(folder, listed), map[string]bool{}
-	for _, e := range unlisted {
-		if !e.info.ModTime().After(last.Written) {
+	var newer []entry
+	wasInUse := map[string]bool{}
+	for _, e := range l.unlistedNear(folder, listed) {
+		if e.info.ModTime().After(last.Written) {
+			newer = append(newer, e)
+		} else {
 			wasInUse[seriesOf(e.path)] = true
 		}
 	}
-	for _, e := range unlisted {
+	for _, e := range newer {
 		isNamedAlike := isAlike(filepath.Base(e.path)) && (!isBeside || filepath.Dir(e.path) == folder && shapeOf(name) != unpackedName(name)) // or trace has warned
-		if e.info.ModTime().After(last.Written) && (isNamedAlike || !wasInUse[seriesOf(e.path)] && l.mayBeOldFile(e.path, last)) {
+		isAnotherLog := seriesOf(e.path) == seriesOf(l.path)
+		if isNamedAlike || !wasInUse[seriesOf(e.path)] && !isAnotherLog && l.mayBeOldFile(e.path, last) {
 			l.warnOnce("%s may have been the log while it was not being followed, but nothing shows that, so it is left out; "+
 				"if it was, give its text to publish as standard input", e.path)
 		}
 	}
 }
 
-// mayBeOldFile is true of a file with a number, a day or the log's name in its own, and a line that differs from one of the log's only in its numbers.
-// If it has both, it need have no such line.
+// mayBeOldFile is true of a file that has two of these: the log's name in its own, a number or a day there, and a line that begins like one of the log's.
 func (l *Log) mayBeOldFile(path string, known *file) bool {
 	log, name := filepath.Base(l.path), filepath.Base(path)
 	hasStem, varies := placesOf(strings.TrimSuffix(log, filepath.Ext(log)), name) != nil, shapeOf(name) != unpackedName(name)
@@ -59,10 +62,17 @@ func (l *Log) mayBeOldFile(path string, known *file) bool {
 	defer source.close()
 	forms := map[string]bool{}
 	for _, line := range known.openingLines() {
-		forms[shapeOf(string(line))] = true
+		forms[outlineOf(line)] = true
 	}
 	lines := (&file{Mark: Mark{Sample: Sample{Size: openingBytes}}, source: source}).openingLines()
-	return slices.ContainsFunc(lines, func(line []byte) bool { return forms[shapeOf(string(line))] })
+	return slices.ContainsFunc(lines, func(line []byte) bool { return forms[outlineOf(line)] })
+}
+
+// outlineOf is how a line begins, whatever its words and numbers.
+func outlineOf(line []byte) string {
+	const enoughForATime = 16
+	outline := digitRun.ReplaceAll(letterRun.ReplaceAll(line, []byte("a")), []byte("0"))
+	return string(outline[:min(len(outline), enoughForATime)])
 }
 
 // warnOfOtherTargets tells a first run of the files that a link may have led to before. They may as well be a neighbour's, and many.

@@ -1,0 +1,15 @@
+# `publish --follow` does not read files whose naming began during a stop
+- State: open
+- Kind: loss
+- Case: none
+- Found by: the author (a model) of an earlier fix
+- Test: `TestFilesOfANewNamingAreRead`, `TestFilesOfANewNamingAreNamed` in `internal/host/logtail`
+
+**How it shows.** The command is stopped. The log is rotated to `gauges_2.log` as before, the logger is set up anew, and the next days go to `20260113.csv`. Those days are not published.
+
+**Cause.** A naming is learnt only from a file that is known to have been the log. These files never were seen under its name, and another program's may look the same.
+
+**What was tried.** Such files were lost in silence. After a missed rotation the command now names each newer file of a naming that was not there before, in the log's folder, those just below it, and those beside its last old file's.
+The file must have two of these: the log's name in its own, a number or a day there, and a line that begins like one of the log's. At first the line had to differ only in its numbers, and AM against PM hid two files in 100 seeds of the model.
+
+Files that are elsewhere, or show less, are still left out in silence. To publish the named ones unasked would be a guess. To stop after every missed rotation would cover all, but the manual promises that a stop needs no operator.
