@@ -187,3 +187,12 @@ func TestANumberedNeighbourIsNotTakenForANewNaming(t *testing.T) {
 	d.gaveAll()
 	d.warned()
 }
+
+func TestNamesStartAgainThoughTheClockWentBackAfterThem(t *testing.T) {
+	t.Parallel()
+	d := newDiarist(t, "gauges.log", "gauges.log.010215", "2025-12-29")
+	d.begin(0)
+	d.watched(1)
+	d.missed(1, 1, 1, -30)
+	d.gaveAll()
+}
