@@ -13,3 +13,4 @@
 The lines still tell a neighbour's files by overlapping times, but not with AM or PM, nor from one zone to another.
 
 **Cost.** If names start again and a copy has lost the files' times, the order is not known. It warns if the two disagree, now on a first run too.
+Without the lines, the tester's `.%m%d%H` went out of turn at New Year if the log's own time was the older. Names that go on from the last known file now bear the times out (`TestNamesStartAgainThoughTheClockWentBackAfterThem`).

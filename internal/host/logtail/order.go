@@ -85,8 +85,10 @@ func (m *matching) turnOf(run []*file, newest, log *file) []*file {
 	lowest, highest := slices.Min(counts), slices.Max(counts)
 	isUnbroken := len(slices.Compact(slices.Sorted(slices.Values(counts)))) == len(run) && highest-lowest+1 == len(run)
 	mayStartAgain := slices.IsSorted(counts) || !isUnbroken || lowest <= 1 && highest >= shortestRound
+	// Dates that go on from the last known file bear their times out.
+	isBorneOut := highest > highestCount && len(counts) > 1 && isJoined && byTime[0] == newest
 	switch {
-	case endsWithLog && mayStartAgain && risesRound(counts) && (isShaped || !isJoined || byTime[0] == newest):
+	case (endsWithLog || isBorneOut) && mayStartAgain && risesRound(counts) && (isShaped || !isJoined || byTime[0] == newest):
 		return byTime
 	case isShaped && isUnbroken:
 		return inOrderOfCount(byTime, counts, log)
