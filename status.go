@@ -47,10 +47,12 @@ const (
 	PostHeard = node.PostHeard
 	// PostSilent means that the post's own neighbours are in this node's reach, and have lost it. Moving would not help.
 	PostSilent = node.PostSilent
-	// CutOff means that this node, and any that it is linked with, have no way to where the post was.
+	// CutOff means that this node, and any that it is linked with, have no way to where the post was. The post may also have stopped.
 	CutOff = node.CutOff
 	// Searching is said in a node's first seconds, until it knows better.
 	Searching = node.Searching
+	// Revoked means that this node has been shut out, and hears no post for that reason. Moving would not help.
+	Revoked = node.Revoked
 )
 
 // PostContacts lists them.

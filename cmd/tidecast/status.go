@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"tidecast"
@@ -55,7 +56,8 @@ func newStatusCommand() *cobra.Command {
 var contactWords = map[string]string{
 	tidecast.PostHeard:  "the command post is heard",
 	tidecast.PostSilent: "the command post is silent: the tablets around it are in reach, and have lost it",
-	tidecast.CutOff:     "this tablet is cut off: move it towards the other crews",
+	tidecast.CutOff:     "this tablet is cut off: move it towards the other crews. If none is out of reach, the post has stopped: this tablet cannot tell",
+	tidecast.Revoked:    "this node has been revoked: enrol it anew",
 	tidecast.Searching:  "looking for the command post",
 }
 
@@ -99,6 +101,7 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(s.MinRate > 0 || s.MinRateSet, "Min rate\t%s", describeMinRate(s))
 	row(s.PostWait >= 1, "Wait at the post\t%v for the oldest update that is not yet sent", inSeconds(s.PostWait).Round(time.Second))
 	row(s.Slowest != "", "Worst lag\t%.1f s, at %s", s.WorstLag, s.Slowest)
+	row(s.LagUnknown > 0, "Lag unknown\t%s yet to report", english.Plural(s.LagUnknown, "tablet has", "tablets have"))
 	row(s.Stranded > 0, "Stranded\t%d branches to publish again", s.Stranded)
 	row(true, "Log\t%s", humanize.Bytes(uint64(s.LogBytes)))
 	row(s.DiskTrouble != "", "Disk trouble\t%s", s.DiskTrouble)

@@ -82,3 +82,17 @@ func TestASpareThatWasRevokedWhileAwayIsToldWhenItCalls(t *testing.T) {
 		return slices.Contains(s.Revoked, "tablet-3") && strings.Contains(strings.Join(s.Warnings, ""), "revoked")
 	})
 }
+
+func TestARevokedSpareIsToldToEnrolAndNotToMove(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 4)
+	_, spareErr := mesh.Office.Spare("tablet-3")
+	member, authority, err := mesh.Office.Revoke("tablet-3")
+	mesh.StartNode(3)
+	if err := errors.Join(spareErr, err, mesh.Nodes[3].Revoke(authority.Revoke(member.ID))); err != nil {
+		t.Fatal(err)
+	}
+	if s, err := mesh.Nodes[3].Status(); s.PostContact != "revoked" || !strings.Contains(strings.Join(s.Warnings, ""), "enrol it anew") {
+		t.Errorf("its contact is %q, and its warnings are %q: %v", s.PostContact, s.Warnings, err)
+	}
+}

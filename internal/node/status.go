@@ -45,7 +45,7 @@ type Status struct {
 	Panel []string `json:"panel,omitzero"`
 	// Takeover says that this node takes over by itself from a post that is silent. Until a spare is ready to, it shows neither this nor a Panel.
 	Takeover bool `json:"takeover"`
-	// PostContact is PostHeard, PostSilent, CutOff or Searching. PostHeard is the age of the newest word of a post,
+	// PostContact is PostHeard, PostSilent, CutOff, Searching or Revoked. PostHeard is the age of the newest word of a post,
 	// and nil if there has been none since this node started.
 	PostContact string   `json:"post_contact"`
 	PostHeard   *float64 `json:"post_heard_s"`
@@ -96,6 +96,8 @@ type Status struct {
 	// WorstLag is the largest lag heard of. Slowest has it, by name where known and else as "#number".
 	WorstLag float64 `json:"worst_lag_s"`
 	Slowest  string  `json:"slowest,omitzero"`
+	// LagUnknown counts the tablets that have not reported to this node since it became the post. WorstLag may leave them out.
+	LagUnknown int `json:"lag_unknown,omitzero"`
 
 	// Waiting counts the offers that have reached the post, and that it has yet to take in. More may wait at their publishers.
 	Waiting int `json:"waiting"`
@@ -218,6 +220,9 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		if status.WorstLag = stream.WorstLag.Seconds(); stream.WorstLag > 0 {
 			status.Slowest = n.nameOf(stream.Slowest, stream.Links)
 		}
+		if log.Role == ledger.RolePost {
+			status.LagUnknown = n.unreported()
+		}
 		for i, l := range stream.Links {
 			path := air.Paths[l.Addr]
 			status.Links[i] = LinkStatus{
@@ -228,6 +233,17 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		return nil
 	})
 	return status, err
+}
+
+// unreported is all of the tablets at a post that is starting, since it gets no reports.
+func (n *Node) unreported() (tablets int) {
+	log := n.core.Ledger()
+	for _, m := range n.roster {
+		if m.ID != n.identity.ID && !log.Keys().Revoked(m.ID) && (!log.Leads() || !n.core.Watch().HasReported(m.ID)) {
+			tablets++
+		}
+	}
+	return tablets
 }
 
 func (n *Node) highestMember(revoked []site.Member, links []core.LinkStatus) site.ID {
@@ -255,7 +271,7 @@ func (n *Node) ownWarnings() (warnings []string) {
 		add(" has been started on a second device, and the two have stopped each other. " +
 			"Stop the copy, and then run `tidecast promote` on the one that is to be the post.")
 	}
-	if !n.identity.IsPost() && n.core.Ledger().Keys().Shuns(&n.identity.Member) {
+	if n.isShutOut() {
 		add(" has been revoked, and gets no more updates. To use this device again, enrol it anew.")
 	}
 	if why := n.core.Ledger().WhyNoTakeover(n.now()); why != "" {

@@ -15,19 +15,23 @@ const (
 	PostHeard = string(core.PostHeard)
 	// PostSilent means that the post's own neighbours are in this node's reach, and have lost it. Moving would not help.
 	PostSilent = string(core.PostSilent)
-	// CutOff means that this node, and any that it is linked with, have no way to where the post was.
+	// CutOff means that this node, and any that it is linked with, have no way to where the post was. The post may also have stopped.
 	CutOff = string(core.CutOff)
 	// Searching is said in a node's first seconds, until it knows better.
 	Searching = string(core.Searching)
+	// Revoked means that this node has been shut out, and hears no post for that reason. Moving would not help.
+	Revoked = "revoked"
 )
 
 // PostContacts lists them.
-var PostContacts = []string{PostHeard, PostSilent, CutOff, Searching}
+var PostContacts = []string{PostHeard, PostSilent, CutOff, Searching, Revoked}
 
 // Forced reports that this node is the post, in a term that it opened without the panel.
 func (s Status) Forced() bool {
 	return s.Role == string(ledger.RolePost) && s.Post == s.Name && s.ForcedSteps > 0 && !s.Sure
 }
+
+func (n *Node) isShutOut() bool { return n.core.Ledger().Keys().Shuns(&n.identity.Member) }
 
 // describePost fills in who the post is, and whether it is heard.
 func (n *Node) describePost(now time.Duration, status *Status, log *ledger.Status, links []core.LinkStatus) {
@@ -37,11 +41,14 @@ func (n *Node) describePost(now time.Duration, status *Status, log *ledger.Statu
 		}
 		return cmp.Or(n.core.Watch().PostName(id), bareName(id))
 	}
-	status.PostContact = string(n.core.Contact(now))
+	if status.PostContact = string(n.core.Contact(now)); status.PostContact != PostHeard && n.isShutOut() {
+		status.PostContact = Revoked
+	}
 	if heard := n.core.PostHeard(now); heard.Known {
 		status.PostHeard = new(heard.Age.Seconds())
 	}
-	status.Sure, status.StandIn, status.Takeover, status.ForcedSteps = log.Sure, log.StandIn, log.Takeover, log.Forced
+	status.Sure, status.StandIn, status.ForcedSteps = log.Sure, log.StandIn, log.Forced
+	status.Takeover = log.Takeover && log.State != ledger.StateNeedsPromote
 	if log.Unready { // a spare's panel is read as a sign that it can take over
 		log.Panel = nil
 	}

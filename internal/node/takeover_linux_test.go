@@ -62,5 +62,7 @@ func TestATabletThatWasPutBackFromACopyHasNoVote(t *testing.T) {
 	answered := post.Await("two answers", func(s tidecast.Status) bool { return len(s.Unanswered) <= 1 && len(s.Panel) > 0 })
 	if s := post.Await("a moment", func(s tidecast.Status) bool { return s.Uptime > answered.Uptime+1 }); s.State != "waiting for promote" {
 		t.Errorf("a post with no log is %s", s.State)
+	} else if s.Takeover {
+		t.Error("it waits for promote, and says that it takes over by itself")
 	}
 }

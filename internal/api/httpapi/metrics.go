@@ -131,7 +131,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for _, contact := range tidecast.PostContacts {
 		labels = prometheus.Labels{"contact": contact}
-		add("post_contact", "1 for whichever holds: the post is heard or silent, or this node is cut off or searching.", oneIf(s.PostContact == contact))
+		add("post_contact", "1 for whichever holds: the post is heard or silent, or this node is cut off, searching or revoked.", oneIf(s.PostContact == contact))
 	}
 	labels = prometheus.Labels{"post": s.Post}
 	add("post_info", "Always 1. The label names the post, as this node has it.", 1)

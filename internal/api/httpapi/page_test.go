@@ -273,6 +273,15 @@ func TestThePageSaysHowItsNodeStandsWithThePost(t *testing.T) {
 				s.State, s.Reason, s.NextPost = "fenced", "this node is no longer the post", "Shelter 2"
 			}, "Shelter 2 is taking over", "Shelter 1",
 		},
+		"word-of-an-earlier-post": {
+			func(s *tidecast.Status) {
+				s.State, s.Reason, s.PreviousPost, s.PostChanged, s.PostHeard = "fenced", "another has the role", "post", new(0.5), new(1.5)
+			}, "another has the role", "Point publishers",
+		},
+		"quiet-successor": {
+			func(s *tidecast.Status) { s.State, s.Reason, s.PostHeard = "fenced", "it was replaced", new(4.0) }, "last heard 4.0 s ago, and may have stopped", "All is well",
+		},
+		"revoked": {func(s *tidecast.Status) { s.PostContact = tidecast.Revoked }, "enrol it anew", "Move towards"},
 		"stand-in": {
 			func(s *tidecast.Status) {
 				s.Name, s.Role, s.Accepting, s.StandIn, s.PreviousPost, s.PostChanged = s.Post, "post", true, true, "post", new(20.0)

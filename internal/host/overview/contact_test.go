@@ -72,3 +72,21 @@ func TestEveryTabletNamesTheNewPostAndTheOneBefore(t *testing.T) {
 		t.Errorf("a far tablet has the move %+v, from %q to %q", move, w.PostName(1), w.PostName(2))
 	}
 }
+
+// oneLink has a crew that touches the post only by node 1, and another that touches it only by node 4.
+const oneLink = "{duration: 60s, nodes: 6, links: [[0,1,400], [1,2,400], [2,3,400], [0,4,400], [4,5,400]], load: [{pps: 0}], events: [{at: 20s, do: power_loss, nodes: %s}]}"
+
+func TestCrewsThatOnlyADeadPostHadJoinedAreCutOff(t *testing.T) {
+	if got := simulate(t, fmt.Sprintf(oneLink, "[0]"), sim.Options{}).contacts(35); got != "-CCCCC" {
+		t.Errorf("the nodes say %s", got)
+	}
+}
+
+func TestTheOnlyCrewLeftIsNotCutOff(t *testing.T) {
+	switch got := simulate(t, fmt.Sprintf(oneLink, "[0, 4, 5]"), sim.Options{}).contacts(35); {
+	case got == "-CCC--":
+		t.Skip("open bug, journal/bugs/news-of-a-death-is-late-or-wrong.md")
+	case strings.ContainsAny(got, "Ch"):
+		t.Errorf("the nodes say %s", got)
+	}
+}

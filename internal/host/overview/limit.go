@@ -252,11 +252,12 @@ func (d *drawing) binding(narrows *Narrows, leftBehind map[string]bool) *Narrows
 func (d *drawing) bottleneck() (*Narrows, string) {
 	narrowest := d.narrowest(nil)
 	if !d.isHeld() {
-		return narrowest, d.why(nil)
+		return narrowest, d.why(nil, nil)
 	}
-	binding := d.binding(narrowest, map[string]bool{})
+	leftBehind := map[string]bool{}
+	binding := d.binding(narrowest, leftBehind)
 	if binding != nil && binding.Limiting {
 		narrowest = binding
 	}
-	return narrowest, d.why(binding)
+	return narrowest, d.why(binding, leftBehind)
 }

@@ -19,18 +19,19 @@ type State string
 
 // The states, from the one that most needs attention.
 const (
-	Awaited  State = "awaited" // a recovering post waits for its answer
-	Silent   State = "silent"  // its neighbours have lost it
-	Trouble  State = "trouble" // see Tablet.Trouble
-	Behind   State = "behind"
-	Unheard  State = "unheard"  // no report since this post started
-	Answered State = "answered" // it has answered a recovering post, which gets no reports
-	Current  State = "current"
-	Revoked  State = "revoked"
+	Awaited     State = "awaited" // a recovering post waits for its answer
+	Silent      State = "silent"  // its neighbours have lost it
+	Trouble     State = "trouble" // see Tablet.Trouble
+	Behind      State = "behind"
+	Unheard     State = "unheard"     // no report since this post started
+	Unconfirmed State = "unconfirmed" // its last report is too old to say how it is
+	Answered    State = "answered"    // it has answered a recovering post, which gets no reports
+	Current     State = "current"
+	Revoked     State = "revoked"
 )
 
 // States lists every State in that order.
-var States = []State{Awaited, Silent, Trouble, Behind, Unheard, Answered, Current, Revoked}
+var States = []State{Awaited, Silent, Trouble, Behind, Unheard, Unconfirmed, Answered, Current, Revoked}
 
 // Overview is the site as its post sees it. Times are in seconds, and rates are a second.
 type Overview struct {

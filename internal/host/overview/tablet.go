@@ -14,6 +14,9 @@ const (
 	lowHours, lowBytes = 6, 256 << 20
 	// leastTrend is the shortest span whose growth says anything of the hours to come, and not of one burst.
 	leastTrend = 10 * time.Minute
+	// A report stands for the present for reportLife. It stands twice as long where the period is under briskPeriod,
+	// since news of a death would then have overtaken it.
+	reportLife, briskPeriod = time.Minute, 30 * time.Second
 )
 
 // lag is the tablet's own figure. One that is too small to be reported is worked out from the pace.
@@ -26,6 +29,11 @@ func (d *drawing) isBehind(c watch.Contact) bool {
 }
 
 func (d *drawing) isSilent(c watch.Contact) bool { return c.Silent(d.Now) }
+
+func (d *drawing) isOld(c watch.Contact) bool {
+	age := d.Now - c.Made
+	return age > 2*reportLife || age > reportLife && c.Period >= briskPeriod
+}
 
 func (d *drawing) tablet(c watch.Contact) Tablet {
 	has := func(flag watch.Flags) bool { return c.Flags&flag != 0 }
@@ -40,6 +48,8 @@ func (d *drawing) tablet(c watch.Contact) Tablet {
 		if t.State = Behind; c.Intake > d.Making {
 			t.CatchUp = tenths(float64(c.Behind) / (c.Intake - d.Making))
 		}
+	case d.isOld(c):
+		t.State, t.Lag = Unconfirmed, nil
 	}
 	for _, link := range c.Links {
 		t.Links = append(t.Links, Link{To: d.name(link.Peer), Rate: math.Round(link.Rate)})
@@ -64,7 +74,7 @@ func (d *drawing) tablet(c watch.Contact) Tablet {
 }
 
 func (t *Tablet) addTrouble(trouble string) {
-	if t.Trouble = append(t.Trouble, trouble); t.State == Current || t.State == Behind {
+	if t.Trouble = append(t.Trouble, trouble); t.State == Current || t.State == Behind || t.State == Unconfirmed {
 		t.State = Trouble
 	}
 }

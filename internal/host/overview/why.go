@@ -10,8 +10,8 @@ import (
 
 func (d *drawing) isHeld() bool { return d.Stream.HoldingBack || d.Stream.HeldLately }
 
-// why says what holds the post back, given the cut that it slows for.
-func (d *drawing) why(narrows *Narrows) string {
+// why says what holds the post back, given the cut that it slows for and the tablets that it does not wait for.
+func (d *drawing) why(narrows *Narrows, leftBehind map[string]bool) string {
 	s := &d.Stream
 	if d.Refusal != "" || !d.isHeld() {
 		return d.Refusal
@@ -32,7 +32,7 @@ func (d *drawing) why(narrows *Narrows) string {
 		return narrows.String()
 	case !s.HoldingBack: // the reasons below say nothing of whether the load goes on
 		return ""
-	case s.WorstLag.Seconds() >= 0.5:
+	case s.WorstLag.Seconds() >= 0.5 && !leftBehind[d.name(s.Slowest)]:
 		return fmt.Sprintf("%s is %.1f s behind", Isolate(d.name(s.Slowest)), s.WorstLag.Seconds())
 	case narrows == nil && s.MinRate > 0:
 		return "the mesh is full, even without the tablets that --min-rate lets fall behind"

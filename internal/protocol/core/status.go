@@ -47,14 +47,10 @@ func (n *Node) Status(now time.Duration) Status {
 	status := Status{
 		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: n.holdsBack(),
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
-		WorstLag: n.gauge.WorstLag(), PostWait: pulse.PostWait, MinRate: pulse.MinRate, HeldLately: now < n.heldUntil,
+		WorstLag: n.worstLag(now), PostWait: pulse.PostWait, MinRate: pulse.MinRate, HeldLately: now < n.heldUntil,
 	}
 	if n.leads() || n.ledger.Keys().MinRate().Set {
 		status.MinRate = n.minRate()
-	}
-	// The pulse's figure is packets over the pace, which is far too much when the post has all but stopped.
-	if most, reported := n.Watch().MostLag(now, pulse.Laggard); reported && n.leads() {
-		status.WorstLag = min(status.WorstLag, most)
 	}
 	for _, p := range n.ports {
 		if p != nil && p.joined {
@@ -66,6 +62,19 @@ func (n *Node) Status(now time.Duration) Status {
 		}
 	}
 	return status
+}
+
+// worstLag is no more than this node can vouch for. The pulse has only packets, and those over the pace are far too much once the post has slowed.
+func (n *Node) worstLag(now time.Duration) time.Duration {
+	pulse, lag := &n.gauge.Pulse, n.gauge.WorstLag()
+	if pulse.Laggard == n.ledger.Keys().Me().ID {
+		own, _ := n.Stale(now)
+		return min(lag, own.Age)
+	}
+	if pulse.Lag == 0 || pulse.Head < pulse.Lag || pulse.Prefix == 0 {
+		return 0
+	}
+	return min(lag, n.ledger.SentBetween(pulse.Head-pulse.Lag, min(pulse.Prefix, pulse.Head)-1))
 }
 
 // minRate is what this node goes by as the post.

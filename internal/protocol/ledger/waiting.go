@@ -3,8 +3,11 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"tidecast/internal/base/site"
 )
@@ -29,11 +32,26 @@ func (l *Ledger) named(ids []site.ID) string {
 
 // awaiting is the part of a reason that says whom the node waits for.
 func (l *Ledger) awaiting(ids []site.ID) string {
-	names := l.named(ids)
-	if names == "" {
+	var near, far []site.ID
+	neighbours := (host{l}).Neighbours()
+	for _, id := range ids {
+		if slices.Contains(neighbours, id) {
+			near = append(near, id)
+		} else {
+			far = append(far, id)
+		}
+	}
+	var parts []string
+	if names := l.named(near); names != "" {
+		parts = append(parts, names+english.PluralWord(len(near), " is in reach but has", " are in reach but have")+" given no answer that counts")
+	}
+	if names := l.named(far); names != "" {
+		parts = append(parts, "it has no word from "+names+" that counts, and goes on by itself when enough are back")
+	}
+	if len(parts) == 0 {
 		return "; " + PromoteAdvice
 	}
-	return " (it has no word from " + names + ", and goes on by itself when enough are back); " + PromoteAdvice
+	return " (" + strings.Join(parts, "; ") + "); " + PromoteAdvice
 }
 
 // WhyNoTakeover is empty unless this node hears no post, and would have taken over if it could.

@@ -104,14 +104,8 @@ func (w *Watch) arrive(now, came time.Duration, report Report) {
 // LeadingSince is a time just before this node last became the post. What it heard before that is of another term.
 func (w *Watch) LeadingSince() time.Duration { return w.followedAt }
 
-// MostLag is as far behind as a tablet can be, to judge by its last report.
-func (w *Watch) MostLag(now time.Duration, id site.ID) (lag time.Duration, reported bool) {
-	c := w.contact(id)
-	if c == nil {
-		return 0, false
-	}
-	return max(c.Lag, LeastLag) + now - c.Made, true
-}
+// HasReported reports that a member has done so since this node became the post.
+func (w *Watch) HasReported(id site.ID) bool { return w.contact(id) != nil }
 
 // Slowest is the tablet that reports the largest lag to the post.
 func (w *Watch) Slowest(now time.Duration) (id site.ID, lag time.Duration) {

@@ -13,7 +13,8 @@ const contactLooks = 3
 
 var lostContact = map[string]string{
 	tidecast.PostSilent: "The command post is silent, so nothing new is coming. This tablet is not cut off, and moving will not help.",
-	tidecast.CutOff:     "This tablet is cut off from the command post, so nothing new is coming. Move towards a crew that is not.",
+	tidecast.CutOff:     "This tablet is cut off from the command post, so nothing new is coming. Move towards a crew that is not. If there is none, the post may have stopped.",
+	tidecast.Revoked:    "This tablet has been revoked, so nothing new is coming. Moving will not help: it must be enrolled anew.",
 }
 
 // contact decides what a crew is told of the post. ATAK itself shows only that it is connected to the bridge.

@@ -4,7 +4,7 @@ import {isolate, plain} from "./names.js";
 const $ = id => document.getElementById(id);
 const states = {
   awaited: "Waited for", silent: "Silent", trouble: "Trouble", behind: "Behind", unheard: "Not heard yet",
-  answered: "Answered", current: "Current", revoked: "Revoked",
+  unconfirmed: "Not heard lately", answered: "Answered", current: "Current", revoked: "Revoked",
 };
 const filters = {all: "All", beyond: "Beyond the narrowest place", ...states};
 const needsAttention = {
@@ -13,7 +13,7 @@ const needsAttention = {
   behind: tablets => `${tablets} behind`,
   unheard: tablets => `Nothing has been heard of ${tablets}`, // one that died before this post started never turns silent
 };
-const pageRows = 100, mostCrossings = 8, mostListed = 5, freshSeconds = 5, newPostSeconds = 900, refreshMs = 1000, answerMs = 5000;
+const pageRows = 100, mostCrossings = 8, mostListed = 5, freshSeconds = 5, quietSeconds = 2, newPostSeconds = 900, refreshMs = 1000, answerMs = 5000;
 const collator = new Intl.Collator(undefined, {numeric: true});
 const orders = {
   need: () => 0, // as the post sent them
@@ -84,21 +84,25 @@ const sparesAdvice = status => status.role !== "spare" || status.awaited ? ""
 function outOfTouch(status) {
   switch (status.post_contact) {
     case "silent": return `The command post is silent. This tablet still reaches the tablets around ${isolate(status.post)}, so moving will not help. ${sparesAdvice(status)}`;
-    case "cut off": return status.links.length ? "This tablet is cut off, with those that it is linked to. Move towards the other crews. "
+    case "cut off": return status.links.length ? "This tablet is cut off, with those that it is linked to. Move towards the other crews. If none is out of reach, the post has stopped: this tablet cannot tell. "
       : "This tablet is cut off: it has no links. Move towards another tablet. ";
+    case "revoked": return "This node has been revoked. To use this device again, enrol it anew. ";
     default: return "This node has just started, and is looking for the command post. ";
   }
 }
 
+// A post counts as heard for some seconds after it has died.
+const lastHeard = status => status.post_heard_s >= quietSeconds ? ` It was last heard ${span(status.post_heard_s)} ago, and may have stopped.` : "";
+
 function ownVerdict(status) {
   const fenced = status.state === "fenced", heard = status.post_contact === "heard";
-  // Nobody is sent to a post that is being replaced, or whose word is not arriving.
-  const working = heard && !status.next_post && status.post && status.post !== status.name;
+  // Nobody is sent to a post that is being replaced, or whose word is not arriving. A word from before the change was another's.
+  const working = heard && !status.next_post && status.post && status.post !== status.name && !(status.post_heard_s > status.post_changed_s);
   const touch = heard || status.next_post ? takeover(status) : outOfTouch(status);
   if (fenced || status.awaited) {
     const inStep = working && !outOfDate(status);
     return [inStep ? "slow" : "stopped", (`Not accepting: ${status.reason}. ${working ? "" : touch}${outOfDate(status)}` +
-      (working ? `Point publishers at ${isolate(status.post)}, which has the site's page.` : "") + (inStep ? " This node is up to date." : "")).trim()];
+      (working ? `Point publishers at ${isolate(status.post)}, which has the site's page.${lastHeard(status)}` : "") + (inStep ? " This node is up to date." : "")).trim()];
   }
   const current = working && !outOfDate(status), delayed = current && status.post_wait_s > freshSeconds;
   const well = current && !delayed && !status.warnings && !status.disk_trouble && !status.radio_trouble;
