@@ -4,7 +4,7 @@ import subprocess
 import sys
 import tempfile
 
-BUSY_PROGRAMS = 3
+BUSY_PROGRAMS = 8
 
 with tempfile.TemporaryDirectory() as folder:
     subprocess.run(["go", "build", "-o", f"{folder}/audit", "./test/audit"], check=True)
