@@ -747,6 +747,7 @@ components:
         min_rate_set: {type: boolean}
         worst_lag_s: {type: number}
         slowest: {type: string}
+        lag_unknown: {type: integer}
         waiting: {type: integer}
         post_wait_s: {type: number}
         stranded_branches: {type: integer}
