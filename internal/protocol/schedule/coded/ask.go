@@ -77,6 +77,7 @@ func (s *Scheduler) ask(now time.Duration, win *window) {
 		case coming:
 		case (now - entry.movedAt).Seconds() > stillTrips*trip:
 			s.noteSnubs(now, entry)
+			s.fedByLeader = s.fedByLeader && index > win.base // it may have come to wait for this node, in a circle
 			entry.movedAt = now
 			s.request(entry, s.share(entry, leads))
 		}
