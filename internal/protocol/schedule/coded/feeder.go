@@ -24,7 +24,7 @@ func (s *Scheduler) chooseFeeder(elapsed float64) {
 				s.feeder = n
 			}
 		}
-	default:
+	case !s.View.CatchingUp: // or every neighbour would be ahead
 		if leader := s.leader(elapsed); leader != nil {
 			s.feeder, s.fedByLeader = leader, true
 		}
