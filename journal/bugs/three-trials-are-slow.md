@@ -7,6 +7,6 @@
 
 | seed | what the checker says |
 | --- | --- |
-| 2305843009309694146 | A crowd gets 36% of what is due. |
-| 2305843009308696138 | A crowd misses `rate`. It got 68% when it was found. |
-| 4611686018523388797 | The p99 delay is 5.8 s. |
+| 2305843009309694146 | A crowd got 36% of what is due. That is [mended](crowd-is-fed-by-its-slow-way-in.md). |
+| 2305843009308696138 | A crowd misses `rate`. It got 68% when it was found, and gets 81%. It trickles at about 55 a second, of a cut of 66. |
+| 4611686018523388797 | The p99 delay was 5.8 s. It is 4.8 s with today's timing. |

@@ -5,4 +5,4 @@ import re
 from simulated import judge
 
 trial = (pathlib.Path(__file__).parent / "trials/2305843009305695778.yaml").read_text()
-judge(*(re.sub(r"(?m)^seed: .*", f"seed: {seed}", trial) for seed in (12, 15, 16, 20, 22, 28, 32, 36, 43, 46)))
+judge(*(re.sub(r"(?m)^seed: .*", f"seed: {seed}", trial) for seed in (12, 15, 16, 20, 21, 22, 23, 28, 32, 36, 43, 46)))
