@@ -22,5 +22,5 @@ The bidders were the tablets that bring the stream in. Their signs of a full cha
 - A new feeder began with every packet that it had gained of the block, up to 60 that its peer had. The waste also lowered its allowance, so each change held a tablet up for 2 s. `TestANewFeederSendsNoPacketThatTheLastOneHasBrought` in `internal/protocol/schedule/coded` guards that.
 - The channel carries about 95, and a trickle ended at 100. So one lump made all tablets give up their feeders, and the site fell as low as 14%. A trickle that has filled its channel now ends only at 1.3 times that flow. `TestOnlyRoomOnTheChannelEndsATrickle` in `internal/protocol/admit` guards that. It costs a crowd whose feeders carry 100 to 130, and had lately been full, the chance to add a second way in.
 
-Of seeds 21 to 48, three failed before. With the first fix and [changes of feeder](crowd-is-fed-by-its-slow-way-in.md), six did, and four of those had left the trickle. With both, three do: 21, 23 and 36, at 77 to 83%. So the count is no better.
-In the two traces that did not leave the trickle, tablets changed feeders on a still site, and the pace fell to between 47 and 66 for several seconds.
+Of seeds 21 to 48, three failed before. With the first fix and [changes of feeder](crowd-is-fed-by-its-slow-way-in.md), six did, and at least three of those by leaving the trickle. With both, three do: 21, 23 and 36, at 77 to 83%. So the count is no better.
+In two other traces, tablets changed feeders on a still site, and the pace fell to between 47 and 66 for several seconds.
