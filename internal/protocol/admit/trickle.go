@@ -24,6 +24,7 @@ type trickle struct {
 	on         bool
 	flow, trip float64
 	former     float64 // the flow before a tablet began to catch up
+	full       float64 // the flow at which a backlog last stood, up to FastPace
 	// toBeat is what the mesh must carry without feeders, once they have been given up for wasting tablets' radios. It is 0 otherwise.
 	toBeat float64
 	// judged is the time since they were given up or taken back, and rest how long that must be before another try.
@@ -45,6 +46,9 @@ func (t *trickle) follow(r reading, c *cut, crowded bool) float64 {
 	} else if r.pressed || backlog > lag*t.flow { // a light load is no evidence
 		Smooth(&t.flow, r.carried, r.dt, slow)
 	}
+	if t.on && r.pressed && backlog > (lag-trickleLag/2)*t.flow {
+		Smooth(&t.full, min(t.flow, schedule.FastPace), r.dt, slow)
+	}
 	if r.rejoined && t.on { // the air that its backlog took is free again
 		t.flow = max(t.flow, t.former)
 	} else if !r.awaited {
@@ -54,7 +58,7 @@ func (t *trickle) follow(r reading, c *cut, crowded bool) float64 {
 	jammed := r.running < linking && r.Goodput > 0 && r.RoundTrip > jammedTrip
 	was, own := t.on, t.toBeat > 0
 	t.judgeRadios(r, c.peak)
-	t.on = (r.ChannelFull || jammed || crowded) && schedule.Trickles(t.flow, r.Feeding || was && crowded) && t.toBeat == 0
+	t.on = (r.ChannelFull || jammed || crowded) && schedule.Trickles(t.pace(), r.Feeding || was && crowded) && t.toBeat == 0
 	if was && !t.on || own != (t.toBeat > 0) {
 		t.handOver(r, c)
 	}
@@ -63,6 +67,14 @@ func (t *trickle) follow(r reading, c *cut, crowded bool) float64 {
 		backlog -= packet.BlockSize / 4
 	}
 	return max(flow+(lag*flow-backlog)/slow, 1)
+}
+
+// pace is the flow that tablets are told of. A lump on a channel that is known to be full must not make them give up their feeders.
+func (t *trickle) pace() float64 {
+	if t.on && t.flow < stretch*t.full {
+		return min(t.flow, schedule.FastPace/headroom)
+	}
+	return t.flow
 }
 
 // handOver starts the search for the cut, of which one feeder each says little unless they filled a channel.

@@ -18,3 +18,25 @@ func TestOnlyALastingFallBringsFeedersBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyRoomOnTheChannelEndsATrickle(t *testing.T) {
+	for _, c := range []struct {
+		before, carried float64
+		stays           bool
+	}{{95, 108, true}, {95, 140, false}, {46, 108, false}} {
+		fed := trickle{on: true, flow: c.before}
+		r := reading{Post: Post{ChannelFull: true, Feeding: true}, dt: Period.Seconds(), running: long, pressed: true, tablets: 10}
+		for _, carried := range []float64{c.before, c.carried} {
+			r.carried, r.outstanding = carried, 0
+			if carried == c.before {
+				r.outstanding = trickleLag * carried
+			}
+			for range 200 {
+				fed.follow(r, &cut{}, true)
+			}
+		}
+		if fed.on != c.stays {
+			t.Errorf("from a full channel at %v to %v a second, the trickle stays: %v", c.before, c.carried, fed.on)
+		}
+	}
+}
