@@ -3,12 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 106
+## Open: 99
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
-| loss | [`publish --follow` loses lines that are written during a `copytruncate`](follow-loses-or-repeats-at-the-edges.md) |
+| loss | [`publish --follow` does not read files whose naming began during a stop](follow-misses-files-of-a-naming-that-began-during-a-stop.md) |
 | loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
 | loss | [An MQTT bridge whose topics are all replaced leaves the readings that waited on the old ones](replacing-every-topic-leaves-readings-behind.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
@@ -20,12 +20,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A member in a crowd can pose as its speaker, and is not named](listener-poses-as-its-speaker.md) |
 | security | [Outside the Android app, another local program can read an unlocked map, or serve a page in a stopped map's place and take its key](local-program-uses-the-map.md) |
 | security | [`read` prints an update that somebody has altered on the stick, and exits 0](read-prints-a-forged-update.md) |
+| security | [A number that had come back before a revocation is admitted again, whatever a branch carries under it](recovered-number-is-admitted-again.md) |
 | security | [A revoked post's key can sign other packets for its old history, and a tablet that lacks it takes them](revoked-key-signs-its-history-again.md) |
 | security | [A revoked post's key can undo its last terms after an earlier release's revocation](revoked-key-undoes-old-terms.md) |
-| security | [A ruling from before 89f110f admits by number, so a thief with a changed program can swap what is not yet back](ruling-with-no-sums-admits-by-number.md) |
 | security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
 | security | [A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn](thiefs-alarm-stays-on-show.md) |
-| wrong | [A tracker's alarm stays in the state if it is deleted at a bridge that restarts before it learns of that alarm](alarm-deleted-at-another-bridge-stays-in-the-state.md) |
+| wrong | [A tracker's alarm stays in the state if it is deleted at a bridge that has yet to learn of it](alarm-deleted-at-another-bridge-stays-in-the-state.md) |
 | wrong | [After a lost disk, a tablet whose clock was set back can leave its older report in the state](clock-set-back-favours-an-older-report.md) |
 | wrong | [A post that was copied by hand starts again at update 1 beside unused tablets](copied-post-starts-again-at-one.md) |
 | wrong | [Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers](cot-out-forgets-past-its-bounds.md) |
@@ -43,24 +43,22 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [After a kill, `subscribe --cursor` into a pipe can repeat 4,096 bytes, or skip what its reader had not taken](pipe-repeats-or-loses-its-last-lines.md) |
-| wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
 | wrong | [A map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
+| wrong | [A slow spare that restarts on a quiet site dates its values too early](slow-spare-on-a-quiet-site-dates-values-too-early.md) |
 | wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
 | wrong | [After `promote`, a value that a retry had replaced is delivered a second time](value-comes-again-after-a-split.md) |
 | wrong | [After a three-way split, a stale retry can come as the newest value, and the true one again, though all sides are in reach](value-comes-again-though-all-sides-are-in-reach.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
+| hang | [A member that serves forged history can keep a tablet from an honest holder that is further away](forger-hides-a-further-holder.md) |
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
-| hang | [A restarted post accepts nothing until `promote` if a packet of its last block is lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
 | hang | [A site of small disks stops once its only large tablet has died, until that tablet is revoked](one-dead-tablet-stops-a-site-of-small-disks.md) |
-| hang | [A reader can wait with no word at a hole whose nearest holder lacks digests, or has forged packets](reader-waits-beside-a-bad-holder.md) |
-| hang | [The state is never exact on a tablet whose links are slower than the stream](slow-tablet-never-has-a-state.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
@@ -71,7 +69,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a busy machine, the audit's nodes miss rate or delay](busy-machine-misses-the-rate.md) |
 | promise | [Some checks ask for less than the promises, and could hide a wrong answer](checks-ask-for-less-than-the-promises.md) |
 | promise | [A crew with two ways in fetches a part of its history over both, and the site misses `rate`](crew-fetches-its-history-twice.md) |
-| promise | [A crowd with no group frames is held to its slowest way in](crowd-is-fed-by-its-slow-way-in.md) |
 | promise | [Flat out, a levee of 300 hops breaks `admission` and `delay`](deep-levee-is-late.md) |
 | promise | [A levee of 200 with 21 orders a second missed `delay`](dense-orders-on-a-levee-are-late.md) |
 | promise | [A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s](design-limits-miss-the-rate.md) |
@@ -85,14 +82,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [With no group frames, 200 tablets on one channel are 5 to 7 s late](large-crowd-without-group-frames-is-late.md) |
 | promise | [An Android tablet with a screen lock runs nothing after a restart until it is unlocked](locked-tablet-runs-nothing.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
-| promise | [Flat out, the example levee of 800 misses `delay`](long-levee-is-late.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in 300](lossy-channel-misses-its-rate.md) |
 | promise | [Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics](moved-topic-leaves-a-gap.md) |
 | promise | [A crowd on a full channel misses its rate when it changes a link](new-link-slows-a-trickling-crowd.md) |
 | promise | [After a promotion, tablets behind a slow link can stay far behind](new-post-overruns-a-slow-cut.md) |
 | promise | [After one tablet's return, the whole site can fall to a tenth of its rate for 10 s](one-return-slows-the-site.md) |
-| promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
-| promise | [After a burst, the post can hold its pace far under the cut for 5 s](pace-falls-after-a-burst.md) |
+| promise | [After a link falls from over 12,000 packets a second to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [After faults, a cell with poor group frames holds back the site](poor-cell-recovers-slowly.md) |
 | promise | [Flat out, sites with poor links get 68 to 84% of what good ones would carry](poor-links-miss-the-found-cut.md) |
 | promise | [The post can take over 100 MB while 200,000 subjects are published flat out](post-passes-100-mb.md) |
@@ -100,10 +95,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s](reports-are-late-under-churn.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
 | promise | [A row of cells sometimes gets the rate of one link](row-of-cells-loses-a-link.md) |
-| promise | [A link that has slowed, and counts as shared, claims its old rate](shared-link-claims-a-rate-that-it-has-lost.md) |
 | promise | [Three drawn sites under a tide of load break `delay`](sites-under-a-tide-are-late.md) |
 | promise | [6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300](six-thousand-processes-collapse.md) |
-| promise | [A site of four behind two slow links can miss its rate under bursts](small-site-misses-its-rate-under-bursts.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
@@ -114,20 +107,22 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A valley of 6,000 is up to 12.6 s stale](valley-of-six-thousand-is-stale.md) |
 | promise | [Through a bad hour, a valley with cells is too stale](valley-with-cells-is-stale.md) |
 
-## No fix possible: 8
+## No fix possible: 10
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 | loss | [New lines that are just like the published ones can pass for them](equal-lines-pass-for-published-ones.md) |
+| loss | [`publish --follow` loses lines that are written during a `copytruncate`](follow-loses-or-repeats-at-the-edges.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
+| wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [A copy that may be a new sending must be given whole, and unmarked](second-copy-may-be-a-new-sending.md) |
 | wrong | [A reader with a bare number misses a branch's notice if its tablet's card took over 1 s to save](slow-card-loses-a-notice.md) |
 | hang | [If two of the panel die with the post, the spare does not take over within seconds](spare-waits-when-the-panel-dies.md) |
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1091
+## Fixed: 1115
 
 | Kind | Bug |
 | --- | --- |
@@ -166,6 +161,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`--follow` dropped a heading with two dates](follow-drops-a-heading-with-two-dates.md) |
 | loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
 | loss | [`publish --follow` skipped files if the clock went back before it had learnt their naming](follow-learns-a-naming-after-the-clock-goes-back.md) |
+| loss | [A first run of `publish --follow` on a link left out earlier files in silence](follow-leaves-out-a-links-earlier-files-in-silence.md) |
 | loss | [`publish --follow` lost deleted files in silence at a restart](follow-loses-deleted-files-in-silence.md) |
 | loss | [`publish --follow` passed over a file whose name it did not know](follow-misses-files-with-the-date-inside.md) |
 | loss | [`publish --follow` missed an old file's late lines if lines ended with CR](follow-misses-late-lines-that-end-with-cr.md) |
@@ -176,6 +172,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`publish --follow` skipped the files in a new month's folder, in silence](follow-skips-a-new-months-folder.md) |
 | loss | [After a clock was set back, `publish --follow` skipped whole files in silence](follow-skips-files-after-the-clock-goes-back.md) |
 | loss | [`publish --follow` skipped files that were named by the day or the month, in silence](follow-skips-files-named-by-day-or-folder.md) |
+| loss | [`publish --follow 12.log` skipped the files of the 12th](follow-skips-the-date-that-has-the-logs-number.md) |
 | loss | [`publish --follow` said nothing of deleted files if it had stopped on an empty log](follow-stopped-on-an-empty-log-warns-of-nothing.md) |
 | loss | [`--follow` with no key took another subject's position](follow-with-no-key-takes-another-subjects-position.md) |
 | loss | [A keyed retry that its tablet had forgotten replaced a newer report that was still queued](forgotten-retry-replaces-a-newer-report.md) |
@@ -202,12 +199,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A neighbour whose disk is full for a moment drops an SOS](neighbour-with-a-full-disk-drops-an-sos.md) |
 | loss | [A bridge wiped the readings that waited for a stopped neighbour with another user](neighbour-with-another-user-wipes-readings.md) |
 | loss | [A boat that changed neighbours and then sank lost its routine reports](neighbours-reports-wait-for-good-behind-a-lost-one.md) |
+| loss | [`cot-out` dropped a new crew's first SOS as the last crew's](new-crews-first-sos-is-dropped.md) |
 | loss | [Other topics and another folder at once left the old session's readings behind](new-folder-leaves-readings-behind.md) |
 | loss | [A new station skipped lines that were like an old station's](new-station-skips-an-old-stations-lines.md) |
 | loss | [A new token made cot-out delete a saved SOS](new-token-throws-away-a-saved-sos.md) |
 | loss | [Adding a topic left the waiting readings in a session that nobody opened again](new-topic-leaves-readings-behind.md) |
 | loss | [The MQTT bridge did not notice a broker that keeps nothing while it is away](newer-mosquitto-drops-readings-unnoticed.md) |
 | loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
+| loss | [No neighbour keeps a note that is behind positions with no key](note-behind-keyless-positions-is-never-kept.md) |
 | loss | [An event with a zone of +24:00 could not be saved](odd-zone-spoils-a-spool-record.md) |
 | loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
 | loss | [A bridge of the third release is not kept off spools that it cannot read](old-bridge-strands-spools.md) |
@@ -327,6 +326,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Anybody on the machine could read the node's settings](nodes-token-file-is-readable-by-all.md) |
 | security | [With the acting post revoked and no folder left on the key stick, nothing could be revoked until a takeover](nothing-can-be-revoked-without-a-post.md) |
 | security | [A tablet that was stolen before the upgrade, and enrolled again after it, published the thief's reports](old-folder-enrolled-again-publishes-the-thiefs-reports.md) |
+| security | [A spare that admitted its own term gave no sums, so a thief with the shared key and a changed program could swap what was not yet back](own-term-is-admitted-by-number.md) |
 | security | [A revocation by an earlier release kept its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
 | security | [A crew's promotion carried a thief's updates into the stream](promotion-lets-in-a-revoked-thief.md) |
 | security | [A device that was enrolled again vouched for its own thief](re-enrolled-spare-lets-in-its-thief.md) |
@@ -351,6 +351,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [`site revoke` said that a node was telling the mesh when nobody could hear it](revoking-through-a-revoked-node-tells-nobody.md) |
 | security | [A spare that was revoked while the post was off could still take over](revoking-while-the-post-is-off-lets-the-thief-take-over.md) |
 | security | [`site revoke` with the wrong key stick reported success](revoking-with-the-second-stick-leaves-the-thief-in.md) |
+| security | [A ruling from before 89f110f admitted by number, so a thief with a changed program could swap what was not yet back](ruling-with-no-sums-admits-by-number.md) |
 | security | [Revoking the post a second time dropped its dismissal](second-revoke-drops-the-posts-rulings.md) |
 | security | [Retiring the shared key left a thief a million terms](shared-key-lets-in-a-revoked-spares-promotion.md) |
 | security | [A spare made with the other key stick was revoked as a plain tablet](spare-from-the-other-key-stick-is-revoked-in-silence.md) |
@@ -375,6 +376,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The loss of one file lost a crew's acknowledgements](acknowledgement-had-one-file.md) |
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
 | wrong | [An alarm from before the upgrade stayed in the state once cancelled](alarm-from-before-the-upgrade-stays-in-the-state.md) |
+| wrong | [`cot-in` ended an alarm that was raised in the same second as a deletion of its uid](alarm-just-after-a-deletion-is-ended.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
 | wrong | [A cut-off crew was told that its answer had got through](answer-shown-as-through-while-cut-off.md) |
 | wrong | [A crew that had acknowledged an order was never shown its second copy](atak-never-shows-an-order-that-comes-again.md) |
@@ -411,6 +413,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A promotion of a node that was down was never given](cluster-drops-a-promotion.md) |
 | wrong | [A confirmed plan failed with other seeds](confirmed-plan-fails-on-other-days.md) |
 | wrong | [Events that were sent over one connection each changed places](connection-per-event-loses-order.md) |
+| wrong | [`cot-in` ended a later alarm that no bridge had stamped](cot-in-ends-a-later-alarm-that-has-no-stamp.md) |
 | wrong | [`cot-out` can miss a branch that its node leaves just as the bridge starts](cot-out-misses-a-branch-as-it-starts.md) |
 | wrong | [Any crew can end a tracker's alarm for everybody, by sending it back and cancelling it](crew-takes-down-a-trackers-alarm.md) |
 | wrong | [A crew's map took a bounce for a second tap, and lost things at a restart](crews-map-slips.md) |
@@ -460,6 +463,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A folder that had lost its packets and its mark was read as empty, with no error](folder-without-its-mark-reads-as-empty.md) |
 | wrong | [`--follow` forgot what the earlier release had published](follow-forgets-what-the-earlier-release-published.md) |
 | wrong | [`publish --follow` joined one file's unfinished line to the next file's first](follow-joins-two-files-lines.md) |
+| wrong | [`publish --follow` read files out of turn if their lines had a 12-hour clock, or summer time ended](follow-misorders-files-by-misread-times.md) |
 | wrong | [`publish --follow` read files out of turn if their names started again](follow-misorders-names-that-wrap-round.md) |
 | wrong | [`publish --follow gauge1.log` published the old files of `gauge2.log`](follow-publishes-a-numbered-neighbour.md) |
 | wrong | [`--follow` repeated a copied log with a long heading](follow-repeats-a-copied-log-with-a-long-heading.md) |
@@ -510,6 +514,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A put under its old key does not mend a file](keyed-put-does-not-mend-a-file.md) |
 | wrong | [A keyed report came twice after a split](keyed-report-comes-twice-after-a-split.md) |
 | wrong | [A keyed report comes twice if its tablet has lost its disk and the post lacks history](keyed-report-comes-twice-from-an-empty-disk.md) |
+| wrong | [Positions with no key replace none, and fill the outbox](keyless-positions-fill-the-outbox.md) |
 | wrong | [`subscribe` left a gap if it was killed just after a notice](kill-after-a-notice-leaves-a-gap.md) |
 | wrong | [Events that moved between two spools were sent from both](kill-at-start-doubles-events.md) |
 | wrong | [A kill brought back a dismissed order, and hid the standing one](kill-brings-back-dismissed-order.md) |
@@ -545,6 +550,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A long branch undoes a file's removal](long-branch-undoes-a-files-removal.md) |
 | wrong | [The post answers 404 for the losing side's cursor of an order that both sides of a split logged](losers-cursor-of-a-shared-order-is-refused.md) |
 | wrong | [The losing side of a split calls itself current](losing-side-calls-itself-current.md) |
+| wrong | [ATAK on the side that lost a split read two cancellations of one order](losing-side-still-reads-two-cancellations.md) |
 | wrong | [A post that loses its index on a failing disk publishes a retry twice](lost-index-skips-unread-packets.md) |
 | wrong | [An SOS that the node had lost was said to have arrived](lost-sos-is-said-to-have-arrived.md) |
 | wrong | [The map and ATAK judge expiry by the tablet's clock](map-expires-by-the-tablets-clock.md) |
@@ -564,6 +570,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Moving units are deleted and drawn again in ATAK, and can blink on the map](moving-units-are-deleted-and-drawn-again.md) |
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
 | wrong | [A unit's second alarm was taken for a repeat of one that had been dismissed](new-alarm-after-deleted-one-is-not-shown.md) |
+| wrong | [A new crew's ATAK never got the orders that the last crew had read](new-crew-is-never-given-orders-that-the-last-one-read.md) |
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
 | wrong | [After a takeover with hundreds of orders, a crew that is off can be listed as missing though it had acknowledged](new-post-calls-an-acknowledged-crew-missing.md) |
 | wrong | [A new post lists as missing an absent tablet that had received an order](new-post-forgets-who-received.md) |
@@ -590,6 +597,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [One crew's reports pushed an order off every map](one-crew-pushes-an-order-off-every-map.md) |
 | wrong | [One NaN froze a gauge on the map](one-nan-freezes-a-gauge-on-the-map.md) |
 | wrong | [A change of topics repeated the saved readings at a broker that names its clients](one-session-broker-repeats-at-a-change-of-topics.md) |
+| wrong | [One slow clock let a deletion end a later alarm](one-slow-clock-lets-a-deletion-end-a-later-alarm.md) |
 | wrong | [An order above an expired one was never acknowledged after ATAK reconnected](order-above-an-expired-one-is-never-acknowledged.md) |
 | wrong | [Orders expired as they arrived, after the post's clock had lost time](order-expires-on-arrival-after-the-posts-power-cut.md) |
 | wrong | [An old report can keep its subject though the order of the two runs could be known](order-of-two-runs-is-not-always-kept.md) |
@@ -805,6 +813,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A tablet that was catching up out of the post's reach called an old state exact](tablet-that-is-catching-up-calls-an-old-state-exact.md) |
 | wrong | [A tablet that had never run was listed as having received an order](tablet-that-never-ran-is-listed-as-received.md) |
 | wrong | [A tablet that had been off called unused numbers a branch](tablet-that-was-off-calls-unused-numbers-a-branch.md) |
+| wrong | [Tablets that were put back from before the upgrade let a post's earlier card use numbers again](tablets-restored-from-before-the-upgrade-clear-a-posts-first-card.md) |
 | wrong | [A takeover in a split repeats readings at a broker that allows only subscriptions](takeover-in-a-split-with-only-witnesses.md) |
 | wrong | [A takeover in a switch repeats readings if the broker keeps no record](takeover-in-a-switch-with-no-record.md) |
 | wrong | [A takeover behind a slow link to the broker repeated the backlog](takeover-on-a-slow-link-repeats-the-backlog.md) |
@@ -900,10 +909,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A revocation that came on a stick stopped an honest post](import-of-a-revocation-stops-the-post.md) |
 | hang | [A publisher was answered `unknown` for good, after the post had dropped its unaccepted tail](index-remembers-a-dropped-update.md) |
 | hang | [An install that failed spent the site's first start](install-without-sudo-spends-the-first-start.md) |
+| hang | [A report with no key waits for the post's lost history](keyless-report-waits-for-lost-history.md) |
 | hang | [A card that was mounted late would keep the node from starting](late-card-keeps-the-service-off.md) |
 | hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
 | hang | [Nodes that listened on a card's second address never linked](listen-on-a-second-address-never-links.md) |
 | hang | [A tablet with a round trip of 1.2 s never linked](long-round-trip-never-links.md) |
+| hang | [A restarted post accepted nothing until `promote` if a packet of its last block was lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
 | hang | [A lost part of a recovered file is awaited for ever](lost-part-of-a-recovered-file-is-awaited-for-ever.md) |
 | hang | [A topic that was made urgent waited eight times as long as its backlog](moved-alarm-waits-long-after-its-backlog.md) |
 | hang | [A post took its own old ballots for a rival](much-restarted-post-is-fenced-by-itself.md) |
@@ -918,6 +929,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
 | hang | [A page from beyond a gap kept a cut-off node from giving any exact state](page-beyond-a-gap-withholds-the-state.md) |
 | hang | [The post did not say that full tablets were waiting for a dead one](post-does-not-name-the-dead-tablet.md) |
+| hang | [A post that restarted and soon died was never replaced, if an old packet was lost everywhere](post-that-restarts-and-dies-over-a-hole-is-never-replaced.md) |
 | hang | [A post waits for good for a stand-in that has been revoked](post-waits-for-a-revoked-stand-in.md) |
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
 | hang | [A report in doubt holds up every later SOS](post-without-old-history-holds-up-every-sos-of-a-boat.md) |
@@ -931,6 +943,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A card that hangs in a read, before any write has hung for 2 s, stops its node](read-that-hangs-first-stops-a-node.md) |
 | hang | [One reader froze a node whose disk was slow to fail its reads](reader-holds-the-loop-on-a-failing-disk.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
+| hang | [A reader could wait with no word at a hole whose nearest holder lacked digests](reader-waits-beside-a-bad-holder.md) |
 | hang | [A recovered branch kept its room on the disk for good](recovered-branch-never-frees-its-room.md) |
 | hang | [A recovered file is never readable](recovered-file-is-never-readable.md) |
 | hang | [Recovered reports hold up an outbox for minutes](recovered-reports-hold-up-an-outbox-for-minutes.md) |
@@ -953,6 +966,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A file that was set aside for its read errors froze the node](set-aside-file-freezes-the-node.md) |
 | hang | [A post with a slow disk and many waiting reports stalled for minutes](slow-post-stalls-under-reports.md) |
 | hang | [Reads that failed slowly still held the post for 26 s at a time](slow-read-errors-still-hold-the-posts-loop.md) |
+| hang | [The state was never exact on a tablet whose links were much slower than the stream](slow-tablet-never-has-a-state.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | hang | [A small file never comes back to a fairly full post](small-file-never-comes-back-to-a-fairly-full-post.md) |
@@ -1021,6 +1035,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a restart, cot-out never said that an SOS had arrived](crew-is-never-told-that-its-sos-arrived.md) |
 | promise | [A crew's vehicle or bullseye reached no other ATAK](crews-vehicle-reaches-no-other-atak.md) |
 | promise | [A crowd that is behind all together counts on air that nobody will free](crowd-counts-on-air-that-nobody-frees.md) |
+| promise | [A crowd with no group frames is held to its slowest way in](crowd-is-fed-by-its-slow-way-in.md) |
 | promise | [A crowd that had begun to overhear was held for 13 s to a pace that copies had set](crowd-is-held-to-what-copies-carried.md) |
 | promise | [A crowd never takes a faster way in](crowd-never-takes-a-faster-way-in.md) |
 | promise | [After forged group frames and the post's death, a tablet may never get the last updates that its crowd holds](crowd-stays-apart-after-a-poser.md) |
@@ -1089,6 +1104,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A live reader was forgotten after three seconds of giving way](live-reader-is-forgotten-after-three-seconds.md) |
 | promise | [The test of the log wanted a seventh change of state, which the log holds back](log-test-outran-the-logs-limit.md) |
 | promise | [A lone spare that renumbers a branch strands the whole site's stream](lone-spare-strands-the-site.md) |
+| promise | [Flat out, the example levee of 800 misses `delay`](long-levee-is-late.md) |
 | promise | [A long order's acknowledgement did not count for its retry](long-order-acknowledged-at-one-place.md) |
 | promise | [A post that dies as it takes its role back costs its stand-in the role](lost-hand-back-counts-as-needless.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
@@ -1121,6 +1137,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An outbox crawls after the post was blocked](outbox-crawls-after-the-post-was-blocked.md) |
 | promise | [Overlapping topics were widened into one that the broker refused](overlapping-topics-refused-by-broker.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
+| promise | [After a burst, the post can hold its pace far under the cut for 5 s](pace-falls-after-a-burst.md) |
 | promise | [A current tablet fetches pages ahead of the stream that is bringing them](pages-hold-up-the-stream-that-brings-them.md) |
 | promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
 | promise | [A tablet's own photos took four times its quota](photos-overrun-the-quota.md) |
@@ -1166,6 +1183,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
 | promise | [A shaped link is left idle on a busy machine, and the site gets just under 85%](shaped-link-is-left-idle.md) |
 | promise | [A tablet could take over three minutes to fetch its share of old history](share-moves-slowly-over-lossy-links.md) |
+| promise | [A link that has slowed, and counts as shared, claims its old rate](shared-link-claims-a-rate-that-it-has-lost.md) |
 | promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
 | promise | [A wiped tablet jumped the last of its backlog, and vouched without it](short-jump-leaves-a-witness-with-a-gap.md) |
 | promise | [A full key stick left members with no keys](site-add-on-a-full-stick-leaves-members-without-keys.md) |
@@ -1179,6 +1197,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
 | promise | [A backlog behind a slow uplink was never confirmed](slow-uplink-never-confirms-a-backlog.md) |
 | promise | [Small files fill the post's disk](small-files-fill-the-posts-disk.md) |
+| promise | [A site of four behind two slow links can miss its rate under bursts](small-site-misses-its-rate-under-bursts.md) |
 | promise | [A small state is slow to become exact on a slow link](small-state-is-slow-to-be-exact.md) |
 | promise | [An SOS that ATAK sends again after its removal does not sound at the post](sos-sent-again-after-its-removal-sounds-nowhere.md) |
 | promise | [`rp_filter` kept nodes of different subnets apart, and the status said nothing](source-filter-hides-another-subnet.md) |

@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 251 failing cases, of which 6 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 109 are open.
+Independent testers (models) found 251 failing cases, of which 5 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 105 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -123,7 +123,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `disks/slow-spare-leaves-a-segment-on-one-disk` | loss | [Fixed](slow-spare-leaves-a-segment-on-one-disk.md): `TestFullTabletsKeepEverySecondCopyAndTheSiteGoesOn`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. |
 | `disks/stalled-spare-leaves-a-segment-on-one-disk` | loss | [Fixed](stalled-spare-leaves-a-segment-on-one-disk.md): `TestThePostRefusesBeforeFullDisksLeaveOneCopyAndGoesOnWithTheSpare`, `TestNoWaitLeavesOneCopyWhereTheSiteHasRoomForTwo`. |
 | `disks/tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet` | loss | [Fixed](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md): `TestATabletShedsNoLastCopyBesideABadPacket`. |
-| `disks2/lost-packet-in-the-last-block-stops-the-post` | hang | [**Open**](lost-packet-in-the-last-block-stops-the-post.md): `TestAPostResumesThoughAPacketOfItsLastBlockIsLostEverywhere`. |
+| `disks2/lost-packet-in-the-last-block-stops-the-post` | hang | [Fixed](lost-packet-in-the-last-block-stops-the-post.md): `TestAPostResumesThoughAPacketOfItsLastBlockIsLostEverywhere`. |
 | `disks2/one-dead-tablet-stops-a-site-of-small-disks` | hang | [**Open**](one-dead-tablet-stops-a-site-of-small-disks.md): `TestThePostNamesTheDeadTabletThatFullDisksWaitForAndGoesOnOnceItIsRevoked`. |
 | `disks2/slow-cards-miss-the-delay` | promise | [Fixed](slow-cards-miss-the-delay.md): `TestPacketsDoNotWaitForWhatGoesWithThemAndTheirSyncWaitsForBoth`, `TestAStartListsAgainWhatACrashLeftUnmarkedAndWithoutDigests`. |
 | `disks2/spare-that-once-stood-in-counts-for-nothing` | loss | [Fixed](spare-that-once-stood-in-counts-for-nothing.md): `TestASpareThatOnceStoodInStillCountsAsRoom`. |
@@ -276,7 +276,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N11 | A new post accepts nothing until it has the whole log | [**Open**](K38.md): `TestOneCauseExcusesOneBranch`, `TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds`. |
 | N12 | Three trials are slow | [**Open**](three-trials-are-slow.md): `test/open/links/three-trials-are-slow.py`. |
 | N13 | Fast, far links miss their rate | [**Open**](fast-far-links-miss-their-rate.md): `test/open/links/fast-far-links-miss-their-rate.py`. |
-| N14 | A slowed link leaves its tablet late | [**Open**](one-slowed-link-stops-a-fast-site.md): `test/open/links/slowed-link-leaves-a-tablet-late.py`, `TestASwampedTabletLeavesTheOthersTheirRate`. |
+| N14 | A slowed link leaves its tablet late | [**Open**](one-slowed-link-stops-a-fast-site.md): `test/open/links/slowed-link-leaves-a-tablet-late.py`, `TestATabletWhoseCableFallsToTheSlowestLinkIsCurrentInAMinute`. |
 | N15 | A burst clears slowly beside a reader of history | [**Open**](burst-at-twice-the-stream-clears-slowly.md): `TestALiveReaderCatchesUpWhereTheLinkBringsJustTwiceTheStream`. |
 | N16 | Lossy loops are late or slow | [**Open**](K27.md): `test/open/links/lossy-loops-are-late-or-slow.py`, `test/open/links/lossy-ring-misses-its-rate.py`. |
 | N17 | A crowd gives up one of two links | [**Open**](row-of-cells-loses-a-link.md): `test/open/links/row-of-cells-loses-a-link.py`. |
@@ -291,7 +291,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N26 | A post dies as it takes its role back | [Fixed](lost-hand-back-counts-as-needless.md): `TestAStandInKeepsTheRoleIfThePostDiesAsItTakesItBack`. |
 | N27 | A hand-back waits for a long backlog | [**Open**](hand-back-waits-for-a-long-backlog.md): `test/open/links/hand-back-waits-for-a-long-backlog.py`. |
 | N28 | A new post overruns a slow cut | [**Open**](new-post-overruns-a-slow-cut.md): `test/open/links/new-post-overruns-a-slow-cut.py`. |
-| N29 | The levee of 800 is late | [**Open**](long-levee-is-late.md): `test/open/links/long-levee-is-late.py`, `TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn`. |
+| N29 | The levee of 800 is late | [Fixed](long-levee-is-late.md): `TestTheLeveeOf800IsOnTimeFlatOut`, `TestAShortMessagePassesALongOneThatWaitsForAFrameOfItsOwn`. |
 | N30 | A long corridor misses its rate | [**Open**](long-corridor-misses-its-rate.md): `test/open/links/long-corridor-misses-its-rate.py`. |
 | N31 | Reports miss the cut | [**Open**](reports-miss-the-cut.md): `test/open/links/reports-miss-the-cut.py`. |
 | N32 | A new link slows a crowd | [**Open**](new-link-slows-a-trickling-crowd.md): `test/open/links/new-link-slows-a-trickling-crowd.py`. |
@@ -307,7 +307,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N42 | An unsure revocation leaves the thief's term | [Fixed](unsure-revocation-with-no-post.md): `TestAnOperatorWhoIsSureEndsAThiefsTermThroughANodeThatHearsNobody`. |
 | N43 | A bare number crosses a split with no notice | [No fix possible](bare-number-does-not-say-what-was-read.md): `TestOnlyAWholeCursorTellsTheSidesOfASplitApart`. |
 | N44 | A post with an old roster uses numbers again | [**Open**](old-roster-among-tablets-that-have-not-heard.md): `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
-| N45 | A post restored from an image uses numbers again | [**Open**](post-restored-from-an-image-uses-numbers-again.md): `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
+| N45 | A post restored from an image uses numbers again | [No fix possible](post-restored-from-an-image-uses-numbers-again.md): `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain`, `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
 | N46 | A second copy of an event is not marked as one | [No fix possible](second-copy-may-be-a-new-sending.md): `TestABacklogIsToldFromAnEventThatIsSentAgainAfterTheHeal`. |
 | N47 | A reader of history freezes the live one | [Fixed](K30.md): `TestAReaderOfALongHistoryNeverHoldsUpALiveOne`, `TestHistoryGetsWhatALiveReaderLeaves`. |
 | N48 | A post that was copied by hand starts again at update 1 beside unused tablets | [**Open**](copied-post-starts-again-at-one.md): `TestNothingInReachShowsAPostThatItsNumbersAreUsed`. |
@@ -338,16 +338,16 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N73 | MQTT readings can come twice after a takeover, or at a broker that allows no notes | [**Open**](mqtt-readings-come-twice.md): `TestFoldersLoseNothingAtABrokerThatRefusesWitnessesToo`, `TestABridgeSaysThatAReadingWhichItWasConfirmingMayComeTwice`. |
 | N74 | Moving an MQTT topic between bridges leaves a gap, and some brokers allow no change of topics | [**Open**](moved-topic-leaves-a-gap.md): `TestARemovedTopicIsDrainedAndThenNotKept`, `TestASwitchIsRefusedUntilTheBrokerKeepsItsRecord`. |
 | N75 | A bridge of the third release is not kept off spools that it cannot read | [Fixed](old-bridge-strands-spools.md): `TestTheThirdReleaseRefusesAFolderThatThisOneHasUsed`. |
-| N76 | `publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits | [**Open**](follow-loses-or-repeats-at-the-edges.md): `TestALineBetweenCopyingAndEmptyingLeavesNoTrace`, `TestALineThatIsTooLongIsNamedByItsPlace`. [Fixed in part](follow-repeats-an-edited-log.md): `TestALogThatIsWrittenAnewRepeatsNothing`. |
+| N76 | `publish --follow` loses lines written during a `copytruncate`, skips those over 1 MiB, and repeats a log after some edits | [No fix possible](follow-loses-or-repeats-at-the-edges.md): `TestALineBetweenCopyingAndEmptyingLeavesNoTrace`, `TestALineThatIsTooLongIsNamedByItsPlace`. [Fixed](follow-repeats-an-edited-log.md): `TestALogThatIsWrittenAnewRepeatsNothing`. |
 | N77 | A post believes a `sent` that is too high | [Fixed](dismissed-lines-can-never-be-published-again.md): `TestARerunBringsDismissedUpdatesAsLateOnes`. [Fixed](racing-requests-leave-updates-out-for-good.md): `TestAGapThatNothingCouldExplainIsNeverBelieved`. |
 | N78 | Any member can interrupt any crowd's group frames, and is not named | [Fixed](member-interrupts-any-crowd.md): `TestAMemberOutsideACrowdCannotInterruptItWithLowerSecrets`. |
 | N79 | Flat out, a levee of 300 hops breaks `admission` and `delay` | [**Open**](deep-levee-is-late.md): `test/open/links/deep-levee-is-late.py`. |
-| N80 | A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s | [**Open**](design-limits-miss-the-rate.md): no test yet. |
+| N80 | A tablet that catches up inside a full cut can miss `rate` or `delay`, as can orders on a link of under 90 packets/s | [**Open**](design-limits-miss-the-rate.md): `test/open/links/emptied-tablet-in-a-full-cut-is-late.py`. |
 | N81 | Open losses were moved to the manual's limits | Not a bug of the product. Those rows are N10 and N39 to N52 here. |
 | N82 | Four trials broke `eventual` or `admission`, and now pass for no known reason | [**Open**](four-seeds-were-never-traced.md): `test/open/links/four-seeds-were-never-traced.py`. |
-| N83 | Flat out, sites with poor links get 68 to 84% of what good ones would carry | [**Open**](poor-links-miss-the-found-cut.md): no test yet. |
+| N83 | Flat out, sites with poor links get 68 to 84% of what good ones would carry | [**Open**](poor-links-miss-the-found-cut.md): `test/open/links/poor-links-miss-the-found-cut.py`. |
 | N84 | A tablet in reach waits over a minute for a link if more than 15 others must move first | [**Open**](tablet-waits-for-a-long-chain.md): `TestARowOfThirtyMovesUpWithinAMinute`. |
-| N85 | A levee of 200 with 21 orders a second missed `delay` | [**Open**](dense-orders-on-a-levee-are-late.md): no test yet. |
+| N85 | A levee of 200 with 21 orders a second missed `delay` | [**Open**](dense-orders-on-a-levee-are-late.md): `test/open/links/dense-orders-on-a-levee-are-late.py`. |
 | N86 | A valley of 6,000 is up to 12.6 s stale | [**Open**](valley-of-six-thousand-is-stale.md): no test yet. |
 | N87 | A post with a damaged log can wait for every tablet | [Fixed](damaged-post-waits-for-every-tablet.md): `TestAPostWithAnUnreadHoleGoesOnAndGuessesNoKey`. |
 | N88 | After one tablet's return, the whole site can fall to a tenth of its rate for 10 s | [**Open**](one-return-slows-the-site.md): `TestBacklogsAtTheEdgesOfThePromiseAreCleared`. |
@@ -371,7 +371,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N106 | The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending | [**Open**](mqtt-bridge-stalls.md): `TestASwitchEndsInAFloodOfEqualReadings`. |
 | N107 | Two MQTT bridges might each drop a reading in a takeover during a change of topics, since the guard has no test | [Fixed](fence-of-a-switch-had-no-test.md): `TestASuccessorHonoursATryThatIsWonAsItTakesOver`. |
 | N108 | A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that | [Fixed](slow-post-stalls-under-reports.md): `TestOneTurnOfTheGateDoesNotSearchForEveryRefusedReport`. |
-| N109 | The state is never exact on a tablet whose links are slower than the stream | [**Open**](slow-tablet-never-has-a-state.md): no test yet. |
+| N109 | The state is never exact on a tablet whose links are slower than the stream | [Fixed](slow-tablet-never-has-a-state.md): `TestATabletSlowerThanTheStreamGivesTheStateAsOfWhenItWasAsked`. |
 | N110 | Stalls can bring a large site down to a trickle | [**Open**](stalls-ratchet-a-site-down.md): `TestStallsAreNotTakenForASharedChannelOnAQuietLink`. |
 | N111 | A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links | [**Open**](history-moves-slowly.md): no test yet. |
 | N112 | With no group frames, 200 tablets on one channel are 5 to 7 s late | [**Open**](large-crowd-without-group-frames-is-late.md): no test yet. |
