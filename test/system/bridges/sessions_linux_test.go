@@ -55,6 +55,43 @@ func TestBridgesWithNoTopicInCommonLeaveEachOthersSessionsAlone(t *testing.T) {
 	s.expectOnce("gauges/4", 10)
 }
 
+func TestWhatWaitedIsPublishedThoughEveryTopicIsReplaced(t *testing.T) {
+	begin(t)
+	s := startMQTTSite(t)
+	s.subscribe("--topic", "gauges/#", "--urgent-topic", "orders/#").stop(syscall.SIGTERM)
+	s.broker.send("gauges/4", 1, 10)
+	s.broker.send("orders/1", 1, 5)
+	pumps := s.subscribe("--topic", "pumps/#")
+	if repeats := s.repeats("gauges/4", 10) + s.repeats("orders/1", 5); repeats > 0 {
+		t.Errorf("%d readings came twice", repeats)
+	}
+	pumps.stop(syscall.SIGTERM)
+	s.broker.send("gauges/4", 11, 20)
+	s.broker.send("pumps/1", 1, 7)
+	s.subscribe("--topic", "rain/#")
+	s.repeats("pumps/1", 7)
+	if s.expectOnce("rain/1", 0); len(s.readings("gauges/4")) != 10 {
+		t.Errorf("a topic that was replaced earlier gave %v", s.readings("gauges/4"))
+	}
+	s.subscribe("--topic", "gauges/#")
+	s.expectOnce("gauges/4", 20)
+}
+
+func TestAStoppedBridgeLosesAndRepeatsNothingWhenANewOneReadsItsSession(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	gauges := s.subscribe("--topic", "gauges/#")
+	gauges.stop(syscall.SIGKILL)
+	s.broker.send("gauges/4", 1, 10)
+	s.subscribe("--topic", "pumps/#", "--state", t.TempDir())
+	s.repeats("gauges/4", 10)
+	s.broker.send("gauges/4", 11, 20)
+	gauges.again().await("resumed session")
+	s.expectOnce("gauges/4", 20)
+	s.expectOnce("pumps/1", 0)
+}
+
 func TestABridgeThatNamesTheBrokerOtherwiseStandsByAndOneOnAnotherBrokerDoesNot(t *testing.T) {
 	longtest.Only(t)
 	begin(t)

@@ -138,6 +138,9 @@ func (ch *change) make(ctx context.Context, earlier record) error {
 		}
 	}
 	now, later := ch.plan.lastSteps(ch.connections[0].hasSubscriptionIDs(), kept)
+	if ch.chosen.isBorrowed && len(kept) == 0 { // the broker has dropped it, and it is not begun again
+		now = nil
+	}
 	if _, err := ch.request(ctx, now, had, !ch.isOpen.Load()); err != nil {
 		return err
 	}
@@ -162,12 +165,14 @@ func (ch *change) make(ctx context.Context, earlier record) error {
 		return err
 	}
 	for _, c := range ch.connections {
-		if !c.isOwn || c.urgent && len(c.wanted) == 0 {
+		if !c.isOwn || c.urgent && len(c.wanted) == 0 || ch.chosen.isBorrowed && len(kept) == 0 {
 			c.ends.Store(true)
 			c.stop()
 		}
 	}
-	if ch.plan.equal(ch.subscribed()) || ch.successor != nil {
+	if ch.chosen.isBorrowed {
+		return ch.leave(ctx)
+	} else if ch.plan.equal(ch.subscribed()) || ch.successor != nil {
 		return nil
 	}
 	ch.awaitAccepting(ctx)
@@ -289,7 +294,10 @@ func (c *connection) askForDrops(ctx context.Context) {
 }
 
 func (ch *change) announce(earlier record) {
-	if ch.shelf.witnessRoot != "" {
+	if ch.chosen.isBorrowed {
+		ch.Notice(fmt.Sprintf("first publishing what waits on %q, which no bridge is reading", ch.plan.all()))
+		return
+	} else if ch.shelf.witnessRoot != "" {
 		ch.Say("the broker lets this bridge keep no notes, so it is slower, and two breaks just as it connects can repeat readings; " + allowNotes)
 	} else if ch.shelf.root == "" {
 		ch.Say("the broker lets this bridge keep no notes, so a takeover can repeat readings; " + allowNotes)

@@ -38,10 +38,12 @@ func (k known) recordOf(session string) record {
 type choice struct {
 	session  string
 	retiring []string
+	// isBorrowed says that the session is on other topics, and is only to be read (borrow.go).
+	isBorrowed bool
 }
 
 func (c choice) equal(other choice) bool {
-	return c.session == other.session && slices.Equal(c.retiring, other.retiring)
+	return c.session == other.session && c.isBorrowed == other.isBorrowed && slices.Equal(c.retiring, other.retiring)
 }
 
 // choose finds a bridge's session. One that has no --session goes on with the session that has a topic in common

@@ -61,7 +61,7 @@ func (t *turn) claim(ctx context.Context, s bridge.Survey) error {
 	} else if !renewed {
 		return errNewTurn
 	}
-	if (t.hasNamesake.Load() || t.successor != nil) && (time.Now().Before(t.sharedUntil) || t.isSharedWithNamesake(ctx, s)) {
+	if (t.hasNamesake.Load() || t.successor != nil) && (t.chosen.isBorrowed || time.Now().Before(t.sharedUntil) || t.isSharedWithNamesake(ctx, s)) {
 		return errLeased
 	}
 	return nil

@@ -105,6 +105,8 @@ type run struct {
 	sharedUntil time.Time
 	// successor is the record of a bridge that has used the session at a later post than this one's.
 	successor *record
+	// passed are the sessions on other topics that it has read, or could not have.
+	passed []string
 
 	shelf    shelf
 	atBroker []record // as last read
@@ -135,9 +137,12 @@ func (r *run) known(site string) known { return known{r.recordsHere(site), r.atB
 
 func (r *run) chooseSession(site string) choice {
 	hasAsked := r.shelf.packetRoom > 0
-	c := r.choose(site, r.known(site), !hasAsked || r.hasOneSession || r.shelf.keeps(record{Topics: r.topics(), Past: r.topics().everySubscription()}))
+	k := r.known(site)
+	c := r.choose(site, k, !hasAsked || r.hasOneSession || r.shelf.keeps(record{Topics: r.topics(), Past: r.topics().everySubscription()}))
 	if r.hasOneSession && len(c.retiring) > 0 {
 		return choice{session: c.retiring[0]}
+	} else if session := r.sessionToBorrow(k, c); session != "" {
+		return choice{session: session, isBorrowed: true}
 	}
 	return c
 }
@@ -157,7 +162,11 @@ func (r *run) takeTurns(ctx context.Context) error {
 		}
 		r.convertSpools(s.Site)
 		t := &turn{run: r, site: s.Site, chosen: r.chooseSession(s.Site)}
-		err = t.take(ctx, s)
+		if t.chosen.isBorrowed {
+			err = t.borrow(ctx, s)
+		} else {
+			err = t.take(ctx, s)
+		}
 		r.begun.Store(true)
 		if reason, ok := errors.AsType[standby](err); ok {
 			t.standBy(ctx, reason)
@@ -224,7 +233,7 @@ func (t *turn) take(ctx context.Context, s bridge.Survey) (err error) {
 		}
 	}
 	for _, other := range k.inFolder {
-		if len(own.Topics.all()) == 0 && !slices.Contains(t.retiring, other.Session) && other.mayHoldAnyOf(other.Topics) && t.isFree(other.group()) {
+		if len(own.Topics.all()) == 0 && !other.Left && !slices.Contains(t.retiring, other.Session) && other.mayHoldAnyOf(other.Topics) && t.isFree(other.group()) {
 			t.Say("session %s, on %q, is left for the bridge that has those topics; the broker keeps its readings for seven days", other.Session, other.Topics.all())
 		}
 	}

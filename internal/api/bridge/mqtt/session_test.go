@@ -19,11 +19,11 @@ func TestWhichSessionABridgeChooses(t *testing.T) {
 		"a topic is made urgent":         {[]record{has("x", "a/#")}, "| a/1", choice{session: "x"}},
 		"a neighbour":                    {[]record{has("x", "b")}, "a", choice{session: fresh("a")}},
 		"a neighbour that overlaps":      {[]record{has("x", "a/1"), has("y", "a/#")}, "a/#", choice{session: "y"}},
-		"two bridges are merged":         {[]record{has("x", "a"), has("y", "b")}, "a b", choice{"x", []string{"y"}}},
+		"two bridges are merged":         {[]record{has("x", "a"), has("y", "b")}, "a b", choice{session: "x", retiring: []string{"y"}}},
 		"a neighbour keeps its session":  {[]record{has("x", "a"), has("y", "b c")}, "a b", choice{session: "x"}},
 		"whichever is listed first":      {[]record{has("y", "b c"), has("x", "a")}, "a b", choice{session: "x"}},
 		"its name has gone to another":   {[]record{has(fresh("a"), "b")}, "a", choice{session: defaultSession(fresh("a"), topicsOf("a"))}},
-		"the fourth release left one":    {[]record{abandoned, has("x", "a b")}, "a b", choice{"x", []string{"old"}}},
+		"the fourth release left one":    {[]record{abandoned, has("x", "a b")}, "a b", choice{session: "x", retiring: []string{"old"}}},
 		"another user's":                 {[]record{foreign}, "a", choice{session: fresh("a")}},
 		"the user has changed":           {[]record{foreign}, "a b", choice{session: "x"}},
 		"one with a --session is let be": {[]record{named}, "a", choice{session: fresh("a")}},
@@ -36,7 +36,7 @@ func TestWhichSessionABridgeChooses(t *testing.T) {
 		}
 	}
 	o := Options{Topics: []string{"a", "b"}}
-	if got := o.choose("site", known{inFolder: []record{has("x", "a c")}}, false); !got.equal(choice{fresh("a b"), []string{"x"}}) {
+	if got := o.choose("site", known{inFolder: []record{has("x", "a c")}}, false); !got.equal(choice{session: fresh("a b"), retiring: []string{"x"}}) {
 		t.Errorf("at a broker that keeps no record it chose %v, which no spare would find", got)
 	}
 }

@@ -38,13 +38,16 @@ func (t *turn) settleRecord(ctx context.Context) (found record, err error) {
 		return found, errTooSoon
 	}
 	next := found
+	next.Left = false
 	next.Place, next.Holder, next.Named, next.Login = t.place(t.site), t.holder, t.Session == next.Session, loginOf(t.User)
 	if t.successor != nil && len(next.Topics.all()) > 0 { // whose topics stand
 		t.setRecord(next)
 		return found, nil
 	}
 	wanted := t.subscribed()
-	if !post.Accepting { // so it may have been replaced, by one whose bridge has more topics
+	if t.chosen.isBorrowed {
+		wanted = found.Topics
+	} else if !post.Accepting { // so it may have been replaced, by one whose bridge has more topics
 		wanted = wanted.withAllOf(found.Topics)
 	}
 	var retiring []record

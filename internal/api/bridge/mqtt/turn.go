@@ -40,8 +40,10 @@ type turn struct {
 	record        atomic.Pointer[record]
 	lock          io.Closer // keeps the session from this machine's other bridges
 	outbox        *bridge.Outbox
-	queues        []*queue // the urgent one, the ordinary one, and then the same for each session that is being drained
+	queues        []*queue          // the urgent one, the ordinary one, and then the same for each session that is being drained
+	saved         []*bridge.Message // by earlier turns at a borrowed session
 	stopping      context.Context
+	giveBack      func() // ends a turn at a borrowed session
 
 	renewed time.Time
 	latest  atomic.Pointer[bridge.Survey] // that found a post
@@ -70,7 +72,9 @@ func (t *turn) open(ctx context.Context, s bridge.Survey) {
 		more, whole = t.outbox.Adopt()
 		saved = append(saved, more...)
 	}
-	slices.SortFunc(saved, bridge.ByArrival)
+	if slices.SortFunc(saved, bridge.ByArrival); t.chosen.isBorrowed {
+		t.saved = saved
+	}
 	queueOf := func(m *bridge.Message) string { // which another address of the broker may have known under another name
 		session, urgent := strings.CutSuffix(m.Delivery.Session, urgentSuffix)
 		if slices.Contains(sessions, session) || slices.Contains(sessions, m.Delivery.Session) {
@@ -93,7 +97,7 @@ func (t *turn) open(ctx context.Context, s bridge.Survey) {
 // groupsElsewhere finds what a stopped bridge has saved on these topics under another --broker. That may be this one by
 // another address, or one that is lost. It waits while this broker's own spools are there, since two orders cannot be mixed.
 func (t *turn) groupsElsewhere(own []string) []string {
-	if slices.ContainsFunc(own, t.HasSpools) {
+	if t.chosen.isBorrowed || slices.ContainsFunc(own, t.HasSpools) {
 		return nil
 	}
 	for _, other := range readRecords(t.Bridge, t.site) {

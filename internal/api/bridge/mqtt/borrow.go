@@ -1,0 +1,82 @@
+package mqtt
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/host/sleep"
+)
+
+// A session with no topic in common may be this bridge's former one, or that of a second bridge which is stopped. One thing is
+// right for both: to publish what waits there, as a spare's bridge would, and to leave its subscriptions as they are.
+
+// sessionToBorrow is empty unless the bridge is new to its topics, or has come back to them.
+func (r *run) sessionToBorrow(k known, c choice) string {
+	own := k.recordOf(c.session)
+	if isNew := len(own.Topics.all())+len(c.retiring) == 0; !isNew && !own.Left || r.hasOneSession {
+		return ""
+	}
+	current := k.atBroker
+	if len(current) == 0 {
+		current = k.inFolder
+	}
+	for _, listed := range current {
+		other := k.recordOf(listed.Session)
+		// The third and fourth releases began a session with each change, so theirs may hold second copies.
+		isOnlyCopy := other.Format == notesFormat && other.Post != ""
+		if isOnlyCopy && !other.Left && !other.Named && other.Session != c.session && len(other.Topics.all()) > 0 &&
+			!other.mayHoldAnyOf(r.topics()) && r.mayOpen(other) && !slices.Contains(r.passed, other.Session) {
+			return other.Session
+		}
+	}
+	return ""
+}
+
+// borrow takes a turn at such a session, unless its own bridge has it.
+func (t *turn) borrow(ctx context.Context, s bridge.Survey) error {
+	holder, successor := t.holder, t.successor
+	defer func() { t.holder, t.successor = holder, successor }()
+	ctx, t.giveBack = context.WithCancel(ctx)
+	defer t.giveBack()
+	t.successor = nil
+	err := t.take(ctx, s)
+	// The lease of a bridge that has stopped lasts a while. No turn has begun while there is no outbox.
+	for began := time.Now(); errors.Is(err, errLeased) && t.outbox == nil && time.Since(began) < leasePatience && sleep.For(ctx, bridge.RetryGap); {
+		err = t.take(ctx, s)
+	}
+	switch {
+	case errors.As(err, new(refusal)):
+		t.Say("cannot read session %s, in which readings on %q may be waiting: %v", t.chosen.session, t.recorded().Topics.all(), err)
+	case err == nil, t.successor != nil, errors.As(err, new(standby)) && !errors.Is(err, errNotThePost):
+	default:
+		return err
+	}
+	t.passed = append(t.passed, t.chosen.session)
+	return errChooseAgain
+}
+
+// leave follows the barrier, which does not wait for readings that only the folder has.
+func (ch *change) leave(ctx context.Context) error {
+	for !ch.hasPublishedSaved() {
+		if !sleep.For(ctx, bridge.SaveGap) {
+			return nil
+		}
+	}
+	r := ch.recorded()
+	r.Left = true
+	if err := ch.saveEverywhere(ctx, r); err != nil {
+		return err
+	}
+	ch.giveBack()
+	return nil
+}
+
+func (t *turn) hasPublishedSaved() bool {
+	t.outbox.Lock()
+	defer t.outbox.Unlock()
+	t.saved = unaccepted(t.saved)
+	return len(t.saved) == 0
+}
