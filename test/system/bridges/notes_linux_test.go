@@ -145,3 +145,23 @@ func TestATakeoverAtABrokerThatAllowsNoNotesRepeatsNothing(t *testing.T) {
 		t.Error("they came twice")
 	}
 }
+
+func TestABridgeThatRestartsWithItsBrokerSaysThatThisHasGoneBack(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.broker = startBroker(t, "autosave_interval 3600")
+	s.subscribe("--topic", "g/#").stop(syscall.SIGTERM)
+	s.broker.send("g/1", 1, 10)
+	s.broker.restart() // which saves
+	bridge := s.subscribe("--topic", "g/#")
+	s.expectOnce("g/1", 10)
+	bridge.stop(syscall.SIGTERM)
+	if said := bridge.printed.String(); strings.Contains(said, "gone back") {
+		t.Errorf("after a clean restart it said %s", said)
+	}
+	s.broker.stop(syscall.SIGKILL)
+	s.broker.process = s.broker.again()
+	s.broker.await(" running")
+	bridge.again().await("gone back to an earlier save")
+}

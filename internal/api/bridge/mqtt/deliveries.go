@@ -97,7 +97,9 @@ func (d *deliveries) reconnected(found legacy, room int, sessionKept bool) []not
 	if lost := d.toldHead - found.Head; sessionKept && found.Head < d.toldHead && lost < placesInASession {
 		d.outbox.Count(int(lost), "the broker has gone back to an earlier save, so up to %d readings may come twice, and any that it took since then and had not sent are lost", lost)
 	}
-	d.toldHead = 0
+	if d.toldHead = 0; sessionKept {
+		d.toldHead = found.Head
+	}
 	opening := found.summary
 	d.handover.last.By = 0 // so that it is written
 	if !d.knowsAll() {
@@ -119,6 +121,7 @@ func (d *deliveries) reconnected(found legacy, room int, sessionKept bool) []not
 	if found.Format != notesFormat {
 		return nil
 	}
+	opening.Marks = d.mustMark()
 	return d.handover.news(opening)
 }
 
@@ -130,6 +133,11 @@ func (d *deliveries) noteCursor(at tidecast.Cursor) {
 
 // knowsAll reports that no other folder's bridge has had the session since this one's.
 func (d *deliveries) knowsAll() bool { return d.found.By == d.folder }
+
+// mustMark reports that another bridge may have marked the next delivery, on another side of a split.
+func (d *deliveries) mustMark() bool {
+	return !d.repeatsEnded && (!d.knowsAll() || d.found.Marks) && d.handover.room > 0
+}
 
 // lose notes that the broker does not have the first of earlier, so many.
 func (d *deliveries) lose(count int) {
@@ -220,7 +228,7 @@ func (d *deliveries) place(a *arrival, m *bridge.Message) {
 		}
 		d.outbox.AddLocked(m)
 	}
-	if !d.repeatsEnded && !d.knowsAll() && d.handover.room > 0 { // another bridge may have marked it, on another side of a split
+	if d.mustMark() {
 		m.Heard = cmp.Or(m.Heard, d.since)
 	}
 	if d.witnesses != nil && lasts && m.Link == 0 {

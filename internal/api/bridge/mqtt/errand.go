@@ -31,7 +31,7 @@ func (e errand) isEmpty() bool {
 // nextErrand has acknowledgements only if asked. Ask for more only once those are done.
 func (d *deliveries) nextErrand(withAcks bool) (e errand) {
 	d.outbox.Lock()
-	before := d.handover.last.By
+	before := d.handover.last
 	if d.resumed {
 		if withAcks {
 			e.acks = d.due()
@@ -50,7 +50,7 @@ func (d *deliveries) nextErrand(withAcks bool) (e errand) {
 	if w := d.witnesses; w != nil && w.ask != nil && !w.isSealed && (d.resumed || w.isOwn) {
 		e.seal, w.isSealed = memory.names(d.spelling(w.seal)), true
 	}
-	mustBeSaved := d.resumed && len(e.acks)+len(e.seal) > 0 || d.handover.last.By != before
+	mustBeSaved := d.resumed && len(e.acks)+len(e.seal) > 0 || d.handover.last.By != before.By || d.handover.last.Marks != before.Marks
 	d.outbox.Unlock()
 	if mustBeSaved {
 		_ = d.outbox.Save() // it tells of a failure itself, and the mesh has the messages
@@ -86,7 +86,7 @@ func (d *deliveries) head() uint64 {
 }
 
 func (d *deliveries) summary() summary {
-	s := summary{By: d.folder, Head: d.head(), Salt: d.salt, Since: d.outbox.Delivered()}
+	s := summary{By: d.folder, Head: d.head(), Salt: d.salt, Since: d.outbox.Delivered(), Marks: d.mustMark()}
 	if !d.repeatsEnded && d.found.Format == notesFormat {
 		s.Since = d.found.Since
 	}

@@ -461,3 +461,33 @@ func TestABridgeSaysThatAReadingWhichItWasConfirmingMayComeTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorThatIsCutShortStillMarksWhatTheLastBridgeWasSent(t *testing.T) {
+	s := newShed(t)
+	first := s.newHand()
+	first.noteLull(true)
+	first.deliver(false, 1, "tip")
+	first.publish(true)
+	first.deliver(false, 2, "door", "gate")
+	second := s.newHand()
+	for _, sent := range [][]string{{"door"}, {"door", "gate"}} {
+		second.noteCursor(bridgetest.Place(1, 1))
+		second.deliver(true, 2, sent...)
+		second.noteLull(false)
+		second.resume(searchIn(s.post))
+		s.notes.store(second.nextErrand(false).notes...)
+		second.connect()
+	}
+	second.deliver(true, 2, "door", "gate")
+	second.deliver(false, 4, "new")
+	for i, m := range second.owed {
+		if isMarked := !m.Heard.Term.IsZero(); isMarked != (i < 2) {
+			t.Errorf("%s is to be marked: %v", m.Body, isMarked)
+		}
+	}
+	s.notes.store(second.nextErrand(false).notes...)
+	second.publish(true)
+	if readLegacy(s.notes).Marks {
+		t.Error("the duty has outlasted the repeats")
+	}
+}

@@ -40,6 +40,8 @@ type summary struct {
 	// Salt is in the marks of the offers that are on no page, and those lie beyond update Since.
 	Salt  uint64 `json:"salt"`
 	Since uint64 `json:"since"`
+	// Marks says that the broker has yet to send again all that it gave to another folder's bridge, which may have marked it.
+	Marks bool `json:"marks,omitzero"`
 }
 
 type pageHead struct {

@@ -210,20 +210,27 @@ func readRecords(b *bridge.Bridge, site string) (all []record) {
 		if !strings.HasSuffix(name, recordSuffix) {
 			continue
 		}
-		file, err := b.Disk.Open(name, false)
-		if err != nil {
+		content, exists, err := readSmallFile(b, name)
+		if !exists {
 			continue // another bridge has just removed it
-		}
-		data, err := bridge.ReadAll(file)
-		_ = file.Close() // nothing was written
-		content, _ := bridge.FirstRecord(name, data)
-		if r, ok := parseRecord(content); !ok {
+		} else if r, ok := parseRecord(content); !ok {
 			b.Say("cannot read %s (%v): if the topics have changed, some readings that wait may come twice", b.PathOf(name), cmp.Or(err, bridge.ErrDamaged))
 		} else if strings.HasPrefix(r.Place, site) {
 			all = append(all, r)
 		}
 	}
 	return all
+}
+
+func readSmallFile(b *bridge.Bridge, name string) (content []byte, exists bool, err error) {
+	file, err := b.Disk.Open(name, false)
+	if err != nil {
+		return nil, false, err
+	}
+	data, err := bridge.ReadAll(file)
+	_ = file.Close() // nothing was written
+	content, _ = bridge.FirstRecord(name, data)
+	return content, true, err
 }
 
 func saveRecord(b *bridge.Bridge, r record) error {

@@ -64,6 +64,8 @@ func (t *turn) settleRecord(ctx context.Context) (found record, err error) {
 	}
 	if err := t.tryFilters(ctx, found.Topics, next.Topics); err != nil {
 		return found, err
+	} else if err := refuseSharedSwitch(next, found, retiring); err != nil {
+		return found, err
 	} else if err := t.refuseBlindSwitch(ctx, next, append(retiring, found)); err != nil {
 		return found, err
 	} else if err := t.saveEverywhere(ctx, next); err != nil {
@@ -116,6 +118,23 @@ func (t *turn) tryFilters(ctx context.Context, from, to topics) error {
 	})
 }
 
+// refuseSharedSwitch is for a change that no try can decide. An upgrade, and a change that has begun, are never refused.
+func refuseSharedSwitch(next, found record, retiring []record) error {
+	s := topicSwitch{To: stage{next.Session, next.Topics}}
+	for _, r := range append(retiring, found) {
+		if r.Format == notesFormat && r.Post != "" {
+			s.From = append(s.From, stage{r.Session, r.Topics})
+		}
+	}
+	d := s.sides()
+	if next.Topics.equal(found.Topics) || len(d.movers()) == 0 || d.canBeTried() {
+		return nil
+	}
+	return refusal{fmt.Errorf("a shared subscription is part of the change, so that could repeat readings on %q, and is not made. "+wayRound, d.movers()[0].Filter, s.From[0].Session)}
+}
+
+const wayRound = "Go back to the earlier flags, or use --session %s: you can then add and remove topics, and replace one by removing it in one start and adding the new one in the next"
+
 // refuseBlindSwitch is for a broker without identifiers, where nothing tells a reading's two copies from two equal readings,
 // and for one that cannot keep the switch for a successor. An upgrade with the same topics is never refused.
 func (t *turn) refuseBlindSwitch(ctx context.Context, next record, earlier []record) error {
@@ -145,8 +164,7 @@ func (t *turn) refuseBlindSwitch(ctx context.Context, next record, earlier []rec
 	if link.hasSubscriptionIDs() {
 		lack, remedy = "keeps no record for a bridge that takes over", "Allow retained messages of some kilobytes, and "+allowNotes+". Failing that: "
 	}
-	return refusal{fmt.Errorf("this broker %s, so the change could repeat readings on %q, and is not made. %sGo back to the earlier flags, "+
-		"or use --session %s: you can then add and remove topics, and replace one by removing it in one start and adding the new one in the next", lack, s.sides().movers()[0].Filter, remedy, from.Session)}
+	return refusal{fmt.Errorf("this broker %s, so the change could repeat readings on %q, and is not made. %s"+wayRound, lack, s.sides().movers()[0].Filter, remedy, from.Session)}
 }
 
 // fitted is as much of a record as the broker has room for.
@@ -198,7 +216,9 @@ func (t *turn) saveHere(r record) {
 	err := saveRecord(t.Bridge, r) // it tells of a failure itself
 	if t.isSwitchSaved = err == nil || t.shelf.fitted(r).Switches != nil; err == nil {
 		for _, session := range t.retiring {
-			_ = t.Disk.Remove(groupOf(r.Place, session) + recordSuffix) // there may be none
+			for _, suffix := range []string{recordSuffix, headsSuffix} {
+				_ = t.Disk.Remove(groupOf(r.Place, session) + suffix) // there may be none
+			}
 		}
 	}
 }

@@ -82,12 +82,13 @@ func (t *turn) open(ctx context.Context, s bridge.Survey) {
 		}
 		return queueName(own.Session, urgent)
 	}
-	byName := map[string]*deliveries{}
+	byName, heads := map[string]*deliveries{}, t.savedHeads()
 	for _, session := range sessions {
 		for _, urgent := range []bool{true, false} {
 			name := queueName(session, urgent)
 			its := slices.DeleteFunc(slices.Clone(saved), func(m *bridge.Message) bool { return !m.IsAtBroker() || queueOf(m) != name })
 			byName[name] = newDeliveries(name, t.outbox, xxhash.Sum64String(t.holder), its)
+			byName[name].toldHead = heads[name]
 			t.queues = append(t.queues, &queue{byName[name], urgent, session == own.Session})
 		}
 	}
@@ -121,6 +122,7 @@ func (t *turn) serve(ctx context.Context, s bridge.Survey) error {
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
 	workers.Go(func() { o.KeepSaving(running) })
+	defer bridge.InBackground(context.WithoutCancel(ctx), t.keepSavingHeads)()
 	workers.Go(func() { fail(t.keepConnected(running)) })
 	workers.Go(func() {
 		fail(o.Publish(running, func(s bridge.Survey) (bool, error) {
