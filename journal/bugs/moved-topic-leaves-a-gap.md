@@ -17,3 +17,8 @@ This does not rule out a bridge that refuses a removal until the operator says w
 
 The refusal loses and repeats nothing, and names a way round. With no identifiers, one reading's two copies are the same bytes as two equal readings, one on each side of the time in which both subscriptions stand.
 A broker that has identifiers and retains nothing is not covered: its notes wait in a queue, and the record of a change could too. That was not built.
+
+**Second reader.** A model that had not written the proof did not uphold it in full. It named two fixes, and neither is built.
+
+- A flag that says whether a removed topic is dropped or moved. With a default it fixes nothing. With none it stops the removal that the released manual describes, and an unattended bridge would then publish no topic at all.
+- The record of a change in the notes' queue. At such a broker a session's name follows its topics, and a spare finds other sessions only among retained records. So the queue would have to hold every session's record, under one client id that all the site's bridges take from each other. That needs a design of its own. Meanwhile the step is refused with its cause.

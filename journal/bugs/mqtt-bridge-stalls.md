@@ -19,3 +19,6 @@ So any end of the change repeats a reading in one run, or loses one in the other
 The proof does not cover mosquitto, which keeps order across topics: a message of the bridge's own could cut both queues at one point. Nor does it cover a change within one queue. Neither was built.
 
 Ten new seeds of `connectors/load_mqtt.py` did not stall. Their broker allows notes, and the two that stalled did not, so the untraced run stays untraced. Seventeen runs at a broker that allows none did not stall either.
+
+**Second reader.** A model that had not written the proof did not uphold it in full: on mosquitto a marker message can cut both queues, and one stall is untraced.
+The marker is not built. The cut must hold for a successor, so the record would need the marker's place in each queue, saved before either lets it go. And the bridge would need a trial which shows that a broker keeps order across topics, since a wrong guess loses readings.

@@ -18,10 +18,14 @@ In both the bridge is sent the same bytes, and finds the same stream and folder.
 | The broker keeps notes, and uses a freed id at once. | The same. | The same. A note is another packet than the confirmation, so the break can fall between them. | That this reading may be a repeat. |
 | The broker goes back to its last save. | The save has a reading that was waiting, and the bridge has published it since. | That reading came just after the save, and is forgotten. The gauge sends the same value before the bridge is back, and it gets the same id. | How many may come twice. |
 
-A tester (a model) who had not written it upheld the first row. The other two are new, and so is what the bridge says of them.
+**Second reader.** A model that had not written the proof upheld the table, but not the whole entry. It named four fixes for what the table does not cover.
 
-**Not proved, and not fixed.**
+| fix | what became of it | cost |
+| --- | --- | --- |
+| Save the broker's last place, so that a bridge which restarts with it notices a lost save. | Built: `TestABridgeThatRestartsWithItsBrokerSaysThatThisHasGoneBack`. It brings the third row's warning, and prevents no repeat. | A small file is synced each second in which readings are confirmed. A power cut hides the last second's. |
+| Refuse a change in which a topic passes to or from a shared subscription. | Built: `TestASharedTopicIsReplacedOnlyInTwoStarts`. | Such a change takes two starts, with a gap between. One that an earlier release began, or that comes with an upgrade from the fourth, only warns. |
+| Save a successor's duty to mark. | Built, in [that entry](bridge-without-its-broker-repeats-across-a-split.md). | 13 bytes in a summary. |
+| Refuse a takeover in the middle of an upgrade from the fourth release, at a broker that keeps no notes. | **Not built, and not proved.** | |
 
-- A bridge that restarts along with its broker does not notice the lost save, since it keeps the broker's last place only in memory.
-- A takeover in the middle of an upgrade from the fourth release, at a broker that keeps no notes. The bridge gives its warning of such a broker.
-- A change to a shared subscription. The bridge now says so (`TestABridgeSaysThatAChangeOfASharedTopicCanRepeatReadings`).
+For the last, the spare has no record, so it sees a session that exists and nothing more, as at any first takeover at such a broker. To refuse on that would stop them all.
+The identifiers on the copies might tell the two apart. That was not tried.
