@@ -66,6 +66,12 @@ func (d *deliveries) hasHeardEnough() bool {
 	return true
 }
 
+func (d *deliveries) hasNoOrphansToSeek() bool {
+	d.outbox.Lock()
+	defer d.outbox.Unlock()
+	return d.hasHeardEnough() && len(d.othersMayHave(d.orphans)) == 0
+}
+
 func (d *deliveries) isPublished(m *bridge.Message) bool {
 	return d.found.entryOf(m).accepted || d.marks != nil && d.marks[saltedLink(d.found.Salt, m)]
 }

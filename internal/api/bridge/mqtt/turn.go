@@ -23,6 +23,8 @@ const (
 	longestRetryGap = 8 * time.Second
 	// leasePatience outlasts the lease of a bridge that has stopped.
 	leasePatience = apiwire.LeaseTime + 4*bridge.SurveyGap
+	// echoLife is how long a post counts as confirmed after its witnesses' last word. A spare may take over sooner.
+	echoLife = 5 * time.Second
 	// mostSearched bounds the updates that a search reads. A bridge publishes what waited before much else.
 	mostSearched = 1 << 20
 )
@@ -200,6 +202,12 @@ func (t *turn) mayTakeBack(ctx context.Context) bool {
 func (t *turn) isConfirmedSince(then time.Time) bool {
 	at := t.confirmed.Load()
 	return at != nil && at.After(then)
+}
+
+// mayResume is false while a reading that the broker no longer has could be in the stream of a post that has replaced this one.
+// Where no record names a successor, only the witnesses' word from after the connection began rules that out.
+func (t *turn) mayResume(d *deliveries, connected time.Time) bool {
+	return t.shelf.retains || t.isConfirmedSince(connected.Add(echoLife)) || d.hasNoOrphansToSeek()
 }
 
 // searcher reads at a post that accepts, since only that has the whole stream.

@@ -18,3 +18,21 @@ func TestWithNoRecordASessionIsTakenBackOnlyOnceThePostHasBeenConfirmedAgain(t *
 		}
 	})
 }
+
+// A spare has taken over, and its bridge has published and acknowledged the first reading. The old post still counts as confirmed.
+func TestReadingsThatTheBrokerNoLongerHasAreNotSoughtAtAPostThatMayBeReplaced(t *testing.T) {
+	for firstSent, mustWait := range map[int]bool{1: false, 2: true} {
+		h, cutOff, connected := newShedWithWitnesses(t).newHand(), &turn{run: new(run)}, time.Now()
+		readings := []string{"door", "gate"}
+		h.deliver(false, 1, readings...)
+		h.connect()
+		h.deliver(true, firstSent, readings[firstSent-1:]...)
+		h.noteLull(false)
+		if cutOff.confirmed.Store(new(connected.Add(3 * time.Second))); cutOff.mayResume(h.deliveries, connected) == mustWait {
+			t.Errorf("sent again from packet %d, it waits: %v", firstSent, !mustWait)
+		}
+		if cutOff.confirmed.Store(new(connected.Add(6 * time.Second))); !cutOff.mayResume(h.deliveries, connected) {
+			t.Error("it still waits at a post that has been confirmed afresh")
+		}
+	}
+}
