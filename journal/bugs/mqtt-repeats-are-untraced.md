@@ -11,7 +11,7 @@ At 89f110f the evidence was in bugs/reading-in-a-switch-comes-twice, bugs/read-o
 **What is known now.** The 2 came from a way of switching that has since been replaced. All the others were at a broker that allows no notes. New loaded runs at one showed [a cause that is now fixed](replaced-posts-bridge-takes-the-session-back.md).
 
 What is left is that asking for a witness ends it, and each has two copies.
-So two connections in a row that break while they ask leave no proof, and the readings on their way go again. That fits the runs with rapid kills, but those were not run again.
+So two connections in a row that break while they ask leave no proof, and the readings on their way go again. That fits the runs with rapid kills. Three new runs at such a broker, with 234 kills at gaps of 0.05 to 1.2 s, lost and repeated none of 7,872 readings, so the old ones stay untraced.
 With notes, ten new seeds of `connectors/load_mqtt.py` with every kind of fault lost and repeated none of 109,152 readings. Five ran on mosquitto 2.0.11, and five on 2.0.20.
 
 **Proof.** Take [the two runs](mqtt-readings-come-twice.md) in which a confirmation was lost, or arrived and was followed by an equal reading, and let the first bridge's folder be lost. At such a broker they differ only in which subscriptions exist, and those are finitely many.
@@ -20,4 +20,8 @@ The bridge has learnt nothing, and the runs differ in one subscription less. Aft
 
 More copies would raise the number of breaks that it takes, and slow every reading. The bridge warns of such a broker at each start, and counts the readings that may be repeats. The test breaks two connections at every point, and demands that the count covers each repeat.
 
-**Not built.** The bridge could refuse a broker that allows no notes, and some 800 lines could go. A site whose broker is somebody else's would then get no readings at all.
+**Second reader.** A model that had not written the proof did not uphold it in full, since the bridge could refuse a broker that allows no notes unless a flag allows it. That is not built.
+The released manual lets such a broker be used with no flag, and a site whose broker is somebody else's would get no readings at all after the upgrade.
+
+**Out of order.** Two of seven loaded runs delivered readings behind later ones, and the reader asked for the cause. Eight more with mixed faults did not. Two causes were found, and both are fixed.
+Runs with splits alone showed [old readings that went again at a hand-back](replaced-posts-bridge-takes-the-session-back.md). The model showed [a reversal with no repeat](mqtt-topic-goes-backwards-at-a-hand-back.md), which fits those two runs, though nothing proves that it was their cause.

@@ -220,21 +220,29 @@ func (d *deliveries) adopt(told map[*bridge.Message]bridge.Offer) {
 	}
 }
 
-// putInTurn makes each series go in the order of its counters, though the folder has some of its offers with their true turns.
+// putInTurn makes each series go in the order of its counters, and each topic in that of its deliveries. A witness gives only a
+// lower limit of a turn, while the folder has some offers with their true ones.
 func (d *deliveries) putInTurn(offers map[*bridge.Message]bridge.Offer) {
-	var lines []line
+	var delivered []*line
+	series := map[string]bool{}
 	for _, m := range slices.Concat(d.orphans, d.owed, d.earlier) {
 		if offer := cmp.Or(offers[m], m.Offer); !m.Accepted && offer.Counter > 0 {
-			lines = append(lines, line{m, offer})
+			delivered, series[offer.Publisher] = append(delivered, &line{m, offer}), true
 		}
 	}
-	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.offer.Counter, b.offer.Counter) })
-	next := map[string]uint64{}
-	for _, l := range lines {
-		if l.offer.Turn < next[l.offer.Publisher] {
-			l.offer.Turn = next[l.offer.Publisher]
-			offers[l.Message] = l.offer
+	counted := slices.SortedStableFunc(slices.Values(delivered), func(a, b *line) int { return cmp.Compare(a.offer.Counter, b.offer.Counter) })
+	raise := func(lines []*line, key func(*line) string) {
+		next := map[string]uint64{}
+		for _, l := range lines {
+			if l.offer.Turn < next[key(l)] {
+				l.offer.Turn = next[key(l)]
+				offers[l.Message] = l.offer
+			}
+			next[key(l)] = l.offer.Turn + 1
 		}
-		next[l.offer.Publisher] = l.offer.Turn + 1
+	}
+	for range series { // each round settles at least the earliest that is left
+		raise(delivered, func(l *line) string { return l.Subject })
+		raise(counted, func(l *line) string { return l.offer.Publisher })
 	}
 }

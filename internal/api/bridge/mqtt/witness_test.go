@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 	"strings"
 	"testing"
 
@@ -242,5 +243,39 @@ func TestWhatTwoBreaksRepeatWhileWitnessesAreReadIsCounted(t *testing.T) {
 		if repeats := len(s.post.Log) - len(payloads); repeats < 0 || repeats > last.doubtful() {
 			t.Fatalf("after %d quarters %d came twice, and the bridge tells of %d", quarters, repeats, last.doubtful())
 		}
+	}
+}
+
+// A successor learns only a lower limit of an offer's turn, so its own later offers may have turns below the true one.
+func TestAFolderThatComesBackKeepsItsOffersAheadOfItsSuccessors(t *testing.T) {
+	s := newShedWithWitnesses(t)
+	witnessOnly := func(h hand) {
+		h.SendAll()
+		s.read(h.nextErrand(false))
+	}
+	first := s.newHand()
+	first.noteLull(true)
+	first.deliver(false, 2, "tip")
+	first.publish(true)
+	first.deliver(false, 3, slices.Repeat([]string{"cam" + strings.Repeat("x", 20_000)}, 5)...)
+	first.publish(true)
+	first.deliver(false, 8, "door shut")
+	witnessOnly(first)
+
+	s.term++
+	second := s.newHand()
+	second.deliver(true, 8, "door shut")
+	second.deliver(false, 9, "door open")
+	second.resume(searchIn(s.post))
+	witnessOnly(second)
+	s.expect(6)
+
+	s.term++
+	first.connect()
+	first.deliver(true, 8, "door shut", "door open")
+	first.noteLull(false)
+	first.publish(true)
+	if s.expect(8); !strings.Contains(fmt.Sprintf("%s", s.post.Log[7]), "door open") {
+		t.Errorf("the last two are %s", s.post.Log[6:])
 	}
 }
