@@ -82,7 +82,7 @@ func (c *connection) serve(ctx context.Context, fail func(error)) {
 	defer c.clock.start(ctx, c.brokerLink)()
 	defer bridge.InBackground(ctx, c.watchBacklog)()
 	defer bridge.InBackground(ctx, func(ctx context.Context) {
-		for began, gap := time.Now(), time.Millisecond; !(c.mayResume(c.deliveries, began) && c.resume(c.searcher(ctx))) && sleep.For(ctx, gap); gap = min(2*gap, patienceStep) {
+		for began, gap := time.Now(), time.Millisecond; (!c.mayResume(c.deliveries, began) || !c.resume(c.searcher(ctx))) && sleep.For(ctx, gap); gap = min(2*gap, patienceStep) {
 		}
 		if count := c.doubtful(); count > 0 {
 			c.Count(count, "%d readings may be repeats, since nothing proves that they were published; "+allowNotes, count)

@@ -275,7 +275,7 @@ func TestAFolderThatComesBackKeepsItsOffersAheadOfItsSuccessors(t *testing.T) {
 	first.deliver(true, 8, "door shut", "door open")
 	first.noteLull(false)
 	first.publish(true)
-	if s.expect(8); !strings.Contains(fmt.Sprintf("%s", s.post.Log[7]), "door open") {
+	if s.expect(8); !strings.Contains(s.post.Log[7], "door open") {
 		t.Errorf("the last two are %s", s.post.Log[6:])
 	}
 }
