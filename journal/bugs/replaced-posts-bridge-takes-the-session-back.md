@@ -16,5 +16,6 @@ Two of them delivered 5 and 9 readings behind later ones of their topic.
 That was not enough. A post counts as confirmed for 5 s after its witnesses' last echo, and a spare can take over in under 3 s. Two of two runs with splits alone repeated 110 and 183 readings, each behind later ones of its topic.
 In the first, the old bridge took the session back, and at the hand-back 50 s later published exactly the 110 that the spare's bridge had found waiting.
 So a bridge that holds readings which the broker no longer has now looks for them only once its post is confirmed 5 s after the connection began. That covers a bridge which starts at such a post too.
+Eleven of eleven such runs then repeated and reversed nothing, among them the two seeds that had failed.
 
 **Cost.** At such a broker, a bridge comes back from any break about a second later. Where the broker retains no notes, a queue with such readings waits 5 s more, as it does at most hand-backs.
