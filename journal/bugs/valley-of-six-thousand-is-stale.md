@@ -9,4 +9,6 @@ The valley of 6,000 left the list, though it is up to 6.9 s stale at the 95th pe
 
 At 89f110f the evidence was in a0f3c684; performance.md.
 
-It has no fix yet.
+One machine can simulate it, but no small site is known to show it. [The valleys of 450 to 2,000](../a-far-end-that-comes-and-goes.md) were at most 5.1 s stale at the 95th percentile, and the 6,000's drawing is lost.
+Stand-ins of 150 and 450 tablets, in a strip with churn and a dead post, did not end within 150 and 200 s on one core of an overloaded machine, so they gave no figure.
+[A valley with cells](valley-with-cells-is-stale.md) misses the same promise with 80 tablets, but may do so for another reason.
