@@ -2,16 +2,23 @@ package ledger
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/quorum"
 )
 
 // enrolmentTurn is how much longer a member waits to tell its certificate, for each doubling of the members after it.
 const enrolmentTurn = 2 * time.Second
 
+// The post's witnesses take turns to welcome late members, since every node keeps each such word for good.
+const welcomeTurns, welcomeTurn = 16, 25 * time.Millisecond
+
 // tellEnrolment spreads this member's certificate, where no census covers its number. The last member's covers all, so the others wait for that.
 func (l *Ledger) tellEnrolment(now time.Duration) {
+	l.welcomeLateMembers(now)
 	later, unvouched := l.keys.Unvouched()
 	if !unvouched || l.outbox == nil {
 		return
@@ -21,4 +28,31 @@ func (l *Ledger) tellEnrolment(now time.Duration) {
 	} else {
 		l.learn(now, nil, message.Encode(message.Enrolment{}, l.me.Certificate))
 	}
+}
+
+// welcomeLateMembers tells that this node has saved their count, unless another earlier member does so first.
+func (l *Ledger) welcomeLateMembers(now time.Duration) {
+	highest, late := l.keys.Welcomed()
+	if !late || l.me.ID > highest || l.me.ID == l.terms.Newest().Leader() || l.outbox == nil || l.keys.Shuns(&l.me.Member) || l.facts.Err() != nil {
+		return
+	}
+	turn := time.Duration(bits.Len(uint(l.me.ID))) * enrolmentTurn
+	if l.witness.OnDuty() {
+		turn = time.Duration(l.me.ID%welcomeTurns) * welcomeTurn
+	}
+	if due := l.facts.NewsAt() + turn; now < due || !l.facts.AllSaved() {
+		l.choresBy(max(due, now+welcomeTurn))
+	} else {
+		l.learn(now, nil, l.keys.SignWelcome(false))
+	}
+}
+
+// awaitedWelcomers lists the earlier members, while a post lacks witnesses and may not count the late ones.
+func (p *post) awaitedWelcomers(now time.Duration) []site.ID {
+	keys := p.l.keys
+	highest, late := keys.Welcomed()
+	if !late || p.tally.Willing(now) >= quorum.Size {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(keys.Roster), func(id site.ID) bool { return id > highest || !keys.MayHold(id) })
 }

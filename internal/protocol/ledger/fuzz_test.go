@@ -26,7 +26,7 @@ func FuzzHeard(f *testing.F) {
 		message.Floor{Epoch: term.Nonce, Serial: 9, Packet: 1 << 63, Pressing: true}, message.Holding{Epoch: term.Nonce, ID: 2, Round: 9, Room: 9},
 		message.Roll{Round: 1<<32 - 1}, message.Ruling{Term: term},
 		message.Trail{Term: term, From: 99, Round: 9, Start: 99, End: 1 << 63}, message.Order{Term: term, Packets: 1<<64 - 1},
-		message.Parcel{Term: term, Number: 5}, message.Refusal{Term: term},
+		message.Parcel{Term: term, Number: 5}, message.Refusal{Term: term}, message.Welcome{Highest: 9},
 	} {
 		signed := seed.notary.Sign(seed.me.SignSecret, fields, nil)
 		for _, raw := range [][]byte{message.Encode(fields, nil), signed, append(signed, 1)} {

@@ -119,6 +119,8 @@ func (l *Ledger) Status(now time.Duration) Status {
 		}
 		if p.isHindered(now) || p.alone {
 			s.Awaited = l.members(p.awaited())
+		} else {
+			s.Awaited = l.members(p.awaitedWelcomers(now))
 		}
 		return s
 	}

@@ -22,7 +22,13 @@ func (l *Ledger) PostCursor() Cursor {
 }
 
 // Promote is the operator's word that a post which lost its log may resume, or that a spare is to take over.
-func (l *Ledger) Promote(now time.Duration) error { return l.election.Promote(now) }
+func (l *Ledger) Promote(now time.Duration) error {
+	err := l.election.Promote(now)
+	if _, late := l.keys.Welcomed(); late && err == nil {
+		l.learn(now, nil, l.keys.SignWelcome(true))
+	}
+	return err
+}
 
 // Forced counts the terms that this node has opened without a panel since it started. A site's first is not one.
 func (l *Ledger) Forced() int { return l.forced }

@@ -29,6 +29,8 @@ type Keys struct {
 	tree    *lineage.Tree
 	members map[site.ID]site.Member
 	musters []muster
+	// welcomes is in the order of their highest numbers.
+	welcomes []welcome
 	// lastEnrolled is the highest number that a revocation or a census shows the site to have given out.
 	lastEnrolled site.ID
 	// lastRostered is the highest on any roster that has come whole, in pieces.
@@ -127,6 +129,9 @@ func (k *Keys) Apply(raw []byte) bool {
 	}
 	if heard, tail, ok := message.Decode[message.Muster](raw); ok {
 		return k.addMuster(heard, tail, raw)
+	}
+	if heard, certificate, ok := message.Decode[message.Welcome](raw); ok {
+		return k.addWelcome(heard, certificate, raw)
 	}
 	if heard, tail, ok := message.Decode[message.RosterPiece](raw); ok {
 		return k.addRosterPiece(heard, tail, raw)

@@ -29,6 +29,7 @@ func (k *Keys) addMuster(heard message.Muster, tail, raw []byte) bool {
 	by, ok := k.signer(appointment, raw)
 	if ok = ok && len(appointment) > 0 && heard.Highest < site.MaxMembers; ok {
 		k.musters = append(k.musters, muster{heard.Highest, site.Member{ID: by.ID, SignKey: by.Key}})
+		k.noteWelcome(welcome{highest: heard.Highest, by: by.ID})
 		if numbers, err := k.me.CheckCensus(tail[len(appointment):], k.notary.Verify); err == nil {
 			k.noteEnrolled(numbers)
 		}

@@ -1,11 +1,16 @@
 package message
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+
+	"tidecast/internal/base/site"
+)
 
 // These are facts.
 const (
 	KindEnrolment = KindCarriage + 1 + iota
 	KindRosterPiece
+	KindWelcome
 )
 
 // Enrolment has no fields. Its tail is a member's certificate, which is the site's own word that it has given out that number
@@ -20,5 +25,13 @@ type RosterPiece struct {
 	Next  [sha256.Size]byte
 }
 
+// Welcome says that its signer has saved that there are members up to Highest, or that the operator has Promoted it
+// without such a word. Its tail is its signer's certificate.
+type Welcome struct {
+	Highest  site.ID
+	Promoted bool
+}
+
+func (Welcome) Kind() Kind     { return KindWelcome }
 func (Enrolment) Kind() Kind   { return KindEnrolment }
 func (RosterPiece) Kind() Kind { return KindRosterPiece }

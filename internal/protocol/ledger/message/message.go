@@ -168,7 +168,7 @@ func KindOf(raw []byte) Kind {
 
 func (k Kind) signatureSize() int {
 	switch k {
-	case KindPlainOpening, KindPanel, KindSeat, KindCanvass, KindConsent, KindBriefing, KindRosterPiece, KindMinRate, KindRepeatedMinRate:
+	case KindPlainOpening, KindPanel, KindSeat, KindCanvass, KindConsent, KindBriefing, KindRosterPiece, KindWelcome, KindMinRate, KindRepeatedMinRate:
 		return ed25519.SignatureSize
 	case KindBallot, KindOpening, KindBlanket, KindRuling, KindAdoption, KindMuster, KindClosure, KindReliance, KindNamesake, KindCarriage, KindRepayment, KindSettlement, KindMark, KindRelayed, KindCall, KindAnswer, KindRemains:
 		return ed25519.SignatureSize

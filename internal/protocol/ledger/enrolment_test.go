@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"tidecast/internal/base/site"
+)
+
+// beforeLateTablets has a running site of nodes 0 to 2. It returns the roster that also has 3 and 4, which are in the post's reach alone.
+func beforeLateTablets(t *testing.T) (*mesh, *publisher, []site.Member) {
+	m := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {1, 2}, {0, 3}, {0, 4}, {3, 4}})
+	post, p := m.nodes[0], m.publisher('a')
+	all := post.identity.Roster
+	post.identity.Roster = all[:3]
+	m.start(0, 1, 2)
+	post.ledger.TellRoster(m.now, nil)
+	p.publish(10)
+	m.start(3, 4)
+	m.run(5 * time.Second)
+	return m, p, all
+}
+
+func TestLateTabletsAreNoWitnessesUntilAnEarlierOneKnowsOfThem(t *testing.T) {
+	for name, endWait := range map[string]func(*mesh){
+		"one returns": func(m *mesh) { m.start(2) },
+		"promote":     func(m *mesh) { m.promote(0) },
+		"all revoked": func(m *mesh) { m.revokeAt(0, 1); m.revokeAt(0, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, p, all := beforeLateTablets(t)
+			m.crash(1, 2)
+			m.nodes[0].ledger.SetRoster(m.now, all, nil)
+			m.run(30 * time.Second)
+			m.expectWait(0, 1)
+			endWait(m)
+			m.run(5 * time.Second)
+			m.crash(2)
+			p.publish(10)
+		})
+	}
+}
+
+func TestARebuiltPostKnowsOfEveryTabletThatHasBeenAWitness(t *testing.T) {
+	for stay := time.Duration(0); stay < 200*time.Millisecond; stay += 10 * time.Millisecond {
+		m, _, all := beforeLateTablets(t)
+		m.nodes[0].ledger.SetRoster(m.now, all, nil)
+		m.run(stay)
+		m.powerLoss(1)
+		m.powerLoss(2)
+		m.run(10 * time.Second)
+		witnessed := m.status(0).State == StateAccepting
+		m.wipe(0)
+		m.crash(3, 4)
+		m.start(0, 1, 2)
+		if m.run(time.Minute); witnessed && m.status(0).State == StateAccepting {
+			t.Fatalf("after %v it went on with the late tablets, and then without them\n%s", stay, m)
+		}
+		if !witnessed && stay >= 150*time.Millisecond {
+			t.Errorf("the late tablets are no witnesses after %v", stay)
+		}
+	}
+}
