@@ -193,3 +193,21 @@ func TestTheLaterValueStandsThoughTheEarlierPromotionWins(t *testing.T) {
 	s.run(10 * time.Second)
 	s.expectValue("road", "closed")
 }
+
+func TestTheLaterOfTwoPromotionsGetsTheRoleThoughTheEarlierHasRestarted(t *testing.T) {
+	s := &story{mesh: promotedApart(t)}
+	s.takeover = true
+	for _, id := range []int{4, 1} {
+		s.restart(id)
+		s.awaitState(id, StateAccepting)
+	}
+	s.say(1, valueOf(1, 1, "road", "open"))
+	s.run(time.Second)
+	s.say(4, valueOf(2, 1, "road", "closed"))
+	s.expectPostAfterHeal(4, 1)
+	handedBack := s.status(4)
+	if s.run(20 * time.Minute); !handedBack.Sure || handedBack.StandIn || s.status(4).Term != handedBack.Term {
+		t.Errorf("it was forced, only stood in, or did not keep the role: %+v\n%s", handedBack, s.mesh)
+	}
+	s.expectValue("road", "closed")
+}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/lineage"
 )
 
 // A post's restarts count up by one, within a tenure. A promotion goes to the next tenure, which puts
@@ -35,6 +37,19 @@ func tenureEnd(count uint32) uint32 {
 		length = shortTenureLength
 	}
 	return uint32(min((uint64(max(count, 1))+length-1)/length*length, lastCount-1))
+}
+
+// OwnsRole reports that the role is a member's after a term. Promotions that are made apart share a tenure, and whichever
+// post restarts most has its highest term. The role is still the later one's, as the nonces of their first terms show.
+func OwnsRole(terms *lineage.Tree, after *lineage.Term, id site.ID) bool {
+	count := after.ID().Count
+	if isHome := after.Home() == id; isHome || count <= FirstTenure {
+		return isHome
+	}
+	later := terms.NewestOf(func(t *lineage.Term) bool {
+		return !t.StandIn && tenureEnd(t.Term.Count) == tenureEnd(count) && tenureEnd(t.Term.Count-1) < t.Term.Count
+	})
+	return later != nil && later.Holder == id
 }
 
 // newestOpened is the count of the newest term that has had a post, as far as this node knows.

@@ -83,6 +83,16 @@ func (t *Tree) Find(id packet.Term) *Term { return t.terms[id] }
 // Newest returns the newest term that Find knows and is not void, or nil.
 func (t *Tree) Newest() *Term { return t.newest }
 
+// NewestOf is Newest among the terms that pass a test.
+func (t *Tree) NewestOf(passes func(*Term) bool) (newest *Term) {
+	for _, term := range t.terms {
+		if term.Term.After(newest.ID()) && passes(term) && !t.isVoid(term) {
+			newest = term
+		}
+	}
+	return newest
+}
+
 // OnlyLoneAfter reports that every newer term is void or was opened alone.
 func (t *Tree) OnlyLoneAfter(id packet.Term) bool {
 	for _, term := range t.terms {

@@ -1,6 +1,10 @@
 package takeover
 
-import "time"
+import (
+	"time"
+
+	"tidecast/internal/protocol/ledger/election"
+)
 
 const (
 	// A post that is back must hear its stand-in for probation before it has the role again. That doubles, as far as
@@ -44,6 +48,6 @@ func (t *trial) passed(now time.Duration, p Progress, probation time.Duration) b
 
 // isAway reports that another node stands in for this one.
 func (w *Watch) isAway() bool {
-	term := w.keys.Terms().Newest()
-	return term != nil && term.StandIn && term.Home() == w.keys.Me().ID
+	term, me := w.keys.Terms().Newest(), w.keys.Me().ID
+	return term != nil && (term.StandIn || term.Holder != me) && election.OwnsRole(w.keys.Terms(), term, me)
 }
