@@ -19,3 +19,4 @@ The disk and the request are the same in both. So the node does not know, and th
 **What the proof leaves.** It needs a doubt of one update, and the doubt is 4 s of them. A sync before each delivery would shrink it to one batch, and put the card into every update's delay. That was not built.
 
 **A second reader upholds the proof only for the last batch,** and names the fix: sync the number before each hand-over to a reader that keeps a bare number.
+That is not built. At a hand-over the node cannot tell which readers will keep only a number, so it would have to sync for all of them.

@@ -140,6 +140,8 @@ func (p *post) obstacle(now time.Duration) string {
 	switch err := p.l.diskTrouble(); {
 	case err != nil:
 		return "the post's disk is full or failing: " + err.Error()
+	case len(p.awaitedWelcomers(now)) > 0:
+		return "fewer than two other nodes are in reach and up to date, apart from late tablets that no earlier member has heard of" + p.l.awaiting(p.awaitedWelcomers(now))
 	case p.tally.Willing(now) < quorum.Size:
 		return "fewer than two other nodes are in reach and up to date" + p.l.whyDisksAreFull()
 	case p.alone:

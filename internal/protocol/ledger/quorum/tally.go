@@ -103,7 +103,7 @@ func (t *Tally) Heard(now time.Duration, from Peer, raw []byte, sent uint64) boo
 		r = receipt{witness: from.ID, disk: heard.Disk, held: heard.Held, marked: min(heard.Held, heard.Marked), echo: heard.Echo, hops: 1, via: from.Port}
 		ok = heard.Term == t.term.Term && from.Key.Equal(t.keys.TabletKey(from.ID))
 	}
-	if !ok || r.held > sent || !t.receipts.isNews(r) || r.signed != nil && !t.keys.SignedByTablet(r.witness, r.signed) {
+	if !ok || r.held > sent || !t.receipts.isNews(r) || !t.keys.IsWelcome(r.witness) || r.signed != nil && !t.keys.SignedByTablet(r.witness, r.signed) {
 		return false
 	}
 	r.signed = nil
