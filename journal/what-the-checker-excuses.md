@@ -100,4 +100,4 @@ Two kept trials pass with their fixes gone, and ten earlier cases no longer stag
 | `restart-forgets-damage-and-last-copy-is-shed` | `TestDamageThatWasFoundIsKnownAfterARestart` | Damage leaves the seal on. |
 | `hole-stays-with-a-holder-in-reach` | `TestEachOfManyLossesIsSearchedForInTime` | One search each 10 s |
 | `rerun-puts-old-readings-after-new-ones` | `TestARerunPutsNoOldUpdateAfterANewOne` | A counter that was passed is taken for new. |
-| `later-promotion-has-the-earlier-place` | `TestOfTwoPromotionsMadeApartTheLaterHasTheLaterPlaces` | A nonce does not begin with the time. The rest of that case is [open](bugs/earlier-promotion-wins-after-a-restart.md). |
+| `later-promotion-has-the-earlier-place` | `TestOfTwoPromotionsMadeApartTheLaterHasTheLaterPlaces` | A nonce does not begin with the time. The rest of that case has [its own entry](bugs/earlier-promotion-wins-after-a-restart.md). |
