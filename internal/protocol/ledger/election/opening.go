@@ -54,7 +54,7 @@ func (e *Election) startOpening(now time.Duration, first uint64, complete bool) 
 		o.mandate, o.remembered = e.mandate(p), e.isRemembered(p)
 	}
 	o.Sure = !o.mandate.Forced && e.node.Term() != nil && e.node.Term().SureSince(o.Parent)
-	o.StandIn = e.node.Term().AtPacket(first).Home() != e.me.ID && (e.record.Unbidden || !e.record.Promoted)
+	o.StandIn = !OwnsRole(e.terms, e.node.Term().AtPacket(first), e.me.ID) && (e.record.Unbidden || !e.record.Promoted)
 	if first > 0 {
 		last, err := packet.Parse(e.log.Read(first-1, nil))
 		if err != nil {
