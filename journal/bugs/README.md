@@ -3,14 +3,13 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 99
+## Open: 95
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
 | loss | [`publish --follow` does not read files whose naming began during a stop](follow-misses-files-of-a-naming-that-began-during-a-stop.md) |
 | loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
-| loss | [An MQTT bridge whose topics are all replaced leaves the readings that waited on the old ones](replacing-every-topic-leaves-readings-behind.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto can drop readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
 | loss | [A routine report can be lost with its tablet's disk in its first half minute or more, though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
@@ -30,11 +29,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that was copied by hand starts again at update 1 beside unused tablets](copied-post-starts-again-at-one.md) |
 | wrong | [Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers](cot-out-forgets-past-its-bounds.md) |
 | wrong | [A tablet that crashes within 4 s of a fork gives needless `branch` notices](crash-after-a-fork-gives-needless-notices.md) |
-| wrong | [Of two promotions across a split, the earlier wins if its post has restarted](earlier-promotion-wins-after-a-restart.md) |
 | wrong | [A CoT event that both sides of a split heard comes twice if its time is missing or wrong](event-with-a-bad-clock-comes-twice.md) |
 | wrong | [With no `--key` and no saved position, `publish --follow` repeats a whole log whose folder has been made anew](follow-repeats-a-log-whose-folder-was-copied.md) |
 | wrong | [An ATAK that was frozen reads its last batch of events as new](frozen-atak-reads-old-events.md) |
-| wrong | [For seconds after a change of post, the live page and `tidecast status` can give a false lag, or point to a dead spare](live-page-misleads-after-a-restart.md) |
 | wrong | [Under a tester's load scripts, a put twice never ended, and an urgent reader once differed](load-runs-failed-untraced.md) |
 | wrong | [A post takes a used key for new, once the part of the log that had it is lost on every disk](lost-keys-are-taken-for-new.md) |
 | wrong | [Past 40,000 orders, the map forgets that the oldest were acknowledged](map-forgets-past-its-bounds.md) |
@@ -43,7 +40,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [After a kill, `subscribe --cursor` into a pipe can repeat 4,096 bytes, or skip what its reader had not taken](pipe-repeats-or-loses-its-last-lines.md) |
-| wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
@@ -122,7 +118,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1115
+## Fixed: 1121
 
 | Kind | Bug |
 | --- | --- |
@@ -235,6 +231,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A rebuilt post did not list members that it learnt of later](rebuilt-post-lists-no-late-members.md) |
 | loss | [A refilled log passes for the old one if only its middle differs](refilled-log-is-known-only-by-its-ends.md) |
 | loss | [`publish --follow` took a replaced log of equal lines for one that had grown](replaced-log-of-equal-lines-passes-for-the-old-one.md) |
+| loss | [An MQTT bridge whose topics were all replaced left the readings that waited on the old ones](replacing-every-topic-leaves-readings-behind.md) |
 | loss | [After 19 replugs of a network card no multicast event came](replugged-cable-ends-multicast.md) |
 | loss | [`republish` after a restart ended the warning, and admitted nothing](republish-after-a-night-off-ends-the-warning.md) |
 | loss | [`republish` after an upgrade ended the warning, and admitted nothing](republish-after-an-upgrade-ends-the-warning.md) |
@@ -436,6 +433,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Tablets whose reports must go a longer way are Silent for a while](detour-calls-working-tablets-silent.md) |
 | wrong | [Dismissed lines can never be published again](dismissed-lines-can-never-be-published-again.md) |
 | wrong | [The dispatcher's screen lost, doubled or could not end what was sent](dispatchers-screen-slips.md) |
+| wrong | [Of two promotions across a split, the earlier kept the role if its post had restarted](earlier-promotion-wins-after-a-restart.md) |
 | wrong | [Eight trials broke a promise, and were not traced](eight-trials-are-untraced.md) |
 | wrong | [An emptied post trusts a panel that it had left](emptied-post-trusts-a-panel-that-it-had-left.md) |
 | wrong | [An empty or repeated flag was misread in silence](empty-or-repeated-flag-is-misread.md) |
@@ -530,6 +528,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A fault in the last second hid 199 s of missed rate](late-event-hides-a-broken-rate.md) |
 | wrong | [A late reading deleted a boat from ATAK](late-reading-deletes-a-boat-from-atak.md) |
 | wrong | [An SOS that its crew reported late was shown twice, and one copy never ended](late-report-of-an-sos-leaves-its-twin-for-good.md) |
+| wrong | [A rebuilt post missed late tablets that no earlier member had heard of](late-tablets-witness-before-anybody-knows-of-them.md) |
 | wrong | [A late update is superseded by an older value](late-update-is-superseded-by-an-older-value.md) |
 | wrong | [A late update replaces a newer one](late-update-replaces-a-newer-one.md) |
 | wrong | [A late update replaces its own publisher's newer one](late-update-replaces-its-publishers-newer-one.md) |
@@ -542,6 +541,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Names that were not UTF-8 shared one subject](latin1-ids-share-one-subject.md) |
 | wrong | [A restarted post called its list complete, with a crew that had acknowledged listed as not having done so](list-is-complete-on-an-earlier-posts-receipts.md) |
 | wrong | [A post listed an acknowledgement before it had saved it, and took it back after a restart](listed-acknowledgement-is-not-yet-saved.md) |
+| wrong | [For seconds after a change of post, the live page and `tidecast status` gave a false lag, or pointed to a dead spare](live-page-misleads-after-a-restart.md) |
 | wrong | [The live page misled about relays, takeovers and the minimum rate](live-page-misleads.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
@@ -568,6 +568,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
 | wrong | [Missed orders reached ATAK backwards](missed-orders-reach-atak-backwards.md) |
 | wrong | [Moving units are deleted and drawn again in ATAK, and can blink on the map](moving-units-are-deleted-and-drawn-again.md) |
+| wrong | [At a broker that allows no notes, a quick hand-back could reverse a topic's readings](mqtt-topic-goes-backwards-at-a-hand-back.md) |
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
 | wrong | [A unit's second alarm was taken for a repeat of one that had been dismissed](new-alarm-after-deleted-one-is-not-shown.md) |
 | wrong | [A new crew's ATAK never got the orders that the last crew had read](new-crew-is-never-given-orders-that-the-last-one-read.md) |
@@ -677,6 +678,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A road that an MQTT topic no longer listed stayed closed](reopened-road-stays-closed-over-mqtt.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
 | wrong | [A replaced post accepts when its power returns](replaced-post-accepts-when-its-power-returns.md) |
+| wrong | [A post that was cut off, and its tablets, called themselves current for 5 s though a successor had accepted more](replaced-post-counts-as-current.md) |
 | wrong | [At a broker that allows no notes, a plain split repeated readings](replaced-posts-bridge-takes-the-session-back.md) |
 | wrong | [A report comes twice after the post returns on an old disk whose reads fail](report-comes-twice-after-an-old-disk.md) |
 | wrong | [A report followed a recovered one, and passed earlier ones](report-follows-a-recovered-one-out-of-turn.md) |

@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 251 failing cases, of which 5 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 105 are open.
+Independent testers (models) found 251 failing cases, of which 5 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 103 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -296,9 +296,9 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N31 | Reports miss the cut | [**Open**](reports-miss-the-cut.md): `test/open/links/reports-miss-the-cut.py`. |
 | N32 | A new link slows a crowd | [**Open**](new-link-slows-a-trickling-crowd.md): `test/open/links/new-link-slows-a-trickling-crowd.py`. |
 | N33 | A huge branch holds up the post | [Fixed](huge-branch-holds-up-the-post.md): `TestOneTurnPacksOnlySoManyShortUpdates`. |
-| N34 | 6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300 | [**Open**](six-thousand-processes-collapse.md): no test yet. |
+| N34 | 6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300 | [**Open**](six-thousand-processes-collapse.md): `TestStallsAreNotTakenForASharedChannelOnAQuietLink`. |
 | N35 | An ATAK that was frozen reads 1 to 2 s of old events as new | [**Open**](frozen-atak-reads-old-events.md): `TestAClientThatReadsNothingIsDroppedThoughItsBufferHasRoom`. |
-| N36 | On a busy machine, the audit's nodes miss rate or delay | [**Open**](busy-machine-misses-the-rate.md): no test yet. |
+| N36 | On a busy machine, the audit's nodes miss rate or delay | [**Open**](busy-machine-misses-the-rate.md): `test/open/links/busy-machine-misses-the-rate.py`. |
 | N37 | A put and a get once did not finish after their nodes restarted | [Fixed](raced-put-outlasts-its-minute.md): `TestAPutAndAGetGoOnAfterTheirNodesRestart`. |
 | N38 | No real ATAK, Android device or radio has been tried | Not a bug: nothing is known to fail. It is untested, as the README's limits say. |
 | N39 | What a small third holder has shed is lost with two disks | [No fix possible](K8.md): `TestTrialsThatOnceBrokeAPromise`. |
@@ -324,11 +324,11 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N59 | Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers | [**Open**](cot-out-forgets-past-its-bounds.md): `TestAFullPictureSaysSoAndLetsNothingOutdatedBackIn`, `TestEveryClientIsToldThatThePictureIsIncomplete`. |
 | N60 | Past its bounds, the map leaves out new features, or does not start | [**Open**](map-forgets-past-its-bounds.md): `TestAnAcknowledgedOrderThatIsForgottenStaysSilent`, `TestAFeatureThatWasLeftOutIsDrawnOnceThereIsRoom`. [Fixed in part](map-does-not-start-with-a-huge-file.md): `TestAFileThatIsTooLargeIsSetAside`. [Fixed in part](one-crew-pushes-an-order-off-every-map.md): `TestNoCrewAndNoChatPushesAnOrderOrACallOutOfThePanel`. |
 | N61 | A local program can use up the API's limits | Not a bug: the bounds are stated and above ordinary use, and each ends in a true refusal. |
-| N62 | An Android tablet with a screen lock runs nothing after a restart until it is unlocked | [**Open**](locked-tablet-runs-nothing.md): no test yet. |
+| N62 | An Android tablet with a screen lock runs nothing after a restart until it is unlocked | [**Open**](locked-tablet-runs-nothing.md): `TestTheAppAsksToStartBeforeTheFirstUnlock`. |
 | N63 | One lost packet takes its batch | [Fixed](one-bad-packet-keeps-its-neighbours-from-the-site.md): `TestABadPacketOnTheOnlyHolderCostsTheSiteOnlyItself`. |
 | N64 | Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made | [**Open**](stolen-tablet-holds-up-reports.md): `TestAReportGoesRoundAThiefThatClaimsToBeNearestThePost`. |
 | N65 | A plain split gives one number to two updates | [Fixed](plain-split-gives-one-number-to-two-orders.md): `TestNoSplitHasAPostOnEachSide`. |
-| N66 | Of two promotions across a split, the earlier wins if its post has restarted | [**Open**](earlier-promotion-wins-after-a-restart.md): `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise`. |
+| N66 | Of two promotions across a split, the earlier wins if its post has restarted | [Fixed](earlier-promotion-wins-after-a-restart.md): `TestTheLaterOfTwoPromotionsGetsTheRoleThoughTheEarlierHasRestarted`. |
 | N67 | If two of the panel die with the post, the spare does not take over within seconds | [No fix possible](spare-waits-when-the-panel-dies.md): `TestAnUrgentReportGetsAPostOnceThePanelIsBack`. |
 | N68 | A running post that loses its panel and a spare together stops accepting | [No fix possible](post-waits-without-panel-and-spare.md): `TestAPostThatLosesItsPanelAndASpareWaitsForEither`. |
 | N69 | A split can leave an empty update that nobody published beside a keyed report or a file | [Fixed](split-leaves-an-empty-update.md): `TestAnAttemptThatBothSidesAcceptedTakesOneNumber`. |
@@ -362,8 +362,8 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N97 | An overlay in memory counts as a disk | [Fixed](overlay-in-memory-loses-accepted-updates.md): `TestMemoryIsSeenThroughOverlaysAndImages`. |
 | N98 | A killed `cot-out` loses an SOS | [**Open**](killed-cot-out-loses-its-socket.md): `TestACrewIsToldJustIfItsBridgeWasKilled`. [Fixed in part](killed-cot-out-loses-an-sos.md): `TestACallIsOnDiskAsSoonAsItIsRead`. |
 | N99 | On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass | [Fixed](revocation-hides-an-old-branch.md): `TestARevokedMembersClaimOnAnUpgradedSiteEndsOnlyOnTheOperatorsWord`. |
-| N100 | A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again | [**Open**](replaced-post-counts-as-current.md): `TestAPostThatIsReplacedDoesNotCountAsCurrent`. |
-| N101 | Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died | [**Open**](news-of-a-death-is-late-or-wrong.md): no test yet. |
+| N100 | A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again | [Fixed](replaced-post-counts-as-current.md): `TestNobodyBesideAReplacedPostCountsAsCurrentSinceItsSuccessorBegan`, `TestAPostThatIsReplacedDoesNotCountAsCurrent`. |
+| N101 | Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died | [**Open**](news-of-a-death-is-late-or-wrong.md): `TestTheOnlyCrewLeftIsNotCutOff`, `TestAnOldReportDoesNotPassForCurrent`. |
 | N102 | A cut-off spare that rescues a branch can make a branch of all that the working post has accepted | [Fixed](rescuing-spare-strands-the-site.md): `TestAPostOutbidsALoneTermHoweverLateItHearsOfIt`. [Fixed](lone-spare-strands-the-site.md): `TestALoneSparesTermStrandsNothingThatThePostHasAccepted`. |
 | N103 | A tablet that crashes within 4 s of a fork gives needless `branch` notices | [**Open**](crash-after-a-fork-gives-needless-notices.md): `TestACrashGivesNoNoticeForNumbersThatWereNeverTold`. |
 | N104 | Chat that two `cot-in` bridges offer can change order, and an alert whose first copy is in a hole comes again | [**Open**](two-bridges-reorder-chat.md): `TestChatThatSeveralBridgesOfferKeepsItsOrder`. |
@@ -373,7 +373,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N108 | A post with a slow disk and many waiting reports stalled for minutes, and the fix has not been tried on that | [Fixed](slow-post-stalls-under-reports.md): `TestOneTurnOfTheGateDoesNotSearchForEveryRefusedReport`. |
 | N109 | The state is never exact on a tablet whose links are slower than the stream | [Fixed](slow-tablet-never-has-a-state.md): `TestATabletSlowerThanTheStreamGivesTheStateAsOfWhenItWasAsked`. |
 | N110 | Stalls can bring a large site down to a trickle | [**Open**](stalls-ratchet-a-site-down.md): `TestStallsAreNotTakenForASharedChannelOnAQuietLink`. |
-| N111 | A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links | [**Open**](history-moves-slowly.md): no test yet. |
+| N111 | A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links | [**Open**](history-moves-slowly.md): `TestScarceHistoryFillsAnIdlePathWhoseResendsAreSlow`. |
 | N112 | With no group frames, 200 tablets on one channel are 5 to 7 s late | [**Open**](large-crowd-without-group-frames-is-late.md): no test yet. |
 | N113 | Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s | [**Open**](reports-are-late-under-churn.md): `test/open/links/reports-are-late-under-churn.py`. |
 | N114 | Three drawn sites under a tide of load break `delay` | [**Open**](sites-under-a-tide-are-late.md): `test/open/links/lossy-loops-are-late-or-slow.py`. |
@@ -389,7 +389,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N124 | Seven earlier cases were called out of date | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
 | N125 | An earlier load script's failures were not all read | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
 | N126 | Lengths on the air seemed to show what two publishers share, in 3 runs of 5 | [Fixed](lengths-may-link-two-publishers.md): `TestNoUpdatesLengthDependsOnAnothersBytes`. |
-| N127 | The audit's cases fail on a starved machine | [**Open**](busy-machine-misses-the-rate.md): no test yet. |
+| N127 | The audit's cases fail on a starved machine | [**Open**](busy-machine-misses-the-rate.md): `test/open/links/busy-machine-misses-the-rate.py`. |
 | N128 | A raced test of files outlasted its guard | [Fixed](raced-put-outlasts-its-minute.md): `TestAPutAndAGetGoOnAfterTheirNodesRestart`. |
 | N129 | Tests skip in silence | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. [Fixed in part](audit-never-met-a-takeover.md): `test/open/run.py`. |
 | N130 | No independent fault test covered the Android app | [**Open**](checks-ask-for-less-than-the-promises.md): `TestAStateOnAHistoryThatNoReaderHadIsJudged`. |
