@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -18,6 +19,10 @@ const (
 	// settleTime is how long a report must go unreplaced before neighbours get it, after which nothing replaces it.
 	// It doubles with each such report on a subject, so that a long trail of positions leaves only a few.
 	settleTime = 30 * time.Second
+	// wayPatience is how long a new link has to bring a way to the post, before a report settles for it.
+	wayPatience = firstPatience
+	// mostCarried bounds the outdated reports that settle, since they then take the outbox's room and must all be published.
+	mostCarried = 256
 	// longestStart is how much of a stuck report is shown.
 	longestStart = 1 << 10
 )
@@ -35,22 +40,37 @@ type copying struct {
 	againAt time.Duration
 }
 
+// hasStood reports that a report which is not outdated need wait no longer for one that would replace it.
+func (q *queue) hasStood(now time.Duration, r *kept) bool {
+	if !r.replaceable() {
+		return true
+	}
+	wait := settleTime
+	for _, other := range q.reports {
+		if other.left && !other.carried && other.Subject == r.Subject {
+			wait = min(2*wait, 24*time.Hour)
+		}
+	}
+	return now >= r.queuedAt+wait
+}
+
+// isSettled is for a replaceable report. An outdated one goes only to make way for a later one that has stood, and only to a neighbour that stays.
+func (q *queue) isSettled(now, linkedAt time.Duration, at int) bool {
+	r := q.reports[at]
+	if now < max(r.queuedAt+settleTime, linkedAt+wayPatience) {
+		return false
+	}
+	if q.noteOutdated(); !r.outdated {
+		return q.hasStood(now, r)
+	}
+	return at < mostCarried && now >= linkedAt+settleTime &&
+		slices.ContainsFunc(q.reports[at:min(len(q.reports), mostCarried)], func(k *kept) bool { return !k.outdated && q.hasStood(now, k) })
+}
+
 // settle reports whether the disk says that a report may have left. A keeper could otherwise publish one that was called replaced.
-func (c *custody) settle(now time.Duration, r *kept) bool {
-	if r.replaceable() && !r.doomed {
-		if r.settleAt == 0 {
-			wait := settleTime
-			for _, other := range c.reportsOf(r.lane) {
-				if other.left && other.Subject == r.Subject {
-					wait = min(2*wait, 24*time.Hour)
-				}
-			}
-			r.settleAt = now + wait
-		}
-		if now < r.settleAt {
-			return false
-		}
-		if r.left, r.outdated = true, false; r.marked {
+func (c *custody) settle(now, linkedAt time.Duration, r *kept, at int) bool {
+	if r.replaceable() && !r.doomed && c.queueOf(r.lane).isSettled(now, linkedAt, at) {
+		if r.left, r.given, r.carried, r.outdated = true, true, r.outdated, false; r.marked {
 			c.unmark(now, []*kept{r})
 		}
 	}
@@ -59,9 +79,9 @@ func (c *custody) settle(now time.Duration, r *kept) bool {
 
 func (w *wards) nextToCopy(now time.Duration, port control.Port) (next *kept, after *Entry) {
 	own := lane{w.Identity.ID, false}
-	for _, r := range w.custody.reportsOf(own) {
+	for at, r := range w.custody.reportsOf(own) {
 		switch {
-		case !r.saved || r.unread || !w.custody.settle(now, r):
+		case !r.saved || r.unread || !w.custody.settle(now, w.neighbours[port].linkedAt, r, at):
 			return nil, nil
 		case r.shared[port]:
 			after = &r.Entry
@@ -81,7 +101,7 @@ func (w *wards) copyTo(now time.Duration, port control.Port) {
 	if r == nil {
 		return
 	}
-	if r.mayRepeat = true; c.id != r.ID || c.sent >= r.count && now >= c.againAt {
+	if r.given = true; c.id != r.ID || c.sent >= r.count && now >= c.againAt {
 		*c = copying{id: r.ID}
 	}
 	for ; c.sent < r.count && w.Outbox.Waiting(port) < copyWindow; c.sent++ {

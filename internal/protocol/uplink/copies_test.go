@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -51,5 +52,58 @@ func TestAKeeperWithNoRoomForAReportGetsNoneBehindIt(t *testing.T) {
 	must(t, tablet.send(Report{}), tablet.send(Report{Body: make([]byte, packet.MaxValue)}), tablet.send(Report{}))
 	if keepFor(tablet, keeper, func(int) bool { return false }); !slices.Equal(keeper.keptOf(tablet), []int{1}) {
 		t.Errorf("it has reports of %v pieces", keeper.keptOf(tablet))
+	}
+}
+
+// beside runs a tablet that is cut off, with a neighbour that saves all it gets, and returns how many reports that got.
+func (r *rig) beside(from, to time.Duration) int {
+	links, given := new(deafLinks), map[ID]bool{}
+	r.config.Outbox = links
+	r.Joined(from, 0, r.members[1].Member)
+	for now := from; now < to; now += reviewGap {
+		r.Wake(now)
+		for _, message := range slices.Clone(links.sent[0]) {
+			if message[0] == kindWard {
+				id := r.notary.open(message[1:]).ID
+				given[id] = true
+				r.Heard(now, 0, append([]byte{kindKeeping}, encode(keeping{id, true})...))
+			}
+		}
+		links.sent[0] = nil
+	}
+	return len(given)
+}
+
+func TestReportsOnSeveralSubjectsSettleSideBySide(t *testing.T) {
+	for _, c := range []struct {
+		from, to time.Duration
+		want     int
+	}{
+		{0, settleTime, 0},
+		{0, settleTime + 5*time.Second, 7},
+		{time.Hour, time.Hour + time.Second, 0},
+		{time.Hour, time.Hour + 10*time.Second, 7},
+	} {
+		r := newRig(t, 2)
+		for i := range 6 {
+			must(t, r.send(Report{Subject: fmt.Sprint("house-", i)}))
+		}
+		must(t, r.send(Report{}))
+		if got := r.beside(c.from, c.to); got != c.want {
+			t.Errorf("%+v: the neighbour has %d", c, got)
+		}
+	}
+}
+
+func TestAShortTrailOfKeyedPositionsSettlesWithItsLast(t *testing.T) {
+	for trail, want := range map[int]int{10: 11, mostCarried + 1: 0} {
+		r := newRig(t, 2)
+		for i := range trail {
+			must(t, r.send(position(fmt.Sprint(i))))
+		}
+		must(t, r.send(Report{}))
+		if early, got := r.beside(time.Hour, time.Hour+settleTime), r.beside(2*time.Hour, 2*time.Hour+time.Minute); early > 0 || got != want {
+			t.Errorf("of %d positions and a note, a passing neighbour has %d, and one that stays has %d", trail, early, got)
+		}
 	}
 }

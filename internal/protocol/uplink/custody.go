@@ -71,7 +71,9 @@ type kept struct {
 	// outdated waits to hear whether a later report on its subject is new.
 	outdated bool
 	novelty  novelty
-	settleAt time.Duration // unless 0, when it ceases to be replaceable if it still cannot get through
+	queuedAt time.Duration // or loaded
+	carried  bool          // it was outdated, and has settled to make way for a later one
+	given    bool          // it is routine, and a keeper may have it
 	// unranked waits for the horizon. If that has changed its rank, the file has yet to follow.
 	unranked, reranked bool
 	// passes says that it is short, and does not wait for the long ones before it.

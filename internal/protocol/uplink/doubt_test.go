@@ -89,7 +89,7 @@ func TestNoPositionThatAKeeperHasIsCalledReplaced(t *testing.T) {
 	given := map[ID]bool{}
 	for step := range 30 {
 		now := time.Duration(step) * 2 * time.Minute
-		must(t, r.send(Report{Subject: "at", Body: []byte(strconv.Itoa(step))}))
+		r.Send(now, Report{Subject: "at", Body: []byte(strconv.Itoa(step))}, func(_ Entry, err error) { must(t, err) })
 		for end := now + 2*time.Minute; now < end; now += time.Second {
 			r.Wake(now)
 			for _, message := range slices.Clone(links.sent[0]) {
@@ -128,5 +128,38 @@ func TestAKeeperTellsOfACopyThatThePostWillNotTake(t *testing.T) {
 	keeper.Heard(0, 0, post.notary.sealAnswer(post.gate.take(0, post.notary.open(raw))))
 	if stuck := keeper.Stuck(); len(stuck) != 1 || stuck[0].Sender != "a/b" || string(stuck[0].Start) != "help" || stuck[0].Why == "" || stuck[0].File == "" {
 		t.Errorf("%+v", stuck)
+	}
+}
+
+func TestARoutineReportThatOnlyAKeeperHadWaitsBrieflyForLostHistory(t *testing.T) {
+	for name, c := range map[string]struct {
+		report Report
+		then   func(*rig)
+		goes   bool
+	}{
+		"a note":     {Report{}, func(*rig) {}, true},
+		"a position": {Report{Subject: "at"}, func(*rig) {}, true},
+		"a used key": {Report{Key: "k"}, func(*rig) {}, false},
+		"a restart":  {Report{}, func(r *rig) { r.Uplink = New(0, r.config) }, false},
+		"an own try": {Report{}, func(r *rig) { r.custody.begin(0, r.custody.queues[0].reports[0]) }, false},
+	} {
+		sender, post := newRig(t, 2), newRig(t, 0)
+		if must(t, sender.send(c.report)); sender.beside(0, time.Minute) != 1 {
+			t.Fatal("no neighbour has it")
+		}
+		c.then(sender)
+		sender.custody.queues[0].reports[0].startAgain()
+		post.config.Stream, post.heard = lateTerm{holedStream{longStream{post}}}, packet.Origin{Seq: 100}
+		sender.config.Stream = steadyStream{sender}
+		links := sender.linkUphill()
+		for now := time.Minute; now < time.Minute+2*orphanPatience; now += reviewGap {
+			post.Wake(now)
+			if links.carry(now, sender, post); now < time.Minute+orphanPatience && len(post.offers) > 0 {
+				t.Fatalf("%s did not wait for the history that may hold the keeper's copy", name)
+			}
+		}
+		if goes := len(post.offers) > 0; goes != c.goes || goes && !post.offers[0].Label.MayRepeat {
+			t.Errorf("%s was published as %+v", name, post.offers)
+		}
 	}
 }

@@ -28,7 +28,7 @@ const (
 // flight is how far the sending of a report has come.
 type flight struct {
 	begun     bool
-	mayRepeat bool  // an earlier life, a keeper or its own sender may have sent it
+	mayRepeat bool  // an earlier life or its own sender may have sent it, or if urgent a keeper
 	barred    bool  // by the post's last answer
 	doubted   bool  // likewise
 	unsent    []int // pieces
@@ -39,7 +39,9 @@ type flight struct {
 }
 
 // startAgain is for a report of which the post may have nothing.
-func (r *kept) startAgain() { r.flight = flight{mayRepeat: r.left || r.mayRepeat} }
+func (r *kept) startAgain() {
+	r.flight = flight{mayRepeat: r.begun || r.left && !r.given || r.mayRepeat}
+}
 
 // send feeds the relay with what is due. Nothing leaves a node that has no way to the post.
 func (c *custody) send(now time.Duration, to *relay, hasWay bool) {
@@ -225,7 +227,7 @@ func (c *custody) begin(now time.Duration, r *kept) {
 		r.patience = urgentPatience
 	case r.pieces != nil:
 		r.askAt = now + firstPatience // its own sender goes first
-	case r.mayRepeat:
+	case r.mayRepeat || r.given:
 		r.unsent, r.asks = []int{r.count - 1}, true
 	default:
 		for i := range r.count {
@@ -244,6 +246,9 @@ func (c *custody) cut(r *kept, index int, after *Entry, asks bool) *piece {
 func (c *custody) headingOf(r *kept, index int, after *Entry, asks bool) heading {
 	h := heading{ID: r.ID, premise: c.premiseOf(r, after), Since: r.since, Turn: uint32(r.number), Index: uint16(index), Count: uint16(r.count), Urgent: r.Urgent, Asks: asks, Purpose: ofSaved}
 	h.Greets = !r.Urgent && !c.known && after.ID == 0 && index == 0
+	if r.given && !r.mayRepeat {
+		h.Since |= onlyGiven
+	}
 	if !r.saved {
 		h.Purpose, h.Greets = ofUnsaved, index == 0
 	}

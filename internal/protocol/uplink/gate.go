@@ -65,19 +65,19 @@ type line struct {
 type arrival struct {
 	assembly
 	premise
-	id      ID
-	turn    uint32
-	label   packet.Label
-	body    []byte
-	since   uint64
-	usedKey bool
-	kept    bool // by its last piece
-	trace   trace
-	unsaved bool // by all of its pieces
-	offered bool // the ledger has it, and has yet to answer
-	doubted bool // by its last answer
-	why     string
-	review  uint64 // the last that came to it
+	id              ID
+	turn            uint32
+	label           packet.Label
+	body            []byte
+	since           uint64
+	usedKey         bool
+	kept, onlyGiven bool // by its last piece
+	trace           trace
+	unsaved         bool // by all of its pieces
+	offered         bool // the ledger has it, and has yet to answer
+	doubted         bool // by its last answer
+	why             string
+	review          uint64 // the last that came to it
 
 	heardAt, wholeAt, orphanedAt, retryAt, senderUntil time.Duration
 }
@@ -144,7 +144,7 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 	if current || kept || !g.holds(l, a.premise) {
 		a.premise = p.premise
 	}
-	if a.kept = kept; !kept {
+	if a.kept, a.onlyGiven = kept, !kept && p.Since&onlyGiven != 0; !kept {
 		a.senderUntil = now + senderPatience
 	}
 	if a.add(p) {

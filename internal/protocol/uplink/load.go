@@ -146,6 +146,7 @@ func (c *custody) readQueued(now time.Duration, f filed) {
 			return
 		}
 		c.noteLabel(r)
+		r.queuedAt = now
 		c.add(r)
 		c.due = now
 	}

@@ -98,6 +98,7 @@ func (u *Uplink) Send(now time.Duration, report Report, done func(Entry, error))
 		done(Entry{}, err)
 		return
 	}
+	r.queuedAt = now
 	r.marked = r.replaceable() && (!u.hasWay() || q.isHeldUp()) // one that leaves at once is spared a second sync
 	forget := c.watchValue(now, r)
 	if r.callers, r.answerAt = append(r.callers, done), now+diskPatience; r.Urgent {

@@ -33,6 +33,7 @@ type wards struct {
 
 type neighbour struct {
 	id          site.ID
+	linkedAt    time.Duration
 	partial     map[ID]*assembly
 	routine     ID // of partial
 	reminded    map[reminder]bool
@@ -55,7 +56,7 @@ type keeping struct {
 func (w *wards) ownReports() []*kept { return w.custody.reportsOf(lane{w.Identity.ID, true}) }
 
 func (w *wards) joined(now time.Duration, port control.Port, peer site.ID) {
-	w.neighbours[port] = &neighbour{id: peer}
+	w.neighbours[port] = &neighbour{id: peer, linkedAt: now}
 	for _, r := range w.ownReports() {
 		r.shared[port], w.shareAt = false, now
 	}
