@@ -19,6 +19,7 @@ The tests are `TestANeighbourKeepsThePositionOfATabletThatIsCutOff` and `TestNoP
 **Still open.**
 
 - A report with a subject has one copy while a newer one may replace it, and so have those behind it. To copy it at once, a tablet would have to keep every position as `queued`, or have each keeper confirm that it has dropped the last.
+- Positions with keys that are not called new are not copied if 256 or more of them wait, and nor is what lies behind them. After a restart, each that was copied doubles the wait of the next.
 - A tablet that has a way to the post makes copies only after 28 s with no answer.
 - A copy is not published once the tablet has had a report from another disk published. Nor is it while the one before it is lost, with a branch or on the keeper's disk. Its keeper says so, but the post does not. To publish it [with a mark](../what-neighbours-keep.md#routine-reports) was built once, and undone.
 - Reports that a stolen post accepted are not sent again past 64 MiB. The outbox says so, and they can be republished.
