@@ -260,3 +260,13 @@ func TestEveryNamingGivesEachLineOnceAndInOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestADateInTheLogsOwnFolderGivesNoFileItsTurn(t *testing.T) {
+	t.Parallel()
+	d := newDiarist(t, "2026-01-09/gauges.log", "gauges_#.log", "2026-02-10")
+	d.must(os.MkdirAll(filepath.Dir(d.path), 0o700))
+	d.begin(0)
+	d.watched(0)
+	d.missed(-3, 1, 5, 1)
+	d.gaveAll()
+}

@@ -72,11 +72,11 @@ func (m *matching) turnOf(run []*file, newest, log *file) []*file {
 		return nil
 	}
 	byTime, endsWithLog := inOrderOfTime(run, log, isJoined)
-	if isShaped && !slices.ContainsFunc(run, func(f *file) bool { return !dayInPath.MatchString(f.Path) }) {
+	if isShaped && !slices.ContainsFunc(run, func(f *file) bool { return !dayInPath.MatchString(m.addedPath(f)) }) {
 		if isJoined && log != nil && log.Written.Before(newest.Written) {
 			m.warnOfOrder(run[0])
 		}
-		return inOrderOfDay(byTime, endsWithLog)
+		return m.inOrderOfDay(byTime, endsWithLog)
 	}
 	counts := countsOf(byTime)
 	if counts == nil {
@@ -106,10 +106,16 @@ func (l *Log) warnOfOrder(f *file) {
 	l.warnOnce("the names and times of %s and the files like it do not show their order, so their lines may come out of turn", f.Path)
 }
 
+// addedPath leaves out the folders that a file shares with the log, since a date in those is the same for all.
+func (l *Log) addedPath(f *file) string {
+	path, _ := filepath.Rel(filepath.Dir(l.path), f.Path) // both are absolute
+	return string(filepath.Separator) + path
+}
+
 // inOrderOfDay leaves the files of one day to their times, if those can be believed, since an hour comes twice when summer time ends.
-func inOrderOfDay(byTime []*file, believesTimes bool) []*file {
+func (l *Log) inOrderOfDay(byTime []*file, believesTimes bool) []*file {
 	key := func(f *file) string {
-		parts := dayInPath.FindStringSubmatch(unpackedName(f.Path))
+		parts := dayInPath.FindStringSubmatch(unpackedName(l.addedPath(f)))
 		if believesTimes {
 			return parts[1]
 		}
