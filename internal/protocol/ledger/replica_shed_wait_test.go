@@ -107,6 +107,6 @@ func TestAnUnheardMemberStillCountsAfterAllWhoMetItHaveRestarted(t *testing.T) {
 	p.publish(5 * smallSegment)
 	m.run(time.Minute)
 	if n, found := m.firstOnNoneOf(1, 2); found {
-		t.Skipf("a known fault: no tablet has packet %d", n)
+		t.Fatalf("no tablet has packet %d", n)
 	}
 }

@@ -102,30 +102,6 @@ func New(me site.ID, segment uint64, node Node) *Keeper {
 	return &Keeper{segment: segment, node: node, roomy: map[site.ID]uint32{}, rooms: map[site.ID]uint32{}, own: answer{Holding: message.Holding{ID: me}}}
 }
 
-// Met says that a member has run, and so has a disk.
-func (k *Keeper) Met(id site.ID) {
-	if _, met := k.rooms[id]; !met && id != k.own.ID {
-		k.rooms[id] = Unlimited
-	}
-}
-
-// ForgetMet undoes every Met.
-func (k *Keeper) ForgetMet() { clear(k.rooms) }
-
-// misses reports that a member which was met is silent, and is not known to lack room for so many segments.
-// Where the roll is full, silence means only that others are roomier.
-func (k *Keeper) misses(old uint32) bool {
-	if len(k.answers) >= maxAnswers-1 {
-		return false
-	}
-	for id, room := range k.rooms {
-		if room >= old && !k.hears(id) {
-			return true
-		}
-	}
-	return false
-}
-
 func (k *Keeper) hears(id site.ID) bool {
 	return slices.ContainsFunc(k.answers, func(a answer) bool { return a.ID == id })
 }

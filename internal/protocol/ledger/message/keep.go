@@ -15,8 +15,8 @@ const (
 	KindCustody
 )
 
-// Roll floods a call for every member's Holding.
-type Roll struct{ Round uint32 }
+// Roll floods a call for every member's Holding. One with a Room, in segments, calls nobody: it tells a new neighbour the sender's own.
+type Roll struct{ Round, Room uint32 }
 
 // Holding is a member's one answer in a round. The stream has so many Old segments, and it has Room for
 // so many. Its tail lists the packets of them that it has synced. The post adds its signature to that.

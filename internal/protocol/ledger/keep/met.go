@@ -1,0 +1,54 @@
+package keep
+
+import (
+	"maps"
+	"math/bits"
+
+	"tidecast/internal/base/site"
+)
+
+// Met says that a member has run, and so has a disk.
+func (k *Keeper) Met(id site.ID) {
+	if _, met := k.rooms[id]; !met && id != k.own.ID {
+		k.rooms[id] = Unlimited
+	}
+}
+
+// Told gives the room of a member that was met, for all segments.
+func (k *Keeper) Told(id site.ID, room uint32) {
+	k.rooms[id] = Self{Room: max(room, Recent)}.oldRoom()
+}
+
+// ForgetMet undoes the Met of each member but those to keep.
+func (k *Keeper) ForgetMet(keeps func(site.ID) bool) {
+	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return !keeps(id) })
+}
+
+// Meetings is what a restart must keep. Each room is rounded up, so that it seldom changes.
+func (k *Keeper) Meetings() map[site.ID]uint32 {
+	rooms := make(map[site.ID]uint32, len(k.rooms))
+	for id, room := range k.rooms {
+		rooms[id] = uint32(min(uint64(1)<<bits.Len32(room)-1, Unlimited))
+	}
+	return rooms
+}
+
+// Remember takes what Meetings gave.
+func (k *Keeper) Remember(rooms map[site.ID]uint32) *Keeper {
+	maps.Copy(k.rooms, rooms)
+	return k
+}
+
+// misses reports that a member which was met is silent, and is not known to lack room for so many segments.
+// Where the roll is full, silence means only that others are roomier.
+func (k *Keeper) misses(old uint32) bool {
+	if len(k.answers) >= maxAnswers-1 {
+		return false
+	}
+	for id, room := range k.rooms {
+		if room >= old && !k.hears(id) {
+			return true
+		}
+	}
+	return false
+}
