@@ -1,18 +1,19 @@
-# Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off
-- State: open
+# Tablets shed down to one copy though a roomy tablet or a replaced post was only switched off
+- State: fixed
 - Kind: loss
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: `TestAnUnheardMemberStillCountsAfterAllWhoMetItHaveRestarted` in `internal/protocol/ledger`, which skips while it shows
+- Test: `TestAnUnheardMemberStillCountsAfterAllWhoMetItHaveRestarted`, `TestAQuotaIsNotWorthASecondCopyWhileAMemberIsUnheard` and `TestAReplacedPostThatIsOffCountsAsRoom` in `internal/protocol/ledger`
 
-Only spares, and tablets that have answered a roll in this term, count as room for a second copy.
+**How it showed.** Large tablets went off and the post restarted. The small ones then shed down to the post's copy, and a tester (a model) lost 16,363 of 36,000 updates with that disk.
 
-**Fixed in part.** Every member that a node has met, as a neighbour or as a post, now counts as room until it says otherwise. An answer to the roll says whether one of them is silent. [The journal](../no-timer-for-a-second-copy.md#what-a-silent-member-is-worth) has the rule.
-`TestAQuotaIsNotWorthASecondCopyWhileAMemberIsUnheard` and `TestAReplacedPostThatIsOffCountsAsRoom` fail without it.
+**Cause.** Only spares, and tablets that had answered a roll in this term, counted as room for a second copy.
 
-**Cost.** On a site with no other room for two copies, tablets go over their quotas while any member that has run is off.
+**Fix.** Every member that a node has met, as a neighbour or as a post, counts as room until it says otherwise, and the node saves whom it has met. An answer to the roll says whether one of them is silent. [The journal](../no-timer-for-a-second-copy.md#what-a-silent-member-is-worth) has the rule.
+A node tells each new neighbour its room, so a small tablet that is off holds nobody over a quota (`TestANeighbourThatHasToldOfASmallQuotaIsNotWaitedFor`).
 
-**What is left.** Meetings are not saved, so a tablet is forgotten once all its neighbours have restarted. A forced promotion forgets all who are silent. And a disk that is really full does not wait for a silent tablet that has never told its room.
+**Cost.** On a site with no other room for two copies, tablets go over their quotas while a roomy member is off. A node saves a small file when it meets a member for the first time, and each new link carries one more message.
 
-**A wrong turn.** This was undone once, because the audit's `branch-beyond-quotas` stayed over its quota: small tablets across a split pass for large ones. A tester (a model) then showed that without it, 16,363 of 36,000 updates can be lost after large tablets go off and the post restarts.
-So it is back, and that case now restarts the shedding side to stage its loss of copies.
+**What the rule allows.** An operator who forces a promotion gives up on all who are silent. A disk that is really full waits for spares and for tablets that have answered a roll as large, and [for no others](full-disk-sheds-past-a-tablet-that-never-answered.md).
+
+**A wrong turn.** Counting the silent was undone once, because the audit's `branch-beyond-quotas` stayed over its quota: small tablets across a split passed for large ones. That case was then staged with a restart, which relied on the forgetting. With rooms told on meeting, it has its first staging back.

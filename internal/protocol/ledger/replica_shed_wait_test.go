@@ -61,7 +61,10 @@ func (m *mesh) firstOnNoneOf(ids ...int) (n uint64, found bool) {
 
 // largeTabletIsOff has switched node 3 off before any roll.
 func largeTabletIsOff(t *testing.T) (*mesh, *publisher) {
-	m, p := shortOfRoom(t, triangleAndOne, 2)
+	m, p := shortOfRoom(t, triangleAndOne, 2, 3)
+	m.quota = 0
+	m.start(3)
+	m.quota = 2 * segmentBytes
 	p.publish(10)
 	m.run(5 * time.Second)
 	m.crash(3)
@@ -109,4 +112,14 @@ func TestAnUnheardMemberStillCountsAfterAllWhoMetItHaveRestarted(t *testing.T) {
 	if n, found := m.firstOnNoneOf(1, 2); found {
 		t.Fatalf("no tablet has packet %d", n)
 	}
+}
+
+func TestANeighbourThatHasToldOfASmallQuotaIsNotWaitedFor(t *testing.T) {
+	m, p := shortOfRoom(t, triangleAndOne, 2)
+	p.publish(10)
+	m.run(5 * time.Second)
+	m.crash(3)
+	m.restart(0, 1, 2)
+	p.publish(5 * smallSegment)
+	m.await("shedding", time.Minute, func() bool { _, found := m.firstOnNoneOf(1, 2); return found })
 }
