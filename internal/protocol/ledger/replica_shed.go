@@ -140,6 +140,11 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	if l.term != nil {
 		self.Post = l.term.Holder
 	}
+	for term := range l.term.Line {
+		if !slices.Contains(self.Posts, term.Holder) {
+			self.Posts = append(self.Posts, term.Holder)
+		}
+	}
 	if h.shedAt, h.grown = h.plan.Review(now, self, l.keys.Revoked), 0; h.shedAt != control.Never {
 		h.shedAt = min(h.shedAt, now+shedGap)
 	}

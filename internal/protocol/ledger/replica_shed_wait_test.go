@@ -123,3 +123,20 @@ func TestANeighbourThatHasToldOfASmallQuotaIsNotWaitedFor(t *testing.T) {
 	p.publish(5 * smallSegment)
 	m.await("shedding", time.Minute, func() bool { _, found := m.firstOnNoneOf(1, 2); return found })
 }
+
+func TestFullDisksWaitForALargeTabletThatWentOffBeforeAnyRoll(t *testing.T) {
+	m, p := shortOfRoom(t, triangleAndOne, 0)
+	for _, n := range m.nodes[1:3] {
+		n.disk.SetCapacity(4 * segmentBytes)
+	}
+	p.publish(10)
+	m.run(5 * time.Second)
+	m.crash(3)
+	p.total += 10 * smallSegment
+	m.run(3 * time.Minute)
+	if n, found := m.firstOnNoneOf(1, 2); found {
+		t.Fatalf("no tablet has packet %d", n)
+	} else if reason := m.status(0).Reason; !strings.Contains(reason, "no word from "+m.nodes[3].identity.Name) {
+		t.Errorf("the post says %q", reason)
+	}
+}

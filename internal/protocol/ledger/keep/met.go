@@ -39,16 +39,16 @@ func (k *Keeper) Remember(rooms map[site.ID]uint32) *Keeper {
 	return k
 }
 
-// misses reports that a member which was met is silent, and is not known to lack room for so many segments.
+// silent lists the members that were met and do not answer, unless they are known to lack room for so many segments.
 // Where the roll is full, silence means only that others are roomier.
-func (k *Keeper) misses(old uint32) bool {
+func (k *Keeper) silent(old uint32) (ids []site.ID) {
 	if len(k.answers) >= maxAnswers-1 {
-		return false
+		return nil
 	}
 	for id, room := range k.rooms {
 		if room >= old && !k.hears(id) {
-			return true
+			ids = append(ids, id)
 		}
 	}
-	return false
+	return ids
 }

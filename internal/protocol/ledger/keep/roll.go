@@ -15,6 +15,8 @@ import (
 const (
 	// maxAnswers bounds the members that answer, who are the roomiest.
 	maxAnswers = 64
+	// mostHeard bounds the members that are remembered for an answer alone, since a thief can make those up.
+	mostHeard = 16 * maxAnswers
 	// leastGap is the least time between rounds.
 	leastGap = 100 * time.Millisecond
 	// refreshGap is the time after which a round is called only to see who is still there.
@@ -36,6 +38,8 @@ type Self struct {
 	Present, Doubtful store.Spans
 	// Post holds the term that Epoch names.
 	Post site.ID
+	// Posts has all that have held a term.
+	Posts []site.ID
 	// DiskWait is how long its last deletion waited for the disk.
 	DiskWait time.Duration
 	// HasSpare says that the site has a spare, and so room for a second copy of everything, whether or not that answers.
@@ -69,7 +73,7 @@ func (a answer) compare(b answer) int {
 
 // differs reports whether two answers would make different plans.
 func (a answer) differs(b answer) bool {
-	return a.Epoch != b.Epoch || a.Room != b.Room || a.Old != b.Old || a.Misses != b.Misses || !slices.Equal(a.held, b.held)
+	return a.Epoch != b.Epoch || a.Room != b.Room || a.Old != b.Old || a.Misses != b.Misses || a.Missed != b.Missed || !slices.Equal(a.held, b.held)
 }
 
 // after compares rounds, whose numbers may wrap. Round 0 is before all.
@@ -88,9 +92,7 @@ type Keeper struct {
 	// own is what this node would answer now, and said what it last did.
 	own, said answer
 	saidAt    time.Duration
-	// roomy has the members of this epoch whose last answers had room for every old segment, and how many that was.
-	roomy map[site.ID]uint32
-	// rooms has the members that this node has met, and their room as last heard. It is Unlimited until then.
+	// rooms has the members that this node has met or heard answer, and their room as last heard. It is Unlimited until then.
 	rooms map[site.ID]uint32
 
 	shedder
@@ -99,7 +101,7 @@ type Keeper struct {
 
 // New returns a keeper that has heard nothing, for segments of so many packets.
 func New(me site.ID, segment uint64, node Node) *Keeper {
-	return &Keeper{segment: segment, node: node, roomy: map[site.ID]uint32{}, rooms: map[site.ID]uint32{}, own: answer{Holding: message.Holding{ID: me}}}
+	return &Keeper{segment: segment, node: node, rooms: map[site.ID]uint32{}, own: answer{Holding: message.Holding{ID: me}}}
 }
 
 func (k *Keeper) hears(id site.ID) bool {
@@ -134,10 +136,7 @@ func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) 
 		}
 	}
 	k.enter(now, heard.Round)
-	if _, known := k.roomy[heard.ID]; heard.ID != k.self.Post && (known || len(k.roomy) < maxAnswers) {
-		k.roomy[heard.ID] = heard.Room
-	}
-	if _, met := k.rooms[heard.ID]; met {
+	if _, met := k.rooms[heard.ID]; met || heard.Room >= heard.Old && len(k.rooms) < mostHeard {
 		k.rooms[heard.ID] = heard.Room
 	}
 	heard.Room = usefulRoom(heard)
@@ -184,7 +183,6 @@ func (k *Keeper) answerTime() time.Duration { return 2*k.turn() + patience }
 func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (due time.Duration) {
 	if self.Epoch != k.self.Epoch {
 		k.proofs, k.questions = proofs{}, nil
-		clear(k.roomy)
 	}
 	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return gone(id) })
 	k.Met(self.Post)
@@ -195,7 +193,6 @@ func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (
 		k.plan = nil
 	}
 	k.describe(self)
-	maps.DeleteFunc(k.roomy, func(id site.ID, room uint32) bool { return room < k.own.Old || gone(id) })
 	if self.Epoch == 0 || k.round == 0 && (self.Head == 0 || k.own.Room > self.Head) {
 		return control.Never
 	}
@@ -237,7 +234,11 @@ func (s Self) oldRoom() uint32 {
 func (k *Keeper) describe(self Self) {
 	k.self = self
 	own := answer{Holding: message.Holding{Epoch: self.Epoch, ID: k.own.ID, Room: self.oldRoom(), Old: max(self.Head+1, Recent) - Recent}}
-	own.Room, own.Misses = usefulRoom(own.Holding), k.misses(own.Old)
+	silent := k.silent(own.Old)
+	own.Room, own.Misses = usefulRoom(own.Holding), len(silent) > 0
+	if tablets := slices.DeleteFunc(silent, func(id site.ID) bool { return slices.Contains(self.Posts, id) }); len(tablets) > 0 {
+		own.Missed = slices.Min(tablets)
+	}
 	own.held = self.Held.Clip(store.Span{To: uint64(own.Old) * k.segment})
 	if own.differs(k.own) {
 		k.own, k.plan = own, nil

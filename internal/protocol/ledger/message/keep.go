@@ -26,6 +26,8 @@ type Holding struct {
 	Round, Old, Room uint32
 	// Misses says that a member which this one has met is silent, and may have room for them all.
 	Misses bool
+	// Missed is such a member that has never been the post, or 0.
+	Missed site.ID
 }
 
 // Challenge floods a call for a member to read a segment from its disk, in this round or a later one. Its tail has the IDs of any others who are to.
