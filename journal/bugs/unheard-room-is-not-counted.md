@@ -9,10 +9,10 @@
 
 **Cause.** Only spares, and tablets that had answered a roll in this term, counted as room for a second copy.
 
-**Fix.** Every member that a node has met, as a neighbour or as a post, counts as room until it says otherwise, and the node saves whom it has met. An answer to the roll says whether one of them is silent. [The journal](../no-timer-for-a-second-copy.md#what-a-silent-member-is-worth) has the rule.
+**Fix.** Every member that a node has met, as a neighbour or as a post, counts as room until it says otherwise, and the node saves the eight roomiest with its state. An answer to the roll says whether one of them is silent. [The journal](../no-timer-for-a-second-copy.md#what-a-silent-member-is-worth) has the rule.
 A node tells each new neighbour its room, so a small tablet that is off holds nobody over a quota (`TestANeighbourThatHasToldOfASmallQuotaIsNotWaitedFor`).
 
-**Cost.** On a site with no other room for two copies, tablets go over their quotas while a roomy member is off. A node saves a small file when it meets a member for the first time, and each new link carries one more message.
+**Cost.** On a site with no other room for two copies, tablets go over their quotas while a roomy member is off. The state file grows by about 150 bytes, and each new link carries one more message.
 
 **What the rule allows.** An operator who forces a promotion gives up on all who are silent. A disk that is really full waits for every silent member with room (`TestFullDisksWaitForALargeTabletThatWentOffBeforeAnyRoll`) but a post that has been replaced. That one keeps the history up to its end, and else each takeover would stop a site of small disks.
 

@@ -102,7 +102,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		postClock: postClock{now: now},
 	}
 	// These come first, since opening the log raises its format, and a folder that is refused must stay as it was.
-	err := errors.Join(l.openState(), l.openFacts(), l.openMeetings())
+	err := errors.Join(l.openState(), l.openFacts())
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,6 @@ type history struct {
 	urgent  *reading.Urgent // never beyond the mark
 	read    *lineage.Term   // whose history readers get
 	shedding
-	met    meetings
 	doubts []*doubt
 	// caughtUp says that the node has had all that it is meant to keep, since it started, fell behind or jumped.
 	caughtUp bool
@@ -113,7 +112,7 @@ func (l *replica) wakeHistory(now time.Duration) {
 
 func (l *replica) greetHistory(now time.Duration, n *neighbour) {
 	h := &l.history
-	l.meet(n)
+	l.meet(now, n)
 	h.backlog.Joined(n.port)
 	h.fetcher.Joined(n.port)
 }

@@ -127,7 +127,7 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Doubtful: l.log.Doubtful()}
 	self.DiskWait, self.HasSpare = l.log.TrimWait(), len(l.keepingSpares()) > 0
 	self.Overfull = len(held) - int(l.roomWithin(0))
-	l.noteMet()
+	l.noteMet(now)
 	for from, to := range l.log.SyncedRuns {
 		self.Held.Add(store.Span{From: from, To: to})
 	}
@@ -199,7 +199,7 @@ func (l *replica) handOver(now time.Duration) bool {
 }
 
 func (l *replica) newKeeper() *keep.Keeper {
-	return keep.New(l.me.ID, l.log.SegmentPackets(), keeperHost{l}).Remember(l.history.met.Rooms)
+	return keep.New(l.me.ID, l.log.SegmentPackets(), keeperHost{l}).Remember(l.state.Met.Rooms)
 }
 
 // keeperHost is the replica as a keep.Node.

@@ -1,8 +1,10 @@
 package keep
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
+	"slices"
 
 	"tidecast/internal/base/site"
 )
@@ -24,11 +26,16 @@ func (k *Keeper) ForgetMet(keeps func(site.ID) bool) {
 	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return !keeps(id) })
 }
 
-// Meetings is what a restart must keep. Each room is rounded up, so that it seldom changes.
+// mostSaved is enough: if that many roomy members answer, the site has room for two copies without any other.
+const mostSaved = 8
+
+// Meetings is what a restart must keep, which is the roomiest. Each room is rounded up, so that it seldom changes.
 func (k *Keeper) Meetings() map[site.ID]uint32 {
-	rooms := make(map[site.ID]uint32, len(k.rooms))
-	for id, room := range k.rooms {
-		rooms[id] = uint32(min(uint64(1)<<bits.Len32(room)-1, Unlimited))
+	rounded := func(id site.ID) uint32 { return uint32(min(uint64(1)<<bits.Len32(k.rooms[id])-1, Unlimited)) }
+	ids := slices.SortedFunc(maps.Keys(k.rooms), func(a, b site.ID) int { return cmp.Or(cmp.Compare(rounded(b), rounded(a)), cmp.Compare(a, b)) })
+	rooms := map[site.ID]uint32{}
+	for _, id := range ids[:min(len(ids), mostSaved)] {
+		rooms[id] = rounded(id)
 	}
 	return rooms
 }
