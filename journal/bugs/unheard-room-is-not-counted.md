@@ -17,3 +17,6 @@ A node tells each new neighbour its room, so a small tablet that is off holds no
 **What the rule allows.** An operator who forces a promotion gives up on all who are silent. A disk that is really full waits for every silent member with room (`TestFullDisksWaitForALargeTabletThatWentOffBeforeAnyRoll`) but a post that has been replaced. That one keeps the history up to its end, and else each takeover would stop a site of small disks.
 
 **A wrong turn.** Counting the silent was undone once, because the audit's `branch-beyond-quotas` stayed over its quota: small tablets across a split passed for large ones. That case was then staged with a restart, which relied on the forgetting. With rooms told on meeting, it has its first staging back.
+
+The meetings first had a file of their own. That one more write moved the timing of every simulated run, and three kept trials then missed `rate`. One showed [a real fault](tolls-end-the-trials-of-peers.md), which is mended.
+The other two, `many-equal-cuts` and `930043`, [still pass only by their timing](kept-trials-pass-by-luck.md). The state file takes the meetings along with the mark, at no further write.
