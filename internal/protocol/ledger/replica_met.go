@@ -21,7 +21,7 @@ type meetings struct {
 // meet tells a new neighbour this node's room, which it takes for unlimited until then.
 func (l *replica) meet(now time.Duration, n *neighbour) {
 	l.history.plan.Told(n.id, keep.Unlimited)
-	l.shedBy(now + shedGap) // which saves that, also on an idle site
+	l.saveMet(now, l.state.Met.Since)
 	if room := l.room(); room != keep.Unlimited {
 		l.tell(n, 1, message.Encode(message.Roll{Room: room}, nil), control.Soon)
 	}
@@ -47,7 +47,12 @@ func (l *replica) noteMet(now time.Duration) {
 	for _, n := range l.neighbours {
 		plan.Met(n.id)
 	}
-	if rooms := plan.Meetings(); since != m.Since || !maps.Equal(rooms, m.Rooms) {
+	l.saveMet(now, since)
+}
+
+func (l *replica) saveMet(now time.Duration, since TermID) {
+	m := &l.state.Met
+	if rooms := l.history.plan.Meetings(); since != m.Since || !maps.Equal(rooms, m.Rooms) {
 		*m, l.state.stale = meetings{since, rooms}, true
 		l.choresBy(now + lazyMarkSave)
 	}

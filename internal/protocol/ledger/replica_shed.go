@@ -260,6 +260,7 @@ func (h keeperHost) Trust(id site.ID, credential, raw []byte) keep.Trust {
 func (l *replica) heardOfKeeping(now time.Duration, from *neighbour, raw []byte) {
 	if roll, _, ok := message.Decode[message.Roll](raw); ok && roll.Room != 0 {
 		l.history.plan.Told(from.id, roll.Room)
+		l.saveMet(now, l.state.Met.Since)
 	} else if l.history.plan.Hear(now, raw, func(subject uint64) { l.tellOthers(from, subject, raw, control.Soon) }) {
 		l.shedBy(now + shedGap/100)
 	}
