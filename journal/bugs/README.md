@@ -13,7 +13,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto can drop readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
 | loss | [A routine report can be lost with its tablet's disk in its first half minute or more, though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
-| loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
 | security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | security | [A member in a crowd can pose as its speaker, and is not named](listener-poses-as-its-speaker.md) |
@@ -40,6 +39,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [After a kill, `subscribe --cursor` into a pipe can repeat 4,096 bytes, or skip what its reader had not taken](pipe-repeats-or-loses-its-last-lines.md) |
+| wrong | [In one drawn trial, tablets are listed as having received an order with no record that they had it](receipt-of-a-frozen-tablet-is-unproved.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
@@ -118,7 +118,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1121
+## Fixed: 1125
 
 | Kind | Bug |
 | --- | --- |
@@ -154,6 +154,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A flipped bit in a branch's last packet lost its whole batch](flipped-bit-in-a-branchs-last-packet.md) |
 | loss | [One flipped bit lost a whole spool, moved a marker, or crashed every start](flipped-bit-loses-whole-spool.md) |
 | loss | [Folders in memory count as three disks](folders-in-memory-count-as-disks.md) |
+| loss | [`--follow` took a date in the log's own folder for that of each old file](follow-dates-files-by-the-logs-own-folder.md) |
 | loss | [`--follow` dropped a heading with two dates](follow-drops-a-heading-with-two-dates.md) |
 | loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
 | loss | [`publish --follow` skipped files if the clock went back before it had learnt their naming](follow-learns-a-naming-after-the-clock-goes-back.md) |
@@ -189,6 +190,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A long route was published, and reached no other ATAK](long-route-reaches-no-other-atak.md) |
 | loss | [A loose card swallows a queued SOS](loose-card-swallows-a-queued-sos.md) |
 | loss | [A mark could fit a new reading that had the same packet id](mark-fits-a-reused-packet-id.md) |
+| loss | [Reports on different subjects wait 30 s each, in turn, before a neighbour keeps them](markers-wait-in-turn-for-a-keeper.md) |
 | loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
 | loss | [Of several missed orders on one topic, ATAK got only the last](missed-orders-of-one-topic-never-reach-atak.md) |
 | loss | [Moving a topic between bridges, or splitting one, lost readings](moved-topic-loses-readings.md) |
@@ -288,6 +290,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
 | loss | [Two stations with one host name lost each other's readings](two-gauges-with-one-host-name-lose-readings.md) |
 | loss | [An acknowledgement that no post has heard is lost with its tablet's disk](unheard-acknowledgement-dies-with-its-disk.md) |
+| loss | [Tablets shed down to one copy though a roomy tablet or a replaced post was only switched off](unheard-room-is-not-counted.md) |
 | loss | [Revoking a post with an earlier release's roster forgot late tablets that were never heard](unheard-tablet-of-a-roster-with-no-census.md) |
 | loss | [A unit that only the second `cot-in` heard never appeared while it kept reporting](unit-heard-by-second-bridge-never-appears.md) |
 | loss | [A warning of what a later term had stranded ended with a restart](unsure-warning-ends-with-a-night-off.md) |
@@ -911,6 +914,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A revocation that came on a stick stopped an honest post](import-of-a-revocation-stops-the-post.md) |
 | hang | [A publisher was answered `unknown` for good, after the post had dropped its unaccepted tail](index-remembers-a-dropped-update.md) |
 | hang | [An install that failed spent the site's first start](install-without-sudo-spends-the-first-start.md) |
+| hang | [A note that only a neighbour had holds up its boat's reports at a post that lacks history](kept-note-holds-up-a-boats-positions.md) |
 | hang | [A report with no key waits for the post's lost history](keyless-report-waits-for-lost-history.md) |
 | hang | [A card that was mounted late would keep the node from starting](late-card-keeps-the-service-off.md) |
 | hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
