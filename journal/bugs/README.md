@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 96
+## Open: 98
 
 | Kind | Bug |
 | --- | --- |
@@ -56,6 +56,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
 | hang | [A site of small disks stops once its only large tablet has died, until that tablet is revoked](one-dead-tablet-stops-a-site-of-small-disks.md) |
+| hang | [An upgraded site that runs only on late tablets waits for one of the first, or for `promote`](upgrade-disowns-late-tablets.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
@@ -95,6 +96,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Three drawn sites under a tide of load break `delay`](sites-under-a-tide-are-late.md) |
 | promise | [6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300](six-thousand-processes-collapse.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
+| promise | [An MQTT bridge refuses to replace its only topic if that is a shared one](sole-shared-topic-cannot-be-replaced.md) |
 | promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
 | promise | [A tablet in reach waits over a minute for a link if more than 15 others must move first](tablet-waits-for-a-long-chain.md) |
@@ -119,7 +121,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1125
+## Fixed: 1127
 
 | Kind | Bug |
 | --- | --- |
@@ -575,6 +577,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [At a broker that allows no notes, a quick hand-back could reverse a topic's readings](mqtt-topic-goes-backwards-at-a-hand-back.md) |
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
 | wrong | [A unit's second alarm was taken for a repeat of one that had been dismissed](new-alarm-after-deleted-one-is-not-shown.md) |
+| wrong | [A new MQTT bridge published a moved topic's readings again](new-bridge-publishes-a-moved-topic-again.md) |
 | wrong | [A new crew's ATAK never got the orders that the last crew had read](new-crew-is-never-given-orders-that-the-last-one-read.md) |
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
 | wrong | [After a takeover with hundreds of orders, a crew that is off can be listed as missing though it had acknowledged](new-post-calls-an-acknowledged-crew-missing.md) |
@@ -960,6 +963,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [`republish` filled the post's disk for good](republish-fills-the-post-for-good.md) |
 | hang | [A term that only rescues a branch deposes a quiet post, and stops the site](rescue-deposes-a-quiet-post-and-stops-the-site.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
+| hang | [After a restart, full disks waited for a tablet that had too little room](restart-doubles-an-absent-tablets-room.md) |
 | hang | [A restarted `cot-in` sent no alert for as long as an overload lasted](restarted-cot-in-holds-every-alert.md) |
 | hang | [A spare that was away never relieves a post that has restarted with a failing disk](restarted-failing-post-is-never-relieved.md) |
 | hang | [A spare that has just restarted is not briefed for 4 s, and cannot take over](restarted-spare-is-briefed-late.md) |

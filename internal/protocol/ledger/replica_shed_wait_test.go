@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidecast/internal/protocol/ledger/keep"
 )
 
 var triangleAndOne = [][2]int{{0, 1}, {0, 2}, {1, 2}, {2, 3}}
@@ -138,5 +140,13 @@ func TestFullDisksWaitForALargeTabletThatWentOffBeforeAnyRoll(t *testing.T) {
 		t.Fatalf("no tablet has packet %d", n)
 	} else if reason := m.status(0).Reason; !strings.Contains(reason, "no word from "+m.nodes[3].identity.Name) {
 		t.Errorf("the post says %q", reason)
+	}
+}
+
+func TestARestartAddsNothingToTheRoomOfATabletThatIsOff(t *testing.T) {
+	k := keep.New(1, smallSegment, nil)
+	k.Told(2, keep.Recent+4)
+	if rooms := k.Meetings(); rooms[2] != 4 {
+		t.Errorf("it saves %v", rooms)
 	}
 }

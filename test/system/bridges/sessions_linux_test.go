@@ -195,3 +195,18 @@ func TestWhatWasSavedGoesOnceAfterAChangeOfBroker(t *testing.T) {
 		})
 	}
 }
+
+func TestANewBridgeReadsNoSessionWhoseTopicHasMoved(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	first := s.subscribe("--topic", "gauges/#")
+	s.subscribe("--topic", "gauges/#", "--session", "weir", "--state", t.TempDir())
+	first.stop(syscall.SIGTERM)
+	s.broker.send("gauges/4", 1, 10)
+	s.expectOnce("gauges/4", 10)
+	s.subscribe("--topic", "pumps/#")
+	s.broker.send("pumps/1", 1, 3)
+	s.expectOnce("pumps/1", 3)
+	s.expectOnce("gauges/4", 11)
+}

@@ -26,7 +26,10 @@ func (r *run) sessionToBorrow(k known, c choice) string {
 	for _, listed := range current {
 		other := k.recordOf(listed.Session)
 		// The third and fourth releases began a session with each change, so theirs may hold second copies.
-		isOnlyCopy := other.Format == notesFormat && other.Post != ""
+		// So does a session whose topic has moved to another bridge.
+		isOnlyCopy := other.Format == notesFormat && other.Post != "" && !slices.ContainsFunc(current, func(third record) bool {
+			return third.Session != other.Session && other.mayHoldAnyOf(k.recordOf(third.Session).Topics)
+		})
 		if isOnlyCopy && !other.Left && !other.Named && other.Session != c.session && len(other.Topics.all()) > 0 &&
 			!other.mayHoldAnyOf(r.topics()) && r.mayOpen(other) && !slices.Contains(r.passed, other.Session) {
 			return other.Session

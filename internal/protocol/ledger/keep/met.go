@@ -3,7 +3,6 @@ package keep
 import (
 	"cmp"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"tidecast/internal/base/site"
@@ -29,13 +28,12 @@ func (k *Keeper) ForgetMet(keeps func(site.ID) bool) {
 // mostSaved is enough: if that many roomy members answer, the site has room for two copies without any other.
 const mostSaved = 8
 
-// Meetings is what a restart must keep, which is the roomiest. Each room is rounded up, so that it seldom changes.
+// Meetings is what a restart must keep, which is the roomiest.
 func (k *Keeper) Meetings() map[site.ID]uint32 {
-	rounded := func(id site.ID) uint32 { return uint32(min(uint64(1)<<bits.Len32(k.rooms[id])-1, Unlimited)) }
-	ids := slices.SortedFunc(maps.Keys(k.rooms), func(a, b site.ID) int { return cmp.Or(cmp.Compare(rounded(b), rounded(a)), cmp.Compare(a, b)) })
+	ids := slices.SortedFunc(maps.Keys(k.rooms), func(a, b site.ID) int { return cmp.Or(cmp.Compare(k.rooms[b], k.rooms[a]), cmp.Compare(a, b)) })
 	rooms := map[site.ID]uint32{}
 	for _, id := range ids[:min(len(ids), mostSaved)] {
-		rooms[id] = rounded(id)
+		rooms[id] = k.rooms[id]
 	}
 	return rooms
 }
