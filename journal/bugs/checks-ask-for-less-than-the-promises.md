@@ -37,3 +37,5 @@ These later changes also ask for less than before. Each was weighed against the 
 | `TestAnAlarmThatThePostHeardTooIsTheCrews` holds to 30 s only a device that is claimed after its alarm. | Not judged. The promises do not speak of it. |
 | Three planted bugs of revocation each disable more than one guard. | No promise is asked less. One guard alone is not tested. |
 | In the ledger's tests of small disks, nodes that are down have never started. The campaign draws images of disks, and no longer copies. | No promise is asked less, but fewer faults are drawn. |
+
+The checker owes no neighbour's copy of a revoked member's report. A second reader grants that, but finds it a little wide, since it ignores when the revocation came.

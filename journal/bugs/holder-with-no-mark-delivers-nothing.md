@@ -13,3 +13,5 @@
 With three or more holders, run 2 has three disks. But they are not on the panel, so a spare that hears the panel may give that number to another update, which `prefix` forbids too.
 
 **What this does not cover.** A post could send nothing beyond its panel until it is marked, so that every copy carries its mark. The two runs would then differ. That adds a round trip and a sync to every update's delay, and fails where the panel is reached through other tablets. It was not built.
+
+**Does the argument hold?** A tester (a model) who had not written it says: not as written, since the post syncs before it sends, and so run 2 has three disks. The fix above is rejected mainly for its cost.

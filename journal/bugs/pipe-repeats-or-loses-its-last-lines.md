@@ -9,3 +9,5 @@
 The cursor file is the same in both, and the pipe is gone. Run 1 needs the bytes again, and run 2 does not. Only that program knows which it was, and a pipe has no way back.
 
 **What this does not cover.** The next run could say which updates are in doubt, or stop and ask. It does neither. A program that saves the cursor with its own data gets each update once.
+
+**Does the argument hold?** A tester (a model) who had not written it says: only for one update after a power cut. To write one update at a time, and move the cursor once `FIONREAD` shows the pipe drained, would mend the rest.

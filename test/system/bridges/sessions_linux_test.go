@@ -210,3 +210,12 @@ func TestANewBridgeReadsNoSessionWhoseTopicHasMoved(t *testing.T) {
 	s.expectOnce("pumps/1", 3)
 	s.expectOnce("gauges/4", 11)
 }
+
+func TestABridgeTellsOfASessionThatItLeavesThoughAnotherHasReadIt(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.subscribe("--topic", "gauges/#").stop(syscall.SIGTERM)
+	s.subscribe("--topic", "pumps/#").stop(syscall.SIGTERM)
+	s.subscribe("--topic", "levels/#").await(`"gauges/#"\], is left for the bridge`)
+}
