@@ -49,3 +49,19 @@ A fourth round, against dd9fb38, gave these. 64 programs lose 18% at the median,
 | 3 | 681; 714; 720 | 674; 618; 689 |
 | 8 | 1,736; 1,728; 1,750 | 1,700; 1,446; 1,557 |
 | 64 | 6,048; 5,735; 5,873 | 5,035; 4,641; 4,798 |
+
+## The sixth release's fixes
+
+89f110f and 8a631294 were timed in turn with the same command, three runs each, on an idle AMD EPYC with 32 cores.
+
+| case | 89f110f | with the fixes | change of the median |
+| --- | --- | --- | --- |
+| Flat out, 100 bytes | 180,722; 174,347; 165,148 | 165,354; 147,870; 184,015 | -5% |
+| Flat out, 1 KB | 34,480; 35,806; 35,050 | 32,855; 23,659; 28,662 | -18% |
+| 1 program that waits | 435; 414; 389 | 380; 377; 354 | -9% |
+| 2 | 433; 488; 430 | 421; 379; 387 | -11% |
+| 3 | 678; 644; 659 | 707; 571; 584 | -11% |
+| 8 | 1,678; 1,531; 1,480 | 1,705; 1,481; 1,371 | -3% |
+| 64 | 7,004; 6,225; 7,397 | 5,883; 5,371; 5,497 | -22% |
+
+The whole run took 9% more processor time. The ranges overlap for 100 bytes, and for 3 and 8 programs. All the fixes were timed together.
