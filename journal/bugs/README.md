@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 100
+## Open: 102
 
 | Kind | Bug |
 | --- | --- |
@@ -14,6 +14,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto can drop readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
 | loss | [A routine report can be lost with its tablet's disk in its first half minute or more, though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
+| loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
 | security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | security | [A member in a crowd can pose as its speaker, and is not named](listener-poses-as-its-speaker.md) |
@@ -41,6 +42,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [After a kill, `subscribe --cursor` into a pipe can repeat 4,096 bytes, or skip what its reader had not taken](pipe-repeats-or-loses-its-last-lines.md) |
 | wrong | [In one drawn trial, tablets are listed as having received an order with no record that they had it](receipt-of-a-frozen-tablet-is-unproved.md) |
+| wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [At a post that lacks history, a report in doubt can come twice, marked `may_repeat`](report-in-doubt-can-come-twice.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
@@ -123,7 +125,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1127
+## Fixed: 1124
 
 | Kind | Bug |
 | --- | --- |
@@ -295,7 +297,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
 | loss | [Two stations with one host name lost each other's readings](two-gauges-with-one-host-name-lose-readings.md) |
 | loss | [An acknowledgement that no post has heard is lost with its tablet's disk](unheard-acknowledgement-dies-with-its-disk.md) |
-| loss | [Tablets shed down to one copy though a roomy tablet or a replaced post was only switched off](unheard-room-is-not-counted.md) |
 | loss | [Revoking a post with an earlier release's roster forgot late tablets that were never heard](unheard-tablet-of-a-roster-with-no-census.md) |
 | loss | [A unit that only the second `cot-in` heard never appeared while it kept reporting](unit-heard-by-second-bridge-never-appears.md) |
 | loss | [A warning of what a later term had stranded ended with a restart](unsure-warning-ends-with-a-night-off.md) |
@@ -687,7 +688,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A road that an MQTT topic no longer listed stayed closed](reopened-road-stays-closed-over-mqtt.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
 | wrong | [A replaced post accepts when its power returns](replaced-post-accepts-when-its-power-returns.md) |
-| wrong | [A post that was cut off, and its tablets, called themselves current for 5 s though a successor had accepted more](replaced-post-counts-as-current.md) |
 | wrong | [At a broker that allows no notes, a plain split repeated readings](replaced-posts-bridge-takes-the-session-back.md) |
 | wrong | [A report comes twice after the post returns on an old disk whose reads fail](report-comes-twice-after-an-old-disk.md) |
 | wrong | [A report followed a recovered one, and passed earlier ones](report-follows-a-recovered-one-out-of-turn.md) |
@@ -965,7 +965,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [`republish` filled the post's disk for good](republish-fills-the-post-for-good.md) |
 | hang | [A term that only rescues a branch deposes a quiet post, and stops the site](rescue-deposes-a-quiet-post-and-stops-the-site.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
-| hang | [After a restart, full disks waited for a tablet that had too little room](restart-doubles-an-absent-tablets-room.md) |
 | hang | [A restarted `cot-in` sent no alert for as long as an overload lasted](restarted-cot-in-holds-every-alert.md) |
 | hang | [A spare that was away never relieves a post that has restarted with a failing disk](restarted-failing-post-is-never-relieved.md) |
 | hang | [A spare that has just restarted is not briefed for 4 s, and cannot take over](restarted-spare-is-briefed-late.md) |

@@ -1,6 +1,6 @@
 # What became of each bug that was known at 89f110f
 
-Independent testers (models) found 251 failing cases, of which 5 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 103 are open.
+Independent testers (models) found 251 failing cases, of which 5 are open. A reader (a model) listed 168 faults that the project's own pages and checks admitted, of which 104 are open.
 Each link leads to the bug's entry, with its cause or its proof.
 
 ## The testers' cases
@@ -362,7 +362,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N97 | An overlay in memory counts as a disk | [Fixed](overlay-in-memory-loses-accepted-updates.md): `TestMemoryIsSeenThroughOverlaysAndImages`. |
 | N98 | A killed `cot-out` loses an SOS | [**Open**](killed-cot-out-loses-its-socket.md): `TestACrewIsToldJustIfItsBridgeWasKilled`. [Fixed in part](killed-cot-out-loses-an-sos.md): `TestACallIsOnDiskAsSoonAsItIsRead`. |
 | N99 | On an upgraded site, a revocation can end the warning of a missing branch, and let `export` pass | [Fixed](revocation-hides-an-old-branch.md): `TestARevokedMembersClaimOnAnUpgradedSiteEndsOnlyOnTheOperatorsWord`. |
-| N100 | A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again | [Fixed](replaced-post-counts-as-current.md): `TestNobodyBesideAReplacedPostCountsAsCurrentSinceItsSuccessorBegan`, `TestAPostThatIsReplacedDoesNotCountAsCurrent`. |
+| N100 | A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again | [**Open**](replaced-post-counts-as-current.md): `TestAPostThatIsReplacedDoesNotCountAsCurrent`. |
 | N101 | Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died | [**Open**](news-of-a-death-is-late-or-wrong.md): `TestTheOnlyCrewLeftIsNotCutOff`, `TestAnOldReportDoesNotPassForCurrent`. |
 | N102 | A cut-off spare that rescues a branch can make a branch of all that the working post has accepted | [Fixed](rescuing-spare-strands-the-site.md): `TestAPostOutbidsALoneTermHoweverLateItHearsOfIt`. [Fixed](lone-spare-strands-the-site.md): `TestALoneSparesTermStrandsNothingThatThePostHasAccepted`. |
 | N103 | A tablet that crashes within 4 s of a fork gives needless `branch` notices | [**Open**](crash-after-a-fork-gives-needless-notices.md): `TestACrashGivesNoNoticeForNumbersThatWereNeverTold`. |

@@ -1,24 +1,18 @@
-# A post that was cut off, and its tablets, called themselves current for 5 s though a successor had accepted more
-- State: fixed
+# A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again
+- State: open
 - Kind: wrong
 - Case: N100
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestNobodyBesideAReplacedPostCountsAsCurrentSinceItsSuccessorBegan` in `internal/lab/sim`, and `TestAPostThatIsReplacedDoesNotCountAsCurrent` in `internal/protocol/ledger`
+- Test: `TestAPostThatIsReplacedDoesNotCountAsCurrent` in `internal/protocol/ledger`, which skips while this shows
+
+A post that is cut off, and the tablets that follow it, count as current for 5 s, though a successor may already have accepted more; the check was changed and the nodes were not.
 
 At 89f110f the evidence was in bugs/simulator-charged-an-update-to-the-wrong-post (seed 551453).
 
-**Cause.** An echo proves that the post had no successor when it sent that beat, but the post went by it for 5 s after it arrived.
+**Cause.** An echo proves that the post had no successor when it sent that beat, and the post goes by it for 5 s after it arrives.
 
-**Fix.** The post dates its word by the latest beat or batch that two of its panel have answered. The pulse carries that age, and every node adds it to `stale_s`.
-A shorter life for an echo would only have been another timer, since a promotion needs no silence. A forced promotion leaves the old post its panel, so that side counts as current in its own history.
+**What was weighed.** A shorter life is only another timer, since a promotion needs no silence. The cure is to date the post's word by the beat that two of its panel have echoed, and carry that age in the pulse.
+That adds the beat's round trip to every `stale_s`, which pages and bridges hold to 5 s, so beats would have to be quicker too.
 
-**Cost.** One byte in a pulse, and a larger `stale_s`. These are its median and its highest, over 160 s at the end of a simulated chain of nine:
-
-| stream | loss | before | after |
-| --- | --- | --- | --- |
-| none | none | 1.2 s, 1.6 s | 1.9 s, 2.4 s |
-| none | 20% | 1.9 s, 4.3 s | 3.1 s, 6.6 s |
-| 50 a second | none | 0.6 s, 0.8 s | 1.1 s, 1.5 s |
-| 50 a second | 20% | 0.9 s, 1.7 s | 1.5 s, 2.9 s |
-
-So in the second row a page says that it is out of date for 3% of the time.
+**Tried, and undone.** [A patch](../lost/stale-by-the-panels-answer.patch) carries that age in the pulse, and mends this. But `stale_s` rose by 0.5 to 1.2 s, so that a healthy tablet 100 hops out read 5.2 s. A far site fell to 73% of its cut, and a planted bug was no longer caught.
+The simulator now holds a node to any post's acceptances, until a promotion or a theft.

@@ -27,8 +27,8 @@ const (
 )
 
 // freshness works out when a node last knew that it had all that the post had accepted. It compares no clocks: each
-// pulse says how old its stamp is. A node that can deliver a pulse's head was current when that stamp was made, unless
-// the post had been replaced since it asked its witnesses. So an echo, or a frame that has lain in a socket, makes nothing seem newer.
+// pulse says how old its stamp is. A node that can deliver a pulse's head was current when that stamp was made, if
+// two witnesses stood by the post. So an echo, or a frame that has lain in a socket, makes nothing seem newer.
 type freshness struct {
 	startedAt   time.Duration // stands in for moments that are not known
 	whole, live moment        // see Stale
@@ -55,8 +55,6 @@ type spell struct {
 type moment struct {
 	at    time.Duration
 	known bool
-	// doubt is for how long before that the post may have had a successor.
-	doubt time.Duration
 }
 
 // leftEpoch is what a node knew as it left an epoch.
@@ -66,7 +64,7 @@ type leftEpoch struct {
 }
 
 type datedHead struct {
-	moment
+	at      time.Duration
 	packets uint64
 }
 
@@ -80,8 +78,8 @@ func (f *freshness) note(now time.Duration, pulse *wire.Pulse, madeAt time.Durat
 	if pulse.Stamp <= f.stamp {
 		return false
 	}
-	if pulse.Confirmed.Lately && madeAt >= f.startedAt && f.worthNoting(madeAt) {
-		f.owed = append(f.owed, datedHead{moment{madeAt, true, pulse.Confirmed.Asked}, pulse.Head})
+	if pulse.Confirmed && madeAt >= f.startedAt && f.worthNoting(madeAt) {
+		f.owed = append(f.owed, datedHead{madeAt, pulse.Head})
 	}
 	return f.hear(now, pulse, madeAt)
 }
@@ -113,8 +111,8 @@ func (f *freshness) hear(now time.Duration, pulse *wire.Pulse, madeAt time.Durat
 	if f.stamp > 0 && madeAt-f.made.at < wordLife {
 		lapse += min(now-madeAt, longestWay)
 	}
-	f.made, f.cameAt, f.heardUntil = moment{at: madeAt, known: true}, now, max(lapse, f.heardUntil)
-	f.stamp, f.head, f.confirmed = pulse.Stamp, pulse.Head, pulse.Confirmed.Lately
+	f.made, f.cameAt, f.heardUntil = moment{madeAt, true}, now, max(lapse, f.heardUntil)
+	f.stamp, f.head, f.confirmed = pulse.Stamp, pulse.Head, pulse.Confirmed
 	return back
 }
 
@@ -124,7 +122,7 @@ func (f *freshness) hears(now time.Duration) bool { return f.stamp > 0 && now < 
 // settle takes in how far readers can go, and whether no gap lies behind that.
 func (f *freshness) settle(deliverable uint64, whole bool) {
 	for len(f.owed) > 0 && f.owed[0].packets <= deliverable {
-		if f.live, f.owed = f.owed[0].moment, f.owed[1:]; whole {
+		if f.live, f.owed = (moment{f.owed[0].at, true}), f.owed[1:]; whole {
 			f.whole = f.live
 		}
 	}
@@ -162,20 +160,13 @@ func (n *Node) followFreshness() {
 // moments are the last at which the node was current. A post has no stamps to wait for.
 func (n *Node) moments(now time.Duration) (whole, live moment) {
 	whole, live = n.freshness.whole, n.freshness.live
-	if confirmed := n.confirmation(now); confirmed.Lately && n.ledger.DeliversAllAccepted() {
-		live = moment{now, true, confirmed.Asked}
+	if n.ledger.Confirmed(now) && n.ledger.DeliversAllAccepted() {
+		live = moment{now, true}
 		if _, noGap := n.ledger.DeliveredPackets(); noGap {
 			whole = live
 		}
 	}
 	return whole, live
-}
-
-func (n *Node) confirmation(now time.Duration) wire.Confirmation {
-	if !n.ledger.Confirmed(now) {
-		return wire.Confirmation{}
-	}
-	return wire.Confirmation{Lately: true, Asked: n.ledger.Unconfirmed(now)}
 }
 
 // Touch says whether the node hears a working post now, for the ledger's readers.
@@ -196,18 +187,9 @@ type Staleness struct {
 // Stale tells when this node last knew that it had all that the post had accepted, and when that it had
 // the newest of it. They differ while history fills in behind the live stream.
 func (n *Node) Stale(now time.Duration) (whole, live Staleness) {
+	age := func(m moment) Staleness { return Staleness{now - max(m.at, n.freshness.startedAt), m.known} }
 	wholeAt, liveAt := n.moments(now)
-	return n.freshness.since(now+wholeAt.doubt, wholeAt), n.freshness.since(now+liveAt.doubt, liveAt)
-}
-
-// lag is how far the node is behind its own post, whether or not that has been replaced.
-func (n *Node) lag(now time.Duration) Staleness {
-	whole, _ := n.moments(now)
-	return n.freshness.since(now, whole)
-}
-
-func (f *freshness) since(now time.Duration, m moment) Staleness {
-	return Staleness{now - max(m.at, f.startedAt), m.known}
+	return age(wholeAt), age(liveAt)
 }
 
 // PostHeard tells when the newest word that this node has of any post was made, which may be before the node started.

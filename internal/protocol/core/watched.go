@@ -124,7 +124,7 @@ func (w watched) Condition() (watch.Report, bool) {
 			report.Flags |= flag
 		}
 	}
-	if stale := w.lag(w.now); report.Behind > 0 && (!stale.Known || stale.Age >= watch.LeastLag) {
+	if stale, _ := w.Stale(w.now); report.Behind > 0 && (!stale.Known || stale.Age >= watch.LeastLag) {
 		report.Flags, report.Lag, report.Lacks = watch.Lagging, stale.Age, w.ledger.FirstLacking()
 		set(watch.CatchingUp, pulse.CatchingUp)
 		set(watch.Returned, report.Lacks < w.freshness.missed)

@@ -112,7 +112,7 @@ func (l *replica) wakeHistory(now time.Duration) {
 
 func (l *replica) greetHistory(now time.Duration, n *neighbour) {
 	h := &l.history
-	l.meet(now, n)
+	h.plan.Met(n.id)
 	h.backlog.Joined(n.port)
 	h.fetcher.Joined(n.port)
 }

@@ -27,10 +27,11 @@ const (
 var errLastCopy = errors.New("there is no room, and this tablet keeps old updates that no other disk in reach is known to have, or only one")
 
 type shedding struct {
-	plan   *keep.Keeper
-	quota  int64  // less the digests' share
-	grown  uint64 // packets taken since the disk was last measured
-	shedAt time.Duration
+	plan     *keep.Keeper
+	quota    int64  // less the digests' share
+	grown    uint64 // packets taken since the disk was last measured
+	shedAt   time.Duration
+	metSince TermID // see noteMet
 }
 
 // SegmentRoom is what a segment of that shape may take of a quota or a disk, with its digests.
@@ -127,7 +128,7 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Doubtful: l.log.Doubtful()}
 	self.DiskWait, self.HasSpare = l.log.TrimWait(), len(l.keepingSpares()) > 0
 	self.Overfull = len(held) - int(l.roomWithin(0))
-	l.noteMet(now)
+	l.noteMet()
 	for from, to := range l.log.SyncedRuns {
 		self.Held.Add(store.Span{From: from, To: to})
 	}
@@ -139,11 +140,6 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	}
 	if l.term != nil {
 		self.Post = l.term.Holder
-	}
-	for term := range l.term.Line {
-		if !slices.Contains(self.Posts, term.Holder) {
-			self.Posts = append(self.Posts, term.Holder)
-		}
 	}
 	if h.shedAt, h.grown = h.plan.Review(now, self, l.keys.Revoked), 0; h.shedAt != control.Never {
 		h.shedAt = min(h.shedAt, now+shedGap)
@@ -175,6 +171,27 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	h.fetcher.Review() // the share may have changed
 }
 
+// noteMet tells the keeper of the posts and neighbours since the last forced promotion, by which an operator gave up on all who were silent.
+func (l *replica) noteMet() {
+	h := &l.history
+	var met []site.ID
+	for term := range l.term.Line {
+		if met = append(met, term.Holder); !term.Sure {
+			if h.metSince != term.Term && !h.metSince.IsZero() {
+				h.plan.ForgetMet()
+			}
+			h.metSince = term.Term
+			break
+		}
+	}
+	for _, n := range l.neighbours {
+		met = append(met, n.id)
+	}
+	for _, id := range met {
+		h.plan.Met(id)
+	}
+}
+
 // keepingSpares lists the spares that have made themselves known, and neither lead nor have been revoked.
 // A post that was replaced counts as any other member, but one that only stood in is a spare again.
 func (l *replica) keepingSpares() []site.Member {
@@ -199,7 +216,7 @@ func (l *replica) handOver(now time.Duration) bool {
 }
 
 func (l *replica) newKeeper() *keep.Keeper {
-	return keep.New(l.me.ID, l.log.SegmentPackets(), keeperHost{l}).Remember(l.state.Met.Rooms)
+	return keep.New(l.me.ID, l.log.SegmentPackets(), keeperHost{l})
 }
 
 // keeperHost is the replica as a keep.Node.
@@ -258,10 +275,7 @@ func (h keeperHost) Trust(id site.ID, credential, raw []byte) keep.Trust {
 }
 
 func (l *replica) heardOfKeeping(now time.Duration, from *neighbour, raw []byte) {
-	if roll, _, ok := message.Decode[message.Roll](raw); ok && roll.Room != 0 {
-		l.history.plan.Told(from.id, roll.Room)
-		l.saveMet(now, l.state.Met.Since)
-	} else if l.history.plan.Hear(now, raw, func(subject uint64) { l.tellOthers(from, subject, raw, control.Soon) }) {
+	if l.history.plan.Hear(now, raw, func(subject uint64) { l.tellOthers(from, subject, raw, control.Soon) }) {
 		l.shedBy(now + shedGap/100)
 	}
 }

@@ -31,7 +31,6 @@ type state struct {
 	// ClockLead is how far a spare's clock was last found to be ahead of the post's.
 	ClockLead     time.Duration `json:",omitempty"`
 	FolderClaimed bool          `json:",omitempty"` // see ClaimFolder
-	Met           meetings      `json:",omitzero"`
 	debts.Account
 	election.Record
 	panel.Minutes

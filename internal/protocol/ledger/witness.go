@@ -37,14 +37,6 @@ func (l *Ledger) Confirmed(now time.Duration) bool {
 	return l.post != nil && l.post.tally.Witnesses(now) >= quorum.Size
 }
 
-// Unconfirmed is for how long a post that is Confirmed may have had a successor, without knowing it.
-func (l *Ledger) Unconfirmed(now time.Duration) time.Duration {
-	if l.post == nil {
-		return 0
-	}
-	return now - l.post.tally.UnrivalledAt()
-}
-
 // Witnessed is Confirmed by any two witnesses. That is enough to revoke a spare, whose thief may have the panel on his side.
 func (l *Ledger) Witnessed(now time.Duration) bool {
 	return l.post != nil && l.post.tally.Willing(now) >= quorum.Size

@@ -49,9 +49,9 @@ type Pulse struct {
 	PostWait    float64       // seconds that the oldest offer known to the post has waited
 	HoldingBack bool
 	Lenient     bool // a tablet that falls behind may stop steering the post, and catch up later
-	Confirmed   Confirmation
-	// Young says that the post's term had only just begun.
-	Young bool
+	// Confirmed says that two witnesses had lately answered the post at that Stamp. Without them it
+	// cannot know that it is still the post. Young says that its term had only just begun.
+	Confirmed, Young bool
 	// Failing says that the post's disk takes no writes. It travels as the lowest bit of PostWait, so as to cost nothing otherwise.
 	Failing bool
 	// OwnRadios says that nodes do not share the air, so that tablets are to take no feeders.
@@ -72,13 +72,6 @@ type Pulse struct {
 	// Worst goes towards the post. HasWorst is false on a pulse that goes another way.
 	HasWorst bool
 	Worst
-}
-
-// Confirmation is how far the post knew, at a Stamp, that it was still the post.
-type Confirmation struct {
-	// Lately says that two witnesses had lately answered it. A successor may have begun since it asked them, which was Asked ago.
-	Lately bool
-	Asked  time.Duration
 }
 
 // Worst is the most pressing of each value at a node or beyond it.
@@ -125,23 +118,17 @@ const (
 // An age is rounded up to ageUnit, so that no relay makes the post's word newer. It is read as mostAge at most.
 const ageUnit, mostAge = 4 * time.Millisecond, 10 * 365 * 24 * time.Hour
 
-// Confirmation.Asked is rounded up too, and takes one byte up to 6 s.
-const askedUnit = 50 * time.Millisecond
-
 // Append appends the pulse as it travels.
 func (p *Pulse) Append(b []byte) []byte {
 	changeAge := p.Stamp/changeUnit - p.Changed/changeUnit
 	changed, ceiling := changeAge < oldestChange, p.HasWorst && p.Ceiling > 0
 	wait := uint64(p.PostWait/waitUnit)<<1 | uint64(flagIf(p.Failing, 1))
-	b = append(b, min(byte(p.Patience/patienceUnit), patienceBits)|flagIf(p.Confirmed.Lately, pulseConfirmed)|flagIf(p.Young, pulseYoung))
+	b = append(b, min(byte(p.Patience/patienceUnit), patienceBits)|flagIf(p.Confirmed, pulseConfirmed)|flagIf(p.Young, pulseYoung))
 	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|
 		flagIf(changed, pulseChanged)|flagIf(p.HasWorst, pulseWorst)|flagIf(wait > 0, pulsePostWait)|flagIf(p.Lenient, pulseLenient)|flagIf(p.MinRate > 0, pulseMinRate)|flagIf(ceiling, pulseCeiling))
 	depth := min(p.Depth, depthBits) | uint64(flagIf(p.OwnRadios, 1))*pulseOwnRadios | uint64(flagIf(p.HasWorst && p.Crowded, 1))*pulseCrowded
 	depth |= uint64(flagIf(p.Bulk, 1)) * pulseBulk
 	b = appendNumbers(b, p.Stamp, uint64((p.Age+ageUnit-1)/ageUnit), p.Head, fromRate(p.Pace), depth, before(p.Head, p.Prefix), fromRate(p.Intake))
-	if p.Confirmed.Lately {
-		b = appendNumbers(b, uint64((p.Confirmed.Asked+askedUnit-1)/askedUnit))
-	}
 	if p.MinRate > 0 {
 		b = appendNumbers(b, fromRate(p.MinRate))
 	}
@@ -170,16 +157,13 @@ func (p *Pulse) read(r *Reader) {
 	*p = Pulse{
 		HoldingBack: flags&pulseHoldingBack != 0, CatchingUp: flags&pulseCatchingUp != 0,
 		HasWorst: flags&pulseWorst != 0, Lenient: flags&pulseLenient != 0,
-		Confirmed: Confirmation{Lately: patience&pulseConfirmed != 0}, Young: patience&pulseYoung != 0,
+		Confirmed: patience&pulseConfirmed != 0, Young: patience&pulseYoung != 0,
 		Stamp: r.Uvarint(), Age: time.Duration(min(r.Uvarint(), uint64(mostAge/ageUnit))) * ageUnit,
 		Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(patience&patienceBits)*patienceUnit, 2), Depth: r.Uvarint(),
 	}
 	p.Bulk = p.Depth&pulseBulk != 0
 	p.Depth, p.OwnRadios, p.Crowded = p.Depth&depthBits, p.Depth&pulseOwnRadios != 0, p.Depth&pulseCrowded != 0 && p.HasWorst
 	p.Prefix, p.Intake = before(p.Head, r.Uvarint()), toRate(r.Uvarint())
-	if p.Confirmed.Lately {
-		p.Confirmed.Asked = time.Duration(min(r.Uvarint(), uint64(mostAge/askedUnit))) * askedUnit
-	}
 	if flags&pulseMinRate != 0 {
 		p.MinRate = toRate(r.Uvarint())
 	}

@@ -15,8 +15,8 @@ const (
 	KindCustody
 )
 
-// Roll floods a call for every member's Holding. One with a Room, in segments, calls nobody: it tells a new neighbour the sender's own.
-type Roll struct{ Round, Room uint32 }
+// Roll floods a call for every member's Holding.
+type Roll struct{ Round uint32 }
 
 // Holding is a member's one answer in a round. The stream has so many Old segments, and it has Room for
 // so many. Its tail lists the packets of them that it has synced. The post adds its signature to that.
@@ -26,8 +26,6 @@ type Holding struct {
 	Round, Old, Room uint32
 	// Misses says that a member which this one has met is silent, and may have room for them all.
 	Misses bool
-	// Missed is such a member that has never been the post, or 0.
-	Missed site.ID
 }
 
 // Challenge floods a call for a member to read a segment from its disk, in this round or a later one. Its tail has the IDs of any others who are to.

@@ -23,8 +23,6 @@ type clock struct {
 	at    time.Duration
 	// first is the first since the post was last frozen. Echoes of earlier ones may have lain in a socket for any time.
 	first uint32
-	// sentAt has the times of the latest beats, by their counts.
-	sentAt [64]time.Duration
 }
 
 // Beat returns the beat that the post's duty is to carry now, and when the next is due.
@@ -34,7 +32,7 @@ func (t *Tally) Beat(now time.Duration) (beat message.Beat, next time.Duration) 
 		if b.count++; b.count == 1 || now > b.at+echoLife {
 			b.first = b.count
 		}
-		b.at, b.sentAt[int(b.count)%len(b.sentAt)] = second, now
+		b.at = second
 	}
 	return message.Beat{Count: b.count, Hurried: t.Witnesses(now+echoLife/2) < Size}, b.at + beatGap
 }
@@ -46,22 +44,13 @@ func urgencyOf(beat message.Beat) control.Urgency {
 	return control.Idle
 }
 
-// UnrivalledAt is the latest time at which the post is known to have had no successor: two of its panel have since answered what it sent then.
-func (t *Tally) UnrivalledAt() time.Duration {
-	echoed, _ := t.ofPanel().agreed(func(r receipt) uint64 { return uint64(r.askedAt) })
-	return max(time.Duration(echoed), t.answeredAt)
-}
-
 // renew dates a receipt that is about to replace its witness's last.
 func (t *Tally) renew(now time.Duration, r *receipt) {
 	var old receipt
 	if at := t.receipts.of(r.witness); at >= 0 {
 		old = t.receipts[at]
 	}
-	b := &t.clock
-	if r.askedAt = old.askedAt; r.echo > 0 && r.echo <= b.count && int(b.count-r.echo) < len(b.sentAt) {
-		r.askedAt = max(r.askedAt, b.sentAt[int(r.echo)%len(b.sentAt)])
-	}
+	b := t.clock
 	if r.liveUntil = old.liveUntil; r.echo <= old.echo || r.echo < b.first || r.echo > b.count || now > b.at+echoLife {
 		r.echo, r.heardUntil = old.echo, old.heardUntil
 	} else if r.heardUntil = now + echoLife; b.count-r.echo < lateBeats || now < old.heardUntil {

@@ -40,7 +40,6 @@ type receipt struct {
 	echo         uint32        // the newest beat that it has answered with a disk that works
 	liveUntil    time.Duration // at the post, when that answer lapses
 	heardUntil   time.Duration // the same, even if it was too late to count
-	askedAt      time.Duration // at the post, when that beat first went out
 	hops         uint8         // to the post, or at a relay to the next node on
 	via          control.Port
 	signed       []byte // if it was relayed

@@ -61,9 +61,7 @@ type Tally struct {
 	// ends are the signed packets beyond Confirmed. Marks fall only there, where tablets can verify.
 	ends    []batchEnd
 	movedAt time.Duration // when Confirmed last grew, or had nothing to wait for
-	// answeredAt is when the batch at Confirmed was signed.
-	answeredAt time.Duration
-	awaited    uint64 // the end of the last batch that a publisher waits for
+	awaited uint64        // the end of the last batch that a publisher waits for
 	// trip is the usual time from signing a batch to confirming it: links, queues, decoding and disks.
 	trip time.Duration
 
@@ -159,7 +157,6 @@ func (t *Tally) Confirm(now time.Duration, savedMark uint64) {
 	if t.Confirmed.Packets >= t.term.First && end.Packets > t.term.First { // the term's opening made no trip
 		t.trip += (min(t.lag(now), maxTrip) - t.trip) / 8
 	}
-	t.answeredAt = t.ends[count-1].signedAt
 	t.Confirmed, t.ends, t.movedAt = end, t.ends[count:], now
 }
 
