@@ -32,7 +32,14 @@ func newGauge(t *testing.T, key string) *gauge {
 	g.Config = Config{
 		Path: filepath.Join(t.TempDir(), "gauges.log"), Format: apiwire.Lines, Key: key, Nodes: client.Nodes{client.New(g.post.HTTP, "")},
 		StateDir: t.TempDir(), Accepted: func([]uint64) {},
-		Notice: func(text string) { g.mu.Lock(); g.notices += text + "\n"; g.mu.Unlock() },
+		Notice: func(text string) {
+			g.mu.Lock()
+			// A post may ask for patience just after a run, which says nothing of the log.
+			if !strings.Contains(text, "waiting for two other nodes to confirm") || !strings.HasSuffix(text, "; retrying") {
+				g.notices += text + "\n"
+			}
+			g.mu.Unlock()
+		},
 	}
 	return g
 }
