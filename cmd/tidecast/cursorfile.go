@@ -32,8 +32,9 @@ type cursorFile struct {
 	file      placeFile
 	lock      io.Closer
 	output    *output
-	leftovers *leftovers // nil where the output cannot be mended
-	fresh     bool       // it has never held a cursor
+	leftovers *leftovers  // nil where the output cannot be mended
+	pipe      *pipeWrites // nil where the output is no pipe
+	fresh     bool        // it has never held a cursor
 
 	cursor tidecast.Cursor
 	mark   *outputMark
@@ -58,7 +59,7 @@ func openCursorFile(path string, after *tidecast.Cursor, out *output, warn func(
 	if err != nil {
 		return nil, err
 	}
-	c := &cursorFile{file: file, output: out, cursor: *after}
+	c := &cursorFile{file: file, output: out, pipe: watchPipe(out.w), cursor: *after}
 	if err := c.load(); err != nil {
 		c.close()
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -141,7 +142,10 @@ func (c *cursorFile) print(text []byte, last tidecast.Cursor) (err error) {
 		err = c.announce(last, len(text))
 	}
 	if err == nil && len(text) > 0 {
-		err = c.output.write(text)
+		before := c.output.written
+		if err = c.output.write(text); c.pipe != nil {
+			c.pipe.add(pipeWrite{int(c.output.written - before), c.text()})
+		}
 	}
 	if err != nil || last.Seq == 0 {
 		return err
@@ -232,6 +236,11 @@ func (c *cursorFile) save(cursor tidecast.Cursor) error {
 }
 
 func (c *cursorFile) write() error {
+	_, err := c.file.WriteAt(c.text(), 0)
+	return err
+}
+
+func (c *cursorFile) text() []byte {
 	text := c.cursor.String()
 	if c.mark != nil {
 		text += "\n" + fmt.Sprintf(markFormat, c.cursor.Seq, c.mark.size, c.mark.sum)
@@ -242,8 +251,17 @@ func (c *cursorFile) write() error {
 	if owed := c.rewinding; owed != nil {
 		text += "\n" + fmt.Sprintf(rewindFormat, c.cursor.Seq, owed.Resume, owed.Void, owed.Honest)
 	}
-	_, err := c.file.WriteAt(fmt.Appendf(nil, "%-*s\n", cursorFileSize-1, text), 0)
-	return err
+	return fmt.Appendf(nil, "%-*s\n", cursorFileSize-1, text)
+}
+
+// takeBackUnread moves the place back to what a pipe's reader had taken, if it has gone.
+func (c *cursorFile) takeBackUnread() error {
+	lost := c.pipe.firstLost()
+	if lost == nil {
+		return nil
+	}
+	_, err := c.file.WriteAt(lost.announced, 0)
+	return errors.Join(err, c.file.Sync())
 }
 
 // close cannot lose more than the newest place, which only repeats updates.

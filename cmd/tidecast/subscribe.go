@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -104,6 +106,11 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 			return err
 		}
 		defer s.place.close()
+		signal.Ignore(syscall.SIGPIPE) // the place must go back to what the reader took
+		defer func() { err = errors.Join(err, s.place.takeBackUnread()) }()
+		if s.place.printing.Seq > 0 && s.out.file == nil {
+			notice(cmd, "an earlier run stopped while it printed updates %d to %d, so they may come twice", s.after.Seq+1, s.place.printing.Seq)
+		}
 		node.Placed = s.place.passTo
 		// If an earlier run printed it, its reader has gone back, even if the old place is in the stream again.
 		if owed := s.place.rewinding; owed != nil {

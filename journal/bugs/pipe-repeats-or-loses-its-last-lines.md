@@ -1,13 +1,18 @@
-# After a kill, `subscribe --cursor` into a pipe can repeat 4,096 bytes, or skip what its reader had not taken
+# `subscribe --cursor` into a pipe can repeat 4,096 bytes, and skips what is left in the pipe if the command ends before its reader
 - State: open
 - Kind: wrong
 - Case: W69
 - Found by: a reader (a model) of the manual's warnings
-- Test: `TestAPowerCutRepeatsOneWriteToAPipeAtMost`, which pins the repeat
+- Test: `TestAProgramThatOutlivesItsSubscriberMissesNothing`, which skips while it shows, and `TestAPowerCutRepeatsOneWriteToAPipeAtMost`, which pins the repeat
 
-**Proof.** The command syncs its cursor, and writes to the pipe. In run 1 the power fails just before the write. In run 2 it fails just after the program at the other end has acted on those bytes.
-The cursor file is the same in both, and the pipe is gone. Run 1 needs the bytes again, and run 2 does not. Only that program knows which it was, and a pipe has no way back.
+**Mended so far.** A program that crashed lost all that it had left in the pipe, up to 64 KB, because the place was saved as soon as the pipe took a write. The command now remembers its cursor file as it stood before each write that is still in the pipe.
+When it ends and the reader has gone, the kernel's count of unread bytes is final, and it puts that file back (`TestWhatAProgramHadNotReadWhenItCrashedIsPrintedAgain`).
+A run that follows a write in doubt names the updates that may come twice (`TestARerunSaysWhichUpdatesMayComeTwice`). The cost is two system calls a write, and a broken pipe is now an error message in place of a signal.
 
-**What this does not cover.** The next run could say which updates are in doubt, or stop and ask. It does neither. A program that saves the cursor with its own data gets each update once.
+**What is left.** If the command ends first, or both die together, what was in the pipe is skipped. What a program had taken into its own buffer is skipped too.
 
-**Does the argument hold?** A tester (a model) who had not written it says: only for one update after a power cut. To write one update at a time, and move the cursor once `FIONREAD` shows the pipe drained, would mend the rest.
+**Proof, for one write.** The command syncs its cursor, and writes to the pipe. In run 1 the power fails just before the write. In run 2 it fails just after the program at the other end has acted on those bytes.
+The cursor file is the same in both, and the pipe is gone. Run 1 needs the bytes again, and run 2 does not. A tester (a model) who had not written this upholds it only for one update after a power cut.
+
+**Weighed, and not built.** That tester would write one update at a time, and move the cursor only once the pipe is drained. A stop with a busy program would then repeat what the program goes on to read, and a card whose syncs take 25 ms would pass on 40 updates a second.
+A program that saves the cursor with its own data gets each update once.
