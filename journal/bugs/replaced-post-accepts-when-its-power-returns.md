@@ -12,4 +12,4 @@
 **Fix.** No spare takes over without the panel. See [heirs](../heirs-of-a-panel.md).
 
 **Cost.** The spare waits for `promote`. If an operator gives that word, and the old post then comes back with its panel and no way to the rest, there is still a branch. That is the risk which the spare's status names.
-The case was ported to allow the wait, and the port still fails on 89f110f.
+The case was [restaged](../restaged-cases.md) to allow the wait, and the port still fails on 89f110f.

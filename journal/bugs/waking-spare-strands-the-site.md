@@ -11,4 +11,4 @@
 
 **Fix.** The post waits until its [heirs](../heirs-of-a-panel.md) have saved the new panel.
 
-**Cost.** It accepts nothing while those three sleep. The case was ported to allow that wait, with its reason, and the port still fails on 89f110f.
+**Cost.** It accepts nothing while those three sleep. The case was [restaged](../restaged-cases.md) to allow that wait, with its reason, and the port still fails on 89f110f.

@@ -4,6 +4,7 @@
 Every one is expected to fail, so this fails only if one cannot be staged. Most need root, since each makes
 network, mount and process namespaces of its own. Some need strace, mosquitto, e2fsprogs or FUSE.
 Name some to run only those: test/open/run.py links/lossy-ring-misses-its-rate
+With --restaged it runs those of test/restaged instead, which show fixed bugs and must all pass.
 """
 import argparse
 import concurrent.futures
@@ -17,7 +18,7 @@ import tempfile
 import time
 
 HERE = pathlib.Path(__file__).resolve().parent
-MEANINGS = {"PASS": "did not show", "FAIL": "shows, as expected"}
+MEANINGS = {"PASS": "did not show", "FAIL": "shows"}
 UNSTAGED = "could not be staged"
 
 
@@ -57,22 +58,24 @@ def main():
     parser.add_argument("--seconds", type=int, default=240, help="the time for all of them together")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="how many run at once")
     parser.add_argument("--trials", action="store_true", help="run only those that replay simulated trials, whose results do not depend on the machine")
+    parser.add_argument("--restaged", action="store_true", help="run test/restaged, and fail unless all pass")
     args = parser.parse_args()
-    every = {name(case): case for case in sorted(HERE.glob("*/*-*.py"))}
+    every = {name(case): case for case in sorted(HERE.parent.glob("restaged/*-*.py" if args.restaged else "open/*/*-*.py"))}
     if unknown := set(args.cases) - every.keys():
         sys.exit("no such case: " + ", ".join(sorted(unknown)))
     with tempfile.TemporaryDirectory() as folder, concurrent.futures.ThreadPoolExecutor(args.jobs) as pool:
         program = f"{folder}/tidecast"
         for built, source in ((program, "./cmd/tidecast"), (program + "-map", "./cmd/tidecast-map")):
             subprocess.run(["go", "build", "-o", built, source], cwd=HERE.parent.parent, check=True)
-        chosen = [case for case in args.cases or every if not args.trials or "trials/" in every[case].read_text()]
+        usual = [case for case in every if "runs only by name" not in every[case].read_text()]
+        chosen = [case for case in args.cases or usual if not args.trials or "trials/" in every[case].read_text()]
         build_releases([every[case] for case in chosen], folder)
         deadline = time.monotonic() + args.seconds
-        unstaged = False
+        failed = False
         for case, result in zip(chosen, pool.map(lambda case: run(every[case], program, deadline), chosen)):
             print(case, result, flush=True)
-            unstaged |= result.startswith(UNSTAGED)
-    sys.exit(unstaged)
+            failed |= not result.startswith(MEANINGS["PASS"]) if args.restaged else result.startswith(UNSTAGED)
+    sys.exit(failed)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,51 @@
+# Restaged cases
+
+Independent testers (models) wrote 434 cases that run on real processes. Some stopped staging their fault, and a case that cannot be staged shows nothing. Those are now in `test/restaged`, with
+a new staging and without their controls. `test/open/run.py --restaged --seconds 900` runs them. Each also runs alone on any program: `python3 test/restaged/CASE.py PROGRAM`.
+
+Restaging found one bug that had been called fixed only because its staging broke: [a publisher sticks to a spare that cannot accept](bugs/publisher-sticks-to-a-stand-in-that-cannot-accept.md). It failed as on 89f110f.
+
+## Found on 89f110f
+
+All of these pass now. Most cells are from one run.
+
+| case | why its staging broke, and what it does now | on 89f110f |
+| --- | --- | --- |
+| `late-update-replaces-a-newer-one` | It waited for a second post. It promotes the spare. | Fails: all three old values return |
+| `retry-across-a-split-restores-an-old-file` | The same | Fails: version 1 |
+| `rerun-leaves-an-old-value-in-the-state` | The same | Fails: reading 11 of 40 |
+| `removed-sos-comes-back-when-a-split-heals` | The same | Fails: it is back on three maps |
+| `republished-order-can-never-be-cancelled-or-replaced` | The same | Fails: the old orders stay |
+| `rerun-at-the-losing-post-brings-back-old-readings` | The same, and it promotes the post where that took its role back | Fails: reading 20 of 30 |
+| `late-update-replaces-its-publishers-newer-one` | The same. The second update may wait for the post's promotion. | Fails: "open" |
+| `recovered-file-is-never-readable` | The post went on without its panel. It is promoted. | Fails: 0 of 6 nodes give it |
+| `empty-update-is-listed-as-an-order` | It waited for the empty update, which this story no longer makes. It waits for the branch to end, so only the Go test meets such an update. | Fails: one is listed |
+| `replaced-post-accepts-when-its-power-returns` | The spare took over without the panel. It may now wait. `promote` would make the very branch that its warning names. | Fails: number 2 twice |
+| `waking-spare-strands-the-site` | The post went on without its panel. It may now wait. | Fails: 20 of 21 are undone |
+
+The last counts only updates that were accepted before the sleepers woke, as its finding always said. Today the post accepts none of the 20. The spare takes over on waking, and they come once and in order, marked as recovered.
+
+## Found earlier
+
+All of these pass now, and on 89f110f, which had their fixes. So they were run on da554ec.
+
+| case | why its staging broke, and what it does now | on da554ec |
+| --- | --- | --- |
+| `flipped-bit-in-a-branchs-last-packet` | The post was at times split from its panel. The case chooses the panel. | Fails: 0 of 500 |
+| `stranded-update-in-a-hole-is-published-twice` | The same | Fails: twice |
+| `branch-brings-back-all-dismissed-orders` | The same | Fails: 200 return |
+| `revoked-post-goes-on-publishing` | The stolen post started without its panel. It has three of them. | Fails: the order is delivered |
+| `recovery-lets-in-a-revoked-thief` | A repeated `promote` raises no term. Real takeovers do. | Fails: 10 of 10 |
+| `read-stops-at-a-void-term-on-an-upgraded-site` | `site upgrade` gives term 2, not a million. | Fails: 1 of 111 |
+| `hole-stays-with-a-holder-in-reach` | One flipped bit is mended. It spoils eight bytes. | Fails: 121 s |
+| `restart-forgets-damage-and-last-copy-is-shed` | The same | Fails: the update is lost |
+| `damaged-free-list-crashes-every-start` | The spool has a new format, with no free list. It flips a record's length. | Fails: no start works |
+| `flipped-bit-crashes-every-start` | The spool has a new format. | Fails: no start works |
+| `flipped-bit-moves-marker` | The same | Fails: latitude 41.25 |
+| `photo-under-limit-dropped` | It read the photo as JSON. | Fails: it is dropped |
+| `later-promotion-has-the-earlier-place` | Its **verdict** left out `NONCE`, which the manual's order has. As written it fails, on 89f110f too. | Fails, by the toss of two nonces |
+
+## Left as they are
+
+- `connection-per-event-loses-order` fails now and then on a busy machine. That is [an open bug](bugs/silent-backlog-is-passed.md), as is [`one-slowed-link-stops-a-fast-site`](bugs/one-slowed-link-stops-a-fast-site.md).
+- `newer-mosquitto-drops-readings-unnoticed` passes with mosquitto 2.0.20, which it needs.
