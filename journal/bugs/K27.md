@@ -15,6 +15,7 @@ Every link of these sites loses a fifth of its frames. Each figure is from one r
 | `ring-lossy-1002-photos-reboots` | 64 | 0.86 | **5.54 s** |
 | `ring-lossy-7311`, 31 nodes | 64 | 0.85 | **6.04 s** |
 | `ring-lossy-127170`, 33 nodes | 64 | **0.80** | **5.56 s** |
+| `ring-lossy-115638`, 29 nodes | 64 | **0.82** | **5.08 s** |
 | `chords-lossy-1001-tide-fades` | 247 | 0.85 | **6.31 s** |
 | `ring-lossy-1000-tide-fades` | 64 | **0.44**, and 0.76 on average | Offers pile up at the post |
 

@@ -3,12 +3,12 @@
 - Kind: promise
 - Case: N86
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: no test yet
+- Test: `test/open/links/valley-of-six-thousand-is-stale.py`, which CI does not run
 
-The valley of 6,000 left the list, though it is up to 6.9 s stale at the 95th percentile and 12.6 s at worst, returning tablets need 128 s, and the script that draws it is not in the repository.
+The valley of 6,000 is up to 6.9 s stale at the 95th percentile and 12.6 s at worst, and returning tablets need 128 s.
 
 At 89f110f the evidence was in a0f3c684; performance.md.
 
-One machine can simulate it, but no small site is known to show it. [The valleys of 450 to 2,000](../a-far-end-that-comes-and-goes.md) were at most 5.1 s stale at the 95th percentile, and the 6,000's drawing is lost.
+One machine can simulate it, but no small site is known to show it. [The valleys of 450 to 2,000](../a-far-end-that-comes-and-goes.md) were at most 5.1 s stale at the 95th percentile. The script draws the valley of seed 1, which gave 6.9 s on 1920755a. It takes hours of processor time, and has not been run to its end since.
 Stand-ins of 150 and 450 tablets, in a strip with churn and a dead post, did not end within 150 and 200 s on one core of an overloaded machine, so they gave no figure.
 [A valley with cells](valley-with-cells-is-stale.md) misses the same promise with 80 tablets, but may do so for another reason.
