@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -24,6 +25,8 @@ const (
 	printingFormat = "after update %d, printing bytes %d to %d, up to %s"
 	// rewindFormat is a last line, from just before a branch's notice is printed until the place that it names is saved.
 	rewindFormat = "after update %d, going back to %s (void: %t, honest: %t)"
+	// passedFormat is a last line, while a reader of some subjects has passed over others since its cursor.
+	passedFormat = "after update %d, filter %x has passed over all up to %s"
 )
 
 // cursorFile is where `subscribe` keeps its place, in the stream and in its output. It says what is about to be printed
@@ -43,6 +46,9 @@ type cursorFile struct {
 	printingBytes byteRange
 	// rewinding is a notice that may or may not have been printed, or nil.
 	rewinding *tidecast.BranchError
+	// passed is how far a filter with this checksum had nothing to print after the cursor, or zero.
+	passed tidecast.Cursor
+	filter uint32
 }
 
 // placeFile is what a cursorFile needs of an *os.File.
@@ -117,6 +123,12 @@ func (c *cursorFile) readLine(line string) error {
 		return nil
 	}
 	var last string
+	if _, err := fmt.Sscanf(line, passedFormat, &seq, &c.filter, &last); err == nil {
+		if seq == c.cursor.Seq {
+			c.passed, err = tidecast.ParseCursor(last)
+		}
+		return err
+	}
 	var owed tidecast.BranchError
 	if _, err := fmt.Sscanf(line, rewindFormat, &seq, &last, &owed.Void, &owed.Honest); err == nil {
 		if owed.Resume, err = tidecast.ParseCursor(last); seq == c.cursor.Seq {
@@ -190,17 +202,38 @@ func (c *cursorFile) moveTo(resume tidecast.Cursor) (err error) {
 	if c.rewinding != nil && c.leftovers.remain() {
 		err = c.leftovers.abandon()
 	}
-	c.rewinding = nil
+	c.rewinding, c.passed = nil, tidecast.Cursor{}
 	return errors.Join(err, c.save(resume))
 }
 
-// passTo saves only where a reader of the latest starts. A place that it has passed over may be on a branch of which it printed nothing.
+// setFilter forgets what another filter had passed over. Without one, nothing is passed over.
+func (c *cursorFile) setFilter(subject string, urgent bool) {
+	var filter uint32
+	if subject != "" {
+		filter = crc32.ChecksumIEEE(fmt.Appendf(nil, "%t %s", urgent, subject))
+	}
+	if filter != c.filter {
+		c.filter, c.passed = filter, tidecast.Cursor{}
+	}
+}
+
+// passTo moves the cursor only for a reader of the latest. A place that it has passed over may be on a branch of which it printed nothing.
 func (c *cursorFile) passTo(place tidecast.Cursor) error {
-	if c.cursor != tidecast.Latest {
+	if c.cursor == tidecast.Latest {
+		return c.save(place)
+	} else if c.filter == 0 || c.isInDoubt() {
 		return nil
 	}
-	return c.save(place)
+	if c.fresh {
+		if err := c.save(c.cursor); err != nil {
+			return err
+		}
+	}
+	c.passed = place
+	return c.write()
 }
+
+func (c *cursorFile) isInDoubt() bool { return c.printing.Seq > 0 || c.rewinding != nil }
 
 // firstStray finds an update that may be of another history than an earlier run's last write, or gives -1.
 func (c *cursorFile) firstStray(updates []tidecast.Update) int {
@@ -226,7 +259,9 @@ func (c *cursorFile) save(cursor tidecast.Cursor) error {
 			return err
 		}
 	}
-	c.cursor = cursor
+	if cursor != c.cursor {
+		c.cursor, c.passed = cursor, tidecast.Cursor{}
+	}
 	if err := c.write(); err != nil || !c.fresh {
 		return err
 	}
@@ -250,6 +285,9 @@ func (c *cursorFile) text() []byte {
 	}
 	if owed := c.rewinding; owed != nil {
 		text += "\n" + fmt.Sprintf(rewindFormat, c.cursor.Seq, owed.Resume, owed.Void, owed.Honest)
+	}
+	if c.passed.Seq > 0 && !c.isInDoubt() {
+		text += "\n" + fmt.Sprintf(passedFormat, c.cursor.Seq, c.filter, c.passed)
 	}
 	return fmt.Appendf(nil, "%-*s\n", cursorFileSize-1, text)
 }

@@ -251,3 +251,28 @@ func TestACursorFileKeepsNoPlaceThatWasOnlyPassedOver(t *testing.T) {
 		t.Errorf("it saved %v", place.cursor)
 	}
 }
+
+func TestASubjectsReaderGoesOnFromWhatItHadPassedOver(t *testing.T) {
+	t.Parallel()
+	printed, passed := updateIn(1, 1, "").Cursor, updateIn(1, 90, "").Cursor
+	for _, c := range []struct {
+		name, subject, want string
+		atPassed            any
+	}{
+		{"the same filter", "roads/", "after the passed\n", updateIn(1, 91, "after the passed")},
+		{"another filter", "boats/", "after the printed\n", updateIn(1, 91, "after the passed")},
+		{"a branch of which it printed nothing", "roads/", "after the printed\n", &tidecast.BranchError{Resume: printed}},
+	} {
+		cursor := saveFile(t, printed.String())
+		place, err := openCursorFile(cursor, new(tidecast.Cursor), newOutput(io.Discard), nil)
+		noError(t, err)
+		place.setFilter("roads/", false)
+		noError(t, place.passTo(passed))
+		place.close()
+		node := scriptedNode(t, map[tidecast.Cursor][]any{printed: {updateIn(1, 2, "after the printed")}, passed: {c.atPassed}})
+		var out strings.Builder
+		if err := subscribeInto(t, &out, node, "--subject", c.subject, "--cursor", cursor, "--count=1"); err != nil || out.String() != c.want {
+			t.Errorf("with %s it printed %q: %v", c.name, &out, err)
+		}
+	}
+}

@@ -47,7 +47,7 @@ If this is stopped, run it again, and it goes on from where it was.`,
 		if err := cmp.Or(tidecast.CheckFileName(args[0]), checkAddress(f.cmd, nodes)); err != nil {
 			return err
 		}
-		f.node, f.name = nodes.Any(), args[0]
+		f.node, f.name = nodes.Current(), args[0]
 		f.node.Trouble = tellOfBreaks(f.cmd)
 		return interruptibly(f.cmd, f.run)
 	})
@@ -145,11 +145,23 @@ func openDraft(path, version string) (draft *os.File, unlock func() error, _ err
 	if draft, err = os.OpenFile(filepath.Join(folder, prefix+version), os.O_RDWR|os.O_CREATE, 0o666); err != nil {
 		return nil, nil, err
 	}
-	lock := flock.New(draft.Name())
-	if locked, err := lock.TryLock(); !locked && err == nil { // some sticks have no locks
+	if unlock = lockDraft(draft); unlock == nil {
 		return nil, nil, errors.Join(fmt.Errorf("another command is saving %s", path), draft.Close())
 	}
-	return draft, lock.Close, nil
+	return draft, unlock, nil
+}
+
+// lockDraft gives nil if another command has the draft, or has moved it into place since it was opened.
+func lockDraft(draft *os.File) (unlock func() error) {
+	lock := flock.New(draft.Name(), flock.SetFlag(os.O_RDWR))
+	locked, lockErr := lock.TryLock() // some sticks have no locks
+	opened, openedErr := draft.Stat()
+	named, namedErr := os.Stat(draft.Name())
+	if !locked && lockErr == nil || openedErr != nil || namedErr != nil || !os.SameFile(opened, named) {
+		_ = lock.Close() // nothing was written
+		return nil
+	}
+	return lock.Close
 }
 
 // copyRest takes the hash of the file's first bytes, and checks the whole.

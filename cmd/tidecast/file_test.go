@@ -78,3 +78,18 @@ func TestWhatCannotBeAFileIsRefusedBeforeAnyNodeIsAsked(t *testing.T) {
 		}
 	}
 }
+
+func TestADraftThatAnotherCommandHasMovedIntoPlaceIsNotTakenUp(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "plan")
+	first, unlock, err := openDraft(path, "version")
+	noError(t, err)
+	second, err := os.Open(first.Name())
+	noError(t, err, os.Rename(first.Name(), path), first.Close(), unlock())
+	defer func() { _ = second.Close() }()
+	if lockDraft(second) != nil {
+		t.Error("the saved file was taken for a draft")
+	}
+	if left, err := os.ReadDir(filepath.Dir(path)); len(left) != 1 {
+		t.Errorf("the folder holds %v: %v", left, err)
+	}
+}

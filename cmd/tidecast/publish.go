@@ -182,7 +182,7 @@ func (p *publishing) afterCutLine(cmd *cobra.Command, nodes client.Nodes, counte
 	ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 	defer cancel()
 	wasCut := false
-	_ = nodes.Any().Subscribe(ctx, tidecast.Cursor{Seq: last - 1}, func(updates []tidecast.Update) error { // if it fails, the refusal stands
+	_ = nodes.Current().Subscribe(ctx, tidecast.Cursor{Seq: last - 1}, func(updates []tidecast.Update) error { // if it fails, the refusal stands
 		wasCut = bytes.HasPrefix(line, updates[0].Body)
 		return errCounted
 	})

@@ -35,7 +35,7 @@ tablet needs little of the history for that.`,
 	flags.BoolVar(&options.json, "json", false, "print JSON with each update's subject and number")
 	flags.BoolVar(&options.skipGaps, "skip-gaps", false, "where lost updates leave the state partial, say so and do not fail")
 	return asClientOfAll(cmd, func(nodes client.Nodes, args []string) error {
-		node, prefix, run := nodes.Any(), append(args, "")[0], options.printOnce
+		node, prefix, run := nodes.Current(), append(args, "")[0], options.printOnce
 		if node.Trouble = tellOfBreaks(cmd); options.watch {
 			run = options.printChanges
 		} else if err := checkAddress(cmd, nodes); err != nil {

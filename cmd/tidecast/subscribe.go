@@ -111,7 +111,8 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 		if s.place.printing.Seq > 0 && s.out.file == nil {
 			notice(cmd, "an earlier run stopped while it printed updates %d to %d, so they may come twice", s.after.Seq+1, s.place.printing.Seq)
 		}
-		node.Placed = s.place.passTo
+		s.place.setFilter(o.subject, o.urgent)
+		node.Placed, node.PassedTo = s.place.passTo, s.place.passed
 		// If an earlier run printed it, its reader has gone back, even if the old place is in the stream again.
 		if owed := s.place.rewinding; owed != nil {
 			if err := s.cross(owed); err != nil {
@@ -126,7 +127,7 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 	}
 	for {
 		err := subscribe(cmd.Context(), s.after, s.deliver)
-		if errors.Is(err, errStray) {
+		if node.PassedTo = (tidecast.Cursor{}); errors.Is(err, errStray) {
 			s.after, err = s.place.cursor, s.judgePrinted(*node)
 		}
 		switch {

@@ -194,3 +194,25 @@ func TestAPublisherDoesNotTurnBackToALowerTermAndSaysWhyItWaits(t *testing.T) {
 		t.Errorf("it was told %q, and the log is %q: %v", reason, site.taken, err)
 	}
 }
+
+func TestAPostThatAcceptsIsPreferredToALaterOneThatIsStuck(t *testing.T) {
+	t.Parallel()
+	nodes := Nodes{New("one", ""), New("other", "")}
+	old := &answer{status: tidecast.Status{Role: "post", Term: 1, Accepting: true}}
+	for _, c := range []struct {
+		later tidecast.Status
+		want  uint32
+	}{
+		{tidecast.Status{Uptime: 60}, 1},
+		{tidecast.Status{Uptime: 60, PostChanged: new(30.0)}, 1},
+		{tidecast.Status{Uptime: 60, PostChanged: new(3.0)}, 2},
+		{tidecast.Status{Uptime: 60, Accepting: true}, 2},
+	} {
+		c.later.Role, c.later.Term = "post", 2
+		for _, answers := range [][]*answer{{old, {status: c.later}}, {{status: c.later}, old}} {
+			if s, err := nodes.judge(answers); err != nil || s.Status.Term != c.want {
+				t.Errorf("beside %+v it chose term %d: %v", c.later, s.Status.Term, err)
+			}
+		}
+	}
+}

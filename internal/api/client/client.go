@@ -57,14 +57,17 @@ type Client struct {
 	StopAtUnknownTerm bool
 	// Subject, if set, has Subscribe pass over the updates whose subjects do not start with it.
 	Subject string
+	// PassedTo, if set, is a place that Placed was told of since the cursor that Subscribe is given, under the same Subject.
+	PassedTo tidecast.Cursor
 
-	addresses  []string // see Nodes.Any
-	among      Nodes    // whose addresses those are, or nil
-	token      string
-	proof      []byte      // for a promotion
-	key        string      // for a report
-	conditions http.Header // for a file
-	contact    *contact
+	addresses   []string // see Nodes.Any
+	among       Nodes    // whose addresses those are, or nil
+	keepsToBest bool     // see Nodes.Current
+	token       string
+	proof       []byte      // for a promotion
+	key         string      // for a report
+	conditions  http.Header // for a file
+	contact     *contact
 }
 
 // contact is what a client and its copies have found out about their nodes.
@@ -72,6 +75,8 @@ type contact struct {
 	turns  atomic.Uint32                   // to the next address
 	term   atomic.Uint32                   // in its answer to the last survey, or 0
 	status atomic.Pointer[tidecast.Status] // the last that any survey got, or nil
+	// gathers is set once a proxy seems to pass on only whole requests.
+	gathers atomic.Bool
 }
 
 // New returns a client of the node at address, a host:port. The token may be empty.
@@ -138,7 +143,7 @@ func (c *Client) requestOnce(ctx context.Context, method, path string, body io.R
 		} else if code >= http.StatusInternalServerError {
 			return nil, c.unreachable(ctx, fmt.Errorf("a proxy answered %q", response.Status))
 		}
-		return nil, fmt.Errorf("%s answered %q, which no tidecast node would", c.address(), response.Status)
+		return nil, foreignAnswer{c.address(), response.Status, response.StatusCode}
 	}
 	if code := response.StatusCode; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable && problem.Kind != apiwire.UnknownTerm {
 		return nil, fmt.Errorf("%w at %s (%w)", ErrBusy, c.address(), problem.Native())
@@ -151,6 +156,16 @@ func (c *Client) requestOnce(ctx context.Context, method, path string, body io.R
 
 var conditionalCodes = []int{http.StatusPartialContent, http.StatusNotModified, http.StatusPreconditionFailed}
 
+// foreignAnswer is from a proxy, or from some other program.
+type foreignAnswer struct {
+	address, status string
+	code            int
+}
+
+func (a foreignAnswer) Error() string {
+	return fmt.Sprintf("%s answered %q, which no tidecast node would", a.address, a.status)
+}
+
 // forbiddenError is the refusal of a request that the node has not acted on, for want of a token or a proof.
 type forbiddenError struct{ error }
 
@@ -162,7 +177,7 @@ func roundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	forget := context.AfterFunc(request.Context(), func() { _ = connection.Close() })
-	hangUp := closer(func() error { forget(); return connection.Close() })
+	hangUp := func() error { forget(); return connection.Close() }
 	request.Close = true
 	go func() { _ = request.Write(connection) }() // the answer, or its absence, tells of any failure
 	response, err := http.ReadResponse(bufio.NewReader(connection), request)
@@ -170,16 +185,16 @@ func roundTrip(request *http.Request) (*http.Response, error) {
 		_ = hangUp()
 		return nil, err
 	}
-	response.Body = struct {
-		io.Reader
-		closer
-	}{response.Body, hangUp}
+	response.Body = closing{response.Body, hangUp}
 	return response, nil
 }
 
-type closer func() error
+type closing struct {
+	io.Reader
+	close func() error
+}
 
-func (c closer) Close() error { return c() }
+func (c closing) Close() error { return c.close() }
 
 // unreachable prefers the cause of ctx's end, which shows on the connection only as its closing.
 func (c *Client) unreachable(ctx context.Context, err error) error {

@@ -73,10 +73,10 @@ func (c *Client) OpenFile(ctx context.Context, name string) (*FileReader, error)
 func (c *Client) getPatiently(ctx context.Context, path string, conditions http.Header) (*http.Response, error) {
 	asker := *c
 	for asker.conditions = conditions; ; time.Sleep(reconnectTime) {
-		if err := c.passOverRevoked(ctx); err != nil {
+		if err := c.chooseNode(ctx); err != nil {
 			return nil, err
 		}
-		answer, err := asker.request(ctx, http.MethodGet, path, nil)
+		answer, err := asker.getUntilTurn(ctx, path)
 		if err != nil && ctx.Err() != nil {
 			return nil, ctx.Err()
 		} else if !errors.Is(err, ErrUnreachable) {
@@ -85,6 +85,20 @@ func (c *Client) getPatiently(ctx context.Context, path string, conditions http.
 		}
 		c.trouble(err)
 	}
+}
+
+// getUntilTurn has no timer, since a file's bytes may rightly take any time. A frozen node shows in the surveys.
+func (c *Client) getUntilTurn(ctx context.Context, path string) (*http.Response, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	go c.awaitTurn(ctx, stop)
+	answer, err := c.request(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		stop(nil)
+		return nil, err
+	}
+	body := answer.Body
+	answer.Body = closing{body, func() error { defer stop(nil); return body.Close() }}
+	return answer, nil
 }
 
 // Read implements io.Reader.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"sync"
@@ -127,11 +128,21 @@ func (p *pipeline) Close() {
 }
 
 // exchange passes on the acceptances, and returns the first outcome that is not one.
-func (p *pipeline) exchange(c *Client, from tidecast.Publisher) (setback tidecast.Outcome, _ error) {
+func (p *pipeline) exchange(c *Client, from tidecast.Publisher) (tidecast.Outcome, error) {
+	if c.contact.gathers.Load() {
+		return p.exchangeInBatches(c, from)
+	}
 	request, requestWriter := io.Pipe()
 	p.workers.Go(func() { requestWriter.CloseWithError(p.write(requestWriter)) })
 	defer func() { _ = request.Close() }()
+	answer, err := p.openEndless(c, streamPath(from), request)
+	if err != nil {
+		return tidecast.Outcome{}, err
+	}
+	return p.readOutcomes(c, answer, math.MaxInt)
+}
 
+func streamPath(from tidecast.Publisher) string {
 	format := apiwire.Framed
 	if from.Labelled {
 		format = apiwire.Labelled
@@ -146,10 +157,11 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) (setback tidecas
 	if from.Named {
 		path += "&named=true"
 	}
-	answer, err := c.open(p.life, http.MethodPost, path, request)
-	if err != nil {
-		return setback, err
-	}
+	return path
+}
+
+// readOutcomes closes the answer. Once so many are accepted, it returns the last of them.
+func (p *pipeline) readOutcomes(c *Client, answer io.ReadCloser, owed int) (setback tidecast.Outcome, _ error) {
 	defer func() { _ = answer.Close() }()
 	var outcomes []tidecast.Outcome
 	lines := bufio.NewReaderSize(answer, answerBuffer)
@@ -167,11 +179,14 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) (setback tidecas
 			return outcome.Native(), nil
 		}
 		outcomes = append(outcomes, outcome.Native())
-		if rest, _ := lines.Peek(lines.Buffered()); bytes.IndexByte(rest, '\n') >= 0 {
+		owed--
+		if rest, _ := lines.Peek(lines.Buffered()); owed > 0 && bytes.IndexByte(rest, '\n') >= 0 {
 			continue // those that came together are passed on together
 		}
 		p.watchdog.Reset(p.silence)
-		p.passOn(outcomes)
+		if p.passOn(outcomes); owed == 0 {
+			return outcome.Native(), nil
+		}
 		outcomes = outcomes[:0]
 	}
 }

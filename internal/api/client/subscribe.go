@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -29,6 +30,7 @@ func (c *Client) SubscribeUrgent(ctx context.Context, after tidecast.Cursor, del
 func (c *Client) subscribe(ctx context.Context, filter string, after tidecast.Cursor, deliver func([]tidecast.Update) error) error {
 	var callerErr error
 	given := after // the last place that the caller's own data depends on
+	after = cmp.Or(c.PassedTo, after)
 	placed := func(place tidecast.Cursor) error {
 		if given == tidecast.Latest {
 			given = place
@@ -82,7 +84,7 @@ func (c *Client) follow(ctx context.Context, query string, placed func(tidecast.
 
 // listen has read take an answer that may go on for ever. Any error of read's but a node's notice is taken for a break in the connection.
 func (c *Client) listen(ctx context.Context, path string, read func(http.Header, io.Reader) error) error {
-	if err := c.passOverRevoked(ctx); err != nil {
+	if err := c.chooseNode(ctx); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancelCause(ctx)
@@ -93,7 +95,7 @@ func (c *Client) listen(ctx context.Context, path string, read func(http.Header,
 		return err
 	}
 	defer func() { _ = answer.Body.Close() }()
-	go c.awaitRevocation(ctx, stop)
+	go c.awaitTurn(ctx, stop)
 	silent := time.AfterFunc(longestSilence, func() { stop(silentFor(longestSilence)) })
 	defer silent.Stop()
 	if err = read(answer.Header, watched{answer.Body, silent, longestSilence}); err != nil && apiwire.NewProblem(err).Kind == "" {

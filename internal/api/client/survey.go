@@ -19,6 +19,8 @@ const (
 	longestSurvey = 2 * callTime
 	// askGap is how often a node is asked whether it has become the post, while somebody waits for one.
 	askGap = 200 * time.Millisecond
+	// openingTime is how long a new post is preferred though it does not accept yet. By then one that it has cut off says so too.
+	openingTime = 10 * time.Second
 )
 
 var errOtherSites = errors.New("the nodes that you named are of different sites")
@@ -123,10 +125,15 @@ func (n Nodes) judge(latest []*answer) (s Survey, refusal error) {
 
 // outranks decides between two nodes that each take themselves for the post, as after a takeover that one has not heard of.
 func outranks(a, b tidecast.Status) bool {
-	if a.Term != b.Term {
-		return a.Term > b.Term
+	switch {
+	case a.Term < b.Term:
+		return !outranks(b, a)
+	case a.Term == b.Term:
+		return a.Accepting && !b.Accepting
 	}
-	return a.Accepting && !b.Accepting
+	// What an earlier term takes comes back when the sides meet, which is better than taking nothing.
+	hasOpened := a.Uptime > openingTime.Seconds() && (a.PostChanged == nil || *a.PostChanged > openingTime.Seconds())
+	return a.Accepting || !b.Accepting || !hasOpened
 }
 
 // Best is the post, or else the first node that answers, or else the first, of those that are not revoked. A lone node is not asked.
@@ -148,5 +155,12 @@ func (n Nodes) Any() *Client {
 	for _, node := range n {
 		reader.addresses = append(reader.addresses, node.addresses...)
 	}
+	return reader
+}
+
+// Current is Any for a reader that gives an answer, and so must not stay at a post that has been replaced. It keeps to the Best.
+func (n Nodes) Current() *Client {
+	reader := n.Any()
+	reader.keepsToBest = true
 	return reader
 }

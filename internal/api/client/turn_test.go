@@ -1,0 +1,64 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func TestAReaderOfAnswersKeepsToThePost(t *testing.T) {
+	t.Parallel()
+	var site fakeSite
+	home, spare := site.node(t, "home", "post"), site.node(t, "spare", "spare")
+	var read []string
+	err := Nodes{spare.Client, home.Client}.Current().Subscribe(meshtest.Context(t), tidecast.Cursor{}, func(updates []tidecast.Update) error {
+		if read = append(read, string(updates[0].Body)); len(read) == 2 {
+			return io.EOF
+		}
+		spare.become("post", 2) // and the first has not heard of it
+		return nil
+	})
+	if !errors.Is(err, io.EOF) || !slices.Equal(read, []string{"home", "spare"}) {
+		t.Errorf("it read from %q: %v", read, err)
+	}
+}
+
+func TestAFileIsGotFromTheSpareOnceThePostHasFrozen(t *testing.T) {
+	t.Parallel()
+	frozen := make(chan struct{})
+	isFrozen := func() bool {
+		select {
+		case <-frozen:
+			return true
+		default:
+			return false
+		}
+	}
+	home := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/status" && !isFrozen() {
+			_, _ = io.WriteString(w, `{"site":"site","role":"post","term":1,"accepting":true}`)
+			return
+		} else if !isFrozen() {
+			close(frozen)
+		}
+		<-t.Context().Done()
+	}))
+	t.Cleanup(home.Close)
+	spare := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(apiwire.FileHeader, `{"size":8}`)
+		_, _ = fmt.Fprintf(w, `{"site":"site","role":%q,"term":2,"accepting":%t}`, map[bool]string{false: "spare", true: "post"}[isFrozen()], isFrozen())
+	}))
+	t.Cleanup(spare.Close)
+	file, err := Nodes{New(home.Listener.Addr().String(), ""), New(spare.Listener.Addr().String(), "")}.Current().OpenFile(meshtest.Context(t), "plan")
+	if err != nil || file.Size != 8 || !isFrozen() {
+		t.Errorf("it opened %v: %v", file, err)
+	}
+}
