@@ -1,12 +1,18 @@
-# A bridge whose topics are all replaced leaves their readings, if another bridge has read its session before
-- State: open
+# A bridge whose topics were all replaced left their readings, if another bridge had read its session before
+- State: fixed
 - Kind: loss
 - Case: `edge7/replaced-topics-of-a-visited-bridge-are-left-in-silence`
 - Found by: an independent tester (a model)
-- Test: `TestABridgeTellsOfASessionThatItLeavesThoughAnotherHasReadIt` in `test/system/bridges`, which skips while the silence shows
+- Test: `TestWhatWaitedIsPublishedAndNamedThoughAnotherBridgeHasReadItsSession` and `TestASessionThatWasLeftIsNotReadOnceAnotherHasHadItsTopic` in `test/system/bridges`
 
-**How it shows.** One bridge is stopped while a second first starts, and [reads what waits in its session](replacing-every-topic-leaves-readings-behind.md). More readings come, and the first then starts with all its topics replaced. It publishes none of those.
+**How it showed.** One bridge was stopped while a second first started, and [read what waited in its session](replacing-every-topic-leaves-readings-behind.md). More readings came, and the first then started with all its topics replaced. It published none of those, and in three runs of five it did not name the session.
 
-**Cause.** A session is read in that way only once.
+**Cause.** A session was read in that way only once. And the notice went through the limit on repeated notices, which let only the first session's through. Their order follows a hash of the site.
 
-**Fixed in part.** The bridge may now name the session, as 89f110f did. Its test passed once and failed once, so it is still sometimes silent. That is not traced. The broker keeps the readings for seven days, and a bridge with the old topics gets them.
+**Fix.** Each new bridge reads such a session, however often it has been read, and names every one that it leaves.
+No rule could spare the second reading. One bridge that goes from gauges to pumps to levels leaves the same records as two bridges, of which the first goes from gauges to levels.
+
+A session that was left is still not read if another has ever had one of its topics. Without that, the second test's eleven readings came twice. Such a session is named, and a bridge with its topics gets what it holds.
+
+**Cost.** A later replacement, or a new bridge, publishes up to seven days of a topic that was replaced earlier, before it subscribes. Each reading comes once. The manual says how to end a topic for good.
+`TestWhatWaitedIsPublishedThoughEveryTopicIsReplaced` asked that those ten readings stay out of the stream, and now asks that they be in it.

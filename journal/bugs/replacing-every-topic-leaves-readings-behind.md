@@ -10,7 +10,7 @@
 **Cause.** A bridge finds its former sessions by the topics that they share with it. With none in common, it cannot tell its own old session from that of a second bridge which is stopped.
 
 **Fix.** It need not tell. A bridge that is new to its topics first takes an ordinary turn at each such session that nobody is reading, as a spare's bridge would. It publishes what waits, and leaves the subscriptions.
-The session's record then says `left`, so that no later bridge publishes a removed topic's week. A bridge that finds its own session `left` has come back to its topics, and does the same for the others.
+The session's record then says `left`, and [a later new bridge reads it again](replaced-topics-of-a-visited-bridge-are-left-in-silence.md). A bridge that finds its own session `left` has come back to its topics, and does the same for the others.
 
 **Weighed.** To end the old session would lose a stopped neighbour's later readings. To refuse until the operator says which is meant would stop a second bridge from starting while the first is down.
 A first version asked once for the lease, and so passed over a session whose bridge had just stopped on another machine.

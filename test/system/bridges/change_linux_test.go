@@ -104,6 +104,23 @@ func TestASharedTopicIsReplacedOnlyInTwoStarts(t *testing.T) {
 	s.expectOnce("g/1", 5)
 }
 
+func TestASharedTopicThatWasTheOnlyOneIsReplacedInTwoStarts(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	for _, other := range []string{"y", "z", "other"} { // either session may go on, as their names fall
+		s := startMQTTSite(t)
+		s.with("--topic $share/all/g/+").stop(syscall.SIGTERM)
+		s.with("--topic " + other).stop(syscall.SIGTERM)
+		s.broker.send("g/1", 1, 5)
+		s.broker.send(other, 1, 5)
+		s.with("--topic $share/all/g/# --topic " + other)
+		s.broker.send("g/1/deep", 1, 5)
+		s.expectOnce("g/1/deep", 5)
+		s.expectOnce("g/1", 5)
+		s.expectOnce(other, 5)
+	}
+}
+
 func TestBridgesAreSplitAndMergedWithoutLosingWhatWaits(t *testing.T) {
 	longtest.Only(t)
 	begin(t)

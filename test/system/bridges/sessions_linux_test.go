@@ -70,7 +70,7 @@ func TestWhatWaitedIsPublishedThoughEveryTopicIsReplaced(t *testing.T) {
 	s.broker.send("pumps/1", 1, 7)
 	s.subscribe("--topic", "rain/#")
 	s.repeats("pumps/1", 7)
-	if s.expectOnce("rain/1", 0); len(s.readings("gauges/4")) != 10 {
+	if s.expectOnce("rain/1", 0); len(s.readings("gauges/4")) != 20 {
 		t.Errorf("a topic that was replaced earlier gave %v", s.readings("gauges/4"))
 	}
 	s.subscribe("--topic", "gauges/#")
@@ -211,13 +211,36 @@ func TestANewBridgeReadsNoSessionWhoseTopicHasMoved(t *testing.T) {
 	s.expectOnce("gauges/4", 11)
 }
 
-func TestABridgeTellsOfASessionThatItLeavesThoughAnotherHasReadIt(t *testing.T) {
+func TestWhatWaitedIsPublishedAndNamedThoughAnotherBridgeHasReadItsSession(t *testing.T) {
+	begin(t)
+	s := startMQTTSite(t)
+	s.subscribe("--topic", "gauges/#").stop(syscall.SIGTERM)
+	s.subscribe("--topic", "pumps/#").stop(syscall.SIGTERM)
+	s.broker.send("gauges/4", 1, 50)
+	said := s.subscribe("--topic", "levels/#").printed.String()
+	for _, topic := range []string{"gauges", "pumps"} {
+		if !strings.Contains(said, topic+`/#"], is left for the bridge`) {
+			t.Errorf("it does not name the %s in %q", topic, said)
+		}
+	}
+	if repeats := s.repeats("gauges/4", 50); repeats > 0 {
+		t.Errorf("%d readings came twice", repeats)
+	}
+}
+
+func TestASessionThatWasLeftIsNotReadOnceAnotherHasHadItsTopic(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
 	s := startMQTTSite(t)
 	s.subscribe("--topic", "gauges/#").stop(syscall.SIGTERM)
 	s.subscribe("--topic", "pumps/#").stop(syscall.SIGTERM)
-	if said := s.subscribe("--topic", "levels/#").printed.String(); !strings.Contains(said, `"gauges/#"], is left for the bridge`) {
-		t.Skipf("a known fault: it says only %q", said)
+	wider := s.subscribe("--topic", "pumps/#", "--topic", "gauges/4")
+	s.broker.send("gauges/4", 1, 10)
+	s.expectOnce("gauges/4", 10)
+	wider.stop(syscall.SIGTERM)
+	s.subscribe("--topic", "pumps/#").stop(syscall.SIGTERM)
+	s.subscribe("--topic", "rain/#")
+	if s.expectOnce("rain/1", 0); len(s.readings("gauges/4")) != 11 {
+		t.Errorf("the gauge gave %v", s.readings("gauges/4"))
 	}
 }

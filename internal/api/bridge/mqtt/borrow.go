@@ -25,17 +25,40 @@ func (r *run) sessionToBorrow(k known, c choice) string {
 	}
 	for _, listed := range current {
 		other := k.recordOf(listed.Session)
-		// The third and fourth releases began a session with each change, so theirs may hold second copies.
-		// So does a session whose topic has moved to another bridge.
-		isOnlyCopy := other.Format == notesFormat && other.Post != "" && !slices.ContainsFunc(current, func(third record) bool {
-			return third.Session != other.Session && other.mayHoldAnyOf(k.recordOf(third.Session).Topics)
-		})
-		if isOnlyCopy && !other.Left && !other.Named && other.Session != c.session && len(other.Topics.all()) > 0 &&
-			!other.mayHoldAnyOf(r.topics()) && r.mayOpen(other) && !slices.Contains(r.passed, other.Session) {
+		if !other.Named && other.Session != c.session && len(other.Topics.all()) > 0 && !slices.Contains(r.passed, other.Session) &&
+			!other.mayHoldAnyOf(r.topics()) && r.mayOpen(other) && k.hasOnlyCopies(other, current) {
 			return other.Session
 		}
 	}
 	return ""
+}
+
+// hasOnlyCopies is false for a session whose topic has moved to another bridge, and for one of the third or fourth release,
+// which began a session with each change.
+func (k known) hasOnlyCopies(r record, current []record) bool {
+	return r.Format == notesFormat && r.Post != "" && !slices.ContainsFunc(current, func(listed record) bool {
+		other := k.recordOf(listed.Session)
+		hasHad := func(s subscription) bool { return r.Left && matchesAny(r.Topics.all(), s.Filter) } // perhaps since it was left
+		return other.Session != r.Session && (r.mayHoldAnyOf(other.Topics) || slices.ContainsFunc(other.Past, hasHad))
+	})
+}
+
+// beforeSharedSwitch leaves out what would take over from a shared subscription in a session that was left. The start that was to
+// remove that could not end it, so this one does, and adds the rest afterwards.
+func beforeSharedSwitch(to stage, earlier []record) topics {
+	rest := to.Topics
+	for _, r := range earlier {
+		if d := (topicSwitch{From: []stage{{r.Session, r.Topics}}, To: to}).sides(); r.Left && !d.canBeTried() {
+			isHeir := func(filter string) bool {
+				return !slices.Contains(r.Topics.all(), filter) && slices.ContainsFunc(d.added, func(added request) bool { return added.Filter == filter })
+			}
+			rest = topics{slices.DeleteFunc(slices.Clone(rest.Ordinary), isHeir), slices.DeleteFunc(slices.Clone(rest.Urgent), isHeir)}
+		}
+	}
+	if len(rest.all()) == 0 { // no bridge would find such a session again
+		return to.Topics
+	}
+	return rest
 }
 
 // borrow takes a turn at such a session, unless its own bridge has it.

@@ -314,6 +314,8 @@ func (ch *change) announce(earlier record) {
 		}
 		switch session := c.session; {
 		case c.urgent || !c.isOwn:
+		case ch.successor == nil && len(uncovered(ch.subscribed().all(), ch.plan.all())) > 0:
+			ch.Notice("first ending an earlier change of topics in session " + session)
 		case c.SessionPresent:
 			ch.Notice("subscribed, and resumed session " + session)
 		case earlier.Post != "":

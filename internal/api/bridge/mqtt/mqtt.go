@@ -234,7 +234,8 @@ func (t *turn) take(ctx context.Context, s bridge.Survey) (err error) {
 	}
 	for _, other := range k.inFolder {
 		if len(own.Topics.all()) == 0 && !slices.Contains(t.retiring, other.Session) && other.mayHoldAnyOf(other.Topics) && t.isFree(other.group()) {
-			t.Say("session %s, on %q, is left for the bridge that has those topics; the broker keeps its readings for seven days", other.Session, other.Topics.all())
+			// Say would tell of only the first.
+			t.Notice(fmt.Sprintf("session %s, on %q, is left for the bridge that has those topics; the broker keeps its readings for seven days", other.Session, other.Topics.all()))
 		}
 	}
 	return t.serve(ctx, s)

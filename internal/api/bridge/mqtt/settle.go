@@ -54,6 +54,7 @@ func (t *turn) settleRecord(ctx context.Context) (found record, err error) {
 	for _, session := range t.retiring {
 		retiring = append(retiring, k.recordOf(session))
 	}
+	wanted = beforeSharedSwitch(stage{next.Session, wanted}, append(retiring, found))
 	if next.turnTo(wanted, retiring...); t.hasOneSession && len(retiring) == 0 { // where no topic can move
 		next.Before = nil
 	}

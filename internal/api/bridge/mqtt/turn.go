@@ -16,6 +16,7 @@ import (
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/host/sleep"
+	"tidecast/internal/protocol/ledger/quorum"
 )
 
 const (
@@ -23,8 +24,6 @@ const (
 	longestRetryGap = 8 * time.Second
 	// leasePatience outlasts the lease of a bridge that has stopped.
 	leasePatience = apiwire.LeaseTime + 4*bridge.SurveyGap
-	// echoLife is how long a post counts as confirmed after its witnesses' last word. A spare may take over sooner.
-	echoLife = 5 * time.Second
 	// mostSearched bounds the updates that a search reads. A bridge publishes what waited before much else.
 	mostSearched = 1 << 20
 )
@@ -206,8 +205,9 @@ func (t *turn) isConfirmedSince(then time.Time) bool {
 
 // mayResume is false while a reading that the broker no longer has could be in the stream of a post that has replaced this one.
 // Where no record names a successor, only the witnesses' word from after the connection began rules that out.
+// A post counts as confirmed for an echo's life after their last word, and a spare may take over sooner.
 func (t *turn) mayResume(d *deliveries, connected time.Time) bool {
-	return t.shelf.retains || t.isConfirmedSince(connected.Add(echoLife)) || d.hasNoOrphansToSeek()
+	return t.shelf.retains || t.isConfirmedSince(connected.Add(quorum.EchoLife)) || d.hasNoOrphansToSeek()
 }
 
 // searcher reads at a post that accepts, since only that has the whole stream.

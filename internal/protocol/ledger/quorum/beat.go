@@ -11,8 +11,8 @@ import (
 // which each witness that can write echoes, even while nothing is published.
 const (
 	beatGap = time.Second
-	// echoLife is how long an echo counts. It runs from the echo's arrival, since a loop of slow links may take longer.
-	echoLife = 5 * time.Second
+	// EchoLife is how long an echo counts. It runs from the echo's arrival, since a loop of slow links may take longer.
+	EchoLife = 5 * time.Second
 	// An echo that is lateBeats old may have lain at a relay through a split. It counts only if it follows another, as on a slow loop.
 	lateBeats = 3
 )
@@ -29,12 +29,12 @@ type clock struct {
 func (t *Tally) Beat(now time.Duration) (beat message.Beat, next time.Duration) {
 	b := &t.clock
 	if second := now.Truncate(beatGap); b.count == 0 || second > b.at { // idle links beat on the second too
-		if b.count++; b.count == 1 || now > b.at+echoLife {
+		if b.count++; b.count == 1 || now > b.at+EchoLife {
 			b.first = b.count
 		}
 		b.at = second
 	}
-	return message.Beat{Count: b.count, Hurried: t.Witnesses(now+echoLife/2) < Size}, b.at + beatGap
+	return message.Beat{Count: b.count, Hurried: t.Witnesses(now+EchoLife/2) < Size}, b.at + beatGap
 }
 
 func urgencyOf(beat message.Beat) control.Urgency {
@@ -51,9 +51,9 @@ func (t *Tally) renew(now time.Duration, r *receipt) {
 		old = t.receipts[at]
 	}
 	b := t.clock
-	if r.liveUntil = old.liveUntil; r.echo <= old.echo || r.echo < b.first || r.echo > b.count || now > b.at+echoLife {
+	if r.liveUntil = old.liveUntil; r.echo <= old.echo || r.echo < b.first || r.echo > b.count || now > b.at+EchoLife {
 		r.echo, r.heardUntil = old.echo, old.heardUntil
-	} else if r.heardUntil = now + echoLife; b.count-r.echo < lateBeats || now < old.heardUntil {
+	} else if r.heardUntil = now + EchoLife; b.count-r.echo < lateBeats || now < old.heardUntil {
 		r.liveUntil = r.heardUntil
 	}
 }
