@@ -3,13 +3,22 @@
 - Kind: wrong
 - Case: N91
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestABacklogThatWasPassedMovesNoUnitBack` in `internal/api/bridge/cotin`, which skips while it shows
+- Test: `TestABacklogThatWasPassedMovesNoUnitBack` in `internal/api/bridge/cotin`, which skips while it shows, and for the part that is fixed `TestWhatAnAlertHasPassedDoesNotEndIt` in `test/system/bridges` and `TestACallThatWasHalfOpenAndThenWaitedToBeAcceptedMayBeTheEarlier` in `internal/api/bridge/cotnet`
 
 A new connection [waits only so long](sender-passes-its-own-backlog.md) for its host's earlier ones. What those bring afterwards is behind newer events in the stream.
 
 The case `bridges/connection-per-event-loses-order` failed in 2 of about 90 runs on a busy machine. In the one that was traced, a cancellation entered the stream just after the alert from the next connection, and so cleared it.
 The system completes the two handshakes out of order. The case puts a queue on loopback, and there the bridge read 36 of 60,000 connections out of turn, as their stamps show. A bare listener in Python was handed 4 of 60,000 out of turn, and none on a loopback with no queue.
-So any link that reorders packets can do this, and the proof below does not cover it: the first connection's SYN did come first. A cure must order a host's connections by their SYNs, and wait for any that is half open. A listener is told neither, and that is not built.
+So any link that reorders packets can do this.
+
+**Fixed: a newer alert is not cleared.** A listener is not told when a SYN came, but an accepted socket tells how long its handshake took, and how long ago that ended. Their sum bounds the SYN's time to within 20 ms.
+A cancellation, a deletion or an older alert gives way to a standing alert if it is timed before that, and comes from the same host over another connection that may have been begun first.
+It is still published, with a stamp from before the alert's, which readers already obey. If it would replace the alert in the state, it has no subject.
+On real processes, with each cancellation's handshake held half open, 20 of 20 newer alerts were cleared before and none after. Ten cancellations over later connections, from a clock that had been set back, all took effect.
+
+**Cost.** Take two programs behind one address, where the one with the older connection has the slower clock. It cannot end the other's alert until its clock has passed that alert's time, or for 16 minutes. The log says so. No alarm is hidden, since the rule acts only while one stands.
+
+**Open.** A passed position or marker still counts as the latest, and a passed alert stands after its cancellation. A cancellation with the alert's very time, or with none, still clears it, as does one that the bridge reads after a restart.
 
 **Tried, and undone.** [A patch](../lost/backdated-backlog.patch) called an event late if it came over a host's earlier connection, with a time before that of its uid's last event from a later one.
 Two testers (models) then ran two programs behind one address, one with a wrong clock. A tracker's new alarm reached no ATAK, and a marker froze. That is worse than a unit that moves back until its next report.

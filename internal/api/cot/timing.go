@@ -21,6 +21,21 @@ func Stamp(xml []byte, arrived time.Time) []byte {
 	return slices.Concat(bytes.TrimSuffix(xml, []byte(end)), []byte(stampOpening+formatTime(arrived)+stampClosing))
 }
 
+// StampBefore is a stamp with which readers put an event before one that is stamped at or after then, and is ahead of it
+// in the stream, if the sender's clock agrees.
+func StampBefore(then time.Time) time.Time { return then.Add(-2 * heldAfter) }
+
+// passedMark ends an alert or a cancellation that its bridge has read after a newer alert.
+const passedMark = "<!--passed-->" + end
+
+// AsPassed is such an event, which must not take the newer one's place in the state.
+func (e Event) AsPassed() Event {
+	e.XML = slices.Concat(bytes.TrimSuffix(e.XML, []byte(end)), []byte(passedMark))
+	return e
+}
+
+func (e Event) WasPassed() bool { return e.IsEmergency() && bytes.HasSuffix(e.XML, []byte(passedMark)) }
+
 func cutStamp(text []byte) (xml []byte, arrived time.Time) {
 	at := max(len(text)-StampBytes, 0)
 	arrived, err := time.Parse(stampOpening+timeLayout+stampClosing, string(text[at:]))

@@ -2,6 +2,7 @@
 package cotin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
@@ -47,17 +49,19 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	}
 	return o.RunBeside(ctx, prepare, func(ctx context.Context) error {
 		var readers sync.WaitGroup
-		var raised alarms
+		raised := alarms{say: b.Count}
 		looking, looked := context.WithTimeout(ctx, firstLook)
 		defer looked()
-		readers.Go(func() { raised.follow(ctx, b.Node, looked) })
+		readers.Go(func() { raised.follow(ctx, b.Node, looked, func(alert tidecast.Name) { o.Add(endingOf(alert)) }) })
 		<-looking.Done()
 		for _, port := range ports {
 			b.Notice("taking events " + port.String())
-			readers.Go(func() { readDatagrams(ctx, b, port, raised.ending(func(e cot.Event) { addDatagram(o, port, e) })) })
+			readers.Go(func() {
+				readDatagrams(ctx, b, port, raised.ending(cotnet.Call{}, func(e cot.Event) { addDatagram(o, port, e) }))
+			})
 			if port.streams != nil {
 				serve := func(c *cotnet.Caller) {
-					serveSender(ctx, b, c, raised.ending(func(e cot.Event) { addFrom(ctx, o, c, e) }))
+					serveSender(ctx, b, c, raised.ending(c.Call, func(e cot.Event) { addFrom(ctx, o, c, e) }))
 				}
 				readers.Go(func() { cotnet.Serve(ctx, b, port.streams, serve) })
 			}
@@ -68,7 +72,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 }
 
 func messageOf(o *bridge.Outbox, e cot.Event) *bridge.Message {
-	m := &bridge.Message{Subject: e.Subject(), Body: cot.Stamp(e.XML, stampOf(o, e)), Urgent: e.IsUrgent()}
+	m := &bridge.Message{Subject: e.Subject(), Body: cot.Stamp(e.XML, cmp.Or(e.Arrived, stampOf(o, e))), Urgent: e.IsUrgent()}
 	if e.IsPosition() && len(e.To) == 0 {
 		m.Position, m.NoFix = e.Time, e.Lat == 0 && e.Lon == 0
 	}

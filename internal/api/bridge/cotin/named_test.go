@@ -192,6 +192,21 @@ func TestAnAlertIsOfferedInTheSameBytesHoweverLate(t *testing.T) {
 	}
 }
 
+// The post knows a second copy by its name and by the bytes before its trailer.
+func TestAnAlertIsTheSameUpdateByWhicheverBridge(t *testing.T) {
+	alarm, _ := cot.Parse([]byte(worded("boat", "b-a-o-tbl", "help", time.Now())))
+	here := messageOf(newBarn(t).open().Outbox, alarm)
+	alarm.Arrived = time.Now().Add(time.Minute)
+	there := messageOf(newBarn(t).open().Outbox, alarm)
+	known := func(m *bridge.Message) string {
+		update := m.Update()
+		return nameOf(m.Key, 1) + string(update[:len(update)-labelOf(update).Trailer])
+	}
+	if !isNamed(here) || known(here) != known(there) {
+		t.Errorf("one bridge offers %s, and another %s", known(here), known(there))
+	}
+}
+
 func TestAnAlertWhoseNameIsOnAnEchoIsNotSentAgain(t *testing.T) {
 	t.Parallel()
 	node := &bridgetest.ScriptedNode{Stream: []tidecast.Update{{Cursor: bridgetest.Place(1, 1), Time: time.Now()}}}

@@ -3,7 +3,6 @@ package cotnet
 import (
 	"bytes"
 	"net"
-	"net/netip"
 	"regexp"
 	"sync"
 	"sync/atomic"
@@ -32,7 +31,7 @@ var eventEnd = regexp.MustCompile(`(e\x00?v\x00?e\x00?n\x00?t\s*\x00?|<event\s[^
 // before it reads again.
 type Caller struct {
 	*net.TCPConn
-	host    netip.Addr
+	Call
 	queued  atomic.Bool  // behind earlier connections, so its handler has not begun
 	awaited atomic.Int32 // by later ones
 	done    chan struct{}
@@ -48,7 +47,7 @@ type Caller struct {
 }
 
 func NewCaller(connection *net.TCPConn) *Caller {
-	return &Caller{TCPConn: connection, host: connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), done: make(chan struct{}), wholeReads: 1}
+	return &Caller{TCPConn: connection, Call: callOf(connection), done: make(chan struct{}), wholeReads: 1}
 }
 
 func (c *Caller) Read(into []byte) (int, error) {

@@ -99,6 +99,14 @@ func InflowOf(connection *net.TCPConn) Inflow {
 	return Inflow{Received: info.Bytes_received, Segment: int(info.Rcv_mss), RoundTrip: time.Duration(info.Rtt) * time.Microsecond, HasGap: holds}
 }
 
+// CallAge is the longest that it can be since the first SYN of a connection over which nothing has been sent.
+func CallAge(connection *net.TCPConn) (age time.Duration, known bool) {
+	const tick = 10 * time.Millisecond // of the slowest kernel
+	info := TCPInfo(connection)
+	sinceHandshake, handshake := time.Duration(info.Last_data_sent)*time.Millisecond, time.Duration(info.Rtt)*time.Microsecond
+	return sinceHandshake + handshake + 2*tick, info.Rtt > 0 && info.Total_retrans == 0
+}
+
 func AcknowledgeAtOnce(connection *net.TCPConn) {
 	_ = control(connection, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) }) // it only saves time
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"time"
 )
 
 var errNoMulticast = errors.New("a multicast group can be joined only on Linux")
@@ -25,6 +26,8 @@ func UnreadBytes(*net.TCPConn) int { return 0 }
 func UnacceptedConnections(*net.TCPListener) int { return 0 }
 
 func PeerHasHungUp(*net.TCPConn) bool { return false }
+
+func CallAge(*net.TCPConn) (time.Duration, bool) { return 0, false }
 
 func AcknowledgeAtOnce(*net.TCPConn) {}
 
