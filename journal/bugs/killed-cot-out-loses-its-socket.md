@@ -18,6 +18,10 @@ Nor can the bridge make ATAK wait, since the system completes the write unasked.
 The same holds for an event that has been read, until its sync ends. In one run the power fails then, before the disk has any of it, and in the other ATAK wrote nothing. Again the disk and all later input are the same.
 Not to read before the last sync has ended only leaves the event in the socket, which is the first case. The crew is told of an alert's arrival only after the post has it, so nothing that was confirmed is lost.
 
+Nor does it help to have another process hold the socket, and to take bytes from it only once they are synced. Take any design, with any number of processes. In one run ATAK writes an event, and all of them are killed,
+or the power fails, before any is next scheduled. In the other ATAK writes nothing. A socket's bytes go with its last holder, so the disk and all later input are again the same.
+The write needs no leave from the bridge once ATAK is connected, and to refuse every connection would lose every event. A holder would spare some kills, and cannot spare these.
+
 **Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.
 Another read the whole entry, and does not uphold it in full. Its reasons were not kept, and nothing was built, so the bug does not count as impossible.
-One gap is plain: the proof assumes that the socket dies with the bridge. Another process could hold it for the next run.
+The paragraph on a second process answers the one gap that was plain, and has had no second reader.

@@ -14,5 +14,7 @@ mosquitto's own client shows the same: after a restart, its session gets a readi
 
 **Proof.** The broker restarts, and a sensor connects before the bridge can. In one run the sensor sends a reading, which the broker confirms and discards. In the other it sends none.
 The broker numbers only what it queues, so it sends the bridge the same bytes in both. No waiting brings a reading of which no copy is left.
+The broker confirms and discards while no bridge is connected, so no act of the bridge lies between the two. Nor is refusing such a broker a way out: the sensor is then confirmed just the same, and every reading is lost.
+What is left is to say that it is not known, which the bridge does.
 
-**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.
+**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims. The lines on refusing came later, and have had no second reader.

@@ -230,3 +230,17 @@ func TestABusyOrIdleSenderDoesNotHoldUpItsHostsNextConnection(t *testing.T) {
 		stop()
 	}
 }
+
+func TestEachConnectionThatIsResetIsToldOf(t *testing.T) {
+	var said string
+	b := &bridge.Bridge{Notice: func(text string) { said = text }}
+	for range 2 {
+		sender, connection := bothEnds(t)
+		_, _ = sender.SetLinger(0), sender.Close()
+		serveSender(t.Context(), b, cotnet.NewCaller(connection), func(cot.Event) {})
+		_ = connection.Close()
+	}
+	if b.LastNotices(); !strings.Contains(said, "was reset") || !strings.Contains(said, "2 so far") {
+		t.Errorf("it last said %q", said)
+	}
+}

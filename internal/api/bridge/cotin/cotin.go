@@ -112,7 +112,7 @@ func serveSender(ctx context.Context, b *bridge.Bridge, connection *cotnet.Calle
 	ended, end := context.WithCancel(context.Background())
 	tellOfReset := func(err error) {
 		if ended.Err() == nil && (errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)) {
-			b.Say("the connection from %v was reset: any events that were still on their way are lost", connection.RemoteAddr())
+			b.Count(1, "the connection from %v was reset: any events that were still on their way are lost", connection.RemoteAddr())
 		}
 	}
 	input := bridge.ReaderFunc(func(into []byte) (int, error) {
