@@ -3,7 +3,7 @@
 Independent testers (models) wrote 434 cases that run on real processes. Some stopped staging their fault, and a case that cannot be staged shows nothing. Those are now in `test/restaged`, with
 a new staging and without their controls. `test/open/run.py --restaged --seconds 900` runs them. Each also runs alone on any program: `python3 test/restaged/CASE.py PROGRAM`.
 
-Restaging found one bug that had been called fixed only because its staging broke: [a publisher sticks to a spare that cannot accept](bugs/publisher-sticks-to-a-stand-in-that-cannot-accept.md). It failed as on 89f110f.
+Restaging found one bug that had been called fixed only because its staging broke: [a publisher sticks to a spare that cannot accept](bugs/publisher-sticks-to-a-stand-in-that-cannot-accept.md). It failed as on 89f110f, and is now fixed.
 
 ## Found on 89f110f
 

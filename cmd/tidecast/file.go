@@ -113,5 +113,10 @@ func fileRemove() *cobra.Command {
 		Short: "Take a file out of the list, at the post; its bytes stay in the log",
 		Args:  arguments(1, 1),
 	}
-	return asClient(cmd, func(node *client.Client, args []string) error { return node.RemoveFile(cmd.Context(), args[0]) })
+	return asClientOfAll(cmd, func(nodes client.Nodes, args []string) error {
+		if err := cmp.Or(tidecast.CheckFileName(args[0]), checkAddress(cmd, nodes)); err != nil {
+			return err
+		}
+		return nodes.RemoveFile(cmd.Context(), args[0], time.Minute)
+	})
 }

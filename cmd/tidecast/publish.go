@@ -183,7 +183,7 @@ func (p *publishing) afterCutLine(cmd *cobra.Command, nodes client.Nodes, counte
 	defer cancel()
 	wasCut := false
 	_ = nodes.Current().Subscribe(ctx, tidecast.Cursor{Seq: last - 1}, func(updates []tidecast.Update) error { // if it fails, the refusal stands
-		wasCut = bytes.HasPrefix(line, updates[0].Body)
+		wasCut = len(updates[0].Body) > 0 && bytes.HasPrefix(line, updates[0].Body)
 		return errCounted
 	})
 	if !wasCut {

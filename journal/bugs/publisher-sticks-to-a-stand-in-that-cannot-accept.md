@@ -1,14 +1,16 @@
 # A publisher stayed with a stand-in that could not accept, though the post could
-- State: open
+- State: fixed
 - Kind: hang
 - Case: `takeover/publisher-sticks-to-a-stand-in-that-cannot-accept`
 - Found by: an independent tester (a model)
-- Test: `test/open/rivals/publisher-sticks-to-a-promoted-spare-that-cannot-accept.py`
+- Test: `TestAPostThatAcceptsIsPreferredToALaterOneThatIsStuck`
 
-**How it showed.** In a split, a spare stood in by itself and the post forced a term of its own. One of the spare's two tablets was then switched off. `publish --node POST,SPARE --urgent` offered an order only to the refusing spare, and exited with 1 after 61 s.
+**How it showed.** In a split, a spare had the role and the post went on too. One of the spare's two tablets was then switched off. `publish --node POST,SPARE --urgent` offered an order only to the refusing spare, and exited with 1 after 61 s.
 
-**Cause.** Two posts accepted with no operator, and the publisher prefers the higher term.
+**Cause.** The publisher preferred the higher term, whether or not it accepted.
 
-**What has changed.** [No post forces a term](../../docs/operating/promises.md#when-a-spare-takes-over), so only `promote` gives two. The publisher then waits for the promoted one, and gives its reason. That is meant: whatever the lower term accepted would be stranded, and [could come back after a newer update](late-update-replaces-its-publishers-newer-one.md). `TestAPublisherDoesNotTurnBackToALowerTermAndSaysWhyItWaits` pins this, and passed before too.
+**A wrong guess.** Once only `promote` could give two posts, this was called fixed, and the wait was said to be meant. [Restaged](../restaged-cases.md) with `promote`, it failed as on 89f110f.
 
-**It was called fixed only because its staging broke.** [Restaged](../restaged-cases.md) with `promote`, it fails as on 89f110f. The command has sent nothing before, and its error does not say that the post accepts. The operator must promote the other post, or name it alone, to publish there.
+**Fix.** A later post that does not accept yields to an earlier one that does, once it has run and had the role for 10 s. Before that it is probably opening its term, and the earlier one has yet to notice.
+
+**Cost.** What the earlier post takes is a branch, and comes back under other numbers. [The publisher's counter](late-update-replaces-its-publishers-newer-one.md) keeps its values in order.

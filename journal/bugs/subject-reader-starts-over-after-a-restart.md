@@ -9,4 +9,4 @@ After its tablet restarted, the reader made it fetch 100,000 shed updates again,
 
 The node now sends its place as it passes over others, at most once a second. See [who moves a reader's cursor](../who-moves-a-cursor.md).
 
-Cost: such a place can lie on a branch of which the reader got nothing. The Go client crosses that by itself. `--cursor` [does not save it](subject-reader-stops-at-a-branch-it-never-read.md).
+Cost: such a place can lie on a branch of which the reader got nothing. The Go client crosses that by itself. `--cursor` [keeps it apart](subject-reader-starts-over-after-a-reboot.md).

@@ -9,4 +9,4 @@
 
 The file now keeps only what was printed, and the progress lasts as long as the command.
 
-Cost: as before this release, a new run reads again from its last match.
+Cost: a new run read again from its last match, which was [a bug too](subject-reader-starts-over-after-a-reboot.md).

@@ -137,7 +137,12 @@ func (c *Client) requestOnce(ctx context.Context, method, path string, body io.R
 	}
 	defer func() { _ = response.Body.Close() }()
 	var problem apiwire.Problem
-	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&problem) != nil || problem.Reason == "" {
+	var outcome apiwire.Outcome
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<16)) // what is cut short is no JSON
+	if method == http.MethodDelete && json.Unmarshal(text, &outcome) == nil && outcome.Verdict != "" {
+		return nil, &tidecast.PublishError{Outcome: outcome.Native()}
+	}
+	if json.Unmarshal(text, &problem) != nil || problem.Reason == "" {
 		if code := response.StatusCode; code == http.StatusTooManyRequests || code == http.StatusRequestTimeout {
 			return nil, fmt.Errorf("%w at %s (a proxy answered %q)", ErrBusy, c.address(), response.Status)
 		} else if code >= http.StatusInternalServerError {

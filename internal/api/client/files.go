@@ -13,6 +13,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/host/sleep"
 )
 
 func filePath(name string) string { return "/v1/files/" + url.PathEscape(name) }
@@ -24,12 +25,34 @@ func (c *Client) Files(ctx context.Context) ([]tidecast.File, error) {
 	return list.Files, err
 }
 
-// RemoveFile is tidecast.Node.RemoveFile.
-func (c *Client) RemoveFile(ctx context.Context, name string) error {
+// RemoveFile is tidecast.Node.RemoveFile at whichever of the nodes is the post. It retries for so long.
+func (n Nodes) RemoveFile(ctx context.Context, name string, patience time.Duration) error {
 	if err := tidecast.CheckFileName(name); err != nil {
 		return err
 	}
-	return c.await(ctx, http.MethodDelete, filePath(name), nil, new(apiwire.Outcome))
+	for began, inDoubt := time.Now(), false; ; sleep.For(ctx, askGap) {
+		post, err := n.Best(ctx)
+		if err == nil {
+			attempt, cancel := context.WithTimeoutCause(ctx, patience/2, silentFor(patience/2))
+			err = post.await(attempt, http.MethodDelete, filePath(name), nil, new(apiwire.Outcome))
+			cancel()
+		}
+		failed, answered := errors.AsType[*tidecast.PublishError](err)
+		if err == nil || inDoubt && errors.Is(err, tidecast.ErrNoFile) {
+			return nil
+		} else if answered {
+			err, inDoubt = errors.New(failed.Reason), inDoubt || failed.Verdict == tidecast.Unknown && !failed.Untaken
+		} else if errors.Is(err, ErrUnreachable) && !errors.Is(err, errNoConnection) {
+			inDoubt = true
+		}
+		switch mayGoOn := ctx.Err() == nil && time.Since(began) < patience; {
+		case mayGoOn && answered && n.mayTakeLater(ctx, failed, false), mayGoOn && errors.Is(err, ErrUnreachable):
+		case inDoubt:
+			return fmt.Errorf("not known whether removed: %w", err)
+		default:
+			return err
+		}
+	}
 }
 
 // FileReader reads one version of a file, and reconnects by itself. If the file has been replaced or removed by then, or

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast"
 	"tidecast/internal/host/sleep"
 )
 
@@ -15,6 +16,8 @@ const readersSurvey = time.Second
 // node is the one of several that a reader has turned to.
 func (c *Client) node() *Client { return c.among[c.contact.turns.Load()%uint32(len(c.among))] }
 
+func (c *Client) turnTo(node *Client) { c.contact.turns.Store(uint32(slices.Index(c.among, node))) }
+
 // chooseNode turns a client of several nodes to one that it may read from.
 func (c *Client) chooseNode(ctx context.Context) error {
 	if len(c.among) < 2 {
@@ -22,7 +25,7 @@ func (c *Client) chooseNode(ctx context.Context) error {
 	} else if c.keepsToBest {
 		best, err := c.among.Best(ctx)
 		if err == nil {
-			c.contact.turns.Store(uint32(slices.Index(c.among, best)))
+			c.turnTo(best)
 		}
 		return err
 	}
@@ -46,8 +49,15 @@ func (c *Client) awaitTurn(ctx context.Context, stop context.CancelCauseFunc) {
 	for node := c.node(); sleep.For(ctx, SurveyTime); {
 		if s, err := c.among.Survey(ctx); c.among.isRevoked(node) {
 			stop(errRevoked)
-		} else if c.keepsToBest && err == nil && s.Node != nil && s.Node != node {
+		} else if ctx.Err() == nil && err == nil && s.Node != nil && s.Node != node && (c.keepsToBest || s.Status.Accepting && node.isOutOfTouch()) {
+			c.turnTo(s.Node)
 			stop(fmt.Errorf("%s is now the node to ask", s.Status.Name))
 		}
 	}
+}
+
+// isOutOfTouch is true of a node that is getting no new updates.
+func (c *Client) isOutOfTouch() bool {
+	said := c.contact.status.Load()
+	return said != nil && (said.Role == "post" && !said.Accepting || said.PostContact == tidecast.CutOff || said.PostContact == tidecast.PostSilent)
 }

@@ -1,13 +1,16 @@
 package client
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
@@ -60,5 +63,44 @@ func TestAFileIsGotFromTheSpareOnceThePostHasFrozen(t *testing.T) {
 	file, err := Nodes{New(home.Listener.Addr().String(), ""), New(spare.Listener.Addr().String(), "")}.Current().OpenFile(meshtest.Context(t), "plan")
 	if err != nil || file.Size != 8 || !isFrozen() {
 		t.Errorf("it opened %v: %v", file, err)
+	}
+}
+
+func TestAReaderLeavesANodeThatIsCutOffForThePost(t *testing.T) {
+	t.Parallel()
+	var site fakeSite
+	home, spare := site.node(t, "home", "post"), site.node(t, "spare", "spare")
+	var read []string
+	err := Nodes{spare.Client, home.Client}.Any().Subscribe(meshtest.Context(t), tidecast.Cursor{}, func(updates []tidecast.Update) error {
+		if read = append(read, string(updates[0].Body)); len(read) == 2 {
+			return io.EOF
+		}
+		spare.status.Store(&tidecast.Status{Site: "site", Role: "spare", Term: 1, PostContact: tidecast.CutOff})
+		return nil
+	})
+	if !errors.Is(err, io.EOF) || !slices.Equal(read, []string{"spare", "home"}) {
+		t.Errorf("it read from %q: %v", read, err)
+	}
+}
+
+func TestARemovalInDoubtIsRetriedOrSaidToBe(t *testing.T) {
+	t.Parallel()
+	const unknown, refused = `{"verdict":"unknown","reason":"alone","retry_after_s":1}`, `{"verdict":"refused","reason":"no"}`
+	gone, _ := json.Marshal(apiwire.NewProblem(tidecast.ErrNoFile))
+	for want, answers := range map[string][]string{
+		"<nil>":                         {unknown, string(gone)},
+		"not known whether removed: no": {unknown, refused},
+		"no":                            {refused},
+		tidecast.ErrNoFile.Error():      {string(gone)},
+	} {
+		var asked atomic.Int32
+		post := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusGatewayTimeout)
+			_, _ = io.WriteString(w, answers[asked.Add(1)-1])
+		}))
+		if err := (Nodes{New(post.Listener.Addr().String(), "")}).RemoveFile(meshtest.Context(t), "plan", time.Minute); fmt.Sprint(err) != want {
+			t.Errorf("after %q it gave %v, want %s", answers, err, want)
+		}
+		post.Close()
 	}
 }
