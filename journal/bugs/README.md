@@ -3,14 +3,13 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 102
+## Open: 100
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Bridges leave out events and messages past their bounds, and only count them](bridges-drop-past-their-bounds.md) |
 | loss | [`publish --follow` does not read files whose naming began during a stop](follow-misses-files-of-a-naming-that-began-during-a-stop.md) |
 | loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
-| loss | [A bridge whose topics are all replaced leaves their readings, if another bridge has read its session before](replaced-topics-of-a-visited-bridge-are-left-in-silence.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto can drop readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
 | loss | [A routine report can be lost with its tablet's disk in its first half minute or more, though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
@@ -40,7 +39,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [At a broker that allows no notes, two breaks in a row can repeat readings](mqtt-repeats-are-untraced.md) |
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
-| wrong | [After a kill, `subscribe --cursor` into a pipe can repeat 4,096 bytes, or skip what its reader had not taken](pipe-repeats-or-loses-its-last-lines.md) |
+| wrong | [`subscribe --cursor` into a pipe can repeat 4,096 bytes, and skips what is left in the pipe if the command ends before its reader](pipe-repeats-or-loses-its-last-lines.md) |
 | wrong | [In one drawn trial, tablets are listed as having received an order with no record that they had it](receipt-of-a-frozen-tablet-is-unproved.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
@@ -100,7 +99,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Three drawn sites under a tide of load break `delay`](sites-under-a-tide-are-late.md) |
 | promise | [6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300](six-thousand-processes-collapse.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
-| promise | [An MQTT bridge refuses to replace its only topic if that is a shared one](sole-shared-topic-cannot-be-replaced.md) |
 | promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
 | promise | [A tablet in reach waits over a minute for a link if more than 15 others must move first](tablet-waits-for-a-long-chain.md) |
@@ -125,7 +123,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1124
+## Fixed: 1134
 
 | Kind | Bug |
 | --- | --- |
@@ -240,6 +238,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A rebuilt post did not list members that it learnt of later](rebuilt-post-lists-no-late-members.md) |
 | loss | [A refilled log passes for the old one if only its middle differs](refilled-log-is-known-only-by-its-ends.md) |
 | loss | [`publish --follow` took a replaced log of equal lines for one that had grown](replaced-log-of-equal-lines-passes-for-the-old-one.md) |
+| loss | [A bridge whose topics were all replaced left their readings, if another bridge had read its session before](replaced-topics-of-a-visited-bridge-are-left-in-silence.md) |
 | loss | [An MQTT bridge whose topics were all replaced left the readings that waited on the old ones](replacing-every-topic-leaves-readings-behind.md) |
 | loss | [After 19 replugs of a network card no multicast event came](replugged-cable-ends-multicast.md) |
 | loss | [`republish` after a restart ended the warning, and admitted nothing](republish-after-a-night-off-ends-the-warning.md) |
@@ -461,6 +460,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a failover, numbers that nobody had delivered were called a branch](failover-calls-unaccepted-numbers-a-branch.md) |
 | wrong | [A far tablet of an idle site says that it was current later than it was](far-tablet-says-current-without-an-order.md) |
 | wrong | [A call with a 0, 0 point among its properties vanished at a restart](feature-vanishes-on-restart.md) |
+| wrong | [`file remove` failed as if refused, and the file went later](file-remove-does-not-follow-a-takeover.md) |
 | wrong | [A file that grew during its put was put cut short](file-that-grows-is-put-cut-short.md) |
 | wrong | [A filtered subscriber crossed a branch with no notice](filtered-subscriber-crosses-a-branch-unknowingly.md) |
 | wrong | [A firewall was blamed on full links](firewall-is-blamed-on-full-links.md) |
@@ -806,6 +806,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An update that waited for its mark set a stand-in's time back](stand-in-sets-the-time-back.md) |
 | wrong | [After a quiet spell and a restart of the post, a stand-in dated its updates in the past](stand-in-turns-right-clocks-back.md) |
 | wrong | [A stand-in's own acknowledgement is called confirmed, but the next post lacks it](stand-ins-confirmed-acknowledgement-is-saved-nowhere-else.md) |
+| wrong | [`state` and `file get` answered from a post that had been replaced](state-and-get-answer-from-the-replaced-post.md) |
 | wrong | [A tracker's next position replaces its alarm in the state, so a late tablet never gets the alarm](state-loses-a-trackers-alarm.md) |
 | wrong | [Tablets' states stayed partial after a stick had mended the post](state-stays-partial-after-a-stick.md) |
 | wrong | [The status called updates withheld that were already in the stream](status-calls-recovered-updates-withheld.md) |
@@ -840,6 +841,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A tracker that lost its fix vanished from ATAK](tracker-with-no-fix-vanishes-from-atak.md) |
 | wrong | [A tracker's next position wiped its alarm](trackers-next-position-wipes-its-alarm.md) |
 | wrong | [A replaced post's refusal renamed offers that the new post had taken](turn-back-to-old-post-doubles-events.md) |
+| wrong | [Two `file get` commands on one path left it empty, and exited with 0](two-gets-leave-an-empty-file.md) |
 | wrong | [A datagram that came over two interfaces was published twice](two-interfaces-double-multicast.md) |
 | wrong | [Two maps with one state file lost features for good](two-maps-with-one-file-lose-features.md) |
 | wrong | [Two bridges that named one broker differently took its session from each other](two-names-for-broker-two-bridges.md) |
@@ -908,6 +910,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A reader of the state waited for ever for packets that had come](fetched-packets-never-proved.md) |
 | hang | [A file that was changed in many places took minutes to read](file-changed-in-place-takes-minutes-to-read.md) |
 | hang | [A file froze the state of a slow tablet](file-freezes-the-state-of-a-slow-tablet.md) |
+| hang | [`file get` waited for ever at a frozen post](file-get-never-turns-from-a-frozen-post.md) |
 | hang | [A post that was over a second away was taken for dead](follow-never-starts-over-a-satellite.md) |
 | hang | [If the panel dies during a hand-back, nothing is accepted until it or everybody answers](hand-back-waits-for-a-dead-panel.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
@@ -946,6 +949,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
 | hang | [A report in doubt holds up every later SOS](post-without-old-history-holds-up-every-sos-of-a-boat.md) |
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
+| hang | [`publish` delivered nothing through nginx](publish-never-works-behind-nginx.md) |
 | hang | [After a failover, a reused key was answered `unknown` for good](publisher-gets-unknown-for-good.md) |
 | hang | [A publisher stayed with a stand-in that could not accept, though the post could](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
 | hang | [Behind nginx, a large put was tried again for ever](put-never-ends-behind-nginx-on-a-slow-line.md) |
@@ -990,6 +994,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A restarted tablet gave no exact state while the post's disk failed](state-waits-for-a-failing-post.md) |
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
 | hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |
+| hang | [A subscriber stayed at a spare that was cut off, beside a working post](subscribe-never-returns-to-the-first-node.md) |
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
 | hang | [A reader never turned from a proxy whose node was down](subscribe-never-turns-to-the-spare.md) |
 | hang | [A subscriber waited for ever behind a tunnel whose far end had died](subscriber-ignores-a-silent-tunnel.md) |
@@ -1192,6 +1197,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
 | promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
 | promise | [Flat out, a far site can be held to half of its cut](search-takes-its-own-jam-for-the-cut.md) |
+| promise | [`cot-in` said nothing of a second connection that was reset within ten seconds](second-reset-is-not-told.md) |
 | promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
 | promise | [A shaped link is left idle on a busy machine, and the site gets just under 85%](shaped-link-is-left-idle.md) |
 | promise | [A tablet could take over three minutes to fetch its share of old history](share-moves-slowly-over-lossy-links.md) |
@@ -1211,6 +1217,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Small files fill the post's disk](small-files-fill-the-posts-disk.md) |
 | promise | [A site of four behind two slow links can miss its rate under bursts](small-site-misses-its-rate-under-bursts.md) |
 | promise | [A small state is slow to become exact on a slow link](small-state-is-slow-to-be-exact.md) |
+| promise | [An MQTT bridge refused to replace its only topic if that was a shared one](sole-shared-topic-cannot-be-replaced.md) |
 | promise | [An SOS that ATAK sends again after its removal does not sound at the post](sos-sent-again-after-its-removal-sounds-nowhere.md) |
 | promise | [`rp_filter` kept nodes of different subnets apart, and the status said nothing](source-filter-hides-another-subnet.md) |
 | promise | [A spare with a token could have no map](spare-listed-for-alerts-has-no-map.md) |
@@ -1226,6 +1233,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A stolen post's reports on a subject are dropped in silence](stolen-posts-reports-on-a-subject-are-not-sent-again.md) |
 | promise | [A reader of history that had stopped kept the live stream out for 10 s](stopped-reader-holds-the-link.md) |
 | promise | [On a far site, the first seconds of a storm could be over 5 s late](storms-start-late-on-far-sites.md) |
+| promise | [A reader of one subject fetched everything since its last match after a reboot](subject-reader-starts-over-after-a-reboot.md) |
 | promise | [A reader of one subject went back to its last match at each break](subject-reader-starts-over-after-a-restart.md) |
 | promise | [With subjects, small disks and a damaged post, a site gets 81% of its cut](subjects-and-a-damaged-post-miss-the-rate.md) |
 | promise | [`subscribe` exited at a node that had too many readers](subscribe-exits-at-a-busy-node.md) |

@@ -242,7 +242,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | `takeover/late-update-replaces-its-publishers-newer-one` | wrong | [Fixed](late-update-replaces-its-publishers-newer-one.md): `TestABranchReplacesOnlyWhatIsOlder`. |
 | `takeover/old-half-photo-makes-a-boat-strand-the-site` | wrong | [Fixed](old-half-photo-makes-a-boat-strand-the-site.md): `TestThePiecesOfAnUnfinishedUpdateForceNoTerm`. |
 | `takeover/publisher-is-refused-for-good-by-the-first-post` | promise | [Fixed](publisher-is-refused-for-good-by-the-first-post.md): `TestAPostThatKnowsOfNoRivalNeverCallsItsUpdatesUnpublished`. |
-| `takeover/publisher-sticks-to-a-stand-in-that-cannot-accept` | hang | [Fixed](publisher-sticks-to-a-stand-in-that-cannot-accept.md): `TestAPublisherDoesNotTurnBackToALowerTermAndSaysWhyItWaits`, `TestNeitherALongSplitNorAnOldDiskExcusesABranch`. |
+| `takeover/publisher-sticks-to-a-stand-in-that-cannot-accept` | hang | [Fixed](publisher-sticks-to-a-stand-in-that-cannot-accept.md): `TestAPostThatAcceptsIsPreferredToALaterOneThatIsStuck`. |
 | `takeover/replaced-post-accepts-when-its-power-returns` | wrong | [Fixed](replaced-post-accepts-when-its-power-returns.md): `TestAPostThatComesBackWithItsPanelHasNotBeenReplaced`. |
 | `takeover/rsync-restored-tablet-votes-for-what-it-forgot` | wrong | [Fixed](rsync-restored-tablet-votes-for-what-it-forgot.md): `TestATabletThatRsyncPutBackDoesNotVoteForWhatItForgot`, `TestAPostThatHasForgottenAnythingDoesNotTrustAPanel`. |
 | `takeover/stand-in-ignores-late-tablets` | hang | [Fixed](stand-in-ignores-late-tablets.md): `TestARunningSpareTakesARosterThatIsCopiedIntoItsFolder`, `TestAPostWithAnOldRosterLeavesTheRoleWithItsStandIn`. |
@@ -348,12 +348,12 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N83 | Flat out, sites with poor links get 68 to 84% of what good ones would carry | [**Open**](poor-links-miss-the-found-cut.md): `test/open/links/poor-links-miss-the-found-cut.py`. |
 | N84 | A tablet in reach waits over a minute for a link if more than 15 others must move first | [**Open**](tablet-waits-for-a-long-chain.md): `TestARowOfThirtyMovesUpWithinAMinute`. |
 | N85 | A levee of 200 with 21 orders a second missed `delay` | [**Open**](dense-orders-on-a-levee-are-late.md): `test/open/links/dense-orders-on-a-levee-are-late.py`. |
-| N86 | A valley of 6,000 is up to 12.6 s stale | [**Open**](valley-of-six-thousand-is-stale.md): no test yet. |
+| N86 | A valley of 6,000 is up to 12.6 s stale | [**Open**](valley-of-six-thousand-is-stale.md): `test/open/links/valley-of-six-thousand-is-stale.py`. |
 | N87 | A post with a damaged log can wait for every tablet | [Fixed](damaged-post-waits-for-every-tablet.md): `TestAPostWithAnUnreadHoleGoesOnAndGuessesNoKey`. |
 | N88 | After one tablet's return, the whole site can fall to a tenth of its rate for 10 s | [**Open**](one-return-slows-the-site.md): `TestBacklogsAtTheEdgesOfThePromiseAreCleared`. |
 | N89 | A crew's older report keeps its subject | [**Open**](clock-set-back-favours-an-older-report.md): `TestAClockThatIsSetBackFavoursNoOlderReport`. [Fixed in part](old-all-clear-outlives-a-later-sos.md): `TestTheSendersClockOrdersTwoReportsThatNothingElseDoes`. |
 | N90 | A CoT event that both sides of a split heard comes twice if its time is missing or wrong | [**Open**](event-with-a-bad-clock-comes-twice.md): `TestAnEventWithABadClockCanBeKnownAfterASplit`. |
-| N91 | A CoT sender that calls again can pass its own backlog, so that units move back | [**Open**](silent-backlog-is-passed.md): `TestABacklogThatWasPassedMovesNoUnitBack`. |
+| N91 | A CoT sender that calls again can pass its own backlog, so that units move back | [**Open**](silent-backlog-is-passed.md): `TestABacklogThatWasPassedMovesNoUnitBack`, `TestWhatAnAlertHasPassedDoesNotEndIt`. |
 | N92 | A revoked post's key can undo its terms after an earlier release's revocation, or after 64 rulings | [**Open**](revoked-key-undoes-old-terms.md): `TestAnEarlierReleasesRevocationStillLetsATermBeUndoneWithNoLoss`. |
 | N93 | `republish` admits some updates by number, so a thief with a changed program can swap them | [Fixed](republish-admits-by-number.md): `TestARulingAdmitsNoOtherUpdateThatABranchCarriesUnderTheSameNumber`. |
 | N94 | A power cut takes digests | [Fixed](power-cut-and-one-bad-packet-lose-a-branchs-batch.md): `TestDigestsAreAsDurableAsTheirPackets`. |
@@ -374,7 +374,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N109 | The state is never exact on a tablet whose links are slower than the stream | [Fixed](slow-tablet-never-has-a-state.md): `TestATabletSlowerThanTheStreamGivesTheStateAsOfWhenItWasAsked`. |
 | N110 | Stalls can bring a large site down to a trickle | [**Open**](stalls-ratchet-a-site-down.md): `TestStallsAreNotTakenForASharedChannelOnAQuietLink`. |
 | N111 | A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links | [**Open**](history-moves-slowly.md): `TestScarceHistoryFillsAnIdlePathWhoseResendsAreSlow`. |
-| N112 | With no group frames, 200 tablets on one channel are 5 to 7 s late | [**Open**](large-crowd-without-group-frames-is-late.md): no test yet. |
+| N112 | With no group frames, 200 tablets on one channel are 5 to 7 s late | [**Open**](large-crowd-without-group-frames-is-late.md): `TestNineThinRadiosWithNoGroupFramesKeepTheirRate`. |
 | N113 | Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s | [**Open**](reports-are-late-under-churn.md): `test/open/links/reports-are-late-under-churn.py`. |
 | N114 | Three drawn sites under a tide of load break `delay` | [**Open**](sites-under-a-tide-are-late.md): `test/open/links/lossy-loops-are-late-or-slow.py`. |
 | N115 | 100 tablets under churn are over 5 s late | Not a bug: `delay` is due only a minute after the site settles. |
