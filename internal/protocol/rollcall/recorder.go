@@ -41,11 +41,10 @@ type batch struct {
 	confirmOwn func(now time.Duration)
 }
 
-// addition is a member that a batch adds to an order's sheet.
+// addition is an acknowledgement that a batch adds to an order's sheet.
 type addition struct {
 	order  ledger.Name
 	member site.ID
-	state  State
 }
 
 func newBatch() *batch { return &batch{added: map[addition]bool{}, begun: map[site.ID]int{}} }
@@ -62,9 +61,7 @@ func (r *recorder) record(e entry, by *site.Member) bool {
 		id.Kind = whoReceived
 	}
 	if at := slices.IndexFunc(r.open.sheets, func(s sheet) bool { return s.sheetID == id }); at >= 0 {
-		if r.open.sheets[at].add(by) {
-			r.open.added[addition{e.Name, by.ID, e.State}] = true
-		}
+		r.open.add(&r.open.sheets[at], by)
 		return true
 	} else if len(r.open.sheets) == mostUnsent || r.open.begun[by.ID] == mostQuestions+mostUnasked {
 		return false
@@ -73,17 +70,23 @@ func (r *recorder) record(e entry, by *site.Member) bool {
 	if held := r.shelf.find(id); held != nil {
 		s = held.sheet
 	}
-	if s.add(by) {
+	if r.open.add(&s, by) {
 		r.open.sheets = append(r.open.sheets, s)
 		r.open.begun[by.ID]++
-		r.open.added[addition{e.Name, by.ID, e.State}] = true
 	}
 	return true
 }
 
+func (b *batch) add(to *sheet, member *site.Member) (isNew bool) {
+	if isNew = to.add(member); isNew && to.Kind == whoAcknowledged {
+		b.added[addition{to.Order, member.ID}] = true
+	}
+	return isNew
+}
+
 // isSaving reports that a member's acknowledgement has been recorded, and is on no disk yet.
 func (r *recorder) isSaving(order ledger.Name, member site.ID) bool {
-	added := addition{order, member, Acknowledged}
+	added := addition{order, member}
 	return r.open.added[added] || r.saving != nil && r.saving.added[added]
 }
 

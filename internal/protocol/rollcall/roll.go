@@ -89,17 +89,14 @@ func (r *RollCall) Newest(now time.Duration) (rolls []Roll) {
 
 func (c *caller) show(now time.Duration, r *roll, members members) Roll {
 	tablets := members.tablets
-	states := make([]State, len(tablets))
+	states, answered, saving := make([]State, len(tablets)), make([]bool, len(tablets)), make([]bool, len(tablets))
 	for i, tablet := range tablets {
 		// Two copies of the site's key can give out one number.
 		if state := r.state(tablet.ID); state != Missing && c.senders[tablet.ID].LinkKey == tablet.LinkKey {
-			states[i] = state
+			states[i], answered[i] = state, true
 		}
-	}
-	answers := slices.Clone(states)
-	// An acknowledgement shows only once it is saved, so that no restart takes it back. Until then the list is as it was.
-	for i, tablet := range tablets {
-		if states[i] == Acknowledged && c.recorder.isSaving(r.order.Name, tablet.ID) {
+		// An acknowledgement shows only once it is saved, so that no restart takes it back. Until then the list is as it was.
+		if saving[i] = c.recorder.isSaving(r.order.Name, tablet.ID); saving[i] && states[i] == Acknowledged {
 			states[i] = r.before[tablet.ID]
 		}
 	}
@@ -108,17 +105,17 @@ func (c *caller) show(now time.Duration, r *roll, members members) Roll {
 		if s.Kind != ownWord && !c.isHonest(s.Term) || s.meansOthersThan(members.all) {
 			continue
 		}
+		mayBeUnsaved := s.Kind == whoAcknowledged && s.Term == c.Stream.TermID()
 		for id := range s.ids {
-			isUnsaved := s.Kind == whoAcknowledged && s.Term == c.Stream.TermID() && c.recorder.isSaving(r.order.Name, id)
-			if at, listed := slices.BinarySearchFunc(tablets, id, byID); listed && !isUnsaved {
+			if at, listed := slices.BinarySearchFunc(tablets, id, byID); listed && (!mayBeUnsaved || !saving[at]) {
 				states[at] = max(states[at], s.state())
 			}
 		}
 	}
 	awaited, unsaved := false, false
 	for i, state := range states {
-		awaited = awaited || answers[i] == Missing && state != Acknowledged
-		unsaved = unsaved || state != Acknowledged && c.recorder.isSaving(r.order.Name, tablets[i].ID)
+		awaited = awaited || !answered[i] && state != Acknowledged
+		unsaved = unsaved || saving[i] && state != Acknowledged
 	}
 	// No time is enough for an earlier post's order, since all that hold its sheets may be out of reach.
 	inherited := r.order.FirstPlace().Term != c.Stream.TermID()
