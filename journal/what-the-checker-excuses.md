@@ -60,7 +60,7 @@ The eight were not traced one by one. Evidence would have to be taken from the n
 | N137 | After a change of post, an offer that was left in doubt may come as recovered (1 trial). | "Every offer ends as accepted, refused (and then never delivered) or unknown (safe to retry)", and "a retried update once". The mark no longer gives an earlier place by itself, and `superseded` is held against the true order. |
 | N143 | A report that no neighbour must keep is not owed if its only disk has died, or if its tablet ends out of reach before it is accepted. | "It is never lost while any copy survives", and "every node that stays connected". |
 | N144 | The state of a node that has restarted owes only what its island has kept (1 trial). | "A restarted node resumes from its saved prefix", and "connected to a copy holder". |
-| N143 | A neighbour's copy of a revoked member's report is not owed (seed 540006). | The report must come "if its tablet stays connected", and a revoked one has no links. |
+| N143 | A neighbour's copy of a revoked member's report is not owed (seed 540006), unless it was delivered before the revocation, or all others had been in reach of an honest post for 40 s by then. | The report must come "if its tablet stays connected", and a revoked one has no links. |
 | N145 | A file is owed only to a node that has begun to read it. | `files` is a promise to "whoever reads a file". The check of states makes each watcher hear of the latest. On real processes, the recorded check sees a repeated manifest. |
 | N148 | Tablets may shed down to one copy, with a warning, unless two disks have no limit. | "It is never lost while any copy survives." To delete the last copy fails a run, whatever the node says. |
 | N152 | A cell's air lowers a tablet's max-flow (`history-beside-a-trickle`). | The deadline is by "its max-flow from those holders". The checker gives the tablet the cell's whole air and all its other links, and no flow can be more. The first reader did not grant this, since the promises speak only of links that do not interfere. |

@@ -39,6 +39,6 @@ These later changes also ask for less than before. Each was weighed against the 
 | Three planted bugs of revocation each disable more than one guard. | No promise is asked less. One guard alone is not tested. |
 | In the ledger's tests of small disks, nodes that are down have never started. The campaign draws images of disks, and no longer copies. | No promise is asked less, but fewer faults are drawn. |
 
-The checker owes no neighbour's copy of a revoked member's report. A second reader grants that, but finds it a little wide, since it ignores when the revocation came.
+The checker owed no neighbour's copy of a revoked member's report. A second reader found that a little wide, since it ignored when the revocation came. It now excuses only a report that may still have been on its way (`TestANeighboursCopyIsOwedThoughItsSenderIsGone`).
 
 A second reader finds two of `cot-in`'s tests weaker: equal bytes from two bridges are now asked only of chat, and the test of a deletion that passes its alarm skips where it failed.

@@ -234,24 +234,47 @@ func (j *judge) witnessOf(r *report) int {
 const copyTime = 5 * time.Second
 
 // neighbourKeeps is true of an urgent report whose node had a link for long enough, if no other disk was harmed and all others are in reach at the end.
-// A revoked member's reports are dropped on their way.
 func (j *judge) neighbourKeeps(r *report) bool {
 	node, by := r.sent.Node, r.queued+copyTime
-	if !r.Urgent || j.isRevoked(node) || j.stoppedIn(r, r.Offered, by) || j.mesh.firstSpoiltBut(node) != never {
+	if !r.Urgent || j.isEndedByRevocation(r) || j.stoppedIn(r, r.Offered, by) || j.mesh.firstSpoiltBut(node) != never || !j.allOthersAreConnected(node, j.end+time.Second) {
 		return false
-	}
-	for other, connected := range j.mesh.at(j.end + time.Second).connected {
-		if !connected && other != node {
-			return false
-		}
 	}
 	return !slices.ContainsFunc(j.mesh.moments[j.mesh.second(r.queued):j.mesh.second(by)+1], func(m *moment) bool {
 		return !slices.ContainsFunc(m.held, func(link flow.Edge) bool { return link.A == node || link.B == node })
 	})
 }
 
-func (j *judge) isRevoked(node int) bool {
-	return slices.ContainsFunc(j.run.Faults, func(f record.Fault) bool { return f.Node == node && f.Kind == record.Revoked })
+// keeperTime is how long a keeper may take to bring an urgent report, which can wait 30 s at the post for the one before it.
+const keeperTime = 40 * time.Second
+
+// isEndedByRevocation is true of a report that may still have been on its way when its sender was revoked, since keepers and relays then drop it.
+func (j *judge) isEndedByRevocation(r *report) bool {
+	revoked := never
+	for _, f := range j.run.Faults {
+		if f.Node == r.sent.Node && f.Kind == record.Revoked {
+			revoked = min(revoked, f.At)
+		}
+	}
+	if revoked == never || r.delivered < revoked && !j.stolenBy(r.delivered) {
+		return false
+	}
+	for at, openSince := r.queued+copyTime, r.queued+copyTime; at < revoked; at += time.Second {
+		if !j.allOthersAreConnected(r.sent.Node, at) || j.mesh.whyNotAccepting(at) != "" || j.stolenBy(at) {
+			openSince = at + time.Second
+		} else if at >= openSince+keeperTime {
+			return false
+		}
+	}
+	return true
+}
+
+func (j *judge) allOthersAreConnected(node int, at time.Duration) bool {
+	for other, connected := range j.mesh.at(at).connected {
+		if !connected && other != node {
+			return false
+		}
+	}
+	return true
 }
 
 // diedWithItsDisk is true if a report's disk is dead for good, its node has stopped since, and no other disk got it.

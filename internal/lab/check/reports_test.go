@@ -90,8 +90,13 @@ func TestANeighboursCopyIsOwedThoughItsSenderIsGone(t *testing.T) {
 		st.got[5] = slices.DeleteFunc(st.got[5], func(d delivery) bool { return d.at >= 8*sec })
 		run := st.record(record.Meta{SeesDisks: true}, func(time.Duration) bool { return true })
 		run.Reports = []record.Report{{At: queued, Node: 5, ID: 1, Step: record.ReportSent, Hash: 1, Urgent: true}, {At: queued, Node: 5, ID: 1, Step: record.ReportQueued}}
-		for revoked, broken := range map[int]string{4: broken, 5: ""} {
-			run.Faults = []record.Fault{{At: sec, Node: revoked, Kind: record.Revoked}}
+		for revocation, broken := range map[record.Fault]string{
+			{At: sec, Node: 4, Kind: record.Revoked}:      broken,
+			{At: sec, Node: 5, Kind: record.Revoked}:      "",
+			{At: 40 * sec, Node: 5, Kind: record.Revoked}: "",
+			{At: 50 * sec, Node: 5, Kind: record.Revoked}: broken,
+		} {
+			run.Faults = []record.Fault{revocation}
 			result, err := Judge(st.scenario, run)
 			if err != nil {
 				t.Fatal(err)
