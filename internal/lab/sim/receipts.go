@@ -3,6 +3,8 @@ package sim
 import (
 	"cmp"
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -24,8 +26,8 @@ type acknowledger struct {
 	readAt map[packet.Origin]time.Duration
 	// copyReadAt is the same for orders that another term may log too.
 	copyReadAt map[orderCopy]time.Duration
-	// passed is the last number that the node could deliver while its reader was frozen, or stood at a gap.
-	passed uint64
+	// passed has each term's last number that the node could deliver while its reader was frozen, or stood at a gap.
+	passed map[packet.Term]uint64
 	unseen *ledger.Update
 	lookAt time.Duration
 	// listed is the most that any post has said of each order.
@@ -45,6 +47,8 @@ type orderCopy struct {
 	name      ledger.Name
 	beginning string
 }
+
+func orderCopyOf(u *ledger.Update) orderCopy { return orderCopy{u.Name, beginningOf(u)} }
 
 type acknowledgement struct {
 	term    packet.Term
@@ -76,7 +80,7 @@ func (a *acknowledger) noteRead(h *host, u *ledger.Update) {
 		a.readAt, a.copyReadAt = map[packet.Origin]time.Duration{}, map[orderCopy]time.Duration{}
 	}
 	if _, again := a.readAt[u.FirstPlace()]; !again {
-		same := orderCopy{u.Name, beginningOf(u)}
+		same := orderCopyOf(u)
 		a.readAt[u.FirstPlace()], a.copyReadAt[same] = h.now, cmp.Or(a.copyReadAt[same], h.now)
 		a.noteRetry(h, u)
 	}
@@ -89,8 +93,34 @@ func (a *acknowledger) noteRead(h *host, u *ledger.Update) {
 }
 
 func (a *acknowledger) notePassed(h *host) {
-	if delivered := h.node.Ledger().Delivered(); h.reader.cursor.Seq < delivered {
-		a.passed = max(a.passed, delivered)
+	log := h.node.Ledger()
+	if h.reader.cursor.Seq >= log.Delivered() {
+		return
+	}
+	if a.passed == nil {
+		a.passed = map[packet.Term]uint64{}
+	}
+	termAt := func(seq uint64) packet.Term { return log.Complete(ledger.Cursor{Seq: seq}).Term }
+	for seq := log.Delivered(); seq > 0; {
+		term := termAt(seq)
+		before := a.passed[term]
+		if a.passed[term] = max(before, seq); before > 0 { // the terms before it were noted with it
+			return
+		}
+		seq = uint64(sort.Search(int(seq), func(i int) bool { return termAt(uint64(i)+1) == term }))
+	}
+}
+
+// notePlace learns of one of an order's places. It has several if it was retried on both sides of a split, or recovered.
+func (s *Sim) notePlace(order *ledger.Update) {
+	if s.orderPlaces == nil {
+		s.orderPlaces = map[orderCopy][]ledger.Cursor{}
+	}
+	same := orderCopyOf(order)
+	for _, place := range []ledger.Cursor{order.Cursor, order.Origin} {
+		if place.Seq > 0 && !slices.Contains(s.orderPlaces[same], place) {
+			s.orderPlaces[same] = append(s.orderPlaces[same], place)
+		}
 	}
 }
 
@@ -129,6 +159,7 @@ func (s *Sim) eachListing(post *host, visit func(tablet *host, order *rollcall.R
 		return
 	}
 	for _, roll := range post.node.RollCall().Newest(post.clock()) {
+		s.notePlace(&roll.Update)
 		for i, tablet := range roll.Tablets {
 			visit(s.hosts[tablet.ID], &roll, roll.States[i])
 		}
@@ -177,9 +208,9 @@ func (s *Sim) noteListing(h *host, order *rollcall.Roll, state rollcall.State) {
 
 func (s *Sim) noteHad(h *host, order *ledger.Update) {
 	name := order.FirstPlace()
-	if at := cmp.Or(h.acknowledger.readAt[name], h.acknowledger.copyReadAt[orderCopy{order.Name, beginningOf(order)}]); at > 0 {
+	if at := cmp.Or(h.acknowledger.readAt[name], h.acknowledger.copyReadAt[orderCopyOf(order)]); at > 0 {
 		h.recordReceipt(at, record.OrderHad, name, false)
-	} else if h.acknowledger.passed >= min(name.Seq, order.Cursor.Seq) {
+	} else if slices.ContainsFunc(s.orderPlaces[orderCopyOf(order)], func(at ledger.Cursor) bool { return at.Seq <= h.acknowledger.passed[at.Term] }) {
 		h.recordReceipt(s.now, record.OrderHad, name, false)
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"tidecast/internal/lab/world"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
 )
 
@@ -84,6 +85,8 @@ type Sim struct {
 	evidence  evidence
 	scrutiny  scrutiny
 	freshness freshness
+	// orderPlaces has where posts have listed each order.
+	orderPlaces map[orderCopy][]ledger.Cursor
 
 	now        time.Duration
 	calm       time.Duration // when the last event or action is over
