@@ -16,9 +16,12 @@ The tests are `TestANeighbourKeepsThePositionOfATabletThatIsCutOff` and `TestNoP
 
 **A copy that is out of turn** was kept in silence. Its keeper now warns, and its outbox shows the sender and the first 1,024 bytes (`TestAKeeperTellsOfACopyThatThePostWillNotTake`).
 
-**Still open.**
+**A backlog** [went to its keeper at five reports a second](sunk-boats-backlog-is-kept-and-brought-slowly.md), which is fixed.
+
+**Still open.** No proof is offered for any of these.
 
 - A report with a subject has one copy while a newer one may replace it, and so have those behind it. To copy it at once, a tablet would have to keep every position as `queued`, or have each keeper confirm that it has dropped the last.
+  To copy only the first on each subject at once was weighed, and not built. It would save markers, but no later position, and each outage would publish a position that is now replaced.
 - Positions with keys that are not called new are not copied if 256 or more of them wait, and nor is what lies behind them. After a restart, each that was copied doubles the wait of the next.
 - A tablet that has a way to the post makes copies only after 28 s with no answer.
 - A copy is not published once the tablet has had a report from another disk published. Nor is it while the one before it is lost, with a branch or on the keeper's disk. Its keeper says so, but the post does not. To publish it [with a mark](../what-neighbours-keep.md#routine-reports) was built once, and undone.

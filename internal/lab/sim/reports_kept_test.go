@@ -136,3 +136,18 @@ func TestAClockThatIsSetBackOrdersNoReportsOfOneDisk(t *testing.T) {
 		t.Error("the state keeps the older report")
 	}
 }
+
+// Each has a subject of its own, so all may go to the keeper at the same moment.
+func TestASunkBoatsBacklogReachesItsKeeperAndThePostWithoutPauses(t *testing.T) {
+	t.Parallel()
+	const markers = 30
+	reports := "{at: 1s, nodes: [3]}"
+	for i := range markers {
+		reports += fmt.Sprintf(", {at: 15s, subject: house-%d, nodes: [3]}", i)
+	}
+	run := start(t, twoBoats+`reports: [`+reports+`], events: [{at: 3s, do: partition, nodes: [3, 4]}, {at: 48s, do: power_loss, nodes: [3]}, {at: 49s, do: heal}]`, Options{StandIn: true})
+	runUntil(t, run, 70)
+	if got := reportsAt(t, run, 1); len(got) != markers+1 {
+		t.Errorf("%d of %d came", len(got), markers+1)
+	}
+}

@@ -127,6 +127,15 @@ func (w *wards) copyRoutine(now time.Duration) {
 	}
 }
 
+// retryFollowers is for a neighbour's report that is accepted. The next may have asked just too early, and so would each after it.
+func (c *custody) retryFollowers(accepted *kept) {
+	for _, r := range c.reportsOf(accepted.lane) {
+		if r.doubted && r.pieces[0].After == accepted.ID {
+			r.startAgain()
+		}
+	}
+}
+
 // latestOf is the lane's last report in the stream, or zero if the node has none in memory.
 func (m *recall) latestOf(of lane) *Entry {
 	latest := new(Entry)

@@ -107,3 +107,22 @@ func TestAShortTrailOfKeyedPositionsSettlesWithItsLast(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeptReportThatAskedTooEarlyAsksAgainOnceTheOneBeforeIsAccepted(t *testing.T) {
+	keeper := newRig(t, 2)
+	for id := range ID(3) {
+		raw := keeper.pieceOf(heading{ID: id + 1, Turn: uint32(id), premise: premise{After: id}, Purpose: ofKept, Asks: true}, packet.Label{})
+		keeper.Heard(0, 0, append([]byte{kindWard}, raw...))
+	}
+	c, of := &keeper.custody, lane{Sender: keeper.members[1].ID}
+	for id := range ID(3) {
+		c.send(time.Minute, &keeper.relay, true)
+		c.answered(time.Minute, answer{verdict: verdict{Name: name{of, id + 1}, Standing: doubted}})
+	}
+	asked := len(keeper.relay.queues[of])
+	c.answered(time.Minute, answer{verdict: verdict{Name: name{of, 1}, Standing: published}})
+	c.send(time.Minute, &keeper.relay, true)
+	if again := len(keeper.relay.queues[of]) - asked; asked != 3 || again != 1 {
+		t.Errorf("%d of 3 asked, and then %d", asked, again)
+	}
+}

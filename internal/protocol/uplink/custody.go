@@ -181,6 +181,7 @@ func (c *custody) accept(now time.Duration, r *kept, at ledger.Cursor, subjectle
 	}
 	if r.isKeptRoutine() {
 		c.dropFile(r) // the room for accepted reports is for the node's own, and for calls for help
+		c.retryFollowers(r)
 	} else {
 		c.keepAccepted(r)
 	}

@@ -152,10 +152,15 @@ func (w *wards) heardKeeping(now time.Duration, port control.Port, word keeping)
 	}
 }
 
+// tellKeeping does not wait for a heartbeat with the word on a routine report, since the next has one copy until that comes.
 func (w *wards) tellKeeping(r *kept, saved bool) {
+	urgency := control.Soon
+	if r.Urgent {
+		urgency = control.Idle
+	}
 	for port, n := range w.neighbours {
 		if n != nil && n.id == r.lane.Sender {
-			w.tell(control.Port(port), kindKeeping, encode(keeping{r.ID, saved}), control.Idle)
+			w.tell(control.Port(port), kindKeeping, encode(keeping{r.ID, saved}), urgency)
 		}
 	}
 }
