@@ -1,12 +1,14 @@
 package uplink
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger"
 )
 
 // keepFor links a tablet that is cut off to a keeper for a minute.
@@ -124,5 +126,19 @@ func TestAKeptReportThatAskedTooEarlyAsksAgainOnceTheOneBeforeIsAccepted(t *test
 	c.send(time.Minute, &keeper.relay, true)
 	if again := len(keeper.relay.queues[of]) - asked; asked != 3 || again != 1 {
 		t.Errorf("%d of 3 asked, and then %d", asked, again)
+	}
+}
+
+func TestAKeptReportIsNotCalledStuckWhileThePostConfirmsTheOneBefore(t *testing.T) {
+	post := newRig(t, 0)
+	post.doubt = errors.New("the post is waiting for two other nodes")
+	p := post.notary.open(post.pieceOf(heading{ID: 2, premise: premise{After: 1}, Purpose: ofKept, Asks: true}, packet.Label{}))
+	a := post.gate.take(0, p)
+	if post.Wake(time.Second); a.Standing != held || len(post.offers) > 0 {
+		t.Fatalf("it stands as %d, and %d are offered", a.Standing, len(post.offers))
+	}
+	post.logged = map[ledger.PublisherID]ledger.Cursor{publisherOf(p.sender.SignKey, name{p.name().Lane, 1}): {Seq: 1}}
+	if post.Wake(2 * time.Second); len(post.offers) != 1 {
+		t.Errorf("%d are offered in its turn", len(post.offers))
 	}
 }

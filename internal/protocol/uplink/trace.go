@@ -2,7 +2,11 @@ package uplink
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"time"
+
+	"tidecast/internal/protocol/ledger"
 )
 
 // A keeper's copy of a routine report may be of any age, and its sender may have gone on without it, on another disk. So the post
@@ -33,14 +37,23 @@ func (g *gate) awaitsEarlier(now time.Duration, l *line, p premise) bool {
 	if p.After == 0 {
 		return !g.Stream.Continues(p.Epoch, p.updates())
 	}
-	return !g.has(now, l, p.After)
+	return !g.has(now, l, p.After) && !g.isFindingOut(now, l.publisher(p.After))
+}
+
+// isFindingOut reports that the post will soon know whether it has a report: it is confirming that, or still looks through its log.
+func (g *gate) isFindingOut(now time.Duration, report ledger.PublisherID) bool {
+	_, _, err := g.Stream.Published(now, report, 1)
+	return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, ledger.ErrUntraced)
 }
 
 // isUnpassed goes on with the search, for as long as the turn has tries.
 func (g *gate) isUnpassed(now time.Duration, l *line, a *arrival) bool {
 	t, readable := &a.trace, g.Stream.ReadablePackets()
 	if !t.begun {
-		at, _ := g.locate(now, l, a.After)
+		at, found := g.locate(now, l, a.After)
+		if !found && a.After != 0 {
+			return false
+		}
 		*t = trace{begun: true, low: readable, high: readable, after: at.Seq}
 	}
 	for _, other := range l.arrivals {
