@@ -23,8 +23,8 @@ import (
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/world"
 	"tidecast/internal/protocol/core"
-	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/store"
 )
 
