@@ -52,12 +52,6 @@ func (l *Ledger) Ends(n uint64) iter.Seq2[Cursor, packet.Piece] {
 	}
 }
 
-// SubjectOf is the subject of an accepted update, if the node can read that.
-func (l *Ledger) SubjectOf(seq uint64) (subject string, known bool) {
-	u, known := l.UpdateAt(seq)
-	return u.Label.Subject, known
-}
-
 // UpdateAt is an accepted update, if the node can read it.
 func (l *Ledger) UpdateAt(seq uint64) (u Update, known bool) {
 	l.readAt(seq, func(p packet.Packet, record packet.Record) { u, known = l.update(p, seq, record), true })

@@ -20,7 +20,7 @@ const (
 type standing uint8
 
 const (
-	published  standing = iota + 1 // at the answer's Cursor, and the detail is noSubject if it has none there
+	published  standing = iota + 1 // at the answer's Cursor, and see detailOf
 	held                           // whole, and the detail says what it waits for, if that is known
 	incomplete                     // the detail has a bit for each piece that is lacking
 	barred                         // the post keeps none of it, and the detail says why

@@ -73,7 +73,7 @@ func (c *custody) makeRoom() bool {
 func (c *custody) giveUp(f filed, outdated bool) {
 	if _, e, own := readReceipt(f.receipt); own {
 		e.Cursor = f.at
-		c.recordFate(e, outdated)
+		c.recordFate(e, f.number, outdated)
 	}
 	from, to, receipt := f.file, f.file+goneMark, f.receipt
 	c.Disk.Run(func() error { return emptyFile(c.FS, from, to, receipt) }, func(time.Duration, error) {})

@@ -12,7 +12,8 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
-// A report's files tell its fate for as long as it has them. Before they go, it gets a slot in the file of fates, which is a ring:
+// A report's files tell its fate for as long as it has them. Before they go, it gets a slot in the file of fates. Files do not go in the order of
+// sending, so once all are taken it gets that of the oldest report:
 //
 //	CRC-32 of the record (4) | fateRecord | zeros
 const (
@@ -23,6 +24,8 @@ const (
 
 type fateRecord struct {
 	Serial uint64 // from 1
+	Slot   uint16
+	Number uint64 // of the report's file
 	ID     ID
 	Place  packet.Origin // zero unless it was accepted
 	Sent   int64         // in milliseconds
@@ -34,9 +37,15 @@ type fateRecord struct {
 // fates has how the node's own reports have ended.
 type fates struct {
 	byID   map[ID]ending
-	slots  map[uint64]ID // by serial
+	slots  []slot
 	serial uint64
 	onEnd  func(Entry)
+}
+
+// slot has the record with that serial. Its number is that of the latest report to be promised it, whose record may be on its way to the disk.
+type slot struct {
+	id             ID
+	serial, number uint64
 }
 
 type ending struct {
@@ -89,28 +98,36 @@ func (f *fates) note(e Entry) {
 	f.byID[e.ID] = known
 }
 
-func (f *fates) nextRecord(e Entry, outdated bool) fateRecord {
-	f.serial++
-	return fateRecord{f.serial, e.ID, packet.Origin{Term: e.Cursor.Term, Seq: e.Cursor.Seq}, e.Sent.UnixMilli(), uint32(e.Bytes), e.Urgent, outdated}
+func (f *fates) nextRecord(e Entry, number uint64, outdated bool) fateRecord {
+	at := 0
+	if len(f.slots) < mostRemembered {
+		at, f.slots = len(f.slots), append(f.slots, slot{})
+	} else {
+		for i, s := range f.slots {
+			if s.number < f.slots[at].number {
+				at = i
+			}
+		}
+	}
+	f.serial, f.slots[at].number = f.serial+1, number
+	return fateRecord{f.serial, uint16(at), number, e.ID, packet.Origin{Term: e.Cursor.Term, Seq: e.Cursor.Seq}, e.Sent.UnixMilli(), uint32(e.Bytes), e.Urgent, outdated}
 }
 
 // recordFate may fail, and the fate is then not known after a restart.
-func (c *custody) recordFate(e Entry, outdated bool) {
-	record := c.fates.nextRecord(e, outdated)
+func (c *custody) recordFate(e Entry, number uint64, outdated bool) {
+	record := c.fates.nextRecord(e, number, outdated)
 	c.fates.enter(record)
 	c.Disk.Run(func() error { return writeFates(c.FS, record) }, func(time.Duration, error) {})
 }
 
-// enter has a report that has ended be known for as long as its record is in the ring.
+// enter has a report that has ended be known for as long as its record is in the file.
 func (f *fates) enter(record fateRecord) {
-	if before := record.Serial - mostRemembered; record.Serial > mostRemembered {
-		if id := f.slots[before]; f.byID[id].serial == before {
-			delete(f.byID, id)
-		}
-		delete(f.slots, before)
-	}
+	f.slots = append(f.slots, make([]slot, max(int(record.Slot)+1-len(f.slots), 0))...)
 	f.byID[record.ID] = ending{f.byID[record.ID].Entry, record.Serial, record.Outdated}
-	f.slots[record.Serial], f.serial = record.ID, max(f.serial, record.Serial)
+	if old := f.slots[record.Slot]; old.serial > 0 && old.id != record.ID && f.byID[old.id].serial == old.serial {
+		delete(f.byID, old.id)
+	}
+	f.slots[record.Slot], f.serial = slot{record.ID, record.Serial, record.Number}, max(f.serial, record.Serial)
 }
 
 func writeFates(folder vfs.FS, records ...fateRecord) error {
@@ -121,7 +138,7 @@ func writeFates(folder vfs.FS, records ...fateRecord) error {
 	for _, r := range records {
 		slot := make([]byte, fateSlot)
 		copy(slot, encode(crc32.ChecksumIEEE(encode(r)), encode(r)))
-		if _, err = file.WriteAt(slot, int64((r.Serial-1)%mostRemembered)*fateSlot); err != nil {
+		if _, err = file.WriteAt(slot, int64(r.Slot)*fateSlot); err != nil {
 			return errors.Join(err, file.Close())
 		}
 	}
@@ -129,13 +146,13 @@ func writeFates(folder vfs.FS, records ...fateRecord) error {
 }
 
 // parseFates passes over slots that are spoilt, and lists the others with the oldest first.
-func parseFates(ring []byte) (records []fateRecord) {
-	for slot := range slices.Chunk(ring, fateSlot) {
+func parseFates(saved []byte) (records []fateRecord) {
+	for slot := range slices.Chunk(saved, fateSlot) {
 		var read struct {
 			Sum    uint32
 			Record fateRecord
 		}
-		if _, sound := decode(slot, &read); sound && read.Sum == crc32.ChecksumIEEE(encode(read.Record)) {
+		if _, sound := decode(slot, &read); sound && read.Sum == crc32.ChecksumIEEE(encode(read.Record)) && read.Record.Slot < mostRemembered {
 			records = append(records, read.Record)
 		}
 	}
@@ -153,11 +170,12 @@ func (c *custody) readFates() error {
 	if err != nil {
 		return err
 	}
-	ring := make([]byte, min(size, mostRemembered*fateSlot))
-	if n, err := file.ReadAt(ring, 0); n < len(ring) {
+	saved := make([]byte, min(size, mostRemembered*fateSlot))
+	if n, err := file.ReadAt(saved, 0); n < len(saved) {
 		return err
 	}
-	for _, r := range parseFates(ring) {
+	for _, r := range parseFates(saved) {
+		c.files = max(c.files, r.Number)
 		if known, found := c.fates.byID[r.ID]; found && known.serial == 0 {
 			continue // it has been sent again since
 		}

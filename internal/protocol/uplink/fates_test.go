@@ -54,7 +54,7 @@ func TestARestartOrARetryChangesNoFate(t *testing.T) {
 func TestTheLatestFatesAreRememberedInBoundedRoom(t *testing.T) {
 	r := newRig(t, 2)
 	for id := range ID(mostRemembered + 2) {
-		r.custody.recordFate(Entry{ID: id + 1}, true)
+		r.custody.recordFate(Entry{ID: id + 1}, uint64(id+1), true)
 	}
 	restarted := New(0, r.config)
 	if len(r.custody.fates.byID) != mostRemembered || restarted.Find("2").Fate != "" || restarted.Find("3").Fate != Replaced {
@@ -158,4 +158,22 @@ func FuzzParseFates(f *testing.F) {
 			t.Fatalf("%d records", len(got))
 		}
 	})
+}
+
+// Photos push old notes out of the archive, long after a newer position was replaced.
+func TestOldReportsThatLoseTheirFilesPushOutNoNewerFate(t *testing.T) {
+	r := newRig(t, 2)
+	const notes = mostRemembered + 300
+	r.custody.recordFate(Entry{ID: notes + 1}, notes+1, true)
+	for id := range ID(notes) {
+		if r.custody.recordFate(Entry{ID: id + 1}, uint64(id+1), true); id == mostRemembered {
+			r.Uplink = New(0, r.config)
+		}
+	}
+	restarted := New(0, r.config)
+	for id := range ID(notes + 1) {
+		if known := restarted.custody.fateOf(id+1).Fate != ""; known != (id >= notes+1-mostRemembered) {
+			t.Fatalf("report %d of %d is known: %t", id+1, notes+1, known)
+		}
+	}
 }

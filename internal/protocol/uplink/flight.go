@@ -285,7 +285,7 @@ func (c *custody) answered(now time.Duration, a answer) {
 	}
 	switch r.barred, r.doubted, r.Why, c.due = a.Standing == barred, a.Standing == doubted, "", now; a.Standing {
 	case published:
-		c.accept(now, r, a.Cursor, string(a.detail) == noSubject)
+		c.acceptAs(now, r, a.Cursor, a.detail)
 	case incomplete:
 		if len(r.unsent) == 0 {
 			r.unsent, r.asks, r.patience = a.lacking(r.count), false, firstPatience

@@ -163,11 +163,7 @@ func (g *gate) take(now time.Duration, p *piece) answer {
 }
 
 func (g *gate) publishedAt(report name, at ledger.Cursor) answer {
-	a := answer{verdict: verdict{report, published, at}}
-	if subject, known := g.Stream.SubjectOf(at.Seq); known && subject == "" {
-		a.detail = []byte(noSubject)
-	}
-	return a
+	return answer{verdict{report, published, at}, detailOf(g.Stream.UpdateAt(at.Seq))}
 }
 
 func (g *gate) lineOf(now time.Duration, p *piece) *line {

@@ -1,10 +1,12 @@
 package uplink
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha512"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger"
 )
 
@@ -67,7 +69,29 @@ func (c *custody) watchStream(now time.Duration) {
 func (c *custody) acceptSeen(now time.Duration, r *kept, at ledger.Cursor) {
 	if r.Subject == "" {
 		c.accept(now, r, at, true)
-	} else if subject, known := c.Stream.SubjectOf(at.Seq); known {
-		c.accept(now, r, at, subject == "")
+	} else if u, known := c.Stream.UpdateAt(at.Seq); known {
+		c.acceptAs(now, r, at, detailOf(u, known))
 	}
+}
+
+// detailOf says that a published report has no subject, or else which try under its key it is. It is empty if that is not known.
+func detailOf(u ledger.Update, known bool) []byte {
+	switch {
+	case !known:
+		return nil
+	case u.Label.Subject == "":
+		return []byte(noSubject)
+	}
+	return tryOf(u.Label.Rank)
+}
+
+// tryOf is the part of a rank that is never raised.
+func tryOf(rank packet.Rank) []byte { return encode([]uint32{rank.Run, rank.Number}) }
+
+// acceptAs notes whether the stream may have an earlier try in place of this one. The rank of this one then says nothing of the report's age.
+func (c *custody) acceptAs(now time.Duration, r *kept, at ledger.Cursor, detail []byte) {
+	label, _, _ := packet.CutPrefix(r.data) // this node wrote it, and a neighbour's has none
+	subjectless, mayBeAnother := string(detail) == noSubject, len(detail) > 0 || r.since&usedKey != 0
+	r.isRetry = r.Subject != "" && !subjectless && mayBeAnother && !bytes.Equal(detail, tryOf(label.Rank))
+	c.accept(now, r, at, subjectless)
 }

@@ -30,15 +30,19 @@ func (c *custody) keepAccepted(r *kept) {
 		}
 	}
 	if r.file == "" && r.pieces == nil { // it has been sent again from memory
-		c.recordFate(r.Entry, c.fates.byID[r.ID].outdated)
+		c.recordFate(r.Entry, r.number, c.fates.byID[r.ID].outdated)
 	}
-	r.file, r.receipt = c.addPlace(r.file, r.Cursor), c.addPlace(r.receipt, r.Cursor)
+	place := fmt.Sprintf(placeMark, r.Cursor.Term.Count, r.Cursor.Term.Nonce, r.Cursor.Seq)
+	if r.isRetry {
+		place += retryMark
+	}
+	r.file, r.receipt = c.addPlace(r.file, place), c.addPlace(r.receipt, place)
 	c.remember(r)
 }
 
-func (c *custody) addPlace(from string, at ledger.Cursor) string {
+func (c *custody) addPlace(from, place string) string {
 	plain, _, _ := strings.Cut(from, ".")
-	to := plain + fmt.Sprintf(placeMark, at.Term.Count, at.Term.Nonce, at.Seq)
+	to := plain + place
 	if from == "" || from == to {
 		return from
 	}

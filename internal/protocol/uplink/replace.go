@@ -114,7 +114,7 @@ type replacement struct {
 
 func (c *custody) doom(reports []*kept) (old replacements) {
 	for _, r := range reports {
-		r.doomed, old = true, append(old, replacement{r, c.fates.nextRecord(r.Entry, true), r.file, r.receipt})
+		r.doomed, old = true, append(old, replacement{r, c.fates.nextRecord(r.Entry, r.number, true), r.file, r.receipt})
 	}
 	return old
 }
@@ -164,7 +164,7 @@ func (g *gate) judgeNovelty(now time.Duration, p *piece) answer {
 func (c *custody) heardNovelty(now time.Duration, r *kept, a answer) {
 	switch c.due = now; {
 	case a.Standing == published && !r.doomed:
-		c.accept(now, r, a.Cursor, string(a.detail) == noSubject)
+		c.acceptAs(now, r, a.Cursor, a.detail)
 	case !bytes.Equal(a.detail, encode(c.ranks.last.Run)):
 	case a.Standing == unused:
 		r.novelty = isNew

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -159,11 +160,11 @@ func (c *custody) compareWithFiles(through uint64, values ...ledger.Update) {
 		}
 	}
 	for _, r := range c.recall.reports {
-		if r.Cursor.Seq <= through {
+		if r.Cursor.Seq <= through && !r.isRetry {
 			consider(r.ID, r.Urgent, r.data)
 		}
 	}
-	archived := slices.DeleteFunc(slices.Clone(c.archive.files), func(f filed) bool { return f.at.Seq > through })
+	archived := slices.DeleteFunc(slices.Clone(c.archive.files), func(f filed) bool { return f.at.Seq > through || strings.HasSuffix(f.file, retryMark) })
 	c.Disk.Run(func() error {
 		for _, f := range archived {
 			if cover, data, err := readFile(c.FS, f.file); err == nil && !cover.Ward {

@@ -95,3 +95,45 @@ func TestASenderRestatesJustWhatItKnowsToBeLater(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryIsNotRestatedAsIfItWereNew(t *testing.T) {
+	for about, c := range map[string]struct {
+		photos                            int
+		isFirst, unknown, restart, copied bool
+	}{
+		"in memory":              {},
+		"after a restart":        {restart: true},
+		"from the archive":       {photos: 4, restart: true},
+		"the post cannot say":    {unknown: true},
+		"it is the first itself": {isFirst: true, copied: true},
+	} {
+		r := newRig(t, 1)
+		r.heard.Seq = 5
+		r.acceptAll(t, []Report{{Key: "call-1", Subject: "sos", Urgent: true}})
+		first := packet.Label{Sender: "a/b", Subject: "crews/a%2Fb/sos", Rank: packet.Rank{Tick: r.custody.ranks.last}}
+		later := first
+		later.Rank.Number++
+
+		r.heard.Seq, r.config.FS = 0, vfs.NewSim(2)
+		r.Uplink = New(0, r.config)
+		must(t, r.send(Report{Key: "call-1", Subject: "sos", Urgent: true}))
+		retry := r.custody.queues[0].reports[0]
+		if c.isFirst {
+			first.Rank.Tick = r.custody.ranks.last
+		}
+		r.custody.begin(0, retry)
+		r.custody.answered(0, answer{verdict{name{retry.lane, retry.ID}, published, ledger.Cursor{Seq: 1}}, detailOf(ledger.Update{Label: first}, !c.unknown)})
+		r.custody.ranks.see(later.Rank)
+		r.custody.saveRuns()
+		for range c.photos {
+			r.acceptAll(t, []Report{{Body: make([]byte, packet.MaxUpdate)}})
+		}
+		if c.restart {
+			r.Uplink = New(0, r.config)
+		}
+		r.custody.compareWithFiles(1000, ledger.Update{Label: later})
+		if copies := len(r.custody.restater.unsaved); copies > 0 != c.copied || r.custody.fates.byID[retry.ID].Fate != Accepted {
+			t.Errorf("%s: it made %d copies of %+v", about, copies, r.custody.fates.byID[retry.ID])
+		}
+	}
+}

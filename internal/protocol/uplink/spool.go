@@ -22,7 +22,9 @@ const (
 	unsentMark = ".unsent"
 	// placeMark ends the name of one that is accepted, with its term and number.
 	placeMark = ".at-%d-%x-%d"
-	// goneMark follows that, once the file has been emptied to save room.
+	// retryMark follows that, if the stream may have an earlier try in its place.
+	retryMark = ".retry"
+	// goneMark comes last, once the file has been emptied to save room.
 	goneMark    = ".gone"
 	draftName   = "draft-report"
 	spoolFormat = 1

@@ -59,7 +59,6 @@ type Stream interface {
 	Offer(now time.Duration, offer ledger.Offer)
 	Locate(now time.Duration, publisher ledger.PublisherID) (ledger.Cursor, bool)
 	Published(now time.Duration, publisher ledger.PublisherID, counter uint64) (body []byte, seq uint64, _ error)
-	SubjectOf(seq uint64) (subject string, known bool)
 	UpdateAt(seq uint64) (u ledger.Update, known bool)
 	Packet(n uint64, into []byte) []byte
 	ReadTable(w *ledger.Watch, touch ledger.Touch, turnIsOver func() bool) ledger.TableNews
@@ -106,7 +105,7 @@ func New(now time.Duration, config Config) *Uplink {
 	u.custody = custody{Config: &u.config, notary: &u.notary, horizon: newHorizon(now), due: control.Never}
 	u.wards = wards{Config: &u.config, custody: &u.custody, shareAt: control.Never, saveAt: control.Never}
 	u.custody.generations = generations{tellAt: control.Never, saveAt: control.Never, savedAt: now - generationSaveGap}
-	u.custody.fates = fates{byID: map[ID]ending{}, slots: map[uint64]ID{}, onEnd: func(Entry) {}}
+	u.custody.fates = fates{byID: map[ID]ending{}, onEnd: func(Entry) {}}
 	u.custody.load(now, false)
 	return u
 }

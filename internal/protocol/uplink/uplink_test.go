@@ -57,7 +57,7 @@ func (r *rig) MarkedPackets() uint64                                  { return 0
 func (r *rig) ReadablePackets() uint64                                { return 0 }
 func (r *rig) Missing(uint64) uint64                                  { return 0 }
 func (r *rig) HasRead(uint64) bool                                    { return true }
-func (r *rig) SubjectOf(uint64) (string, bool)                        { return "", true }
+func (r *rig) UpdateAt(uint64) (ledger.Update, bool)                  { return ledger.Update{}, true }
 func (r *rig) HasLeft(ledger.Cursor) bool                             { return true }
 func (r *rig) Continues(epoch, updates uint64) bool                   { return epoch == r.Epoch() || updates == 0 }
 func (r *rig) Withholds(ledger.Cursor) bool                           { return true }
