@@ -41,4 +41,4 @@ These later changes also ask for less than before. Each was weighed against the 
 
 The checker owed no neighbour's copy of a revoked member's report. A second reader found that a little wide, since it ignored when the revocation came. It now excuses only a report that may still have been on its way (`TestANeighboursCopyIsOwedThoughItsSenderIsGone`).
 
-A second reader finds two of `cot-in`'s tests weaker: equal bytes from two bridges are now asked only of chat, and the test of a deletion that passes its alarm skips where it failed.
+A second reader found two of `cot-in`'s tests weaker. The test of a deletion that passes its alarm again fails where it skipped. Two bridges' alerts must now be equal in name and in every byte but the stamp. That is still less than before, since the stamp [has to be each bridge's own](one-slow-clock-lets-a-deletion-end-a-later-alarm.md).
