@@ -43,8 +43,21 @@ func (l *Ledger) welcomeLateMembers(now time.Duration) {
 	if due := l.facts.NewsAt() + turn; now < due || !l.facts.AllSaved() {
 		l.choresBy(max(due, now+welcomeTurn))
 	} else {
-		l.learn(now, nil, l.keys.SignWelcome(false))
+		l.learn(now, nil, l.keys.SignWelcome())
 	}
+}
+
+// welcomeEarlierWitnesses is for a post that has just been upgraded. An earlier release asked for no welcome, so the site
+// already depends on its panel, or on any tablet if it had none.
+func (l *Ledger) welcomeEarlierWitnesses() {
+	if !l.state.Upgraded || l.state.Opening == nil || l.outbox == nil || l.keys.Shuns(&l.me.Member) {
+		return
+	}
+	highest := site.ID(site.MaxMembers)
+	if ids := l.clerk.Newest().IDs(); len(ids) > 0 {
+		highest = slices.Max(ids)
+	}
+	l.facts.Add(l.keys.WaiveWelcome(highest))
 }
 
 // awaitedWelcomers lists the earlier members, while a post lacks witnesses and may not count the late ones.

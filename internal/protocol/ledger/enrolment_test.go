@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // beforeLateTablets has a running site of nodes 0 to 2. It returns the roster that also has 3 and 4, which are in the post's reach alone.
@@ -59,5 +60,35 @@ func TestARebuiltPostKnowsOfEveryTabletThatHasBeenAWitness(t *testing.T) {
 		if !witnessed && stay >= 150*time.Millisecond {
 			t.Errorf("the late tablets are no witnesses after %v", stay)
 		}
+	}
+}
+
+// An earlier release counted late tablets with no welcome. A fact with a low count, which comes only now, leaves the site as that did.
+func TestAnUpgradedPostGoesOnWithTheLateTabletsThatWereItsWitnesses(t *testing.T) {
+	for _, hadPanel := range []bool{true, false} {
+		m := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {1, 2}, {0, 3}, {0, 4}, {3, 4}, {0, 5}, {0, 6}, {5, 6}})
+		m.start(0, 3, 4)
+		p := m.publisher('a')
+		p.publish(10)
+		m.run(5 * time.Second)
+		post := m.nodes[0].ledger
+		post.election.Resign(m.now)
+		for _, highest := range []site.ID{2, 6} {
+			post.learn(m.now, nil, post.keys.Sign(message.Muster{Highest: highest}, post.keys.Appointment))
+		}
+		if m.run(time.Second); !hadPanel {
+			post.state.Panel = nil
+		}
+		for _, id := range []int{0, 3, 4} {
+			(&unattended{mesh: m}).downgrade(id)
+		}
+		m.start(0, 5, 6)
+		if m.run(time.Minute); hadPanel && m.status(0).State == StateAccepting {
+			t.Fatalf("it counts tablets that nobody else has heard of\n%s", m)
+		}
+		m.crash(0, 5, 6)
+		m.start(0, 3, 4)
+		m.awaitState(0, StateAccepting)
+		p.publish(10)
 	}
 }

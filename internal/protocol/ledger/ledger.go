@@ -140,6 +140,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	if l.election.NoticeRestore(outbox == nil); l.state.value.Unread() {
 		l.election.StartBlank()
 	}
+	l.welcomeEarlierWitnesses()
 	l.election.Start(now)
 	l.expectFacts(now)
 	l.learned(now)

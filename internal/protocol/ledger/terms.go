@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/store"
@@ -24,8 +25,8 @@ func (l *Ledger) PostCursor() Cursor {
 // Promote is the operator's word that a post which lost its log may resume, or that a spare is to take over.
 func (l *Ledger) Promote(now time.Duration) error {
 	err := l.election.Promote(now)
-	if _, late := l.keys.Welcomed(); late && err == nil {
-		l.learn(now, nil, l.keys.SignWelcome(true))
+	if waiver := l.keys.WaiveWelcome(site.MaxMembers); waiver != nil && err == nil {
+		l.learn(now, nil, waiver)
 	}
 	return err
 }

@@ -14,14 +14,14 @@ import (
 // welcome says that a member has saved that there are members up to highest.
 type welcome struct {
 	highest, by site.ID
-	promoted    bool
+	waived      bool
 }
 
 func (k *Keys) addWelcome(heard message.Welcome, certificate, raw []byte) bool {
 	by, err := k.me.CheckCertificate(certificate, k.notary.Verify)
 	ok := err == nil && heard.Highest < site.MaxMembers && k.notary.Check(by.SignKey, raw)
 	if ok {
-		k.noteWelcome(welcome{heard.Highest, by.ID, heard.Promoted})
+		k.noteWelcome(welcome{heard.Highest, by.ID, heard.Waived})
 	}
 	return ok
 }
@@ -41,7 +41,7 @@ func (k *Keys) Welcomed() (highest site.ID, late bool) {
 		}
 	}
 	for _, w := range k.welcomes {
-		if w.highest > highest && (w.promoted || w.by <= highest && w.by != post || !k.hasWitnessUpTo(highest, post)) {
+		if w.highest > highest && (w.waived || w.by <= highest && w.by != post || !k.hasWitnessUpTo(highest, post)) {
 			highest = w.highest
 		}
 	}
@@ -66,7 +66,15 @@ func (k *Keys) IsWelcome(id site.ID) bool {
 	return id <= highest
 }
 
-// SignWelcome is for a node whose facts are saved, or that the operator has promoted.
-func (k *Keys) SignWelcome(promoted bool) []byte {
-	return k.Sign(message.Welcome{Highest: k.mustered(), Promoted: promoted}, k.me.Certificate)
+// SignWelcome is for a node whose facts are saved.
+func (k *Keys) SignWelcome() []byte {
+	return k.Sign(message.Welcome{Highest: k.mustered()}, k.me.Certificate)
+}
+
+// WaiveWelcome returns the fact that lets late members up to a number count without one, or nil if they do already.
+func (k *Keys) WaiveWelcome(highest site.ID) []byte {
+	if highest = min(highest, k.mustered()); k.IsWelcome(highest) {
+		return nil
+	}
+	return k.Sign(message.Welcome{Highest: highest, Waived: true}, k.me.Certificate)
 }

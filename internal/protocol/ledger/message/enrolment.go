@@ -25,11 +25,11 @@ type RosterPiece struct {
 	Next  [sha256.Size]byte
 }
 
-// Welcome says that its signer has saved that there are members up to Highest, or that the operator has Promoted it
-// without such a word. Its tail is its signer's certificate.
+// Welcome says that its signer has saved that there are members up to Highest, or that such a word is Waived
+// by a promotion or an upgrade. Its tail is its signer's certificate.
 type Welcome struct {
-	Highest  site.ID
-	Promoted bool
+	Highest site.ID
+	Waived  bool
 }
 
 func (Welcome) Kind() Kind     { return KindWelcome }
