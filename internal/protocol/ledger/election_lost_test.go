@@ -53,3 +53,38 @@ func TestAPostResumesThoughAPacketOfItsLastBlockIsLostEverywhere(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareWithTheSameHoleLeavesThePostToResume(t *testing.T) {
+	for _, postIsLateBy := range []time.Duration{0, 2 * time.Second, 20 * time.Second} {
+		m := newMesh(t, 1, fourInReach)
+		m.takeover = true
+		m.startAll()
+		m.makeSpare(1)
+		m.publisher('a').publish(300)
+		m.run(5 * time.Second)
+		m.crash(0, 1, 2, 3)
+		for _, n := range m.nodes {
+			n.spoil(280, 3)
+			n.reader.paused = true
+		}
+		m.start(1, 2, 3)
+		m.run(postIsLateBy)
+		m.start(0)
+		if m.run(30 * time.Second); m.status(0).State != StateAccepting {
+			t.Errorf("a post that starts %v after the rest does not resume\n%s", postIsLateBy, m)
+		}
+	}
+}
+
+func TestARestartedSpareMendsItsLastBlockAndTakesOver(t *testing.T) {
+	m := newMesh(t, 1, fourInReach)
+	m.takeover = true
+	m.startAll()
+	m.makeSpare(1)
+	m.publisher('a').publish(300)
+	m.run(5 * time.Second)
+	m.crash(0, 1, 2, 3)
+	m.nodes[1].spoil(280, 3)
+	m.start(1, 2, 3)
+	m.awaitSureTerm(1)
+}

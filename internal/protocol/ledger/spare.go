@@ -37,8 +37,12 @@ func (h host) Progress(now time.Duration) takeover.Progress {
 }
 
 // holdsStream allows only the holes that the post has too. A term that opened over another would call it lost, though the old post may only be out of reach.
+// A node that starts with a hole in its last block reads only up to that. No spare can open a term beyond it, and a bid would stop the post from doing so.
 func (l *Ledger) holdsStream() bool {
-	_, whole := l.DeliveredPackets()
+	packets, whole := l.DeliveredPackets()
+	if l.clerk.AwaitsBriefing() && l.log.Missing(packets) < min(l.mark.packets, l.log.End()) {
+		return false
+	}
 	return l.term != nil && !l.Behind() && (whole || l.history.backlog.LacksOnlyLost())
 }
 
