@@ -3,7 +3,6 @@ package ledger
 import (
 	"time"
 
-	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/protocol/store"
@@ -43,10 +42,6 @@ func (l *Ledger) isCrowded() bool {
 		}
 	}
 	return l.history.quota > 0 && l.log.Stats().Bytes > l.history.quota
-}
-
-func (p *post) MaySupersede(now time.Duration, record packet.Record, heard rescue.Heard) bool {
-	return p.l.desk.MaySupersede(now, record, heard)
 }
 
 func (p *post) Restate(now time.Duration) bool { return p.l.desk.Restate(now) }

@@ -163,3 +163,27 @@ func TestEachSubjectEndsAtTheUpdateThatWasFirstAcceptedLast(t *testing.T) {
 		}
 	}
 }
+
+// Each losing side has the first copy of one update, and a retry of the other.
+func TestARetryOnOneBranchWaitsForItsFirstCopyOnAnother(t *testing.T) {
+	s, _ := twoPosts(t)
+	s.takeOver(6)
+	s.say(0, valueOf(1, 1, "a", "open"))
+	s.say(3, valueOf(2, 1, "b", "open"))
+	s.say(6, valueOf(3, 1, "a", "closed"))
+	s.say(6, valueOf(4, 1, "b", "closed"))
+	s.say(3, valueOf(1, 1, "a", "open"))
+	s.say(0, valueOf(2, 1, "b", "open"))
+	s.heal()
+	s.expectValue("a", "closed")
+	s.expectValue("b", "closed")
+	s.expectNoStaleOpen()
+}
+
+func (s *story) expectNoStaleOpen() {
+	for _, u := range s.streamAt(6) {
+		if u.Again || string(u.Body) == "open" && !u.Superseded {
+			s.t.Errorf("readers get %q for %q, again: %v", u.Body, u.Label.Subject, u.Again)
+		}
+	}
+}

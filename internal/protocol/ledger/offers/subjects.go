@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/repeat"
-	"tidecast/internal/protocol/ledger/rescue"
 )
 
 // Subjects is the post's table. See pager.Pager.
@@ -32,13 +30,6 @@ func (d *Desk) awaitsHole(now time.Duration, t *ticket) bool {
 	}
 	t.Unjudged = true
 	return hasRival || d.node.Mending()
-}
-
-// MaySupersede is false if the stream is known to have nothing later of a stranded update's subject.
-func (d *Desk) MaySupersede(now time.Duration, r packet.Record, heard rescue.Heard) bool {
-	r.Recovered = true
-	_, hasSubject := repeat.SubjectOf(r)
-	return hasSubject && (!d.readEvents(now, &ticket{Record: r}) || d.echoes.events.Supersedes(r, heard.Head, heard.Time, 0))
 }
 
 // Restate queues a second copy of each update that has proved later than the retry which replaced it. It reports that none is left to queue or to pack.

@@ -228,8 +228,6 @@ func (n *node) Recover(_ time.Duration, record packet.Record, _ packet.Origin, _
 	return Taken
 }
 
-func (*node) MaySupersede(time.Duration, packet.Record, Heard) bool { return false }
-
 func (*node) Restate(time.Duration) bool { return true }
 
 func (*node) Review() {}

@@ -4,10 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/protocol/ledger/repeat"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
-// What supersedes an update may be a retry, whose first copy is on another branch. That copy matters only if it is the earlier of the two.
+// An update of a subject, or what supersedes it, may be a retry whose first copy is on another branch. That copy matters only if it is the earlier.
 // So such an update waits until the other branches in reach have been read up to its time, and no two can wait for each other.
 
 // paused is the rest of a block whose first update waits so.
@@ -21,7 +22,7 @@ func (rs *Rescuer) hasReady() bool { return len(rs.ready)+len(rs.paused) > 0 }
 // pauses reports whether it has set the ready updates aside.
 func (rs *Rescuer) pauses(now time.Duration) bool {
 	next := paused{rs.block, rs.ready}
-	if !rs.awaitsOthers(now, next) || !rs.post.MaySupersede(now, next.ready[0].Record, next.ready[0].heard) {
+	if _, hasSubject := repeat.SubjectOf(next.ready[0].Record); !hasSubject || !rs.awaitsOthers(now, next) {
 		return false
 	}
 	rs.paused, rs.ready = append(rs.paused, next), nil

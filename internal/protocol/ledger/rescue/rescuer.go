@@ -34,8 +34,6 @@ type Post interface {
 	Load() Load
 	// Recover queues an update that has been read at that place. Against busy publishers, those so queued get that share of the pace.
 	Recover(now time.Duration, record packet.Record, at packet.Origin, heard Heard, share float64) Fate
-	// MaySupersede is false if the stream is known to have nothing later of a stranded update's subject.
-	MaySupersede(now time.Duration, record packet.Record, heard Heard) bool
 	// Restate puts right the subjects whose order the recovered updates have changed, and reports that the log has all of that.
 	Restate(now time.Duration) (done bool)
 	TimeOfDay() time.Time
