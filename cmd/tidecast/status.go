@@ -80,7 +80,7 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(s.Role != "tablet" && len(s.Panel) > 0, "Panel\t%s", countedNames(s.Panel, 20))
 	row(s.Role == "spare" && s.Takeover, "Takeover\tby itself, if all but one of the panel lose the post")
 	row(s.Role == "spare" && !s.Takeover && len(s.Panel) > 0, "Takeover\tonly by `tidecast promote`")
-	row(s.Role == "spare" && len(s.Panel) == 0, "Takeover\tnot ready: that takes a working disk, and word from the post")
+	row(s.Role == "spare" && len(s.Panel) == 0, "Takeover\tnot ready")
 	row(s.NextPost != "", "New post\t%s is taking over", overview.Isolate(s.NextPost))
 	if s.PostChanged != nil {
 		row(s.NextPost == "", "New post\t%s took over from %s, %v ago",

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -145,5 +146,37 @@ func TestASpareTakesOverFromAPostThatRestartsAndDiesOverAHole(t *testing.T) {
 		}
 		m.crash(0)
 		m.awaitSureTerm(1)
+	}
+}
+
+func TestASpareThatIsNotReadySaysWhy(t *testing.T) {
+	for why, stage := range map[string]func(*unattended){
+		"has heard no working post": func(u *unattended) {
+			u.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindBriefing }
+			u.restart(9)
+		},
+		"lacks part of the stream": func(u *unattended) {
+			u.mesh.publisher('z').publish(5000)
+			u.tamper = func(_, to int, _ uint64, raw []byte) []byte {
+				if to == 9 {
+					return nil
+				}
+				return raw
+			}
+			u.wipe(9)
+			u.start(9)
+		},
+		"panel that names it": func(u *unattended) {
+			u.partition(9)
+			u.work(30 * time.Second)
+			u.unheard = func(to int, kind message.Kind) bool { return to == 0 && kind == message.KindCanvass }
+			u.partition()
+		},
+	} {
+		u := withOtherWitnesses(t, 9)
+		stage(u)
+		if u.work(3 * time.Second); !strings.Contains(u.status(9).Reason, why) {
+			t.Errorf("it does not say %q\n%+v", why, u.status(9))
+		}
 	}
 }

@@ -98,7 +98,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 		s.Post, s.Sure, s.StandIn = l.term.Holder, l.term.Sure, l.term.StandIn
 	}
 	s.Panel, s.Takeover, s.Forced = l.clerk.Standing().IDs(), l.takeover.Enabled(), l.forced
-	if s.Takeover && l.role() == follower && (!l.takeover.IsReady(l.term.ID()) || !l.holdsStream()) {
+	if s.Takeover && l.role() == follower && l.whyUnready() != "" {
 		s.Takeover, s.Unready = false, true
 	}
 	if p := l.post; p != nil && len(p.chair.Counted()) > 0 {
@@ -125,6 +125,9 @@ func (l *Ledger) Status(now time.Duration) Status {
 		return s
 	}
 	s.Reason, s.Awaited = l.notLeading().Reason, l.members(l.takeover.Awaited())
+	if s.Unready && len(s.Awaited) == 0 {
+		s.Reason += "; it is not ready to take over, because " + l.whyUnready()
+	}
 	switch {
 	case l.election.Polling():
 		wait := l.election.Waiting()

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // PromoteAdvice ends the reason of every node that waits because another may be the post.
@@ -63,6 +64,23 @@ func (l *Ledger) WhyNoTakeover(now time.Duration) string {
 		return "it lacks part of the stream, or cannot write to its disk" + l.awaiting(nil)
 	}
 	return l.whyUnsure()
+}
+
+// whyUnready is empty if this spare could take over now, on the panel's answers alone.
+func (l *Ledger) whyUnready() string {
+	switch {
+	case !(host{l}).CanWrite():
+		return "its disk is full or failing"
+	case l.clerk.AwaitsBriefing():
+		return "it has heard no working post since it started"
+	case !l.holdsStream():
+		return "it lacks part of the stream"
+	case !l.takeover.IsHeir():
+		return "it has yet to hear of a panel that names it as an heir"
+	case !l.clerk.Traits(l.term.ID(), l.mark.packets).Has(message.Briefed):
+		return "it has yet to catch up with the post"
+	}
+	return ""
 }
 
 // whyUnsure is for a spare that is Thwarted.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
@@ -67,11 +66,6 @@ func (w *Watch) StandingBy(now time.Duration) (spares panel.Lives) {
 
 // IsHeir reports that the panel's answers would let this node take over.
 func (w *Watch) IsHeir() bool { return slices.Contains(w.clerk.Standing().Heirs, w.clerk.Me().Life()) }
-
-// IsReady reports that a node in that term could take over now, on the panel's answers alone.
-func (w *Watch) IsReady(term packet.Term) bool {
-	return w.IsHeir() && w.node.CanWrite() && w.clerk.Traits(term, w.node.Marked()).Has(message.Briefed)
-}
 
 // confessFailing is for a post that has no pulse to say so in.
 func (w *Watch) confessFailing(now time.Duration) {
