@@ -23,6 +23,9 @@ type postClock struct {
 	movedAt time.Duration
 }
 
+// heardTime is a time of the post's that a spare was told while its last packet had the time After. Both are in Unix milliseconds.
+type heardTime struct{ Told, After int64 }
+
 // HeardTime takes a time that the post read from its clock at most doubt ago. The node whose role it is takes none from a stand-in.
 func (h host) HeardTime(now time.Duration, term TermID, told time.Time, doubt time.Duration) {
 	l, c := h.l, &h.l.postClock
@@ -37,9 +40,22 @@ func (h host) HeardTime(now time.Duration, term TermID, told time.Time, doubt ti
 	*c = postClock{now: now, term: term, heardAt: now, doubt: doubt, told: told}
 	own := l.wallClock()
 	if lead := own.Sub(c.nearest(own)); (lead - l.state.ClockLead).Abs() > takeover.ClockSlack {
-		l.state.ClockLead = lead
+		l.state.ClockLead, l.state.HeardTime = lead, heardTime{} // the post's clock may have been put back
 		h.SaveNext(now)
 	}
+	// On a quiet site, the last packet soon lies nearer to a slow clock than to the post's.
+	if lead := l.state.ClockLead.Abs(); lead > takeover.ClockSlack && told.Sub(l.lastKnownTime()) > lead/4 {
+		l.state.HeardTime = heardTime{told.UnixMilli(), l.PostTime().UnixMilli()}
+		h.SaveNext(now)
+	}
+}
+
+// lastKnownTime is the post's time in the last packet, or in a saved briefing that came after it.
+func (l *Ledger) lastKnownTime() time.Time {
+	if heard := l.state.HeardTime; heard.Told != 0 && heard.After == l.PostTime().UnixMilli() {
+		return time.UnixMilli(heard.Told)
+	}
+	return l.PostTime()
 }
 
 // carried is the post's time now, and how far from that a clock may be and still be used.
@@ -76,9 +92,9 @@ func (l *Ledger) streamTime(own time.Time) time.Time {
 }
 
 // timeAfterRestart is for a spare whose clock was wrong, and may or may not have been put right. Of the two times it takes the
-// nearer to the stream's last, and never goes back before that.
+// nearer to the last that it knows, and never goes back before that.
 func (l *Ledger) timeAfterRestart(own time.Time) time.Time {
-	last, likely := l.PostTime(), own.Add(-l.state.ClockLead)
+	last, likely := l.lastKnownTime(), own.Add(-l.state.ClockLead)
 	if own.Sub(last).Abs() < likely.Sub(last).Abs() {
 		likely = own
 	}

@@ -316,3 +316,33 @@ func TestARestartedSpareChoosesItsTimeOnlyOnceItHasTheStream(t *testing.T) {
 		t.Errorf("its time is out by %v", m.spareIsAheadBy())
 	}
 }
+
+func TestASlowSpareThatRestartsOnAQuietSiteGoesOnFromThePostsTime(t *testing.T) {
+	for _, quiet := range []time.Duration{40 * time.Second, 75 * time.Second, 10 * time.Minute} {
+		for _, putRight := range []bool{false, true} {
+			m, ahead := skewedSpare(t, 0, -70*time.Second)
+			m.run(quiet)
+			if m.powerLoss(0, 1); putRight {
+				ahead[1] = 0
+			}
+			if m.start(1); m.spareIsAheadBy() != 0 {
+				t.Errorf("after %v of quiet, put right: %v; its time is out by %v", quiet, putRight, m.spareIsAheadBy())
+			}
+		}
+	}
+}
+
+func TestASavedBriefingCountsForNothingOnceThereIsALaterPacket(t *testing.T) {
+	m, ahead := skewedSpare(t, 0, 0)
+	ahead[0] = time.Hour
+	m.run(10 * time.Second)
+	m.crash(1)
+	ahead[0] = 0
+	m.publisher('b').publish(1)
+	m.crash(0)
+	m.start(1)
+	m.run(3 * time.Second)
+	if m.promote(1); m.spareIsAheadBy() != 0 {
+		t.Errorf("its time is out by %v", m.spareIsAheadBy())
+	}
+}

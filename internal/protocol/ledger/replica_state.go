@@ -30,6 +30,7 @@ type state struct {
 	News []rescue.News `json:",omitempty"`
 	// ClockLead is how far a spare's clock was last found to be ahead of the post's.
 	ClockLead     time.Duration `json:",omitempty"`
+	HeardTime     heardTime     `json:",omitzero"`
 	FolderClaimed bool          `json:",omitempty"` // see ClaimFolder
 	debts.Account
 	election.Record

@@ -177,13 +177,9 @@ func TestARetryOnOneBranchWaitsForItsFirstCopyOnAnother(t *testing.T) {
 	s.heal()
 	s.expectValue("a", "closed")
 	s.expectValue("b", "closed")
-	s.expectNoStaleOpen()
-}
-
-func (s *story) expectNoStaleOpen() {
 	for _, u := range s.streamAt(6) {
 		if u.Again || string(u.Body) == "open" && !u.Superseded {
-			s.t.Errorf("readers get %q for %q, again: %v", u.Body, u.Label.Subject, u.Again)
+			t.Errorf("readers get %q for %q, again: %v", u.Body, u.Label.Subject, u.Again)
 		}
 	}
 }
