@@ -27,7 +27,7 @@ If the latest is not the holder, the post logs it a second time, marked `again`.
 | option | verdict |
 | --- | --- |
 | Judge each stranded update against what retries have replaced | The rule before. It stopped further harm, but left the subject at the retry. |
-| Read the branches in reach in order of time, where an update would be superseded | Built too, since it spares a copy. It does nothing for a value that the winner had delivered, or for a branch that comes later. |
+| Read the branches in reach in order of time, for updates that have a subject | Built too, since it spares a copy. It does nothing for a value that the winner had delivered, or for a branch that comes later. |
 | A record that only the state reads | The stream stays free of copies, but its readers and the screens keep the older value, and the state is no longer their fold. |
 | **A marked second copy** | Chosen. Every reader that applies what is not superseded ends right. Crews' reports are restated in the same way. |
 

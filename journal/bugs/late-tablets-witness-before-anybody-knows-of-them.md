@@ -18,5 +18,5 @@
 | Every earlier tablet signs a welcome | Each node keeps every fact for good. The post's witnesses take turns, and the others wait 2 s or more. |
 | Forget the welcome of a member that is later revoked | Revoking one lost tablet could stop a site. |
 
-**Cost.** A post that has only late tablets in reach accepts nothing until one earlier member has been in reach since their enrolment, or until `promote`. It says so. After the upgrade that also holds once for tablets that an earlier release enrolled late.
+**Cost.** A post that has only late tablets in reach accepts nothing until one earlier member has been in reach since their enrolment, or until `promote`. It says so. The upgrade [keeps the witnesses that a post had](upgrade-disowns-late-tablets.md).
 Each enrolment adds a fact, or a few.

@@ -17,4 +17,4 @@ Tablets fetch the rest of the holed block as history. A receipt never steps over
 **Cost.** A wait of 10 s, and up to 63 empty packets. A post that has lost its very last packet does not know where its numbers end, and a spare cannot learn from answers what follows such a hole.
 Both still wait for `promote`, and steadily say so (`TestAPostWhoseRefillHasStoppedKeepsSayingSo`).
 
-On a site with a spare, [that can still keep the post from resuming](spare-stops-a-post-resuming-over-a-hole.md).
+A spare with the same hole [leaves the post to resume](spare-stops-a-post-resuming-over-a-hole.md).

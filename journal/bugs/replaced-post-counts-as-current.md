@@ -14,5 +14,7 @@ At 89f110f the evidence was in bugs/simulator-charged-an-update-to-the-wrong-pos
 **What was weighed.** A shorter life is only another timer, since a promotion needs no silence. The cure is to date the post's word by the beat that two of its panel have echoed, and carry that age in the pulse.
 That adds the beat's round trip to every `stale_s`, which pages and bridges hold to 5 s, so beats would have to be quicker too.
 
+A successor could instead wait 5 s before it accepts. That leaves `stale_s` alone, but slows every takeover and hand-back, and rests on a timer.
+
 **Tried, and undone.** [A patch](../lost/stale-by-the-panels-answer.patch) carries that age in the pulse, and mends this. But `stale_s` rose by 0.5 to 1.2 s, so that a healthy tablet 100 hops out read 5.2 s. A far site fell to 73% of its cut, and a planted bug was no longer caught.
 The simulator now holds a node to any post's acceptances, until a promotion or a theft.
