@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -60,9 +61,9 @@ func TestAKeyThatMayLieInAnUnreadHoleWaitsUntilThatIsMended(t *testing.T) {
 	}
 }
 
-func TestNewKeysAreTakenForGoodOnceAHoleIsGivenUp(t *testing.T) {
-	for name, giveUp := range map[string]func(m *mesh){
-		"by the operator": func(m *mesh) { must(m.t, m.nodes[0].ledger.ForgetKeys(m.now)) },
+func TestAKeyWhoseUpdateIsLostEverywhereIsNewOnlyOnTheOperatorsWord(t *testing.T) {
+	for name, lose := range map[string]func(m *mesh){
+		"while a tablet is away": func(*mesh) {},
 		"since the last tablet comes back without it": func(m *mesh) {
 			m.wipe(3)
 			m.start(3)
@@ -76,7 +77,10 @@ func TestNewKeysAreTakenForGoodOnceAHoleIsGivenUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m, _ := blindPost(t)
 			m.expectUntaken(3, 1, "new")
-			giveUp(m)
+			lose(m)
+			m.run(30 * time.Second)
+			m.expectUntaken(1, 1, "order")
+			must(t, m.nodes[0].ledger.ForgetKeys(m.now))
 			for key := 3; key <= 4; key++ {
 				if o := m.insist(0, keyNumber(key), 1, "new"); o.Verdict != Accepted {
 					t.Fatalf("%+v", o)
@@ -89,7 +93,25 @@ func TestNewKeysAreTakenForGoodOnceAHoleIsGivenUp(t *testing.T) {
 	}
 }
 
-func TestASpareWithAnUnreadHoleTakesNewKeysOnceASplitHeals(t *testing.T) {
+func TestAReportThatSaysItMayRepeatGoesOnceNoTabletHasTheHole(t *testing.T) {
+	m, _ := blindPost(t)
+	verdict := func() (verdict Verdict) {
+		m.nodes[0].ledger.Offer(m.now, Offer{Publisher: keyNumber(3), Counter: 1, Label: packet.Label{MayRepeat: true}, Done: func(_ time.Duration, o Outcome) { verdict = o.Verdict }})
+		m.nodes[0].step()
+		m.run(10 * time.Second)
+		return verdict
+	}
+	if verdict() == Accepted {
+		t.Fatal("it has not waited for tablet 3")
+	}
+	m.wipe(3)
+	m.start(3)
+	if verdict() != Accepted && verdict() != Accepted {
+		t.Errorf("it still waits\n%s", m)
+	}
+}
+
+func TestASpareWithAnUnreadHoleTakesNewKeysOnceTheyAreForgotten(t *testing.T) {
 	s := newStory(t, twoCamps, 5)
 	s.publishAt(0, 70)
 	s.powerLoss(0)
@@ -101,6 +123,7 @@ func TestASpareWithAnUnreadHoleTakesNewKeysOnceASplitHeals(t *testing.T) {
 	if !s.nodes[5].ledger.KeysWait() {
 		t.Fatal("the spare has read the hole")
 	}
+	must(t, s.nodes[5].ledger.ForgetKeys(s.now))
 	s.end()
 }
 

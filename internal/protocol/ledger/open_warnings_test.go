@@ -9,17 +9,6 @@ import (
 
 // Each of these skips while its bug shows. Their entries in journal/bugs name them.
 
-func TestAKeyWhoseUpdateIsLostEverywhereIsNotTakenForNew(t *testing.T) {
-	m, _ := blindPost(t)
-	m.wipe(3)
-	m.start(3)
-	m.run(30 * time.Second)
-	o := m.send(0, keyNumber(1), 1, "order")
-	if m.run(5 * time.Second); o.Verdict == Accepted && !o.Repeat {
-		t.Skip("a known issue: the post forgets its keys by itself")
-	}
-}
-
 func TestTabletsDeliverAnAcceptedUpdateWhoseMarkDiedWithThePost(t *testing.T) {
 	m := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {1, 2}, {2, 3}, {3, 4}})
 	m.startAll()

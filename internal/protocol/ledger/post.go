@@ -173,9 +173,6 @@ func (p *post) review(now time.Duration) {
 		l.election.Reopen(now, l.mark.packets) // a term cannot have another packet in the place of that one
 		return
 	}
-	if l.indexer.Blind() && (host{l}).HolesAreFinal(now) {
-		l.indexer.Waive(now)
-	}
 	if p.tally.ForgetRevoked(); p.alone && p.tally.Willing(now) >= quorum.Size && l.election.HeardAll(now) {
 		l.election.Reopen(now, l.state.HighWater) // others count on a lone term's accepting nothing
 		return
@@ -209,7 +206,7 @@ func (p *post) review(now time.Duration) {
 		p.ReviewBy(now + rollCallGap)
 	}
 	l.desk.Expire(now, p.tally.StalledFor(now), now-p.press.StartedAt)
-	if p.blocked || p.alone || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.desk.Bulk.Waits() || l.indexer.Blind() {
+	if p.blocked || p.alone || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.desk.Bulk.Waits() {
 		p.ReviewBy(now + reviewGap)
 	}
 }

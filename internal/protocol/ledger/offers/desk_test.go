@@ -205,7 +205,7 @@ func TestNothingThatAHoleMayHoldIsTakenWhileItCouldBeMended(t *testing.T) {
 		{repeat.Unreadable, true, false, false, rescue.Taken},
 		{repeat.Untraced, false, false, false, rescue.InHole},
 		{repeat.Untraced, false, true, true, rescue.InHole},
-		{repeat.Untraced, true, false, true, rescue.Taken},
+		{repeat.Untraced, true, false, false, rescue.Taken},
 	} {
 		o := newOffice(2)
 		o.unknown, o.final = want.standing, want.final

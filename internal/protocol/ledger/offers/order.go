@@ -200,12 +200,18 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket, alike bool) bool {
 		d.answerInHole(now, t)
 	case !t.Recovered && d.laterWaits(t):
 		d.turnAway(now, t, overtaken)
-	case s == repeat.Untraced && t.mayRepeat && !d.byName.has(name{t.Publisher, t.Counter - 1}) && !d.node.HolesAreFinal(now):
+	case s == repeat.Untraced && t.mayRepeat && !d.byName.has(name{t.Publisher, t.Counter - 1}) && !d.goesInDoubt(now, t):
 		d.turnAway(now, t, untraced)
 	default:
 		return false
 	}
 	return true
+}
+
+// goesInDoubt reports that t tells its readers that it may be a repeat, and that no tablet can settle that.
+func (d *Desk) goesInDoubt(now time.Duration, t *ticket) bool {
+	label, _, _ := t.CutLabel()
+	return label.MayRepeat && d.node.HolesAreFinal(now)
 }
 
 // refusePassed is joinEarlier where t's publisher has gone on without it. Once no branch can bring it, it is taken as a late one.

@@ -92,7 +92,6 @@ func TestOnlyThePublishersCountersBeforeTheEndOfAHoleAreInIt(t *testing.T) {
 func TestOnlyAnUpdateThatFollowsOneBeyondEveryHoleIsSurelyNew(t *testing.T) {
 	x, _ := spareWith(t, 2*packet.BlockSize)
 	x.extend(logPackets)
-	x.Waive(0) // it does not know its holes yet
 	x.ReadUpTo(0, logPackets)
 	stranger := packet.Record{Publisher: packet.Publisher{'s'}, Counter: 1}
 	for _, want := range []Standing{Untraced, Absent} {
@@ -100,7 +99,7 @@ func TestOnlyAnUpdateThatFollowsOneBeyondEveryHoleIsSurelyNew(t *testing.T) {
 		if _, s := x.FindUpdate(0, stranger); s != want || next != Absent {
 			t.Fatalf("a new key stands at %d, and a known one's next update at %d", s, next)
 		}
-		x.Waive(0)
+		x.Forget(0)
 	}
 }
 
@@ -150,7 +149,7 @@ func TestOneStepAsksAFailingDiskForLittle(t *testing.T) {
 			t.Fatalf("step %d made %d reads that failed", steps, reads)
 		}
 	}
-	if !x.Blind() {
+	if !x.Lacking() {
 		t.Error("it takes the packets for read")
 	}
 }

@@ -104,19 +104,6 @@ func (x *Indexer) Unread(from, to uint64) bool {
 	return x.covered.Gaps.Within(store.Span{From: from, To: to}) > 0
 }
 
-// Blind reports that it is Lacking, and has read all that is held, so that it knows of every hole.
-func (x *Indexer) Blind() bool {
-	from, to := x.nextUnread()
-	return from == to && x.Lacking()
-}
-
-// Waive gives up the holes for which it is Blind.
-func (x *Indexer) Waive(now time.Duration) {
-	if x.Blind() {
-		x.Forget(now)
-	}
-}
-
 // Forget gives up every hole so far. What the log has or gains of them is read all the same.
 func (x *Indexer) Forget(now time.Duration) {
 	x.covered.Waived, x.unsaved, x.DueAt = x.covered.End, true, now
