@@ -48,4 +48,4 @@ At first any stranded copy dated a retry. So a frozen post's unaccepted try brou
 **Cost.** The post reads its log since the fork before it recovers an update with a subject, 1,024 packets each 30 ms, and keeps about 200 bytes for each subject and publisher there. Neither was measured.
 
 **Limits.** A spare goes on from the post's time to within 3 s, if it has heard a packet being made. Clocks that differ by less, or that are set during the split, decide wrongly between updates that nothing else orders.
-Rule 4 outlasts a restart, but another node that takes over does not know what the post had heard. The post keeps 64 versions of a subject, so a value under retries by 64 different publishers is not restated.
+Rule 4 outlasts a restart, but another node that takes over does not know what the post had heard. The post keeps 64 versions of a subject, and [more where that proves too few](bugs/many-retries-bury-a-later-value.md).

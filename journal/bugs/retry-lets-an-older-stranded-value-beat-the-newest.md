@@ -15,6 +15,6 @@ The second test is a seeded property over two and three sides, with retries, rem
 **A wrong proof.** This entry once held that no fix was possible, since the stream would have to repeat "closed". A second reader objected that a signed correction would do. A marked copy is one.
 
 **Cost.** In this case a reader gets one update twice, under one name. Packets have a new note, and deliveries a new field. The post keeps up to 64 versions of each subject since the fork, where it kept 9.
-A value that lies under retries by 64 or more different publishers is forgotten, and stays replaced. The checker allows a marked copy only behind a retry of an older update, and holds it against the true order.
+It keeps more [where that proves too few](many-retries-bury-a-later-value.md). The checker allows a marked copy only behind a retry of an older update, and holds it against the true order.
 
 **The screens** took the copy for the order that they had already seen replaced, and showed neither. They now take it for a new alert, which sounds again (`TestAValueThatIsGivenAgainStandsOnTheMap`, `TestAValueThatIsGivenAgainStandsInATAK`).

@@ -183,3 +183,28 @@ func TestARetryOnOneBranchWaitsForItsFirstCopyOnAnother(t *testing.T) {
 		}
 	}
 }
+
+// The last of the retries may follow a new value, which then stands.
+func TestAValueComesBackFromUnderAnyNumberOfRetries(t *testing.T) {
+	for _, c := range []struct{ retries, newAfter int }{{64, -1}, {70, -1}, {300, -1}, {300, 3}, {300, 200}} {
+		s, _ := twoPosts(t)
+		reading := func(i int) Offer {
+			offer := valueOf(0, 1, "a", fmt.Sprint("open ", i))
+			offer.Publisher = keyNumber(i + 1)
+			return offer
+		}
+		for i := range c.retries {
+			s.say(losingPost, reading(i))
+		}
+		want := "closed"
+		s.say(winningPost, valueOf(3, 1, "a", want))
+		for i := range c.retries {
+			if s.say(winningPost, reading(i)); i == c.newAfter {
+				want = "flooded"
+				s.say(winningPost, valueOf(4, 1, "a", want))
+			}
+		}
+		s.heal()
+		s.expectValue("a", want)
+	}
+}

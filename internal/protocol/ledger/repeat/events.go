@@ -136,7 +136,8 @@ func (e *Events) readOn(now time.Duration) bool {
 		n, end := e.unread[0].From, e.unread[0].From+1
 		whole := e.read(n, func(found packet.Record, p packet.Packet, seq uint64) {
 			e.Add(found, n, p.Term, seq)
-			cost += 1 + len(found.Body)/packet.Capacity
+			subject, _ := SubjectOf(found)
+			cost += 1<<(2*e.subjects[subject].widenings) + len(found.Body)/packet.Capacity
 		})
 		if !whole {
 			held, _ := x.node.Log.NextHeld(end)

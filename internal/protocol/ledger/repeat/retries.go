@@ -7,13 +7,14 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/store"
 )
 
 // An update is as old as its first copy. A post may take a retry for new, and learn better only from a branch.
 // If readers then hold an older update of the subject than the latest, the post gives them the latest again. See journal/superseded-updates.md.
 
-// mostVersions of a subject are remembered. Each publisher needs one for each side on which it has written.
-const mostVersions = 64
+// fewVersions of a subject are remembered, until that proves too few. Each publisher needs one for each side on which it has written.
+const fewVersions = 64
 
 // contest is what the history since the fork says of one subject.
 type contest struct {
@@ -21,6 +22,9 @@ type contest struct {
 	holder version
 	// versions may yet prove to be the latest, though superseded or replaced. They are in the order of the stream.
 	versions []version
+	// partial says that earlier ones have been left out. Each widening makes room for four times as many.
+	partial   bool
+	widenings int
 }
 
 // enter takes the versions of a subject in any order, and however often.
@@ -34,7 +38,9 @@ func (e *Events) enter(c contest, v version) contest {
 	c.versions = slices.DeleteFunc(c.versions, func(other version) bool { return e.outlasts(v, other) })
 	at, _ := slices.BinarySearchFunc(c.versions, v.seq, func(other version, seq uint64) int { return cmp.Compare(other.seq, seq) })
 	c.versions = slices.Insert(c.versions, at, v)
-	c.versions = slices.Delete(c.versions, 0, max(len(c.versions)-mostVersions, 0))
+	if len(c.versions) > fewVersions<<(2*c.widenings) {
+		c.versions, c.partial = slices.Delete(c.versions, 0, 1), true
+	}
 	return c
 }
 
@@ -48,14 +54,26 @@ func (e *Events) outlasts(v, earlier version) bool {
 		(earlier.superseded || v.seq > earlier.seq && (!v.recovered || e.onOneSide(v.place, earlier.place)))
 }
 
-// latestOf is the holder, unless a retry has proved older than it was taken to be. All since the last update that nothing could follow are then judged again.
-func (e *Events) latestOf(c contest) (latest version) {
+// open is the versions since the last that nothing could follow. It is nil unless a retry has proved older than it was taken to be.
+func (c contest) open() []version {
 	from := len(c.versions) - 1
-	for from > 0 && (c.versions[from].predated || c.versions[from].recovered && c.versions[from].place.Seq > 0) {
+	for from > 0 && c.versions[from].mayBeOlder() {
 		from--
 	}
 	open := c.versions[max(from, 0):]
 	if !c.holder.predated && !slices.ContainsFunc(open, func(v version) bool { return v.predated }) {
+		return nil
+	}
+	return open
+}
+
+// mayBeOlder reports that what precedes a version in the stream could still be the later.
+func (v version) mayBeOlder() bool { return v.predated || v.recovered && v.place.Seq > 0 }
+
+// latestOf is the holder, unless some versions are open. Those are then judged again.
+func (e *Events) latestOf(c contest) (latest version) {
+	open := c.open()
+	if open == nil {
 		return c.holder
 	}
 	for _, v := range open {
@@ -88,7 +106,8 @@ func (e *Events) Repeats(r packet.Record) (isNews bool) {
 	if !has {
 		return false
 	}
-	isNews = e.pair(&c.holder, stranded)
+	isKnown := slices.ContainsFunc(c.versions, func(v version) bool { return v.publisher == r.Publisher && v.counter >= r.Counter })
+	isNews = e.pair(&c.holder, stranded) || c.partial && !isKnown && !e.wasNeverAccepted(stranded) // it may date one that is left out
 	for i := range c.versions {
 		isNews = e.pair(&c.versions[i], stranded) || isNews
 	}
@@ -140,7 +159,10 @@ func (e *Events) Restate(now time.Duration, take func(packet.Record) bool) (all 
 		return false
 	}
 	slices.Sort(e.disputed)
-	for e.disputed = slices.Compact(e.disputed); len(e.disputed) > 0; e.disputed = e.disputed[1:] {
+	if e.disputed = slices.Compact(e.disputed); len(e.disputed) > 0 && e.widens() {
+		return false
+	}
+	for ; len(e.disputed) > 0; e.disputed = e.disputed[1:] {
 		latest, isOwed := e.owed(e.disputed[0])
 		if !isOwed {
 			continue
@@ -158,6 +180,18 @@ func (e *Events) Restate(now time.Duration, take func(packet.Record) bool) (all 
 		}
 	}
 	return true
+}
+
+// widens reports that the history is to be read again, for disputed subjects whose latest version may have been left out.
+func (e *Events) widens() bool {
+	for _, subject := range e.disputed {
+		if c := e.subjects[subject]; c.partial && len(c.open()) > 0 && c.open()[0].mayBeOlder() {
+			c.partial, c.widenings = false, c.widenings+1
+			e.subjects[subject] = c
+			e.unread.Add(store.Span{From: e.from, To: e.x.unreleased().To})
+		}
+	}
+	return len(e.unread) > 0
 }
 
 // Owes reports that readers still need a copy that Restate has offered.
