@@ -106,7 +106,8 @@ func TestAReportThatSaysItMayRepeatGoesOnceNoTabletHasTheHole(t *testing.T) {
 	}
 	m.wipe(3)
 	m.start(3)
-	if verdict() != Accepted && verdict() != Accepted {
+	verdict() // the first has the post call the tablets
+	if verdict() != Accepted {
 		t.Errorf("it still waits\n%s", m)
 	}
 }
