@@ -10,6 +10,7 @@
 **Cause.** The tablet kept the retry's file as an accepted report. That has a rank of the present run, which follows every other, so it seemed later than the SOS.
 
 **Fix.** The post's answer says which try it has published, as the stream does. If that is another, or the key may be old and the post cannot read which, the file is named `.retry`, and is never restated.
+Nor does it outdate the file of a newer position, which was the same mistake (`TestARetryTakesNoFileFromANewerPosition`).
 
 | Option | Why not |
 | --- | --- |

@@ -25,7 +25,7 @@ type recall struct {
 // keepAccepted need not sync: a report whose file has its old name asks the post. Of a tablet's positions only the last keeps its file.
 func (c *custody) keepAccepted(r *kept) {
 	for _, old := range c.recall.reports {
-		if r.Subject != "" && !r.Urgent && old.lane == r.lane && old.Subject == r.Subject && old.file != "" && old.file < r.file {
+		if r.Subject != "" && !r.Urgent && !r.isRetry && old.lane == r.lane && old.Subject == r.Subject && old.file != "" && old.file < r.file {
 			c.giveUp(old.takeFile(), true)
 		}
 	}

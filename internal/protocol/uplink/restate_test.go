@@ -137,3 +137,13 @@ func TestARetryIsNotRestatedAsIfItWereNew(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryTakesNoFileFromANewerPosition(t *testing.T) {
+	r := newRig(t, 1)
+	r.acceptAll(t, []Report{{Subject: "at", Body: []byte("new")}})
+	must(t, r.send(Report{Key: "fix-1", Subject: "at", Body: []byte("old")}))
+	r.custody.acceptAs(0, r.custody.queues[0].reports[0], ledger.Cursor{Seq: 1}, tryOf(packet.Rank{}))
+	if withheld := New(0, r.config).Withheld(); len(withheld) > 0 {
+		t.Errorf("%v could not be sent again, if the post were stolen", withheld)
+	}
+}
