@@ -122,8 +122,12 @@ func (c *custody) recordFate(e Entry, number uint64, outdated bool) {
 
 // enter has a report that has ended be known for as long as its record is in the file.
 func (f *fates) enter(record fateRecord) {
-	f.slots = append(f.slots, make([]slot, max(int(record.Slot)+1-len(f.slots), 0))...)
 	f.byID[record.ID] = ending{f.byID[record.ID].Entry, record.Serial, record.Outdated}
+	f.occupy(record)
+}
+
+func (f *fates) occupy(record fateRecord) {
+	f.slots = append(f.slots, make([]slot, max(int(record.Slot)+1-len(f.slots), 0))...)
 	if old := f.slots[record.Slot]; old.serial > 0 && old.id != record.ID && f.byID[old.id].serial == old.serial {
 		delete(f.byID, old.id)
 	}
@@ -177,7 +181,8 @@ func (c *custody) readFates() error {
 	for _, r := range parseFates(saved) {
 		c.files = max(c.files, r.Number)
 		if known, found := c.fates.byID[r.ID]; found && known.serial == 0 {
-			continue // it has been sent again since
+			c.fates.occupy(r) // its file speaks for it, but may go with no new record
+			continue
 		}
 		e := Entry{ID: r.ID, Fate: Replaced, Urgent: r.Urgent, Bytes: int(r.Bytes), Sent: time.UnixMilli(r.Sent)}
 		if r.Place.Seq > 0 {

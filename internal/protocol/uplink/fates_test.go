@@ -177,3 +177,17 @@ func TestOldReportsThatLoseTheirFilesPushOutNoNewerFate(t *testing.T) {
 		}
 	}
 }
+
+func TestAFateOutlastsAKillBetweenItsReceiptAndItsFile(t *testing.T) {
+	r, first := newRig(t, 2), Report{Subject: "at", Key: "one", New: true}
+	r.config.Stream = steadyStream{r}
+	r.acceptAll(t, []Report{first})
+	accepted := r.custody.recall.reports[0]
+	r.custody.recordFate(accepted.Entry, accepted.number, true)
+	must(t, r.config.FS.Remove(accepted.receipt))
+	r.Uplink = New(0, r.config)
+	r.acceptAll(t, []Report{{Subject: "at"}, {Subject: "at"}})
+	if got := New(0, r.config).Find(first.keyedID().String()); got.Fate != Accepted {
+		t.Errorf("%+v", got)
+	}
+}
