@@ -28,8 +28,8 @@ func newReadCommand() *cobra.Command {
 		Long: `Print each update of an export, or of a node's folder, on a line. The columns, separated by tabs, are its
 number, its time in UTC by the post's clock, whether it is urgent, recovered or a removal, its text,
 and its subject if it has one.
-It exits 1 if an accepted update is or may be missing. To check the post's signatures too,
-import the export into a tablet's folder, and read that.`,
+It checks the post's signatures, and exits 1 if an accepted update is or may be missing or altered.
+To be sure that the export is your own site's, give --site.`,
 		Example: "  tidecast read /media/usb/stream\n  tidecast read --json /media/usb/stream > incident.ndjson",
 		Args:    arguments(1, 1),
 	}
@@ -37,10 +37,11 @@ import the export into a tablet's folder, and read that.`,
 	count := cmd.Flags().Uint64("count", 0, "stop after this `many` updates; 0 is all")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, as subscribe does")
 	folder := cmd.Flags().String("files", "", "also save every version of every file in this `folder`, as NUMBER/NAME")
+	site := cmd.Flags().String("site", "", "print nothing unless the site of this `name` signed it, as in \"site\" of status --json")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		out, hasFiles := bufio.NewWriter(cmd.OutOrStdout()), false
 		withheld, err := stick.Read(cmd.Context(), args[0], stick.Reading{
-			After: max(*from, 1) - 1, Count: *count,
+			After: max(*from, 1) - 1, Count: *count, Site: *site,
 			Update: func(stored ledger.Update) error {
 				hasFiles = hasFiles || stick.IsFile(stored)
 				return printStored(out, tidecast.UpdateOf(stored), false, *asJSON)
@@ -51,6 +52,9 @@ import the export into a tablet's folder, and read that.`,
 				notice(cmd, "updates %d to %d are not in %s", first, last, args[0])
 			},
 		})
+		if errors.Is(err, stick.ErrNotOfSite) {
+			return err
+		}
 		if err = errors.Join(out.Flush(), err); withheld > 0 {
 			notice(cmd, "%d packets that were published under a revoked key are withheld, and not shown", withheld)
 		}

@@ -127,7 +127,7 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 		return result, fmt.Errorf("%w: try again, or name a new folder", err)
 	}
 	// The manifest comes before the log, so that an interrupted export is known for what it is.
-	m.Site, m.Finished = target.Identity.Site, false
+	m.Site, m.SiteKey, m.Finished = target.Identity.Site, target.Identity.SiteKey, false
 	if err := m.save(value, &stick.disk); err != nil {
 		return result, err
 	}

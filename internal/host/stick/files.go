@@ -32,7 +32,8 @@ func SaveFiles(ctx context.Context, path, folder string) (saved int, err error) 
 	}
 	defer func() { err = errors.Join(err, parts.file.Close(), os.Remove(parts.file.Name())) }()
 	var manifests []ledger.Update
-	for update := range source.view.Stored(0) {
+	view, found := source.view.Vetted()
+	for update := range view.Stored(0) {
 		if err := cmp.Or(parts.add(update), context.Cause(ctx)); err != nil {
 			return 0, err
 		}
@@ -40,7 +41,7 @@ func SaveFiles(ctx context.Context, path, folder string) (saved int, err error) 
 			manifests = append(manifests, update)
 		}
 	}
-	var faults []error
+	faults := []error{unsigned(found)}
 	for _, manifest := range manifests {
 		if err := parts.save(ctx, manifest, filepath.Join(folder, strconv.FormatUint(manifest.Cursor.Seq, 10))); err != nil {
 			faults = append(faults, fmt.Errorf("%q of update %d is not saved: %w", manifest.Label.Subject, manifest.Cursor.Seq, err))

@@ -1,6 +1,7 @@
 package stick
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 
@@ -24,6 +25,8 @@ type manifest struct {
 	Packets  uint64
 
 	Site [16]byte
+	// SiteKey is the public key that Site is the name of, so that a reader with no folder can check the signatures.
+	SiteKey ed25519.PublicKey `json:",omitempty"`
 	// Branches is all that was ever put on the stick's shelf. Owed is what holders had claimed, and the post had yet to publish again.
 	Branches, Owed stretch.Set
 	// Short is the fewest packets that can be the whole record, after an export from a node that could not save what it had.

@@ -3,10 +3,12 @@ package stick
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
@@ -19,7 +21,9 @@ import (
 type Reading struct {
 	// After is the update before the first that is wanted. Count is how many are, or 0 for all.
 	After, Count uint64
-	Update       func(ledger.Update) error
+	// Site, if set, is the name in hexadecimal of the site that must have signed them.
+	Site   string
+	Update func(ledger.Update) error
 	// Stranded, if set, hears at the end of the updates of any branch that the stream has yet to take in.
 	Stranded func(ledger.Update) error
 	// Gap hears of the missing updates that come before the next.
@@ -33,10 +37,38 @@ func Read(ctx context.Context, path string, r Reading) (withheld uint64, err err
 	if err != nil {
 		return 0, fmt.Errorf("cannot read %s: %w", path, err)
 	}
+	if err := source.checkSite(r.Site); err != nil {
+		return 0, errors.Join(fmt.Errorf("%s %w: %w", path, ErrNotOfSite, err), source.Close())
+	}
 	if source.isEmpty() {
 		return 0, errors.Join(fmt.Errorf("%s has no accepted updates", path), source.Close())
 	}
 	return source.view.Survey().Withheld, errors.Join(source.Read(ctx, r), source.Close())
+}
+
+// ErrNotOfSite means that nothing was read, since it could be anybody's.
+var ErrNotOfSite = errors.New("is not shown to be of that site")
+
+func (s *Source) checkSite(wanted string) error {
+	switch name := hex.EncodeToString(s.ledger.Keys().Me().Site[:]); {
+	case wanted == "":
+	case !strings.EqualFold(name, wanted):
+		return fmt.Errorf("it is of the site %s", name)
+	case s.unanchored:
+		return errors.New("it is from an earlier release, or has been damaged or altered: import it into a tablet's folder, and read that")
+	}
+	return nil
+}
+
+// unsigned says what a reading has met that the post may not have signed.
+func unsigned(found *ledger.Vetting) error {
+	switch {
+	case found.Forged:
+		return errors.New("it has been altered: updates that fail the post's signature are left out")
+	case found.Unproven:
+		return errors.New("some of these updates cannot be checked, since their signatures went with missing packets")
+	}
+	return nil
 }
 
 // Read is the function Read, for a source that is open.
@@ -49,7 +81,8 @@ func (s *Source) Read(ctx context.Context, r Reading) error {
 		}
 	}
 	enough := false
-	for update := range s.view.Stored(r.After) {
+	view, found := s.view.Vetted()
+	for update := range view.Stored(r.After) {
 		passTo(update.Cursor.Seq - 1)
 		if err := errors.Join(r.Update(update), context.Cause(ctx)); err != nil {
 			return err
@@ -61,13 +94,13 @@ func (s *Source) Read(ctx context.Context, r Reading) error {
 	}
 	var faults []error
 	if !enough {
-		if end, known := s.view.Last(); known {
+		if end, known := view.Last(); known {
 			passTo(end)
 		} else {
 			faults = append(faults, fmt.Errorf("the end is missing: accepted updates follow number %d", last))
 		}
 		if r.Stranded != nil {
-			for update := range s.view.StrandedUpdates {
+			for update := range view.StrandedUpdates {
 				if err := errors.Join(r.Stranded(update), context.Cause(ctx)); err != nil {
 					return err
 				}
@@ -81,7 +114,7 @@ func (s *Source) Read(ctx context.Context, r Reading) error {
 	if !enough || missing > 0 {
 		faults = append(faults, s.damage())
 	}
-	return errors.Join(faults...)
+	return errors.Join(append(faults, unsigned(found))...)
 }
 
 func (s *Source) isEmpty() bool {
@@ -103,7 +136,7 @@ func (s *Source) unread() error {
 
 func openForReading(path string) (*Source, error) {
 	if _, err := os.Stat(filepath.Join(path, enrol.IdentityFile)); err != nil {
-		return OpenKeyless(vfs.ReadFolder(path), 0)
+		return OpenKeyless(vfs.ReadFolder(path), 0, ed25519.Verify)
 	}
 	identity, err := enrol.Load(path)
 	if err != nil {
@@ -112,21 +145,34 @@ func openForReading(path string) (*Source, error) {
 	return openFolder(path, identity)
 }
 
-// OpenKeyless opens an export with none of its site's keys, so only its checksums are checked. Import checks its signatures.
+// OpenKeyless opens an export by the keys that it names itself. One that it does not name is taken to have signed all that it should.
 // capacity is that of ledger.Config.
-func OpenKeyless(folder vfs.FS, capacity int) (*Source, error) {
+func OpenKeyless(folder vfs.FS, capacity int, verify site.Verifier) (*Source, error) {
 	name, err := store.SiteOf(folder)
-	if _, m, _ := openManifest(folder, readOnly{}); err != nil && m.Site != [16]byte{} {
+	_, m, _ := openManifest(folder, readOnly{})
+	if err != nil && m.Site != [16]byte{} {
 		name = m.Site
 	} else if err != nil && (m.Version > 0 || hasSegments(folder)) {
 		return nil, fmt.Errorf("%w; import it into a tablet's folder, and read that", err)
 	}
 	anyKey := make(ed25519.PublicKey, ed25519.PublicKeySize)
+	if len(m.SiteKey) != ed25519.PublicKeySize || site.NameOf(m.SiteKey) != name {
+		m.SiteKey = anyKey
+	}
 	open := func(sharedKey ed25519.PublicKey) (*Source, error) {
-		return OpenExport(ledger.Config{
-			Identity: &site.Identity{Member: site.Member{ID: site.Nobody}, Site: name, SiteKey: anyKey, SharedKey: sharedKey},
-			Verify:   func(ed25519.PublicKey, []byte, []byte) bool { return true }, Capacity: capacity,
+		unanchored := false
+		s, err := OpenExport(ledger.Config{
+			Identity: &site.Identity{Member: site.Member{ID: site.Nobody}, Site: name, SiteKey: m.SiteKey, SharedKey: sharedKey},
+			Verify: func(key ed25519.PublicKey, message, signature []byte) bool {
+				unanchored = unanchored || key.Equal(anyKey)
+				return key.Equal(anyKey) || verify(key, message, signature)
+			},
+			Capacity: capacity,
 		}, folder)
+		if err == nil {
+			s.unanchored = unanchored // opening has checked every fact, and so the key of every term
+		}
+		return s, err
 	}
 	s, err := open(anyKey)
 	// Terms under the first release's shared key do not name it. Its revocation does, and makes some of them void.

@@ -27,6 +27,8 @@ type Source struct {
 	faults []error
 	// shelved is all that a node had of branches when it was first opened, readable or not.
 	shelved stretch.Set
+	// unanchored says that it was opened without the key of its site, or the shared key of a term, so a forger could have signed it all.
+	unanchored bool
 }
 
 // Close lets go of the files.

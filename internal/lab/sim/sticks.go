@@ -106,7 +106,7 @@ func (c stickCheck) readDisk(disk *vfs.Sim) printed {
 }
 
 func (c stickCheck) readStick(from *vfs.Sim) printed {
-	return c.readAll(stick.OpenKeyless(from, c.sim.capacity))
+	return c.readAll(stick.OpenKeyless(from, c.sim.capacity, c.sim.offlineConfig(c.number, from).Verify))
 }
 
 // exported returns a new stick, and what `export` and then `read` make of it.

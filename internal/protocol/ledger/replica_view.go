@@ -18,6 +18,7 @@ type View struct {
 	term TermID
 	// Accepted is how many packets the mark covers. End is as far as a later mark may have reached.
 	Accepted, End uint64
+	vetting       *Vetting
 }
 
 // View looks at the disk as it is now.
@@ -175,13 +176,14 @@ type updateName struct {
 func (v View) endings(set stretch.Set, read packet.Source, seq uint64) iter.Seq[ending] {
 	return func(yield func(ending) bool) {
 		for _, run := range set {
+			vetted := v.vetting.over(run.Branch, read)
 			for n := run.From; n < run.To; n++ {
 				p, err := packet.Parse(read(n))
-				if err != nil || p.Through() <= seq {
+				if err != nil || p.Through() <= seq || vetted(n) == nil {
 					continue
 				}
 				for number, end := range p.AllEnds() {
-					record, _, whole := v.l.reading.Bodies.Update(read, n, p, end)
+					record, _, whole := v.l.reading.Bodies.Update(vetted, n, p, end)
 					if (number > seq || end.Unnumbered) && !yield(ending{p, number, updateName{end.Publisher, end.Counter}, record, whole}) {
 						return
 					}
@@ -211,6 +213,6 @@ func (v View) Last() (seq uint64, known bool) {
 	if v.Accepted == 0 {
 		return 0, true
 	}
-	p, err := packet.Parse(v.packet(v.Accepted - 1))
+	p, err := packet.Parse(v.vetting.over(v.term, v.packet)(v.Accepted - 1))
 	return p.Through(), err == nil
 }
