@@ -94,7 +94,7 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.election.HeardAnswer(now, raw)
 	case message.KindClaim, message.KindSettlement:
 		l.heardOfBranch(now, from, raw)
-	case message.KindFloor, message.KindTrail, message.KindOrder, message.KindParcel, message.KindRefusal, message.KindWithdrawal:
+	case message.KindFloor, message.KindTrail, message.KindOrder, message.KindParcel, message.KindRefusal, message.KindWithdrawal, message.KindComplaint:
 		l.heardHistory(now, from, raw)
 	case message.KindRoll, message.KindHolding, message.KindChallenge, message.KindProof:
 		l.heardOfKeeping(now, from, raw)

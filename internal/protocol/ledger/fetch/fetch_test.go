@@ -3,6 +3,7 @@ package fetch
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -166,15 +167,39 @@ func TestAForgerIsPassedOver(t *testing.T) {
 	m.await(15 * time.Second)
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/forger-hides-a-further-holder.md.
 func TestAForgerBeyondARelayIsPassedOver(t *testing.T) {
 	m := newMesh(t, 1, [2]int{0, 1}, [2]int{1, 2}, [2]int{2, 3}, [2]int{2, 4})
 	m.nodes[0].hold(stream, 0, block)
 	m.nodes[4].hold(stream, 0, block)
 	m.nodes[4].forges = true
 	m.nodes[3].want(stream, 0, block, false)
-	if m.run(2 * time.Minute); !m.nodes[3].held[place{stream, 0}] {
-		t.Skip("a known fault: the relay always leads to the nearer holder")
+	m.await(10 * time.Second)
+}
+
+// The relays are a random mesh. The one honest holder and several forgers each hang from one of them.
+func TestTheOneHonestHolderIsFoundAmongForgers(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			const relays, holders, packets = 8, 4, 4 * block
+			random := rand.New(rand.NewPCG(seed, 1))
+			var pairs [][2]int
+			for id := 1; id < relays+holders; id++ {
+				first, second := random.IntN(min(id, relays)), random.IntN(min(id, relays))
+				if pairs = append(pairs, [2]int{first, id}); id < relays && second != first {
+					pairs = append(pairs, [2]int{second, id})
+				}
+			}
+			m := newMesh(t, seed, pairs...)
+			for i, holder := range m.nodes[relays:] {
+				holder.hold(stream, 0, packets)
+				holder.forges = i > 0
+			}
+			for range 2 {
+				m.nodes[random.IntN(relays)].want(stream, 0, packets, false)
+			}
+			m.await(time.Minute)
+		})
 	}
 }
 

@@ -3,12 +3,13 @@
 // stream leaves free. A packet is named by a term and its number in that term's history, so a node can
 // pass on packets of a history that it is not in. docs/design/history.md explains it.
 //
-//	search.go  finds the nearest holders of a packet, or that there are none in reach
-//	lanes.go   turns searches into paths, until more bring no more
-//	gather.go  asks for the wanted packets on all those paths at once, and collects them
-//	order.go   serves what others ask for, or passes it along
-//	ration.go  limits what readers that skip ahead take from the stream
-//	lost.go    remembers what nobody had, and looks again
+//	search.go      finds the nearest holders of a packet, or that there are none in reach
+//	lanes.go       turns searches into paths, until more bring no more
+//	gather.go      asks for the wanted packets on all those paths at once, and collects them
+//	order.go       serves what others ask for, or passes it along
+//	complaints.go  leads searches away from a forger
+//	ration.go      limits what readers that skip ahead take from the stream
+//	lost.go        remembers what nobody had, and looks again
 package fetch
 
 import (
@@ -109,6 +110,7 @@ type Fetcher struct {
 	searches []*search
 	joined   uint64 // how many, ever
 	lanes    []*lane
+	records  [control.MaxPorts]record
 	// The next search for another lane is probeGap after probedAt.
 	probedAt, probeGap time.Duration
 
@@ -161,7 +163,7 @@ func (f *Fetcher) Left(now time.Duration, port control.Port) {
 	f.Review()
 }
 
-// Heard takes a Trail, Order, Withdrawal, Parcel or Refusal, and ignores anything else.
+// Heard takes a Trail, Order, Withdrawal, Parcel, Complaint or Refusal, and ignores anything else.
 func (f *Fetcher) Heard(now time.Duration, port control.Port, raw []byte) {
 	if parcel, tail, ok := message.Decode[message.Parcel](raw); ok && int(parcel.Padding) < len(tail) {
 		f.heardParcel(now, port, place{parcel.Term, parcel.Number}, tail[parcel.Padding:], raw)
@@ -171,6 +173,8 @@ func (f *Fetcher) Heard(now time.Duration, port control.Port, raw []byte) {
 		f.heardWithdrawal(port, withdrawal)
 	} else if trail, lack, ok := message.Decode[message.Trail](raw); ok {
 		f.heardTrail(now, port, trail, lack)
+	} else if complaint, _, ok := message.Decode[message.Complaint](raw); ok {
+		f.heardComplaint(now, complaint)
 	} else if refusal, _, ok := message.Decode[message.Refusal](raw); ok {
 		f.cancel(func(o *order) bool { return o.via == port && o.block == place{refusal.Term, refusal.Start} })
 		f.Review()

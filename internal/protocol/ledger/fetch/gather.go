@@ -144,7 +144,7 @@ func (f *Fetcher) ask(now time.Duration, wanted lack, priority Priority, coming 
 // mayShare reports whether a lane may bring a part of a block. A forger would spoil every block that it had a part in.
 func (f *Fetcher) mayShare(now time.Duration, l *lane, block place) bool {
 	g := f.gathered[block]
-	return now >= f.waryUntil || g == nil || g.lane == l || now >= g.lateAt
+	return now >= f.waryUntil || g == nil || g.lane == l || now >= g.lateAt || !slices.Contains(f.lanes, g.lane)
 }
 
 func (f *Fetcher) gathering(block place) *gathering {
@@ -207,6 +207,9 @@ func (f *Fetcher) handOver(now time.Duration) {
 		}
 		switch g := f.gathered[block]; f.node.Take(now, block.term, block.n, &g.packets) {
 		case Forged:
+			if l := g.lane; l != nil && slices.Contains(f.ports, l.via) {
+				f.complain(now, l.search.at, l.via, l.cost)
+			}
 			f.closeLane(g.lane)
 			f.waryUntil = now + waryFor
 			delete(f.gathered, block)

@@ -75,6 +75,8 @@ type search struct {
 	// tolls is each link's cost for the whole round, or 0 before it is first told. A neighbour takes only a cheaper lead than
 	// the last, so if the cost rose it would miss a change of way, and order along one path in the belief that it was another.
 	tolls [control.MaxPorts]float64
+	// surcharges is added to the cost of each neighbour's lead, and also stands for the round. See complaints.go.
+	surcharges [control.MaxPorts]uint32
 	// below is the end of the nearest held stretch before the packet.
 	below uint64
 	// lack is the post's signed message.Lack, if it has taken part. No packet is called lost that this does not name, from below up to next.
@@ -148,7 +150,7 @@ func (f *Fetcher) join(now time.Duration, at place, round uint64, parent control
 		s.lack = f.node.SignAsPost(at.term, message.Lack{Term: at.term, From: at.n, Round: round, Below: s.below, Next: s.best.first})
 	}
 	for port := range s.leads {
-		s.leads[port] = noLead
+		s.leads[port], s.surcharges[port] = noLead, f.records[port].surcharge(now)
 	}
 	for _, port := range f.ports {
 		s.awaited |= 1 << port
@@ -212,7 +214,7 @@ func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Tra
 		s.holders |= 1 << port
 	}
 	// What an origin hears after the end may lead back through itself.
-	told := lead{t.Start, t.End, max(t.Start, at.n), t.Cost, t.Trip, t.Path}
+	told := lead{t.Start, t.End, max(t.Start, at.n), t.Cost + min(s.surcharges[port], math.MaxUint32-t.Cost), t.Trip, t.Path}
 	if told.first < told.end && told.before(s.leads[port]) && (!s.origin || !s.over) {
 		if s.leads[port] = told; told.before(s.best) {
 			s.best, s.via, news = told, port, news || !s.origin

@@ -12,6 +12,7 @@ const (
 	KindWithdrawal
 	KindLack
 	KindRemains
+	KindComplaint
 )
 
 // Floor says that the sender's scheduler can supply the packets from Packet up to Frontier, and none
@@ -86,6 +87,14 @@ type Refusal struct {
 	Start uint64
 }
 
+// Complaint says that a false block came by the trail of the search at From. It is passed on as an Order is.
+type Complaint struct {
+	Term packet.Term
+	From uint64
+	Cost uint32
+}
+
+func (Complaint) Kind() Kind  { return KindComplaint }
 func (Floor) Kind() Kind      { return KindFloor }
 func (Trail) Kind() Kind      { return KindTrail }
 func (Order) Kind() Kind      { return KindOrder }
