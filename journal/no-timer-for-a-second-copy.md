@@ -37,4 +37,4 @@ No node can tell a dead tablet from one that is off, so the question is what the
 | Every member that has run counts against a quota, for good | Built. After a post was lost and replaced by hand, tablets never shed again. |
 | **The same, since the last forced promotion** | Chosen. An operator who forces one has given up on the silent. |
 
-A spare is there to be the second copy, so it is still waited for with full disks. So is a tablet that has said that it is large: giving up on that one was built too, and undone, since its silence is a timer.
+A spare is there to be the second copy, so it is still waited for with full disks. So is a tablet that has said that it is large, which it now does to each new neighbour: giving up on that one was built too, and undone, since its silence is a timer.

@@ -24,9 +24,9 @@ func FuzzHeard(f *testing.F) {
 		message.Answer{Poll: term, Voter: 1}, message.Panel{PanelID: message.PanelID{Term: term, Serial: 9}},
 		message.Seat{PanelID: seed.clerk.Newest().ID, Voter: 1, Disk: seed.state.Disk}, message.Canvass{Spare: 1, Round: 9, Promised: term}, message.Consent{Round: 9, Voter: 1},
 		message.Floor{Epoch: term.Nonce, Serial: 9, Packet: 1 << 63, Pressing: true}, message.Holding{Epoch: term.Nonce, ID: 2, Round: 9, Room: 9},
-		message.Roll{Round: 1<<32 - 1}, message.Ruling{Term: term},
+		message.Holding{Epoch: term.Nonce, ID: 2, Round: 9, Misses: message.OtherMember}, message.Roll{Round: 1<<32 - 1}, message.Ruling{Term: term},
 		message.Trail{Term: term, From: 99, Round: 9, Start: 99, End: 1 << 63}, message.Order{Term: term, Packets: 1<<64 - 1},
-		message.Parcel{Term: term, Number: 5}, message.Refusal{Term: term}, message.Welcome{Highest: 9},
+		message.Parcel{Term: term, Number: 5}, message.Refusal{Term: term}, message.Complaint{Term: term, From: 99, Cost: 9}, message.Welcome{Highest: 9},
 	} {
 		signed := seed.notary.Sign(seed.me.SignSecret, fields, nil)
 		for _, raw := range [][]byte{message.Encode(fields, nil), signed, append(signed, 1)} {

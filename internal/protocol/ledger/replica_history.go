@@ -112,7 +112,7 @@ func (l *replica) wakeHistory(now time.Duration) {
 
 func (l *replica) greetHistory(now time.Duration, n *neighbour) {
 	h := &l.history
-	h.plan.Met(n.id)
+	l.meet(n)
 	h.backlog.Joined(n.port)
 	h.fetcher.Joined(n.port)
 }

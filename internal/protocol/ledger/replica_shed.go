@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -27,11 +28,10 @@ const (
 var errLastCopy = errors.New("there is no room, and this tablet keeps old updates that no other disk in reach is known to have, or only one")
 
 type shedding struct {
-	plan     *keep.Keeper
-	quota    int64  // less the digests' share
-	grown    uint64 // packets taken since the disk was last measured
-	shedAt   time.Duration
-	metSince TermID // see noteMet
+	plan   *keep.Keeper
+	quota  int64  // less the digests' share
+	grown  uint64 // packets taken since the disk was last measured
+	shedAt time.Duration
 }
 
 // SegmentRoom is what a segment of that shape may take of a quota or a disk, with its digests.
@@ -141,6 +141,11 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	if l.term != nil {
 		self.Post = l.term.Holder
 	}
+	for term := range l.term.Line {
+		if !slices.Contains(self.Posts, term.Holder) {
+			self.Posts = append(self.Posts, term.Holder)
+		}
+	}
 	if h.shedAt, h.grown = h.plan.Review(now, self, l.keys.Revoked), 0; h.shedAt != control.Never {
 		h.shedAt = min(h.shedAt, now+shedGap)
 	}
@@ -171,27 +176,6 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	h.fetcher.Review() // the share may have changed
 }
 
-// noteMet tells the keeper of the posts and neighbours since the last forced promotion, by which an operator gave up on all who were silent.
-func (l *replica) noteMet() {
-	h := &l.history
-	var met []site.ID
-	for term := range l.term.Line {
-		if met = append(met, term.Holder); !term.Sure {
-			if h.metSince != term.Term && !h.metSince.IsZero() {
-				h.plan.ForgetMet()
-			}
-			h.metSince = term.Term
-			break
-		}
-	}
-	for _, n := range l.neighbours {
-		met = append(met, n.id)
-	}
-	for _, id := range met {
-		h.plan.Met(id)
-	}
-}
-
 // keepingSpares lists the spares that have made themselves known, and neither lead nor have been revoked.
 // A post that was replaced counts as any other member, but one that only stood in is a spare again.
 func (l *replica) keepingSpares() []site.Member {
@@ -216,7 +200,7 @@ func (l *replica) handOver(now time.Duration) bool {
 }
 
 func (l *replica) newKeeper() *keep.Keeper {
-	return keep.New(l.me.ID, l.log.SegmentPackets(), keeperHost{l})
+	return keep.New(l.me.ID, l.log.SegmentPackets(), keeperHost{l}).Remember(l.state.Met.Rooms)
 }
 
 // keeperHost is the replica as a keep.Node.
@@ -275,7 +259,9 @@ func (h keeperHost) Trust(id site.ID, credential, raw []byte) keep.Trust {
 }
 
 func (l *replica) heardOfKeeping(now time.Duration, from *neighbour, raw []byte) {
-	if l.history.plan.Hear(now, raw, func(subject uint64) { l.tellOthers(from, subject, raw, control.Soon) }) {
+	if _, room, ok := message.Decode[message.Roll](raw); ok && len(room) == 4 {
+		l.heardRoom(now, from, binary.BigEndian.Uint32(room))
+	} else if l.history.plan.Hear(now, raw, func(subject uint64) { l.tellOthers(from, subject, raw, control.Soon) }) {
 		l.shedBy(now + shedGap/100)
 	}
 }

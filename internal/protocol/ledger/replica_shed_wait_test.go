@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidecast/internal/protocol/ledger/keep"
 )
 
 var triangleAndOne = [][2]int{{0, 1}, {0, 2}, {1, 2}, {2, 3}}
@@ -61,7 +63,10 @@ func (m *mesh) firstOnNoneOf(ids ...int) (n uint64, found bool) {
 
 // largeTabletIsOff has switched node 3 off before any roll.
 func largeTabletIsOff(t *testing.T) (*mesh, *publisher) {
-	m, p := shortOfRoom(t, triangleAndOne, 2)
+	m, p := shortOfRoom(t, triangleAndOne, 2, 3)
+	m.quota = 0
+	m.start(3)
+	m.quota = 2 * segmentBytes
 	p.publish(10)
 	m.run(5 * time.Second)
 	m.crash(3)
@@ -107,6 +112,41 @@ func TestAnUnheardMemberStillCountsAfterAllWhoMetItHaveRestarted(t *testing.T) {
 	p.publish(5 * smallSegment)
 	m.run(time.Minute)
 	if n, found := m.firstOnNoneOf(1, 2); found {
-		t.Skipf("a known fault: no tablet has packet %d", n)
+		t.Fatalf("no tablet has packet %d", n)
+	}
+}
+
+func TestANeighbourThatHasToldOfASmallQuotaIsNotWaitedFor(t *testing.T) {
+	m, p := shortOfRoom(t, triangleAndOne, 2)
+	p.publish(10)
+	m.run(5 * time.Second)
+	m.crash(3)
+	m.restart(0, 1, 2)
+	p.publish(5 * smallSegment)
+	m.await("shedding", time.Minute, func() bool { _, found := m.firstOnNoneOf(1, 2); return found })
+}
+
+func TestFullDisksWaitForALargeTabletThatWentOffBeforeAnyRoll(t *testing.T) {
+	m, p := shortOfRoom(t, triangleAndOne, 0)
+	for _, n := range m.nodes[1:3] {
+		n.disk.SetCapacity(4 * segmentBytes)
+	}
+	p.publish(10)
+	m.run(5 * time.Second)
+	m.crash(3)
+	p.total += 10 * smallSegment
+	m.run(3 * time.Minute)
+	if n, found := m.firstOnNoneOf(1, 2); found {
+		t.Fatalf("no tablet has packet %d", n)
+	} else if reason := m.status(0).Reason; !strings.Contains(reason, "no word from "+m.nodes[3].identity.Name) {
+		t.Errorf("the post says %q", reason)
+	}
+}
+
+func TestARestartAddsNothingToTheRoomOfATabletThatIsOff(t *testing.T) {
+	k := keep.New(1, smallSegment, nil)
+	k.Told(2, keep.Recent+4)
+	if rooms := k.Meetings(); rooms[2] != 4 {
+		t.Errorf("it saves %v", rooms)
 	}
 }

@@ -32,6 +32,7 @@ type state struct {
 	ClockLead     time.Duration `json:",omitempty"`
 	HeardTime     heardTime     `json:",omitzero"`
 	FolderClaimed bool          `json:",omitempty"` // see ClaimFolder
+	Met           meetings      `json:",omitzero"`
 	debts.Account
 	election.Record
 	panel.Minutes

@@ -190,8 +190,7 @@ func branchBeyondQuotas(s *site) {
 	s.start(post, 1, 2, 4, 5)
 	s.goesOn(post, 1, 2, 4, 5)
 	s.split(west, east)
-	s.restart(west...) // tablets that knew of a spare, or missed a neighbour, would keep a second copy
-	s.start(spare)
+	s.start(spare) // tablets that knew of it would keep a second copy
 	s.promote(spare)
 	s.publish(spare, "east")
 	s.fill(1, 2)

@@ -2,11 +2,11 @@ package keep
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // A tablet has leave to delete a segment once enough other disks have read it. A copy can be lost at any time after its
@@ -51,10 +51,12 @@ func (k *Keeper) allowFor(took time.Duration) {
 
 // enough is how many other disks must prove a segment. Where the site has room for two copies it is two, however long that takes.
 // A disk that could hold everything counts though it has stopped answering, since it may only be restarting or stalled.
-// One that has never told its room is worth a quota, and not the site's standing still for a full disk.
+// A post that has been replaced is worth only a quota: it keeps the history up to its end, and is usually destroyed.
 func (k *Keeper) enough(segment uint32, diskIsFull bool) int {
-	mayHaveRoom := k.own.Misses || slices.ContainsFunc(k.answers, func(a answer) bool { return a.Misses })
-	if p := k.current(); p.roomForTwo || k.self.HasSpare || len(k.roomy) > 0 || mayHaveRoom && !diskIsFull || p.copies[segment] >= 2 && !k.mine.holds[segment] {
+	awaits := func(a answer) bool {
+		return a.Misses == message.OtherMember || a.Misses == message.FormerPost && !diskIsFull
+	}
+	if p := k.current(); p.roomForTwo || k.self.HasSpare || awaits(k.own) || slices.ContainsFunc(k.answers, awaits) || p.copies[segment] >= 2 && !k.mine.holds[segment] {
 		return 2
 	}
 	return 1
@@ -65,7 +67,12 @@ func (k *Keeper) Missed(spares []site.Member) []site.ID {
 	if !slices.ContainsFunc(k.answers, k.isOverfull) {
 		return nil
 	}
-	ids := slices.Collect(maps.Keys(k.roomy))
+	var ids []site.ID
+	for _, a := range append([]answer{k.own}, k.answers...) {
+		if a.Misses == message.OtherMember {
+			ids = append(ids, a.missed)
+		}
+	}
 	for _, spare := range spares {
 		ids = append(ids, spare.ID)
 	}

@@ -2,6 +2,7 @@ package keep
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ import (
 const (
 	// maxAnswers bounds the members that answer, who are the roomiest.
 	maxAnswers = 64
+	// mostHeard bounds the members that are remembered for an answer alone, since a thief can make those up.
+	mostHeard = 16 * maxAnswers
 	// leastGap is the least time between rounds.
 	leastGap = 100 * time.Millisecond
 	// refreshGap is the time after which a round is called only to see who is still there.
@@ -36,6 +39,8 @@ type Self struct {
 	Present, Doubtful store.Spans
 	// Post holds the term that Epoch names.
 	Post site.ID
+	// Posts has all that have held a term.
+	Posts []site.ID
 	// DiskWait is how long its last deletion waited for the disk.
 	DiskWait time.Duration
 	// HasSpare says that the site has a spare, and so room for a second copy of everything, whether or not that answers.
@@ -58,6 +63,7 @@ type Node interface {
 // answer is a member's latest word on what it holds.
 type answer struct {
 	message.Holding
+	missed site.ID // if it Misses an OtherMember
 	held   store.Spans
 	dropAt time.Duration
 }
@@ -69,7 +75,7 @@ func (a answer) compare(b answer) int {
 
 // differs reports whether two answers would make different plans.
 func (a answer) differs(b answer) bool {
-	return a.Epoch != b.Epoch || a.Room != b.Room || a.Old != b.Old || a.Misses != b.Misses || !slices.Equal(a.held, b.held)
+	return a.Epoch != b.Epoch || a.Room != b.Room || a.Old != b.Old || a.Misses != b.Misses || a.missed != b.missed || !slices.Equal(a.held, b.held)
 }
 
 // after compares rounds, whose numbers may wrap. Round 0 is before all.
@@ -88,9 +94,7 @@ type Keeper struct {
 	// own is what this node would answer now, and said what it last did.
 	own, said answer
 	saidAt    time.Duration
-	// roomy has the members of this epoch whose last answers had room for every old segment, and how many that was.
-	roomy map[site.ID]uint32
-	// rooms has the members that this node has met, and their room as last heard. It is Unlimited until then.
+	// rooms has the members that this node has met or heard answer, and their room as last heard. It is Unlimited until then.
 	rooms map[site.ID]uint32
 
 	shedder
@@ -99,31 +103,7 @@ type Keeper struct {
 
 // New returns a keeper that has heard nothing, for segments of so many packets.
 func New(me site.ID, segment uint64, node Node) *Keeper {
-	return &Keeper{segment: segment, node: node, roomy: map[site.ID]uint32{}, rooms: map[site.ID]uint32{}, own: answer{Holding: message.Holding{ID: me}}}
-}
-
-// Met says that a member has run, and so has a disk.
-func (k *Keeper) Met(id site.ID) {
-	if _, met := k.rooms[id]; !met && id != k.own.ID {
-		k.rooms[id] = Unlimited
-	}
-}
-
-// ForgetMet undoes every Met.
-func (k *Keeper) ForgetMet() { clear(k.rooms) }
-
-// misses reports that a member which was met is silent, and is not known to lack room for so many segments.
-// Where the roll is full, silence means only that others are roomier.
-func (k *Keeper) misses(old uint32) bool {
-	if len(k.answers) >= maxAnswers-1 {
-		return false
-	}
-	for id, room := range k.rooms {
-		if room >= old && !k.hears(id) {
-			return true
-		}
-	}
-	return false
+	return &Keeper{segment: segment, node: node, rooms: map[site.ID]uint32{}, own: answer{Holding: message.Holding{ID: me}}}
 }
 
 func (k *Keeper) hears(id site.ID) bool {
@@ -157,15 +137,19 @@ func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) 
 			return false
 		}
 	}
-	k.enter(now, heard.Round)
-	if _, known := k.roomy[heard.ID]; heard.ID != k.self.Post && (known || len(k.roomy) < maxAnswers) {
-		k.roomy[heard.ID] = heard.Room
+	var missed site.ID
+	if heard.Misses == message.OtherMember {
+		if len(runs) < 4 {
+			return false
+		}
+		missed, runs = site.ID(binary.BigEndian.Uint32(runs)), runs[4:]
 	}
-	if _, met := k.rooms[heard.ID]; met {
+	k.enter(now, heard.Round)
+	if _, met := k.rooms[heard.ID]; met || heard.Room >= heard.Old && len(k.rooms) < mostHeard {
 		k.rooms[heard.ID] = heard.Room
 	}
 	heard.Room = usefulRoom(heard)
-	a := answer{heard, decodeRuns(runs, k.segment), control.Never}
+	a := answer{heard, missed, decodeRuns(runs, k.segment), control.Never}
 	if heard.Round != k.round {
 		a.dropAt = now + k.answerTime()
 	}
@@ -208,7 +192,6 @@ func (k *Keeper) answerTime() time.Duration { return 2*k.turn() + patience }
 func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (due time.Duration) {
 	if self.Epoch != k.self.Epoch {
 		k.proofs, k.questions = proofs{}, nil
-		clear(k.roomy)
 	}
 	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return gone(id) })
 	k.Met(self.Post)
@@ -219,7 +202,6 @@ func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (
 		k.plan = nil
 	}
 	k.describe(self)
-	maps.DeleteFunc(k.roomy, func(id site.ID, room uint32) bool { return room < k.own.Old || gone(id) })
 	if self.Epoch == 0 || k.round == 0 && (self.Head == 0 || k.own.Room > self.Head) {
 		return control.Never
 	}
@@ -261,7 +243,13 @@ func (s Self) oldRoom() uint32 {
 func (k *Keeper) describe(self Self) {
 	k.self = self
 	own := answer{Holding: message.Holding{Epoch: self.Epoch, ID: k.own.ID, Room: self.oldRoom(), Old: max(self.Head+1, Recent) - Recent}}
-	own.Room, own.Misses = usefulRoom(own.Holding), k.misses(own.Old)
+	silent := k.silent(own.Old)
+	if own.Room = usefulRoom(own.Holding); len(silent) > 0 {
+		own.Misses = message.FormerPost
+	}
+	if tablets := slices.DeleteFunc(silent, func(id site.ID) bool { return slices.Contains(self.Posts, id) }); len(tablets) > 0 {
+		own.Misses, own.missed = message.OtherMember, slices.Min(tablets)
+	}
 	own.held = self.Held.Clip(store.Span{To: uint64(own.Old) * k.segment})
 	if own.differs(k.own) {
 		k.own, k.plan = own, nil
@@ -280,6 +268,10 @@ func (k *Keeper) answer(now time.Duration) time.Duration {
 	if k.own.ID == k.self.Post {
 		encode = k.node.Sign
 	}
-	k.node.Flood(uint64(k.own.ID), encode(holding, encodeRuns(k.said.held, k.segment, runsRoom)))
+	var tail []byte
+	if holding.Misses == message.OtherMember {
+		tail = binary.BigEndian.AppendUint32(nil, uint32(k.said.missed))
+	}
+	k.node.Flood(uint64(k.own.ID), encode(holding, append(tail, encodeRuns(k.said.held, k.segment, runsRoom)...)))
 	return now + k.turn()
 }

@@ -15,7 +15,7 @@ const (
 	KindCustody
 )
 
-// Roll floods a call for every member's Holding.
+// Roll floods a call for every member's Holding. One with a tail calls nobody: that tells a new neighbour the sender's room, in segments (4).
 type Roll struct{ Round uint32 }
 
 // Holding is a member's one answer in a round. The stream has so many Old segments, and it has Room for
@@ -24,9 +24,18 @@ type Holding struct {
 	Epoch            uint64
 	ID               site.ID
 	Round, Old, Room uint32
-	// Misses says that a member which this one has met is silent, and may have room for them all.
-	Misses bool
+	Misses           Absentee
 }
+
+// Absentee is a member which another has met, which is silent, and which may have room for all the old segments.
+type Absentee uint8
+
+// FormerPost says that each such member has been the post. With OtherMember, the tail starts with the number of one that has not (4).
+const (
+	NoAbsentee Absentee = iota
+	FormerPost
+	OtherMember
+)
 
 // Challenge floods a call for a member to read a segment from its disk, in this round or a later one. Its tail has the IDs of any others who are to.
 type Challenge struct {

@@ -1,0 +1,59 @@
+package keep
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tidecast/internal/base/site"
+)
+
+// Met says that a member has run, and so has a disk.
+func (k *Keeper) Met(id site.ID) {
+	if _, met := k.rooms[id]; !met && id != k.own.ID {
+		k.rooms[id] = Unlimited
+	}
+}
+
+// Told gives the room of a member that was met, for all segments.
+func (k *Keeper) Told(id site.ID, room uint32) {
+	k.rooms[id] = Self{Room: max(room, Recent)}.oldRoom()
+}
+
+// ForgetMet undoes the Met of each member but those to keep.
+func (k *Keeper) ForgetMet(keeps func(site.ID) bool) {
+	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return !keeps(id) })
+}
+
+// mostSaved is enough: if that many roomy members answer, the site has room for two copies without any other.
+const mostSaved = 8
+
+// Meetings is what a restart must keep, which is the roomiest.
+func (k *Keeper) Meetings() map[site.ID]uint32 {
+	ids := slices.SortedFunc(maps.Keys(k.rooms), func(a, b site.ID) int { return cmp.Or(cmp.Compare(k.rooms[b], k.rooms[a]), cmp.Compare(a, b)) })
+	rooms := map[site.ID]uint32{}
+	for _, id := range ids[:min(len(ids), mostSaved)] {
+		rooms[id] = k.rooms[id]
+	}
+	return rooms
+}
+
+// Remember takes what Meetings gave.
+func (k *Keeper) Remember(rooms map[site.ID]uint32) *Keeper {
+	maps.Copy(k.rooms, rooms)
+	return k
+}
+
+// silent lists the members that were met and do not answer, unless they are known to lack room for so many segments.
+// Where the roll is full, silence means only that others are roomier.
+func (k *Keeper) silent(old uint32) (ids []site.ID) {
+	if len(k.answers) >= maxAnswers-1 {
+		return nil
+	}
+	for id, room := range k.rooms {
+		if room >= old && !k.hears(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
