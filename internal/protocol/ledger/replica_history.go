@@ -74,6 +74,9 @@ func (l *replica) Backlog() Backlog {
 // followHistory brings the live run up to date with the log and the mark.
 func (l *replica) followHistory(now time.Duration) {
 	h := &l.history
+	if h.metIn != l.term.ID() { // so that the term's first mark is saved with it
+		l.noteMet()
+	}
 	if revision := l.log.Revision(); revision != h.revision {
 		h.revision = revision
 		l.noteGrowth(now, 0)

@@ -53,7 +53,7 @@ func (l *replica) noteMet() {
 	for _, n := range l.neighbours {
 		plan.Met(n.id)
 	}
-	m.Rooms = plan.Meetings()
+	m.Rooms, l.history.metIn = plan.Meetings(), l.term.ID()
 }
 
 func (l *replica) isNeighbour(id site.ID) bool {

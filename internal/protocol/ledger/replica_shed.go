@@ -32,6 +32,7 @@ type shedding struct {
 	quota  int64  // less the digests' share
 	grown  uint64 // packets taken since the disk was last measured
 	shedAt time.Duration
+	metIn  TermID // at the last noteMet
 }
 
 // SegmentRoom is what a segment of that shape may take of a quota or a disk, with its digests.
