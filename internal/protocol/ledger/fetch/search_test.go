@@ -8,6 +8,39 @@ import (
 	"tidecast/internal/protocol/ledger/message"
 )
 
+// A holder keeps no search, so it answers each question with its link's cost at that moment. The asker has ended the round by the second answer.
+func TestAHoldersSecondAnswerMovesNoWayThatTheAskerHasTaken(t *testing.T) {
+	const full, idle, relay, asker = 0, 1, 2, 3
+	m := newMesh(t, 1, [2]int{full, relay}, [2]int{idle, relay}, [2]int{relay, asker})
+	pass := func(from, to control.Port) {
+		for _, raw := range m.nodes[from].depart(to) {
+			m.nodes[to].Heard(m.now, from, raw)
+		}
+	}
+	for _, holder := range m.nodes[:relay] {
+		holder.hold(stream, 0, block)
+		holder.stalled[relay] = true
+		holder.Tell(relay, 0, message.Encode(message.Parcel{}, nil), control.Spare)
+		m.now += time.Second
+	}
+	s := m.nodes[asker].originate(m.now, place{stream, 0})
+	pass(asker, relay)
+	pass(relay, full)
+	pass(relay, idle)
+	pass(idle, relay) // the relay asks the other again, with that news
+	pass(full, relay)
+	pass(relay, asker)
+	if !s.over || s.leads[relay].path != idle*pathHash+relay {
+		t.Fatalf("the asker knows of path %x", s.leads[relay].path)
+	}
+	m.nodes[full].Withdraw(relay, 0)
+	pass(relay, full)
+	pass(full, relay)
+	if via := m.nodes[relay].findSearch(s.at).via; via != idle {
+		t.Errorf("the relay now goes by node %d", via)
+	}
+}
+
 // Otherwise the asker would move its lane for the first way on to the second, and have none left for the first.
 func TestAnAskerHearsOfABetterWayThoughItsOwnLinkHasFilledMeanwhile(t *testing.T) {
 	const dear, cheap, relay, asker = 0, 1, 2, 3
