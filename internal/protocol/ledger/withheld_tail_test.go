@@ -132,6 +132,54 @@ func TestARulingAdmitsNoOtherUpdateThatABranchCarriesUnderTheSameNumber(t *testi
 	}
 }
 
+func TestABranchThatTheRevokerHadNotHeardOfAdmitsNothingByANumberThatCameBack(t *testing.T) {
+	m := running(t, append([][2]int{{0, 4}}, twoCliques...))
+	m.makeSpare(2)
+	m.makeSpare(6)
+	honest := m.publisher('a')
+	honest.publish(20)
+	m.settle(honest)
+	stolen := m.status(0).Term
+	m.partition(4, 5, 6, 7)
+	honest.publish(70)
+	m.run(time.Second)
+	m.leadApart(6, 'c', 5)
+	m.partition(1, 2, 3)
+	m.await("the branch to come back", time.Minute, func() bool { return m.nodes[6].ledger.keys.CameBack(stolen) == 90 })
+	m.crash(0)
+	m.revokeAt(6, 0)
+	m.leadApart(2, 'u', 5)
+	m.run(10 * time.Second)
+	swapped := packet.Record{Publisher: packet.Publisher{9}, Counter: 1, Body: []byte("never seen"), Recovered: true, Origin: packet.Origin{Term: stolen, Seq: 30}}
+	m.nodes[2].ledger.post.Recover(m.now, swapped, swapped.Origin, rescue.Heard{}, 1) // as if the thief had served it
+	m.nodes[2].step()
+	m.run(10 * time.Second)
+	published := func(at int) bool {
+		return m.nodes[at].ledger.index().HasEnd(m.now, swapped.Publisher, swapped.Counter, swapped.Body)
+	}
+	if !published(2) {
+		t.Fatal("the post that is cut off has not recovered it")
+	}
+	m.crash(2)
+	m.partition()
+	m.run(30 * time.Second)
+	m.promote(6)
+	if m.run(2 * time.Minute); published(6) {
+		t.Fatal("it was admitted by its number")
+	}
+	post := m.nodes[6].ledger
+	if cases := post.Withheld(); len(cases) != 1 || !cases[0].Open {
+		t.Fatalf("the operator is told of %+v", cases)
+	}
+	must(t, m.rule(6, 0, true))
+	if m.run(2 * time.Minute); !published(6) || post.Withheld()[0].Open {
+		t.Error("a ruling that names the branch has not brought it")
+	}
+	if got, want := post.Delivered(), uint64(20+70+5+5+1); got != want {
+		t.Errorf("%d updates are delivered, and not %d", got, want)
+	}
+}
+
 func TestARevokedKeyCannotSignItsHistoryAgain(t *testing.T) {
 	lead := func(name byte) *mesh {
 		m := running(t, twoCliques)

@@ -67,7 +67,7 @@ func (k *Keys) Admits(origin, at packet.Origin) bool {
 		return true
 	case !slices.Contains(k.grounds(at.Term), ground{source: origin.Term}): // its post took it under a ruling
 		return true
-	case k.Kept(origin.Term) && origin.Seq <= k.CameBack(origin.Term):
+	case k.Kept(origin.Term) && origin.Seq <= k.CameBack(origin.Term) && k.wasKnownAdopter(at.Term, origin.Term):
 		return true
 	}
 	return slices.ContainsFunc(k.rulings, func(r ruling) bool {

@@ -40,11 +40,23 @@ func (k *Keys) WithCutoff(r site.Revocation, cutoff site.Cutoff) site.Revocation
 		for _, g := range k.timelyGrounds(id) {
 			r.Rulings = append(r.Rulings, g.digestIn(id))
 		}
-		if g := (ground{source: id}); k.anyRestsOn(terms, g) || k.CameBack(id) > 0 {
-			r.Rulings = append(r.Rulings, g.digestIn(anyTerm))
+		adoption := ground{source: id}
+		if k.anyRestsOn(terms, adoption) || k.CameBack(id) > 0 {
+			r.Rulings = append(r.Rulings, adoption.digestIn(anyTerm))
+		}
+		for _, adopter := range terms {
+			if !k.terms[adopter].Equal(r.Key) && slices.Contains(k.grounds(adopter), adoption) {
+				r.Rulings = append(r.Rulings, adoption.digestIn(adopter))
+			}
 		}
 	}
 	return r
+}
+
+// wasKnownAdopter reports that each revocation of a source's key knew that a term had recovered from it.
+func (k *Keys) wasKnownAdopter(id, source packet.Term) bool {
+	omits := func(r site.Revocation) bool { return !slices.Contains(r.Rulings, ground{source: source}.digestIn(id)) }
+	return !slices.ContainsFunc(inForce(k.revoked[string(k.terms[source])]), omits)
 }
 
 // End is the most packets of a term's history that may be delivered or built on. Only a revoked key's term has a limit.

@@ -200,23 +200,26 @@ func TestATermIsNotVoidWhileItMayBeTheAncestorOfOneThatStands(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/recovered-number-is-admitted-again.md.
 func TestANumberThatHasComeBackAdmitsNoOtherUpdate(t *testing.T) {
 	a := newAnnals(t)
 	stolen, honest, misled := packet.Term{Count: 1, Nonce: 1}, packet.Term{Count: 2, Nonce: 2}, packet.Term{Count: 3, Nonce: 3}
 	a.sign(0, message.Opening{Term: stolen})
-	for id, term := range []packet.Term{honest, misled} {
-		a.sign(site.ID(id+1), message.Opening{Term: term, Parent: stolen, Holder: site.ID(id + 1), First: 5, Before: 5})
-		a.sign(site.ID(id+1), message.Adoption{Term: term, Source: stolen})
+	adopt := func(id site.ID, term packet.Term) {
+		a.sign(id, message.Opening{Term: term, Parent: stolen, Holder: id, First: 5, Before: 5})
+		a.sign(id, message.Adoption{Term: term, Source: stolen})
 	}
+	adopt(1, honest)
 	a.sign(1, message.Repayment{Term: honest, Branch: stolen, From: 5, To: 10, Updates: 10})
-	revoked := message.Encode(message.Revocation{}, a.office.Sign(site.Revocation{Key: a.members[0].SignKey, Known: []packet.Term{stolen}}))
+	revoker := a.keys(a.facts)
+	revocation := revoker.WithCutoff(revoker.Revocation(a.members[0].Member), site.Cutoff{Term: honest, Packets: 10})
+	revoked := message.Encode(message.Revocation{}, a.office.Sign(revocation))
+	adopt(2, misled)
 	keys, origin := a.keys(append(a.facts, revoked)), packet.Origin{Term: stolen, Seq: 8}
 	if !keys.Admits(origin, packet.Origin{Term: honest, Seq: 8}) {
 		t.Fatal("the copy that came back is not admitted")
 	}
 	if keys.Admits(origin, packet.Origin{Term: misled, Seq: 8}) {
-		t.Skip("a known fault: another branch's is admitted by its number")
+		t.Error("another branch's is admitted by its number")
 	}
 }
 

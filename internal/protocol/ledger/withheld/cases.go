@@ -44,7 +44,8 @@ func (d *Docket) Cases() (all []Case) {
 		marked, gaps := d.seen.marked(term), d.keys.Gaps(term.Term)
 		back := d.keys.CameBack(term.Term)
 		allIn := followed && seen.Updates <= passed || d.keys.Kept(term.Term) && seen.Updates <= max(passed, back)
-		if allIn && marked <= d.seen.firstWithheld(term) && !ruled {
+		carried := uint64(min(len(d.unadmitted(term.Term)), 1)) // at least, since they may have the numbers of others
+		if allIn && carried == 0 && marked <= d.seen.firstWithheld(term) && !ruled {
 			continue
 		}
 		key := d.keys.PostKey(term.Term)
@@ -70,7 +71,6 @@ func (d *Docket) Cases() (all []Case) {
 			}
 			continue
 		}
-		carried := uint64(min(len(d.unadmitted(term.Term)), 1)) // at least, since they may have the numbers of others
 		if beyond := carried > 0 || seen.Updates > passed || marked > max(ruling.Packets, d.seen.firstWithheld(term)); beyond || !ruled && back == 0 || ruling.Publish && (len(gaps) > 0 || d.mayGoFurther(term.Term)) {
 			w.Open, w.open = true, append(w.open, term)
 			w.Updates += max(max(seen.Updates, passed)-passed, d.copy.tallies[term.Term].inGaps, carried)
