@@ -8,4 +8,12 @@
 On busy machines the audit's `gap-that-a-neighbour-shed` (4 of 15), `absence`, `crashes`, `jumps` and `tablet-disks` miss rate or delay, and a reader in `small-witness` took over its minute (`eventual`); the last five are untraced.
 
 The script runs `gap-that-a-neighbour-shed` on one core, beside programs that never rest. It passed both of its two runs, with three and with eight such programs, on a machine that was also overloaded.
-That clears nothing, since the miss came in 4 runs of 15. No test can show it every time until it is traced, because it depends on how the kernel shares out the cores. The other five stories have no script.
+That clears nothing, since the miss came in 4 runs of 15. The other five stories have no script.
+
+That story has failed in three ways:
+
+| What the diary shows | Cause |
+|---|---|
+| The reader falls to 45 a second for 16 s | [A race in the search](second-answer-moves-a-lane.md), which is mended |
+| It gets 60 a second throughout | The machine's disk had under 2 GB free, so tablet 1 shed too. Only the post had the history, and its link was full |
+| The post accepts 227 or 244 a second, where 255 are due | Untraced. It did not show in 14 runs at a load of 150 to 290 on 32 cores |

@@ -7,11 +7,11 @@
 
 **How it shows.** An update's packets reach two far tablets, and its mark does not. The post and its panel then die. `eventual` owes the update to whoever is connected to a copy, and both tablets wait until a node with the mark, or a post, is in reach. Nothing is deleted.
 
-**Proof.** In run 1 the post and two of its panel sync the update, and it is accepted. In run 2 none of their syncs has ended when they lose power. The two far tablets get the same frames in both, and then nothing.
-`eventual` needs them to deliver in run 1, so waiting is no way out. `prefix` forbids it in run 2, where only two disks have held it.
+**Proof.** In both runs the post syncs the update and sends it, and the two far tablets sync it. In run 1 two of the panel sync it too, and it is accepted. In run 2 they lose power first. The far tablets get the same frames in both, and then none.
 
-With three or more holders, run 2 has three disks. But they are not on the panel, so a spare that hears the panel may give that number to another update, which `prefix` forbids too.
+`eventual` needs them to deliver in run 1, so waiting is no way out. In run 2 the post stays dead, and the panel comes back with a spare, out of the far tablets' reach. No panel member has the update, so the spare takes over unasked and gives its number to another.
+Had the far tablets delivered, one number would have two updates with no operator's act and no theft, which `prefix` forbids.
 
-**What this does not cover.** A post could send nothing beyond its panel until it is marked, so that every copy carries its mark. The two runs would then differ. That adds a round trip and a sync to every update's delay, and fails where the panel is reached through other tablets. It was not built.
+**What this does not cover.** It holds for as long as a packet may travel ahead of its mark. A post could send nothing beyond its panel until it is marked, so that every copy carries its mark. That adds a round trip and a sync to every update's delay, and needs another rule where the panel is reached through other tablets. It was not built, and its cost is no proof.
 
-**Does the argument hold?** A tester (a model) who had not written it says: not as written, since the post syncs before it sends, and so run 2 has three disks. The fix above is rejected mainly for its cost.
+**Does the argument hold?** A tester (a model) rejected an earlier one, which counted two disks in run 2, though the post syncs before it sends. This one rests on the takeover, and no second reader has checked it.

@@ -9,6 +9,6 @@
 So a thief who signed other updates under the admitted numbers, and had a post that was cut off recover them, got them published.
 
 **Fix.** A ruling names each carrying branch and how far it had gone, and the signature of that branch's post fixes the content. The rescue and `export` judge by one rule, `Keys.Admits`.
-To refuse all that is carried would have lost an honest update whose only copy that is. [One case still goes by number](recovered-number-is-admitted-again.md).
+To refuse all that is carried would have lost an honest update whose only copy that is. [One case still goes by number, in part](recovered-number-is-admitted-again.md).
 
 **Cost.** A branch that turns up after `republish`, with withheld updates that the stream lacks, needs `republish` again, and the status says so. Each such branch adds two small facts.

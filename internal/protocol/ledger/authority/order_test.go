@@ -200,9 +200,10 @@ func TestATermIsNotVoidWhileItMayBeTheAncestorOfOneThatStands(t *testing.T) {
 	}
 }
 
-func TestANumberThatHasComeBackAdmitsNoOtherUpdate(t *testing.T) {
+// recoveredTwice has two terms recover from one whose key is then revoked. The revoking node knew only of the first.
+func recoveredTwice(t *testing.T) (keys *Keys, stolen, honest, misled packet.Term) {
 	a := newAnnals(t)
-	stolen, honest, misled := packet.Term{Count: 1, Nonce: 1}, packet.Term{Count: 2, Nonce: 2}, packet.Term{Count: 3, Nonce: 3}
+	stolen, honest, misled = packet.Term{Count: 1, Nonce: 1}, packet.Term{Count: 2, Nonce: 2}, packet.Term{Count: 3, Nonce: 3}
 	a.sign(0, message.Opening{Term: stolen})
 	adopt := func(id site.ID, term packet.Term) {
 		a.sign(id, message.Opening{Term: term, Parent: stolen, Holder: id, First: 5, Before: 5})
@@ -214,12 +215,28 @@ func TestANumberThatHasComeBackAdmitsNoOtherUpdate(t *testing.T) {
 	revocation := revoker.WithCutoff(revoker.Revocation(a.members[0].Member), site.Cutoff{Term: honest, Packets: 10})
 	revoked := message.Encode(message.Revocation{}, a.office.Sign(revocation))
 	adopt(2, misled)
-	keys, origin := a.keys(append(a.facts, revoked)), packet.Origin{Term: stolen, Seq: 8}
+	return a.keys(append(a.facts, revoked)), stolen, honest, misled
+}
+
+func TestANumberThatHasComeBackAdmitsNoOtherUpdate(t *testing.T) {
+	keys, stolen, honest, misled := recoveredTwice(t)
+	origin := packet.Origin{Term: stolen, Seq: 8}
 	if !keys.Admits(origin, packet.Origin{Term: honest, Seq: 8}) {
 		t.Fatal("the copy that came back is not admitted")
 	}
 	if keys.Admits(origin, packet.Origin{Term: misled, Seq: 8}) {
 		t.Error("another branch's is admitted by its number")
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/recovered-number-is-admitted-again.md.
+func TestATermThatTheRevokerDidNotKnowToHaveRecoveredFromAThiefFalls(t *testing.T) {
+	keys, _, honest, misled := recoveredTwice(t)
+	if keys.Void(honest) {
+		t.Fatal("the term that it knew of has fallen")
+	}
+	if !keys.Void(misled) {
+		t.Skip("a known fault: it stands on the other's ground")
 	}
 }
 
