@@ -33,7 +33,6 @@ These later changes also ask for less than before. Each was weighed against the 
 | `TestAPutAndAGetGoOnAfterTheirNodesRestart` allows a minute without progress, and not a minute in all. | Granted: "a fault may cost time", and a file has no deadline. |
 | The audit's three cases of text run only under `--compress-together`, and three bounds on compression are looser. | Granted. `rate` is in packets, and no ratio is promised. |
 | Tests of revocation expect a revoked post's honest tail only after `republish`. | Not granted by the letter of `eventual`. It is the cost of [keeping a thief's updates out](K22.md). |
-| `branch-beyond-quotas` restarts the shedding side, so that it forgets its silent neighbours. | Not granted. It stages [a bug](unheard-room-is-not-counted.md) to get its fault. |
 | The checker allows an update to come `again` after a promotion or theft. | Not granted. It is [an open bug](value-comes-again-after-a-split.md), and must go with it. |
 | `TestAnAlarmThatThePostHeardTooIsTheCrews` holds to 30 s only a device that is claimed after its alarm. | Not judged. The promises do not speak of it. |
 | Three planted bugs of revocation each disable more than one guard. | No promise is asked less. One guard alone is not tested. |
