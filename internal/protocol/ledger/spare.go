@@ -18,8 +18,8 @@ func (l *Ledger) Pulse(now time.Duration, stamp, hops uint64, failing bool) {
 	l.takeover.Pulse(now, stamp, hops, failing)
 }
 
-// Failing reports that the disk takes no writes, or takes seconds over each. A post then says so in its pulse, for a spare to take over.
-func (l *Ledger) Failing() bool { return l.diskTrouble() != nil || l.disk.isSlow() }
+// Failing reports that the disk takes no writes, takes seconds over each, or keeps failing to read. A post then says so in its pulse, for a spare to take over.
+func (l *Ledger) Failing() bool { return l.diskTrouble() != nil || l.disk.isSlow() || l.log.IsFlaky() }
 
 func (h host) Bidding() bool                                  { return h.l.role() != follower }
 func (h host) MayLead() bool                                  { return h.l.election.Disqualified() == nil }

@@ -48,6 +48,7 @@ func (l *Log) Deadline() time.Duration {
 
 // Wake starts the job that is due, if any.
 func (l *Log) Wake(now time.Duration) {
+	l.flaky.look(now)
 	for now >= l.Deadline() {
 		// Writes take turns with the reading that somebody needs, or a busy log would never do any.
 		switch yields := l.wrote && len(l.trims) == 0 && (len(l.proofs) > 0 || now >= l.rereadAt()); {
@@ -190,6 +191,8 @@ func (l *Log) caughtUp(b *batch, now time.Duration) (err error) {
 		l.flushAt = now
 	}
 	l.err, l.backoff = nil, 0
-	l.memory.shrink()
+	if !l.IsFlaky() {
+		l.memory.shrink()
+	}
 	return err
 }

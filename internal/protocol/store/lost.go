@@ -23,6 +23,7 @@ type losses struct {
 	untried    Spans // the part of lost that went with its failing file, and that nothing has tried to read
 	readErr    error // why the doubtful ones were last not read
 	reread     scrub
+	flaky      flakiness
 	wary       bool // the disk has given a slowError
 
 	damaged, regained, told uint64
@@ -55,6 +56,7 @@ func (l *Log) loseOnLoop(failed Span) {
 	wide := l.widened(failed)
 	rest := l.synced.Clip(Span{failed.To, wide.To})
 	l.lose(wide)
+	l.flaky.failed = l.flaky.failed || l.LastReadFailed()
 	l.untried = l.untried.With(rest)
 }
 

@@ -98,6 +98,7 @@ func (l *Log) setForeignApart(found *findings) {
 // believe takes in what was found in a range. No job has written meanwhile, so whatever still counts as synced should have been.
 func (l *Log) believe(window Span, found findings) {
 	for _, s := range (Spans{window}).Without(found.good) {
+		l.flaky.failed = l.flaky.failed || found.err != nil && l.synced.Within(s) > 0
 		l.lose(s)
 	}
 	missing := l.lost.Clip(window).Without(l.held)

@@ -211,9 +211,11 @@ func (b *Backlog) givesWay(w *wait) bool {
 // It also returns how far into the block that may reach.
 func (b *Backlog) Take(now time.Duration, start uint64, packets *fetch.Block) (verdict fetch.Verdict, kept uint64) {
 	good, verdict := b.verify(start, packets)
-	if b.failing || !b.Keeps(start) {
+	isKept := !b.failing && b.Keeps(start)
+	if !isKept || b.log.IsFlaky() {
 		b.remember(&cached{start: start, packets: good})
-	} else {
+	}
+	if isKept {
 		for i, raw := range good {
 			if raw != nil {
 				b.log.Put(now, start+uint64(i), raw)
