@@ -44,7 +44,9 @@ func TestATabletWhoseReadsKeepFailingStillGivesALargeUpdate(t *testing.T) {
 	m := running(t, triangle)
 	p := m.publisher('a')
 	p.publish(10)
-	p.size = func(counter uint64) int { return map[bool]int{false: m.capacity, true: packet.MaxUpdate}[counter == 11] }
+	p.size = func(counter uint64) int {
+		return map[bool]int{false: m.capacity, true: packet.MaxUpdate}[counter == 11]
+	}
 	p.publish(2)
 	m.run(5 * time.Second)
 	m.nodes[2].failHalfOfReads()
