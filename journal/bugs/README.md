@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 100
+## Open: 95
 
 | Kind | Bug |
 | --- | --- |
@@ -13,13 +13,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto can drop readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
 | loss | [A routine report can be lost with its tablet's disk in its first half minute or more, though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
-| loss | [Tablets may shed down to one copy though a roomy tablet or a replaced post is only switched off](unheard-room-is-not-counted.md) |
 | security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | security | [A member in a crowd can pose as its speaker, and is not named](listener-poses-as-its-speaker.md) |
 | security | [Outside the Android app, another local program can read an unlocked map, or serve a page in a stopped map's place and take its key](local-program-uses-the-map.md) |
-| security | [`read` prints an update that somebody has altered on the stick, and exits 0](read-prints-a-forged-update.md) |
-| security | [A number that had come back before a revocation is admitted again, whatever a branch carries under it](recovered-number-is-admitted-again.md) |
+| security | [A post that has not heard of a revocation can recover a thief's update under a number that had come back](recovered-number-is-admitted-again.md) |
 | security | [A revoked post's key can sign other packets for its old history, and a tablet that lacks it takes them](revoked-key-signs-its-history-again.md) |
 | security | [A revoked post's key can undo its last terms after an earlier release's revocation](revoked-key-undoes-old-terms.md) |
 | security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
@@ -33,33 +31,30 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [With no `--key` and no saved position, `publish --follow` repeats a whole log whose folder has been made anew](follow-repeats-a-log-whose-folder-was-copied.md) |
 | wrong | [An ATAK that was frozen reads its last batch of events as new](frozen-atak-reads-old-events.md) |
 | wrong | [Under a tester's load scripts, a put twice never ended, and an urgent reader once differed](load-runs-failed-untraced.md) |
-| wrong | [A post takes a used key for new, once the part of the log that had it is lost on every disk](lost-keys-are-taken-for-new.md) |
 | wrong | [Past 40,000 orders, the map forgets that the oldest were acknowledged](map-forgets-past-its-bounds.md) |
 | wrong | [MQTT readings can come twice where the broker keeps no proof that they were confirmed](mqtt-readings-come-twice.md) |
 | wrong | [At a broker that allows no notes, two breaks in a row can repeat readings](mqtt-repeats-are-untraced.md) |
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [`subscribe --cursor` into a pipe can repeat 4,096 bytes, and skips what is left in the pipe if the command ends before its reader](pipe-repeats-or-loses-its-last-lines.md) |
-| wrong | [In one drawn trial, tablets are listed as having received an order with no record that they had it](receipt-of-a-frozen-tablet-is-unproved.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [At a post that lacks history, a report in doubt can come twice, marked `may_repeat`](report-in-doubt-can-come-twice.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
+| wrong | [After a lost disk, a retried report beats a later SOS from the other side of a split](retry-across-a-split-undoes-a-later-sos.md) |
+| wrong | [After a lost disk, a retried report beats a later SOS that a neighbour brings](retry-passes-a-kept-sos.md) |
 | wrong | [A map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
-| wrong | [A slow spare that restarts on a quiet site dates its values too early](slow-spare-on-a-quiet-site-dates-values-too-early.md) |
+| wrong | [A slow spare that has been off for long, and then hears no post, dates its values too early](slow-spare-on-a-quiet-site-dates-values-too-early.md) |
 | wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
 | wrong | [After `promote`, a value that a retry had replaced is delivered a second time](value-comes-again-after-a-split.md) |
-| wrong | [After a three-way split, a stale retry can come as the newest value, and the true one again, though all sides are in reach](value-comes-again-though-all-sides-are-in-reach.md) |
+| wrong | [After a three-way split whose losers meet first, a stale retry can come as the newest value, and the true one again, though all sides are in reach](value-comes-again-though-all-sides-are-in-reach.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
-| hang | [A member that serves forged history can keep a tablet from an honest holder that is further away](forger-hides-a-further-holder.md) |
 | hang | [Under full load, a post that was away for a minute waits 21 minutes for its role](hand-back-waits-for-a-long-backlog.md) |
 | hang | [The MQTT bridge once stopped with readings unpublished, and a flood of equal readings keeps a change of topics from ending](mqtt-bridge-stalls.md) |
 | hang | [A site of small disks stops once its only large tablet has died, until that tablet is revoked](one-dead-tablet-stops-a-site-of-small-disks.md) |
-| hang | [A spare can keep a post from resuming beyond a hole in its last block](spare-stops-a-post-resuming-over-a-hole.md) |
-| hang | [An upgraded site that runs only on late tablets waits for one of the first, or for `promote`](upgrade-disowns-late-tablets.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
@@ -123,7 +118,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1134
+## Fixed: 1151
 
 | Kind | Bug |
 | --- | --- |
@@ -289,6 +284,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | loss | [`subscribe` skipped updates that it had only been about to print](subscribe-skips-what-it-never-printed.md) |
+| loss | [A boat's backlog reaches its keeper at five reports a second, and the post at one in 4 s](sunk-boats-backlog-is-kept-and-brought-slowly.md) |
 | loss | [A tablet shed the last copy of 57 orders beside a bad packet](tablet-sheds-the-last-copy-of-orders-beside-a-bad-packet.md) |
 | loss | [Tablets shed a segment that the post had lost without knowing](tablets-shed-what-the-post-has-lost.md) |
 | loss | [Tablets that shed together left a segment at the post alone](tablets-that-shed-together-leave-one-copy.md) |
@@ -296,6 +292,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
 | loss | [Two stations with one host name lost each other's readings](two-gauges-with-one-host-name-lose-readings.md) |
 | loss | [An acknowledgement that no post has heard is lost with its tablet's disk](unheard-acknowledgement-dies-with-its-disk.md) |
+| loss | [Tablets shed down to one copy though a roomy tablet or a replaced post was only switched off](unheard-room-is-not-counted.md) |
 | loss | [Revoking a post with an earlier release's roster forgot late tablets that were never heard](unheard-tablet-of-a-roster-with-no-census.md) |
 | loss | [A unit that only the second `cot-in` heard never appeared while it kept reporting](unit-heard-by-second-bridge-never-appears.md) |
 | loss | [A warning of what a later term had stranded ended with a restart](unsure-warning-ends-with-a-night-off.md) |
@@ -336,6 +333,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A crew's promotion carried a thief's updates into the stream](promotion-lets-in-a-revoked-thief.md) |
 | security | [A device that was enrolled again vouched for its own thief](re-enrolled-spare-lets-in-its-thief.md) |
 | security | [A device that was enrolled again took over on its thief's promotion](re-enrolled-spare-takes-over-by-itself.md) |
+| security | [`read` printed an update that somebody had altered on the stick, and exited 0](read-prints-a-forged-update.md) |
 | security | [A post that had not heard of a revocation made a thief's updates its own](recovered-thief-stays-in-an-honest-term.md) |
 | security | [The rescue of a crew's branch published the thief's updates beneath it](recovery-lets-in-a-revoked-thief.md) |
 | security | [`republish` admitted carried updates by number, so a thief with a changed program could swap them](republish-admits-by-number.md) |
@@ -525,6 +523,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`subscribe` left a gap if it was killed just after a notice](kill-after-a-notice-leaves-a-gap.md) |
 | wrong | [Events that moved between two spools were sent from both](kill-at-start-doubles-events.md) |
 | wrong | [A kill brought back a dismissed order, and hid the standing one](kill-brings-back-dismissed-order.md) |
+| wrong | [A kill while a position's files go makes its tablet forget that it was accepted](kill-makes-a-tablet-forget-an-accepted-position.md) |
 | wrong | [Deliveries were forgotten before the broker had read their acknowledgements](killed-bridge-repeats-readings.md) |
 | wrong | [The numbers that a killed post never marked are called a branch](killed-posts-tail-is-called-a-branch.md) |
 | wrong | [A killed tablet that started on the winning side forgot the numbers that it had delivered](killed-tablet-that-changes-sides-forgets-its-numbers.md) |
@@ -561,7 +560,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The losing side of a split calls itself current](losing-side-calls-itself-current.md) |
 | wrong | [ATAK on the side that lost a split read two cancellations of one order](losing-side-still-reads-two-cancellations.md) |
 | wrong | [A post that loses its index on a failing disk publishes a retry twice](lost-index-skips-unread-packets.md) |
+| wrong | [A post took a used key for new, once the part of the log that had it was lost on every disk](lost-keys-are-taken-for-new.md) |
 | wrong | [An SOS that the node had lost was said to have arrived](lost-sos-is-said-to-have-arrived.md) |
+| wrong | [64 retries of one subject left a stale value in place of a later one, for good](many-retries-bury-a-later-value.md) |
 | wrong | [The map and ATAK judge expiry by the tablet's clock](map-expires-by-the-tablets-clock.md) |
 | wrong | [A late update brought back a feature whose removal the map had forgotten](map-forgets-a-removal.md) |
 | wrong | [The map and ATAK keep what a subject no longer says](map-ignores-remove-and-expires.md) |
@@ -627,6 +628,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bridge that woke from a pause stamped old readings as new](paused-bridge-moves-a-boat-back.md) |
 | wrong | [A bridge that woke from a pause published what its successor already had](paused-mqtt-bridge-repeats-old-readings.md) |
 | wrong | [A spare that had been paused dated its updates in the past](paused-spare-falls-behind-the-time.md) |
+| wrong | [A few photos make a tablet forget what became of a recent report](photos-make-a-tablet-forget-recent-reports.md) |
 | wrong | [A clean stop repeated up to 64 KB into a pipe](pipe-repeats-after-sigterm.md) |
 | wrong | [After a power cut, a pipe got thousands of updates again](pipe-repeats-thousands-after-a-power-cut.md) |
 | wrong | [A plain split gives one number to two orders](plain-split-gives-one-number-to-two-orders.md) |
@@ -665,6 +667,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reading with an impossible position left the last one shown as current](reading-with-no-fix-leaves-a-boat-live.md) |
 | wrong | [A true SOS that a stolen spare had accepted read WITHDRAWN, beside its second copy](real-sos-is-marked-withdrawn.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
+| wrong | [The simulator did not know that a frozen tablet had had an order on another branch](receipt-of-a-frozen-tablet-is-unproved.md) |
 | wrong | [The record lost rows in a spreadsheet](record-loses-rows-in-a-spreadsheet.md) |
 | wrong | [A recovered file is listed before its parts](recovered-file-is-listed-before-its-parts.md) |
 | wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
@@ -734,6 +737,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A retried report comes twice at a post without history](retried-report-comes-twice-at-a-post-without-history.md) |
 | wrong | [A retried report lets others overtake](retried-report-lets-others-overtake.md) |
 | wrong | [A retry across a split restores an old file](retry-across-a-split-restores-an-old-file.md) |
+| wrong | [A tablet that has lost its disk restates a retried report over a later SOS](retry-from-an-empty-disk-undoes-a-later-sos.md) |
 | wrong | [After a branch, a retry on the winning side lets an older value replace the newest](retry-lets-an-older-stranded-value-beat-the-newest.md) |
 | wrong | [A request that is repeated on the losing side of a branch brings back its older value](retry-on-the-losing-side-supersedes-a-newer-value.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
@@ -912,6 +916,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A file froze the state of a slow tablet](file-freezes-the-state-of-a-slow-tablet.md) |
 | hang | [`file get` waited for ever at a frozen post](file-get-never-turns-from-a-frozen-post.md) |
 | hang | [A post that was over a second away was taken for dead](follow-never-starts-over-a-satellite.md) |
+| hang | [A member that served forged history could keep a tablet from an honest holder that was further away](forger-hides-a-further-holder.md) |
 | hang | [If the panel dies during a hand-back, nothing is accepted until it or everybody answers](hand-back-waits-for-a-dead-panel.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
@@ -936,6 +941,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A new site's post took its log for lost while its files failed to open](new-site-takes-its-log-for-lost.md) |
 | hang | [Eight or nine photos held up every order](nine-photos-hold-up-an-order.md) |
 | hang | [`file put` gave up at a working post, and never at one that was cut off](ninth-put-gives-up.md) |
+| hang | [A post whose card kept failing to read held on to its role, and the site all but stopped](no-takeover-from-a-post-that-cannot-read.md) |
 | hang | [A disk with no room for both copies of a branch stayed full for good](old-post-never-clears-its-branch.md) |
 | hang | [One bad packet at the post holds back a branch's orders until every tablet has answered](one-bad-packet-keeps-a-branchs-orders-out.md) |
 | hang | [One old packet that was lost on every disk ended all takeovers](one-lost-packet-ends-all-takeovers.md) |
@@ -943,6 +949,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A crew that heard deaf peers never bid for a place in the site](one-way-peers-keep-a-crew-out.md) |
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
 | hang | [A page from beyond a gap kept a cut-off node from giving any exact state](page-beyond-a-gap-withholds-the-state.md) |
+| hang | [A photo stopped the readers of a tablet whose card kept failing to read](photo-stops-the-readers-of-a-flaky-card.md) |
 | hang | [The post did not say that full tablets were waiting for a dead one](post-does-not-name-the-dead-tablet.md) |
 | hang | [A post that restarted and soon died was never replaced, if an old packet was lost everywhere](post-that-restarts-and-dies-over-a-hole-is-never-replaced.md) |
 | hang | [A post waits for good for a stand-in that has been revoked](post-waits-for-a-revoked-stand-in.md) |
@@ -969,6 +976,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [`republish` filled the post's disk for good](republish-fills-the-post-for-good.md) |
 | hang | [A term that only rescues a branch deposes a quiet post, and stops the site](rescue-deposes-a-quiet-post-and-stops-the-site.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
+| hang | [After a restart, full disks waited for a tablet that had too little room](restart-doubles-an-absent-tablets-room.md) |
 | hang | [A restarted `cot-in` sent no alert for as long as an overload lasted](restarted-cot-in-holds-every-alert.md) |
 | hang | [A spare that was away never relieves a post that has restarted with a failing disk](restarted-failing-post-is-never-relieved.md) |
 | hang | [A spare that has just restarted is not briefed for 4 s, and cannot take over](restarted-spare-is-briefed-late.md) |
@@ -987,8 +995,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | hang | [A small file never comes back to a fairly full post](small-file-never-comes-back-to-a-fairly-full-post.md) |
 | hang | [An SOS waits for minutes behind its tablet's backlog of short urgent reports](sos-waits-behind-short-urgent-reports.md) |
+| hang | [A spare that was not ready to take over gave no reason](spare-gives-no-reason-for-not-being-ready.md) |
 | hang | [A spare passed over a roster that it could not read, in silence](spare-ignores-a-roster-installed-with-sudo.md) |
 | hang | [A spare shows the panel and `takeover` before it could take over](spare-looks-ready-before-it-is.md) |
+| hang | [A spare could keep a post from resuming beyond a hole in its last block](spare-stops-a-post-resuming-over-a-hole.md) |
 | hang | [A spare with a dead card stopped a post that had lost its panel](spare-with-a-dead-card-stops-the-post.md) |
 | hang | [A stand-in ignores the roster that was copied to it](stand-in-ignores-late-tablets.md) |
 | hang | [A restarted tablet gave no exact state while the post's disk failed](state-waits-for-a-failing-post.md) |
@@ -1005,6 +1015,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A takeover that is cut short leaves both the post and the spare waiting](unfinished-takeover-stops-post-and-spare.md) |
 | hang | [A post that could not read `ledger.state` at its start waited for every tablet, though its disk recovered](unread-record-keeps-a-post-waiting.md) |
 | hang | [An index file that could not be opened stopped the post for good](unreadable-index-file-stops-the-post.md) |
+| hang | [An upgraded site that ran only on late tablets waited for one of the first, or for `promote`](upgrade-disowns-late-tablets.md) |
 | hang | [A disk that is very slow to fail its reads holds its node for tens of seconds](very-slow-read-errors-hold-the-loop.md) |
 | hang | [A waiting file holds back a branch](waiting-file-holds-back-a-branch.md) |
 | promise | [The manual promised that readings outlive the post's disk, with the broker on that disk](K12.md) |
@@ -1197,6 +1208,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
 | promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
 | promise | [Flat out, a far site can be held to half of its cut](search-takes-its-own-jam-for-the-cut.md) |
+| promise | [A holder's second answer moved a reader's fast lane to a link that the stream fills](second-answer-moves-a-lane.md) |
 | promise | [`cot-in` said nothing of a second connection that was reset within ten seconds](second-reset-is-not-told.md) |
 | promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
 | promise | [A shaped link is left idle on a busy machine, and the site gets just under 85%](shaped-link-is-left-idle.md) |
