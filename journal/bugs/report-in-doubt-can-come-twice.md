@@ -1,7 +1,7 @@
 # At a post that lacks history, a report in doubt can come twice, marked `may_repeat`
 - State: open
 - Kind: wrong
-- Case: its tests
+- Case: history/returning-relay-publishes-an-old-sos-again
 - Found by: a second reader (a model), as the cost of two fixes
 - Test: `TestAKeyedReportFromAnEmptyDiskIsNotTakenForNew` and `TestARoutineReportThatOnlyAKeeperHadWaitsBrieflyForLostHistory` in `internal/protocol/uplink`, which pin it
 
@@ -9,3 +9,11 @@
 Any other routine report in doubt waits for that history, and holds up its tablet's later ones. The promise grants neither the repeat nor the wait.
 
 [One entry](keyed-report-comes-twice-from-an-empty-disk.md) has a proof for an SOS, which no second reader has upheld. [Another](kept-note-holds-up-a-boats-positions.md) names a way to spare most routine reports the mark.
+
+**On real nodes.** `history/returning-relay-publishes-an-old-sos-again` meets this in about half of its runs. Its sides meet 20 s after the relay has brought the SOS, and the history is whole either 2 s or 11 s later.
+In the slow runs the SOS comes again after 30 s, with the mark.
+
+| Tried | Outcome |
+| --- | --- |
+| Wait 60 s while the history may be in reach, and no later report is held up ([the patch](../lost/a-longer-wait-for-history-that-is-coming.patch)) | Of two slow runs, one still repeated it. It seems that the post did not yet know of a way to the history. |
+| Wait 60 s in any case | Not built. It only moves the limit, and an SOS that was never published would be 30 s later. |
