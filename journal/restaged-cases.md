@@ -45,7 +45,17 @@ All of these pass now, and on 89f110f, which had their fixes. So they were run o
 | `photo-under-limit-dropped` | It read the photo as JSON. | Fails: it is dropped |
 | `later-promotion-has-the-earlier-place` | Its **verdict** left out `NONCE`, which the manual's order has. As written it fails, on 89f110f too. | Fails, by the toss of two nonces |
 
+## The first panel was a lottery
+
+Six more cases could not be staged in one run of all, and others in other runs. Each splits the post off with tablets 1 and 2, which stops it unless both are on its panel. That went to whichever first receipts came first,
+and members stay. On a busy machine, 14 of 40 new sites of seven had a panel without both, so the same drill could end in two ways.
+
+Now members keep their seats only once the site has a packet. All 57 new sites whose panel was read then had tablets 1 to 4, and those six cases pass as written. `TestMembersKeepTheirSeatsOnlyOnceTheSiteHasAPacket` fails without it.
+It costs a few more floods of the panel on a site that has yet to publish anything. The rules for changing a panel are the same.
+
 ## Left as they are
 
 - `connection-per-event-loses-order` fails now and then on a busy machine. That is [an open bug](bugs/silent-backlog-is-passed.md), as is [`one-slowed-link-stops-a-fast-site`](bugs/one-slowed-link-stops-a-fast-site.md).
 - `newer-mosquitto-drops-readings-unnoticed` passes with mosquitto 2.0.20, which it needs.
+- `campaign-trials-fail` and `plan-is-too-thin-for-updates-of-several-lines` ran out of time on a machine with five times more work than cores.
+- `restart-hides-standing-alert` failed there too, and passes on a quieter one. The old marker came after 74 s, against 29 s on 89f110f beside it, and the case allows 45. That is not traced.

@@ -50,13 +50,14 @@ func (t *Tally) Witnesses(now time.Duration) int { return t.countLive(now, t.ofP
 func (t *Tally) Willing(now time.Duration) int { return t.countLive(now, t.receipts) }
 
 // Choose returns the willing witnesses that would make the best panel, and those of them that hold all that is marked.
-// Members stay unless others are quicker, since every change floods the mesh.
+// Members stay unless others are quicker, since every change floods the mesh. Before the site's first packet none has shown
+// itself quicker, so the nearest are chosen, and not those whose first receipts happened to come first.
 func (t *Tally) Choose(now time.Duration) (wanted, holders panel.Members) {
 	live := slices.DeleteFunc(slices.Clone(t.receipts), func(r receipt) bool { return !t.isLive(now, &r) })
 	slices.SortFunc(live, func(a, b receipt) int {
 		return cmp.Or(cmp.Compare(b.marked, a.marked), cmp.Compare(b.held, a.held), cmp.Compare(a.hops, b.hops), cmp.Compare(a.witness, b.witness))
 	})
-	if !t.isOutpaced(now) {
+	if !t.isOutpaced(now) && t.head.Packets > 0 {
 		live = append(live.among(t.counted, nil), live...)
 	}
 	for _, r := range live {

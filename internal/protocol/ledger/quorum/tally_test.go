@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -137,6 +138,23 @@ func TestHowFarNumberingMayRunAhead(t *testing.T) {
 		}
 		if c.Numbered(0, Position{Packets: want.ahead}); c.TooFarAhead(want.late) != want.stops {
 			t.Errorf("not so: %+v", want)
+		}
+	}
+}
+
+func TestMembersKeepTheirSeatsOnlyOnceTheSiteHasAPacket(t *testing.T) {
+	c := &count{nodes: ledgertest.Site(t, 7)}
+	ledgertest.OpenTerm(c.nodes)
+	c.Tally = NewTally(0, c.nodes[0].Term(), c.nodes[0].Keys, func() uint64 { return 0 })
+	c.Beat(0)
+	c.Count(panel.Members{{ID: 3}, {ID: 4}, {ID: 5}, {ID: 6}})
+	for id := 6; id > 0; id-- {
+		c.direct(id, 0, 0)
+	}
+	for packets, want := range [][]site.ID{{1, 2, 3, 4}, {3, 4, 5, 6}} {
+		c.Numbered(0, Position{Packets: uint64(packets)})
+		if chosen, _ := c.Choose(0); !slices.Equal(chosen.Lives().IDs(), want) {
+			t.Errorf("with %d packets it chooses %v", packets, chosen.Lives().IDs())
 		}
 	}
 }
