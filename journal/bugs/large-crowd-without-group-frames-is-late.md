@@ -1,16 +1,22 @@
-# With no group frames, 200 tablets on one channel are 5 to 7 s late
+# With no group frames, 200 tablets on one channel are 7 to 15 s late, and miss their rate
 - State: open
 - Kind: promise
 - Case: N112
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestNineThinRadiosWithNoGroupFramesKeepTheirRate` in `internal/lab/sim`, which skips while it shows
+- Test: `TestACrowdOfTwoHundredWithNoGroupFramesKeepsEveryPromise` and `TestNineThinRadiosWithNoGroupFramesKeepTheirRate` in `internal/lab/sim`, which skip while it shows
 
 With no group frames, 200 tablets on one channel are 5 to 7 s late; radios of 30 packets/s are 5.2 s late, and nine of 43 get as little as 0.82.
 
 At 89f110f the evidence was in journal/quiet-crowds.md, journal/one-queue-for-all-links.md.
 
-One simulated run did not show it: 200 tablets, flat out for 90 s on a `radio.channel` of 863 packets/s with a queue of 100, kept every promise on seed 1. That run did not turn group frames off explicitly.
+It is worse than that. These are 200 simulated tablets, flat out on a channel of 863 packets/s, with group frames turned off. With them on, seed 1 keeps every promise.
 
-The test shows only the nine radios of 43, which get 0.82 in their worst 20 s on seed 1. Four radios of 30 got 0.85 to 0.96 on three seeds. Their delay was not measured.
+| seed | share and p99 on 89f110f | now |
+| --- | --- | --- |
+| 0 | 0.60, 9.9 s | 0.25, 15.2 s |
+| 1 | 0, 46 s | 0.73, 7.5 s |
+| 2 | 0, 58 s | 0.68, 7.6 s |
+
+Nine radios of 43 get 0.82 to 0.89 in their worst 20 s, on three seeds. Four radios of 30 get 0.85 to 0.96, and their delay was not measured.
 
 It has no fix yet.

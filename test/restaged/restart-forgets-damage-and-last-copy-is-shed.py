@@ -1,4 +1,6 @@
 """The post finds damage, and restarts. The only good copy is on a small tablet, which returns and must shed. The update must not be lost."""
+import time
+
 from common import level, read, ruin, site, stop
 from stage import SEG, accepting, bulk, finish, segments, until
 
@@ -9,6 +11,7 @@ accepting(m)
 bulk(m, "a", SEG + 500)
 level(m, 0, 1, 2, 3)
 assert until(lambda: not m.status(3)["history_missing"], 30)
+time.sleep(16)  # for a roll: the others keep a copy for a silent tablet that they do not know to be small
 stop(m, 3)
 bulk(m, "b", 2 * SEG)
 assert until(lambda: 0 not in segments(m, 1) + segments(m, 2), 30), "the other tablets did not shed"

@@ -31,3 +31,17 @@ func TestNineThinRadiosWithNoGroupFramesKeepTheirRate(t *testing.T) {
 		t.Skipf("open bug, journal/bugs/large-crowd-without-group-frames-is-late.md: %.2f in the worst 20 s", worst)
 	}
 }
+
+func TestACrowdOfTwoHundredWithNoGroupFramesKeepsEveryPromise(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, `nodes: 201, duration: 2m, load: [{pps: max}], layout: {kind: even, width: 100, height: 100}, radio: {byte_share: 0.966, channel: {pps: 863}}`,
+		Options{StandIn: true, Workers: 1, CopiesOnly: true})
+	if result, err := run.Judge(t.Context()); err != nil {
+		t.Fatal(err)
+	} else if p := result.Promises; !*p.Durable || !*p.Prefix || !*p.Eventual {
+		t.Error(result.Summary())
+	} else if !result.OK() {
+		t.Skipf("open bug, journal/bugs/large-crowd-without-group-frames-is-late.md:\n%s", result.Summary())
+	}
+}
