@@ -1,11 +1,9 @@
 """A spare is promoted across a split, and is then left with one tablet, so it can accept nothing. The post goes on with its panel.
 A new `publish --node POST,SPARE --urgent` must go to the post."""
-import itertools
+from common import site
+from stage import accepting, bulk, finish, until
 
-from common import accepting, mesh, until
-from stage import bulk, finish
-
-m = mesh(8, itertools.combinations(range(8), 2), spares=[1], flags={n: ["--max-links", "12"] for n in range(8)})
+m = site(8, 1, padded=True)
 m.start(0, 1, 2, 3, 4)
 accepting(m)
 bulk(m, "first", 1)
