@@ -56,6 +56,7 @@ It costs a few more floods of the panel on a site that has yet to publish anythi
 ## Left as they are
 
 - `connection-per-event-loses-order` fails now and then on a busy machine. That is [an open bug](bugs/silent-backlog-is-passed.md), as is [`one-slowed-link-stops-a-fast-site`](bugs/one-slowed-link-stops-a-fast-site.md).
+- `returning-relay-publishes-an-old-sos-again` fails now and then too, since [a report in doubt can come twice](bugs/report-in-doubt-can-come-twice.md).
 - `newer-mosquitto-drops-readings-unnoticed` passes with mosquitto 2.0.20, which it needs.
 - `campaign-trials-fail` and `plan-is-too-thin-for-updates-of-several-lines` ran out of time on a machine with five times more work than cores.
 - `restart-hides-standing-alert` failed there too, and passes on a quieter one. The old marker came after 74 s, against 29 s on 89f110f beside it, and the case allows 45. That is not traced.
