@@ -12,6 +12,7 @@
 **Fix.** It answers `unknown` until the operator gives that flag, as it already did while any tablet was away. Its warning names the flag. A crew's report still goes once every tablet has answered, since it tells its readers that it may be a repeat (`TestAReportThatSaysItMayRepeatGoesOnceNoTabletHasTheHole`).
 
 Three tests had asked for the guess: `TestNewKeysAreTakenForGoodOnceAHoleIsGivenUp`, the one of a spare with an unread hole, and a row of `TestNothingThatAHoleMayHoldIsTakenWhileItCouldBeMended`. They now ask for the wait, and for the operator's word to end it.
+The ledger's stories end with a keyed update too. They give that word only if the post asks for it, and no log has any packet that the post lacks.
 
 **Cost.** On a site that has lost packets on every disk, a post whose index never read them turns away every unknown key until the operator acts. So it does with a retry by a publisher whose last update came before the hole.
 Publishing without a key goes on. After each restart of that post, routine reports in doubt wait until every tablet has answered again.

@@ -194,7 +194,7 @@ func (s *story) readVerifiable(log *store.Reader, found map[string]bool) {
 	}
 }
 
-// end mends everything, promotes the newest post if it asks for that, and checks its stream.
+// end mends everything, promotes the newest post, and checks its stream. Keys are forgotten only if they wait for what is on no disk.
 func (s *story) end() (post int) {
 	s.expectCopies()
 	for _, n := range s.nodes {
@@ -207,7 +207,12 @@ func (s *story) end() (post int) {
 	s.await("post", time.Minute, func() bool { return s.accepting(post) || s.status(post).State == StateNeedsPromote })
 	s.promote(post)
 	s.awaitState(post, StateAccepting)
-	if !s.publishOneAt(post) {
+	accepted := s.publishOneAt(post)
+	if l := s.nodes[post].ledger; !accepted && l.KeysWait() && s.lacksOnlyWhatAllLack(post) {
+		must(s.t, l.ForgetKeys(s.now))
+		accepted = s.publishOneAt(post)
+	}
+	if !accepted {
 		s.t.Fatalf("the post accepts nothing\n%s", s.mesh)
 	}
 	s.await("end of the rescue", time.Minute, func() bool {
@@ -215,6 +220,23 @@ func (s *story) end() (post int) {
 		return s.lacking(post) == 0 && s.status(post).Stranded == 0
 	})
 	return post
+}
+
+// lacksOnlyWhatAllLack reports that a node has holes, and that no other log has any packet of them.
+func (s *story) lacksOnlyWhatAllLack(id int) (hasHoles bool) {
+	l := s.nodes[id].ledger
+	for n := range l.mark.packets {
+		if l.log.Has(n) {
+			continue
+		}
+		for _, other := range s.nodes {
+			if other.ledger.log.Read(n, nil) != nil {
+				return false
+			}
+		}
+		hasHoles = true
+	}
+	return hasHoles
 }
 
 // lacking counts the owed updates that a node's stream does not have. None may be there twice.
