@@ -20,6 +20,7 @@ All of these pass now. Most cells are from one run.
 | `late-update-replaces-its-publishers-newer-one` | The same. The second update may wait for the post's promotion. | Fails: "open" |
 | `recovered-file-is-never-readable` | The post went on without its panel. It is promoted. | Fails: 0 of 6 nodes give it |
 | `empty-update-is-listed-as-an-order` | It waited for the empty update, which this story no longer makes. It waits for the branch to end, so only the Go test meets such an update. | Fails: one is listed |
+| `publisher-sticks-to-a-stand-in-that-cannot-accept` | It waited for a second post. It promotes the spare. | Fails: it exits 1 |
 | `replaced-post-accepts-when-its-power-returns` | The spare took over without the panel. It may now wait. `promote` would make the very branch that its warning names. | Fails: number 2 twice |
 | `waking-spare-strands-the-site` | The post went on without its panel. It may now wait. | Fails: 20 of 21 are undone |
 
@@ -58,5 +59,5 @@ It costs a few more floods of the panel on a site that has yet to publish anythi
 - `connection-per-event-loses-order` fails now and then on a busy machine. That is [an open bug](bugs/silent-backlog-is-passed.md), as is [`one-slowed-link-stops-a-fast-site`](bugs/one-slowed-link-stops-a-fast-site.md).
 - `returning-relay-publishes-an-old-sos-again` fails now and then too, since [a report in doubt can come twice](bugs/report-in-doubt-can-come-twice.md).
 - `newer-mosquitto-drops-readings-unnoticed` passes with mosquitto 2.0.20, which it needs.
-- `campaign-trials-fail` and `plan-is-too-thin-for-updates-of-several-lines` ran out of time on a machine with five times more work than cores.
-- `restart-hides-standing-alert` failed there too, and passes on a quieter one. The old marker came after 74 s, against 29 s on 89f110f beside it, and the case allows 45. That is not traced.
+- `campaign-trials-fail` fails on the trial of [a deaf tablet in a crowd](bugs/burst-swamps-a-deaf-tablet-in-a-crowd.md), which is open.
+- `restart-hides-standing-alert` failed on a machine with five times more work than cores, and passes on a quieter one. The old marker came after 74 s, against 29 s on 89f110f beside it, and the case allows 45. That is not traced.

@@ -18,4 +18,4 @@ In the slow runs the SOS comes again after 30 s, with the mark.
 | Wait 60 s while the history may be in reach, and no later report is held up ([the patch](../lost/a-longer-wait-for-history-that-is-coming.patch)) | Of two slow runs, one still repeated it. It seems that the post did not yet know of a way to the history. |
 | Wait 60 s in any case | Not built. It only moves the limit, and an SOS that was never published would be 30 s later. |
 
-On real processes, `history/returning-relay-publishes-an-old-sos-again` shows it whenever the history takes over 30 s to come. As written it failed in 5 of 14 runs on a busy machine, and with the heal 20 s later in 2 of 2.
+In another set of runs the case failed in 5 of 14 on a busy machine, and with the heal 20 s later in 2 of 2.

@@ -12,5 +12,3 @@ A relay left with the first sending of an SOS, and brought it much later to a pr
 **Fix.** A first sending proves only that the report is no older than the term for which it was sent. One from another term waits for the history since it was queued.
 
 An SOS waits only 30 s, and then [comes with `may_repeat`](report-in-doubt-can-come-twice.md), which is open. So the case still fails in the runs where the history takes longer.
-
-**What is left.** The case fails now and then on a busy machine. If the history takes over 30 s to come, the SOS is published again and marked `may_repeat`. That is [an open bug](report-in-doubt-can-come-twice.md).
