@@ -82,7 +82,11 @@ func fileList() *cobra.Command {
 		Args:  arguments(0, 0),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each, with its time too")
-	return asClient(cmd, func(node *client.Client, _ []string) error {
+	return asClientOfAll(cmd, func(nodes client.Nodes, _ []string) error {
+		node, err := nodes.Newest(cmd.Context())
+		if err != nil {
+			return err
+		}
 		slow := time.AfterFunc(statePatience, func() { notice(cmd, "the node is still getting the list of files") })
 		all, err := node.Files(cmd.Context())
 		if slow.Stop(); err != nil {

@@ -130,7 +130,7 @@ func (f *fetch) save(path string) (resumed bool, err error) {
 	return false, os.Rename(draft.Name(), path)
 }
 
-// openDraft opens the hidden file in which one version grows beside its path, and deletes those of other versions.
+// openDraft opens the hidden file in which one version grows beside its path, and deletes those of other versions that nobody is saving.
 func openDraft(path, version string) (draft *os.File, unlock func() error, _ error) {
 	folder, prefix := filepath.Dir(path), fmt.Sprintf(".tidecast-%.6x-", sha256.Sum256([]byte(filepath.Base(path))))
 	entries, err := os.ReadDir(folder)
@@ -139,7 +139,7 @@ func openDraft(path, version string) (draft *os.File, unlock func() error, _ err
 	}
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), prefix) && entry.Name() != prefix+version {
-			_ = os.Remove(filepath.Join(folder, entry.Name())) // one that stays only takes room
+			removeIdleDraft(filepath.Join(folder, entry.Name()))
 		}
 	}
 	if draft, err = os.OpenFile(filepath.Join(folder, prefix+version), os.O_RDWR|os.O_CREATE, 0o666); err != nil {
@@ -149,6 +149,16 @@ func openDraft(path, version string) (draft *os.File, unlock func() error, _ err
 		return nil, nil, errors.Join(fmt.Errorf("another command is saving %s", path), draft.Close())
 	}
 	return draft, unlock, nil
+}
+
+// removeIdleDraft may fail, since a draft that stays only takes room.
+func removeIdleDraft(path string) {
+	if draft, err := os.Open(path); err == nil {
+		if unlock := lockDraft(draft); unlock != nil {
+			_, _ = os.Remove(path), unlock()
+		}
+		_ = draft.Close()
+	}
 }
 
 // lockDraft gives nil if another command has the draft, or has moved it into place since it was opened.

@@ -93,3 +93,18 @@ func TestADraftThatAnotherCommandHasMovedIntoPlaceIsNotTakenUp(t *testing.T) {
 		t.Errorf("the folder holds %v: %v", left, err)
 	}
 }
+
+func TestADraftOfAnotherVersionIsDeletedOnlyOnceNobodySavesIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "plan")
+	first, unlockFirst, err := openDraft(path, "one")
+	noError(t, err)
+	for _, inUse := range []bool{true, false} {
+		other, unlock, err := openDraft(path, "other")
+		noError(t, err, other.Close(), unlock())
+		if _, err := os.Stat(first.Name()); (err == nil) != inUse {
+			t.Errorf("in use: %t, and its draft: %v", inUse, err)
+		}
+		noError(t, unlockFirst())
+	}
+	noError(t, first.Close())
+}

@@ -11,4 +11,4 @@
 
 **Fix.** It retries for a minute at whichever node is the post. A file that has gone after an attempt in doubt counts as removed, and any other failure then says "not known whether removed".
 
-**Cost.** It uses no key, since a post with a hole in its log takes none that it cannot look up. So a version that is put while the command is retrying may be the one that it removes.
+**Cost.** It may take a minute to fail. The first fix used no key, and [took a later version](retried-remove-takes-a-later-file.md).

@@ -9,6 +9,6 @@
 
 **Cause.** A reader turned only when a request failed, or its node was revoked.
 
-**Fix.** Its survey of every 2 s now also moves it to a post that accepts, if its own node is cut off, hears no post, or is a post that cannot accept.
+**Fix.** Its survey of every 2 s now also moves it from a node that is out of touch [to one that is ahead](readers-are-led-to-a-replaced-post.md).
 
 **Cost.** In a split, a reader that names both sides crosses to the one that accepts, and may be told of a branch sooner.

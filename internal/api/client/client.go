@@ -60,14 +60,14 @@ type Client struct {
 	// PassedTo, if set, is a place that Placed was told of since the cursor that Subscribe is given, under the same Subject.
 	PassedTo tidecast.Cursor
 
-	addresses   []string // see Nodes.Any
-	among       Nodes    // whose addresses those are, or nil
-	keepsToBest bool     // see Nodes.Current
-	token       string
-	proof       []byte      // for a promotion
-	key         string      // for a report
-	conditions  http.Header // for a file
-	contact     *contact
+	addresses     []string // see Nodes.Any
+	among         Nodes    // whose addresses those are, or nil
+	keepsToNewest bool     // see Nodes.Current
+	token         string
+	proof         []byte      // for a promotion
+	key           string      // for a report
+	conditions    http.Header // for a file
+	contact       *contact
 }
 
 // contact is what a client and its copies have found out about their nodes.

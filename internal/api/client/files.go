@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,11 +31,12 @@ func (n Nodes) RemoveFile(ctx context.Context, name string, patience time.Durati
 	if err := tidecast.CheckFileName(name); err != nil {
 		return err
 	}
+	key := rand.Text() // so that a retry takes no later version
 	for began, inDoubt := time.Now(), false; ; sleep.For(ctx, askGap) {
 		post, err := n.Best(ctx)
 		if err == nil {
 			attempt, cancel := context.WithTimeoutCause(ctx, patience/2, silentFor(patience/2))
-			err = post.await(attempt, http.MethodDelete, filePath(name), nil, new(apiwire.Outcome))
+			err = post.withKey(key).await(attempt, http.MethodDelete, filePath(name), nil, new(apiwire.Outcome))
 			cancel()
 		}
 		failed, answered := errors.AsType[*tidecast.PublishError](err)
@@ -45,7 +47,10 @@ func (n Nodes) RemoveFile(ctx context.Context, name string, patience time.Durati
 		} else if errors.Is(err, ErrUnreachable) && !errors.Is(err, errNoConnection) {
 			inDoubt = true
 		}
-		switch mayGoOn := ctx.Err() == nil && time.Since(began) < patience; {
+		if answered && !inDoubt { // a post that lacks history takes no key, and without one an attempt in doubt is the last
+			key = ""
+		}
+		switch mayGoOn := ctx.Err() == nil && time.Since(began) < patience && (key != "" || !inDoubt); {
 		case mayGoOn && answered && n.mayTakeLater(ctx, failed, false), mayGoOn && errors.Is(err, ErrUnreachable):
 		case inDoubt:
 			return fmt.Errorf("not known whether removed: %w", err)

@@ -92,6 +92,7 @@ type pipeline struct {
 	silence  time.Duration
 	owed     atomic.Int64 // acceptances
 	advanced atomic.Bool  // set at each of them
+	accepted atomic.Int64
 }
 
 func newPipeline(silence time.Duration) *pipeline {
@@ -135,8 +136,12 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) (tidecast.Outcom
 	request, requestWriter := io.Pipe()
 	p.workers.Go(func() { requestWriter.CloseWithError(p.write(requestWriter)) })
 	defer func() { _ = request.Close() }()
-	answer, err := p.openEndless(c, streamPath(from), request)
-	if err != nil {
+	p.workers.Go(func() { p.watchForProxy(c) })
+	answer, err := c.open(p.life, http.MethodPost, streamPath(from), request)
+	if foreign, _ := errors.AsType[foreignAnswer](err); foreign.code == http.StatusRequestEntityTooLarge {
+		c.contact.gathers.Store(true)
+		return tidecast.Outcome{}, c.unreachable(p.life, errGathered)
+	} else if err != nil {
 		return tidecast.Outcome{}, err
 	}
 	return p.readOutcomes(c, answer, math.MaxInt)
@@ -194,6 +199,7 @@ func (p *pipeline) readOutcomes(c *Client, answer io.ReadCloser, owed int) (setb
 func (p *pipeline) passOn(accepted []tidecast.Outcome) {
 	if len(accepted) > 0 {
 		p.owed.Add(-int64(len(accepted)))
+		p.accepted.Add(int64(len(accepted)))
 		p.advanced.Store(true)
 		p.Put(accepted...)
 	}

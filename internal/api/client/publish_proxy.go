@@ -4,39 +4,33 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"time"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/host/sleep"
 )
 
 const (
-	// gatherTime is how long a stream goes unanswered before the client looks for a proxy.
-	gatherTime = 2 * time.Second
+	// gatherTime is how long a stream goes unanswered before the client looks for a proxy, and stallTime is that once it has had answers.
+	gatherTime, stallTime = 2 * time.Second, 10 * time.Second
 	// batchBytes is small enough for a proxy to pass on before the first answer, after which nginx passes on no more.
 	batchBytes = 128 << 10
 )
 
 var errGathered = errors.New("a proxy seems to pass on only whole requests, so updates now go in batches")
 
-// openEndless starts a request that has no end, which a proxy may hold for ever or find too large.
-func (p *pipeline) openEndless(c *Client, path string, request io.Reader) (io.ReadCloser, error) {
-	unanswered, answered := context.WithCancel(p.life)
-	look := time.AfterFunc(gatherTime, func() {
-		if c.isBehindProxy(unanswered) && unanswered.Err() == nil {
+// watchForProxy ends a request that has no end, if it stalls behind a proxy. That may be holding all of it, or what came after the first answer.
+func (p *pipeline) watchForProxy(c *Client) {
+	for seen, stalled := int64(0), time.Duration(0); sleep.For(p.life, gatherTime); {
+		if now := p.accepted.Load(); now > seen || p.owed.Load() == 0 {
+			seen, stalled = now, 0
+		} else if stalled += gatherTime; (seen == 0 || stalled == stallTime) && c.isBehindProxy(p.life) && p.accepted.Load() == seen {
 			c.contact.gathers.Store(true)
 			p.stop(errGathered)
 		}
-	})
-	defer func() { look.Stop(); answered() }()
-	answer, err := c.open(p.life, http.MethodPost, path, request)
-	if foreign, _ := errors.AsType[foreignAnswer](err); foreign.code == http.StatusRequestEntityTooLarge {
-		c.contact.gathers.Store(true)
-		return nil, c.unreachable(p.life, errGathered)
 	}
-	return answer, err
 }
 
 // isBehindProxy goes by headers that a node never sends.

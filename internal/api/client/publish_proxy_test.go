@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -9,9 +10,12 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"testing"
+	"time"
 
 	"tidecast"
+	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -49,5 +53,30 @@ func TestAStreamGetsThroughAProxyThatPassesOnOnlyWholeRequests(t *testing.T) {
 		if err != nil || last != want {
 			t.Fatalf("updates were accepted in turn up to %d, want %d: %v", last, want, err)
 		}
+	}
+}
+
+func TestAStreamGetsPastAProxyThatPassesOnNoMoreOnceItHasAnswered(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	post, first := meshtest.Start(t, 3).Nodes[0], apiwire.AppendFrame(nil, []byte("one"))
+	onward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: post.HTTP})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).EnableFullDuplex()
+		w.Header().Set("Server", "proxy")
+		if r.Host = post.HTTP; r.ContentLength < 0 {
+			held, holder := io.Pipe()
+			context.AfterFunc(t.Context(), func() { _ = holder.Close() })
+			r.Body = io.NopCloser(io.MultiReader(io.LimitReader(r.Body, int64(len(first))), held))
+		}
+		onward.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	bodies := make(chan []byte, 2)
+	bodies <- []byte("one")
+	bodies <- []byte("two")
+	close(bodies)
+	if err := client.New(proxy.Listener.Addr().String(), "").Publish(meshtest.Context(t), client.Stream{Bodies: bodies, Patience: 40 * time.Second}); err != nil {
+		t.Error(err)
 	}
 }

@@ -35,6 +35,8 @@ type Survey struct {
 	Status tidecast.Status
 	// Failures say why each of the rest did not answer, or is revoked.
 	Failures []error
+
+	said map[*Client]tidecast.Status // by each of the nodes that did answer
 }
 
 // HasPost reports that Node takes itself for the post.
@@ -99,6 +101,7 @@ func (n Nodes) isSettled(latest []*answer, waited time.Duration) bool {
 }
 
 func (n Nodes) judge(latest []*answer) (s Survey, refusal error) {
+	s.said = map[*Client]tidecast.Status{}
 	for i, a := range latest {
 		switch {
 		case a == nil:
@@ -113,8 +116,10 @@ func (n Nodes) judge(latest []*answer) (s Survey, refusal error) {
 			s.Failures = append(s.Failures, fmt.Errorf("%s: %w", n[i].address(), errRevoked))
 		case s.Node != nil && s.Status.Site != a.status.Site:
 			return s, errOtherSites
-		case s.Node == nil || a.status.Role == "post" && (!s.HasPost() || outranks(a.status, s.Status)):
-			s.Node, s.Status = n[i], a.status
+		default:
+			if s.said[n[i]] = a.status; s.Node == nil || a.status.Role == "post" && (!s.HasPost() || outranks(a.status, s.Status)) {
+				s.Node, s.Status = n[i], a.status
+			}
 		}
 	}
 	if s.HasPost() {
@@ -138,6 +143,10 @@ func outranks(a, b tidecast.Status) bool {
 
 // Best is the post, or else the first node that answers, or else the first, of those that are not revoked. A lone node is not asked.
 func (n Nodes) Best(ctx context.Context) (*Client, error) {
+	return n.choose(ctx, func(s Survey) *Client { return s.Node })
+}
+
+func (n Nodes) choose(ctx context.Context, pick func(Survey) *Client) (*Client, error) {
 	if len(n) == 1 {
 		return n[0], nil
 	}
@@ -146,7 +155,7 @@ func (n Nodes) Best(ctx context.Context) (*Client, error) {
 	if len(members) == 0 {
 		return nil, errors.Join(s.Failures...)
 	}
-	return cmp.Or(s.Node, members[0]), err
+	return cmp.Or(pick(s), members[0]), err
 }
 
 // Any is a client for a reader, which any node can serve. It turns to the next node whenever one does not answer, or is revoked.
@@ -158,9 +167,9 @@ func (n Nodes) Any() *Client {
 	return reader
 }
 
-// Current is Any for a reader that gives an answer, and so must not stay at a post that has been replaced. It keeps to the Best.
+// Current is Any for a reader that gives an answer, and so must not stay at a post that has been replaced. It keeps to the Newest.
 func (n Nodes) Current() *Client {
 	reader := n.Any()
-	reader.keepsToBest = true
+	reader.keepsToNewest = true
 	return reader
 }

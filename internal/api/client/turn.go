@@ -22,8 +22,8 @@ func (c *Client) turnTo(node *Client) { c.contact.turns.Store(uint32(slices.Inde
 func (c *Client) chooseNode(ctx context.Context) error {
 	if len(c.among) < 2 {
 		return nil
-	} else if c.keepsToBest {
-		best, err := c.among.Best(ctx)
+	} else if c.keepsToNewest {
+		best, err := c.among.Newest(ctx)
 		if err == nil {
 			c.turnTo(best)
 		}
@@ -49,15 +49,40 @@ func (c *Client) awaitTurn(ctx context.Context, stop context.CancelCauseFunc) {
 	for node := c.node(); sleep.For(ctx, SurveyTime); {
 		if s, err := c.among.Survey(ctx); c.among.isRevoked(node) {
 			stop(errRevoked)
-		} else if ctx.Err() == nil && err == nil && s.Node != nil && s.Node != node && (c.keepsToBest || s.Status.Accepting && node.isOutOfTouch()) {
-			c.turnTo(s.Node)
-			stop(fmt.Errorf("%s is now the node to ask", s.Status.Name))
+		} else if next := c.nextAfter(node, s); ctx.Err() == nil && err == nil && next != nil && next != node {
+			c.turnTo(next)
+			stop(fmt.Errorf("%s is now the node to ask", s.said[next].Name))
 		}
 	}
 }
 
-// isOutOfTouch is true of a node that is getting no new updates.
-func (c *Client) isOutOfTouch() bool {
-	said := c.contact.status.Load()
-	return said != nil && (said.Role == "post" && !said.Accepting || said.PostContact == tidecast.CutOff || said.PostContact == tidecast.PostSilent)
+// Newest is the Best, unless that takes nothing and another node is in a later term.
+func (n Nodes) Newest(ctx context.Context) (*Client, error) { return n.choose(ctx, n.newest) }
+
+func (n Nodes) newest(s Survey) *Client {
+	best := s.Node
+	for _, other := range n {
+		if !s.Status.Accepting && s.said[other].Term > s.said[best].Term {
+			best = other
+		}
+	}
+	return best
+}
+
+// nextAfter is the node to read from in place of one. A stream leaves only a node that is out of touch, and never for an earlier term.
+func (c *Client) nextAfter(node *Client, s Survey) *Client {
+	if c.keepsToNewest {
+		return c.among.newest(s)
+	}
+	own, answered := s.said[node]
+	for _, other := range c.among {
+		if said := s.said[other]; answered && !isInTouch(own) && isInTouch(said) && said.Term >= own.Term {
+			return other
+		}
+	}
+	return node
+}
+
+func isInTouch(s tidecast.Status) bool {
+	return s.Accepting || s.Role != "post" && s.PostContact == tidecast.PostHeard
 }

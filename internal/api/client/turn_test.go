@@ -86,15 +86,22 @@ func TestAReaderLeavesANodeThatIsCutOffForThePost(t *testing.T) {
 func TestARemovalInDoubtIsRetriedOrSaidToBe(t *testing.T) {
 	t.Parallel()
 	const unknown, refused = `{"verdict":"unknown","reason":"alone","retry_after_s":1}`, `{"verdict":"refused","reason":"no"}`
+	const later = `{"verdict":"refused","reason":"wait","retry_after_s":1}`
 	gone, _ := json.Marshal(apiwire.NewProblem(tidecast.ErrNoFile))
 	for want, answers := range map[string][]string{
-		"<nil>":                         {unknown, string(gone)},
-		"not known whether removed: no": {unknown, refused},
-		"no":                            {refused},
-		tidecast.ErrNoFile.Error():      {string(gone)},
+		"<nil>":                            {unknown, string(gone)},
+		"not known whether removed: no":    {unknown, refused},
+		"not known whether removed: alone": {later, unknown},
+		"no":                               {refused},
+		tidecast.ErrNoFile.Error():         {string(gone)},
 	} {
 		var asked atomic.Int32
-		post := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		var firstKey atomic.Value
+		post := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			key := r.Header.Get("Idempotency-Key")
+			if firstKey.CompareAndSwap(nil, key); answers[0] == unknown && (key == "" || key != firstKey.Load()) {
+				t.Errorf("an attempt has the key %q, and the first had %q", key, firstKey.Load())
+			}
 			w.WriteHeader(http.StatusGatewayTimeout)
 			_, _ = io.WriteString(w, answers[asked.Add(1)-1])
 		}))
@@ -102,5 +109,34 @@ func TestARemovalInDoubtIsRetriedOrSaidToBe(t *testing.T) {
 			t.Errorf("after %q it gave %v, want %s", answers, err, want)
 		}
 		post.Close()
+	}
+}
+
+func TestAReaderTurnsOnlyToANodeThatIsAhead(t *testing.T) {
+	t.Parallel()
+	tablet := func(term uint32, contact string) tidecast.Status {
+		return tidecast.Status{Role: "tablet", Term: term, PostContact: contact}
+	}
+	post := func(term uint32, accepting bool) tidecast.Status {
+		return tidecast.Status{Role: "post", Term: term, Accepting: accepting, Uptime: 60, PostContact: tidecast.PostHeard}
+	}
+	nodes := Nodes{New("own", ""), New("other", "")}
+	for _, c := range []struct {
+		own, other     tidecast.Status
+		stream, answer int
+	}{
+		{tablet(1, tidecast.PostHeard), post(1, true), 0, 1},
+		{tablet(1, tidecast.CutOff), post(1, true), 1, 1},
+		{tablet(2, tidecast.PostHeard), post(1, false), 0, 0},
+		{post(1, false), tablet(2, tidecast.PostHeard), 1, 1},
+		{post(2, false), post(1, true), 0, 1},
+		{post(1, true), post(2, true), 0, 1},
+	} {
+		s, err := nodes.judge([]*answer{{status: c.own}, {status: c.other}})
+		stream, reply := nodes.Any().nextAfter(nodes[0], s), nodes.Current().nextAfter(nodes[0], s)
+		if err != nil || stream != nodes[c.stream] || reply != nodes[c.answer] {
+			t.Errorf("from a %s in term %d, beside a %s in term %d, a stream goes to %s and an answer to %s: %v",
+				c.own.Role, c.own.Term, c.other.Role, c.other.Term, stream.address(), reply.address(), err)
+		}
 	}
 }
