@@ -75,7 +75,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links](history-moves-slowly.md) |
 | promise | [A tablet that holds an accepted update does not deliver it, if all who knew of its acceptance are gone](holder-with-no-mark-delivers-nothing.md) |
 | promise | [Several kept trials miss `rate` or `delay` when only their timing changes](kept-trials-pass-by-luck.md) |
-| promise | [With no group frames, 200 tablets on one channel are 5 to 7 s late](large-crowd-without-group-frames-is-late.md) |
+| promise | [With no group frames, 200 tablets on one channel are 7 to 15 s late, and miss their rate](large-crowd-without-group-frames-is-late.md) |
 | promise | [An Android tablet with a screen lock runs nothing after a restart until it is unlocked](locked-tablet-runs-nothing.md) |
 | promise | [Flat out, a long corridor can miss its rate](long-corridor-misses-its-rate.md) |
 | promise | [A shared channel that is slow and lossy misses its rate in about one run in 300](lossy-channel-misses-its-rate.md) |
@@ -118,7 +118,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1151
+## Fixed: 1155
 
 | Kind | Bug |
 | --- | --- |
@@ -245,6 +245,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A restarted `cot-in` took its own earlier update for another bridge's copy of a new event](restarted-cot-in-drops-a-repeated-state.md) |
 | loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
 | loss | [An order that both sides of a split logged loses the losing side's acknowledgements](retried-order-loses-acknowledgements.md) |
+| loss | [A retry of `file remove` took a version that had been put meanwhile](retried-remove-takes-a-later-file.md) |
 | loss | [A retry after a restart drops a newer position](retry-after-a-restart-drops-a-newer-position.md) |
 | loss | [After an upgrade, a keyed retry of an old report drops a newer one that is queued](retry-after-the-upgrade-drops-a-newer-position.md) |
 | loss | [A folder that came back with a long backlog misread another bridge's offers](returning-folder-misreads-anothers-offers.md) |
@@ -498,6 +499,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`cot-out` cancelled a true emergency that its tablet had not kept](full-card-cancels-a-true-alarm.md) |
 | wrong | [A post with a full disk was blamed for its rate](full-disk-is-blamed-on-the-mesh.md) |
 | wrong | [An update that was never sent was said to have no answer](full-window-is-blamed-on-admission.md) |
+| wrong | [`file get` moved another command's half-saved file into place](get-renames-anothers-half-file.md) |
 | wrong | [A file whose last line was half written was refused for good](growing-file-is-refused-for-good.md) |
 | wrong | [A tablet was struck off and not revoked, and so was on no list](half-revoked-tablet-is-on-no-list.md) |
 | wrong | [A tablet said that it was current while the post could not read its disk](head-below-the-mark.md) |
@@ -663,6 +665,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`read` followed a void term of the shared key](read-stops-at-a-void-term-on-an-upgraded-site.md) |
 | wrong | [The checker called a true receipt false](reader-in-a-later-term-hid-a-receipt.md) |
 | wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
+| wrong | [Readers of several nodes were led to a replaced post, and stayed there](readers-are-led-to-a-replaced-post.md) |
 | wrong | [A reading that comes in the middle of a switch of topics is published twice](reading-in-a-switch-comes-twice.md) |
 | wrong | [A reading with an impossible position left the last one shown as current](reading-with-no-fix-leaves-a-boat-live.md) |
 | wrong | [A true SOS that a stolen spare had accepted read WITHDRAWN, beside its second copy](real-sos-is-marked-withdrawn.md) |
@@ -957,6 +960,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A report in doubt holds up every later SOS](post-without-old-history-holds-up-every-sos-of-a-boat.md) |
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
 | hang | [`publish` delivered nothing through nginx](publish-never-works-behind-nginx.md) |
+| hang | [A burst stalled for a minute behind nginx with its buffering off](publish-stalls-behind-unbuffered-nginx.md) |
 | hang | [After a failover, a reused key was answered `unknown` for good](publisher-gets-unknown-for-good.md) |
 | hang | [A publisher stayed with a stand-in that could not accept, though the post could](publisher-sticks-to-a-stand-in-that-cannot-accept.md) |
 | hang | [Behind nginx, a large put was tried again for ever](put-never-ends-behind-nginx-on-a-slow-line.md) |

@@ -374,7 +374,7 @@ Each link leads to the bug's entry, with its cause or its proof.
 | N109 | The state is never exact on a tablet whose links are slower than the stream | [Fixed](slow-tablet-never-has-a-state.md): `TestATabletSlowerThanTheStreamGivesTheStateAsOfWhenItWasAsked`. |
 | N110 | Stalls can bring a large site down to a trickle | [**Open**](stalls-ratchet-a-site-down.md): `TestStallsAreNotTakenForASharedChannelOnAQuietLink`. |
 | N111 | A relay can move a reader onto a full link, and scarce history spreads at 12 packets/s over lossy links | [**Open**](history-moves-slowly.md): `TestScarceHistoryFillsAnIdlePathWhoseResendsAreSlow`. |
-| N112 | With no group frames, 200 tablets on one channel are 5 to 7 s late | [**Open**](large-crowd-without-group-frames-is-late.md): `TestNineThinRadiosWithNoGroupFramesKeepTheirRate`. |
+| N112 | With no group frames, 200 tablets on one channel are 5 to 7 s late | [**Open**](large-crowd-without-group-frames-is-late.md): `TestACrowdOfTwoHundredWithNoGroupFramesKeepsEveryPromise`, `TestNineThinRadiosWithNoGroupFramesKeepTheirRate`. |
 | N113 | Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s | [**Open**](reports-are-late-under-churn.md): `test/open/links/reports-are-late-under-churn.py`. |
 | N114 | Three drawn sites under a tide of load break `delay` | [**Open**](sites-under-a-tide-are-late.md): `test/open/links/lossy-loops-are-late-or-slow.py`. |
 | N115 | 100 tablets under churn are over 5 s late | Not a bug: `delay` is due only a minute after the site settles. |
