@@ -9,6 +9,6 @@
 
 **Cause.** The retired session had gone on gathering second copies.
 
-**Fix.** A session is not read if another may hold any of its topics.
+**Fix.** A session is not read if another may hold any of its topics, or [has had one at the same time](dropped-topic-that-had-moved-comes-again.md).
 
 **Cost.** What waits there on topics that did not move is left, as it was before.

@@ -12,7 +12,7 @@
 **Fix.** Each new bridge reads such a session, however often it has been read, and names every one that it leaves.
 No rule could spare the second reading. One bridge that goes from gauges to pumps to levels leaves the same records as two bridges, of which the first goes from gauges to levels.
 
-A session that was left is still not read if another has ever had one of its topics. Without that, the second test's eleven readings came twice. Such a session is named, and a bridge with its topics gets what it holds.
+A session is still not read if another has [had one of its topics at the same time](dropped-topic-that-had-moved-comes-again.md). Without that, the second test's eleven readings came twice. Such a session is named, and a bridge with its topics gets what it holds.
 
 **Cost.** A later replacement, or a new bridge, publishes up to seven days of a topic that was replaced earlier, before it subscribes. Each reading comes once. The manual says how to end a topic for good.
-`TestWhatWaitedIsPublishedThoughEveryTopicIsReplaced` asked that those ten readings stay out of the stream, and now asks that they be in it.
+`TestWhatWaitedIsPublishedThoughEveryTopicIsReplaced` asked that those ten readings stay out of the stream, and now asks that they be in it. Ten more come after that, so that it still shows that a session which was left keeps readings.

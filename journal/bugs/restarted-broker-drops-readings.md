@@ -17,4 +17,5 @@ The broker numbers only what it queues, so it sends the bridge the same bytes in
 The broker confirms and discards while no bridge is connected, so no act of the bridge lies between the two. Nor is refusing such a broker a way out: the sensor is then confirmed just the same, and every reading is lost.
 What is left is to say that it is not known, which the bridge does.
 
-**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims. The lines on refusing came later, and have had no second reader.
+**Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims. The lines on refusing came later. A developer (a model) who had not written them says that they hold too: the broker confirms a sensor's reading whether or not any bridge is subscribed, so a refusal saves none.
+They cover only the broker's loss. That the bridge notices it rests on the tests above.

@@ -1,16 +1,16 @@
-# An MQTT bridge refused to replace its only topic if that was a shared one
-- State: fixed
+# An MQTT bridge refuses to replace its only topic in two plain starts if that is a shared one
+- State: open
 - Kind: promise
 - Case: `edge7/sole-shared-topic-cannot-be-replaced`
 - Found by: an independent tester (a model)
-- Test: `TestASharedTopicThatWasTheOnlyOneIsReplacedInTwoStarts` in `test/system/bridges`
+- Test: `test/open/edge7/sole-shared-topic-cannot-be-replaced.py`
 
-**How it showed.** The manual says to remove a shared topic in one start, and add the new one in the next. If it was the bridge's only one, the second start exited each time, and advised the two starts that had just been made.
+**How it shows.** A shared topic is removed in one start, and the new one is added in the next. If it was the bridge's only one, the second start exits with a refusal. 89f110f subscribes. Nothing is lost or repeated.
 
-**Cause.** The first start [only reads the old session](replacing-every-topic-leaves-readings-behind.md), which stays subscribed. So the second had both steps to make at once, which could repeat readings.
+**Cause.** The first start [only reads the old session](replacing-every-topic-leaves-readings-behind.md), which stays subscribed. So the second has both steps to make at once, which could repeat readings.
 
-**Fix.** The second start makes them one after the other: it publishes what waits and ends the old subscription, and then adds the new one. A bridge no longer says `subscribed` while a topic that it was given has yet to be added.
+**Tried, and undone.** The second start ended the old subscription, and then added the new one ([the patch](../lost/shared-topic-replaced-in-two-steps.patch)). It could not tell a topic that was removed from that of a bridge which was only stopped, and so [lost readings](visited-bridge-loses-readings-in-a-shared-change.md).
+To leave such a session out of the refusal would have both subscriptions in force for a moment, and repeat that moment's readings.
 
-**The way that lost.** To leave such a session out of the refusal would have both subscriptions in force for a moment, and repeat that moment's readings.
-
-**Cost.** Readings that come between the two steps reach no subscription, as between two starts. The second start must keep some other topic, as the manual says, since no bridge could find a session with none after a kill.
+**The way to go on.** Make the two starts with the `--session` that the refusal names. It used to name whichever session came first, and now names the one that has the shared subscription.
+`TestASharedTopicThatWasTheOnlyOneIsReplacedAsTheRefusalSays` in `test/system/bridges` follows that advice, and gets each reading once.

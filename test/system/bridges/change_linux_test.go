@@ -2,6 +2,7 @@ package bridges
 
 import (
 	"bytes"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -104,7 +105,20 @@ func TestASharedTopicIsReplacedOnlyInTwoStarts(t *testing.T) {
 	s.expectOnce("g/1", 5)
 }
 
-func TestASharedTopicThatWasTheOnlyOneIsReplacedInTwoStarts(t *testing.T) {
+func TestASharedTopicIsNotReplacedInOneStartThoughAnotherBridgeHasReadItsSession(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	first := s.with("--topic z --topic $share/all/g/+")
+	first.stop(syscall.SIGTERM)
+	s.with("--topic pumps/#")
+	s.broker.send("g/1", 1, 5)
+	s.bridge("mqtt", strings.Fields("--topic z --topic $share/all/g/# --broker "+s.broker.address)...).await("shared subscription.*is not made")
+	first.again().await("resumed session")
+	s.expectOnce("g/1", 5)
+}
+
+func TestASharedTopicThatWasTheOnlyOneIsReplacedAsTheRefusalSays(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
 	for _, other := range []string{"y", "z", "other"} { // either session may go on, as their names fall
@@ -113,7 +127,14 @@ func TestASharedTopicThatWasTheOnlyOneIsReplacedInTwoStarts(t *testing.T) {
 		s.with("--topic " + other).stop(syscall.SIGTERM)
 		s.broker.send("g/1", 1, 5)
 		s.broker.send(other, 1, 5)
-		s.with("--topic $share/all/g/# --topic " + other)
+		refused := s.bridge("mqtt", "--topic", "$share/all/g/#", "--topic", other, "--broker", s.broker.address)
+		refused.await("shared subscription.*is not made.*in the next")
+		without := regexp.MustCompile(`--session \w+`).FindString(refused.printed.String()) + " --topic " + other
+		removed := s.with(without)
+		s.repeats("g/1", 5)
+		s.repeats(other, 5)
+		removed.stop(syscall.SIGTERM)
+		s.with(without + " --topic $share/all/g/#")
 		s.broker.send("g/1/deep", 1, 5)
 		s.expectOnce("g/1/deep", 5)
 		s.expectOnce("g/1", 5)

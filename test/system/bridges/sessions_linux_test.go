@@ -73,8 +73,9 @@ func TestWhatWaitedIsPublishedThoughEveryTopicIsReplaced(t *testing.T) {
 	if s.expectOnce("rain/1", 0); len(s.readings("gauges/4")) != 20 {
 		t.Errorf("a topic that was replaced earlier gave %v", s.readings("gauges/4"))
 	}
+	s.broker.send("gauges/4", 21, 30) // which only the session that was left can keep
 	s.subscribe("--topic", "gauges/#")
-	s.expectOnce("gauges/4", 20)
+	s.expectOnce("gauges/4", 30)
 }
 
 func TestAStoppedBridgeLosesAndRepeatsNothingWhenANewOneReadsItsSession(t *testing.T) {
@@ -242,5 +243,38 @@ func TestASessionThatWasLeftIsNotReadOnceAnotherHasHadItsTopic(t *testing.T) {
 	s.subscribe("--topic", "rain/#")
 	if s.expectOnce("rain/1", 0); len(s.readings("gauges/4")) != 11 {
 		t.Errorf("the gauge gave %v", s.readings("gauges/4"))
+	}
+}
+
+func TestANewBridgeReadsNoSessionWhoseTopicHasMovedAndBeenRemoved(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s, folder := startMQTTSite(t), t.TempDir()
+	first := s.subscribe("--topic", "gauges/#")
+	second := s.subscribe("--topic", "gauges/#", "--topic", "z", "--session", "weir", "--state", folder)
+	first.stop(syscall.SIGTERM)
+	s.broker.send("gauges/4", 1, 10)
+	s.expectOnce("gauges/4", 10)
+	second.stop(syscall.SIGTERM)
+	s.subscribe("--topic", "z", "--session", "weir", "--state", folder)
+	s.expectOnce("z", 0)
+	pumps := s.subscribe("--topic", "pumps/#")
+	if s.expectOnce("pumps/1", 0); len(s.readings("gauges/4")) != 11 {
+		t.Errorf("the gauge gave %v", s.readings("gauges/4"))
+	}
+	pumps.await("gauges/#.*has not been read")
+}
+
+func TestWhatWaitedIsPublishedThoughAnotherHadItsTopicBeforeItsSessionBegan(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	for _, flags := range []string{"--topic pumps/# --topic gauges/4", "--topic pumps/#", "--topic gauges/#", "--topic wind/#"} {
+		s.with(flags).stop(syscall.SIGTERM)
+	}
+	s.broker.send("gauges/7", 1, 50)
+	s.with("--topic levels/#")
+	if repeats := s.repeats("gauges/7", 50); repeats > 0 {
+		t.Errorf("%d readings came twice", repeats)
 	}
 }

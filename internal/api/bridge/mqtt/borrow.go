@@ -19,46 +19,51 @@ func (r *run) sessionToBorrow(k known, c choice) string {
 	if isNew := len(own.Topics.all())+len(c.retiring) == 0; !isNew && !own.Left || r.hasOneSession {
 		return ""
 	}
-	current := k.atBroker
-	if len(current) == 0 {
-		current = k.inFolder
-	}
-	for _, listed := range current {
-		other := k.recordOf(listed.Session)
+	for _, other := range k.current() {
 		if !other.Named && other.Session != c.session && len(other.Topics.all()) > 0 && !slices.Contains(r.passed, other.Session) &&
-			!other.mayHoldAnyOf(r.topics()) && r.mayOpen(other) && k.hasOnlyCopies(other, current) {
+			!other.mayHoldAnyOf(r.topics()) && r.mayOpen(other) && k.hasOnlyCopies(other) {
 			return other.Session
 		}
 	}
 	return ""
 }
 
-// hasOnlyCopies is false for a session whose topic has moved to another bridge, and for one of the third or fourth release,
+// hasOnlyCopies is false for a session that has had a topic at the same time as another, and for one of the third or fourth release,
 // which began a session with each change.
-func (k known) hasOnlyCopies(r record, current []record) bool {
-	return r.Format == notesFormat && r.Post != "" && !slices.ContainsFunc(current, func(listed record) bool {
-		other := k.recordOf(listed.Session)
-		hasHad := func(s subscription) bool { return r.Left && matchesAny(r.Topics.all(), s.Filter) } // perhaps since it was left
-		return other.Session != r.Session && (r.mayHoldAnyOf(other.Topics) || slices.ContainsFunc(other.Past, hasHad))
+func (k known) hasOnlyCopies(r record) bool {
+	return r.Format == notesFormat && r.Post != "" && !slices.ContainsFunc(k.current(), func(other record) bool {
+		return other.Session != r.Session && other.mayHaveDoubled(r)
 	})
 }
 
-// beforeSharedSwitch leaves out what would take over from a shared subscription in a session that was left. The start that was to
-// remove that could not end it, so this one does, and adds the rest afterwards.
-func beforeSharedSwitch(to stage, earlier []record) topics {
-	rest := to.Topics
-	for _, r := range earlier {
-		if d := (topicSwitch{From: []stage{{r.Session, r.Topics}}, To: to}).sides(); r.Left && !d.canBeTried() {
-			isHeir := func(filter string) bool {
-				return !slices.Contains(r.Topics.all(), filter) && slices.ContainsFunc(d.added, func(added request) bool { return added.Filter == filter })
-			}
-			rest = topics{slices.DeleteFunc(slices.Clone(rest.Ordinary), isHeir), slices.DeleteFunc(slices.Clone(rest.Urgent), isHeir)}
+// mayHaveDoubled reports that this session may have taken readings of which the other has copies.
+func (r *record) mayHaveDoubled(other record) bool {
+	hasYetToEnd := slices.ContainsFunc(r.Before, func(s stage) bool { return other.mayHoldAnyOf(s.Topics) })
+	hasHad := slices.ContainsFunc(r.Past, func(s subscription) bool { return matchesAny(other.Topics.all(), s.Filter) })
+	return other.mayHoldAnyOf(r.Topics) || hasYetToEnd || hasHad && (r.Doubled == nil || slices.Contains(r.Doubled, other.Session))
+}
+
+// doubledBy is asked before a record's topics change, since Past does not say when each was given up. It is never nil.
+func (k known) doubledBy(earlier []record) []string {
+	sessions := []string{}
+	for _, other := range k.current() {
+		if slices.ContainsFunc(earlier, func(r record) bool { return r.Session != other.Session && r.mayHaveDoubled(other) }) {
+			sessions = append(sessions, other.Session)
 		}
 	}
-	if len(rest.all()) == 0 { // no bridge would find such a session again
-		return to.Topics
+	return sessions
+}
+
+// current goes by the broker's list, if it has one.
+func (k known) current() (all []record) {
+	listed := k.atBroker
+	if len(listed) == 0 {
+		listed = k.inFolder
 	}
-	return rest
+	for _, r := range listed {
+		all = append(all, k.recordOf(r.Session))
+	}
+	return all
 }
 
 // borrow takes a turn at such a session, unless its own bridge has it.

@@ -234,8 +234,11 @@ func (t *turn) take(ctx context.Context, s bridge.Survey) (err error) {
 	}
 	for _, other := range k.inFolder {
 		if len(own.Topics.all()) == 0 && !slices.Contains(t.retiring, other.Session) && other.mayHoldAnyOf(other.Topics) && t.isFree(other.group()) {
-			// Say would tell of only the first.
-			t.Notice(fmt.Sprintf("session %s, on %q, is left for the bridge that has those topics; the broker keeps its readings for seven days", other.Session, other.Topics.all()))
+			text := fmt.Sprintf("session %s, on %q, is left for the bridge that has those topics; the broker keeps its readings for seven days", other.Session, other.Topics.all())
+			if !k.hasOnlyCopies(other) {
+				text += ". It has not been read, since some may have been published from another session: to publish them all, start a bridge once with those topics"
+			}
+			t.Notice(text) // Say would tell of only the first
 		}
 	}
 	return t.serve(ctx, s)

@@ -34,6 +34,8 @@ type record struct {
 	Switches []topicSwitch `json:"switches,omitzero"`
 	// Past gives the meaning of identifiers that may still be on messages, and the filters that may still be in force.
 	Past []subscription `json:"past"`
+	// Doubled names the sessions that have had a topic at the same time as this one. It is nil where that was not noted.
+	Doubled []string `json:"doubled,omitzero"`
 	// Left says that a bridge with other topics has published what waited here, and that none with these has run since.
 	Left bool `json:"left,omitzero"`
 	// Term and Post are those of the post at which its latest run published.

@@ -54,7 +54,7 @@ func (t *turn) settleRecord(ctx context.Context) (found record, err error) {
 	for _, session := range t.retiring {
 		retiring = append(retiring, k.recordOf(session))
 	}
-	wanted = beforeSharedSwitch(stage{next.Session, wanted}, append(retiring, found))
+	next.Doubled = k.doubledBy(append(retiring, found))
 	if next.turnTo(wanted, retiring...); t.hasOneSession && len(retiring) == 0 { // where no topic can move
 		next.Before = nil
 	}
@@ -131,7 +131,13 @@ func refuseSharedSwitch(next, found record, retiring []record) error {
 	if next.Topics.equal(found.Topics) || len(d.movers()) == 0 || d.canBeTried() {
 		return nil
 	}
-	return refusal{fmt.Errorf("a shared subscription is part of the change, so that could repeat readings on %q, and is not made. "+wayRound, d.movers()[0].Filter, s.From[0].Session)}
+	// A shared subscription is ended by a start in its own session.
+	from := s.From[max(slices.IndexFunc(s.From, func(st stage) bool {
+		return slices.ContainsFunc(d.removed, func(r request) bool {
+			return strings.HasPrefix(r.Filter, sharedPrefix) && slices.Contains(st.Topics.all(), r.Filter)
+		})
+	}), 0)]
+	return refusal{fmt.Errorf("a shared subscription is part of the change, so that could repeat readings on %q, and is not made. "+wayRound, d.movers()[0].Filter, from.Session)}
 }
 
 const wayRound = "Go back to the earlier flags, or use --session %s: you can then add and remove topics, and replace one by removing it in one start and adding the new one in the next"
@@ -171,7 +177,7 @@ func (t *turn) refuseBlindSwitch(ctx context.Context, next record, earlier []rec
 // fitted is as much of a record as the broker has room for.
 func (s shelf) fitted(r record) record {
 	if r.Place, r.Holder = "", ""; !s.keeps(r) {
-		r.Past = nil
+		r.Past, r.Doubled = nil, nil
 	}
 	if !s.keeps(r) {
 		r.Switches = nil
