@@ -14,6 +14,6 @@ That story has failed in three ways:
 
 | What the diary shows | Cause |
 |---|---|
-| The reader falls to 45 a second for 16 s | [A race in the search](second-answer-moves-a-lane.md), which is mended |
+| The reader falls to 45 a second for 16 s | [A race in the search](second-answer-moves-a-lane.md) |
 | It gets 60 a second throughout | The machine's disk had under 2 GB free, so tablet 1 shed too. Only the post had the history, and its link was full |
 | The post accepts 227 or 244 a second, where 255 are due | Untraced. It did not show in 14 runs at a load of 150 to 290 on 32 cores |

@@ -19,3 +19,5 @@ What is left is to say that it is not known, which the bridge does.
 
 **Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims. The lines on refusing came later. A developer (a model) who had not written them says that they hold too: the broker confirms a sensor's reading whether or not any bridge is subscribed, so a refusal saves none.
 They cover only the broker's loss. That the bridge notices it rests on the tests above.
+
+A tester (a model) who had not written the proof upholds it for mosquitto 2.0.11, with the lines on refusing. It does not cover 2.0.20 with no user name, where the bridge's earlier connection decides the loss. A default name, where the access list allows one, might mend that. It was not tried.

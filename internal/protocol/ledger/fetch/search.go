@@ -204,10 +204,6 @@ func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Tra
 			return
 		}
 	}
-	// A holder keeps no tolls. If a second answer were cheaper, this node would change its way after the origin had stopped listening.
-	if t.Stage == holding && s.holders>>port&1 != 0 {
-		return
-	}
 	s.below, s.usedAt = max(s.below, min(t.Below, at.n)), now
 	f.heardLack(s, lack)
 	if t.Stage != looking && s.awaited>>port&1 != 0 {
