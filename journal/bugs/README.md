@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 95
+## Open: 98
 
 | Kind | Bug |
 | --- | --- |
@@ -13,6 +13,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto can drop readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
 | loss | [A routine report can be lost with its tablet's disk in its first half minute or more, though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
+| loss | [An MQTT bridge leaves the readings on its replaced topics, if another bridge has had one of them at the same time](topic-that-two-bridges-had-at-once-is-left-unread.md) |
 | security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
 | security | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | security | [A member in a crowd can pose as its speaker, and is not named](listener-poses-as-its-speaker.md) |
@@ -91,9 +92,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Under churn an SOS took 11.7 s to reach 48 tablets, and routine reports up to 55 s](reports-are-late-under-churn.md) |
 | promise | [Reports alone can get a tenth of the cut towards the post](reports-miss-the-cut.md) |
 | promise | [A row of cells sometimes gets the rate of one link](row-of-cells-loses-a-link.md) |
+| promise | [A holder's second answer can move a reader's fast lane to a link that the stream fills](second-answer-moves-a-lane.md) |
 | promise | [Three drawn sites under a tide of load break `delay`](sites-under-a-tide-are-late.md) |
 | promise | [6,000 real processes fell to 2% of their cut after a takeover, and the fix has been tried on only 300](six-thousand-processes-collapse.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
+| promise | [An MQTT bridge refuses to replace its only topic in two plain starts if that is a shared one](sole-shared-topic-cannot-be-replaced.md) |
 | promise | [Stalls can bring a large site down to a trickle](stalls-ratchet-a-site-down.md) |
 | promise | [Behind a slow link, a long backlog misses its rate beside readers of the state and of orders](state-reader-holds-up-a-slow-backlog.md) |
 | promise | [A tablet in reach waits over a minute for a link if more than 15 others must move first](tablet-waits-for-a-long-chain.md) |
@@ -118,7 +121,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1155
+## Fixed: 1156
 
 | Kind | Bug |
 | --- | --- |
@@ -210,6 +213,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A bridge of the third release is not kept off spools that it cannot read](old-bridge-strands-spools.md) |
 | loss | [An earlier release's roster could not vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
 | loss | [An older release opened a newer log, and wrote over it](older-release-overwrites-a-newer-log.md) |
+| loss | [An MQTT bridge left the readings on its replaced topics, if another bridge had once had one of them](once-shared-topic-leaves-readings-behind.md) |
 | loss | [One bad packet hid the rest of its block from every other node](one-bad-packet-hides-the-orders-after-it.md) |
 | loss | [One bad packet kept those that were signed with it from the site](one-bad-packet-keeps-its-neighbours-from-the-site.md) |
 | loss | [One flipped bit in the only copy lost the rest of its block](one-flipped-bit-loses-a-block-of-readings.md) |
@@ -299,6 +303,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A warning of what a later term had stranded ended with a restart](unsure-warning-ends-with-a-night-off.md) |
 | loss | [An upgrade made a post forget whom its promotion had gone without](upgrade-forgets-unanswered-tablets.md) |
 | loss | [A post that got its own key while it ran told nobody its count of members](upgraded-site-tells-no-count-of-members.md) |
+| loss | [An MQTT bridge lost readings in a change of a shared topic, once another bridge had read its session](visited-bridge-loses-readings-in-a-shared-change.md) |
 | loss | [Honest updates were withheld with the thief's term that had recovered them](void-term-swallows-honest-updates.md) |
 | loss | [After the post's disk was emptied, small tablets had none of the first updates](wiped-post-finds-its-first-updates-shed.md) |
 | loss | [A tablet shed the last copy of a packet that it had once failed to read](written-off-last-copy-is-shed.md) |
@@ -440,6 +445,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Tablets whose reports must go a longer way are Silent for a while](detour-calls-working-tablets-silent.md) |
 | wrong | [Dismissed lines can never be published again](dismissed-lines-can-never-be-published-again.md) |
 | wrong | [The dispatcher's screen lost, doubled or could not end what was sent](dispatchers-screen-slips.md) |
+| wrong | [A new MQTT bridge published again the readings of a topic that had been moved and then removed](dropped-topic-that-had-moved-comes-again.md) |
 | wrong | [Of two promotions across a split, the earlier kept the role if its post had restarted](earlier-promotion-wins-after-a-restart.md) |
 | wrong | [Eight trials broke a promise, and were not traced](eight-trials-are-untraced.md) |
 | wrong | [An emptied post trusts a panel that it had left](emptied-post-trusts-a-panel-that-it-had-left.md) |
@@ -1212,7 +1218,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
 | promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
 | promise | [Flat out, a far site can be held to half of its cut](search-takes-its-own-jam-for-the-cut.md) |
-| promise | [A holder's second answer moved a reader's fast lane to a link that the stream fills](second-answer-moves-a-lane.md) |
 | promise | [`cot-in` said nothing of a second connection that was reset within ten seconds](second-reset-is-not-told.md) |
 | promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
 | promise | [A shaped link is left idle on a busy machine, and the site gets just under 85%](shaped-link-is-left-idle.md) |
@@ -1233,7 +1238,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Small files fill the post's disk](small-files-fill-the-posts-disk.md) |
 | promise | [A site of four behind two slow links can miss its rate under bursts](small-site-misses-its-rate-under-bursts.md) |
 | promise | [A small state is slow to become exact on a slow link](small-state-is-slow-to-be-exact.md) |
-| promise | [An MQTT bridge refused to replace its only topic if that was a shared one](sole-shared-topic-cannot-be-replaced.md) |
 | promise | [An SOS that ATAK sends again after its removal does not sound at the post](sos-sent-again-after-its-removal-sounds-nowhere.md) |
 | promise | [`rp_filter` kept nodes of different subnets apart, and the status said nothing](source-filter-hides-another-subnet.md) |
 | promise | [A spare with a token could have no map](spare-listed-for-alerts-has-no-map.md) |
