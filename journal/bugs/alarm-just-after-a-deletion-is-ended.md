@@ -10,8 +10,8 @@
 **Cause.** [A fix](alarm-deleted-at-another-bridge-stays-in-the-state.md) had the bridge publish under `ended/` for an alarm that it learnt of after a deletion, if two clocks put the alarm first.
 It took equal times for earlier ones, and judged its own alarms too. And [both clocks were the sender's](one-slow-clock-lets-a-deletion-end-a-later-alarm.md).
 
-**Fix.** An alarm's stamp is its bridge's. The bridge ends one only if it was held up, the readers' own comparison puts it before the deletion, and its sender's time is strictly earlier. It judges none that it has heard itself.
+**Fix.** That path is deleted. A deletion cancels only the alarms that its bridge knew of when it heard it, which needs no clock. The bridge publishes nothing under `ended/`, so a deleted beacon's late repeats leave no values there, where they had no expiry.
 
-**The way that lost.** The path was first deleted, since clocks prove no order and an ending by name cannot be undone. But the screens go by those clocks anyway, so a late tablet alone then showed the alarm.
+**The way that lost.** Stricter comparisons would have passed the tester's cases. But clocks prove no order, and an ending by name cannot be undone.
 
-**Cost.** An alarm of the deletion's very time [stays in the state](alarm-deleted-at-another-bridge-stays-in-the-state.md).
+**Cost.** An alarm that reaches a bridge only after its deletion [stays in the state](alarm-deleted-at-another-bridge-stays-in-the-state.md).

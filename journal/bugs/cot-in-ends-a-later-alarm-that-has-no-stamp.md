@@ -9,4 +9,4 @@
 
 **Cause.** A missing stamp counted as earlier than any other, so the sender's clock alone decided.
 
-**Fix and cost.** The bridge ends no alarm that has no stamp, and [others only by the readers' own comparison](alarm-just-after-a-deletion-is-ended.md).
+**Fix and cost.** The bridge [no longer ends an alarm by clocks](alarm-just-after-a-deletion-is-ended.md).

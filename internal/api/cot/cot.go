@@ -43,6 +43,8 @@ type Event struct {
 	Partner string
 	// Archived says that ATAK keeps the marker or drawing past its stale time.
 	Archived bool
+	// Passed says that its bridge has read this cancellation or deletion after a newer alert. It ends nothing.
+	Passed bool
 
 	room                            struct{ id, name, sender string } // of a chat message
 	link                            string                            // the uid in its last link

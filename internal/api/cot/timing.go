@@ -11,38 +11,36 @@ import (
 const (
 	stampOpening, stampClosing = "<!--arrived ", "-->" + end
 	StampBytes                 = len(stampOpening) + len(timeLayout) + len(stampClosing)
+	// passedOpening is as long, so that an event is the same up to its stamp whichever bridge has read it.
+	passedOpening = "<!--belated "
 )
 
 // heldAfter is the wait in a bridge from which later events may have gone ahead by another.
 const heldAfter = time.Second
 
 // Stamp returns an event's XML with the time at which a bridge read it. Parse takes the stamp off again.
-func Stamp(xml []byte, arrived time.Time) []byte {
-	return slices.Concat(bytes.TrimSuffix(xml, []byte(end)), []byte(stampOpening+formatTime(arrived)+stampClosing))
-}
+func Stamp(xml []byte, arrived time.Time) []byte { return stamp(xml, stampOpening, arrived) }
 
-// StampBefore is a stamp with which readers put an event before one that is stamped at or after then, and is ahead of it
-// in the stream, if the sender's clock agrees.
-func StampBefore(then time.Time) time.Time { return then.Add(-2 * heldAfter) }
-
-// passedMark ends an alert or a cancellation that its bridge has read after a newer alert.
-const passedMark = "<!--passed-->" + end
-
-// AsPassed is such an event, which must not take the newer one's place in the state.
-func (e Event) AsPassed() Event {
-	e.XML = slices.Concat(bytes.TrimSuffix(e.XML, []byte(end)), []byte(passedMark))
-	return e
-}
-
-func (e Event) WasPassed() bool { return e.IsEmergency() && bytes.HasSuffix(e.XML, []byte(passedMark)) }
-
-func cutStamp(text []byte) (xml []byte, arrived time.Time) {
-	at := max(len(text)-StampBytes, 0)
-	arrived, err := time.Parse(stampOpening+timeLayout+stampClosing, string(text[at:]))
-	if err != nil {
-		return text, time.Time{}
+// Stamped is Stamp, and also says whether the event was passed.
+func (e Event) Stamped(arrived time.Time) []byte {
+	if e.Passed {
+		return stamp(e.XML, passedOpening, arrived)
 	}
-	return slices.Concat(text[:at], []byte(end)), arrived
+	return Stamp(e.XML, arrived)
+}
+
+func stamp(xml []byte, opening string, arrived time.Time) []byte {
+	return slices.Concat(bytes.TrimSuffix(xml, []byte(end)), []byte(opening+formatTime(arrived)+stampClosing))
+}
+
+func cutStamp(text []byte) (xml []byte, arrived time.Time, passed bool) {
+	at := max(len(text)-StampBytes, 0)
+	for _, opening := range []string{stampOpening, passedOpening} {
+		if arrived, err := time.Parse(opening+timeLayout+stampClosing, string(text[at:])); err == nil {
+			return slices.Concat(text[:at], []byte(end)), arrived, opening == passedOpening
+		}
+	}
+	return text, time.Time{}, false
 }
 
 // Timing is what two clocks say of an event in the stream, in milliseconds since 1970, or 0 where one says nothing.

@@ -142,7 +142,7 @@ func (a *atlas) merge(u update) {
 	} else if ends {
 		a.endEarlier(u.Subject, m, u.isRoutineValue())
 	}
-	if a.sweep(native, c, m); c.alarm != "" || u.Urgent {
+	if a.sweep(native, c, m); c.alarm != "" || u.Urgent && !c.passed {
 		a.sound(u, c, alert{mark: m, tenure: lasts, Text: wordsOf(u.text(), c), Carrier: u.carrier(), Time: u.Time, Feature: first, Sender: u.Sender})
 	} else if isFiller := u.Recovered && u.text() == ""; !drawn && !isFiller {
 		a.state.Skipped++

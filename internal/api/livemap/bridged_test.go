@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/api/cot"
 	"tidecast/internal/api/geojson"
 )
 
@@ -53,6 +54,17 @@ func TestWhatHasNoPlaceIsNotDrawn(t *testing.T) {
 	} {
 		if a := add(newAtlas(), update); a.drawn != 0 {
 			t.Errorf("%s drew %+v", update, a.state.Features)
+		}
+	}
+}
+
+func TestAnEndThatWasPassedLeavesTheAlarmAsItIs(t *testing.T) {
+	for _, end := range [][]byte{cot.Cancellation("b7", time.Now()), cot.Deletion(time.Now(), cot.Event{UID: "b7", Type: "none"})} {
+		a := add(newAtlas(), event("b7", "b-a-o-tbl", here, boat))
+		before := a.board.version
+		a.apply(update{Seq: 2, Cursor: cursorAt(2, 1), Urgent: true, Text: string(cot.Event{XML: end, Passed: true}.Stamped(time.Now()))})
+		if a.board.version != before || !strings.Contains(shown(a, "b7"), "51.5") {
+			t.Errorf("after %s the map has %q, and its panel %+v", end, shown(a, "b7"), a.board.alerts)
 		}
 	}
 }

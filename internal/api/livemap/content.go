@@ -20,6 +20,8 @@ type content struct {
 	message string
 	// event is the update, if it is Cursor on Target.
 	event *cot.Event
+	// passed says that the update is the end of an alert, which a newer one has made void.
+	passed bool
 	// envelope is set if the update is from the MQTT bridge.
 	envelope *geojson.Envelope
 }

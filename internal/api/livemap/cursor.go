@@ -98,7 +98,9 @@ func (u update) content() (c content, drawn bool) {
 	case standing.IsEnding(u.Subject):
 		return c, true
 	}
-	if c, drawn = contentOf(u.text()); c.envelope != nil && !u.Urgent {
+	if c, drawn = contentOf(u.text()); c.event != nil && c.event.Passed && u.Sender == "" {
+		return content{passed: true}, false
+	} else if c.envelope != nil && !u.Urgent {
 		c.envelope.NameByTopic(c.features)
 	}
 	return c, drawn

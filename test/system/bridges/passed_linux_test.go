@@ -30,8 +30,8 @@ func TestWhatAnAlertHasPassedDoesNotEndIt(t *testing.T) {
 	alert := func(uid string) string { return event(uid, "b-a-o-tbl", time.Hour, `<emergency type="911 Alert"/>`) }
 	cancellation := func(uid string) string { return string(cot.Cancellation(uid, time.Now())) }
 	backlog := cancellation("a-9-1-1") + alert("b-9-1-1") + cancellation("b-9-1-1") + cancellation("tracker") +
-		string(cot.Deletion(time.Now(), cot.Event{UID: "deleted", Type: "none"}))
-	uids, sent := []string{"a-9-1-1", "b-9-1-1", "tracker", "deleted"}, 0
+		string(cot.Deletion(time.Now(), cot.Event{UID: "deleted", Type: "none"})) + string(cot.Deletion(time.Now(), cot.Event{UID: "c-9-1-1", Type: "none"}))
+	uids, sent := []string{"a-9-1-1", "b-9-1-1", "c-9-1-1", "tracker", "deleted"}, 0
 	send := func(over net.Conn, text string) {
 		sent++
 		write(t, over, text, marker(sent))

@@ -12,10 +12,15 @@ import (
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
-	"tidecast/internal/api/standing"
 	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/meshtest"
 )
+
+// addsTo is what the bridge publishes before an event.
+func (a *alarms) addsTo(e cot.Event) []cot.Event {
+	all := a.hear(e, cotnet.Call{})
+	return all[:len(all)-1]
+}
 
 func TestAnEndedAlarmLeavesTheState(t *testing.T) {
 	now := time.Now()
@@ -58,80 +63,60 @@ func TestAnEndedAlarmLeavesTheState(t *testing.T) {
 func TestADeletedAlarmThatOnlyAnotherBridgeHeardLeavesTheState(t *testing.T) {
 	ctx, post, now := meshtest.Context(t), meshtest.Start(t, 3).Nodes[0], time.Now()
 	var raised alarms
-	looked, ended := make(chan struct{}, 1), make(chan tidecast.Name, 1)
+	looked := make(chan struct{}, 1)
 	defer bridge.InBackground(ctx, func(ctx context.Context) {
-		raised.follow(ctx, client.New(post.HTTP, ""), func() { sleep.Wake(looked) }, func(name tidecast.Name) { put(ctx, ended, name) })
+		raised.follow(ctx, client.New(post.HTTP, ""), func() { sleep.Wake(looked) })
 	})()
-	raise := func(uid string, at time.Time) tidecast.Name {
-		alarm := cot.Stamp([]byte(worded(uid, "b-a-o-tbl", "", at)), at)
-		_, err := post.PublishBatch(ctx, tidecast.Batch{Bodies: [][]byte{alarm}, Urgent: true, Label: tidecast.Labelling{Label: labelOf(alarm)}.Of})
-		state, _ := post.State(ctx, labelOf(alarm).Subject)
-		if err != nil || len(state.Values) != 1 {
-			t.Fatal(err, state)
-		}
-		return state.Values[0].Name
-	}
-	remove := func(uid string) (labels []string) {
-		deletion, _ := cot.Parse(cot.Deletion(now, cot.Event{UID: uid, Type: "none"}))
-		raised.ending(cotnet.Call{}, func(e cot.Event) { labels = append(labels, e.Label()) })(deletion)
-		return labels
-	}
 	<-looked
-	remove("late")
-	remove("again")
-	raise("known", now.Add(-time.Hour))
-	raise("again", now.Add(time.Hour))
-	late := raise("late", now.Add(-time.Hour))
-	select {
-	case name := <-ended:
-		if got := labelOf(endingOf(name).Body).Subject; got != standing.EndingOf(late) {
-			t.Errorf("it publishes under %q, which does not end the alarm that came after its deletion", got)
-		}
-	case <-ctx.Done():
-		t.Fatal("an alarm that came after its deletion stands")
+	alarm := cot.Stamp([]byte(worded("T", "b-a-o-tbl", "", now)), now)
+	if _, err := post.PublishBatch(ctx, tidecast.Batch{Bodies: [][]byte{alarm}, Urgent: true, Label: tidecast.Labelling{Label: labelOf(alarm)}.Of}); err != nil {
+		t.Fatal(err)
 	}
-	if got := fmt.Sprint(remove("known")); got != "[cot/known/alert cot/known]" {
-		t.Errorf("a deletion gave %s", got)
+	deletion, _ := cot.Parse(cot.Deletion(now, cot.Event{UID: "T", Type: "none"}))
+	var others []cot.Event
+	for len(others) == 0 && sleep.For(ctx, time.Millisecond) {
+		others = raised.addsTo(deletion)
+	}
+	if len(others) != 1 || !others[0].IsCancel() || others[0].Label() != "cot/T/alert" {
+		t.Errorf("a deletion gave %v", others)
 	}
 }
 
-// alarmOf is an update whose alarm was sent, read by its bridge and published at these times.
-func alarmOf(sent, arrived, published time.Time) tidecast.Update {
-	u := tidecast.Update{Label: tidecast.Label{Subject: "cot/T/alert"}, Urgent: true, Time: published, Body: []byte(worded("T", "b-a-o-tbl", "", sent))}
-	if !arrived.IsZero() {
-		u.Body = cot.Stamp(u.Body, arrived)
-	}
-	return u
+// afterDeletion has a bridge hear a deletion, and then learn of an alarm that is timed before it.
+func afterDeletion(stamp func(xml []byte, at time.Time) []byte) (raised *alarms, deletion cot.Event) {
+	raised, earlier := new(alarms), time.Now().Add(-time.Minute)
+	deletion, _ = cot.Parse(cot.Deletion(time.Now(), cot.Event{UID: "T", Type: "none"}))
+	raised.addsTo(deletion)
+	raised.learn(tidecast.Update{Label: tidecast.Label{Subject: "cot/T/alert"}, Urgent: true, Body: stamp([]byte(worded("T", "b-a-o-tbl", "", earlier)), earlier)})
+	return raised, deletion
 }
 
 func TestAnAlarmThatComesAfterADeletionStandsUntilTheNext(t *testing.T) {
-	now := time.Now().Truncate(time.Second)
-	earlier, later := now.Add(-time.Hour), now.Add(time.Hour)
-	deletion, _ := cot.Parse(cot.Deletion(now, cot.Event{UID: "T", Type: "none"}))
-	for name, alarm := range map[string]tidecast.Update{
-		"with no stamp":                 alarmOf(earlier, time.Time{}, earlier),
-		"not held up":                   alarmOf(earlier, earlier, earlier),
-		"from a slow sender":            alarmOf(earlier, later, later.Add(time.Hour)),
-		"by a slow bridge":              alarmOf(later, earlier, later),
-		"in the deletion's very second": alarmOf(now, earlier, later),
-	} {
-		var raised alarms
-		if raised.hear(deletion, cotnet.Call{}); raised.learn(alarm) {
-			t.Errorf("an alarm %s is ended", name)
-		}
-		if first, again := raised.hear(deletion, cotnet.Call{}), raised.hear(deletion, cotnet.Call{}); len(first) != 2 || len(again) != 1 {
-			t.Errorf("%s: the next deletion ended %d alarms, and its repeat %d", name, len(first)-1, len(again)-1)
+	for name, stamp := range map[string]func([]byte, time.Time) []byte{"stamped": cot.Stamp, "with no stamp": func(xml []byte, _ time.Time) []byte { return xml }} {
+		raised, deletion := afterDeletion(stamp)
+		if first, again := raised.addsTo(deletion), raised.addsTo(deletion); len(first) != 1 || len(again) != 0 {
+			t.Errorf("%s: the next deletion ended %d alarms, and its repeat %d", name, len(first), len(again))
 		}
 	}
 }
 
-func TestADeletionOutlastsItsBridge(t *testing.T) {
-	now, first, restarted := time.Now(), new(alarms), new(alarms)
-	deletion, _ := cot.Parse(cot.Deletion(now, cot.Event{UID: "T", Type: "none"}))
-	alarm := alarmOf(now.Add(-time.Hour), now.Add(-time.Hour), now)
-	if first.hear(deletion, cotnet.Call{}); !first.learn(alarm) {
-		t.Fatal("the bridge that heard the deletion does not end the alarm")
-	} else if !restarted.learn(alarm) {
+func TestAnAlarmThatWasPassedByItsDeletionLeavesTheState(t *testing.T) {
+	raised, _ := afterDeletion(cot.Stamp)
+	if len(raised.unitOf("T").raised) > 0 {
 		t.Skip("open bug, journal/bugs/alarm-deleted-at-another-bridge-stays-in-the-state.md")
+	}
+}
+
+func TestALateAlarmCanBeDeletedWhateverTheClocksSay(t *testing.T) {
+	now := time.Now().Truncate(time.Second)
+	times := []time.Time{now.Add(-time.Hour), now, now.Add(time.Hour)}
+	deletion, _ := cot.Parse(cot.Deletion(now, cot.Event{UID: "T", Type: "none"}))
+	for i := range 27 {
+		raised, sent, arrived, published := new(alarms), times[i%3], times[i/3%3], times[i/9]
+		raised.hear(deletion, cotnet.Call{})
+		raised.learn(tidecast.Update{Label: tidecast.Label{Subject: "cot/T/alert"}, Urgent: true, Time: published, Body: cot.Stamp([]byte(worded("T", "b-a-o-tbl", "", sent)), arrived)})
+		if all := raised.hear(deletion, cotnet.Call{}); len(all) != 2 || all[0].Label() != "cot/T/alert" {
+			t.Errorf("an alarm that was sent at %v, read at %v and published at %v outlasts the next deletion", sent, arrived, published)
+		}
 	}
 }

@@ -2,7 +2,6 @@
 package cotin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -10,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
@@ -52,7 +50,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 		raised := alarms{say: b.Count}
 		looking, looked := context.WithTimeout(ctx, firstLook)
 		defer looked()
-		readers.Go(func() { raised.follow(ctx, b.Node, looked, func(alert tidecast.Name) { o.Add(endingOf(alert)) }) })
+		readers.Go(func() { raised.follow(ctx, b.Node, looked) })
 		<-looking.Done()
 		for _, port := range ports {
 			b.Notice("taking events " + port.String())
@@ -72,7 +70,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 }
 
 func messageOf(o *bridge.Outbox, e cot.Event) *bridge.Message {
-	m := &bridge.Message{Subject: e.Subject(), Body: cot.Stamp(e.XML, cmp.Or(e.Arrived, stampOf(o, e))), Urgent: e.IsUrgent()}
+	m := &bridge.Message{Subject: e.Subject(), Body: e.Stamped(stampOf(o, e)), Urgent: e.IsUrgent()}
 	if e.IsPosition() && len(e.To) == 0 {
 		m.Position, m.NoFix = e.Time, e.Lat == 0 && e.Lon == 0
 	}

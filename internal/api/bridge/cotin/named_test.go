@@ -196,8 +196,8 @@ func TestAnAlertIsOfferedInTheSameBytesHoweverLate(t *testing.T) {
 func TestAnAlertIsTheSameUpdateByWhicheverBridge(t *testing.T) {
 	alarm, _ := cot.Parse([]byte(worded("boat", "b-a-o-tbl", "help", time.Now())))
 	here := messageOf(newBarn(t).open().Outbox, alarm)
-	alarm.Arrived = time.Now().Add(time.Minute)
 	there := messageOf(newBarn(t).open().Outbox, alarm)
+	there.Body = cot.Stamp(alarm.XML, time.Now().Add(time.Minute))
 	known := func(m *bridge.Message) string {
 		update := m.Update()
 		return nameOf(m.Key, 1) + string(update[:len(update)-labelOf(update).Trailer])

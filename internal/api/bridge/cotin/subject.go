@@ -6,7 +6,6 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/cot"
-	"tidecast/internal/api/standing"
 )
 
 const (
@@ -18,9 +17,7 @@ const (
 // labelOf gives the expiry as a span by the sender's own clock, which may be wrong.
 func labelOf(update []byte) tidecast.Label {
 	e, err := cot.Parse(update)
-	if err != nil && standing.IsEnding(string(update)) {
-		return tidecast.Label{Subject: string(update)}
-	} else if err != nil || e.WasPassed() {
+	if err != nil || e.Passed {
 		return tidecast.Label{}
 	}
 	label := tidecast.Label{Subject: e.Label(), Expires: min(max(e.Stale.Sub(e.Time), leastLife), longestLife)}

@@ -39,6 +39,8 @@ type word struct {
 	// sweep is its update's standing.SweepOf.
 	sweep string
 
+	// isVoid says that it is the end of an alert, which a newer one has passed.
+	isVoid bool
 	// hadNoFix says that it is a call for help which is shown wherever its crew is.
 	hadNoFix bool
 	// isOwn says that it is this crew's own alarm, as the post heard that. To take it back would cancel the true one.
@@ -78,7 +80,9 @@ func newWord(u tidecast.Update, event cot.Event, sum uint64) *word {
 func wordIn(u tidecast.Update) *word {
 	w := newWord(u, cot.Event{}, sumOf(u))
 	var body *cot.Event
-	if event, err := cot.Parse(u.Body); err == nil && !event.IsControl() {
+	if event, err := cot.Parse(u.Body); event.Passed {
+		w.isVoid = true
+	} else if err == nil && !event.IsControl() {
 		w.Event, body = event, &event
 	}
 	w.mark, w.tenure, w.ends = standing.Of(u, body, nil)

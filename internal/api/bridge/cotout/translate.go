@@ -34,7 +34,7 @@ func (t *translator) wordsIn(u tidecast.Update) []*word {
 		return t.reportWords(u)
 	}
 	plain := wordIn(u)
-	if plain.isEvent() {
+	if plain.isEvent() || plain.isVoid {
 		return []*word{plain}
 	}
 	text := geojson.Legible(u.Body)

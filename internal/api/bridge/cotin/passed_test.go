@@ -1,0 +1,85 @@
+package cotin
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"time"
+
+	"tidecast/internal/api/bridge/cotnet"
+	"tidecast/internal/api/cot"
+)
+
+func callFromHere(t *testing.T) cotnet.Call {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = listener.Close() }()
+	connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = connection.Close() }()
+	return cotnet.NewCaller(connection).Call
+}
+
+func quietAlarms() *alarms { return &alarms{say: func(int, string, ...any) {}} }
+
+func eventIn(t *testing.T, xml []byte) cot.Event {
+	e, err := cot.Parse(xml)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return e
+}
+
+func TestNoAlertGivesWayToAnything(t *testing.T) {
+	o, now, r := newBarn(t).open().Outbox, time.Now(), rand.New(rand.NewPCG(1, 0))
+	raised, calls := quietAlarms(), []cotnet.Call{{}, callFromHere(t), callFromHere(t)}
+	for range 1000 {
+		uid, sent := []string{"T", "T-9-1-1"}[r.IntN(2)], now.Add(-time.Duration(r.IntN(100))*time.Second)
+		e := eventIn(t, [][]byte{
+			[]byte(worded(uid, "b-a-o-tbl", "", sent)), []byte(worded(uid, "b-a-g", "", sent)),
+			cot.Cancellation(uid, sent), cot.Deletion(sent, cot.Event{UID: uid, Type: "none"}),
+		}[r.IntN(4)])
+		before := time.Now().Truncate(time.Millisecond)
+		all := raised.hear(e, calls[r.IntN(len(calls))])
+		update := messageOf(o, all[len(all)-1]).Update()
+		if raises(e) && (len(all) != 1 || labelOf(update).Subject != e.Label() || eventIn(t, update).Arrived.Before(before)) {
+			t.Fatalf("an alert is published under %q as %s", labelOf(update).Subject, update)
+		}
+	}
+}
+
+func TestAnEndThatWasPassedHasNoSubjectAndKeepsItsName(t *testing.T) {
+	o, now, first, next := newBarn(t).open().Outbox, time.Now(), callFromHere(t), callFromHere(t)
+	for _, uid := range []string{"T", "T-9-1-1"} {
+		for _, xml := range [][]byte{cot.Cancellation(uid, now.Add(-time.Second)), cot.Deletion(now.Add(-time.Second), cot.Event{UID: uid, Type: "none"})} {
+			raised, end := quietAlarms(), eventIn(t, xml)
+			raised.hear(eventIn(t, []byte(worded(uid, "b-a-o-tbl", "", now))), next)
+			raised.hear(eventIn(t, []byte(worded(uid, "b-a-o-tbl", "", now.Add(-time.Minute)))), first)
+			all := raised.hear(end, first)
+			passed, inOrder := messageOf(o, all[0]), messageOf(o, end)
+			if subject := labelOf(passed.Update()).Subject; len(all) != 1 || subject != "" {
+				t.Errorf("%s is published as %d events, the first under %q", xml, len(all), subject)
+			}
+			if passed.Key != inOrder.Key || !bytes.Equal(eventIn(t, passed.Update()).XML, end.XML) {
+				t.Errorf("%s is not known for a copy of %s", passed.Update(), xml)
+			}
+		}
+	}
+}
+
+func TestDeletionsOfMarkersMakeNoAlarmForgotten(t *testing.T) {
+	raised, now := quietAlarms(), time.Now()
+	raised.hear(eventIn(t, []byte(worded("T", "b-a-o-tbl", "", now))), cotnet.Call{})
+	for i := range 2 * lookedAtUnplaced {
+		raised.hear(cot.Event{Deletes: fmt.Sprint("marker-", i)}, cotnet.Call{})
+	}
+	if len(raised.hear(eventIn(t, cot.Deletion(now, cot.Event{UID: "T", Type: "none"})), cotnet.Call{})) != 2 {
+		t.Error("the alarm's deletion leaves it in the state")
+	}
+}
