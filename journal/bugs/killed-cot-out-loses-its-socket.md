@@ -24,4 +24,5 @@ The write needs no leave from the bridge once ATAK is connected, and to refuse e
 
 **Does the argument hold?** A tester (a model) who had not written it says: for the part that it claims.
 Another read the whole entry, and does not uphold it in full. Its reasons were not kept, and nothing was built, so the bug does not count as impossible.
-The paragraph on a second process answers the one gap that was plain, and has had no second reader.
+A third (a model) read it with the paragraph on a second process. It says that the proof holds for a power cut, or if every process is killed, and not in full: the title's fault is that `cot-out` alone dies.
+A separate holder of the socket that peeks, syncs and only then consumes would fix that. It has not been built or tried, so the bug is open and not impossible.

@@ -12,7 +12,7 @@ The next alarm came by the slow one, and was in no ATAK, map or state. An expire
 
 **Fix.** Only a cancellation or a deletion can give way. An alert is published with its subject and its true stamp, whatever the bridge remembers. So a memory that is out of date can only keep an alarm on show.
 
-The older alert had given way so that its own cancellation would not clear the newer. Now the bridge goes on setting ends against the newer. An earlier stamp on such an end would not do, since screens would set it against the older alert, and obey it.
+The older alert had given way so that its own cancellation would not clear the newer. Now the bridge goes on setting ends against the newer. An earlier stamp on such an end would not do, since screens would set it against the older alert, and obey it. The tester also suspected that a post with a slow clock would defeat such a stamp.
 So it has a mark, and screens pass over it with no look at any clock (`TestAnEndThatWasPassedLeavesTheAlarmAsItIs` in `internal/api/livemap`).
 
 **Ways that lost.** To follow removals and expiries too would still leave the time in which the bridge has yet to learn of one. [The patch](../lost/a-late-alarm-is-ended-by-name.patch) has the code that was undone.
