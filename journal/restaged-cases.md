@@ -61,3 +61,6 @@ It costs a few more floods of the panel on a site that has yet to publish anythi
 - `newer-mosquitto-drops-readings-unnoticed` passes with mosquitto 2.0.20, which it needs.
 - `campaign-trials-fail` fails on the trial of [a deaf tablet in a crowd](bugs/burst-swamps-a-deaf-tablet-in-a-crowd.md), which is open.
 - `restart-hides-standing-alert` failed on a machine with five times more work than cores, and passes on a quieter one. The old marker came after 74 s, against 29 s on 89f110f beside it, and the case allows 45. That is not traced.
+
+A tester (a model) who had not written them compared 25 verdicts with their originals, and found 22 the same. `waking-spare-strands-the-site` is looser, `replaced-post-accepts-when-its-power-returns` no longer meets a takeover, and `later-promotion-has-the-earlier-place` compares more of a cursor.
+`empty-update-is-listed-as-an-order` keeps its verdict, but no longer meets its trigger.
