@@ -121,7 +121,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1156
+## Fixed: 1160
 
 | Kind | Bug |
 | --- | --- |
@@ -540,6 +540,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A photo that arrived at the links' own rate was called late](large-update-is-blamed-for-delay.md) |
 | wrong | [A post that was promoted last renumbers its own updates when a split heals](last-promoted-post-branches-from-itself.md) |
 | wrong | [The last post could be revoked if it was a spare whose folder had been moved](last-spare-is-revoked-if-its-folder-was-moved.md) |
+| wrong | [An alarm that `cot-in` had ended by its name could not be deleted from the state](late-alarm-cannot-be-deleted-from-the-state.md) |
 | wrong | [After an upgrade, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-an-upgrade.md) |
 | wrong | [A fault in the last second hid 199 s of missed rate](late-event-hides-a-broken-rate.md) |
 | wrong | [A late reading deleted a boat from ATAK](late-reading-deletes-a-boat-from-atak.md) |
@@ -630,6 +631,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
 | wrong | [The post's page said that a file had reached a tablet which had skipped it](page-says-a-file-reached-a-tablet-that-never-had-it.md) |
 | wrong | [A partial state said that there was no such file](partial-list-says-there-are-no-files.md) |
+| wrong | [A deletion that a newer SOS had passed took its place in the state](passed-deletion-ends-a-newer-sos.md) |
+| wrong | [An alert or a cancellation came twice if one of two bridges took it for passed](passed-word-comes-twice-by-two-bridges.md) |
 | wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |
 | wrong | [Passing read errors write off a queued SOS](passing-read-errors-write-off-a-queued-sos.md) |
 | wrong | [A pause in the stream showed far tablets as Silent](pause-in-the-stream-calls-far-tablets-silent.md) |
@@ -686,6 +689,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
 | wrong | [After a branch, the cancellation of an old order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
 | wrong | [The removal of an old SOS took a new one off every map](removal-of-an-old-sos-takes-a-new-one.md) |
+| wrong | [After an alarm had been removed, `cot-in` hid its uid's next one if a slower clock had timed it](removed-alarm-hides-the-next.md) |
 | wrong | [A tracker's removed alarm is drawn again at its next position](removed-alarm-is-drawn-again-at-the-next-position.md) |
 | wrong | [After a split, removed markers came back to ATAK for good](removed-marker-returns-to-atak.md) |
 | wrong | [A removed marker stays in ATAK if it was both broadcast and sent to one crew](removed-marker-stays-in-atak.md) |
