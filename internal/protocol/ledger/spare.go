@@ -19,7 +19,9 @@ func (l *Ledger) Pulse(now time.Duration, stamp, hops uint64, failing bool) {
 }
 
 // Failing reports that the disk takes no writes, takes seconds over each, or keeps failing to read. A post then says so in its pulse, for a spare to take over.
-func (l *Ledger) Failing() bool { return l.diskTrouble() != nil || l.disk.isSlow() || l.log.IsFlaky() }
+func (l *Ledger) Failing() bool { return l.writesFail() || l.log.IsFlaky() }
+
+func (l *Ledger) writesFail() bool { return l.diskTrouble() != nil || l.disk.isSlow() }
 
 func (h host) Bidding() bool                                  { return h.l.role() != follower }
 func (h host) MayLead() bool                                  { return h.l.election.Disqualified() == nil }
@@ -32,7 +34,7 @@ func (h host) HeardCandidate(now time.Duration, promoted bool) {
 func (h host) Progress(now time.Duration) takeover.Progress {
 	l := h.l
 	packets, whole := l.DeliveredPackets()
-	fit := l.holdsStream() && !l.Failing() && h.Index(now, packets) && (!whole || !l.index().Unread(0, packets))
+	fit := l.holdsStream() && !l.writesFail() && h.Index(now, packets) && (!whole || !l.index().Unread(0, packets))
 	return takeover.Progress{Held: packets, Marked: l.mark.packets, Writable: !l.Failing(), Fit: fit}
 }
 

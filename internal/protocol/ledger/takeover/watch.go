@@ -44,7 +44,7 @@ const (
 // Progress is how far a node has the stream, in packets.
 type Progress struct {
 	Held, Marked uint64
-	// Writable says that its disk works. Fit says that its log also has no hole, and is near the mark.
+	// Writable says that its disk works. Fit says that it takes writes, and that its log has no hole, and is near the mark.
 	Writable, Fit bool
 }
 
@@ -286,9 +286,11 @@ func (w *Watch) campaign(now time.Duration, returning bool, progress Progress) {
 	entitled := returning || w.IsHeir() || now >= c.beganAt+ballotGrace && w.postIsSpent(now)
 	sure := members.Quorate(c.voters(members, now)) && now < c.witnessedUntil && entitled
 	rescuing := !returning && now >= c.beganAt+ballotGrace && now < c.holderUntil && w.node.BranchWaits()
+	// A disk that fails some reads is better than no post, but not than one that still runs.
+	fit := progress.Fit && (progress.Writable || !returning && now >= w.failingUntil)
 	if !sure && !rescuing {
 		c.bidAt = control.Never
-	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && (progress.Fit || rescuing) {
+	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && (fit || rescuing) {
 		w.bid(now, election.Succession{PostRuns: returning})
 	}
 }

@@ -1,0 +1,30 @@
+package ledger
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/vfs"
+)
+
+func TestASpareWhoseReadsHaveLatelyFailedTakesOverFromADeadPost(t *testing.T) {
+	u := newUnattended(t, 1, 2)
+	u.work(100 * time.Second)
+	spare := u.nodes[2]
+	for from := uint64(0); !spare.ledger.log.IsFlaky(); from += 50 {
+		spare.disk.SetFault(func(op vfs.Op, _ string) error {
+			if op == vfs.OpRead {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, _ = spare.ledger.Read(Cursor{Seq: from}, 1, nil)
+		spare.disk.SetFault(nil)
+		if u.work(2 * time.Second); from > u.total {
+			t.Fatal("its disk does not count as flaky")
+		}
+	}
+	u.crash(0)
+	u.await("the takeover", 15*time.Second, func() bool { return u.status(2).State == StateAccepting })
+}
