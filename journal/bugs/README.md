@@ -121,7 +121,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1160
+## Fixed: 1161
 
 | Kind | Bug |
 | --- | --- |
@@ -1014,6 +1014,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A spare shows the panel and `takeover` before it could take over](spare-looks-ready-before-it-is.md) |
 | hang | [A spare could keep a post from resuming beyond a hole in its last block](spare-stops-a-post-resuming-over-a-hole.md) |
 | hang | [A spare with a dead card stopped a post that had lost its panel](spare-with-a-dead-card-stops-the-post.md) |
+| hang | [A spare whose card failed a few reads said that it was ready, and never took over](spare-with-a-few-failing-reads-never-takes-over.md) |
 | hang | [A stand-in ignores the roster that was copied to it](stand-in-ignores-late-tablets.md) |
 | hang | [A restarted tablet gave no exact state while the post's disk failed](state-waits-for-a-failing-post.md) |
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
