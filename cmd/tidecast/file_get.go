@@ -130,35 +130,41 @@ func (f *fetch) save(path string) (resumed bool, err error) {
 	return false, os.Rename(draft.Name(), path)
 }
 
-// openDraft opens the hidden file in which one version grows beside its path, and deletes those of other versions that nobody is saving.
-func openDraft(path, version string) (draft *os.File, unlock func() error, _ error) {
+// openDraft opens the hidden file in which one version grows beside its path, and deletes those of other versions.
+// It fails if another command is saving any version, since the slower would have the last word.
+func openDraft(path, version string) (draft *os.File, unlock func() error, err error) {
 	folder, prefix := filepath.Dir(path), fmt.Sprintf(".tidecast-%.6x-", sha256.Sum256([]byte(filepath.Base(path))))
-	entries, err := os.ReadDir(folder)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), prefix) && entry.Name() != prefix+version {
-			removeIdleDraft(filepath.Join(folder, entry.Name()))
-		}
-	}
 	if draft, err = os.OpenFile(filepath.Join(folder, prefix+version), os.O_RDWR|os.O_CREATE, 0o666); err != nil {
 		return nil, nil, err
 	}
+	errTaken := fmt.Errorf("another command is saving %s", path)
 	if unlock = lockDraft(draft); unlock == nil {
-		return nil, nil, errors.Join(fmt.Errorf("another command is saving %s", path), draft.Close())
+		return nil, nil, errors.Join(errTaken, draft.Close())
+	}
+	entries, err := os.ReadDir(folder)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) && entry.Name() != prefix+version && !removeIdleDraft(filepath.Join(folder, entry.Name())) {
+			err = errTaken
+		}
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, draft.Close(), unlock())
 	}
 	return draft, unlock, nil
 }
 
-// removeIdleDraft may fail, since a draft that stays only takes room.
-func removeIdleDraft(path string) {
-	if draft, err := os.Open(path); err == nil {
-		if unlock := lockDraft(draft); unlock != nil {
-			_, _ = os.Remove(path), unlock()
-		}
-		_ = draft.Close()
+// removeIdleDraft reports whether it was idle. One that cannot be deleted only takes room.
+func removeIdleDraft(path string) bool {
+	draft, err := os.Open(path)
+	if err != nil {
+		return true
 	}
+	defer func() { _ = draft.Close() }()
+	unlock := lockDraft(draft)
+	if unlock != nil {
+		_, _ = os.Remove(path), unlock()
+	}
+	return unlock != nil
 }
 
 // lockDraft gives nil if another command has the draft, or has moved it into place since it was opened.

@@ -99,8 +99,11 @@ func TestADraftOfAnotherVersionIsDeletedOnlyOnceNobodySavesIt(t *testing.T) {
 	first, unlockFirst, err := openDraft(path, "one")
 	noError(t, err)
 	for _, inUse := range []bool{true, false} {
-		other, unlock, err := openDraft(path, "other")
-		noError(t, err, other.Close(), unlock())
+		if other, unlock, err := openDraft(path, "other"); (err != nil) != inUse {
+			t.Fatalf("in use: %t, and another version's save gave %v", inUse, err)
+		} else if err == nil {
+			noError(t, other.Close(), unlock())
+		}
 		if _, err := os.Stat(first.Name()); (err == nil) != inUse {
 			t.Errorf("in use: %t, and its draft: %v", inUse, err)
 		}

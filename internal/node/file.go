@@ -87,9 +87,9 @@ func (n *Node) RemoveFile(ctx context.Context, name string) (Outcome, error) {
 
 func (n *Node) RemoveFileOnce(ctx context.Context, key, name string) (Outcome, error) {
 	var leads bool
-	n.turn(func(time.Duration) { leads = n.core.Ledger().Leads() })
+	n.turn(func(now time.Duration) { leads = n.core.Ledger().Confirmed(now) })
 	err := CheckFileName(name)
-	if leads { // any other node may be behind, and says below that it is not the post
+	if leads { // any other node, and a post with no witnesses, may be behind, and says below that it takes nothing
 		_, _, err = n.findFile(ctx, name)
 	}
 	if err != nil {

@@ -9,4 +9,4 @@
 
 **Cause.** A command deleted the drafts of other versions, though one was in use. A third made that name anew, and the first moved it.
 
-**Fix.** A draft is deleted only under its own lock. It costs nothing. On a stick with no locks, two commands must still not share a path.
+**Fix.** A draft is deleted only under its own lock. That alone [let an old version win](slow-get-puts-an-old-version-over-a-new.md). On a stick with no locks, two commands must still not share a path.

@@ -35,6 +35,8 @@ func (p *pipeline) watchForProxy(c *Client) {
 
 // isBehindProxy goes by headers that a node never sends.
 func (c *Client) isBehindProxy(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, callTime)
+	defer cancel()
 	answer, err := c.request(ctx, http.MethodGet, "/v1/status", nil)
 	if err != nil {
 		return false

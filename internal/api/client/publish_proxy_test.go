@@ -80,3 +80,15 @@ func TestAStreamGetsPastAProxyThatPassesOnNoMoreOnceItHasAnswered(t *testing.T) 
 		t.Error(err)
 	}
 }
+
+// A bridge holds its positions back for as long as the post only seems to be out of reach.
+func TestCursorsThatAProxyHoldsUpCountAsRefused(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	asks, ask := io.Pipe()
+	defer func() { _ = ask.Close() }()
+	err := gatheringProxy(t, meshtest.Start(t, 3).Nodes[0].HTTP).AskCursors(meshtest.Context(t), asks, nil)
+	if err == nil || errors.Is(err, client.ErrUnreachable) {
+		t.Errorf("it gave %v", err)
+	}
+}

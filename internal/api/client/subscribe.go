@@ -58,6 +58,8 @@ func (c *Client) subscribe(ctx context.Context, filter string, after tidecast.Cu
 				return callerErr
 			}
 			continue
+		case unknown && c.turnToLaterTerm(ctx):
+			continue
 		case unknown && after != given:
 			if placed(given) != nil {
 				return callerErr

@@ -56,13 +56,15 @@ func (c *Client) awaitTurn(ctx context.Context, stop context.CancelCauseFunc) {
 	}
 }
 
-// Newest is the Best, unless that takes nothing and another node is in a later term.
+// Newest is the Best, unless that takes nothing and another node is ahead of it.
 func (n Nodes) Newest(ctx context.Context) (*Client, error) { return n.choose(ctx, n.newest) }
 
 func (n Nodes) newest(s Survey) *Client {
 	best := s.Node
 	for _, other := range n {
-		if !s.Status.Accepting && s.said[other].Term > s.said[best].Term {
+		theirs, ours := s.said[other], s.said[best]
+		hearsMore := theirs.Term == ours.Term && ours.Role != "post" && isInTouch(theirs) && !isInTouch(ours)
+		if !s.Status.Accepting && (theirs.Term > ours.Term || hearsMore) {
 			best = other
 		}
 	}
@@ -81,6 +83,20 @@ func (c *Client) nextAfter(node *Client, s Survey) *Client {
 		}
 	}
 	return node
+}
+
+// turnToLaterTerm is for a reader whose node does not know its cursor's term. It reports whether another node may.
+func (c *Client) turnToLaterTerm(ctx context.Context) bool {
+	if len(c.among) < 2 || c.keepsToNewest {
+		return false
+	}
+	s, _ := c.among.Survey(ctx) // the next request meets any trouble
+	own, answered := s.said[c.node()]
+	at := slices.IndexFunc(c.among, func(other *Client) bool { return answered && s.said[other].Term > own.Term })
+	if at >= 0 {
+		c.turnTo(c.among[at])
+	}
+	return at >= 0
 }
 
 func isInTouch(s tidecast.Status) bool {

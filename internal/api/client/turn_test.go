@@ -127,6 +127,7 @@ func TestAReaderTurnsOnlyToANodeThatIsAhead(t *testing.T) {
 	}{
 		{tablet(1, tidecast.PostHeard), post(1, true), 0, 1},
 		{tablet(1, tidecast.CutOff), post(1, true), 1, 1},
+		{tablet(1, tidecast.CutOff), tablet(1, tidecast.PostHeard), 1, 1},
 		{tablet(2, tidecast.PostHeard), post(1, false), 0, 0},
 		{post(1, false), tablet(2, tidecast.PostHeard), 1, 1},
 		{post(2, false), post(1, true), 0, 1},
@@ -138,5 +139,26 @@ func TestAReaderTurnsOnlyToANodeThatIsAhead(t *testing.T) {
 			t.Errorf("from a %s in term %d, beside a %s in term %d, a stream goes to %s and an answer to %s: %v",
 				c.own.Role, c.own.Term, c.other.Role, c.other.Term, stream.address(), reply.address(), err)
 		}
+	}
+}
+
+func TestAReaderLeavesANodeThatDoesNotKnowItsTermForOneInALaterTerm(t *testing.T) {
+	t.Parallel()
+	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/status" {
+			_, _ = io.WriteString(w, `{"site":"site","role":"post","term":1,"accepting":true}`)
+			return
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(w).Encode(apiwire.NewProblem(&tidecast.UnknownTermError{}))
+	}))
+	t.Cleanup(old.Close)
+	promoted := new(fakeSite).node(t, "promoted", "post")
+	promoted.become("post", 2)
+	promoted.contact.term.Store(2) // so that a survey waits for it on a busy machine
+	reader := Nodes{New(old.Listener.Addr().String(), ""), promoted.Client}.Any()
+	reader.StopAtUnknownTerm = true
+	if err := reader.Subscribe(meshtest.Context(t), tidecast.Cursor{}, func([]tidecast.Update) error { return io.EOF }); !errors.Is(err, io.EOF) {
+		t.Error(err)
 	}
 }

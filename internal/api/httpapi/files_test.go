@@ -231,3 +231,14 @@ func TestOnlyThePostSaysThatThereIsNoFileToRemove(t *testing.T) {
 		t.Errorf("a tablet, which may be behind, answers %v", err)
 	}
 }
+
+func TestAPostThatMayHaveBeenReplacedDoesNotSayThatThereIsNoFileToRemove(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	mesh.Nodes[1].Stop()
+	mesh.Nodes[0].Await("the loss of its witnesses", func(s tidecast.Status) bool { return !s.Accepting })
+	if _, err := mesh.Nodes[0].RemoveFile(meshtest.Context(t), "plan"); !errors.As(err, new(*tidecast.PublishError)) {
+		t.Errorf("it answers %v", err)
+	}
+}
