@@ -89,9 +89,11 @@ func reaches(deletion cot.Event, to []string) bool {
 }
 
 func (u *unit) note(subject string, e cot.Event, call cotnet.Call) {
-	if !raises(e) {
+	if last, stands := u.raised[subject]; !raises(e) {
 		delete(u.raised, subject)
-	} else if !u.raised[subject].hasPassed(e, call) { // or the older alert's end would end the newer too
+	} else if stands && call == (cotnet.Call{}) { // a datagram says nothing of the order of its sender's calls
+		u.raised[subject] = alert{e.To, slices.MaxFunc([]time.Time{last.sent, e.Time}, time.Time.Compare), last.call}
+	} else if !last.hasPassed(e, call) { // or the older alert's end would end the newer too
 		u.raised[subject] = alert{e.To, e.Time, call}
 	}
 	if e.IsEmergency() && e.Time.After(u.latest) {
@@ -105,6 +107,7 @@ func (a alert) hasPassed(e cot.Event, call cotnet.Call) bool {
 }
 
 // wouldEndNewer is true only of a cancellation or a deletion, so that doubt can keep an alert on show and never hide one.
+// It looks at the alerts of all addressees, since the map has one alarm for a uid.
 func (u *unit) wouldEndNewer(e cot.Event, call cotnet.Call) bool {
 	return (e.IsCancel() || e.Deletes != "") && !raises(e) &&
 		slices.ContainsFunc(slices.Collect(maps.Values(u.raised)), func(a alert) bool { return a.hasPassed(e, call) })

@@ -34,6 +34,7 @@ type namedSender struct {
 	// These belong to the outbox's lock, as the lanes' events do.
 	lastKey  recent[string, uint64] // by subject
 	sendings recent[uint64, int]    // by key, those that are known to be in the stream
+	passed   recent[uint64, bool]   // by key, whether the last sending was passed, and so ended nothing
 }
 
 func newNamedSender(w *groupWatch) *namedSender {
@@ -198,6 +199,10 @@ func (n *namedSender) prepare(lane *namedLane, e *namedEvent) []byte {
 	dated := err == nil && isDated(event, e.Arrived) && keyOf(event) == e.Key // which leaves out a time that the bridge has filled in
 	n.Lock()
 	defer n.Unlock()
+	if wasPassed, _ := n.passed.get(e.Key); wasPassed != event.Passed {
+		n.passed.put(e.Key, event.Passed)
+		e.again = e.again && event.Passed
+	}
 	if dated && e.again {
 		n.Count(1, "%q was sent again with the same time, and is published once", event.UID)
 	}

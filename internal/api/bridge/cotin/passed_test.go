@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"tidecast/internal/api/bridge/cotnet"
+	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/testkit/meshtest"
 )
 
 func callFromHere(t *testing.T) cotnet.Call {
@@ -81,5 +83,36 @@ func TestDeletionsOfMarkersMakeNoAlarmForgotten(t *testing.T) {
 	}
 	if len(raised.hear(eventIn(t, cot.Deletion(now, cot.Event{UID: "T", Type: "none"})), cotnet.Call{})) != 2 {
 		t.Error("the alarm's deletion leaves it in the state")
+	}
+}
+
+func TestADatagramLeavesAnAlertProtected(t *testing.T) {
+	now, first, next := time.Now(), callFromHere(t), callFromHere(t)
+	for _, later := range []time.Duration{-time.Minute, 0, time.Minute} {
+		raised := quietAlarms()
+		raised.hear(eventIn(t, []byte(worded("T", "b-a-o-tbl", "", now))), next)
+		raised.hear(eventIn(t, []byte(worded("T", "b-a-o-tbl", "", now.Add(later)))), cotnet.Call{})
+		end := eventIn(t, cot.Cancellation("T", now.Add(-time.Second)))
+		if !raised.hear(end, first)[0].Passed {
+			t.Errorf("after a datagram that is timed %v later, an older cancellation ends the alert", later)
+		}
+		if raised.hear(end, next)[0].Passed {
+			t.Errorf("after a datagram that is timed %v later, the alert's own connection cannot end it", later)
+		}
+	}
+}
+
+func TestAnEndThatWasPassedCanBeSaidAgain(t *testing.T) {
+	post, end := meshtest.Start(t, 3).Nodes[0], eventIn(t, cot.Cancellation("T", time.Now()))
+	l := newLoner(t, post)
+	l.LabelOf = labelOf
+	for _, end.Passed = range []bool{true, true, false, false} {
+		addDatagram(l.Outbox, direct, end)
+	}
+	l.sendAllBut(0)
+	expectRemarks(t, post, "", "")
+	state, err := client.New(post.HTTP, "").State(meshtest.Context(t), "cot/")
+	if err != nil || len(state.Values) != 1 || state.Values[0].Cursor.Seq != 2 {
+		t.Errorf("the state should have the second of two updates, and has %v, %v", state.Values, err)
 	}
 }
