@@ -10,7 +10,7 @@
 **Cause.** The retired session held second copies. It was passed over while another [had its topic](new-bridge-publishes-a-moved-topic-again.md), but others' earlier topics counted only if it was marked `left`.
 
 **Fix.** A session is not read if another has had one of its topics at the same time, `left` or not. Before a record's topics change, it notes in `doubled` the sessions that they overlap. A bridge writes only the record of the session that it has the lease of.
-Where that note is missing, as in a record that 89f110f wrote last or that the broker has no room for, every earlier topic counts.
+Where that note is missing, as in a record that 89f110f wrote last or that the broker has no room for, every earlier topic counts. A broker that retains nothing has no other folder's record at all, and there [the readings still come twice](broker-with-no-notes-repeats-a-moved-topic.md).
 
 **Weighed.** To count every earlier topic always is one condition less, but would have left far [more readings behind](once-shared-topic-leaves-readings-behind.md).
 

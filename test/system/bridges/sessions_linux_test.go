@@ -278,3 +278,23 @@ func TestWhatWaitedIsPublishedThoughAnotherHadItsTopicBeforeItsSessionBegan(t *t
 		t.Errorf("%d readings came twice", repeats)
 	}
 }
+
+func TestSessionsThatHaveHadATopicAtOnceAreMergedOnlyIntoANewOne(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s, folder := startMQTTSite(t), " --state "+t.TempDir()
+	s.with("--topic gauges/#" + folder).stop(syscall.SIGTERM)
+	s.with("--topic pumps/#" + folder).stop(syscall.SIGTERM)
+	s.with("--topic pumps/# --topic gauges/4" + folder).stop(syscall.SIGTERM)
+	s.broker.send("gauges/4", 1, 10)
+	const merged = "--topic pumps/# --topic gauges/#"
+	s.bridge("mqtt", strings.Fields(merged+" --broker "+s.broker.address+folder)...).await("at the same time.*is not made.*never been used")
+	earlier := s.with("--topic pumps/# --topic gauges/4" + folder)
+	s.expectOnce("gauges/4", 10)
+	earlier.stop(syscall.SIGTERM)
+	s.broker.send("gauges/7", 1, 10)
+	s.broker.send("pumps/1", 1, 10)
+	s.with(merged + " --session both" + folder).await("at the same time.*may come twice")
+	s.expectOnce("gauges/7", 10)
+	s.expectOnce("pumps/1", 10)
+}

@@ -296,6 +296,9 @@ func (c *connection) askForDrops(ctx context.Context) {
 func (ch *change) announce(earlier record) {
 	if ch.chosen.isBorrowed {
 		ch.Notice(fmt.Sprintf("first publishing what waits on %q, which no bridge is reading", ch.plan.all()))
+		if !ch.shelf.retains {
+			ch.Say("the broker keeps no record of other bridges, so any of these readings that one has published may come twice")
+		}
 		return
 	} else if ch.shelf.witnessRoot != "" {
 		ch.Say("the broker lets this bridge keep no notes, so it is slower, and two breaks just as it connects can repeat readings; " + allowNotes)

@@ -63,7 +63,9 @@ func (t *turn) settleRecord(ctx context.Context) (found record, err error) {
 	} else if next.Post == "" { // with no term, it succeeds none
 		next.Post = post.Name
 	}
-	if err := t.tryFilters(ctx, found.Topics, next.Topics); err != nil {
+	if err := t.refuseDoubledMerge(k, found, retiring, wanted); err != nil {
+		return found, err
+	} else if err := t.tryFilters(ctx, found.Topics, next.Topics); err != nil {
 		return found, err
 	} else if err := refuseSharedSwitch(next, found, retiring); err != nil {
 		return found, err
@@ -117,6 +119,35 @@ func (t *turn) tryFilters(ctx context.Context, from, to topics) error {
 		}
 		return nil
 	})
+}
+
+// refuseDoubledMerge is for two sessions that have had a topic at once. Either may hold second copies, and those of the one
+// that goes on would wait at the barrier for a switch which waits for them. A new session has none, so it can drain both.
+// Records of releases that began a session with each change are an upgrade's, which is never refused.
+func (t *turn) refuseDoubledMerge(k known, found record, retiring []record, wanted topics) error {
+	merged := slices.DeleteFunc(k.current(), func(r record) bool {
+		_, isRetiring := find(retiring, r.Session)
+		return r.Format != notesFormat || r.Post == "" || !isRetiring && r.Session != found.Session
+	})
+	for i, a := range merged {
+		for _, b := range merged[:i] {
+			if a.Session == b.Session || wanted.equal(found.Topics) || !a.mayHaveDoubled(b) && !b.mayHaveDoubled(a) {
+				continue
+			}
+			both := fmt.Sprintf("sessions %s, on %q, and %s, on %q, have had a topic at the same time", a.Session, a.Topics.all(), b.Session, b.Topics.all())
+			other, isOwn := map[string]string{a.Session: b.Session, b.Session: a.Session}[found.Session]
+			if !isOwn {
+				t.Say("%s, so readings that wait there may come twice", both)
+				continue
+			}
+			wayOn := "give this bridge and the spare's a --session that has never been used, and keep it"
+			if found.Named { // which no other session takes on
+				wayOn = "first start a bridge once with --session " + other + " and a topic that no other has"
+			}
+			return refusal{fmt.Errorf("%s, so merging them could repeat readings, and the change is not made. Go back to the earlier flags. Or, to publish all that waits, second copies too, %s", both, wayOn)}
+		}
+	}
+	return nil
 }
 
 // refuseSharedSwitch is for a change that no try can decide. An upgrade, and a change that has begun, are never refused.

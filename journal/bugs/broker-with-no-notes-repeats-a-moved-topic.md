@@ -1,0 +1,15 @@
+# At a broker that retains nothing, a new MQTT bridge publishes again the readings of a topic that had been moved
+- State: open
+- Kind: wrong
+- Case: `edge7/broker-with-no-notes-repeats-a-moved-topic`
+- Found by: an independent tester (a model)
+- Test: `test/open/edge7/broker-with-no-notes-repeats-a-moved-topic.py`
+
+**How it shows.** The broker has `retain_available false`. A topic moves to a bridge with another folder, and the first is retired. A new bridge for other topics, in the first's folder, publishes all 200 of its readings again. 89f110f reads no other session, and passes.
+
+**Cause.** With no records at the broker, `known.current` goes by the folder, which lacks the other bridge's record. `hasOnlyCopies` takes that for proof that [no other has had the topic](dropped-topic-that-had-moved-comes-again.md).
+
+**Done.** The bridge warns whenever it reads another session at such a broker, and the manual lists the case. That is no fix.
+
+**Weighed.** To read no other session there ends the repeats. But a lone bridge whose topics are all replaced would then leave what waits on the old ones, which trades a repeat that takes two bridges for a loss that takes one.
+To refuse the start, and name both ways on, should mend it. That was not built, for lack of time.
