@@ -88,3 +88,25 @@ func TestARestartedSpareMendsItsLastBlockAndTakesOver(t *testing.T) {
 	m.start(1, 2, 3)
 	m.awaitSureTerm(1)
 }
+
+func TestARestartedSpareTakesOverBeyondAHoleThatThePostHadResumedOver(t *testing.T) {
+	m := newMesh(t, 1, fourInReach)
+	m.takeover = true
+	m.startAll()
+	m.makeSpare(1)
+	m.publisher('a').publish(300)
+	m.run(5 * time.Second)
+	m.crash(0, 1, 2, 3)
+	for _, n := range m.nodes {
+		n.spoil(280, 3)
+		n.reader.paused = true
+	}
+	m.start(0, 2, 3)
+	m.run(30 * time.Second)
+	m.start(1)
+	m.offerUntilAnswered(0, 'b')
+	m.run(20 * time.Second)
+	m.crash(0, 1)
+	m.start(1)
+	m.awaitSureTerm(1)
+}

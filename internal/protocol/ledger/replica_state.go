@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/protocol/ledger/savefile"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/ledger/takeover"
 	"tidecast/internal/protocol/ledger/withheld"
 	"tidecast/internal/protocol/store"
@@ -33,6 +34,8 @@ type state struct {
 	HeardTime     heardTime     `json:",omitzero"`
 	FolderClaimed bool          `json:",omitempty"` // see ClaimFolder
 	Met           meetings      `json:",omitzero"`
+	// PostLacks is the holes that a spare had last found the post to have too.
+	PostLacks stretch.Set `json:",omitempty"`
 	debts.Account
 	election.Record
 	panel.Minutes

@@ -45,10 +45,19 @@ func (l *Ledger) holdsStream() bool {
 	if l.clerk.AwaitsBriefing() && l.log.Missing(packets) < min(l.mark.packets, l.log.End()) {
 		return false
 	}
-	return l.term != nil && !l.Behind() && (whole || l.history.backlog.LacksOnlyLost())
+	return l.term != nil && !l.Behind() && (whole || l.history.backlog.LacksOnlyLost() || l.history.backlog.LacksOnly(l.state.PostLacks))
 }
 
-func (h host) HeardPost() { h.l.history.backlog.NoteLost() }
+func (h host) HeardPost() {
+	l := h.l
+	lost := l.history.backlog.NoteLost()
+	// Just after a start it has found none, so only a hole that is mended ends what was saved.
+	isMended := slices.ContainsFunc(l.state.PostLacks, func(hole stretch.Stretch) bool { return l.log.Missing(hole.From) > hole.From })
+	if l.me.IsPost() && (len(lost) > 0 || isMended) && !slices.Equal(lost, l.state.PostLacks) {
+		l.state.PostLacks = lost
+		l.saveState(nil)
+	}
+}
 
 // BranchWaits counts only accepted packets, and only those up to whose fork this node has the whole stream.
 func (h host) BranchWaits() bool {

@@ -369,7 +369,7 @@ func TestAnSOSOutlastsADeadNodeAndAKilledBridgeAndItsCrewIsTold(t *testing.T) {
 	back()
 	stream := r.follow()
 	awaitText(t, got, "Your emergency alert has reached the command post")
-	awaitText(t, stream, ">help<")
+	awaitText(t, stream, ">help<", "me-9-1-1") // the post has accepted it, and this reader is at a far tablet
 	if expectMarkersOnce(t, stream, 3); strings.Count(stream.String(), "me-9-1-1") != 1 {
 		t.Errorf("the stream has %s", stream)
 	}

@@ -64,10 +64,11 @@ func (b *Backlog) FirstLacking() uint64 {
 
 // NoteLost remembers the gaps that the post lacks too, since later searches forget that once it is gone.
 // A gap stays noted until some of it has come.
-func (b *Backlog) NoteLost() {
+func (b *Backlog) NoteLost() stretch.Set {
 	b.lost = slices.DeleteFunc(b.gaps(), func(gap stretch.Stretch) bool {
 		return !b.isLost(Gap{From: gap.From, To: gap.To}) && !slices.Contains(b.lost, gap)
 	})
+	return slices.Clone(b.lost)
 }
 
 // CarryLost follows Enter, for another term of the same post that shares so many packets with the last.
@@ -79,7 +80,12 @@ func (b *Backlog) CarryLost(last packet.Term, shared uint64) {
 }
 
 // LacksOnlyLost reports that NoteLost has found every gap to be so, in the node's term.
-func (b *Backlog) LacksOnlyLost() bool { return len(b.lost) > 0 && len(b.gaps().Minus(b.lost)) == 0 }
+func (b *Backlog) LacksOnlyLost() bool { return b.LacksOnly(b.lost) }
+
+// LacksOnly reports that there are such holes, and no gap beside them.
+func (b *Backlog) LacksOnly(holes stretch.Set) bool {
+	return len(holes) > 0 && len(b.gaps().Minus(holes)) == 0
+}
 
 // Refilling reports that some of those, from packet n on, may be on their way: no two searches have found them nowhere in reach.
 func (b *Backlog) Refilling(n uint64) bool {
