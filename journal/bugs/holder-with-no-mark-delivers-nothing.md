@@ -15,3 +15,5 @@ Had the far tablets delivered, one number would have two updates with no operato
 **What this does not cover.** It holds for as long as a packet may travel ahead of its mark. A post could send nothing beyond its panel until it is marked, so that every copy carries its mark. That adds a round trip and a sync to every update's delay, and needs another rule where the panel is reached through other tablets. It was not built, and its cost is no proof.
 
 **Does the argument hold?** A tester (a model) rejected an earlier one, which counted two disks in run 2, though the post syncs before it sends. This one rests on the takeover, and no second reader has checked it.
+
+Two testers (models) who had not written the proof uphold it only while packets may outrun their mark. To keep unmarked packets at the witnesses, and accept once they have saved the mark, would mend it. That is not built.

@@ -22,3 +22,5 @@ So in A too no tablet may ever delete, and the post must refuse. Waiting is the 
 A site that never had such a tablet is different: there, answers and not silence show that it has no room.
 
 No second reader has checked this.
+
+Two testers (models) who had not written the proof uphold it, given the rule for shedding that it quotes. One notes that recent segments delay the stop, and showed [a case](large-tablet-behind-a-small-one-is-forgotten.md) in which a silent member was not waited for.

@@ -12,3 +12,5 @@ The tablet and the stick are the same whatever the site loses meanwhile, so it l
 Waiting brings a stopped tablet no news, and refusing the import fills no hole either. What remains is to say so, and to name the import that does work, which it does. No second reader has checked this.
 
 **What this does not cover.** A running tablet could serve the stick to the mesh, and keep none of it. That would be a new way to import, and was not built.
+
+Two testers (models) who had not written the proof uphold it only for a stopped tablet that could not know of the hole. Saving known holes, or serving the stick while the node runs, would mend the rest. Neither is built.
