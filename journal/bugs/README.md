@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 98
+## Open: 103
 
 | Kind | Bug |
 | --- | --- |
@@ -23,7 +23,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A revoked post's key can undo its last terms after an earlier release's revocation](revoked-key-undoes-old-terms.md) |
 | security | [Until it is revoked, a stolen tablet can hold up other crews' reports, and claim saves that it never made](stolen-tablet-holds-up-reports.md) |
 | security | [A thief's false alarm or marker can stay on show as NOT CONFIRMED, and a made-up SOS is never withdrawn](thiefs-alarm-stays-on-show.md) |
+| wrong | [A cancellation for one addressee takes its uid's alarm for another off the map](addressed-cancellation-clears-the-map.md) |
 | wrong | [A tracker's alarm stays in the state if it is deleted at a bridge that has yet to learn of it](alarm-deleted-at-another-bridge-stays-in-the-state.md) |
+| wrong | [At a broker that retains nothing, a new MQTT bridge publishes again the readings of a topic that had been moved](broker-with-no-notes-repeats-a-moved-topic.md) |
 | wrong | [After a lost disk, a tablet whose clock was set back can leave its older report in the state](clock-set-back-favours-an-older-report.md) |
 | wrong | [A post that was copied by hand starts again at update 1 beside unused tablets](copied-post-starts-again-at-one.md) |
 | wrong | [Past its bounds, `cot-out` forgets events, and a late tablet's ATAK lacks a crew's markers](cot-out-forgets-past-its-bounds.md) |
@@ -37,12 +39,15 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [At a broker that allows no notes, two breaks in a row can repeat readings](mqtt-repeats-are-untraced.md) |
 | wrong | [Among 6,000 tablets a dead one is not shown as Silent for minutes, and a group can be told "cut off" when the post has died](news-of-a-death-is-late-or-wrong.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
+| wrong | [A late cancellation gives way to a newer alert of its uid for other addressees](other-addressees-alert-voids-a-cancellation.md) |
+| wrong | [A breach of a geofence hides an alarm that has the same uid](passed-breach-hides-an-alarm.md) |
 | wrong | [`subscribe --cursor` into a pipe can repeat 4,096 bytes, and skips what is left in the pipe if the command ends before its reader](pipe-repeats-or-loses-its-last-lines.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [At a post that lacks history, a report in doubt can come twice, marked `may_repeat`](report-in-doubt-can-come-twice.md) |
 | wrong | [After a split or a lost disk, a crew's reports can come late or twice, with empty updates between them](reports-come-late-or-restated.md) |
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
+| wrong | [After a restart, `cot-in` drops the exact copy of a cancellation that had given way](restarted-bridge-drops-a-kept-alerts-end.md) |
 | wrong | [After a lost disk, a retried report beats a later SOS from the other side of a split](retry-across-a-split-undoes-a-later-sos.md) |
 | wrong | [After a lost disk, a retried report beats a later SOS that a neighbour brings](retry-passes-a-kept-sos.md) |
 | wrong | [A map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
@@ -121,7 +126,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1161
+## Fixed: 1171
 
 | Kind | Bug |
 | --- | --- |
@@ -437,6 +442,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A tablet that was cut off called the state before its first gap exact](cut-off-tablet-gives-an-old-state.md) |
 | wrong | [A folder that had lost its mark looked empty](cut-state-file-makes-a-folder-look-empty.md) |
 | wrong | [A post with a damaged log marked updates as recovered, with no branch](damaged-post-recovers-with-no-branch.md) |
+| wrong | [An SOS's datagram copy let an older cancellation end it](datagram-copy-lets-a-passed-cancellation-end-an-sos.md) |
 | wrong | [Updates that died unrecorded with the post's box were called forged](dead-posts-box-is-blamed-for-prefix.md) |
 | wrong | [Old reports made dead tablets current after the post had been paused](dead-tablet-shown-current-after-the-post-wakes.md) |
 | wrong | [Degrees were taken for metres if the radio's table began at 0](degrees-are-taken-for-metres.md) |
@@ -522,6 +528,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [On an idle site, an old report can keep its subject though its tablet has heard the post since](idle-post-cannot-order-two-runs.md) |
 | wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
 | wrong | [An import made a post forget when it was promoted](import-erases-the-later-promotion.md) |
+| wrong | [A cancellation that had given way to an alert was dropped when it was sent again](kept-alert-cannot-be-ended-again.md) |
 | wrong | [A neighbour's copy of an old report replaced the crew's newer one](kept-old-marker-replaces-a-newer-one.md) |
 | wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
 | wrong | [A put under its old key does not mend a file](keyed-put-does-not-mend-a-file.md) |
@@ -689,6 +696,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
 | wrong | [After a branch, the cancellation of an old order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
 | wrong | [The removal of an old SOS took a new one off every map](removal-of-an-old-sos-takes-a-new-one.md) |
+| wrong | [A replaced post said that there was no file to remove](remove-trusts-a-replaced-post.md) |
 | wrong | [After an alarm had been removed, `cot-in` hid its uid's next one if a slower clock had timed it](removed-alarm-hides-the-next.md) |
 | wrong | [A tracker's removed alarm is drawn again at its next position](removed-alarm-is-drawn-again-at-the-next-position.md) |
 | wrong | [After a split, removed markers came back to ATAK for good](removed-marker-returns-to-atak.md) |
@@ -794,6 +802,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a branch, the older of two values can stand if the posts' clocks differ, or the post restarts during the rescue](skewed-clock-supersedes-the-newer-update.md) |
 | wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
+| wrong | [A slow `file get` put an old version over a newer one](slow-get-puts-an-old-version-over-a-new.md) |
 | wrong | [A slow tablet's `delivered` fell to 0 when the post restarted](slow-tablet-forgets-what-it-delivered.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [An SOS from ATAK with no fix was never placed](sos-from-atak-with-no-fix-is-never-placed.md) |
@@ -889,8 +898,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A spare that wakes with two of the panel strands the site](waking-spare-strands-the-site.md) |
 | wrong | [The simulator stopped as a tablet walked into reach](walker-is-blamed-as-it-comes-back.md) |
 | wrong | [A warning said that no tablet had what one in reach did](warning-says-nobody-has-what-a-tablet-in-reach-has.md) |
+| wrong | [`state` and `file get` answered from a tablet that was cut off, beside one that was not](watcher-stays-at-a-node-that-is-cut-off.md) |
 | wrong | [Crashing waypoint 003 crashed 004](waypoint-number-crashes-another-node.md) |
 | wrong | [A W in a heading was dropped, and the site moved 360 km](west-in-a-heading-is-read-as-east.md) |
+| wrong | [An MQTT bridge whose topic was widened published again what waited in a session that it had left](widened-topic-repeats-a-left-sessions-readings.md) |
 | wrong | [Widening a topic behind a backlog published its messages twice](wider-urgent-topic-doubles-orders.md) |
 | wrong | [ATAK keeps a thief's picture if no node in reach knows his term](wiped-node-leaves-a-thiefs-alarm.md) |
 | wrong | [An old post that is wiped during a rescue leaves a false warning for good](wiped-old-post-leaves-a-warning-for-good.md) |
@@ -916,6 +927,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [After a `chmod` of its folder, a post waits for a spare that the site does not have](chmod-makes-a-post-wait-for-no-spare.md) |
 | hang | [After a chmod, a post on a card with no times of birth takes its folder for a copy](chmod-makes-the-post-a-copy.md) |
 | hang | [A time of day past 2157 made the node's own clock leap](clock-in-2165-stops-a-tablet.md) |
+| hang | [`cot-in` published no positions behind nginx, and said nothing](cot-in-sends-no-positions-behind-nginx.md) |
 | hang | [A cursor from a lost side of a split waited for ever, with no word](cursor-from-a-vanished-term-waits-for-ever.md) |
 | hang | [A damaged stick left a whole post in doubt](damaged-stick-leaves-a-post-in-doubt.md) |
 | hang | [A tablet with a dead card stopped delivering, and starved its neighbour](dead-card-after-a-restart-stops-delivery.md) |
@@ -949,6 +961,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A tablet with a round trip of 1.2 s never linked](long-round-trip-never-links.md) |
 | hang | [A restarted post accepted nothing until `promote` if a packet of its last block was lost on every disk](lost-packet-in-the-last-block-stops-the-post.md) |
 | hang | [A lost part of a recovered file is awaited for ever](lost-part-of-a-recovered-file-is-awaited-for-ever.md) |
+| hang | [An MQTT bridge that merged two sessions with a topic in common said `subscribed`, and left a topic unpublished](merge-into-a-left-session-stops-its-topics.md) |
 | hang | [A topic that was made urgent waited eight times as long as its backlog](moved-alarm-waits-long-after-its-backlog.md) |
 | hang | [A post took its own old ballots for a rival](much-restarted-post-is-fenced-by-itself.md) |
 | hang | [A new site's post took its log for lost while its files failed to open](new-site-takes-its-log-for-lost.md) |
@@ -994,6 +1007,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A restarted `cot-in` sent no alert for as long as an overload lasted](restarted-cot-in-holds-every-alert.md) |
 | hang | [A spare that was away never relieves a post that has restarted with a failing disk](restarted-failing-post-is-never-relieved.md) |
 | hang | [A spare that has just restarted is not briefed for 4 s, and cannot take over](restarted-spare-is-briefed-late.md) |
+| hang | [A restarted spare never took over beyond a hole that the post had too](restarted-spare-with-an-old-hole-never-takes-over.md) |
 | hang | [A spare that returns never relieves a post whose disk is failing](returning-spare-never-relieves-a-failing-post.md) |
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
@@ -1023,6 +1037,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
 | hang | [A reader never turned from a proxy whose node was down](subscribe-never-turns-to-the-spare.md) |
 | hang | [A subscriber waited for ever behind a tunnel whose far end had died](subscriber-ignores-a-silent-tunnel.md) |
+| hang | [A subscriber stayed at a node that did not know its term](subscriber-sticks-at-an-unknown-term.md) |
 | hang | [A reader with two nodes never connected over a round trip of 2.2 s](subscriber-with-two-nodes-never-starts-on-a-long-line.md) |
 | hang | [One line to a team held up an SOS for minutes](team-message-holds-up-an-sos.md) |
 | hang | [Making a topic urgent held up all orders while gauges kept sending](topic-made-urgent-holds-up-all-orders.md) |
