@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), on real nodes
 - Test: `TestARetryIsNotRestatedAsIfItWereNew` in `internal/protocol/uplink`
 
-**How it showed.** A boat sent "safe" and then "sinking" on one subject, and lost its disk. Its program retried "safe" under its key, and was rightly given the first number. The tablet then sent "safe" again as a copy, and every state kept that. 89f110f did not.
+**How it showed.** A boat sent "safe" and then "sinking" on one subject, and lost its disk. Its program retried "safe" under its key, and was rightly given the first number. The tablet then sent "safe" again as a copy, and every state kept that. 89f110f did not do so at once, but [did at its next restart](upgrade-restates-an-old-retry-over-a-later-sos.md).
 
 **Cause.** The tablet kept the retry's file as an accepted report. That has a rank of the present run, which follows every other, so it seemed later than the SOS.
 

@@ -133,6 +133,7 @@ func (c *custody) recallArchived() {
 			if failures[i] != nil {
 				c.noteDamaged(f)
 			} else if r := c.restore(f, covers[i], contents[i]); r != nil {
+				r.Cursor = f.at
 				c.queueAgain(now, r)
 			}
 		}

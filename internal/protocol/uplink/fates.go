@@ -42,9 +42,9 @@ type fates struct {
 	onEnd  func(Entry)
 }
 
-// slot has the record with that serial. Its number is that of the latest report to be promised it, whose record may be on its way to the disk.
+// slot has the record with that serial. Its number and heir are those of the latest report to be promised it, whose record may be on its way to the disk.
 type slot struct {
-	id             ID
+	id, heir       ID
 	serial, number uint64
 }
 
@@ -98,18 +98,24 @@ func (f *fates) note(e Entry) {
 	f.byID[e.ID] = known
 }
 
-func (f *fates) nextRecord(e Entry, number uint64, outdated bool) fateRecord {
-	at := 0
-	if len(f.slots) < mostRemembered {
-		at, f.slots = len(f.slots), append(f.slots, slot{})
-	} else {
-		for i, s := range f.slots {
-			if s.number < f.slots[at].number {
-				at = i
-			}
+// slotFor gives a report the same one each time, or it would push out several others.
+func (f *fates) slotFor(id ID, number uint64) (at int) {
+	for i, s := range f.slots {
+		if s.number == number && s.heir == id {
+			return i
+		} else if s.number < f.slots[at].number {
+			at = i
 		}
 	}
-	f.serial, f.slots[at].number = f.serial+1, number
+	if len(f.slots) < mostRemembered {
+		at, f.slots = len(f.slots), append(f.slots, slot{})
+	}
+	return at
+}
+
+func (f *fates) nextRecord(e Entry, number uint64, outdated bool) fateRecord {
+	at := f.slotFor(e.ID, number)
+	f.serial, f.slots[at].heir, f.slots[at].number = f.serial+1, e.ID, number
 	return fateRecord{f.serial, uint16(at), number, e.ID, packet.Origin{Term: e.Cursor.Term, Seq: e.Cursor.Seq}, e.Sent.UnixMilli(), uint32(e.Bytes), e.Urgent, outdated}
 }
 
@@ -131,7 +137,7 @@ func (f *fates) occupy(record fateRecord) {
 	if old := f.slots[record.Slot]; old.serial > 0 && old.id != record.ID && f.byID[old.id].serial == old.serial {
 		delete(f.byID, old.id)
 	}
-	f.slots[record.Slot], f.serial = slot{record.ID, record.Serial, record.Number}, max(f.serial, record.Serial)
+	f.slots[record.Slot], f.serial = slot{record.ID, record.ID, record.Serial, record.Number}, max(f.serial, record.Serial)
 }
 
 func writeFates(folder vfs.FS, records ...fateRecord) error {

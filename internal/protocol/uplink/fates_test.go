@@ -191,3 +191,26 @@ func TestAFateOutlastsAKillBetweenItsReceiptAndItsFile(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestAReportTakesOneSlotHoweverOftenItIsRecorded(t *testing.T) {
+	r := newRig(t, 2)
+	r.custody.recordFate(Entry{ID: 1}, 1, true)
+	for range mostRemembered {
+		r.custody.doom([]*kept{{Entry: Entry{ID: 2}, number: 2}}) // for a save that fails
+		r.custody.recordFate(Entry{ID: 3}, 3, true)               // as one that is sent again
+	}
+	if got := New(0, r.config).Find("1"); got.Fate != Replaced || len(r.custody.fates.slots) != 3 {
+		t.Errorf("%d slots are taken, and the first report is %+v", len(r.custody.fates.slots), got)
+	}
+}
+
+func TestFatesThatCannotBeReadAreNotOverwritten(t *testing.T) {
+	r := newRig(t, 2)
+	r.custody.recordFate(Entry{ID: 1}, 1, true)
+	card := &badCard{FS: r.config.FS, unreadable: fatesName}
+	r.config.FS = card
+	restarted := New(0, r.config)
+	card.unreadable = ""
+	restarted.custody.recordFate(Entry{ID: 2}, 2, true)
+	showsBug(t, New(0, r.config).Find("1").Fate == "", "unreadable-fates-are-overwritten")
+}

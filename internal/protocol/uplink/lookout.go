@@ -67,9 +67,9 @@ func (c *custody) watchStream(now time.Duration) {
 
 // acceptSeen leaves a report to ask the post, if the node cannot read whether it has kept its subject.
 func (c *custody) acceptSeen(now time.Duration, r *kept, at ledger.Cursor) {
-	if r.Subject == "" {
+	if r.Subject == "" && (r.pieces == nil || r.isKeptRoutine()) {
 		c.accept(now, r, at, true)
-	} else if u, known := c.Stream.UpdateAt(at.Seq); known {
+	} else if u, known := c.Stream.UpdateAt(at.Seq); known || r.pieces != nil {
 		c.acceptAs(now, r, at, detailOf(u, known))
 	}
 }
@@ -90,8 +90,28 @@ func tryOf(rank packet.Rank) []byte { return encode([]uint32{rank.Run, rank.Numb
 
 // acceptAs notes whether the stream may have an earlier try in place of this one. The rank of this one then says nothing of the report's age.
 func (c *custody) acceptAs(now time.Duration, r *kept, at ledger.Cursor, detail []byte) {
-	label, _, _ := packet.CutPrefix(r.data) // this node wrote it, and a neighbour's has none
-	subjectless, mayBeAnother := string(detail) == noSubject, len(detail) > 0 || r.since&usedKey != 0
-	r.isRetry = r.Subject != "" && !subjectless && mayBeAnother && !bytes.Equal(detail, tryOf(label.Rank))
-	c.accept(now, r, at, subjectless)
+	r.isRetry = r.mayBeAnotherTry(detail)
+	c.accept(now, r, at, string(detail) == noSubject)
+}
+
+// mayBeAnotherTry goes by the key, where the detail names no try.
+func (r *kept) mayBeAnotherTry(detail []byte) bool {
+	label, _, _ := packet.CutPrefix(r.data) // this node wrote it
+	since := r.since
+	if r.pieces != nil {
+		label, since = r.pieces[0].label(), r.pieces[0].Since
+	}
+	switch {
+	case label.Subject == "" || label.Rank.IsCopy():
+		return false
+	case len(detail) == 0 || string(detail) == noSubject:
+		return since&usedKey != 0
+	}
+	return !bytes.Equal(detail, tryOf(label.Rank))
+}
+
+// loggedDetail is detailOf what the node's own log has at that place.
+func (c *custody) loggedDetail(at ledger.Cursor) []byte {
+	u, known := c.Stream.UpdateAt(at.Seq)
+	return detailOf(u, known && u.Cursor == at)
 }

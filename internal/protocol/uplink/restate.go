@@ -104,6 +104,11 @@ func (c *custody) seeRank(rank packet.Rank) {
 func (c *custody) foldOwn(now time.Duration, u ledger.Update) {
 	c.seeRank(u.Label.Rank)
 	c.subjects.count(u.Label.Subject, len(u.Body))
+	for _, r := range c.recall.reports {
+		if r.isRetry && r.Cursor == u.Cursor { // the post's answer came before the stream
+			c.markAccepted(r)
+		}
+	}
 	u.Body = slices.Clone(u.Body)
 	winner := u
 	loser, contested := c.restater.held[u.Label.Subject]
@@ -147,32 +152,40 @@ func (c *custody) compareWithFiles(through uint64, values ...ledger.Update) {
 	if len(values) == 0 {
 		return
 	}
-	latest, since, known := map[string]ledger.Update{}, c.restater.next, c.ranks
-	known.runs = slices.Clone(known.runs) // the disk's job reads them
+	latest, since := map[string]ledger.Update{}, c.restater.next
 	for _, u := range values {
 		latest[u.Label.Subject] = u
 	}
-	consider := func(id ID, urgent bool, data []byte) {
+	var own []ledger.Update
+	consider := func(id ID, urgent bool, at ledger.Cursor, data []byte) {
 		label, body, _ := packet.CutPrefix(data) // this node wrote it
-		if label.Subject = subjectsOf(c.Identity.Name) + label.Subject; !label.Rank.IsStatement() && known.isLater(label.Rank.Tick, latest[label.Subject].Label.Rank.Tick) {
+		if label.Subject = subjectsOf(c.Identity.Name) + label.Subject; !label.Rank.IsStatement() && latest[label.Subject].Label.Subject != "" {
 			publisher := publisherOf(c.Identity.SignKey, name{lane{c.Identity.ID, urgent}, id})
-			latest[label.Subject] = ledger.Update{Name: packet.NameOfReport(c.Identity.Name, publisher, label.Name), Label: label, Body: body}
+			own = append(own, ledger.Update{Cursor: at, Name: packet.NameOfReport(c.Identity.Name, publisher, label.Name), Label: label, Body: body})
 		}
 	}
 	for _, r := range c.recall.reports {
 		if r.Cursor.Seq <= through && !r.isRetry {
-			consider(r.ID, r.Urgent, r.data)
+			consider(r.ID, r.Urgent, r.Cursor, r.data)
 		}
 	}
 	archived := slices.DeleteFunc(slices.Clone(c.archive.files), func(f filed) bool { return f.at.Seq > through || strings.HasSuffix(f.file, retryMark) })
 	c.Disk.Run(func() error {
 		for _, f := range archived {
 			if cover, data, err := readFile(c.FS, f.file); err == nil && !cover.Ward {
-				consider(cover.ID, cover.Urgent, data)
+				consider(cover.ID, cover.Urgent, f.at, data)
 			}
 		}
 		return nil
 	}, func(now time.Duration, _ error) {
+		for _, u := range own {
+			if !c.ranks.isLater(u.Label.Rank.Tick, latest[u.Label.Subject].Label.Rank.Tick) {
+				continue
+			}
+			if logged := c.loggedDetail(u.Cursor); logged == nil || bytes.Equal(logged, tryOf(u.Label.Rank)) { // an earlier release marked no retry
+				latest[u.Label.Subject] = u
+			}
+		}
 		for _, u := range values {
 			c.restate(now, latest[u.Label.Subject], u.Label.Rank, since)
 		}

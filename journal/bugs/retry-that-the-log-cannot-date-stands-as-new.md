@@ -1,0 +1,18 @@
+# A recognised retry can still beat a later report, if the tablet's log does not show its first try
+- State: open
+- Kind: wrong
+- Case: none
+- Found by: a developer (a model), by reading
+- Test: `TestARetryWhoseFirstTryIsNotInTheLogKeepsItsAge` in `internal/protocol/uplink`, which skips while it shows
+
+**How it shows.** It takes a lost disk, a retry of a report that a newer one on its subject has followed, and one of the following. The retry then stands as the newest. The test stages each, with no real nodes.
+
+- The stream leaves the branch before the tablet has the first try in its log. The tablet, or a neighbour with a copy, sends the retry again.
+- An earlier release saved the retry, so its file has no mark, and the stream leaves its branch.
+- An earlier release saved it, and the log cannot be read at its place when the tablet restates.
+
+By reading, the retry of a report that was called `lost` is not marked either, if the post's answer names no try.
+
+**Cause.** The retry's file has the rank of the run that retried.
+
+**Not fixed.** A tablet that lacks the first try cannot tell whether a rescue will bring it, so to hold the retry back could lose the report. [The options](recognised-retry-is-sent-again-over-a-later-sos.md) that change its rank are unsafe. The state must go by a first try that arrives late, as for [a neighbour's copy](retry-passes-a-kept-sos.md). An earlier release's files could be marked from the log at a start, which was not tried.
