@@ -3,9 +3,9 @@
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), by reading
-- Test: `TestARetryWhoseFirstTryIsNotInTheLogKeepsItsAge` in `internal/protocol/uplink`, which skips while it shows
+- Test: `test/open/crews9/upgraded-retry-is-sent-again-after-a-split.py`, and `TestARetryWhoseFirstTryIsNotInTheLogKeepsItsAge` in `internal/protocol/uplink`, which skips while it shows
 
-**How it shows.** It takes a lost disk, a retry of a report that a newer one on its subject has followed, and one of the following. The retry then stands as the newest. The test stages each, with no real nodes.
+**How it shows.** It takes a lost disk, a retry of a report that a newer one on its subject has followed, and one of the following. The retry then stands as the newest. The Go test stages each, and the script shows the second on real nodes (3 of 3; `control` passes).
 
 - The stream leaves the branch before the tablet has the first try in its log. The tablet, or a neighbour with a copy, sends the retry again.
 - An earlier release saved the retry, so its file has no mark, and the stream leaves its branch.
