@@ -2,6 +2,7 @@ package stick
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,7 +53,7 @@ func exportOnce(ctx context.Context, nodeFolder, to string, progress Progress) (
 		return result, err
 	}
 	nothing := fmt.Errorf("%s has no accepted updates to export", nodeFolder)
-	source, err := openFolder(nodeFolder, identity)
+	source, err := openFolder(nodeFolder, identity, ed25519.Verify)
 	if _, statErr := os.Stat(logFolder(nodeFolder)); errors.Is(statErr, fs.ErrNotExist) && err != nil {
 		return result, nothing
 	} else if err != nil {

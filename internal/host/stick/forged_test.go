@@ -6,6 +6,8 @@ import (
 	"errors"
 	"testing"
 
+	"tidecast/internal/base/site"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
 )
@@ -75,5 +77,29 @@ func TestReadGivesNothingThatTheNamedSiteMayNotHaveSigned(t *testing.T) {
 	for _, key := range [][]byte{nil, other.members[0].SiteKey} {
 		s.alter(stick, func(_ *store.Log, m *manifest) { m.SiteKey = key })
 		refuses(own)
+	}
+}
+
+// Nothing signs the shared key that a folder's identity names.
+func TestReadTakesNoSharedKeyOnTheWordOfTheFolderThatItReads(t *testing.T) {
+	s, _ := exported(t)
+	opening := s.opening(100, nil)
+	s.stop()
+	own, folder := Reading{Site: hex.EncodeToString(s.members[0].Site[:])}, s.Folder("one")
+	authority, err := s.Authority()
+	must(t, err)
+	forger := *s.members[1]
+	forger.SharedKey = forger.SignKey
+	must(t, enrol.WriteFolder(authority, folder, &forger))
+	if honest, _, err := readCounting(t, folder, own); honest != 300 || err != nil {
+		t.Fatalf("with no term under that key it gave %d updates, and %v", honest, err)
+	}
+	s.tell("one", opening)
+	if honest, _, err := readCounting(t, folder, own); honest > 0 || !errors.Is(err, ErrNotOfSite) {
+		t.Errorf("it gave %d updates, and %v", honest, err)
+	}
+	s.tell("one", s.revocation(site.Revocation{ID: site.Nobody, Key: forger.SharedKey}))
+	if honest, _, err := readCounting(t, folder, own); honest != 300 || err != nil {
+		t.Errorf("once the site had named that key it gave %d updates, and %v", honest, err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
@@ -55,7 +56,7 @@ func (s *Source) checkSite(wanted string) error {
 	case !strings.EqualFold(name, wanted):
 		return fmt.Errorf("it is of the site %s", name)
 	case s.unanchored:
-		return errors.New("it is from an earlier release, or has been damaged or altered: import it into a tablet's folder, and read that")
+		return errors.New("it is from an earlier release, or has been damaged or altered: import it into a tablet's folder, and read that. A folder that you trust needs no --site")
 	}
 	return nil
 }
@@ -142,7 +143,18 @@ func openForReading(path string) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	return openFolder(path, identity)
+	// The site's key has not signed the shared key in an identity, so a forger can put its own there.
+	var usesShared atomic.Bool
+	s, err := openFolder(path, identity, func(key ed25519.PublicKey, message, signature []byte) bool {
+		if key.Equal(identity.SharedKey) {
+			usesShared.Store(true)
+		}
+		return ed25519.Verify(key, message, signature)
+	})
+	if err == nil {
+		s.unanchored = usesShared.Load() && !identity.SharedKey.Equal(s.ledger.Keys().RetiredKey())
+	}
+	return s, err
 }
 
 // OpenKeyless opens an export by the keys that it names itself. One that it does not name is taken to have signed all that it should.

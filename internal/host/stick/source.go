@@ -27,7 +27,7 @@ type Source struct {
 	faults []error
 	// shelved is all that a node had of branches when it was first opened, readable or not.
 	shelved stretch.Set
-	// unanchored says that it was opened without the key of its site, or the shared key of a term, so a forger could have signed it all.
+	// unanchored says that it was opened without the key of its site, or has a term under a shared key that the site has not named, so a forger could have signed it all.
 	unanchored bool
 }
 
@@ -104,8 +104,8 @@ func openRunning(config ledger.Config, ask func() notice.Notice, pause func()) (
 }
 
 // openFolder opens the log in a node's folder. The node may be running.
-func openFolder(nodeFolder string, identity *site.Identity) (*Source, error) {
-	return openRunning(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(nodeFolder))},
+func openFolder(nodeFolder string, identity *site.Identity, verify site.Verifier) (*Source, error) {
+	return openRunning(ledger.Config{Identity: identity, Verify: verify, FS: vfs.ReadFolder(logFolder(nodeFolder))},
 		func() notice.Notice { return notice.Read(nodeFolder) }, func() { time.Sleep(savePause) })
 }
 
