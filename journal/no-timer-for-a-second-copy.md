@@ -22,7 +22,7 @@ One proof must still do where the site has no room for two copies ([K8](bugs/K8.
 | Every member on the roster | A tablet that never leaves its box would stop a small site for good. |
 | **Also spares that have ever run, and members that had room for everything when they last answered in this term** | Chosen. Spares are known from the signed facts, which outlast restarts. |
 
-A post that was replaced does not count until it answers again. It is usually destroyed, and every takeover would otherwise need a revocation before the tablets could shed.
+A post that was replaced does not count against a full disk until it answers again. It is usually destroyed, and every takeover would otherwise need a revocation before the tablets could shed.
 An answer to the roll now has the member's true room, so that a remembered one lapses when the stream outgrows it.
 
 ## What a silent member is worth

@@ -14,7 +14,7 @@ A node tells each new neighbour its room, so a small tablet that is off holds no
 
 **Cost.** On a site with no other room for two copies, tablets go over their quotas while a roomy member is off. The state file grows by about 150 bytes, and each new link costs one more message and one save.
 
-**What the rule allows.** An operator who forces a promotion gives up on all who are silent. A disk that is really full waits for every silent member with room (`TestFullDisksWaitForALargeTabletThatWentOffBeforeAnyRoll`) but a post that has been replaced. That one keeps the history up to its end, and else each takeover would stop a site of small disks.
+**What the rule allows.** An operator who forces a promotion gives up on all who are silent. A disk that is really full waits for every silent member with room (`TestFullDisksWaitForALargeTabletThatWentOffBeforeAnyRoll`) but a post that has been replaced and has answered no roll since. That one keeps the history up to its end, and else each takeover would stop a site of small disks.
 
 **A wrong turn.** Counting the silent was undone once, because the audit's `branch-beyond-quotas` stayed over its quota: small tablets across a split passed for large ones. That case was then staged with a restart, which relied on the forgetting. With rooms told on meeting, it has its first staging back.
 

@@ -16,20 +16,65 @@ type meetings struct {
 	// Since is the last forced promotion, by which an operator gave up on all who were silent.
 	Since TermID             `json:",omitzero"`
 	Rooms map[site.ID]uint32 `json:",omitempty"`
+	// Returned has the former posts that count as any other member.
+	Returned []site.ID `json:",omitempty"`
 }
 
 // meet tells a new neighbour this node's room, which it takes for unlimited until then.
 func (l *replica) meet(n *neighbour) {
 	l.history.plan.Told(n.id, keep.Unlimited)
 	l.state.Met.Rooms = l.history.plan.Meetings()
-	if room := l.room(); room != keep.Unlimited {
-		l.tell(n, 1, message.Encode(message.Roll{}, binary.BigEndian.AppendUint32(nil, room)), control.Soon)
+	l.tellRoom(n)
+}
+
+func (l *replica) tellRoom(n *neighbour) {
+	room := l.room()
+	if room == keep.Unlimited {
+		return
+	}
+	tail := binary.BigEndian.AppendUint32(nil, room)
+	if told := l.history.told; told.Room > 0 {
+		tail, _ = binary.Append(tail, binary.BigEndian, told) // it is of a fixed size
+	}
+	l.tell(n, 1, message.Encode(message.Roll{}, tail), control.Soon)
+}
+
+// hearsay names the roomiest member that a node knows of, so that a small one which leaves does not take the only word of it along.
+type hearsay struct {
+	ID   site.ID
+	Room uint32
+	// Since is the epoch of the teller's last forced promotion, so that those who were given up on stay forgotten.
+	Since uint64
+}
+
+// shareRoomiest takes in the neighbours' hearsay, and tells them this node's if that has changed.
+func (l *replica) shareRoomiest() {
+	h, since := &l.history, l.state.Met.Since.Nonce
+	for _, n := range l.neighbours {
+		if word := h.heard[n.id]; word.Room > 0 && word.Since == since && !l.keys.Revoked(word.ID) {
+			h.plan.HeardOf(word.ID, word.Room)
+		}
+	}
+	if id, room := h.plan.Roomiest(l.room()); room > 0 && h.told != (hearsay{id, room, since}) {
+		h.told = hearsay{id, room, since}
+		for _, n := range l.neighbours {
+			l.tellRoom(n)
+		}
 	}
 }
 
 // heardRoom saves what a neighbour has told, also on an idle site.
-func (l *replica) heardRoom(now time.Duration, from *neighbour, room uint32) {
-	l.history.plan.Told(from.id, room)
+func (l *replica) heardRoom(now time.Duration, from *neighbour, tail []byte) {
+	h := &l.history
+	h.plan.Told(from.id, binary.BigEndian.Uint32(tail))
+	var word hearsay
+	if _, err := binary.Decode(tail[4:], binary.BigEndian, &word); err == nil {
+		if h.heard == nil {
+			h.heard = map[site.ID]hearsay{}
+		}
+		h.heard[from.id] = word
+	}
+	l.shareRoomiest()
 	l.state.Met.Rooms, l.state.stale = l.history.plan.Meetings(), true
 	l.choresBy(now + lazyMarkSave)
 }
@@ -53,7 +98,8 @@ func (l *replica) noteMet() {
 	for _, n := range l.neighbours {
 		plan.Met(n.id)
 	}
-	m.Rooms, l.history.metIn = plan.Meetings(), l.term.ID()
+	l.shareRoomiest()
+	m.Rooms, m.Returned, l.history.metIn = plan.Meetings(), plan.Returned(), l.term.ID()
 }
 
 func (l *replica) isNeighbour(id site.ID) bool {

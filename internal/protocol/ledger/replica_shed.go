@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -32,7 +31,9 @@ type shedding struct {
 	quota  int64  // less the digests' share
 	grown  uint64 // packets taken since the disk was last measured
 	shedAt time.Duration
-	metIn  TermID // at the last noteMet
+	metIn  TermID              // at the last noteMet
+	told   hearsay             // to the neighbours
+	heard  map[site.ID]hearsay // from each
 }
 
 // SegmentRoom is what a segment of that shape may take of a quota or a disk, with its digests.
@@ -201,7 +202,7 @@ func (l *replica) handOver(now time.Duration) bool {
 }
 
 func (l *replica) newKeeper() *keep.Keeper {
-	return keep.New(l.me.ID, l.log.SegmentPackets(), keeperHost{l}).Remember(l.state.Met.Rooms)
+	return keep.New(l.me.ID, l.log.SegmentPackets(), keeperHost{l}).Remember(l.state.Met.Rooms, l.state.Met.Returned)
 }
 
 // keeperHost is the replica as a keep.Node.
@@ -260,8 +261,8 @@ func (h keeperHost) Trust(id site.ID, credential, raw []byte) keep.Trust {
 }
 
 func (l *replica) heardOfKeeping(now time.Duration, from *neighbour, raw []byte) {
-	if _, room, ok := message.Decode[message.Roll](raw); ok && len(room) == 4 {
-		l.heardRoom(now, from, binary.BigEndian.Uint32(room))
+	if _, tail, ok := message.Decode[message.Roll](raw); ok && len(tail) >= 4 {
+		l.heardRoom(now, from, tail)
 	} else if l.history.plan.Hear(now, raw, func(subject uint64) { l.tellOthers(from, subject, raw, control.Soon) }) {
 		l.shedBy(now + shedGap/100)
 	}

@@ -150,3 +150,45 @@ func TestARestartAddsNothingToTheRoomOfATabletThatIsOff(t *testing.T) {
 		t.Errorf("it saves %v", rooms)
 	}
 }
+
+func TestALargeTabletCountsThoughItLeftWithTheSmallOnesThatLinkedIt(t *testing.T) {
+	m, p := shortOfRoom(t, append(slices.Clone(triangleAndOne), [2]int{3, 4}, [2]int{4, 5}), 2, 5)
+	m.quota = 100 * segmentBytes
+	m.start(5)
+	m.quota = 2 * segmentBytes
+	p.publish(10)
+	m.run(5 * time.Second)
+	for id := 3; id <= 5; id++ {
+		m.crash(id)
+	}
+	m.restart(0, 1, 2)
+	p.publish(5 * smallSegment)
+	m.run(time.Minute)
+	if n, found := m.firstOnNoneOf(1, 2); found {
+		t.Fatalf("no tablet has packet %d", n)
+	}
+}
+
+func TestFullDisksWaitForAFormerPostThatHasAnsweredSince(t *testing.T) {
+	for _, restarted := range [][]int{nil, {1, 2, 3}} {
+		m, p := shortOfRoom(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}}, 0)
+		m.makeSpare(3)
+		for _, n := range m.nodes[1:3] {
+			n.disk.SetCapacity(4 * segmentBytes)
+		}
+		p.publish(10)
+		m.run(5 * time.Second)
+		m.promote(3)
+		m.awaitState(3, StateAccepting)
+		p.post = 3
+		p.publish(4 * smallSegment)
+		m.run(20 * time.Second)
+		m.crash(0)
+		m.restart(restarted...)
+		p.total += 10 * smallSegment
+		m.run(3 * time.Minute)
+		if reason := m.status(3).Reason; !strings.Contains(reason, "no word from "+m.nodes[0].identity.Name) {
+			t.Errorf("after restarts of %v, the post says %q", restarted, reason)
+		}
+	}
+}

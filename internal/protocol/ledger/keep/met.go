@@ -20,6 +20,31 @@ func (k *Keeper) Told(id site.ID, room uint32) {
 	k.rooms[id] = Self{Room: max(room, Recent)}.oldRoom()
 }
 
+// HeardOf gives what another's Roomiest gave. A member's own word counts for more.
+func (k *Keeper) HeardOf(id site.ID, room uint32) {
+	if _, met := k.rooms[id]; !met && id != k.own.ID && len(k.rooms) < mostHeard {
+		k.rooms[id] = room
+	}
+}
+
+// Roomiest is the member that has told of most room, if that is more than this node's own for all segments. Else room is 0.
+func (k *Keeper) Roomiest(own uint32) (roomiest site.ID, room uint32) {
+	for id, r := range k.rooms {
+		if r != Unlimited && r > (Self{Room: own}).oldRoom() && (r > room || r == room && id < roomiest) {
+			roomiest, room = id, r
+		}
+	}
+	return roomiest, room
+}
+
+// Returned lists the former posts that have answered since they last led.
+func (k *Keeper) Returned() []site.ID { return slices.Clone(k.returned) }
+
+// isReplaced reports that a member has been the post, and has not answered since.
+func (k *Keeper) isReplaced(id site.ID) bool {
+	return slices.Contains(k.self.Posts, id) && !slices.Contains(k.returned, id)
+}
+
 // ForgetMet undoes the Met of each member but those to keep.
 func (k *Keeper) ForgetMet(keeps func(site.ID) bool) {
 	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return !keeps(id) })
@@ -38,8 +63,9 @@ func (k *Keeper) Meetings() map[site.ID]uint32 {
 	return rooms
 }
 
-// Remember takes what Meetings gave.
-func (k *Keeper) Remember(rooms map[site.ID]uint32) *Keeper {
+// Remember takes what Meetings and Returned gave.
+func (k *Keeper) Remember(rooms map[site.ID]uint32, returned []site.ID) *Keeper {
+	k.returned = slices.Clone(returned)
 	maps.Copy(k.rooms, rooms)
 	return k
 }

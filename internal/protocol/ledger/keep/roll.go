@@ -95,7 +95,8 @@ type Keeper struct {
 	own, said answer
 	saidAt    time.Duration
 	// rooms has the members that this node has met or heard answer, and their room as last heard. It is Unlimited until then.
-	rooms map[site.ID]uint32
+	rooms    map[site.ID]uint32
+	returned []site.ID // see Returned
 
 	shedder
 	proofs
@@ -148,6 +149,9 @@ func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) 
 	if _, met := k.rooms[heard.ID]; met || heard.Room >= heard.Old && len(k.rooms) < mostHeard {
 		k.rooms[heard.ID] = heard.Room
 	}
+	if heard.ID != k.self.Post && k.isReplaced(heard.ID) {
+		k.returned = append(k.returned, heard.ID)
+	}
 	heard.Room = usefulRoom(heard)
 	a := answer{heard, missed, decodeRuns(runs, k.segment), control.Never}
 	if heard.Round != k.round {
@@ -195,6 +199,7 @@ func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (
 	}
 	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return gone(id) })
 	k.Met(self.Post)
+	k.returned = slices.DeleteFunc(k.returned, func(id site.ID) bool { return id == self.Post })
 	k.forgetProofs(now, gone)
 	before := len(k.answers)
 	k.answers = slices.DeleteFunc(k.answers, func(a answer) bool { return a.Epoch != self.Epoch || now >= a.dropAt || gone(a.ID) })
@@ -247,7 +252,7 @@ func (k *Keeper) describe(self Self) {
 	if own.Room = usefulRoom(own.Holding); len(silent) > 0 {
 		own.Misses = message.FormerPost
 	}
-	if tablets := slices.DeleteFunc(silent, func(id site.ID) bool { return slices.Contains(self.Posts, id) }); len(tablets) > 0 {
+	if tablets := slices.DeleteFunc(silent, k.isReplaced); len(tablets) > 0 {
 		own.Misses, own.missed = message.OtherMember, slices.Min(tablets)
 	}
 	own.held = self.Held.Clip(store.Span{To: uint64(own.Old) * k.segment})

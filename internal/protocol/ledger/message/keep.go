@@ -16,6 +16,7 @@ const (
 )
 
 // Roll floods a call for every member's Holding. One with a tail calls nobody: that tells a new neighbour the sender's room, in segments (4).
+// If the sender knows of a roomier member, there follow its number (4), its room for old segments (4) and the last forced epoch (8).
 type Roll struct{ Round uint32 }
 
 // Holding is a member's one answer in a round. The stream has so many Old segments, and it has Room for
@@ -30,7 +31,7 @@ type Holding struct {
 // Absentee is a member which another has met, which is silent, and which may have room for all the old segments.
 type Absentee uint8
 
-// FormerPost says that each such member has been the post. With OtherMember, the tail starts with the number of one that has not (4).
+// FormerPost says that each such member has been the post, and has not answered since. With OtherMember, the tail starts with the number of another (4).
 const (
 	NoAbsentee Absentee = iota
 	FormerPost
