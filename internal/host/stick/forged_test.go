@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
 )
 
@@ -83,7 +84,7 @@ func TestReadGivesNothingThatTheNamedSiteMayNotHaveSigned(t *testing.T) {
 // Nothing signs the shared key that a folder's identity names.
 func TestReadTakesNoSharedKeyOnTheWordOfTheFolderThatItReads(t *testing.T) {
 	s, _ := exported(t)
-	opening := s.opening(100, nil)
+	opening := message.Opening{Term: laterTerm, Parent: s.nodes[0].Status(s.now).Term, First: 100, Before: 100}
 	s.stop()
 	own, folder := Reading{Site: hex.EncodeToString(s.members[0].Site[:])}, s.Folder("one")
 	authority, err := s.Authority()
@@ -94,7 +95,7 @@ func TestReadTakesNoSharedKeyOnTheWordOfTheFolderThatItReads(t *testing.T) {
 	if honest, _, err := readCounting(t, folder, own); honest != 300 || err != nil {
 		t.Fatalf("with no term under that key it gave %d updates, and %v", honest, err)
 	}
-	s.tell("one", opening)
+	s.tell("one", message.NewNotary(forger.Site, nil).Sign(forger.SignSecret, opening, nil))
 	if honest, _, err := readCounting(t, folder, own); honest > 0 || !errors.Is(err, ErrNotOfSite) {
 		t.Errorf("it gave %d updates, and %v", honest, err)
 	}
