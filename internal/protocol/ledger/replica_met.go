@@ -33,7 +33,7 @@ func (l *replica) tellRoom(n *neighbour) {
 		return
 	}
 	tail := binary.BigEndian.AppendUint32(nil, room)
-	if told := l.history.told; told.Room > 0 {
+	if told := l.history.told; told.isNewsTo(n) {
 		tail, _ = binary.Append(tail, binary.BigEndian, told) // it is of a fixed size
 	}
 	l.tell(n, 1, message.Encode(message.Roll{}, tail), control.Soon)
@@ -47,6 +47,8 @@ type hearsay struct {
 	Since uint64
 }
 
+func (h hearsay) isNewsTo(n *neighbour) bool { return h.Room > 0 && h.ID != n.id }
+
 // shareRoomiest takes in the neighbours' hearsay, and tells them this node's if that has changed.
 func (l *replica) shareRoomiest() {
 	h, since := &l.history, l.state.Met.Since.Nonce
@@ -55,10 +57,12 @@ func (l *replica) shareRoomiest() {
 			h.plan.HeardOf(word.ID, word.Room)
 		}
 	}
-	if id, room := h.plan.Roomiest(l.room()); room > 0 && h.told != (hearsay{id, room, since}) {
+	if id, room := h.plan.Roomiest(l.room()); h.told != (hearsay{id, room, since}) {
 		h.told = hearsay{id, room, since}
 		for _, n := range l.neighbours {
-			l.tellRoom(n)
+			if h.told.isNewsTo(n) {
+				l.tellRoom(n)
+			}
 		}
 	}
 }
