@@ -9,10 +9,13 @@
 
 **Cause.** [An earlier fix](unheard-room-is-not-counted.md) had each node tell its neighbours its own room. So the others knew that the relay was too small to wait for, and only the relay knew of the large tablet. Before that, its silence had stood for all behind it.
 
-**Fix.** With its own room, a node names the roomiest member that it knows of, if that has more. It does so again when that changes, so the word crosses any chain of small tablets, and each saves it.
+**Fix.** Until a roll is called, whose answers tell everyone, and with its own room, a node names the roomiest member that it knows of, if that has more. It does so again when that changes, so the word crosses any chain of small tablets, and each saves it.
 Hearsay fills in only a member that is unknown, and is ignored unless both nodes have the same last forced promotion.
 
 **What lost.** Counting every silent neighbour against a quota again would keep small tablets across a split over their quotas for good.
+Passing the word on after a roll too, and to the member that it names, moved the timing of the kept trial `7541277`, which then broke `admission`. That was not traced; the trial [fails on some seeds](kept-trials-pass-by-luck.md) anyway.
 
-**Cost.** 16 more bytes on a new link, and one message on each link when a roomier member becomes known. A site whose tablets have equal room sends what it did.
+**Not tried.** A large tablet may have left before its relay first meets a site whose rolls have begun. The relay's answers then name it as silent, but by the code the others do not remember that once the relay has left too.
+
+**Cost.** Before the first roll, 16 more bytes on a new link, and one message on each link when a roomier member becomes known. A site whose tablets have equal room sends what it did.
 A tablet that loses room and leaves before the next roll still counts as large beyond its neighbours, until it answers, is revoked or a promotion is forced.
