@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 103
+## Open: 105
 
 | Kind | Bug |
 | --- | --- |
@@ -50,11 +50,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a restart, `cot-in` drops the exact copy of a cancellation that had given way](restarted-bridge-drops-a-kept-alerts-end.md) |
 | wrong | [After a lost disk, a retried report beats a later SOS from the other side of a split](retry-across-a-split-undoes-a-later-sos.md) |
 | wrong | [After a lost disk, a retried report beats a later SOS that a neighbour brings](retry-passes-a-kept-sos.md) |
+| wrong | [A recognised retry can still beat a later report, if the tablet's log does not show its first try](retry-that-the-log-cannot-date-stands-as-new.md) |
 | wrong | [A map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
 | wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
 | wrong | [A slow spare that has been off for long, and then hears no post, dates its values too early](slow-spare-on-a-quiet-site-dates-values-too-early.md) |
 | wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
+| wrong | [A tablet that cannot read its fates at a start writes over them](unreadable-fates-are-overwritten.md) |
 | wrong | [After `promote`, a value that a retry had replaced is delivered a second time](value-comes-again-after-a-split.md) |
 | wrong | [After a three-way split whose losers meet first, a stale retry can come as the newest value, and the true one again, though all sides are in reach](value-comes-again-though-all-sides-are-in-reach.md) |
 | hang | [A stranded branch reaches no reader on a side where no spare can renumber it](branch-waits-for-three-disks.md) |
@@ -126,7 +128,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1171
+## Fixed: 1179
 
 | Kind | Bug |
 | --- | --- |
@@ -182,6 +184,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`--follow` with no key took another subject's position](follow-with-no-key-takes-another-subjects-position.md) |
 | loss | [A keyed retry that its tablet had forgotten replaced a newer report that was still queued](forgotten-retry-replaces-a-newer-report.md) |
 | loss | [A full disk kept `cot-in` from starting, even after it had room again](full-disk-stops-cot-in.md) |
+| loss | [Full disks shed down to one copy while a former post that had run on as the spare was off](full-disks-do-not-wait-for-a-former-post-that-is-a-spare.md) |
 | loss | [Full tablets deleted true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
 | loss | [A change of post forgets the tablets that a promotion went without](hand-back-forgets-the-unanswered-tablets.md) |
 | loss | [The account of what branches owe missed some debts, and could not pay its thirteenth](holder-leaves-and-export-passes.md) |
@@ -189,6 +192,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
 | loss | [A boat that sank on a split's losing side lost its routine reports](kept-reports-never-come-after-a-split.md) |
 | loss | [A killed cot-out lost an SOS that it had read](killed-cot-out-loses-an-sos.md) |
+| loss | [Tablets shed down to one copy after a large tablet had left with the small one that linked it](large-tablet-behind-a-small-one-is-forgotten.md) |
 | loss | [A tablet shed the last copy a few seconds after the post's file was cut](last-copy-is-shed-after-the-posts-file-is-cut.md) |
 | loss | [A late acknowledgement is dropped at once](late-acknowledgement-is-dropped-at-once.md) |
 | loss | [A proof that was held up on its way looks fresh](late-proof-looks-fresh.md) |
@@ -345,6 +349,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A device that was enrolled again vouched for its own thief](re-enrolled-spare-lets-in-its-thief.md) |
 | security | [A device that was enrolled again took over on its thief's promotion](re-enrolled-spare-takes-over-by-itself.md) |
 | security | [`read` printed an update that somebody had altered on the stick, and exited 0](read-prints-a-forged-update.md) |
+| security | [`read --site` printed a forged order from a folder that named a shared key of its own](read-site-trusts-a-key-in-the-folder-that-it-reads.md) |
 | security | [A post that had not heard of a revocation made a thief's updates its own](recovered-thief-stays-in-an-honest-term.md) |
 | security | [The rescue of a crew's branch published the thief's updates beneath it](recovery-lets-in-a-revoked-thief.md) |
 | security | [`republish` admitted carried updates by number, so a thief with a changed program could swap them](republish-admits-by-number.md) |
@@ -510,6 +515,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that hung for 45 s passed on real processes](frozen-post-passes-in-cluster.md) |
 | wrong | [`cot-out` cancelled a true emergency that its tablet had not kept](full-card-cancels-a-true-alarm.md) |
 | wrong | [A post with a full disk was blamed for its rate](full-disk-is-blamed-on-the-mesh.md) |
+| wrong | [A full disk makes a tablet forget a recent fate](full-disk-makes-a-tablet-forget-a-recent-fate.md) |
 | wrong | [An update that was never sent was said to have no answer](full-window-is-blamed-on-admission.md) |
 | wrong | [`file get` moved another command's half-saved file into place](get-renames-anothers-half-file.md) |
 | wrong | [A file whose last line was half written was refused for good](growing-file-is-refused-for-good.md) |
@@ -687,6 +693,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A true SOS that a stolen spare had accepted read WITHDRAWN, beside its second copy](real-sos-is-marked-withdrawn.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [The simulator did not know that a frozen tablet had had an order on another branch](receipt-of-a-frozen-tablet-is-unproved.md) |
+| wrong | [A recognised retry is sent again after a split, over a later SOS](recognised-retry-is-sent-again-over-a-later-sos.md) |
 | wrong | [The record lost rows in a spreadsheet](record-loses-rows-in-a-spreadsheet.md) |
 | wrong | [A recovered file is listed before its parts](recovered-file-is-listed-before-its-parts.md) |
 | wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
@@ -760,6 +767,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A retry across a split restores an old file](retry-across-a-split-restores-an-old-file.md) |
 | wrong | [A tablet that has lost its disk restates a retried report over a later SOS](retry-from-an-empty-disk-undoes-a-later-sos.md) |
 | wrong | [After a branch, a retry on the winning side lets an older value replace the newest](retry-lets-an-older-stranded-value-beat-the-newest.md) |
+| wrong | [The retry of a report that lost its subject is restated over a later SOS](retry-of-a-subjectless-report-undoes-a-later-sos.md) |
 | wrong | [A request that is repeated on the losing side of a branch brings back its older value](retry-on-the-losing-side-supersedes-a-newer-value.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
 | wrong | [A folder that came back gave a new name to the last reading that another bridge had confirmed](returning-folder-renames-the-last-confirmed-reading.md) |
@@ -823,6 +831,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A spare with a wrong date ended every expiring subject while it stood in](spares-wrong-clock-ends-every-closure.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
 | wrong | [A split can leave an empty update that nobody published beside a keyed report or a file](split-leaves-an-empty-update.md) |
+| wrong | [A split makes a tablet forget fates early](split-makes-a-tablet-forget-fates-early.md) |
 | wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | wrong | [A reading that both sides of a split had published came again when it healed](split-repeats-what-both-sides-had.md) |
 | wrong | [In a split, the two posts' bridges both published a backlog](split-with-a-backlog-repeats-readings.md) |
@@ -882,6 +891,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
 | wrong | [A session that had never been subscribed was given topics, and doubled their readings](unused-session-is-subscribed-and-doubles-readings.md) |
 | wrong | [After an upgrade, a standing SOS is in ATAK's chat twice, and stays in the map's panel once it has ended](upgrade-repeats-an-sos-and-never-ends-it.md) |
+| wrong | [After the upgrade, a tablet restates an old retry over a later SOS](upgrade-restates-an-old-retry-over-a-later-sos.md) |
 | wrong | [A tablet that returns after the upgrade could make a branch owed that the third release had recovered](upgrade-revives-a-paid-debt.md) |
 | wrong | [After an upgrade, an earlier acknowledgement of an SOS is confirmed but not listed](upgraded-acknowledgement-of-an-sos-is-confirmed-and-not-listed.md) |
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
