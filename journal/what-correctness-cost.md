@@ -65,3 +65,17 @@ A fourth round, against dd9fb38, gave these. 64 programs lose 18% at the median,
 | 64 | 7,004; 6,225; 7,397 | 5,883; 5,371; 5,497 | -22% |
 
 The whole run took 9% more processor time. The ranges overlap for 100 bytes, and for 3 and 8 programs. All the fixes were timed together.
+
+The last code, 29974da3, was timed in the same way.
+
+| case | 89f110f | with the fixes | change of the median |
+| --- | --- | --- | --- |
+| Flat out, 100 bytes | 166,632; 183,950; 173,359 | 184,939; 159,174; 163,511 | -6% |
+| Flat out, 1 KB | 38,719; 37,841; 36,515 | 26,757; 30,837; 24,295 | -29% |
+| 1 program that waits | 454; 403; 393 | 437; 388; 390 | -3% |
+| 2 | 491; 436; 462 | 477; 442; 462 | 0% |
+| 3 | 693; 618; 669 | 652; 683; 682 | +2% |
+| 8 | 1,584; 1,554; 1,820 | 1,687; 1,640; 1,610 | +4% |
+| 64 | 7,474; 7,242; 7,428 | 5,670; 5,923; 6,242 | -20% |
+
+It took 11% more processor time. Only the losses at 1 KB and with 64 programs are outside the spread. The worst run at 1 KB is 36% under the earlier release's median. Which fix costs that was not traced.
