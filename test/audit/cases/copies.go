@@ -139,7 +139,14 @@ func (s *site) withhold() string {
 }
 
 func dismiss(s *site) {
-	s.run("republish", s.withhold(), "--dismiss", s.at(post))
+	name := s.withhold()
+	// A dismissal covers only what the operator was shown, and the post has just restarted.
+	s.await(patience, func() string {
+		var got struct{ Warnings []string }
+		s.ask(post, "/v1/status", &got)
+		return unless(strings.Contains(fmt.Sprint(got.Warnings), "updates so far: 100"), "the post says %q", got.Warnings)
+	})
+	s.run("republish", name, "--dismiss", s.at(post))
 	s.awaitWithheld(post, -1)
 	for _, label := range series("east", 100) {
 		delete(s.accepted, label)
