@@ -86,13 +86,16 @@ func (n *Node) RemoveFile(ctx context.Context, name string) (Outcome, error) {
 }
 
 func (n *Node) RemoveFileOnce(ctx context.Context, key, name string) (Outcome, error) {
-	var leads bool
-	n.turn(func(now time.Duration) { leads = n.core.Ledger().Confirmed(now) })
+	var leads, confirmed bool
+	n.turn(func(now time.Duration) { leads, confirmed = n.core.Ledger().Leads(), n.core.Ledger().Confirmed(now) })
 	err := CheckFileName(name)
-	if leads { // any other node, and a post with no witnesses, may be behind, and says below that it takes nothing
+	if leads { // any other node may be behind, and says below that it is not the post
 		_, _, err = n.findFile(ctx, name)
 	}
-	if err != nil {
+	if errors.Is(err, ErrNoFile) && !confirmed {
+		unsure := Outcome{Verdict: Refused, Untaken: true, RetryAfter: time.Second, Reason: "this post has no such file, but too few nodes confirm that it is still the post"}
+		return unsure, &PublishError{unsure}
+	} else if err != nil {
 		return refusal(err), err
 	}
 	removal, _ := packet.Label{Subject: files.Prefix + name, Removes: true}.Prefix(nil) // a name is short enough

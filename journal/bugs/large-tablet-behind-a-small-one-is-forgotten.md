@@ -15,7 +15,7 @@ Hearsay fills in only a member that is unknown, and is ignored unless both nodes
 **What lost.** Counting every silent neighbour against a quota again would keep small tablets across a split over their quotas for good.
 Passing the word on after a roll too, and to the member that it names, moved the timing of the kept trial `7541277`, which then broke `admission`. That was not traced; the trial [fails on some seeds](kept-trials-pass-by-luck.md) anyway.
 
-**Not tried.** A large tablet may have left before its relay first meets a site whose rolls have begun. The relay's answers then name it as silent, but by the code the others do not remember that once the relay has left too.
+**What is left.** A large tablet may have left [before its relay meets a site whose rolls have begun](room-that-only-a-late-relay-knew-of.md).
 
 **Cost.** Before the first roll, 16 more bytes on a new link, and one message on each link when a roomier member becomes known. A site whose tablets have equal room sends what it did.
 A tablet that loses room and leaves before the next roll still counts as large beyond its neighbours, until it answers, is revoked or a promotion is forced.

@@ -9,6 +9,6 @@
 
 **Cause.** The node denied a file whenever it took itself for the post.
 
-**Fix.** It does so only while two witnesses confirm it. Otherwise it answers as it does to any update. [For 5 s](replaced-post-counts-as-current.md) it can still be wrong.
+**Fix.** It does so only while two witnesses confirm it. Otherwise it [asks for a retry](remove-of-a-wrong-name-succeeds.md). [For 5 s](replaced-post-counts-as-current.md) it can still be wrong.
 
 **Cost.** At a post with no witnesses, a mistyped name is not told at once.

@@ -1,4 +1,4 @@
-# A CoT sender that calls again can pass its own backlog, so that units move back
+# A CoT sender that calls again can pass its own backlog, so that units move back, and with equal times a cancellation clears a newer alert
 - State: open
 - Kind: wrong
 - Case: N91

@@ -238,7 +238,8 @@ func TestAPostThatMayHaveBeenReplacedDoesNotSayThatThereIsNoFileToRemove(t *test
 	mesh := meshtest.Start(t, 3)
 	mesh.Nodes[1].Stop()
 	mesh.Nodes[0].Await("the loss of its witnesses", func(s tidecast.Status) bool { return !s.Accepting })
-	if _, err := mesh.Nodes[0].RemoveFile(meshtest.Context(t), "plan"); !errors.As(err, new(*tidecast.PublishError)) {
+	outcome, err := mesh.Nodes[0].RemoveFile(meshtest.Context(t), "plan")
+	if !errors.As(err, new(*tidecast.PublishError)) || !outcome.Untaken || !strings.Contains(outcome.Reason, "has no such file, but") {
 		t.Errorf("it answers %v", err)
 	}
 }

@@ -192,3 +192,27 @@ func TestFullDisksWaitForAFormerPostThatHasAnsweredSince(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeTabletCountsThoughOnlyALateRelayHadMetIt(t *testing.T) {
+	m, p := shortOfRoom(t, append(slices.Clone(triangleAndOne), [2]int{3, 4}), 2, 3, 4)
+	p.publish(5 * smallSegment)
+	m.run(20 * time.Second)
+	m.partition(3, 4)
+	m.start(3)
+	m.quota = 100 * segmentBytes
+	m.start(4)
+	m.quota = 2 * segmentBytes
+	m.run(10 * time.Second)
+	m.crash(4)
+	m.partition()
+	m.run(20 * time.Second)
+	m.crash(3)
+	before := m.nodes[0].ledger.log.End()
+	p.publish(6 * smallSegment)
+	m.run(time.Minute)
+	for n := before; n < m.nodes[0].ledger.log.End(); n++ {
+		if !m.nodes[1].ledger.log.Has(n) && !m.nodes[2].ledger.log.Has(n) {
+			t.Skipf("open bug, journal/bugs/room-that-only-a-late-relay-knew-of.md: no tablet has packet %d", n)
+		}
+	}
+}
