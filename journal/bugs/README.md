@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 105
+## Open: 106
 
 | Kind | Bug |
 | --- | --- |
@@ -12,6 +12,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A killed `cot-out` loses the events that are still in its socket, or in their first sync](killed-cot-out-loses-its-socket.md) |
 | loss | [A folder that loses a report's file and its receipt loses the report in silence](report-and-receipt-vanish-in-silence.md) |
 | loss | [With an access list, mosquitto can drop readings between its restart and the bridge's next connection](restarted-broker-drops-readings.md) |
+| loss | [Tablets shed down to one copy though a large tablet is only off, if just one small tablet had met it and has left too](room-that-only-a-late-relay-knew-of.md) |
 | loss | [A routine report can be lost with its tablet's disk in its first half minute or more, though a neighbour is in reach, and a thief's reports past 64 MiB are not sent again](routine-report-has-one-copy.md) |
 | loss | [An MQTT bridge leaves the readings on its replaced topics, if another bridge has had one of them at the same time](topic-that-two-bridges-had-at-once-is-left-unread.md) |
 | security | [A crew that gives a tracker's uid as its own device's can end that tracker's alarm](crew-poses-as-a-tracker.md) |
@@ -52,7 +53,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a lost disk, a retried report beats a later SOS that a neighbour brings](retry-passes-a-kept-sos.md) |
 | wrong | [A recognised retry can still beat a later report, if the tablet's log does not show its first try](retry-that-the-log-cannot-date-stands-as-new.md) |
 | wrong | [A map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
-| wrong | [A CoT sender that calls again can pass its own backlog, so that units move back](silent-backlog-is-passed.md) |
+| wrong | [A CoT sender that calls again can pass its own backlog, so that units move back, and with equal times a cancellation clears a newer alert](silent-backlog-is-passed.md) |
 | wrong | [A slow spare that has been off for long, and then hears no post, dates its values too early](slow-spare-on-a-quiet-site-dates-values-too-early.md) |
 | wrong | [An alert whose first copy is in a hole of the log comes again](two-bridges-reorder-chat.md) |
 | wrong | [An older event replaces a newer one if two of three orders are wrong](two-wrong-orders-misplace-an-event.md) |
@@ -128,7 +129,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1179
+## Fixed: 1180
 
 | Kind | Bug |
 | --- | --- |
@@ -703,6 +704,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
 | wrong | [After a branch, the cancellation of an old order takes away a newer one on its subject](removal-of-an-old-alarm-takes-a-trackers-new-one.md) |
 | wrong | [The removal of an old SOS took a new one off every map](removal-of-an-old-sos-takes-a-new-one.md) |
+| wrong | [`file remove` of a name that did not exist succeeded at a post that was briefly out of touch](remove-of-a-wrong-name-succeeds.md) |
 | wrong | [A replaced post said that there was no file to remove](remove-trusts-a-replaced-post.md) |
 | wrong | [After an alarm had been removed, `cot-in` hid its uid's next one if a slower clock had timed it](removed-alarm-hides-the-next.md) |
 | wrong | [A tracker's removed alarm is drawn again at its next position](removed-alarm-is-drawn-again-at-the-next-position.md) |
