@@ -89,7 +89,8 @@ func TestARestartedSpareMendsItsLastBlockAndTakesOver(t *testing.T) {
 	m.awaitSureTerm(1)
 }
 
-func TestARestartedSpareTakesOverBeyondAHoleThatThePostHadResumedOver(t *testing.T) {
+// resumedOverAHole has published nothing since, and its spare is node 1.
+func resumedOverAHole(t *testing.T) *mesh {
 	m := newMesh(t, 1, fourInReach)
 	m.takeover = true
 	m.startAll()
@@ -104,9 +105,24 @@ func TestARestartedSpareTakesOverBeyondAHoleThatThePostHadResumedOver(t *testing
 	m.start(0, 2, 3)
 	m.run(30 * time.Second)
 	m.start(1)
+	return m
+}
+
+func TestARestartedSpareTakesOverBeyondAHoleThatThePostHadResumedOver(t *testing.T) {
+	m := resumedOverAHole(t)
 	m.offerUntilAnswered(0, 'b')
 	m.run(20 * time.Second)
 	m.crash(0, 1)
 	m.start(1)
 	m.awaitSureTerm(1)
+}
+
+func TestAPostResumesOverTheSameHoleAfterASecondPowerCut(t *testing.T) {
+	m := resumedOverAHole(t)
+	m.run(20 * time.Second)
+	m.crash(0, 1, 2, 3)
+	m.startAll()
+	if m.run(time.Minute); m.status(0).State != StateAccepting {
+		t.Errorf("it does not resume\n%s", m)
+	}
 }

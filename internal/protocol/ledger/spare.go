@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/lineage"
@@ -45,7 +46,11 @@ func (l *Ledger) holdsStream() bool {
 	if l.clerk.AwaitsBriefing() && l.log.Missing(packets) < min(l.mark.packets, l.log.End()) {
 		return false
 	}
-	return l.term != nil && !l.Behind() && (whole || l.history.backlog.LacksOnlyLost() || l.history.backlog.LacksOnly(l.state.PostLacks))
+	passed := l.state.PostLacks // of which one in the last block would leave a spare unable to open a term
+	if len(passed) > 0 && passed[len(passed)-1].To > packet.BlockStart(max(l.log.End(), 1)-1) {
+		passed = nil
+	}
+	return l.term != nil && !l.Behind() && (whole || l.history.backlog.LacksOnlyLost() || l.history.backlog.LacksOnly(passed))
 }
 
 func (h host) HeardPost() {

@@ -133,7 +133,6 @@ func (c *custody) recallArchived() {
 			if failures[i] != nil {
 				c.noteDamaged(f)
 			} else if r := c.restore(f, covers[i], contents[i]); r != nil {
-				r.Cursor = f.at
 				c.queueAgain(now, r)
 			}
 		}

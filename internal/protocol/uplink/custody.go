@@ -75,8 +75,7 @@ type kept struct {
 	carried  bool          // it was outdated, and has settled to make way for a later one
 	given    bool          // it is routine, and a keeper may have it
 	// isRetry says that it is accepted, but perhaps as an earlier try.
-	// firstIsLogged says that the node's own log has that try.
-	isRetry, firstIsLogged bool
+	isRetry bool
 	// unranked waits for the horizon. If that has changed its rank, the file has yet to follow.
 	unranked, reranked bool
 	// passes says that it is short, and does not wait for the long ones before it.

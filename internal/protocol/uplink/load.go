@@ -207,6 +207,5 @@ func (c *custody) restore(f filed, cover cover, content []byte) (r *kept) {
 	r.number, r.file, r.receipt, r.clock = f.number, f.file, f.receipt, cover.Clock
 	r.saved, r.marked, r.mayRepeat = true, strings.HasSuffix(f.file, unsentMark), true
 	r.left, r.isRetry = !r.marked, strings.HasSuffix(f.file, retryMark)
-	r.firstIsLogged = strings.HasSuffix(f.file, loggedMark+retryMark)
 	return r
 }

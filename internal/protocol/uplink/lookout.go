@@ -67,9 +67,9 @@ func (c *custody) watchStream(now time.Duration) {
 
 // acceptSeen leaves a report to ask the post, if the node cannot read whether it has kept its subject.
 func (c *custody) acceptSeen(now time.Duration, r *kept, at ledger.Cursor) {
-	if r.Subject == "" && (r.pieces == nil || r.isKeptRoutine()) {
+	if r.Subject == "" {
 		c.accept(now, r, at, true)
-	} else if u, known := c.Stream.UpdateAt(at.Seq); known || r.pieces != nil {
+	} else if u, known := c.Stream.UpdateAt(at.Seq); known {
 		c.acceptAs(now, r, at, detailOf(u, known))
 	}
 }
@@ -96,16 +96,12 @@ func (c *custody) acceptAs(now time.Duration, r *kept, at ledger.Cursor, detail 
 
 // mayBeAnotherTry goes by the key, where the detail names no try.
 func (r *kept) mayBeAnotherTry(detail []byte) bool {
-	label, _, _ := packet.CutPrefix(r.data) // this node wrote it
-	since := r.since
-	if r.pieces != nil {
-		label, since = r.pieces[0].label(), r.pieces[0].Since
-	}
+	label, _, _ := packet.CutPrefix(r.data) // this node wrote it, and a neighbour's has none
 	switch {
 	case label.Subject == "" || label.Rank.IsCopy():
 		return false
 	case len(detail) == 0 || string(detail) == noSubject:
-		return since&usedKey != 0
+		return r.since&usedKey != 0
 	}
 	return !bytes.Equal(detail, tryOf(label.Rank))
 }

@@ -32,19 +32,12 @@ func (c *custody) keepAccepted(r *kept) {
 	if r.file == "" && r.pieces == nil { // it has been sent again from memory
 		c.recordFate(r.Entry, r.number, c.fates.byID[r.ID].outdated)
 	}
-	c.markAccepted(r)
-	c.remember(r)
-}
-
-func (c *custody) markAccepted(r *kept) {
 	place := fmt.Sprintf(placeMark, r.Cursor.Term.Count, r.Cursor.Term.Nonce, r.Cursor.Seq)
-	if r.firstIsLogged = r.isRetry && c.loggedDetail(r.Cursor) != nil; r.firstIsLogged {
-		place += loggedMark
-	}
 	if r.isRetry {
 		place += retryMark
 	}
 	r.file, r.receipt = c.addPlace(r.file, place), c.addPlace(r.receipt, place)
+	c.remember(r)
 }
 
 func (c *custody) addPlace(from, place string) string {
@@ -126,16 +119,9 @@ func (c *custody) recallStranded(now time.Duration) {
 	}
 }
 
-// queueAgain leaves a retry to the rescue of the node's branch, which brings the first try with its true rank. A thief's branch has no rescue.
 func (c *custody) queueAgain(now time.Duration, r *kept) {
 	if c.find(name{r.lane, r.ID}) != nil {
 		c.dropFile(r)
-		return
-	}
-	if r.firstIsLogged && !c.Stream.Withholds(r.Cursor) {
-		if r.file != "" {
-			c.giveUp(r.takeFile(), false)
-		}
 		return
 	}
 	r.startAgain()

@@ -104,11 +104,6 @@ func (c *custody) seeRank(rank packet.Rank) {
 func (c *custody) foldOwn(now time.Duration, u ledger.Update) {
 	c.seeRank(u.Label.Rank)
 	c.subjects.count(u.Label.Subject, len(u.Body))
-	for _, r := range c.recall.reports {
-		if r.isRetry && r.Cursor == u.Cursor { // the post's answer came before the stream
-			c.markAccepted(r)
-		}
-	}
 	u.Body = slices.Clone(u.Body)
 	winner := u
 	loser, contested := c.restater.held[u.Label.Subject]

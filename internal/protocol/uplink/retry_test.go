@@ -78,45 +78,19 @@ func TestAnUnmarkedFileIsRestatedOnlyIfTheLogHasNoOtherTry(t *testing.T) {
 	}
 }
 
-func TestARetryIsLeftToTheRescueOfItsFirstTry(t *testing.T) {
-	for about, c := range map[string]struct {
-		photos                                       int
-		late, restart, kept, isFirst, thieved, again bool
-	}{
-		"in memory":              {},
-		"the stream comes later": {late: true, restart: true},
-		"after a restart":        {restart: true},
-		"from the archive":       {photos: 4, restart: true},
-		"a neighbour's copy":     {kept: true},
-		"a copy of the first":    {kept: true, isFirst: true, again: true},
-		"it is the first itself": {isFirst: true, again: true},
-		"a thief's word":         {thieved: true, again: true},
-	} {
-		s := newRetried(t)
-		retry := s.custody.queues[0].reports[0]
-		if s.logged, s.thieved = !c.late, c.thieved; c.isFirst {
-			s.first.Label.Rank.Tick = s.custody.ranks.last
-		}
-		if c.kept {
-			s.custody.remove(retry)
-			s.custody.add(ward([]*piece{s.custody.notary.seal(heading{ID: retry.ID, Count: 1, Urgent: true}, retry.data)}))
-		}
-		if s.answerWithFirst(); c.late {
-			s.logged = true
-			s.custody.foldOwn(0, s.first)
-		}
-		for range c.photos {
-			s.acceptAll(t, []Report{{Body: make([]byte, packet.MaxUpdate)}})
-		}
-		if c.restart {
-			s.Uplink = New(0, s.config)
-		}
-		if s.isSentAgain() != c.again {
-			t.Errorf("%s: it is sent again: %t", about, !c.again)
-		}
-		if fate := New(0, s.config).custody.fateOf(retry.ID).Fate; !c.again && !c.kept && fate != Accepted {
-			t.Errorf("%s: its fate is %q", about, fate)
-		}
+func TestARetryWhoseFirstTryIsInTheLogIsNotSentAgainAsNew(t *testing.T) {
+	s := newRetried(t)
+	s.logged = true
+	s.answerWithFirst()
+	showsBug(t, s.isSentAgain(), "recognised-retry-is-sent-again-over-a-later-sos")
+}
+
+// A rescue would not bring it, if the post that accepted it is revoked then or later.
+func TestARetryIsSentAgainThoughItsFirstTryIsInTheLog(t *testing.T) {
+	s := newRetried(t)
+	s.logged = true
+	if s.answerWithFirst(); !s.isSentAgain() {
+		t.Error("it has been given up")
 	}
 }
 

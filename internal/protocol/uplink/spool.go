@@ -24,8 +24,6 @@ const (
 	placeMark = ".at-%d-%x-%d"
 	// retryMark follows that, if the stream may have an earlier try in its place.
 	retryMark = ".retry"
-	// loggedMark comes between the two, if the node's own log has that try.
-	loggedMark = ".logged"
 	// goneMark comes last, once the file has been emptied to save room.
 	goneMark    = ".gone"
 	draftName   = "draft-report"
