@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 106
+## Open: 107
 
 | Kind | Bug |
 | --- | --- |
@@ -43,6 +43,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A late cancellation gives way to a newer alert of its uid for other addressees](other-addressees-alert-voids-a-cancellation.md) |
 | wrong | [A breach of a geofence hides an alarm that has the same uid](passed-breach-hides-an-alarm.md) |
 | wrong | [`subscribe --cursor` into a pipe can repeat 4,096 bytes, and skips what is left in the pipe if the command ends before its reader](pipe-repeats-or-loses-its-last-lines.md) |
+| wrong | [A recognised retry is sent again after a split, over a later SOS](recognised-retry-is-sent-again-over-a-later-sos.md) |
 | wrong | [A post that is cut off, and its tablets, may call themselves current for 5 s though a successor has accepted more. Four simulated stories did not show it again](replaced-post-counts-as-current.md) |
 | wrong | [A report or order changes its name if the site is upgraded during a split](report-changes-its-name-across-the-upgrade.md) |
 | wrong | [At a post that lacks history, a report in doubt can come twice, marked `may_repeat`](report-in-doubt-can-come-twice.md) |
@@ -129,7 +130,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1180
+## Fixed: 1182
 
 | Kind | Bug |
 | --- | --- |
@@ -260,6 +261,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
 | loss | [An order that both sides of a split logged loses the losing side's acknowledgements](retried-order-loses-acknowledgements.md) |
 | loss | [A retry of `file remove` took a version that had been put meanwhile](retried-remove-takes-a-later-file.md) |
+| loss | [A retried SOS was lost if the post that had accepted it was revoked after a split](retried-sos-is-lost-when-its-post-is-revoked.md) |
 | loss | [A retry after a restart drops a newer position](retry-after-a-restart-drops-a-newer-position.md) |
 | loss | [After an upgrade, a keyed retry of an old report drops a newer one that is queued](retry-after-the-upgrade-drops-a-newer-position.md) |
 | loss | [A folder that came back with a long backlog misread another bridge's offers](returning-folder-misreads-anothers-offers.md) |
@@ -694,7 +696,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A true SOS that a stolen spare had accepted read WITHDRAWN, beside its second copy](real-sos-is-marked-withdrawn.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [The simulator did not know that a frozen tablet had had an order on another branch](receipt-of-a-frozen-tablet-is-unproved.md) |
-| wrong | [A recognised retry is sent again after a split, over a later SOS](recognised-retry-is-sent-again-over-a-later-sos.md) |
 | wrong | [The record lost rows in a spreadsheet](record-loses-rows-in-a-spreadsheet.md) |
 | wrong | [A recovered file is listed before its parts](recovered-file-is-listed-before-its-parts.md) |
 | wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
@@ -954,6 +955,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [`file get` waited for ever at a frozen post](file-get-never-turns-from-a-frozen-post.md) |
 | hang | [A post that was over a second away was taken for dead](follow-never-starts-over-a-satellite.md) |
 | hang | [A member that served forged history could keep a tablet from an honest holder that was further away](forger-hides-a-further-holder.md) |
+| hang | [`file get` left a node that had the file for one that was far behind](get-leaves-the-node-that-has-the-file.md) |
 | hang | [If the panel dies during a hand-back, nothing is accepted until it or everybody answers](hand-back-waits-for-a-dead-panel.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
@@ -1025,6 +1027,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
 | hang | [A post doubts its whole log after the spare that outbid it is revoked](revoking-a-bidder-does-not-end-the-wait.md) |
 | hang | [A second branch kept a small tablet full for good](second-branch-wedges-a-small-tablet.md) |
+| hang | [A second power cut over a hole in the last block stopped the site](second-power-cut-over-a-hole-stops-the-site.md) |
 | hang | [A record that failed to read at two starts kept a post waiting](second-unread-start-keeps-a-post-waiting.md) |
 | hang | [No service started on a full or read-only card](service-never-starts-on-a-bad-card.md) |
 | hang | [A file that was set aside for its read errors froze the node](set-aside-file-freezes-the-node.md) |
