@@ -10,3 +10,5 @@ Each has a likely cause, but none was confirmed. The put may have been a keyed r
 No test can be written from what was kept. The only trace is seed 7007 for one of the puts, and a seed fixes that script's site and faults but not the timing of its processes. Nothing says how the urgent reader differed.
 
 Seed 7007 of the testers' script for history was run once more, with 25 nodes, 32 faults and 10,150 updates, and broke nothing. The put's likely cause has [a test of its own](retried-put-of-a-recovered-file-is-refused.md).
+
+A later tester showed [a keyed retry that is refused for good](retry-of-a-whole-file-is-told-lost.md), which may be that put.

@@ -31,6 +31,8 @@ type Events struct {
 	from           uint64
 	unread, missed store.Spans
 	rereadAt       time.Duration
+	// heldAtMiss is how many packets the log had up to the end of missed, when that was last read.
+	heldAtMiss uint64
 	// It has looked for rescues back to packet looked, which has lookedAfter updates before it.
 	looked, lookedAfter uint64
 	// By a hash of the subject, these have its last updates, and the latest event that readers get.
@@ -129,7 +131,8 @@ func (e *Events) reachForkOf(r packet.Record) {
 
 func (e *Events) readOn(now time.Duration) bool {
 	x := e.x
-	if now >= e.rereadAt {
+	// What has been mended must be read before anything is judged, since the post no longer counts it as a hole.
+	if now >= e.rereadAt || e.isMended() {
 		e.unread, e.missed = e.unread.With(e.missed), nil
 	}
 	for cost := 0; len(e.unread) > 0 && cost < eventStep; cost += packetCost {
@@ -142,7 +145,7 @@ func (e *Events) readOn(now time.Duration) bool {
 		if !whole {
 			held, _ := x.node.Log.NextHeld(end)
 			end = min(max(end, held), e.unread[0].To)
-			e.missed.Add(store.Span{From: n, To: end})
+			e.miss(store.Span{From: n, To: end})
 		}
 		e.unread.Remove(store.Span{From: n, To: end})
 		e.rereadAt = now + rereadGap
@@ -150,7 +153,18 @@ func (e *Events) readOn(now time.Duration) bool {
 	if x.Full() {
 		x.save(now)
 	}
-	return len(e.unread) == 0
+	return len(e.unread) == 0 && !e.isMended()
+}
+
+func (e *Events) miss(packets store.Span) {
+	wasMended := e.isMended()
+	if e.missed.Add(packets); !wasMended {
+		e.heldAtMiss = e.x.node.Log.CountWithin(0, e.missed.End())
+	}
+}
+
+func (e *Events) isMended() bool {
+	return len(e.missed) > 0 && e.x.node.Log.CountWithin(0, e.missed.End()) > e.heldAtMiss
 }
 
 // read gives the labelled updates that end in packet n, and reports whether it could read them all.
