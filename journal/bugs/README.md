@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page. [The outcomes](outcomes.md) are listed by case too.
 
-## Open: 107
+## Open: 108
 
 | Kind | Bug |
 | --- | --- |
@@ -51,6 +51,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An urgent report overtakes the one before it after 30 s, and a report past a crew's share of the state loses its subject](reports-overtake-or-lose-their-subject.md) |
 | wrong | [After a restart, `cot-in` drops the exact copy of a cancellation that had given way](restarted-bridge-drops-a-kept-alerts-end.md) |
 | wrong | [After a lost disk, a retried report beats a later SOS from the other side of a split](retry-across-a-split-undoes-a-later-sos.md) |
+| wrong | [A keyed retry of a put is told that a part is lost, though the file is whole](retry-of-a-whole-file-is-told-lost.md) |
 | wrong | [After a lost disk, a retried report beats a later SOS that a neighbour brings](retry-passes-a-kept-sos.md) |
 | wrong | [A recognised retry can still beat a later report, if the tablet's log does not show its first try](retry-that-the-log-cannot-date-stands-as-new.md) |
 | wrong | [A map's count of the post's time can be late](screens-misjudge-cancellations-and-expiry.md) |
@@ -130,7 +131,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a card with slow syncs, `subscribe --cursor` into a pipe cannot keep up with the stream](pipe-subscriber-falls-behind-on-a-slow-card.md) |
 | promise | [A running post that loses its panel and a spare together stops accepting](post-waits-without-panel-and-spare.md) |
 
-## Fixed: 1182
+## Fixed: 1183
 
 | Kind | Bug |
 | --- | --- |
@@ -596,6 +597,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The map withdraws a true order that a thief had recovered](map-withdraws-what-a-thief-recovered.md) |
 | wrong | [A marker that was sent to one crew was drawn for ever](marker-sent-to-one-crew-is-drawn-for-ever.md) |
 | wrong | [A marker that became an area stayed a marker in ATAK](marker-that-becomes-an-area-stays-a-marker.md) |
+| wrong | [A hole that had just been mended let a branch's older values undo later removals](mended-hole-lets-a-removed-value-come-back.md) |
 | wrong | [A mended hole never reached the state while an earlier one stayed](mended-hole-never-reaches-the-state.md) |
 | wrong | [A mended number leaves a crew off the lists](mended-number-leaves-a-crew-off-the-lists.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
