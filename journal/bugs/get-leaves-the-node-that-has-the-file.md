@@ -7,4 +7,4 @@
 
 **Cause.** [A reader preferred a node that hears the post](watcher-stays-at-a-node-that-is-cut-off.md), however little that had. No release had it.
 
-**Fix.** That node must also have delivered as much. It costs nothing.
+**Fix.** That node must also have delivered as much, and lack no more history. The first alone was not enough, since a node can go live before it has its backlog. While the other lacks history, the cut-off node answers.

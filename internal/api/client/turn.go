@@ -63,7 +63,8 @@ func (n Nodes) newest(s Survey) *Client {
 	best := s.Node
 	for _, other := range n {
 		theirs, ours := s.said[other], s.said[best]
-		hearsMore := theirs.Term == ours.Term && ours.Role != "post" && isInTouch(theirs) && !isInTouch(ours) && theirs.Delivered >= ours.Delivered
+		hasAsMuch := theirs.Term == ours.Term && theirs.Delivered >= ours.Delivered && theirs.HistoryMissing <= ours.HistoryMissing
+		hearsMore := hasAsMuch && ours.Role != "post" && isInTouch(theirs) && !isInTouch(ours)
 		if !s.Status.Accepting && (theirs.Term > ours.Term || hearsMore) {
 			best = other
 		}

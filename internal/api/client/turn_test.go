@@ -129,6 +129,7 @@ func TestAReaderTurnsOnlyToANodeThatIsAhead(t *testing.T) {
 		{tablet(1, tidecast.CutOff), post(1, true), 1, 1},
 		{tablet(1, tidecast.CutOff), tablet(1, tidecast.PostHeard), 1, 1},
 		{tidecast.Status{Role: "tablet", Term: 1, PostContact: tidecast.CutOff, Delivered: 5}, tablet(1, tidecast.PostHeard), 1, 0},
+		{tablet(1, tidecast.CutOff), tidecast.Status{Role: "tablet", Term: 1, PostContact: tidecast.PostHeard, HistoryMissing: 900}, 1, 0},
 		{tablet(2, tidecast.PostHeard), post(1, false), 0, 0},
 		{post(1, false), tablet(2, tidecast.PostHeard), 1, 1},
 		{post(2, false), post(1, true), 0, 1},
