@@ -37,6 +37,7 @@ These later changes also ask for less than before. Each was weighed against the 
 | `TestAnAlarmThatThePostHeardTooIsTheCrews` holds to 30 s only a device that is claimed after its alarm. | Not judged. The promises do not speak of it. |
 | The ledger's stories, and one test of a spare with an unread hole, have the operator forget keys that wait for history which no disk has. | Not granted: they ask less progress, and fewer duplicates. It is the cost of [never guessing that a key is new](lost-keys-are-taken-for-new.md). |
 | `TestANumberThatHasComeBackAdmitsNoOtherUpdate` uses a revocation that names the terms which had recovered. Any other needs `republish`. | Not granted, though its verdict is stricter. |
+| The audit's `dismiss` waits until the restarted post has its count. | Not granted. It steps past [an open bug](dismissal-after-a-restart-does-not-last.md). |
 | Three planted bugs of revocation each disable more than one guard. | No promise is asked less. One guard alone is not tested. |
 | In the ledger's tests of small disks, nodes that are down have never started. The campaign draws images of disks, and no longer copies. | No promise is asked less, but fewer faults are drawn. |
 
