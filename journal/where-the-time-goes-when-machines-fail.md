@@ -103,3 +103,7 @@ In both, the last to finish after the return were those that had been off. In th
 - We meant to replace any machine with over 30% of its time stolen. A test of 6 s with every core busy, just before the run, found none over 13%. Under the real load, which wakes and sleeps all the time, 14 were. So that test is no guide.
 - We took 150 small machines so that each one's logs would fit on the disk that loses power. That gave more chances of a bad machine, and more traffic between machines: other work than ours took 6 to 11% of the cores, against 3 to 6%.
 - We thought that a limit on every disk would do for small disks. The post and its spare keep everything, and stop when they are full.
+
+## The same hour again
+
+The question, which only many machines can answer: was that run held back by the product, or by machines that lacked processor time? The same hour is run once more, with the new post's fix and with 7 cores on each machine in place of 5.
