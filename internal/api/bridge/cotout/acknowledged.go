@@ -3,6 +3,7 @@ package cotout
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"time"
@@ -128,15 +129,25 @@ func (s *screen) askAbout(client *watcher, order chatLine) {
 	unit := s.picture.Look(order.word.Key())
 	if said := unit.For(picture.Anybody).Message; said.Stands() && !unit.Acknowledged && !client.asked[order.id] {
 		client.asked[order.id] = true
-		m, _ := s.messageOf(said.Word)
-		client.put(cot.Notice(fmt.Sprint(order.id, "-ask-", order.word.Cursor.Seq), time.Now(),
-			fmt.Sprintf(`The order given at %s UTC is NOT acknowledged: "%.*s". To acknowledge it, send ACK %d`, m.Time.UTC().Format("Jan 2 15:04"), quotedLetters, m.Text, order.word.Cursor.Seq)))
+		client.put(cot.Notice(order.id+"-ask", time.Now(), fmt.Sprintf("NOT acknowledged: %s. To acknowledge it, send ACK %s", s.quote(said.Word), order.code())))
 	}
+}
+
+func (s *screen) quote(order *picture.Word) string {
+	m, _ := s.messageOf(order)
+	return fmt.Sprintf(`the order given at %s UTC, "%.*s"`, m.Time.UTC().Format("Jan 2 15:04"), quotedLetters, m.Text)
+}
+
+// code is what a crew types for an order. All have six digits and are multiples of 97, so no digit that is wrong, missing, doubled
+// or swapped makes another's. It is not made from the order's number, which a branch can give to another.
+func (l chatLine) code() string {
+	const step, first, last = 97, 100_000/97 + 1, 999_999 / 97
+	return fmt.Sprint(step * (first + crc32.ChecksumIEEE([]byte(l.id))%(last-first+1)))
 }
 
 var typedReceipt = regexp.MustCompile(`(?i)^\s*ACK\s*(\d+)[.!\s]*$`)
 
-// takeTypedReceipt reports that a line of the crew's chat was only an answer to askAbout. It takes no number that two orders have had, as after a branch.
+// takeTypedReceipt reports that a line of the crew's chat was only an answer to askAbout. It says which order it took that for.
 func (s *screen) takeTypedReceipt(client *watcher, text string) bool {
 	typed := typedReceipt.FindStringSubmatch(text)
 	if typed == nil {
@@ -144,13 +155,14 @@ func (s *screen) takeTypedReceipt(client *watcher, text string) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isMeant := func(l chatLine) bool { return l.isOrder() && fmt.Sprint(l.word.Cursor.Seq) == typed[1] }
+	isMeant := func(l chatLine) bool { return l.isOrder() && l.code() == typed[1] }
 	at := slices.IndexFunc(client.unread, isMeant)
 	if at < 0 || slices.ContainsFunc(client.unread[at+1:], isMeant) {
-		client.put(cot.Chat(time.Now(), fmt.Sprintf("NOT ACKNOWLEDGED: no one order that waits here has the number %.20s. Use the map.", typed[1])))
+		client.put(cot.Chat(time.Now(), fmt.Sprintf("NOT ACKNOWLEDGED: no one order that waits here has the code %.20s. Check it, or use the map.", typed[1])))
 		return false
 	}
 	s.markRead(client.unread[at])
+	client.put(cot.Chat(time.Now(), "You have acknowledged "+s.quote(client.unread[at].word)+"."))
 	client.unread = slices.Delete(client.unread, at, at+1)
 	return true
 }

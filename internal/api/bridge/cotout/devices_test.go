@@ -61,20 +61,20 @@ func TestAReceiptFromAnEarlierConnectionIsAskedForAgain(t *testing.T) {
 	s := newTablet(t)
 	s.deliver(s.next("", "", true, "evacuate"))
 	s.deliver(s.next("", "sluice", true, "cross"))
-	last := s.messageIDs()[1]
+	ids := s.messageIDs()
 	s.deliver(s.next("", "sluice", false, "open"))
 	s.atak = s.screen.watch(nil)
 	s.screen.greet(s.atak, "A-2")
 	s.screen.take(s.atak)
 	c := s.client()
-	hearAll(c, fromATAK(last, "b-t-f-r", "<__chatreceipt/>"))
+	hearAll(c, fromATAK(ids[1], "b-t-f-r", "<__chatreceipt/>"))
 	s.release()
 	s.release()
 	asked := s.messageIDs()
 	if len(asked) != 1 || len(c.courier.waiting.all()) != 1 {
 		t.Fatalf("it got the lines %q, and %d orders are acknowledged", asked, len(c.courier.waiting.all()))
 	}
-	hearAll(c, chatOf(cot.Post.UID, "Command post", "ACK 1"))
+	hearAll(c, chatOf(cot.Post.UID, "Command post", "ACK "+chatLine{id: ids[0]}.code()))
 	if sent := c.courier.waiting.all(); len(sent) != 2 || sent[1].Order.Seq != 1 {
 		t.Errorf("%d orders are acknowledged", len(sent))
 	}

@@ -2,6 +2,7 @@ package cotout
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -52,8 +53,12 @@ func (s *tablet) messageIDs() (ids []string) {
 
 func TestAReceiptCoversOneOrderAndThoseAboveItAreEachAskedFor(t *testing.T) {
 	s := newTablet(t)
+	at := time.Now()
+	given := at.UTC().Format("Jan 2 15:04")
 	for _, text := range []string{"one", "two", "three", "four"} {
-		s.deliver(s.next("", "", true, text))
+		order := s.next("", "", true, text)
+		order.Time = at
+		s.deliver(order)
 	}
 	c := s.client()
 	expectAcknowledged := func(want string) {
@@ -66,11 +71,13 @@ func TestAReceiptCoversOneOrderAndThoseAboveItAreEachAskedFor(t *testing.T) {
 			t.Fatalf("%v are acknowledged, and not %s", got, want)
 		}
 	}
-	hearAll(c, fromATAK(s.messageIDs()[2], "b-t-f-r", "<__chatreceipt/>"))
+	ids := s.messageIDs()
+	one, two := chatLine{id: ids[0]}.code(), chatLine{id: ids[1]}.code()
+	hearAll(c, fromATAK(ids[2], "b-t-f-r", "<__chatreceipt/>"))
 	expectAcknowledged("[3]")
 	s.release()
 	asked := s.screen.take(s.atak)
-	for i, want := range []string{`"one". To acknowledge it, send ACK 1`, `"two". To acknowledge it, send ACK 2`} {
+	for i, want := range []string{`"one". To acknowledge it, send ACK ` + one, `"two". To acknowledge it, send ACK ` + two} {
 		if len(asked) != 2 {
 			t.Fatalf("it got %q", asked)
 		}
@@ -80,19 +87,60 @@ func TestAReceiptCoversOneOrderAndThoseAboveItAreEachAskedFor(t *testing.T) {
 		}
 	}
 	expectAcknowledged("[3]")
-	hearAll(c, chatOf("All Chat Rooms", "All Chat Rooms", " ack 2 "))
+	hearAll(c, chatOf("All Chat Rooms", "All Chat Rooms", " ack "+two+" "))
 	expectAcknowledged("[3 2]")
-	if s.screen.takeTypedReceipt(s.atak, "ACK 2") {
+	if s.screen.takeTypedReceipt(s.atak, "ACK "+two) {
 		t.Error("it is acknowledged twice")
 	}
-	s.expect("tidecast to All Chat Rooms: NOT ACKNOWLEDGED: no one order that waits here has the number 2. Use the map.")
+	s.expect(`tidecast to All Chat Rooms: You have acknowledged the order given at `+given+` UTC, "two".`,
+		"tidecast to All Chat Rooms: NOT ACKNOWLEDGED: no one order that waits here has the code "+two+". Check it, or use the map.")
 
 	s.atak = s.screen.watch(nil)
 	s.screen.greet(s.atak, "A-2")
 	s.screen.take(s.atak)
 	c = s.client()
-	hearAll(c, chatOf(cot.Post.UID, "Command post", "ACK 1"))
+	hearAll(c, chatOf(cot.Post.UID, "Command post", "ACK "+one))
 	expectAcknowledged("[1]")
+}
+
+// slipsOf has each number that one digit too few, too many, wrong or swapped makes of another.
+func slipsOf(number string) (all []string) {
+	for i := range len(number) {
+		all = append(all, number[:i]+number[i+1:])
+		for _, digit := range strings.Split("0123456789", "") {
+			all = append(all, number[:i]+digit+number[i+1:], number[:i]+digit+number[i:], number+digit)
+		}
+		if i > 0 {
+			all = append(all, number[:i-1]+number[i:i+1]+number[i-1:i]+number[i+1:])
+		}
+	}
+	return slices.DeleteFunc(all, func(slip string) bool { return slip == number })
+}
+
+func TestNoSlipInATypedReceiptAcknowledgesAnotherOrder(t *testing.T) {
+	s := newTablet(t)
+	for i := range 30 {
+		s.deliver(s.next("", "", true, fmt.Sprint("order ", i)))
+	}
+	hearAll(s.client(), fromATAK(s.messageIDs()[29], "b-t-f-r", "<__chatreceipt/>"))
+	s.release()
+	asked := s.screen.take(s.atak)
+	if len(asked) != 29 {
+		t.Fatalf("it was asked about %d", len(asked))
+	}
+	for _, line := range asked {
+		e, _ := cot.Parse(line)
+		_, code, _ := strings.Cut(e.Remarks, "send ACK ")
+		for _, slip := range slipsOf(code) {
+			if s.screen.takeTypedReceipt(s.atak, "ACK "+slip) {
+				t.Fatalf("ACK %s, typed for ACK %s, was taken", slip, code)
+			}
+			s.screen.take(s.atak)
+		}
+		if !s.screen.takeTypedReceipt(s.atak, "ACK "+code) {
+			t.Errorf("ACK %s was refused", code)
+		}
+	}
 }
 
 func TestAClientThatIsSlowToSayWhoItIsCanStillAcknowledge(t *testing.T) {
