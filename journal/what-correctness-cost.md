@@ -79,3 +79,13 @@ The last code, 29974da3, was timed in the same way.
 | 64 | 7,474; 7,242; 7,428 | 5,670; 5,923; 6,242 | -20% |
 
 It took 11% more processor time. Only the losses at 1 KB and with 64 programs are outside the spread. The worst run at 1 KB is 36% under the earlier release's median. Which fix costs that was not traced.
+
+### What they cost besides speed
+
+This is how the sixth release stood. Each fix bought its answer with room, time or an operator's help.
+
+- **Room.** A tablet goes over its quota while a spare or a large tablet that may take a second copy is off, or for a reader of history that could otherwise never catch up. If its disk fills meanwhile, it stops saving. Digests take 4% of a quota. The room that is set aside for a full disk is 0.9 MiB, or 21 MiB on a card with clusters of 128 KB. Each neighbour keeps up to 6 MB of a cut-off tablet's routine reports.
+- **Syncs.** A batch of several packets takes a second sync, so on slow cards that sync one file at a time updates take about 1.6 times as long. An acknowledgement costs two neighbours a sync, and is listed up to a second later. `subscribe --cursor` syncs for each 4,096 bytes that go into a pipe.
+- **Rate.** A site of 200 hops gets about 4% less, since the post bounds its backlog by what has arrived. While an emptied tablet finds its reader's place, the site goes at that tablet's rate, for 16 s at most. Beside a live reader on a full link, a reader of history gets about 7%.
+- **Availability.** Nothing is accepted until nodes return, or `promote` is run, if the post is lost with two of its panel or while the spare is away, if it loses its panel and a spare together, or if it is emptied while any tablet is off. A takeover needs all but one of the tablets if the spare, or two of the panel, restart while the post is lost. A late tablet is a witness only once an earlier member has heard of it.
+- **The operator.** A revoked post's updates that the revoking node had not heard of wait for `republish`, which a later branch may need again. A post that never read a lost part of the log turns away unknown keys until `promote --forget-keys`.
