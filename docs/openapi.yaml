@@ -5,7 +5,7 @@ info:
   version: "1"
   description: >-
     A node's HTTP API. Publish on the post, and read on any node. operating/api.md explains it.
-    An unknown, empty or repeated parameter gets 400. Fields that end in _s are seconds, and those in _pps are packets a second.
+    An unknown, empty or repeated parameter gets 400, and so does a compressed or multipart body. Fields that end in _s are seconds, and those in _pps are packets a second.
 servers: [{url: "http://127.0.0.1:7380"}]
 security: [{}, {token: []}, {password: []}]
 
@@ -24,15 +24,31 @@ paths:
         - {name: caught_up, in: query, schema: {type: boolean}, description: Say when the reader has had every urgent update. Needs urgent.}
         - {name: ends, in: query, schema: {type: boolean}, description: Also send the routine updates that may end urgent ones. Needs urgent.}
         - $ref: "#/components/parameters/prefix"
-        - {name: format, in: query, schema: {type: string, enum: [framed3]}, description: Send binary in place of events.}
+        - {name: format, in: query, schema: {type: string, enum: [framed3]}, description: "Send binary in place of events, as the answer describes."}
         - {name: Tidecast-Place, in: header, schema: {type: string, enum: [record]}, description: Send the place of a reader from latest in binary too.}
         - {name: Tidecast-Notices, in: header, schema: {type: string, enum: ["true"]}, description: "Send every place, and in binary the last error too."}
         - {name: Tidecast-Labels, in: header, schema: {type: string, enum: ["true"]}, description: Send subjects in binary too.}
       responses:
         "200":
-          description: >-
+          description: |
             Server-Sent Events. One with no name holds an Update. "place" holds {"cursor":…}, and "caught_up" holds {"caught_up":…}.
-            One named after the kind of a Problem holds that, and is the last.
+            One named after the kind of a Problem holds that, and is the last. `unknown_term` always comes in that way, so that a browser goes on
+            reconnecting, and so does `too_many_readers` with `Accept: text/event-stream`. The line `:` comes every 10 s while there are no updates.
+            As it passes over other subjects, the node sends the new cursor at most once a second, as an `id` alone.
+
+            With `format=framed3`, each update is these fields in order. Numbers are big-endian.
+
+            | Field | Bytes | Present |
+            | --- | --- | --- |
+            | Flags: 1 recovered, 2 has an origin, 4 urgent, 8 has a time, 16 has a label, 32 part of a file | 1 | Always |
+            | Site, term, nonce and number | 16, 4, 8 and 8 | Always |
+            | The origin's term, nonce and number | 4, 8 and 8 | With flag 2 |
+            | Time, in milliseconds since 1970 | 8 | With flag 8 |
+            | Length, and then the update | 4, and that many | Always |
+
+            Flags 16 and 32 need `Tidecast-Labels`. With flag 16 the update starts with its label (design/packets.md). Without that header a crew's
+            report comes wrapped in JSON, which can pass 1 MiB. A place has flags 64, and ends after its number. A lone byte 128 is a heartbeat, and with
+            `caught_up`, 129 means true and 130 false. The last error is a byte 131, a length in 4 bytes, and its JSON.
           headers:
             Tidecast-Resume: {schema: {type: string}, description: 'The cursor of a reader from latest, or "latest" while that is unknown.'}
           content:
@@ -54,7 +70,7 @@ paths:
         - $ref: "#/components/parameters/expires"
         - $ref: "#/components/parameters/to"
         - {name: remove, in: query, schema: {type: boolean}, description: Remove the subject from the state. Send no body.}
-        - {name: stamp, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{40}$"}, description: "When the update was made. Of two stamped updates of a subject, the higher holds it."}
+        - {name: stamp, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{40}$"}, description: "When the update was made. Of two stamped updates of a subject, the higher holds it. A stamped removal spares a higher stamp, and removes an equal one."}
         - {name: as_of, in: query, schema: {type: string, format: date-time}, description: "With `remove`, the `time` of the value that is meant. A newer one from the other side of a split stays."}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses:
@@ -94,10 +110,10 @@ paths:
       summary: Publish updates for as long as the request goes on.
       parameters:
         - {name: publisher, in: query, schema: {type: string}, description: The name under which updates are counted. The default is the key.}
-        - {name: sent, in: query, schema: {type: integer, minimum: 0}, description: How many of its updates were accepted before.}
+        - {name: sent, in: query, schema: {type: integer, minimum: 0}, description: "How many of its updates were accepted before. If that is more than the post has counted it refuses, unless another post may have taken the rest, when it believes you after at most 10 s of retries."}
         - {name: skips, in: query, schema: {type: boolean}, description: The publisher has given up any of those that the post lacks.}
-        - {name: new, in: query, schema: {type: boolean}, description: These updates have never been sent before.}
-        - {name: named, in: query, schema: {type: boolean}, description: Each update follows a name and a space. Each name is taken once.}
+        - {name: new, in: query, schema: {type: boolean}, description: "These updates have never been sent before. Leave it out of a retry, or they may be published twice."}
+        - {name: named, in: query, schema: {type: boolean}, description: "Each update follows a name and a space. Each name is taken once, and other content under it is refused. Sources with one `publisher` share a queue, which keeps their order."}
         - {name: may_lose_label, in: query, schema: {type: boolean}, description: Accept an update without its subject if the state is full.}
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/format"
@@ -135,7 +151,7 @@ paths:
         - {name: watch, in: query, schema: {type: boolean}, description: Go on to send each change.}
       responses:
         "200":
-          description: Server-Sent Events. One with no name holds an Update, and the others hold a StateEvent.
+          description: Server-Sent Events. One with no name holds an Update, and the others hold a StateEvent. Without `watch` they end after `exact`. A reader that takes nothing for 30 s is cut off.
           content: {text/event-stream: {schema: {type: string}}}
         "429": {$ref: "#/components/responses/Problem"}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -190,6 +206,7 @@ paths:
     get:
       operationId: awaitReport
       summary: Wait up to 2 s for a report to be accepted or replaced.
+      description: The answer outlasts restarts, for at least the last 8,192 reports. A replaced one may have been published too. 404 means that the node does not know, so send it again under its key.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:
@@ -201,6 +218,7 @@ paths:
     get:
       operationId: files
       summary: List the site's files by name. See operating/files.md.
+      description: If the state is partial, each file says so, and an empty list becomes 410 with the kind `partial`.
       responses:
         "200": {description: The latest version of each., content: {application/json: {schema: {$ref: "#/components/schemas/Files"}}}}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -224,6 +242,7 @@ paths:
     put:
       operationId: putFile
       summary: Send a file of up to 4 GiB from the post. To resume, send all of it again.
+      description: Behind a proxy, use `progress`. Behind nginx, which passes on no more of a request once its answer has begun, add `answer_last`. If-Match and the like are refused.
       parameters:
         - {name: sha256, in: query, schema: {type: string}, description: Refuse content with any other hash.}
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: "The same key, name and content are put once, so a retry never replaces a later version."}
@@ -528,7 +547,7 @@ components:
     password: {type: http, scheme: basic, description: The token as the password of any user.}
 
   parameters:
-    key: {name: Idempotency-Key, in: header, schema: {type: string}, description: Requests with the same key and body publish once.}
+    key: {name: Idempotency-Key, in: header, schema: {type: string}, description: "Requests with the same key and body publish once. Quotes around it are ignored. Keep the same subject, expiry and stamp too."}
     urgent: {name: urgent, in: query, schema: {type: boolean}, description: Go before routine updates.}
     subject: {name: subject, in: query, schema: {type: string}, description: What the update is about.}
     subject_from: {name: subject_from, in: query, schema: {type: string}, description: The field of the update's JSON that gives its subject.}
@@ -541,7 +560,10 @@ components:
       name: format
       in: query
       schema: {type: string, enum: [lines, base64, framed, labelled], default: lines}
-      description: How the body holds its updates. Only a stream takes labelled.
+      description: >-
+        How the body holds its updates. `lines` end in LF, CRLF or CR; blank lines and byte-order marks are dropped, and UTF-16 is refused. `base64` is
+        the same with each line in base64. `framed` has each update after its length, in 4 bytes, big-endian. Only a stream takes `labelled`, which is
+        `framed` with a label (design/packets.md) at the start of each update.
 
   headers:
     key: {schema: {type: string}, description: The key under which to send the request again.}
@@ -586,7 +608,25 @@ components:
   schemas:
     Cursor: {type: string, description: "A place in the stream, as SEQ@SITE.TERM.NONCE. It works on any node of the site."}
     Update:
-      description: It has text if it is UTF-8, and otherwise base64. See operating/api.md#read.
+      description: |
+        It has text if it is UTF-8, and otherwise base64. See operating/api.md#read. These subjects mean something to tidecast:
+
+        - `crews/NAME/…` is a crew's report. In NAME, a `/` is written `%2F` and a `%` is `%25`.
+        - `files/NAME` ends a file. Its text is JSON with the `size` and `sha256`.
+        - `orders/…` and `markers/…` come from the dispatcher's screen.
+        - `ended/NAME` ends the report, alarm or order that has that `name`, and nothing else. `removed/ID` removes a feature that has no subject of its own.
+        - `seen/NAME` marks a call for help as seen. For each reply, add a slash and a key of your own.
+        - `devices/UID` holds the name of the crew whose device that is.
+        - `roster/FOLDER/call-sign`, `…/teams` (with commas between) and `…/duty` (`on` or `off`) are what `tidecast crew` publishes.
+          The post refuses a wrong value. Removing one goes back to the roster.
+        - `mqtt/TOPIC` is a sensor's reading.
+        - `cot/UID` is a CoT event. `/lost` is added for a lost connection, `/breach` for a geofence's alert, `/alert` for an alarm or cancellation
+          whose uid does not end in `-9-1-1`, and then `/to/` and the names of any addressees. A deletion has the subject of what it deletes, and a copy
+          with another uid has `/deleted`. Alerts, chat, deletions and lost connections expire a day after they go stale, and archived markers never.
+
+        A report from the map is a GeoJSON feature whose geometry is a point or null. Its property `kind` is `position` (on the subject `position`),
+        `sos` or `safe` (urgent, on the subject `sos`), or `note`. It may have `text`, `accuracy_m`, `fix_age_s`, `made_ms`, which is the time of the press
+        in milliseconds since 1970, and `photo`, the SHA-256 of a JPEG that follows as a report of its own.
       type: object
       required: [seq, cursor]
       properties:
@@ -596,12 +636,12 @@ components:
         subject: {type: string}
         removed: {type: boolean}
         expires_s: {type: number}
-        sender: {type: string}
-        sent: {type: string, format: date-time}
+        sender: {type: string, description: "The enrolled name of the tablet whose report this is. The post's own updates have none."}
+        sent: {type: string, format: date-time, description: "When the report was queued, by its tablet's clock."}
         text: {type: string}
         base64: {type: string, format: byte}
         part: {type: boolean, description: This number went to a part of a file. Pass over it.}
-        recovered: {type: boolean}
+        recovered: {type: boolean, description: "It comes late, from the other side of a split."}
         superseded: {type: boolean, description: It was recovered when its subject already had a later update.}
         stamp: {type: string, description: "When it was made, if its publisher said. It is 40 hexadecimal digits, and sorts as text."}
         may_repeat: {type: boolean, description: "It may have come before, in a part of the log that the post lacked."}
@@ -614,7 +654,7 @@ components:
         unjudged: {type: boolean, description: "Nobody could say whether it is superseded, since an earlier release recovered it, its post had a hole in its log, or it may be a retry of one on a branch that was being brought back."}
         origin: {$ref: "#/components/schemas/Cursor"}
         urgent: {type: boolean}
-        time: {type: string, format: date-time}
+        time: {type: string, format: date-time, description: "When the post sent it, by the post's clock. Never sort by it. Updates from early releases have none."}
     Outcome:
       description: What became of an update. See operating/api.md#publish.
       type: object
@@ -626,10 +666,10 @@ components:
         waited_s: {type: number}
         reason: {type: string}
         retry_after_s: {type: number}
-        untaken: {type: boolean}
-        repeat: {type: boolean}
-        unreadable: {type: integer, format: int64}
-        last: {type: integer, format: int64}
+        untaken: {type: boolean, description: "Nothing was taken this time, but an earlier try may have got through."}
+        repeat: {type: boolean, description: "It had been published before."}
+        unreadable: {type: integer, format: int64, description: "So many of a stream's next updates were published in a part of the log that is lost. Skip them."}
+        last: {type: integer, format: int64, description: "A resumed stream differs from the log. This update is its publisher's last there."}
     Problem:
       description: After a branch, undo the updates above the number of resume, and read on from it. See operating/api.md#cursors.
       type: object
@@ -638,9 +678,9 @@ components:
         reason: {type: string}
         kind: {type: string, enum: [branch, hole, no_file, other_site, partial, too_many_readers, unknown_term]}
         resume: {$ref: "#/components/schemas/Cursor"}
-        first: {type: integer, format: int64}
-        void: {type: boolean}
-        honest: {type: boolean}
+        first: {type: integer, format: int64, description: "After a hole, the number that comes next."}
+        void: {type: boolean, description: "Some of the branch came from a revoked post, and may never come again. A later revocation can change this."}
+        honest: {type: boolean, description: "With `void`, those that the cursor's own post first accepted will come again."}
         unsure: {type: boolean, description: "The cursor was only a number, so it may not be on the branch."}
     File:
       type: object
@@ -677,7 +717,7 @@ components:
         missing: {type: integer}
         lacking: {type: array, items: {type: string}}
     StateEvent:
-      description: See operating/state.md#reading.
+      description: "See operating/state.md#reading. With `whole`, each value is at least as new as at any `cursor`. `reset` comes with each connection, after a split, and when lost updates are found."
       type: object
       required: [kind]
       properties:
@@ -685,7 +725,16 @@ components:
         cursor: {$ref: "#/components/schemas/Cursor"}
         partial: {type: boolean}
     Heard:
-      description: See operating/reports.md#with-no-post.
+      description: |
+        A report that has not reached the post. Merge these with the stream by `name`. On one subject the higher `stamp` wins, unless that one
+        is `unjudged`, which must end no SOS. One with no stamp waited through an upgrade, and is the older. `heard` is one of these:
+
+        - `waiting`: it is not known to have reached the post. An urgent one comes again when `crews` changes.
+        - `published`: the post has it, or a later one on its subject. After a change of post it can be `waiting` again, so ring only once for each name.
+        - `replaced`: a later one on its subject has been heard. No routine one replaces an urgent one, and an `unjudged` one replaces nothing.
+        - `revoked`: its sender is revoked.
+        - `forgotten`: this tablet had no room for it.
+        - `reset`, `current`: all that are waiting come between these two, at the start of each connection.
       type: object
       required: [heard]
       properties:
@@ -803,54 +852,54 @@ components:
         uptime_s: {type: number}
         version: {type: string}
         warnings: {type: array, items: {type: string}}
-        role: {type: string}
-        state: {type: string}
+        role: {type: string, description: "`post`, `spare` or `tablet`."}
+        state: {type: string, description: "`joining`, `following`, or `fenced` for a post that has been replaced. On the post, `recovering`, `waiting for promote`, `refusing` or `accepting`."}
         accepting: {type: boolean}
-        reason: {type: string}
-        term: {type: integer}
-        post: {type: string}
-        sure: {type: boolean}
-        forced_steps: {type: integer}
-        stand_in: {type: boolean}
-        panel: {type: array, items: {type: string}}
-        takeover: {type: boolean}
-        post_contact: {type: string}
-        post_heard_s: {type: number, nullable: true}
+        reason: {type: string, description: "Why no update could be accepted here, or why a spare is not ready."}
+        term: {type: integer, description: "It rises each time a post starts."}
+        post: {type: string, description: "That post's name, or `#number` if the name is unknown."}
+        sure: {type: boolean, description: "The post began its term with the panel's answers."}
+        forced_steps: {type: integer, description: "How many terms this node has begun without them."}
+        stand_in: {type: boolean, description: "The post took over by itself, and will hand the role back."}
+        panel: {type: array, items: {type: string}, description: "A spare shows it only once it is ready to take over."}
+        takeover: {type: boolean, description: "This node takes over by itself. It is false while a node waits for `promote`."}
+        post_contact: {type: string, description: "`heard`, `silent`, `lost`, `cut off`, `revoked`, or `searching` in a node's first 10 s."}
+        post_heard_s: {type: number, nullable: true, description: "How long ago a post was heard."}
         previous_post: {type: string}
-        post_changed_s: {type: number}
-        next_post: {type: string}
+        post_changed_s: {type: number, description: "How long ago the role moved from `previous_post`."}
+        next_post: {type: string, description: "Who is taking the role over."}
         highest_member: {type: integer}
         revoked: {type: array, items: {type: string}}
         key: {type: string, format: byte}
-        revoked_keys: {type: array, items: {type: string, format: byte}}
-        unanswered: {type: array, items: {type: string}}
-        awaited: {type: array, items: {type: string}}
-        delivered: {type: integer, format: int64}
+        revoked_keys: {type: array, items: {type: string, format: byte}, description: "Use no node whose `key` another lists here."}
+        unanswered: {type: array, items: {type: string}, description: "The tablets that a new post has not heard from."}
+        awaited: {type: array, items: {type: string}, description: "Those of them that it waits for."}
+        delivered: {type: integer, format: int64, description: "The number of the last update that can be read here."}
         cursor: {$ref: "#/components/schemas/Cursor"}
-        post_time: {type: string, format: date-time}
-        post_now: {type: string, format: date-time}
-        stale_s: {type: number}
-        never_current: {type: boolean}
-        live_stale_s: {type: number, nullable: true}
-        history_missing: {type: integer, format: int64}
+        post_time: {type: string, format: date-time, description: "The post's time in the newest packet here. Subjects expire by it."}
+        post_now: {type: string, format: date-time, description: "The time at the post. On other nodes it may be late, but is never early."}
+        stale_s: {type: number, description: "How long ago this node last knew that it had all that the post had accepted."}
+        never_current: {type: boolean, description: "It has not been up to date since it started."}
+        live_stale_s: {type: number, nullable: true, description: "Like `stale_s`, but it ignores old history that is still being fetched."}
+        history_missing: {type: integer, format: int64, description: "How many older packets are still to be fetched."}
         waiting_for: {$ref: "#/components/schemas/Wait"}
-        packets: {type: integer, format: int64}
-        packets_made: {type: integer, format: int64}
-        pace_pps: {type: number}
-        holding_back: {type: boolean}
-        level: {type: integer}
+        packets: {type: integer, format: int64, description: "How many this node holds in order."}
+        packets_made: {type: integer, format: int64, description: "How many the post has made."}
+        pace_pps: {type: number, description: "What the post sends."}
+        holding_back: {type: boolean, description: "The post is offered more than that."}
+        level: {type: integer, description: "The site's level. This release speaks those from `oldest_level` to `newest_level`."}
         oldest_level: {type: integer}
         newest_level: {type: integer}
         min_rate_pps: {type: number}
-        min_rate_set: {type: boolean}
+        min_rate_set: {type: boolean, description: "`tidecast min-rate` has set `min_rate_pps`."}
         book: {type: string}
         book_may_help: {type: boolean}
-        worst_lag_s: {type: number}
+        worst_lag_s: {type: number, description: "How far behind the `slowest` tablet is. Only the post counts those that are catching up."}
         slowest: {type: string}
-        lag_unknown: {type: integer}
-        waiting: {type: integer}
-        post_wait_s: {type: number}
-        stranded_branches: {type: integer}
+        lag_unknown: {type: integer, description: "On the post, how many tablets have yet to report, or were behind in a report over 10 s old. `worst_lag_s` may leave those out."}
+        waiting: {type: integer, description: "How many updates wait at the post."}
+        post_wait_s: {type: number, description: "How long the oldest update has waited, at the post or at its publisher. It is 0 on a tablet that hears no post."}
+        stranded_branches: {type: integer, description: "How many are still to be published again."}
         withheld: {type: array, items: {$ref: "#/components/schemas/Withheld"}}
         log_bytes: {type: integer, format: int64}
         disk_free_bytes: {type: integer, format: int64, nullable: true}
@@ -947,22 +996,22 @@ components:
       properties:
         matches: {type: integer, description: "With any parameter, how many tablets were asked for, before `most`."}
         beyond: {type: integer, description: "With any parameter, how many are beyond the narrowest place."}
-        offered_per_s: {type: number}
+        offered_per_s: {type: number, description: "Over the last 5 s, without retries."}
         accepted_per_s: {type: number}
         waiting: {type: integer}
-        waited_s: {type: number}
-        more_waiting: {type: boolean}
-        min_rate_offer_pps: {type: number}
+        waited_s: {type: number, description: "How long the oldest update has waited."}
+        more_waiting: {type: boolean, description: "A publisher holds more."}
+        min_rate_offer_pps: {type: number, description: "A minimum rate that would stop a few slow tablets from holding back the rest."}
         releases: {type: array, items: {$ref: "#/components/schemas/Release"}}
         files: {type: array, items: {$ref: "#/components/schemas/Spread"}}
-        history: {type: array, items: {$ref: "#/components/schemas/Second"}, nullable: true}
-        why: {type: string}
-        scarce_packets: {type: integer, format: int64}
+        history: {type: array, items: {$ref: "#/components/schemas/Second"}, nullable: true, description: "The last 300 s."}
+        why: {type: string, description: "Why the post refuses updates or holds them back."}
+        scarce_packets: {type: integer, format: int64, description: "How much history is on fewer than three disks."}
         warnings: {type: array, items: {type: string}}
         narrowest: {$ref: "#/components/schemas/Narrows"}
         post: {$ref: "#/components/schemas/Tablet"}
         tablets: {type: array, items: {$ref: "#/components/schemas/Tablet"}, nullable: true}
-        counts: {type: object, additionalProperties: {type: integer}}
+        counts: {type: object, additionalProperties: {type: integer}, description: "How many tablets are in each state."}
     Term:
       description: Term names one life of a post.
       type: object
@@ -985,7 +1034,7 @@ components:
       properties:
         first: {type: integer, format: int64}
         last: {type: integer, format: int64}
-        out_of_reach: {type: boolean}
+        out_of_reach: {type: boolean, description: "No node in reach has the first."}
     Withheld:
       description: Withheld is what a member accepted as the post, in terms that the end of its key has undone.
       type: object
@@ -993,19 +1042,19 @@ components:
       properties:
         post: {type: string}
         updates_here: {type: integer, format: int64}
-        updates_known: {type: integer, format: int64}
+        updates_known: {type: integer, format: int64, description: "How many any tablet knows of."}
     LinkStatus:
       description: LinkStatus is one authenticated link.
       type: object
       required: [peer, send_rate_pps, useful_in_pps, round_trip_s, silence_s]
       properties:
         peer: {type: string}
-        send_rate_pps: {type: number}
-        useful_in_pps: {type: number}
+        send_rate_pps: {type: number, description: "What the link can send."}
+        useful_in_pps: {type: number, description: "The new packets that it brings."}
         round_trip_s: {type: number}
         silence_s: {type: number}
         path: {type: string}
-        path_bytes: {type: integer}
+        path_bytes: {type: integer, description: "The longest datagram that passes."}
         version: {type: string}
         forger: {type: boolean}
     Counters:
@@ -1037,9 +1086,9 @@ components:
         links: {type: array, items: {$ref: "#/components/schemas/Link"}, nullable: true}
         beyond: {type: array, items: {type: string}, nullable: true}
         partial: {type: boolean}
-        limiting: {type: boolean}
-        left_behind: {type: boolean}
-        places: {type: array, items: {$ref: "#/components/schemas/Narrows"}}
+        limiting: {type: boolean, description: "A relay helps only if this is true."}
+        left_behind: {type: boolean, description: "The links are under the minimum rate."}
+        places: {type: array, items: {$ref: "#/components/schemas/Narrows"}, description: "Up to eight places that are equally narrow."}
         more_places: {type: boolean}
     Tablet:
       description: Tablet is one member, as of its last report.
@@ -1047,19 +1096,19 @@ components:
       required: [name, state, contact_s, lag_s, behind_packets, intake_pps, disk_hours, disk_free_bytes]
       properties:
         name: {type: string}
-        state: {type: string}
+        state: {type: string, description: "`current`, `behind`, `trouble`, `silent`, `unheard`, `unconfirmed` (not heard lately), `awaited`, `answered`, `off` (off duty and not heard) or `revoked`."}
         trouble: {type: array, items: {type: string}}
         spare: {type: boolean}
         panel: {type: boolean}
         version: {type: string}
-        contact_s: {type: number, nullable: true}
-        lag_s: {type: number, nullable: true}
+        contact_s: {type: number, nullable: true, description: "How long ago it reported."}
+        lag_s: {type: number, nullable: true, description: "How out of date it was then."}
         behind_packets: {type: integer, format: int64}
         intake_pps: {type: number}
-        catch_up_s: {type: number}
-        disk_hours: {type: number, nullable: true}
+        catch_up_s: {type: number, description: "It is left out if the tablet is not gaining."}
+        disk_hours: {type: number, nullable: true, description: "How long its disk lasts at the last hour's pace. It is null in the post's first 10 minutes, while nothing is published, and with `quota`."}
         disk_free_bytes: {type: integer, format: int64, nullable: true}
-        quota: {type: boolean}
+        quota: {type: boolean, description: "It makes room by itself."}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
     Link:
       description: Link is a held link.

@@ -52,3 +52,18 @@ A second model has stations with bare numbers, four kinds of clock and a change 
 - The code has grown by about 450 lines. Only the list of earlier files' times could be deleted.
 - Earlier files of a learnt naming stay open and are in the position, like those of a usual naming.
 - This is still evidence, and not a proof in logic. A logger that changes to a wholly different naming during a stop [leaves files that nothing ties to the log](bugs/follow-misses-files-of-a-naming-that-began-during-a-stop.md).
+
+## Edge cases
+
+- The default key of `publish --follow` stands for the machine, the path, the folder and the subject. So a run with no key and no saved position first looks for the log's lines in the whole stream, in case its folder has been copied, and stops if they are there with their times.
+- Old files may be named like `gauges.log.1` or `gauges-2030-01-31.log`, be in a folder `old` or `archive`, and be compressed as `.gz`, `.bz2`, `.xz`, `.zst` or `.zip`. The command learns any other naming from the first rotation that it sees, if only numbers and English names of days and months vary in it. A folder may vary too if it begins with the year, as `2030/01` does.
+- It names each file that it leaves out, such as one that was there before it learnt the naming. If the log is a link, a first run reads only earlier files whose names differ in their date, and tells you of others.
+- Where names start again, as days of the month do, it goes by the files' times, and warns if those do not show the order.
+- After a rotation that it has missed, it stops for any new file nearby with lines like the log's. It also says that it cannot know of files elsewhere, unless `--old-files PATTERN` tells it where old files go. If several logs share a folder, begin each old file's name with that of its log.
+
+| If the logger | The command |
+| --- | --- |
+| Copies the log and empties it (`copytruncate`), or cuts off its first lines | Goes on after the last line that it read. Lines written between the copying and the emptying are lost, so it warns of `copytruncate`. |
+| Rewrites lines that have been read, or puts back a backup | Warns you, and goes on after the last published line that is still there. |
+| Leaves a copy beside the log, or brings back an old file | Publishes only the lines that the post lacks. |
+| Adds lines to an old file | Publishes them, perhaps after newer ones. |

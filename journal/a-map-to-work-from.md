@@ -51,3 +51,18 @@ The service's user cannot read a stick that a desktop has mounted. The browser c
 ## Who may dispatch
 
 "Whoever is at the post's screen" was the obvious rule, and is wrong: a spare takes over by itself, and a spare is some crew's tablet. So the screen has a key of its own.
+
+## Edge cases
+
+- A button that has just moved is pale for a second, so that you cannot acknowledge the wrong order. Each order is acknowledged by itself: Silence the alarms leaves them all sounding.
+- The map does not sound for the cancellation of an order, or the end of an SOS, that it had missed, unless it had sounded for the thing itself.
+- Pressing SOS again never takes your words away. After a minute it sounds on every map again, and with new words it does so at once.
+- The map tells the others where you are every 20 s while you move, and every 2 minutes while you stand still. In a browser, it can do that only while the page is on the screen.
+- If a base map from the post cannot be drawn, the map says why and keeps the last good one. The map keeps its copies beside its `--state` file, and makes one only if that leaves 256 MiB of the disk free.
+
+| Limit | Past it |
+| --- | --- |
+| JSON nested 64 deep, or an `id` of 256 bytes | The update is counted and skipped. |
+| A state file of 512 MiB | It is set aside, and the map is drawn again. |
+
+- While a spare stands in, its orders sound on its own crew's map too, and the counts leave out the post.

@@ -57,3 +57,18 @@ A report that has reached no post gets the call sign that the screen knows. With
 A post that cannot read the whole state may be wrong about a team, so its order waits 2 s and is then for everybody. The first version counted that from the first try, and two of 30 seeds alarmed the wrong crews:
 a new post's table stops at the mark, which had yet to reach its first packet. No order could have been delivered sooner, so the 2 s now count from there. Both pass, and so do 60 fresh seeds.
 The checker has no excuse for an order that goes to everybody, so a seed with a lasting hole at the post would report it. No simulated operator changes a team or a duty yet.
+
+## Edge cases
+
+| Change | What follows |
+| --- | --- |
+| A call sign that is another tablet's name | That one must be off duty or revoked, or have a new call sign. If it has none, it becomes `Boat 5 (former)`. |
+
+- If both sides of a split give one call sign to different tablets, an order to it alarms both.
+
+| Case | Who is alarmed |
+| --- | --- |
+| An order for others takes its subject | The new addressees get that, and the old ones get "CANCELLED:". |
+| The post's `roster.key` lacks some tablets | They count as being in every team, and cannot be named. |
+| A reader has turned from the first of its `--node`s to another | It is told of no order that it is for others, so ATAK gets them all. |
+| It is retried on both sides of a split, whose posts disagree on a team | The lists go by the side that wins. A map on which it has sounded keeps it. |

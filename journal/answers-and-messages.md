@@ -35,3 +35,11 @@ A feed whose every line has new words is not recognised. Nor is one with many st
 Chat no longer rings on the map, unless it begins with "SOS". A crew's urgent text still does, since `send --urgent 'Man overboard'` is an alarm. The runbook's radio check is routine instead.
 
 A link cannot carry the page's key, and on Android it must go to another app. So each file's link has a ticket that is good for that file and that run. Only kinds that can run no script are shown in the browser.
+
+## Edge cases
+
+- A feed cannot bury the messages. JSON, XML and bare figures are not listed, and once eight texts differ only in their figures, they become one entry at the end of the list.
+
+| Limit | Past it |
+| --- | --- |
+| About 4,000 of the post's texts and files, and 64 of one pattern | The oldest of the commonest pattern leave the list. |

@@ -59,3 +59,19 @@ The bridges were killed after 1.5 s of quiet. CoT has no acknowledgement, so a k
 | An SOS behind 3,000 markers | 0.36 s |
 | Those markers, which the node syncs one at a time | 43 s |
 | 40,000 GeoJSON points, from the first published to the last shown | 7.9 s, in 175 MB |
+
+## Edge cases
+
+- An older alert or order is sent only once the tablet has read all that could have ended it. If it cannot, `tidecast` quotes it in chat after up to 90 s, and says that it may have ended.
+- Orders come as they were given. A new one waits up to 5 s for earlier ones, and `tidecast` says so if one of those then comes below it.
+- Attachments, videos, geofences, plugins' details and chat receipts are not passed on. Chat in a user's own group arrives in All Chat Rooms. Two clients on one tablet do not see each other.
+- A message to Command post goes to ATAK on the post and its spares, and to every map.
+
+- Besides the dispatcher's screen, publishing `{"type":"Feature","id":"crews/NAME/UID","geometry":null}` at the post removes a crew's marker. In `NAME`, a dot is `%2E`, a slash `%2F` and `%` is `%25`.
+
+| From ATAK | Urgent | Subject, under `crews/NAME/` |
+| --- | --- | --- |
+| Its own position, at most every 2 s on a small site and every 20 s on a large one | No | `position` |
+| An emergency alert, or its cancellation | Yes, except for a repeat within two minutes | `cot/UID`, with `/alert` unless the uid ends in `-9-1-1` |
+| Chat. A message to a team is one report, though ATAK sends a copy for each member. | Yes | None |
+| A marker, route or drawing, or its deletion | No | `cot/UID`, with `/to/` and the names of any addressees |

@@ -24,3 +24,9 @@ A reader's whole pause was 3.5 to 3.7 s for `publish --follow` and 3.4 to 3.7 s 
 
 Ignoring SIGPIPE would have kept `subscribe | head` running, and does nothing for a full pipe. A queue that never waits would let `subscribe` move its cursor before its notice of
 a branch was out. So a remark is awaited for a second, and then queued.
+
+## Edge cases
+
+- When a spare takes over, commands turn to it, and nothing is published twice. Of two posts in a split, they take the later, unless only the earlier can accept. `subscribe` and `bridge cot-out` read from the first node that answers, and turn to another if that is cut off. What ATAK sends goes only through the first in the list.
+- A node that any in the list knows to be revoked is never used. `promote`, `site revoke` and `site upgrade` take just one node.
+- A flag with an empty value is refused, and so is one that takes a single value and is given two. But a second `--state`, or `--listen` of a node, overrides the first, and a second `--node` goes to the front of the list.

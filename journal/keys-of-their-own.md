@@ -68,3 +68,10 @@ tag would weaken the cipher. The 3 bytes are 0.3% of a data frame. On 40 drawn s
 
 Hashing the sources into the handshake would catch every change of format by itself, but a renamed variable would then split a site. A recording of
 frames changes with every tuning of the scheduler. So a fingerprint of the encoding functions is checked in CI, and a person says whether a change is a new version.
+
+## Edge cases
+
+- A name may be 64 bytes long. Its folder gets a simpler name, which must be unique: `Équipe 3/B` becomes `équipe-3-b`. Commands take either form.
+- A file may have 32 MiB, 4 million cells and 100,000 members, with its headings in the first 1,000 rows. `site.key` and `roster.key` may also grow to 32 MiB.
+- `site upgrade` retires the first release's shared key, and so does revoking any member. The first post, the present post and each spare with a `post.key` under `site/` get keys of their own, through the mesh. For any other spare, run `site spare` again.
+- History and cursors stay valid. If a spare had taken over out of reach, and never returns or got no key, its updates are withheld.

@@ -35,3 +35,23 @@ So the post remembers the last 32 of each lane that had their turn. If it has fo
 
 An owner in each file needs new formats for reports and the book, and leaves out all that earlier releases saved. One empty file for the folder covers every kind. It was first written before the ledger
 opened, which changed a folder that the node then refused.
+
+## Edge cases
+
+- A report that may be out of its turn has `"passed":true`. The post has waited 30 s for the one before it, or it is urgent and its tablet could not read all of its outbox, or it comes late, as from a neighbour after its tablet lost its disk.
+- A program that needs a key while its node is down makes its own, and puts a drawn one and a space before that once it can. Its own part alone then names the report.
+- Under a key that is only your own, no report replaces another until the outbox is full.
+- A post that lacks old history may be unable to tell whether it has published a report. It waits up to 30 s while that history is on its way, or 2 s for an urgent report of which only the key is in doubt.
+
+| What happened | What becomes of it |
+| --- | --- |
+| The tablet's disk is lost before the report arrives | It still comes if a neighbour has it. Neighbours save every report: at once, or after 1 s if it is routine and the post is in reach. Out of the post's reach, `outbox` says if none has it yet. A neighbour that lacked the time or room for some reports, or has given its copies up, tells the emptied tablet so. That lists the newest as `lost`, names the neighbour, and counts the rest. Until it can tell, a neighbour that has given copies up warns of that for a day. |
+| Neither of its two files can be read | After 30 s `outbox` names the files. The node keeps trying, and sends the report if the disk recovers. |
+| The device is enrolled again with its `log/` in place | It is not sent under the new name. Its files are renamed `former-*`, with the old member's acknowledgements, and a warning says so. |
+
+| For each tablet | Limit | Past it |
+| --- | --- | --- |
+| Urgent reports | 4 KiB a second, or 64 KiB at once, counting 250 bytes extra for each. After 10 s at that limit, short ones have 64 KiB a second while the stream has room. | They wait. |
+| Its neighbours' urgent reports that it keeps | About 15,000 short ones, and 16 MiB of long ones. Short is up to 3 KiB. Less on a small disk or with `--quota`. | The neighbour that has most loses its oldest. |
+| Its neighbours' routine reports that it keeps | About 7,500 short ones, or 8 MiB, and likewise less | The neighbour that has most loses its newest. |
+| Accepted reports that it keeps, in case the post was stolen | 64 MiB, counting 1 KiB extra for each. They take at most a twentieth of the disk or the quota, or 12 MiB if that is more. | The oldest go. |

@@ -30,3 +30,8 @@ came between. So did the client after a broken connection, and a browser's `Even
 The node cannot always say at once where "latest" is, since a tablet that is cut off does not know. It now gives the last update that it has,
 which is never too late. A reader uses that only if it is interrupted before its first update. At worst it then reads a backlog that it would
 have been spared.
+
+## Edge cases
+
+- A line reaches a pipe whole if it fits in `fs.pipe-max-size`, which is usually 1 MiB. If a kill cuts a longer one short, the command refuses to go on in the same pipe, so start the program again too.
+- Only Linux says what a pipe holds, so elsewhere `--cursor` refuses a pipe. A socket counts as a pipe of 4,096 bytes. Over TCP, what the other machine has received counts as read.

@@ -29,3 +29,24 @@ By extrapolation, three days at 10 packets/s take 5 s, and at 200 packets/s abou
 ## What it gives up
 
 A packet that is passed over has only its checksum checked, so a forger could move an update out of the period unnoticed. `--site` already means "be sure", and so turns the shortcut off.
+
+## Edge cases
+
+- So that a spreadsheet takes each text for one cell, one that has line breaks or binary data or starts with a quote is in quotes, with its own quotes doubled and the rest escaped as in `\n`. One that could pass for a formula gets a `'` before it. `--json` gives the exact bytes.
+- `--files FOLDER` also saves every version of every file, as `FOLDER/NUMBER/NAME`, where the highest number is the last that was put. While it works it needs room there for all of them twice.
+- A stick that has both sides of a split gives the winning side as its stream. The updates that only the other side has follow it, marked `stranded`.
+- Around an altered packet `read` leaves out up to 64 packets, says so, and exits with 1.
+- A day alone is the whole day, and `--until 15:00` is on the day and in the zone of `--since`. A clock that was wrong gave its updates wrong times, and they are found under those.
+
+| Flag | Keeps |
+|---|---|
+| `--sender NAME` | Reports of the tablet that was enrolled under that name, or had that call sign when the post took the report. Case and punctuation do not matter. If there are none, the command lists names that it met. |
+| `--since TIME`, `--until TIME` | What was sent or received from the first time up to, but not at, the second. So a report that waited out of reach is found by either time. |
+
+| Columns | Meaning |
+|---|---|
+| `sent`, `received` | In UTC: when the tablet queued a report, by its own clock, and when the post took it in, by the post's. |
+| `sender`, `call_sign` | The enrolled name, and the call sign if that was another. The post's own updates have neither. |
+| `latitude`, `longitude`, `fix_age_s` | The place in a report from the map, a position or an ATAK event, and the age of a fix that was not fresh. |
+| `kind` | `position`, `sos`, `safe`, `note`, `photo`, `file`, or an ATAK event's type. |
+| `text` | A report's words, an ATAK event's name and remarks, or else the whole update. It is escaped as above. |

@@ -64,3 +64,12 @@ Compressed leaves were not built, since each change would expand and compress a 
 
 A bridge cannot refuse, and cannot know whether the table is full until the post says so. So the post itself drops the label, and a retry counts as the same update if only one of the two has a label.
 That rule also lets a bridge or a followed log go on across the upgrade.
+
+## Edge cases
+
+- Expiry goes by the post's clock. A spare that takes over goes on from the post's time, to within a few seconds. If its clock was wrong and it has heard no post since it started, it may be behind by that error, so it lengthens the expiry of what it takes by as much. One that you promote turns to its own clock when you set that, or restart it. On a tablet that is cut off the state stays as it was, with nothing expiring, so show each value's `time` if its age matters.
+- A node that has just started looks for the post for up to 10 s. One that is cut off, or whose post is down, first fetches what it can from the nodes in its reach. If it still lacks updates that it knows of, its state is partial.
+
+| Limit | Past it |
+| --- | --- |
+| The state is at most 64 MiB, counting each subject, its value and about 100 bytes | New subjects are refused. Existing ones may grow by 8 MiB more in all. |

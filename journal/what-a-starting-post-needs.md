@@ -36,3 +36,11 @@ That deleted the sightings, and the packet that a post made when its clock was s
 
 At first every briefing had the time. Those 12 bytes to members of the panel turned two kept trials red, on sites with no spare: `930043` got 80% of its rate, and `history-beside-a-trickle` a delay of 5.6 s.
 Only spares get it now, which they alone need. Why those trials are so near their limits is not traced.
+
+## Edge cases
+
+| The situation | It starts to accept |
+| --- | --- |
+| The site is new | Once every tablet has answered, or at least two have and 3 s pass with no more |
+| The site is new, but the post's folder was copied by hand, or installed from a copy of `site` or from a stick that keeps no times of birth | After `promote`, since another copy may have run |
+| Its log is whole, and every spare that could have taken over answers | Within 30 s, if two tablets with working disks answer. If all that answer are new, emptied, or upgraded since they last heard it, it waits for another. |

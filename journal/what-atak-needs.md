@@ -53,3 +53,19 @@ senders that write and hang up. So `cot-in` always reads. Past 128 MiB it drops 
 
 ATAK shows an alert as raised whether or not anything received it. The mesh is one way, so the only honest answer is to say so, in the one place that ATAK
 shows text from a server unasked: a chat message to all rooms.
+
+## Edge cases
+
+- ATAK silently drops events that are slightly wrong, so the bridge mends them. It converts protobuf to XML, text to UTF-8 and times to UTC, fills in missing fields, and escapes a bare `&` or `<`.
+- `cot-in` also adds the time at which it read the event, as in `<!--arrived 2030-01-31T09:00:02.118Z--></event>`.
+- A uid has a position, an alarm and a breach of a geofence, for each list of addressees, and none replaces another. A cancellation ends the alarm and the breach, and a deletion ends all three, for those whom it is addressed to.
+- The network can let a sender's new connection pass its old one. So for 16 minutes an alert is ended by nothing that is timed no later and comes from the same address, over another connection that may have been opened first.
+- Such a cancellation or deletion is published with no subject, and with `<!--belated TIME-->` as its last comment. ATAK and the map are not shown it, and the bridge says `kept the alert of`. An alert itself is always published in full, even if it is the older.
+
+| What is published | How ATAK shows it |
+| --- | --- |
+| GeoJSON, and readings that the map would draw | A marker, line or area. Features of several parts are left out, and one of over about 1,500 corners is a "rough outline". One whose next reading has no position stays, as "last known". |
+
+| Limit | Past it |
+| --- | --- |
+| 32 MiB of events in `cot-out` | The rest go to a file in its `--state` folder. If that cannot be written, new routine events are left out past 192 MiB, and the crew is told. The post and each crew still keep a share. |

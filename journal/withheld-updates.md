@@ -34,3 +34,9 @@ everywhere is worse: a thief can put the fork at packet 2^30, and every true mar
 
 Writing that showed another fault. A mark is sent once, and one that counted for nothing in the receiver's term was forgotten, even though it would count in the next (seed 7756680). Each
 neighbour's newest mark is now kept and judged again whenever the node learns something.
+
+## Edge cases
+
+- Dismissed updates can still be republished. A later `--dismiss` stops those that have not been published again yet.
+- A dismissal covers only the updates that were withheld then. If later ones turn up, the warning returns and counts them all.
+- A tablet that needs room hands its dismissed updates to the post, which may then have the only copy.
