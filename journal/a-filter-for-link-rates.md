@@ -68,3 +68,14 @@ Marks were most of the frames without data that the scheduler had not asked for.
 The copies took the p99 of a path with 30% loss from 4.9 s to 4.2 s in one run, but later runs gave 4.3 to 5.6 s, so that gain is not established. Over 40 sites the median p99 went from 1.32 s to 1.27 s.
 Marks that went the other way then rode on data, for 15 bytes a frame. Holding them 200 ms, so that newer ones replace them, halved that.
 A mark used to wait 12 ms for data to ride on. Data comes in batches 30 ms apart, so that seldom caught any, and dropping the wait cost under 0.01 frames.
+
+## What is still misread
+
+These were found after the meter was built, and were left. Each costs rate and no data. [The design page](../docs/design/frames.md#what-is-misread) has the commonest.
+
+- A lightly loaded link misses a change of rate that moves a frame's air time by less than the jitter, until frames queue. One whose jitter hides its queue may read half its rate until it has been kept busy.
+- A short frame is taken to cost a tenth of a full one. Where it costs as much, a crowd's own frames can take half of the channel.
+- A token bucket that has never been emptied reads as a cable. On a thin way up that several links share, a bucket of over a second hides the queue while it refills. Acks are then held up now and then, and the fast direction may get half of its rate.
+- A shared queue that holds under about 5 ms reads as a lossy cable, like a policer. So at times does a link of 9,000 frames a second or more whose queue is shorter than its jitter. A queue that holds under 10 ms is kept about 95% busy.
+- A fall in rate overflows the radio for a round trip, and so may a fast link's first measure.
+- A path that often freezes can look shared to a link that sends too little to have two frames held together. That link needs some seconds to speed up.

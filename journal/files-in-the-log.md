@@ -60,3 +60,8 @@ brought that to 97. The post stays at 130 to 140 MB under a flat-out load, of wh
 | Spares copy it from the pulse | That is unsigned, and a post's changed flag could not be told from a stand-in's old one. |
 | As a subject | Every reader of everything would get it, and a site with no subjects would get pages. |
 | **As a fact that the post signs** | Chosen. Every node has it before a new term opens, and a thief's falls with its term. |
+
+## What a pause does not cure
+
+If a returning tablet's own links are the cut, pausing the parts may not be enough. On a link of 300 with a stream of 200, that is so after 18 s away. The stream then slows for it, where without the file it would have after 28 s.
+A late tablet that reads a file also fetches some of what lies between its parts: 400 packets after each, and whatever its fetcher has brought ahead by then.
