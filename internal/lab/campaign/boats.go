@@ -7,12 +7,6 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
-// boats, added to a seed, gives a trial in which one crew's tablet keeps losing its disk, its links and its time.
-// One seed in boatsOneIn runs that one too.
-const boats, boatsOneIn = 1 << 56, 10
-
-func hasBoat(seed uint64) bool { return seed < boats && seed%boatsOneIn == 4 }
-
 // drawBoat has the usual faults befall the rest.
 func (d *drawing) drawBoat() {
 	s := d.Scenario

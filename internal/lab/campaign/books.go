@@ -8,11 +8,6 @@ import (
 	"tidecast/internal/lab/sim"
 )
 
-// withBooks, added to a seed, has the operator change the site's book during its faults. One seed in booksOneIn runs that one too.
-const withBooks, booksOneIn = 1 << 49, 6
-
-func hasBooks(seed uint64) bool { return seed < withBooks && seed%booksOneIn == 5 }
-
 // drawBooks makes most loads text. It sets a book early, and others just before events, so that faults meet them on their way.
 func drawBooks(t *Trial) {
 	s := t.Scenario

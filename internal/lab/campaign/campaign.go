@@ -42,29 +42,10 @@ func (c Campaign) Run(ctx context.Context, ended func(failure *Failure)) error {
 	for i := uint64(0); i < c.Count && ctx.Err() == nil; i++ {
 		group.Go(func() error {
 			failure, err := c.try(ctx, c.First+i)
-			if failure == nil && err == nil && hasFiles(c.First+i) {
-				failure, err = c.try(ctx, c.First+i+withFiles)
-			}
-			if failure == nil && err == nil && hasTeams(c.First+i) {
-				failure, err = c.try(ctx, c.First+i+withTeams)
-			}
-			if failure == nil && err == nil && hasBooks(c.First+i) {
-				failure, err = c.try(ctx, c.First+i+withBooks)
-			}
-			if failure == nil && err == nil && hasMixed(c.First+i) {
-				failure, err = c.try(ctx, c.First+i+mixed)
-			}
-			if failure == nil && err == nil && hasDistrict(c.First+i) {
-				failure, err = c.try(ctx, c.First+i+districts)
-			}
-			if failure == nil && err == nil && hasRevokedPost(c.First+i) {
-				failure, err = c.try(ctx, c.First+i+revokedPost)
-			}
-			if failure == nil && err == nil && hasBoat(c.First+i) {
-				failure, err = c.try(ctx, c.First+i+boats)
-			}
-			if failure == nil && err == nil && isHarsh(c.First+i) {
-				failure, err = c.try(ctx, c.First+i+harsh)
+			for _, v := range variants {
+				if failure == nil && err == nil && v.follows(c.First+i) {
+					failure, err = c.try(ctx, c.First+i+v.bit)
+				}
 			}
 			if err == nil {
 				reporting.Lock()

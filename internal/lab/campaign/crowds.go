@@ -7,8 +7,8 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
-// crowded, added to a seed, gives a trial whose site has a cell. One seed in crowdOneIn runs that one too.
-const crowded, crowdOneIn = 1 << 61, 8
+// One seed in crowdOneIn also runs with a cell, and so do most of its variants.
+const crowdOneIn = 8
 
 func hasCrowd(seed uint64) bool {
 	return seed&(crowded|districts|withTeams) == 0 && seed%crowdOneIn == 2

@@ -6,11 +6,6 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
-// districts, added to a seed, gives a trial in which crews lose the post for long. One seed in districtOneIn runs that one too.
-const districts, districtOneIn = 1 << 58, 17
-
-func hasDistrict(seed uint64) bool { return seed < boats && seed%districtOneIn == 9 }
-
 // drawDistrict takes the post away while the usual faults befall the rest, and crews call for help.
 func (d *drawing) drawDistrict() {
 	s := d.Scenario

@@ -7,11 +7,6 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
-// withFiles, added to a seed, has its trial put files. One seed in filesOneIn runs that one too.
-const withFiles, filesOneIn = 1 << 60, 4
-
-func hasFiles(seed uint64) bool { return seed < districts && seed%filesOneIn == 3 }
-
 // drawFiles begins each just before an event, so that faults meet them on their way.
 func drawFiles(s *scenario.Scenario) {
 	d := &drawing{Rand: rand.New(s.Random(scenario.ForFiles))}

@@ -7,11 +7,6 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
-// harsh, added to a seed, runs its trial on radios that fade or stall. One seed in harshOneIn runs that one too.
-const harsh, harshOneIn = 1 << 55, 7
-
-func isHarsh(seed uint64) bool { return seed < harsh && seed%harshOneIn == 1 }
-
 // drawHarshRadio keeps the stalls that stop a radio to a few percent of the time, since the checker's cut makes no allowance for them.
 func drawHarshRadio(s *scenario.Scenario) {
 	const ms = time.Millisecond

@@ -8,11 +8,6 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
-// revokedPost, added to a seed, gives a trial in which the first post is lost and revoked. One seed in revokedPostOneIn runs that one too.
-const revokedPost, revokedPostOneIn = 1 << 57, 10
-
-func hasRevokedPost(seed uint64) bool { return seed < revokedPost && seed%revokedPostOneIn == 7 }
-
 // drawRevokedPost leaves tablets to get a history that only the next post vouches for, under any of the usual faults.
 func (d *drawing) drawRevokedPost() {
 	s := d.Scenario

@@ -47,45 +47,21 @@ func isStaged(seed uint64) bool {
 
 // Draw makes the trial with that seed.
 func Draw(seed uint64) Trial {
-	if seed&mixed != 0 {
-		trial := Draw(seed &^ mixed)
-		trial.MixReleases = true
-		return trial
-	}
-	if seed&withBooks != 0 {
-		trial := Draw(seed &^ withBooks)
-		drawBooks(&trial)
-		return trial
-	}
-	if seed&withTeams != 0 {
-		trial := Draw(seed &^ withTeams)
-		trial.Teams, trial.UrgentEvery = 3, cmp.Or(trial.UrgentEvery, 50)
-		return trial
-	}
-	if seed&withFiles != 0 {
-		trial := Draw(seed &^ withFiles)
-		drawFiles(trial.Scenario)
-		return trial
-	}
-	if seed&harsh != 0 {
-		trial := Draw(seed &^ harsh)
-		drawHarshRadio(trial.Scenario)
-		return trial
+	for _, v := range variants {
+		if seed&v.bit != 0 && v.amend != nil {
+			trial := Draw(seed &^ v.bit)
+			v.amend(&trial)
+			return trial
+		}
 	}
 	s := scenario.New()
 	s.Name, s.Seed = fmt.Sprintf("campaign-%d", seed), seed&^unstaged
 	d := &drawing{Trial: Trial{Scenario: s}, Rand: rand.New(s.Random(scenario.ForCampaign)), keeper: -1}
 	d.StandIn = !d.oneIn(3)
 	d.drawRadio()
-	switch {
-	case seed&revokedPost != 0:
-		d.drawRevokedPost()
-	case seed&crowded != 0:
-		d.drawCrowd()
-	case seed&districts != 0:
-		d.drawDistrict()
-	case seed&boats != 0:
-		d.drawBoat()
+	switch own := slices.IndexFunc(variants, func(v variant) bool { return seed&v.bit != 0 }); {
+	case own >= 0:
+		variants[own].stage(d)
 	case !isStaged(seed):
 		d.drawAnyTrouble()
 	case isTakeover(seed):
