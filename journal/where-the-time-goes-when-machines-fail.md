@@ -107,3 +107,38 @@ In both, the last to finish after the return were those that had been off. In th
 ## The same hour again
 
 The question, which only many machines can answer: was that run held back by the product, or by machines that lacked processor time? The same hour is run once more, with the new post's fix and with 7 cores on each machine in place of 5.
+
+**Both.** With more cores the site carried 82% of its load, from 46%, and carried all that was offered until the post died. Then the new post nearly stopped for 40 s, for a few hundred tablets on the most starved machines.
+It is one run of 51d6fc07 on 150 machines, and took 141 core-hours. The simulated column is the one above, so it is of an earlier build.
+
+| | 5 cores a machine | 7 cores a machine | simulated |
+| --- | --- | --- | --- |
+| Accepted, of 139,500 | 64,290 | **114,051** | all |
+| Staleness at the 95th percentile, worst tablet that never left | 132 s | **68.5 s** | 15.3 s |
+| Machines with 28% or more of their time stolen | at least 14 | 5 | |
+| The pause when the post dies | 3.4 s | 3.3 s | 3.3 s |
+| `durable`, `prefix`, `eventual`, `admission` | kept | kept | kept |
+| `rate`, `delay` | not judged | **broken**: 68% of what was due from 210 to 230 s, and a short backlog outlasted its minute | kept |
+
+| phase | offer to delivery: typical, slowest 1% | simulated | the last tablet had it, after the phase's end | simulated |
+| --- | --- | --- | --- | --- |
+| 0-20 s: a new site | 11.6, 14.3 s | 8.8, 11.1 | 13.6 s | 10.4 |
+| 20-60 s: 1,500 are off | 7.4, 11.7 | 2.7, 8.1 | 4.1 | 1.4 |
+| 60-70 s: they return | 1.3, 3.8 | 0.6, 1.9 | 67.8 | 19.5 |
+| 70-90 s: churn | 1.6, 4.6 | 0.6, 2.2 | 64.6 | 10.4 |
+| 90-99 s: 900 a second | 2.6, 13.4 | 1.4, 5.6 | 50.4 | 8.9 |
+| 99-105 s: 15 machines lose power | 6.5, 15.9 | 4.5, 10.0 | 51.7 | 10.5 |
+| 105-130 s | 7.6, 16.2 | 8.0, 11.1 | 55.1 | 8.8 |
+| 131-150 s: they return | 4.4, 12.1 | 4.7, 11.9 | 62.5 | 18.1 |
+| 150-240 s: the post dies | 44.7, 48.5 | 8.9, 16.6 | never | 1.6 |
+
+The differences, largest first:
+
+1. **The new post accepted 14 to 230 a second from 162 to 204 s.** At the takeover the worst tablets lacked 40,000 packets. They were on boxes 95 and 135, had been off from 20 to 60 s, and had lost power again at 99 s before they had caught up. Box 95 had 48% of its time stolen.
+   The old post had not slowed for them. The new term restarts the minute in which a short backlog is due, and by their links' rates those backlogs were short. The pace rose again as the last few of them finished, at 204 s, which fits a ceiling that they set. The records hold no pulses, so that is inferred.
+   The least pace, 14 a second, is the ceiling's floor. The stop of one a second is gone, so [that fix](bugs/new-post-waits-for-tablets-that-are-catching-up.md) held. The pile of 25,000 updates was never cleared.
+2. **The returners took 68 s, not 20.** Their boxes were overloaded in 68 to 95% of those seconds, against 7 to 31% for the rest. A box runs one slice, so all of its 40 tablets may catch up at once.
+3. **The first acceptance came at 10.3 s,** against about 8, and that pile lasted until about 55 s.
+4. **An update is about twice as long on the way.** Each hop has the emulated radio's tick, and some a tunnel between machines. That was not measured apart.
+
+A tablet was computing for 5 to 6% of the time under full load, and the machines were 43 to 52% idle. So the mean is not the limit, and the slowest machine is.

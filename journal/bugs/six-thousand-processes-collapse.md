@@ -1,4 +1,4 @@
-# 6,000 real processes carried 46% of their load, and were 132 s stale, since slow machines held the post back
+# 6,000 real processes carried 82% of their load, and were 69 s stale, since a new post slowed for tablets on starved machines
 - State: open
 - Kind: promise
 - Case: N34
@@ -13,4 +13,6 @@
 [Freezing a slice of a simulated site](../stalled-links.md) for 60% of the time shows the same. Its links took quotas for a rate that they could send only 40% of the time, which is mended.
 With spells of a fifth of a second or less, the post now accepts all the load. With half a second, it still stops and starts, and accepted 93% on one seed of three.
 
-[The third run](../where-the-time-goes-when-machines-fail.md) had that fix, worse machines and a harder hour, and carried 46%. Repeating it takes about 260 busy cores, and `tools/phases/valley-6000.json` is its scenario.
+[The third run](../where-the-time-goes-when-machines-fail.md) had that fix, worse machines and a harder hour, and carried 46%.
+
+[The fourth](../where-the-time-goes-when-machines-fail.md#the-same-hour-again) had the same hour and more cores. It carried everything until the post died, and then broke `rate` and `delay`. Repeating it takes about 1,000 cores, and `tools/phases/valley-6000-machines-lost.json` is its scenario.
