@@ -36,3 +36,9 @@ Other trains formed by chance, such as three echoes in a row, or the pieces of o
 - In IPv6 the card in `PKTINFO` is strict only if no source is given, and a bound socket always gives one. So that card's sending socket is bound to the card. It would then be given the card's arrivals, so it is also connected to itself.
 - While no working card has the address, nothing is sent off the machine. The card is now named for its own subnet too, since that route goes the moment the card does, up to 5 s before the next survey.
 - A link-local address binds the socket to the card's index. It is opened again for each new index. Listening on all addresses and filtering would be shorter, but would take the port from other nodes on the machine.
+
+## Edge cases
+
+- `ip link set CARD gso_max_segs 1` works around a driver that loses datagrams sent in batches, and `ip route add default dev CARD` around `rp_filter`.
+- With an IPv6 address in `--listen` on Linux before 5.7, a node must run as root, or it reaches only the peers to which that card is the preferred route.
+- A node takes up to 16,384 peers, notices a new network within 5 s, and splits datagrams down to 128 bytes.

@@ -65,3 +65,9 @@ brought that to 97. The post stays at 130 to 140 MB under a flat-out load, of wh
 
 If a returning tablet's own links are the cut, pausing the parts may not be enough. On a link of 300 with a stream of 200, that is so after 18 s away. The stream then slows for it, where without the file it would have after 28 s.
 A late tablet that reads a file also fetches some of what lies between its parts: 400 packets after each, and whatever its fetcher has brought ahead by then.
+
+## Edge cases
+
+- `get` writes to a hidden file `.tidecast-…` beside its path, and renames that once its SHA-256 is right. It outlasts a restart of its node, and a second run goes on from where the first was.
+- If the file is replaced meanwhile, you get all of the old version or all of the new.
+- Several files take equal turns. Files also pause while a tablet that has returned needs the room to catch up.

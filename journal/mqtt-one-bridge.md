@@ -145,3 +145,32 @@ A second reader (a model) compared all 40 with their ports. It upheld those with
 
 A reader (a model) compared each fixed bug whose test was deleted with the test that its entry named, and found 21 whose stories could still arise and had none. Each entry now names a test with real programs.
 Those showed [a new loss](bugs/kill-in-a-long-backlog-loses-equal-readings.md), and that [an old one](bugs/takeover-with-no-notes-and-no-witness.md) had come back. Where a second folder takes a session over, they allow marked repeats, which the notes had prevented.
+
+## Edge cases
+
+| What happened | What may come twice | Marked `may_repeat` |
+| --- | --- | --- |
+| The broker lost power | Readings that were confirmed since its last save | Yes |
+| A connection broke again before the broker had sent again all that was unconfirmed | The rest of those | Yes |
+| A connection broke at a broker that uses a free packet id at once, or before the bridge had seen that it does not | The readings that were being confirmed | Yes |
+| The bridge lost its folder | Readings that were on their way | Yes |
+| You removed a topic that another bridge has too, or ended its session | What waited on it | Yes |
+| A second bridge took the session over | What waited in the first, or was on its way | Yes. If the first's post had already been given a copy, only the second's is. |
+| A connection broke after mosquitto 2.0.11 had sent over 65,535 equal readings at once | The rest of that backlog | Yes |
+| The bridge stopped while its disk was full, and it had used up its reserve of 4 MiB | What waited in its folder | Yes. While a disk is read-only, the first copies are. |
+| The bridge stopped while its disk was read-only | Readings that were on their way | Yes |
+| The broker lost the session | The broker's retained message for each topic | Yes |
+
+- What waited in a bridge that another has overtaken comes late. If its topic has had a newer reading, it has no subject, so the state and the screens keep the newer one.
+- If two bridges on the two sides of a split reach one broker, only that of the later post reads it, while that post accepts.
+
+| To | Do this |
+| --- | --- |
+| Make a topic urgent | Restart with the new flags. It goes first in the bridge at once. It also passes a backlog at the broker once the bridge says `a queue of their own`, which takes a moment with no reading on it. |
+| Stop the broker from sending a wide topic that you have narrowed | Pause the sensors, run the bridge once with `--end-session`, and start it again. Until then the bridge drops what you no longer want. |
+
+| Limit | Past it |
+| --- | --- |
+| A read-only disk, at a broker that allows a user one client id | Readings wait at the broker after 32,767 of them, or once the connection breaks, since the bridge could later take a new one for an old. Mend the disk, or give a new `--state` and the same `--session`. |
+
+- If both the folder and the session's name are lost, starting the bridge once with the first topics that it ever had finds the session.

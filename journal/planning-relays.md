@@ -44,3 +44,8 @@ Work is counted in links visited and not in seconds, so one file always gives on
 
 The checker's sentences say "node 7" and "at 64 s" in some thirty places. One pass over the finished sentences puts names in and keeps the phrases for
 the page to link. It runs before any user's name is in the text, so a tablet named "node 4" stays itself.
+
+## What confirms a plan
+
+- The planner simulates the site for 85 s: 12 times for up to 50 nodes, and fewer times for more. The plan is confirmed if each time every promise is kept and the worst tablet gets 98% of the rate. If not, it plans again for a cut that is a quarter wider, up to twice. The figures for a lost tablet are worked out from the cut, and are not simulated.
+- The planner gives up at 1,000 relays, or after a fixed amount of work. A sample may be gzipped, and may hold up to 256 MiB.

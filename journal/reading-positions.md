@@ -72,3 +72,17 @@ own updates through the post's packer, once through. Repeating a short sample wo
 The count assumes full packets, so it was also tried with nothing to spare: 1,300 mixed updates a second need a cut of
 79, and through one of 81 the worst tablet got 1,297. The first trials all failed, for two reasons. The checker's rate
 is in packets and was read as updates, and the simulator was allowed to shorten payloads that it took to be random.
+
+## Edge cases
+
+- In a spreadsheet, the names are under `name`, `title` or `callsign`. Positions can take any of these forms:
+
+| Headings | Cells |
+| --- | --- |
+| `latitude` and `longitude`, or `lat`, `lon`, `lng`, `y`, `x` | `-2.61`, `-2,61`, `2.61 W`, `2°36.6′W` or `W 2 36 36` |
+| `lat deg`, `lat min`, `lat sec`, `N/S`, and the same for longitude | `51`, `30`, `45`, `N` |
+| `position`, `coordinates`, `location` or `lat/lon` | `51.5125, -2.61`. Latitude comes first, unless the heading has another order, such as `lon/lat`, `x, y` or `E, N`. |
+| `WKT` | `POINT (-2.61 51.5125)` |
+
+- Lines, areas and tracks are left out, and the planner lists them. Places with no name, or with the same name, are numbered.
+- The planner looks for "Post" or "Command post" in a place's name or in another column, and then for "HQ", "headquarters" or "ICP". If it finds none, it takes the first place in the file, and says so.

@@ -19,3 +19,10 @@ The first plan saved all sheets as one value, which would rewrite up to 2 MB on 
 A post at first listed an acknowledgement as soon as it heard it, lest failing disks should show "not acknowledged". That [let a restart take one back](bugs/listed-acknowledgement-is-not-yet-saved.md). It now lists one once it is saved, and says until then that it is still gathering.
 
 Who has only received an order is still not saved. That would cost the same writes for every urgent update, and "missing" sends the dispatcher to the voice radio, which is safe.
+
+## Edge cases
+
+- Two of a tablet's neighbours also save its acknowledgements, and deliver them if it dies, if it and the post lose their disks, or if the post was stolen. Each keeps 2,048.
+- The post asks who has received its latest 16 orders. For an older one, or a crew's urgent report, `order status` asks the tablets and waits up to 3 s. It says if more answers may come, which a large site needs longer for. The post asks about 8 of those at a time.
+- A tablet remembers each acknowledgement until a post has saved it. It also remembers at least its latest 512, and 512 other urgent updates. To acknowledge an older update it needs that in its log, or a link.
+- If both sides of a split accepted a retried order, acknowledgements from both sides count. The post knows the loser's cursor too, once that side's lists have reached it.

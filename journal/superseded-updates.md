@@ -49,3 +49,9 @@ At first any stranded copy dated a retry. So a frozen post's unaccepted try brou
 
 **Limits.** A spare goes on from the post's time to within 3 s, if it has heard a packet being made. Clocks that differ by less, or that are set during the split, decide wrongly between updates that nothing else orders.
 Rule 4 outlasts a restart, but another node that takes over does not know what the post had heard. The post keeps 64 versions of a subject, and [more where that proves too few](bugs/many-retries-bury-a-later-value.md).
+
+## Edge cases
+
+- The post orders two updates by their publisher's counter, or by a history that had both. A retry is as old as its first copy, and whatever it accepts after hearing of a stranded update is the later.
+- While a branch is being brought back, a keyed update with a subject and no stamp waits for it, up to 30 s. After that, or if it is urgent or part of a stream, it comes marked `unjudged` and not `recovered`. Apply it: if it was a retry, the true value comes `again`.
+- An event that both sides heard can come `again` for the same reason. That copy has a name of its own, and need not be `recovered`.

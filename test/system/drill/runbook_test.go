@@ -29,7 +29,7 @@ func fenced(page, language string) (lines []string) {
 // The drill is run on real processes, so what the runbook shares with it is known to work.
 func TestTheDrillHasEveryCommandAndOutputOfTheRunbook(t *testing.T) {
 	runbook, drill := page(t, "runbook.md"), page(t, "drill.md")
-	onOneMachine := strings.NewReplacer("sudo ", "", "/var/lib/tidecast", `site/\S+`, "/media/", "", " 41", ` \$order`)
+	onOneMachine := strings.NewReplacer("sudo ", "", "/var/lib/tidecast", `site/\S+`, "/media/", "", " 41", ` \$order`, `10\.0\.0`, `\$net`)
 	ofTheSystem := regexp.MustCompile(`^sudo (systemctl|apt|cp) `)
 	for _, language := range []string{"sh", "text"} {
 		lines, drilled := fenced(runbook, language), strings.Join(fenced(drill, language), "\n")
