@@ -164,6 +164,7 @@ func marksOf(u tidecast.Update, stranded bool) string {
 	mark(u.Recovered && !u.Part, "recovered")
 	mark(u.Removes, "removed")
 	mark(u.Superseded, "superseded")
+	mark(u.Unjudged, "unjudged")
 	mark(u.Again, "again")
 	mark(u.MayRepeat, "may_repeat")
 	mark(u.Passed, "passed")

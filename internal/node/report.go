@@ -199,10 +199,11 @@ func (u Update) Attributed() []byte {
 		MayRepeat  bool    `json:"may_repeat,omitzero"`
 		Passed     bool    `json:"passed,omitzero"`
 		Superseded bool    `json:"superseded,omitzero"`
+		Unjudged   bool    `json:"unjudged,omitzero"`
 		Again      bool    `json:"again,omitzero"`
 		Text       *string `json:"text,omitzero"`
 		Base64     []byte  `json:"base64,omitzero"`
-	}{Sender: u.Sender, CallSign: u.CallSign, MayRepeat: u.MayRepeat, Passed: u.Passed, Superseded: u.Superseded, Again: u.Again, Base64: u.Body}
+	}{Sender: u.Sender, CallSign: u.CallSign, MayRepeat: u.MayRepeat, Passed: u.Passed, Superseded: u.Superseded, Unjudged: u.Unjudged, Again: u.Again, Base64: u.Body}
 	// JSON leaves these as they are, though they can start a new line or reverse this one.
 	misleads := func(r rune) bool { return r > ' ' && unicode.In(r, unicode.Cc, unicode.Bidi_Control) }
 	if utf8.Valid(u.Body) && !bytes.ContainsFunc(u.Body, misleads) {

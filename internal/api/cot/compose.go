@@ -87,6 +87,18 @@ func Outdated(e Event) []byte { return renamed(e, "", " (last known)") }
 // NotAtPost is a crew's alarm or marker that has come only from tablet to tablet.
 func NotAtPost(e Event) []byte { return renamed(e, "", " (not known to have reached the post)") }
 
+// MayBeOld is a crew's alarm or marker that may be an old one, sent again. Its name stays, since chat is addressed by that.
+func MayBeOld(e Event) []byte {
+	const words = "THIS MAY BE AN OLD REPORT, SENT AGAIN. "
+	remarks, from, to := findTag(e.XML, "event/detail/remarks")
+	if remarks == nil {
+		return withDetail(e.XML, []byte("<remarks>"+words+"</remarks>"))
+	} else if e.XML[to-2] == '/' {
+		return slices.Concat(e.XML[:from], []byte("<remarks>"+words+"</remarks>"), e.XML[to:])
+	}
+	return slices.Concat(e.XML[:to], []byte(words), e.XML[to:])
+}
+
 func renamed(e Event, before, after string) []byte {
 	name := before + cmp.Or(e.Callsign, e.UID) + after
 	if contact, from, to := findTag(e.XML, "event/detail/contact"); contact != nil {

@@ -19,7 +19,7 @@ import (
 const namelessKey, reportKey = "update ", "report "
 
 // Why a unit may no longer be where it is drawn. The page puts these after its name.
-const disconnected, noFix, unplaced = "disconnected", "no GPS fix", "not its latest reading"
+const disconnected, noFix, unplaced, mayBeOld = "disconnected", "no GPS fix", "not its latest reading", "may be old"
 
 // entry is a feature or a crew's report, as the page gets it.
 type entry struct {
@@ -104,6 +104,8 @@ func doubtOf(said *picture.Said, s picture.Sight, shown []*picture.Said) *doubt 
 		return &doubt{unplaced}
 	case said.Before(s.Unplaced) && said == s.Thing, said == s.Thing && said.Sender == "" && slices.ContainsFunc(shown, said.Before): // an alarm with no fix
 		return &doubt{noFix}
+	case said == s.Thing && said.MayBeOlder():
+		return &doubt{mayBeOld}
 	}
 	return nil
 }

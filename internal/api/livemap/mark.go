@@ -48,6 +48,7 @@ type mark struct {
 	Recovered  bool  `json:"recovered,omitzero"`
 	Superseded bool  `json:"superseded,omitzero"`
 	Unjudged   bool  `json:"unjudged,omitzero"`
+	MayBeOlder bool  `json:"may_be_older,omitzero"`
 	// Again is the number of a second copy, or 0.
 	Again uint64 `json:"again,omitzero"`
 	// Stranded says that the stream has left its branch, so that Seq means nothing.
@@ -74,7 +75,7 @@ type tenure struct {
 func markOf(w *picture.Word) mark {
 	m := mark{
 		Seq: w.Cursor.Seq, Place: cmp.Or(placeAt(w.Place()), place{2: w.Cursor.Seq}), Name: w.Name, Stamp: w.Stamp, At: millis(w.Time), SentAt: millis(w.Sent),
-		Recovered: w.Recovered, Superseded: w.Superseded && !w.Shared, Unjudged: w.Unjudged, Stranded: w.Footing >= picture.Stranded,
+		Recovered: w.Recovered, Superseded: w.Superseded && !w.Shared, Unjudged: w.Unjudged, MayBeOlder: w.MayBeOlder(), Stranded: w.Footing >= picture.Stranded,
 	}
 	if w.Again {
 		m.Again = m.Seq
@@ -111,7 +112,7 @@ func timeAt(millis int64) time.Time {
 // word undoes markOf. It says nothing, and has no term of its own if it was recovered.
 func (m mark) word() *picture.Word {
 	w := &picture.Word{Arrived: timeAt(m.Timing.Arrived)}
-	w.Update = tidecast.Update{Name: m.Name, Time: timeAt(m.At), Sent: timeAt(m.SentAt), Recovered: m.Recovered, Superseded: m.Superseded, Unjudged: m.Unjudged, Again: m.Again > 0}
+	w.Update = tidecast.Update{Name: m.Name, Time: timeAt(m.At), Sent: timeAt(m.SentAt), Recovered: m.Recovered, Superseded: m.Superseded, Unjudged: m.Unjudged, MayRepeat: m.MayBeOlder, Again: m.Again > 0}
 	if w.Cursor = m.Place.cursor(); m.Recovered {
 		w.Cursor, w.Origin = tidecast.Cursor{}, w.Cursor
 	}

@@ -14,6 +14,7 @@ declare global {
     photo?: string;
     cursor?: string;
     fix_age_s?: number;
+    may_be_older?: boolean;
     made_ms?: number;
     time?: string;
     sent?: string;
@@ -48,6 +49,7 @@ declare global {
   }
 
   interface Alert {
+    may_be_older?: boolean;
     name?: string;
     all_clear?: boolean;
     answers?: Answer[];

@@ -35,13 +35,15 @@ type report struct {
 	Cursor string `json:"cursor,omitzero"`
 	// Alert is the uid that it raises or cancels, unless that is the crew's own SOS.
 	Alert string `json:"alert,omitzero"`
+	// MayBeOlder is as in its word.
+	MayBeOlder bool `json:"may_be_older,omitzero"`
 
 	geometry any
 }
 
 // reportOf reads the map's own reports, ATAK's events, GeoJSON, photos and text.
 func reportOf(w *picture.Word) report {
-	r := report{Sender: w.Sender, CallSign: w.CallSign, ID: w.UID, Time: w.Time, Sent: w.Sent}
+	r := report{Sender: w.Sender, CallSign: w.CallSign, ID: w.UID, Time: w.Time, Sent: w.Sent, MayBeOlder: w.MayBeOlder()}
 	own, isOwn := crew.Parse(w.Subject, w.Body)
 	switch {
 	case w.Form == picture.Report && isOwn:
@@ -96,8 +98,13 @@ func (r report) words() string {
 	case crew.SOS:
 		words = "SOS from the crew " + who
 	case crew.Safe:
-		if words = "The crew " + who + " has ended its SOS"; r.Alert != "" {
-			words = "The crew " + who + " has ended the alert " + quoted(r.Alert)
+		if words = "The crew " + who + " has ended "; r.MayBeOlder {
+			words = "It is NOT KNOWN whether the crew " + who + " has ended "
+		}
+		if r.Alert == "" {
+			words += "its SOS"
+		} else {
+			words += "the alert " + quoted(r.Alert)
 		}
 	case photo:
 		words = "A photo from the crew " + who

@@ -65,7 +65,7 @@ func (a *atlas) reviewMessage(unit picture.Unit) {
 		return
 	}
 	fresh := old
-	if isKnown && (said.Imported || old.Seq == said.Cursor.Seq && old.Name == said.Name && old.Place == markOf(said.Word).Place && old.Cancels == said.Removes) {
+	if isKnown && (said.Imported || old.Seq == said.Cursor.Seq && old.Name == said.Name && old.Place == markOf(said.Word).Place && old.Cancels == said.Removes && old.MayBeOlder == said.MayBeOlder()) {
 		fresh.Astray, fresh.Stranded = alertOf(said.Word).Astray, said.Footing >= picture.Stranded
 	} else {
 		fresh = alertOf(said.Word)

@@ -56,6 +56,9 @@ func (l listed) headline() string {
 	if l.Cancels != "" {
 		words = "CANCELLED: " + l.Cancels
 	}
+	if l.MayBeOlder {
+		words += ". It may be an old report, sent again"
+	}
 	if l.Astray != "" {
 		return strings.ToUpper(l.Astray) + ": " + words
 	} else if l.isHeard() {

@@ -27,14 +27,14 @@ func (p *Picture) fateOfCall(message *Said) Fate {
 	call := unit.For(reaches)
 	last, end := call.LastCall(), call.Cancellation
 	isLateEnd := func(s Said) bool { // which a later call has superseded
-		return s.Kind == Cancellation && s.Superseded && s.Fate != Withdrawn && reaches(s.Word) && s.isStampedLike(message.Word) && message.Stamp.Compare(s.Stamp) < 0
+		return s.Kind == Cancellation && s.Superseded && !s.MayBeOlder() && s.Fate != Withdrawn && reaches(s.Word) && s.isStampedLike(message.Word) && message.Stamp.Compare(s.Stamp) < 0
 	}
 	switch {
 	case p.isDeleted(message.Word, message.Call):
 		return Removed
 	case last == nil && message.Footing == Heard && len(call.Void) > 0: // its tablet has since called again, and been revoked
 		return Over
-	case last == nil || last.Is(message.Word) || message.Footing > Heard && !last.Sent.After(message.Sent):
+	case last == nil || last.Is(message.Word) || message.Footing > Heard && !last.Sent.After(message.Sent), message.mayEnd(last):
 		return Stands
 	case message.AllClear || last == end || last.Fate == Removed:
 		return Over

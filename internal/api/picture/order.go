@@ -101,6 +101,9 @@ func (w *Word) slot() (slot, rank) {
 			r.first = 1
 		}
 	}
+	if w.MayBeOlder() {
+		order += " in doubt"
+	}
 	var subject string
 	switch w.Kind {
 	case Unplaced: // only one of a thing's own subject says how long that stays
@@ -164,9 +167,9 @@ func (w *Word) isRaisedAfter(end *Word) bool {
 
 func (w *Word) arrival() time.Time { return cmp.Or(w.Arrived, w.Time) }
 
-// isInDoubt is true of what hides nothing of the stream's, since anybody may have made it up, and of a heard all-clear that may be an old retry.
+// isInDoubt is true of what hides nothing of the stream's, since anybody may have made it up, and of an all-clear that may be an old retry.
 func (w *Word) isInDoubt() bool {
-	return (w.Footing == Unvouched || w.Footing == Heard && w.Unjudged && w.Urgent) && w.Kind != Alarm && w.Kind != alarmValue
+	return w.Footing == Unvouched && w.Kind != Alarm && w.Kind != alarmValue || w.Kind == Cancellation && w.MayBeOlder()
 }
 
 func (w *Word) isStampedLike(other *Word) bool {
@@ -178,7 +181,7 @@ func (w *Word) BeforeInState(other *Word) bool {
 	bothJudged := w.Sender != "" && w.Subject != "" && w.Subject == other.Subject && w.Footing == InStream && other.Footing == InStream && !w.Unjudged && !other.Unjudged
 	switch {
 	case w.Is(other):
-		return false
+		return w.MayBeOlder() && !other.MayBeOlder()
 	case w.isInDoubt() != other.isInDoubt():
 		return w.isInDoubt()
 	case w.isSuperseded() != other.isSuperseded():
@@ -248,7 +251,9 @@ const queueTime = time.Minute
 
 // moves reports that a crew's position is later than its call for help. The call passes positions that wait, so their numbers cannot say.
 func (w *Word) moves(call *Word) bool {
-	if w.isStampedLike(call) {
+	if w.MayBeOlder() {
+		return false
+	} else if w.isStampedLike(call) {
 		return w.Stamp.Compare(call.Stamp) > 0
 	}
 	sent := func(w *Word) time.Time { // a clock that is ahead of the post's is wrong

@@ -82,6 +82,9 @@ func ReadEvent(e tidecast.Event) Reading {
 	if e.Kind != tidecast.Value || e.Removes {
 		return Reading{Update: e.Update}
 	}
+	if e.Sender != "" && !e.Stamp.IsZero() { // the state keeps its doubt until a post has settled that, and no longer
+		e.MayRepeat = e.Unjudged
+	}
 	r := Read(e.Update)
 	if r.common.FromState = e.Sender != ""; r.common.FromState {
 		words := r.Words

@@ -72,7 +72,7 @@ func subjectOf(name string, words map[slot]*Word, v *Word) subject {
 			s.latest = w
 		}
 	}
-	return s
+	return s.withAlertKept(name, words)
 }
 
 // isAbsent reports that the state has taken account of a word's update, and does not have it.

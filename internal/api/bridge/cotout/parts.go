@@ -50,6 +50,9 @@ func (r *rendering) partOf(s *picture.Said, e cot.Event, variant ...any) part {
 	if s.Footing == picture.Heard && s.Kind < picture.Cancellation && !r.isFix(s.Word) && !e.IsDevice() && e.Deletes == "" { // a unit's name is also its name in chat
 		e.XML, variant = cot.NotAtPost(e), append(variant, s.Footing)
 	}
+	if s.MayBeOlder() && s.Kind < picture.Cancellation && e.Deletes == "" {
+		e.XML, variant = cot.MayBeOld(e), append(variant, "may be old")
+	}
 	return part{idOf(s.Kind, s.Name, s.Sum, e.Lat, e.Lon, variant), e.XML, s.Word, e}
 }
 
@@ -163,7 +166,7 @@ func (r *rendering) shows(s *picture.Said) bool {
 
 // end sends the word that has ended something, or makes one up. It stands for good: a client keeps its markers across a restart, and nothing tells which ends it has missed.
 func (r *rendering) end(ended, end *picture.Said, makeUp func() []byte) {
-	if end != nil && !end.Before(ended) {
+	if end != nil && !end.Before(ended) && (end.Kind == picture.Deletion || !end.MayBeOlder()) {
 		if e, isShown := r.eventOf(end.Word); isShown {
 			r.addWord(end, e)
 			return
@@ -224,6 +227,10 @@ func (r *rendering) renderThing(thing *picture.Said, s picture.Sight) {
 		p.xml = cot.Unconfirmed(e)
 	case s.Unplaced != nil:
 		p.xml = cot.Outdated(e)
+	}
+	if r.isFix(thing.Word) && thing.MayBeOlder() && thing.Footing != picture.Heard { // once for all its positions, since remarks show only on a tap
+		words := cmp.Or(thing.CallSign, thing.Sender) + " may not be where it is shown: its position may be an old one, sent again. Ask the crew."
+		r.parts = append(r.parts, part{id: idOf("may be old"), xml: cot.Notice(thing.Name.String()+"-old", r.now, words)})
 	}
 	if s.Reshaped && e.Deletes == "" { // a client may hold what refuses the new shape
 		r.add("reshaped", thing.Word, cot.Deletion(r.now, e))

@@ -79,6 +79,8 @@ func (t *translator) crewsMessage(w *picture.Word) (m cot.Message, isSaid bool) 
 	case picture.Event:
 		if m = from.Message(*w.Event); w.Footing == picture.Heard && w.Event.IsAlarm() { // which has no room to say when
 			m = cot.Message{From: from.Contact(""), Text: strings.TrimSpace("ALARM. " + w.Event.Remarks)}
+		} else if w.AllClear && w.MayBeOlder() { // whose event no client is sent
+			m = cot.Message{From: from.Contact(""), Text: "Our alarm is over."}
 		} else if !w.Event.IsChat() {
 			return m, false
 		} else if w.Event.Partner == cot.Post.UID {
@@ -94,6 +96,11 @@ func (t *translator) crewsMessage(w *picture.Word) (m cot.Message, isSaid bool) 
 		}
 	default:
 		m.Text = describe(w)
+	}
+	if w.MayBeOlder() && w.AllClear {
+		m.Text = "NOT CONFIRMED, so the call stands. This may be an old report, sent again: " + m.Text
+	} else if w.MayBeOlder() && w.Call != "" {
+		m.Text += " (This may be an old report, sent again.)"
 	}
 	if m.ID, m.Time = w.ID, timeOf(w.Update); w.Footing == picture.Heard { // a client cannot change a message, so this must stay true
 		m.Text += fmt.Sprintf(" (Sent at %s UTC, by its tablet's clock. When it came here, it was not known to have reached the command post.)", sentAt(w))

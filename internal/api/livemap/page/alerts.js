@@ -9,7 +9,7 @@ import {fill, find, make, write} from "./lists.js";
 import {isolate} from "./names.js";
 import {onSecondTap} from "./panel.js";
 import {sound} from "./sound.js";
-import {notAtPost, when, whenHeard, whenSent} from "./words.js";
+import {mayBeOld, notAtPost, when, whenHeard, whenSent} from "./words.js";
 
 const panel = find("section", "#alerts"), list = find("ul", "#alert-list"), all = find("button", "#dismiss-all");
 // A finger may be on its way to what was there before. So a button rests for lookMs after it has come or moved,
@@ -63,9 +63,9 @@ const isAlarm = alert => sounds(alert) && !alert.astray && !!(alert.sender || al
 export const sounds = alert => alert.leave !== "unsure";
 
 /** @param {Alert} alert */
-export const warningOf = ({seq, sender, astray, until, leave = "sure", said_over_by: crew}) =>
+export const warningOf = ({seq, sender, astray, until, leave = "sure", said_over_by: crew, may_be_older: mayBeOlder}) =>
   warnings[sender && astray === "withdrawn" ? "unsigned" : astray || leave] || until && Date.parse(until) <= mayBeAt && warnings.untimed ||
-  (seq === 0 ? notAtPost : crew ? `${isolate(crew)} says this is over. The post has not confirmed that the device is that crew's.` : "");
+  (mayBeOlder ? `${mayBeOld}${seq === 0 ? ` ${notAtPost}` : ""}` : seq === 0 ? notAtPost : crew ? `${isolate(crew)} says this is over. The post has not confirmed that the device is that crew's.` : "");
 
 /** @param {Alert} alert */
 export const wordsOf = alert => alert.cancels ? `CANCELLED: ${alert.cancels}` : alert.text;

@@ -40,7 +40,7 @@ function listed() {
 /** @param {HTMLElement} card @param {Listed} listed */
 function drawReport(card, {key, seq, report}) {
   const show = find("button", ".show", card), who = isolate(report.call_sign || report.sender);
-  drawCard(card, {title: isCall({report}) ? `SOS from ${who}` : report.kind === "safe" ? `${who} has ended ${report.alert ? "an alert" : "its SOS"}` : who, words: report.text || "", small: timesOf(report, seq)});
+  drawCard(card, {title: isCall({report}) ? `SOS from ${who}` : report.kind === "safe" ? `${who} ${report.may_be_older ? "may have" : "has"} ended ${report.alert ? "an alert" : "its SOS"}` : who, words: report.text || "", small: timesOf(report, seq)});
   card.className = isCall({report}) ? "call" : "";
   showPhoto(find("span", ".photo", card), report);
   show.hidden = !features.has(key);

@@ -9,7 +9,7 @@ import {isolate} from "./names.js";
 import {onSecondTap, opened} from "./panel.js";
 import {showPhoto} from "./photos.js";
 import {point} from "./shapes.js";
-import {asText, notAtPost, span, whenHeard, whenSent} from "./words.js";
+import {asText, mayBeOld, notAtPost, span, whenHeard, whenSent} from "./words.js";
 
 /** @typedef {import("./features.js").Feature} Feature */
 
@@ -57,8 +57,8 @@ function refreshOthers(feature) {
 }
 
 /** timesOf says when a report came, and whether it was old by then. @param {CrewReport} report @param {number} seq */
-export const timesOf = ({time = "", sent = "", made_ms: made = Date.parse(sent), fix_age_s: fixAge}, seq) =>
-  (seq === 0 ? `${notAtPost} It was ${whenHeard(time, made)}.` : time && `It was ${whenSent(time, made)}.`) + (fixAge ? ` Its GPS fix was ${span(fixAge)} old.` : "");
+export const timesOf = ({time = "", sent = "", made_ms: made = Date.parse(sent), fix_age_s: fixAge, may_be_older: mayBeOlder}, seq) =>
+  (mayBeOlder ? `${mayBeOld} ` : "") + (seq === 0 ? `${notAtPost} It was ${whenHeard(time, made)}.` : time && `It was ${whenSent(time, made)}.`) + (fixAge ? ` Its GPS fix was ${span(fixAge)} old.` : "");
 
 /** @param {Feature} feature */
 function linesOf({entry, source, name, anchor}) {

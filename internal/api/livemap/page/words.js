@@ -20,6 +20,8 @@ export const whenSent = (atPost, madeMs) => madeMs && Date.parse(atPost) - madeM
 /** A report has the number 0 while it has come only from tablet to tablet. */
 export const notAtPost = "NOT KNOWN TO HAVE REACHED THE POST: this came from tablet to tablet.";
 
+export const mayBeOld = "THIS MAY BE AN OLD REPORT, SENT AGAIN. Ask the crew.";
+
 /** whenHeard is whenSent for such a report. @param {string} heard @param {number} [madeMs] */
 export const whenHeard = (heard, madeMs) => `${madeMs ? `sent ${when(madeMs)} by the crew's clock, and ` : ""}heard here ${when(heard)}`;
 
