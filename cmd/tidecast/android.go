@@ -18,12 +18,8 @@ import (
 )
 
 func newAndroidCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "android", Short: "Put the app on Android tablets", Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(androidInstall(), androidConfigure(), androidKeep())
-	return cmd
+	return newParentCommand("android", "Put the app on Android tablets",
+		androidInstall(), androidConfigure(), androidKeep())
 }
 
 func androidInstall() *cobra.Command {

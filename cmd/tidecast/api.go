@@ -2,9 +2,7 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/url"
 	"os"
@@ -16,6 +14,7 @@ import (
 
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/httpapi"
+	"tidecast/internal/base/bounded"
 )
 
 // asClient gives a command the flags that name a node, and has it run with a client of that node. Of several, it gets the post.
@@ -100,7 +99,7 @@ func addTokenFlag(cmd *cobra.Command) (read func() (string, error)) {
 	return func() (string, error) {
 		token := strings.TrimSpace(os.Getenv("TIDECAST_TOKEN"))
 		if *path != "" {
-			saved, err := readTokenFile(*path)
+			saved, err := bounded.ReadFile(*path, maxTokenFile)
 			if token = trimSaved(saved); token == "" {
 				return "", cmp.Or(err, fmt.Errorf("the token file %s is empty", *path))
 			}
@@ -111,18 +110,6 @@ func addTokenFlag(cmd *cobra.Command) (read func() (string, error)) {
 
 // maxTokenFile is in bytes. It is less than a node takes in a request's headers.
 const maxTokenFile = 4096
-
-func readTokenFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	saved, err := io.ReadAll(io.LimitReader(file, maxTokenFile+1))
-	if len(saved) > maxTokenFile {
-		saved, err = nil, fmt.Errorf("the token file %s is longer than the limit of %d bytes", path, maxTokenFile)
-	}
-	return saved, errors.Join(err, file.Close())
-}
 
 // trimSaved removes what editors put around a one-line file.
 func trimSaved(saved []byte) string {

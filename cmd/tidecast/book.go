@@ -24,8 +24,7 @@ It says what the book would gain, lists the sample's words that it would keep, a
 	}
 	yes := set.Flags().Bool("yes", false, "do not ask")
 	reset := &cobra.Command{Use: "reset", Short: "Go back to the built-in book alone", Args: arguments(0, 0)}
-	cmd := &cobra.Command{Use: "book", Short: "At a running post, fit more of the site's own updates in each packet"}
-	cmd.AddCommand(
+	return newParentCommand("book", "At a running post, fit more of the site's own updates in each packet",
 		asClient(set, func(node *client.Client, args []string) error {
 			stored, err := offerBook(set, args[0], *yes)
 			if err != nil {
@@ -35,7 +34,6 @@ It says what the book would gain, lists the sample's words that it would keep, a
 		}),
 		asClient(reset, func(node *client.Client, _ []string) error { return setBook(reset, node, nil) }),
 	)
-	return cmd
 }
 
 func offerBook(cmd *cobra.Command, path string, yes bool) ([]byte, error) {

@@ -14,21 +14,15 @@ import (
 
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotin"
-	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/cotout"
 	"tidecast/internal/api/bridge/takcert"
 	"tidecast/internal/api/client"
+	"tidecast/internal/base/rebind"
 )
 
 func newBridgeCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "bridge",
-		Short: "Feed the stream from MQTT or Cursor on Target, or serve it to a TAK client",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(newMQTTCommand(), newCoTInCommand(), newCoTOutCommand())
-	return cmd
+	return newParentCommand("bridge", "Feed the stream from MQTT or Cursor on Target, or serve it to a TAK client",
+		newMQTTCommand(), newCoTInCommand(), newCoTOutCommand())
 }
 
 // asBridge has a command run until it is interrupted, which is no error.
@@ -127,7 +121,7 @@ With a token it serves only by TLS, to a client that has imported ` + takcert.Pa
 		} else if err != nil {
 			notice(cmd, "%v", err) // it serves without one
 		}
-		listener, err := cotnet.RetryWhileInUse(func() (*net.TCPListener, error) {
+		listener, err := rebind.Patiently(func() (*net.TCPListener, error) {
 			return net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(*port)})
 		})
 		if err != nil {

@@ -15,13 +15,8 @@ import (
 )
 
 func newFileCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "file", Short: "Send files to every tablet, in the room that the stream leaves",
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(filePut(), fileGet(), fileList(), fileRemove())
-	return cmd
+	return newParentCommand("file", "Send files to every tablet, in the room that the stream leaves",
+		filePut(), fileGet(), fileList(), fileRemove())
 }
 
 func filePut() *cobra.Command {

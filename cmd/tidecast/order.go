@@ -18,13 +18,8 @@ const (
 )
 
 func newOrderCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "order", Short: "See who has an urgent update, or acknowledge one",
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(orderStatus(), orderAck())
-	return cmd
+	return newParentCommand("order", "See who has an urgent update, or acknowledge one",
+		orderStatus(), orderAck())
 }
 
 func orderAck() *cobra.Command {

@@ -13,14 +13,9 @@ import (
 
 func newSiteCommand() *cobra.Command {
 	var office enrol.Office
-	cmd := &cobra.Command{
-		Use: "site", Short: "Make a site's keys, and enrol or revoke its tablets",
-		// Without these, a mistyped subcommand would print help and succeed.
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
+	cmd := newParentCommand("site", "Make a site's keys, and enrol or revoke its tablets",
+		siteInit(&office), siteInstall(&office), siteAdd(&office), siteRevoke(&office), siteSpare(&office), siteUpgrade(&office), siteList(&office))
 	cmd.PersistentFlags().StringVar((*string)(&office), "dir", "site", "the site's `folder`")
-	cmd.AddCommand(siteInit(&office), siteInstall(&office), siteAdd(&office), siteRevoke(&office), siteSpare(&office), siteUpgrade(&office), siteList(&office))
 	return cmd
 }
 

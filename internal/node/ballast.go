@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -80,12 +81,7 @@ func (d *urgentDisk) restock() {
 }
 
 func (n *Node) keepBallast() {
-	for {
-		select {
-		case <-n.life.Done():
-			return
-		case <-time.After(refillGap):
-			n.urgentDisks.restock()
-		}
+	for sleep.For(n.life, refillGap) {
+		n.urgentDisks.restock()
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/host/sleep"
 )
 
 // rosterGap is how often a post or spare looks for a new roster in its folder. A takeover takes longer.
@@ -19,12 +20,7 @@ const rosterGap = time.Second
 // followRoster takes each newer roster that is copied into the folder. One that is only half there is tried again as it grows.
 func (n *Node) followRoster() {
 	var seen os.FileInfo
-	for {
-		select {
-		case <-n.life.Done():
-			return
-		case <-time.After(rosterGap):
-		}
+	for sleep.For(n.life, rosterGap) {
 		file, err := os.Stat(filepath.Join(n.dir, enrol.RosterFile))
 		if err != nil || seen != nil && file.Size() == seen.Size() && file.ModTime().Equal(seen.ModTime()) {
 			continue

@@ -58,7 +58,6 @@ type Outbox struct {
 	facts    spoolFacts
 	series   [LaneCount]Offer // the last that this run has numbered
 	feeds    [LaneCount]*feed
-	reopen   [LaneCount]func() // ends a lane's stream
 	lastTurn uint64
 	arrivals arrivals
 	// delivered is how many updates the stream had when a node last told.

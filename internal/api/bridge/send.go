@@ -47,9 +47,6 @@ func (o *Outbox) sendLanes(ctx context.Context, post *client.Client) {
 func (o *Outbox) sendLane(ctx context.Context, post *client.Client, kind laneKind) {
 	for ctx.Err() == nil {
 		sending, reopen := context.WithCancel(ctx)
-		o.mu.Lock()
-		o.reopen[kind] = reopen
-		o.mu.Unlock()
 		stream := o.OpenStream(kind)
 		stopWatching := InBackground(ctx, func(ctx context.Context) { o.clearDoubt(ctx, post, kind, reopen) })
 		err := post.Publish(sending, stream)

@@ -13,6 +13,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -94,10 +95,7 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request, batch tidecast.
 	batch.New = false
 	taken := mayHaveTaken(outcomes[0])
 	for taken && outcomes[last].RetryAfter > 0 && ctx.Err() == nil {
-		select {
-		case <-time.After(outcomes[last].RetryAfter):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, outcomes[last].RetryAfter)
 		again, _ := s.node.PublishBatch(ctx, batch)
 		for i, o := range again {
 			if outcomes[i].Verdict == tidecast.Unknown && o.Verdict == tidecast.Refused {

@@ -16,7 +16,11 @@ func ReadFile(path string, limit int64) ([]byte, error) {
 	}
 	content, err := io.ReadAll(io.LimitReader(file, limit+1))
 	if int64(len(content)) > limit {
-		content, err = nil, fmt.Errorf("%s is larger than the limit of %g MiB", path, float64(limit)/(1<<20))
+		size := fmt.Sprint(limit, " bytes")
+		if limit%(1<<20) == 0 {
+			size = fmt.Sprint(limit>>20, " MiB")
+		}
+		content, err = nil, fmt.Errorf("%s is larger than the limit of %s", path, size)
 	}
 	return content, errors.Join(err, file.Close())
 }

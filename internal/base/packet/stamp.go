@@ -66,13 +66,6 @@ func (c Clock) Append(to []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(to, c.High), c.Low)
 }
 
-// CutClock undoes Clock.Append. It reports false if raw is cut short.
-func CutClock(raw []byte) (c Clock, rest []byte, ok bool) {
-	in := fields{rest: raw}
-	c = in.clock()
-	return c, in.rest, !in.short
-}
-
 func (f *fields) clock() Clock { return Clock{f.number(), f.number()} }
 
 // Stamp says when an update was made. Its author gives it once, and nothing changes it on the way. The zero value is no stamp, and below all others.
@@ -111,13 +104,6 @@ func (s Stamp) IsZero() bool { return s == Stamp{} }
 // Append writes s so that CutStamp finds its end. That takes 13 bytes if its clock is about right.
 func (s Stamp) Append(to []byte) []byte {
 	return binary.BigEndian.AppendUint32(s.Clock.Append(to), s.Run)
-}
-
-// CutStamp undoes Stamp.Append. It reports false if raw is cut short.
-func CutStamp(raw []byte) (s Stamp, rest []byte, ok bool) {
-	in := fields{rest: raw}
-	s = in.stamp()
-	return s, in.rest, !in.short
 }
 
 func (f *fields) stamp() Stamp { return Stamp{f.clock(), uint32(f.fixed(runSize))} }

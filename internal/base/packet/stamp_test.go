@@ -58,8 +58,9 @@ func TestStampsComeBackAndSortAsTheirTextsDo(t *testing.T) {
 		}
 		var fromText Stamp
 		err := fromText.UnmarshalText([]byte(a.String()))
-		if cut, rest, ok := CutStamp(append(a.Append(nil), "rest"...)); err != nil || fromText != a || !ok || cut != a || string(rest) != "rest" {
-			t.Fatalf("%v came back as %v (%v) and as %v before %q", a, fromText, err, cut, rest)
+		in := fields{rest: append(a.Append(nil), "rest"...)}
+		if cut := in.stamp(); err != nil || fromText != a || in.short || cut != a || string(in.rest) != "rest" {
+			t.Fatalf("%v came back as %v (%v) and as %v before %q", a, fromText, err, cut, in.rest)
 		}
 	}
 }
@@ -83,7 +84,8 @@ func TestAStampThatIsCutShortOrMistypedIsRefused(t *testing.T) {
 	s := Stamp{Clock{1 << 40, 1 << 50}, 7}
 	for raw := s.Append(nil); len(raw) > 0; {
 		raw = raw[:len(raw)-1]
-		if _, _, ok := CutStamp(raw); ok {
+		in := fields{rest: raw}
+		if in.stamp(); !in.short {
 			t.Errorf("%x was taken", raw)
 		}
 	}

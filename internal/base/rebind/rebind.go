@@ -1,7 +1,7 @@
 // Package rebind binds an address that may only just have been closed, or that the machine has yet to be given.
 //
 // A child that any goroutine starts holds copies of the process's sockets until it runs its program. So an address
-// can stay in use for a moment after Close has returned.
+// can stay in use for a moment after Close has returned. So can that of a program which was killed.
 package rebind
 
 import (

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"tidecast/internal/host/sleep"
 )
 
 const (
@@ -61,9 +63,6 @@ func (l *Load) Note(now time.Duration, work uint64) {
 		l.work, l.at = work, now
 	} else if work-l.work > busyWork {
 		l.work, l.at = work, now
-		select {
-		case busy <- struct{}{}:
-		default:
-		}
+		sleep.Wake(busy)
 	}
 }

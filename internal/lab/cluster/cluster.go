@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/lab/cluster/medium"
 	"tidecast/internal/lab/cluster/placement"
 	"tidecast/internal/lab/record"
@@ -233,11 +234,7 @@ func (b *box) begin(ctx context.Context, meta record.Meta) error {
 
 // sleepUntil reports false if the run ends first.
 func (b *box) sleepUntil(ctx context.Context, at time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(at - b.now()):
-	}
-	return ctx.Err() == nil
+	return sleep.For(ctx, at-b.now())
 }
 
 // waitForStart reports false if ctx ends first.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
 )
@@ -71,5 +72,5 @@ func (p *publisher) moveTo(node int) {
 
 func (p *publisher) turn() {
 	p.post.Store(int64(p.follower.Post))
-	p.wake()
+	sleep.Wake(p.changed)
 }

@@ -13,6 +13,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/client"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/lab/cluster/disk"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
@@ -261,7 +262,7 @@ func (m *member) start(ctx context.Context) error {
 	started.users.Go(func() { m.read(started) })
 	m.life.Store(started)
 	if m.publisher != nil {
-		m.publisher.wake()
+		sleep.Wake(m.publisher.changed)
 		if post, _ := m.publisher.current(); post == m.node && m.promoting.Load() {
 			m.giveWord(started)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidecast/internal/host/sleep"
 	"tidecast/internal/lab/record"
 )
 
@@ -55,10 +56,7 @@ func (b *box) monitor(ctx context.Context, ending *ending) error {
 		if over {
 			return nil
 		}
-		select {
-		case saves <- struct{}{}:
-		default:
-		}
+		sleep.Wake(saves)
 	}
 }
 

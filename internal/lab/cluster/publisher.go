@@ -56,13 +56,6 @@ func newPublisher(b *box, joined time.Duration) *publisher {
 	return &publisher{box: b, rejoin: joined > 0, pile: b.Scenario.NewPile(), changed: make(chan struct{}, 1)}
 }
 
-func (p *publisher) wake() {
-	select {
-	case p.changed <- struct{}{}:
-	default:
-	}
-}
-
 func (p *publisher) published() medium.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()

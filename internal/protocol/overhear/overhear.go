@@ -254,7 +254,7 @@ func (a *Air) Heard(now time.Duration, port control.Port, message []byte) {
 // Overhear takes a group frame, or a frame on a link for which IsCopy holds. It reports whether that had a symbol, and whether it helped.
 func (a *Air) Overhear(now time.Duration, from radio.Addr, sealed []byte) (symbol, grew bool) {
 	g := a.group(a.Radio.GroupOf(from))
-	if g == nil || !g.usable(now) {
+	if g == nil || !g.usable() {
 		return false, false
 	}
 	f, ok := g.open(now, sealed)
@@ -334,7 +334,7 @@ func (a *Air) Step(now time.Duration) time.Duration {
 		if !g.started {
 			continue
 		}
-		if g.usable(now) {
+		if g.usable() {
 			due = min(due, g.listen(now), g.volunteer(now), g.try(now), g.speak(now))
 			gapsFrom = min(gapsFrom, g.listener.replaysFrom)
 		} else {

@@ -136,7 +136,7 @@ func (r *room) settle() {
 // speaker returns a member's group, once all have its key.
 func (r *room) speaker(number int) *group {
 	g := r.members[number].groups[0]
-	if g.usable(r.now); g.keySpreadAt(r.now) > r.now {
+	if g.usable(); g.keySpreadAt(r.now) > r.now {
 		r.settle()
 	}
 	return g

@@ -30,7 +30,7 @@ type recent struct {
 type voices map[uint64]recent
 
 // usable reports whether group frames may be sent and taken now.
-func (g *group) usable(now time.Duration) bool {
+func (g *group) usable() bool {
 	if !g.started || g.Ledger.Epoch() == 0 || len(g.neighbours) == 0 || g.Blocks.Wary() {
 		return false
 	}

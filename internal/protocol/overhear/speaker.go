@@ -45,11 +45,10 @@ type speaker struct {
 	yieldUntil time.Duration
 	yieldFrom  uint64
 
-	mark        []byte // the last on the air
-	markAt      time.Duration
-	otherMarkAt time.Duration
-	marksOwed   int
-	symbol      []byte
+	mark      []byte // the last on the air
+	markAt    time.Duration
+	marksOwed int
+	symbol    []byte
 }
 
 func (s *speaker) hasFloor(now time.Duration) bool {
@@ -281,6 +280,5 @@ func (g *group) speakMark(now time.Duration) (due time.Duration) {
 }
 
 func (s *speaker) heardMark(now time.Duration, mark []byte) {
-	s.otherMarkAt = now
 	s.mark, s.markAt, s.marksOwed = append(s.mark[:0], mark...), now+markGap/2, 0 // so that the other's next comes first
 }

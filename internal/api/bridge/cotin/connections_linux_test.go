@@ -15,6 +15,7 @@ import (
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/base/rebind"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"
 )
@@ -78,7 +79,7 @@ func TestWhatHasComeIsReadHoweverLongAfterAStop(t *testing.T) {
 
 func TestAPortThatAKilledBridgeHasYetToFreeIsWaitedFor(t *testing.T) {
 	dying := listenAndCall(t)
-	p, err := cotnet.RetryWhileInUse(func() (*Port, error) {
+	p, err := rebind.Patiently(func() (*Port, error) {
 		if dying == nil {
 			return new(Port), nil
 		}

@@ -42,7 +42,7 @@ type Port struct {
 
 // Listen opens a host:port. A group is joined on the named network interfaces, or else on all.
 func Listen(address string, networks []string) (*Port, error) {
-	return cotnet.RetryWhileInUse(func() (*Port, error) { return listen(address, networks) })
+	return rebind.Patiently(func() (*Port, error) { return listen(address, networks) })
 }
 
 func listen(address string, networks []string) (*Port, error) {

@@ -7,9 +7,6 @@ import (
 	"tidecast/internal/base/tagged"
 )
 
-// MostAnswer is the longest answer that Config.Asked may give.
-const MostAnswer = 1024
-
 // answer either says what Config.Asked did, or has a bit for each piece that the post holds.
 type answer struct {
 	about      Hash

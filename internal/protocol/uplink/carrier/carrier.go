@@ -34,7 +34,7 @@ type Config struct {
 
 	// Arrived hands the post a whole parcel, perhaps many times.
 	Arrived func(now time.Duration, sender *try.Author, hash Hash, data []byte)
-	// Asked has the post answer a question about the parcel that begins with head, in at most MostAnswer bytes.
+	// Asked has the post answer a question about the parcel that begins with head, in at most 1,024 bytes.
 	// Nil means that it wants the parcel. If head is the whole parcel, that has just Arrived.
 	Asked func(now time.Duration, sender *try.Author, hash Hash, head []byte) (answer []byte)
 	// Answered hands the sender what the post that it follows has answered. That may be an old answer of the same post.
