@@ -23,3 +23,11 @@ func (f *flakiness) look(now time.Duration) {
 
 // IsFlaky reports that what is written to the disk cannot be counted on to come back. The log then keeps all that it may in memory.
 func (l *Log) IsFlaky() bool { return l.flaky.seconds >= flakySeconds }
+
+// trustedAt is when a flaky disk ceases to be so. The log wakes for that, since an idle one may have no job for hours.
+func (l *Log) trustedAt() time.Duration {
+	if !l.IsFlaky() {
+		return never
+	}
+	return l.flaky.at + flakyMemory
+}

@@ -41,9 +41,9 @@ func (l *Log) Deadline() time.Duration {
 	case len(l.proofs) > 0:
 		return 0
 	case len(l.synced) == 0:
-		return min(l.flushAt, l.rereadAt())
+		return min(l.flushAt, l.rereadAt(), l.trustedAt())
 	}
-	return min(l.flushAt, l.rereadAt(), l.scrub.at)
+	return min(l.flushAt, l.rereadAt(), l.trustedAt(), l.scrub.at)
 }
 
 // Wake starts the job that is due, if any.

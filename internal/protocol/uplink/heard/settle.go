@@ -177,7 +177,7 @@ func (b *Board) mayBring(now time.Duration, e *entry) bool {
 		return false
 	case e.Urgent && e.doubtful:
 		return true
-	case e.Urgent:
+	case e.Urgent || MayBeOlder(e.Try): // the stream shows no second copy of a retry, so only the post can say
 		wait += urgentBringWait - routineBringWait
 	}
 	return now >= max(e.since, b.postSince)+wait
