@@ -58,10 +58,10 @@ func (l *Ledger) Holds(from, to uint64) bool {
 	return true
 }
 
-// HasPassed reports that a reader of urgent updates is beyond update seq, or that the log will not get the packet from which
-// that can be read: the node has shed it, or is past it with a disk that takes nothing.
+// HasPassed reports that a reader of urgent updates is beyond update seq, or that the node has delivered it and the log will not get
+// the packet from which it can be read: the node has shed that, or has a disk that takes nothing.
 func (l *Ledger) HasPassed(seq, from uint64) bool {
-	return seq <= l.urgentReadTo || from < l.reading.Packets && (from < l.log.Trimmed() || l.log.Err() != nil)
+	return seq <= l.urgentReadTo || seq <= l.reading.Updates && (from < l.log.Trimmed() || l.log.Err() != nil)
 }
 
 // OrderSearch is what FindOrder keeps between its calls. The zero value is ready.
