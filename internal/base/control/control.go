@@ -25,6 +25,9 @@ const (
 // Port numbers a held link, from 0 to MaxPorts-1. It is reused after Left.
 type Port int
 
+// Here stands in for a port where a message is the node's own.
+const Here Port = MaxPorts
+
 // Urgency is how long a message may wait for a frame that is going anyway.
 type Urgency uint8
 

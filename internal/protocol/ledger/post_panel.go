@@ -50,7 +50,7 @@ func (p *post) tendPanel(now time.Duration) {
 		named := c.Name()
 		named.ID.Term, c.namedAt = p.term, now
 		p.tally.Count(c.Counted())
-		clerk.HeardPanel(now, panel.Here, p.Sign(message.Panel{PanelID: named.ID}, named.Encode()))
+		clerk.HeardPanel(now, control.Here, p.Sign(message.Panel{PanelID: named.ID}, named.Encode()))
 		p.Count(now)
 	}
 	if p.recordRivals(); c.Asking() || len(c.Counted()) > len(wanted) {

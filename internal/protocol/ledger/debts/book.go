@@ -16,9 +16,6 @@ import (
 // mostEarlyDebts bounds those that are kept from one neighbour, for terms that the node has yet to hear of.
 const mostEarlyDebts = 64
 
-// here is no neighbour's port.
-const here control.Port = control.MaxPorts
-
 // Node is what a Book needs of its node.
 type Node interface {
 	Term() *lineage.Term
@@ -74,7 +71,9 @@ func (b *Book) Outstanding(set stretch.Set) stretch.Set {
 
 // Owe keeps and passes on the mark of a term that the node has left behind, if it covers more that is outstanding.
 // updates, unless 0, is a number that the branch has used.
-func (b *Book) Owe(now time.Duration, mark []byte, updates uint64) { b.owe(now, here, mark, updates) }
+func (b *Book) Owe(now time.Duration, mark []byte, updates uint64) {
+	b.owe(now, control.Here, mark, updates)
+}
 
 // owe reports false if the node cannot tell yet.
 func (b *Book) owe(now time.Duration, from control.Port, raw []byte, updates uint64) (judged bool) {
@@ -91,7 +90,7 @@ func (b *Book) owe(now time.Duration, from control.Port, raw []byte, updates uin
 		b.account.Keep(raw)
 		news = true
 		if last, err := packet.Parse(b.node.ShelvedPacket(m.Term, m.Packets-1)); err == nil && last.Through() > updates {
-			updates, from = last.Through(), here // the teller may not know that
+			updates, from = last.Through(), control.Here // the teller may not know that
 		}
 	case b.IsRepaid(covers) && b.keys.SignedByPost(m.Term, raw):
 		b.keepPaid(now, raw, updates)
@@ -128,7 +127,7 @@ func (b *Book) Review(now time.Duration) {
 	}
 	for _, paid := range b.account.Paid {
 		if m, _, _ := message.Decode[message.Mark](paid.Mark); len(b.Outstanding(stretch.Set{{Branch: m.Term, To: m.Packets}})) > 0 {
-			b.owe(now, here, paid.Mark, paid.Updates)
+			b.owe(now, control.Here, paid.Mark, paid.Updates)
 		}
 	}
 	b.account.Forget(func(s stretch.Stretch) bool {

@@ -47,7 +47,7 @@ func (e *Election) sendCall(now time.Duration, term packet.Term, start uint64, w
 		second, _ = binary.Append(nil, binary.BigEndian, e.poll.second) // it has a fixed size
 	}
 	e.call = call{Call: fields, raw: e.keys.SignAsPost(fields.Term, fields, append(second, wanted...)), heardAt: now}
-	e.node.Flood(control.MaxPorts, e.call.raw)
+	e.node.Flood(control.Here, e.call.raw)
 }
 
 // HeardCall passes a new call on, and answers it.

@@ -36,9 +36,9 @@ func (c *Clerk) Heed(b message.Bidder, saved func(now time.Duration)) bool {
 
 // heardSecond takes a second's seat over its one link to the post. If the panel came another way, the post waits for the members' seats.
 func (c *Clerk) heardSecond(now time.Duration, seat message.Seat, raw []byte) {
-	if c.upstream != Here && seat.Voter == c.keys.Me().ID {
+	if c.upstream != control.Here && seat.Voter == c.keys.Me().ID {
 		c.node.Tell(c.upstream, uint64(seat.Voter), raw, control.Now)
-	} else if c.upstream == Here && c.keys.SignedByTablet(seat.Voter, raw) {
+	} else if c.upstream == control.Here && c.keys.SignedByTablet(seat.Voter, raw) {
 		c.node.Seated(now, seat)
 	}
 }

@@ -15,9 +15,6 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-// Here stands in for a port where a message is the node's own.
-const Here control.Port = control.MaxPorts
-
 // Minutes are what a node must remember of the panel.
 type Minutes struct {
 	// Panel is the newest that it has heard of, as signed.
@@ -62,7 +59,7 @@ type Clerk struct {
 
 // NewClerk goes on from what was saved.
 func NewClerk(node Node, keys *authority.Keys, minutes *Minutes, random io.Reader) *Clerk {
-	return &Clerk{node: node, keys: keys, minutes: minutes, random: random, newest: decode(minutes.Panel), upstream: Here, passed: map[site.ID]uint32{}}
+	return &Clerk{node: node, keys: keys, minutes: minutes, random: random, newest: decode(minutes.Panel), upstream: control.Here, passed: map[site.ID]uint32{}}
 }
 
 // Start gives a name to a disk that has none, or whose lock file has been copied. It reports the second.
@@ -134,7 +131,7 @@ func (c *Clerk) Joined(port control.Port) {
 // Left says that a link has ended. The post asks again for any seat that is lost with it.
 func (c *Clerk) Left(port control.Port) {
 	if c.heard[port] = nil; c.upstream == port {
-		c.upstream = Here
+		c.upstream = control.Here
 	}
 }
 
@@ -150,9 +147,9 @@ func (c *Clerk) Learned(now time.Duration) {
 	}
 }
 
-// HeardPanel takes a panel from a neighbour, or from Here at the post.
+// HeardPanel takes a panel from a neighbour, or from control.Here at the post.
 func (c *Clerk) HeardPanel(now time.Duration, from control.Port, raw []byte) {
-	if raw = bytes.Clone(raw); from != Here {
+	if raw = bytes.Clone(raw); from != control.Here {
 		if last := decode(c.heard[from]).ID; decode(raw).ID.After(last) || c.keys.Void(last.Term) {
 			c.heard[from] = raw
 		}
@@ -171,7 +168,7 @@ func (c *Clerk) take(now time.Duration, from control.Port, raw []byte) {
 	}
 	isSecond := c.minutes.Bidder.Term == id.Term && c.minutes.Bidder.Second == message.Second{ID: me.ID, Disk: me.Disk}
 	c.newest, c.minutes.Panel, c.upstream = heard, raw, from
-	c.minutes.Upgraded = c.minutes.Upgraded && from != Here // a post hears no pulse
+	c.minutes.Upgraded = c.minutes.Upgraded && from != control.Here // a post hears no pulse
 	c.keys.NotePanel(heard.IDs())
 	if c.node.Spread(from, 0, raw, control.Soon); !heard.Has(me.ID, me.Disk) && !isSecond && !c.keys.Me().IsPost() {
 		c.node.SaveSoon(now)
@@ -187,7 +184,7 @@ func (c *Clerk) take(now time.Duration, from control.Port, raw []byte) {
 // isOwn is for a post that has only the shared key, and so is no appointee.
 func (c *Clerk) isOwn(seat message.Seat, raw []byte) bool {
 	me := c.keys.Me()
-	return seat.Voter == me.ID && c.upstream == Here && c.keys.SignedByMember(&me.Member, raw)
+	return seat.Voter == me.ID && c.upstream == control.Here && c.keys.SignedByMember(&me.Member, raw)
 }
 
 // HeardSeat counts a seat at the post, and elsewhere passes it on.
@@ -200,7 +197,7 @@ func (c *Clerk) HeardSeat(now time.Duration, raw []byte) {
 		c.heardSecond(now, seat, raw)
 		return
 	}
-	if c.passed[seat.Voter] = seat.Serial; c.upstream == Here {
+	if c.passed[seat.Voter] = seat.Serial; c.upstream == control.Here {
 		c.node.Seated(now, seat)
 	} else {
 		c.node.Tell(c.upstream, uint64(seat.Voter), raw, control.Now)

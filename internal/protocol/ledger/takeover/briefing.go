@@ -6,7 +6,6 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/ledger/message"
-	"tidecast/internal/protocol/ledger/panel"
 )
 
 // ClockSlack is how far two clocks may differ, and still count as one.
@@ -19,7 +18,7 @@ const datedRounds = 64
 func (w *Watch) brief(now time.Duration, c *canvass) {
 	newest := w.clerk.Newest().ID
 	due := c.Standby || c.Returning && w.node.Unaccepted(now) <= shortLag
-	if !due || c.Failing() || c.upstream == panel.Here || !w.node.Leads() || newest.Term != w.keys.Ballot.Term {
+	if !due || c.Failing() || c.upstream == control.Here || !w.node.Leads() || newest.Term != w.keys.Ballot.Term {
 		return
 	}
 	var tail []byte
@@ -58,7 +57,7 @@ func (w *Watch) HeardBriefing(now time.Duration, raw []byte) {
 	if w.keys.Ended(b.Panel.Term) || !w.keys.SignedByPost(b.Panel.Term, raw) {
 		return
 	}
-	if c.briefed, c.steps = b.Round, clock.Steps; c.upstream != panel.Here {
+	if c.briefed, c.steps = b.Round, clock.Steps; c.upstream != control.Here {
 		w.node.Tell(c.upstream, uint64(b.For), raw, control.Now)
 	} else if b.For == w.keys.Me().ID && runOf(b.Round) == runOf(w.lastRound) {
 		if w.own != nil && b.Round >= w.own.firstRound {

@@ -8,7 +8,6 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
-	"tidecast/internal/protocol/ledger/panel"
 )
 
 // canvassLife is how long a round stands.
@@ -59,9 +58,9 @@ func (w *Watch) flood(now time.Duration, fields message.Canvass) {
 	w.askedAt[w.lastRound%datedRounds] = now
 	fields.Spare, fields.Disk, fields.Round, fields.Promised = w.keys.Me().ID, w.clerk.Me().Disk, w.lastRound, w.ballot
 	if w.keys.Me().IsPost() && w.node.MayLead() {
-		w.HeardCanvass(now, panel.Here, w.keys.SignAsBidder(fields, nil))
+		w.HeardCanvass(now, control.Here, w.keys.SignAsBidder(fields, nil))
 	} else {
-		w.HeardCanvass(now, panel.Here, w.keys.Sign(fields, nil))
+		w.HeardCanvass(now, control.Here, w.keys.Sign(fields, nil))
 	}
 }
 
@@ -101,7 +100,7 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	w.node.Spread(from, uint64(fields.Spare), raw, control.Now)
 	w.noteAwake(now)
 	w.brief(now, c)
-	if from != panel.Here && w.node.PeerAt(from) == c.Spare && w.node.CanWrite() && w.keys.Outdated() == nil {
+	if from != control.Here && w.node.PeerAt(from) == c.Spare && w.node.CanWrite() && w.keys.Outdated() == nil {
 		w.node.Tell(from, 0, message.Encode(message.Second{ID: me.ID, Disk: me.Disk}, nil), control.Now)
 	}
 	if w.consider(now, c); !c.Returning && now >= w.silentAt && w.node.HoldsBranch() {
@@ -140,7 +139,7 @@ func (w *Watch) HeardConsent(now time.Duration, raw []byte) {
 	if !signed && !consent.Holder { // relays lack a holder's key, so its word is taken as its claim is
 		return
 	}
-	if c.passed[speaksFor] = consent.Round; c.upstream != panel.Here {
+	if c.passed[speaksFor] = consent.Round; c.upstream != control.Here {
 		// A holder's word must not replace its vote on the link.
 		w.node.Tell(c.upstream, uint64(consent.Spare)*(site.MaxMembers+1)+uint64(min(speaksFor, site.MaxMembers)), raw, control.Now)
 	} else if w.own != nil && consent.Spare == w.keys.Me().ID && consent.Round >= w.own.firstRound {
@@ -168,7 +167,7 @@ func (w *Watch) HeardSecond(from site.ID, raw []byte) {
 func (w *Watch) Left(port control.Port) {
 	for _, c := range w.others {
 		if c.upstream == port {
-			c.upstream = panel.Here
+			c.upstream = control.Here
 		}
 	}
 }

@@ -3,6 +3,7 @@ package withheld
 import (
 	"slices"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/message"
@@ -11,7 +12,7 @@ import (
 // MayRecover judges, for the post, an update that was first accepted at origin, and has been read at that place.
 func (d *Docket) MayRecover(origin, at packet.Origin) bool {
 	if !d.keys.Admits(origin, at) {
-		d.seen.sight(here, message.Sighting{Term: origin.Term, Updates: origin.Seq}) // this may be the only copy left
+		d.seen.sight(control.Here, message.Sighting{Term: origin.Term, Updates: origin.Seq}) // this may be the only copy left
 		d.noteCarried(origin, at)
 		return false
 	}

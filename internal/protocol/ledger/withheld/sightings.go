@@ -18,9 +18,6 @@ const mostEarlySightings = 1024
 // mostNoted keeps the node's state small, however many terms a thief opens.
 const mostNoted = 64
 
-// here is no neighbour's port.
-const here control.Port = control.MaxPorts
-
 // sightings says how far each suspect term goes, here and in the mesh.
 type sightings struct {
 	*parts
@@ -101,7 +98,7 @@ func (s *sightings) firstWithheld(term *lineage.Term) uint64 {
 // Review tells the mesh of any withheld packets that this node has, and it has not heard of.
 func (d *Docket) Review() {
 	for _, term := range d.keys.Suspects() {
-		d.seen.sight(here, d.seen.shelved(term))
+		d.seen.sight(control.Here, d.seen.shelved(term))
 		d.copy.review(term.Term)
 	}
 	d.seen.note() // a sighting may have come before its revocation
