@@ -31,6 +31,8 @@ type report struct {
 	replaced, refused     bool          // by its node's word
 	destroyed, calledLost bool
 	retries               []record.Report
+	// hidings has its steps ReportHidden and ReportUncovered.
+	hidings []record.Report
 	// next is the next that its sender has sent on its subject, and has not refused.
 	next *report
 }
@@ -61,6 +63,10 @@ func (j *judge) readReports() {
 		case row.Step == record.ReportSynced:
 			for _, r := range byHash[row.Hash] {
 				r.noteSync(row.Node, row.At)
+			}
+		case row.Step == record.ReportHidden || row.Step == record.ReportUncovered:
+			for _, r := range byHash[row.Hash] {
+				r.hidings = append(r.hidings, row)
 			}
 		case r == nil:
 			j.problem("reports.csv has an answer to report %d of node %d, which was never sent", row.ID, row.Node)

@@ -75,10 +75,11 @@ func (j *judge) readStates() {
 			folds[at].settleTries(j)
 		}
 		j.result.States++
-		if values, sums := folds[at].sums(stamps, got.Time); values != got.Values || !sums[got.Sum] {
+		last, _ := j.stream.delivery(got.Term, got.Seq)
+		if values, sums := folds[at].sums(stamps, got, last.at); values != got.Values || !sums[got.Sum] {
 			j.misread.add("%v's exact state at %v, with %d values, is not the fold of the log up to number %d, which has %d", oneNode(got.Node), got.At, got.Values, got.Seq, values)
 		}
-		if last, _ := j.stream.delivery(got.Term, got.Seq); last.update != nil && j.run.Boxes[0].SeesDisks && got.At < last.update.third {
+		if last.update != nil && j.run.Boxes[0].SeesDisks && got.At < last.update.third {
 			j.misread.add("%v's state took in number %d at %v, before three disks had held it", oneNode(got.Node), got.Seq, got.At)
 		}
 	}
@@ -148,10 +149,11 @@ func (j *judge) precedes(first, second folded) bool {
 	})
 }
 
-func (f *fold) sums(stamps map[place]uint64, now uint64) (values int, sums map[uint64]bool) {
+// sums has each that a state may have. The fold's last update was first delivered at that time.
+func (f *fold) sums(stamps map[place]uint64, got record.State, at time.Duration) (values int, sums map[uint64]bool) {
 	var sum uint64
 	for subject, u := range f.latest {
-		if !u.Removes && (u.Expires == 0 || now < stamps[u.place]+uint64(u.Expires.Milliseconds())) {
+		if !u.Removes && (u.Expires == 0 || got.Time < stamps[u.place]+uint64(u.Expires.Milliseconds())) {
 			values, sum = values+1, sum+record.ValueHash(subject, u.seq, u.hash)
 		}
 	}
@@ -159,6 +161,9 @@ func (f *fold) sums(stamps map[place]uint64, now uint64) (values int, sums map[u
 	for subject, v := range f.values {
 		with := map[uint64]bool{}
 		for _, u := range v.may {
+			if !u.mayBeIn(got, at) {
+				continue
+			}
 			for sum := range sums {
 				with[sum+record.ValueHash(subject, u.seq, u.hash)] = true
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/lab/record"
@@ -12,7 +13,8 @@ import (
 // The checker never sees a stamp. It knows in what order a crew really sent its reports, and holds the stream and the state to that.
 // Two things can rightly defeat stamps, and both need a lost disk:
 //
-//   - A retry under a key that its node has forgotten seems new, until its first try reaches the post.
+//   - A retry under a key that its node has forgotten seems new, until its first try reaches the post. If the post's disk
+//     had lost that try, it may seem so until a post has had a whole log for datingTime, and the state must mark it.
 //   - If some clock is wrong, a report may seem older than one from before the loss, until its sender hears of that one.
 
 // longestCall is the longest urgent report that may pass longer ones.
@@ -78,6 +80,31 @@ type copyOf struct {
 	folded
 	// seemsAt is that of its report's earliest try so far.
 	seemsAt time.Duration
+	// isInDoubt says that it has beaten a later report only because its post could not read its first try.
+	isInDoubt bool
+}
+
+// datingTime allows a post 5 s to read a mended hole, 5 s to begin its inquiry, and 5 s to log the true value.
+const datingTime = 15 * time.Second
+
+// isHiddenAt is true from when a post has logged a retry without its first try, until a post has had time to put that right.
+func (r *report) isHiddenAt(at time.Duration) bool {
+	isHidden, since := false, never
+	for _, step := range r.hidings {
+		switch {
+		case step.At > at:
+		case step.Step == record.ReportUncovered:
+			since = min(since, step.At)
+		default:
+			isHidden, since = true, never
+		}
+	}
+	return isHidden && (since == never || at < since+datingTime)
+}
+
+// mayBeIn is for a state that has the log as it was at that time.
+func (c copyOf) mayBeIn(got record.State, at time.Duration) bool {
+	return !c.isInDoubt || c.isHiddenAt(at) && strings.Contains(got.Unjudged, record.ValueName(record.ValueHash(c.Subject, c.seq, c.hash)))
 }
 
 // crewValue is what a history so far says of a crew's subject.
@@ -100,15 +127,21 @@ func (f *fold) addTry(j *judge, c claim, next folded) {
 	r := j.stream.reportOf(c.update)
 	v := cmp.Or(f.values[next.Subject], &crewValue{newest: r, seemsAt: map[*report]time.Duration{}})
 	earlier, isKnown := v.seemsAt[r]
-	own := copyOf{r, next, min(j.seemsSentAt(c), cmp.Or(earlier, never))}
+	own := copyOf{report: r, folded: next, seemsAt: min(j.seemsSentAt(c), cmp.Or(earlier, never))}
 	if f.values[next.Subject], v.seemsAt[r] = v, own.seemsAt; r.sent.ID > v.newest.sent.ID {
 		v.newest = r
 	}
 	if j.seemsSentAt(c) > r.Offered {
 		v.retries++
 	}
+	mayBeNewest := j.mayBeat(own, copyOf{report: v.newest})
+	if !mayBeNewest && c.MayRepeat && j.seemsSentAt(c) >= v.newest.Offered && r.isHiddenAt(c.at) {
+		own.seemsAt, own.isInDoubt = j.seemsSentAt(c), true
+	}
 	loses := slices.ContainsFunc(v.may, func(held copyOf) bool { return j.mayBeat(held, own) })
-	beaten := func(held copyOf) bool { return j.mayBeat(own, held) }
+	beaten := func(held copyOf) bool {
+		return j.mayBeat(own, held) && (!held.isInDoubt || own.isInDoubt || mayBeNewest)
+	}
 	switch wins := len(v.may) == 0 || slices.ContainsFunc(v.may, beaten); {
 	case c.Again && (!j.mayNeedAgain(v, c) || !isKnown && !j.mayLackHistory(c.at) && !j.wrongClock()):
 		j.misread.add("%v's report %d came again as number %d, and no older one could have replaced it", oneNode(r.sent.Node), r.sent.ID, next.seq)
@@ -137,6 +170,9 @@ func (f *fold) settleTries(j *judge) {
 		v := f.values[subject]
 		isPutRight := j.isOwed(v.newest) && !j.stoppedIn(v.newest, v.newest.Offered, never) && !j.hasKeys(v.newest.sent.Node)
 		mayStand := func(held copyOf) bool {
+			if held.isInDoubt {
+				return held.seemsAt >= v.newest.Offered && held.isHiddenAt(j.end)
+			}
 			return held.report == v.newest || held.seemsAt >= v.newest.Offered && !j.firstTrySurvives(held.report) || j.clocksMayMislead(held.report, v.newest) && !isPutRight
 		}
 		if slices.ContainsFunc(v.may, mayStand) {

@@ -16,20 +16,24 @@ type triesStory struct {
 	// stream has a word for each copy: its report, and then + again, - superseded, ? may repeat, > passed, u unjudged or r a retry from 35 s.
 	stream string
 	// state is the place among those of the copy that an exact state ends with, from 1. With none there is no subject.
-	state          int
-	events         string
-	urgent         bool
-	bytes          [3]int
-	replaced       uint64
-	slowClock      bool // since 25 s
+	state     int
+	events    string
+	urgent    bool
+	bytes     [3]int
+	replaced  uint64
+	slowClock bool // since 25 s
+	// hidden has when report 1 is hidden, and then when it is uncovered and hidden by turns. marked says that the state calls its value unjudged.
+	hidden         []time.Duration
+	marked         bool
 	broken, phrase string
 }
 
 const (
-	emptiedAt25 = "{at: 25s, do: restart, nodes: [4], disk: empty}"
-	emptiedAt11 = "{at: 11s, do: restart, nodes: [4], disk: empty}"
-	holeAt5     = "{at: 5s, do: corrupt, nodes: [0]}"
-	splitAt5    = "{at: 5s, do: partition, nodes: [5]}, {at: 6s, do: heal}"
+	emptiedAt25    = "{at: 25s, do: restart, nodes: [4], disk: empty}"
+	emptiedAt11    = "{at: 11s, do: restart, nodes: [4], disk: empty}"
+	holeAt5        = "{at: 5s, do: corrupt, nodes: [0]}"
+	holeAndEmptied = holeAt5 + "," + emptiedAt25
+	splitAt5       = "{at: 5s, do: partition, nodes: [5]}, {at: 6s, do: heal}"
 )
 
 func TestStampedReportsCountOnceAndKeepTheirOrder(t *testing.T) {
@@ -79,11 +83,28 @@ func TestACrewsSubjectHasItsLatestStampedReport(t *testing.T) {
 		"a retry that a keeper undoes":  {stream: "2 3 1r 3+", state: 4, events: emptiedAt25},
 		"a retry that it does not undo": {stream: "2 3 1r", state: 3, events: emptiedAt25, broken: "prefix", phrase: "ends at report 1"},
 		"a retry that costs two copies": {stream: "2 3 1r 3+ 3+", state: 5, events: emptiedAt25, broken: "prefix", phrase: "no older one could have replaced it"},
+		"a hidden first try":            {stream: "1 2 3 1ru?", state: 4, events: holeAndEmptied, hidden: seconds(40), marked: true},
+		"hidden, with a verdict":        {stream: "1 2 3 1r?", state: 4, events: holeAndEmptied, hidden: seconds(40), marked: true},
+		"hidden, and put right":         {stream: "1 2 3 1r? 3+", state: 5, events: holeAndEmptied, hidden: seconds(40, 99)},
+		"hidden, and just uncovered":    {stream: "1 2 3 1ru?", state: 4, events: holeAndEmptied, hidden: seconds(40, 99), marked: true},
+		"hidden again":                  {stream: "1 2 3 1ru?", state: 4, events: holeAndEmptied, hidden: seconds(40, 50, 55), marked: true},
+		"hidden, and long uncovered":    {stream: "1 2 3 1ru?", state: 4, events: holeAndEmptied, hidden: seconds(40, 50), marked: true, broken: "prefix", phrase: "not the fold of the log"},
+		"hidden, and unmarked":          {stream: "1 2 3 1ru?", state: 4, events: holeAndEmptied, hidden: seconds(40), broken: "prefix", phrase: "not the fold of the log"},
+		"hidden from a known retry":     {stream: "1 2 3 1ru?", state: 4, events: holeAt5, hidden: seconds(40), marked: true, broken: "prefix", phrase: "not the fold of the log"},
+		"marked, and not hidden":        {stream: "1 2 3 1ru?", state: 4, events: holeAndEmptied, marked: true, broken: "prefix", phrase: "not the fold of the log"},
+		"an old one behind a hidden":    {stream: "1 3 1r? 2", state: 4, events: holeAndEmptied, hidden: seconds(40), broken: "prefix", phrase: "replaced a later report"},
 		"a slow clock, put right":       {stream: "1 2 3- 3+", state: 4, events: emptiedAt25, slowClock: true},
 		"a slow clock, put right twice": {stream: "1 2 3- 3+ 3+", state: 5, events: emptiedAt25, slowClock: true, broken: "prefix", phrase: "no older one could have replaced it"},
 		"a slow clock, not put right":   {stream: "1 2 3-", state: 2, events: emptiedAt25, slowClock: true, broken: "prefix", phrase: "ends at report 2"},
 		"a slow clock and no lost disk": {stream: "1 2 3-", state: 2, events: splitAt5, slowClock: true, broken: "prefix", phrase: "called superseded"},
 	})
+}
+
+func seconds(counts ...int) (all []time.Duration) {
+	for _, count := range counts {
+		all = append(all, time.Duration(count)*sec)
+	}
+	return all
 }
 
 func playTries(t *testing.T, stories map[string]triesStory) {
@@ -141,6 +162,9 @@ func (c triesStory) send(run *record.Run) {
 			run.Reports = append(run.Reports, record.Report{At: 40 * sec, Node: disk, Step: record.ReportSynced, Hash: id})
 		}
 	}
+	for i, at := range c.hidden {
+		run.Reports = append(run.Reports, record.Report{At: at, Step: []record.ReportStep{record.ReportHidden, record.ReportUncovered}[i%2], Hash: 1})
+	}
 	slices.SortStableFunc(run.Reports, func(a, b record.Report) int { return cmp.Compare(a.At, b.At) })
 }
 
@@ -157,6 +181,19 @@ func (c triesStory) mark(run *record.Run, copies []string, before uint64) {
 		}
 		if content.Seq == before+uint64(c.state) {
 			run.States = []record.State{{At: 101 * sec, Node: 1, Term: firstTerm, Seq: before + uint64(len(copies)), Values: 1, Sum: record.ValueHash(c.subject(), content.Seq, content.Hash)}}
+			if c.marked {
+				run.States[0].Unjudged = record.ValueName(run.States[0].Sum)
+			}
+		}
+	}
+}
+
+func TestARetryInDoubtMustLeaveTheStateSoonAfterItsHoleIsFilled(t *testing.T) {
+	retry := copyOf{report: &report{hidings: []record.Report{{At: 40 * sec, Step: record.ReportHidden}, {At: 50 * sec, Step: record.ReportUncovered}}}, isInDoubt: true}
+	state := record.State{Unjudged: record.ValueName(record.ValueHash("", 0, 0))}
+	for at, want := range map[time.Duration]bool{39 * sec: false, 40 * sec: true, 64 * sec: true, 65 * sec: false} {
+		if retry.mayBeIn(state, at) != want {
+			t.Errorf("at %v it may be there: %t", at, !want)
 		}
 	}
 }

@@ -22,6 +22,10 @@ const (
 	ReportLost      ReportStep = "lost"
 	// ReportSynced says that the log on Node's disk has a report with that Hash. It has no ID.
 	ReportSynced ReportStep = "synced"
+	// ReportHidden says that a post has logged a further try of it, and that its disk had none of the earlier ones. ReportUncovered says
+	// that some post has that try in a log with no hole, until it is hidden again. Only the simulator sees these, and they have no ID.
+	ReportHidden    ReportStep = "hidden"
+	ReportUncovered ReportStep = "uncovered"
 )
 
 // Report is a step in the life of a crew's report. ID counts those of a node.

@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -37,12 +38,17 @@ type State struct {
 	// Sum adds up the ValueHash of so many Values.
 	Values int
 	Sum    uint64
+	// Unjudged has the ValueName of each that was so marked, in order.
+	Unjudged string
 }
 
 // ValueHash stands for one subject's value, which is the update with that number and Hash.
 func ValueHash(subject string, seq, hash uint64) uint64 {
 	return Hash(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(subject), seq), hash))
 }
+
+// ValueName stands for a ValueHash in a list.
+func ValueName(hash uint64) string { return fmt.Sprintf("[%x]", hash) }
 
 // Label records an update's, if it has a subject.
 func (r *Recorder) Label(update uint64, label packet.Label) {
@@ -76,9 +82,9 @@ func stampsTable(rows *[]Stamp) table {
 }
 
 func statesTable(rows *[]State) table {
-	return laterTable{tableOf[State]{"states.csv", "t_s,node,joined,term,nonce,seq,time_ms,partial,values,sum", rows,
+	return laterTable{tableOf[State]{"states.csv", "t_s,node,joined,term,nonce,seq,time_ms,partial,values,sum;unjudged", rows,
 		func(s *State) []any {
-			return []any{&s.At, &s.Node, &s.Joined, &s.Term.Count, &s.Term.Nonce, &s.Seq, &s.Time, &s.Partial, &s.Values, &s.Sum}
+			return []any{&s.At, &s.Node, &s.Joined, &s.Term.Count, &s.Term.Nonce, &s.Seq, &s.Time, &s.Partial, &s.Values, &s.Sum, &s.Unjudged}
 		},
 		func(a, b State) int { return cmp.Or(cmp.Compare(a.At, b.At), a.Node-b.Node) }}}
 }

@@ -26,12 +26,14 @@ type evidence struct {
 	places        []place
 	from          uint64 // the least of the places' packets
 	reports       reportCopies
+	hidden        hiddenTries
 }
 
 func (e *evidence) collect(h *host) {
 	e.places = append(e.places, h.witness.found...)
 	h.witness.found = h.witness.found[:0]
 	e.reports.collect(h)
+	e.hidden.collect(h)
 }
 
 func (e *evidence) settle(p *publisher) {
@@ -62,10 +64,11 @@ type witness struct {
 	firstRun, lastRun uint64       // consecutive updates that are found and not yet recorded
 	found             []place      // at a post, for Sim.share
 	reports           []reportFind // for that too
+	tries             []loggedTry  // and those
 }
 
 // forget starts afresh, on what may be another disk.
-func (w *witness) forget() { *w = witness{found: w.found, reports: w.reports} }
+func (w *witness) forget() { *w = witness{found: w.found, reports: w.reports, tries: w.tries} }
 
 // numbers reports whether new updates may turn up anywhere in the host's log. A former post is a tablet,
 // whose log may have long gaps.

@@ -41,12 +41,19 @@ func (c *reportCopies) collect(h *host) {
 
 // examineReport records an update that ends in packet n, if it is such a report.
 func (w *witness) examineReport(h *host, n uint64, p packet.Packet, end packet.Piece) {
-	if on := h.sim.evidence.reports[end.Publisher]; end.Counter != 1 || on.post && len(on.disks) >= 3 {
+	on := h.sim.evidence.reports[end.Publisher]
+	isSettled := on.post && len(on.disks) >= 3
+	if end.Counter != 1 || isSettled && (!h.numbers() || end.Bulk) {
 		return
 	}
 	whole, _, ok := w.bodies.Update(w.synced, n, p, end)
-	switch label, body, err := whole.CutLabel(); {
-	case !ok || err != nil:
+	label, body, err := whole.CutLabel()
+	if ok && h.numbers() && label.IsTry() && label.Subject != "" {
+		w.tries = append(w.tries, loggedTry{end.Publisher, record.Hash(body), p.Term, n})
+		h.markChanged()
+	}
+	switch {
+	case !ok || err != nil || isSettled:
 		return
 	case whole.Bulk || strings.HasPrefix(label.Subject, files.Prefix):
 		h.sim.recorder.File(record.File{At: h.now, Node: h.number, Step: record.FileSynced, Hash: record.Hash(body)})

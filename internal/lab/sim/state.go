@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -43,6 +45,8 @@ type stateView struct {
 	values map[string]uint64 // each one's record.ValueHash
 	sum    uint64
 	exact  bool
+	// unjudged has the record.ValueName of each value that is so marked.
+	unjudged map[string]string
 	// The node had delivered known updates when the reader first asked, which was in that epoch.
 	epoch, known uint64
 }
@@ -95,16 +99,19 @@ func (r *stateReader) takeTurn(h *host, v *stateView) (more bool) {
 		v.epoch, v.known = h.node.Ledger().Epoch(), h.node.Ledger().Delivered()
 	}
 	if v.exact = news.Exact; news.Reset || v.values == nil {
-		v.values, v.sum = map[string]uint64{}, 0
+		v.values, v.unjudged, v.sum = map[string]uint64{}, map[string]string{}, 0
 	}
 	v.checkExact(h.node.Ledger(), &news)
 	for u := range news.Updates() {
 		r.files.hear(h, u)
 		subject := u.Label.Subject
 		v.sum -= v.values[subject]
+		delete(v.unjudged, subject)
 		if delete(v.values, subject); !u.Label.Removes {
 			v.values[subject] = record.ValueHash(subject, u.Cursor.Seq, record.Hash(u.Body))
-			v.sum += v.values[subject]
+			if v.sum += v.values[subject]; u.Unjudged {
+				v.unjudged[subject] = record.ValueName(v.values[subject])
+			}
 		}
 	}
 	if news.Whole && r.wholeAt == 0 {
@@ -112,7 +119,7 @@ func (r *stateReader) takeTurn(h *host, v *stateView) (more bool) {
 	}
 	state := record.State{
 		At: r.recorded.At, Node: h.number, Term: record.Term(news.Cursor.Term), Seq: news.Cursor.Seq, Time: uint64(max(news.Time.UnixMilli(), 0)),
-		Partial: news.Partial, Values: len(v.values), Sum: v.sum,
+		Partial: news.Partial, Values: len(v.values), Sum: v.sum, Unjudged: strings.Join(slices.Sorted(maps.Values(v.unjudged)), ""),
 	}
 	if news.Exact && state != r.recorded && (h.now >= state.At+stateGap || h.now >= h.sim.scenario.Duration) {
 		r.recorded = state
