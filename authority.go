@@ -15,7 +15,7 @@ func (n *Node) Promote() error { return n.inner().Promote() }
 // An update that was published there under such a key is published again if it is repeated.
 func (n *Node) ForgetKeys() error { return n.inner().ForgetKeys() }
 
-// Revoke spreads a revocation that the site's key has signed, which drops a tablet from the mesh.
+// Revoke spreads a revocation that the site's key has signed, which drops a tablet from the mesh. It also takes the inventory that follows one.
 func (n *Node) Revoke(signed []byte) error { return n.inner().Revoke(signed) }
 
 // SetRoster tells a running post of a newer roster that the site's key has signed. It refuses an older one.
@@ -23,7 +23,7 @@ func (n *Node) SetRoster(signed []byte) error { return n.inner().SetRoster(signe
 
 // Tenure is what a node knows of a key's time as the post. A revocation is made from it.
 //
-// Fields: Known, Rulings, Cutoff, Settled, Post, Live, Informed, Checked, Namesake.
+// Fields: Known, Rulings, Facts, Cutoff, Settled, Post, Live, Informed, Checked, Namesake.
 // See [tidecast/internal/node.Tenure] for what each means.
 type Tenure = node.Tenure
 

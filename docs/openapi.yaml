@@ -496,7 +496,7 @@ paths:
   /v1/revoke:
     post:
       operationId: revoke
-      summary: Hand over a revocation that `tidecast site` has signed.
+      summary: Hand over a revocation, or the inventory that follows it, that `tidecast site` has signed.
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses:
         "200": {$ref: "#/components/responses/Status"}
@@ -829,10 +829,11 @@ components:
     Tenure:
       description: Tenure is what a node knows of a key's time as the post.
       type: object
-      required: [known, rulings, cutoff, settled, post, live, informed, checked, namesake]
+      required: [known, rulings, facts, cutoff, settled, post, live, informed, checked, namesake]
       properties:
         known: {type: array, items: {$ref: "#/components/schemas/Term"}, nullable: true}
         rulings: {type: array, items: {type: array, items: {type: integer}}, nullable: true}
+        facts: {type: array, items: {type: array, items: {type: integer}}, nullable: true}
         cutoff: {$ref: "#/components/schemas/Cutoff"}
         settled: {type: boolean}
         post: {type: integer, nullable: true}

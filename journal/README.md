@@ -195,6 +195,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Withheld updates](withheld-updates.md) | Keep what a revoked post accepted, and let a trusted one rule on it. | An honest spare's updates are no longer dropped in silence |
 | [Vouching by content](vouching-by-content.md) | A post in good standing signs sums of a revoked key's history, and a term stands only on packets that its post had in hand. | Three ways in for a thief are closed |
 | [A revocation ends its term](a-revocation-ends-its-term.md) | A revoked key's term stops at what the revoking node knew, and the rest is withheld. | None of a thief's 70 updates gets in, where all did |
+| [A quota of facts](a-quota-of-facts.md) | Each key has one quota, and the site names a revoked key's true facts. | A revoked key adds 1,024 facts at most, where it had no limit |
 
 ## Battery
 

@@ -85,7 +85,7 @@ The invariant is that a copy of a packet is a copy only with its book. All but t
 | **In facts, and a term's opening counts only once its book is whole** | Built. Nodes already take no packet of an unknown term, give no receipt before their facts are saved, and put their facts on sticks. The rule is one `if`. The price is a new term at each change. |
 
 - **Packets name the book too,** for 15 bytes. Otherwise a thief could sign a second opening for an old term, and have true packets read as other text. A reader with no facts would do the same.
-- **Each piece holds the next one's hash,** so nobody can spoil a book with false pieces. Pieces are outside the quota of envelopes, since a thief could fill that and keep a book from new nodes for good. So nothing bounds what a stolen post key can make nodes keep, revoked or not. That was already so of its ballots, which are a fifth as long. A post keeps 32 envelopes back for raising the level.
+- **Each piece holds the next one's hash,** so nobody can spoil a book with false pieces. Pieces are outside the quota of envelopes, since a thief could fill that and keep a book from new nodes for good. So nothing bounded what a stolen post key could make nodes keep, until [a quota of facts](a-quota-of-facts.md). A post keeps 32 envelopes back for raising the level.
 - **The post drains first.** Without that, the campaign found a report marked `unjudged` though nothing had gone wrong. It then found the same where the drain gave up after 2 s, so a post that cannot drain in 10 s now keeps its book. Under 300 positions a second on real nodes, a change and a reset delayed none by over 0.8 s.
 - **A code says whether it uses the site's book.** Before that, a book of four feeds cost rows of CSV 29% more packets than the old codec. Now no feed of 20 takes over 3.5% more than with the built-in book alone. An update that shrinks under twelvefold is coded twice.
 - **A book has up to 24 KB.** At 16, the mix of four got 24.0.

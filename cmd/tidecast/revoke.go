@@ -200,7 +200,12 @@ func (r *revoker) revoke(member site.Member, tenure tidecast.Tenure) error {
 		ID: member.ID, Name: member.Name, Key: member.SignKey, Known: tenure.Known, Rulings: tenure.Rulings, Cutoff: tenure.Cutoff, Unsure: unsure || tenure.Settled,
 		Final: member.ID != site.Nobody || r.endsThePost, // otherwise a trusted post is at work under the shared key
 	}
-	for _, statement := range r.authority.SignAll(revocation) {
+	statements := r.authority.SignAll(revocation)
+	// An inventory leaves little room for other facts, so the first is not made by a node that may have missed many.
+	if tenure.Facts != nil && (!unsure || tenure.Settled) {
+		statements = append(statements, r.authority.SignInventory(site.Inventory{Key: member.SignKey, Facts: tenure.Facts})...)
+	}
+	for _, statement := range statements {
 		if err := r.node.Revoke(r.cmd.Context(), statement); err != nil {
 			return err
 		}

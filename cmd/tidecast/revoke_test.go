@@ -17,7 +17,11 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/protocol/ledger/facts"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -214,6 +218,16 @@ func revokeThroughAStaleTablet(t *testing.T, flags ...string) (_ *meshtest.Mesh,
 	return mesh, string(out)
 }
 
+// hasSavedAnInventory looks in a node's file of facts.
+func hasSavedAnInventory(t *testing.T, node *meshtest.Node) bool {
+	copies, _ := store.Remnants(vfs.ReadFolder(filepath.Join(node.Config.Dir, "log")), facts.FileName)
+	return slices.ContainsFunc(copies, func(data []byte) bool {
+		var saved struct{ Facts [][]byte }
+		noError(t, json.Unmarshal(data, &saved))
+		return slices.ContainsFunc(saved.Facts, func(fact []byte) bool { return message.KindOf(fact) == message.KindInventory })
+	})
+}
+
 func TestANodeThatHearsNobodyEndsNoTermOfAFormerPost(t *testing.T) {
 	mesh, said := revokeThroughAStaleTablet(t)
 	if !strings.Contains(said, "Run this again") || !strings.Contains(said, "--sure") {
@@ -222,6 +236,9 @@ func TestANodeThatHearsNobodyEndsNoTermOfAFormerPost(t *testing.T) {
 	if updates, err := mesh.Nodes[1].Read(meshtest.Context(t), tidecast.Cursor{}); err != nil || string(updates[0].Body) != "accepted" {
 		t.Errorf("got %+v, %v", updates, err)
 	}
+	if mesh.Nodes[1].Stop(); hasSavedAnInventory(t, mesh.Nodes[1]) {
+		t.Error("it has left little room for the facts that it has missed")
+	}
 }
 
 func TestAnOperatorWhoIsSureEndsAThiefsTermThroughANodeThatHearsNobody(t *testing.T) {
@@ -229,6 +246,9 @@ func TestAnOperatorWhoIsSureEndsAThiefsTermThroughANodeThatHearsNobody(t *testin
 	mesh.Nodes[2].Await("the update to be withheld", func(s tidecast.Status) bool {
 		return len(s.Withheld) == 1 && s.Withheld[0].Known == 1 && s.Delivered == 0
 	})
+	if mesh.Nodes[1].Stop(); !hasSavedAnInventory(t, mesh.Nodes[1]) {
+		t.Error("no inventory has followed the revocation")
+	}
 }
 
 func TestRevokingFailsIfTheNodeKnowsAnotherKeyByThatName(t *testing.T) {

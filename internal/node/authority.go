@@ -32,6 +32,8 @@ type Tenure struct {
 	Known []packet.Term `json:"known"`
 	// Rulings has what the key has ruled on withheld updates.
 	Rulings []site.Digest `json:"rulings"`
+	// Facts names all that the key has signed, for the inventory that follows a revocation. It is nil from an earlier release.
+	Facts []site.FactName `json:"facts"`
 	// Cutoff is as much of the stream as nothing that the key signs later can undo, or nil.
 	Cutoff *site.Cutoff `json:"cutoff"`
 	// Settled says that an earlier revocation has done that already.
@@ -54,6 +56,7 @@ func (n *Node) Tenure(key ed25519.PublicKey) (tenure Tenure, err error) {
 		keys := n.core.Ledger().Keys()
 		left := n.core.Ledger().Revocation(site.Member{SignKey: key})
 		tenure.Known, tenure.Rulings, tenure.Cutoff, tenure.Settled = left.Known, left.Rulings, left.Cutoff, keys.Settled(key)
+		tenure.Facts = keys.FactsBy(key)
 		tenure.Live = n.core.Ledger().Witnessed(now) || status.Role != ledger.RolePost && heard.Known && heard.Age < liveWithin
 		tenure.Informed = tenure.Live || heard.Known && n.core.Ledger().Informed() && len(n.core.Status(now).Links) >= quorum.Size
 		others, checked := keys.Namesakes(key)

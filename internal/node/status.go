@@ -324,7 +324,11 @@ func (n *Node) ownWarnings() (warnings []string) {
 		add(" cannot be promoted: %v.", err)
 	}
 	for _, signer := range n.core.Ledger().Keys().OverQuota() {
-		add(" takes no more facts from %s, whose key has signed more than any node would. Revoke it.", overview.Isolate(n.nameOfKey(signer.ID, signer.SignKey, nil)))
+		advice := "Revoke it."
+		if n.core.Ledger().Keys().Shuns(&signer) {
+			advice = "If history or withheld updates are missing here, revoke it again at a node that has them."
+		}
+		add(" takes no more facts from %s, whose key has signed more than any node would. %s", overview.Isolate(n.nameOfKey(signer.ID, signer.SignKey, nil)), advice)
 	}
 	if lost := n.core.Uplink().Lost(); len(lost) > 0 {
 		add(": %v. `tidecast outbox` lists every lost report (%d).", n.statusOfReport(lost[len(lost)-1]).Loss(), len(lost))

@@ -1,11 +1,14 @@
-# A stolen post's key, even a revoked one, can make every node keep pieces of books and ballots without limit
-- State: open
+# A stolen post's key, even a revoked one, could make every node keep pieces of books and ballots without limit
+- State: fixed
 - Kind: security
-- Case: none
+- Case: its tests
 - Found by: a second reader (a model) of the books, by reading
-- Test: no test yet
+- Test: `TestARevokedKeyAddsFewFacts`, `TestANewNodeThatAThiefReachedFirstGetsTheOldBook` and `TestAPostNearItsQuotaGivesWayToASpare` in `internal/protocol/ledger`, and `TestFactsOfEveryKindShareAKeysQuota` and `TestAFloodDoesNotHideThatATermIsVoid` in `internal/protocol/ledger/authority`
 
-A node keeps every piece of a book that any post's key has signed, since old packets need their book for good. Pieces have no quota, and nor do ballots, which are a fifth of the size.
-So a member with a changed program and such a key can fill every node's memory and its file of facts. Nobody has tried it.
+**How it showed.** A member with a changed program and a post's key could fill every node's memory and its file of facts. So could any tablet, with welcomes.
 
-A plain quota would let the thief keep a true old book from new nodes, and with it every later term ([the books](../books.md)). A revocation could name the books that stay, as it names the terms.
+**Cause.** Old packets need their book for good, so pieces had no quota. Nor had any other fact but an envelope.
+
+**Fix.** Each key has [one quota for facts of every kind](../a-quota-of-facts.md). A revocation is followed by an inventory of the key's facts, which need no quota, and which leaves it room for only 1,024 others.
+
+**Cost.** An honest key stops leading after some 4,000 starts.

@@ -14,6 +14,7 @@ type statementKind string
 const (
 	certificateKind statementKind = "certificate"
 	revocationKind  statementKind = "key and term revocation"
+	inventoryKind   statementKind = "inventory"
 	appointmentKind statementKind = "appointment"
 	rosterKind      statementKind = "roster"
 	censusKind      statementKind = "census"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidecast/internal/base/site"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/protocol/ledger"
 )
@@ -23,9 +24,11 @@ func (s *Sim) Revoke(member, at int) {
 	s.hosts[member].record(record.Revoked, "")
 	s.hosts[member].acknowledger.wasRevoked = true
 	log := h.node.Ledger()
-	statement := s.hosts[0].identity.Post.Authority().Sign(log.Revocation(revoked.Member))
-	if err := log.Revoke(h.clock(), statement); err != nil {
-		h.fail(err)
+	office, inventory := s.hosts[0].identity.Post.Authority(), site.Inventory{Key: revoked.SignKey, Facts: log.Keys().FactsBy(revoked.SignKey)}
+	for _, statement := range append(office.SignAll(log.Revocation(revoked.Member)), office.SignInventory(inventory)...) {
+		if err := log.Revoke(h.clock(), statement); err != nil {
+			h.fail(err)
+		}
 	}
 	h.stir()
 }

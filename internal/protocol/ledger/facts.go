@@ -12,7 +12,7 @@ import (
 func (l *Ledger) openFacts() (err error) {
 	l.facts, err = facts.Open(facts.Config{Node: host{l}, Me: l.me, Notary: l.notary, Folder: l.folder, Disk: l.disk, Linked: l.outbox != nil})
 	l.keys, l.terms = l.facts.Keys, &l.facts.Terms
-	l.facts.Add(l.state.Promise)
+	l.facts.AddAll(l.state.Promise)
 	l.state.promised = l.promise()
 	l.facts.AddAll(l.state.Opening, l.state.Ballot)
 	if l.outbox != nil { // what a post knows before its first link, no thief has added to since it stopped
@@ -40,6 +40,11 @@ func (l *Ledger) learn(now time.Duration, from *neighbour, heard ...[]byte) {
 			l.tellOthers(from, uint64(len(l.facts.All())-1), raw, control.Now)
 			l.answerRevocation(now, from, raw)
 		}
+	}
+	if l.keys.HasNewRoom {
+		l.keys.HasNewRoom = false
+		l.tellOthers(nil, 0, l.hello(), control.Idle) // one will do for many statements
+		l.learn(now, from, heard...)                  // a stick's come all at once
 	}
 	if news {
 		l.expectFacts(now)
@@ -71,6 +76,9 @@ func (l *Ledger) noteQuiet(now time.Duration) {
 // Informed reports whether a term that this node has not heard of is unknown to those in its reach
 // too. Until then, Read may keep a stranded cursor waiting.
 func (l *replica) Informed() bool { return l.facts.Informed() }
+
+// hello has a neighbour tell all its facts, unless they are this node's.
+func (l *Ledger) hello() []byte { return message.Encode(message.Hello{Facts: l.facts.Sum()}, nil) }
 
 func (l *Ledger) heardHello(from *neighbour, raw []byte) {
 	if hello, _, ok := message.Decode[message.Hello](raw); ok && hello.Facts != l.facts.Sum() {

@@ -17,7 +17,7 @@ func FuzzHeard(f *testing.F) {
 	seed := running(f, triangle).nodes[1].ledger
 	term := seed.term.Term
 	for _, fields := range []message.Fields{
-		message.Ballot{Term: term}, message.Opening{Term: term}, message.Revocation{}, message.Claim{Serial: 1, Round: message.Round{Term: term}},
+		message.Ballot{Term: term}, message.Opening{Term: term}, message.Revocation{}, message.Inventory{}, message.Claim{Serial: 1, Round: message.Round{Term: term}},
 		message.Settlement{Round: message.Round{Term: term, Count: 1}}, message.Hello{}, message.Mark{Term: term, Packets: 99},
 		message.Duty{Term: term, Serial: 9, Reach: 200}, message.Receipt{Term: term, Held: 5, Marked: 9},
 		message.Relayed{Nonce: uint32(term.Nonce), Witness: 2, Held: 9}, message.Call{Term: term, Round: 9},

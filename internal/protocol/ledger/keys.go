@@ -21,12 +21,16 @@ func (l *Ledger) Revocation(m site.Member) site.Revocation {
 	return l.keys.WithCutoff(l.keys.Revocation(m), cutoff)
 }
 
-// Revoke tells the whole mesh, for good, of a revocation that the site signed.
+// Revoke tells the whole mesh, for good, of a revocation that the site signed, or of the inventory that follows one.
 func (l *Ledger) Revoke(now time.Duration, statement []byte) error {
+	var kind message.Fields = message.Revocation{}
 	if _, err := l.me.CheckRevocation(statement, l.notary.Verify); err != nil {
-		return err
+		if _, other := l.me.CheckInventory(statement, l.notary.Verify); other != nil {
+			return err
+		}
+		kind = message.Inventory{}
 	}
-	l.learn(now, nil, message.Encode(message.Revocation{}, statement))
+	l.learn(now, nil, message.Encode(kind, statement))
 	return nil
 }
 

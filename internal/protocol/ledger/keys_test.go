@@ -18,7 +18,9 @@ import (
 func (m *mesh) revokeAt(at, id int) {
 	authority, _ := testSite(m.t, len(m.nodes))
 	l := m.nodes[at].ledger
-	for _, statement := range authority.SignAll(l.Revocation(m.nodes[id].identity.Member)) {
+	member := m.nodes[id].identity.Member
+	inventory := site.Inventory{Key: member.SignKey, Facts: l.keys.FactsBy(member.SignKey)}
+	for _, statement := range append(authority.SignAll(l.Revocation(member)), authority.SignInventory(inventory)...) {
 		must(m.t, l.Revoke(m.now, statement))
 	}
 	m.nodes[at].step()

@@ -15,7 +15,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	l.Left(now, port)
 	n := &neighbour{port: port, id: peer.ID, key: peer.SignKey}
 	l.neighbours, l.byPort[port] = append(l.neighbours, n), n
-	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.Sum()}, nil), control.Now)
+	l.tell(n, 0, l.hello(), control.Now)
 	l.docket.Joined(port)
 	l.debts.Joined(port)
 	l.spreadMark(control.Now)

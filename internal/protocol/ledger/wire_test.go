@@ -31,6 +31,7 @@ func TestTheWireIsAsRecorded(t *testing.T) {
 		"revocation": me.Post.Authority().Sign(site.Revocation{
 			ID: 1, Name: "boat", Key: me.SignKey, Known: []packet.Term{term}, Rulings: []site.Digest{{4}}, Cutoff: &site.Cutoff{Term: term, Packets: 5},
 		}),
+		"inventory": me.Post.Authority().SignInventory(site.Inventory{Key: me.SignKey, Facts: []site.FactName{{4}, {5}}})[0],
 		"ballot":    keys.SignBallot(term),
 		"welcome":   keys.WaiveWelcome(9),
 		"carriage":  keys.SignCarriage(authority.Carriage{Carriage: message.Carriage{Source: term, Updates: 3}, Last: packet.Origin{Term: term, Seq: 4}}),

@@ -60,6 +60,8 @@ func (k *Keys) addDeclaration(term packet.Term, g ground, tail, raw []byte) bool
 	_, _ = binary.Decode(tail[end:], binary.BigEndian, &g.reach) // it may have none
 	by, ok := k.signer(tail[:end], raw)
 	if ok {
+		k.HasNewRoom = k.HasNewRoom || !g.isRuling() && !k.adopted[g.source] && k.terms[g.source] == nil && k.OverQuota() != nil
+		k.adopted[g.source] = true
 		if k.declarations[term] = append(k.declarations[term], declaration{g, by.Key}); k.AnyRevoked() {
 			k.review()
 		}

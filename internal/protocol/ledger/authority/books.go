@@ -1,7 +1,9 @@
 package authority
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"tidecast/internal/base/book"
 	"tidecast/internal/base/packet"
@@ -41,8 +43,18 @@ func (k *Keys) takeBids(bids ...bid) {
 	for _, b := range bids {
 		if name := b.book(); name != (book.Name{}) && k.Books.Find(name) == nil {
 			k.unbooked = append(k.unbooked, b)
+			k.claim(b)
 		} else {
 			k.takeBid(b)
+		}
+	}
+}
+
+// claim says whose a term is while its book is awaited. The book may never come, and a term that rests on this one may be void.
+func (k *Keys) claim(b bid) {
+	if k.terms[b.Term] == nil {
+		if k.terms[b.Term] = b.key; k.AnyRevoked() {
+			k.review()
 		}
 	}
 }
@@ -55,14 +67,17 @@ func (k *Keys) addBookPiece(piece []byte) {
 	k.takeBids(waiting...)
 }
 
-// SignBook signs all the pieces of a book, or none.
+// SignBook signs all the pieces of a book that this node's key has not, or none. Another key's copies may be a thief's, for which a new node has no room.
 func (k *Keys) SignBook(stored []byte) (name book.Name, facts [][]byte, err error) {
 	name, pieces := book.Cut(stored)
-	if k.Books.Find(name) != nil {
-		return name, nil, nil
-	}
+	signer := k.envelopeSigner()
+	pieces = slices.DeleteFunc(pieces, func(piece []byte) bool {
+		return slices.ContainsFunc(k.envelopes, func(e Envelope) bool {
+			return e.Topic == message.TopicBook && e.Signer.SignKey.Equal(signer.SignKey) && bytes.Equal(e.Body, piece)
+		})
+	})
 	const keptBack = 32 // for levels, and whatever a later release signs
-	if k.envelopesBy(k.envelopeSigner())+len(pieces) > envelopesSigned-keptBack && len(pieces) > 0 {
+	if k.envelopesBy(signer)+len(pieces) > envelopesSigned-keptBack && len(pieces) > 0 {
 		return name, nil, errors.New("this post's key has signed as many books as it may; set an earlier one again, or use a spare")
 	}
 	for _, piece := range pieces {

@@ -64,7 +64,7 @@ func TestNoHistoryIsKnownWithoutAllItsBooks(t *testing.T) {
 func TestAThiefWithItsSignersKeyCannotSpoilABook(t *testing.T) {
 	a := newAnnals(t)
 	name, pieces := someBook()
-	for i := range envelopesKept {
+	for i := range 2 * envelopesSigned {
 		a.signEnvelope(60_000, fmt.Append(nil, i))
 	}
 	for _, piece := range pieces {

@@ -28,6 +28,7 @@ var anyTerm packet.Term
 func (k *Keys) WithCutoff(r site.Revocation, cutoff site.Cutoff) site.Revocation {
 	r.Rulings, r.Cutoff, r.Final = slices.Clone(r.Rulings), &cutoff, true
 	terms := slices.SortedFunc(maps.Keys(k.terms), packet.Term.Compare)
+	adopters := slices.SortedFunc(maps.Keys(k.declarations), packet.Term.Compare)
 	for _, id := range terms {
 		for _, g := range k.grounds(id) {
 			if g.tail() != nil && k.terms[g.source].Equal(r.Key) && !slices.Contains(r.Rulings, g.digestIn(anyTerm)) {
@@ -41,10 +42,10 @@ func (k *Keys) WithCutoff(r site.Revocation, cutoff site.Cutoff) site.Revocation
 			r.Rulings = append(r.Rulings, g.digestIn(id))
 		}
 		adoption := ground{source: id}
-		if k.anyRestsOn(terms, adoption) || k.CameBack(id) > 0 {
+		if k.anyRestsOn(adopters, adoption) || k.CameBack(id) > 0 {
 			r.Rulings = append(r.Rulings, adoption.digestIn(anyTerm))
 		}
-		for _, adopter := range terms {
+		for _, adopter := range adopters {
 			if !k.terms[adopter].Equal(r.Key) && slices.Contains(k.grounds(adopter), adoption) {
 				r.Rulings = append(r.Rulings, adoption.digestIn(adopter))
 			}
@@ -62,11 +63,32 @@ func (k *Keys) wasKnownAdopter(id, source packet.Term) bool {
 
 // End is the most packets of a term's history that may be delivered or built on. Only a revoked key's term has a limit.
 func (k *Keys) End(term *lineage.Term) uint64 {
+	return k.endBy(term, func(c site.Cutoff) uint64 { return k.tree.Reach(term, c.Term, c.Packets) })
+}
+
+// ends is End for many terms. It walks each cutoff's history once, since a thief may have made that long.
+func (k *Keys) ends() func(*lineage.Term) uint64 {
+	reaches := map[site.Cutoff]map[*lineage.Term]uint64{}
+	return func(term *lineage.Term) uint64 {
+		return k.endBy(term, func(c site.Cutoff) uint64 {
+			if reaches[c] == nil {
+				reaches[c] = map[*lineage.Term]uint64{}
+				reach := c.Packets
+				for ancestor := range k.tree.Find(c.Term).Line {
+					reaches[c][ancestor], reach = reach, min(reach, ancestor.First)
+				}
+			}
+			return reaches[c][term] // any other shares nothing beyond its First
+		})
+	}
+}
+
+func (k *Keys) endBy(term *lineage.Term, reach func(site.Cutoff) uint64) uint64 {
 	end := uint64(math.MaxUint64)
 	for _, r := range k.revoked[string(k.terms[term.ID()])] {
 		// A revocation travels ahead of the term that its node was in.
 		if r.Final && term != nil && k.tree.Find(r.Cutoff.Term) != nil {
-			end = min(end, max(term.First, k.tree.Reach(term, r.Cutoff.Term, r.Cutoff.Packets)))
+			end = min(end, max(term.First, reach(*r.Cutoff)))
 		}
 	}
 	return end

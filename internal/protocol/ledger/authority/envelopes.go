@@ -13,9 +13,8 @@ import (
 	"tidecast/internal/protocol/ledger/message"
 )
 
-// Every node keeps every envelope for good, so each key has a quota. A node signs only half of it. The rest is
-// for those that it has signed and forgotten with a lost disk, so only a thief reaches the end.
-const envelopesKept, envelopesSigned = 512, 256
+// envelopesSigned keeps books, which are long, to a small part of a key's quota.
+const envelopesSigned = 256
 
 // Envelope is a fact that any release can check, keep and pass on. See message.Envelope.
 type Envelope struct {
@@ -37,13 +36,6 @@ func (k *Keys) addEnvelope(heard message.Envelope, tail, raw []byte) bool {
 		return false
 	}
 	signer := site.Member{ID: by.ID, SignKey: slices.Clone(by.Key)}
-	if len(appointment) == 0 {
-		signer.ID = site.Nobody
-	}
-	// A thief that filled its key's quota could otherwise keep a new node from a book, and so from every later term.
-	if heard.Topic != message.TopicBook && k.envelopesBy(signer) >= envelopesKept {
-		return false
-	}
 	body = bytes.Clone(body)
 	if k.envelopes = append(k.envelopes, Envelope{heard.Topic, heard.Needs, body, signer}); heard.Topic == message.TopicBook {
 		k.addBookPiece(body)
@@ -69,18 +61,6 @@ func (k *Keys) RevokedEnvelopes(topic message.Topic) []Envelope { return k.envel
 
 func (k *Keys) envelopesOn(topic message.Topic, revoked bool) []Envelope {
 	return slices.DeleteFunc(slices.Clone(k.envelopes), func(e Envelope) bool { return e.Topic != topic || k.Shuns(&e.Signer) != revoked })
-}
-
-// OverQuota lists the signers in good standing whose further envelopes are refused.
-func (k *Keys) OverQuota() (signers []site.Member) {
-	counts := map[string]int{}
-	for _, e := range k.envelopes {
-		key := string(e.Signer.SignKey)
-		if counts[key]++; counts[key] == envelopesKept && !k.Shuns(&e.Signer) {
-			signers = append(signers, e.Signer)
-		}
-	}
-	return signers
 }
 
 func (k *Keys) envelopeSigner() site.Member {

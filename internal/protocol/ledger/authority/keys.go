@@ -24,6 +24,10 @@ type Keys struct {
 	Appointment []byte
 	// Changed is set by a revocation, a term that turns void, or that appointment, for the node to clear once it has acted.
 	Changed bool
+	// HasNewRoom says that a fact which was refused might now be taken, for the node to clear once it has asked its neighbours again.
+	HasNewRoom bool
+	// Recalling is set while the node reads its own files, which no quota may cut short.
+	Recalling bool
 	// Roster has the numbers that SetRoster was given and any higher ones that are known to be in use, in order.
 	Roster []site.ID
 	// RosterCopy is as in a site.Identity, for the file that the node has read last.
@@ -37,7 +41,9 @@ type Keys struct {
 	notary  message.Notary
 	tree    *lineage.Tree
 	members map[site.ID]site.Member
-	musters []muster
+	// accounts is by key.
+	accounts map[string]*account
+	musters  []muster
 	// welcomes is in the order of their highest numbers.
 	welcomes []welcome
 	// lastEnrolled is the highest number that a revocation or a census shows the site to have given out.
@@ -67,6 +73,8 @@ type Keys struct {
 	rulings        []ruling
 	closures       map[string][]closure // by the revoked key
 	declarations   map[packet.Term][]declaration
+	// adopted has the source of each of those.
+	adopted map[packet.Term]bool
 	// unrepeated has what review has found that a revoked key alone says of a term.
 	unrepeated map[packet.Term][]ground
 	repayments []repayment
@@ -90,7 +98,7 @@ type bid struct {
 func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
 	k := &Keys{
 		RosterCopy: me.RosterCopy, Levels: level.Spoken, me: me, notary: notary, tree: tree, gathered: map[string][]site.Digest{}, bookOf: map[packet.Term]book.Name{},
-		terms: map[packet.Term]ed25519.PublicKey{}, opened: map[packet.Term]bool{}, closures: map[string][]closure{},
+		terms: map[packet.Term]ed25519.PublicKey{}, opened: map[packet.Term]bool{}, closures: map[string][]closure{}, accounts: map[string]*account{}, adopted: map[packet.Term]bool{},
 		revoked: map[string][]site.Revocation{}, revokedNumbers: map[site.ID]bool{}, declarations: map[packet.Term][]declaration{},
 	}
 	if me.IsPost() {
@@ -164,6 +172,9 @@ func (k *Keys) Apply(raw []byte) bool {
 		_, ok = k.readAppointment(statement)
 		return ok
 	}
+	if _, statement, ok := message.Decode[message.Inventory](raw); ok {
+		return k.addInventory(statement)
+	}
 	if _, statement, ok := message.Decode[message.Revocation](raw); ok {
 		revocation, err := k.me.CheckRevocation(statement, k.notary.Verify)
 		if err == nil {
@@ -186,18 +197,25 @@ func (k *Keys) readAppointment(statement []byte) (site.Appointment, bool) {
 	return appointed, err == nil
 }
 
-// signer checks a fact that a post has signed under its appointment, or if it gives none with the shared key,
-// which says nothing of the number.
+// signer checks a fact that a post has signed, and finds it room.
 func (k *Keys) signer(appointment, raw []byte) (by site.Appointment, ok bool) {
-	if by, ok = (site.Appointment{Key: k.me.SharedKey}), true; len(appointment) > 0 {
-		by, ok = k.readAppointment(appointment)
+	by, ok = k.claimant(appointment)
+	return by, ok && k.admits(by, raw, false)
+}
+
+// claimant is whom a fact's appointment names. One that gives none is under the shared key, which says nothing of the number.
+func (k *Keys) claimant(appointment []byte) (site.Appointment, bool) {
+	if len(appointment) == 0 {
+		return site.Appointment{ID: site.Nobody, Key: k.me.SharedKey}, true
 	}
-	return by, ok && k.notary.Check(by.Key, raw)
+	return k.readAppointment(appointment)
 }
 
 func (k *Keys) addBid(b bid, appointment []byte) bool {
-	by, ok := k.signer(appointment, b.raw)
-	if b.key = by.Key; !ok || len(appointment) > 0 && by.ID != b.Holder {
+	by, ok := k.claimant(appointment)
+	// A thief could otherwise hide that a term which has recovered from his own is void.
+	awaited := k.adopted[b.Term] && k.terms[b.Term] == nil
+	if b.key = by.Key; !ok || len(appointment) > 0 && by.ID != b.Holder || !k.admits(by, b.raw, awaited) {
 		return false
 	}
 	b.raw = bytes.Clone(b.raw)

@@ -18,15 +18,14 @@ type minRate struct {
 
 // addMinRate does not need the term's ballot, which may come later.
 func (k *Keys) addMinRate(heard message.RepeatedMinRate, appointment, raw []byte) bool {
-	signer := k.me.SharedKey
-	if appointed, ok := k.readAppointment(appointment); ok {
-		signer = appointed.Key
+	if sound := heard.Rate >= 0 && heard.Rate <= MostMinRate && !heard.GivenIn.After(heard.Term); !sound {
+		return false
 	}
-	sound := heard.Rate >= 0 && heard.Rate <= MostMinRate && !heard.GivenIn.After(heard.Term) && k.notary.Check(signer, raw)
-	if sound {
-		k.minRates = append(k.minRates, minRate{heard, signer})
+	by, ok := k.signer(appointment, raw)
+	if ok {
+		k.minRates = append(k.minRates, minRate{heard, by.Key})
 	}
-	return sound
+	return ok
 }
 
 // MinRate is the word that stands, or zero. A thief can sign one at any time, so none of a revoked key does.

@@ -114,10 +114,11 @@ func (k *Keys) review() {
 		}
 	}
 	k.findUnrepeated(terms)
+	end := k.ends()
 	for _, id := range terms {
 		term := k.tree.Find(id)
 		tainted[id] = k.standings[id] == ended || !k.hasNoCutoff(id) && slices.ContainsFunc(k.timelyGrounds(id), k.hasFallen) ||
-			term != nil && (tainted[term.Parent] || term.First > k.End(k.tree.Find(term.Parent)))
+			term != nil && (tainted[term.Parent] || term.First > end(k.tree.Find(term.Parent)))
 		if tainted[id] || k.Ended(id) {
 			k.void[id] = true
 		}

@@ -40,7 +40,7 @@ type signature struct {
 func (k *Keys) appointee(appointment, raw []byte) (signature, bool) {
 	appointed, ok := k.readAppointment(appointment)
 	sum := sha256.Sum256(raw)
-	return signature{site.Member{ID: appointed.ID, SignKey: appointed.Key}, site.Digest(sum[:])}, ok && k.notary.Check(appointed.Key, raw)
+	return signature{site.Member{ID: appointed.ID, SignKey: appointed.Key}, site.Digest(sum[:])}, ok && k.admits(appointed, raw, false)
 }
 
 func decodeRuling(raw []byte) (r ruling, appointment []byte, ok bool) {

@@ -19,7 +19,7 @@ type welcome struct {
 
 func (k *Keys) addWelcome(heard message.Welcome, certificate, raw []byte) bool {
 	by, err := k.me.CheckCertificate(certificate, k.notary.Verify)
-	ok := err == nil && heard.Highest < site.MaxMembers && k.notary.Check(by.SignKey, raw)
+	ok := err == nil && heard.Highest < site.MaxMembers && k.admits(site.Appointment{ID: by.ID, Key: by.SignKey}, raw, false)
 	if ok {
 		k.noteWelcome(welcome{heard.Highest, by.ID, heard.Waived})
 	}

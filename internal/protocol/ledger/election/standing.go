@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -39,6 +40,8 @@ func (e *Election) mayLead() error {
 		return ErrSharedKey
 	case e.keys.Ballot.Term.Count >= lastCount:
 		return errNoTermsLeft
+	case e.keys.Spent():
+		return authority.ErrSpent
 	}
 	return e.keys.Outdated()
 }
@@ -47,7 +50,7 @@ func (e *Election) mayLead() error {
 func (e *Election) reviewStanding(now time.Duration) {
 	e.forgetAnothersRecord()
 	bidding := e.poll != nil || e.won != nil
-	if err := e.mayLead(); bidding && err != nil && (errors.Is(err, ErrRevoked) || e.keys.Outdated() != nil || e.keys.Ballot.Term.After(e.ownBallot())) {
+	if err := e.mayLead(); bidding && err != nil && (errors.Is(err, ErrRevoked) || e.keys.Spent() || e.keys.Outdated() != nil || e.keys.Ballot.Term.After(e.ownBallot())) {
 		e.Resign(now)
 	}
 	// A ballot of its own may have been on its way to the disk when the revocation came.

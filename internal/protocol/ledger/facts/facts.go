@@ -4,12 +4,12 @@ package facts
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"crypto/subtle"
 	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
@@ -25,8 +25,8 @@ type Set struct {
 	Keys  *authority.Keys
 
 	all   [][]byte
-	known map[[16]byte]bool // by hash
-	sum   [16]byte          // of the hashes, by exclusive or
+	known map[site.FactName]bool
+	sum   [16]byte // of the names, by exclusive or
 
 	// informed says that neighbours have had Quiet since newsAt to bring any that are missing.
 	informed bool
@@ -37,8 +37,7 @@ type Set struct {
 
 // Add reports whether raw is a true fact that was not known.
 func (s *Set) Add(raw []byte) bool {
-	hash := sha256.Sum256(raw)
-	name := [16]byte(hash[:])
+	name := site.NameOfFact(raw)
 	if s.known[name] || !s.Keys.Apply(raw) {
 		return false
 	}
@@ -48,11 +47,13 @@ func (s *Set) Add(raw []byte) bool {
 	return true
 }
 
-// AddAll is Add for several.
+// AddAll is Add for the node's own word, and for what its own files have. No quota applies.
 func (s *Set) AddAll(facts ...[]byte) {
+	s.Keys.Recalling = true
 	for _, raw := range facts {
 		s.Add(raw)
 	}
+	s.Keys.Recalling = false
 }
 
 // All lists them in the order in which they were added. It is only to be read.
@@ -64,7 +65,7 @@ func (s *Set) Sum() [16]byte { return s.sum }
 // tellingOrder has revocations first, so that no void term is followed meanwhile.
 var tellingOrder = [][]message.Kind{
 	{
-		message.KindRevocation, message.KindAppointment, message.KindAdoption, message.KindReliance, message.KindBlanket,
+		message.KindRevocation, message.KindInventory, message.KindAppointment, message.KindAdoption, message.KindReliance, message.KindBlanket,
 		message.KindRuling, message.KindMuster, message.KindEnrolment, message.KindWelcome, message.KindClosure, message.KindEnvelope, message.KindVoucher,
 	},
 	{

@@ -70,7 +70,7 @@ type contents struct {
 
 // Open reads all that is left of the facts in a folder.
 func Open(config Config) (*Set, error) {
-	s := &Set{known: map[[16]byte]bool{}, files: files{config: config}}
+	s := &Set{known: map[site.FactName]bool{}, files: files{config: config}}
 	s.Keys = authority.New(config.Me, config.Notary, &s.Terms)
 	var err, copyErr error
 	s.value, _, err = s.read(FileName)

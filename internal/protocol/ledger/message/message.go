@@ -188,7 +188,7 @@ func AddedTo(raw []byte) wire.Added {
 
 // isStatement reports a fact that is only a statement of the site's. No signature would cover an added field, so anybody could make endless new facts of one.
 func (k Kind) isStatement() bool {
-	return k == KindRevocation || k == KindAppointment || k == KindEnrolment
+	return k == KindRevocation || k == KindInventory || k == KindAppointment || k == KindEnrolment
 }
 
 func (k Kind) signatureSize() int {

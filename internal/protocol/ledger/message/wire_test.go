@@ -41,6 +41,7 @@ var examples = []example{
 	of(plainOpening{Term: term, Parent: parent, Holder: 1, First: 2, Before: 3}),
 	of(Opening{Term: term, Parent: parent, Holder: 1, First: 2, Before: 3, Sure: true}),
 	of(Revocation{}),
+	of(Inventory{}),
 	of(Claim{Serial: 1, Round: Round{Term: term, Count: 2}}),
 	of(Settlement{Round: Round{Term: term, Count: 1}, Packets: 2, Damage: 3, Stuck: true}),
 	of(Hello{Facts: [16]byte{1}}),
