@@ -29,7 +29,7 @@ These steps are cumulative. All five ran at once, for a minute, with everything 
 | No search for room for labels in a crowd, where there is none | 1.0 s |
 | Frame the site and fade features less often, and remember colours | 1.0 s, so no gain that we could measure |
 
-On a quiet machine the first took a median of 0.76 to 0.92 s and at worst 1.2 s. The last takes [0.33 to 0.36 s, and at worst 0.55 s](../docs/performance.md#the-map).
+On a quiet machine the first took a median of 0.76 to 0.92 s and at worst 1.2 s. The last takes [0.33 to 0.36 s, and at worst 0.55 s](#later-figures).
 Most of that is the quarter of a second between the page's requests. Pushing changes could save it, at the price of more painting and so more battery. The old page was not measured.
 
 ## Saying what has got through
@@ -66,3 +66,18 @@ The service's user cannot read a stick that a desktop has mounted. The browser c
 | A state file of 512 MiB | It is set aside, and the map is drawn again. |
 
 - While a spare stands in, its orders sound on its own crew's map too, and the counts leave out the post.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures recorded by commit 10321969.*
+
+6,000 units each move once a second among 20,000 points, lines and areas, of which 20 change each second. Three real nodes run on loopback. Chromium has a screen of 1280 by 800, no GPU, and its processor slowed fourfold.
+The map's program is not slowed. The delay is from when an update was due at its publisher until it is on the screen, for the oldest update in each new frame.
+The ranges are over three runs of 30 s on an idle AMD EPYC, by `go test ./internal/api/livemap -run - -bench Crowded -benchtime 1x`.
+
+| In view | Median | Worst |
+| --- | --- | --- |
+| Everything | 0.33 to 0.36 s | 0.43 to 0.55 s |
+| A sixtieth of the site | 0.31 to 0.34 s | 0.41 to 0.47 s |

@@ -69,3 +69,21 @@ So a large run is about one and a half times sooner, and the aim of three is mis
 A node takes about 0.7 MB with short payloads, and up to twice that while it catches up or serves one that does. Over half of the heap is then the scheduler's
 blocks. With full payloads, as under `byte_share` or updates of mixed sizes, a node takes 2 MB, and several times that after a partition. That is the node's own
 need, which the simulator does not share out.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+An even spread at 300 packets/s with 1% loss. CPU and memory are the simulator's own, checker included, divided among its nodes; CPU is a share
+of a core for each simulated second.
+
+*Figures of commit 9aac14f5.*
+
+| nodes | cut | share | floor | p99 | frames per delivery | CPU per node | memory per node | promises |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 | 529 | 0.994 | 0.09 s | 0.31 s | 1.21 | 0.27% | 3.51 MB | all kept |
+| 300 | 772 | 0.991 | 0.14 s | 0.42 s | 1.20 | 0.34% | 2.54 MB | all kept |
+| 800 | 703 | 0.993 | 0.21 s | 0.47 s | 1.19 | 0.33% | 2.32 MB | all kept |
+| 1600 | 710 | 0.991 | 0.25 s | 0.57 s | 1.20 | 0.33% | 2.22 MB | all kept |
+
+The CPU was AMD EPYC.

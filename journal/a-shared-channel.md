@@ -102,3 +102,32 @@ ever. So a node that is wary, or whose request has brought nothing, believes no 
 
 A link that backs off for delay can be starved by TCP, which does not. With up to 20 uploads in the same queue, nodes still got the 200 updates a second
 that they were offered. But those uploads never overflowed the queue, so this is weak evidence. No real Wi-Fi has been tried.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures of commit 9aac14f5.*
+
+These are real nodes in network namespaces, with random updates of 1 KB. Each case ran three times for 40 s, on a busy machine: `go test ./test/system/paths -run - -benchtime 1x -bench` with these arguments.
+All traffic in the first table goes through one queue, as on one Wi-Fi channel. [Group frames](../docs/design/overhearing.md) cost no more than others here, and only the queue loses any, which is kinder than real Wi-Fi.
+Drops and lags are the worst run's. The load is flat out, and the queue holds 100 packets, unless the row says otherwise.
+
+| case | updates/s | frames dropped | behind by | benchmark |
+| --- | --- | --- | --- | --- |
+| 8 tablets on 10 Mbit/s | 856 to 1,067 | 0.1% | 0.0 s | `Shared` |
+| The same, offered 105 updates/s | 105 | 0.0% | 0.0 s | `Shared -offered 105` |
+| The same flat out, with a queue of 20 | 1,046 to 1,056 | 3.3% | 0.0 s | `Shared -channel-queue 20` |
+| With a queue of 1,000 | 793 to 1,073 | 0.0% | 0.0 s | `Shared -channel-queue 1000` |
+| 16 tablets on 20 Mbit/s | 2,108 to 2,141 | 0.2% | 0.0 s | `Shared -channel-rate 20mbit -channel-tablets 16` |
+| 4 tablets on 50 Mbit/s | 5,223 to 5,386 | 0.2% | 0.0 s | `Shared -channel-rate 50mbit -channel-tablets 4` |
+| 6 tablets on 2 Mbit/s, with a queue of 50 | 194 to 210 | 0.0% | 0.0 s | `Shared -channel-rate 2mbit -channel-queue 50 -channel-tablets 6` |
+
+In the second, each line carries 3 Mbit/s away from the post, and 0.1 towards it.
+
+| case | updates/s | benchmark |
+| --- | --- | --- |
+| A star; a chain | 331 to 332; 331 | `Uneven/star`, `Uneven/chain` |
+| Tablets on one switch | 314 to 332 | `Uneven/hub` |
+| The same, where the line lets bursts of 16 kB through | 325 to 361 | `Uneven/hub -shaper 'burst 16kb latency 200ms'` |
+| The same, with bursts of 32 kB and a short queue | 319 to 351 | `Uneven/hub -shaper 'burst 32kb latency 50ms'` |

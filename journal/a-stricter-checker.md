@@ -127,4 +127,15 @@ tries. Keeping the newest blocks whatever the quota would pass, but only by undo
 
 Seed 9012264, of that kind, was kept as a trial when it passed by chance, and failed again within the hour. It is now held only to `durable`, `prefix` and `eventual`, and is listed as a miss.
 
-After two more small cures, the next 20,000 seeds gave four failures, so one lot flatters. [Performance](../docs/performance.md#drawn-faults) lists them.
+After two more small cures, the next 20,000 seeds gave four failures, so one lot flatters. [Later seeds](#later-figures) are below.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures of commit 1920755a.*
+
+Of 2,500 fresh seeds of the [campaign](../docs/laboratory/simulator.md), four broke a promise. One repeated a report, which breaks `prefix`. The others broke `receipts`, `rate` and `delay`, and none `durable` or `eventual`.
+They ran as `tidecast sim --campaign`, in batches of 250 from seeds 96000000 and 96010000. [Known issues](../docs/known-issues.md) has those trials.
+
+In cc24e33, three planted bugs were caught by 59 of 60, 39 of 60 and 11 of 360 seeds: `go test ./internal/lab/campaign -run PlantedBugs -planted 60 -v`.

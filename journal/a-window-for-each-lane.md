@@ -29,7 +29,7 @@ a flag off the wire and a state out of every order. Behind a link of 400 under a
 
 ## What it gained
 
-All figures are simulated, with `TIDECAST_LONG=1 go test -v ./internal/lab/sim -run` and the tests that [the performance page](../docs/performance.md#history) names.
+All figures are simulated, with `TIDECAST_LONG=1 go test -v ./internal/lab/sim -run` and the tests that [the table below](#later-figures) names.
 
 | case | before | after |
 | --- | --- | --- |
@@ -91,3 +91,21 @@ keep 0.7 s queued, background packets therefore come too slowly to keep their wi
 disk does not slow a reader on another tablet behind the same narrow link. Resends on lossy links can shrink the window too, so a lane whose window has been under four packets for 20 s allows 0.35 s from then on.
 
 Until the state is exact, what other readers wait for is in the background too. The post never fetches there, and nor does a witness that must fill its gaps before it can give receipts.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures of commit 9aac14f5.*
+
+Each row is simulated: `TIDECAST_LONG=1 go test -v ./internal/lab/sim -run` with these arguments. History is *shed* when a tablet has deleted it to make room.
+
+| case | result | test |
+| --- | --- | --- |
+| A reader from `latest`, on a tablet with a long backlog | Live in 1.0 s, or 1.4 s behind others that were away | `LiveSoonAfterLinking` |
+| The same behind a link of 400 packets/s, under a stream of 200 | In 90 s it also gets 17,000 updates of history, newest first, on a small disk too | `NewestFirst` |
+| A reader in order, on a tablet that was away for 27 s from a full cut of 300 | 294 to 297 updates/s, from 60 to 100 s after its return | `IsABacklog` |
+| The same after 120 s away | 293 to 299, while the post slows to about 275 | The same |
+| Shed history, over three paths | 97% of the max-flow | `CrossesOnAllPaths` |
+| Shed history, on eight drawn sites of 40 | 94% of the max-flow or more, at 4 to 15 frames for each update | `WideSites -history-sites 8` |
+| Four tablets behind one link all need the same 60 s of history | It takes 62 s | `CrewBehindOneLink` |

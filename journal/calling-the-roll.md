@@ -25,7 +25,7 @@ but each acknowledgement would then cost a frame on every link.
 
 ## Measured
 
-[The figures](../docs/performance.md#receipts) compare each run with one whose post never calls.
+[The figures](#later-figures) compare each run with one whose post never calls.
 With 6,000 tablets, the median order took 0.60 s to reach 99% of them in both, and the post accepted 9,182 updates against 9,136.
 Six of the seven orders were within 0.07 s of their twins. The last took 0.94 s against 0.61 s. That was not traced, and one pair of runs cannot tell it from chance.
 A crowd on one channel was not measured.
@@ -38,3 +38,17 @@ The spare had taken over and had the right lists 3.2 s later. It had that acknow
 - The first call carried a term's nonce as one varint. The wire's reader refuses any above 2^56, so nobody answered. The new promise showed it at once.
 - The takeover test passed when a restarted tablet forgot its acknowledgements. The checker learns of a new post from its updates, and that one had published none, so nobody counted as connected.
   The test now publishes after the takeover.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures recorded in commits 65b95bcb to 78fd6090.*
+
+These are grids with links of 400 packets a second and 2% loss. For 16 s the post is offered 600 packets a second, with an order every 2 s, and half of the crews [acknowledge](../docs/operating/receipts.md) each.
+Each figure is the range over the seven or eight orders of one simulated run, with `sim.Options{StandIn: true, UrgentEvery: 1200}`. Times count from an order's first delivery, and the lists are read once a second.
+
+| Nodes | Hops | Every tablet listed | Order at 99% of the tablets | The same, with no roll call | Frames added |
+| --- | --- | --- | --- | --- | --- |
+| 400 | 28 | 0.9 to 1.9 s | 0.13 to 0.27 s | 0.13 to 0.32 s | 0.7% |
+| 6,000 | 108 | 2.9 to 4.0 s | 0.54 to 0.94 s | 0.56 to 0.64 s | 0.9% |

@@ -134,3 +134,27 @@ and 0.73/0.27 flat out. An untried peer is now expected to be as fast as those m
 A link with no bypass in view may be a bridge, or part of a long loop. Hop counts would tell, but they count to
 infinity in a cycle. The root's beat already floods the island, so each end says whether the link brought it
 the beat first. If neither, both have another way to the root.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+Fresh sites with 0, 1, 5 or 10% loss. An uneven load is spells of 1 to 8 s at 30 to 300 packets/s, with silences and bursts of 900.
+`go run ./tools/linksweep` adds walks, churn, partitions and noisy radios.
+
+*Figures of commit 9aac14f5.*
+
+| site | load | worst share | its seed, loss | worst p99 | its seed, loss | runs that kept every promise |
+| --- | --- | --- | --- | --- | --- | --- |
+| even | flat out | 0.956 | 1000, 0% | 1.26 s | 1002, 5% | 3 of 3 |
+| even | uneven | 1.000 | 1003, 10% | 1.39 s | 1003, 10% | 3 of 3 |
+| crews | flat out | 0.930 | 1007, 5% | 1.35 s | 1006, 1% | 3 of 3 |
+| crews | uneven | 1.000 | 1009, 0% | 1.02 s | 1010, 1% | 3 of 3 |
+| river | flat out | 0.968 | 1012, 5% | 1.22 s | 1014, 0% | 3 of 3 |
+| river | uneven | 0.987 | 1015, 1% | 1.25 s | 1016, 5% | 3 of 3 |
+| corridor | flat out | 0.876 | 1020, 1% | 2.42 s | 1020, 1% | 3 of 3 |
+| corridor | uneven | 0.957 | 1022, 10% | 3.33 s | 1022, 10% | 3 of 3 |
+| shelter | flat out | 0.904 | 1026, 5% | 1.62 s | 1026, 5% | 3 of 3 |
+| shelter | uneven | 1.000 | 1027, 10% | 0.57 s | 1027, 10% | 3 of 3 |
+
+30 of 30 runs kept every promise.

@@ -42,7 +42,7 @@ We had guessed that the way up is idle. It is not: the scheduler sends mixtures 
 The 92% did not hold beyond two plain paths. On a levee, a lone sender's third report took about 40 s, and held up all later ones. Each fast rung poured pieces into the row that was nearest the post.
 Relays served a lane in order of arrival, so a piece at the far end of that row lost most of its share at each of ten meetings.
 
-These are shares of the cut on seed 5301, with one sender and with eight, by [this method](../docs/performance.md#reports).
+These are shares of the cut on seed 5301, with one sender and with eight, by [this method](down-a-height.md#later-figures).
 
 | Change | `levee` | `bridges` | `tight` | `patchy` |
 | --- | --- | --- | --- | --- |
@@ -75,7 +75,7 @@ No piece wandered. Before the change, a build that logged each hop found that al
 
 ## Results
 
-[The figures](../docs/performance.md#reports) are single runs. Without reports, `accepted.csv` and `links.csv` were the same byte for byte as before, in four seeds of the campaign and in `churn-48`.
+[The figures](down-a-height.md#later-figures) are single runs. Without reports, `accepted.csv` and `links.csv` were the same byte for byte as before, in four seeds of the campaign and in `churn-48`.
 
 One full run of `reports-800` (160 s, `--stand-in`) kept every promise, and published all 12,828 reports. The slowest SOS reached 99% of the tablets in 1.95 s. Settled, the worst tablet got 304 packets a second with a p99 of 0.74 s.
 The post's own publisher had a p99 wait of 6.4 s over the whole run. It took 32 core-minutes and over 15 GB, and came before reports' files were marked or kept after acceptance.

@@ -33,7 +33,7 @@ The post dies at the instant of the SOS. All 200 send positions, links lose 1%, 
 | `spread` | 2.2 s | 14.1 s | 12.2 s |
 | `levee` | 2.8 s | 14.9 s | 11.8 s |
 
-The caller was told of all 200 crews. [Larger sites](../docs/performance.md#with-no-post) were run too. One in which all 6,000 send positions was stopped 6 s after they began to spread, since it took 29 GB and three minutes of processor time for each second.
+The caller was told of all 200 crews. [Larger sites](#later-figures) were run too. One in which all 6,000 send positions was stopped 6 s after they began to spread, since it took 29 GB and three minutes of processor time for each second.
 Until then each link carried 63 frames a second each way, with acknowledgements, and that had stopped rising.
 
 Two seconds of an SOS's time are the wait for a post that is not yet known to be dead. Five of a position's are the wait that keeps churn and takeovers from setting it off. Without that wait, on a busier site, the slowest took 5.3 s.
@@ -98,3 +98,18 @@ No real ATAK was run. That an alarm which comes again under its uid does not sou
 
 - `tidecast cluster` has no reader of heard reports, so `heard` is judged only in the simulator.
 - With no post and no state, a node cannot tell an old SOS that a thief replays from a new one, if it was published over 8,192 packets ago. It shows it as waiting, with the time at which it was sent. A screen that has read its end does not show it.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+These are simulated runs with 1% loss, in which the post dies about when the first SOS is sent. Each time is the slowest, from a crew to [the last tablet that hears it](../docs/operating/reports.md).
+
+| Tablets | Who sends positions | SOS, or its end | Position | Frames a second on a link, each way, in the busiest second |
+| --- | --- | --- | --- | --- |
+| 200, `spread` and `levee` | All, every 15 s | 2.2 and 2.8 s | 14 and 15 s | |
+| 800, `spread` | All, every 20 s | 2.3 s | 14 s | 35 |
+| 6,000, `spread` | 200, once | 2.7 s | 21 s | 27 |
+
+The first row is by `go test ./internal/lab/sim -run AnSOSReachesADistrict -v`. The others are `scenarios/reports-*.yaml` on seed 1, with those reports, 5 packets a second and no churn. Two seconds of an SOS's time pass before the post is known to be lost.
+A tablet that hears 6,000 others holds 9 MB for them, by `go test ./internal/protocol/uplink/heard -run MemoryStops -v`.

@@ -74,3 +74,37 @@ A poor access point needs another tuning again. Each of these has three runs of 
 | The same | `-norm-share 0.37 -norm-parity 26 -norm-grtt 300ms`, so that what is held fits the queue | 380 | 367 to 376 | 3.7 to over 7 |
 | 16 tablets, `-cost 20` | `-norm-block 32 -norm-parity 4 -norm-grtt 50ms` | 45 | 44 to 45 | 1.6 to 2.6 |
 | 100 tablets again, with 6 to 16% of frames handed over late | `-norm-parity 22` | 1,020 | 852 to 966 | 2.8 to over 9 |
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures of 9aac14f5 and c4659d6a.*
+
+These are real nodes in network namespaces, on [emulated cells](../bench/README.md#a-crowd-on-one-wi-fi) of 10 Mbit/s where each tablet misses 5% of group frames. No real access point has been tried.
+A figure is the slowest tablet's updates of 1,000 bytes a second over 20 s, with the worst p99 in seconds. The command is `go -C bench run ./crowd` with these flags. NORM 1.5.9 also had `-system norm -rate`, and [a tuning](crowds-against-norm.md) for each site.
+
+NORM and c4659d6a took turns for three rounds on 32 idle cores of an AMD EPYC, several sites at a time. 9aac14f5 has [later fixes](cells-among-other-links.md), and ran on a busy machine. Each figure is one run.
+
+| flags | 9aac14f5 | c4659d6a | NORM | the most that tidecast's frames allow |
+| --- | --- | --- | --- | --- |
+| `-tablets 16` | 940 (0.7) | 960 (0.3), 953 (0.5), 956 (0.6) | 1,043 (0.4), 1,044 (0.4), 1,044 (0.3) | 990 |
+| `-tablets 48` | 888 (0.6) | 898 (0.4), 901 (0.5), 839 (0.7) | 1,070 (1.2), 1,013 (0.4), 1,012 (0.4) | 980 |
+| `-tablets 100` | 816 (0.5) | | 980 (0.4) in all three | 970 |
+| `-cells 3` | 754 (3.8), 738 (1.9), **402** (5.2) | 773 (4.3), 396 (5.8), 766 (3.9) | 459 (7.8 or more), 459 (2.0), 459 (2.0) | 860 |
+| `-cells 3 -links 3 -link-mbit 3` | 790 (2.6), 740 (3.4) | 759 (2.8), 770 (3.0), 733 (1.3) | 351 (8.1 or more), 349 (2.7), 349 (2.7) | 990 |
+
+In one cell tidecast gets 83 to 92% of NORM's rate, with nothing set, and also signs, encrypts and stores. When processors are short it has fallen to half.
+Across cells NORM's tree uses one link between each two. tidecast gets 2.1 times its rate or more with three links, and 1.6 with two, or [sometimes 0.9](../docs/known-issues.md).
+
+These are single runs of 9aac14f5. The first four have 16 tablets, for whom the fourth release's copies give 47 to 49 a second.
+
+| flags | updates a second | worst p99, s |
+| --- | --- | --- |
+| `-deaf 16`, so copies alone | 54.6 | 0.8 |
+| `-cost 20` | 52.3 | 0.6 |
+| `-hold 300ms` | 226 | 0.9 |
+| `-deaf 1` | 490 | 1.0 |
+| `-tablets 100 -rate 10` | 10 | 0.66 |
+
+In one simulated run on a slightly earlier build, `scenarios/cells-800.yaml` kept every promise at 300 packets/s, with a settled p99 of 1.3 s. Each of its three cells of 100 loses two speakers.

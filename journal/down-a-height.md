@@ -20,7 +20,7 @@ The carrier takes opaque *parcels* to the post. It cuts, signs, repairs and asks
 
 ## What each rule gains
 
-These are shares of the cut, with one sender and with eight, on seed 5311 and by [the method of the performance page](../docs/performance.md#reports). Shares over 1 include backlog, or a sender's wider cut.
+These are shares of the cut, with one sender and with eight, on seed 5311 and by [the method below](#later-figures). Shares over 1 include backlog, or a sender's wider cut.
 The first row is this carrier with the first four rules taken out, and each of the next has one put back. The third stands in a smaller piece for a certificate in each.
 
 | Rules | `patchy` | `levee` | `bridges` | `tight` | `shortcut` |
@@ -125,3 +125,34 @@ Heights believe what neighbours say. [A flood within a budget](bugs/stolen-table
 - Receipts and health reports still have uphill queues of their own. `Send` and `Cancel` are "until confirmed", and the two together are "newest wins". A parcel would need one more field, to say whom it is for. Each would cost 64 bytes for its signature.
 - A member on the way can replay another's old urgent pieces, and so spend that one's ration beyond it. The SOS then goes as bulk, and [spreads](crews-hear-each-other.md) after 2 s.
 - Nothing here has been measured at 6,000 nodes, or on a shared channel.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures from the first builds with [stamped reports](one-stamp.md). A star marks one from before those.*
+
+In `scenarios/reports-*.yaml` the post publishes 300 packets a second while 5% of the links change each second. Every tablet sends [a position](../docs/operating/reports.md) every 10 s, or 20 s at 6,000 nodes, and twenty send a photo of 200 kB at once.
+Four tablets each send three SOSs, or eight at 800 nodes and more. Each seed is one simulated run, with `--stand-in`. The first row is by `go test ./internal/lab/sim -run LateOnlyOutOfReach -v -churn-seeds SEEDS`.
+
+| Nodes | Seeds | Slowest SOS, to the other tablets | Without the time out of reach | Positions' p99, to the post | Last photo, to the post |
+| --- | --- | --- | --- | --- | --- |
+| 48 | 5401 to 5403, 5409, 5413 | 1.5 to **5.8 s** | 1.5 to 3.6 s | 1.5 to 4.0 s | 14 to 20 s |
+| 800, for 50 s | 5102 | 3.3 s | | 2.6 s | |
+| 6,000, over 112 hops | 5101\* | 3.7 s, to 99% | | | |
+
+Seeds 5409 and 5413 were the worst two of thirteen. At 6,000 nodes the p99 of all reports was **55 s**\*, since churn kept the cut under the load. Simulating that takes 67 GB.
+
+**Reports alone get 85% of what the links allow, but for some runs on `tight`.** The table has [layouts](../docs/laboratory/layouts.md) of 48 nodes with 1% loss, on seeds 5311 to 5313.
+The farthest tablets send reports of 30 kB at 110% of the site's cut. The share of that cut counts those accepted from 15 to 35 s, so a backlog can take it over 1.
+
+| Layout | Share with one sender | With eight |
+| --- | --- | --- |
+| `patchy` | 0.98 to 1.00 | 0.97 to 1.00 |
+| `levee` | 0.92 to 0.93 | 0.95 to 0.98 |
+| `bridges` | 0.99 to 1.01 | 0.99 to 1.04 |
+| `shortcut` | 0.95 to 1.02 | 0.97 to 1.06 |
+| `tight`, whose links allow 0.80 | **0.66** to 0.69 | 0.68 to 0.76 |
+
+Twelve real nodes ran for 75 s under `tidecast cluster`, on seeds 5204 to 5206\*. Each run had 8 kills, 8 power cuts, two splits, a takeover and a hand-back.
+Of 6,344 queued reports, 48 were positions that a newer one replaced. Each of the others appeared once, with the right sender.

@@ -71,3 +71,28 @@ A late tablet that reads a file also fetches some of what lies between its parts
 - `get` writes to a hidden file `.tidecast-…` beside its path, and renames that once its SHA-256 is right. It outlasts a restart of its node, and a second run goes on from where the first was.
 - If the file is replaced meanwhile, you get all of the old version or all of the new.
 - Several files take equal turns. Files also pause while a tablet that has returned needs the room to catch up.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures recorded in commits 8652235d to b8ddcd65.*
+
+In the simulator, nine nodes have links of 300 packets a second, and a [file](../docs/operating/files.md) is put that would take 150 s of what the stream leaves. Staleness is the p99 at the worst tablet that never left.
+
+| site | stream | the file's share of what is left | staleness |
+| --- | --- | --- | --- |
+| Still | 200 | 100% | 0.6 s |
+| One of six tablets is away for 10 s of every 15 | 150 | 88% | 1.7 s |
+| One tablet is away once, for 20 s | 200 | 68% | 6.3 s |
+
+These are real nodes on shaped links, on an overloaded machine of 32 cores. The time is from `file put` to the end of `file get` two hops away, where the stream's delay is measured too.
+The first two rows were recorded by commit 0f5d36f4: one run of `tools/latecomer/measure.py PROGRAM file 200 400 100 0`, and three with 5 as the last number. The third is one earlier run.
+
+| site | link, stream | file | time | share | the stream's p99 |
+| --- | --- | --- | --- | --- | --- |
+| Still | 400, 100 | 200 MB | 667 s | 98% | 1.8 s |
+| One of five tablets is down for 10 s of every 15 | 400, 100 | 200 MB | 801 to 806 s | 80.8 to 81.3%, where those tablets can take in 82% | 1.8 to 3.2 s |
+| One tablet is down for 20 s of every 100 | 300, 200 | 20 MB | 467 s | 42%, or all that it can take in | 3.8 s |
+
+On unshaped links, the post and the reading tablet peaked at 75 to 82 MB for a file of 200 MB, in one run. For 2 GB they peaked at 92 to 107 MB, in two.

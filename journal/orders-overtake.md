@@ -71,3 +71,25 @@ weighted by the share. I thought of putting each into its publisher's queue, but
 the share would then have to work inside a queue too.
 
 With two queues, a publisher's update could pass the one before it, if that one waits as recovered. Such an offer is told to come back.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures of commit 9aac14f5.*
+
+A far tablet is behind one link of 60 packets/s. The post is offered twice that in random bytes, and a photo of 500 KB every 15 s besides. Each route sends 70 urgent orders: the command,
+HTTP and Go. A quiet gauge publishes as often, and is not urgent. These are the worst figures of three runs of real nodes, on a busy machine.
+
+```sh
+go test -run - -benchtime 1x -bench Orders ./test/system/speed -order-time 2m -order-rivals 30
+```
+
+| busy publishers (`-order-rivals`) | an order's delay: median, worst | the gauge's | the link carries |
+| --- | --- | --- | --- |
+| 1 | 1.8 s, 4.6 s | 2.0 s, 4.6 s | 55 packets/s |
+| 30 | 1.9 s, 4.3 s | 1.9 s, 4.3 s | 55 packets/s |
+
+In two of the three runs, no order took over 2.1 s. The median on cc24e33 was 1.5 to 1.6 s.
+
+With links that are fast until the overload begins, the worst order took 2.6 to 4.5 s on cc24e33. That is from 30 runs, side by side, of `go run ./test/audit -stories orders-overtake`.

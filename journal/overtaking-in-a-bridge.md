@@ -81,3 +81,25 @@ A window that has not been filled lately shrinks. But that was judged by the tim
 It took about ten seconds to open again. On a starved machine a test's backlog of 2,400 drawings then missed its minute. We first took that for a test that asked for speed, but the post had nothing waiting and the processes were idle.
 
 Looking at the lane as each answer came was not enough, since the bridge itself may be what stalls. A lane now remembers that its window was full at the last look. With the bridge paused for 2.1 s in every 5.1, that test failed in three runs of three before, and now passes in 32, 34 and 41 s.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures of commit 9aac14f5.*
+
+Four real nodes are in a row, with one link of 60 packets/s. From a cold start, the bridge is offered 90 random messages of 1 KB a second, and a photo of 500 KB every 15 s.
+These are the worst figures of three runs of 27 orders a route, on a busy machine: `go test ./test/system/bridges -run Overloaded -v -overload 45s`.
+
+| route | median delay | worst |
+| --- | --- | --- |
+| MQTT, with `--urgent-topic` | 1.4 s | 8.6 s |
+| ATAK chat, through `cot-in` and `cot-out` | 1.6 s | 5.7 s |
+| A quiet MQTT gauge | 3.7 s | 14.2 s |
+| The oldest position among 100 units | | 17.6 s |
+
+One of the three runs **missed the test's limits,** of 5 s for an order and 15 s for a position. Unrelated runs on that machine were slow in the same minute, but the cause was not traced.
+In the other two, no order took over 2.1 s, and no position was over 9.3 s old.
+
+On cc24e33, flat out over three hops on loopback, the MQTT bridge carried 8,900 to 17,700 messages of 1 KB a second, and `cot-in` 8,000 to 15,500. Those are two runs of
+`go test ./test/system/bridges -run FlatOut -v -flat-out 100000`, and the slower was on a much busier machine.

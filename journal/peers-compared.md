@@ -185,3 +185,47 @@ tidecast's figures are single trials at chosen rates, not finished searches. On 
 search under the earlier governor had stopped at 1,078, so the drift test is noisy there. JetStream's messages of 16 KB kept up at no rate on the ring.
 
 About 1.45 of each ratio is the codec, which a peer's application could use too.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+The score is in updates a second; [the bench](../bench/README.md) has the rules. Where one tree carries over half the cut, no design can double a tree's rate.
+The commit below is tidecast's. The peers' scores come from earlier runs on the same links.
+
+*Figures of commit 9aac14f5.*
+
+**Everyone pays by the byte: 2.24×**, as the geometric mean.
+
+| scenario | nodes | cut | one tree carries | tidecast | GossipSub | JetStream | over the better peer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| bridges | 48 | 356 | 39% of it | 444 | 185 | 189 | 2.35× |
+| mixed | 48 | 320 | 44% of it | 397 | 209 | 192 | 1.90× |
+| spread | 48 | 625 | 35% of it | 795 | 396 | 302 | 2.01× |
+| tight | 48 | 300 | 25% of it | 362 | 139 | 102 | 2.60× |
+| ring | 48 | 79 | 50% of it | 94 | 45 | 53 | 1.77× |
+| lake | 48 | 479 | 25% of it | 546 | 179 | 163 | 3.05× |
+
+**Everyone pays a frame for an update: 2.43×**, as the geometric mean.
+
+| scenario | nodes | cut | one tree carries | tidecast | GossipSub | JetStream | over the better peer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| bridges | 48 | 356 | 39% of it | 346 | 141 | 143 | 2.42× |
+| mixed | 48 | 320 | 44% of it | 313 | 157 | 146 | 1.99× |
+| spread | 48 | 625 | 35% of it | 622 | 304 | 229 | 2.05× |
+| tight | 48 | 300 | 25% of it | 301 | 96 | 77 | 3.14× |
+| ring | 48 | 79 | 50% of it | 77 | 36 | 40 | 1.93× |
+| lake | 48 | 479 | 25% of it | 443 | 128 | 124 | 3.46× |
+
+**The peers pay by the byte, and tidecast 1,400 bytes for any frame: 1.80×**, as the geometric mean.
+
+| scenario | nodes | cut | one tree carries | tidecast | GossipSub | JetStream | over the better peer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| bridges | 48 | 356 | 39% of it | 346 | 185 | 189 | 1.83× |
+| mixed | 48 | 320 | 44% of it | 313 | 209 | 192 | 1.50× |
+| spread | 48 | 625 | 35% of it | 622 | 396 | 302 | 1.57× |
+| tight | 48 | 300 | 25% of it | 301 | 139 | 102 | 2.17× |
+| ring | 48 | 79 | 50% of it | 77 | 45 | 53 | 1.45× |
+| lake | 48 | 479 | 25% of it | 443 | 179 | 163 | 2.47× |
+
+Measured by `go -C bench run .` on linux/amd64: the highest steady rate of 1,024-byte updates at which every node keeps up for 40 s with p99 under 5 s.

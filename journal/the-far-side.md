@@ -145,3 +145,104 @@ So the worst sites gained, and the usual one hardly moved. The goal of 0.98 is a
   130. The post's neighbours are its witnesses and are a whole lap away, and the mark then needs 0.6 s. Six such rings of 26 to 30 tablets now get 0.82 to 0.85, with a p99 of 4.7 to 5.2 s. Letting the governor allow more delay gave 0.85 to 0.87 and 4.9 to 5.4 s, and none kept both promises either way.
 - **The governor costs about 1.5 points on the hard sites.** Admitting a fixed 0.975 and planning for 0.99 gave 0.942, where the governor gave 0.927 at the same delay. On lossy sites it slows for queues that come of loss and never clear.
 - **Far radios lose three or four points to lumps.** One lost or missing symbol moves a block by two round trips or more, which is 0.4 s.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+### The worst cases
+
+*Figures from builds between cc24e33 and ef6e4906, unless a row names another.*
+
+These are single simulated runs of each site. The scripts that draw the small sites and the valleys are not in this repository.
+
+| site | result | method |
+| --- | --- | --- |
+| 120 small sites with steady links, flat out | The median share is 0.959, and the worst 0.836. All but one keep every promise. | Drawn shapes and radios, on seeds 61101 to 61103 |
+| 60 small sites whose links fade or jitter | The worst share is **0.32**. Only 41 keep every promise. | Drawn shapes and radios |
+| 16 nodes on links of 20,000 packets/s with 300 ms of latency, flat out | The share is **0.29**. | [Its script](../test/open/links/fast-far-links-miss-their-rate.py) |
+| 6,000 tablets in a valley of 40 km at 600 packets/s, through 240 s with churn, a blackout and a dead post | Staleness is **6.4 s** at the 95th percentile, and 11.5 s at worst. Returning tablets catch up within 63 s. Where the blackout takes whole slices of the valley, it is **15.3 s**, and they take 77 s. | [One run each](where-the-time-goes-when-machines-fail.md), just before 6f078a62 and on 7a74cb6a |
+| A valley of 200, of which a quarter return after 65 s | The others are 0.3 s stale at the 95th percentile. The last to return is current in 46 to 65 s. | [Ten seeds](mass-returns.md), just before 6f078a62 |
+| A bad hour for a valley of 80, with two cells of 24 | Staleness is **6.0 s** at the 95th percentile, and 8.1 s at worst. | [Its script](../test/open/links/valley-with-cells-is-stale.py), on 55bed378 |
+| A levee of 300 hops | The share is 0.929. The p99 is 7.3 s, over a floor of 4.3 s. | [A deep site under churn](a-deep-site-under-churn.md) |
+| An idle grid of 6,000 tablets with 5% loss, of which 30 die | A death shows at the post in **65 to 145 s**. On a line of 101 it takes 7 to 11 s. | [The age of news](the-age-of-news.md) |
+
+A tablet's *staleness* is the age of the oldest update that it lacks. Tablets that were away are left out. In the valley of 6,000, updates wait longest while the post starts.
+
+### Any site
+
+Each seed draws one small site of each [shape, on each radio](../docs/laboratory/layouts.md), and runs it for two minutes.
+An *uneven* run lasts four. Its load comes in storms, shifts, photos, a drumbeat or a tide, and averages under 70% of the cut. Most also have fading radios,
+a passing boat, links that dip or tablets that reboot. A p99 of "never" means that over 1% of the updates were still waiting at the post when the run ended.
+
+*Figures of commit 9aac14f5.*
+
+| load | kept every promise | share: worst, median, best | p99: median, worst | frames per delivery: median, worst |
+| --- | --- | --- | --- | --- |
+| flat out | 166 of 168 | 0.810, 0.957, 0.993 | 2.06 s, 5.48 s | 1.16, 1.96 |
+| 80% of the cut | 167 of 168 | 0.934, 0.980, 0.996 | 1.27 s, 5.30 s | 1.19, 2.07 |
+| uneven | 163 of 168 | 0.488, 1.000, 1.000 | 2.07 s, never | 1.33, 3.10 |
+
+The worst share and p99 of each shape on each radio, flat out:
+
+| shape | `near` | `slow` | `far` | `lossy` |
+| --- | --- | --- | --- | --- |
+| `ring` | 0.955, 2.88 s | 0.932, 4.12 s | 0.949, 3.52 s | 0.810, 5.48 s |
+| `three-ways` | 0.940, 1.90 s | 0.938, 2.32 s | 0.936, 2.76 s | 0.920, 3.00 s |
+| `loops` | 0.977, 1.26 s | 0.951, 1.92 s | 0.949, 2.73 s | 0.935, 2.24 s |
+| `lake` | 0.967, 1.77 s | 0.940, 3.19 s | 0.923, 4.31 s | 0.888, 3.66 s |
+| `levee` | 0.959, 1.25 s | 0.947, 2.19 s | 0.938, 3.04 s | 0.925, 2.49 s |
+| `patchy` | 0.983, 1.09 s | 0.952, 2.19 s | 0.946, 2.90 s | 0.943, 1.73 s |
+| `bridges` | 0.978, 1.14 s | 0.954, 1.95 s | 0.925, 3.63 s | 0.955, 1.71 s |
+| `tight` | 0.969, 1.38 s | 0.965, 2.21 s | 0.936, 3.68 s | 0.946, 2.25 s |
+| `mixed` | 0.976, 1.07 s | 0.965, 1.29 s | 0.939, 2.79 s | 0.959, 1.92 s |
+| `chain` | 0.989, 0.77 s | 0.983, 1.33 s | 0.957, 2.35 s | 0.980, 1.85 s |
+| `lasso` | 0.972, 1.15 s | 0.951, 2.06 s | 0.957, 2.61 s | 0.914, 2.71 s |
+| `lopsided` | 0.965, 1.13 s | 0.940, 2.20 s | 0.951, 2.59 s | 0.945, 1.93 s |
+| `zigzag` | 0.953, 1.50 s | 0.950, 2.05 s | 0.929, 2.73 s | 0.937, 2.23 s |
+| `chords` | 0.958, 2.05 s | 0.936, 2.60 s | 0.935, 3.62 s | 0.919, 2.67 s |
+
+| site that missed | load | nodes | cut | share | p99 | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| ring-lossy-1000 | flat out | 26 | 64 | 0.824 | 4.94 s | **broken**: rate |
+| ring-lossy-1002 | flat out | 30 | 64 | 0.810 | 5.48 s | **broken**: rate, delay |
+| ring-lossy-1002 | 80% of the cut | 30 | 64 | 0.961 | 5.30 s | **broken**: delay |
+| ring-lossy-1000-tide-fades | uneven | 26 | 64 | 0.488 | never | **broken**: rate, delay |
+| bridges-far-1000-tide-reboots | uneven | 38 | 353 | 0.985 | 5.46 s | **broken**: delay |
+| chords-lossy-1001-tide-fades | uneven | 32 | 247 | 0.854 | 5.24 s | **broken**: delay |
+| ring-lossy-1002-photos-reboots | uneven | 30 | 64 | 0.987 | 5.84 s | **broken**: delay |
+| levee-lossy-1002-tide-fades | uneven | 43 | 256 | 0.970 | 5.25 s | **broken**: delay |
+
+### The example scenarios
+
+A share can pass 1. In `cells-48` the cut counts a copy for each tablet, while one group frame serves them all. In `reports-48` the crews' reports add to what is offered.
+
+*Figures of commit 9aac14f5.*
+
+| scenario | nodes | offered | cut | worst rate | share | p99 | frames per delivery | wasted | promises |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| bridges-48 | 48 | flat out | 356 | 349 | 0.978 | 0.91 s | 1.15 | 0.8% | all kept |
+| bridges-800 | 800 | flat out | 356 | 346 | 0.969 | 1.50 s | 1.21 | 3.4% | all kept |
+| cells-48 | 48 | flat out | 123 | 480 | 3.890 | 2.61 s | 0.75 | 5.9% | all kept |
+| churn-48 | 48 | 300 | 581 | 299 | 0.995 | 0.29 s | 1.25 | 11.4% | all kept |
+| churn-48, during churn |  |  | 437 | 300 | 0.998 | 1.81 s |  |  |  |
+| churn-800 | 800 | 300 | 622 | 298 | 0.993 | 0.51 s | 1.24 | 10.4% | all kept |
+| churn-800, during churn |  |  | 402 | 299 | 0.996 | 1.45 s |  |  |  |
+| corridor-48 | 48 | 300 | 168 | 163 | 0.974 | 1.23 s | 1.26 | 4.4% | all kept |
+| crews-48 | 48 | 300 | 691 | 298 | 0.995 | 0.21 s | 1.25 | 11.8% | all kept |
+| even-48 | 48 | 300 | 863 | 298 | 0.995 | 0.26 s | 1.26 | 12.7% | all kept |
+| faults-48 | 48 | 300 | 625 | 298 | 0.995 | 0.27 s | 1.21 | 7.7% | all kept |
+| levee-48 | 48 | flat out | 317 | 304 | 0.959 | 1.45 s | 1.11 | 0.4% | all kept |
+| levee-800 | 800 | flat out | 317 | 294 | 0.929 | 5.36 s | 1.14 | 1.7% | **broken**: delay |
+| mixed-48 | 48 | flat out | 334 | 323 | 0.968 | 0.84 s | 1.28 | 13.0% | all kept |
+| reports-48 | 48 | 300 | 581 | 299 | 0.997 | 0.31 s | 1.31 | 12.3% | all kept |
+| reports-48, during churn |  |  | 437 | 378 | 1.261 | 4.18 s |  |  |  |
+| river-48 | 48 | 300 | 411 | 298 | 0.992 | 0.33 s | 1.23 | 10.1% | all kept |
+| satellite-6 | 6 | flat out | 400 | 390 | 0.976 | 2.18 s | 1.13 | 0.7% | all kept |
+| shelter-48 | 48 | 300 | 672 | 298 | 0.993 | 0.26 s | 1.26 | 12.6% | all kept |
+| shortcut-48 | 48 | 300 | 436 | 298 | 0.995 | 0.30 s | 1.15 | 3.1% | all kept |
+| spread-48 | 48 | flat out | 625 | 611 | 0.978 | 1.02 s | 1.23 | 9.7% | all kept |
+| takeover-48 | 48 | 300 | 625 | 298 | 0.995 | 0.27 s | 1.22 | 8.6% | all kept |
+| tight-48 | 48 | flat out | 297 | 291 | 0.980 | 1.49 s | 1.03 | 0.9% | all kept |
+| walk-48 | 48 | 300 | 865 | 299 | 0.995 | 0.26 s | 1.28 | 13.6% | all kept |
+| walk-48, during churn |  |  | 512 | 298 | 0.993 | 0.88 s |  |  |  |

@@ -94,3 +94,83 @@ My first "near" was 90% of the cut, and `one-class` passed it with a p99 of 2 s.
 blocking costs only what the slow link would have added, so it shows only above that. The load is now 95%.
 
 The governor is not free there either. With it the default's worst 20 s on that site were 397 of 414, against 409 without.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+### Other schedulers
+
+| `--policy` | rule |
+| --- | --- |
+| `coded` | [The default](../docs/design/scheduler.md) |
+| `classes` | No coding: 16 in-order classes, and a receiver asks for each packet on one link |
+| `one-class` | The same with one class, so a node passes on only its prefix |
+| `push`, `push-random` | A link sends the oldest, or any, packet that the peer lacked at its last report |
+| `plain` | Each new packet joins every other link's queue, and a link sends unless the peer's queue is longer |
+
+All share the link layer and loss repair. Those in the next table also share the governor, which is tuned for the default. Each cell is the share and p99, flat out.
+
+*Figures of commit 9aac14f5.*
+
+| scenario | cut | `coded` | `classes` | `one-class` | `push-random` |
+| --- | --- | --- | --- | --- | --- |
+| spread-100 | 452 | 0.979, 1.20 s | 0.895, 3.53 s | 0.510, 2.52 s | 0.813, 3.37 s |
+| bridges-100 | 356 | 0.978, 0.99 s | 0.876, 2.38 s | 0.378, 2.65 s | 0.773, 3.56 s |
+| tight-100 | 297 | 0.980, 1.89 s | 0.798, 2.54 s | 0.246, 2.30 s | 0.581, 5.07 s |
+| mixed-100 | 421 | 0.965, 1.10 s | 0.968, 2.96 s | 0.618, 2.73 s | 0.819, 2.93 s |
+| levee-100 | 317 | 0.959, 2.00 s | 0.390, 6.93 s | 0.239, 2.90 s | 0.495, 6.38 s |
+
+### Three ways for a simpler design to fail
+
+A governor hides a poor scheduler's queues at the publisher, so the baselines run without one: `--min-rate` is twice the load. The default
+runs both ways. Each site is offered 50% and 95% of its cut. The worst lag is over the whole run, its start included.
+
+At half the cut every policy keeps up, and only air time differs. Near the cut, `plain` carries about half of it and `push` about 70%, so their
+queues grow for as long as the load lasts. `one-class` is held to the fast link's rate. Neither `push-random` nor `classes` fails on its site,
+but the first pays two and a half times the frames, and both fall short in the table above. Under churn every policy's p99 is over 5 s, the default's too.
+
+*Figures of commit 9aac14f5.*
+
+#### Wandering packets
+
+On `spread-100`. The cut is 452.
+
+| offered | policy | admission | worst rate | p99 | worst lag | frames per delivery | wasted |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 226 | `coded` | on | 225 | 0.30 s | 0.39 s | 1.18 | 2.0% |
+| 226 | `coded` | off | 225 | 0.31 s | 0.54 s | 1.19 | 2.8% |
+| 226 | `plain` | off | 225 | 0.99 s | 1.74 s | 3.87 | 31.2% |
+| 430 | `coded` | on | 426 | 0.42 s | 3.99 s | 1.23 | 11.9% |
+| 430 | `coded` | off | 426 | 0.79 s | 5.11 s | 1.23 | 11.9% |
+| 430 | `plain` | off | 105 | 82.00 s | 54.82 s | 3.39 | 22.9% |
+
+#### Stale backlogs
+
+On `churn-100`. Rate and p99 are those of the churn, in which the mean cut is 329.
+
+| offered | policy | admission | worst rate | p99 | worst lag | frames per delivery | wasted |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 164 | `coded` | on | 164 | 5.50 s | 5.16 s | 1.26 | 5.4% |
+| 164 | `coded` | off | 164 | 5.50 s | 5.17 s | 1.26 | 5.5% |
+| 164 | `push` | off | 164 | 6.52 s | 6.32 s | 3.76 | 63.5% |
+| 164 | `push-random` | off | 164 | 5.79 s | 6.16 s | 3.72 | 63.5% |
+| 312 | `coded` | on | 309 | 8.70 s | 8.62 s | 1.23 | 9.4% |
+| 312 | `coded` | off | 311 | 8.88 s | 8.83 s | 1.23 | 9.8% |
+| 312 | `push` | off | 226 | 23.91 s | 35.49 s | 3.24 | 59.0% |
+| 312 | `push-random` | off | 307 | 9.42 s | 9.03 s | 3.12 | 59.9% |
+
+#### Head-of-line blocking
+
+On `shortcut-100`. The cut is 436.
+
+| offered | policy | admission | worst rate | p99 | worst lag | frames per delivery | wasted |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 218 | `coded` | on | 217 | 0.29 s | 0.34 s | 1.19 | 2.6% |
+| 218 | `coded` | off | 217 | 0.29 s | 0.38 s | 1.19 | 3.3% |
+| 218 | `one-class` | off | 216 | 0.53 s | 1.42 s | 1.52 | 0.1% |
+| 218 | `classes` | off | 217 | 0.35 s | 0.91 s | 1.48 | 0.0% |
+| 414 | `coded` | on | 410 | 0.54 s | 4.19 s | 1.24 | 11.5% |
+| 414 | `coded` | off | 409 | 0.55 s | 4.45 s | 1.23 | 11.3% |
+| 414 | `one-class` | off | 391 | 8.28 s | 8.20 s | 1.53 | 2.3% |
+| 414 | `classes` | off | 409 | 0.51 s | 4.22 s | 1.22 | 0.7% |

@@ -88,3 +88,42 @@ One step of the press was not timed. By arithmetic, the limits on compression an
 
 Reading short compressed updates spent a fifth of its time searching a block's sections from their start, where it now bisects. The worst gap that is left between the three ways to read is JSON:
 events of 100 bytes come at 232,000 a second, against 628,000 by the command and 663,000 in Go. `encoding/json` is about a fifth of that reader's cost at the node.
+
+## Later figures
+
+These stood on the performance page until it was measured afresh.
+
+*Figures of commit 9aac14f5, and of the previous release, cc24e33.*
+
+These are five nodes on loopback, on an otherwise idle virtual AMD EPYC with 32 cores. The two versions took turns. Each figure is the median of three runs, with their range in brackets.
+Each benchmark is `go test ./test/system/speed -run - -benchtime 1x -bench` with the arguments in its row. `Cost`, `Relay` and `Idle` ran side by side.
+
+In `Mesh` and `Cost` every tablet has a reader, and compression is on, as it is by default. `Relay` is a chain with no readers, and ran the older program through `TIDECAST_BINARY`.
+The runs that go flat out last 3 to 10 s, and lose about one of those while the post finds its pace.
+
+| updates a second | now | cc24e33 | benchmark |
+| --- | --- | --- | --- |
+| Random updates of 1 KB, flat out, from the publisher to every reader | 35,000 (30,000 to 36,000) | 36,000 (31,000 to 36,000) | `Mesh` |
+| The same, of 100 bytes | 171,000 (157,000 to 187,000) | 169,000 (164,000 to 169,000) | The same |
+| One program that POSTs an update and waits for the answer | 431 (376 to 464) | 396 (375 to 424) | `Waiters` |
+| 2 such programs, in all | 491 (458 to 510) | 461 (442 to 493) | The same |
+| 8 | 1,780 (1,760 to 1,810) | 1,640 (1,630 to 1,680) | The same |
+| 64 | 7,300 (6,900 to 7,400) | 5,000 (4,900 to 6,000) | The same |
+| Publishing repetitive 1 KB lines in bulk, from Go | 29,000 (24,000 to 31,000) | 29,000 (26,000 to 32,000) | `Publish/./true/=1024$` |
+| By HTTP | 26,000 (25,000 to 30,000) | 26,000 (26,000 to 30,000) | The same |
+| By the command | 24,000 (23,000 to 26,000) | 27,000 (27,000 to 31,000) | The same |
+| Reading them back, from Go | 520,000 (456,000 to 586,000) | 403,000 (398,000 to 482,000) | `Read/./true/=1024$` |
+| By HTTP | 164,000 (155,000 to 176,000) | 150,000 (146,000 to 173,000) | The same |
+| By the command | 233,000 (195,000 to 239,000) | 220,000 (212,000 to 221,000) | The same |
+
+| cost | now | cc24e33 | benchmark |
+| --- | --- | --- | --- |
+| The post's processor time for a packet, at 600 packets/s | 68 µs (65 to 71) | 163 µs (151 to 171) | `Relay/evenly -cost-rate 600` |
+| That of a witness that relays | 38 µs (37 to 41) | 51 µs (47 to 55) | The same |
+| That of a relay | 19.7 µs (19.5 to 21.8) | 37.7 µs (36.5 to 42.4) | The same |
+| The worst tablet, at 300 random updates of 1 KB a second | 2.5% of a core (2.4 to 2.6), and 38 MB | 2.7% (2.4 to 2.8), and 32 MB | `Cost` |
+| The post, under that load | 6.9% (4.3 to 7.4), and 37 MB | 8.6% (8.1 to 9.3), and 32 MB | The same |
+| The worst tablet, at 300 updates a second of [the mixed feed](books.md#results) | 2.1% (2.0 to 2.1), and 42 MB | 1.9% (1.8 to 2.0), and 36 MB | `Cost -feed FILE` |
+| The post, under that load | 5.3% (5.0 to 5.6), and 43 MB | 9.8% (9.6 to 10.8), and 45 MB | The same |
+| An idle tablet | 0.16% of a core (0.15 to 0.17), and 32 MB | 0.13% (0.13 to 0.15), and 26 MB | `Idle` |
+| Its wake-ups a second | 14.7 (14.6 to 14.9) | 14.4 (14.1 to 14.5) | The same |

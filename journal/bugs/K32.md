@@ -29,3 +29,5 @@ On each of the last six the worst tablet got 89% or more of what was due on the 
 stream used 95 to 98% of that. Both are past the promise, and I tuned neither.
 
 The two days of 800 tablets were not run again, since their seeds were not recorded.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out churn. The least staleness above stands in for it.

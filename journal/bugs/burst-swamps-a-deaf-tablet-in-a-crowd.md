@@ -13,3 +13,5 @@
 
 [Serving its oldest block first](quotas-hold-up-a-deaf-tablets-oldest-block.md) leaves this as it was, at 8.9 s of the cut. In a trace of the last burst, the post admits 990 packets in 3 s.
 The deaf tablet's links stay at 90 a second meanwhile, since their allowances cannot rise while the speaker fills the channel. They reach 230 only once the post's window has shut.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

@@ -23,3 +23,5 @@ That story has failed in five ways:
 With twelve copies and six spinning processes on three cores, 13 of 24 runs failed before the post's fix, and none of 12 after. The machine's other load differed between the rounds.
 
 We tried having CI [run the case first and by itself](../lost/a-quiet-machine-for-one-case.patch). A second reader (a model) rejected that, since it takes away the very load that shows the fault.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out processor time.

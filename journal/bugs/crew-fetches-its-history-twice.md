@@ -10,3 +10,5 @@
 **Cause.** The gap comes by the fetcher, in plain packets. Each tablet at a way in chooses for itself which to order there. By reading, nothing keeps both from choosing the same ones. The copies have not been counted.
 
 **Why it is open.** [Fresher lanes](lane-to-a-tablet-that-catches-up-runs-dry.md) help only where one tablet is ahead. The crew must agree on who orders what, or history must travel as mixtures. Filling each block from both ends [gave 70%](../nearest-first.md#a-crew-with-two-ways-in), and was not kept.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.

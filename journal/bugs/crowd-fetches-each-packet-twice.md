@@ -22,3 +22,5 @@ My first guess was that the tablets relied on the air, as in [another bug](poor-
 
 **Why it is open.** A long `lateSpan` would let one slow lane hold up a reader everywhere else. The fetcher would have to know which lanes share a channel, and that is not built.
 Nor would it be enough. Nine copies of 6,100 packets take 137 s of that channel, so they could end at 169 s at best. The checker reckons each tablet's time by the cell's whole air, and wants them by about 122 s. To meet that, the post would have had to admit less.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

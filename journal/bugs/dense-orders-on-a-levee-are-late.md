@@ -13,3 +13,5 @@ At 89f110f the evidence was in 6aed9cbd; bugs/dense-orders-make-a-tablet-late.
 Those are one run before [the bound](../one-bound-on-the-backlog.md) and one after.
 
 **Why it is open.** It is not traced. It was run as a trial, whose readers roam and jump, and not without orders. So the orders may not be the cause.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.

@@ -23,3 +23,5 @@ The other cases in full, which the design pages no longer list:
 - On a link of under 90 packets a second, orders come before `rate`. A tablet that fetches several a second ahead of a long backlog gets under 85% of the link for the rest.
 - Where many nodes speak in one cell while half of it catches up under churn, they overfill the air, and the post slows. Tablets have been 42 s stale.
 - Long chains of links that lose a fifth of their frames keep a queue at every hop, and their worst 20 s is about 0.9 of the cut.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.

@@ -13,3 +13,5 @@ Nothing forged is delivered, and the post named the forger in every run. But in 
 - **A crowd on copies can be slow to take a new way in.** In the test that found this, the honest speaker made its link 38 s after that came into reach on one seed, and after 1 or 2 s on two others. This was not traced. So that test can fail with a change of timing.
 
 **What is left.** The second cause, and a spell of wariness when the 128 s end. A wary node could take signed symbols from a speaker that it has never shunned.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

@@ -17,3 +17,5 @@ Four seeds [were called fixed](eight-trials-are-untraced.md) because they passed
 So the first two were never mended. Both break a few seconds after a burst, long after the last fault, as [another open bug](burst-swamps-a-deaf-tablet-in-a-crowd.md) does. But here the late tablet hears group frames, and the cause has not been traced.
 
 The last two have no known cause, and no test that fails without a fix.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

@@ -12,3 +12,5 @@ At 89f110f the evidence was in bugs/lane-is-moved-to-a-full-link, bugs/share-mov
 The test holds every parcel up for 0.45 s on one idle link of 200 packets/s. Scarce history then comes at 19 packets/s. With 0.6 s, no whole block comes in 10 s, while a reader gets 166 a second.
 
 The first half has no test, since no run has shown it. No fix has been tried for either.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.

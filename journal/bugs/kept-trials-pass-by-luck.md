@@ -16,3 +16,5 @@ On a later build, `694` and `930043` each passed on seeds 1 to 20, and `7541277`
 That is [mended](others-history-takes-the-freed-frames.md).
 Seed 27 of `930043` [is mended](small-site-misses-its-rate-under-bursts.md), but its own seed still passes by timing. In a build where it failed, a link fell from 400 to 40, overflowed its own queue, and was taken for shared.
 The post still counted its channel as full 85 s later, and its search ended at 68 of 80.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out faults and changes of post.

@@ -20,3 +20,5 @@ It is worse than that. These are 200 simulated tablets, flat out on a channel of
 Nine radios of 43 get 0.82 to 0.89 in their worst 20 s, on three seeds. Four radios of 30 get 0.85 to 0.96, and their delay was not measured.
 
 It has no fix yet.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

@@ -10,3 +10,5 @@
 **Cause.** Not traced. Late swaps may dent the cut, and the post may be slow to climb again on so deep a site.
 
 **Why it is open.** No fix has been tried. Today the worst tablet gets 752, which is 91% of the links held but 82% of those found. Its p99 is 5.5 s, and `admission` still breaks.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out the choice of links.

@@ -39,3 +39,5 @@ in the runs that were traced, a link was made in the judged time, or the post le
 
 Since [idle links no longer repeat marks](../history-by-air.md), 299 of 300 runs on new seeds kept every promise, on the five sites of the table. The other was the deep channel with no loss, at 0.83 of its cut and 5.3 s late.
 So did 299 of another 300, on seeds 91001 to 91060. That miss was six nodes with 20% loss, at 0.80 of their cut and 2.6 s late. It is now the test, and has not been traced.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

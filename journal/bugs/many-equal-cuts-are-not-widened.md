@@ -16,7 +16,7 @@ Nothing changed from 38 s to 200 s.
 **What failed.** Steps of 1% gave 69 to 90%. Letting a swap for a link that is a quarter faster leave the other end 85% of the cut, in the hope that it would fill its free slot, gave 65 to 86%. Neither was kept.
 A fix would have to agree on two swaps at once.
 
-**Two more sites.** The [performance page's](../../docs/performance.md#where-tablets-choose-their-links) `corridor` on seed 1019 and `shelter` on seed 1024 get 82% of what better links would carry, flat out. Both have 100 nodes and
+**Two more sites.** The [sweep's](../choosing-links.md#later-figures) `corridor` on seed 1019 and `shelter` on seed 1024 get 82% of what better links would carry, flat out. Both have 100 nodes and
 lose no frames. The corridor uses 98% of the links that it holds. I have not traced whether the cause is the same.
 
 **Fix.** [Links are priced by the cut that they would leave](../raising-the-weakest-cut.md), and a far end is credited with the swap that it could make next. A second cause was that any chain of fairly fast links

@@ -24,3 +24,5 @@ The bidders were the tablets that bring the stream in. Their signs of a full cha
 
 Of seeds 21 to 48, three failed before. With the first fix and [changes of feeder](crowd-is-fed-by-its-slow-way-in.md), six did, and at least three of those by leaving the trickle. With both, three do: 21, 23 and 36, at 77 to 83%. So the count is no better.
 In two other traces, tablets changed feeders on a still site, and the pace fell to between 47 and 66 for several seconds.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

@@ -22,3 +22,5 @@ The checker excuses a post that lacks over 45 s, but does not excuse this one. B
 The product could avoid the wait only by reusing those updates, or by accepting before its log is whole.
 
 [The bound](../one-bound-on-the-backlog.md) does not bear on these seeds, since the post accepts too little on them, and not too much.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out faults and changes of post.

@@ -11,3 +11,5 @@
 The fetcher also packs short packets together, so the tablet asks for a pace of 44, which is over its link's.
 
 **Why it is open.** Asking for no more than the link's rate less its 7% held the post to 36, and the seeds that failed fell from 8 of 12 to 6. The post is due 34, so there is room for 1.5 a second at most, and the governor would have to count updates' bytes.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.

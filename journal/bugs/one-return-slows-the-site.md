@@ -19,3 +19,5 @@ The proof covers only a backlog that is due. Dips that no promise needs [are men
 
 **Where the load fits, it is mended.** Under 70% of the cut [the post no longer slows at all](../mass-returns.md), and the checker demands that. `TestThePostGoesOnForAReturningTabletWhereTheLoadFits` shows it.
 The dip remains under a higher load, and on a shared channel.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.

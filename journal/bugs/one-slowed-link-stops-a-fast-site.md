@@ -18,3 +18,5 @@ The tablet itself broke `delay` and `admission`, since it lacked over 100 s of t
 **Proof, for far links only.** Let 10,000 be offered a second, and let the way from the post to that link take 0.17 s. To keep `rate`, a post that admits evenly sends at least 8,500. At the fall, 1,445 to 1,700 packets are on their way,
 which is a short backlog. For 0.17 s more the post cannot tell this run from one with no fall. That makes at least 2,890, and the link clears only 2,600 in the minute and the 5 s that are allowed.
 The test's links are near, so this does not cover it.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out links whose rates change.

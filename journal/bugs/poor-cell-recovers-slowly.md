@@ -21,3 +21,5 @@ What is left is in the fetching. In 704274 the post all but stops from 36 s on, 
 **A trace of 704274.** The new post is in the cell, and accepts nothing until it has the history. That takes until 88 s, at about 43 a second, all through one link whose allowance moves between 32 and 64.
 Copies of history take only idle air, even with no stream to give way to. Without that rule they come at 58 a second, and are done at 79 s, which is still late. The trickle then starts from 5 a second, and takes over 30 s to reach 80.
 So it needs both that and a quicker start, and neither was built.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

@@ -12,3 +12,5 @@ At 89f110f the evidence was in b7dffd8f, 381d7ce0; journal/trading-links.md ("be
 In the test a lossy corridor of 80 gets 78%. The layout `crews` with 300 nodes gets 65%, on seed 101 with 1% loss, 2 ms of jitter and `rate_by_range: [[120, 400], [600, 40]]`.
 
 **The scheduler is not the cause.** On that corridor the worst tablet gets 419 packets/s, and the links that are held carry 436 at best. The checker finds links that carry 547, so no scheduler could get over 0.80 of that. The choice of links has no fix yet.
+
+**[The ideal scheme](../the-ideal-scheme.md#the-figures)** takes its links as given. A fluid model gets 436 packets/s on those that are held and 547 on the best that are found, against our 419, so this is a miss in the choice of links.

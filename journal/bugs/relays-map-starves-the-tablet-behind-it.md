@@ -17,3 +17,5 @@ So one of the three must give way. The proof takes the relay's live reader to be
 
 **Not upheld as it stands.** Another reader (a model) checked the sum, and then the premise. The manual's `delay` excuses a tablet that is catching up, so as the promises are written the relay could give the link to history. Its orders would still come by their own way.
 That would bring back [K30](K30.md), a frozen map. So it is a choice between two readers. It can become a limit only if the manual promises `delay` to such a live reader, and [a burst still breaks that](burst-at-twice-the-stream-clears-slowly.md).
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.

@@ -10,3 +10,5 @@ Three real cells, with two links between each two, got 402 updates a second in o
 **Likely cause.** That real run was not traced. In 2 of 20 simulated runs, one of the links between cells was not held after 14 s of load. In one that was traced before [the last fixes](../cells-among-other-links.md), it was given up while the site was idle, and never made again.
 
 **Today** it does not show: all four links were held in seeds 1 to 28. In four runs where a second link between two cells came in reach under load, it was made within 2 s. No fix is known to have done that, so it stays open.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

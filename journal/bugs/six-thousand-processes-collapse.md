@@ -16,3 +16,5 @@ With spells of a fifth of a second or less, the post now accepts all the load. W
 [The third run](../where-the-time-goes-when-machines-fail.md) had that fix, worse machines and a harder hour, and carried 46%.
 
 [The fourth](../where-the-time-goes-when-machines-fail.md#the-same-hour-again) had the same hour and more cores. It carried everything until the post died, and then broke `rate` and `delay`. Repeating it takes about 1,000 cores, and `tools/phases/valley-6000-machines-lost.json` is its scenario.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out processor time.

@@ -12,3 +12,5 @@ A report that is queued 5 s after that ends reaches the post 5.6 s later, which 
 
 It is not only [one party's backlog ahead of another's](sos-waits-behind-other-calls-on-a-link.md): with parties taking turns it still breaks. It passes if the carrier keeps at most 8 more pieces in a link's outbox for calls
 (`w.outbox < w.limit+leastOutbox || backlog == 0` in `way.wait`). That was one run, so it may be luck, and the kept trials were not run with it.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out traffic towards the post.

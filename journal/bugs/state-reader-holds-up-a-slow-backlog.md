@@ -11,3 +11,5 @@ The site then gets 35 to 44% of its cut. Orders that are fetched early have 13 o
 The rest of the loss is not traced. [Serving the nearest first](../nearest-first.md) does not help.
 
 [Yielding after a lull](../the-state-yields.md) at first took this trial to 0%. The slowed post looked like a lull, and history gave way to a state that crawled. A lull no longer counts while another reader waits in a gap.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.

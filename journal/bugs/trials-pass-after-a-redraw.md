@@ -13,3 +13,5 @@ Five were listed, and only two by name. Each of those kept every promise on five
 | `60012061` | 0.96 to 0.98 | It passes, and does so even if no swap may widen a cut. So it no longer guards [its fix](K29.md). `TestASlowLinkOfACutGivesWayToAFasterOne` and `TestANearPeerIsTriedWithNoSignal` do, and both fail. |
 
 The other three were not recorded, so they cannot be replayed.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out the choice of links.

@@ -33,3 +33,5 @@ With [the nearest first](../nearest-first.md), all 11 of the test's runs pass. N
 
 **Why it is open.** `history-beside-a-trickle` passes on seeds 1 to 20, but was 5.6 s late on its own seed when two messages changed size. Nothing that was traced for it has been mended.
 The room for a forming roster of 64 [is still there](../one-bound-on-the-backlog.md#the-design), and the campaign still does not reach it.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.

@@ -17,3 +17,5 @@ Stand-ins of 150 and 450 tablets, in a strip with churn and a dead post, did not
 Most of that is the start: the first post accepts nothing for 8 s, and then admits less than the load until 26 s. The storm under churn adds up to 4 s at the far end.
 
 [Its latest figures](../where-the-time-goes-when-machines-fail.md) are 6.4 s at the 95th percentile, mostly from the start, and 15.3 s where whole slices lose power. The worst was 17.2 s.
+
+**[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the choice of links. [A fluid model](../mass-returns.md#results) leaves only the trip and the 3.3 s of a takeover.
