@@ -21,9 +21,8 @@
 | N134, N135 | After a promotion, a fork is still dated by when it was told. |
 | N158, N160 | The campaign's cells charge by the byte, and most planted bugs are caught only by trials that aim at them. |
 | N163, N164 | One audit case lets a bare number be sent back, and the audit's nodes seldom stall. |
-| N165, N166 | The recorded check does not judge the order of urgent reports, nor that of a tablet which has lost a disk, nor whether a branch's states are exact. CI does not run it, since its races differ each time and it has deadlines. |
+| N166 | CI does not run the recorded check, since its races differ each time and it has deadlines. |
 | N168 | Of the open bugs' scripts, CI runs only those that replay trials. The rest are long, or depend on the machine's load. |
-| none | The recorded check fails a file that rightly comes `again` after a split (seed 746, with changes of book), by a tester's reading. It is not mended, and has had no second reader. |
 
 These later changes also ask for less than before. Each was weighed against the promises by a reader (a model) who had not made it, from its description and without putting it back.
 

@@ -49,12 +49,29 @@ class Record:
         self.made = {e["name"]: e for e in self.of["made"]}
         self.copies = grouped((u for u in self.final if not u.get("again")), "name")
         self.at_cursor = {u["cursor"]: u for u in [e["update"] for e in self.of["read"]] + self.final}
-        self.tries = grouped(self.of["publish"], "key")
+        self.tries = grouped(self.of["publish"] + self.of["put"], "key")
         self.read_at = {e["update"]["cursor"]: float(e["at"]) for e in reversed(self.of["read"])}
         self.sends = grouped(self.of["send"], "key")
         self.faults = self.of["stopped"] + self.of["split"] + self.of["promoted"]
-        self.keys = {e["answer"]["cursor"]: e["key"] for e in self.answered("publish")}
+        self.keys = {e["answer"]["cursor"]: e["key"] for e in self.answered("publish") + self.answered("put")}
         self.branched = bool(self.of["branch"]) or any("origin" in u for u in self.final)
+        self.before: dict[str, str] = {}  # each cursor's predecessor, as some reader of the whole stream had them
+        for who, events in grouped(sorted(self.of["read"] + self.of["branch"], key=operator.itemgetter("at")), "who").items():
+            cursors = [e["resume"] if e["kind"] == "branch" else e["update"]["cursor"] for e in events if who.startswith("stream")]
+            self.before |= {b: a for a, b in zip(cursors, cursors[1:]) if number(b) == number(a) + 1}
+
+    def is_kept(self, cursor: str) -> bool:
+        return 0 < number(cursor) <= len(self.final) and self.final[number(cursor) - 1]["cursor"] == cursor
+
+    def history(self, cursor: str) -> list[Fields]:
+        """The updates up to a cursor, in the stream or on a branch. There are none if no reader had that branch."""
+        branch = []
+        while not self.is_kept(cursor):
+            if cursor not in self.before or cursor not in self.at_cursor:
+                return []
+            branch.append(self.at_cursor[cursor])
+            cursor = self.before[cursor]
+        return self.final[:number(cursor)] + branch[::-1]
 
     def answered(self, kind: str) -> list[Fields]:
         return [e for e in self.of[kind] if e["code"] == 200]
@@ -66,8 +83,8 @@ class Record:
         return any(e["node"] == node and since < e["at"] < until for e in self.of["disk lost"])
 
     def tries_of(self, update: Fields) -> list[Fields]:
-        """The requests that published it. A removal has no name, so it is found by its cursor."""
-        key = update["name"] or self.keys.get(update["cursor"]) or self.keys.get(update.get("origin"))
+        """The requests that published it. A removal or a file has no name of its own, so it is found by its cursor."""
+        key = update["name"] if update["name"] in self.tries else self.keys.get(update["cursor"]) or self.keys.get(update.get("origin"))
         return self.tries.get(key, [])
 
     def accepted_at(self, update: Fields) -> float:
@@ -76,7 +93,7 @@ class Record:
     def is_older_retry(self, retry: Fields, other: Fields) -> bool:
         """Whether a post may have taken the first update more than once, and first before the other was accepted."""
         taken = [e for e in self.tries_of(retry) if e["code"] in (0, 200, 504)]
-        return len(taken) > 1 and taken[0]["began"] < self.accepted_at(other)
+        return len(taken) > 1 and taken[0] not in self.tries_of(other) and taken[0]["began"] < self.accepted_at(other)
 
     def in_trouble(self, at: float, *also: str) -> bool:
         """Whether a node had been stopped or cut off since the site was last whole."""
@@ -137,7 +154,7 @@ def publishing(r: Record) -> Verdicts:
             yield "durable/once", len(r.copies[name]) == 1, (e, r.copies[name])
         if u := r.at_cursor.get(e["answer"]["cursor"]):
             yield "prefix/number", u["name"] == name, (e, u)
-    for tries in grouped(r.of["publish"] + r.of["put"], "key").values():
+    for tries in r.tries.values():
         for e in tries:
             if e["code"] == 200:
                 yield "durable/cut-off-post", not r.out_of_reach(e["node"], tries[0]["began"], e["at"]), e
@@ -214,9 +231,8 @@ def reports(r: Record) -> Verdicts:
         yield from report_order(r, [u for u in r.final if u["name"].startswith(f"sos{node}-")])
     yield from report_marks(r)
     for e in r.of["state"]:
-        seq = number(e["cursor"] or "0")
-        if not e["partial"] and 0 < seq <= len(r.final) and r.final[seq - 1]["cursor"] == e["cursor"]:
-            held, due = {s: name for s, name in e["values"].items() if s.startswith("crews/")}, crew_values(r.final[:seq])
+        if not e["partial"] and (history := r.history(e["cursor"] or "0")):
+            held, due = {s: name for s, name in e["values"].items() if s.startswith("crews/")}, crew_values(history)
             yield "reports/latest", held == due, (e["node"], e["cursor"], held.items() ^ due.items())
 
 
@@ -282,7 +298,8 @@ def last_values(r: Record) -> Verdicts:
     """This goes by the clients' own times, and not by the post's marks: no value stays if another was first offered after its acceptance."""
     table = fold(r.final)
     for tries in r.tries.values():
-        subject = urllib.parse.parse_qs(tries[0]["path"].partition("?")[2]).get("subject", [""])[0]
+        path, _, query = tries[0]["path"].partition("?")
+        subject = urllib.parse.parse_qs(query).get("subject", [path.removeprefix("/v1/")])[0]
         if subject in table and any(e["code"] == 200 for e in tries):
             yield "state/latest", tries[0]["began"] < r.accepted_at(table[subject]), (table[subject], tries[0])
 
@@ -303,12 +320,12 @@ def state(r: Record) -> Verdicts:
             yield "state/fresh", seq >= e["delivered"], (e["node"], e["at"], e["cursor"], e["delivered"])
         if e["end"]:
             yield "state/fresh", seq >= len(r.final), (e["node"], e["cursor"], len(r.final))
-        if not 0 < seq <= len(r.final) or r.final[seq - 1]["cursor"] != e["cursor"]:
-            continue  # it is the state of a branch
-        table = fold(r.final[:seq])
+        if not (history := r.history(e["cursor"] or "0")):
+            continue
+        table, later = fold(history), r.final[seq:] if r.is_kept(e["cursor"]) else []
         # Values expire by packets' times. Readers do not see those of empty packets or recovered updates, so they are only bounded.
-        earliest = next(times(reversed(r.final[:seq])), 0)
-        latest = min(e["wall"], max([next(times(r.final[seq:]), math.inf), *times(at_number[seq + 1])]))
+        earliest = next(times(reversed(history)), 0)
+        latest = min(e["wall"], max([next(times(later), math.inf), *times(at_number[seq + 1])]))
         for subject in table.keys() | {s for s in e["values"] if not s.startswith("crews/")}:
             u = table.get(subject, {"removed": True})
             deadline = seconds(u) + u["expires_s"] if "expires_s" in u else math.inf
@@ -320,7 +337,7 @@ def state(r: Record) -> Verdicts:
 def files(r: Record) -> Verdicts:
     versions, table = grouped(r.of["version"], "file"), fold(r.final)
     for name, made in versions.items():
-        listed = [u["name"] for u in r.final if u.get("subject") == f"files/{name}"]
+        listed = [u["name"] for u in r.final if u.get("subject") == f"files/{name}" and not u.get("again")]  # late_updates judges those
         put = [e["sha"] for e in made]
         miscounted = [(s, put.count(s), listed.count(s)) for s in {*put, *listed} if put.count(s) != listed.count(s)]
         yield "files/once", sorted(listed) == sorted(put), (name, miscounted)

@@ -19,8 +19,9 @@ def trial(program: pathlib.Path, seed: int, out: pathlib.Path) -> bool:
     with open(folder / "diary.txt", "w") as diary:
         command: list[str | pathlib.Path] = [sys.executable, "-B", HERE / "trial.py", program, str(seed), folder, out / "disks"]
         code = subprocess.run(command, stdout=diary, stderr=diary).returncode
-    last = (folder / "diary.txt").read_text().strip().rpartition("\n")[2]
-    print(f"seed {seed}: {last if code in (0, 1, 2) else 'ERROR: it ran out of time'}", flush=True)
+    story, _, last = (folder / "diary.txt").read_text().strip().rpartition("\n")
+    evidence = [line[:600] for line in story.splitlines() if code and ": kept " not in line]
+    print(*evidence, f"seed {seed}: {last if code in (0, 1, 2) else 'ERROR: it ran out of time'}", sep="\n", flush=True)
     return code == 0
 
 
