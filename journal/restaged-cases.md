@@ -69,6 +69,25 @@ These pass on [the picture](one-picture.md). Their new stagings were not run on 
 | --- | --- |
 | `mended-post-publishes-old-readings-again` | A broker on the bridge's machine no longer keeps the 50 old readings for the spare's bridge. So it waits only for the new ones, and also wants all 101, and the newest in the state. That failed [before the review](whose-session-it-is.md). **It no longer has the first trigger,** in which both bridges have the 50. With a remote broker they come twice, marked, which the case would fail: `TestWhatAnOvertakenBridgeHadSavedComesMarkedAndReplacesNothingNewer`. A second reader (a model) checked this. |
 
+## Since the one stamp, and a post that knows its copies
+
+Of the 32 cases above, 31 passed as they were. Each row below passes now, and its new staging was seen to fail on the release named.
+
+| case | why its staging broke, and what it does now | on the old release |
+| --- | --- | --- |
+| `read-stops-at-a-void-term-on-an-upgraded-site` | A post that an earlier release made, and never ran, waits for `promote`. That would change the terms of the story, so the first release runs the site first. | da554ec: 1 of 111 |
+| `post-with-a-dead-disk-says-accepting` | A log that was moved to a card is a copy. The post is promoted at its first start. | da554ec: still `accepting` after 60 s |
+| `post-with-a-dead-disk-lets-the-last-copy-go` | The same | da554ec: 0 of 16,384 |
+| `dead-card-freezes-the-node` | It waited for a dead card to lack no history. It waits for delivery. | da554ec: no status, no relaying |
+| `failing-reads-publish-a-retried-report-twice` | Its disk in memory was a copy too. `strace` fails the reads in place. | 89f110f: 29 of 40 twice |
+| `small-tablet-deletes-the-last-copy-of-a-branch` | Tablets keep a second copy while a large disk is off. The site has another large disk, and both copies are damaged. | da554ec: 0 of 100 |
+| `holders-delete-the-middle-of-a-stranded-update` | The post was at times split from its panel. The case chooses the panel. The report has 200 KB, since one of 50 KB left half a second in which to overtake it. | da554ec: it is lost |
+| `returning-relay-publishes-an-old-sos-again` | Reports no longer have files of their own. **It asks less:** one repeat may come, under the first stamp and marked `may_repeat`, [as it must](bugs/report-in-doubt-can-come-twice.md). | 89f110f: twice, unmarked |
+| `orders-read-together-are-not-acknowledged` | **Its verdict is reversed,** since [no order is acknowledged in bulk](bugs/atak-acknowledges-orders-in-bulk.md). The crew must be asked once for each earlier order, and be listed for exactly those that it has answered. | 89f110f: never asked |
+| `team-message-sounds-once-for-each-member` | **Its verdict is reversed,** since chat does not ring. Only the order may, and each line must be listed once. | 89f110f: 200 ring |
+
+`late-update-replaces-its-publishers-newer-one` could not be staged in one run of eight. It gave the command 90 s to wait for a promotion, and the command gave up after its own 60. It now has `--patience 0`.
+
 ## The first panel was a lottery
 
 Six more cases could not be staged in one run of all, and others in other runs. Each splits the post off with tablets 1 and 2, which stops it unless both are on its panel. That went to whichever first receipts came first,
@@ -80,7 +99,6 @@ It costs a few more floods of the panel on a site that has yet to publish anythi
 ## Left as they are
 
 - `connection-per-event-loses-order` fails now and then on a busy machine. That is [an open bug](bugs/silent-backlog-is-passed.md), as is [`one-slowed-link-stops-a-fast-site`](bugs/one-slowed-link-stops-a-fast-site.md).
-- `returning-relay-publishes-an-old-sos-again` fails now and then too, since [a report in doubt can come twice](bugs/report-in-doubt-can-come-twice.md).
 - `newer-mosquitto-drops-readings-unnoticed` passes with mosquitto 2.0.20, which it needs.
 - `campaign-trials-fail` fails on the trial of [a deaf tablet in a crowd](bugs/burst-swamps-a-deaf-tablet-in-a-crowd.md), which is open.
 - `restart-hides-standing-alert` failed on a machine with five times more work than cores, and passes on a quieter one. The old marker came after 74 s, against 29 s on 89f110f beside it, and the case allows 45. That is not traced.

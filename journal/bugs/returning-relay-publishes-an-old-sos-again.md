@@ -11,4 +11,4 @@ A relay left with the first sending of an SOS, and brought it much later to a pr
 
 **Fix.** A first sending proves only that the report is no older than the term for which it was sent. One from another term waits for the history since it was queued.
 
-An SOS waits only 30 s, and then [comes with `may_repeat`](report-in-doubt-can-come-twice.md), which is open. So the case still fails in the runs where the history takes longer.
+An SOS waits only 30 s, and then [comes with `may_repeat`](report-in-doubt-can-come-twice.md). The case is [restaged](../restaged-cases.md) to allow that marked copy, and no other.

@@ -36,7 +36,7 @@ def build_releases(cases, folder):
                 print(f"{commit} does not build, so the cases that need it cannot be staged", flush=True)
 
 
-def run(case, program, deadline):
+def run(case, program, deadline, must_pass):
     if time.monotonic() >= deadline:
         return "not run, for lack of time"
     script = subprocess.Popen([sys.executable, "-B", case, program], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
@@ -49,7 +49,8 @@ def run(case, program, deadline):
         return "ran out of time"
     last = (said.strip().splitlines() or [""])[-1]
     verdict, _, finding = last.partition(": ")
-    return f"{MEANINGS.get(verdict, UNSTAGED)}: {finding[:300]}"
+    diary = f"\n{said[-4000:]}" if must_pass and verdict != "PASS" else ""
+    return f"{MEANINGS.get(verdict, UNSTAGED)}: {finding[:300]}{diary}"
 
 
 def main():
@@ -72,7 +73,7 @@ def main():
         build_releases([every[case] for case in chosen], folder)
         deadline = time.monotonic() + args.seconds
         failed = False
-        for case, result in zip(chosen, pool.map(lambda case: run(every[case], program, deadline), chosen)):
+        for case, result in zip(chosen, pool.map(lambda case: run(every[case], program, deadline, args.restaged), chosen)):
             print(case, result, flush=True)
             failed |= not result.startswith(MEANINGS["PASS"]) if args.restaged else result.startswith(UNSTAGED)
     sys.exit(failed)

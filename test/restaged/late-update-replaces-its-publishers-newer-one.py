@@ -13,7 +13,7 @@ accepting(m)
 level(m, 0, *m.nodes)
 m.split([1, 2, 7])
 promote(m, 1)
-command = spawn(BIN, "publish", "--node", f"{m.api(0)},{m.api(1)}", "--subject", "bridge-4",
+command = spawn(BIN, "publish", "--node", f"{m.api(0)},{m.api(1)}", "--subject", "bridge-4", "--patience", "0",
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 command.stdin.write(b"open\n")
 assert command.stdout.readline() and until(lambda: "open" in names(m, 2), 10)
