@@ -50,3 +50,5 @@ So a new node would still compute for some minutes, in short steps, after the wo
 
 - That a fact could be counted in a list as its signature was checked. One that was named, and then refused for its content, was counted again at each replay. The count is now of a set.
 - That the sixth release kept 512 envelopes, so that the old quota had to stay. It has none.
+
+A second reader (a model) read the product's code, and upholds that every fact is counted and that a full quota hides no void term.

@@ -20,3 +20,19 @@ In the audit's run, the reader on the thawed post also got only 30% of the cut i
 - Bridges and `publish --follow` wait for a node whose status says that it is the post, and then read its stream. They would wait as before.
 
 To lead with a gap in the log would have every new key wait for that gap, though the stand-in could have taken it. That is [K38](K38.md).
+
+**Measured by load,** in one run each of the script's site, made longer. The thawed post is its narrowest place, at 274 packets/s.
+
+| offered | the role is back after | with a pause of |
+| --- | --- | --- |
+| 140 packets/s | 76 s | 0.4 s |
+| 190 | 60 s | 0.9 s |
+| 220 | 285 s | 1.5 s |
+| Flat out | 1,300 s | 2.3 s |
+
+Flat out, that late hand-back also breaks `rate`: six tablets get under 85% of the cut, and the worst 75.5% for 20 s. The manual says that the pause is under 2 s. The script ends too soon to show either.
+
+**Two simpler ways that are no cure.** Neither was built.
+
+- *Catching up faster.* The post wakes 21,500 packets behind. The others are due 85% of 274 packets/s, which leaves it 41 a second. So it needs nearly nine minutes, unless the site slows as the promises allow only for a short backlog.
+- *Telling the client the stand-in's address.* The answer already names the stand-in. But its API may listen only on loopback, or be many hops away with no route, and a client would be sending its token to an address that it was never given.

@@ -15,4 +15,13 @@ The map asks within 2 s of a term's first update.
 
 **What is left.** In each of the four cases a screen has the same updates and verdicts for a true event of the post's. A cure needs a proof of origin for each recovered update, such as its first signed packets. That has not been built.
 
+By reading, the last three cases all need a node that has forgotten the term, with no tablet in reach that knows it. Any other node's notice goes by whether the update is withheld.
+
+| case | it lasts until | can it be mended? |
+| --- | --- | --- |
+| A missing branch is named | That branch is back | Yes, so no proof is offered. Each node would need the branch's own packets before it delivered their copies. A holder's word would not do, since the holder may leave before it gives it. |
+| The revocation was unsure | A working post lists the key's terms | Not before that: the term may be an honest restart that the revoking node had missed. No second reader has checked this. |
+| A part was republished | The term's opening comes | It comes with the ruling, from any node that has that. |
+| The node forgot the term first | A tablet of that side returns | Yes, if a screen asked whose a term was before it showed the first update. That would put a request in the way of every new term's first alarm, for a folder that is replaced within 2 s of it. |
+
 A time limit on NOT CONFIRMED is no cure, since it would cancel a true alarm whose holders are away for longer. Nor can a screen check an origin by itself: the first post signed whole packets, and readers are given only updates.
