@@ -12,7 +12,7 @@ import (
 // Config says where a node lives and whom it can reach. Only Dir is needed.
 //
 // Fields: Dir, Listen, Peers, NoDiscovery, Radio, MaxLinks, Policy, MinRate, NoCompression, NoTakeover,
-// AllowReports, Quota, Emulation.
+// Quota, Emulation.
 // See [tidecast/internal/node.Config] for what each means.
 type Config = node.Config
 

@@ -39,7 +39,8 @@ It logs each change of its role, state, disk and warnings to standard error.`,
 	flags.IntVar(&config.MaxLinks, "max-links", 4, "most links to hold at once")
 	flags.Float64Var(&config.MinRate, "min-rate", 0, "on the post, let tablets slower than this many `packets`/s fall behind")
 	flags.BoolVar(&config.NoTakeover, "no-takeover", false, "on a spare or post, never take the role from another without \"tidecast promote\"")
-	flags.BoolVar(&config.AllowReports, "allow-reports", false, "on the post and spares of a site from an earlier release, publish crews' reports")
+	flags.Bool("allow-reports", false, "")
+	_ = flags.MarkDeprecated("allow-reports", "every site takes reports") // the flag exists
 	flags.BoolVar(&config.NoCompression, "no-compression", false, "on the post, send and store updates as they are")
 	address := flags.String("http", httpapi.DefaultAddress, "`address` of the HTTP API; anywhere but loopback needs a token")
 	pages := flags.StringSlice("allow-origin", nil, "let web pages from this `origin`, such as https://app.example, use the HTTP API; repeat for more")
@@ -90,9 +91,6 @@ func runNode(cmd *cobra.Command, config tidecast.Config, address, token string, 
 	}
 	if status.Role == "tablet" && config.NoCompression {
 		notice(cmd, "--no-compression is ignored on a tablet: give it to the post")
-	}
-	if status.Role == "tablet" && config.AllowReports {
-		notice(cmd, "--allow-reports is ignored on a tablet: give it to the post and its spares")
 	}
 	ready := map[string]string{"name": node.Name(), "udp": node.Addr().String(), "http": server.Addr()}
 	signal.Ignore(syscall.SIGPIPE) // a reader of the output that has gone must not take the node with it

@@ -39,9 +39,6 @@ type Config struct {
 	NoCompression bool
 	// NoTakeover, on a spare, leaves it to the operator to promote it. On a post, it does the same for taking the role back.
 	NoTakeover bool
-	// AllowReports, on the post and the spares of a site that an earlier release made, has them publish crews' reports. Set it once
-	// the site's readers heed Update.Sender. Newer sites always allow them. See journal/crews-answer.md.
-	AllowReports bool
 	// Quota is the most bytes of log that a tablet keeps; older history is shed. With zero,
 	// and in any case, it sheds to leave part of its disk free.
 	Quota int64

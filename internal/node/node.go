@@ -136,7 +136,7 @@ func (n *Node) open(config Config) (err error) {
 			n.hasFormer, err = takeFolder(n.folder, n.identity.Member, !claimed && enrol.MarksLog(config.Dir))
 			return err
 		},
-		PostWait: n.postWait, Room: n.room, Build: build.Version(), AllowReports: config.AllowReports || n.identity.IsPost() && n.identity.Post.Reports,
+		PostWait: n.postWait, Room: n.room, Build: build.Version(),
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", config.Dir, err)

@@ -15,9 +15,6 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
-	"tidecast/internal/base/site"
-	"tidecast/internal/host/enrol"
-	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -87,40 +84,6 @@ func TestADestroyedReportIsNamedAndHoldsUpNoOther(t *testing.T) {
 	}
 	if status, err := boat.AwaitReport(ctx, second.ID, func(string) {}); err != nil || status.Seq != 1 {
 		t.Error(status, err)
-	}
-}
-
-func TestASiteFromAnEarlierReleaseTakesReportsOnceTheyAreAllowed(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	mesh, ctx := meshtest.New(t, 3), meshtest.Context(t)
-	authority, err := mesh.Office.Authority()
-	if err != nil {
-		t.Fatal(err)
-	}
-	record := authority.Record()
-	record.Reports = false
-	authority, _ = site.Restore(record)
-	if _, err := enrol.MakeSpare(authority, mesh.Nodes[0].Config.Dir); err != nil {
-		t.Fatal(err)
-	}
-	for i := range mesh.Nodes {
-		mesh.StartNode(i)
-	}
-	queued, err := mesh.Nodes[1].Send(ctx, tidecast.Report{Body: []byte("SOS"), Urgent: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	post := mesh.Nodes[0]
-	status, err := client.New(mesh.Nodes[1].HTTP, "").AwaitReport(ctx, queued.ID, func(reason string) {
-		if strings.Contains(reason, "--allow-reports") && !post.Config.AllowReports {
-			post.Stop()
-			post.Config.AllowReports = true
-			mesh.StartNode(0)
-		}
-	})
-	if err != nil || status.Seq != 1 || !post.Config.AllowReports {
-		t.Fatal(status, err)
 	}
 }
 

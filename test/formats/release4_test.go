@@ -58,3 +58,21 @@ func TestOrdersFromBeforeAndAfterAnUpgradeComeOnceAndInOrder(t *testing.T) {
 		}
 	}
 }
+
+// Its keys are from before there were reports.
+func TestASiteOfTheFourthReleaseTakesAnSOSWithNoFlag(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.Open(t, enrol.Office(filepath.Join(unpack(t, "release4.zip"), "site"))), meshtest.Context(t)
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	mesh.Nodes[0].PromoteIfCopied()
+	_, err := mesh.Nodes[2].Send(ctx, tidecast.Report{Body: []byte("SOS"), Urgent: true})
+	must(t, err)
+	for update, err := range mesh.Nodes[0].SubscribeUrgent(ctx, tidecast.Cursor{}) {
+		if must(t, err); update.Sender == mesh.Nodes[2].Name() && string(update.Body) == "SOS" {
+			return
+		}
+	}
+	t.Fatal("the SOS never came")
+}

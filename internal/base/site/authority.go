@@ -19,7 +19,6 @@ type Authority struct {
 	siteSecret ed25519.PrivateKey
 	meshSecret [32]byte
 	sharedKey  ed25519.PublicKey
-	reports    bool
 	members    []Member // indexed by ID, the revoked included; a number that was skipped has no name
 	revoked    map[ID]bool
 	// Spares has the members that were appointed. Earlier releases kept no such list.
@@ -32,18 +31,17 @@ type Record struct {
 	SharedKey            ed25519.PublicKey
 	Members              []byte
 	Revoked              []ID
-	Reports              bool
 	Spares               []ID
 }
 
 // Record returns all that Restore needs.
 func (a *Authority) Record() Record {
-	return Record{[32]byte(a.siteSecret.Seed()), a.meshSecret, a.sharedKey, appendMembers(nil, a.members), slices.Sorted(maps.Keys(a.revoked)), a.reports, a.Spares}
+	return Record{[32]byte(a.siteSecret.Seed()), a.meshSecret, a.sharedKey, appendMembers(nil, a.members), slices.Sorted(maps.Keys(a.revoked)), a.Spares}
 }
 
 // Restore returns the authority that was recorded.
 func Restore(r Record) (*Authority, error) {
-	a := &Authority{siteSecret: ed25519.NewKeyFromSeed(r.SiteSeed[:]), meshSecret: r.MeshSecret, sharedKey: r.SharedKey, reports: r.Reports, Spares: r.Spares, revoked: map[ID]bool{}}
+	a := &Authority{siteSecret: ed25519.NewKeyFromSeed(r.SiteSeed[:]), meshSecret: r.MeshSecret, sharedKey: r.SharedKey, Spares: r.Spares, revoked: map[ID]bool{}}
 	for _, id := range r.Revoked {
 		a.revoked[id] = true
 	}
@@ -67,11 +65,8 @@ func NewAuthority(random io.Reader) (*Authority, error) {
 	if _, err := io.ReadFull(random, seeds[:]); err != nil {
 		return nil, fmt.Errorf("drawing the site's keys: %w", err)
 	}
-	return Restore(Record{SiteSeed: [32]byte(seeds[:32]), MeshSecret: [32]byte(seeds[32:]), Reports: true})
+	return Restore(Record{SiteSeed: [32]byte(seeds[:32]), MeshSecret: [32]byte(seeds[32:])})
 }
-
-// AllowsReports is false for a site that an earlier release made, whose readers may not know that an update can have a sender.
-func (a *Authority) AllowsReports() bool { return a.reports }
 
 // Enrol makes a member of each name, or of none. A site's first member is its post.
 func (a *Authority) Enrol(random io.Reader, names []string) ([]*Identity, error) {
@@ -96,7 +91,7 @@ func (a *Authority) EnrolInTeams(random io.Reader, names []string, teams map[str
 		a.members = append(a.members, listed)
 	}
 	if len(identities) > 0 && identities[0].ID == PostID {
-		identities[0].Post, identities[0].Roster = &Post{Appointment: a.Appoint(a.members[PostID]), Reports: a.reports, office: a}, a.Roster()
+		identities[0].Post, identities[0].Roster = &Post{Appointment: a.Appoint(a.members[PostID]), office: a}, a.Roster()
 		identities[0].Census = a.Census()
 	}
 	return identities, nil

@@ -57,8 +57,6 @@ type Post struct {
 	Appointment []byte
 	// SharedSecret is SharedKey's, in a folder that version 1 wrote.
 	SharedSecret ed25519.PrivateKey
-	// Reports is as Authority.AllowsReports.
-	Reports bool
 
 	office *Authority // set by Enrol, for simulations; never in a folder
 }
@@ -72,7 +70,7 @@ func (i *Identity) IsPost() bool { return i.Post != nil }
 // AsSpare returns a copy of this tablet that is appointed as a spare. post is one that Enrol returned.
 func (i *Identity) AsSpare(post *Identity) *Identity {
 	spare := *i
-	spare.Post, spare.Roster = &Post{Appointment: post.Post.office.Appoint(i.Member), Reports: post.Post.Reports, office: post.Post.office}, post.Roster
+	spare.Post, spare.Roster = &Post{Appointment: post.Post.office.Appoint(i.Member), office: post.Post.office}, post.Roster
 	spare.Census = post.Census
 	return &spare
 }

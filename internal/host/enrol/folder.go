@@ -34,7 +34,6 @@ type identityContent struct {
 type postContent struct {
 	Appointment  []byte `json:"appointment"`
 	SharedSecret *key32 `json:"post_secret,omitempty"` // in its place, in version 1
-	Reports      bool   `json:"reports,omitempty"`
 }
 
 type rosterContent struct {
@@ -136,7 +135,7 @@ func (c postContent) heldBy(identity *site.Identity) (*site.Post, error) {
 	if !appointed.Key.Equal(identity.SignKey) {
 		return nil, fmt.Errorf("was made for another member: delete it, or make %q its own with `tidecast site spare`", identity.Name)
 	}
-	return &site.Post{Appointment: c.Appointment, Reports: c.Reports}, nil
+	return &site.Post{Appointment: c.Appointment}, nil
 }
 
 // WriteFolder makes a node's folder if need be, and writes a member of the site into it, appointed if
@@ -188,7 +187,7 @@ func writePost(a *site.Authority, folder string, member site.Member) error {
 	if err := SaveRoster(folder, a.SignedRoster(), a.Census()); err != nil {
 		return err
 	}
-	return writeKeyFile(folder, PostFile, postContent{Appointment: a.Appoint(member), Reports: a.AllowsReports()})
+	return writeKeyFile(folder, PostFile, postContent{Appointment: a.Appoint(member)})
 }
 
 // SaveRoster replaces the roster of a post or spare. Check it first.

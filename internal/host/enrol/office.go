@@ -29,7 +29,6 @@ type authorityContent struct {
 	MeshSecret   key32     `json:"mesh_secret"`
 	Members      []byte    `json:"members"`
 	Revoked      []site.ID `json:"revoked"`
-	Reports      bool      `json:"reports,omitempty"`
 	Spares       []site.ID `json:"spares,omitempty"`
 }
 
@@ -193,7 +192,7 @@ func (o Office) Authority() (*site.Authority, error) {
 		shared = ed25519.NewKeyFromSeed(content.SharedSecret[:]).Public().(ed25519.PublicKey)
 	}
 	return site.Restore(site.Record{
-		SiteSeed: content.SiteSecret, MeshSecret: content.MeshSecret, SharedKey: shared, Members: content.Members, Revoked: content.Revoked, Reports: content.Reports,
+		SiteSeed: content.SiteSecret, MeshSecret: content.MeshSecret, SharedKey: shared, Members: content.Members, Revoked: content.Revoked,
 		Spares: content.Spares,
 	})
 }
@@ -226,7 +225,7 @@ func (o Office) locked(work func() error) error {
 func (o Office) save(a *site.Authority) error {
 	r := a.Record()
 	err := writeKeyFile(string(o), AuthorityFile, authorityContent{
-		SiteSecret: r.SiteSeed, MeshSecret: r.MeshSecret, SharedKey: optionalKey(r.SharedKey), Members: r.Members, Revoked: r.Revoked, Reports: r.Reports, Spares: r.Spares,
+		SiteSecret: r.SiteSeed, MeshSecret: r.MeshSecret, SharedKey: optionalKey(r.SharedKey), Members: r.Members, Revoked: r.Revoked, Spares: r.Spares,
 	})
 	if err != nil {
 		return err

@@ -98,14 +98,13 @@ func (h *host) start() {
 	radio := &antenna{h.end, h}
 	h.end.Start(radio)
 	node, err := core.New(h.clock(), h.install(core.Config{
-		Ledger:       h.watchErasures(h.ledgerConfig()),
-		Radio:        radio,
-		MaxLinks:     s.scenario.Radio.MaxLinks,
-		Random:       random,
-		Policy:       s.policy,
-		MinRate:      s.options.MinRate,
-		Primitives:   s.primitives(),
-		AllowReports: true,
+		Ledger:     h.watchErasures(h.ledgerConfig()),
+		Radio:      radio,
+		MaxLinks:   s.scenario.Radio.MaxLinks,
+		Random:     random,
+		Policy:     s.policy,
+		MinRate:    s.options.MinRate,
+		Primitives: s.primitives(),
 	}))
 	if err != nil {
 		h.fail(err)

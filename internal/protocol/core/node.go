@@ -38,8 +38,6 @@ type Config struct {
 	Policy Policy
 	// MinRate lets tablets that cannot take this many packets a second fall behind. Only the post's counts.
 	MinRate float64
-	// AllowReports has the node publish tablets' reports while it is the post.
-	AllowReports bool
 	// These, if set, save the node's urgent reports, its neighbours', and acknowledgements, in turn with the ledger's jobs. They find room on a full disk.
 	UrgentDisk, WardDisk, OrderDisk ledger.Disk
 	// Opened, if set, is called once the ledger has accepted the folder, before reports and acknowledgements are read.

@@ -12,7 +12,7 @@ func (n *Node) Uplink() *uplink.Uplink { return n.parties[uplinkParty].(*uplink.
 
 func (n *Node) startUplink(config Config) {
 	u := uplink.New(n.now, uplink.Config{
-		Ledger: config.Ledger, Stream: n.ledger, Random: config.Random, UrgentDisk: config.UrgentDisk, WardDisk: config.WardDisk, Allowed: config.AllowReports,
+		Ledger: config.Ledger, Stream: n.ledger, Random: config.Random, UrgentDisk: config.UrgentDisk, WardDisk: config.WardDisk,
 		Slope: n.Slope, HearsPost: func() bool { return n.Contact(n.now) == PostHeard && n.gauge.Pulse.Confirmed && !n.gauge.Pulse.Failing },
 		Detoured: func(now time.Duration, note []byte) { n.RollCall().HeardDetour(now, note) },
 		Outbox:   outbox{n, uplinkParty}, CarrierOutbox: outbox{n, carrierParty}, BoardOutbox: outbox{n, heardParty},

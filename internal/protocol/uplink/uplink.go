@@ -30,8 +30,6 @@ type Config struct {
 	Random io.Reader
 	// UrgentDisk, if set, saves the node's own urgent reports, and WardDisk its neighbours'.
 	UrgentDisk, WardDisk ledger.Disk
-	// Allowed says that this node publishes reports while it is the post.
-	Allowed bool
 	// Slope is as in carrier.Config, and HearsPost reports that the node does.
 	Slope     func(control.Port) (hops int, rate float64)
 	HearsPost func() bool
@@ -59,7 +57,7 @@ func New(now time.Duration, config Config) *Uplink {
 		node.WallClock = func() time.Time { return time.Time{} }
 	}
 	u.gate = gate.New(gate.Config{
-		Notary: notary, Stream: stream, Allowed: config.Allowed, Hear: func(now time.Duration, stamp packet.Stamp) { u.Hear(now, stamp) },
+		Notary: notary, Stream: stream, Hear: func(now time.Duration, stamp packet.Stamp) { u.Hear(now, stamp) },
 	})
 	u.Carrier = carrier.New(carrier.Config{
 		Identity: node.Identity, Verify: node.Verify, Notary: notary, Stream: stream, Outbox: config.CarrierOutbox, Slope: config.Slope,

@@ -31,7 +31,6 @@ const (
 	// To look a report up searches the log, so a review goes in turns of at most turnSearches, and leaves turnGap for the links.
 	turnSearches, turnGap = 256, 10 * time.Millisecond
 
-	notAllowed = "the site was made by an earlier release, and takes no reports until its post runs with --allow-reports"
 	gateIsFull = "the post holds as many reports as it has room for"
 )
 
@@ -39,8 +38,6 @@ const (
 type Config struct {
 	Notary *try.Notary
 	Stream Stream
-	// Allowed says that this node publishes reports while it is the post.
-	Allowed bool
 	// Hear has the node's clock, and so the site's, pass a stamp.
 	Hear func(now time.Duration, stamp packet.Stamp)
 }
@@ -126,7 +123,7 @@ func (g *Gate) Arrived(now time.Duration, holder *try.Author, _ carrier.Hash, pa
 func (g *Gate) Take(now time.Duration, t *try.Try) { g.take(now, t, false, Word{}) }
 
 func (g *Gate) take(now time.Duration, t *try.Try, byAuthor bool, w Word) {
-	if !g.config.Allowed || !g.config.Stream.Leads() || g.config.Stream.Shuns(&t.Author.Member) {
+	if !g.config.Stream.Leads() || g.config.Stream.Shuns(&t.Author.Member) {
 		return
 	}
 	l := &g.authorOf(now, t.Author).lines[t.Lane()]
@@ -249,8 +246,6 @@ func (g *Gate) Asked(now time.Duration, holder *try.Author, _ carrier.Hash, star
 		return Answer{}.bytes()
 	}
 	switch {
-	case !g.config.Allowed:
-		return Answer{Why: notAllowed}.bytes()
 	case a == nil && g.isOverFull(l, packet.MaxUpdate) && (len(l.tries) == 0 || l.tries[len(l.tries)-1].Stamp.Compare(head.Stamp) < 0):
 		return Answer{Why: gateIsFull}.bytes()
 	case a == nil || a.givesWayTo(&head):

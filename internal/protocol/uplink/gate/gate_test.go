@@ -40,7 +40,7 @@ func newRig(t testing.TB) *rig {
 		t.Fatal(err)
 	}
 	r := &rig{TB: t, boat: try.NewNotary(members[1], nil), keeper: try.NewNotary(members[2], nil), now: time.Hour}
-	r.Gate = New(Config{Notary: try.NewNotary(members[0], partytest.Verifier()), Stream: r, Allowed: true, Hear: func(time.Duration, packet.Stamp) {}})
+	r.Gate = New(Config{Notary: try.NewNotary(members[0], partytest.Verifier()), Stream: r, Hear: func(time.Duration, packet.Stamp) {}})
 	return r
 }
 
@@ -417,11 +417,7 @@ func TestALongTryIsFetchedOnlyIfThePostWantsIt(t *testing.T) {
 	if _, wanted := ask(); !wanted {
 		t.Error("it is not wanted")
 	}
-	r.config.Allowed = false
-	if a, _ := ask(); a.Why != notAllowed {
-		t.Errorf("%+v", a)
-	}
-	r.config.Allowed, r.isFull = true, true
+	r.isFull = true
 	r.bring(r.boat, photo, 0)
 	if a, _ := ask(); a.Why != "full" {
 		t.Errorf("%+v", a)
