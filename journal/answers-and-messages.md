@@ -18,7 +18,27 @@ The alert must work with no screen open, which is when it is needed. The first p
 So the post keeps a small picture of its urgent updates, which it reads only when somebody asks. A second reader (a model) upheld the ported tests of chat, and found that this passed over a hole in the log in silence. The list now says that it is partial.
 
 An independent tester (a model) found that `sos seen N` answered another crew after a branch had reused the number, so it takes the crew too. A cancelled mark no longer counts.
-Alarms that the post hears through `cot-in`, and urgent text that says neither "SOS" nor "Mayday", still ring only until they are silenced. Taking all urgent text for a call would make every old radio check ring each minute.
+Urgent text that says neither "SOS" nor "Mayday" rings only until it is silenced. Taking all urgent text for a call would make every old radio check ring each minute.
+
+### One definition of a call
+
+The page, the ringing and the post's list each had their own test of a call, and [they differed](bugs/some-calls-never-ring-again.md). All now ask `Picture.Calls`. These options were reasoned, and not measured.
+
+| How the post finds a routine call | Why not, or why |
+| --- | --- |
+| Read the whole log | After each takeover the list would be partial for minutes, and a post that has shed history would fetch it over the radio. |
+| Read only its recent part | An older call would be on the screen and not in the list, in silence. |
+| The tablet's node makes it urgent | That misses tablets of earlier releases, and alarms in forms that the node cannot read. A retry across an upgrade would be a second report. |
+| **The post marks it as an end** | Chosen. Skips already lead to those, and an earlier release's log is sifted. The post only looks for five words in a report's first 4 KiB, and a routine report that has none is a call nowhere. Marks and `devices/` are ends too. |
+
+| What a tracker's mark is named by | Why not, or why |
+| --- | --- |
+| The update | A beacon's next repeat, 10 s later, would be unseen. |
+| The uid, its words and its last cancellation | A tracker that never cancels would be marked for ever. |
+| The start of its spell of repeats | That depends on the order of reading, unless the picture keeps every repeat. |
+| **The uid, words and last cancellation, and a stretch of five minutes** | Chosen. The mark covers that stretch and the next. So it covers no alarm after ten minutes of silence, and the price is that a beacon which goes on must be marked again. |
+
+Such a mark is routine, since an order for nobody would ring on the maps of earlier releases.
 
 ## Which updates are messages
 

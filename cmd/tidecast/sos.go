@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -18,9 +19,9 @@ import (
 
 func newSOSCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "sos", Short: "On the post, list the crews' calls for help that stand, and when each was marked as seen",
-		Long: `List each SOS from a crew's map or ATAK, and each urgent report that begins with "SOS" or "Mayday".
-An alarm that the post has heard through cot-in is NOT listed, since it has no tablet to answer.`,
+		Use: "sos", Short: "On the post, list the calls for help that stand, and when each was marked as seen",
+		Long: `List each SOS from a crew's map or ATAK, each report or chat that begins with "SOS" or "Mayday",
+and each alarm that the post has heard through cot-in.`,
 		Args: cobra.NoArgs,
 	}
 	cmd.AddCommand(sosSeen())
@@ -44,28 +45,39 @@ func sosSeen() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "seen N CREW [REPLY]",
 		Short: "Tell the crew that sent SOS number N that a person has seen it, and send it any reply",
-		Long:  "Each goes as an order to that crew alone, and its number is printed for `tidecast order status`.\nIt takes the crew too, since after a branch the number may be another's.",
-		Args:  arguments(2, 3),
+		Long: "Each goes as an order to that crew alone, and its number is printed for `tidecast order status`.\nIt takes the crew too, since after a branch the number may be another's.\n" +
+			"A device that the post hears through cot-in is told nothing. Its mark covers its repeats for five to ten minutes.",
+		Args: arguments(2, 3),
 	}
 	return asClientOfOne(cmd, func(post *client.Client, args []string) error {
 		calls, err := post.Calls(cmd.Context())
 		at := slices.IndexFunc(calls, func(c apiwire.Call) bool {
-			return strconv.FormatUint(c.Seq, 10) == args[0] && (site.SameName(c.Sender, args[1]) || c.CallSign != "" && site.SameName(c.CallSign, args[1]))
+			return strconv.FormatUint(c.Seq, 10) == args[0] && slices.ContainsFunc([]string{c.Sender, c.CallSign}, func(name string) bool {
+				return name != "" && site.SameName(name, args[1])
+			})
 		})
 		if err != nil {
 			return err
 		} else if at < 0 {
 			return fmt.Errorf("no SOS with the number %.20q from %.80q stands: `tidecast sos` lists those that do", args[0], args[1])
 		}
-		label, words := tidecast.Label{Subject: picture.AnswerTo(calls[at].Name), To: tidecast.To(calls[at].Sender)}, picture.SeenWords
-		if len(args) > 2 {
+		label, words := tidecast.Label{Subject: picture.AnswerTo(calls[at].Name)}, picture.SeenWords
+		hasTablet := calls[at].Sender != ""
+		if hasTablet {
+			label.To = tidecast.To(calls[at].Sender)
+		}
+		if len(args) > 2 && !hasTablet {
+			return errors.New("no reply can reach it, since the post has only heard it through cot-in: mark it with none, and use the voice radio")
+		} else if len(args) > 2 {
 			label.Subject, words = label.Subject+"/"+rand.Text(), args[2]
 		} else if !calls[at].Seen.IsZero() {
 			notice(cmd, "it is marked already")
 			return nil
 		}
-		seq, err := publishOne(cmd, post, tidecast.Publisher{Urgent: true}, label, words)
-		if err == nil {
+		seq, err := publishOne(cmd, post, tidecast.Publisher{Urgent: hasTablet}, label, words)
+		if err == nil && !hasTablet {
+			notice(cmd, "it is marked, but the caller has no tablet and is not told")
+		} else if err == nil {
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), seq)
 		}
 		return err

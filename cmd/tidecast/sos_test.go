@@ -3,6 +3,7 @@ package main
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"tidecast/internal/api/calls"
 	"tidecast/internal/api/crew"
 	"tidecast/internal/api/httpapi"
+	"tidecast/internal/api/picture"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -66,6 +68,66 @@ func TestAnSOSIsUnseenUntilItIsMarkedEvenAtTheNextPost(t *testing.T) {
 	}
 	_, _, err = run(t, "sos", "seen", second, "tablet-1", "--node", spare.HTTP)
 	refusedWith(t, err, "no SOS with the number")
+}
+
+func TestThePostListsAndMarksATrackersAlarmAndRoutineCalls(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.New(t, 3), meshtest.Context(t)
+	for i, node := range mesh.Nodes {
+		node.Equip = func(s *httpapi.Server) { s.Calls = calls.New(node.Node).Standing }
+		mesh.StartNode(i)
+	}
+	post, boat := mesh.Nodes[0], mesh.Nodes[1]
+	post.Await("a term", accepting)
+	at := func(node *meshtest.Node, args ...string) string {
+		t.Helper()
+		out, _, err := run(t, append(args, "--node", node.HTTP)...)
+		noError(t, err)
+		return strings.TrimSpace(out)
+	}
+	expect := func(standing, unseen int) {
+		t.Helper()
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+post.HTTP+"/metrics", nil)
+		listed := at(post, "sos")
+		answer, err := http.DefaultClient.Do(request)
+		noError(t, err)
+		metrics, _ := io.ReadAll(answer.Body)
+		if _ = answer.Body.Close(); len(slices.Collect(strings.Lines(listed))) != standing || strings.Count(listed, "NOT SEEN") != unseen || strings.Count(string(metrics), "unseen_call_info{") != unseen {
+			t.Fatalf("the list is %q, and the metrics have %d", listed, strings.Count(string(metrics), "unseen_call_info{"))
+		}
+	}
+	event := func(kind string) string {
+		return `<event version="2.0" uid="T-9-1-1" type="` + kind + `" time="2030-01-01T00:00:00Z" stale="2030-01-01T01:00:00Z"><point lat="1" lon="2"/><detail><contact callsign="Buoy"/></detail></event>`
+	}
+	send := func(report tidecast.Report) {
+		t.Helper()
+		_, err := boat.Send(ctx, report)
+		noError(t, err)
+		at(boat, "send", "--wait", "after it")
+	}
+	number := at(post, "publish", "--urgent", event("b-a-o-tbl"))
+	expect(1, 1)
+	at(post, "publish", "--urgent", event("b-a-o-tbl"))
+	_, _, err := run(t, "sos", "seen", number, "Buoy", "We are coming", "--node", post.HTTP)
+	refusedWith(t, err, "no reply can reach it")
+	at(post, "sos", "seen", number, "Buoy")
+	expect(1, 0)
+	at(post, "publish", "--urgent", event("b-a-o-can"))
+	expect(0, 0)
+	at(post, "publish", "--urgent", event("b-a-o-tbl"))
+	expect(1, 1)
+
+	send(tidecast.Report{Body: []byte("SOS: taking water")})
+	send(tidecast.Report{Body: []byte("No SOS here")})
+	expect(2, 2)
+	number, _, _ = strings.Cut(strings.Split(at(post, "sos"), "\n")[1], "\t")
+	at(post, "sos", "seen", number, "tablet-1")
+	expect(2, 1)
+
+	at(boat, "send", "--urgent", "--wait", event("b-a-o-tbl"))
+	expect(3, 2)
+	at(post, "publish", "--subject", picture.DeviceSubject("T"), "tablet-1") // so the crew's report stands for the post's copy
+	expect(2, 1)
 }
 
 func TestACallInWordsIsSentAsUrgentUnasked(t *testing.T) {

@@ -93,7 +93,7 @@ func (r *Reader) OnlyUrgent() *Reader {
 	return r
 }
 
-// WithEnds has a reader of the urgent updates given each routine one that may replace or remove an urgent one too, and those under "ended/". It returns the reader.
+// WithEnds has a reader of the urgent updates given each routine one that may replace or remove an urgent one too, those under "ended/", and any that may raise or mark a call for help. It returns the reader.
 func (r *Reader) WithEnds() *Reader {
 	r.progress.WithEnds = true
 	return r

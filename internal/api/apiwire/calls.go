@@ -6,7 +6,7 @@ import (
 	"tidecast"
 )
 
-// Call is an SOS that stands.
+// Call is a call for help that stands. Its Sender is empty if the post has heard it through cot-in, and CallSign is then the device's.
 type Call struct {
 	Seq      uint64        `json:"seq"`
 	Name     tidecast.Name `json:"name"`

@@ -2,6 +2,7 @@
 package calls
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,13 +18,15 @@ const patience = 3 * time.Second
 
 var errUnread = errors.New("the post cannot read all of the urgent updates just now, so it may not know of every call")
 
-// List reads the post's urgent updates only when somebody asks, and goes on from there the next time.
+// List reads the post's urgent updates and their ends only when somebody asks, and goes on from there the next time.
 type List struct {
 	node *tidecast.Node
 
 	mu      sync.Mutex
 	picture *picture.Picture
 	after   tidecast.Cursor
+	// numbers has what each call was first listed under, so that a tracker's repeat cannot change that while somebody types it.
+	numbers map[tidecast.Name]uint64
 }
 
 // New reads nothing yet.
@@ -33,19 +36,20 @@ func New(node *tidecast.Node) *List { return &List{node: node} }
 func (c *List) Standing(ctx context.Context) ([]apiwire.Call, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	all, err := []apiwire.Call{}, c.readOn(ctx)
+	all, numbers, err := []apiwire.Call{}, map[tidecast.Name]uint64{}, c.readOn(ctx)
 	keys, _ := c.picture.Keys()
 	for _, key := range keys {
-		unit := c.picture.Look(key)
-		if m := unit.For(picture.Anybody).Message; m.Stands() && m.Sender != "" && m.IsSOS() {
-			call := apiwire.Call{Seq: m.Cursor.Seq, Name: m.Name, Sender: m.Sender, CallSign: m.CallSign, Time: m.Time, Text: m.SOSWords(), Partial: err != nil}
-			if len(unit.Answers) > 0 {
-				call.Seen = unit.Answers[0].Time
+		for _, one := range c.picture.Calls(c.picture.Look(key)) {
+			numbers[one.Series] = cmp.Or(c.numbers[one.Series], one.Cursor.Seq)
+			call := apiwire.Call{Seq: numbers[one.Series], Name: one.Mark, Sender: one.Sender, CallSign: one.Caller(), Time: one.Time, Text: one.SOSWords(), Partial: err != nil}
+			if len(one.Answers) > 0 {
+				call.Seen = one.Answers[0].Time
 			}
 			all = append(all, call)
 		}
 	}
-	if len(all) > 0 {
+	slices.SortStableFunc(all, func(a, b apiwire.Call) int { return cmp.Compare(a.Seq, b.Seq) })
+	if c.numbers = numbers; len(all) > 0 {
 		err = nil
 	}
 	return all, err
@@ -67,10 +71,7 @@ func (c *List) readOn(ctx context.Context) error {
 		}
 		updates, err := reader.Read(ctx)
 		for _, u := range updates {
-			r := picture.Read(u)
-			_, isAnswer := picture.Answered(u.Subject)
-			_, isEnding := picture.Ending(u.Subject)
-			if isAnswer || isEnding || slices.ContainsFunc(r.Words, func(w *picture.Word) bool { return w.Call != "" || w.IsSOS() }) {
+			if r := picture.Read(u); r.BearsOnCalls() {
 				c.picture.Early(r)
 			}
 		}
@@ -80,7 +81,7 @@ func (c *List) readOn(ctx context.Context) error {
 		if hole, isHole := errors.AsType[*tidecast.HoleError](err); isHole {
 			after, hasHole = hole.Resume, true
 		} else if errors.As(err, new(*tidecast.BranchError)) {
-			c.picture = nil
+			c.picture, c.numbers = nil, nil
 		} else if isCaughtUp && !hasHole {
 			return nil
 		} else if err != nil {

@@ -2,6 +2,7 @@ package cot
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/xml"
 	"fmt"
@@ -17,6 +18,9 @@ func roomAddress(room string) string {
 
 // RoomAddress stands for every member of the team or role that a chat message is for. It is empty for any other room.
 func (e Event) RoomAddress() string { return roomAddress(e.room.id) }
+
+// Speaker is the callsign that an event gives for whoever has sent it, or empty.
+func (e Event) Speaker() string { return cmp.Or(e.room.sender, e.Callsign) }
 
 // Names are the addresses of the device whose own position this is.
 func (e Event) Names() []string {

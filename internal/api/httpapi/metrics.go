@@ -113,8 +113,14 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		standing, _ := c.Calls(context.Background()) // the next scrape reads on
 		const unseen = "1 for each SOS that nobody has marked as seen."
 		add("unseen_call_info", unseen, 0)
+		isAdded := map[[2]string]bool{}
 		for _, call := range standing {
-			if labels = (prometheus.Labels{"crew": call.Sender, "name": call.Name.String()}); call.Seen.IsZero() {
+			crew, name := call.Sender, call.Name.String()
+			if crew == "" { // a tracker's call changes its name, which would start the alert's wait afresh
+				crew, name = call.CallSign, ""
+			}
+			if key := [2]string{crew, name}; call.Seen.IsZero() && !isAdded[key] {
+				labels, isAdded[key] = prometheus.Labels{"crew": strings.ToValidUTF8(crew, "?"), "name": name}, true
 				add("unseen_call_info", unseen, 1)
 			}
 		}

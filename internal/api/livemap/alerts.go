@@ -21,7 +21,7 @@ const (
 	withdrawn   = "withdrawn"   // its post's key is revoked
 )
 
-// alert is an urgent update, which the page shows until somebody dismisses it.
+// alert is an urgent update or a call for help, which the page shows until somebody dismisses it.
 type alert struct {
 	// Key is its update's name, but is the same for an alarm and its repeats, and for the copies of a chat message.
 	Key  string `json:"key"`
@@ -39,6 +39,8 @@ type alert struct {
 	Receipt receipt `json:"receipt,omitzero"`
 	// Sender is empty for the post's own.
 	Sender string `json:"sender,omitzero"`
+	// Routine says that it is a call for help which was not sent as urgent, and so cannot be acknowledged.
+	Routine bool `json:"routine,omitzero"`
 	// Removal says that it cancels an order.
 	Removal bool `json:"removal,omitzero"`
 	// Chat says that the post only heard it from ATAK. Own says that this screen's dispatcher sent it.
@@ -165,7 +167,7 @@ func (b *board) forget(key string) {
 func (b *board) dismiss(seen map[string]string) {
 	for key, text := range seen {
 		if a := b.alerts[key]; b.standing[key] && a.Text == text {
-			if a.Astray != withdrawn {
+			if a.Astray != withdrawn && !a.Routine {
 				a.Owed = strconv.FormatUint(a.Seq, 10)
 			}
 			b.put(a.dismissed())
@@ -184,6 +186,15 @@ func (b *board) dismiss(seen map[string]string) {
 func (a alert) dismissed() alert {
 	if a.Dismissed, a.Dropped = true, false; a.Alarm != nil {
 		a.Alarm = a.Alarm.seen(a)
+	}
+	return a
+}
+
+// raisedAgain undoes dismissed, so that an alarm's next repeat does not silence it.
+func (a alert) raisedAgain() alert {
+	if a.Dismissed = false; a.Alarm != nil {
+		record := *a.Alarm
+		record.SeenText, a.Alarm = "", &record
 	}
 	return a
 }

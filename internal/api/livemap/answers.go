@@ -1,6 +1,7 @@
 package livemap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/url"
@@ -22,8 +23,8 @@ type answer struct {
 	Text string `json:"text,omitzero"`
 }
 
-func (a *atlas) answersTo(report tidecast.Name) (all []answer) {
-	for _, w := range a.picture.Look(picture.KeyOfMessage(report.String())).Answers {
+func answersOf(words []*picture.Word) (all []answer) {
+	for _, w := range words {
 		one := answer{w.Time, textOf(w)}
 		if one.Text == picture.SeenWords {
 			one.Text = ""
@@ -33,24 +34,73 @@ func (a *atlas) answersTo(report tidecast.Name) (all []answer) {
 	return all
 }
 
-// noteUnseen takes each message that is reviewed, with its alert's key.
-func (a *atlas) noteUnseen(key string, said *picture.Said) {
-	if !said.Stands() || said.Sender == "" || !said.IsSOS() || len(a.answersTo(said.Name)) > 0 {
-		delete(a.unseen, key)
-	} else if a.unseen[key].IsZero() {
-		a.unseen[key] = time.Now().Add(unseenPatience)
+// standingCall is a key of the picture that has calls for help.
+type standingCall struct {
+	// due is when they ring again at the post, unless they are marked as seen by then.
+	due time.Time
+	// names are those of its updates.
+	names []tidecast.Name
+}
+
+// noteCalls takes each unit that is reviewed. Calls and their answers are served with the alerts.
+func (a *atlas) noteCalls(unit picture.Unit) {
+	old, had := a.calls[unit.Key]
+	has := len(a.picture.Calls(unit)) > 0
+	if delete(a.calls, unit.Key); has {
+		call := standingCall{due: cmp.Or(old.due, time.Now().Add(unseenPatience))}
+		for _, w := range unit.Words {
+			call.names = append(call.names, w.Name)
+		}
+		a.calls[unit.Key] = call
+	}
+	if isOnlyMarks := unit.Key.IsMessage() && len(unit.Words) == 0; had || has || isOnlyMarks {
+		a.board.version++
 	}
 }
 
+func (a *atlas) callNames() (all []tidecast.Name) {
+	for _, call := range a.calls {
+		all = append(all, call.names...)
+	}
+	return all
+}
+
+func (a *atlas) alertKeyOf(call picture.Call) string {
+	if call.Kind == picture.Alarm {
+		return alarmKeyOf(call.Word)
+	}
+	return a.board.keyOf(call.Word)
+}
+
+// callOf finds the call for help that an alert shows, while that stands.
+func (a *atlas) callOf(one alert) (picture.Call, bool) {
+	key := picture.KeyOfMessage(cmp.Or(one.UID, one.Key))
+	if one.Alarm != nil {
+		key = picture.KeyOfUID(one.UID)
+	}
+	if _, has := a.calls[key]; has {
+		for _, call := range a.picture.Calls(a.picture.Look(key)) {
+			if a.alertKeyOf(call) == one.Key {
+				return call, true
+			}
+		}
+	}
+	return picture.Call{}, false
+}
+
 func (a *atlas) ringUnseen() {
-	for key, due := range a.unseen {
-		if time.Now().Before(due) {
+	for key, standing := range a.calls {
+		if time.Now().Before(standing.due) {
 			continue
 		}
-		a.unseen[key] = time.Now().Add(unseenPatience)
-		if call := a.board.alerts[key]; a.isPost && call.Dismissed && call.Text != "" && call.Sender != a.name {
-			call.Dismissed = false
-			a.board.put(call)
+		standing.due = time.Now().Add(unseenPatience)
+		if a.calls[key] = standing; !a.isPost {
+			continue
+		}
+		for _, call := range a.picture.Calls(a.picture.Look(key)) {
+			if one := a.board.alerts[a.alertKeyOf(call)]; len(call.Answers) == 0 && one.Dismissed && one.Text != "" && one.Sender != a.name {
+				a.board.put(one.raisedAgain())
+			}
 		}
 	}
 }
@@ -76,12 +126,18 @@ func (c ownCall) among(sent []message) ownCall {
 type sighting struct {
 	Key  string        `json:"key"`
 	Name tidecast.Name `json:"name"`
-	Crew string        `json:"crew"`
+	// Crew is empty for a caller that has no tablet.
+	Crew string `json:"crew"`
 }
 
 func (d dispatcher) markSeen(ctx context.Context, s sighting) error {
-	if s.Name.IsZero() || s.Crew == "" {
-		return errors.New("it needs a call and its crew")
+	if s.Name.IsZero() {
+		return errors.New("it needs a call")
 	}
-	return d.publish(ctx, s.Key, url.Values{"urgent": {"true"}, "subject": {picture.AnswerTo(s.Name)}, "to": {s.Crew}}, []byte(picture.SeenWords))
+	query := url.Values{"subject": {picture.AnswerTo(s.Name)}}
+	if s.Crew != "" {
+		query.Set("urgent", "true")
+		query.Set("to", s.Crew)
+	}
+	return d.publish(ctx, s.Key, query, []byte(picture.SeenWords))
 }

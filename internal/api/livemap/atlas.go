@@ -26,9 +26,9 @@ type atlas struct {
 	names []string
 	// isCrew says that its node is not the post, or only stands in. Its crew then owes acknowledgements.
 	isCrew bool
-	// isPost says that it leads, even as a stand-in. unseen has when each SOS that is not marked as seen rings there again.
+	// isPost says that it leads, even as a stand-in. calls ring again only there.
 	isPost bool
-	unseen map[string]time.Time
+	calls  map[picture.Key]standingCall
 	// own has the labels of the orders that this screen's dispatcher is sending.
 	own map[ownOrder]bool
 	// owedAt has when the node last awaited each term's stranded updates.
@@ -46,7 +46,7 @@ type atlas struct {
 func newAtlas() *atlas { return atlasOf(picture.New()) }
 
 func atlasOf(p *picture.Picture) *atlas {
-	return &atlas{picture: p, sheet: newSheet(), board: newBoard(), edition: rand.Text(), allDue: true, own: map[ownOrder]bool{}, unseen: map[string]time.Time{}, owedAt: map[[2]uint64]time.Time{}}
+	return &atlas{picture: p, sheet: newSheet(), board: newBoard(), edition: rand.Text(), allDue: true, own: map[ownOrder]bool{}, calls: map[picture.Key]standingCall{}, owedAt: map[[2]uint64]time.Time{}}
 }
 
 // position is the last update of the live stream that the map has.
@@ -76,11 +76,12 @@ func (a *atlas) review() {
 	if a.learnNames(); all || a.allDue || a.hasRoomAgain() {
 		urgent, routine := a.picture.Keys()
 		slices.Reverse(routine) // if there is no room for all, the newest matter most
-		keys, a.allDue = slices.Concat(slices.Collect(maps.Keys(a.keysOf)), keys, urgent, routine), false
+		keys, a.allDue = slices.Concat(slices.Collect(maps.Keys(a.keysOf)), slices.Collect(maps.Keys(a.calls)), keys, urgent, routine), false
 		clear(a.leftOut)
 	}
 	for _, key := range keys {
-		if unit := a.picture.Look(key); key.IsMessage() {
+		unit := a.picture.Look(key)
+		if a.noteCalls(unit); key.IsMessage() {
 			a.reviewMessage(unit)
 		} else {
 			a.draw(key, a.entriesOf(unit))
@@ -190,7 +191,8 @@ type changes struct {
 	// Alerts is those that stand. It is left out of changes that have not touched them.
 	Alerts        []alert `json:"alerts,omitzero"`
 	AlertsDropped int     `json:"alerts_dropped,omitzero"` // that there is no room for, and nobody had dismissed
-	// Receipts comes with Alerts.
+	// Receipts and Calls come with Alerts. Calls has the names of the updates that are calls for help, and stand.
+	Calls    []tidecast.Name `json:"calls,omitzero"`
 	Receipts map[receipt]int `json:"receipts,omitzero"`
 }
 
@@ -209,7 +211,7 @@ func (a *atlas) changes(edition string, after uint64) changes {
 	c.LeftOut += uint64(len(a.leftOut))
 	c.Edition, c.Revision, c.OldReportsGone, c.AlertsDropped = a.edition, a.revision, a.oldReportsGone, a.board.waiting()
 	if c.Whole = edition != a.edition || after < a.forgottenAt; c.Whole || a.alertsRevision > after {
-		c.Alerts, c.Receipts = a.board.panel(), a.board.receipts()
+		c.Alerts, c.Receipts, c.Calls = a.board.panel(), a.board.receipts(), a.callNames()
 	}
 	for key, e := range a.entries {
 		if c.Whole && !e.Removed || !c.Whole && e.revision > after {
@@ -228,5 +230,5 @@ func (a *atlas) ownCall() (_ ownCall, isRemoved bool) {
 		return ownCall{}, false
 	}
 	r := reportOf(call.Word)
-	return ownCall{r.Made, a.answersTo(call.Name), r}, call.Fate == picture.Removed
+	return ownCall{r.Made, answersOf(a.picture.Answers(call.Name)), r}, call.Fate == picture.Removed
 }

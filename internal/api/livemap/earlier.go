@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/runes"
 	"golang.org/x/text/unicode/norm"
 
+	"tidecast"
 	"tidecast/internal/api/picture"
 )
 
@@ -35,8 +36,9 @@ type listed struct {
 	Cursor string `json:"cursor"`
 	// Cancels has the words of the orders that it cancels.
 	Cancels string `json:"cancels,omitzero"`
-	// Answers are the post's to a crew's report.
-	Answers []answer `json:"answers,omitzero"`
+	// Mark is the name to answer a crew's report or a call for help under, and Answers are the post's.
+	Mark    tidecast.Name `json:"mark,omitzero"`
+	Answers []answer      `json:"answers,omitzero"`
 	// Replaced and Expired say how it has ended.
 	Replaced bool `json:"replaced,omitzero"`
 	Expired  bool `json:"expired,omitzero"`
@@ -52,8 +54,10 @@ func (a *atlas) list(alerts []alert) []listed {
 	for i, one := range alerts {
 		isExpired := one.Fate == picture.Expired
 		all[i] = listed{alert: one, Cursor: a.cursorAt(one.Place), Replaced: one.hasEnded() && !isExpired, Expired: isExpired}
-		if one.Sender != "" {
-			all[i].Answers = a.answersTo(one.Name)
+		if call, isCall := a.callOf(one); isCall {
+			all[i].Mark, all[i].Answers = call.Mark, answersOf(call.Answers)
+		} else if one.Sender != "" {
+			all[i].Mark, all[i].Answers = one.Name, answersOf(a.picture.Answers(one.Name))
 		}
 		if !one.Cancels {
 			continue

@@ -137,24 +137,111 @@ func TestANoteThatSaysSOSRingsAgainAtThePost(t *testing.T) {
 	})
 }
 
-func TestATrackersAlarmAndAProgramsRoutineSOSRingAgainAtThePost(t *testing.T) {
+func trackersAlarm(uid, remarks string) string {
+	return event(uid, "b-a-o-tbl", here, `<emergency type="911 Alert">Tracker</emergency><remarks>`+remarks+`</remarks>`)
+}
+
+// markAsSeen does as the dispatcher's button does for the one alert that sounds.
+func markAsSeen(t *testing.T, post *atlas, seq uint64) {
+	t.Helper()
+	shown := post.list(post.ringing())
+	if len(shown) != 1 || shown[0].Mark.IsZero() || shown[0].Answers != nil {
+		t.Fatalf("%+v cannot be marked", shown)
+	}
+	post.apply(labelled(t, seq, fmt.Sprintf(`"subject":%q`, picture.AnswerTo(shown[0].Mark)), picture.SeenWords))
+	if shown = post.list(post.ringing()); len(shown) != 1 || len(shown[0].Answers) != 1 {
+		t.Fatalf("after the mark it has %+v", shown)
+	}
+}
+
+func TestEveryKindOfCallRingsAgainAtThePostUntilItIsMarked(t *testing.T) {
 	for name, u := range map[string]update{
-		"tracker": labelled(t, 1, `"urgent":true`, event("T-9-1-1", "b-a-o-tbl", here, `<emergency type="911 Alert">Tracker</emergency>`)),
-		"program": reported(1, "Boat 7", "", "SOS: taking water"),
+		"a tracker's alarm":           labelled(t, 1, `"urgent":true`, trackersAlarm("T-9-1-1", "")),
+		"chat that the post hears":    labelled(t, 1, `"urgent":true`, event("c", "b-t-f", nowhere, "<remarks>Mayday, adrift</remarks>")),
+		"routine words":               reported(1, "Boat 7", "", "SOS: taking water"),
+		"routine words on a subject":  reported(1, "Boat 7", "status", "mayday"),
+		"a routine alarm":             reported(1, "Boat 7", "", trackersAlarm("T", "")),
+		"a routine report of the map": reported(1, "Boat 7", "sos", string(crew.Report{Kind: crew.SOS}.Encode())),
 	} {
 		t.Run(name, func(t *testing.T) {
-			var rings bool
-			synctest.Test(t, func(*testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				post := newAtlas()
 				post.noteStatus(tidecast.Status{Name: "post", Role: "post"})
-				post.apply(u)
-				rings = ringsAgain(post)
+				if post.apply(u); len(sounding(post)) != 1 || !ringsAgain(post) || len(post.now().Calls) == 0 {
+					t.Fatalf("it does not ring, or not again: %q", sounding(post))
+				}
+				if markAsSeen(t, post, 2); ringsAgain(post) {
+					t.Error("it rings though it is marked")
+				}
+				if owed := post.owed(); !u.Urgent && len(owed) > 0 {
+					t.Errorf("the node is to acknowledge %v, which is routine", owed)
+				}
 			})
-			if !rings {
-				t.Skip("it does not: see journal/bugs/some-calls-never-ring-again.md")
-			}
 		})
 	}
+}
+
+func TestATrackersMarkCoversItsRepeatsAndNotItsNextAlarm(t *testing.T) {
+	cancellation := event("T-9-1-1", "b-a-o-can", here, "")
+	for name, c := range map[string]struct {
+		after      time.Duration
+		events     []string
+		ringsAgain bool
+	}{
+		"a repeat":            {3 * time.Minute, []string{trackersAlarm("T-9-1-1", "help")}, false},
+		"other words":         {0, []string{trackersAlarm("T-9-1-1", "fire")}, true},
+		"after its end":       {0, []string{cancellation, trackersAlarm("T-9-1-1", "help")}, true},
+		"after ten minutes":   {9 * time.Minute, []string{trackersAlarm("T-9-1-1", "help")}, true},
+		"an end is no call":   {0, []string{cancellation}, false},
+		"another's is a call": {0, []string{trackersAlarm("U-9-1-1", "help")}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(4 * time.Minute) // so the repeat is of the next stretch
+				post, seq := newAtlas(), uint64(0)
+				post.noteStatus(tidecast.Status{Name: "post", Role: "post"})
+				hear := func(text string) {
+					seq += 2
+					u := labelled(t, seq, `"urgent":true`, text)
+					u.Time = time.Now()
+					post.apply(u)
+				}
+				hear(trackersAlarm("T-9-1-1", "help"))
+				if !ringsAgain(post) {
+					t.Fatal("it does not ring again")
+				}
+				if hear(trackersAlarm("T-9-1-1", "help")); len(sounding(post)) != 1 {
+					t.Fatal("a repeat has silenced it")
+				}
+				markAsSeen(t, post, seq+1)
+				dismissAll(post)
+				time.Sleep(c.after + time.Minute)
+				for _, text := range c.events {
+					hear(text)
+				}
+				if ringsAgain(post) != c.ringsAgain {
+					t.Errorf("the post has %q", sounding(post))
+				}
+			})
+		})
+	}
+}
+
+func TestTheDispatcherMarksATrackersAlarmAndCountsARoutineCall(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	desk := openScreen(t, mesh.Nodes[0], "", keys.dispatchersLink, lonLat{5, 51})
+	order(t, mesh, tidecast.Label{}, trackersAlarm("T-9-1-1", "Adrift"))
+	desk.shows("#alert-list", "Adrift")
+	desk.Until(`document.querySelector("#alerts .reply").hidden`)
+	desk.press("#alerts .seen")
+	desk.Until(noAlerts)
+	desk.open("orders")
+	desk.shows("#order-list li", "Adrift", "Seen at the post")
+	sendReport(t, mesh.Nodes[2], tidecast.Report{Body: []byte("Mayday we are sinking")})
+	desk.shows("#alert-list", "sinking")
+	desk.shows("#crew-count", "1 call for help")
 }
 
 func TestACallerSeesThatItIsSeenAndACrewOpensThePostsMessages(t *testing.T) {

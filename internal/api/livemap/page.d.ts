@@ -51,6 +51,7 @@ declare global {
   interface Alert {
     may_be_older?: boolean;
     name?: string;
+    mark?: string;
     all_clear?: boolean;
     answers?: Answer[];
     key: string;
@@ -106,6 +107,7 @@ declare global {
     features: Record<string, Entry>;
     whole?: boolean;
     alerts?: Alert[];
+    calls?: string[];
     alerts_held?: number;
     alerts_dropped?: number;
     receipts?: {saved?: number, confirmed?: number, refused?: number, missed?: number};

@@ -16,7 +16,7 @@ func alertOf(w *picture.Word) alert {
 	if _, isEnding := picture.Ending(w.Subject); w.Sender == "" {
 		a.Removal = w.Removes || isEnding
 	} else {
-		a.Made = reportOf(w).Made
+		a.Made, a.Routine = reportOf(w).Made, !w.Urgent && w.IsSOS()
 	}
 	if a.Chat = w.Event != nil && w.Event.IsChat() && w.Sender == ""; w.Recovered {
 		a.Carrier = placeAt(w.Cursor)
@@ -50,12 +50,12 @@ func (a *atlas) reviewMessage(unit picture.Unit) {
 	if said == nil && len(sight.Void) > 0 {
 		said = sight.Void[0]
 	}
-	if said == nil || !said.Urgent {
+	if said == nil || !said.Urgent && !said.IsSOS() {
 		return
 	}
 	key := a.board.keyOf(said.Word)
 	old, isKnown := a.board.alerts[key]
-	if a.noteUnseen(key, said); isKnown && said.Sender != "" {
+	if isKnown && said.Sender != "" {
 		a.board.version++ // its answers may have changed, and are listed with it
 	}
 	if !isKnown && said.Event != nil && said.Event.IsChat() && !said.IsSOS() { // which is among the messages

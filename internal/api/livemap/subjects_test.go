@@ -67,7 +67,7 @@ func TestWhatASubjectShowedGoesWithItInAnyOrderAndAcrossRestarts(t *testing.T) {
 		"alarm removed":    {[][2]string{{`"subject":"cot/a"` + urgent, alarm}, {`"subject":"cot/a"` + removed, ""}}, "[] []"},
 		"stale unit":       {[][2]string{{`"subject":"cot/a"` + brief, event}}, "[1] []"},
 		"one topic":        {[][2]string{{`"subject":"mqtt/t"`, `{"topic":"t","json":` + a + `}`}, {`"subject":"mqtt/t"`, `{"topic":"t","json":` + b + `}`}}, "[1 2] []"},
-		"reports":          {[][2]string{{s, a}, {crew + urgent, "SOS"}, {crew, alarm}, {crew, withGeometry("a", "null")}}, `[1] [From the crew "Boat": "SOS"]`},
+		"reports":          {[][2]string{{s, a}, {crew + urgent, "SOS"}, {crew, alarm}, {crew, withGeometry("a", "null")}}, `[1] [SOS from the crew "Boat": "Alarm from a." From the crew "Boat": "SOS"]`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

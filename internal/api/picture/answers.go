@@ -1,9 +1,13 @@
 package picture
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/api/crew"
@@ -13,15 +17,78 @@ import (
 // SeenWords tell a crew that a person has marked its call as seen.
 const SeenWords = "The command post has seen your call."
 
-// AnswerTo is the subject under which the post marks a report as seen. Each reply has a slash and a key of its own after that.
-// Both are orders to the caller, so they ring there, and have receipts.
-func AnswerTo(report tidecast.Name) string { return packet.SeenPrefix + report.String() }
+// markSpan is the stretch of time that a tracker's alarm is named by. A mark covers that stretch and the next, so it never
+// covers an alarm that comes ten minutes after the last.
+const markSpan = 5 * time.Minute
 
-// Answered returns the name of the report that a subject answers, as text.
-func Answered(subject string) (report string, isAnswer bool) {
+// AnswerTo is the subject under which the post marks a call as seen. Each reply has a slash and a key of its own after that.
+// To a crew both are orders, so they ring there, and have receipts. A caller with no tablet gets only a mark, which is routine.
+func AnswerTo(call tidecast.Name) string { return packet.SeenPrefix + call.String() }
+
+// Answered returns the name of the call that a subject answers, as text.
+func Answered(subject string) (call string, isAnswer bool) {
 	rest, isAnswer := strings.CutPrefix(subject, packet.SeenPrefix)
-	report, _, _ = strings.Cut(rest, "/")
-	return report, isAnswer
+	call, _, _ = strings.Cut(rest, "/")
+	return call, isAnswer
+}
+
+// Call is a call for help that stands. The screens, the post's list and its alert all take theirs from Calls.
+type Call struct {
+	*Word
+	// Mark is the name to answer it under. Series is the same for all of a tracker's repeats of one alarm.
+	Mark, Series tidecast.Name
+	// Answers are the post's, from the oldest.
+	Answers []*Word
+}
+
+// Calls has those among a unit's words: a message that calls for help, or the alarms that the post has heard from a device.
+func (p *Picture) Calls(u Unit) (all []Call) {
+	sight := u.For(Anybody)
+	if m := sight.Message; m.Stands() && m.IsSOS() {
+		mark := m.Name
+		if m.UID != MessageUID(m.Update) { // chat, whose copies have other names
+			mark = nameFrom(m.UID)
+		}
+		return []Call{{m.Word, mark, mark, p.Answers(mark)}}
+	}
+	for _, alarm := range u.Alerts() {
+		if alarm.Sender != "" || alarm.Kind != Alarm || !alarm.Urgent || alarm.Event == nil {
+			continue
+		}
+		var lastEnd tidecast.Name
+		if sight.Cancellation != nil {
+			lastEnd = sight.Cancellation.Name
+		}
+		series := nameFrom(fmt.Sprintf("%q %q %q %q %s", alarm.UID, alarm.To, alarm.Event.Type, alarm.Event.Remarks, lastEnd))
+		span := alarm.Time.Unix() / int64(markSpan.Seconds())
+		mark, earlier := nameFrom(fmt.Sprint(series, span)), nameFrom(fmt.Sprint(series, span-1))
+		all = append(all, Call{alarm.Word, mark, series, append(p.Answers(earlier), p.Answers(mark)...)})
+	}
+	return all
+}
+
+func nameFrom(text string) tidecast.Name {
+	sum := sha256.Sum256([]byte(text))
+	return tidecast.Name(sum[:])
+}
+
+// Answers are the post's under a name, from the oldest. One that is cancelled, or a thief's, says nothing of whether anybody has seen the call.
+func (p *Picture) Answers(mark tidecast.Name) (all []*Word) {
+	p.mu.Lock()
+	defer p.unlock()
+	for _, s := range p.judge(KeyOfMessage(mark.String())) {
+		if s.Kind == answer && s.Fate == Stands && s.Footing != Unvouched {
+			all = append(all, s.Word)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *Word) int { return a.Time.Compare(b.Time) })
+	return all
+}
+
+// BearsOnCalls is false for an update that cannot raise, mark or end one.
+func (r Reading) BearsOnCalls() bool {
+	return packet.Label{Subject: r.Subject}.BearsOnCalls(nil) || r.Removes && isBridges(r.Subject) ||
+		slices.ContainsFunc(r.Words, func(w *Word) bool { return w.Kind >= Breach && w.Kind <= Deletion || w.IsSOS() })
 }
 
 var sosInWords = regexp.MustCompile(`(?i)^\s*(SOS|Mayday)\b`)
@@ -31,7 +98,7 @@ func SaysSOS(words string) bool { return sosInWords.MatchString(words) }
 
 // IsSOS is true of a message that calls for help, with a button or in words.
 func (w *Word) IsSOS() bool {
-	if w.Kind != Message || !w.Urgent || w.Sender == "" && w.Event == nil {
+	if w.Kind != Message || w.Sender == "" && (w.Event == nil || !w.Urgent) || !w.Urgent && !packet.MayConcernACall(w.Body) {
 		return false
 	}
 	return w.Call != "" && !w.AllClear && (w.Event == nil || !w.Event.IsBreach()) || w.Call == "" && SaysSOS(w.SOSWords())
@@ -47,13 +114,10 @@ func (w *Word) SOSWords() string {
 	return string(w.Body)
 }
 
-// answersIn has the oldest first. One that is cancelled, or a thief's, says nothing of whether anybody has seen the call.
-func answersIn(words []Said) (all []*Word) {
-	for _, s := range words {
-		if s.Kind == answer && s.Fate == Stands && s.Footing != Unvouched {
-			all = append(all, s.Word)
-		}
+// Caller is what a dispatcher knows the caller as.
+func (c Call) Caller() string {
+	if c.Sender != "" {
+		return c.CallSign
 	}
-	slices.SortStableFunc(all, func(a, b *Word) int { return a.Time.Compare(b.Time) })
-	return all
+	return cmp.Or(c.Event.Speaker(), c.Event.Raiser())
 }

@@ -175,11 +175,14 @@ func (p *Picture) add(r Reading) {
 	} else if r.Origin.Seq > 0 {
 		p.settleStranded(r)
 	}
-	// Without a stamp only the state can say whether it is the latest, and it will.
+	// Without a stamp only the state can say whether it is the latest, and it will. A call is one though it is not the latest.
 	if r.Sender != "" && r.Subject != "" && !r.Urgent && r.Stamp.IsZero() && !r.common.FromState {
+		if call := slices.IndexFunc(r.Words, (*Word).IsSOS); call >= 0 {
+			p.put(r.Words[call])
+		}
 		return
 	}
-	if p.store.isFull(r.Sender) && !r.Urgent && !slices.ContainsFunc(r.Words, func(w *Word) bool { return w.isAlert() || len(p.store.words(w.Key())) > 0 }) {
+	if p.store.isFull(r.Sender) && !r.Urgent && !slices.ContainsFunc(r.Words, func(w *Word) bool { return w.isAlert() || w.IsSOS() || len(p.store.words(w.Key())) > 0 }) {
 		p.LeftOut += uint64(min(len(r.Words), 1))
 		return
 	}

@@ -162,9 +162,10 @@ func (r *Reading) readContent() {
 	if r.Urgent && !isFiller {
 		r.addWhole(Message, MessageUID(r.Update))
 	}
-	r.IsPlain = !r.Urgent && !isDrawn && !isFiller && !isEnding && !r.Removes
-	if report, isAnswer := Answered(r.Subject); isAnswer && !r.Removes && !isFiller {
-		r.addWhole(answer, report)
+	call, isAnswer := Answered(r.Subject)
+	r.IsPlain = !r.Urgent && !isDrawn && !isFiller && !isEnding && !isAnswer && !r.Removes
+	if isAnswer && !r.Removes && !isFiller {
+		r.addWhole(answer, call)
 	} else if r.IsPlain && c.Envelope == nil && !isSetting(r.Subject) {
 		r.addText(geojson.Legible(r.Body))
 	}

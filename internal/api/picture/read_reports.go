@@ -68,7 +68,8 @@ func (r *Reading) readCrewsEvent(e *cot.Event) {
 	if kind != 0 {
 		r.addEvent(kind, uid, e)
 	}
-	if r.Urgent || e.IsChat() {
+	isRepeat := isBridges(crew.OwnSubject(r.Subject)) // cot-out sends only an alarm's first as urgent
+	if r.Urgent || e.IsChat() || kind == Alarm && !isRepeat {
 		w := r.addEvent(Message, message, e)
 		if w.ID = ID(r.Update); message != MessageUID(r.Update) {
 			w.ID = message
@@ -120,7 +121,7 @@ func (r *Reading) readCrewsContent() {
 			note.UID = PhotoUID(r.Sender, note.Photo)
 		}
 	}
-	if r.Urgent || !isDrawn && r.Subject == "" {
+	if r.Urgent || !isDrawn && (r.Subject == "" || sosInWords.Match(r.Body)) {
 		r.addWhole(Message, MessageUID(r.Update))
 	}
 	r.IsPlain = !r.Urgent && !isDrawn && r.Subject != ""

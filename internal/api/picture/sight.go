@@ -57,8 +57,6 @@ type Unit struct {
 	Words []Said
 	// Acknowledged says that the crew has read the message.
 	Acknowledged bool
-	// Answers are the post's to it, from the oldest.
-	Answers []*Word
 }
 
 // Look is empty for a key that has no words.
@@ -80,7 +78,6 @@ func (p *Picture) Look(key Key) Unit {
 		}
 	}
 	u.Acknowledged = slices.ContainsFunc(u.Words, func(s Said) bool { return s.Kind == acknowledgement })
-	u.Answers = answersIn(u.Words)
 	u.Words = slices.DeleteFunc(u.Words, func(s Said) bool { return s.Kind > Message })
 	return u
 }

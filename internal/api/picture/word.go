@@ -184,7 +184,7 @@ func (w *Word) lastsWith() string {
 }
 
 // These begin the subjects that end one update, and that say which crew a device belongs to.
-const endings, devices = packet.EndedPrefix, "devices/"
+const endings, devices = packet.EndedPrefix, packet.DevicePrefix
 
 // EndingOf is the subject under which the post takes an update off every screen. Being in the state, that reaches a late tablet at once.
 func EndingOf(name tidecast.Name) string { return endings + name.String() }

@@ -206,8 +206,8 @@ func isMarked(marked, plain []byte) bool {
 }
 
 // FilePrefix starts the subjects of files' manifests, CrewPrefix those of reports, and EndedPrefix those that end an update by its name.
-// SeenPrefix starts those that answer a call for help.
-const FilePrefix, CrewPrefix, EndedPrefix, SeenPrefix = "files/", "crews/", "ended/", "seen/"
+// SeenPrefix starts those that answer a call for help, and DevicePrefix those that say which crew a device belongs to.
+const FilePrefix, CrewPrefix, EndedPrefix, SeenPrefix, DevicePrefix = "files/", "crews/", "ended/", "seen/", "devices/"
 
 // IsAttempt is true of a manifest or a report, whose publisher stands for its content. All under one publisher mean the same,
 // though a retry may have other numbers for its parts, or another time of sending.

@@ -72,7 +72,8 @@ func (l *replica) sift(progress *Progress, limit int, into []Update) ([]Update, 
 		return into, err
 	}
 	last := all[len(all)-1].Cursor.Seq
-	for _, update := range slices.DeleteFunc(all, func(u Update) bool { return !u.Urgent && (!walk.WithEnds || u.Label.Subject == "") }) {
+	mayBeEnd := func(u Update) bool { return u.Label.Subject != "" || u.Label.BearsOnCalls(u.Body) }
+	for _, update := range slices.DeleteFunc(all, func(u Update) bool { return !u.Urgent && (!walk.WithEnds || !mayBeEnd(u)) }) {
 		l.history.urgent.Gave(walk, update.Cursor.Seq)
 		into = append(into, update)
 	}

@@ -102,7 +102,7 @@ function drawItem(item, alert) {
   write(words, wordsOf(alert));
   write(origin, [originOf(alert), wordsOfAnswers(alert.answers)].filter(Boolean).join(". "));
   offerAnswers(item, alert, () => dismiss([alert]));
-  write(away, isDispatcher && alert.sender ? "Silence" : "Acknowledge");
+  write(away, isDispatcher && alert.mark ? "Silence" : "Acknowledge");
   item.className = doubt;
   find("button", ".device", item).hidden = !isDispatcher || !alert.said_over_by;
   offerPlace(find("button", ".show", item), alert);

@@ -11,18 +11,18 @@ export const wordsOfAnswers = (answers = []) => answers.length === 0 ? "" :
   [`Seen at the post ${when(answers[0].time)}.`, ...answers.filter(one => one.text).map(one => `Reply, ${when(one.time)}: ${isolate(one.text || "")}`)].join("\n");
 
 /** @param {Alert} alert */
-export const canBeAnswered = alert => isDispatcher && !!alert.sender && !alert.all_clear && alert.astray !== "withdrawn";
+export const canBeAnswered = alert => isDispatcher && !!alert.mark && !alert.all_clear && alert.astray !== "withdrawn";
 
 export const answerButtons = () => [make("button", {className: "seen", textContent: "Mark as seen"}), make("button", {className: "reply", textContent: "Reply"})];
 
 /** @param {HTMLElement} item has the answerButtons @param {Alert} call @param {() => void} afterMark */
 export function offerAnswers(item, call, afterMark) {
   const seen = find("button", ".seen", item), reply = find("button", ".reply", item);
-  [seen.hidden, reply.hidden] = [!canBeAnswered(call) || !!call.answers, !canBeAnswered(call)];
-  seen.onclick = () => attempt(seen, () => sendOnce("dispatch/seen", {name: call.name, crew: call.sender}).then(afterMark));
+  [seen.hidden, reply.hidden] = [!canBeAnswered(call) || !!call.answers, !canBeAnswered(call) || !call.sender];
+  seen.onclick = () => attempt(seen, () => sendOnce("dispatch/seen", {name: call.mark, crew: call.sender}).then(afterMark));
   reply.onclick = () => {
     find("input", "#order-to").value = (call.sender || "").replace(/[,;]/g, " ");
-    find("input", "#order-answers").value = call.name || "";
+    find("input", "#order-answers").value = call.mark || "";
     find("form", "#order").dispatchEvent(new Event("input"));
     open("order");
   };

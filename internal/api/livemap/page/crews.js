@@ -18,6 +18,7 @@ const reports = new Map();
 const positions = new Map();
 /** @type {Notice[]} */
 let notices = [];
+let callNames = new Set(/** @type {string[]} */ ([]));
 let most = pageReports, someAreGone = false, ownName = "";
 // What the list had when it was last open. Neither times nor numbers would do, since a branch brings old messages late.
 const looked = new Stored("messages looked at", {ids: /** @type {string[]} */ ([])});
@@ -25,8 +26,8 @@ const looked = new Stored("messages looked at", {ids: /** @type {string[]} */ ([
 /** @param {string} name */
 export const placeOfCrew = name => positions.get(name) || "";
 
-/** A crew that has no map calls in plain words. @param {{report: CrewReport}} listed */
-const isCall = ({report}) => report.kind === "sos" || report.kind === "note" && /^SOS *([:!,.-]|$)/i.test(report.text || "");
+/** The program says which words call for help. An alarm may be a call's repeat, which has another name. @param {Listed} listed */
+const isCall = ({name = "", report}) => report.kind === "sos" || callNames.has(name);
 
 /** @param {string} [name] */
 export const isCalling = name => [...reports.values()].some(one => one.report.kind === "sos" && one.report.sender === name && one.key.endsWith("/sos"));
@@ -38,10 +39,11 @@ function listed() {
 }
 
 /** @param {HTMLElement} card @param {Listed} listed */
-function drawReport(card, {key, seq, report}) {
+function drawReport(card, listed) {
+  const {key, seq, report} = listed;
   const show = find("button", ".show", card), who = isolate(report.call_sign || report.sender);
-  drawCard(card, {title: isCall({report}) ? `SOS from ${who}` : report.kind === "safe" ? `${who} ${report.may_be_older ? "may have" : "has"} ended ${report.alert ? "an alert" : "its SOS"}` : who, words: report.text || "", small: timesOf(report, seq)});
-  card.className = isCall({report}) ? "call" : "";
+  drawCard(card, {title: isCall(listed) ? `SOS from ${who}` : report.kind === "safe" ? `${who} ${report.may_be_older ? "may have" : "has"} ended ${report.alert ? "an alert" : "its SOS"}` : who, words: report.text || "", small: timesOf(report, seq)});
+  card.className = isCall(listed) ? "call" : "";
   showPhoto(find("span", ".photo", card), report);
   show.hidden = !features.has(key);
   show.onclick = () => goTo(key);
@@ -86,7 +88,8 @@ function drawList() {
 /** @param {Changes} changes */
 export function refreshCrews(changes) {
   if (changes.whole) [reports, positions, photos].forEach(known => known.clear());
-  let changed = !!changes.whole;
+  let changed = !!changes.whole || !!changes.alerts;
+  if (changes.alerts) callNames = new Set(changes.calls);
   for (const key in changes.features) {
     const {report, seq, name} = changes.features[key];
     if (!report && !reports.has(key) && !key.startsWith("crews/")) continue;

@@ -2,7 +2,6 @@ package offers
 
 import (
 	"iter"
-	"strings"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -89,13 +88,13 @@ func (d *Desk) refuseSubject(now time.Duration, t *ticket, offer Offer) bool {
 	return true
 }
 
-// isEnd picks the routine updates that a screen must have read before it sounds an order.
+// isEnd picks the routine updates that a screen must have read before it sounds an order, or the post before it lists the calls for help.
 func (d *Desk) isEnd(r packet.Record) bool {
-	if !r.Labelled || r.Urgent || r.Bulk || r.Echo || r.Unnumbered || r.Superseded {
+	if !r.Labelled || r.Urgent || r.Bulk || r.Echo || r.Unnumbered {
 		return false
 	}
-	label, _, _ := r.CutLabel()
-	return label.Subject != "" && (strings.HasPrefix(label.Subject, packet.EndedPrefix) || d.Subjects.MayBeUrgent(label.Subject))
+	label, body, _ := r.CutLabel()
+	return label.BearsOnCalls(body) || !r.Superseded && label.Subject != "" && d.Subjects.MayBeUrgent(label.Subject)
 }
 
 // HasUrgent reports that an urgent update waits for admission.
