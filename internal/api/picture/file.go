@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -81,14 +82,7 @@ func openFile(path string) (f *file, err error) {
 	defer func() { _ = os.Remove(path + openingSuffix) }()
 	f = &file{last: summary{Format: fileFormat}}
 	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
-		err := f.open(path, bbolt.Options{ReadOnly: true, PreLoadFreelist: true})
-		if err == nil {
-			if err = f.check(); err == nil {
-				err = guarded(func() error { return f.db.View(checkPages) })
-			}
-			err = errors.Join(err, f.close())
-		}
-		if errors.Is(err, ErrNewer) || errors.Is(err, fs.ErrPermission) {
+		if err := f.inspect(path); errors.Is(err, ErrNewer) || errors.Is(err, fs.ErrPermission) {
 			return nil, err
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", errDamaged, err)
@@ -98,6 +92,19 @@ func openFile(path string) (f *file, err error) {
 		return nil, err
 	}
 	return f, nil
+}
+
+// inspect opens it only to read. bbolt then leaves its lock to end with the descriptor, so no new process may get a copy of that.
+func (f *file) inspect(path string) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	err := f.open(path, bbolt.Options{ReadOnly: true, PreLoadFreelist: true})
+	if err != nil {
+		return err
+	} else if err = f.check(); err == nil {
+		err = guarded(func() error { return f.db.View(checkPages) })
+	}
+	return errors.Join(err, f.close())
 }
 
 func (f *file) open(path string, options bbolt.Options) error {

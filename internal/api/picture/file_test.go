@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -8,11 +9,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -300,4 +304,27 @@ func TestWithNoDiskNoCrewCanCrowdOthersOutOfThePicture(t *testing.T) {
 			t.Errorf("of the two that came after the flood it has %d", len(s.keys())-len(before))
 		}
 	}
+}
+
+// In virtual time the wait for a lock is over at once, so this fails if another test's new process can hold one for an instant.
+func TestAPictureOpensWhileProcessesAreStarted(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "picture")
+	ctx, stop := context.WithCancel(t.Context())
+	var starter sync.WaitGroup
+	defer starter.Wait()
+	defer stop()
+	starter.Go(func() {
+		for ctx.Err() == nil {
+			_ = exec.CommandContext(ctx, path+"-no-such-program").Run() // the process is made before that is found out
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		for range 200 {
+			f, err := openFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_ = f.close()
+		}
+	})
 }
