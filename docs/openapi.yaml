@@ -817,6 +817,7 @@ components:
         teams: {type: array, items: {type: string}}
         call_sign: {type: string, description: "Only the post has this, `off_duty` and the present `teams`."}
         off_duty: {type: boolean}
+        observer: {type: boolean, description: "The subject `roster/NAME/role` is `observer`, so the post does not wait for it."}
         revoked: {type: boolean}
     Holder:
       description: Holder says whose a term was.
@@ -892,10 +893,11 @@ components:
         oldest_level: {type: integer}
         newest_level: {type: integer}
         min_rate_pps: {type: number}
+        observer: {type: boolean, description: "This node is one, as the post last said, and so may fall behind."}
         min_rate_set: {type: boolean, description: "`tidecast min-rate` has set `min_rate_pps`."}
         book: {type: string}
         book_may_help: {type: boolean}
-        worst_lag_s: {type: number, description: "How far behind the `slowest` tablet is. Only the post counts those that are catching up."}
+        worst_lag_s: {type: number, description: "How far behind the `slowest` tablet is. Only the post counts those that are catching up, and it leaves out observers that it does not wait for."}
         slowest: {type: string}
         lag_unknown: {type: integer, description: "On the post, how many tablets have yet to report, or were behind in a report over 10 s old. `worst_lag_s` may leave those out."}
         waiting: {type: integer, description: "How many updates wait at the post."}
@@ -1097,7 +1099,7 @@ components:
       required: [name, state, contact_s, lag_s, behind_packets, intake_pps, disk_hours, disk_free_bytes]
       properties:
         name: {type: string}
-        state: {type: string, description: "`current`, `behind`, `trouble`, `silent`, `unheard`, `unconfirmed` (not heard lately), `awaited`, `answered`, `off` (off duty and not heard) or `revoked`."}
+        state: {type: string, description: "`current`, `behind`, `observing` (an observer that is behind), `trouble`, `silent`, `unheard`, `unconfirmed` (not heard lately), `awaited`, `answered`, `off` (off duty and not heard) or `revoked`."}
         trouble: {type: array, items: {type: string}}
         spare: {type: boolean}
         panel: {type: boolean}
@@ -1109,6 +1111,8 @@ components:
         catch_up_s: {type: number, description: "It is left out if the tablet is not gaining."}
         disk_hours: {type: number, nullable: true, description: "How long its disk lasts at the last hour's pace. It is null in the post's first 10 minutes, while nothing is published, and with `quota`."}
         disk_free_bytes: {type: integer, format: int64, nullable: true}
+        observer: {type: boolean}
+        needed: {type: boolean, description: "The post waits for this observer, which is some tablet's only way, or one of only two other disks."}
         quota: {type: boolean, description: "It makes room by itself."}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
     Link:

@@ -42,6 +42,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Steering by shortfall](steering-by-shortfall.md) | Find the cut from the repairs that links are asked for, in three phases. Its phases were **replaced** by [three questions](three-questions.md). | A mean of 95.5% of the cut on 40 sites, rings included |
 | [Three questions](three-questions.md) | Admit the least of what the cut carries, what a window lets through, and what tablets far behind ask for. | 117 of 120 uneven days keep their promises |
 | [A cut that changed unseen](a-cut-that-changed-unseen.md) | Doubt the peak after a change that no load has tested, and leap to twice the peak once a loop is mended. | 120 of 120 drawn returns keep their promises, against 112, and 240 of 240 narrow sites, against 224 |
+| [Observers](observers.md) | The post names them in its pulse, and waits for one only where a boat or a third disk depends on it. | Beside headquarters on 256 kbit/s, 199 packets/s, from 25 |
 | [Catching up](catching-up.md) | A returning tablet asks for a ceiling on the pace. Its timing was **replaced** by [slowing late](slowing-late.md). | 1 failed return in 400, from 46 |
 | [What the governor may believe](what-the-governor-may-believe.md) | No one bound serves. Drop each belief that a trace shows to be false. | 20 of 20 seeds of a long backlog pass, from 2 |
 | [One bound on the backlog](one-bound-on-the-backlog.md) | Bound what a tablet may lack by what has been heard to arrive, after every estimate. | A cable that falls to 40 keeps every promise on 19 seeds of 20, for 12% of a LAN's rate |

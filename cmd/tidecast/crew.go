@@ -19,20 +19,24 @@ import (
 func newCrewCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "crew [NAME]",
-		Short: "On the post, list the crews, or change one's call sign, teams or duty",
-		Long:  "NAME is a call sign, or the name that a tablet was enrolled under. The columns are the call sign, that name, the duty and the teams.",
+		Short: "On the post, list the crews, or change one's call sign, teams, duty or role",
+		Long:  "NAME is a call sign, or the name that a tablet was enrolled under. The columns are the call sign, that name, the duty, the teams, and a word for an observer.",
 		Example: "  tidecast crew 'Boat 5' --off-duty\n  tidecast crew 'Spare 2' --call-sign 'Boat 5' --team North\n" +
-			"  tidecast crew 'Boat 7' --team -   # in no team",
+			"  tidecast crew 'Boat 7' --team -   # in no team\n  tidecast crew HQ --observer",
 		Args: arguments(0, 1),
 	}
 	flags := cmd.Flags()
 	sign, teams := flags.String("call-sign", "", "call it by this `name` from now on"), flags.StringArray("team", nil, "put it in this `team` and no other; repeat for more")
 	isOff, isOn := flags.Bool("off-duty", false, "stop listing it as silent or missing"), flags.Bool("on-duty", false, "undo --off-duty")
+	observes, isCrew := flags.Bool("observer", false, "let it fall behind, so that its slow link does not slow the others"), flags.Bool("no-observer", false, "undo --observer")
 	asJSON := flags.Bool("json", false, "print JSON")
 	cmd.MarkFlagsMutuallyExclusive("off-duty", "on-duty")
+	cmd.MarkFlagsMutuallyExclusive("observer", "no-observer")
 	return asClientOfOne(cmd, func(post *client.Client, args []string) error {
 		duty := map[[2]bool]string{{true, false}: site.OffDuty, {false, true}: site.OnDuty}[[2]bool{*isOff, *isOn}]
-		changes := slices.DeleteFunc([][2]string{{site.CallSignField, *sign}, {site.TeamsField, strings.Join(*teams, ", ")}, {site.DutyField, duty}}, func(c [2]string) bool { return c[1] == "" })
+		role := map[[2]bool]string{{true, false}: site.ObserverRole, {false, true}: site.CrewRole}[[2]bool{*observes, *isCrew}]
+		changes := [][2]string{{site.RoleField, role}, {site.CallSignField, *sign}, {site.TeamsField, strings.Join(*teams, ", ")}, {site.DutyField, duty}}
+		changes = slices.DeleteFunc(changes, func(c [2]string) bool { return c[1] == "" })
 		if len(changes) > 0 && len(args) == 0 {
 			return errors.New("name the crew to change")
 		}
@@ -54,7 +58,8 @@ func newCrewCommand() *cobra.Command {
 		out := newOutput(cmd.OutOrStdout())
 		for _, m := range crews {
 			duty := map[bool]string{true: "off duty", false: "on duty"}[m.OffDuty]
-			out.add(fmt.Appendf(nil, "%s\t%s\t%s\t%s\n", cell(cmp.Or(m.CallSign, m.Name)), cell(m.Name), duty, cell(strings.Join(m.Teams, ", "))))
+			role := map[bool]string{true: "\t" + site.ObserverRole}[m.Observer]
+			out.add(fmt.Appendf(nil, "%s\t%s\t%s\t%s%s\n", cell(cmp.Or(m.CallSign, m.Name)), cell(m.Name), duty, cell(strings.Join(m.Teams, ", ")), role))
 		}
 		return out.flush()
 	})

@@ -77,3 +77,32 @@ func TestAReplacementTakesACallSignAndKeepsItThroughATakeover(t *testing.T) {
 		t.Errorf("the overview has %+v, %v", o.Tablets, err)
 	}
 }
+
+func TestAnObserverIsMarkedShownAndUnmarked(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 4)
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	post, headquarters := mesh.Nodes[0], mesh.Nodes[3]
+	post.Await("acceptance", accepting)
+	at := func(node *meshtest.Node, args ...string) string {
+		t.Helper()
+		out, _, err := run(t, append(args, "--node", node.HTTP)...)
+		noError(t, err)
+		return out
+	}
+	_, _, err := run(t, "crew", "post", "--observer", "--node", post.HTTP)
+	refusedWith(t, err, "post or spare")
+	if got := at(post, "crew", "tablet-3", "--observer"); !strings.HasSuffix(got, "\tobserver\n") || strings.Count(at(post, "crew"), "observer") != 1 {
+		t.Errorf("it is now %q", got)
+	}
+	headquarters.Await("its role", func(s tidecast.Status) bool { return s.Observer })
+	if own, site := at(headquarters, "status"), at(post, "status"); !strings.Contains(own, "Observer") || !strings.Contains(site, "observer") {
+		t.Errorf("it says\n%s\nand the post says\n%s", own, site)
+	}
+	if got := at(post, "crew", "tablet-3", "--no-observer"); strings.Contains(got, "observer") {
+		t.Errorf("it is still %q", got)
+	}
+	headquarters.Await("its old role", func(s tidecast.Status) bool { return !s.Observer })
+}

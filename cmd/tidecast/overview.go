@@ -55,7 +55,7 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 			fmt.Fprintf(table, "… and %d more; --all lists them\n", len(o.Tablets)-i)
 			break
 		}
-		lag, contact, state := "", "", cmp.Or(map[overview.State]string{overview.Silent: "SILENT", overview.OffDuty: "off duty"}[t.State], string(t.State))
+		lag, contact, state := "", "", cmp.Or(map[overview.State]string{overview.Silent: "SILENT", overview.OffDuty: "off duty", overview.Observing: "observer, behind"}[t.State], string(t.State))
 		if t.Lag != nil {
 			lag = fmt.Sprintf("%.1f s", *t.Lag)
 		}
@@ -64,11 +64,16 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 		}
 		if t.CatchUp != nil {
 			state += fmt.Sprint(", about ", inSeconds(*t.CatchUp).Round(time.Second), " to catch up")
-		} else if t.State == overview.Behind {
+		} else if t.State == overview.Behind || t.State == overview.Observing {
 			state += ", not gaining"
 		}
 		if len(t.Trouble) > 0 {
 			state += ": " + strings.Join(t.Trouble, ", ")
+		}
+		if t.Needed {
+			state += " (observer, but waited for: the post needs its links or its disk)"
+		} else if t.Observer && t.State != overview.Observing {
+			state += " (observer)"
 		}
 		if t.Version != "" && o.Post.Version != "" && t.Version != o.Post.Version {
 			state += " (version " + t.Version + ")"

@@ -105,6 +105,7 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(!s.HoldingBack, "Pace\t%.0f packets/s", s.Pace)
 	row(s.HoldingBack, "Pace\t%.0f packets/s, and the post is holding back", s.Pace)
 	row(s.MinRate > 0 || s.MinRateSet, "Min rate\t%s", describeMinRate(s))
+	row(s.Observer, "Observer\tthis node may fall behind, and gets orders and the present state first")
 	row(s.Book != "", "Book\t%s", s.Book)
 	row(s.BookMayHelp, "Packets\tmay hold several times as many of these updates; try `tidecast book set`")
 	row(s.PostWait >= 1, "Wait at the post\t%v for the oldest update that is not yet sent", inSeconds(s.PostWait).Round(time.Second))

@@ -26,12 +26,15 @@ type Member struct {
 	Teams    []string `json:"teams,omitzero"`
 	CallSign string   `json:"call_sign,omitzero"`
 	OffDuty  bool     `json:"off_duty,omitzero"`
+	// Observer says that the post does not wait for it. Other nodes have this as the post last told them.
+	Observer bool `json:"observer,omitzero"`
 }
 
 func (n *Node) Members() (members []Member, err error) {
 	err = n.look(func(now time.Duration) error {
 		keys, added := n.core.Ledger().Keys(), map[string]bool{}
 		numbers, appointees, changes := map[site.ID]bool{}, keys.Appointees(), n.core.Ledger().RosterChanges(now)
+		observers := n.core.Observers()
 		add := func(listed bool, all ...site.Member) {
 			for _, m := range all {
 				if m.SignKey == nil && !numbers[m.ID] || m.SignKey != nil && !added[string(m.SignKey)] {
@@ -40,7 +43,9 @@ func (n *Node) Members() (members []Member, err error) {
 					if crew.CallSign == m.Name {
 						crew.CallSign = ""
 					}
-					members = append(members, Member{uint32(m.ID), m.Name, m.SignKey, listed, keys.Shuns(&m), appointed, crew.TeamNames(), crew.CallSign, crew.OffDuty})
+					members = append(members, Member{
+						uint32(m.ID), m.Name, m.SignKey, listed, keys.Shuns(&m), appointed, crew.TeamNames(), crew.CallSign, crew.OffDuty, slices.Contains(observers, m.ID),
+					})
 				}
 				numbers[m.ID], added[string(m.SignKey)] = true, true
 			}

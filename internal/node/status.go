@@ -101,6 +101,8 @@ type Status struct {
 	// MinRate is the post's. MinRateSet says that it is from Node.SetMinRate, and not from a Config.
 	MinRate    float64 `json:"min_rate_pps,omitzero"`
 	MinRateSet bool    `json:"min_rate_set,omitzero"`
+	// Observer says that the post, as last heard, has this node as one. It may then fall behind.
+	Observer bool `json:"observer,omitzero"`
 	// Book names the site's own, if it has one. BookMayHelp says that this post is busy with updates that shrink, but by little.
 	Book        string `json:"book,omitzero"`
 	BookMayHelp bool   `json:"book_may_help,omitzero"`
@@ -187,7 +189,8 @@ func (n *Node) statusInMemory() (status Status, err error) {
 			Role: string(log.Role), State: string(log.State), Accepting: log.State == ledger.StateAccepting, Reason: log.Reason,
 			Term: log.Term.Count, Delivered: log.Delivered, Packets: stream.Prefix, PacketsMade: stream.Head,
 			Pace: stream.Pace, HoldingBack: stream.HoldingBack, MinRate: stream.MinRate, MinRateSet: n.core.Ledger().Keys().MinRate().Set,
-			Book: n.core.Ledger().Book().String(), BookMayHelp: n.core.Ledger().BookMayHelp(stream.Pace),
+			Observer: stream.Observers.Has(n.identity.ID),
+			Book:     n.core.Ledger().Book().String(), BookMayHelp: n.core.Ledger().BookMayHelp(stream.Pace),
 			Stranded: log.Stranded, LogBytes: log.Bytes, DiskTrouble: log.DiskTrouble, RadioTrouble: air.Trouble,
 			Links: make([]LinkStatus, len(stream.Links)),
 			Counters: Counters{
@@ -229,7 +232,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 			status.Awaited = append(status.Awaited, cmp.Or(member.Name, bareName(member.ID)))
 		}
 		// The pulse leaves out the tablets that are catching up, since the post does not wait for them.
-		id, lag, outdated := n.core.Watch().Slowest(now)
+		id, lag, outdated := n.core.Watch().Slowest(now, stream.Observers.Excused()...)
 		if lag > stream.WorstLag {
 			stream.Slowest, stream.WorstLag = id, lag
 		}

@@ -11,10 +11,16 @@ import (
 const RosterPrefix = "roster/"
 
 // What can be changed. Each has a subject of its own, so that changes on both sides of a split all count.
-const CallSignField, TeamsField, DutyField = "call-sign", "teams", "duty"
+const CallSignField, TeamsField, DutyField, RoleField = "call-sign", "teams", "duty", "role"
 
 // The values of a member's duty.
 const OnDuty, OffDuty = "on", "off"
+
+// The values of a member's role. The post does not wait for an observer.
+const CrewRole, ObserverRole = "crew", "observer"
+
+// MaxObservers is as many as every pulse has room to name.
+const MaxObservers = 8
 
 // Former follows the name of a member that has no call sign of its own, once another has taken that name.
 const Former = " (former)"
@@ -49,6 +55,9 @@ func (c *Changes) Set(subject, value string) {
 	}
 }
 
+// IsEmpty reports that none is known.
+func (c Changes) IsEmpty() bool { return len(c.values) == 0 }
+
 // CallSign is the name that a member was enrolled under, unless that has changed.
 func (c Changes) CallSign(name string) string {
 	if len(c.taken) == 0 {
@@ -61,7 +70,7 @@ func (c Changes) CallSign(name string) string {
 
 // Crew has a member on duty in any doubt, so that its silence is not passed over.
 func (c Changes) Crew(m Member) Crew {
-	if len(c.values) == 0 {
+	if c.IsEmpty() {
 		return Crew{Member: m, CallSign: m.Name}
 	}
 	if typed, isSet := c.values[RosterSubject(m.Name, TeamsField)]; isSet {
@@ -70,8 +79,27 @@ func (c Changes) Crew(m Member) Crew {
 	return Crew{m, c.CallSign(m.Name), !c.Unsure && c.values[RosterSubject(m.Name, DutyField)] == OffDuty}
 }
 
+// Observers lists them in the members' order. In doubt, one of those known before stays, unless its role has been read.
+// A post or spare is none, since it must be current to take over. After a split there may be too many, and the last are then none.
+func (c Changes) Observers(members []Member, before []ID, standing Standings) (ids []ID) {
+	for _, m := range members {
+		role := c.values[RosterSubject(m.Name, RoleField)]
+		isMarked := role == ObserverRole || role == "" && c.Unsure && slices.Contains(before, m.ID)
+		if isMarked && len(ids) < MaxObservers && !standing.HasLeft(&m) && !standing.IsAppointed(&m) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// Standings is what the post knows of a member's key. HasLeft is true of one that is revoked, and IsAppointed of a post or spare.
+type Standings interface {
+	HasLeft(m *Member) bool
+	IsAppointed(m *Member) bool
+}
+
 // Check says why a subject under RosterPrefix cannot have that value.
-func (c Changes) Check(subject, value string, members []Member, hasLeft func(*Member) bool) error {
+func (c Changes) Check(subject, value string, members []Member, standing Standings) error {
 	folder, field, _ := strings.Cut(strings.TrimPrefix(subject, RosterPrefix), "/")
 	own := slices.IndexFunc(members, func(m Member) bool { return FolderName(m.Name) == folder })
 	switch value = CleanName(value); {
@@ -80,14 +108,17 @@ func (c Changes) Check(subject, value string, members []Member, hasLeft func(*Me
 	case field == TeamsField:
 		_, err := CleanTeams(value)
 		return err
-	case field == DutyField && (value == OnDuty || value == OffDuty):
+	case field == DutyField && (value == OnDuty || value == OffDuty), field == RoleField && value == CrewRole:
 		return nil
+	case field == RoleField && value == ObserverRole:
+		return c.checkObserver(&members[own], members, standing)
 	case field != CallSignField:
-		return fmt.Errorf("under %s a member has only a %s, %s, and a %s that is %s or %s", RosterPrefix, CallSignField, TeamsField, DutyField, OnDuty, OffDuty)
+		return fmt.Errorf("under %s a member has only a %s, %s, a %s that is %s or %s, and a %s that is %s or %s",
+			RosterPrefix, CallSignField, TeamsField, DutyField, OnDuty, OffDuty, RoleField, CrewRole, ObserverRole)
 	}
 	for i, m := range members {
 		switch other := c.Crew(m); {
-		case i == own || hasLeft(&m) || !SameName(other.CallSign, value):
+		case i == own || standing.HasLeft(&m) || !SameName(other.CallSign, value):
 		case c.values[RosterSubject(m.Name, CallSignField)] != "":
 			return fmt.Errorf("%q is the call sign of the tablet %q: give that another first", value, m.Name)
 		case !other.OffDuty:
@@ -95,4 +126,13 @@ func (c Changes) Check(subject, value string, members []Member, hasLeft func(*Me
 		}
 	}
 	return CheckName(value)
+}
+
+func (c Changes) checkObserver(m *Member, members []Member, standing Standings) error {
+	if standing.IsAppointed(m) {
+		return fmt.Errorf("%q is a post or spare, which must be current to take over, so it cannot be an observer", m.Name)
+	} else if all := c.Observers(members, nil, standing); len(all) == MaxObservers && !slices.Contains(all, m.ID) {
+		return fmt.Errorf("the site has %d observers already, which is the most", MaxObservers)
+	}
+	return nil
 }

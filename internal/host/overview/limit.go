@@ -82,8 +82,15 @@ func (n *Narrows) String() string {
 	return fmt.Sprintf("the links to %s carry only %.0f packets/s%s", n.Who(), n.Rate, each)
 }
 
-// narrowest leaves out some tablets, by name. It adds the unreported to its own copy of the drawing.
-func (d drawing) narrowest(without map[string]bool) *Narrows {
+// narrowest leaves out some tablets, by name, and the observers that have been left behind. It adds the unreported to its own copy of the drawing.
+func (d drawing) narrowest(leftOut map[string]bool) *Narrows {
+	without := map[string]bool{}
+	maps.Copy(without, leftOut)
+	for _, c := range d.live {
+		if d.Stream.Observers.Excuse(c.ID) && d.isBehind(c) {
+			without[d.name(c.ID)] = true
+		}
+	}
 	d.live = slices.DeleteFunc(slices.Clone(d.live), func(c watch.Contact) bool { return without[d.name(c.ID)] })
 	places := make(map[site.ID]int, len(d.live))
 	for place, contact := range d.live {

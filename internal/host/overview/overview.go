@@ -28,12 +28,13 @@ const (
 	Unconfirmed State = "unconfirmed" // its last report is too old to say how it is
 	Answered    State = "answered"    // it has answered a recovering post, which gets no reports
 	Current     State = "current"
-	OffDuty     State = "off" // off duty, and not heard
+	Observing   State = "observing" // an observer that is behind, as it may be
+	OffDuty     State = "off"       // off duty, and not heard
 	Revoked     State = "revoked"
 )
 
 // States lists every State in that order.
-var States = []State{Awaited, Silent, Trouble, Behind, Unheard, Unconfirmed, Answered, Current, OffDuty, Revoked}
+var States = []State{Awaited, Silent, Trouble, Behind, Unheard, Unconfirmed, Answered, Current, Observing, OffDuty, Revoked}
 
 // Overview is the site as its post sees it. Times are in seconds, and rates are a second.
 type Overview struct {
@@ -86,6 +87,9 @@ type Tablet struct {
 	Spare   bool     `json:"spare,omitzero"`
 	// Panel says that it is one of those whose receipts the post counts, and whose word a spare needs.
 	Panel bool `json:"panel,omitzero"`
+	// The post does not wait for an Observer, unless it is Needed: as some tablet's only way, or for want of two other tablets.
+	Observer bool `json:"observer,omitzero"`
+	Needed   bool `json:"needed,omitzero"`
 	// Version is that of its program, and empty until a report has named it.
 	Version string `json:"version,omitzero"`
 	// Contact is the age of its last report, or a little more, and nil where there is none.
@@ -215,6 +219,7 @@ func (s *Sources) Draw() Overview {
 		if d.offDuty[id] && slices.Contains([]State{Silent, Unheard, Unconfirmed}, tablet.State) {
 			tablet.State = OffDuty
 		}
+		tablet.Observer, tablet.Needed = s.Stream.Observers.Has(id), slices.Contains(s.Stream.Observers.Needed, id)
 		if tablet.Name, tablet.Panel = d.name(id), slices.Contains(s.Panel, id); s.Revoked[id] {
 			tablet = Tablet{Name: tablet.Name, State: Revoked, Contact: tablet.Contact}
 		}

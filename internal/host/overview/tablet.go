@@ -52,6 +52,9 @@ func (d *drawing) tablet(c watch.Contact) Tablet {
 		if t.State = Behind; c.Intake > d.Making {
 			t.CatchUp = tenths(float64(c.Behind) / (c.Intake - d.Making))
 		}
+		if d.Stream.Observers.Excuse(c.ID) {
+			t.State = Observing
+		}
 	}
 	for _, link := range c.Links {
 		t.Links = append(t.Links, Link{To: d.name(link.Peer), Rate: math.Round(link.Rate)})
@@ -76,7 +79,7 @@ func (d *drawing) tablet(c watch.Contact) Tablet {
 }
 
 func (t *Tablet) addTrouble(trouble string) {
-	if t.Trouble = append(t.Trouble, trouble); t.State == Current || t.State == Behind || t.State == Unconfirmed {
+	if t.Trouble = append(t.Trouble, trouble); t.State == Current || t.State == Behind || t.State == Observing || t.State == Unconfirmed {
 		t.State = Trouble
 	}
 }

@@ -73,7 +73,7 @@ func (j *judge) checkBacklog(found *breaches) float64 {
 		cuts[second] = j.cutInUse(cuts[second], j.judgedAt(start), j.judgedAt(start+min(windowSeconds, j.judgedSeconds)))
 	}
 	to, most := j.judgedAt(j.judgedSeconds), 0.0
-	for node, c := range j.curves(j.mesh.at(j.judgedFrom).tablet) {
+	for node, c := range j.curves(j.mesh.at(j.judgedFrom).timed) {
 		from := max(j.judgedFrom, j.readers[node].current)
 		var worst float64
 		var worstAt, last time.Duration

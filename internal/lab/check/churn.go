@@ -48,7 +48,7 @@ func (j *judge) presentThrough(from time.Duration, seconds int) []bool {
 				connected = 0
 				break
 			}
-			if m.tablet(node) {
+			if m.timed(node) {
 				connected++
 			}
 		}

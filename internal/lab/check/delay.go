@@ -48,7 +48,7 @@ func (j *judge) delay(figures *Settled, found *breaches) {
 			dropped += j.offered(max(j.judgedAt(second), oldest), j.judgedAt(second+1)).updates
 		}
 	}
-	connected := j.mesh.at(j.judgedFrom).tablet
+	connected := j.mesh.at(j.judgedFrom).timed
 	all := j.delaysOf(origins, int(dropped), j.curves(connected), (*reader).frozenOrCatchingUp)
 	slices.SortStableFunc(all, func(a, b delays) int { return int(math.Round(1e4 * (b.p99 - a.p99))) })
 	for _, d := range all {

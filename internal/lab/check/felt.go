@@ -42,7 +42,7 @@ func (j *judge) felt() *Felt {
 	ages, level := make([][]time.Duration, len(back)), slices.Repeat([]time.Duration{never}, len(back))
 	for _, sample := range j.run.Prefixes {
 		node, stayed := sample.Node, back[sample.Node] == neverAway
-		if node == 0 || stayed && (sample.At < feltFrom || sample.At > until) || sample.At <= back[node] || level[node] != never {
+		if node == 0 || slices.Contains(j.scenario.Observers, node) || stayed && (sample.At < feltFrom || sample.At > until) || sample.At <= back[node] || level[node] != never {
 			continue
 		}
 		lacks := rows[sort.Search(len(rows)-1, func(i int) bool { return rows[i].Seq > sample.Seq })]
@@ -65,7 +65,7 @@ func (j *judge) felt() *Felt {
 		felt.StaleMedianS, felt.StaleP95S, felt.StaleWorstS = max(felt.StaleMedianS, at(0.5)), max(felt.StaleP95S, at(0.95)), max(felt.StaleWorstS, at(1))
 	}
 	for node, at := range back {
-		if node != 0 && at != neverAway && at <= j.end {
+		if node != 0 && !slices.Contains(j.scenario.Observers, node) && at != neverAway && at <= j.end {
 			felt.CatchUpS = max(felt.CatchUpS, up((level[node] - at).Seconds()))
 		}
 	}

@@ -35,7 +35,7 @@ func (j *judge) loadShare(until time.Duration) (share float64) {
 
 // lastCurrent is when the last of the tablets that had a backlog at settling was current, within the judged time. It is 0 if none had.
 func (j *judge) lastCurrent() (last time.Duration) {
-	for node, c := range j.curves(j.mesh.at(j.judgedFrom).tablet) {
+	for node, c := range j.curves(j.mesh.at(j.judgedFrom).timed) {
 		if current := j.currentAt(c); current > j.settled && !j.readers[node].frozenIn(j.settled, current) {
 			last = max(last, current)
 		}
@@ -47,9 +47,9 @@ func (j *judge) lastCurrent() (last time.Duration) {
 func (j *judge) whereTheLoadFits(until time.Duration) (Settled, verdicts) {
 	in, m := *j, j.mesh.at(j.judgedFrom)
 	in.readers = slices.Clone(j.readers)
-	graph := flow.New(len(j.readers), m.counted)
+	graph := flow.New(len(j.readers), m.carrying)
 	var found verdicts
-	for node, c := range j.curves(m.tablet) {
+	for node, c := range j.curves(m.timed) {
 		r, current := &in.readers[node], j.currentAt(c)
 		if current <= j.judgedFrom || r.frozenIn(j.settled, current) {
 			continue

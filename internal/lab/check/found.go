@@ -108,7 +108,7 @@ func joins(graph *flow.Graph, pair flow.Edge) bool {
 func (s *linkSearch) narrowest(graph *flow.Graph) (capacity float64, side []bool) {
 	nodes := graph.Component(s.post, nil)
 	if len(nodes) > s.tablets {
-		cut := graph.MinCut(s.post)
+		cut, _ := s.bestCutOf(graph, s.links)
 		capacity, nodes = cut.Capacity, cut.Beyond
 	}
 	side = make([]bool, len(s.running))

@@ -275,7 +275,7 @@ func (p *player) noteMishap(m mishap) {
 
 // moment starts to measure the site as it now is.
 func (p *player) moment() *moment {
-	m := &moment{post: p.post, running: make([]bool, p.scenario.Nodes)}
+	m := &moment{post: p.post, running: make([]bool, p.scenario.Nodes), observers: p.scenario.Observers, unwritable: p.diskTrouble().unwritable}
 	for node := range m.running {
 		m.running[node] = p.world.State(node) == world.Running && !p.stopped[node] && p.boxes.of[node] >= 0
 		if p.scenario.Positions != nil {

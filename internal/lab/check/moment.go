@@ -23,10 +23,15 @@ type moment struct {
 	attached   []bool // over the links held
 	tablets    int    // that are connected
 	unattached int    // connected tablets with no path over links held
+	observers  []int
+	// unwritable is the nodes whose disks take no writes.
+	unwritable map[int]bool
 	// counted is the links held, or all pairs if no node has to choose.
 	counted []flow.Edge
-	cut     flow.Cut
-	bound   float64
+	// carrying is those less the links of the observers that the cut leaves out.
+	carrying []flow.Edge
+	cut      flow.Cut
+	bound    float64
 }
 
 func (m *moment) whole() bool { return m.tablets == len(m.running)-1 }
@@ -44,7 +49,7 @@ func (m *moment) measure(inReach []flow.Edge, slots int) {
 	if choosing {
 		m.counted = m.held
 	}
-	if !m.running[m.post] {
+	if m.carrying = m.counted; !m.running[m.post] {
 		return
 	}
 	members := attachable(reach, held, m.post, nodes, slots)
@@ -57,18 +62,21 @@ func (m *moment) measure(inReach []flow.Edge, slots int) {
 	}
 	m.tablets, m.unattached = len(members)-1, len(members)-len(attached)
 	if len(members) < len(reach.Component(m.post, nil)) {
-		reach = flow.New(nodes, slices.DeleteFunc(slices.Clone(inReach), func(e flow.Edge) bool { return !m.connected[e.A] || !m.connected[e.B] }))
+		inReach = slices.DeleteFunc(slices.Clone(inReach), func(e flow.Edge) bool { return !m.connected[e.A] || !m.connected[e.B] })
+		reach = flow.New(nodes, inReach)
 	}
-	m.cut = reach.MinCut(m.post)
+	m.cut, m.carrying = m.bestCutOf(reach, inReach)
 	m.bound = m.cut.Capacity
 	if !choosing {
 		return
 	}
 	for _, node := range members {
-		m.bound = min(m.bound, bestPairs(reach, node, slots))
+		if m.timed(node) || node == m.post || m.needsObservers() {
+			m.bound = min(m.bound, bestPairs(reach, node, slots))
+		}
 	}
 	// Tablets left unlinked do not lower the cut, or leaving them out would lower the target.
-	if m.cut = held.MinCut(m.post); m.cut.Capacity == 0 {
+	if m.cut, m.carrying = m.bestCutOf(held, m.held); m.cut.Capacity == 0 {
 		m.cut.Capacity = m.bound
 	}
 }

@@ -42,7 +42,7 @@ func (j *judge) rate(figures *Settled, found *breaches) {
 	whole := j.window(j.judgedFrom, j.judgedSeconds)
 	bytes := make([]int64, j.judgedSeconds+1)
 	var short tablets
-	for node, c := range j.curves(j.mesh.at(j.judgedFrom).tablet) {
+	for node, c := range j.curves(j.mesh.at(j.judgedFrom).timed) {
 		for second := range bytes {
 			bytes[second] = c.bytesAt(j.judgedAt(second))
 		}
@@ -203,8 +203,8 @@ func (w *window) shareOf(got, due float64) float64 {
 // their max-flow. The links counted are those of the judged time, since at settling they may have none.
 func (j *judge) findCatchingUp() {
 	settled, m := j.settled, j.mesh.at(j.judgedFrom)
-	graph := flow.New(len(j.readers), m.counted)
-	for node, c := range j.curves(m.tablet) {
+	graph := flow.New(len(j.readers), m.carrying)
+	for node, c := range j.curves(m.timed) {
 		excusing := packets(j.stream.acceptedBy(settled)-c.bytesAt(settled)) / catchUpTime.Seconds()
 		if excusing <= m.cut.Capacity {
 			continue

@@ -169,6 +169,10 @@ func (j *judge) findJudgedTime() {
 			j.note("rate and delay are not judged from %v: %s", at, why)
 			break
 		}
+		if m := j.mesh.at(at); m.reachesOnlyObservers() {
+			j.note("rate and delay are not judged from %v: the post reaches only observers", at)
+			break
+		}
 		j.judgedSeconds++
 	}
 	if j.judgedSeconds > 0 {

@@ -63,6 +63,9 @@ func (s *Scenario) NewPile() *Pile { return &Pile{scenario: s, fed: map[string]u
 // Next is when Take will next succeed, which may be before now, or Never.
 func (p *Pile) Next(now time.Duration) time.Duration {
 	s := p.scenario
+	if now < s.Duration && p.counter < uint64(len(s.Observers)) {
+		return 0
+	}
 	for ; now < s.Duration && p.entry < len(s.Load); p.entry, p.taken = p.entry+1, 0 {
 		load, end := s.Load[p.entry], s.loadEnd(p.entry)
 		switch {
@@ -83,8 +86,10 @@ func (p *Pile) Take(now time.Duration) (Update, bool) {
 	if due > now {
 		return Update{}, false
 	}
+	if p.counter++; p.counter <= uint64(len(p.scenario.Observers)) {
+		return p.scenario.markObserver(p.counter), true
+	}
 	p.taken++
-	p.counter++
 	load := p.scenario.Load[p.entry]
 	label := load.Subjects.label(p.scenario.Seed, p.counter)
 	if feed := load.Feed; feed != nil {

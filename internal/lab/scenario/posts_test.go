@@ -42,3 +42,25 @@ func TestThePublisherFollowsTheNodesAnswersAndTheOperatorsWord(t *testing.T) {
 	f.Direct(2)
 	hear("another takes over after the promotion", 0, accepts(0, 5))
 }
+
+func TestObserversAreWrittenBackAndMarkedByTheFirstUpdates(t *testing.T) {
+	const site = "duration: 1s\nnodes: 12\nlinks: []\nspares: [1]\nload: [{pps: 1}]\nobservers: "
+	s, err := Parse([]byte(site + "[4, 2]"))
+	if err == nil {
+		s, err = Parse(s.Encode())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	pile := s.NewPile()
+	for _, want := range []string{"roster/tablet-2/role", "roster/tablet-4/role", ""} {
+		if u, due := pile.Take(0); !due || u.Label.Subject != want {
+			t.Errorf("update %d has the subject %q", u.Counter, u.Label.Subject)
+		}
+	}
+	for _, observers := range []string{"[0]", "[1]", "[12]", "[2, 3, 4, 5, 6, 7, 8, 9, 10]"} {
+		if _, err := Parse([]byte(site + observers)); err == nil || !strings.Contains(err.Error(), "line 6") {
+			t.Errorf("observers: %s gives %v", observers, err)
+		}
+	}
+}

@@ -21,8 +21,11 @@ type Subjects struct {
 	Stamps int
 }
 
-// UsesSubjects reports that some of the load has them.
-func (s *Scenario) UsesSubjects() bool {
+// UsesSubjects reports that some of the updates have them.
+func (s *Scenario) UsesSubjects() bool { return len(s.Observers) > 0 || s.LoadHasSubjects() }
+
+// LoadHasSubjects leaves out the updates that mark observers.
+func (s *Scenario) LoadHasSubjects() bool {
 	return slices.ContainsFunc(s.Load, func(load Load) bool { return load.Subjects.Count > 0 })
 }
 

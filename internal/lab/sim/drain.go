@@ -18,6 +18,7 @@ const (
 type drain struct {
 	lastProgress time.Duration // the last whole second in which anything was accepted or delivered
 	mendedBy     time.Duration // when a running node must have saved again the last state file that was cut
+	observed     int64         // bytes in the observers' logs
 }
 
 func (s *Sim) drained() bool {
@@ -38,6 +39,18 @@ func (s *Sim) drained() bool {
 		return false
 	}
 	return (!s.publisher.awaitsAnswer() || !s.publisher.post.running()) && s.allCurrent() && !s.awaitsReceipts()
+}
+
+// observersGain reports that one has stored more since the last call. It takes the state first, so its reader may wait for minutes.
+func (s *Sim) observersGain() bool {
+	before := s.drain.observed
+	s.drain.observed = 0
+	for _, node := range s.scenario.Observers {
+		if h := s.hosts[node]; h.running() {
+			s.drain.observed += h.node.Ledger().Status(h.clock()).Bytes
+		}
+	}
+	return s.drain.observed > before
 }
 
 // allCurrent reports whether every running node's reader has all that was accepted, and the same as

@@ -62,7 +62,7 @@ func (s *Sim) drawStateReader(node int) *stateReader {
 	const few = 8
 	draw := func(key uint64) uint64 { return scenario.Draw(s.scenario.Seed, scenario.ForReaders, uint64(node), key) }
 	fromCrews := slices.ContainsFunc(s.scenario.Reports, func(r scenario.Reports) bool { return r.Subject != "" })
-	if !s.scenario.UsesSubjects() && !fromCrews && len(s.scenario.Files) == 0 || draw(0)%uint64(max(2, s.scenario.Nodes/few)) != 0 {
+	if !s.scenario.LoadHasSubjects() && !fromCrews && len(s.scenario.Files) == 0 || draw(0)%uint64(max(2, s.scenario.Nodes/few)) != 0 {
 		return nil
 	}
 	return &stateReader{retryAt: time.Duration(draw(1) % 2 * (draw(2) % uint64(s.scenario.Duration+1)))}

@@ -47,6 +47,7 @@ type neighbour struct {
 	valid     bool
 	pressure  schedule.Pressure // on the link to it
 	excused   float64           // the shortfall that its fades cause at any pace
+	observer  bool              // the post is not to wait for it
 	told      wire.Worst
 	toldStamp uint64
 }
@@ -67,6 +68,8 @@ type Own struct {
 	Sharers float64
 	// Overhears says that its intake includes the live stream, however far behind it is.
 	Overhears bool
+	// An Observer is not counted among the tablets. If it is Excused, it asks nothing of the post, and only passes on what others ask.
+	Observer, Excused bool
 }
 
 // Gauge is one node's running values.
@@ -144,6 +147,12 @@ func (g *Gauge) Queued(port control.Port, pressure schedule.Pressure) {
 	g.ports[port].pressure = pressure
 }
 
+// Excuse takes in whether a neighbour is an observer that the post is not to wait for.
+func (g *Gauge) Excuse(port control.Port, observer bool) { g.ports[port].observer = observer }
+
+// NoteChange says that the site has just changed in a way that no scan shows.
+func (g *Gauge) NoteChange() { noteChange(&g.Pulse, 0) }
+
 // Faded takes in how much a link fades. Symbols that a fade holds up are asked for elsewhere, which looks like a
 // shortfall. A lower pace would only raise the quotas, and so the queues behind each fade.
 func (g *Gauge) Faded(port control.Port, fading float64) {
@@ -187,7 +196,7 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 	}
 	ceiling, reach := g.catchUp.update(elapsed.Seconds(), lag, self, own, g.leader(now))
 	own.CatchingUp = g.catchUp.active
-	if g.own = (wire.Worst{Held: unbounded}); own.Stamp > 0 {
+	if g.own = (wire.Worst{Held: unbounded}); own.Stamp > 0 && !self.Excused {
 		if g.steered = !own.CatchingUp; g.steered {
 			held := min(own.Prefix+max(self.Partial, self.Ahead), own.Head)
 			standing(&g.standing, float64(own.Head-held), elapsed.Seconds())
@@ -198,6 +207,9 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 		g.own.Crowded, g.own.Ease = g.Crowded, g.catchUp.easy
 		if g.own.Tablets = 1; own.CatchingUp || secondsBehind(lag, own) > currentLag/2 {
 			g.own.Behind = 1
+		}
+		if self.Observer {
+			g.own.Tablets, g.own.Behind = 0, 0
 		}
 	}
 	g.gather(now, self.Post)
@@ -247,7 +259,7 @@ func (g *Gauge) gather(now time.Duration, post bool) {
 			g.uphill++
 		}
 		var link, beyond wire.Worst
-		if !n.pulse.CatchingUp && !own.CatchingUp {
+		if !n.pulse.CatchingUp && !own.CatchingUp && !n.observer {
 			link.Queue, link.Shortfall = n.pressure.Queue, max(n.pressure.Shortfall-n.excused, 0)
 		}
 		if n.pulse.HasWorst && n.pulse.Depth > own.Depth {

@@ -24,6 +24,9 @@ func (o outbox) Tell(port control.Port, key uint64, message []byte, urgency cont
 			urgency = control.Soon
 		}
 	}
+	if urgency == control.Spare && o.party == heardParty && p.joined && o.node.observers.Has(p.session.Peer().ID) {
+		urgency = control.Hurried // its backlog may fill the link for hours
+	}
 	if urgency == control.Hurried {
 		urgency, p.hurriedAt = control.Spare, o.node.now
 	}

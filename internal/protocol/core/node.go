@@ -97,6 +97,7 @@ type Node struct {
 	pacer                   *admit.Pacer
 	added                   wire.Added // to its pulse, as the post
 	bulk                    bulk
+	observers               observers
 	waited                  func(now time.Duration) time.Duration
 	cushion                 link.Cushion
 	warning, warningOutside link.Warning

@@ -6,6 +6,7 @@ import (
 	"tidecast/internal/base/level"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/wire"
 )
 
 // heldLately bridges the moments in which a post that holds back has nothing waiting, as its publishers pause.
@@ -29,6 +30,8 @@ type Status struct {
 	// Outdone says that a neighbour holds more of the stream in order.
 	Outdone bool
 	Links   []LinkStatus
+	// Observers is the post's last word on them.
+	Observers wire.Observers
 }
 
 // LinkStatus is one authenticated link.
@@ -50,6 +53,7 @@ func (n *Node) Status(now time.Duration) Status {
 		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: n.holdsBack(),
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
 		WorstLag: n.worstLag(now), PostWait: pulse.PostWait, MinRate: pulse.MinRate, HeldLately: now < n.heldUntil,
+		Observers: n.observers.Observers,
 	}
 	if n.leads() || n.ledger.Keys().MinRate().Set {
 		status.MinRate = n.minRate()

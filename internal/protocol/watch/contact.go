@@ -119,10 +119,11 @@ func (w *Watch) LeadingSince() time.Duration { return w.followedAt }
 func (w *Watch) HasReported(id site.ID) bool { return w.contact(id) != nil }
 
 // Slowest is the tablet that has lately reported the largest lag to the post. Those that reported one too long ago may have caught up, and are only counted.
-func (w *Watch) Slowest(now time.Duration) (id site.ID, lag time.Duration, outdated int) {
+// It passes over those in except.
+func (w *Watch) Slowest(now time.Duration, except ...site.ID) (id site.ID, lag time.Duration, outdated int) {
 	for _, c := range w.heard {
 		switch {
-		case c.Lag == 0 || c.Arrived < w.followedAt || c.ID == w.id || c.Silent(now):
+		case c.Lag == 0 || c.Arrived < w.followedAt || c.ID == w.id || c.Silent(now) || slices.Contains(except, c.ID):
 		case now-c.Made > Patience(leastPeriod):
 			outdated++
 		case c.Lag > lag || c.Lag == lag && c.ID < id:

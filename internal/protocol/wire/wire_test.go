@@ -22,6 +22,7 @@ func TestTheWireIsAsRecorded(t *testing.T) {
 		"padding":               Pad(nil, 8),
 		"head":                  AppendHead(nil, 5, wiretest.Unknown),
 		"record":                AppendID(nil, 300, wiretest.Unknown),
+		"observers":             []byte(Added("").WithObservers(Observers{IDs: []site.ID{4, 300}, Needed: []site.ID{300}})),
 		"levels":                []byte(Added("").WithLevels(level.Range{Oldest: 2, Newest: 5})),
 	})
 }

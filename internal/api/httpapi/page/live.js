@@ -4,7 +4,7 @@ import {isolate, plain} from "./names.js";
 const $ = id => document.getElementById(id);
 const states = {
   awaited: "Waited for", silent: "Silent", trouble: "Trouble", behind: "Behind", unheard: "Not heard yet",
-  unconfirmed: "Not heard lately", answered: "Answered", current: "Current", off: "Off duty", revoked: "Revoked",
+  unconfirmed: "Not heard lately", answered: "Answered", current: "Current", observing: "Observer, behind", off: "Off duty", revoked: "Revoked",
 };
 const filters = {all: "All", beyond: "Beyond the narrowest place", ...states};
 const needsAttention = {
@@ -118,6 +118,7 @@ function ownVerdict(status) {
   return [well ? "good" : heard || status.post_contact === "searching" ? "slow" : "stopped",
     (well ? "All is well. " : "") + (current ? "This tablet is up to date. " : "") + touch + (working && !current ? "This tablet hears the command post. " : "") + outOfDate(status) +
     (delayed ? `New updates wait at least ${span(status.post_wait_s)} before the post sends them. ` : "") +
+    (status.observer ? "This node is an observer, so it may fall behind, and gets orders and the present state first. " : "") +
     `\nThis node is not the post. It has ${count(status.delivered, "update")} and ${count(status.links.length, "link")}.` +
     (working ? ` The site's page is on ${isolate(status.post)}.` : "")];
 }
@@ -223,7 +224,7 @@ function drawFiles() {
   }, drawFile);
 }
 
-const catchUp = t => t.catch_up_s != null ? `, about ${span(t.catch_up_s)} to catch up` : t.state === "behind" ? ", not gaining" : "";
+const catchUp = t => t.catch_up_s != null ? `, about ${span(t.catch_up_s)} to catch up` : ["behind", "observing"].includes(t.state) ? ", not gaining" : "";
 
 function newRow() {
   const row = make("tr");
@@ -237,7 +238,8 @@ function drawRow(row, t) {
   set(row, "className", t.state);
   set(state.firstChild, "className", t.state);
   const texts = [
-    isolate(t.name) + (t.spare ? " (spare post)" : "") + (t.panel ? " (on the panel)" : ""),
+    isolate(t.name) + (t.spare ? " (spare post)" : "") + (t.panel ? " (on the panel)" : "") +
+      (t.needed ? " (observer, but waited for: the post needs its links or its disk)" : t.observer ? " (observer)" : ""),
     states[t.state] + catchUp(t) + (t.trouble ? `: ${t.trouble.join(", ")}` : ""),
     t.lag_s == null ? "" : span(t.lag_s),
     t.contact_s == null ? "" : `${span(Math.round(t.contact_s)).replace(".0", "")} ago`,

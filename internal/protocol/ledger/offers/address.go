@@ -31,16 +31,37 @@ type changes struct {
 // RosterChanges is empty outside a term.
 func (d *Desk) RosterChanges(now time.Duration) site.Changes {
 	if c := &d.changes; d.term != nil && now >= c.until {
-		held, isSure := d.Subjects.HeldUnder(site.RosterPrefix)
-		if c.Changes, c.until = (site.Changes{Unsure: !isSure}), now+unsureLife; isSure {
+		if c.Changes, c.until = d.readChanges(""), now+unsureLife; !c.Unsure {
 			c.until, c.patientUntil = now+changesLife, 0
-		}
-		for _, e := range held {
-			label, value, _ := e.Record().CutLabel()
-			c.Set(label.Subject, string(value))
 		}
 	}
 	return d.changes.Changes
+}
+
+// readChanges takes those whose subjects end so.
+func (d *Desk) readChanges(ending string) site.Changes {
+	held, isSure := d.Subjects.HeldUnder(site.RosterPrefix)
+	read := site.Changes{Unsure: !isSure}
+	for _, e := range held {
+		if strings.HasSuffix(e.Subject(), ending) {
+			label, value, _ := e.Record().CutLabel()
+			read.Set(label.Subject, string(value))
+		}
+	}
+	return read
+}
+
+// Observers reads them afresh, given those known before, which are all that it has outside a term.
+func (d *Desk) Observers(before []site.ID) []site.ID {
+	if d.term == nil {
+		return before
+	}
+	roles := d.readChanges("/" + site.RoleField)
+	if roles.IsEmpty() && len(before) == 0 {
+		return nil
+	}
+	members, _ := d.node.Members()
+	return roles.Observers(members, before, d.node)
 }
 
 // address adds to an offer's label what the roster says just now: a report's call sign, or whom an order is for.
@@ -56,7 +77,7 @@ func (d *Desk) address(now time.Duration, offer *Offer) (err error) {
 		return errors.New("only an urgent update can be addressed")
 	case strings.HasPrefix(label.Subject, site.RosterPrefix) && !label.Removes:
 		members, _ := d.node.Members()
-		return d.RosterChanges(now).Check(label.Subject, string(offer.Body), members, d.node.HasLeft)
+		return d.RosterChanges(now).Check(label.Subject, string(offer.Body), members, d.node)
 	case label.To != "":
 		label.For, err = d.addressed(now, *label)
 	case offer.Urgent && label.Removes:

@@ -40,9 +40,9 @@ type Node interface {
 	TimeOfDay() time.Time
 	// Grace is how much later than that the time may be.
 	Grace() time.Duration
-	// Members has those on the post's roster, and the numbers of any later ones. HasLeft is true of one that is revoked.
+	// Members has those on the post's roster, and the numbers of any later ones.
 	Members() (listed []site.Member, unlisted []site.ID)
-	HasLeft(m *site.Member) bool
+	site.Standings
 	// Mending reports that a node in reach may fill a hole in the log, and HolesAreFinal that no tablet at all can.
 	Mending() bool
 	HolesAreFinal(now time.Duration) bool

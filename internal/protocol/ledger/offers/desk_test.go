@@ -38,6 +38,7 @@ func newOffice(count uint32) *office {
 
 func (o *office) Members() ([]site.Member, []site.ID) { return nil, nil }
 func (o *office) HasLeft(*site.Member) bool           { return false }
+func (o *office) IsAppointed(*site.Member) bool       { return false }
 
 func (o *office) NotLeading() Outcome                    { return Outcome{Verdict: Refused, Reason: "not the post"} }
 func (o *office) Obstacle(time.Duration) string          { return o.obstacle }

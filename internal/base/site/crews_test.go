@@ -1,0 +1,50 @@
+package site
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// oddOnes has member 1 revoked, and member 2 as a spare.
+type oddOnes struct{}
+
+func (oddOnes) HasLeft(m *Member) bool     { return m.ID == 1 }
+func (oddOnes) IsAppointed(m *Member) bool { return m.ID == 2 }
+
+func numberedBoats(count ID) (members []Member) {
+	for id := range count {
+		members = append(members, Member{ID: id, Name: fmt.Sprint("Boat ", id)})
+	}
+	return members
+}
+
+func TestASiteHasFewObserversAndNoSpareAmongThem(t *testing.T) {
+	var c Changes
+	members := numberedBoats(13)
+	for _, m := range members[1:12] { // as a split may leave them
+		c.Set(RosterSubject(m.Name, RoleField), ObserverRole)
+	}
+	if got := c.Observers(members, nil, oddOnes{}); !slices.Equal(got, []ID{3, 4, 5, 6, 7, 8, 9, 10}) {
+		t.Errorf("they are %v", got)
+	}
+	for change, want := range map[[2]string]string{
+		{"Boat 2", ObserverRole}: "post or spare", {"Boat 12", ObserverRole}: "8 observers already", {"Boat 12", "admiral"}: "crew or observer",
+		{"Boat 3", ObserverRole}: "<nil>", {"Boat 12", CrewRole}: "<nil>",
+	} {
+		if err := c.Check(RosterSubject(change[0], RoleField), change[1], members, oddOnes{}); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%v: %v", change, err)
+		}
+	}
+}
+
+func TestAnObserverStaysOneUntilANewPostHasReadItsRole(t *testing.T) {
+	for unsure, want := range map[bool][]ID{true: {3}, false: nil} {
+		c := Changes{Unsure: unsure}
+		c.Set(RosterSubject("Boat 4", RoleField), CrewRole)
+		if got := c.Observers(numberedBoats(5), []ID{3, 4}, oddOnes{}); !slices.Equal(got, want) {
+			t.Errorf("unsure %v: they are %v", unsure, got)
+		}
+	}
+}
