@@ -10,7 +10,7 @@ import (
 
 // Update is one delivery.
 //
-// Fields: Cursor, Name, Body, Label, Sender, Sent, CallSign, MayRepeat, Passed, Recovered, Superseded, Unjudged, Again, Origin, Urgent, Time, Part, Signed, ForOthers.
+// Fields: Cursor, Name, Body, Label, Sender, Sent, CallSign, MayRepeat, Passed, Recovered, Superseded, Unjudged, Again, Origin, Urgent, Time, Part, Signed, ForOthers, ToUnsure.
 //
 // Methods: Attributed, Place, Replaces.
 // See [tidecast/internal/node.Update] for what each means.

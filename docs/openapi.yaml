@@ -647,6 +647,7 @@ components:
         may_repeat: {type: boolean, description: "It may have come before, in a part of the log that the post lacked."}
         to: {type: array, items: {type: string}, description: "The call signs and teams that an order is addressed to, as its publisher gave them."}
         call_sign: {type: string, description: "What the report's sender was called when the post took it, if not by its name."}
+        to_unsure: {type: boolean, description: "The post could not tell whom `to` means, so the order has gone to every crew."}
         for_others: {type: boolean, description: "It is an order, or its cancellation, and this node is not among those that it is for. Raise no alarm."}
         signed: {type: boolean, description: "It is an urgent report, and this node has checked its sender's own signature on it."}
         passed: {type: boolean, description: "It is a report that may have passed an earlier one of its sender's, or been passed by a later. Its stamp gives its place."}
@@ -923,6 +924,7 @@ components:
         asked_s: {type: number, description: For how long this post has been asking.}
         gathering: {type: boolean, description: Some tablets may not have had time to answer or may have answered an earlier post.}
         to: {type: array, items: {type: string}, description: The call signs and teams that it is addressed to.}
+        to_unsure: {type: boolean, description: "The post could not tell whom they mean, so every tablet is listed."}
         first_post: {type: string, enum: [acknowledged, received, missing], description: "The list that has the site's first post, while another node is the post."}
         counts: {$ref: "#/components/schemas/OrderCounts"}
     Call:
@@ -960,6 +962,7 @@ components:
         asked_s: {type: number, description: For how long this post has been asking.}
         gathering: {type: boolean, description: Some tablets may not have had time to answer or may have answered an earlier post.}
         to: {type: array, items: {type: string}, description: The call signs and teams that it is addressed to.}
+        to_unsure: {type: boolean, description: "The post could not tell whom they mean, so every tablet is listed."}
         first_post: {type: string, enum: [acknowledged, received, missing], description: "The list that has the site's first post, while another node is the post."}
         counts: {$ref: "#/components/schemas/OrderCounts"}
         off_duty: {type: array, items: {type: string}, description: "Those that are, and have not acknowledged an order to all."}

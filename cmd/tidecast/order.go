@@ -97,6 +97,9 @@ func printReceipts(cmd *cobra.Command, r tidecast.Receipts) error {
 	if err := out.flush(); err != nil {
 		return err
 	}
+	if r.ToUnsure {
+		notice(cmd, "the post could not tell whom the order is for, so it went to every crew, and all are listed")
+	}
 	if r.Gathering {
 		notice(cmd, "this post began to ask %.0f s ago, and more receipts may be on their way", r.Asked)
 	}

@@ -29,12 +29,15 @@ func printer(cmd *cobra.Command, out *output, asJSON bool) func([]tidecast.Updat
 			case u.Part:
 				out.addUpdate(nil, u.Cursor)
 				continue
-			case u.Recovered || u.Removes:
+			case u.Recovered || u.Removes || u.ToUnsure:
 				if err := out.flush(); err != nil {
 					return err
 				}
 				if u.Recovered {
 					notice(cmd, "%s", describeRecovered(u))
+				}
+				if u.ToUnsure {
+					notice(cmd, "order %d may be for other crews: the post could not tell whom its names mean", u.Cursor.Seq)
 				}
 				if u.Removes {
 					notice(cmd, "the subject %q is removed", u.Subject)

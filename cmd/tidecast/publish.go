@@ -118,7 +118,10 @@ func (p *publishing) run(cmd *cobra.Command, nodes client.Nodes, args []string) 
 			if a.Verdict == tidecast.Accepted {
 				p.accepted.Add(1)
 				unconfirmed = unconfirmed && !a.Repeat
-				out.addNumber(a.Cursor.Seq)
+				if out.addNumber(a.Cursor.Seq); a.Reason != "" && a.Reason != trouble {
+					trouble = a.Reason
+					notice(cmd, "update %d is published, but %s", a.Cursor.Seq, trouble)
+				}
 				return
 			}
 			if a.Verdict == tidecast.Unknown {

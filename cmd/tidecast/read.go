@@ -168,6 +168,7 @@ func marksOf(u tidecast.Update, stranded bool) string {
 	mark(u.Again, "again")
 	mark(u.MayRepeat, "may_repeat")
 	mark(u.Passed, "passed")
+	mark(u.ToUnsure, "to_unsure")
 	mark(stranded, "stranded")
 	return cmp.Or(strings.Join(marks, ","), "-")
 }

@@ -11,6 +11,7 @@
  * @property {boolean} [urgent]
  * @property {string[]} [to] the call signs and teams that an order is addressed to
  * @property {boolean} [for_others] this tablet is not among them, so raise no alarm
+ * @property {boolean} [to_unsure] the post could not tell whom they mean, so it may be for others
  * @property {boolean} [recovered] it was on a stranded branch, so it may be older than updates that came before it
  * @property {string} [origin] where a recovered update first stood
  *

@@ -30,6 +30,8 @@ type Order struct {
 	Sender string `json:"sender,omitzero"`
 	// To is its address, if it has one.
 	To Address `json:"to,omitzero"`
+	// ToUnsure says that the post could not tell whom that means. The lists then have every tablet, whether or not the order is for it.
+	ToUnsure bool `json:"to_unsure,omitzero"`
 	// Asked is for how many seconds this post has been asking. In the first few, receipts are still on their way.
 	Asked float64 `json:"asked_s"`
 	// Gathering says that the lists are not complete yet: some tablets may not have had time to answer, or may have answered an earlier post.
@@ -156,7 +158,7 @@ func (n *Node) receiptsOf(roll rollcall.Roll, changes site.Changes) Receipts {
 	}
 	r := Receipts{Acknowledged: names[rollcall.Acknowledged], Received: names[rollcall.Received], Missing: names[rollcall.Missing], OffDuty: offDuty}
 	r.Order = Order{
-		Seq: roll.Cursor.Seq, Cursor: Cursor(roll.Cursor), Time: roll.Time.UTC(), Text: printableLine(roll.Body), Sender: roll.Label.Sender, To: roll.Label.To, FirstPost: firstPost,
+		Seq: roll.Cursor.Seq, Cursor: Cursor(roll.Cursor), Time: roll.Time.UTC(), Text: printableLine(roll.Body), Sender: roll.Label.Sender, To: roll.Label.To, ToUnsure: roll.Label.IsForUnknown(), FirstPost: firstPost,
 		Asked: (n.now() - roll.AskedAt).Round(time.Second / 10).Seconds(), Gathering: roll.Gathering, Counts: OrderCounts{len(r.Acknowledged), len(r.Received), len(r.Missing), len(offDuty)},
 	}
 	return r

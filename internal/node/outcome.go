@@ -28,7 +28,7 @@ type Outcome struct {
 	Cursor Cursor
 	// Waited is how long the post held the update before taking it in.
 	Waited time.Duration
-	// Reason says why the update was not accepted, or why it has lost its label.
+	// Reason says why the update was not accepted, or why it has lost its label, or that an addressed order has gone to everybody.
 	Reason string
 	// RetryAfter is how long to wait before another attempt, or zero where none can help.
 	RetryAfter time.Duration

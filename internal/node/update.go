@@ -48,6 +48,8 @@ type Update struct {
 	Signed bool
 	// ForOthers says that it is an order, or an order's cancellation, and that this node is not among those whom it is for. It should raise no alarm here.
 	ForOthers bool
+	// ToUnsure says that the post could not tell whom To means. The order has gone to every crew, and may not be for this one.
+	ToUnsure bool
 }
 
 // Name names an update for good. As text it is 32 hexadecimal digits.
@@ -59,7 +61,7 @@ func UpdateOf(u ledger.Update) Update {
 	if u.Bulk {
 		u.Body = []byte{}
 	}
-	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Label.CallSign, u.Label.MayRepeat, u.Label.Passed, u.Recovered, u.Superseded, u.Unjudged, u.Again, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk, false, false}
+	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Label.CallSign, u.Label.MayRepeat, u.Label.Passed, u.Recovered, u.Superseded, u.Unjudged, u.Again, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk, false, false, u.Label.IsForUnknown()}
 }
 
 // updateFor is UpdateOf for this node's own readers.

@@ -36,6 +36,7 @@ type Update struct {
 	Signed     bool             `json:"signed,omitzero"`
 	To         tidecast.Address `json:"to,omitzero"`
 	ForOthers  bool             `json:"for_others,omitzero"`
+	ToUnsure   bool             `json:"to_unsure,omitzero"`
 }
 
 // NewUpdate prepares an update for the wire.
@@ -43,7 +44,7 @@ func NewUpdate(u tidecast.Update) Update {
 	update := Update{Seq: u.Cursor.Seq, Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time.UTC(), Part: u.Part, Stamp: u.Stamp, Signed: u.Signed}
 	update.Subject, update.Removed, update.Expires, update.Sender, update.Sent = u.Subject, u.Removes, u.Expires.Seconds(), u.Sender, u.Sent.UTC()
 	update.Name, update.Superseded, update.Unjudged, update.Again, update.MayRepeat, update.Passed = u.Name, u.Superseded, u.Unjudged, u.Again, u.MayRepeat, u.Passed
-	if update.To, update.ForOthers, update.CallSign = u.To, u.ForOthers, u.CallSign; utf8.Valid(u.Body) {
+	if update.To, update.ForOthers, update.ToUnsure, update.CallSign = u.To, u.ForOthers, u.ToUnsure, u.CallSign; utf8.Valid(u.Body) {
 		update.Text = new(string(u.Body))
 	} else {
 		update.Base64 = u.Body
@@ -55,7 +56,7 @@ func NewUpdate(u tidecast.Update) Update {
 func (u Update) Native() tidecast.Update {
 	update := tidecast.Update{
 		Cursor: u.Cursor, Body: u.Base64, Sender: u.Sender, CallSign: u.CallSign, Sent: u.Sent, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time, Part: u.Part,
-		Name: u.Name, Superseded: u.Superseded, Unjudged: u.Unjudged, Again: u.Again, MayRepeat: u.MayRepeat, Passed: u.Passed, Signed: u.Signed, ForOthers: u.ForOthers,
+		Name: u.Name, Superseded: u.Superseded, Unjudged: u.Unjudged, Again: u.Again, MayRepeat: u.MayRepeat, Passed: u.Passed, Signed: u.Signed, ForOthers: u.ForOthers, ToUnsure: u.ToUnsure,
 		Label: tidecast.Label{Subject: u.Subject, Removes: u.Removed, Stamp: u.Stamp, To: u.To, Expires: time.Duration(math.Round(u.Expires*1000)) * time.Millisecond},
 	}
 	if u.Text != nil {

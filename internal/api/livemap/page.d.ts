@@ -155,6 +155,7 @@ declare global {
     seq: number;
     counts: {acknowledged: number, received: number, missing: number, off_duty?: number};
     gathering?: boolean;
+    to_unsure?: boolean;
     first_post?: "acknowledged" | "received" | "missing";
     received?: string[];
     missing?: string[];

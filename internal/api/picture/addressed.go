@@ -87,6 +87,8 @@ func (p *Picture) linkAddressed(message *Word) {
 func Addressed(w *Word, words string) string {
 	if w.Label.To == "" {
 		return words
+	} else if w.ToUnsure {
+		return "To " + w.Label.To.String() + " (MAYBE NOT YOU: the post could not tell who that is, and sent it to all): " + words
 	}
 	return "To " + w.Label.To.String() + ": " + words
 }

@@ -45,6 +45,9 @@ func (a *Address) UnmarshalJSON(text []byte) error {
 	return err
 }
 
+// IsForUnknown is true of a logged order whose post could not tell whom its address means, and so has left it to everybody.
+func (l Label) IsForUnknown() bool { return l.To != "" && l.For == "" }
+
 // Members is the numbers of those whom an order is for. The empty set stands for everybody.
 // It has a bit for each number, and in place of a run of zero bytes, one of them and their count.
 type Members string

@@ -52,7 +52,7 @@ type Label struct {
 	Name                        Name
 	Superseded, Unjudged, Again bool
 	// These are only in a framed delivery, where they are the node's own word.
-	Signed, ForOthers bool
+	Signed, ForOthers, ToUnsure bool
 }
 
 // A label is a list of tagged fields. A reader passes over any tag that it does not know.
@@ -84,6 +84,7 @@ const (
 	tagFor
 	tagForOthers
 	tagCallSign
+	tagToUnsure
 )
 
 // Life is how long after the update's time its subject goes, or 0 for never.
@@ -135,6 +136,7 @@ func (r Record) WithLabel(l Label) (Record, error) {
 	add(l.To != "", tagTo, []byte(l.To))
 	add(l.For != "", tagFor, []byte(l.For))
 	add(l.ForOthers, tagForOthers, nil)
+	add(l.ToUnsure, tagToUnsure, nil)
 	add(l.CallSign != "", tagCallSign, []byte(l.CallSign))
 	if len(all) == 0 {
 		return r, nil
@@ -295,6 +297,8 @@ func (l *Label) read(tag uint64, value *fields) {
 		l.CallSign = string(value.rest)
 	case tagForOthers:
 		l.ForOthers = true
+	case tagToUnsure:
+		l.ToUnsure = true
 	case tagProof:
 		l.Proof = string(value.rest)
 	case tagAgain:

@@ -304,7 +304,7 @@ async function refreshOrders() {
   fill($("orders"), sent, () => make("button"), (button, order) => {
     const {counts: {missing, received, acknowledged}, gathering} = order === shown() ? receipts : order;
     set(button, "textContent", `Order ${order.seq}${order.time ? `, ${new Date(order.time).toLocaleTimeString()}` : ""}` +
-      `${order.to ? `, to ${listed(order.to)}` : ""}${order.text ? `: ${isolate(order.text)}` : ""}\n` +
+      `${order.to ? `, to ${listed(order.to)}` : ""}${order.to_unsure ? " (all crews are listed: the post could not tell who that is)" : ""}${order.text ? `: ${isolate(order.text)}` : ""}\n` +
       `${whole(missing)} missing, ${whole(received)} only received, ${whole(acknowledged)} acknowledged${gathering ? ", still asking" : ""}`);
     button.value = order === sent[0] ? "" : order.cursor;
     button.ariaPressed = order === shown();

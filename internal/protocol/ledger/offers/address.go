@@ -20,6 +20,14 @@ const (
 
 var errChangesUnread = errors.New("the post is reading the crews' call signs and teams")
 
+// remarkOn tells a publisher that its addressed order has gone to everybody. It is empty for any other update.
+func remarkOn(r packet.Record) string {
+	if label, _, _ := r.CutLabel(); label.IsForUnknown() {
+		return "it has gone to EVERY crew: the post cannot read all of the call signs and teams, so it could not check the names or tell whom they mean"
+	}
+	return ""
+}
+
 // changes is what the state says of the roster.
 type changes struct {
 	site.Changes

@@ -22,13 +22,3 @@ func TestAnOrderIsForEverybodyOnceItHasWaitedInVainForTheTeams(t *testing.T) {
 		t.Errorf("it is for %q, %v", order.Label.For, err)
 	}
 }
-
-func TestAPostThatCannotReadTheTeamsAlarmsNoOtherCrew(t *testing.T) {
-	o := newOffice(1)
-	o.Subjects = unreadTable{}
-	order := Offer{Urgent: true, Label: packet.Label{To: packet.To("North")}}
-	_ = o.address(0, &order) // which starts its wait
-	if o.address(changesPatience, &order) == nil && order.Label.For == "" {
-		t.Skip("it alarms everybody: see journal/bugs/unread-state-alarms-every-crew.md")
-	}
-}

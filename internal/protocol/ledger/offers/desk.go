@@ -123,7 +123,7 @@ type ticket struct {
 	resumes            bool   // see Offer
 	skips              bool   // the post does not have its publisher's update before
 	repeat             bool   // of an update that another offer brought
-	unlabelled         string // why it has lost its label
+	remark             string // for its publisher, once it is accepted
 	hurried            bool   // a part that a rescue waits for
 	isTry              bool   // of a report that has a stamp or a subject
 	isStamped          bool
@@ -251,6 +251,7 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 		if t.skips {
 			d.skipping = append(d.skipping, t)
 		}
+		t.remark = cmp.Or(t.remark, remarkOn(t.Record))
 		d.repaid(now, t)
 		d.enqueue(t, d.node.Holds())
 		return true
@@ -325,7 +326,7 @@ func (d *Desk) Accept(now time.Duration, accepted quorum.Position) {
 func (d *Desk) accept(now time.Duration, t *ticket) {
 	seq := cmp.Or(t.firstSeq, t.seq)
 	cursor := lineage.Cursor{Site: d.site, Term: d.term.AtUpdate(seq).ID(), Seq: seq}
-	t.done(now, Outcome{Verdict: Accepted, Cursor: cursor, Waited: t.takenAt - t.offeredAt, Repeat: t.repeat, Reason: t.unlabelled})
+	t.done(now, Outcome{Verdict: Accepted, Cursor: cursor, Waited: t.takenAt - t.offeredAt, Repeat: t.repeat, Reason: t.remark})
 }
 
 // Expire answers the offers that have waited too long, given how long acceptance and packing have stood still.

@@ -176,7 +176,13 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket, alike, shared bool) boo
 		return true
 	}
 	var s repeat.Standing
-	t.seq, s = d.history.Find(now, t.Record, t.repeats)
+	t.seq, s = d.history.Find(now, t.Record, func(found packet.Record) bool {
+		isFirst := t.repeats(found)
+		if isFirst {
+			t.remark = remarkOn(found)
+		}
+		return isFirst
+	})
 	rival := d.byName.find(t.name(), func(other *ticket) bool { return alike || !other.Recovered }) != nil
 	switch {
 	case s == repeat.Unindexed:

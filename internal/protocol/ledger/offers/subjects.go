@@ -79,7 +79,7 @@ func (d *Desk) refuseSubject(now time.Duration, t *ticket, offer Offer) bool {
 	case full == nil:
 		return false
 	case offer.MayLoseLabel || t.isTry:
-		t.Labelled, t.Body, t.unlabelled = false, offer.Body, full.Error()
+		t.Labelled, t.Body, t.remark = false, offer.Body, full.Error()
 		t.Record, _ = t.WithLabel(offer.Label.WithoutSubject()) // which is never too long
 		return false
 	default:
