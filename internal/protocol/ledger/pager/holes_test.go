@@ -49,6 +49,32 @@ func TestEveryMendReachesTheTabletsOfAQuietSite(t *testing.T) {
 	}
 }
 
+func TestAHoleThatIsFilledBitByBitCostsOneMend(t *testing.T) {
+	for _, stays := range []bool{false, true} {
+		s, lost := newSite(t), map[uint64]bool{}
+		s.feed(100, 100, 900)
+		for n := range uint64(20) {
+			lost[n] = true
+		}
+		s.restartWithout(lost)
+		s.fill(1200)
+		s.idle(time.Minute)
+		tablet, before := s.newNode(), len(s.log)
+		tablet.read()
+		for n := range uint64(20) {
+			lost[n] = stays && n == 19
+			s.idle(3 * time.Second)
+		}
+		s.idle(time.Minute)
+		if pages := s.pagePackets(before); pages > 250 {
+			t.Errorf("the post has made %d packets of pages", pages)
+		}
+		if partial := tablet.read(); partial != stays || len(tablet.values) < 99 {
+			t.Errorf("a tablet has %d values, and is partial: %t", len(tablet.values), partial)
+		}
+	}
+}
+
 func (s *site) expectRest() {
 	s.idle(time.Minute)
 	before := len(s.log)

@@ -26,6 +26,8 @@ const (
 	mostPackets = packet.BlockSize - 2
 	// reviewGap is how often a pager with a table looks at it, and the least time between packets that only tell the time.
 	reviewGap = time.Second
+	// A table that is still partial is swept only once nothing has been mended for mendQuiet. A sweep for each piece would crowd out the rest of the hole.
+	mendQuiet = 10 * time.Second
 )
 
 // Queue is the updates that wait for packets.
@@ -54,7 +56,10 @@ type Pager struct {
 	published uint64        // one more than the last in which any update ends
 	madeAt    time.Duration // of the last packet
 	tickDue   bool
-	mends     int // the keeper's, when it was last exact
+	mends     int // the keeper's, when a sweep was last called for
+	// seenMends is its count since mendedAt.
+	seenMends int
+	mendedAt  time.Duration
 
 	page  *page  // or nil
 	after string // where the next one starts
@@ -106,7 +111,10 @@ func (p *Pager) Review(now time.Duration) (due time.Duration) {
 	if p.ahead.forgetBefore(k.At); paused {
 		return now + time.Millisecond
 	}
-	if k.Exact() && p.mends != k.Mends { // tablets that had the earlier pages keep to them until the end of a whole sweep of others
+	if p.seenMends != k.Mends {
+		p.seenMends, p.mendedAt = k.Mends, now
+	}
+	if k.Exact() && p.mends != k.Mends && (!k.Partial() || now >= p.mendedAt+mendQuiet) { // tablets that had the earlier pages keep to them until the end of a whole sweep of others
 		p.mends, p.sweep.mended = k.Mends, position{lap: p.sweep.next.lap + 2}
 	}
 	if p.isEmpty() {
