@@ -10,4 +10,4 @@
 **Cause.** The post ordered two updates of one publisher by their counters, and took two with one counter for a retry. That holds only if both sides numbered the same input.
 
 **Fix.** A key under which the history has two contents for one counter is *reused*, and its updates are then ordered as two publishers' would be (`ledger/repeat/reused.go`). The post that recovers them learns it from the search that it makes anyway.
-A first try stopped there, and a later post then put the old value back. So each post also looks once in its log, when a key first meets itself from another side. [One edge is left](reused-key-beside-a-hole.md).
+A first try stopped there, and a later post then put the old value back. So each post also looks in its log when a key meets itself from another side. [Its edges](reused-key-beside-a-hole.md) were mended later.

@@ -316,16 +316,22 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, heard rescue.Hea
 	// A publisher that is retrying its way up to this update brings it itself, in order and as a new one.
 	owed, told := d.turnedAway[record.Publisher]
 	retrying := told && owed.counter <= record.Counter && now-owed.at < maxWait
-	if hasSubject && (!d.readEvents(now, t) || !d.echoes.events.CheckKey(now, record)) {
-		return rescue.Busy
+	key := repeat.Absent
+	if hasSubject {
+		if !d.readEvents(now, t) {
+			return rescue.Busy
+		}
+		key = d.echoes.events.CheckKey(now, record)
 	}
 	seq, s := d.history.FindUpdate(now, record)
 	switch {
+	case key == repeat.Unindexed:
+		return rescue.Busy
 	case s == repeat.Present:
 		if t.Unnumbered = d.echoes.events.Repeats(record) || d.lacksItsName(now, record); !t.Unnumbered { // news is logged, for later posts
 			return rescue.Taken
 		}
-	case (s == repeat.Unreadable || s == repeat.Untraced) && !d.node.HolesAreFinal(now), hasSubject && d.awaitsHole(now, t):
+	case (s == repeat.Unreadable || s == repeat.Untraced || key == repeat.Unreadable) && !d.node.HolesAreFinal(now), hasSubject && d.awaitsHole(now, t):
 		return rescue.InHole
 	case s == repeat.Unindexed || d.couldPass(t) || retrying && d.retries.lasts(now) || !d.judgeEcho(now, t):
 		return rescue.Busy

@@ -26,6 +26,8 @@ func (d *Desk) awaitsHole(now time.Duration, t *ticket) bool {
 	end, hasRival := events.HoleFor(t.Record)
 	if end == 0 {
 		return false
+	} else if !t.isStamped && !d.node.HolesAreFinal(now) && events.HidesKey(now, t.Record) {
+		return true
 	}
 	label, _, _ := t.CutLabel()
 	if holder, known := d.Subjects.Holder(label.Subject, end); known {
@@ -36,7 +38,7 @@ func (d *Desk) awaitsHole(now time.Duration, t *ticket) bool {
 		return false
 	}
 	t.Unjudged = true
-	return hasRival || d.node.Mending()
+	return hasRival || d.node.Mending() || !t.isStamped && events.IsReused(t.Publisher) // a table would go by its counters
 }
 
 // Restate queues a second copy of each update that has proved later than the retry which replaced it. It reports that none is left to queue or to pack.

@@ -33,6 +33,8 @@ type Events struct {
 	rereadAt       time.Duration
 	// heldAtMiss is how many packets the log had up to the end of missed, when that was last read.
 	heldAtMiss uint64
+	// readableTo has the counter of a key up to which missed is known to hide none.
+	readableTo map[packet.Publisher]uint64
 	// It has looked for rescues back to packet looked, which has lookedAfter updates before it.
 	looked, lookedAfter uint64
 	// By a hash of the subject, these have its last updates, and the latest event that readers get.
@@ -45,7 +47,7 @@ type Events struct {
 // Events is for the post, which must Add each update that it numbers from now on.
 func (x *Indexer) Events(timeOfDay func() time.Time) *Events {
 	end := x.unreleased().To
-	return &Events{x: x, timeOfDay: timeOfDay, from: end, looked: end, lookedAfter: math.MaxUint64, subjects: map[uint64]contest{}, latest: map[uint64]version{}}
+	return &Events{x: x, timeOfDay: timeOfDay, from: end, looked: end, lookedAfter: math.MaxUint64, subjects: map[uint64]contest{}, latest: map[uint64]version{}, readableTo: map[packet.Publisher]uint64{}}
 }
 
 // nameOf stands in the index for a publisher, whose one update has packets in the place of blocks.
@@ -138,7 +140,9 @@ func (e *Events) readOn(now time.Duration) bool {
 	for cost := 0; len(e.unread) > 0 && cost < eventStep; cost += packetCost {
 		n, end := e.unread[0].From, e.unread[0].From+1
 		whole := e.x.readLabelled(n, func(found packet.Record, p packet.Packet, seq uint64) {
+			searched := x.Searched
 			e.CheckKey(now, found) // if the index cannot say yet, the next of that key asks again
+			cost += int(x.Searched-searched) * packetCost
 			e.Add(found, n, p.Term, seq)
 			subject, _ := SubjectOf(found)
 			cost += 1<<(2*e.subjects[subject].widenings) + len(found.Body)/packet.Capacity
@@ -159,6 +163,7 @@ func (e *Events) readOn(now time.Duration) bool {
 
 func (e *Events) miss(packets store.Span) {
 	wasMended := e.isMended()
+	clear(e.readableTo)
 	if e.missed.Add(packets); !wasMended {
 		e.heldAtMiss = e.x.node.Log.CountWithin(0, e.missed.End())
 	}

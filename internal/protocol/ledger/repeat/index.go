@@ -132,7 +132,7 @@ func (x *Index) stored(key uint64) ([]entry, error) {
 	return entries, nil
 }
 
-func putWithin[V any](cache map[uint64]V, most int, key uint64, value V) {
+func putWithin[K comparable, V any](cache map[K]V, most int, key K, value V) {
 	if len(cache) >= most {
 		clear(cache)
 	}

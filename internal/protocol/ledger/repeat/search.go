@@ -35,7 +35,7 @@ const (
 func (x *Indexer) FindUpdate(now time.Duration, r packet.Record) (seq uint64, s Standing) {
 	// A new update that is Different is refused, so it never stands beside the other.
 	if seq, s = x.Find(now, r, r.SameButForLabel); (s == Outdone || s == Different && r.Recovered) && !r.IsAttempt() {
-		x.noteReuse(r.Publisher, true)
+		x.noteReuse(r.Publisher)
 	}
 	return seq, s
 }
