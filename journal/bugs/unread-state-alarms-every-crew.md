@@ -1,5 +1,5 @@
 # A post that cannot read its state sounds an addressed order on every tablet, marked `to_unsure`
-- State: open
+- State: no fix possible
 - Kind: wrong
 - Case: a hole in the post's log that lasts over 2 s, and an order with `--to`
 - Found by: the builder of addressed orders (a model)
@@ -14,6 +14,8 @@ The post and the tablet see the same in both. Run 1 owes the tablet an order to 
 The map and ATAK say "MAYBE NOT YOU" beside the names, and the dispatcher's count says that it has every crew.
 
 **What the proof does not cover.** A tablet may have read that stretch and shed it, and so know its own changes. It is told "maybe" too, which is true of what the post knew.
+
+**A second reader upholds this** (a model), only for what the proof covers. For the rest, that reader agrees that what is said is true.
 
 | Option | Why not, or why |
 | --- | --- |
