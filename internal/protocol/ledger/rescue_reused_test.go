@@ -6,6 +6,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 // meetLoser brings the winning post, and only it, in reach of the losing side.
@@ -30,6 +31,7 @@ func (s *story) fillAt(post int, publisher byte) {
 }
 
 func TestCountersDoNotOrderAKeyWhoseOtherInputAHoleHides(t *testing.T) {
+	longtest.Only(t)
 	for variant := range 4 {
 		isReused, isInTable := variant&1 != 0, variant&2 != 0
 		s, _ := twoPosts(t)
@@ -64,6 +66,7 @@ func TestCountersDoNotOrderAKeyWhoseOtherInputAHoleHides(t *testing.T) {
 }
 
 func TestALaterPostNoticesAKeyWhoseInputsBeginAlike(t *testing.T) {
+	longtest.Only(t)
 	for _, isHidden := range []bool{false, true} {
 		s, _ := twoPosts(t)
 		s.takeOver(6)
