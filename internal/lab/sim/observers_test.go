@@ -97,3 +97,12 @@ func TestAnObserverThatIsFarBehindHearsTheCrewsWhileThePostIsDown(t *testing.T) 
 		t.Fatal(result.Summary(), err)
 	}
 }
+
+func TestATabletBehindAnObserverIsAsPromptAsBehindAnyRelay(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, "nodes: 6, observers: [4], links: ["+boatsAt200+", [0,4,40], [4,5,400]], duration: 85s, load: [{pps: max}]", Options{StandIn: true})
+	if p99 := keepsPromises(t, run, 3000).Settled.P99S; p99 > 1.5 {
+		t.Errorf("the p99 delay is %v s", p99)
+	}
+}
