@@ -84,7 +84,7 @@ func (e *enrolment) teamSizes(names []string) string {
 	sizes := map[string]int{}
 	for _, name := range names {
 		for _, team := range (site.Member{Teams: e.teams[name]}).TeamNames() {
-			if sizes[site.NameKey(team)]++; sizes[site.NameKey(team)] == 1 {
+			if sizes[site.AddressKey(team)]++; sizes[site.AddressKey(team)] == 1 {
 				teams = append(teams, team)
 			}
 		}
@@ -93,7 +93,7 @@ func (e *enrolment) teamSizes(names []string) string {
 		}
 	}
 	for i, team := range teams {
-		teams[i] = fmt.Sprintf("%s (%d)", team, sizes[site.NameKey(team)])
+		teams[i] = fmt.Sprintf("%s (%d)", team, sizes[site.AddressKey(team)])
 	}
 	if len(teams) == 0 {
 		return ""

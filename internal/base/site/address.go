@@ -3,8 +3,11 @@ package site
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/width"
 )
 
 // MaxTeams is the most bytes that the names of one member's teams take.
@@ -38,6 +41,13 @@ func (m Member) TeamNames() []string {
 	return strings.Split(m.Teams, teamGap)
 }
 
+var wholeNumber = regexp.MustCompile(`^(\d+)\.0+$`)
+
+// AddressKey is NameKey, and is also the same for a team's number as a spreadsheet may save it, or as a Japanese keyboard types it.
+func AddressKey(name string) string {
+	return NameKey(wholeNumber.ReplaceAllString(width.Fold.String(name), "$1"))
+}
+
 // Addressed returns the members that have any of some names as their call sign or team. A name that is nobody's call sign may be the one that a member was enrolled under.
 // It passes over those that have left.
 // A name that means nobody is an error, since somebody would wait for an order that was never sent to them.
@@ -45,7 +55,7 @@ func Addressed(names []string, members []Crew, hasLeft func(*Member) bool) (ids 
 	known, meant := map[string]string{}, map[string][]ID{}
 	isTeam := map[string]bool{}
 	add := func(m *Member, name string, asTeam bool) {
-		key := NameKey(name)
+		key := AddressKey(name)
 		if known[key], isTeam[key] = name, isTeam[key] || asTeam; !hasLeft(m) {
 			meant[key] = append(meant[key], m.ID)
 		}
@@ -54,7 +64,7 @@ func Addressed(names []string, members []Crew, hasLeft func(*Member) bool) (ids 
 		add(&m.Member, m.CallSign, false)
 	}
 	for _, m := range members {
-		if m.CallSign != m.Name && len(meant[NameKey(m.Name)]) == 0 {
+		if m.CallSign != m.Name && len(meant[AddressKey(m.Name)]) == 0 {
 			add(&m.Member, m.Name, false)
 		}
 	}
@@ -64,7 +74,7 @@ func Addressed(names []string, members []Crew, hasLeft func(*Member) bool) (ids 
 		}
 	}
 	for _, name := range names {
-		switch key := NameKey(name); {
+		switch key := AddressKey(name); {
 		case len(meant[key]) > 0:
 			ids, anyTeam = append(ids, meant[key]...), anyTeam || isTeam[key]
 		case isTeam[key]:
