@@ -46,6 +46,22 @@ A second reader (a model) upheld that the simulator's check skips a cancellation
 
 For 6,000 tablets that all report, the overview was 2 MB each time. Asking less often would have left the verdict 40 s old. The post now picks the rows that the page shows, and the page also waits until its last fetch has averaged 40 kB a second.
 
+That wait is at most 5 s, so that the verdict stays fresh, and a dispatcher who asked for more rows went over the limit. The overview is now compressed. These are the bytes that Chromium was sent over 15 s, once each, by a real post with a roster of 6,000, three running tablets and 16 orders.
+
+| Rows shown | Before, kB/s | After |
+|---|---|---|
+| 100 | 22 | 8 |
+| 1,100 | 36 | 12 |
+| 2,100 | 66 | 13 |
+| 6,000 | 184 | 11 |
+
+Rows of tablets that report are longer. For 6,000 made-up ones, 1.9 MB became 101 kB, in 12 ms. Real figures will be less regular.
+
+## Rosters as spreadsheets save them
+
+Of 103 variants of two rosters, three gave other teams in silence: a team's number as `1.0`, in full-width digits, or as `1E+00`. The second was the worst, since an order to team 1 went to all of it but one boat. An address now takes the first two for the plain number.
+The third is left, since it changes the whole column, and the order is then refused with the nearest names.
+
 ## Call signs and shifts
 
 `tidecast crew` publishes under `roster/`, with a subject for each member and field. One subject for a whole member would have needed a read before each write, and a split would have lost one side's change.

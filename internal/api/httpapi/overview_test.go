@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strconv"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/testkit/longtest"
+	"tidecast/internal/testkit/meshtest"
 )
 
 func TestThePageFetchesLittleOfASiteOf6000AndFindsAnyTablet(t *testing.T) {
@@ -37,4 +39,22 @@ func TestThePageFetchesLittleOfASiteOf6000AndFindsAnyTablet(t *testing.T) {
 	tab.Await("1 of 1 tablet", "Équipe 5999\tCurrent")
 	tab.Type("#search", "lodz")
 	tab.Await("1 of 1 tablet", "Łódź\tCurrent")
+}
+
+// A dispatcher may have the page show thousands of rows.
+func TestTheOverviewIsCompressedForAClientThatTakesThat(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	for _, plain := range []bool{false, true} {
+		client := http.Client{Transport: &http.Transport{DisableCompression: plain, DisableKeepAlives: true}}
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+post.HTTP+"/v1/overview?most=100", nil)
+		answer, err := client.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got struct{ Tablets []any }
+		if err := errors.Join(json.NewDecoder(answer.Body).Decode(&got), answer.Body.Close()); err != nil || len(got.Tablets) != 2 || answer.Uncompressed == plain {
+			t.Errorf("it gave %v and %v, and compressed is %t", got, err, answer.Uncompressed)
+		}
+	}
 }

@@ -2,6 +2,8 @@
 package httpapi
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,7 +11,9 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"tidecast"
@@ -88,7 +92,7 @@ func Listen(node *tidecast.Node, address, token string, origins ...Origin) (*Ser
 	s.routes.Handle("PUT /v1/files/{name...}", aboutFile(nil)) // which says why a name cannot be empty, or have a slash
 	s.routes.Handle("GET /v1/published", strictly(answering(s.published), 0, "publisher", "after"))
 	s.routes.Handle("GET /v1/status", strictly(viewOf(node.Status), 0))
-	s.routes.Handle("GET /v1/overview", strictly(answering(s.overview), 0, "most", "state", "name", "sort"))
+	s.routes.Handle("GET /v1/overview", strictly(zipped(answering(s.overview)), 0, "most", "state", "name", "sort"))
 	s.routes.Handle("POST /v1/promote", s.command(s.promote))
 	s.routes.Handle("POST /v1/min-rate", strictly(s.command(s.setMinRate), 0, "pps"))
 	s.routes.Handle("DELETE /v1/min-rate", strictly(s.command(func(*http.Request) error { return node.ResetMinRate() }), 0))
@@ -177,10 +181,27 @@ func viewOf[T any](look func() (T, error)) http.HandlerFunc {
 func reply(w http.ResponseWriter, code int, answer any) {
 	w.Header().Set("Content-Type", "application/json")
 	text, _ := json.Marshal(answer) // every answer encodes
-	// With its length, an answer is whole even while the node reads on.
-	w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
+	if text = append(text, '\n'); w.Header().Get("Content-Encoding") == "gzip" {
+		var packed bytes.Buffer
+		zip := gzip.NewWriter(&packed)
+		_, _ = zip.Write(text) // a buffer takes all
+		_ = zip.Close()
+		text = packed.Bytes()
+	}
+	// With its length, an answer is whole even while the node reads on, and the live page can pace itself.
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 	w.WriteHeader(code)
-	_, _ = w.Write(append(text, '\n')) // fails only if the client has gone
+	_, _ = w.Write(text) // fails only if the client has gone
+}
+
+// zipped has reply compress an answer that is long and is asked for often, if the client takes that.
+func zipped(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Add("Vary", "Accept-Encoding"); slices.Contains(strings.Split(strings.ReplaceAll(r.Header.Get("Accept-Encoding"), " ", ""), ","), "gzip") {
+			w.Header().Set("Content-Encoding", "gzip")
+		}
+		next(w, r)
+	}
 }
 
 func fail(w http.ResponseWriter, code int, err error) { reply(w, code, apiwire.NewProblem(err)) }
