@@ -136,6 +136,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Crews hear each other](crews-hear-each-other.md) | Spread short reports from tablet to tablet when the post is lost. | An SOS reaches 200 tablets in under 3 s; not yet switched on |
 | [One fate for each report](one-fate-for-each-report.md) | Save how each report ended, and let short urgent ones pass only long ones. | An SOS behind 20 pictures takes under 5 s |
 | [Saving acknowledgements](saving-acknowledgements.md) | The post signs its lists, and its neighbours hand them to later posts. | Under 1 KB an order for 6,000 tablets |
+| [Acknowledgements in the record](acknowledgements-in-the-record.md) | The post signs their times in sheets of their own, an export keeps the sheets, and the table never says no. | About 3 bytes for each time |
 | [The state is in the log](state-in-the-log.md) | Write the table of subjects into the log as pages, and keep no removals in it. | After 3 million updates, a new tablet on 100 packets/s is exact in 7 to 11 s |
 | [The reader nearest the present goes first](nearest-the-present-first.md) | History gives way to the state, tablets jump to a cursor and over short packets, and the map watches the state. | A slow tablet's map has 20,000 features in 21 s, where it had 15 in a minute |
 | [The state yields to a stream that will bring it](the-state-yields.md) | After a lull, and for what a settled tablet has shed, the reader of the state takes only spare frames. | 200,000 subjects are exact in 33 to 56 s, where they took 130 |
@@ -276,7 +277,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [News of a death](news-of-a-death.md) | A tablet has spare turns for news, and says when they are gone. | Among 6,000, Silent in about 10 s |
 | [Warnings that end](warnings-that-end.md) | Read each warning from evidence that ends with its cause. | Four false warnings are gone |
 | [Logs and alerts](logs-and-alerts.md) | Log the differences between one second's status and the next. | Every change is logged, and a flapping state makes under 1,750 lines in 72 hours |
-| [Searching the record](searching-the-record.md) | Look at every packet, since times are in no order, and check and unpack only what may match. | Over 500,000 packets/s, from the page cache |
+| [Searching the record](searching-the-record.md) | An export lists the times in each 1,024 packets, since they are in no order. Only what may match is checked and unpacked. | 0.06 s to seek in 5 million packets |
 
 ## The laboratory
 

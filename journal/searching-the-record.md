@@ -6,8 +6,9 @@ An inquiry asks what one crew reported in one hour. That needed `jq`, and a read
 
 1. **Bisect by the packets' times.** Not built. Times are in no order: a clock is set, a spare has another clock, a recovered update keeps its first time, and a report
    may be sent hours before the post has it. Nothing stored bounds the times in a stretch, so any packet that is not read may hold a match. Sampling has the same fault.
-2. **Store each segment's least and greatest time.** This would be a true seek, and is the next step for a saturated stream. Not built: it changes what is stored, and older sticks would still need 3.
-3. **Look at every packet's record heads, and check signatures and unpack only where something may match.** Chosen.
+2. **Store each segment's least and greatest time.** Not built: one tablet whose clock is hours out would stretch every segment's range.
+3. **Look at every packet's record heads, and check signatures and unpack only where something may match.** Built first. A node's folder and an older stick still need it.
+4. **An index on the stick, with a list of the ten-minute slots in each 1,024 packets.** Built second: see [below](#the-index).
 
 At first 3 unpacked every labelled update to find when it was sent, and read 316,000 updates/s, not twice as fast as printing all. Only reports have that time, and each is
 counter 1 of its own publisher, in every release that has reports. Unpacking only those gave the second row below.
@@ -25,6 +26,28 @@ Three runs each, on a heavily loaded machine.
 
 By extrapolation, three days at 10 packets/s take 5 s, and at 200 packets/s about 100 s, if the disk keeps up. Crews' reports must each be unpacked, so expect the first figure of 316,000 a second for them.
 `--text` alone unpacks and checks everything, and so does saving a file that was put.
+
+## The index
+
+Option 3 takes time in proportion to the whole record. `export` now reads what it has added once more, and notes every slot in which anything was sent or received, and whether anything is urgent.
+A running node keeps no index, since that would have cost its loop an unpacking of every report, and another file to keep true through trims and branches.
+
+The index names the term that it was made in, and counts only as far as the stick's history still shares that. A part that has since lost packets is read as before, so its gap is reported.
+
+The record had 5,184,000 full packets (6 GB), in 72 equal hours. The command was `read --csv` for one hour, after the files were dropped from the page cache, with a load average of about 110 on 32 cores. Both gave the same 72,000 rows.
+
+| | Three runs, alternately |
+|---|---|
+| With the index | 6.6, 6.6 and 6.7 s |
+| Without | 21.6, 18.6 and 16.8 s |
+
+What is left is checking and printing the hour itself, which had binary bodies that the table must escape. From the page cache, `--json` took 2.4 s, and `--sender` with no match 0.26 s. A period with nothing in it took 0.06 s, from the disk.
+The index took 14 s of an export of 133 s. Three days at 200 packets/s would be 60 GB, for which there was no room. Each of these figures should then be ten times as large.
+
+`TestASeekGivesWhatAFullScanDoes` sets the clock at random, makes a branch lose, and cuts a hole. It fails without the times of sending, without the check of the term, with a slot's edge misplaced, and with a leap over a hole.
+It first showed that the two differ in one way: beside a hole, a full scan counts an update as missing whose end is there, and a search that sees it to be of another hour does not. Both report the hole.
+
+A stick that holds a branch was also read to its end after each search, for the branch's recovered updates. That now stops at the last of them. It is still a full scan while any has yet to come back, and so is `--files` if a file that was put matches.
 
 ## What it gives up
 

@@ -17,6 +17,7 @@ import (
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/host/stick"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/rollcall"
 )
 
 // timeLayout is RFC 3339 at one width, so that columns line up and sort.
@@ -32,6 +33,7 @@ and its subject and its addressees if it has them.
 It checks the post's signatures, and exits 1 if an accepted update is or may be missing or altered.
 To be sure that the export is your own site's, give --site.`,
 		Example: "  tidecast read /media/usb/stream\n  tidecast read --json /media/usb/stream > incident.ndjson\n" +
+			"  tidecast read --acknowledgements /media/usb/stream > orders.csv\n" +
 			"  tidecast read --csv --sender 'Boat 12' --since '2030-01-31 14:00' --until 15:00 /media/usb/stream",
 		Args: arguments(1, 1),
 	}
@@ -41,9 +43,13 @@ To be sure that the export is your own site's, give --site.`,
 	folder := cmd.Flags().String("files", "", "also save photos, and every version of every file, in this `folder`, as NUMBER/NAME")
 	site := cmd.Flags().String("site", "", "print nothing unless the site of this `name` signed it, as in \"site\" of status --json")
 	asTable := cmd.Flags().Bool("csv", false, "print a table with plain columns: when each was sent and received, by whom and where")
+	asReceipts := cmd.Flags().Bool("acknowledgements", false, "print a table of who is known to have received and acknowledged each order, and when")
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
 	var sought search
 	sought.addFlags(cmd)
+	for _, other := range []string{"json", "files", "sender"} {
+		cmd.MarkFlagsMutuallyExclusive("acknowledgements", other)
+	}
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if err := sought.prepare(); err != nil {
 			return err
@@ -51,8 +57,10 @@ To be sure that the export is your own site's, give --site.`,
 			notice(cmd, "searching %v", sought.period)
 		}
 		out, files, saved := bufio.NewWriter(cmd.OutOrStdout()), map[uint64]bool{}, 0
-		if *asTable {
-			_, _ = out.WriteString(tableHeader) // Flush reports it
+		if *asReceipts {
+			_, _ = out.WriteString(receiptsHeader) // Flush reports it
+		} else if *asTable {
+			_, _ = out.WriteString(tableHeader)
 		}
 		var unsaved []error
 		saveAttachment := func(stored ledger.Update, name string) {
@@ -80,6 +88,7 @@ To be sure that the export is your own site's, give --site.`,
 		}
 		reading := stick.Reading{
 			After: max(*from, 1) - 1, Count: *count, Site: *site, Wants: sought.wants, Progress: sayProgress(cmd, "read", time.Now),
+			Since: sought.period.since, Until: sought.period.until,
 			Update:   func(stored ledger.Update) error { return show(stored, false) },
 			Stranded: func(stored ledger.Update) error { return show(stored, true) },
 			Gap: func(first, last uint64) {
@@ -89,6 +98,11 @@ To be sure that the export is your own site's, give --site.`,
 		}
 		if sought.isNarrow() {
 			reading.MayWant = sought.mayWant
+		}
+		if *asReceipts {
+			reading.Order = func(order ledger.Update, stranded bool, known []rollcall.Receipt) error {
+				return printReceiptRows(out, tidecast.UpdateOf(order), stranded, known)
+			}
 		}
 		withheld, err := stick.Read(cmd.Context(), args[0], reading)
 		if errors.Is(err, stick.ErrNotOfSite) {

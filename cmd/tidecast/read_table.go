@@ -70,20 +70,21 @@ func printRow(out io.Writer, u tidecast.Update, stranded bool) error {
 		}
 		return strconv.FormatFloat(value, 'f', -1, 64)
 	}
-	when := func(t time.Time) string {
-		if t.IsZero() {
-			return ""
-		}
-		return t.UTC().Format(timeLayout)
-	}
 	if p.file != "" {
 		p.file = number + "/" + p.file
 	}
-	row := []string{number, when(u.Sent), when(u.Time), csvText(u.Sender), csvText(u.CallSign),
+	row := []string{number, csvTime(u.Sent), csvTime(u.Time), csvText(u.Sender), csvText(u.CallSign),
 		decimal(p.at.Lat, p.at.IsValid()), decimal(p.at.Lon, p.at.IsValid()), decimal(p.fixAge, p.fixAge > 0),
 		csvText(strings.TrimPrefix(marksOf(u, stranded), "-")), csvText(p.kind), csvText(u.Subject), csvText(u.To.String()), csvText(p.text), p.file}
 	_, err := fmt.Fprintln(out, strings.Join(row, ","))
 	return err
+}
+
+func csvTime(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return t.UTC().Format(timeLayout)
 }
 
 func csvText(text string) string {

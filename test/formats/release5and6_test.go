@@ -18,6 +18,8 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
 	"tidecast/internal/host/stick"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/rollcall"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -250,4 +252,30 @@ func TestAnAcknowledgementCountsThoughTheSiteWasUpgradedInASplit(t *testing.T) {
 		mesh.Nodes[post].Stop()
 		mesh.StartNode(post)
 	}
+}
+
+func TestAnOldExportSaysThatItHasNoReceiptsUntilThePostIsAddedToIt(t *testing.T) {
+	forFifthAndSixth(t, func(t *testing.T, dir string, mesh *meshtest.Mesh) {
+		export, acknowledged := filepath.Join(dir, "export"), []string(nil)
+		reading := stick.Reading{Gap: func(_, _ uint64) {}, Order: func(order ledger.Update, _ bool, known []rollcall.Receipt) error {
+			for _, r := range known {
+				if r.State == rollcall.Acknowledged {
+					acknowledged = append(acknowledged, fmt.Sprint(order.Cursor.Seq, r.Member.ID, r.NoLaterThan.IsZero()))
+				}
+			}
+			return nil
+		}}
+		if _, err := stick.Read(t.Context(), export, reading); err == nil || !strings.Contains(err.Error(), "no receipts") {
+			t.Errorf("the old export gave %v", err)
+		}
+		_, err := stick.Export(t.Context(), mesh.Nodes[0].Config.Dir, export, func(uint64, uint64) {})
+		must(t, err)
+		want := []string{"1 1 true", "1 2 true"}
+		if strings.HasSuffix(t.Name(), "release5.zip") { // its post saved no lists
+			want = nil
+		}
+		if _, err := stick.Read(t.Context(), export, reading); err != nil || !slices.Equal(acknowledged, want) {
+			t.Errorf("it lists %q, with %v", acknowledged, err)
+		}
+	})
 }

@@ -190,6 +190,13 @@ func writePost(a *site.Authority, folder string, member site.Member) error {
 	return writeKeyFile(folder, PostFile, postContent{Appointment: a.Appoint(member)})
 }
 
+// SignedRoster is that of a post or spare, as Identity.CheckRoster takes it.
+func SignedRoster(folder string) ([]byte, error) {
+	var roster rosterContent
+	err := readKeyFile(folder, RosterFile, &roster)
+	return roster.Signed, err
+}
+
 // SaveRoster replaces the roster of a post or spare. Check it first.
 func SaveRoster(folder string, signed, census []byte) error {
 	return writeKeyFile(folder, RosterFile, rosterContent{signed, census})

@@ -147,6 +147,10 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	if err := stick.copy(ctx, s.view, proofs, progress); err != nil {
 		return result, err
 	}
+	kept, unread := s.receipts()
+	if err := kept.addTo(target.FS, &stick.disk); err != nil {
+		return result, err
+	}
 	view := stick.View()
 	view.Reread(s.view)
 	survey := view.Survey()
@@ -162,15 +166,18 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	if err := m.save(value, &stick.disk); err != nil {
 		return result, err
 	}
+	if err := renewIndex(ctx, target.FS, &stick.disk, view, progress); err != nil {
+		return result, err
+	}
 	result = Exported{Packets: survey.Held, Written: stick.added, Lacking: view.Lacks(s.view), Unmarked: survey.Unmarked}
-	return result, s.shortfall(&Source{view: view, manifest: m}, result.Lacking, stick.refused)
+	return result, s.shortfall(&Source{view: view, manifest: m}, result.Lacking, stick.refused, unread)
 }
 
 var errRefused = errors.New("whose signatures are lost or wrong")
 
 // shortfall says why the stick that the source has been added to is not known to have every accepted update.
-func (s *Source) shortfall(stick *Source, lacking, refused uint64) error {
-	faults := []error{stick.damage(), stick.owed()}
+func (s *Source) shortfall(stick *Source, lacking, refused uint64, unreadReceipts error) error {
+	faults := []error{stick.damage(), stick.owed(), unreadReceipts}
 	if err := s.damage(); err != nil {
 		faults = append(faults, fmt.Errorf("the node's %w", err))
 	}

@@ -13,10 +13,10 @@ import (
 
 const (
 	manifestName    = "export"
-	manifestVersion = 3
+	manifestVersion = 4
 )
 
-// manifest is what an export holds beside its packets. Version 1 had only the first four fields.
+// manifest is what an export holds beside its packets. Version 1 had only the first four fields. Before version 4 there were no receipts or index beside it.
 type manifest struct {
 	Version int
 	Proofs  [][]byte
@@ -49,7 +49,11 @@ func openManifest(folder vfs.FS, disk store.Runner) (value *store.Value, m manif
 
 func (m manifest) save(value *store.Value, disk *jobs) error {
 	m.Version = manifestVersion
-	data, err := json.Marshal(m)
+	return saveJSON(value, disk, m)
+}
+
+func saveJSON(value *store.Value, disk *jobs, content any) error {
+	data, err := json.Marshal(content)
 	if err != nil {
 		return err
 	}

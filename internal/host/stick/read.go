@@ -17,6 +17,7 @@ import (
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/rollcall"
 	"tidecast/internal/protocol/store"
 )
 
@@ -31,10 +32,14 @@ type Reading struct {
 	Wants func(ledger.Update) bool
 	// MayWant, if set, saves checking the signatures of what it refuses: see ledger.Skim. With Site, all are checked.
 	MayWant func(time.Time, *packet.Label) bool
+	// Since and Until, unless zero, promise that nothing is wanted which was both sent and received outside them. So an index can be used.
+	Since, Until time.Time
 	// Progress may be nil.
 	Progress Progress
 	// Stranded, if set, hears at the end of the updates of any branch that the stream has yet to take in.
 	Stranded func(ledger.Update) error
+	// Order, if set, takes the place of Update and Stranded. It hears only of the post's orders, each with what is known of who had it.
+	Order func(order ledger.Update, stranded bool, known []rollcall.Receipt) error
 	// Gap hears of the missing updates that come before the next.
 	Gap func(first, last uint64)
 }
@@ -82,6 +87,13 @@ func unsigned(found *ledger.Vetting) error {
 
 // Read is the function Read, for a source that is open.
 func (s *Source) Read(ctx context.Context, r Reading) error {
+	if r.Order != nil {
+		return s.readOrders(ctx, r)
+	}
+	return s.read(ctx, r)
+}
+
+func (s *Source) read(ctx context.Context, r Reading) error {
 	last, given, missing := r.After, uint64(0), uint64(0)
 	passTo := func(seq uint64) {
 		if seq > last {
@@ -101,7 +113,7 @@ func (s *Source) Read(ctx context.Context, r Reading) error {
 		},
 	}
 	if r.Site == "" {
-		skim.MayWant = r.MayWant
+		s.narrow(&skim, r)
 	}
 	for update := range view.Skimmed(r.After, skim) {
 		passTo(update.Cursor.Seq - 1)
@@ -145,6 +157,28 @@ func (s *Source) Read(ctx context.Context, r Reading) error {
 		faults = append(faults, s.damage())
 	}
 	return errors.Join(append(faults, unsigned(found))...)
+}
+
+// narrow lets a search pass over what it cannot want.
+func (s *Source) narrow(skim *ledger.Skim, r Reading) {
+	onlyOrders := r.Order != nil
+	if r.MayWant != nil || onlyOrders {
+		skim.MayWant = func(at time.Time, urgent bool, label *packet.Label) bool {
+			return (urgent || !onlyOrders) && (r.MayWant == nil || r.MayWant(at, label))
+		}
+	}
+	if onlyOrders || !r.Since.IsZero() || !r.Until.IsZero() {
+		_, index, _ := openIndex(s.config.FS, readOnly{}, s.view) // without one, the search only takes longer
+		skim.Leap = func(n, end uint64) uint64 {
+			one, isIndexed := index.Entries[n]
+			if !isIndexed || n+indexedPackets > end || (one.Urgent || !onlyOrders) && one.meets(r.Since, r.Until) {
+				return 0
+			} else if one.Last > 0 {
+				skim.Passed(one.First, one.Last)
+			}
+			return indexedPackets
+		}
+	}
 }
 
 func (s *Source) isEmpty() bool {

@@ -21,6 +21,7 @@ func hourOf(hour int) Reading {
 	return Reading{
 		MayWant: func(t time.Time, _ *packet.Label) bool { return has(t) },
 		Wants:   func(u ledger.Update) bool { return has(u.Time) },
+		Since:   firstDay.Add(time.Duration(hour) * time.Hour), Until: firstDay.Add(time.Duration(hour+1) * time.Hour),
 	}
 }
 
@@ -86,15 +87,18 @@ func TestASearchThatFindsNothingShowsProgressAndCanBeStopped(t *testing.T) {
 	}
 }
 
-// BenchmarkSearch has an update in each packet, as a slow stream does. It reads the last of 72 equal parts, and then all.
+// BenchmarkSearch has an update in each packet, as a slow stream does. It seeks one of 72 equal hours, scans for it, and reads all.
 func BenchmarkSearch(b *testing.B) {
 	s, stick := newSite(b), b.TempDir()
-	s.publish(*updates - *updates/72)
-	s.clockError = 71 * time.Hour
-	s.publish(*updates / 72)
+	for hour := range 72 {
+		s.clockError = time.Duration(hour)*time.Hour + time.Minute - s.now
+		s.publish(*updates / 72)
+	}
 	s.stop()
 	s.export("post", stick)
-	for name, r := range map[string]Reading{"hour": hourOf(71), "all": {}} {
+	scan := hourOf(40)
+	scan.Since, scan.Until = time.Time{}, time.Time{}
+	for name, r := range map[string]Reading{"seek": hourOf(40), "scan": scan, "all": {}} {
 		r.Update = func(ledger.Update) error { return nil }
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

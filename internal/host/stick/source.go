@@ -11,6 +11,7 @@ import (
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/host/notice"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -21,6 +22,11 @@ import (
 type Source struct {
 	ledger *ledger.Ledger
 	view   ledger.View
+	// config is what it was opened with.
+	config ledger.Config
+	// roster is the signed one of a post's or a spare's folder.
+	roster []byte
+	isNode bool
 	// manifest is an export's. For a node it has only Owed and Short.
 	manifest manifest
 	// faults are why it may hold or know less than it did.
@@ -41,7 +47,7 @@ func OpenNode(config ledger.Config) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{ledger: node, view: node.View(), faults: damagedFiles(config.FS, "log", "facts", "ledger")}
+	s := &Source{ledger: node, view: node.View(), config: config, isNode: true, faults: damagedFiles(config.FS, "log", "facts", "ledger")}
 	// A node saves this file as it enters a term. It alone says how much there should be, if the packets are gone too.
 	if _, state, err := store.OpenValue(config.FS, readOnly{}, "ledger"); err == nil && state == nil && !s.view.Term().IsZero() {
 		s.faults = append(s.faults, errors.New("ledger.state is missing"))
@@ -105,8 +111,12 @@ func openRunning(config ledger.Config, ask func() notice.Notice, pause func()) (
 
 // openFolder opens the log in a node's folder. The node may be running.
 func openFolder(nodeFolder string, identity *site.Identity, verify site.Verifier) (*Source, error) {
-	return openRunning(ledger.Config{Identity: identity, Verify: verify, FS: vfs.ReadFolder(logFolder(nodeFolder))},
+	s, err := openRunning(ledger.Config{Identity: identity, Verify: verify, FS: vfs.ReadFolder(logFolder(nodeFolder))},
 		func() notice.Notice { return notice.Read(nodeFolder) }, func() { time.Sleep(savePause) })
+	if err == nil && identity.IsPost() {
+		s.roster, _ = enrol.SignedRoster(nodeFolder) // it has just been loaded, and an inquiry says if it has none
+	}
+	return s, err
 }
 
 var errNoExport = errors.New(`it is not a folder that "tidecast export" made`)
@@ -135,7 +145,8 @@ func OpenExport(config ledger.Config, folder vfs.FS) (*Source, error) {
 		return nil, err
 	}
 	stick.Adopt(0, m.Proofs...)
-	s := &Source{ledger: stick, view: stick.View(), manifest: m, faults: faults}
+	config.FS = folder
+	s := &Source{ledger: stick, view: stick.View(), config: config, manifest: m, faults: faults}
 	// Packets and facts prove their own site, for when the files that name it are lost.
 	if _, err := store.SiteOf(folder); err != nil && m.Site == [16]byte{} && (len(m.Proofs) > 0 || hasSegments(folder)) && s.view.Term().IsZero() {
 		return nil, errors.Join(ErrOtherSite, s.Close())

@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/host/stick"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/rollcall"
 	"tidecast/internal/protocol/store"
 )
 
@@ -198,5 +199,29 @@ func (c stickCheck) onlyAdds(readers []delivery) error {
 			_ = c.sim.exportDisk(h.number, h.disk.files.Snapshot(), shared) // the stick is judged by what it gives
 		}
 	}
-	return c.judge("a stick with its export and then the others'", c.readStick(shared), false)
+	return errors.Join(c.judge("a stick with its export and then the others'", c.readStick(shared), false), c.listsOnlyWhatWasAcknowledged(shared))
+}
+
+// ordersOn is what `read --acknowledgements` gives. A stick that cannot be read has been judged already.
+func (s *Sim) ordersOn(from *vfs.Sim, visit func(order *ledger.Update, known rollcall.Receipt)) {
+	source, err := stick.OpenExport(s.offlineConfig(s.publisher.post.number, nil), from)
+	if err != nil {
+		return
+	}
+	_ = source.Read(context.Background(), stick.Reading{Gap: func(_, _ uint64) {}, Order: func(order ledger.Update, _ bool, known []rollcall.Receipt) error {
+		for _, r := range known {
+			visit(&order, r)
+		}
+		return nil
+	}})
+	_ = source.Close() // it has written nothing
+}
+
+func (c stickCheck) listsOnlyWhatWasAcknowledged(from *vfs.Sim) (err error) {
+	c.sim.ordersOn(from, func(order *ledger.Update, r rollcall.Receipt) {
+		if r.State == rollcall.Acknowledged && c.sim.hosts[r.Member.ID].acknowledger.acknowledged[beginningOf(order)] == nil {
+			err = fmt.Errorf("the stick says that node %d acknowledged order %d, which it did not", r.Member.ID, order.Cursor.Seq)
+		}
+	})
+	return err
 }

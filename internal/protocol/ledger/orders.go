@@ -26,6 +26,9 @@ func (l *Ledger) TermID() (id TermID) {
 	return id
 }
 
+// TimeOfDay is the time that the post would give an update now, or zero.
+func (l *Ledger) TimeOfDay() time.Time { return host{l}.TimeOfDay() }
+
 // HonestKey is the key of a term's post. It is nil if that is unknown or revoked.
 func (l *Ledger) HonestKey(term TermID) ed25519.PublicKey {
 	if l.keys.Ended(term) {

@@ -10,17 +10,19 @@ import (
 
 // Skim says which packets a search may pass over, with no check of their signatures.
 type Skim struct {
-	// MayWant is asked with an update's Time and Label, which no signature vouches for yet. If it is nil, all are wanted.
+	// MayWant is asked with an update's Time, Urgent and Label, which no signature vouches for yet. If it is nil, all are wanted.
 	// A nil Label stands for one that has yet to be unpacked, and is not a report's.
-	MayWant func(time.Time, *packet.Label) bool
+	MayWant func(time.Time, bool, *packet.Label) bool
 	// Passed hears that the updates from first to last are here, and that none is wanted.
 	Passed func(first, last uint64)
+	// Leap, if set, returns how many of the packets from n up to end need not be read at all. It tells Passed of them itself.
+	Leap func(n, end uint64) uint64
 	// Progress hears, block by block, how many packets have been looked at. False ends the search.
 	Progress func(done, all uint64) bool
 }
 
 // Skimmed yields the accepted updates after number seq that the disk holds whole, less the packets in which no wanted
-// update ends. It passes over any gap. It looks at every packet, since times are in no order:
+// update ends. It passes over any gap. It cannot bisect, since times are in no order:
 // clocks are set, posts change, and a recovered update keeps its first time.
 func (v View) Skimmed(seq uint64, skim Skim) iter.Seq[Update] {
 	return func(yield func(Update) bool) {
@@ -31,6 +33,12 @@ func (v View) Skimmed(seq uint64, skim Skim) iter.Seq[Update] {
 			for n := run.From; n < run.To; n, done = n+1, done+1 {
 				if done%packet.BlockSize == 0 && !skim.Progress(done, all) {
 					return
+				}
+				if skim.Leap != nil {
+					if count := skim.Leap(n, run.To); count > 0 {
+						n, done = n+count-1, done+count-1
+						continue
+					}
 				}
 				if skim.MayWant != nil {
 					if raw = v.l.log.Read(n, raw[:0]); v.passOver(n, raw, skim) {
@@ -47,6 +55,22 @@ func (v View) Skimmed(seq uint64, skim Skim) iter.Seq[Update] {
 	}
 }
 
+// PassOver shows some accepted packets to MayWant and Passed. It reports that all of them can be read, and that nothing in them is wanted.
+func (v View) PassOver(from, to uint64, skim Skim) bool {
+	var raw []byte
+	for n := from; n < to; n++ {
+		if raw = v.l.log.Read(n, raw[:0]); n >= v.Accepted || !v.passOver(n, raw, skim) {
+			return false
+		}
+	}
+	return true
+}
+
+// Shares is how many packets this history has in common with that of a term, as far as the accepted ones go.
+func (v View) Shares(term TermID) uint64 {
+	return v.shared(stretch.Stretch{Branch: term, To: v.Accepted})
+}
+
 // passOver is false for whatever it cannot read, which leaves that to be found missing.
 func (v View) passOver(n uint64, raw []byte, skim Skim) bool {
 	p, err := packet.Parse(raw)
@@ -58,7 +82,7 @@ func (v View) passOver(n uint64, raw []byte, skim Skim) bool {
 	last := p.Before
 	for ends.NextEnd(&p) {
 		// Each report is the first update of a publisher of its own, so most others need no unpacking.
-		if last = ends.Seq; ends.Piece.Counter > 1 && !skim.MayWant(ends.Piece.Time, nil) {
+		if last = ends.Seq; ends.Piece.Counter > 1 && !skim.MayWant(ends.Piece.Time, ends.Piece.Urgent, nil) {
 			continue
 		}
 		if label = (packet.Label{}); ends.Piece.Labelled {
@@ -68,7 +92,7 @@ func (v View) passOver(n uint64, raw []byte, skim Skim) bool {
 			}
 			label, _, _ = record.CutLabel()
 		}
-		if skim.MayWant(ends.Piece.Time, &label) {
+		if skim.MayWant(ends.Piece.Time, ends.Piece.Urgent, &label) {
 			return false
 		}
 	}

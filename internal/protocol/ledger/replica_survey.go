@@ -108,6 +108,12 @@ func (v View) unrecovered() map[updateName][][sha256.Size]byte {
 	for e := range v.endings(v.accepted(fork), v.packet, 0) {
 		if sums, found := sought[e.name]; found && e.whole {
 			sought[e.name] = slices.DeleteFunc(sums, func(sum [sha256.Size]byte) bool { return sum == e.sum() || sum == [sha256.Size]byte{} })
+			if len(sought[e.name]) == 0 {
+				delete(sought, e.name)
+			}
+		}
+		if len(sought) == 0 { // days of the stream may follow
+			break
 		}
 	}
 	return sought

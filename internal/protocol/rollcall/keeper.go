@@ -72,10 +72,10 @@ func (a *answerer) postMayLack(s *shelved) bool {
 	return s.Term != a.Stream.TermID() && a.isHonest(s.Term)
 }
 
-// nextToHand puts those that the post has not taken behind the rest.
+// nextToHand puts those that the post has not taken behind the rest. Times take only the room that is left, since no list waits for them.
 func (a *answerer) nextToHand() (next []*shelved) {
 	consider := func(s *shelved) {
-		if (len(next) < mostHanded || s.triedAt < next[mostHanded-1].triedAt) && a.postMayLack(s) && !slices.Contains(next, s) {
+		if s.Kind != whenAcknowledged && (len(next) < mostHanded || s.triedAt < next[mostHanded-1].triedAt) && a.postMayLack(s) && !slices.Contains(next, s) {
 			next = append(next[:min(len(next), mostHanded-1)], s)
 			slices.SortStableFunc(next, func(x, y *shelved) int { return cmp.Compare(x.triedAt, y.triedAt) })
 		}
@@ -87,6 +87,11 @@ func (a *answerer) nextToHand() (next []*shelved) {
 	}
 	for _, s := range slices.Backward(a.shelf.sheets) {
 		consider(s)
+	}
+	for _, s := range a.shelf.sheets {
+		if len(next) < mostHanded && s.Kind == whenAcknowledged && a.postMayLack(s) {
+			next = append(next, s)
+		}
 	}
 	return next
 }

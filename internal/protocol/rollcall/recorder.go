@@ -33,7 +33,9 @@ type recorder struct {
 type batch struct {
 	sheets []sheet
 	added  map[addition]bool
-	begun  map[site.ID]int // counts them by their first members, so that none can fill the batch
+	// untimed has those members of each order's sheet that no earlier post is known to have listed.
+	untimed map[ledger.Name][]site.Member
+	begun   map[site.ID]int // counts them by their first members, so that none can fill the batch
 	// asked and saved have a bit for each port, and for ownPort.
 	asked, saved []uint32
 	proofs       []confirmation
@@ -47,7 +49,9 @@ type addition struct {
 	member site.ID
 }
 
-func newBatch() *batch { return &batch{added: map[addition]bool{}, begun: map[site.ID]int{}} }
+func newBatch() *batch {
+	return &batch{added: map[addition]bool{}, untimed: map[ledger.Name][]site.Member{}, begun: map[site.ID]int{}}
+}
 
 type confirmation struct {
 	port  control.Port
@@ -61,7 +65,7 @@ func (r *recorder) record(e entry, by *site.Member) bool {
 		id.Kind = whoReceived
 	}
 	if at := slices.IndexFunc(r.open.sheets, func(s sheet) bool { return s.sheetID == id }); at >= 0 {
-		r.open.add(&r.open.sheets[at], by)
+		r.add(&r.open.sheets[at], by)
 		return true
 	} else if len(r.open.sheets) == mostUnsent || r.open.begun[by.ID] == mostQuestions+mostUnasked {
 		return false
@@ -70,16 +74,18 @@ func (r *recorder) record(e entry, by *site.Member) bool {
 	if held := r.shelf.find(id); held != nil {
 		s = held.sheet
 	}
-	if r.open.add(&s, by) {
+	if r.add(&s, by) {
 		r.open.sheets = append(r.open.sheets, s)
 		r.open.begun[by.ID]++
 	}
 	return true
 }
 
-func (b *batch) add(to *sheet, member *site.Member) (isNew bool) {
+func (r *recorder) add(to *sheet, member *site.Member) (isNew bool) {
 	if isNew = to.add(member); isNew && to.Kind == whoAcknowledged {
-		b.added[addition{to.Order, member.ID}] = true
+		if r.open.added[addition{to.Order, member.ID}] = true; !r.wasListed(to, member.ID) {
+			r.open.untimed[to.Order] = append(r.open.untimed[to.Order], *member)
+		}
 	}
 	return isNew
 }
@@ -147,6 +153,7 @@ func (r *recorder) wake(now time.Duration) {
 	r.startedAt = now
 	if _, secret := r.Stream.PostKeys(); r.saving == nil && secret != nil {
 		r.saving, r.open = r.open, newBatch()
+		r.saving.sheets = append(r.saving.sheets, r.timesOf(r.saving.untimed)...)
 		for i, s := range r.saving.sheets {
 			r.saving.sheets[i] = r.signSheet(secret, s)
 		}

@@ -149,10 +149,14 @@ func (c *caller) sheetsOf(now time.Duration, r *roll) (sheets []*shelved) {
 	if now >= r.namesAt {
 		r.otherNames, r.namesAt = c.Stream.OtherNames(now, r.order.Cursor.Seq), now+namesGap
 	}
-	for _, name := range append([]ledger.Name{r.order.Name, packet.NameByPlace(r.order.FirstPlace())}, r.otherNames...) {
+	for _, name := range append(namesOf(&r.order.Update), r.otherNames...) {
 		sheets = append(sheets, c.recorder.shelf.byOrder[name]...)
 	}
 	return sheets
+}
+
+func namesOf(order *ledger.Update) []ledger.Name {
+	return []ledger.Name{order.Name, packet.NameByPlace(order.FirstPlace())}
 }
 
 // meansOthersThan reports that a sheet is known to mean another member by one of its numbers.

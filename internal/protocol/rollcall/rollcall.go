@@ -2,11 +2,13 @@
 //
 //	caller.go   the post signs a call that names some orders, and keeps a roll for each
 //	recorder.go it saves the answers in signed sheets (sheet.go), on its own shelf (shelf.go) and its neighbours'
+//	times.go    other sheets say when it heard of each acknowledgement
 //	keeper.go   those hand them to each later post
 //	book.go     each node keeps on its disk what it has received and acknowledged
 //	word.go     two neighbours keep its own word of each acknowledgement
 //	answer.go   it answers a call with a receipt, until the post confirms that
 //	relay.go    receipts go uphill many to a frame, and confirmations retrace their ways
+//	archive.go  an export keeps the sheets, and an inquiry reads them
 //
 // A site with no urgent update sends and writes nothing for it. See docs/design/receipts.md.
 package rollcall
@@ -67,6 +69,7 @@ type Stream interface {
 	OnUrgent(note func(ledger.Update))
 	Delivered() uint64
 	TermID() ledger.TermID
+	TimeOfDay() time.Time
 	HonestKey(term ledger.TermID) ed25519.PublicKey
 	Complete(at ledger.Cursor) ledger.Cursor
 	Shuns(member *site.Member) bool

@@ -21,7 +21,10 @@ type stream struct {
 	post    *site.Identity
 	revoked site.ID
 	stolen  bool
+	clock   time.Time
 }
+
+func (s *stream) TimeOfDay() time.Time { return s.clock }
 
 func (s *stream) OtherNames(time.Duration, uint64) []ledger.Name { return nil }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"math/big"
+	"slices"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
@@ -20,11 +21,11 @@ var longestSheet = 1 + wire.AddedRoom + binary.Size(sheetHeading{}) + sheetMembe
 // sheet is a post's signed list of the members that have received an order, or acknowledged it. Any later post believes it,
 // unless its term was a thief's. A member may also sign one for itself alone, which is called its word.
 //
-//	kindSheet | sheetHeading | a bit for each member, or in a word that bit's number (2) and a certificate | signature
+//	kindSheet | sheetHeading | a bit for each member, or in a word that bit's number (2) and a certificate, or times | signature
 type sheet struct {
 	sheetHeading
-	members          *big.Int
-	certificate, raw []byte
+	members                 *big.Int
+	certificate, times, raw []byte
 }
 
 type sheetHeading struct {
@@ -49,6 +50,7 @@ const (
 	whoAcknowledged sheetKind = iota
 	whoReceived
 	ownWord
+	whenAcknowledged // it lists no members: see times.go
 	sheetKinds
 )
 
@@ -67,7 +69,7 @@ func (s *sheet) isVersionOf(other *sheet) bool {
 }
 
 func (s *sheet) outdates(version *sheet) bool {
-	return s.members.Cmp(version.members) > 0 || s.Term.After(version.Term)
+	return s.members.Cmp(version.members) > 0 || len(s.times) > len(version.times) || s.Term.After(version.Term)
 }
 
 func (h sheetHeading) encode() []byte {
@@ -97,7 +99,7 @@ func (s *sheet) ids(yield func(site.ID) bool) {
 }
 
 func (c *Config) signSheet(secret ed25519.PrivateKey, s sheet) sheet {
-	s.raw = c.sign(secret, sheetDomain, append(s.encode(), s.members.Bytes()...))
+	s.raw = c.sign(secret, sheetDomain, slices.Concat(s.encode(), s.members.Bytes(), s.times))
 	return s
 }
 
@@ -109,7 +111,10 @@ func readSheet(raw []byte) (s sheet, sound bool) {
 	if body = body[size:]; err != nil || len(body) > sheetMembers/8 || len(raw) > longestSheet {
 		return sheet{}, false
 	}
-	if s.Kind != ownWord {
+	if s.Kind == whenAcknowledged {
+		s.members, s.times = new(big.Int), body
+		return s, true
+	} else if s.Kind != ownWord {
 		s.members = new(big.Int).SetBytes(body)
 		return s, s.Kind < sheetKinds
 	}

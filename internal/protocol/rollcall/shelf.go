@@ -31,7 +31,7 @@ const (
 )
 
 // shelfRoom keeps each kind from pushing out another.
-var shelfRoom = [sheetKinds]int{whoAcknowledged: mostSheets, whoReceived: mostRolls, ownWord: 2 * mostRolls}
+var shelfRoom = [sheetKinds]int{whoAcknowledged: mostSheets, whoReceived: mostRolls, ownWord: 2 * mostRolls, whenAcknowledged: mostSheets / 2}
 
 // shelf has the sheets that this node has signed, or has been given as a post or a neighbour.
 type shelf struct {

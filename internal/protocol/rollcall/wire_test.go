@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/wire"
 	"tidecast/internal/testkit/wiretest"
 )
@@ -25,7 +26,7 @@ func TestTheWireIsAsRecorded(t *testing.T) {
 	made := call{heading{Epoch: 1, Serial: 2, Known: 3, LinkKey: [32]byte{4}}, []question{{number: 5, name: packet.Name{6}, seq: 7, from: 8, to: 10}}, false}
 	samples := wiretest.Samples{
 		"call": r.nodes[0].signCall(r.stream.post.SignSecret, made), "receipts": via.fillBatch(), "sheet": r.sampleSheet().raw,
-		"proofs": {kindProofs}, "saved": {kindSaved},
+		"times": r.timesSheet(ledger.Name{1}, 1<<30, r.nodes[1].Identity.Member, r.nodes[2].Identity.Member).raw, "proofs": {kindProofs}, "saved": {kindSaved},
 	}
 	wiretest.EveryKind(t, "^kind[A-Z]", samples)
 	wiretest.Pin(t, samples)
