@@ -26,6 +26,7 @@ type disk struct {
 	struck          map[copyOf]strike
 	// delivered is what the node's reader has had, which the checker takes to have reached the disk.
 	delivered holdings
+	offered   offered
 	// roomFor is how long the node has had in reach two other disks that could each hold the whole stream.
 	roomFor time.Duration
 	// The node's last pause, in which a proof may have grown old.

@@ -104,11 +104,33 @@ func (h *host) suppliable(first uint64) map[uint64][]byte {
 	log := h.logIn(h.disk.files.Synced())
 	end := min(first+h.sim.options.Storage.SegmentPackets, h.node.Ledger().Status(h.clock()).Marked)
 	for n := first; n < end; n++ {
-		if raw := log.Read(n, nil); raw != nil {
+		if raw := log.Read(n, nil); raw != nil && !h.neverOffered(n, raw) {
 			packets[n] = raw
 		}
 	}
 	return packets
+}
+
+// offered is how far a node has let its neighbours have the last term that it led, and in which life.
+type offered struct{ life, epoch, end uint64 }
+
+// noteOffered follows each step.
+func (h *host) noteOffered() {
+	l, o := h.node.Ledger(), &h.disk.offered
+	if l.Leads() && o.epoch != l.Epoch() {
+		*o = offered{life: h.lives, epoch: l.Epoch()}
+	}
+	if o.epoch == l.Epoch() {
+		o.end = l.Missing(o.end)
+	}
+}
+
+// neverOffered reports a packet that this post was still syncing as its term ended. It can have had no receipt, and
+// the mark that lies beyond it is another history's.
+func (h *host) neverOffered(n uint64, raw []byte) bool {
+	p, err := packet.Parse(raw)
+	o := h.disk.offered
+	return err == nil && o.life == h.lives && p.Term.Nonce == o.epoch && n >= o.end && !h.node.Ledger().InHistory(n, raw)
 }
 
 // dropHeld leaves only the packets of a segment that this node's disk has not synced.

@@ -79,3 +79,28 @@ func TestAShedFromMemoryCountsOnlyForWhatWasDeliveredAndIsOnAnotherDisk(t *testi
 		}
 	}
 }
+
+func TestAPostAnswersForEveryPacketThatItOfferedInALostTerm(t *testing.T) {
+	t.Parallel()
+	options := Options{StandIn: true, Scrutiny: true, Workers: 1}
+	options.Storage.SegmentPackets = 128
+	run := start(t, ring+`duration: 16s, load: [{pps: 20}],
+events: [{at: 3s, do: partition, nodes: [0]}, {at: 5s, do: promote, spare: 2}, {at: 14s, do: heal}]`, options)
+	runUntil(t, run, 13)
+	h := run.hosts[0]
+	last := h.node.Ledger().Missing(0) - 1
+	unheard := h.logIn(h.disk.files.Synced()).Read(last, nil)
+	runUntil(t, run, 20)
+	if unheard == nil || h.node.Ledger().InHistory(last, unheard) {
+		t.Fatalf("packet %d was not stranded", last)
+	}
+	if h.neverOffered(last, unheard) {
+		t.Error("a packet that was on offer may be deleted, since nobody took it")
+	}
+	if h.disk.offered.end = last; !h.neverOffered(last, unheard) {
+		t.Error("a packet that was still syncing may not be deleted")
+	}
+	if h.lives++; h.neverOffered(last, unheard) {
+		t.Error("a packet may be deleted after a restart, which could have offered it")
+	}
+}
