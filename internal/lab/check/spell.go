@@ -83,10 +83,12 @@ func (j *judge) byTheRightRule() (Settled, verdicts) {
 	j.found = j.mesh.at(j.judgedFrom).bestCut(j.inReach, j.scenario.Radio.MaxLinks)
 	until := j.lastCurrent()
 	if share := j.loadShare(until); until > 0 && share < leastShare {
+		notes, findings := j.result.Notes, j.result.Findings
 		figures, found := j.whereTheLoadFits(until)
 		if found.kept() || share < mustFit && j.judgedSeconds >= windowSeconds && len(j.mesh.at(j.judgedFrom).cells) == 0 {
 			return figures, found
 		}
+		j.result.Notes, j.result.Findings = notes, findings // that rule's notes go with it
 	}
 	return j.judgeSpell(verdicts{})
 }

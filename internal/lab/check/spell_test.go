@@ -120,3 +120,10 @@ func TestAFrozenReaderExcusesOnlyItsNodeAndOnlyUntilItHasSettled(t *testing.T) {
 		expect(t, st.judge(), c.broken, "")
 	}
 }
+
+func TestOnlyTheRuleThatStandsLeavesANote(t *testing.T) {
+	t.Parallel()
+	if r := (comeback{load: 290, lacks: 8000, wait: 3 * sec, gains: 400, stop: 40 * sec}).judge(t); len(r.Notes) != 1 {
+		t.Errorf("%q", r.Notes)
+	}
+}
