@@ -25,7 +25,7 @@ const (
 
 var (
 	bugHead  = regexp.MustCompile(`^# (.+)\n+- State: (fixed|open|no fix possible)\b.*\n- Kind: (\w+).*\n- Case: (.+)\n- Found by: .+\n- Test: (.+)\n(?:- Now tested by: (.+)\n)?`)
-	testName = regexp.MustCompile(`\bTest[A-Z]\w+|test/open/[\w/-]+\.py`)
+	testName = regexp.MustCompile(`\bTest[A-Z]\w+|test/(?:open|record|restaged)/[\w/-]+\.py`)
 	testFunc = regexp.MustCompile(`(?m)^func (Test\w+)`)
 	// kinds are in order of harm.
 	kinds     = []string{"loss", "security", "wrong", "crash", "hang", "promise"}
