@@ -88,8 +88,14 @@ func Outdated(e Event) []byte { return renamed(e, "", " (last known)") }
 func NotAtPost(e Event) []byte { return renamed(e, "", " (not known to have reached the post)") }
 
 // MayBeOld is a crew's alarm or marker that may be an old one, sent again. Its name stays, since chat is addressed by that.
-func MayBeOld(e Event) []byte {
-	const words = "THIS MAY BE AN OLD REPORT, SENT AGAIN. "
+func MayBeOld(e Event) []byte { return withWarning(e, "THIS MAY BE AN OLD REPORT, SENT AGAIN. ") }
+
+// MayHaveChanged is an alarm or a marker of which another bridge may have heard a later event.
+func MayHaveChanged(e Event) []byte {
+	return withWarning(e, "THIS MAY HAVE CHANGED OR ENDED: two bridges have heard of it, in an order that is not known. ")
+}
+
+func withWarning(e Event, words string) []byte {
 	remarks, from, to := findTag(e.XML, "event/detail/remarks")
 	if remarks == nil {
 		return withDetail(e.XML, []byte("<remarks>"+words+"</remarks>"))

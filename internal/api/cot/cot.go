@@ -47,6 +47,8 @@ type Event struct {
 	Archived bool
 	// Passed says that its bridge has read this cancellation or deletion after a newer alert. It ends nothing.
 	Passed bool
+	// Bridge is the number of the bridge that read it, if that could not put it in a stamp of the update's.
+	Bridge uint32
 	// Began is when its first bytes were read from a stream, if the rest came later.
 	Began time.Time
 

@@ -54,7 +54,7 @@ func Parse(text []byte) (Event, error) {
 		return Event{}, ErrNotXML
 	}
 	opening := prologue.Find(text)
-	text, arrived, passed := cutStamp(text[len(opening):])
+	text, stamped := cutStamp(text[len(opening):])
 	if len(text) > LongestEvent {
 		return Event{}, ErrTooLong
 	} else if !bytes.HasPrefix(text, []byte("<event")) {
@@ -76,7 +76,7 @@ func Parse(text []byte) (Event, error) {
 	case !event.IsControl() && bytes.Index(event.XML, []byte(end)) != len(event.XML)-len(end):
 		return Event{}, errNotOne // a client cuts its stream at the first end tag, even inside a comment
 	}
-	event.Arrived, event.Passed = arrived, passed && (event.IsCancel() || event.Deletes != "")
+	event.Arrived, event.Bridge, event.Passed = stamped.Arrived, stamped.Bridge, stamped.Passed && (event.IsCancel() || event.Deletes != "")
 	return event, nil
 }
 

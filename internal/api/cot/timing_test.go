@@ -6,6 +6,16 @@ import (
 	"time"
 )
 
+func TestAStampMayNameItsBridgeInTheSameRoom(t *testing.T) {
+	e, arrived := Event{XML: []byte(sample)}, time.UnixMilli(1.9e12+1)
+	for _, e.Bridge = range []uint32{0, 1, 2006, 1<<BridgeBits - 1} {
+		text := e.Stamped(arrived)
+		if got, err := Parse(text); err != nil || got.Bridge != e.Bridge || !got.Arrived.Equal(arrived) || string(got.XML) != sample || len(text) != len(Stamp(e.XML, arrived)) {
+			t.Errorf("%s has the bridge %d and the time %v: %v", text, got.Bridge, got.Arrived, err)
+		}
+	}
+}
+
 func TestAStampIsTheLastBridgesAndTakesNoRoom(t *testing.T) {
 	longest, arrived := strings.Replace(sample, "Łódź", strings.Repeat("x", LongestEvent-len(sample)+len("Łódź")), 1), time.UnixMilli(1.9e12+1)
 	forged, err := Parse(Stamp([]byte(longest), arrived.Add(time.Hour)))

@@ -56,7 +56,9 @@ func (l listed) headline() string {
 	if l.Cancels != "" {
 		words = "CANCELLED: " + l.Cancels
 	}
-	if l.MayBeOlder {
+	if l.MayBeOlder && l.Sender == "" {
+		words += ". It may have changed or ended"
+	} else if l.MayBeOlder {
 		words += ". It may be an old report, sent again"
 	}
 	if l.Astray != "" {

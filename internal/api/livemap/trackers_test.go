@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/cot"
 )
 
 const raisedAt, drifted = `lat="1" lon="1"`, `lat="2" lon="2"`
@@ -69,5 +73,33 @@ func TestAnUrgentCollectionLeavesEarlierCalls(t *testing.T) {
 	}
 	if !strings.HasPrefix(seen(a), "[1 2]") {
 		t.Errorf("it shows %s", seen(a))
+	}
+}
+
+func TestWhatTwoBridgesHeardInNoSureOrderIsShownWithItsDoubt(t *testing.T) {
+	a, seq := newAtlas(), uint64(0)
+	hear := func(bridge uint32, wait time.Duration, text string) {
+		seq++
+		e, _ := cot.Parse([]byte(text))
+		at := time.Unix(1e9+int64(seq), 0)
+		u := labelled(t, seq, fmt.Sprintf(`"subject":%q,"urgent":%t`, e.Label(), e.IsUrgent()), string(e.Stamped(at)))
+		u.Stamp, u.Time = tidecast.StampAt(at), at.Add(wait)
+		u.Stamp.Run = bridge
+		a.apply(u)
+	}
+	hear(1, 0, event("U", "a-f-G", raisedAt, ""))
+	hear(2, time.Minute, event("U", "a-f-G", drifted, ""))
+	if e := a.now().Features["id U"]; e.Seq != 2 || e.Doubt == nil {
+		t.Errorf("it shows update %d with the doubt %v", e.Seq, e.Doubt)
+	}
+	hear(1, 0, event("T", "b-a-o-tbl", raisedAt, "<emergency/>"))
+	a.now()
+	hear(2, time.Minute, event("T", "b-a-o-can", raisedAt, ""))
+	if c := a.now(); len(c.Alerts) != 1 || c.Alerts[0].IsEnd || !c.Alerts[0].MayBeOlder || len(c.Calls) == 0 {
+		t.Errorf("the panel has %+v", c.Alerts)
+	}
+	hear(2, 0, event("T", "b-a-o-can", raisedAt, ""))
+	if c := a.now(); len(c.Alerts) != 1 || !c.Alerts[0].IsEnd || len(c.Calls) > 0 {
+		t.Errorf("after an end that is sure, the panel has %+v", c.Alerts)
 	}
 }

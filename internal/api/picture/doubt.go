@@ -8,12 +8,12 @@ import (
 // A retry that its tablet has forgotten has a new stamp. Only its first try shows how old it is, and that may lie in a hole
 // of the post's log. Such a word is shown with its doubt, and neither ends nor hides an alert.
 
-// MayBeOlder is true of a crew's word that may be an old one, sent again.
+// MayBeOlder is true of a crew's word that may be an old one, sent again, and of a bridge's that another's may have followed.
 func (w *Word) MayBeOlder() bool {
 	if w.Footing == Heard {
 		return w.Unjudged
 	}
-	return w.Sender != "" && w.MayRepeat && (w.Unjudged || !w.Again)
+	return w.isInDispute || w.Sender != "" && w.MayRepeat && (w.Unjudged || !w.Again)
 }
 
 // mayHideAlert takes a subject's word.

@@ -153,12 +153,21 @@ func drawAnything(s *screen, r *rand.Rand) (stream []tidecast.Update) {
 func TestAnyUpdatesGiveOnePictureInAnyOrder(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{2727} // which once brought back a replaced order
+	const withBridges = 10_000
 	for seed := range longtest.Seeds[uint64](180) {
-		seeds = append(seeds, seed)
+		seeds = append(seeds, seed, withBridges+seed)
 	}
 	for _, seed := range seeds {
 		first, second, r := newScreen(t), onDisk(t), rand.New(rand.NewPCG(seed, 0))
 		stream := drawAnything(first, r)
+		for i, u := range stream {
+			if e, _ := cot.Parse(u.Body); seed >= withBridges && !e.Arrived.IsZero() {
+				if e.Bridge = 1 + r.Uint32N(2); !u.Stamp.IsZero() {
+					stream[i].Stamp.Run = e.Bridge
+				}
+				stream[i].Body = e.Stamped(e.Arrived)
+			}
+		}
 		first.read(stream...)
 		readThroughCrashes(second, r, stream)
 		second.refresh()

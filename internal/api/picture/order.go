@@ -104,6 +104,11 @@ func (w *Word) slot() (slot, rank) {
 	if w.MayBeOlder() {
 		order += " in doubt"
 	}
+	if w.Bridge != 0 && (!w.isPrompt() || w.isFromBranch()) { // so no clock can put out what another bridge has heard
+		if order = fmt.Sprint(order, " by ", w.Bridge); w.Stamp.IsZero() {
+			order, r.first = fmt.Sprint(order, " in ", w.Place().Term), w.Place().Seq
+		}
+	}
 	var subject string
 	switch w.Kind {
 	case Unplaced: // only one of a thing's own subject says how long that stays

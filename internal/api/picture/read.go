@@ -114,7 +114,11 @@ func (r *Reading) readEvent(e *cot.Event) {
 		r.addEvent(plain, shelfOf(e.UID), e).ID = e.MessageID("")
 		return
 	}
-	if r.addEvent(kindOf(e), e.Subject(), e); r.Urgent && !e.IsEmergency() {
+	w := r.addEvent(kindOf(e), e.Subject(), e)
+	if !e.Arrived.IsZero() {
+		w.Bridge = cmp.Or(r.Stamp.Run, e.Bridge)
+	}
+	if r.Urgent && !e.IsEmergency() {
 		r.addEvent(Message, MessageUID(r.Update), e)
 	}
 }

@@ -57,7 +57,7 @@ func (s *screen) save() {
 func dump(u Unit) string {
 	var lines []string
 	for _, w := range u.Words {
-		lines = append(lines, fmt.Sprintf("%d %s %d %d %q %s %t %v %q", w.Kind, w.Name, w.Cursor.Seq, w.Footing, w.Fate, w.TwinOf, w.Reshaped, w.FreshUntil.Unix(), w.To))
+		lines = append(lines, fmt.Sprintf("%t %d %s %d %d %q %s %t %v %q", w.MayBeOlder(), w.Kind, w.Name, w.Cursor.Seq, w.Footing, w.Fate, w.TwinOf, w.Reshaped, w.FreshUntil.Unix(), w.To))
 	}
 	return strings.Join(lines, "\n")
 }

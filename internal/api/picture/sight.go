@@ -64,6 +64,7 @@ func (p *Picture) Look(key Key) Unit {
 	p.mu.Lock()
 	defer p.unlock()
 	u := p.unit(key)
+	u.Words = p.withDoubts(u.Words)
 	for i := range u.Words {
 		switch s := &u.Words[i]; {
 		case s.Kind == Message && s.Sender == "":

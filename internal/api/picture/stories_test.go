@@ -2,6 +2,9 @@ package picture
 
 import (
 	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,6 +14,7 @@ import (
 	"tidecast/internal/api/cot"
 	"tidecast/internal/api/crew"
 	"tidecast/internal/testkit/bridgetest"
+	"tidecast/internal/testkit/longtest"
 )
 
 const alarm, breach, cancel, position, deletion, chat = "b-a-o-tbl", "b-a-g", "b-a-o-can", "a-f-G", "t-x-d-d", "b-t-f"
@@ -331,6 +335,66 @@ func TestNoWrongClockMisplacesAnEvent(t *testing.T) {
 			}
 			s.expect("", "second")
 		}
+	}
+}
+
+// Two bridges each hear one event of a unit. Each may be late, give no stamp, be on a branch, and have wrong clocks, as may the sender.
+func TestAnEventThatMayNotBeTheLatestIsShownWithItsDoubt(t *testing.T) {
+	pairs := [][2]string{{cancel, alarm}, {deletion, alarm}, {alarm, cancel}, {alarm, alarm}, {position, position}, {deletion, position}, {position, deletion}}
+	doubts := 0
+	for seed := range longtest.Seeds[uint64](6000) {
+		r, s := rand.New(rand.NewPCG(seed, 0)), newScreen(t)
+		began, kinds, bridges := s.now, pairs[r.IntN(len(pairs))], 1+r.IntN(2)
+		wrongly := func(at time.Time) time.Time { return at.Add(time.Duration(r.IntN(3)-1) * time.Hour) }
+		var stream []tidecast.Update
+		isSmooth := true
+		for i, text := range []string{"first", "second"} {
+			heard, wait := began.Add(time.Duration(i)*time.Minute), time.Duration(r.IntN(3))*100*time.Second
+			s.now = wrongly(heard)
+			u := s.hear("T", kinds[i], text)
+			e, _ := cot.Parse(u.Body)
+			u.Stamp, u.Time = tidecast.StampAt(heard), heard.Add(wait)
+			if bridges > 1 && wait > 0 {
+				u.Stamp = tidecast.StampAt(wrongly(heard))
+			}
+			if u.Stamp.Run = uint32(1 + i%bridges); wait > 0 && r.IntN(3) == 0 {
+				e.Bridge, u.Stamp = u.Stamp.Run, tidecast.Stamp{}
+			}
+			u.Body, isSmooth = e.Stamped(wrongly(heard)), isSmooth && (wait == 0 || bridges == 1 && e.Bridge == 0)
+			stream = append(stream, u)
+		}
+		if bridges > 1 || stream[1].Urgent && !stream[0].Urgent {
+			slices.SortFunc(stream, func(a, b tidecast.Update) int { return a.Time.Compare(b.Time) })
+		}
+		stream[0].Cursor.Seq, stream[1].Cursor.Seq = 1, 2
+		if lost := &stream[1]; r.IntN(4) == 0 {
+			lost.Recovered, lost.Origin, isSmooth = true, bridgetest.Place(2, 1), isSmooth && bridges == 1
+		}
+		r.Shuffle(2, reflect.Swapper(stream))
+		s.read(stream...)
+		sight, want := s.Look(KeyOfUID("T")).For(Anybody), map[string]string{alarm: "second", position: "second"}[kinds[1]]
+		var got string
+		var isMarked bool
+		for _, said := range []*Said{sight.Thing, sight.Alarm} {
+			if said.Stands() {
+				got, isMarked = said.Event.Remarks, said.MayBeOlder()
+			}
+		}
+		if got != want && !isMarked || want != "" && got == "" || isMarked && isSmooth {
+			t.Fatalf("with the seed %d, %q shows %q (marked: %t)", seed, kinds, got, isMarked)
+		} else if isMarked {
+			doubts++
+			s.now = began.Add(5 * time.Hour)
+			next := s.hear("T", kinds[1], "third")
+			next.Cursor.Seq, next.Stamp.Run, next.Body = 3, 1, cot.Stamp(next.Body, next.Time)
+			s.read(next)
+			if sight = s.Look(KeyOfUID("T")).For(Anybody); slices.ContainsFunc([]*Said{sight.Thing, sight.Alarm}, func(s *Said) bool { return s.Stands() && (s.MayBeOlder() || !s.Is(Read(next).Words[0])) }) {
+				t.Fatalf("with the seed %d, the doubt outlasts the unit's next event", seed)
+			}
+		}
+	}
+	if doubts == 0 {
+		t.Error("nothing was in doubt")
 	}
 }
 

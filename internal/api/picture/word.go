@@ -94,6 +94,8 @@ type Word struct {
 	To []string `json:"to,omitzero"`
 	// Arrived is when a bridge read it, if the bridge has said.
 	Arrived time.Time `json:"arrived,omitzero"`
+	// Bridge tells apart those that have heard events for the post. It is 0 for any other word, and for an earlier release's bridge.
+	Bridge uint32 `json:"bridge,omitzero"`
 	// Shared says that a bridge gave its subject. One topic carries many things, so the bridge's next update does not end it.
 	Shared bool `json:"shared,omitzero"`
 	// Call is the uid of the call for help that a message raises, or with AllClear ends. A caption has its note's.
@@ -123,6 +125,8 @@ type Word struct {
 
 	// Event is set for that Form.
 	Event *cot.Event `json:"-"`
+	// isInDispute is set in what Look has found to be in no sure order with another bridge's event.
+	isInDispute bool
 	// ends is set in what Look has made into the cancellation of this crew's order.
 	ends *Word
 }

@@ -42,6 +42,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	o := b.NewOutbox(bridge.EventsGroup)
 	groups := watchGroups(o, ports)
 	in := &intake{stamper: newStamper(), alarms: alarms{say: b.Count}}
+	in.stamper.bridge = ownNumber(b)
 	withholds := o.Withholds
 	o.Withholds = func(m *bridge.Message) bool { // which hears of an earlier run's too
 		in.stamper.hear(m.Stamp)

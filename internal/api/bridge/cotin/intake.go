@@ -35,11 +35,14 @@ func (in *intake) taking(call cotnet.Call, take func(heardEvent)) func(cot.Event
 		if time.Since(e.Began) < heldUp {
 			e.Began = time.Time{}
 		}
-		if !e.IsChat() {
-			heard.stamp = in.stamper.stamp(e.Began)
+		if heard.Bridge = 0; !e.IsChat() {
+			if heard.stamp = in.stamper.stamp(e.Began); heard.stamp.IsZero() {
+				heard.Bridge = in.stamper.bridge
+			}
 		}
 		if kept := heard; e.Deletes != "" && !heard.Passed {
-			if kept.Event = heard.Kept(); len(kept.XML) <= cot.LongestEvent {
+			kept.Event = heard.Kept()
+			if kept.Bridge = heard.Bridge; len(kept.XML) <= cot.LongestEvent {
 				take(kept)
 			}
 		}

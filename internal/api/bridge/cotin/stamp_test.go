@@ -14,6 +14,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/api/picture"
 	"tidecast/internal/testkit/bridgetest"
 )
 
@@ -24,6 +25,27 @@ func TestAnEventIsPublishedWithItsTimeOfArrival(t *testing.T) {
 	}
 	if got, err := cot.Parse(messageOf(newBarn(t).open().Outbox, heardEvent{Event: sent}).Update()); err != nil || got.Arrived.IsZero() || !bytes.Equal(got.XML, sent.XML) {
 		t.Errorf("%s arrived at %v: %v", got.XML, got.Arrived, err)
+	}
+}
+
+func TestEachEventNamesItsBridgeWhichKeepsItsNumber(t *testing.T) {
+	folder := newBarn(t)
+	o := folder.open().Outbox
+	number := ownNumber(o.Bridge)
+	if again, other := ownNumber(o.Bridge), ownNumber(newBarn(t).open().Bridge); again != number || other == number {
+		t.Errorf("it has %d and then %d, and another has %d", number, again, other)
+	}
+	for _, s := range []*stamper{newStamper(), readyStamper(time.Now())} {
+		s.bridge = number
+		forged := eventIn(t, []byte(bridgetest.EventText("boat", "here", time.Hour)))
+		forged.Bridge = number ^ 1
+		(&intake{stamper: s}).taking(cotnet.Call{}, func(e heardEvent) {
+			m := messageOf(o, e)
+			u := tidecast.Update{Body: m.Update()}
+			if u.Stamp = m.Stamp; picture.Read(u).Words[0].Bridge != number {
+				t.Errorf("%s with the stamp %v does not name the bridge %d", u.Body, u.Stamp, number)
+			}
+		})(forged)
 	}
 }
 

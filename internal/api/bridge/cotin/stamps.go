@@ -11,6 +11,9 @@ import (
 // stamper orders the events of all a site's bridges. Its clock is the post's, put forward to any stamp that it has seen, so it never goes back.
 // It gives no stamps until it has heard the post's time and read the state, since too low a stamp could hide a new alarm behind an old end.
 type stamper struct {
+	// bridge is the Run of all its stamps.
+	bridge uint32
+
 	mu sync.Mutex
 	// base is its reading at baseAt.
 	base, last packet.Clock
@@ -60,10 +63,10 @@ func (s *stamper) stamp(began time.Time) tidecast.Stamp {
 	if !s.hasTime || !s.hasState {
 		return tidecast.Stamp{}
 	} else if !began.IsZero() {
-		return tidecast.Stamp{Clock: s.at(began.Add(heldUp / 2))} // after all that came before it over its connection
+		return tidecast.Stamp{Clock: s.at(began.Add(heldUp / 2)), Run: s.bridge} // after all that came before it over its connection
 	}
 	s.last = s.last.Next().Max(s.at(time.Now()))
-	return tidecast.Stamp{Clock: s.last}
+	return tidecast.Stamp{Clock: s.last, Run: s.bridge}
 }
 
 // heldUp is how long the rest of an event may take before the event counts from its first bytes.

@@ -50,7 +50,9 @@ func (r *rendering) partOf(s *picture.Said, e cot.Event, variant ...any) part {
 	if s.Footing == picture.Heard && s.Kind < picture.Cancellation && !r.isFix(s.Word) && !e.IsDevice() && e.Deletes == "" { // a unit's name is also its name in chat
 		e.XML, variant = cot.NotAtPost(e), append(variant, s.Footing)
 	}
-	if s.MayBeOlder() && s.Kind < picture.Cancellation && e.Deletes == "" {
+	if s.MayBeOlder() && s.Sender == "" && !e.IsCancel() && e.Deletes == "" {
+		e.XML, variant = cot.MayHaveChanged(e), append(variant, "may have changed")
+	} else if s.MayBeOlder() && s.Kind < picture.Cancellation && e.Deletes == "" {
 		e.XML, variant = cot.MayBeOld(e), append(variant, "may be old")
 	}
 	return part{idOf(s.Kind, s.Name, s.Sum, e.Lat, e.Lon, variant), e.XML, s.Word, e}

@@ -3,7 +3,9 @@ package cotout
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"tidecast"
 	"tidecast/internal/api/cot"
 )
 
@@ -57,4 +59,23 @@ func TestACrewsMarkerOnASubjectStaysAsLastKnown(t *testing.T) {
 	}
 	s.deliver(s.next("Boat 1", "drone", false, "landed"))
 	s.expectLast("crews/Boat 1/d", "t-x-d-d")
+}
+
+func TestAnAlarmThatAnotherBridgesLateEndMayPrecedeStaysWithItsDoubt(t *testing.T) {
+	s := newTablet(t)
+	hear := func(bridge uint32, kind string, wait time.Duration) {
+		u := s.next("", "cot/T/alert", true, "")
+		e, _ := cot.Parse([]byte(fromATAK("T", kind, "")))
+		u.Body, u.Stamp = e.Stamped(u.Time), tidecast.StampAt(u.Time)
+		u.Stamp.Run, u.Time = bridge, u.Time.Add(wait)
+		s.deliver(u)
+	}
+	hear(1, "b-a-o-tbl", 0)
+	s.served()
+	hear(2, "b-a-o-can", time.Minute)
+	if got := s.served(); !strings.Contains(got, "MAY HAVE CHANGED OR ENDED") || strings.Contains(got, "b-a-o-can") {
+		t.Errorf("the client got %s", got)
+	}
+	hear(2, "b-a-o-can", 0)
+	s.expectLast("T", "b-a-o-can")
 }

@@ -20,6 +20,7 @@ const warnings = {
   unsure: "MAY HAVE ENDED: this tablet cannot read all that came after it, so it does not sound.",
   untimed: "MAY HAVE EXPIRED: this tablet cannot be sure of the time at the post. Check the time that it is valid until.",
   unconfirmed: "NOT CONFIRMED: this has yet to be found among the present post's updates.",
+  unordered: "THIS MAY HAVE CHANGED OR ENDED: two bridges have heard of it, in an order that is not known. Ask by voice radio.",
   withdrawn: "WITHDRAWN: this was sent under a key that is revoked. Do not act on it.",
   unsigned: "WITHDRAWN: a stolen post gave this, and nothing shows that the crew sent it. Ask by voice radio.",
 };
@@ -65,7 +66,7 @@ export const sounds = alert => alert.leave !== "unsure";
 /** @param {Alert} alert */
 export const warningOf = ({seq, sender, astray, until, leave = "sure", said_over_by: crew, may_be_older: mayBeOlder}) =>
   warnings[sender && astray === "withdrawn" ? "unsigned" : astray || leave] || until && Date.parse(until) <= mayBeAt && warnings.untimed ||
-  (mayBeOlder ? `${mayBeOld}${seq === 0 ? ` ${notAtPost}` : ""}` : seq === 0 ? notAtPost : crew ? `${isolate(crew)} says this is over. The post has not confirmed that the device is that crew's.` : "");
+  (mayBeOlder && !sender ? warnings.unordered : mayBeOlder ? `${mayBeOld}${seq === 0 ? ` ${notAtPost}` : ""}` : seq === 0 ? notAtPost : crew ? `${isolate(crew)} says this is over. The post has not confirmed that the device is that crew's.` : "");
 
 /** @param {Alert} alert */
 export const wordsOf = alert => alert.cancels ? `CANCELLED: ${alert.cancels}` : alert.text;
