@@ -3,11 +3,11 @@
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), while fixing a related bug
-- Test: no test yet
+- Test: `test/open/record2/load-runs-failed-untraced.py`, which searches new seeds for both, and has not shown either
 
 Each has a likely cause, but none was confirmed. The put may have been a keyed retry of a recovered file, which is now accepted.
 
-No test can be written from what was kept. The only trace is seed 7007 for one of the puts, and a seed fixes that script's site and faults but not the timing of its processes. Nothing says how the urgent reader differed.
+No test that shows it can be written from what was kept. The only trace is seed 7007 for one of the puts, and a seed fixes that script's site and faults but not the timing of its processes. Nothing says how the urgent reader differed.
 
 Seed 7007 of the testers' script for history was run once more, with 25 nodes, 32 faults and 10,150 updates, and broke nothing. The put's likely cause has [a test of its own](retried-put-of-a-recovered-file-is-refused.md).
 

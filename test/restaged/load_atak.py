@@ -14,7 +14,7 @@ from typing import Any
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../open/kit"))
-from atak import Atak, Map, event, finish, now, quiet, serve, site, spawn
+from crews import Atak, Map, event, finish, now, quiet, serve, site, spawn
 
 # This follows a message that came from tablet to tablet, ahead of the stream.
 HEARD = re.compile(r" \(Sent at [^()]* UTC, by its tablet's clock\. When it came here, it was not known to have reached the command post\.\)$")
