@@ -12,3 +12,5 @@ In six runs of 3 million updates it then took 92, 92, 93, 95, 104 and 138 MB. In
 
 **Why it is open.** The leaps are not the table's: with 20,000 subjects, runs took 85, 112 and 194 MB. They were not profiled. The likely cause is a stall in acceptance, during which a stream may have 45,000 such updates open.
 `publish.Weight` counts 256 bytes beside each body, which looks too little. To count more would narrow the window, and so slow small updates on a deep site.
+
+**It needs no busy machine.** On an idle one, `tools/latecomer/measure.py PROGRAM state 20000 300000 100 0 0` took the post of 51d6fc07 to 82, 124 and 125 MB. That of b07c86f4, run in turn with it, took 102 to 105.

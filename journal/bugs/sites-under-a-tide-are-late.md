@@ -12,4 +12,4 @@ At 89f110f the evidence was in performance.md.
 They are of a kind with [the lossy loops](K27.md). On `chords-lossy-1001-tide-fades` the window is full through each high tide, and the plan stays near 200 for a cut of 247, since fades keep showing a shortfall.
 [The mended search](search-takes-its-own-jam-for-the-cut.md) did not help: 2 of 5 seeds pass, from 1. The first two sites above have not been traced.
 
-**[The ideal scheme](../the-ideal-scheme.md#the-figures)** is 1.7 s late on the chords, and 7.5 s on the ring, so it misses there too. The first two sites have no file, and so no figure.
+**[The ideal scheme](../the-ideal-scheme.md#the-figures)** is 1.7 s late on the chords, and 7.5 s on the ring, so it misses there too. On the first two sites it is 1.2 s late, with the reboots left out, and 1.4 s.

@@ -4,94 +4,83 @@ import (
 	"fmt"
 	"math"
 
-	"golang.org/x/sync/errgroup"
-
+	"tidecast/internal/base/packet"
 	"tidecast/internal/lab/scenario"
 )
 
-// failure is one way in which a simpler scheduler goes wrong, and the site that shows it.
+const (
+	failureNodes = 100
+	failureShare = 0.95 // of the cut
+	surveyPPS    = 300
+)
+
+// failure is one way in which a simpler scheduler goes wrong, and the scenario that shows it.
 type failure struct {
-	file, title string
-	site        role
-	baselines   []string
+	file, title, site string
+	baselines         []string
 }
 
 var failures = []failure{
-	{"plain", "Wandering packets", evenSpread, []string{"plain"}},
-	{"stale", "Stale backlogs", churning, []string{"push", "push-random"}},
-	{"one-class", "Head-of-line blocking", slowLink, []string{"one-class", "classes"}},
+	{"plain", "Wandering packets", "spread", []string{"plain"}},
+	{"stale", "Stale backlogs", "churn", []string{"push", "push-random"}},
+	{"one-class", "Head-of-line blocking", "shortcut", []string{"one-class", "classes"}},
 }
-
-// failureLoads are shares of the cut: one with room to spare, and one near it, which is the one plotted.
-var failureLoads = []float64{0.5, 0.95}
 
 func failuresSection(l *lab) (string, error) {
-	texts := make([]string, len(failures))
-	var group errgroup.Group
-	for i, f := range failures {
-		group.Go(func() (err error) {
-			texts[i], err = f.show(l)
-			return err
-		})
-	}
-	err := group.Wait()
-	return paragraphs(append(texts, measuredWith("--compare-nodes %d", l.compareNodes))...), err
-}
-
-// jobs has, for each load, the default as it ships and then every policy with no admission control.
-func (f failure) jobs(site *scenario.Scenario, cut float64) (jobs []job) {
-	for _, share := range failureLoads {
-		loaded := *site
-		loaded.Load = []scenario.Load{steadily(0, math.Round(share*cut))}
-		jobs = append(jobs, job{Scenario: &loaded, policy: defaultPolicy})
-		for _, policy := range append([]string{defaultPolicy}, f.baselines...) {
-			jobs = append(jobs, job{Scenario: &loaded, policy: policy, ungoverned: true})
+	t := newTable("site, offered", "policy", "worst rate", "p99, s", "frames")
+	pictures := ""
+	for _, f := range failures {
+		jobs, err := f.jobs(l)
+		if err != nil {
+			return "", err
 		}
+		outcomes, err := l.runAll(jobs)
+		if err != nil {
+			return "", err
+		}
+		var lags []series
+		site := fmt.Sprintf("`%s`, %s", f.site, offered(jobs[0].Scenario))
+		for i, o := range outcomes {
+			t.row(site, "`"+o.Policy+"`", o.hardest().rate(), o.hardest().p99(), o.frames())
+			site, lags = "", append(lags, series{o.Policy, o.Seconds[:min(len(o.Seconds), int(jobs[i].Duration.Seconds()))]})
+		}
+		picture, err := l.plotLags(f.file, f.title, lags)
+		if err != nil {
+			return "", err
+		}
+		pictures += picture
 	}
-	return jobs
+	return paragraphs(t.String(), pictures), nil
 }
 
-func (f failure) show(l *lab) (string, error) {
-	site, err := l.find(f.site)
+// jobs has the default and each baseline near the cut. None is governed, since a governor would hide its queues at the publisher.
+func (f failure) jobs(l *lab) (jobs []job, err error) {
+	site, err := l.read(f.site + "-48")
 	if err != nil {
-		return "", err
+		return nil, err
+	}
+	site.Name, site.Nodes = fmt.Sprintf("%s-%d", f.site, failureNodes), failureNodes
+	if err := site.Reseed(site.Seed); err != nil {
+		return nil, err
 	}
 	// The cut under churn is known only from a run.
-	survey, err := l.runAll([]job{{Scenario: site, policy: defaultPolicy}})
+	survey, err := l.runAll([]job{{Scenario: loaded(site, surveyPPS), policy: defaultPolicy}})
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	cut := survey[0].hardest().cutPPS
 	if math.IsNaN(cut) {
-		return "", fmt.Errorf("%s has no judged time in which to take its cut", site.Name)
+		return nil, fmt.Errorf("%s has no judged time in which to take its cut", site.Name)
 	}
-	jobs := f.jobs(site, cut)
-	outcomes, err := l.runAll(jobs)
-	if err != nil {
-		return "", err
+	for _, policy := range append([]string{defaultPolicy}, f.baselines...) {
+		jobs = append(jobs, job{Scenario: loaded(site, math.Round(failureShare*cut)), policy: policy, ungoverned: true})
 	}
-	t := newTable("offered", "policy", "admission", "worst rate", "p99", "worst lag", "frames per delivery", "wasted")
-	nearest := jobs[len(jobs)-1].Load[0].PPS
-	c := chart{file: f.file, title: fmt.Sprintf("%s, at %g packets/s", f.title, nearest), across: "seconds", up: "the worst tablet's lag, s"}
-	for i, o := range outcomes {
-		j, admission, line := jobs[i], "on", series{name: jobs[i].policy}
-		if j.ungoverned {
-			admission, line.name = "off", j.policy+", no admission"
-		}
-		worstLag := 0.0
-		for _, second := range o.Seconds[:min(len(o.Seconds), int(j.Duration.Seconds()))] {
-			line.values, worstLag = append(line.values, second.WorstLagS), max(worstLag, second.WorstLagS)
-		}
-		t.row(j.Load[0].PPS, "`"+j.policy+"`", admission, o.hardest().rate(), o.hardest().p99(), seconds(worstLag), o.frames(), o.wasted())
-		if j.Load[0].PPS == nearest {
-			c.series = append(c.series, line)
-		}
-	}
-	picture, err := l.lines(c, nil)
-	when := "The cut is %.0f."
-	if survey[0].Churn != nil {
-		when = "Rate and p99 are those of the churn, in which the mean cut is %.0f."
-	}
-	caption := fmt.Sprintf("### %s\n\nOn `%s`. "+when+"\n", f.title, cellText.Replace(site.Name), cut)
-	return paragraphs(caption, t.String(), picture), err
+	return jobs, nil
+}
+
+// loaded is a copy of a site under a steady load of full packets.
+func loaded(site *scenario.Scenario, pps float64) *scenario.Scenario {
+	s := *site
+	s.Load = []scenario.Load{{PPS: pps, LeastBytes: packet.Capacity, MostBytes: packet.Capacity}}
+	return &s
 }

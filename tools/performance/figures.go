@@ -46,7 +46,7 @@ func seconds(value float64) string {
 	if value >= check.Never {
 		return "never"
 	}
-	return number("%.2f s", math.Ceil(value*100-1e-6)/100)
+	return number("%.2f", math.Ceil(value*100-1e-6)/100)
 }
 
 func orNaN(value *float64) float64 {
@@ -57,30 +57,27 @@ func orNaN(value *float64) float64 {
 }
 
 func (o *outcome) frames() string { return number("%.2f", orNaN(o.FramesPerDelivery)) }
-func (o *outcome) wasted() string { return number("%.1f%%", 100*orNaN(o.WastedDataShare)) }
 
 // passed reports that every promise was judged and kept.
 func (o *outcome) passed() bool { return o.OK() && o.Settled != nil }
 
+// promises says how the run did, as the rest of a sentence.
 func (o *outcome) promises() string {
 	var broken []string
-	kept := 0
 	for _, verdict := range o.Promises.List() {
-		if verdict.Kept != nil && *verdict.Kept {
-			kept++
-		} else if verdict.Kept != nil {
-			broken = append(broken, verdict.Name)
+		if verdict.Kept != nil && !*verdict.Kept {
+			broken = append(broken, "`"+verdict.Name+"`")
 		}
 	}
-	switch all := len(o.Promises.List()); {
+	switch {
 	case len(o.Problems) > 0:
-		return "**failed**: " + o.Problems[0]
+		return "**fails**: " + o.Problems[0]
 	case len(o.Unserved) > 0:
-		return fmt.Sprintf("**failed**: %d tablets got nothing", len(o.Unserved))
+		return fmt.Sprintf("**fails**: %d tablets got nothing", len(o.Unserved))
 	case len(broken) > 0:
-		return "**broken**: " + strings.Join(broken, ", ")
-	case kept < all:
-		return fmt.Sprintf("%d kept, %d not judged", kept, all-kept)
+		return "**breaks** " + strings.Join(broken, " and ")
+	case o.Settled == nil:
+		return "breaks none, but never settles for `rate` and `delay` to be judged"
 	}
-	return "all kept"
+	return "keeps every promise"
 }

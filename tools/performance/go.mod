@@ -3,7 +3,6 @@ module tidecast/tools/performance
 go 1.26.8
 
 require (
-	github.com/klauspost/cpuid/v2 v2.3.0
 	github.com/spf13/cobra v1.10.2
 	golang.org/x/sync v0.25.0
 	gonum.org/v1/plot v0.17.0
@@ -17,6 +16,7 @@ require (
 	github.com/gofrs/flock v0.13.2 // indirect
 	github.com/google/btree v1.1.3 // indirect
 	github.com/klauspost/compress v1.20.1 // indirect
+	github.com/klauspost/cpuid/v2 v2.3.0 // indirect
 	github.com/klauspost/reedsolomon v1.14.2 // indirect
 	github.com/kr/text v0.2.0 // indirect
 	go.yaml.in/yaml/v4 v4.0.0 // indirect

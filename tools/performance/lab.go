@@ -56,14 +56,9 @@ func newLab(ctx context.Context, o options, progress io.Writer) *lab {
 	return &lab{options: o, ctx: ctx, code: checkout.Name(ctx), free: newCores(o.cores), log: log.New(progress, "", 0)}
 }
 
-// measuredWith is the last line of a region.
-func measuredWith(format string, args ...any) string {
-	return fmt.Sprintf("Simulated with `"+format+"`.\n", args...)
-}
-
 // runAll returns the jobs' outcomes in their order.
-func (l *lab) runAll(jobs []job) ([]*outcome, error) {
-	outcomes := make([]*outcome, len(jobs))
+func (l *lab) runAll(jobs []job) (sweep, error) {
+	outcomes := make(sweep, len(jobs))
 	var group errgroup.Group
 	for i, j := range jobs {
 		group.Go(func() error {
@@ -135,8 +130,7 @@ func (l *lab) run(j job, input []byte) (*outcome, error) {
 	if err := json.Unmarshal(output, o); err != nil {
 		return nil, err
 	}
-	o.CPU = worker.ProcessState.UserTime() + worker.ProcessState.SystemTime()
-	l.log.Printf("%4.0f s  %s, seed %d, %s: share %s, p99 %s, %s",
+	l.log.Printf("%4.0f s  %s, seed %d, %s: share %s, p99 %s s, %s",
 		time.Since(began).Seconds(), j.Name, j.Seed, j.policy, o.figures().share(), o.figures().p99(), o.promises())
 	return o, nil
 }

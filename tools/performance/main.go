@@ -17,12 +17,10 @@ import (
 )
 
 type options struct {
-	folder, page, readme, peers, cache     string
-	also, sections                         []string
-	cores, nodes, sweepNodes, compareNodes int
-	seeds                                  int
-	firstSeed                              uint64
-	growth                                 []int
+	folder, page, readme, peers, cache string
+	sections                           []string
+	cores, nodes, seeds                int
+	firstSeed                          uint64
 }
 
 // section fills the page's region of the same name.
@@ -36,8 +34,7 @@ const headline = "headline"
 
 var sections = []section{
 	simulated(headline, headlineSection), simulated("anysite", anySiteSection), simulated("scenarios", scenariosSection),
-	simulated("policies", policiesSection), simulated("failures", failuresSection), simulated("sweep", sweepSection), simulated("growth", growthSection),
-	{"peers", peersSection},
+	simulated("returns", returnsSection), simulated("failures", failuresSection), {"peers", peersSection},
 }
 
 // simulated is a section of this program's own runs. It opens by naming their code.
@@ -93,13 +90,9 @@ func command() *cobra.Command {
 	flags.StringVar(&o.peers, "peers", "bench/results.json", "the peer comparison's results")
 	flags.StringVar(&o.cache, "cache", "", "folder that keeps each run's figures, so that the same code need not run it again")
 	flags.IntVar(&o.cores, "cores", runtime.GOMAXPROCS(0), "cores to use")
-	flags.IntVar(&o.nodes, "nodes", 48, "skip larger scenario files")
-	flags.StringSliceVar(&o.also, "also", []string{"bridges-800", "churn-800", "levee-800"}, "larger scenarios to run all the same")
-	flags.IntVar(&o.compareNodes, "compare-nodes", 100, "the size of the generated sites on which policies are compared")
-	flags.IntVar(&o.sweepNodes, "sweep-nodes", 100, "the size of the sweep's sites")
-	flags.IntVar(&o.seeds, "seeds", 3, "sites of each kind and load, in both sweeps")
-	flags.Uint64Var(&o.firstSeed, "first-seed", 1000, "the first seed of the sweeps and the growth runs")
-	flags.IntSliceVar(&o.growth, "growth", []int{100, 300, 800, 1600}, "the sizes of the growth runs")
+	flags.IntVar(&o.nodes, "nodes", 800, "skip larger scenario files")
+	flags.IntVar(&o.seeds, "seeds", 3, "drawn sites of each kind")
+	flags.Uint64Var(&o.firstSeed, "first-seed", 1000, "the first seed of the drawn sites")
 	return root
 }
 

@@ -25,9 +25,9 @@ old
 Also mine.
 <!-- begin peers -->
 <!-- end peers -->
-<!-- begin growth -->
+<!-- begin returns -->
 untouched
-<!-- end growth -->
+<!-- end returns -->
 `
 
 // regenerated runs the command in a folder that has testPage and the given files, and returns the page.
@@ -67,30 +67,27 @@ func TestOnlyTheChosenRegionIsRewritten(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantAll(t, text, "Mine.\n<!-- begin scenarios -->\n*Figures of "+checkout.Name(t.Context())+".*\n\n| scenario", `| a\|b | 3 | 10 | 200 | 10 |`, "all kept", "Also mine.", "untouched")
+	wantAll(t, text, "Mine.\n<!-- begin scenarios -->\n*Figures of "+checkout.Name(t.Context())+".*\n\n| scenario", `| a\|b | 10 | 200 |`, "1 of 1 keep every promise.\n", "Also mine.", "untouched")
 	if kept, _ := filepath.Glob("runs/*.json"); len(kept) != 1 || strings.Contains(text, "old") {
 		t.Errorf("the cache has %v, and the page:\n%s", kept, text)
 	}
 }
 
-func TestPeersGetATableForEachRule(t *testing.T) {
-	text, err := regenerated(t, map[string]string{"bench/results.json": `{"method": "How.", "code": "commit abc",
-		"rows": [{"scenario": "x", "nodes": 9, "cut_pps": 400, "tree_pps": 100}], "tables": [
+func TestPeersGetAMeanForEachRule(t *testing.T) {
+	text, err := regenerated(t, map[string]string{"bench/results.json": `{"code": "commit abc",
+		"rows": [{"scenario": "x", "cut_pps": 400, "tree_pps": 100}], "tables": [
 		{"title": "One", "mean": 4, "scores": [{"ratio": 4, "rates": {"tidecast": 400, "A": 100, "B": 50}}]},
 		{"title": "Two", "mean": 1, "scores": [{"ratio": 1, "rates": {"tidecast": 300, "A": 10, "B": 300}}]}]}`,
 	}, "--sections=peers")
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantAll(t, text, "*Figures of commit abc.*", "One: 4.00×", "| 25% of it | 400 | 100 | 50 | 4.00× |", "Two: 1.00×", "| 300 | 10 | 300 | 1.00× |", "(plots/peers.svg)", "How.")
-	if _, err := os.Stat("docs/plots/peers.svg"); err != nil {
-		t.Error(err)
-	}
+	wantAll(t, text, "*Figures of commit abc.*", "| x | 400 | 100 | 400 | 100 | 50 | 4.00 |", "One: **4.00 times**", "Two: **1.00 times**")
 }
 
 func TestMistakesAreNamedAndChangeNothing(t *testing.T) {
 	for argument, cause := range map[string]string{
-		"--sections=nothing": `no section is called "nothing"`, "--sections=sweep": "needs <!-- begin sweep -->", "--sections=scenarios": "no such file",
+		"--sections=nothing": `no section is called "nothing"`, "--sections=anysite": "needs <!-- begin anysite -->", "--sections=scenarios": "has no .yaml file",
 	} {
 		if text, err := regenerated(t, map[string]string{}, argument); err == nil || !strings.Contains(err.Error(), cause) || text != testPage {
 			t.Errorf("%s: %v, and the page:\n%s", argument, err, text)

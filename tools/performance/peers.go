@@ -12,11 +12,9 @@ const product = "tidecast"
 
 // peerResults is the file that the program in bench/ writes.
 type peerResults struct {
-	Method string `json:"method"`
-	Code   string `json:"code"`
-	Rows   []struct {
+	Code string `json:"code"`
+	Rows []struct {
 		Scenario string  `json:"scenario"`
-		Nodes    int     `json:"nodes"`
 		CutPPS   float64 `json:"cut_pps"`
 		TreePPS  float64 `json:"tree_pps"` // the narrowest link of the widest spanning tree
 	} `json:"rows"`
@@ -55,47 +53,28 @@ func readPeers(path string) (*peerResults, error) {
 	return results, nil
 }
 
+// peersSection shows the headline's scores, and the mean under each rule.
 func peersSection(l *lab) (string, error) {
 	results, err := readPeers(l.peers)
 	if err != nil {
 		return "", err
 	}
-	pieces := []string{figuresOf(results.Code)}
-	for _, scores := range results.Tables {
-		pieces = append(pieces, fmt.Sprintf("**%s: %.2f×**, as the geometric mean.\n", scores.Title, scores.Mean), results.table(scores))
-	}
-	picture, err := results.plot(l, results.Tables[0])
-	return paragraphs(append(pieces, picture, results.Method+"\n")...), err
-}
-
-func (r *peerResults) table(scores peerTable) string {
-	headings := []any{"scenario", "nodes", "cut", "one tree carries"}
+	scores := results.Tables[0]
+	headings := []any{"site", "cut", "one tree"}
 	for _, system := range scores.systems() {
 		headings = append(headings, system)
 	}
-	t := newTable(append(headings, "over the better peer")...)
-	for i, row := range r.Rows {
-		cells := []any{row.Scenario, row.Nodes, number("%.0f", row.CutPPS), number("%.0f%% of it", 100*row.TreePPS/row.CutPPS)}
+	t := newTable(append(headings, "ratio")...)
+	for i, row := range results.Rows {
+		cells := []any{row.Scenario, number("%.0f", row.CutPPS), number("%.0f", row.TreePPS)}
 		for _, system := range scores.systems() {
 			cells = append(cells, number("%.0f", scores.Scores[i].Rates[system]))
 		}
-		t.row(append(cells, number("%.2f×", scores.Scores[i].Ratio))...)
+		t.row(append(cells, number("%.2f", scores.Scores[i].Ratio))...)
 	}
-	return t.String()
-}
-
-func (r *peerResults) plot(l *lab, scores peerTable) (string, error) {
-	c := chart{file: "peers", title: scores.Title, up: "updates a second"}
-	for _, system := range scores.systems() {
-		bars := series{name: system}
-		for _, score := range scores.Scores {
-			bars.values = append(bars.values, score.Rates[system])
-		}
-		c.series = append(c.series, bars)
+	means := ""
+	for _, rule := range results.Tables {
+		means += fmt.Sprintf("- %s: **%.2f times** the better peer.\n", rule.Title, rule.Mean)
 	}
-	var labels []string
-	for _, row := range r.Rows {
-		labels = append(labels, row.Scenario)
-	}
-	return l.bars(c, labels)
+	return paragraphs(figuresOf(results.Code), t.String(), means), nil
 }

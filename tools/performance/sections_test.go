@@ -16,8 +16,8 @@ func TestAnUngovernedPostTakesWhatTheCutCannotCarry(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// A cut that is overstated makes even the lighter load twice the real one.
-	jobs := failure{baselines: []string{"push"}}.jobs(site, 100/failureLoads[0])[:3]
+	twiceTheCut := loaded(site, 100)
+	jobs := []job{{twiceTheCut, defaultPolicy, false}, {twiceTheCut, defaultPolicy, true}, {twiceTheCut, "push", true}}
 	outcomes, err := newLab(t.Context(), options{cores: 2}, io.Discard).runAll(jobs)
 	if err != nil {
 		t.Fatal(err)
@@ -38,21 +38,28 @@ func TestTheSweepShowsItsWorstSite(t *testing.T) {
 		}
 		for _, s := range sites {
 			o := &outcome{Result: check.Result{Scenario: s.Name, Settled: &check.Settled{Share: 0.99, P99S: 1}}}
-			switch s.Name {
-			case "lake-far-1":
-				o.Settled.Share, o.Why = 0.5, map[string][]string{"rate": {"too slow"}}
-			case "lake-far-0":
-				o.Settled.P99S = 4
+			if s.Name == "lake-far-1" {
+				o.Settled.Share, o.Promises.Rate, o.Why = 0.5, new(false), map[string][]string{"rate": {"too slow"}}
 			}
 			runs = append(runs, o)
 		}
 	}
-	wantAll(t, runs.byShape(), "| `lake` | 0.990, 1.00 s | 0.990, 1.00 s | 0.500, 4.00 s | 0.990, 1.00 s |")
+	wantAll(t, runs.verdict(), "111 of 112 keep every promise. `lake-far-1` **breaks** `rate`.\n")
 	if worst, _, _ := runs.spread(byShare); worst.Scenario != "lake-far-1" || !slices.Equal(runs.misses(), sweep{worst}) {
 		t.Errorf("the worst is %s, and %s kept every promise", worst.Scenario, runs.kept())
 	}
 	runs[7].Settled = nil
 	if worst, _, _ := runs.spread(byShare); !math.IsNaN(byShare(worst)) || len(runs.misses()) != 2 {
 		t.Errorf("a run that was not judged is hidden behind %s", worst.Scenario)
+	}
+}
+
+func TestEveryKindOfReturnIsDrawn(t *testing.T) {
+	t.Chdir("../..")
+	l := newLab(t.Context(), options{}, io.Discard)
+	for _, r := range returns {
+		if s, err := l.drawReturn(r.kind, 1, r.nodes); err != nil || s.Nodes != r.nodes || len(s.Events) == 0 {
+			t.Errorf("%s: %v", r.kind, err)
+		}
 	}
 }

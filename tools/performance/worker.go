@@ -5,14 +5,13 @@ import (
 	"encoding/json"
 	"io"
 	"runtime"
-	"time"
 
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/sim"
 )
 
-// workerVariable makes this program do one run. Each run has a process, so that its CPU and memory can be told.
+// workerVariable makes this program do one run. Each run has a process, so that it keeps to its cores and gives its memory back.
 const workerVariable = "TIDECAST_PERFORMANCE_WORKER"
 
 type request struct {
@@ -25,8 +24,6 @@ type request struct {
 type outcome struct {
 	check.Result
 	Seconds []check.Second
-	Memory  uint64        // the simulator's peak, in bytes
-	CPU     time.Duration // of the simulator and the checker
 }
 
 func work(ctx context.Context, in io.Reader, out io.Writer) error {
@@ -46,11 +43,9 @@ func work(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
 	result, err := check.Judge(s, records)
 	if err != nil {
 		return err
 	}
-	return json.NewEncoder(out).Encode(outcome{Result: *result, Seconds: result.Timeline.Seconds, Memory: memory.Sys})
+	return json.NewEncoder(out).Encode(outcome{Result: *result, Seconds: result.Timeline.Seconds})
 }
