@@ -263,6 +263,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [One judge for the screens](one-judge-for-the-screens.md) | One package says what still stands, by the state, and an ending names what it ends. | The map and ATAK end with the same picture in any order of reading |
 | [One picture](one-picture.md) | Slots that keep their greatest word serve the map, ATAK and `cot-in`. Stamps replace the vote, and memory is a cache. | Nothing is forgotten at twice the old bounds, and no wrong wall clock misorders an event |
 | [Why the edges are not smaller](the-size-of-the-edges.md) | What the screens had twice is written once, and no feature is cut. | The aim for `internal/api` is missed by about 3,000 lines. |
+| [What could be cut](what-could-be-cut.md) | Retire three tools and `--allow-reports`, and build no table of floods. | 1,358 lines go. The aim for the whole tree is missed by about 15,000, which would take whole features. |
 | [The order of reading](order-of-reading.md) | An old order sounds only once all that could have ended it has been read. | Behind 40 packets/s, what stands mostly rings within 8 s, and nothing else rings |
 | [Catching a killed bridge](catching-a-killed-bridge.md) | A second process holds `cot-out`'s sockets, and bytes leave them only once they are saved. | A kill of either process loses nothing that ATAK had written |
 | [Drafts](drafts.md) | A form's key belongs to its draft, and is spent once that is seen in the stream. | No retry makes a second copy, and no new order is swallowed |

@@ -12,7 +12,7 @@ Nothing left a tablet: no SOS, no position, no photo. The stream's promises rest
 | How is it acknowledged? | By the stream, and by a signed answer if the sender asks. | The stream alone. A tablet that was off, or is hours behind, would never learn, and nothing could say why a report waits. Not built. |
 | What names it? | A random ID, as the only update of its own publisher. | Counters in a series. Built: see below. |
 | Who checks it? | Every relay, by a certificate and a signature in each piece. | Only the post. That saves about 140 bytes in 1,200, but a stolen tablet could take any number of turns under others' numbers. Not built. |
-| How does an old site allow reports? | `--allow-reports`. New sites have a field in their keys. | Allowing all. A program that reads `text` from JSON and ignores `sender` would take a crew's words for an order. |
+| How does an old site allow reports? | `--allow-reports`. New sites have a field in their keys. [Since reversed](what-could-be-cut.md). | Allowing all. A program that reads `text` from JSON and ignores `sender` would take a crew's words for an order. |
 
 ## Counters lost
 

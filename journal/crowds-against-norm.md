@@ -7,7 +7,7 @@ is never held and reaches everybody. That would flatter any design with group fr
 
 ## The rig
 
-[`bench/crowd`](../bench/README.md#a-crowd-on-one-wi-fi) gives each node a network namespace whose card ends in the rig's own process.
+[`bench/crowd`](lost/crowd-rig.patch) gives each node a network namespace whose card ends in the rig's own process.
 
 | option | why or why not |
 | --- | --- |
@@ -81,7 +81,7 @@ These stood on the performance page until it was measured afresh.
 
 *Figures of 9aac14f5 and c4659d6a.*
 
-These are real nodes in network namespaces, on [emulated cells](../bench/README.md#a-crowd-on-one-wi-fi) of 10 Mbit/s where each tablet misses 5% of group frames. No real access point has been tried.
+These are real nodes in network namespaces, on [emulated cells](lost/crowd-rig.patch) of 10 Mbit/s where each tablet misses 5% of group frames. No real access point has been tried.
 A figure is the slowest tablet's updates of 1,000 bytes a second over 20 s, with the worst p99 in seconds. The command is `go -C bench run ./crowd` with these flags. NORM 1.5.9 also had `-system norm -rate`, and [a tuning](crowds-against-norm.md) for each site.
 
 NORM and c4659d6a took turns for three rounds on 32 idle cores of an AMD EPYC, several sites at a time. 9aac14f5 has [later fixes](cells-among-other-links.md), and ran on a busy machine. Each figure is one run.
