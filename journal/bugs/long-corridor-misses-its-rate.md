@@ -11,7 +11,6 @@
 
 **Why it is open.** No fix has been tried. At a273c0d1 the worst tablet got 752, which is 91% of the links held but 82% of those found. Its p99 was 5.5 s, and `admission` still broke.
 
-**It has become much worse.** At 51d6fc07 the worst tablet gets 244, or 27% of the cut found, with a p99 of 8.0 s. The links never settle: they change 4.0 times a node and minute, from the first acceptance on, and those held have a cut of 382.
-[The rules for mass returns](../mass-returns.md) are the suspect, since they part tablets that are behind from current ones. That is by reading, and one run.
+[For a while it got 27%](late-beats-are-taken-for-returns.md). With that mended it gets 79% on this seed, and 58% on seed 7712, where it also breaks `admission` and `delay`. The root's beats still come seconds late on so deep a site, and a tablet that has none for 5 s takes itself for cut off.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out the choice of links.
