@@ -46,6 +46,12 @@ func (p *Picture) fateOfCall(message *Said) Fate {
 	return Stands
 }
 
+// isFirstCopyShown takes a crew's message that has come again. That is for the screens on which an older retry had ended it.
+func (p *Picture) isFirstCopyShown(again *Word) bool {
+	first := p.unit(KeyOfMessage(again.Name.String())).For(Anybody).Message
+	return first.Stands() && (first.Call == "" || p.fateOfCall(first) == Stands)
+}
+
 // isDeleted reports that the post has deleted a uid since a word.
 func (p *Picture) isDeleted(w *Word, uid string) bool {
 	return slices.ContainsFunc(inOrder(p.store.words(KeyOfUID(uid))), func(end *Word) bool {

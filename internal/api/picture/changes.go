@@ -62,6 +62,9 @@ func (p *Picture) linkUp(w *Word) {
 			sources = append(sources, KeyOfUID(from.Own(w.Event.Raiser())))
 		}
 	}
+	if w.Kind == Message && w.Again {
+		sources = append(sources, KeyOfMessage(w.Name.String()))
+	}
 	if w.IsStranded() {
 		sources = append(sources, strandedAt(w.Place()))
 	}

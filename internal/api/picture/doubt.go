@@ -19,9 +19,12 @@ func (w *Word) MayBeOlder() bool {
 // mayHideAlert takes a subject's word.
 func (w *Word) mayHideAlert() bool { return w.Kind == value && w.MayBeOlder() }
 
-// withAlertKept leaves a subject to its alert, if only values in doubt have come since.
+// withAlertKept leaves a subject to its alert, if only values in doubt have come since. A sure first try makes its retry no surer.
 func (s subject) withAlertKept(name string, words map[slot]*Word) subject {
-	if s.latest == nil || !s.latest.mayHideAlert() {
+	isLatestInDoubt := func(w *Word) bool {
+		return w.mayHideAlert() && (w == s.latest || w.Is(s.latest) && w.Cursor.Seq != s.latest.Cursor.Seq)
+	}
+	if s.latest == nil || !slices.ContainsFunc(slices.Collect(maps.Values(words)), isLatestInDoubt) {
 		return s
 	}
 	sure, v := maps.Clone(words), s.verdict

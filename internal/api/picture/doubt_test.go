@@ -104,3 +104,44 @@ func TestAValueInDoubtTakesNoSubjectFromAnSOSAndDoesNotMoveIt(t *testing.T) {
 		t.Errorf("the SOS has moved to %s", at.Body)
 	}
 }
+
+// The screen read the first try before the site lost it.
+func TestARetryWhoseFirstTryTheScreenHasEndsNoSOSAndThatIsShownOnce(t *testing.T) {
+	for seed := range uint64(200) {
+		r, s := rand.New(rand.NewPCG(seed, 6)), newScreen(t)
+		calls := []tidecast.Update{s.call(crew.SOS, "old"), s.call(crew.Safe, "was safe"), s.call(crew.SOS, "help")}
+		retry := s.call(crew.Safe, "was safe")
+		retry.Name, retry.Unjudged = calls[1].Name, r.IntN(2) == 0
+		value := inDoubt(&retry)
+		again := calls[2]
+		again.Cursor, again.Again = s.next("", "", "").Cursor, true
+		updates := append(slices.Clone(calls), retry, again)[:4+r.IntN(2)]
+		for _, i := range r.Perm(len(updates)) {
+			s.Early(Read(updates[i]))
+			if s.refresh(); r.IntN(4) == 0 {
+				s.exactly(value)
+			}
+		}
+		s.expectStanding("by the stream", calls, "alarm help", "help")
+		s.exactly(value)
+		s.expectStanding("with the state", calls, "alarm help", "help")
+
+		s.read(again)
+		s.expectStanding("once the hole is filled", calls, "alarm help", "help")
+		if listed := s.Calls(s.Look(KeyOfMessage(MessageUID(again)))); len(listed) > 0 {
+			t.Fatal("the call is listed a second time")
+		}
+	}
+}
+
+func TestAnSOSThatComesAgainStandsWhereItsFirstCopyWasEnded(t *testing.T) {
+	s := newScreen(t)
+	calls := []tidecast.Update{s.call(crew.SOS, "help"), s.call(crew.Safe, "an old retry")}
+	again := calls[0]
+	again.Cursor, again.Again = s.next("", "", "").Cursor, true
+	s.read(calls[0], calls[1], again)
+	s.refresh()
+	if listed := slices.Concat(s.Calls(s.Look(KeyOfMessage(MessageUID(calls[0])))), s.Calls(s.Look(KeyOfMessage(MessageUID(again))))); len(listed) != 1 {
+		t.Errorf("the call is listed %d times", len(listed))
+	}
+}

@@ -70,6 +70,8 @@ func (p *Picture) Look(key Key) Unit {
 		case s.Kind == Message && s.Sender == "":
 			p.address(s)
 		case s.Fate != Stands:
+		case s.Kind == Message && s.Again && s.Sender != "" && p.isFirstCopyShown(s.Word):
+			s.Fate = Replaced
 		case s.Kind == Message && s.Call != "":
 			s.Fate = p.fateOfCall(s)
 		case s.Kind == Note && s.Photo != "":
