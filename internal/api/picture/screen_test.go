@@ -70,11 +70,17 @@ func (s *screen) lookAtAll() map[Key]string {
 	return all
 }
 
+func (s *screen) swapCache(bytes int) (before int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before, s.store.cacheBytes = s.store.cacheBytes, bytes
+	return before
+}
+
 func (s *screen) refresh() {
 	s.t.Helper()
 	keys, all := s.Changes()
-	defer func(little int) { s.store.cacheBytes = little }(s.store.cacheBytes)
-	s.store.cacheBytes = cacheBytes // or the check takes most of the time
+	defer s.swapCache(s.swapCache(cacheBytes)) // or the check takes most of the time
 	if all || s.shown == nil {
 		s.shown = s.lookAtAll()
 	}
