@@ -97,9 +97,7 @@ func (j *judge) checkPile(until time.Duration, found *breaches) {
 	}
 	for at := j.settled - time.Second; at < until; at += time.Second {
 		oldest := j.oldestInPile(at)
-		// A fault that ends at settling has stopped the post if that took in nothing of what waited in its last second.
-		stopped := at == j.settled && oldest == j.oldestInPile(at-time.Second) && j.offered(oldest, at-time.Second).updates > 0
-		if stopped || j.mesh.whyNotAccepting(at) != "" {
+		if j.mesh.whyNotAccepting(at) != "" {
 			resumed = max(resumed, at+time.Second)
 		}
 		if at <= j.settled || at <= resumed+linkingTime {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidecast/internal/lab/record"
 )
 
 // comeback is node 5's return at 100 s, behind a cut of 400.
@@ -15,6 +17,9 @@ type comeback struct {
 	// The post takes nothing in for so long from 120 s, or early from the return, and then 400 a second.
 	stop  time.Duration
 	early bool
+	// It had stopped so much sooner, and its disk had these faults.
+	lead   time.Duration
+	faults []record.Fault
 	// It goes on in a new term.
 	newTerm bool
 	// The run lasts so much less than 240 s.
@@ -24,7 +29,7 @@ type comeback struct {
 func (c comeback) judge(t *testing.T) *Result {
 	back, stopAt := 100*sec, 120*sec
 	if c.early {
-		stopAt = back
+		stopAt = back - c.lead
 	}
 	seconds := func(s float64) time.Duration { return time.Duration(s * float64(sec)) }
 	st := newStory(t, fmt.Sprintf("nodes: 6\nlinks: [[0,1,900],[0,2,900],[1,3,900],[2,4,900],[3,5,200],[4,5,200]]\nduration: %v\nload: [{at: 0s, pps: %v}]\n"+
@@ -52,7 +57,27 @@ func (c comeback) judge(t *testing.T) *Result {
 		}
 		return max(d.at, back+c.wait+seconds((float64(d.seq)-had)/c.gains))
 	})
-	return st.judge()
+	return st.judgeWith(func(run *record.Run) { run.Faults = c.faults })
+}
+
+func TestAStopAcrossTheSettlingNeedsAFaultThatStopsAPost(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		node         int
+		begins, ends record.FaultKind
+		broken, why  string
+	}{
+		"its opens fail":    {0, record.Unopenable, record.Openable, "", ""},
+		"a tablet's do":     {1, record.Unopenable, record.Openable, "delay", "the load fits"},
+		"only its reads do": {0, record.Unreadable, record.Readable, "delay", "the load fits"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			faults := []record.Fault{{At: 97 * sec, Node: c.node, Kind: c.begins}, {At: 100 * sec, Node: c.node, Kind: c.ends}}
+			back := comeback{load: 200, lacks: 12_000, wait: 3 * sec, gains: 380, stop: 12 * sec, early: true, lead: 3 * sec, faults: faults}
+			expect(t, back.judge(t), c.broken, c.why)
+		})
+	}
 }
 
 func TestCatchingUpWhereTheLoadFits(t *testing.T) {

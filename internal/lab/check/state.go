@@ -62,14 +62,18 @@ func (j *judge) readStates() {
 		if got.Partial && got.At < j.mesh.holesFrom && j.mesh.hasHadAPost(got.Node, got.At) {
 			j.misread.add("%v's state called itself partial at %v, when the stream could have no hole", oneNode(got.Node), got.At)
 		}
-		if got.Joined || got.Partial || at < 0 {
+		if got.Joined || got.Partial {
 			continue
 		}
-		if folds[at] == nil {
+		if at >= 0 && folds[at] == nil {
 			folds[at] = &fold{view: j.views[at], latest: map[string]folded{}, superseded: superseded, values: map[string]*crewValue{}}
 		}
-		if !folds[at].extend(j, labels, got.Seq) {
-			continue // no reader got across a hole that pages did
+		if at < 0 || !folds[at].extend(j, labels, got.Seq) {
+			// Readers may have missed a branch, or stayed at a hole that pages got across.
+			if !j.mayHaveBranched(j.end) && j.mesh.holesFrom == never {
+				j.misread.add("%v's state was exact at %v, at a number %d that no reader ever had", oneNode(got.Node), got.At, got.Seq)
+			}
+			continue
 		}
 		if got.Seq == j.readers[got.Node].length {
 			folds[at].settleTries(j)

@@ -78,14 +78,24 @@ func TestAStateEndsPartialOnlyIfAnUpdateIsOutOfReach(t *testing.T) {
 	}
 }
 
-// It skips while its bug shows. See journal/bugs/checks-ask-for-less-than-the-promises.md.
-func TestAStateOnAHistoryThatNoReaderHadIsJudged(t *testing.T) {
-	t.Parallel()
-	result := newStory(t, twoBridges+light, 100).judgeWith(func(run *record.Run) {
+// judgeStrayState has a value that nobody published, in a term that no reader had.
+func judgeStrayState(t *testing.T, faults ...record.Fault) *Result {
+	return newStory(t, twoBridges+light, 100).judgeWith(func(run *record.Run) {
+		run.Faults = faults
 		run.States = []record.State{{At: 5 * sec, Node: 4, Term: secondTerm, Seq: 3, Values: 1, Sum: 1}, {At: 101 * sec, Node: 4, Term: firstTerm, Seq: uint64(len(run.Updates))}}
 	})
-	if result.Broken() == nil {
-		t.Skip("a known issue: it passes a value that nobody published, in a term that no post had")
+}
+
+func TestAStateOnAHistoryThatNoReaderHadIsJudged(t *testing.T) {
+	t.Parallel()
+	expect(t, judgeStrayState(t), "prefix", "no reader ever had")
+}
+
+// It skips while its bug shows. See journal/bugs/checks-ask-for-less-than-the-promises.md.
+func TestAStateOnABranchThatNoReaderHadIsJudged(t *testing.T) {
+	t.Parallel()
+	if judgeStrayState(t, record.Fault{At: sec, Node: 3, Kind: record.Usurped}).Broken() == nil {
+		t.Skip("a known issue: after a theft it passes a value that nobody published")
 	}
 }
 

@@ -19,32 +19,31 @@ const firstBook, secondBook = "orders.state", "orders-copy.state"
 
 // FailReads has fault decide each read of a node's disk. nil mends it.
 func (s *Sim) FailReads(node int, fault func() error) {
-	s.hosts[node].disk.readFault = s.noteUnreadable(node, fault)
+	s.hosts[node].disk.readFault = fault
+	s.noteFault(node, fault, record.Unreadable, record.Readable)
 }
 
-func (s *Sim) noteUnreadable(node int, fault func() error) func() error {
+func (s *Sim) noteFault(node int, fault func() error, begins, ends record.FaultKind) {
 	if fault != nil {
-		s.hosts[node].record(record.Unreadable, "")
+		s.hosts[node].record(begins, "")
 	} else {
-		s.hosts[node].record(record.Readable, "")
+		s.hosts[node].record(ends, "")
 	}
-	return fault
 }
 
 // KillDisk has fault fail every use of a node's disk. nil mends it.
 func (s *Sim) KillDisk(node int, fault func() error) {
 	s.FailReads(node, fault)
 	s.FailOpens(node, fault)
-	if s.ProtectDisk(node, fault != nil); fault != nil {
-		s.hosts[node].record(record.Dead, "")
-	} else {
-		s.hosts[node].record(record.Revived, "")
-	}
+	s.ProtectDisk(node, fault != nil)
+	s.noteFault(node, fault, record.Dead, record.Revived)
 }
 
 // FailOpens is FailReads for the opening of files.
 func (s *Sim) FailOpens(node int, fault func() error) {
-	s.hosts[node].disk.openFault = s.noteUnreadable(node, fault)
+	s.hosts[node].disk.openFault = fault
+	s.noteFault(node, fault, record.Unreadable, record.Readable)
+	s.noteFault(node, fault, record.Unopenable, record.Openable)
 }
 
 // CutFile leaves one of a node's files that share of its length, or with 0 deletes it. place, from 0 up to 1, picks among
