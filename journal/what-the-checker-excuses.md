@@ -53,6 +53,16 @@ A second reader (a model) then took out four more. No kept trial needed them.
 **A wrong guess.** For N140, a node whose reader is held up was made to show the order on its disk. Eight kept trials then failed, such as 930043. "Received" does not mean saved: a far tablet writes up to 2 s late, and a small one sheds from memory.
 The eight were not traced one by one. Evidence would have to be taken from the node's memory as the order arrives, without changing what the node does.
 
+Three more went with the redesigns or after them.
+
+| row | what is now asked | its test |
+| --- | --- | --- |
+| N138, N142 | There are no statements, and nothing is restated. A late report must have its mark, and [that it comes late has a proof](bugs/reports-come-late-or-restated.md). | `TestALateReportIsMarkedAndNothingIsRestated` |
+| N144 | In a run with no promotion, theft or hole, each exact state is on a history that some reader had. | `TestAStateOnAHistoryThatNoReaderHadIsJudged` |
+| none | Where the load fits, a post that took nothing in during the second before settling had 10 s of grace, whatever the cause. Now it needs a fault that stops a post, and the checker knows failing opens as one. | `TestAStopAcrossTheSettlingNeedsAFaultThatStopsAPost` |
+
+**A wrong guess.** The last was thought to be needed by trials with failing opens. With neither the old allowance nor the new, 27 kept trials that have such a fault passed, and so did 23 of 24 drawn ones whose post long fails to open or read. The other, 694, broke `delay` with the old allowance too.
+
 ## Granted by the promises
 
 | row | allowance | the words that grant it |
@@ -75,11 +85,9 @@ These are [open](bugs/checks-ask-for-less-than-the-promises.md). Each is needed 
 
 | row | allowance | fails without it | what would end it |
 | --- | --- | --- | --- |
-| N138 | More empty statements while an urgent report waits | Seed 2305843009305695498 | Keeping statements from readers. `prefix` gives them "the published bytes". |
 | N140 | A node whose reader is held up has an order once its own count has passed it. | 22 trials, such as 43 | Evidence from its disk. The checker "takes no figure from a node's own counters". |
-| N142 | A report may come late if it is recovered, or from before a lost disk, and may be restated. | 109, 4611686018427387960, 208 | The promise that a branch's updates "reach everyone once" names no order, but the manual's does. |
 | N143 | A position that has a successor, and was accepted after a theft, may be missing once its node has stopped. | Not tried | Keeping the files of outdated positions |
-| N144 | A state on a history that no reader had is not compared. | 11 trials, such as 155 | Folding what the disks hold |
+| N144 | In a run that may have a branch or a hole, a state on a history that no reader had is not compared. | 11 trials, such as 155 | Folding what the disks hold, with a thief's own updates |
 | N147 | With no post in reach, an update is owed only if its mark is there too. | 6 trials, such as 57 | `eventual` is "judged from whoever holds a copy, also with the post down". But a holder with no mark cannot know that three disks have held it, which `prefix` demands. Three holders in reach of each other could. |
 
 In a crowd, `rate` is still due only on what copies could carry (N151). That was not tried.
