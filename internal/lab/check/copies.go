@@ -107,9 +107,27 @@ func (i *island) checkSkips(node int, owed []*update, found *breaches) {
 	if len(r.skips) == 0 {
 		return
 	}
-	if first := slices.IndexFunc(owed, func(u *update) bool { return r.skipped(r.line.seqOf[u.index]) }); first >= 0 {
+	denied := func(u *update) bool { return r.skipped(r.line.seqOf[u.index]) && !i.hasOnlyARepeat(r, u) }
+	if first := slices.IndexFunc(owed, denied); first >= 0 {
 		found.add("%v's reader was told that number %d is lost, though a disk in its reach has it or should", oneNode(node), r.line.seqOf[owed[first].index])
 	}
+}
+
+// hasOnlyARepeat is true of a report whose first number a fault took, and no disk here holds, if the reader got it as a marked repeat.
+// That copy makes the report present, but not its first number.
+func (i *island) hasOnlyARepeat(r *reader, u *update) bool {
+	seq := r.line.seqOf[u.index]
+	hasFate := func(fate record.Fate) bool {
+		return slices.ContainsFunc(i.run.Copies, func(c record.Copy) bool {
+			return c.Fate == fate && i.inside[c.Node] && c.Term == r.line.claims[seq-1].term && c.First <= seq && seq <= c.Last
+		})
+	}
+	for at, c := range r.line.claims[:min(r.length, uint64(len(r.line.claims)))] {
+		if c.update == u && c.isTry() && c.MayRepeat && !r.skipped(uint64(at+1)) {
+			return hasFate(record.Destroyed) && !hasFate(record.Held)
+		}
+	}
+	return false
 }
 
 func (r *reader) lacks(u *update) bool { return r.line.seqOf[u.index]-1 >= r.length }

@@ -80,3 +80,28 @@ func TestWithNoPostTheWinningTermIsStillOwed(t *testing.T) {
 		expect(t, st.judge(), broken, "")
 	}
 }
+
+// Report 1 is numbers 101 and 103, and node 5's reader is sent past the first.
+func TestARepeatOfAReportDoesNotMakeItsFirstNumberPresent(t *testing.T) {
+	t.Parallel()
+	destroyed := copiesOf(record.Destroyed, 101, 101, 0, 1, 2, 3, 4)
+	for name, c := range map[string]struct {
+		stream string
+		copies []record.Copy
+		broken string
+	}{
+		"it is in a hole":   {"1 2 1? 3", destroyed, ""},
+		"a disk holds it":   {"1 2 1? 3", slices.Concat(destroyed, copiesOf(record.Held, 101, 101, 3)), "eventual"},
+		"no fault took it":  {"1 2 1? 3", nil, "eventual"},
+		"it has no repeat":  {"1 2 3", destroyed[:2], "eventual"},
+		"another's repeats": {"1 2 2? 3", destroyed[:2], "eventual"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tries := triesStory{stream: c.stream, events: holeAt5, broken: c.broken}
+			tries.play(t, func(st *story) {
+				st.copies = slices.Concat(c.copies, copiesOf(record.Held, 102, 104, 0))
+				st.got[5][100] = delivery{at: st.got[5][100].at, notice: record.Skipped, seq: 101}
+			})
+		})
+	}
+}

@@ -109,27 +109,30 @@ func seconds(counts ...int) (all []time.Duration) {
 
 func playTries(t *testing.T, stories map[string]triesStory) {
 	for name, c := range stories {
-		t.Run(name, func(t *testing.T) {
-			st := newStory(t, twoBridges+"duration: 100s\nload: [{at: 0s, pps: 1}]\nevents: ["+c.events+"]", 100)
-			copies, before := strings.Fields(c.stream), uint64(len(st.updates))
-			for node, got := range st.got {
-				for _, word := range copies {
-					next := got[len(got)-1]
-					next.seq, next.hash = next.seq+1, uint64(word[0]-'0')
-					got = append(got, next)
-				}
-				st.got[node] = got
-			}
-			run := st.run()
-			c.send(run)
-			c.mark(run, copies, before)
-			result, err := Judge(st.scenario, run)
-			if err != nil {
-				t.Fatal(err)
-			}
-			expect(t, result, c.broken, c.phrase)
-		})
+		t.Run(name, func(t *testing.T) { c.play(t, func(*story) {}) })
 	}
+}
+
+func (c triesStory) play(t *testing.T, change func(*story)) {
+	st := newStory(t, twoBridges+"duration: 100s\nload: [{at: 0s, pps: 1}]\nevents: ["+c.events+"]", 100)
+	copies, before := strings.Fields(c.stream), uint64(len(st.updates))
+	for node, got := range st.got {
+		for _, word := range copies {
+			next := got[len(got)-1]
+			next.seq, next.hash = next.seq+1, uint64(word[0]-'0')
+			got = append(got, next)
+		}
+		st.got[node] = got
+	}
+	change(st)
+	run := st.run()
+	c.send(run)
+	c.mark(run, copies, before)
+	result, err := Judge(st.scenario, run)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, result, c.broken, c.phrase)
 }
 
 func (c triesStory) subject() string { return strings.Repeat("at", min(c.state, 1)) }

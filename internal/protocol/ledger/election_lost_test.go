@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"testing"
 	"time"
+
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // lostInTheLastBlock restarts a site on every disk of which one of the last packets is spoilt.
@@ -124,5 +127,51 @@ func TestAPostResumesOverTheSameHoleAfterASecondPowerCut(t *testing.T) {
 	m.startAll()
 	if m.run(time.Minute); m.status(0).State != StateAccepting {
 		t.Errorf("it does not resume\n%s", m)
+	}
+}
+
+// Tablets 3 and 4 take away the only other copies of what the post loses from packet 100 on.
+func TestARunningPostGoesOnThoughItsLastAcceptedPacketsAreOutOfReach(t *testing.T) {
+	for _, c := range []struct{ accepted, lostTo uint64 }{{110, 113}, {128, 131}, {140, 143}, {110, 110}, {128, 128}, {140, 140}, {110, 105}} {
+		m, p := shortOfRoom(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {0, 4}}, 0)
+		p.publish(100)
+		m.run(5 * time.Second)
+		m.partition(1, 2)
+		p.publish(c.accepted - 100)
+		m.run(5 * time.Second)
+		m.tamper = func(int, int, uint64, []byte) []byte { return nil }
+		m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+		tail := m.publisher('t') // which is long enough to take the place of those in memory
+		tail.window, tail.total = 330, 330
+		m.await("a tail", time.Minute, func() bool { return m.status(0).Synced == c.accepted+tail.total })
+		tail.total = 0
+		if s := m.status(0); s.Marked != c.accepted {
+			t.Fatalf("%v: %d packets are marked\n%s", c, s.Marked, m)
+		}
+		for n := uint64(100); n < c.lostTo; n++ {
+			m.nodes[0].flip(n)
+		}
+		m.partition(3, 4)
+		m.tamper, m.unheard = nil, nil
+		m.run(90 * time.Second)
+		if s := m.status(0); s.State != StateAccepting {
+			t.Errorf("%v: it says %q\n%s", c, s.Reason, m)
+			continue
+		}
+		next := m.offer(0, 'b', 1, nil)
+		if next.Verdict != Accepted || next.Cursor.Seq <= c.accepted {
+			t.Fatalf("%v: the next update gets %+v", c, next)
+		}
+		m.crash(0)
+		m.start(0)
+		m.awaitState(0, StateAccepting)
+		m.partition()
+		m.run(time.Minute)
+		for id, n := range m.nodes {
+			got, err := n.ledger.Read(Cursor{}, 1000, nil)
+			if err != nil || uint64(len(got)) != next.Cursor.Seq || !bytes.Equal(got[c.accepted-1].Body, p.body(c.accepted)) || n.hasBranch() {
+				t.Fatalf("%v: node %d has %d updates: %v\n%s", c, id, len(got), err, m)
+			}
+		}
 	}
 }

@@ -180,8 +180,8 @@ func (p *post) ReviewBy(at time.Duration) { p.reviewAt = min(p.reviewAt, at) }
 func (p *post) review(now time.Duration) {
 	l := p.l
 	p.reviewAt = control.Never
-	if p.tally.StalledFor(now) > offers.MaxConfirm && p.press.LostUnmarked() {
-		l.election.Reopen(now, l.mark.packets) // a term cannot have another packet in the place of that one
+	if p.tally.StalledFor(now) > offers.MaxConfirm && (p.press.LostUnmarked() || p.isStuckAtHole(now)) {
+		l.election.ReopenAtMark(now, p.tally.AtMark()) // a term cannot have another packet in the place of that one
 		return
 	}
 	if p.tally.ForgetRevoked(); p.alone && p.tally.Willing(now) >= quorum.Size && l.election.HeardAll(now) {
@@ -224,6 +224,16 @@ func (p *post) review(now time.Duration) {
 	if p.blocked || p.alone || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.desk.Bulk.Waits() {
 		p.ReviewBy(now + reviewGap)
 	}
+}
+
+// isStuckAtHole reports that the block of the mark has a hole which nobody in reach can fill. Witnesses cannot get past that
+// until a new term has padded the block.
+func (p *post) isStuckAtHole(now time.Duration) bool {
+	l, start := p.l, packet.BlockStart(p.Marked())
+	if p.Marked() <= l.term.First || p.Holed && start < l.term.First {
+		return false // a new term could not open there, or this one has done all that it would
+	}
+	return l.log.Missing(start) < p.Marked() && p.tally.Willing(now) >= quorum.Size && !l.history.backlog.Refilling(start)
 }
 
 func (p *post) heardReceipt(now time.Duration, from quorum.Peer, raw []byte) {

@@ -23,6 +23,7 @@ import (
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
+	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/store"
 )
 
@@ -231,6 +232,12 @@ func (e *Election) Reopen(now time.Duration, packets uint64) {
 	e.becomeCandidate(now, false)
 }
 
+// ReopenAtMark has the post begin a new term where its marks end. It knows that place, so it need not read the last packet.
+func (e *Election) ReopenAtMark(now time.Duration, mark quorum.Position) {
+	e.Reopen(now, e.node.Marked())
+	e.poll.resignedAt = mark
+}
+
 // ReopenWith has the post begin a new term with another book.
 func (e *Election) ReopenWith(now time.Duration, name book.Name) {
 	e.becomeCandidate(now, false)
@@ -249,7 +256,7 @@ func (e *Election) bid(now time.Duration, term packet.Term) {
 		patientUntil: now + neighbourPatience, enoughAt: control.Never, overtakenAt: control.Never, panelOnlyUntil: now,
 	}
 	if e.poll != nil {
-		next.tries, next.book = e.poll.tries, e.poll.book
+		next.tries, next.book, next.resignedAt = e.poll.tries, e.poll.book, e.poll.resignedAt
 	}
 	e.Resign(now)
 	e.poll = next

@@ -57,7 +57,9 @@ func (e *Election) startOpening(now time.Duration, first uint64, complete bool) 
 	}
 	o.Sure = !o.mandate.Forced && e.node.Term() != nil && e.node.Term().SureSince(o.Parent)
 	o.StandIn = !OwnsRole(e.terms, e.node.Term().AtPacket(first), e.me.ID) && (e.record.Unbidden || !e.record.Promoted)
-	if first > 0 {
+	if first > 0 && first == p.resignedAt.Packets && o.Parent == e.ownTerm() {
+		o.Before = p.resignedAt.Updates
+	} else if first > 0 {
 		last, err := packet.Parse(e.log.Read(first-1, nil))
 		if err != nil {
 			return

@@ -41,6 +41,8 @@ type poll struct {
 	// end is the most that the log had ever held when the poll began. Anything longer shows that it is old.
 	end     uint64
 	opening *opening // set once the history is chosen
+	// resignedAt is the last mark of the term that the post has just left, or zero.
+	resignedAt quorum.Position
 	Wait
 
 	// heardAll is the last finding of HeardAll, and damaged the log's count of damage when the answers were asked for.

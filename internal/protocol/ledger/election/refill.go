@@ -27,12 +27,17 @@ func (e *Election) soundRuns() (sound stretch.Set, end uint64) {
 
 // endBeyondHole is where a post can go on with its own term though its last block has a hole, or 0. Answers say nothing of what
 // follows such a hole, so only a post that knows all that it has made can do so. The next signature must not depend on that block.
+// One that has lost the end of what is marked can do so only if it has not restarted since.
 func (e *Election) endBeyondHole() uint64 {
-	end := e.log.End()
-	if e.doubted() != "" || e.node.Term().ID() != e.ownTerm() || end < e.everHeld() || e.log.RunStart(end) > e.node.Marked() || !packet.SignedApart(e.log.Read(end-1, nil)) {
-		return 0
+	end, marked := e.log.End(), e.node.Marked()
+	switch {
+	case e.doubted() != "" || e.node.Term().ID() != e.ownTerm():
+	case end >= e.everHeld() && e.log.RunStart(end) <= marked && packet.SignedApart(e.log.Read(end-1, nil)):
+		return end
+	case e.poll.resignedAt.Packets == marked && marked > e.node.Term().First:
+		return marked // which follows a signature of its own
 	}
-	return end
+	return 0
 }
 
 // offersMore reports whether a voter has packets of the post's history that its log lacks.

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -139,6 +140,12 @@ func (t *Tally) endWithin(packets uint64) (end Position, count int) {
 		count++
 	}
 	return end, count
+}
+
+// AtMark is where the post's marks end.
+func (t *Tally) AtMark() Position {
+	end, _ := t.endWithin(t.marked())
+	return cmp.Or(end, t.Confirmed)
 }
 
 // Markable is as far as the post may sign a mark, within limit, and how soon one should go. Witnesses sync
