@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/binary"
 	"encoding/csv"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/protocol/rollcall"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -59,6 +62,26 @@ func TestAnInquiryFindsWhoAcknowledgedEachOrder(t *testing.T) {
 	noError(t, list(all, export))
 	noError(t, list(all, post.Config.Dir))
 	noError(t, list(all[3:], export, "--text=go", "--since=2000-01-01"))
-	noError(t, os.Remove(filepath.Join(export, "receipts.state")))
+	alterSheets(t, filepath.Join(post.Config.Dir, "log", rollcall.ShelfName))
+	exportOf(0)
+	noError(t, list(all, export))
+
+	receipts := filepath.Join(export, "receipts.state")
+	noError(t, os.Truncate(receipts, 10))
+	_, _, err := run(t, "export", mesh.Nodes[2].Config.Dir, export)
+	refusedWith(t, err, "the stick's receipts for orders were damaged")
+	noError(t, os.Remove(receipts))
 	refusedWith(t, list([]string{"1|not known|not known|||'=Evacuate", "3|not known|not known||Even|Go"}, export), "this export has no receipts")
+}
+
+// alterSheets has each sheet of a shelf list more members, and keeps its checksum right.
+func alterSheets(t *testing.T, path string) {
+	const slotSize, membersAt = 512, 14 + 55
+	shelf, err := os.ReadFile(path)
+	noError(t, err)
+	for slot := range slices.Chunk(shelf, slotSize) {
+		slot[membersAt] |= 0x80
+		binary.BigEndian.PutUint32(slot, crc32.ChecksumIEEE(slot[4:]))
+	}
+	noError(t, os.WriteFile(path, shelf, 0o600))
 }

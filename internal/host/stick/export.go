@@ -148,7 +148,8 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 		return result, err
 	}
 	kept, unread := s.receipts()
-	if err := kept.addTo(target.FS, &stick.disk); err != nil {
+	lost, err := kept.addTo(target, &stick)
+	if err != nil {
 		return result, err
 	}
 	view := stick.View()
@@ -170,14 +171,14 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 		return result, err
 	}
 	result = Exported{Packets: survey.Held, Written: stick.added, Lacking: view.Lacks(s.view), Unmarked: survey.Unmarked}
-	return result, s.shortfall(&Source{view: view, manifest: m}, result.Lacking, stick.refused, unread)
+	return result, s.shortfall(&Source{view: view, manifest: m}, result.Lacking, stick.refused, errors.Join(unread, lost))
 }
 
 var errRefused = errors.New("whose signatures are lost or wrong")
 
 // shortfall says why the stick that the source has been added to is not known to have every accepted update.
-func (s *Source) shortfall(stick *Source, lacking, refused uint64, unreadReceipts error) error {
-	faults := []error{stick.damage(), stick.owed(), unreadReceipts}
+func (s *Source) shortfall(stick *Source, lacking, refused uint64, ofReceipts error) error {
+	faults := []error{stick.damage(), stick.owed(), ofReceipts}
 	if err := s.damage(); err != nil {
 		faults = append(faults, fmt.Errorf("the node's %w", err))
 	}

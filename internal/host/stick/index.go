@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	indexName = "index"
+	indexName = "times" // a post's log has an "index" of its own
 	// An entry covers indexedPackets, and gives their times by the slot.
 	indexedPackets = 1024
 	slotSeconds    = 600

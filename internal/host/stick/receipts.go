@@ -3,6 +3,7 @@ package stick
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,8 +22,9 @@ const receiptsName = "receipts"
 type receipts struct{ Sheets, Rosters [][]byte }
 
 var (
-	errNoReceipts = errors.New("this export has no receipts, since an earlier release made it or their file is lost: export the post to it again")
-	errNoRoster   = errors.New("only a post or a spare has the roster, so tablets may be left out or have only numbers: export one of those, and read that")
+	errNoReceipts   = errors.New("this export has no receipts, since an earlier release made it or their file is lost: export the post to it again")
+	errLostReceipts = errors.New("the stick's receipts for orders were damaged, so it now has only this node's: export the others to it again, above all the post")
+	errNoRoster     = errors.New("only a post or a spare has the roster, so tablets may be left out or have only numbers: export one of those, and read that")
 )
 
 func openReceipts(folder vfs.FS, disk store.Runner) (value *store.Value, held receipts, err error) {
@@ -51,15 +53,25 @@ func (s *Source) receipts() (held receipts, err error) {
 	return held, err
 }
 
-func (r receipts) addTo(folder vfs.FS, disk *jobs) error {
-	value, held, err := openReceipts(folder, disk)
+// addTo returns as lost that it has written over receipts which were damaged.
+func (r receipts) addTo(target ledger.Config, stick *receiver) (lost, err error) {
+	value, held, err := openReceipts(target.FS, &stick.disk)
 	if value == nil || value.Unread() { // it may have the only copy of some
-		return fmt.Errorf("%w: try again, or name a new folder", err)
+		return nil, fmt.Errorf("%w: try again, or name a new folder", err)
+	} else if err != nil && !errors.Is(err, errNoReceipts) {
+		lost = errLostReceipts
 	}
-	var archive rollcall.Archive
+	archive := rollcall.Archive{Judge: judgeOfSheets(target, stick.Ledger)}
 	archive.Add(slices.Concat(held.Sheets, r.Sheets)...)
 	rosters := slices.SortedFunc(slices.Values(slices.Concat(held.Rosters, r.Rosters)), bytes.Compare)
-	return saveJSON(value, disk, receipts{archive.Sheets(), slices.CompactFunc(rosters, bytes.Equal)})
+	return lost, saveJSON(value, &stick.disk, receipts{archive.Sheets(), slices.CompactFunc(rosters, bytes.Equal)})
+}
+
+func judgeOfSheets(config ledger.Config, stream *ledger.Ledger) *rollcall.Config {
+	if config.Verify == nil {
+		config.Verify = ed25519.Verify
+	}
+	return &rollcall.Config{Identity: config.Identity, Verify: config.Verify, Stream: stream}
 }
 
 // readOrders fails, after giving what it has, unless it has receipts and knows whom to list.
@@ -71,7 +83,7 @@ func (s *Source) readOrders(ctx context.Context, r Reading) error {
 	}
 	var archive rollcall.Archive
 	archive.Add(held.Sheets...)
-	inquiry, wants := archive.Inquire(rollcall.Config{Identity: s.config.Identity, Verify: s.config.Verify, Stream: s.ledger}, members), r.Wants
+	inquiry, wants := archive.Inquire(*judgeOfSheets(s.config, s.ledger), members), r.Wants
 	r.Wants = func(u ledger.Update) bool { return u.Urgent && u.Label.Sender == "" && (wants == nil || wants(u)) }
 	r.Update = func(u ledger.Update) error { return r.Order(u, false, inquiry.Receipts(&u)) }
 	r.Stranded = func(u ledger.Update) error { return r.Order(u, true, inquiry.Receipts(&u)) }

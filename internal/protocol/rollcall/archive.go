@@ -13,8 +13,12 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
-// Archive has the latest version of each sheet from any number of disks. Only an Inquiry checks their signatures. The zero value is ready.
-type Archive struct{ byOrder map[ledger.Name][]sheet }
+// Archive has the latest version of each sheet from any number of disks. The zero value is ready.
+type Archive struct {
+	// Judge, if set, keeps a version that fails its signature from putting out one that passes. Only an Inquiry checks the rest.
+	Judge   *Config
+	byOrder map[ledger.Name][]sheet
+}
 
 // Add takes what Sheets gave, and passes over anything else.
 func (a *Archive) Add(sheets ...[]byte) {
@@ -28,10 +32,20 @@ func (a *Archive) Add(sheets ...[]byte) {
 		case !sound:
 		case at < 0:
 			a.byOrder[one.Order] = append(held, one)
-		case one.outdates(&held[at]):
+		case a.prefers(&one, &held[at]):
 			held[at] = one
 		}
 	}
+}
+
+func (a *Archive) prefers(one, version *sheet) bool {
+	if a.Judge != nil && !bytes.Equal(one.raw, version.raw) {
+		_, isSigned := a.Judge.openSheet(one.raw)
+		if _, wasSigned := a.Judge.openSheet(version.raw); isSigned != wasSigned {
+			return isSigned
+		}
+	}
+	return one.outdates(version)
 }
 
 // AddShelf takes all that it can read of a node's sheets. The node may be running.
