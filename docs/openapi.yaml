@@ -615,7 +615,7 @@ components:
         - `files/NAME` ends a file. Its text is JSON with the `size` and `sha256`.
         - `orders/…` and `markers/…` come from the dispatcher's screen.
         - `ended/NAME` ends the report, alarm or order that has that `name`, and nothing else. `removed/ID` removes a feature that has no subject of its own.
-        - `seen/NAME` marks a call for help as seen. For each reply, add a slash and a key of your own.
+        - `seen/NAME` marks a call for help as seen. For each reply, add a slash and a key of your own. Address it to the call's `sender` alone, and readers get that crew's present call sign in `to`.
         - `devices/UID` holds the name of the crew whose device that is.
         - `roster/FOLDER/call-sign`, `…/teams` (with commas between) and `…/duty` (`on` or `off`) are what `tidecast crew` publishes.
           The post refuses a wrong value. Removing one goes back to the roster.

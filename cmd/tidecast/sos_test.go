@@ -61,9 +61,17 @@ func TestAnSOSIsUnseenUntilItIsMarkedEvenAtTheNextPost(t *testing.T) {
 	post.Stop()
 	spare.Await("a takeover", accepting)
 	expect(spare, 2, 1)
+	at(spare, "crew", "tablet-2", "--call-sign", "Heron")
+	at(spare, "crew", "tablet-3", "--call-sign", "tablet-2")
 	reply := at(spare, "sos", "seen", second, "tablet-2", "Boat 2 is coming")
 	expect(spare, 2, 0)
-	if got := at(mesh.Nodes[2], "subscribe", "--json", "--from", reply, "--count", "1"); !strings.Contains(got, "Boat 2 is coming") || strings.Contains(got, "for_others") {
+	if got := at(spare, "order", "status", "--json", reply); !strings.Contains(strings.Join(strings.Fields(got), ""), `"to":["Heron"]`) {
+		t.Errorf("the post has %s", got)
+	}
+	_, _, err = run(t, "publish", "--urgent", "--subject", "seen/x", "--to", "tablet-2", "--to", "tablet-1", "Wait", "--node", spare.HTTP)
+	refusedWith(t, err, "only to the tablet that called")
+	if got := at(mesh.Nodes[2], "subscribe", "--json", "--from", reply, "--count", "1"); !strings.Contains(got, "Boat 2 is coming") ||
+		!strings.Contains(got, `"to":["Heron"]`) || strings.Contains(got, "for_others") {
 		t.Errorf("the caller has %s", got)
 	}
 	_, _, err = run(t, "sos", "seen", second, "tablet-1", "--node", spare.HTTP)

@@ -158,7 +158,7 @@ func (n *Node) receiptsOf(roll rollcall.Roll, changes site.Changes) Receipts {
 	}
 	r := Receipts{Acknowledged: names[rollcall.Acknowledged], Received: names[rollcall.Received], Missing: names[rollcall.Missing], OffDuty: offDuty}
 	r.Order = Order{
-		Seq: roll.Cursor.Seq, Cursor: Cursor(roll.Cursor), Time: roll.Time.UTC(), Text: printableLine(roll.Body), Sender: roll.Label.Sender, To: roll.Label.To, ToUnsure: roll.Label.IsForUnknown(), FirstPost: firstPost,
+		Seq: roll.Cursor.Seq, Cursor: Cursor(roll.Cursor), Time: roll.Time.UTC(), Text: printableLine(roll.Body), Sender: roll.Label.Sender, To: roll.Label.AsShown().To, ToUnsure: roll.Label.IsForUnknown(), FirstPost: firstPost,
 		Asked: (n.now() - roll.AskedAt).Round(time.Second / 10).Seconds(), Gathering: roll.Gathering, Counts: OrderCounts{len(r.Acknowledged), len(r.Received), len(r.Missing), len(offDuty)},
 	}
 	return r

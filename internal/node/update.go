@@ -57,6 +57,7 @@ type Name = ledger.Name
 
 // UpdateOf is for tidecast's own commands, which also read logs with no node.
 func UpdateOf(u ledger.Update) Update {
+	u.Label = u.Label.AsShown()
 	u.Label.Trailer, u.Label.About, u.Label.AsOf = 0, 0, time.Time{}
 	if u.Bulk {
 		u.Body = []byte{}

@@ -285,16 +285,21 @@ func TestACallerSeesThatItIsSeenAndACrewOpensThePostsMessages(t *testing.T) {
 	boat.acknowledge(picture.SeenWords)
 	desk.open("orders")
 	desk.shows("#order-list li", "Seen at the post", "1 of 1 have acknowledged")
+	for _, renamed := range [][2]string{{"tablet-1", "Heron"}, {"tablet-2", "tablet-1"}} {
+		if _, err := mesh.Nodes[0].PublishLabelled(meshtest.Context(t), "", tidecast.Label{Subject: "roster/" + renamed[0] + "/call-sign"}, []byte(renamed[1])); err != nil {
+			t.Fatal(err)
+		}
+	}
 	desk.press("#order-list .reply:not([hidden])")
-	desk.shows("#send-order", "Reply to tablet-1")
+	desk.shows("#send-order", "Reply to Heron")
 	desk.Type("#order-text", "Boat 2 is coming"+markup)
 	desk.press("#send-order")
 	boat.shows("#sos-state", "Seen at the post", "Reply, ", "Boat 2 is coming"+markup)
 	boat.Picture("call-answered")
-	boat.acknowledge("To tablet-1: Boat 2 is coming")
+	boat.acknowledge("To Heron: Boat 2 is coming")
 
 	desk.confirm("#order-list li:first-child .cancel")
-	boat.shows("#alert-list", "CANCELLED: To tablet-1: Boat 2 is coming")
+	boat.shows("#alert-list", "CANCELLED: To Heron: Boat 2 is coming")
 	boat.Until(`!document.querySelector("#sos-state").innerText.includes("Reply")`)
 	boat.Type("#sos-text", "We are sinking")
 	boat.press("#send-sos")

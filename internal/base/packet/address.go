@@ -48,6 +48,14 @@ func (a *Address) UnmarshalJSON(text []byte) error {
 // IsForUnknown is true of a logged order whose post could not tell whom its address means, and so has left it to everybody.
 func (l Label) IsForUnknown() bool { return l.To != "" && l.For == "" }
 
+// AsShown gives an answer to a call its addressee's call sign. It is addressed by the enrolled name, which may now be another crew's.
+func (l Label) AsShown() Label {
+	if l.To != "" && l.CallSign != "" {
+		l.To, l.CallSign = To(l.CallSign), ""
+	}
+	return l
+}
+
 // Members is the numbers of those whom an order is for. The empty set stands for everybody.
 // It has a bit for each number, and in place of a run of zero bytes, one of them and their count.
 type Members string

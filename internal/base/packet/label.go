@@ -27,7 +27,8 @@ type Label struct {
 	// Sender names the tablet whose report this is, and Sent is when that queued it, by its own clock. The post's own updates have neither.
 	Sender string
 	Sent   time.Time
-	// CallSign is what the post called that tablet when it took the report, if not by its name. It is no part of the content either.
+	// CallSign is what the post called that tablet when it took the report, if not by its name. In an answer to a call it is the addressee's.
+	// It is no part of the content either.
 	CallSign string
 	// MayRepeat says that the post could not tell whether it had published that report before.
 	MayRepeat bool

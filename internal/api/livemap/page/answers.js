@@ -1,5 +1,5 @@
 // What the post has said to a call for help, and the dispatcher's buttons for that.
-import {isDispatcher} from "./ask.js";
+import {isDispatcher, read} from "./ask.js";
 import {sendOnce} from "./drafts.js";
 import {find, make} from "./lists.js";
 import {isolate} from "./names.js";
@@ -20,12 +20,18 @@ export function offerAnswers(item, call, afterMark) {
   const seen = find("button", ".seen", item), reply = find("button", ".reply", item);
   [seen.hidden, reply.hidden] = [!canBeAnswered(call) || !!call.answers, !canBeAnswered(call) || !call.sender];
   seen.onclick = () => attempt(seen, () => sendOnce("dispatch/seen", {name: call.mark, crew: call.sender}).then(afterMark));
-  reply.onclick = () => {
-    find("input", "#order-to").value = (call.sender || "").replace(/[,;]/g, " ");
-    find("input", "#order-answers").value = call.mark || "";
-    find("form", "#order").dispatchEvent(new Event("input"));
-    open("order");
-  };
+  reply.onclick = () => attempt(reply, () => draftReply(call));
+}
+
+/** draftReply shows the caller's present call sign, which still means that crew if the dispatcher adds others. @param {Alert} call */
+async function draftReply({sender = "", mark = ""}) {
+  /** @type {{name?: string, call_sign?: string, revoked?: boolean}[]} */
+  const members = await read("dispatch/members"), caller = members.find(one => one.name === sender && !one.revoked);
+  find("input", "#order-to").value = (caller && caller.call_sign || sender).replace(/[,;]/g, " ");
+  find("input", "#order-caller").value = sender;
+  find("input", "#order-answers").value = mark;
+  find("form", "#order").dispatchEvent(new Event("input"));
+  open("order");
 }
 
 // An order to anybody else is no reply.

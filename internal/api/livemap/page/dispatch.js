@@ -83,7 +83,8 @@ onSubmit("marker", async send => {
   open("");
 });
 onSubmit("order", async send => {
-  const text = find("textarea", "#order-text").value, names = typedNames().filter(Boolean), at = typedPlace(places.order);
+  const text = find("textarea", "#order-text").value, at = typedPlace(places.order);
+  const names = answers.value ? [find("input", "#order-caller").value] : typedNames().filter(Boolean);
   if (!at && places.order.value.trim()) throw new Error("type a place in degrees, such as 51.82, 5.06, or leave it empty");
   await send("dispatch/order", {text, answers: answers.value || undefined, to: names, at: at && {lat: at.lat, lon: at.lng}, expires_s: Number(find("select", "#expiry").value)}, [...names, text].join(" "));
   find("input", "#order-words").value = "";

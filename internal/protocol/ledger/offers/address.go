@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,6 +87,8 @@ func (d *Desk) address(now time.Duration, offer *Offer) (err error) {
 	case strings.HasPrefix(label.Subject, site.RosterPrefix) && !label.Removes:
 		members, _ := d.node.Members()
 		return d.RosterChanges(now).Check(label.Subject, string(offer.Body), members, d.node)
+	case label.To != "" && strings.HasPrefix(label.Subject, packet.SeenPrefix):
+		return d.addressAnswer(now, label)
 	case label.To != "":
 		label.For, err = d.addressed(now, *label)
 	case offer.Urgent && label.Removes:
@@ -97,11 +100,28 @@ func (d *Desk) address(now time.Duration, offer *Offer) (err error) {
 	return err
 }
 
+// addressAnswer goes by a call's sender, whoever now has that name as a call sign. It adds the name that people are to see.
+func (d *Desk) addressAnswer(now time.Duration, label *packet.Label) error {
+	members, _ := d.node.Members()
+	names := label.To.Names()
+	at := slices.IndexFunc(members, func(m site.Member) bool { return site.SameName(m.Name, names[0]) && !d.node.HasLeft(&m) })
+	if len(names) > 1 {
+		return errors.New("an answer goes only to the tablet that called: send the others an order")
+	} else if at < 0 {
+		return fmt.Errorf("%q is revoked, or this post's roster.key has no tablet that was enrolled under that name", names[0])
+	}
+	label.For = packet.MembersOf([]site.ID{members[at].ID})
+	if sign := d.RosterChanges(now).CallSign(members[at].Name); sign != members[at].Name {
+		label.CallSign = sign
+	}
+	return nil
+}
+
 // addressed takes members that are newer than the post's roster to be in every team, since it cannot know that they are not.
 func (d *Desk) addressed(now time.Duration, label packet.Label) (packet.Members, error) {
 	members, unlisted := d.node.Members()
-	changes, isAnswer := d.RosterChanges(now), strings.HasPrefix(label.Subject, packet.SeenPrefix)
-	if changes.Unsure && !isAnswer {
+	changes := d.RosterChanges(now)
+	if changes.Unsure {
 		if d.accepted.Packets < d.term.First { // the table stops at the mark, and so would the order
 			d.changes.patientUntil = 0
 		}
@@ -112,9 +132,7 @@ func (d *Desk) addressed(now time.Duration, label packet.Label) (packet.Members,
 	}
 	crews := make([]site.Crew, len(members))
 	for i, m := range members {
-		if crews[i] = changes.Crew(m); isAnswer { // which is for the tablet that called, whoever else has its name
-			crews[i].CallSign, crews[i].Teams = m.Name, ""
-		}
+		crews[i] = changes.Crew(m)
 	}
 	ids, anyTeam, err := site.Addressed(label.To.Names(), crews, d.node.HasLeft)
 	if err != nil && len(unlisted) > 0 {
