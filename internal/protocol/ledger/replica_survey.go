@@ -61,8 +61,8 @@ func (v View) Lacks(other View) uint64 {
 
 // Stranded counts the updates of branches that Skimmed does not have. It leaves out those that are withheld.
 func (v View) Stranded() (updates uint64) {
-	for _, sums := range v.unrecovered() {
-		updates += uint64(len(sums))
+	for _, copies := range v.unrecovered() {
+		updates += uint64(len(copies))
 	}
 	return updates
 }
@@ -71,7 +71,7 @@ func (v View) Stranded() (updates uint64) {
 func (v View) StrandedUpdates(yield func(Update) bool) {
 	sought := v.unrecovered()
 	for e := range v.branchEndings {
-		if at := slices.Index(sought[e.name], e.sum()); at >= 0 && e.whole {
+		if at := slices.IndexFunc(sought[e.name], e.summed().isSameAs); at >= 0 && e.whole {
 			if sought[e.name] = slices.Delete(sought[e.name], at, at+1); !yield(v.l.update(e.in, e.seq, e.record)) {
 				return
 			}
@@ -97,17 +97,17 @@ func (v View) branchEndings(yield func(e ending, fork uint64) bool) {
 	}
 }
 
-func (v View) unrecovered() map[updateName][][sha256.Size]byte {
-	// The sum of an update that cannot be read whole is zero, and its name must do.
-	sought, fork := map[updateName][][sha256.Size]byte{}, v.Accepted
+func (v View) unrecovered() map[updateName][]summed {
+	sought, fork := map[updateName][]summed{}, v.Accepted
 	for e, from := range v.branchEndings {
-		if fork = min(fork, from); !slices.Contains(sought[e.name], e.sum()) {
-			sought[e.name] = append(sought[e.name], e.sum())
+		if fork = min(fork, from); !slices.ContainsFunc(sought[e.name], e.summed().isSameAs) {
+			sought[e.name] = append(sought[e.name], e.summed())
 		}
 	}
 	for e := range v.endings(v.accepted(fork), v.packet, 0) {
-		if sums, found := sought[e.name]; found && e.whole {
-			sought[e.name] = slices.DeleteFunc(sums, func(sum [sha256.Size]byte) bool { return sum == e.sum() || sum == [sha256.Size]byte{} })
+		if copies, found := sought[e.name]; found && e.whole {
+			// The name must do for an update that cannot be read whole.
+			sought[e.name] = slices.DeleteFunc(copies, func(stranded summed) bool { return !stranded.whole || e.summed().isSameAs(stranded) })
 			if len(sought[e.name]) == 0 {
 				delete(sought, e.name)
 			}
@@ -119,9 +119,26 @@ func (v View) unrecovered() map[updateName][][sha256.Size]byte {
 	return sought
 }
 
-func (e ending) sum() (sum [sha256.Size]byte) {
-	if e.whole {
-		sum = sha256.Sum256(e.record.Body)
+// summed is an update with a hash in place of its publisher's bytes.
+type summed struct {
+	record packet.Record
+	whole  bool
+}
+
+func (e ending) summed() summed {
+	if !e.whole {
+		return summed{}
 	}
-	return sum
+	_, body, err := e.record.CutLabel()
+	if err != nil {
+		e.record.Labelled, body = false, e.record.Body
+	}
+	sum := sha256.Sum256(body)
+	e.record.Body = slices.Concat(e.record.Body[:len(e.record.Body)-len(body)], sum[:])
+	return summed{e.record, true}
+}
+
+// isSameAs goes by the post's own rule, or an update that the post will not recover would be stranded for ever.
+func (s summed) isSameAs(other summed) bool {
+	return s.whole == other.whole && s.record.SameButForLabel(other.record)
 }

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -51,5 +53,30 @@ func TestThePostsDiskSaysWhatABranchStillOwesAfterItsHoldersLeave(t *testing.T) 
 	m.run(time.Minute)
 	if owed() > 0 {
 		t.Errorf("after the rescue, the post is owed %d packets", owed())
+	}
+}
+
+// Each side's post adds to the label what it knows, such as a report's call sign.
+func TestAnUpdateThatBothSidesTookIsNotStrandedWhateverThePostsAdded(t *testing.T) {
+	m, _ := campsWithSpare(t)
+	m.partition(3, 4, 5)
+	m.promote(5)
+	m.awaitState(5, StateAccepting)
+	take := func(post int, publisher byte, label packet.Label) {
+		var outcome Outcome
+		m.nodes[post].ledger.Offer(m.now, Offer{Publisher: PublisherID{publisher}, Counter: 1, Label: label, Body: []byte("SOS"), Done: func(_ time.Duration, o Outcome) { outcome = o }})
+		m.nodes[post].step()
+		m.await("acceptance", time.Minute, func() bool { return outcome.Verdict == Accepted && outcome.Cursor.Seq > 0 })
+	}
+	take(0, 'r', packet.Label{Sender: "Boat 4", CallSign: "Heron"})
+	take(5, 'r', packet.Label{Sender: "Boat 4"})
+	take(0, 's', packet.Label{Subject: "west"})
+	take(5, 's', packet.Label{Subject: "east"})
+	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	m.partition()
+	m.run(5 * time.Second)
+	view := m.nodes[1].ledger.View()
+	if all := slices.Collect(view.StrandedUpdates); view.Stranded() != 1 || len(all) != 1 || all[0].Label.Subject != "west" {
+		t.Errorf("a holder counts %d stranded updates: %+v", view.Stranded(), all)
 	}
 }
