@@ -326,6 +326,10 @@ func (n *Node) ownWarnings() (warnings []string) {
 	} else if err := n.core.Ledger().Election().Disqualified(); err != nil {
 		add(" cannot be promoted: %v.", err)
 	}
+	if pair, found := n.core.Ledger().RosterChanges(n.now()).Namesakes(n.roster, n.core.Ledger().Keys().Shuns); found {
+		add(" has two tablets with the call sign %s, so an order to that sounds on both: %s and %s. Rename one with `tidecast crew`.",
+			overview.Isolate(pair[0].CallSign), overview.Isolate(pair[0].Name), overview.Isolate(pair[1].Name))
+	}
 	for _, signer := range n.core.Ledger().Keys().OverQuota() {
 		advice := "Revoke it."
 		if n.core.Ledger().Keys().Shuns(&signer) {

@@ -79,6 +79,21 @@ func (c Changes) Crew(m Member) Crew {
 	return Crew{m, c.CallSign(m.Name), !c.Unsure && c.values[RosterSubject(m.Name, DutyField)] == OffDuty}
 }
 
+// Namesakes finds two members that have one call sign, as each side of a split may leave them.
+func (c Changes) Namesakes(members []Member, hasLeft func(*Member) bool) (pair [2]Crew, found bool) {
+	holders := map[string]Member{}
+	for i := 0; i < len(members) && len(c.taken) > 0; i++ {
+		sign := c.values[RosterSubject(members[i].Name, CallSignField)]
+		if sign == "" || hasLeft(&members[i]) {
+			continue
+		} else if first, isHeld := holders[NameKey(sign)]; isHeld {
+			return [2]Crew{c.Crew(first), c.Crew(members[i])}, true
+		}
+		holders[NameKey(sign)] = members[i]
+	}
+	return pair, false
+}
+
 // Observers lists them in the members' order. In doubt, one of those known before stays, unless its role has been read.
 // A post or spare is none, since it must be current to take over. After a split there may be too many, and the last are then none.
 func (c Changes) Observers(members []Member, before []ID, standing Standings) (ids []ID) {

@@ -39,6 +39,18 @@ func TestASiteHasFewObserversAndNoSpareAmongThem(t *testing.T) {
 	}
 }
 
+func TestTwoMembersInGoodStandingWithOneCallSignAreFound(t *testing.T) {
+	var c Changes
+	for _, step := range []struct{ name, sign, want string }{
+		{"Boat 1", "Heron", ""}, {"Boat 3", "Heron", ""}, {"Boat 2", "Boat 0", ""}, {"Boat 4", "heron", "Boat 3Boat 4"}, {"Boat 3", "Egret", ""},
+	} {
+		c.Set(RosterSubject(step.name, CallSignField), step.sign)
+		if pair, found := c.Namesakes(numberedBoats(5), oddOnes{}.HasLeft); pair[0].Name+pair[1].Name != step.want || found != (step.want != "") {
+			t.Errorf("after %v it finds %v", step, pair)
+		}
+	}
+}
+
 func TestAnObserverStaysOneUntilANewPostHasReadItsRole(t *testing.T) {
 	for unsure, want := range map[bool][]ID{true: {3}, false: nil} {
 		c := Changes{Unsure: unsure}
