@@ -22,6 +22,6 @@ rerun.stdin.close()
 rerun.wait(60)
 level(m, 3, *m.nodes)
 got = [u for u in stream(m, 1) if u.get("subject") == "gauges/altenahr"]
-assert [u["text"] + "\n" for u in got] == readings
+assert [u["text"] + "\n" for u in got] == readings, [(u["text"][8:], "recovered" in u) for u in got]
 seen = {state(m, n).get("gauges/altenahr") for n in m.nodes}
 finish(seen == {"reading 40"}, f"{sum('recovered' in u for u in got)} of the 40 readings were recovered, and the state has {seen}")

@@ -32,6 +32,7 @@ for n in LARGE:
 assert until(lambda: any("kind" in u for u in read(m, 3, 65, 100, 20)), 60), "the post reported no hole"
 m.start(1)
 level(m, 3, 1)
+until(lambda: has_branch(1), 60)  # a slow disk sets it aside after the node has delivered the new stream
 if not until(lambda: not has_branch(1), 45):
     finish(True, "the holder keeps its branch")
 got = {u["text"] for first, count in ((65, 100), (165 + 3 * SEG, m.status(3)["delivered"] - 164 - 3 * SEG))
