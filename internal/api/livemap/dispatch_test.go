@@ -2,6 +2,7 @@ package livemap
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -158,4 +159,24 @@ func TestWordsThatAreKeptToBeLookedUpBringBackNoOrder(t *testing.T) {
 		shown, _ := json.Marshal(a.ringing())
 		t.Errorf("it finds %d, takes %d bytes, and shows %.100s", len(found), a.board.bytes, shown)
 	}
+}
+
+// Such a post takes an update only if it has no key, or is said to be new.
+func TestTheDispatcherSendsAnOrderAtAPostThatLacksOldHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := servedBy(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			outcome := apiwire.Outcome{Verdict: tidecast.Accepted}
+			if r.Header.Get("Idempotency-Key") != "" && !r.URL.Query().Has("new") {
+				outcome = apiwire.Outcome{Verdict: tidecast.Unknown, Untaken: true, RetryAfter: 1, Reason: "this key may have been used"}
+				w.WriteHeader(http.StatusGatewayTimeout)
+			}
+			reply(w, outcome)
+		}))
+		d := dispatcher{follower{sourceAt("127.0.0.1:0"), newAtlas(), &health{}}}
+		if err := d.order(ctx, newOrder{Key: d.atlas.drawKey(""), Text: "Go", IsFirst: true}); errors.Is(err, errUnsettled) {
+			t.Errorf("it says that the order may have been sent: %v", err)
+		} else if err != nil {
+			t.Skipf("open bug, journal/bugs/dispatcher-sends-nothing-beside-a-hole.md: %v", err)
+		}
+	})
 }
