@@ -132,8 +132,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Answers and plain messages](answers-and-messages.md) | How does a crew learn that its call is seen, and which updates are listed? | By an order to it alone, under the call's name. Text is listed, and a feed is known by its words without the figures. |
 | [Crews answer](crews-answer.md) | Leave a report in its sender's custody, carry it uphill in signed pieces, and give each a name of its own. | Reports alone fill 90% of the cut on two paths, and as little as 8% on other sites |
 | [One stamp](one-stamp.md) | Stamp and sign each report once, keep it in one pool, and let it in by one gate. | The old uplink and its ranks are gone |
-| [Down a height](down-a-height.md) | Let a queue lift its node, lend a neighbour what it passes on, and send each certificate once. | Reports get 84% or more of what the links allow, from 8%; not yet switched on |
-| [Crews hear each other](crews-hear-each-other.md) | Spread short reports from tablet to tablet when the post is lost. | An SOS reaches 200 tablets in under 3 s; not yet switched on |
+| [Down a height](down-a-height.md) | Let a queue lift its node, lend a neighbour what it passes on, and send each certificate once. | Reports get 84% or more of what the links allow, from 8% |
+| [Crews hear each other](crews-hear-each-other.md) | Spread short reports from tablet to tablet when the post is lost. | An SOS reaches 200 tablets in under 3 s |
 | [One fate for each report](one-fate-for-each-report.md) | Save how each report ended, and let short urgent ones pass only long ones. | An SOS behind 20 pictures takes under 5 s |
 | [Saving acknowledgements](saving-acknowledgements.md) | The post signs its lists, and its neighbours hand them to later posts. | Under 1 KB an order for 6,000 tablets |
 | [Acknowledgements in the record](acknowledgements-in-the-record.md) | The post signs their times in sheets of their own, an export keeps the sheets, and the table never says no. | About 3 bytes for each time |
