@@ -1,14 +1,25 @@
-# A `cot-in` that is killed, or loses power, loses what it read during its last sync, and does not say so
-- State: open
+# A `cot-in` that was killed lost what it had read during its last sync, and did not say so
+- State: fixed
 - Kind: loss
 - Case: `test/restaged/load_bridges.py`, seed 942001, at a load of 420 on 32 cores
 - Found by: a developer (a model), with a tester's load script
-- Test: `test/open/record2/killed-cot-in-loses-what-waits-for-a-sync.py`
+- Test: `TestEachEventThatIsWrittenAheadOutlivesAKillAndGoesOnce` and `TestAnEventThatWentUnsavedIsNotFoundAheadByTheNextRun` in `internal/api/bridge`, and `TestCotInSaysJustIfItWasKilled` in `test/system/bridges`
 
-**How it shows.** That run lost 50 events in a row, about a second's worth. Their place fits its one kill of `cot-in`, which the script makes 0.3 s after the last event. Their times were not kept, so that is inferred.
-With syncs of 1.5 s, three kills lost 13 markers of 46, and three clean stops none.
+**How it showed.** That run lost 50 events in a row, about a second's worth. Their place fits its one kill of `cot-in`, which the script makes 0.3 s after the last event. Their times were not kept, so that is inferred.
+With each sync made to take 1.5 s by strace, three kills lost 13 markers of 46, and three clean stops none. With the fix the kills lost none.
 
-**Cause.** One loop writes and syncs the spool. What is read meanwhile is only in memory until that sync ends. On a sound disk that is some tens of milliseconds. Nothing was confirmed, since CoT has no acknowledgement, but the sender does not send it again.
+**Cause.** One loop writes and syncs the spool. What was read meanwhile was only in memory until that sync ended.
 
-**What a cure needs.** [`cot-out` had the same fault](killed-cot-out-loses-its-socket.md), and the proof there covers a power cut here too. Its three steps are not built for `cot-in`: to write while a sync is under way, to leave its sockets with a holder, and to say at the next start that it was killed.
-The first alone would mend the test. But a spool's reader takes each write to show that the one before was whole, so it needs a change of that rule, or a file of its own.
+**The fix.** Each event is at once written to a second file beside its spool, which is never synced. The next run takes from it what the spool lacks. A clean stop removes it, so a run that finds one says that the last did not stop in good order.
+
+| Option | Why not, or why |
+| --- | --- |
+| [`cot-out`'s catcher](../catching-a-killed-bridge.md), which leaves bytes in the socket until they are synced | It has nothing for datagrams, and so for multicast. A sender could write only 96 KiB for each sync, so a disk that hangs would hold up its alarm. Caught events would also be stamped when they are replayed, above newer ones. |
+| Write to the spool while its sync is under way | Its reader takes each write to show that the one before was whole. |
+| **A second file** | Chosen. It costs a write to memory for each batch, and up to 8 MiB of disk. |
+
+**Wrong guess.** At first the next run took only what came after the spool's last message. A write that is cut short can leave a later message without an earlier one, which two of the test's kills showed.
+
+**What is left** is told at the next start, and nothing of it was confirmed, since CoT has no acknowledgement. A power cut loses what is not synced, as [in any design](killed-cot-out-loses-its-socket.md).
+A kill loses what is still unread in a socket, or between its reading and that write. A bridge that keeps up has that for an instant, but one that is frozen or overloaded has more. A second process that held the sockets could save the unread part, and is not built.
+A run that had not had one event leaves no file, and so no notice.

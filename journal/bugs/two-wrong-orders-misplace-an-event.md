@@ -1,5 +1,5 @@
 # Two bridges' events of one unit are ordered only as well as both bridges know the post's time
-- State: open
+- State: no fix possible
 - Kind: wrong
 - Case: its test
 - Found by: the design
@@ -30,6 +30,8 @@ The test draws 6,000 pairs with wrong clocks, waits, branches and missing stamps
 - Events under 5 s apart go by their stamps alone, as does one whose bridge's clock is wrong by just its wait, to within 5 s.
 - A bridge of an earlier release has no number, so its events are ordered as before. There an alarm gives way to an end only if its sender has not timed it later (`TestABridgesSlowClockAloneHidesNoAlarmThatHasNoStamp`).
 - The state keeps one value of a subject, which is by definition the one with the highest stamp. A late tablet has the doubt once it has read both events: an alarm's with the urgent updates, and a position's with the history.
+
+**A second reader upholds this.** That was a model, which read this entry and not the code.
 
 **Weighed, and not built.**
 

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/testkit/bridgetest"
 )
 
@@ -86,6 +88,87 @@ func TestEachSavedEventGoesOnceAndInOrderWhereverTheBridgeIsKilled(t *testing.T)
 		}
 		r.expectNoSpools()
 	})
+}
+
+func (r *trial) kill() {
+	clear(r.Disk.Locked)
+	r.Dead, r.sender = false, nil
+}
+
+func (r *trial) addAhead(body string) {
+	r.sender.WritesAhead = true
+	r.sender.Add(&Message{Subject: body[:1], Body: []byte(body)})
+	r.sender.writeAhead()
+}
+
+func TestEachEventThatIsWrittenAheadOutlivesAKillAndGoesOnce(t *testing.T) {
+	bridgetest.AtEachStep(t, func(base *bridgetest.Trial) {
+		r := &trial{Trial: base}
+		var sent int
+		var owed, unsynced []string
+		for range 4 {
+			r.start(EventsGroup)
+			for i := 0; i < 40 && !r.Dead; i++ {
+				if r.Random.IntN(3) == 0 {
+					sent++
+					body := fmt.Sprintf("%d %04d", r.Random.IntN(3), sent)
+					if r.addAhead(body); !r.Dead {
+						unsynced = append(unsynced, body)
+					}
+				} else if r.work() && !r.Dead {
+					owed, unsynced = append(owed, unsynced...), nil
+				}
+			}
+			if r.Random.IntN(4) == 0 {
+				r.Disk.PowerLoss()
+				unsynced = nil
+			}
+			r.kill()
+		}
+		r.KillAt = 0
+		r.start(EventsGroup)
+		r.sender.SendAll()
+		latest := map[byte]string{}
+		for _, body := range r.Post.Log {
+			if body <= latest[body[0]] {
+				r.T.Fatalf("%q came after %q", body, latest[body[0]])
+			}
+			latest[body[0]] = body
+		}
+		if lost := slices.DeleteFunc(append(owed, unsynced...), func(body string) bool { return slices.Contains(r.Post.Log, body) }); len(lost) > 0 {
+			r.T.Fatalf("%q were never sent", lost)
+		}
+		r.expectNoSpools()
+	})
+}
+
+func TestAnEventThatWentUnsavedIsNotFoundAheadByTheNextRun(t *testing.T) {
+	for name, settle := range map[string]func(*trial){
+		"the disk failed": func(r *trial) {
+			r.Disk.SetFault(func(op vfs.Op, name string) error {
+				if op == vfs.OpWrite && strings.HasSuffix(name, spoolSuffix) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			r.sender.SendAll()
+			r.Disk.SetFault(nil)
+		},
+		"another bridge had published it": func(r *trial) {
+			r.sender.Drop(slices.Clone(r.sender.current.changed))
+			r.Post.Log = append(r.Post.Log, "1 alarm")
+			_ = r.sender.Save()
+		},
+	} {
+		r := &trial{Trial: bridgetest.NewTrial(t, 0, 0)}
+		r.start(EventsGroup)
+		r.addAhead("1 alarm")
+		settle(r)
+		r.kill()
+		if found := r.start(EventsGroup); len(found) > 0 || len(r.Post.Log) != 1 {
+			t.Errorf("after %s, the stream has %q, and the next run %d more", name, r.Post.Log, len(found))
+		}
+	}
 }
 
 func TestASavedEventOfAGroupIsNotSentInTheRoundThatFindsIt(t *testing.T) {

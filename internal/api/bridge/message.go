@@ -45,6 +45,7 @@ type Message struct {
 	size    int    // of its body
 	charge  int    // the memory that it takes on a shelf
 	changed bool   // since it was last saved
+	isAhead bool   // so its spool must have it even once it is settled, or a later run would take it for unsaved
 	// released says that its offer may be sent, and tried that a post may have had it.
 	released, tried bool
 	Withheld        bool `json:"-"` // from being offered, while it is found out whether another bridge has published it

@@ -33,6 +33,8 @@ type Outbox struct {
 	Withholds func(*Message) bool
 	// DropsOffers says that this run or an earlier one may have called Drop, which leaves gaps in a series.
 	DropsOffers bool
+	// WritesAhead is for messages that nobody else keeps.
+	WritesAhead bool
 	// OnAdd and onAccept hear of each message that it takes and that the mesh accepts. Both are called under its lock.
 	OnAdd    func(*Message)
 	OnAccept func(*Message, tidecast.Cursor)
@@ -50,16 +52,23 @@ type Outbox struct {
 	failures map[string]int
 	foreign  map[string]bool // spools that are not for this bridge
 
-	mu       sync.Mutex
-	queue    *queue
-	spools   []*spool
-	current  *spool // takes the new messages
-	serial   int    // the highest of any spool's
-	facts    spoolFacts
-	series   [LaneCount]Offer // the last that this run has numbered
-	feeds    [LaneCount]*feed
-	lastTurn uint64
-	arrivals arrivals
+	// writingAhead is taken after saving and before mu.
+	writingAhead  sync.Mutex
+	isAheadBarred bool
+	added         chan struct{}
+
+	mu sync.Mutex
+	// unwritten are the new messages that are yet to be written ahead.
+	unwritten []*Message
+	queue     *queue
+	spools    []*spool
+	current   *spool // takes the new messages
+	serial    int    // the highest of any spool's
+	facts     spoolFacts
+	series    [LaneCount]Offer // the last that this run has numbered
+	feeds     [LaneCount]*feed
+	lastTurn  uint64
+	arrivals  arrivals
 	// delivered is how many updates the stream had when a node last told.
 	delivered uint64
 	postName  string // of the node that it sends to
@@ -75,7 +84,7 @@ type Outbox struct {
 
 func (b *Bridge) NewOutbox(groups ...string) *Outbox {
 	o := &Outbox{
-		Bridge: b, groups: groups, spillFrom: OutboxRoom / 4, room: OutboxRoom, work: make(chan struct{}, 1),
+		Bridge: b, groups: groups, spillFrom: OutboxRoom / 4, room: OutboxRoom, work: make(chan struct{}, 1), added: make(chan struct{}, 1),
 		Withholds:    func(m *Message) bool { return m.Withheld },
 		SendWithheld: func(context.Context, *client.Client) {},
 		OnAdd:        func(*Message) {}, OnAccept: func(*Message, tidecast.Cursor) {},
@@ -108,6 +117,10 @@ func (o *Outbox) AddLocked(m *Message) {
 	m.spool, m.ID, m.Arrived, m.size = s, s.lastID+1, time.Now(), len(m.Body)
 	o.OnAdd(m)
 	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
+	if o.WritesAhead {
+		o.unwritten = append(o.unwritten, m)
+		sleep.Wake(o.added)
+	}
 	if o.Touch(m); o.mustShelve() && m.canBeShelved() {
 		o.shelve(m)
 	} else if !m.Accepted {

@@ -106,6 +106,10 @@ func (o *Outbox) readSpool(s *spool) ([]*Message, error) {
 	case unreadable > 0:
 		o.Notice(fmt.Sprintf("%d bytes of %s are damaged or were cut short, and any message in them is lost. The others are sent, and the file is then kept as *%s", unreadable, path, damagedSuffix))
 	}
+	if !o.foreign[s.Name] {
+		found = append(found, o.readAhead(s, data)...)
+		slices.SortStableFunc(found, ByArrival)
+	}
 	return found, nil
 }
 
@@ -117,6 +121,7 @@ func (o *Outbox) RunBeside(ctx context.Context, prepare func(context.Context, Su
 	defer stopTaking()
 	sending, sendingEnded := context.WithCancel(context.WithoutCancel(ctx))
 	var refusal error
+	stopWritingAhead := InBackground(context.WithoutCancel(ctx), o.keepWritingAhead)
 	stopSaving := InBackground(context.WithoutCancel(ctx), o.KeepSaving)
 	stopSending := InBackground(sending, func(ctx context.Context) {
 		defer stopTaking()
@@ -133,6 +138,7 @@ func (o *Outbox) RunBeside(ctx context.Context, prepare func(context.Context, Su
 	o.Drain(sending)
 	stopSending()
 	stopSaving()
+	stopWritingAhead()
 	return errors.Join(unlessCanceled(refusal), unlessCanceled(err), o.Close())
 }
 

@@ -12,7 +12,7 @@ import (
 	"tidecast/internal/host/sleep"
 )
 
-// SaveGap gathers the changes for one write. A bridge that is killed loses what it read in the last.
+// SaveGap gathers the changes for one write.
 const SaveGap = 10 * time.Millisecond
 
 const cannotWrite = "cannot write to %s (%v): what waits here is lost if this bridge stops"
@@ -87,8 +87,10 @@ func (o *Outbox) write() (err error) {
 		if failed := o.writeSpool(s, err == nil); failed != nil && err == nil {
 			err, _ = failed, o.writeSpool(s, false)
 		}
+		o.retireAhead(s)
 	}
 	for _, s := range done {
+		o.retireAhead(s)
 		if failed := s.remove(o.Disk); failed != nil {
 			err, _ = cmp.Or(err, failed), o.writeSpool(s, false)
 			continue
@@ -100,7 +102,7 @@ func (o *Outbox) write() (err error) {
 	}
 	if err != nil && o.MakeRoom() {
 		return o.write()
-	} else if err != nil {
+	} else if o.barAhead(err != nil); err != nil {
 		o.Say(cannotWrite, o.StateDir, err)
 	}
 	return err
@@ -114,7 +116,7 @@ func (o *Outbox) writeSpool(s *spool, withNew bool) error {
 	slices.SortFunc(s.changed, ByArrival) // so that a write which is cut short leaves no offer ahead of its turn
 	for _, m := range s.changed {
 		switch {
-		case !m.isSaved() && m.settled(): // it came and went unsaved, as all do while the disk is full
+		case !m.isSaved() && m.settled() && !m.isAhead: // it came and went unsaved, as all do while the disk is full
 		case !m.isSaved() && !withNew:
 			left = append(left, m)
 		default:
@@ -140,7 +142,7 @@ func (o *Outbox) writeSpool(s *spool, withNew bool) error {
 			m.place = extent{int(s.Size) + start, len(out) - start}
 		}
 	}
-	err := s.Append(o.Disk, out)
+	err := o.appendTo(s, out)
 	spill := err == nil && o.DiskHasRoom(0)
 
 	o.mu.Lock()
@@ -176,7 +178,9 @@ func (o *Outbox) Close() error {
 			_ = s.Append(o.Disk, s.beginWrite())                           // it matters only if the file is then damaged
 			vfs.Reserve(s.file, s.Size, int64(s.unsettled+1)*progressRoom) // the next run may find the disk full
 		}
-		s.Close()
+		if s.Close(); s.ahead.file != nil {
+			_ = s.ahead.file.Close() // the next run has it
+		}
 	}
 	if err != nil {
 		o.AfterWrite(err)

@@ -156,6 +156,9 @@ func (o *Outbox) takeFound(s *spool, found []*Message) (kept []*Message) {
 	o.facts.merge(s.facts)
 	shelves := o.mustShelve()
 	for _, m := range found {
+		if !m.isSaved() {
+			o.Touch(m)
+		}
 		if m.tried, o.lastTurn = m.IsOffered(), max(o.lastTurn, m.Offer.Turn); m.Accepted || o.memory > o.spillFrom && !m.IsOffered() && m.mayLeaveMemory() {
 			m.Body = nil
 		}

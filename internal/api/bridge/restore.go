@@ -28,7 +28,7 @@ func (o *Outbox) restoreSpools() (err error) {
 	o.mu.Lock()
 	gone := slices.DeleteFunc(slices.Clone(o.spools), func(s *spool) bool {
 		_, isListed := slices.BinarySearch(names, s.Name)
-		return s.file == nil || !s.listed || isListed
+		return !s.listed || isListed
 	})
 	o.mu.Unlock()
 	if !listed || len(gone) == 0 {

@@ -39,6 +39,7 @@ type spool struct {
 	tornBefore []stretch
 	// damaged has the file kept for a person to look at.
 	damaged bool
+	ahead   ahead
 
 	// These belong to the outbox's lock.
 	facts     spoolFacts // as last saved

@@ -46,3 +46,24 @@ func TestWhatATAKHasWrittenOutlivesAKillOfItsBridge(t *testing.T) {
 		}
 	}
 }
+
+func TestCotInSaysJustIfItWasKilled(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	r := startRow(t)
+	stream, address := r.follow(), newAddress()
+	bridge := r.bridge("cot-in", "--listen", address)
+	publish := func(words string) {
+		bridge.await("taking events")
+		write(t, dial(t, "tcp", address), event(words, "b-m-p", time.Hour, ""))
+		eventually(t, words, func() bool { return strings.Contains(stream.String(), words) })
+	}
+	publish("before-a-stop")
+	bridge.stop(syscall.SIGTERM)
+	bridge = bridge.again()
+	if publish("before-a-kill"); strings.Contains(bridge.printed.String(), "good order") {
+		t.Error("it takes a stop for a kill")
+	}
+	bridge.stop(syscall.SIGKILL)
+	bridge.again().await("did not stop in good order")
+}

@@ -40,6 +40,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	b.LabelOf, b.SavesHeard = labelOf, true
 	b.ConvertOldEvents("")
 	o := b.NewOutbox(bridge.EventsGroup)
+	o.WritesAhead = true
 	groups := watchGroups(o, ports)
 	in := &intake{stamper: newStamper(), alarms: alarms{say: b.Count}}
 	in.stamper.bridge = ownNumber(b)
