@@ -293,8 +293,10 @@ func (m *member) whileUp(ctx context.Context, do func(*life)) {
 	}
 }
 
-// hasErrands reports that a report has yet to end, or a file to be read.
-func (m *member) hasErrands() bool { return len(m.reporter.unended())+len(m.getter.unread()) > 0 }
+// hasErrands reports that a report has yet to be sent or to end, or a file to be read.
+func (m *member) hasErrands() bool {
+	return !m.reporter.finished.Load() || len(m.reporter.unended())+len(m.getter.unread()) > 0
+}
 
 // read is the node's application: it follows the stream from its own cursor, for one life of the node.
 func (m *member) read(l *life) {

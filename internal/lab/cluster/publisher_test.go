@@ -12,6 +12,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/base/site"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
 )
@@ -128,4 +129,23 @@ func TestARefusalIsExplainedOnceAndAtOnceIfNoRetryCanHelp(t *testing.T) {
 	refuse("wrong token", 0, 1)
 	b.zero = b.zero.Add(-2 * time.Hour)
 	refuse("no witnesses yet", time.Second, 1)
+}
+
+func TestARunLastsUntilACrewThatIsBehindHasSentItsReports(t *testing.T) {
+	b := boxAt(t, time.Minute, "duration: 8s\nnodes: 2\nlinks: []\nreports: [{at: 1s, nodes: [1]}]")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer b.tasks.Wait()
+	defer cancel()
+	m, wasBusy := &member{box: b, node: 1, getter: new(getter)}, make(chan bool, 1)
+	m.reporter, b.folders = &reporter{member: m}, &folders{identities: map[int]*site.Identity{1: {}}}
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		wasBusy <- m.hasErrands()
+		w.WriteHeader(http.StatusBadRequest)
+	}))
+	defer node.Close()
+	m.life.Store(&life{ctx: ctx, client: client.New(node.Listener.Addr().String(), "")})
+	m.reporter.run(ctx, 0)
+	if during, after := <-wasBusy, m.hasErrands(); !during || after {
+		t.Errorf("it has errands: %t while it sends, and %t after a refusal", during, after)
+	}
 }

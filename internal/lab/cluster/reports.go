@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidecast"
@@ -16,11 +17,14 @@ import (
 // reporter is the crew that sends a node's reports. It sends none while the node is down or frozen.
 type reporter struct {
 	*member
+	finished atomic.Bool // on a slow disk it may be long after the load's end
+
 	mu      sync.Mutex
 	waiting map[string]uint64 // the records' IDs, by the node's
 }
 
 func (r *reporter) run(ctx context.Context, joined time.Duration) {
+	defer r.finished.Store(true)
 	due := r.Scenario.DueReports(r.node)
 	if len(due) > 0 {
 		r.tasks.Go(func() { r.whileUp(ctx, r.noteEnds) })
