@@ -47,6 +47,8 @@ Ours are one run each, at 82b9d8d1. A figure in bold breaks a promise.
 | [K31](bugs/K31.md) | `lake-far-9103-shifts` | 298 | **0.83** | 4.0 s |  | 0.8 s | `rate` not computed |
 | [K31](bugs/K31.md) | The ring of 12 that leaps | 78 | **0.80** | 4.4 s | 0.88 | 0.8 s | Missed |
 | [Far ring](bugs/far-ring-is-late-after-a-shift.md) | `ring-far-913100-shifts` | 784 | 0.89 | 4.5 s |  | 0.5 s | Kept |
+| [Tides](bugs/sites-under-a-tide-are-late.md) | `bridges-far-1000-tide-reboots`, at 51d6fc07 | 353 | 0.95 | **6.0 s** |  | 1.2 s | Missed |
+| [Tides](bugs/sites-under-a-tide-are-late.md) | `levee-lossy-1002-tide-fades`, at 51d6fc07 | 256 | 0.89 | **5.5 s** |  | 1.4 s | Missed |
 | [Loops](bugs/loops-that-stall-miss-their-rate.md) | The joined loops | 226 | **0.60** | 4.9 s | 0.88 | 2.1 s | Missed |
 
 Three rings are beyond the ideal too. All have 40 packets/s and lose a fifth of their frames in long runs. Admitting only 0.87 of the cut, their ideal p99 is still 7.0 s under the tide, 8.0 s on seed 71004, and 5.2 s with runs of 5.

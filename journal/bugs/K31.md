@@ -24,6 +24,8 @@ A third day is kept beside them. On `lake-far-7302-photos`, bursts of photos lea
 
 `lake-far-441-photos` and `lake-far-450001` miss `delay`, the second with a p99 of 5.9 s. Both are kept, and neither is traced.
 
+`lake-far-1000-photos-reboots`, of [the sweep](../../docs/performance.md#any-site), has a p99 of 6.7 s at 51d6fc07, and kept `delay` at 9aac14f5. It is not traced, and is put here for its likeness. The ideal scheme is 0.7 s late, with the reboots left out.
+
 **The governor is not the main cause.** Of 40 far or lossy sites that leap from idle, 20 miss `rate`. With the post given the true cut and no window, 19 still do. Links take about 4 s to carry the new rate.
 [The journal](../what-the-governor-may-believe.md#leaps-from-idle) has what else was tried.
 

@@ -17,4 +17,5 @@
 Links plan for just 5% over the load meanwhile. So it is [a leap from idle](K31.md).
 
 **It did not show at 82b9d8d1.** Its own seed and seeds 1 to 8 all keep every promise, with 0.88 to 0.90 and 3.9 to 4.7 s. At b07c86f4 three of those nine miss. Which change did that is not known, and nine seeds do not rule out luck, so it stays open.
+At 51d6fc07 its own seed and seeds 11 and 12 pass, but seed 13 breaks `rate` and `delay`, with 0.83 and 5.4 s.
 [The ideal scheme](../the-ideal-scheme.md#the-figures) is 0.5 s late.

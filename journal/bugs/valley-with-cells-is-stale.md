@@ -16,4 +16,6 @@ None paces itself below a quarter of the channel, and together they offer twice 
 **With [the rules for mass returns](../mass-returns.md#crowds-on-wi-fi),** news goes before replays in such a cell, and its speakers share one least rate. Six drawn valleys of 80 are then 1.4 to 4.7 s stale, but the test's site has 6.0 s.
 The late tablets that were traced are current members of the cell whose links all lie in it, and bring 10 to 40 packets/s each. Their views show those links at 400, since a full channel is not measured.
 
+**At 51d6fc07 the test passes by luck.** Its own seed has 3.4 s, but seeds 3 and 4 have 5.4 and 7.3 s.
+
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.
