@@ -36,7 +36,7 @@ func TestAnOrderIsForItsAddresseesAtThePostAndAtTheSpare(t *testing.T) {
 	post := mesh.Nodes[0]
 	for want, args := range map[string][]string{
 		`"tablet 44"; the nearest are "tablet-4"`: {"--urgent", "--to", "Even", "--to", "tablet 44", "Go"},
-		"no crew or team":                         {"--urgent", "--to", "Even", "--subject", "seen/1", "An answer is never for a team"},
+		"enrolled under that name":                {"--urgent", "--to", "Even", "--subject", "seen/1", "An answer is never for a team"},
 		"--to needs --urgent":                     {"--to", "Even", "Go"},
 		"not a list of call signs":                {"--urgent", "--to", "?", "Go"},
 		"those who had the order":                 {"--urgent", "--to", "Even", "--remove", "--subject", "s"},
