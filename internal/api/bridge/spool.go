@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	spoolFormat   = 2
+	// Format 2 had no stamps, marks of a repeat or bookmarks, and is read as it is.
+	spoolFormat   = 3
 	spoolSuffix   = ".spool"
 	damagedSuffix = ".damaged"
 	// spoolSize is the weight of messages after which a new spool is begun.

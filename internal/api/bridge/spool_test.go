@@ -299,3 +299,15 @@ func TestAReplacedPostsRefusalRenamesNothingThatALaterOneHasBegunToAccept(t *tes
 		t.Error("an offer that the spare may have was renamed")
 	}
 }
+
+// It would send an event again without its stamp, and take an MQTT bookmark for a reading.
+func TestTheSixthReleaseLeavesASpoolOfThisOneAlone(t *testing.T) {
+	const newestThatItReads = 2
+	s := newShed(t)
+	first := s.start()
+	first.addAll("waiting")
+	s.stop(first)
+	if saved := s.start().spools[0].facts.Format; saved <= newestThatItReads {
+		t.Errorf("it has format %d", saved)
+	}
+}
