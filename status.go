@@ -9,7 +9,7 @@ import (
 
 // Status is what a node knows of the stream and its links. Times are in seconds, and rates are a second.
 //
-// Fields: Name, Site, Uptime, Version, Level, OldestLevel, NewestLevel, Warnings, Role, State, Accepting, Reason, Term, Post, Sure, ForcedSteps, StandIn, Panel,
+// Fields: Name, Site, Uptime, Version, Level, OldestLevel, NewestLevel, Warnings, Role, State, Accepting, Reason, OnlyNewKeys, Term, Post, Sure, ForcedSteps, StandIn, Panel,
 // Takeover, PostContact, PostHeard, PreviousPost, PostChanged, NextPost, HighestMember, Revoked, Key, RevokedKeys, Unanswered, Awaited,
 // Delivered, Cursor, PostTime, PostNow, Stale, NeverCurrent, LiveStale, HistoryMissing, WaitingFor, Packets, PacketsMade, Pace,
 // HoldingBack, MinRate, MinRateSet, Observer, Book, BookMayHelp, WorstLag, Slowest, LagUnknown, Waiting, PostWait, Stranded, Withheld, LogBytes, DiskFree, DiskTrouble,
@@ -69,7 +69,7 @@ func (n *Node) Overview() (*Overview, error) { return n.inner().Overview() }
 // Member is somebody that a node knows of. Two copies of a site's key can give out one number or name, so only
 // the key tells members apart.
 //
-// Fields: Number, Name, Key, Listed, Revoked, Appointed, Teams, CallSign, OffDuty, Observer.
+// Fields: Number, Name, Key, Listed, Revoked, Appointed, Teams, CallSign, OffDuty, Unsure, Observer.
 // See [tidecast/internal/node.Member] for what each means.
 type Member = node.Member
 

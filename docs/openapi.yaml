@@ -69,6 +69,7 @@ paths:
         - $ref: "#/components/parameters/subject_from"
         - $ref: "#/components/parameters/expires"
         - $ref: "#/components/parameters/to"
+        - {name: new, in: query, schema: {type: boolean}, description: The key has never been used. Leave it out of a retry.}
         - {name: remove, in: query, schema: {type: boolean}, description: Remove the subject from the state. Send no body.}
         - {name: stamp, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{40}$"}, description: "When the update was made. Of two stamped updates of a subject, the higher holds it. A stamped removal spares a higher stamp, and removes an equal one."}
         - {name: as_of, in: query, schema: {type: string, format: date-time}, description: "With `remove`, the `time` of the value that is meant. A newer one from the other side of a split stays."}
@@ -818,6 +819,7 @@ components:
         teams: {type: array, items: {type: string}}
         call_sign: {type: string, description: "Only the post has this, `off_duty` and the present `teams`."}
         off_duty: {type: boolean}
+        unsure: {type: boolean, description: "The post cannot read all of the changes, so those three may be out of date."}
         observer: {type: boolean, description: "The subject `roster/NAME/role` is `observer`, so the post does not wait for it."}
         revoked: {type: boolean}
     Holder:
@@ -893,6 +895,7 @@ components:
         level: {type: integer, description: "The site's level. This release speaks those from `oldest_level` to `newest_level`."}
         oldest_level: {type: integer}
         newest_level: {type: integer}
+        only_new_keys: {type: boolean, description: "This post lacks old history, so it takes a key that it does not know only with `new`."}
         min_rate_pps: {type: number}
         observer: {type: boolean, description: "This node is one, as the post last said, and so may fall behind."}
         min_rate_set: {type: boolean, description: "`tidecast min-rate` has set `min_rate_pps`."}

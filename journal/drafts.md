@@ -33,6 +33,7 @@ These were weighed by reasoning, and only the last column's tests were run.
 
 ## What it does not do
 
+- At a post that lacks old history an order's key is random, since one from its words [could lie in the hole](bugs/dispatcher-sends-nothing-beside-a-hole.md). An order that is typed again there, after a try at another screen, can come twice.
 - Markers that are placed on two screens are two markers, since no two taps are alike.
 - A browser with no storage keeps a draft only until the page is closed.
 - Keys that an earlier release's page had in doubt are not carried over. They lasted an hour.

@@ -50,6 +50,9 @@ func newCrewCommand() *cobra.Command {
 			crews, err = crewsAt(cmd, post, nil)
 			crews = slices.DeleteFunc(crews, func(m tidecast.Member) bool { return m.Number != changed })
 		}
+		if slices.ContainsFunc(crews, func(m tidecast.Member) bool { return m.Unsure }) {
+			notice(cmd, "the post cannot read all of the changes just now, so these call signs, teams and duties may be OUT OF DATE")
+		}
 		if err != nil {
 			return err
 		} else if *asJSON {

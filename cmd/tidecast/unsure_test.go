@@ -46,7 +46,9 @@ func TestThePublisherIsToldThatAPostCouldNotTellWhomAnOrderIsFor(t *testing.T) {
 		post := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case r.URL.Path == "/v1/status":
-				_, _ = w.Write(jsonLine(tidecast.Status{Accepting: true}))
+				_, _ = w.Write(jsonLine(tidecast.Status{Accepting: true, Role: "post"}))
+			case r.URL.Path == "/v1/members":
+				_, _ = w.Write(jsonLine([]tidecast.Member{{Name: "Boat 7", Listed: true, Unsure: isUnsure}}))
 			case r.Method == http.MethodGet:
 				_, _ = w.Write(jsonLine(tidecast.Receipts{Order: tidecast.Order{Seq: 7, To: "North", ToUnsure: isUnsure}}))
 			default:
@@ -61,6 +63,7 @@ func TestThePublisherIsToldThatAPostCouldNotTellWhomAnOrderIsFor(t *testing.T) {
 		t.Cleanup(post.Close)
 		for warning, args := range map[string][]string{
 			"update 7 is published, but " + reason: {"publish", "--urgent", "--to", "North", "Go"},
+			"may be OUT OF DATE":                   {"crew"},
 			"it went to every crew":                {"order", "status", "7"},
 		} {
 			out, notices, err := run(t, append(args, "--node", post.URL)...)

@@ -26,6 +26,8 @@ type Member struct {
 	Teams    []string `json:"teams,omitzero"`
 	CallSign string   `json:"call_sign,omitzero"`
 	OffDuty  bool     `json:"off_duty,omitzero"`
+	// Unsure says that the post cannot read all of the changes just now, so its Teams and CallSign may be out of date, and it counts as on duty.
+	Unsure bool `json:"unsure,omitzero"`
 	// Observer says that the post does not wait for it. Other nodes have this as the post last told them.
 	Observer bool `json:"observer,omitzero"`
 }
@@ -44,7 +46,7 @@ func (n *Node) Members() (members []Member, err error) {
 						crew.CallSign = ""
 					}
 					members = append(members, Member{
-						uint32(m.ID), m.Name, m.SignKey, listed, keys.Shuns(&m), appointed, crew.TeamNames(), crew.CallSign, crew.OffDuty, slices.Contains(observers, m.ID),
+						uint32(m.ID), m.Name, m.SignKey, listed, keys.Shuns(&m), appointed, crew.TeamNames(), crew.CallSign, crew.OffDuty, changes.Unsure, slices.Contains(observers, m.ID),
 					})
 				}
 				numbers[m.ID], added[string(m.SignKey)] = true, true

@@ -38,6 +38,8 @@ type Status struct {
 	// Accepting is whether an update offered here could be accepted. If not, Reason says why.
 	Accepting bool   `json:"accepting"`
 	Reason    string `json:"reason,omitzero"`
+	// OnlyNewKeys says that this post lacks old history, and takes a key that it does not know only from a publisher that is New.
+	OnlyNewKeys bool `json:"only_new_keys,omitzero"`
 	// Term rises each time a post starts. Post names the node that holds it.
 	Term uint32 `json:"term"`
 	Post string `json:"post,omitzero"`
@@ -189,8 +191,8 @@ func (n *Node) statusInMemory() (status Status, err error) {
 			Role: string(log.Role), State: string(log.State), Accepting: log.State == ledger.StateAccepting, Reason: log.Reason,
 			Term: log.Term.Count, Delivered: log.Delivered, Packets: stream.Prefix, PacketsMade: stream.Head,
 			Pace: stream.Pace, HoldingBack: stream.HoldingBack, MinRate: stream.MinRate, MinRateSet: n.core.Ledger().Keys().MinRate().Set,
-			Observer: stream.Observers.Has(n.identity.ID),
-			Book:     n.core.Ledger().Book().String(), BookMayHelp: n.core.Ledger().BookMayHelp(stream.Pace),
+			Observer: stream.Observers.Has(n.identity.ID), OnlyNewKeys: n.core.Ledger().KeysWait(),
+			Book: n.core.Ledger().Book().String(), BookMayHelp: n.core.Ledger().BookMayHelp(stream.Pace),
 			Stranded: log.Stranded, LogBytes: log.Bytes, DiskTrouble: log.DiskTrouble, RadioTrouble: air.Trouble,
 			Links: make([]LinkStatus, len(stream.Links)),
 			Counters: Counters{

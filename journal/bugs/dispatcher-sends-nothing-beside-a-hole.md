@@ -1,13 +1,15 @@
-# At a post that lacks old history, the dispatcher's screen can send nothing
-- State: open
+# At a post that lacked old history, the dispatcher's screen could send nothing
+- State: fixed
 - Kind: hang
 - Case: none
 - Found by: a tester (a model), on real nodes
-- Test: `TestTheDispatcherSendsAnOrderAtAPostThatLacksOldHistory` in `internal/api/livemap`, which skips while it shows, and has a mock post
+- Test: `TestTheDispatcherSendsAnOrderAtAPostThatLacksOldHistory` in `internal/api/livemap`, which has a mock post
 
-**How it shows.** The post's index has never read some hole in its log. An order from the screen then waits 30 s, and says NOT SENT, which is true. `tidecast publish` works, and the post's status says how to end the wait.
+**How it showed.** The post's index had never read some hole in its log. An order from the screen then waited 30 s, and said NOT SENT, which was true. `tidecast publish` worked.
 
-**Cause.** Such a post takes no key that it does not know, unless it is told that the key is new. Each form has a key, and `POST /v1/updates` cannot say that.
+**Cause.** Such a post takes no key that it does not know, unless it is told that the key is new. Each form has a key, and `POST /v1/updates` could not say that.
 
-**What a cure needs.** That route must take `new`, and the map must give it on the first try of a key that it drew at random. An order's key is [drawn from its words](../drafts.md), so it may truly lie in the hole, and a screen that had dismissed the earlier order would not sound for it.
-So an order must fall back on a random key, and one that is tried at both the post and a spare could then come twice. It also needs an answer that tells this refusal from a takeover's.
+**Fix.** That route takes `new`. The map gives it for a key that its own run has drawn at random, until a try may have been taken.
+An order's key is [drawn from its words](../drafts.md), so it may truly lie in the hole, and a screen that had dismissed the earlier order would not sound for it. So the post's status says `only_new_keys`, and the map then draws a random one.
+
+**Cost.** At such a post, an order that the dispatcher has also tried at another screen can come twice, as two orders. Before, it could not be sent at all.

@@ -86,6 +86,7 @@ func (s *Server) publishMany(w http.ResponseWriter, r *http.Request) {
 func (s *Server) publish(w http.ResponseWriter, r *http.Request, batch tidecast.Batch) (code int, _ []tidecast.Outcome) {
 	last := len(batch.Bodies) - 1
 	if batch.Key, batch.New = idempotencyKey(w, r); !batch.New {
+		batch.New = isSet(r, "new")
 		outcomes, _ := s.node.PublishBatch(r.Context(), batch)
 		return codeFor(w, outcomes[last]), outcomes
 	}

@@ -68,7 +68,7 @@ func Listen(node *tidecast.Node, address, token string, origins ...Origin) (*Ser
 	}
 	s := &Server{routes: http.NewServeMux(), node: node, listener: listener, door: newDoor(), token: token, origins: origins, keylessPatience: keylessPatience}
 	s.Calls = func(context.Context) ([]apiwire.Call, error) { return nil, errors.ErrUnsupported }
-	s.routes.Handle("POST /v1/updates", strictly(s.publishOne, tidecast.MaxUpdate, "urgent", "subject", "subject_from", "expires", "remove", "as_of", "stamp", "to"))
+	s.routes.Handle("POST /v1/updates", strictly(s.publishOne, tidecast.MaxUpdate, "urgent", "subject", "subject_from", "expires", "remove", "as_of", "stamp", "to", "new"))
 	s.routes.Handle("POST /v1/updates/batch", strictly(s.publishMany, maxBatchBytes, "format", "urgent", "subject", "subject_from", "expires", "to"))
 	s.routes.Handle("POST /v1/updates/stream", strictly(s.publishStream, math.MaxInt64,
 		"format", "publisher", "sent", "urgent", "new", "named", "subject", "subject_from", "expires", "may_lose_label", "skips", "to"))

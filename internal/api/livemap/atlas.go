@@ -30,7 +30,8 @@ type atlas struct {
 	isPost bool
 	calls  map[picture.Key]standingCall
 	// own has the labels of the orders that this screen's dispatcher is sending.
-	own map[ownOrder]bool
+	own     map[ownOrder]bool
+	untried untriedKeys
 	// owedAt has when the node last awaited each term's stranded updates.
 	owedAt    map[[2]uint64]time.Time
 	knownSite string

@@ -211,7 +211,10 @@ func (d dispatcher) offer(ctx context.Context, key string, query url.Values, bod
 	d.atlas.expect(label, query.Has("urgent"))
 	// A post that is busy, or is waiting for its witnesses, is asked again.
 	var lastAnswer error
-	for unsettled := false; ; {
+	for unsettled, isNew := false, d.atlas.untried.take(key); ; {
+		if query.Del("new"); isNew && !unsettled {
+			query.Set("new", "true")
+		}
 		outcome, err := d.node.Offer(ctx, "map "+key, query, body)
 		if err == nil {
 			return outcome.Repeat && !unsettled, nil

@@ -2,11 +2,12 @@ package livemap
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -161,22 +162,33 @@ func TestWordsThatAreKeptToBeLookedUpBringBackNoOrder(t *testing.T) {
 	}
 }
 
-// Such a post takes an update only if it has no key, or is said to be new.
+// Such a post takes a key that it does not know only if that is said to be new.
 func TestTheDispatcherSendsAnOrderAtAPostThatLacksOldHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		var saidNew []bool
+		codes := []int{503, 504, 200, 200, 200}
 		ctx := servedBy(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			outcome := apiwire.Outcome{Verdict: tidecast.Accepted}
-			if r.Header.Get("Idempotency-Key") != "" && !r.URL.Query().Has("new") {
-				outcome = apiwire.Outcome{Verdict: tidecast.Unknown, Untaken: true, RetryAfter: 1, Reason: "this key may have been used"}
-				w.WriteHeader(http.StatusGatewayTimeout)
-			}
-			reply(w, outcome)
+			code := codes[len(saidNew)]
+			saidNew = append(saidNew, r.URL.Query().Has("new"))
+			w.WriteHeader(code)
+			reply(w, map[int]apiwire.Outcome{503: {Verdict: tidecast.Refused, RetryAfter: 1}, 504: {Verdict: tidecast.Unknown}, 200: {Verdict: tidecast.Accepted}}[code])
 		}))
-		d := dispatcher{follower{sourceAt("127.0.0.1:0"), newAtlas(), &health{}}}
-		if err := d.order(ctx, newOrder{Key: d.atlas.drawKey(""), Text: "Go", IsFirst: true}); errors.Is(err, errUnsettled) {
-			t.Errorf("it says that the order may have been sent: %v", err)
-		} else if err != nil {
-			t.Skipf("open bug, journal/bugs/dispatcher-sends-nothing-beside-a-hole.md: %v", err)
+		f := follower{sourceAt("127.0.0.1:0"), newAtlas(), &health{}}
+		draw := func(isLacking bool) (key string) {
+			answer := httptest.NewRecorder()
+			f.health.status.OnlyNewKeys = isLacking
+			server{follower: f}.serveKey(answer, &http.Request{PostForm: url.Values{"order": {"Go"}}})
+			_ = json.Unmarshal(answer.Body.Bytes(), &key) // an empty key is refused
+			return key
+		}
+		drawn := draw(true)
+		for _, key := range []string{drawn, drawn, draw(false)} {
+			if err := (dispatcher{f}).order(ctx, newOrder{Key: key, Text: "Go"}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !slices.Equal(saidNew, []bool{true, true, false, false, false}) {
+			t.Errorf("it said that the key was new at %v of its tries", saidNew)
 		}
 	})
 }

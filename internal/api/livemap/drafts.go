@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"tidecast/internal/api/picture"
 )
@@ -14,7 +15,34 @@ import (
 
 // serveKey is the one place where a draft's key is drawn. The body has the words of an order, or nothing.
 func (s server) serveKey(w http.ResponseWriter, r *http.Request) {
-	reply(w, s.atlas.drawKey(r.PostFormValue("order")))
+	order := r.PostFormValue("order")
+	if s.health.node().OnlyNewKeys { // one from its words could lie in the post's hole
+		order = ""
+	}
+	reply(w, s.atlas.drawKey(order))
+}
+
+// untriedKeys are those that this run has drawn at random, and has yet to offer. Only they are known to be new.
+type untriedKeys struct {
+	mu   sync.Mutex
+	keys []string
+}
+
+func (u *untriedKeys) draw() string {
+	const most = 64
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	key := rand.Text()
+	u.keys = append(u.keys[max(len(u.keys)-most, 0):], key)
+	return key
+}
+
+func (u *untriedKeys) take(key string) (isNew bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	isNew = slices.Contains(u.keys, key)
+	u.keys = slices.DeleteFunc(u.keys, func(other string) bool { return other == key })
+	return isNew
 }
 
 // drawKey gives the same words the same key on the post's screen and the spare's, until they have seen an order under it.
@@ -22,7 +50,7 @@ func (s server) serveKey(w http.ResponseWriter, r *http.Request) {
 func (a *atlas) drawKey(order string) string {
 	key := strings.Join(strings.Fields(strings.ToLower(order)), " ")
 	if key == "" {
-		return rand.Text()
+		return a.untried.draw()
 	}
 	for used := a.orderKeys(); ; {
 		if key = picture.Digest([]byte(key))[:24]; !used[key] {
