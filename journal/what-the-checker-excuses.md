@@ -59,9 +59,9 @@ Three more went with the redesigns or after them.
 | --- | --- | --- |
 | N138, N142 | There are no statements, and nothing is restated. A late report must have its mark, and [that it comes late has a proof](bugs/reports-come-late-or-restated.md). | `TestALateReportIsMarkedAndNothingIsRestated` |
 | N144 | In a run with no promotion, theft or hole, each exact state is on a history that some reader had. | `TestAStateOnAHistoryThatNoReaderHadIsJudged` |
-| none | Where the load fits, a post that took nothing in during the second before settling had 10 s of grace, whatever the cause. Now it needs a fault that stops a post, and the checker knows failing opens as one. | `TestAStopAcrossTheSettlingNeedsAFaultThatStopsAPost` |
+| none | Where the load fits, a post that took nothing in during the second before settling had 10 s of grace, whatever the cause. Now it needs a fault that stops a post. | `TestAStopAcrossTheSettlingIsNotItsOwnExcuse` |
 
-**A wrong guess.** The last was thought to be needed by trials with failing opens. With neither the old allowance nor the new, 27 kept trials that have such a fault passed, and so did 23 of 24 drawn ones whose post long fails to open or read. The other, 694, broke `delay` with the old allowance too.
+**A wrong guess.** The last was thought to be needed by trials with failing opens, so those were first made an excuse in its place. That was taken out too. With neither, 27 kept trials that have such a fault passed, and so did 23 of 24 drawn ones whose post long fails to open or read. The other, 694, broke `delay` with the old allowance too.
 
 ## Granted by the promises
 

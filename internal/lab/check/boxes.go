@@ -140,7 +140,7 @@ func (j *judge) readFaults() {
 			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: diskMishaps[fault.Kind], node: fault.Node})
 		case record.Usurped, record.Revoked, record.Forced, record.Dead, record.Revived, record.ToldOfGap, record.ToldToSkip, record.Frozen, record.Thawed: // see findCauses, diedWithItsDisk, checkGapNotices and freezesOf
 		case record.Jammed, record.Unjammed: // see districts
-		case record.Unreadable, record.Readable, record.Unopenable, record.Openable: // see mayLackHistory, startedBlind and whyNotAccepting
+		case record.Unreadable, record.Readable: // see mayLackHistory and startedBlind
 		case record.Unheard, record.Heard:
 			// A box that has finished falls silent without having failed.
 			if j.finishedBy(fault.Node, fault.At) {

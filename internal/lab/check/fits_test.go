@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"tidecast/internal/lab/record"
 )
 
 // comeback is node 5's return at 100 s, behind a cut of 400.
@@ -17,9 +15,8 @@ type comeback struct {
 	// The post takes nothing in for so long from 120 s, or early from the return, and then 400 a second.
 	stop  time.Duration
 	early bool
-	// It had stopped so much sooner, and its disk had these faults.
-	lead   time.Duration
-	faults []record.Fault
+	// It had stopped so much sooner.
+	lead time.Duration
 	// It goes on in a new term.
 	newTerm bool
 	// The run lasts so much less than 240 s.
@@ -57,27 +54,13 @@ func (c comeback) judge(t *testing.T) *Result {
 		}
 		return max(d.at, back+c.wait+seconds((float64(d.seq)-had)/c.gains))
 	})
-	return st.judgeWith(func(run *record.Run) { run.Faults = c.faults })
+	return st.judge()
 }
 
-func TestAStopAcrossTheSettlingNeedsAFaultThatStopsAPost(t *testing.T) {
+func TestAStopAcrossTheSettlingIsNotItsOwnExcuse(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		node         int
-		begins, ends record.FaultKind
-		broken, why  string
-	}{
-		"its opens fail":    {0, record.Unopenable, record.Openable, "", ""},
-		"a tablet's do":     {1, record.Unopenable, record.Openable, "delay", "the load fits"},
-		"only its reads do": {0, record.Unreadable, record.Readable, "delay", "the load fits"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			faults := []record.Fault{{At: 97 * sec, Node: c.node, Kind: c.begins}, {At: 100 * sec, Node: c.node, Kind: c.ends}}
-			back := comeback{load: 200, lacks: 12_000, wait: 3 * sec, gains: 380, stop: 12 * sec, early: true, lead: 3 * sec, faults: faults}
-			expect(t, back.judge(t), c.broken, c.why)
-		})
-	}
+	back := comeback{load: 200, lacks: 12_000, wait: 3 * sec, gains: 380, stop: 12 * sec, early: true, lead: 3 * sec}
+	expect(t, back.judge(t), "delay", "the load fits")
 }
 
 func TestCatchingUpWhereTheLoadFits(t *testing.T) {

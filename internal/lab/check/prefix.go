@@ -102,7 +102,12 @@ func (j *judge) isFromALostTail(c claim) bool {
 // startedBlind reports that the first post started while its reads failed, and that the term which was born at that time was its next.
 func (j *judge) startedBlind(born time.Duration) bool {
 	return slices.ContainsFunc(j.scenario.Events, func(e scenario.Event) bool {
-		isBlind := j.isUnderFault(0, e.At, record.Unreadable, record.Readable)
+		isBlind := false
+		for _, f := range j.run.Faults {
+			if f.Node == 0 && f.At <= e.At && (f.Kind == record.Unreadable || f.Kind == record.Readable) {
+				isBlind = f.Kind == record.Unreadable
+			}
+		}
 		isBetween := func(other time.Duration) bool { return e.At < other && other < born }
 		return isBlind && e.Do == scenario.Restart && slices.Contains(e.Nodes, 0) && e.At <= born &&
 			!slices.ContainsFunc(slices.Collect(maps.Values(j.stream.born)), isBetween)

@@ -1,10 +1,6 @@
 package check
 
-import (
-	"time"
-
-	"tidecast/internal/lab/record"
-)
+import "time"
 
 // diskTrouble is what, at one moment, may keep a post from accepting though it has tablets in reach.
 type diskTrouble struct {
@@ -30,8 +26,6 @@ func (j *judge) whyNotAccepting(at time.Duration, m *moment, t diskTrouble) stri
 		return "the post reaches fewer than two tablets"
 	case t.unwritable[m.post]:
 		return "the post's disk takes no writes"
-	case j.isUnderFault(m.post, at, record.Unopenable, record.Openable):
-		return "the post's disk fails to open files"
 	case !t.reachesTwoDisks(m):
 		return "fewer than two of the tablets in reach have a disk that takes writes"
 	case t.logLost >= 0 && j.stream.acceptedBy(at) == j.stream.acceptedBy(t.logLost) && !t.allCanAnswer(m):
@@ -40,15 +34,6 @@ func (j *judge) whyNotAccepting(at time.Duration, m *moment, t diskTrouble) stri
 		return "the post has lost a spare and perhaps its panel, and waits for them or for a promotion"
 	}
 	return ""
-}
-
-func (j *judge) isUnderFault(node int, at time.Duration, begins, ends record.FaultKind) (is bool) {
-	for _, f := range j.run.Faults {
-		if f.Node == node && f.At <= at && (f.Kind == begins || f.Kind == ends) {
-			is = f.Kind == begins
-		}
-	}
-	return is
 }
 
 // allCanAnswer reports that a post's poll can hear every tablet. An answer is a promise, which must be synced.

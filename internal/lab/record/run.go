@@ -239,9 +239,6 @@ const (
 	// Unreadable says that reads of a disk fail, until Readable. It excuses nothing but the marks on reports in doubt, and on a tail that a post could not read as it started.
 	Unreadable FaultKind = "unreadable"
 	Readable   FaultKind = "readable"
-	// Unopenable says that an Unreadable disk fails to open its files, until Openable. A post needs them to accept.
-	Unopenable FaultKind = "unopenable"
-	Openable   FaultKind = "openable"
 	// Frozen readers take nothing from their node, until Thawed.
 	Frozen FaultKind = "reader frozen"
 	Thawed FaultKind = "reader thawed"

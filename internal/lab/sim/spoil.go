@@ -19,31 +19,32 @@ const firstBook, secondBook = "orders.state", "orders-copy.state"
 
 // FailReads has fault decide each read of a node's disk. nil mends it.
 func (s *Sim) FailReads(node int, fault func() error) {
-	s.hosts[node].disk.readFault = fault
-	s.noteFault(node, fault, record.Unreadable, record.Readable)
+	s.hosts[node].disk.readFault = s.noteUnreadable(node, fault)
 }
 
-func (s *Sim) noteFault(node int, fault func() error, begins, ends record.FaultKind) {
+func (s *Sim) noteUnreadable(node int, fault func() error) func() error {
 	if fault != nil {
-		s.hosts[node].record(begins, "")
+		s.hosts[node].record(record.Unreadable, "")
 	} else {
-		s.hosts[node].record(ends, "")
+		s.hosts[node].record(record.Readable, "")
 	}
+	return fault
 }
 
 // KillDisk has fault fail every use of a node's disk. nil mends it.
 func (s *Sim) KillDisk(node int, fault func() error) {
 	s.FailReads(node, fault)
 	s.FailOpens(node, fault)
-	s.ProtectDisk(node, fault != nil)
-	s.noteFault(node, fault, record.Dead, record.Revived)
+	if s.ProtectDisk(node, fault != nil); fault != nil {
+		s.hosts[node].record(record.Dead, "")
+	} else {
+		s.hosts[node].record(record.Revived, "")
+	}
 }
 
 // FailOpens is FailReads for the opening of files.
 func (s *Sim) FailOpens(node int, fault func() error) {
-	s.hosts[node].disk.openFault = fault
-	s.noteFault(node, fault, record.Unreadable, record.Readable)
-	s.noteFault(node, fault, record.Unopenable, record.Openable)
+	s.hosts[node].disk.openFault = s.noteUnreadable(node, fault)
 }
 
 // CutFile leaves one of a node's files that share of its length, or with 0 deletes it. place, from 0 up to 1, picks among
