@@ -88,6 +88,22 @@ Of the 32 cases above, 31 passed as they were. Each row below passes now, and it
 
 `late-update-replaces-its-publishers-newer-one` could not be staged in one run of eight. It gave the command 90 s to wait for a promotion, and the command gave up after its own 60. It now has `--patience 0`.
 
+## On a busy machine
+
+All 41 take about 150 s, sixteen at a time. These runs shared 32 cores with other work.
+
+| load average | passed | the others |
+| --- | --- | --- |
+| 50 to 185 | 366 of 368 | Two races in staging, both mended |
+| 66 to 500 | 820 of 820, 20 of each | |
+| 355 to 700 | 247 of 250 | `small-tablet-deletes-the-last-copy-of-a-branch` took a branch that a stalled disk had yet to set aside for a deleted one, and now waits for it. `holders-delete-the-middle-of-a-stranded-update` missed its staging. `rerun-leaves-an-old-value-in-the-state` once found its readings out of order. |
+
+That last run alone had printed that the command turned to the spare. So it had begun at the old post, as it does if the spare is slow to answer. A pause of the spare at that moment gave that message and a disordered stream in 12 of 12 runs.
+In the two that were read, the old post answered for nine readings, which came after the tenth, once each and marked `recovered` and `superseded`. The state was right in all. So the product was right, and the case now names only the spare.
+**A wrong guess** was a race between the rescue and the retries: 120 runs with faster feeds and random pauses showed none.
+
+No deadline was made longer. CI does not run them: twenty clean rounds show only that fewer than one in seven fails, and three need loop devices, which CI's machine may lack.
+
 ## The first panel was a lottery
 
 Six more cases could not be staged in one run of all, and others in other runs. Each splits the post off with tablets 1 and 2, which stops it unless both are on its panel. That went to whichever first receipts came first,

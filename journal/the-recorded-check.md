@@ -48,3 +48,14 @@ Seed 746 failed on [a file that rightly came `again`](bugs/recorded-check-fails-
 
 A tester's wider load script, with up to 25 nodes and failing disks, had failed on three seeds by ordering values and files by their first places. It was run again on those, going by `superseded` and `again`. All three then broke only its rule that all of a tablet's reports keep their order.
 The manual now promises that only of urgent reports and of those with no subject, and allows the mark `passed`. By that rule the same three records pass, with 127,189 values of states and 443 readings of files judged.
+
+## On a busy machine
+
+With 32 cores and a load average of 90 to 460, 92 of 92 trials passed. Beside a whole run of CI, with the load up to 700, 21 of 33 did. No deadline was made longer, and CI runs seeds 746 and 1001.
+
+| trials | what failed | why |
+| --- | --- | --- |
+| 11 | The site was not whole in 100 s, or clients did not end in 90 s. | The post stalled, and spares took over though no fault was made. Seven were of seed 1002, in one round: the post that was recovering a branch fell silent for up to 30 s, on two builds alike. What it waited for was not traced. Each of its reads there is a round trip through FUSE. |
+| 2, one of them also above | Reports were `unjudged` before any fault. | All 19 were in the first seconds of the term of a spare that had taken over from a stalled post. A post gives that mark while its table of subjects is unsure, so it is true. The check knows only the faults that it made, and was given no excuse. |
+
+Two of the eleven also seemed to break `durable`. Their final stream had been read while clients still published, and every missing update lay beyond its end.

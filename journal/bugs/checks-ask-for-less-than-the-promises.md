@@ -20,7 +20,7 @@
 | N134, N135 | After a promotion, a fork is still dated by when it was told. |
 | N158, N160 | The campaign's cells charge by the byte, and most planted bugs are caught only by trials that aim at them. |
 | N163, N164 | One audit case lets a bare number be sent back, and the audit's nodes seldom stall. |
-| N166 | CI does not run the recorded check, since its races differ each time and it has deadlines. |
+| N166 | CI runs two of the recorded check's seeds, and none of [the restaged cases](../restaged-cases.md#on-a-busy-machine). |
 | N168 | Of the open bugs' scripts, CI runs only those that replay trials. The rest are long, or depend on the machine's load. |
 
 These later changes also ask for less than before. Each was weighed against the promises by a reader (a model) who had not made it, from its description and without putting it back.
@@ -37,7 +37,6 @@ These later changes also ask for less than before. Each was weighed against the 
 | The ledger's stories, and one test of a spare with an unread hole, have the operator forget keys that wait for history which no disk has. | Not granted: they ask less progress, and fewer duplicates. It is the cost of [never guessing that a key is new](lost-keys-are-taken-for-new.md). |
 | `TestANumberThatHasComeBackAdmitsNoOtherUpdate` uses a revocation that names the terms which had recovered. Any other needs `republish`. | Not granted, though its verdict is stricter. |
 | The audit's `dismiss` waits until the restarted post has its count. | Not granted. It stepped past [a bug](dismissal-after-a-restart-does-not-last.md), which is now fixed and has its own test. |
-| The checker takes a post whose disk fails to open files for one that may not accept. | It replaced a wider allowance in the rule for a load that fits, but holds for the other checks too. |
 | Three planted bugs of revocation each disable more than one guard. | No promise is asked less. One guard alone is not tested. |
 | In the ledger's tests of small disks, nodes that are down have never started. The campaign draws images of disks, and no longer copies. | No promise is asked less, but fewer faults are drawn. |
 

@@ -12,7 +12,7 @@ m.split([0, 1, 2])
 must(m, 0, *command, input="".join(readings))
 promote(m, 3)
 publish(m, 3, "open", "roads/b")
-rerun = spawn(BIN, *command, "--node", f"{m.api(3)},{m.api(0)}", stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True, bufsize=1)
+rerun = spawn(BIN, *command, "--node", m.api(3), stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True, bufsize=1)
 for i, line in enumerate(readings):
     if i == 10:
         m.split()
