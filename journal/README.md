@@ -48,6 +48,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [One bound on the backlog](one-bound-on-the-backlog.md) | Bound what a tablet may lack by what has been heard to arrive, after every estimate. | A cable that falls to 40 keeps every promise on 19 seeds of 20, for 12% of a LAN's rate |
 | [Slowing late](slowing-late.md) | Slow for a returning tablet only as late as the promise allows. | Where tablets keep leaving, the others are 3 s behind, from 58 |
 | [Mass returns](mass-returns.md) | Where the load fits the post does not slow. Returning tablets take history first, through a few doors. | When a quarter return, the others are 0.3 s stale, from 18 |
+| [Returns and a new post](returns-and-a-new-post.md) | Keep the measure of the load through a takeover, and do not stop for a slow tablet among current ones. | With starved tablets returning, the others are 3 to 4 s stale, from 40 to 53 |
 | [Trials that passed by luck](trials-that-passed-by-luck.md) | Let less in after a fall of the cut, keep the peak through lumps, and plan more slack while queues stand. | Two trials pass 12 of 12 seeds, from 8 and 9; one that fades passes 7, from 4 |
 | [Riding out dips](riding-out-dips.md) | Each tablet queues its own dips, and the post follows only a backlog that lasts. On a deep site it listens to the nearest one. | A bad hour leaves tablets 2 to 3 s stale, from 15 s |
 | [A deep site under churn](a-deep-site-under-churn.md) | Tablets measure their own gain, and a lost link hides nothing beyond it. Not kept as it stands. | A valley of 55 hops was 5.3 s stale, from 9.6 s, but slow channels got half |

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: N34
 - Found by: a reader (a model) of the manual and the journal at 89f110f
-- Test: `TestASliceOfTabletsThatKeepFreezingHoldsNobodyBack` in `internal/lab/sim` guards the part that is mended
+- Test: `TestASliceOfTabletsThatKeepFreezingHoldsNobodyBack`, `TestANewPostGoesOnForTabletsThatAreShortOfProcessorTime` and `TestANewPostGoesOnForAReturningTabletWhereTheLoadFits` in `internal/lab/sim` guard the parts that are mended
 
 [The first run of this size](../six-thousand-real-processes.md) fell to 2% of its cut after a takeover, most likely because links took stalls for a shared channel. That [is mended](../late-radios.md), and
 `TestStallsAreNotTakenForASharedChannelOnAQuietLink` in `internal/protocol/link` guards it.
@@ -16,5 +16,7 @@ With spells of a fifth of a second or less, the post now accepts all the load. W
 [The third run](../where-the-time-goes-when-machines-fail.md) had that fix, worse machines and a harder hour, and carried 46%.
 
 [The fourth](../where-the-time-goes-when-machines-fail.md#the-same-hour-again) had the same hour and more cores. It carried everything until the post died, and then broke `rate` and `delay`. Repeating it takes about 1,000 cores, and `tools/phases/valley-6000-machines-lost.json` is its scenario.
+
+Small simulated sites showed the same stop, and [that is mended](../returns-and-a-new-post.md). No run of real processes has had that fix, so this stays open.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out processor time.

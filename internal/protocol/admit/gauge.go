@@ -57,9 +57,10 @@ type neighbour struct {
 type Own struct {
 	Partial, Ahead, Awaited uint64
 	Narrowest, Inflow       float64
-	// BestInflow is what its links could bring if it chose the fastest, or 0 if it has no choice.
-	BestInflow float64
-	Post       bool
+	// BestInflow is what its links could bring if it chose the fastest, or 0 if it has no choice. CurrentInflow is
+	// the same for links to current tablets only.
+	BestInflow, CurrentInflow float64
+	Post                      bool
 	// Yielding says that its links bring history before the live stream, so its lag says nothing of the cut.
 	Yielding bool
 	// Unplaced says that a reader's place is yet to be found, so that its backlog may be far less than it seems.
@@ -104,7 +105,7 @@ func NewGauge(now time.Duration, id site.ID, ports int) *Gauge {
 // Restart forgets the values of an earlier term.
 func (g *Gauge) Restart(prefix uint64) {
 	g.Pulse = wire.Pulse{Depth: maxDepth, Prefix: prefix, Head: prefix, ChangedHead: prefix}
-	g.own = wire.Worst{Held: unbounded}
+	g.own, g.catchUp.load.stamp = wire.Worst{Held: unbounded}, 0
 	clear(g.ports)
 }
 

@@ -16,21 +16,40 @@ const (
 	loadMemory    = 20.0
 )
 
-// load is what the post is offered, as a tablet that is behind can tell.
+// load is what the post is offered, as a tablet that is behind can tell. A fault of the post leaves it as it was:
+// neither the pause, nor the pile that then goes in, is taken for a change of the load.
 type load struct {
 	rate, waiting float64 // the post's packets a second, and the share of the time for which offers wait
 	watched       float64 // seconds
-	head          uint64
+	head, stamp   uint64  // at the last news of the post
+	silence       float64 // seconds since then
+	pile          float64 // packets that were offered during a pause of the post, and have yet to go in
 }
 
-// follow takes in a pulse. A post that is silent, or that this tablet holds to a ceiling, shows nothing of its load.
+// continues reports that the stream has not gone on without this tablet, as when only the post has changed.
+func (l *load) continues(own *wire.Pulse) bool {
+	return l.watched >= quick && float64(own.Head) < float64(l.head)+l.rate*awayAfter.Seconds()
+}
+
+// follow takes in a pulse. A post that is silent, that takes in a pile, or that this tablet holds to a ceiling, shows nothing of its load.
 func (l *load) follow(dt float64, own *wire.Pulse, ceiling float64) {
-	made := float64(own.Head - min(l.head, own.Head))
-	switch l.head = own.Head; {
-	case own.Pace == 0, ceiling > 0 && ceiling < l.rate && l.watched >= quick:
+	if l.silence += dt; own.Pace == 0 || own.Stamp == l.stamp && own.Head == l.head && l.watched >= quick {
 		return
+	}
+	made := float64(own.Head - min(l.head, own.Head))
+	// News comes in lumps, so time is the post's wherever two stamps are of one term.
+	if dt = l.silence; 0 < l.stamp && l.stamp < own.Stamp {
+		dt = SecondsBetween(l.stamp, own.Stamp)
+	}
+	l.silence, l.head, l.stamp = 0, own.Head, own.Stamp
+	switch {
 	case l.watched < quick: // the head leaps as a tablet returns
-		l.rate, l.waiting = own.Pace/headroom, 0
+		l.rate, l.waiting, dt = own.Pace/headroom, 0, min(dt, quick)
+	case dt > awayAfter.Seconds(), l.pile > 0 && own.HoldingBack:
+		l.pile += l.rate*dt - made
+		return
+	case ceiling > 0 && ceiling < l.rate:
+		return
 	default:
 		Smooth(&l.rate, made/dt, dt, min(l.watched, loadMemory))
 	}
@@ -39,15 +58,21 @@ func (l *load) follow(dt float64, own *wire.Pulse, ceiling float64) {
 		waited = 1
 	}
 	Smooth(&l.waiting, waited, dt, min(l.watched, loadMemory))
-	l.watched += dt
+	l.watched, l.pile = l.watched+dt, max(l.pile-l.rate*dt, 0)
 }
 
 // fitsIn returns the intake in which the load fits, or 0. That is the tablet's reach, or what the best links around it would bring.
 func (l *load) fitsIn(reach float64, self Own) float64 {
-	switch {
-	case l.watched > linking && l.waiting > alwaysWaiting, (self.Sharers > 0 || self.Overhears) && self.BestInflow == 0:
+	switch shares := self.Sharers > 0 || self.Overhears; {
+	case l.watched > linking && l.waiting > alwaysWaiting, shares && self.BestInflow == 0:
 	case (l.watched < warmUp || reach >= linksFull*self.Inflow) && l.rate < fitsLinks*self.BestInflow:
 		return max(reach, self.BestInflow)
+	// Its backlog lies one hop away, so a low intake is the tablet's own trouble, and not a narrow crossing's.
+	case self.Awaited == 0 && !shares && l.rate < fitsLinks*self.CurrentInflow:
+		if l.watched > restlessWait { // it may be slow for good, and its backlog must still shrink
+			return reach
+		}
+		return max(reach, self.CurrentInflow)
 	case l.rate < fitsIntake*reach:
 		return reach
 	}

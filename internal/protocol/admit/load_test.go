@@ -20,6 +20,8 @@ func TestThePostIsNotSlowedWhereTheLoadFits(t *testing.T) {
 		"flat out on a narrower cut":          {load: 200, waiting: true, self: Own{Inflow: 410}, slowed: true},
 		"poor links, with better to be had":   {load: 600, self: Own{Inflow: 410, BestInflow: 1600}},
 		"good links behind a narrow crossing": {load: 600, self: Own{Inflow: 1600, BestInflow: 1600}, slowed: true},
+		"slow, among current tablets":         {load: 600, self: Own{Inflow: 1600, BestInflow: 1600, CurrentInflow: 1600}},
+		"slow, with one current tablet near":  {load: 600, self: Own{Inflow: 1600, BestInflow: 1600, CurrentInflow: 400}, slowed: true},
 	} {
 		tablet, lag, head, pace, slowed := catchUp{active: true}, 16_000.0, 50_000.0, c.load, false
 		for at, dt := 0.0, Period.Seconds(); at < deadline; at += dt {
@@ -54,5 +56,29 @@ func TestALoadThatBeginsAfterTheReturnIsSeenUnderACeiling(t *testing.T) {
 	}
 	if l.fitsIn(400, Own{}) > 0 {
 		t.Errorf("it took a load of 400 for one of %.0f", l.rate)
+	}
+}
+
+func TestATabletThatIsSlowForGoodIsWaitedForInTheEnd(t *testing.T) {
+	l, self := load{rate: 600, watched: restlessWait + 1}, Own{Inflow: 1600, BestInflow: 1600, CurrentInflow: 1600}
+	if got := l.fitsIn(400, self); got != 400 {
+		t.Errorf("with an intake of 400 it would let the post make %.0f", got)
+	}
+}
+
+// The post is offered 200 a second throughout, and can take in 300.
+func TestAPauseOfThePostAndItsPileLeaveTheLoadAsItWas(t *testing.T) {
+	for _, pause := range []float64{3.3, 10, 30} {
+		var l load
+		pulse, head, dt := &wire.Pulse{Pace: 210}, 0.0, Period.Seconds()
+		for at := 0.0; at < 120; at += dt {
+			if at < 10 || at > 10+pause {
+				head = min(head+300*dt, 200*at)
+				pulse.Stamp, pulse.Head, pulse.HoldingBack = stamps(at)+1, uint64(head), head < 200*at
+			}
+			if l.follow(dt, pulse, 0); at > 5 && (l.rate < 190 || l.rate > 210 || l.waiting > 0.1) {
+				t.Fatalf("paused for %g s: at %.1f s the load reads %.0f, and offers wait %.2f of the time", pause, at, l.rate, l.waiting)
+			}
+		}
 	}
 }
