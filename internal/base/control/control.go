@@ -75,6 +75,8 @@ type Link struct {
 	// Limited says that the neighbour is current and further from the post, and gets less than is offered: it lags, or the post holds back.
 	// This node may be part of its cut, though it has other ways.
 	Limited bool
+	// Shared says that its frames take turns on one channel with those of the node's other such links.
+	Shared bool
 	// Current says that the peer is among those that the post waits for. Prefix is then the first packet that it lacks.
 	Current bool
 	Prefix  uint64

@@ -60,6 +60,7 @@ func (o outbox) Link(port control.Port) control.Link {
 		Goodput: max(p.sent.Goodput(), 1), RoundTrip: p.sent.RoundTrip() + soonGap, Queue: max(o.node.now-since, 0),
 		Starved: beyond && level && lags(own.Prefix),
 		Limited: beyond && p.trading && (own.HoldingBack || lags(theirs.Prefix)),
+		Shared:  o.node.inCrowd(p) && p.sent.Shared(),
 		Current: p.trading && !theirs.CatchingUp, Prefix: theirs.Prefix,
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 )
 
@@ -15,6 +16,8 @@ const (
 	orderGap = 50 * time.Millisecond
 	// lateSpan is the wait in queues after which packets are ordered on another lane too. Without that, one slow lane would hold up all.
 	lateSpan = 2 * queueSpan
+	// sharedSpan is added to it where both lanes are on one channel.
+	sharedSpan = 5 * time.Second
 	// waryFor is how long after a forgery each block comes by one lane, so that the next is traced to its lane.
 	waryFor = time.Minute
 	// searchesAtOnce is how many wants with no lane a node searches for at a time. Each search may flood.
@@ -120,7 +123,7 @@ func (f *Fetcher) ask(now time.Duration, wanted lack, priority Priority, coming 
 	for _, l := range f.lanes {
 		part := lack{wanted.block, wanted.packets & below(wanted.block.n, l.end)}
 		for _, o := range coming[wanted.block] {
-			if (o.lane == l || now < o.lateAt+l.wait()) && priority <= max(o.priority, l.priority) {
+			if !f.mayRepeat(now, o, l) && priority <= max(o.priority, l.priority) {
 				part.packets &^= o.packets
 			}
 		}
@@ -141,6 +144,17 @@ func (f *Fetcher) ask(now time.Duration, wanted lack, priority Priority, coming 
 		wanted.packets &^= o.packets
 	}
 	return wanted.packets == 0
+}
+
+// mayRepeat reports whether an order is so late that another lane is to bring its packets too. On one channel that mostly just
+// takes air from the first.
+func (f *Fetcher) mayRepeat(now time.Duration, o *order, l *lane) bool {
+	late := now - o.lateAt - l.wait()
+	return o.lane != l && late >= 0 && (late >= sharedSpan || !f.shareChannel(o.via, l.via))
+}
+
+func (f *Fetcher) shareChannel(a, b control.Port) bool {
+	return f.outbox.Link(a).Shared && f.outbox.Link(b).Shared
 }
 
 // mayShare reports whether a lane may bring a part of a block. A forger would spoil every block that it had a part in.

@@ -29,6 +29,8 @@ type mesh struct {
 	// disorder is the chance that a message is held back, and that it comes twice.
 	disorder float64
 	told     map[message.Kind]int
+	// oneChannel has all links take turns, so that one parcel leaves in a tick.
+	oneChannel bool
 }
 
 type node struct {
@@ -39,6 +41,7 @@ type node struct {
 	post    bool
 	cached  bool // it can read even what it does not hold
 	forges  bool
+	stopped bool     // it never gets a turn on the channel
 	hurried bool     // it has sent some parcel before the stream
 	taken   []uint64 // the blocks, in the order in which their last parts came
 	queues  map[control.Port][]queued
@@ -89,6 +92,9 @@ func (m *mesh) cut(a, b int) {
 
 func (m *mesh) run(span time.Duration) {
 	for end := m.now + span; m.now < end; m.now += tick {
+		if m.oneChannel {
+			m.giveTurn()
+		}
 		for id, n := range m.nodes {
 			for _, port := range n.ports {
 				for _, raw := range n.depart(port) {
@@ -103,6 +109,21 @@ func (m *mesh) run(span time.Duration) {
 				m.t.Fatalf("node %d breaks the invariant that %v", id, err)
 			}
 		}
+	}
+}
+
+// giveTurn stalls all links but one of those with a parcel.
+func (m *mesh) giveTurn() {
+	var waiting []*bool
+	for _, n := range m.nodes {
+		for _, port := range n.ports {
+			if n.stalled[port] = true; !n.stopped && slices.ContainsFunc(n.queues[port], func(q queued) bool { return message.KindOf(q.raw) == message.KindParcel }) {
+				waiting = append(waiting, &n.stalled[port])
+			}
+		}
+	}
+	if len(waiting) > 0 {
+		*waiting[m.random.IntN(len(waiting))] = false
 	}
 }
 
@@ -154,7 +175,7 @@ func (n *node) Withdraw(port control.Port, key uint64) {
 }
 
 func (n *node) Link(port control.Port) control.Link {
-	link := control.Link{Goodput: 1 / tick.Seconds(), RoundTrip: 2 * tick}
+	link := control.Link{Goodput: 1 / tick.Seconds(), RoundTrip: 2 * tick, Shared: n.mesh.oneChannel}
 	if queue := n.queues[port]; len(queue) > 0 {
 		link.Queue = n.mesh.now - queue[0].since
 	}

@@ -72,7 +72,21 @@ func (f *Fetcher) heardOrder(now time.Duration, asker control.Port, heard messag
 	default:
 		rest.via, rest.keep = onward.via, f.node.Keeps(heard.Term, heard.Start)
 		f.place(now, rest, s, onward.cost)
+		f.leaveTo(rest)
 	}
+}
+
+// leaveTo takes back the node's own orders for packets that a neighbour's will bring over the same channel. It is never the
+// other way round, or two nodes could wait for each other.
+func (f *Fetcher) leaveTo(relayed *order) {
+	for _, o := range f.orders {
+		if both := o.packets & relayed.packets; both != 0 && o.block == relayed.block && o.asker == nobody && relayed.keep &&
+			o.via != relayed.via && o.priority <= relayed.priority && f.shareChannel(o.via, relayed.via) {
+			o.packets &^= both
+			f.withdraw(o, both)
+		}
+	}
+	f.retire(func(o *order) bool { return o.packets == 0 })
 }
 
 // serve fills an order as far as the node has its packets.
@@ -184,14 +198,20 @@ func (f *Fetcher) retire(done func(*order) bool) {
 		return gone
 	})
 	for _, o := range unfilled {
-		for _, other := range f.orders {
-			if other.via == o.via && other.block == o.block {
-				o.owed &^= other.packets
-			}
-		}
-		f.serial++
-		f.tell(o.via, place{n: uint64(f.serial)}, message.Encode(message.Withdrawal{Term: o.block.term, Start: o.block.n, Packets: o.owed, Serial: f.serial}, nil), control.Soon)
+		f.withdraw(o, o.owed)
 	}
+}
+
+// withdraw tells an order's link not to bring those packets, but for any that an order there still lacks.
+func (f *Fetcher) withdraw(o *order, packets uint64) {
+	o.owed &^= packets
+	for _, other := range f.orders {
+		if other.via == o.via && other.block == o.block {
+			packets &^= other.packets
+		}
+	}
+	f.serial++
+	f.tell(o.via, place{n: uint64(f.serial)}, message.Encode(message.Withdrawal{Term: o.block.term, Start: o.block.n, Packets: packets, Serial: f.serial}, nil), control.Soon)
 }
 
 // cancel gives up some orders, and the lanes that they were on.
