@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: K38
 - Found by: review
-- Test: `TestOneCauseExcusesOneBranch`, `TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds` and `TestAWindowOfFewUpdatesIsSparedOnlyOne` in `internal/lab/check`, and there `TestATheftExcusesNoBranchAtALaterRestart` and `TestABranchNeedsAForcedStepAndAnOccasionForIt`
+- Test: `TestOneCauseExcusesOneBranch`, `TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds` and `TestAWindowOfFewUpdatesIsSparedOnlyOne` in `internal/lab/check`, and there `TestATheftExcusesNoBranchAtALaterRestart` and `TestABranchNeedsAForcedStepAndAnOccasionForIt`, and `test/open/links/branch-waits-for-a-refilling-post.py`
 
 **How it showed.** After one promotion, the checker let every later term use a number again. So a plain restart of the post, an hour later, could have forked the stream unnoticed.
 
@@ -29,5 +29,7 @@ when word of the revocation came. So a cause now lasts until every node must hav
 
 **Still open.** One allowance that the promises do not list. A post that must fetch over 45 s of log gets the time that 85% of its links need, since it cannot tell a retry from a new update without the log.
 A spare that lacks the log never takes over by itself, so this takes a `promote`, or a wiped post with no spare. To end it, the post would have to accept new updates while it fetches.
+
+The wait can also break `eventual`, which has no such allowance. In campaign seed 288230376159812712, a post that lacks nearly all the log is promoted behind a link of 53 packets/s. It has the log at 146 s, and the other tablets get their last updates only then.
 
 **Cost.** None to the product.

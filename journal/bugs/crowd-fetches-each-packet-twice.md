@@ -1,7 +1,7 @@
-# A crowd with poor group frames fetches a long history at under half of what its channel could carry
+# A crowd with poor group frames is late with a long history
 - State: open
 - Kind: promise
-- Case: campaign seed 2305843009274993994
+- Case: campaign seeds 2305843009274993994 and 2305843009221794410
 - Found by: the campaign
 - Test: `test/open/links/crowd-fetches-each-packet-twice.py`
 
@@ -20,7 +20,26 @@ A later build took until 386 s for 6,300 packets. Now that a packet must be [lat
 
 My first guess was that the tablets relied on the air, as in [another bug](poor-cell-recovers-slowly.md). In a trace, none did. The repeats may explain some of that bug's trials, but were not counted there.
 
-**Why it is open.** A long `lateSpan` would let one slow lane hold up a reader everywhere else. The fetcher would have to know which lanes share a channel, and that is not built.
-Nor would it be enough. Nine copies of 6,100 packets take 137 s of that channel, so they could end at 169 s at best. The checker reckons each tablet's time by the cell's whole air, and wants them by about 122 s. To meet that, the post would have had to admit less.
+**The repeats are mended.** A long `lateSpan` would let one slow lane hold up a reader everywhere else, so the fetcher is now told which links share a channel. Between two of those:
+
+- A. A late packet is ordered again only after 5 s more.
+- B. A relay takes back its own order for packets that a neighbour's order will bring.
+
+| rules, in one run each | unwanted packets | the run ends at |
+| --- | --- | --- |
+| None | 55,690 | 292 s |
+| A | 31,140 | 245 s |
+| **A and B** | 11,184 | 188 s |
+| The same, and only the fastest lane of a channel is used | 6,614 | 196 s |
+| B, and no repeat until the first link has brought nothing for 2.8 s | 6,382 | 193 s |
+
+On three other seeds, A and B took it from 263–310 s to 174–188 s. `TestACrowdOnOneChannelIsSentFewPacketsTwice` in `ledger/fetch` has 9% of repeats, and had 36%.
+One lane gained nothing, and would idle a second channel that was taken for the first. I first chose the last row, but it sets no bound on the wait behind a link that the stream starves.
+Campaign seed 2305843009223196802 has such readers. Of it and 14 other seeds, three broke `rate` before, two broke `admission` too with the last row, and one breaks `rate` now. Those counts are too small to rank them.
+
+**The second seed** has six tablets that lack 52 s of their cut, and no group frames. Its repeats fell from 16,769 to under 4,000, beside about 20,000 that were wanted. It still breaks `admission`, `rate` and `delay`.
+The post all but stops from 30 s to 80 s, as for a short backlog, and the crowd gains about 50 a second of its 67. On two other seeds that fetch little, the site gets 72% of its cut, so [the trickle](three-trials-are-slow.md) is a further cause.
+
+**Why it is open.** Having no repeats is not enough. Nine copies of 6,100 packets take 137 s of that channel, so they could end at 169 s at best. The checker reckons each tablet's time by the cell's whole air, and wants them by about 122 s. To meet that, the post would have had to admit less.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

@@ -1,6 +1,7 @@
-"""Nine tablets on one channel fetch a long history, and over half of what they are sent is a repeat."""
+"""Tablets on one channel are late with a long history, since each needs its own copy."""
 import pathlib
 
 from simulated import judge
 
-judge((pathlib.Path(__file__).parent / "trials/2305843009274993994.yaml").read_text())
+trials = pathlib.Path(__file__).parent / "trials"
+judge(*((trials / f"{seed}.yaml").read_text() for seed in (2305843009274993994, 2305843009221794410)))
