@@ -10,7 +10,7 @@ With each sync made to take 1.5 s by strace, three kills lost 13 markers of 46, 
 
 **Cause.** One loop writes and syncs the spool. What was read meanwhile was only in memory until that sync ended.
 
-**The fix.** Each event is at once written to a second file beside its spool, which is never synced. The next run takes from it what the spool lacks. A clean stop removes it, so a run that finds one says that the last did not stop in good order.
+**The fix.** Each event is at once written to a second file beside its spool, which is never synced. The next run takes from it what the spool lacks. A run makes one as it starts, and a clean stop removes it, so a run that finds one says that the last did not stop in good order.
 
 | Option | Why not, or why |
 | --- | --- |
@@ -21,5 +21,4 @@ With each sync made to take 1.5 s by strace, three kills lost 13 markers of 46, 
 **Wrong guess.** At first the next run took only what came after the spool's last message. A write that is cut short can leave a later message without an earlier one, which two of the test's kills showed.
 
 **What is left** is told at the next start, and nothing of it was confirmed, since CoT has no acknowledgement. A power cut loses what is not synced, as [in any design](killed-cot-out-loses-its-socket.md).
-A kill loses what is still unread in a socket, or between its reading and that write. A bridge that keeps up has that for an instant, but one that is frozen or overloaded has more. A second process that held the sockets could save the unread part, and is not built.
-A run that had not had one event leaves no file, and so no notice.
+A kill loses [what is still unread in a socket](killed-cot-in-loses-its-socket.md), which is open.

@@ -109,9 +109,7 @@ func (o *Outbox) Add(m *Message) {
 // AddLocked is Add for a caller that has the lock.
 func (o *Outbox) AddLocked(m *Message) {
 	if o.current == nil || o.current.weight >= spoolSize || o.isCramped && o.current.weight >= crampedSpoolSize {
-		o.serial++
-		o.current = newSpool(o.groups[0], o.serial)
-		o.spools = append(o.spools, o.current)
+		o.beginSpool()
 	}
 	s := o.current
 	m.spool, m.ID, m.Arrived, m.size = s, s.lastID+1, time.Now(), len(m.Body)
@@ -127,6 +125,12 @@ func (o *Outbox) AddLocked(m *Message) {
 		o.hold(m)
 		o.queue.add(m.Arrived, m)
 	}
+}
+
+func (o *Outbox) beginSpool() {
+	o.serial++
+	o.current = newSpool(o.groups[0], o.serial)
+	o.spools = append(o.spools, o.current)
 }
 
 func (o *Outbox) hold(m *Message) {

@@ -121,6 +121,9 @@ func (o *Outbox) RunBeside(ctx context.Context, prepare func(context.Context, Su
 	defer stopTaking()
 	sending, sendingEnded := context.WithCancel(context.WithoutCancel(ctx))
 	var refusal error
+	if o.WritesAhead {
+		o.markRun()
+	}
 	stopWritingAhead := InBackground(context.WithoutCancel(ctx), o.keepWritingAhead)
 	stopSaving := InBackground(context.WithoutCancel(ctx), o.KeepSaving)
 	stopSending := InBackground(sending, func(ctx context.Context) {

@@ -22,6 +22,19 @@ type ahead struct {
 	isMade bool
 }
 
+// markRun leaves a second file before anything is read. Its spool counts as full, so the first message's comes after any that are found meanwhile.
+func (o *Outbox) markRun() {
+	o.writingAhead.Lock()
+	defer o.writingAhead.Unlock()
+	o.mu.Lock()
+	o.beginSpool()
+	s := o.current
+	s.weight = spoolSize
+	if o.mu.Unlock(); o.makeFiles(s) == nil {
+		_ = o.Disk.SyncDir() // the first write tells of any trouble with the disk
+	}
+}
+
 // keepWritingAhead runs until ctx ends. It is apart from Add, so that a disk which hangs holds up no alert.
 func (o *Outbox) keepWritingAhead(ctx context.Context) {
 	for {

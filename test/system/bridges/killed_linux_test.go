@@ -2,6 +2,7 @@ package bridges
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -65,5 +66,13 @@ func TestCotInSaysJustIfItWasKilled(t *testing.T) {
 		t.Error("it takes a stop for a kill")
 	}
 	bridge.stop(syscall.SIGKILL)
+	bridge = bridge.again()
+	bridge.await("did not stop in good order")
+	bridge.await("taking events")
+	eventually(t, "the killed run's file to go", func() bool {
+		left, _ := filepath.Glob(filepath.Join(r.state, "*.ahead"))
+		return len(left) == 1
+	})
+	bridge.stop(syscall.SIGKILL) // with no event read
 	bridge.again().await("did not stop in good order")
 }
