@@ -52,7 +52,7 @@ func (s *search) mayWant(received time.Time, label *packet.Label) bool {
 	if label == nil {
 		return isInTime && s.sender == ""
 	}
-	return (s.sender == "" || s.names(label.Sender) || s.names(label.CallSign)) && strings.HasPrefix(label.Subject, s.subject) &&
+	return (s.sender == "" || s.names(label.Sender) || s.names(label.AsShown().CallSign)) && strings.HasPrefix(label.Subject, s.subject) &&
 		(isInTime || s.period.has(label.Sent))
 }
 

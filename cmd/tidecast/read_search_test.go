@@ -85,6 +85,14 @@ func TestAReportIsFoundByEitherTimeAndEitherName(t *testing.T) {
 	}
 }
 
+func TestThePostsReplyToACrewIsNotFoundAsThatCrews(t *testing.T) {
+	s := search{sender: "Heron"}
+	noError(t, s.prepare())
+	if s.wants(ledger.Update{Label: packet.Label{To: "Boat 2", CallSign: "Heron"}}) || len(s.isSender) > 0 {
+		t.Errorf("it is found, or its addressee counts among the senders %v", s.isSender)
+	}
+}
+
 func TestUsersTextStaysTextInTheTable(t *testing.T) {
 	for text, want := range map[string]string{"=1+1": "'=1+1", `a;=1,"b"`: `a;=1,"b"`, "two\nlines": `two\nlines`, "BMW stuck": "BMW stuck"} {
 		var row strings.Builder
