@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -36,7 +37,9 @@ func TestAMessageThatIsTooLongForAnUpdateIsPutAsAFileThoughTheBridgeIsKilled(t *
 	photo, video := strings.Repeat("x", tidecast.MaxUpdate-1), strings.Repeat("x", 17<<20)
 	back := s.without(1)
 	s.broker.sendLines("cameras/weir", photo+"\n")
-	s.broker.sendLines("cameras/mill", video+"\n")
+	camera := exec.CommandContext(t.Context(), "mosquitto_pub", "-h", "127.0.0.1", "-p", portOf(s.broker.address), "-q", "1", "-t", "cameras/mill", "-s")
+	camera.Stdin = strings.NewReader(video) // to read it as a line would take mosquitto_pub most of a minute on a busy machine
+	launch(t, camera)
 	if saved, err := os.ReadFile(bridge.await(`left out a message of 17825792 bytes on "cameras/mill".*saved as (\S+)`)); string(saved) != video {
 		t.Errorf("a video was saved as %d bytes: %v", len(saved), err)
 	}
