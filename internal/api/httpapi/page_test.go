@@ -42,7 +42,7 @@ func TestThePageShowsARealSiteAndThenThatThePostIsGone(t *testing.T) {
 	post.Stop()
 	tab.Await("This node is not answering. What is shown is from")
 	tab.Picture("post-gone")
-	tab.Do(chromedp.Navigate("http://" + mesh.Nodes[1].HTTP))
+	tab.Visit("http://" + mesh.Nodes[1].HTTP)
 	tab.Await("This node is not the post.")
 }
 
@@ -177,7 +177,7 @@ func TestThePagesSayThatUpdatesWaitAtAPublisher(t *testing.T) {
 	}()
 	tab := browsertest.Open(t, "http://"+mesh.Nodes[0].HTTP)
 	tab.Await("Not keeping up with what is offered. Updates are waiting at their publisher, the oldest for at least 5 min.")
-	tab.Do(chromedp.Navigate("http://" + mesh.Nodes[1].HTTP))
+	tab.Visit("http://" + mesh.Nodes[1].HTTP)
 	tab.Await("New updates wait at least 5 min before the post sends them.")
 }
 

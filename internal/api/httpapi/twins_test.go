@@ -4,8 +4,6 @@ import (
 	"os"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"tidecast"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
@@ -67,7 +65,7 @@ func TestThePagesOfAReplacedPostAndOfACopiedOneSaySo(t *testing.T) {
 	post.Stop()
 	twin := startCopy(t, spare, mesh.Nodes[4])
 	mesh.StartNode(1)
-	tab.Do(chromedp.Navigate("http://" + spare.HTTP))
+	tab.Visit("http://" + spare.HTTP)
 	// Either may outlast the other, or neither. The advice must fit what this one is doing.
 	tab.Until(`(document.querySelector("#verdict").innerText.startsWith("Not accepting")
 		? /tablet-1 (has been started on a second device|is running on another device too.*Stop this one)/

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"tidecast"
 	"tidecast/internal/api/crew"
 	"tidecast/internal/testkit/longtest"
@@ -144,7 +142,7 @@ func TestOnlyCrewsAreAwaitedAtAStandInAndOnlyATapAnswers(t *testing.T) {
 	}
 	s.shows("#order-list .through", "3 of 3 have acknowledged.")
 	s.Until(noAlerts)
-	s.Do(chromedp.Navigate("http://" + s.address + "/"))
+	s.Visit("http://" + s.address + "/")
 	withModules(s.Tab)
 	s.acknowledge("Go")
 }

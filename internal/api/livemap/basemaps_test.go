@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/host/sleep"
@@ -77,7 +75,8 @@ func TestThePostsBaseMapIsDrawnReplacedAndKept(t *testing.T) {
 		}
 	}
 	mesh.Nodes[1].Stop()
-	tab.Do(chromedp.Navigate("about:blank"), chromedp.Navigate("http://"+address))
+	tab.Visit("about:blank")
+	tab.Visit("http://" + address)
 	tab.Await("The node is not answering", "Edition 1")
 	tab.Until(hasRiver)
 }

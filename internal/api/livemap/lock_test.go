@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"tidecast/internal/host/handed"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
@@ -52,7 +50,8 @@ func TestALockedPageSaysSoAndRemembersItsLink(t *testing.T) {
 	tab := browsertest.Open(t, link(address, "", ""))
 	tab.Await("The map is locked.")
 	for _, step := range [][2]string{{pageKey(lockToken), "Features: 1."}, {pageKey("a wrong one"), "The map is locked."}, {"", "Features: 1."}} {
-		tab.Do(chromedp.Navigate("about:blank"), chromedp.Navigate(link(address, "", step[0])))
+		tab.Visit("about:blank")
+		tab.Visit(link(address, "", step[0]))
 		tab.Await(step[1])
 	}
 }
@@ -82,7 +81,8 @@ func TestAPageThatCannotSendSaysSoBeforeItIsNeeded(t *testing.T) {
 		key   string
 		warns bool
 	}{{"", true}, {pageKey(lockToken), false}, {pageKey("a wrong one"), true}, {"", false}} {
-		tab.Do(chromedp.Navigate("about:blank"), chromedp.Navigate(link(address, "", step.key)))
+		tab.Visit("about:blank")
+		tab.Visit(link(address, "", step.key))
 		tab.Await("Features: 1.")
 		if text := tab.Value("document.body.innerText"); strings.Contains(text, "cannot send an SOS") != step.warns {
 			t.Errorf("with the key %q, the page says %q", step.key, text)

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"tidecast"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
@@ -59,7 +57,7 @@ func (s *screen) run(t testing.TB, node *meshtest.Node, baseMap string, link fun
 	})
 	s.Touchscreen(1280, 800)
 	s.Locate(at[1], at[0], 30)
-	s.Do(chromedp.Navigate(link(keys, s.address)))
+	s.Visit(link(keys, s.address))
 	s.Slow(4)
 	withModules(s.Tab)
 	return s

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"tidecast"
 	"tidecast/internal/api/crew"
 	"tidecast/internal/api/picture"
@@ -110,7 +108,7 @@ func TestTheDispatchersScreenSurvivesSlips(t *testing.T) {
 		"the right link unlocks it": func(t *testing.T, _ *meshtest.Mesh, s *screen) {
 			s.Until(`localStorage.length > 0`)
 			s.Value(`localStorage.clear()`)
-			s.Do(chromedp.Navigate("http://" + s.address + "/?dispatch&again"))
+			s.Visit("http://" + s.address + "/?dispatch&again")
 			s.shows("#notice", "is locked")
 			keys, _ := newKeys(s.config)
 			s.Value(`location.hash = "key=` + keys.dispatcher + `"`)
@@ -215,7 +213,7 @@ func TestASparesCrewGetsTheOrderThatWasSentFromItsTablet(t *testing.T) {
 	s.shows("#order-list li:first-child", "not acknowledged: tablet-2, tablet-3, tablet-4")
 	s.Until(noAlerts)
 	mesh.StartNode(0)
-	s.Do(chromedp.Navigate("http://" + s.address + "/"))
+	s.Visit("http://" + s.address + "/")
 	s.shows("#alerts", "Go")
 }
 

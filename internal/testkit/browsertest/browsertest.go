@@ -38,8 +38,16 @@ func Open(t testing.TB, address string) Tab {
 	ctx, cancel = chromedp.NewContext(ctx)
 	t.Cleanup(cancel)
 	tab := Tab{t, ctx}
-	tab.Do(chromedp.EmulateViewport(1280, 900), chromedp.Navigate(address))
+	tab.Do(chromedp.EmulateViewport(1280, 900))
+	tab.Visit(address)
 	return tab
+}
+
+// Visit returns once a page has loaded. The library's own wait ends early if the last page changes its address just then.
+func (tab Tab) Visit(address string) {
+	tab.t.Helper()
+	tab.Do(chromedp.Navigate(address))
+	tab.Until(`document.readyState === "complete"`)
 }
 
 // Do takes steps such as clicks.

@@ -6,8 +6,6 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
@@ -44,7 +42,7 @@ func TestAPageUsesTheAPIFromANamedOriginAndFromNoOther(t *testing.T) {
 	expect(`return new Client(post).publish("from elsewhere", "k", {}, 0)`, "TypeError")
 	expect(`return fetch(post + "/v1/updates", {method: "POST", body: "with no preflight"})`, "TypeError")
 
-	tab.Do(chromedp.Navigate(named.URL))
+	tab.Visit(named.URL)
 	expect(byEventSource, "message")
 	expect(`return (await new Client(post).publish("from the page", "k")).seq`, "2")
 	expect(`for await (const event of tablet.follow("1")) if (event.text) return event.text`, "from the page")
