@@ -59,6 +59,13 @@ func (v *review) hear(was lastReader) {
 	v.was, v.since, v.isHeard = max(v.was, min(was, unknownReader)), max(v.since, was), true
 }
 
+// giveUp is only for what waits. The session is never read before the broker's word has come.
+func (v *review) giveUp() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.was, v.isHeard = max(v.was, unknownReader), true
+}
+
 // open comes before the session is read, and says who has read it meanwhile.
 func (v *review) open() (since lastReader) {
 	v.mu.Lock()
@@ -78,7 +85,7 @@ func (v *review) isAwaited() bool {
 func (v *review) maySend(ctx context.Context, s bridge.Survey, hasLease bool) bool {
 	for began := time.Now(); hasLease && v.isAwaited() && sleep.For(ctx, bridge.SaveGap); {
 		if time.Since(began) > reviewPatience {
-			v.hear(unknownReader)
+			v.giveUp()
 		}
 	}
 	v.mu.Lock()
