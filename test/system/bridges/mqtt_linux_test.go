@@ -61,6 +61,10 @@ func (s mqttSite) expectOnce(topic string, sent int) {
 
 // takings counts the connections to an ordinary session, or to its urgent one if that has had more.
 func (b *broker) takings() int {
+	// The broker's log comes through a pipe, so it is read up to a connection that is made now.
+	mark := dial(b.t, "tcp", b.address)
+	b.await(regexp.QuoteMeta("New connection from " + mark.LocalAddr().String() + " "))
+	_ = mark.Close()
 	count := func(suffix string) int {
 		return len(regexp.MustCompile(` as tidecast[[:xdigit:]]+`+suffix+` `).FindAllString(b.printed.String(), -1))
 	}
