@@ -61,7 +61,7 @@ func TestAnInquiryFindsWhoAcknowledgedEachOrder(t *testing.T) {
 	exportOf(1)
 	noError(t, list(all, export))
 	noError(t, list(all, post.Config.Dir))
-	noError(t, list(all[3:], export, "--text=go", "--since=2000-01-01"))
+	noError(t, list(all[3:], export, "--text=go", "--since=1969-12-01"))
 	alterSheets(t, filepath.Join(post.Config.Dir, "log", rollcall.ShelfName))
 	exportOf(0)
 	noError(t, list(all, export))
