@@ -80,7 +80,7 @@ func TestANewFolderWithOtherTopicsLeavesNoSessionBehindUnasked(t *testing.T) {
 				s.refused(flags, "already has a session at that broker.*--state.*--session")
 			}
 			s.broker.send("g/1", 11, 20)
-			s.with(flags + " --session " + first.await(sessionName))
+			s.with("--session " + first.await(sessionName) + " " + flags).awaitNoStrays()
 			s.expectOnce("g/1", 20)
 		})
 	}

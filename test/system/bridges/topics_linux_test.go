@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -237,6 +238,20 @@ func TestAnotherFoldersBridgeLeavesAStoppedOnesSessionAlone(t *testing.T) {
 	s.expectOnce("pumps/1", 0)
 }
 
+// awaitNoStrays is for a bridge that has taken over another folder's subscriptions, by which a reading may come twice, marked.
+// It says that it has subscribed after a second, even if it has yet to end them. Its last flag is its folder.
+func (p *process) awaitNoStrays() {
+	p.t.Helper()
+	eventually(p.t, "the other folder's subscriptions to end", func() bool {
+		files, _ := filepath.Glob(filepath.Join(p.Args[len(p.Args)-1], "*.session"))
+		if len(files) != 1 {
+			return false
+		}
+		record, _ := os.ReadFile(files[0])
+		return len(record) > 0 && !regexp.MustCompile(`"may_have_strays"|"ending"`).Match(record)
+	})
+}
+
 func TestANewFolderWithOtherTopicsTakesASessionOverByItsName(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
@@ -246,7 +261,7 @@ func TestANewFolderWithOtherTopicsTakesASessionOverByItsName(t *testing.T) {
 	first.stop(syscall.SIGTERM)
 	s.broker.send("gauges/4", 1, 10)
 	flags := "--topic gauges/# --topic pumps/# --session " + name + " --state " + t.TempDir()
-	s.with(flags)
+	s.with(flags).awaitNoStrays()
 	s.broker.send("gauges/4", 11, 20)
 	s.expectOnce("gauges/4", 20)
 }
@@ -258,7 +273,7 @@ func TestASubscriptionThatTheFolderNeverKnewDoublesNothingInALaterRun(t *testing
 	s.with("--session s --topic gauges/4").stop(syscall.SIGTERM)
 	flags := "--session s --topic gauges/# --state " + t.TempDir()
 	s.with(flags).stop(syscall.SIGTERM)
-	s.with(flags)
+	s.with(flags).awaitNoStrays()
 	s.broker.send("gauges/4", 1, 20)
 	s.expectOnce("gauges/4", 20)
 }
