@@ -62,6 +62,18 @@ Timed in turn on a quiet machine, b07c86f4 against 725d3758, on new seeds 331070
 | Drawn sites flat out that keep every promise, and the worst share | 118 of 120; 0.817, 0.912, 0.847 | 118 of 120; 0.824, **0.905**, **0.819** |
 | Drawn days that break no promise | 118 of 120 | 118 of 120 |
 
+### Large valleys, on new seeds
+
+These are whole bad hours on 40 km with an unwatched takeover. b07c86f4 and 9d2ed922 ran in turn on a quiet machine of 32 cores, and none broke a promise. Each cell has the old figure first.
+
+| tablets, seed | stale: median | 95th percentile | worst | the last is current in | frames for each delivery | wall time | processor time |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3,000, 7801 | 1.7, 1.5 s | 5.7, 4.4 s | 7.9, 5.8 s | 103, 53 s | 1.29, 1.27 | 284, 239 s | 7,100, 6,900 s |
+| 3,000, 7802 | 2.3, 1.6 s | 7.2, 4.3 s | 8.7, 6.3 s | 107, 48 s | 1.29, 1.28 | 257, 245 s | 6,600, **7,000 s** |
+| 6,000, 7803 | 4.1, 1.6 s | 8.5, 4.7 s | 10.8, 7.2 s | 95, 53 s | 1.29, 1.28 | 514, 515 s | 13,200, **14,700 s** |
+
+All three miss the aims, of 2.5 and 3 s. Of 31 small valleys on new seeds, [one missed its aim](bugs/spread-returns-slow-the-post.md).
+
 ## What each change gained
 
 The first three rows are six seeds of 100 tablets on a still site, and the fourth is one more. The others are one or two seeds of 150 that return into churn, which were used for tuning.

@@ -18,4 +18,6 @@ Most of that is the start: the first post accepts nothing for 8 s, and then admi
 
 [Its latest figures](../where-the-time-goes-when-machines-fail.md) are 6.4 s at the 95th percentile, mostly from the start, and 15.3 s where whole slices lose power. The worst was 17.2 s.
 
+**At 9d2ed922,** with an unwatched takeover, a new seed is 4.7 s stale, and two valleys of 3,000 are 4.4 and 4.3 s. The aims are 3 and 2.5 s. [Those runs](../mass-returns.md#large-valleys-on-new-seeds) broke no promise. The test's own seed was not run again.
+
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the choice of links. [A fluid model](../mass-returns.md#results) leaves only the trip and the 3.3 s of a takeover.
