@@ -320,6 +320,7 @@ These record what was found, and decide nothing by themselves.
 | --- | --- | --- |
 | [The first working version](first-working.md) | What did the work after it buy? | Little rate on the usual sites, and many cases that had failed |
 | [The recorded check](the-recorded-check.md) | Do logs, orders, reports, the state and files keep their promises on real nodes that fail? | Nothing was lost. After a split, a retried put or report could come twice, which is fixed. |
+| [The last independent record](the-last-independent-record.md) | Is anything false shown to a rescue group that has only the manual, on 40 real nodes that fail? | Six wrong answers, all fixed, and no loss. The last run showed none. |
 | [Three failures](three-failures.md) | Do simpler schedulers fail as feared? | Only near the cut. With room to spare, they differ mostly in air time. |
 | [Against GossipSub and JetStream](peers-compared.md) | How do tuned alternatives do in the same air time? | tidecast carried 2.16 times as much, before compression. |
 | [A crowd against NORM](crowds-against-norm.md) | What can a crowd on one Wi-Fi get, and how is that measured? | Tuned NORM holds 1,000 updates a second for 100 tablets. Copies give 16 tablets about 50. |
