@@ -1,4 +1,4 @@
-# A valley of 6,000 is up to 17 s stale
+# A valley of 6,000 is 5 to 15 s stale
 - State: open
 - Kind: promise
 - Case: N86
