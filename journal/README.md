@@ -310,6 +310,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [What the checker excuses](what-the-checker-excuses.md) | Judge each record again without each allowance, and take out those that the promises do not grant. | Parts of 14 allowances are gone, and nine that trials still need are listed as open |
 | [The manual's contradictions and warnings](the-manuals-warnings.md) | Hold each against the product, and give every admitted fault an entry. | 36 of 37 contradictions are settled, and four warnings became open bugs |
 | [Restaged cases](restaged-cases.md) | Stage again each tester's case that no longer reached its fault, and see it fail on the release that had the bug. | All 41 pass, after one more fix |
+| [Checks that CI leaves out](checks-that-ci-leaves-out.md) | Run two trials of the recorded check in CI, and the restaged cases only by hand. | Fewer failures by chance, at the price of less cover |
 | [What lies where](what-lies-where.md) | Keep only the API in the root, and build for tablets without the laboratory. | A tablet's program is 19.7 MB, from 26.3 |
 
 ## Measurements
