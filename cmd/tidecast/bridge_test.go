@@ -21,7 +21,7 @@ import (
 
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/takcert"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 	"tidecast/internal/testkit/porttest"

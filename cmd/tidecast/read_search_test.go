@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/testkit/meshtest"

@@ -10,10 +10,10 @@ import (
 	"unicode/utf8"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 )
 
 const tableHeader = "number,sent,received,sender,call_sign,latitude,longitude,fix_age_s,marks,kind,subject,to,text,file\n"

@@ -9,9 +9,9 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/calls"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/testkit/meshtest"
 )
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `alert-doubles-its-units-position`
 - Found by: an independent tester (a model)
-- Test: `TestAnAlertPassesItsUnitsWithheldPositionAndNoOther` in `internal/api/bridge/cotin`, `TestAPositionThatAnAlarmHasJustPassedDoesNotReplaceIt` in `internal/api/cot`
+- Test: `TestAnAlertPassesItsUnitsWithheldPositionAndNoOther` in `internal/api/bridge/cotin`, `TestAPositionThatAnAlarmHasJustPassedDoesNotReplaceIt` in `internal/base/cot`
 
 **How it showed.** Two bridges hear a unit's position while the mesh is behind. Only the second hears an alert under the same uid. The position is published twice, in 10 of 10 units.
 

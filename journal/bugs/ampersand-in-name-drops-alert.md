@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `bridges/ampersand-in-name-drops-alert`
 - Found by: an independent tester (a model)
-- Test: `TestABareAmpersandInTextIsMended` in `internal/api/cot`
+- Test: `TestABareAmpersandInTextIsMended` in `internal/base/cot`
 
 **How it showed.** Its position was mended and published, and its emergency was not.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `bridges/events-that-atak-rejects`
 - Found by: an independent tester (a model)
-- Test: `TestWhatGoReadsAndATAKDoesNotIsMended` in `internal/api/cot`
+- Test: `TestWhatGoReadsAndATAKDoesNotIsMended` in `internal/base/cot`
 
 They had a stale time in 9999, a start in year 1, or an emoji written as two references. Go's parsers take all three, so nothing was mended or counted.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/held-cancellation-clears-new-alert`, `bridges/boat-jumps-back-after-split`
 - Found by: an independent tester (a model)
-- Test: `TestThePictureIsTheSameInAnyOrderOfReading` in `internal/api/bridge/cotout`, `TestNoOneWrongOrderMisplacesAnEvent` in `internal/api/cot`, `TestAnEventIsPublishedWithItsTimeOfArrival` in `internal/api/bridge/cotin`, `TestACancellationThatWaitedInItsBridgeEndsNoLaterAlarm` in `internal/api/livemap`
+- Test: `TestThePictureIsTheSameInAnyOrderOfReading` in `internal/api/bridge/cotout`, `TestNoOneWrongOrderMisplacesAnEvent` in `internal/base/cot`, `TestAnEventIsPublishedWithItsTimeOfArrival` in `internal/api/bridge/cotin`, `TestACancellationThatWaitedInItsBridgeEndsNoLaterAlarm` in `internal/api/livemap`
 - Now tested by: `TestNoWrongClockMisplacesAnEvent`, `TestACancellationThatWaitedInItsBridgeEndsNoLaterAlarm` and `TestAnEventIsPublishedWithItsTimeOfArrival`
 
 A cancellation that had waited in the old post's bridge cleared a boat's newer alert. After a split, a boat jumped back to its older position. The map made both mistakes too.

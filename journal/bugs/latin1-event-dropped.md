@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `bridges/latin1-event-dropped`
 - Found by: an independent tester (a model)
-- Test: `TestAnEventInAnotherEncodingIsConverted` in `internal/api/cot`, `TestWhatAPersonTypedCostsNoMessageOrAlarm` in `internal/api/cot`
+- Test: `TestAnEventInAnotherEncodingIsConverted` in `internal/base/cot`, `TestWhatAPersonTypedCostsNoMessageOrAlarm` in `internal/base/cot`
 
 The parser threw the XML declaration away unread, and refused "Rhône 2" as invalid UTF-8.
 

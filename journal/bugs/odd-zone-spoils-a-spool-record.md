@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model), from the code
-- Test: `TestATimeInAnyZoneCanBeSaved` in `internal/api/cot`
+- Test: `TestATimeInAnyZoneCanBeSaved` in `internal/base/cot`
 
 **How it showed.** The event was taken, but its time could not be encoded, so its record in the spool was empty.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: none
 - Found by: an independent tester (a model)
-- Test: `TestRemarksKeepTheWordsInsideMarkup` in `internal/api/cot`
+- Test: `TestRemarksKeepTheWordsInsideMarkup` in `internal/base/cot`
 
 **How it showed.** A tester read it in the code, and the test confirmed it: `Do <b>not</b> cross` in an event's remarks was read as "Do  cross".
 

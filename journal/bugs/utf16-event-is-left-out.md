@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: its test
 - Found by: an independent tester (a model), from the code
-- Test: `TestAnEventInUTF16IsConverted` in `internal/api/cot`
+- Test: `TestAnEventInUTF16IsConverted` in `internal/base/cot`
 
 **How it showed.** The manual says that other encodings are converted, and such an event was counted as faulty.
 

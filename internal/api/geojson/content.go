@@ -12,7 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // NotText stands for a photo or the like.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/mazznoer/csscolorparser"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // TakenOff follows the name of a feature that is removed.

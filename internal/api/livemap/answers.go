@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/crew"
 )
 
 // unseenPatience is how often an SOS rings at the post until somebody marks it as seen.

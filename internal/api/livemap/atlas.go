@@ -10,8 +10,8 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/backfill"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 )
 
 // atlas is what the page shows of a picture: the features that stand, and the alerts with what the crew has done about them.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 )
 
 const (

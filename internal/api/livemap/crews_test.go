@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 )
 
 func reported(seq uint64, sender, subject, text string) update {

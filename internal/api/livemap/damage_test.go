@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/testkit/longtest"
 )

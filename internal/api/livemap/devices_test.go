@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/testkit/meshtest"
 )
 

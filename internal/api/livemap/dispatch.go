@@ -15,9 +15,9 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/host/sleep"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/crew"
 )
 
 func stampedReport(seq uint64, subject, text string, mayRepeat bool) tidecast.Update {

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/backfill"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 )
 
 func TestCancellingOneOrderOfATopicLeavesTheOthers(t *testing.T) {

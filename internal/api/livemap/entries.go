@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 )
 
 // namelessKey begins the key of a feature that has no id, and reportKey that of a crew's report that has no subject of its own.

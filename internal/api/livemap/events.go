@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/base/cot"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )

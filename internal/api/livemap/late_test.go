@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"

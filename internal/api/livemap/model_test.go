@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/longtest"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/host/sleep"
 )
 

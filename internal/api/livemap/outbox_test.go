@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 )
 
 // fakeOutbox is a node that takes reports, and gives each the fate that the test sets.

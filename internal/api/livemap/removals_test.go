@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"tidecast/internal/api/backfill"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/crew"
 )
 
 // deskOf is a dispatcher whose map reads at once what it publishes.

@@ -9,9 +9,9 @@ import (
 	"time"
 	"unicode"
 
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/crew"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 	"strings"
 	"time"
 
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/names"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/base/hostname"
 )
 

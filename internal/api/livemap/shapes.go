@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/base/cot"
 )
 
 const ringCorners = 48

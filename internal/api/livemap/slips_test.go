@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"

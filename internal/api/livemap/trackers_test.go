@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 const raisedAt, drifted = `lat="1" lon="1"`, `lat="2" lon="2"`

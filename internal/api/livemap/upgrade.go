@@ -17,10 +17,10 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/backfill"
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/host/clock"
 )
 

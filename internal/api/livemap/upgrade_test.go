@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/crew"
 )
 
 // The files are what the fifth release's map saved, and the stream that it had read.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/base/packet"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/base/packet"
 )
 

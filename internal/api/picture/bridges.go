@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // Only clocks order what two bridges have heard while one was out of touch, and nothing can check those. So such an order

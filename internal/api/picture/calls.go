@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/base/site"
 )
 

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // How a word stands may depend on words under other keys, such as its subject's. Links lead back from those, so that a screen

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 )
 
 // inDoubt marks a report as a post does whose hole may hide its first try, and returns it as the state has it.

@@ -18,7 +18,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"tidecast/internal/api/apiwire"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/clock"
 )
 

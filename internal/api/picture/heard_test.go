@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/testkit/longtest"
 )
 

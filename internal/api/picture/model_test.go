@@ -11,7 +11,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/backfill"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"
 )

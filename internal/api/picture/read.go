@@ -13,8 +13,8 @@ import (
 	"unicode/utf8"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/base/cot"
 )
 
 // Reading is what an update says. It is made with no lock held, since that is most of the work.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 )
 
 func (r *Reading) readReport() {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/testkit/bridgetest"
 )
 

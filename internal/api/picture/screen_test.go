@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/bridgetest"
 )
 

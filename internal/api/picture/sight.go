@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // Fate is how a word has ended, if it has.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"
 )

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 )

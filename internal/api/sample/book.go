@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"time"
 
-	"tidecast/internal/api/cot"
 	"tidecast/internal/base/book"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/base/packet"
 )
 

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/base/book"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/base/packet"
 )
 

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 )
 
 // LastKnown follows the name of a thing whose latest update gave it no place.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/testkit/bridgetest"
 )
 

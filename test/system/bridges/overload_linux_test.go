@@ -15,7 +15,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 var overloadTime = flag.Duration("overload", 0, "measure the bridges for this long, at twice what the mesh can carry")

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // lastWordOn is the type of the last event that a client has had for a uid.

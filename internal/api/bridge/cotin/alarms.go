@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/bridge/cotnet"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // alarms keeps an alert from being ended by what its sender wrote before it, over a connection that it has passed.

@@ -9,7 +9,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 func TestAFullBridgeMakesAStreamWaitAndCountsEachLostDatagram(t *testing.T) {

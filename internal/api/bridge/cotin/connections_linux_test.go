@@ -14,7 +14,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/base/rebind"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"

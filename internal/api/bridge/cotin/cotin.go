@@ -13,7 +13,7 @@ import (
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/sleep"
 )
 

@@ -5,7 +5,7 @@ import (
 	"strconv"
 
 	"tidecast/internal/api/bridge"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 const numberFile = "cot-in.number"

@@ -6,7 +6,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/bridge/cotnet"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // intake judges each event as it is read, before it may have to wait for room.

@@ -13,7 +13,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/meshtest"

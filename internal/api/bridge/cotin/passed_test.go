@@ -10,7 +10,7 @@ import (
 
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/meshtest"
 )
 

@@ -20,7 +20,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/socket"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/base/mailbox"
 	"tidecast/internal/base/rebind"
 	"tidecast/internal/host/sleep"

@@ -13,8 +13,8 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/bridge/cotnet"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/bridgetest"
 )
 

@@ -14,7 +14,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/sleep"
 	"tidecast/internal/testkit/meshtest"
 	"tidecast/internal/testkit/porttest"

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 const (

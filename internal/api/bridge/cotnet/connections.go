@@ -13,7 +13,7 @@ import (
 
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/socket"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 )
 
 // mostEarlyReceipts are kept for orders that the picture has yet to read, as after a restart.

@@ -7,8 +7,8 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/bridge"
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/base/site"
 )
 

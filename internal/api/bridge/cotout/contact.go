@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // contactLooks is how many looks in a row must agree, so that a link which flaps does not fill a crew's chat.

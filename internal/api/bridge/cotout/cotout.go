@@ -15,8 +15,8 @@ import (
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/bridge/takcert"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/catcher"
 )
 

@@ -15,7 +15,7 @@ import (
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/base/site"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"

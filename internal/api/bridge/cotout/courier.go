@@ -13,8 +13,8 @@ import (
 	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/host/sleep"
 )
 

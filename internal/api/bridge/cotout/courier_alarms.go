@@ -3,8 +3,8 @@ package cotout
 import (
 	"time"
 
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 )
 
 // One of the last mostAlarms that comes again within picture.RepeatLife of its last sending is the same alarm.

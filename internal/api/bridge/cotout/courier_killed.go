@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/bridge"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/catcher"
 	"tidecast/internal/host/sleep"
 )

@@ -8,7 +8,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/bridge"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/sleep"
 )
 

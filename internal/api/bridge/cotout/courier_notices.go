@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 const (

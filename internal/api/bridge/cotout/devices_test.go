@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 )
 
 func (s *tablet) served() string {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 )
 
 // stamped is Boat 1's next report.

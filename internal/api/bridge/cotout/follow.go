@@ -14,8 +14,8 @@ import (
 	"tidecast"
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/bridge"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/sleep"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // liveWithin is how stale a node may be for what it delivers to count as live.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 func TestAnEventThatIsTooLongForATAKIsCutShortOrNamed(t *testing.T) {

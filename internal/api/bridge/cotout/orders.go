@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tidecast/internal/api/backfill"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 )
 
 // ATAK adds chat to a conversation as it arrives, but a tablet that has been away gets the newest first. So an urgent message

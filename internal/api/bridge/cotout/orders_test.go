@@ -10,7 +10,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/backfill"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 const fromPost = "tidecast-post to A-2: "

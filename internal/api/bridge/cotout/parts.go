@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tidecast/internal/api/backfill"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 )
 
 // messageLife is how long an alarm that nobody cancels, or a chat message, is still served.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"
 )

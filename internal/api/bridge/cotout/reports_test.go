@@ -12,9 +12,9 @@ import (
 	"tidecast"
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/bridge"
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/testkit/bridgetest"
 )
 

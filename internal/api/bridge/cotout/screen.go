@@ -8,8 +8,8 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/backfill"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 )
 
 const incompletePicture = "This tablet has no room for all the units and markers. Some may be missing or out of date here."

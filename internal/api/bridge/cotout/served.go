@@ -14,8 +14,8 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/bridge"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/base/vfs"
 )
 

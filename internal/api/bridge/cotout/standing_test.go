@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/screentest"
 )

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/bridgetest"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
+	"tidecast/internal/base/cot"
 )
 
 // expectLast checks the type of the last event about a uid, at the client and at a new one.

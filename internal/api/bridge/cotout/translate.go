@@ -8,9 +8,9 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/bridge"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 )
 
 // translator turns words of any form into the events that this tablet's clients get. Its screen's lock guards it.

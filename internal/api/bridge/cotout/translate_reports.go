@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/cot"
-	"tidecast/internal/api/crew"
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 )
 
 const (

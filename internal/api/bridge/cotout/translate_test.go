@@ -3,7 +3,7 @@ package cotout
 import (
 	"testing"
 
-	"tidecast/internal/api/crew"
+	"tidecast/internal/base/crew"
 )
 
 func TestAnOrderIsShownInWordsHoweverItWasSaved(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidecast/internal/api/bridge/cotnet"
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/sleep"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/api/cot"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/sleep"
 )
 
