@@ -9,7 +9,7 @@ import (
 
 // Status is what a node knows of the stream and its links. Times are in seconds, and rates are a second.
 //
-// Fields: Name, Site, Uptime, Version, Level, OldestLevel, NewestLevel, Warnings, Role, State, Accepting, Reason, OnlyNewKeys, Term, Post, Sure, ForcedSteps, StandIn, Panel,
+// Fields: Name, Site, Uptime, Number, Version, Level, OldestLevel, NewestLevel, Warnings, Role, State, Accepting, Reason, OnlyNewKeys, Term, Post, Sure, ForcedSteps, StandIn, Panel,
 // Takeover, PostContact, PostHeard, PreviousPost, PostChanged, NextPost, HighestMember, Revoked, Key, RevokedKeys, Unanswered, Awaited,
 // Delivered, Cursor, PostTime, PostNow, Stale, NeverCurrent, LiveStale, HistoryMissing, WaitingFor, Packets, PacketsMade, Pace,
 // HoldingBack, MinRate, MinRateSet, Observer, Book, BookMayHelp, WorstLag, Slowest, LagUnknown, Waiting, PostWait, Stranded, Withheld, LogBytes, DiskFree, DiskTrouble,

@@ -51,6 +51,7 @@ paths:
             `caught_up`, 129 means true and 130 false. The last error is a byte 131, a length in 4 bytes, and its JSON.
           headers:
             Tidecast-Resume: {schema: {type: string}, description: 'The cursor of a reader from latest, or "latest" while that is unknown.'}
+            Tidecast-Member: {schema: {type: integer}, description: "This node's `number`. The answer to /v1/state has it too."}
           content:
             text/event-stream: {schema: {type: string}}
             application/octet-stream: {schema: {type: string, format: binary}}
@@ -649,6 +650,7 @@ components:
         to: {type: array, items: {type: string}, description: "The call signs and teams that an order is addressed to, as its publisher gave them."}
         call_sign: {type: string, description: "What the report's sender was called when the post took it, if not by its name."}
         to_unsure: {type: boolean, description: "The post could not tell whom `to` means, so the order has gone to every crew."}
+        for: {type: array, items: {type: integer}, description: "The numbers of the members whom an order, or its cancellation, is for. Every node gives the same. See `number` in the status."}
         for_others: {type: boolean, description: "It is an order, or its cancellation, and this node is not among those that it is for. Raise no alarm."}
         signed: {type: boolean, description: "It is an urgent report, and this node has checked its sender's own signature on it."}
         passed: {type: boolean, description: "It is a report that may have passed an earlier one of its sender's, or been passed by a later. Its stamp gives its place."}
@@ -848,7 +850,7 @@ components:
     Status:
       description: See operating/watching.md#status.
       type: object
-      required: [name, site, uptime_s, version, level, oldest_level, newest_level, role, state, accepting, term, sure, forced_steps, takeover, post_contact, post_heard_s,
+      required: [name, site, uptime_s, number, version, level, oldest_level, newest_level, role, state, accepting, term, sure, forced_steps, takeover, post_contact, post_heard_s,
         highest_member, key, delivered, stale_s, live_stale_s, history_missing, packets, packets_made, pace_pps, holding_back, worst_lag_s,
         waiting, post_wait_s, stranded_branches, log_bytes, disk_free_bytes, links, counters]
       properties:
@@ -873,6 +875,7 @@ components:
         previous_post: {type: string}
         post_changed_s: {type: number, description: "How long ago the role moved from `previous_post`."}
         next_post: {type: string, description: "Who is taking the role over."}
+        number: {type: integer, description: "This node's, as a member."}
         highest_member: {type: integer}
         revoked: {type: array, items: {type: string}}
         key: {type: string, format: byte}

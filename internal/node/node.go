@@ -156,6 +156,8 @@ func freshRandom() *rand.ChaCha8 {
 
 func (n *Node) Name() string { return n.identity.Name }
 
+func (n *Node) Number() uint32 { return uint32(n.identity.ID) }
+
 func (n *Node) Close() error { return n.close() }
 
 func (n *Node) shutDown() error {

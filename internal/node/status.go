@@ -22,6 +22,8 @@ type Status struct {
 	Name   string  `json:"name"`
 	Site   string  `json:"site"`
 	Uptime float64 `json:"uptime_s"`
+	// Number is this node's as a member. See Update.For.
+	Number uint32 `json:"number"`
 	// Version is that of this node's program.
 	Version string `json:"version"`
 	// Level is the site's, as far as this node knows it. Its program speaks those from OldestLevel to NewestLevel.
@@ -187,7 +189,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		stream, log, counted := n.core.Status(now), n.core.Ledger().Status(now), n.core.Counters()
 		air := n.radioReport(now)
 		status = Status{
-			Name: n.Name(), Site: hex.EncodeToString(n.identity.Site[:]), Uptime: now.Seconds(),
+			Name: n.Name(), Number: n.Number(), Site: hex.EncodeToString(n.identity.Site[:]), Uptime: now.Seconds(),
 			Role: string(log.Role), State: string(log.State), Accepting: log.State == ledger.StateAccepting, Reason: log.Reason,
 			Term: log.Term.Count, Delivered: log.Delivered, Packets: stream.Prefix, PacketsMade: stream.Head,
 			Pace: stream.Pace, HoldingBack: stream.HoldingBack, MinRate: stream.MinRate, MinRateSet: n.core.Ledger().Keys().MinRate().Set,

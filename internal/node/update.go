@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger"
 )
 
@@ -46,11 +47,17 @@ type Update struct {
 	Part bool
 	// Signed says that this node has checked an urgent report against its sender's own signature, so no post has made it up. A value of the state never has it.
 	Signed bool
+	// For has the numbers of the members whom an order, or an order's cancellation, is for, as the post wrote them. It is the same on every node,
+	// and empty for everybody. Keep this, and not ForOthers, in anything that may outlast the node's enrolment: see Status.Number.
+	For Members
 	// ForOthers says that it is an order, or an order's cancellation, and that this node is not among those whom it is for. It should raise no alarm here.
 	ForOthers bool
 	// ToUnsure says that the post could not tell whom To means. The order has gone to every crew, and may not be for this one.
 	ToUnsure bool
 }
+
+// Members is a set of members' numbers.
+type Members = packet.Members
 
 // Name names an update for good. As text it is 32 hexadecimal digits.
 type Name = ledger.Name
@@ -62,13 +69,13 @@ func UpdateOf(u ledger.Update) Update {
 	if u.Bulk {
 		u.Body = []byte{}
 	}
-	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Label.CallSign, u.Label.MayRepeat, u.Label.Passed, u.Recovered, u.Superseded, u.Unjudged, u.Again, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk, false, false, u.Label.IsForUnknown()}
+	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Label.CallSign, u.Label.MayRepeat, u.Label.Passed, u.Recovered, u.Superseded, u.Unjudged, u.Again, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk, false, u.Label.For, false, u.Label.IsForUnknown()}
 }
 
 // updateFor is UpdateOf for this node's own readers.
 func (n *Node) updateFor(u ledger.Update) Update {
 	update := UpdateOf(u)
-	update.ForOthers = !u.Label.For.Has(uint32(n.identity.ID))
+	update.ForOthers = !update.For.Has(n.Number())
 	return update
 }
 

@@ -23,6 +23,8 @@ const (
 	LabelsHeader = "Tidecast-Labels"
 	// NoticesHeader asks for the error that ends the answer as a record, and for the place of a filtered reader as that moves.
 	NoticesHeader = "Tidecast-Notices"
+	// MemberHeader, in an answer, has the number of the node that gives it.
+	MemberHeader = "Tidecast-Member"
 )
 
 // Framed3 is the binary format of deliveries.
@@ -75,7 +77,7 @@ func AppendDelivery(out []byte, u tidecast.Update) []byte {
 
 // AppendLabelledDelivery is AppendDelivery for a reader that has sent LabelsHeader.
 func AppendLabelledDelivery(out []byte, u tidecast.Update) []byte {
-	label := packet.Label{Subject: u.Subject, Removes: u.Removes, Expires: u.Expires, Stamp: u.Stamp, Sender: u.Sender, CallSign: u.CallSign, Sent: u.Sent, MayRepeat: u.MayRepeat, Passed: u.Passed, Signed: u.Signed, ToUnsure: u.ToUnsure}
+	label := packet.Label{Subject: u.Subject, Removes: u.Removes, Expires: u.Expires, Stamp: u.Stamp, Sender: u.Sender, CallSign: u.CallSign, Sent: u.Sent, MayRepeat: u.MayRepeat, Passed: u.Passed, Signed: u.Signed, ToUnsure: u.ToUnsure, For: u.For}
 	label.Name, label.Superseded, label.Unjudged, label.Again, label.To, label.ForOthers = u.Name, u.Superseded, u.Unjudged, u.Again, u.To, u.ForOthers
 	var more byte
 	if u.Part {
@@ -208,7 +210,7 @@ func (d *DeliveryReader) readBody(u *tidecast.Update, labelled bool) (err error)
 	}
 	l, body, err := packet.Record{Labelled: labelled, Body: d.bodies[start:len(d.bodies):len(d.bodies)]}.CutLabel()
 	u.Body, u.Label, u.Sender, u.Sent, u.ForOthers, u.CallSign = body, tidecast.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires, Stamp: l.Stamp, To: l.To}, l.Sender, l.Sent, l.ForOthers, l.CallSign
-	u.Name, u.Superseded, u.Unjudged, u.Again, u.MayRepeat, u.Passed, u.Signed, u.ToUnsure = l.Name, l.Superseded, l.Unjudged, l.Again, l.MayRepeat, l.Passed, l.Signed, l.ToUnsure
+	u.Name, u.Superseded, u.Unjudged, u.Again, u.MayRepeat, u.Passed, u.Signed, u.ToUnsure, u.For = l.Name, l.Superseded, l.Unjudged, l.Again, l.MayRepeat, l.Passed, l.Signed, l.ToUnsure, l.For
 	return err
 }
 

@@ -35,6 +35,7 @@ type Update struct {
 	Part       bool             `json:"part,omitzero"`
 	Signed     bool             `json:"signed,omitzero"`
 	To         tidecast.Address `json:"to,omitzero"`
+	For        tidecast.Members `json:"for,omitzero"`
 	ForOthers  bool             `json:"for_others,omitzero"`
 	ToUnsure   bool             `json:"to_unsure,omitzero"`
 }
@@ -44,7 +45,7 @@ func NewUpdate(u tidecast.Update) Update {
 	update := Update{Seq: u.Cursor.Seq, Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time.UTC(), Part: u.Part, Stamp: u.Stamp, Signed: u.Signed}
 	update.Subject, update.Removed, update.Expires, update.Sender, update.Sent = u.Subject, u.Removes, u.Expires.Seconds(), u.Sender, u.Sent.UTC()
 	update.Name, update.Superseded, update.Unjudged, update.Again, update.MayRepeat, update.Passed = u.Name, u.Superseded, u.Unjudged, u.Again, u.MayRepeat, u.Passed
-	if update.To, update.ForOthers, update.ToUnsure, update.CallSign = u.To, u.ForOthers, u.ToUnsure, u.CallSign; utf8.Valid(u.Body) {
+	if update.To, update.For, update.ForOthers, update.ToUnsure, update.CallSign = u.To, u.For, u.ForOthers, u.ToUnsure, u.CallSign; utf8.Valid(u.Body) {
 		update.Text = new(string(u.Body))
 	} else {
 		update.Base64 = u.Body
@@ -56,7 +57,7 @@ func NewUpdate(u tidecast.Update) Update {
 func (u Update) Native() tidecast.Update {
 	update := tidecast.Update{
 		Cursor: u.Cursor, Body: u.Base64, Sender: u.Sender, CallSign: u.CallSign, Sent: u.Sent, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time, Part: u.Part,
-		Name: u.Name, Superseded: u.Superseded, Unjudged: u.Unjudged, Again: u.Again, MayRepeat: u.MayRepeat, Passed: u.Passed, Signed: u.Signed, ForOthers: u.ForOthers, ToUnsure: u.ToUnsure,
+		Name: u.Name, Superseded: u.Superseded, Unjudged: u.Unjudged, Again: u.Again, MayRepeat: u.MayRepeat, Passed: u.Passed, Signed: u.Signed, For: u.For, ForOthers: u.ForOthers, ToUnsure: u.ToUnsure,
 		Label: tidecast.Label{Subject: u.Subject, Removes: u.Removed, Stamp: u.Stamp, To: u.To, Expires: time.Duration(math.Round(u.Expires*1000)) * time.Millisecond},
 	}
 	if u.Text != nil {

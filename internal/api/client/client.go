@@ -78,6 +78,7 @@ type contact struct {
 	turns  atomic.Uint32                   // to the next address
 	term   atomic.Uint32                   // in its answer to the last survey, or 0
 	status atomic.Pointer[tidecast.Status] // the last that any survey got, or nil
+	member atomic.Pointer[uint32]          // the first node's number, or nil until that has answered a reader
 	// gathers is set once a proxy seems to pass on only whole requests.
 	gathers atomic.Bool
 }

@@ -33,7 +33,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, take func(tidecast.Ev
 func (c *Client) readState(ctx context.Context, prefix string, watch bool, take func(tidecast.Event) error) error {
 	r := stateReader{take: take, watch: watch}
 	err := c.keepListening(ctx, fmt.Sprintf("/v1/state?watch=%t%s", watch, subjectFilter(prefix)), func(header http.Header, body io.Reader) error {
-		return r.read(bufio.NewReader(body), header[standIn] == nil)
+		return r.read(bufio.NewReader(body), func(u *tidecast.Update) { c.addressToOwnCrew(u, header) })
 	})
 	return cmp.Or(err, r.err)
 }
@@ -65,7 +65,7 @@ type stateReader struct {
 }
 
 // read returns nil once no more is wanted.
-func (r *stateReader) read(lines *bufio.Reader, isFirstNode bool) error {
+func (r *stateReader) read(lines *bufio.Reader, address func(*tidecast.Update)) error {
 	for more := r.pass(tidecast.Event{Kind: tidecast.Reset}); more; {
 		line, err := lines.ReadBytes('\n')
 		if err != nil {
@@ -76,7 +76,7 @@ func (r *stateReader) read(lines *bufio.Reader, isFirstNode bool) error {
 			if err != nil {
 				return err
 			}
-			event.ForOthers = event.ForOthers && isFirstNode
+			address(&event.Update)
 			more = r.pass(event)
 		}
 	}

@@ -136,6 +136,8 @@ func compareSchema(t *testing.T, name string, of reflect.Type, ref *openapi3.Sch
 	}
 	if of == reflect.TypeFor[tidecast.Address]() {
 		of = reflect.TypeFor[[]string]()
+	} else if of == reflect.TypeFor[tidecast.Members]() {
+		of = reflect.TypeFor[[]uint32]()
 	}
 	if ref == nil || !ref.Value.Type.Is(jsonType(of)) {
 		t.Errorf("%s must be of type %s in docs/openapi.yaml", name, jsonType(of))

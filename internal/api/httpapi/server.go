@@ -73,7 +73,7 @@ func Listen(node *tidecast.Node, address, token string, origins ...Origin) (*Ser
 	s.routes.Handle("POST /v1/updates/stream", strictly(s.publishStream, math.MaxInt64,
 		"format", "publisher", "sent", "urgent", "new", "named", "subject", "subject_from", "expires", "may_lose_label", "skips", "to"))
 	s.routes.Handle("POST /v1/waiting", strictly(answering(s.reportWait), 0, "waited_s"))
-	s.routes.Handle("GET /v1/updates", strictly(s.subscribe, 0, "format", "from", "after", "count", "urgent", "subject", "caught_up", "ends", "lastEventId"))
+	s.routes.Handle("GET /v1/updates", strictly(s.asMember(s.subscribe), 0, "format", "from", "after", "count", "urgent", "subject", "caught_up", "ends", "lastEventId"))
 	s.routes.Handle("POST /v1/outbox", strictly(s.send, tidecast.MaxUpdate, "urgent", "subject", "new"))
 	s.routes.Handle("POST /v1/outbox/keys", strictly(viewOf(s.drawReportKey), 0))
 	s.routes.Handle("GET /v1/outbox", strictly(viewOf(node.Outbox), 0))
@@ -84,7 +84,7 @@ func Listen(node *tidecast.Node, address, token string, origins ...Origin) (*Ser
 	s.routes.Handle("GET /v1/acknowledgements", strictly(viewOf(node.Acknowledgements), 0))
 	s.routes.Handle("GET /v1/calls", strictly(answering(s.calls), 0))
 	s.routes.Handle("GET /v1/heard", strictly(s.heard, 0, "once"))
-	s.routes.Handle("GET /v1/state", strictly(s.state, 0, "subject", "watch"))
+	s.routes.Handle("GET /v1/state", strictly(s.asMember(s.state), 0, "subject", "watch"))
 	s.routes.Handle("GET /v1/files", strictly(s.listFiles, 0))
 	s.routes.Handle("GET /v1/files/{name}", strictly(aboutFile(s.getFile), 0))
 	s.routes.Handle("PUT /v1/files/{name}", strictly(aboutFile(s.putFile), math.MaxInt64, "sha256", "new", "progress", "answer_last"))
@@ -113,6 +113,14 @@ func Listen(node *tidecast.Node, address, token string, origins ...Origin) (*Ser
 	s.routes.Handle("GET /metrics", metricsHandler(s))
 	addPage(s.routes)
 	return s, nil
+}
+
+// asMember tells a reader whose node this is, so that it can still tell its own orders when another node stands in.
+func (s *Server) asMember(read http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(apiwire.MemberHeader, strconv.FormatUint(uint64(s.node.Number()), 10))
+		read(w, r)
+	}
 }
 
 // Addr is the host:port that was bound.

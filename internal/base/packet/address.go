@@ -60,6 +60,9 @@ func (l Label) AsShown() Label {
 // It has a bit for each number, and in place of a run of zero bytes, one of them and their count.
 type Members string
 
+// Nobody is the set that has no number.
+const Nobody Members = "\x00\x00"
+
 // MembersOf takes the numbers in any order.
 func MembersOf[ID ~uint32](ids []ID) Members {
 	var set []byte
@@ -81,8 +84,29 @@ func (m Members) Has(id uint32) bool { return m == "" || m.Tester()(id) }
 
 // Tester tells whether the set has a number. One that is malformed has them all, like the empty one.
 func (m Members) Tester() func(id uint32) bool {
+	bits, isAll := m.bits()
+	return func(id uint32) bool { return isAll || int(id/8) < len(bits) && bits[id/8]&(1<<(id%8)) != 0 }
+}
+
+// Numbers is in rising order, and nil for everybody.
+func (m Members) Numbers() (ids []uint32) {
+	bits, isAll := m.bits()
+	if isAll {
+		return nil
+	}
+	ids = []uint32{}
+	for at, eight := range bits {
+		for bit := 0; eight != 0; bit, eight = bit+1, eight>>1 {
+			if eight&1 != 0 {
+				ids = append(ids, uint32(8*at+bit))
+			}
+		}
+	}
+	return ids
+}
+
+func (m Members) bits() (bits []byte, isAll bool) {
 	const mostBytes = 1 << 16
-	var bits []byte
 	in := fields{rest: []byte(m)}
 	for len(in.rest) > 0 && len(bits) < mostBytes {
 		if next := byte(in.fixed(1)); next != 0 {
@@ -91,6 +115,18 @@ func (m Members) Tester() func(id uint32) bool {
 			bits = append(bits, make([]byte, min(in.number(), mostBytes))...)
 		}
 	}
-	isAll := m == "" || in.short || len(bits) >= mostBytes
-	return func(id uint32) bool { return isAll || int(id/8) < len(bits) && bits[id/8]&(1<<(id%8)) != 0 }
+	return bits, m == "" || in.short || len(bits) >= mostBytes
+}
+
+// MarshalJSON gives the Numbers.
+func (m Members) MarshalJSON() ([]byte, error) { return json.Marshal(m.Numbers()) }
+
+// UnmarshalJSON undoes MarshalJSON.
+func (m *Members) UnmarshalJSON(text []byte) error {
+	var ids []uint32
+	err := json.Unmarshal(text, &ids)
+	if *m = MembersOf(ids); ids != nil && len(ids) == 0 {
+		*m = Nobody
+	}
+	return err
 }
