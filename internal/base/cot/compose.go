@@ -176,6 +176,7 @@ type Outline struct {
 	Stale   time.Time `json:"stale"`
 	To      []string  `json:"to,omitzero"`
 	Deletes string    `json:"deletes,omitzero"`
+	Alarm   bool      `json:"alarm,omitzero"`
 	Cancel  bool      `json:"cancel,omitzero"`
 	Chat    bool      `json:"chat,omitzero"`
 	Remarks string    `json:"remarks,omitzero"`
@@ -184,7 +185,7 @@ type Outline struct {
 
 // Outline shares no memory with a large event.
 func (e Event) Outline() Outline {
-	o := Outline{UID: strings.Clone(e.UID), Type: strings.Clone(e.Type), Stale: e.Stale, To: e.To, Deletes: e.Deletes, Cancel: e.IsCancel(), Chat: e.IsChat()}
+	o := Outline{UID: strings.Clone(e.UID), Type: strings.Clone(e.Type), Stale: e.Stale, To: e.To, Deletes: e.Deletes, Alarm: e.IsAlarm(), Cancel: e.IsCancel(), Chat: e.IsChat()}
 	if o.Deletes != "" || o.Cancel {
 		o.XML = e.XML
 	} else if o.Chat {
@@ -195,5 +196,5 @@ func (e Event) Outline() Outline {
 
 // Event is good only for a Retraction.
 func (o Outline) Event() Event {
-	return Event{XML: o.XML, UID: o.UID, Type: o.Type, Stale: o.Stale, To: o.To, Deletes: o.Deletes, Remarks: o.Remarks, cancel: o.Cancel, chat: o.Chat}
+	return Event{XML: o.XML, UID: o.UID, Type: o.Type, Stale: o.Stale, To: o.To, Deletes: o.Deletes, Remarks: o.Remarks, emergency: o.Alarm, cancel: o.Cancel, chat: o.Chat}
 }

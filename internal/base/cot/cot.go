@@ -3,7 +3,6 @@ package cot
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"time"
 )
@@ -21,8 +20,8 @@ const (
 	pingType, pongType, negotiationTypes = "t-x-c-t", "t-x-c-t-r", "t-x-takp"
 	deleteType, chatType                 = "t-x-d-d", "b-t-f"
 	// Alerts are alarms, which a person raises and cancels, and breaches of a geofence.
-	alertTypes, alarmTypes, cancelType = "b-a-", "b-a-o-", "b-a-o-can"
-	breachType, atomTypes              = "b-a-g", "a-"
+	alertTypes, cancelType = "b-a-", "b-a-o-can"
+	breachType, atomTypes  = "b-a-g", "a-"
 
 	allChat = "All Chat Rooms"
 	// alertsOwnUID ends a uid that ATAK uses for nothing but an alert. A tracker may go on to report its position under any other.
@@ -93,26 +92,6 @@ func (e Event) IsControl() bool {
 	return e.IsPing() || e.Type == pongType || strings.HasPrefix(e.Type, negotiationTypes)
 }
 
-// IsEmergency reports an alert of any kind, or the end of one.
-func (e Event) IsEmergency() bool { return e.emergency || strings.HasPrefix(e.Type, alertTypes) }
-
-// IsOtherAlert reports an alert or cancellation whose uid is not that of ATAK's own SOS, such as a tracker's or a geofence's.
-func (e Event) IsOtherAlert() bool { return e.IsEmergency() && !strings.HasSuffix(e.UID, alertsOwnUID) }
-
-// IsCancel reports that the alarm with this uid is over.
-func (e Event) IsCancel() bool {
-	return e.Type == cancelType || e.cancel && strings.HasPrefix(e.Type, alertTypes)
-}
-
-// IsAlarm reports a call for help. ATAK gives it a life of 10 s, but it stands until it is cancelled.
-// A breach is among the emergencies that ATAK's user can choose, and then has the uid of an SOS.
-func (e Event) IsAlarm() bool {
-	return (strings.HasPrefix(e.Type, alarmTypes) || e.Type == breachType && !e.IsOtherAlert()) && !e.IsCancel()
-}
-
-// IsBreach reports an alert that a geofence has raised, and no person.
-func (e Event) IsBreach() bool { return e.Type == breachType && e.IsOtherAlert() && !e.IsCancel() }
-
 // IsChat reports a chat message.
 func (e Event) IsChat() bool { return e.chat || e.Type == chatType }
 
@@ -138,8 +117,3 @@ func (e Event) IsDevice() bool { return e.device && strings.HasPrefix(e.Type, at
 
 // Raiser is the uid of the device that an alarm is from. ATAK's cancellation names that only in its own uid.
 func (e Event) Raiser() string { return cmp.Or(e.link, strings.TrimSuffix(e.UID, alertsOwnUID)) }
-
-// IsFor reports whether a client that goes by these names should get an event that is addressed to those.
-func IsFor(to, names []string) bool {
-	return len(to) == 0 || slices.ContainsFunc(names, func(name string) bool { return slices.Contains(to, name) })
-}

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 	"unicode"
-
-	"tidecast/internal/base/site"
 )
 
 // These begin the uids of crews' events, of those that a bridge makes up, and of chat.
@@ -47,12 +45,6 @@ func (c Crew) name(callsign string) string {
 	return fmt.Sprintf("%s: %.64s", sign, callsign)
 }
 
-// IsCalled reports that others know the crew by this uid or callsign.
-func (c Crew) IsCalled(name string) bool {
-	tablet, sign := c.parts()
-	return name == c.Contact("").UID || slices.ContainsFunc([]string{tablet, sign, tablet + site.Former}, func(own string) bool { return name == own || strings.HasPrefix(name, own+": ") })
-}
-
 // Own is the uid under which others get one of the crew's.
 func (c Crew) Own(uid string) string {
 	prefix := c.Contact("").UID + "/"
@@ -84,9 +76,9 @@ func (c Crew) Attribute(e Event, uid string, since time.Time) []byte {
 	switch {
 	case e.Type == deleteType && e.Subject() != e.UID:
 		return deletion(since, Event{UID: uid, Type: "none"}, e.Deletes != "")
-	case e.IsCancel() || e.cancel:
+	case e.IsCancel():
 		return Cancellation(uid, since)
-	case strings.HasPrefix(e.Type, alertTypes):
+	case e.hasAlertType():
 		return c.Contact(strings.TrimSuffix(e.Callsign, "-Alert")).alert(uid, e.Type, Point{e.Lat, e.Lon}, since, life, e.Remarks)
 	case e.IsEmergency():
 		return c.Contact(e.Callsign).Alarm(uid, Point{e.Lat, e.Lon}, since, e.Remarks)

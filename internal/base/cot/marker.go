@@ -77,9 +77,12 @@ func (c Contact) alert(uid, kind string, at Point, since time.Time, life time.Du
 	})
 }
 
-// Listable adds to an alarm what it lacks of the two things without which ATAK leaves it out of its list of emergencies.
+// Listable is the event in a form that ATAK's list of emergencies takes for its Kind. That leaves out an alarm
+// with no link or no named emergency, and heeds only a cancellation that says so in its detail.
 func (e Event) Listable() Event {
-	if !e.IsAlarm() {
+	if e.IsCancel() {
+		return e.heededCancellation()
+	} else if !e.IsAlarm() {
 		return e
 	}
 	var missing bytes.Buffer
@@ -94,6 +97,23 @@ func (e Event) Listable() Event {
 		newTag("link", "uid", e.Raiser(), "type", unitType, "relation", "p-p").write(&missing, "/>")
 	}
 	e.XML = withDetail(text, missing.Bytes())
+	return e
+}
+
+func (e Event) heededCancellation() Event {
+	if !e.hasAlertType() { // or it would also be taken for a position
+		event, from, to := findTag(e.XML, "event")
+		event.set("type", cancelType)
+		e.XML, e.Type = rewriteTag(e.XML, event, from, to), cancelType
+	}
+	if !e.emergency {
+		e.XML = withDetail(e.XML, []byte(`<emergency cancel="true"/>`))
+	} else if !e.cancel {
+		emergency, from, to := findTag(e.XML, "event/detail/emergency")
+		emergency.set("cancel", "true")
+		e.XML = rewriteTag(e.XML, emergency, from, to)
+	}
+	e.emergency, e.cancel = true, true
 	return e
 }
 

@@ -87,7 +87,8 @@ func (r *rendering) isFresh(p part) bool {
 
 // isMine leaves out what this tablet's own client has sent, which has that already.
 func (r *rendering) isMine(w *picture.Word) bool {
-	return w.Kind != picture.Note && (w.Sender == "" || w.Sender != string(r.own) || w.Form != picture.Event && !r.isOwnPosition(w)) && cot.IsFor(r.addressees(w), r.client.names)
+	return w.Kind != picture.Note && (w.Sender == "" || w.Sender != string(r.own) || w.Form != picture.Event && !r.isOwnPosition(w)) &&
+		(len(w.To) == 0 || w.Event != nil && r.recipient(r.client.names...).Gets(w.Event))
 }
 
 func (r *rendering) render() {

@@ -27,7 +27,9 @@ func (s *screen) eventOf(w *picture.Word) (_ cot.Event, isShown bool) {
 	var xml []byte
 	switch {
 	case w.Form == picture.Event && w.Sender == "":
-		return w.Event.Listable().Fitted(), w.Kind != picture.Message || w.Event.IsChat()
+		e := w.Event.Listable().Fitted()
+		e.To = s.addressees(w)
+		return e, w.Kind != picture.Message || w.Event.IsChat()
 	case w.Kind == picture.Message:
 		if m, isSaid := s.messageOf(w); isSaid {
 			xml = m.InRoom()

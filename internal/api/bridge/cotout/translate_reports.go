@@ -2,7 +2,6 @@ package cotout
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -65,9 +64,18 @@ func reportOf(w *picture.Word) crew.Report {
 	return r
 }
 
-// addressees has none, which means every client here, for a crew's event that is addressed to this tablet.
+// recipient is a client of this tablet's that goes by these names.
+func (s *screen) recipient(names ...string) cot.Recipient {
+	r := cot.Recipient{Names: names, IsPost: s.atPost}
+	if s.own != "" {
+		r.Crew = s.own.Called(s.picture.CallSign(string(s.own)))
+	}
+	return r
+}
+
+// addressees has none, which means every client here, for an event that is addressed to this tablet.
 func (s *screen) addressees(w *picture.Word) []string {
-	if w.Sender != "" && len(w.To) > 0 && (slices.ContainsFunc(w.To, s.own.Called(s.picture.CallSign(string(s.own))).IsCalled) || s.atPost && cot.IsFor(w.To, []string{cot.Post.UID, cot.Post.Callsign})) {
+	if len(w.To) == 0 || w.Event != nil && s.recipient().Gets(w.Event) {
 		return nil
 	}
 	return w.To
