@@ -25,6 +25,29 @@ func (s *story) say(post int, offer Offer) Outcome {
 	}
 }
 
+// sayAll offers them at once, and again those that may be retried. It returns their last outcomes.
+func (s *story) sayAll(post int, offers []Offer) []Outcome {
+	s.t.Helper()
+	outcomes := make([]Outcome, len(offers))
+	for deadline, first := s.now+time.Minute, true; s.now < deadline; first = false {
+		open, offered := 0, 0
+		for i, offer := range offers {
+			if first || outcomes[i].Verdict != Accepted && outcomes[i].RetryAfter > 0 {
+				open, offered = open+1, offered+1
+				offer.Skips, offer.Done = false, func(_ time.Duration, o Outcome) { outcomes[i], open = o, open-1 }
+				s.nodes[post].ledger.Offer(s.now, offer)
+			}
+		}
+		if offered == 0 {
+			break
+		}
+		s.nodes[post].step()
+		s.await("the outcomes", time.Minute, func() bool { return open == 0 })
+		s.run(50 * time.Millisecond)
+	}
+	return outcomes
+}
+
 func valueOf(publisher byte, counter uint64, subject, value string) Offer {
 	return Offer{Publisher: PublisherID{'v', publisher}, Counter: counter, Resumes: true, Skips: true, Body: []byte(value), Label: packet.Label{Subject: subject, Removes: value == ""}}
 }

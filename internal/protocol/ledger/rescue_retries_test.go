@@ -292,3 +292,28 @@ func TestARetryWaitsForItsFirstCopyLaterOnItsOwnBranch(t *testing.T) {
 		}
 	}
 }
+
+// The post has had too many versions of other subjects to keep more than the last of this one.
+func TestWhatARetryReplacedIsFoundAgainBehindABusyFeed(t *testing.T) {
+	longtest.Only(t)
+	s, _ := twoPosts(t)
+	s.say(losingPost, valueOf(1, 1, "a", "open"))
+	s.say(losingPost, valueOf(2, 1, "a", "one lane"))
+	s.say(winningPost, valueOf(3, 1, "a", "closed"))
+	s.say(winningPost, valueOf(1, 1, "a", "open"))
+	for round := range 64 {
+		var offers []Offer
+		for subject := range uint64(520) {
+			offers = append(offers, valueOf(byte(10+round), subject+1, fmt.Sprint(subject), "x"))
+		}
+		s.sayAll(winningPost, offers)
+	}
+	s.heal()
+	s.run(time.Minute)
+	s.expectValue("a", "closed")
+	for _, u := range s.streamAt(1) {
+		if string(u.Body) == "one lane" && !u.Superseded {
+			t.Error("an older value has passed for the latest")
+		}
+	}
+}

@@ -333,7 +333,7 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, heard rescue.Hea
 		}
 	case (s == repeat.Unreadable || s == repeat.Untraced || key == repeat.Unreadable) && !d.node.HolesAreFinal(now), hasSubject && d.awaitsHole(now, t):
 		return rescue.InHole
-	case s == repeat.Unindexed || d.couldPass(t) || retrying && d.retries.lasts(now) || !d.judgeEcho(now, t):
+	case s == repeat.Unindexed || d.couldPass(t) || hasSubject && d.echoes.events.LacksVersionsFor(record) || retrying && d.retries.lasts(now) || !d.judgeEcho(now, t):
 		return rescue.Busy
 	case seq > 0 && s != repeat.Unreadable && record.IsAttempt():
 		t.Unnumbered = true // readers have another attempt

@@ -38,7 +38,7 @@ type Events struct {
 	// It has looked for rescues back to packet looked, which has lookedAfter updates before it.
 	looked, lookedAfter uint64
 	// By a hash of the subject, these have its last updates, and the latest event that readers get.
-	subjects map[uint64]contest
+	subjects contests
 	latest   map[uint64]version
 	// disputed are the subjects of which a second copy has come to light since the last Restate.
 	disputed []uint64
@@ -47,7 +47,7 @@ type Events struct {
 // Events is for the post, which must Add each update that it numbers from now on.
 func (x *Indexer) Events(timeOfDay func() time.Time) *Events {
 	end := x.unreleased().To
-	return &Events{x: x, timeOfDay: timeOfDay, from: end, looked: end, lookedAfter: math.MaxUint64, subjects: map[uint64]contest{}, latest: map[uint64]version{}, readableTo: map[packet.Publisher]uint64{}}
+	return &Events{x: x, timeOfDay: timeOfDay, from: end, looked: end, lookedAfter: math.MaxUint64, subjects: newContests(), latest: map[uint64]version{}, readableTo: map[packet.Publisher]uint64{}}
 }
 
 // nameOf stands in the index for a publisher, whose one update has packets in the place of blocks.
@@ -77,7 +77,7 @@ func (e *Events) Add(r packet.Record, n uint64, term packet.Term, seq uint64) {
 	}
 	if subject, has := SubjectOf(r); has {
 		v.judged, v.superseded = !v.unjudged, r.Superseded
-		e.subjects[subject] = e.enter(e.subjects[subject], v)
+		e.subjects.put(subject, e.enter(e.subjects.get(subject), v))
 	}
 }
 
@@ -145,7 +145,7 @@ func (e *Events) readOn(now time.Duration) bool {
 			cost += int(x.Searched-searched) * packetCost
 			e.Add(found, n, p.Term, seq)
 			subject, _ := SubjectOf(found)
-			cost += 1<<(2*e.subjects[subject].widenings) + len(found.Body)/packet.Capacity
+			cost += 1<<(2*e.subjects.get(subject).widenings) + len(found.Body)/packet.Capacity
 		})
 		if !whole {
 			held, _ := x.node.Log.NextHeld(end)

@@ -1,8 +1,11 @@
 package repeat
 
 import (
+	"strconv"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
@@ -29,5 +32,31 @@ func TestAHoleIsReadAsSoonAsItIsMended(t *testing.T) {
 			packer.Add(reading(n+1), 0, false)
 			x.node.Log.Put(0, n, packer.Append(nil))
 		}
+	}
+}
+
+// Each keyed request is a publisher of its own, so no version makes an earlier one needless.
+func TestVersionsGrowWithTheSubjectsAndNotWithTheirUpdates(t *testing.T) {
+	const subjects, rounds = 4000, 40
+	x, _ := spareWith(t, 0)
+	x.ReadUpTo(0, logPackets)
+	x.Lead(&syncing{logPackets})
+	events, seq := x.Events(func() time.Time { return time.Unix(1e9, 0) }), uint64(logPackets)
+	for round := range byte(rounds) {
+		for subject := range subjects {
+			r, _ := packet.Record{Publisher: packet.Publisher{round}, Counter: uint64(subject + 1)}.WithLabel(packet.Label{Subject: strconv.Itoa(subject)})
+			seq++
+			events.Add(r, seq, term, seq)
+		}
+	}
+	kept := 0
+	for subject := range subjects {
+		c := events.subjects.get(xxhash.Sum64String(strconv.Itoa(subject)))
+		if kept += len(c.versions); c.holder.publisher[0] != rounds-1 || !c.partial {
+			t.Fatalf("subject %d has %+v", subject, c)
+		}
+	}
+	if kept > mostVersions+subjects {
+		t.Errorf("it keeps %d versions", kept)
 	}
 }

@@ -116,7 +116,7 @@ func (e *Events) Supersedes(r packet.Record, heard Heard, wentOnAt uint64) bool 
 	if !has {
 		return false
 	}
-	if held := e.subjects[subject].holder; held.seq < wentOnAt {
+	if held := e.subjects.get(subject).holder; held.seq < wentOnAt {
 		return held.publisher == r.Publisher && held.counter > r.Counter
 	}
 	late := e.waitingVersion(r)
@@ -124,14 +124,14 @@ func (e *Events) Supersedes(r packet.Record, heard Heard, wentOnAt uint64) bool 
 	if r.Origin, r.Time = heard.First.Origin, heard.First.Time; r.Origin.Seq > 0 && e.pair(&late, e.waitingVersion(r)) {
 		late = late.firstCopy()
 	}
-	return !e.follows(late, e.latestOf(e.subjects[subject]))
+	return !e.follows(late, e.latestOf(e.subjects.get(subject)))
 }
 
 // HoleFor is the end of the unreadable packets that may hold such a later one, or 0. hasRival says that some update of that subject
 // can be read between the fork and them, which only the post could set against it.
 func (e *Events) HoleFor(r packet.Record) (end uint64, hasRival bool) {
 	subject, _ := SubjectOf(r)
-	held, from := e.subjects[subject].holder, e.x.firstPlaceFor(r)
+	held, from := e.subjects.get(subject).holder, e.x.firstPlaceFor(r)
 	if hasRival = held.seq > 0 && held.n >= from && !held.unjudged; hasRival {
 		from = held.n
 	}
@@ -144,7 +144,7 @@ func (e *Events) HoleFor(r packet.Record) (end uint64, hasRival bool) {
 // AddHidden takes the table's entry of a subject, which may be from a packet that cannot be read now.
 func (e *Events) AddHidden(holder packet.Entry) {
 	subject, _ := SubjectOf(holder.Record)
-	if held := e.subjects[subject].holder; holder.Seq > held.seq || held.unjudged { // the table may have dropped that one
+	if held := e.subjects.get(subject).holder; holder.Seq > held.seq || held.unjudged { // the table may have dropped that one
 		e.Add(holder.Record, e.missed[0].From, holder.Origin.Term, holder.Seq)
 	}
 }

@@ -102,8 +102,8 @@ func (e *Events) Repeats(r packet.Record) (isNews bool) {
 	if latest, has := e.latest[subject]; has && e.pair(&latest, stranded) {
 		e.latest[subject] = latest
 	}
-	c, has := e.subjects[subject]
-	if !has {
+	c := e.subjects.get(subject)
+	if c.holder.seq == 0 && len(c.versions) == 0 {
 		return false
 	}
 	isKnown := slices.ContainsFunc(c.versions, func(v version) bool { return v.publisher == r.Publisher && v.counter >= r.Counter })
@@ -111,7 +111,7 @@ func (e *Events) Repeats(r packet.Record) (isNews bool) {
 	for i := range c.versions {
 		isNews = e.pair(&c.versions[i], stranded) || isNews
 	}
-	if e.subjects[subject] = c; isNews {
+	if e.subjects.put(subject, c); isNews {
 		e.disputed = append(e.disputed, subject)
 	}
 	return isNews
@@ -182,12 +182,23 @@ func (e *Events) Restate(now time.Duration, take func(packet.Record) bool) (all 
 	return true
 }
 
+// LacksVersionsFor follows ReadFor. It reports that a retry holds the subject, and that what it replaced must first be read again.
+func (e *Events) LacksVersionsFor(r packet.Record) bool {
+	subject, _ := SubjectOf(r)
+	c := e.subjects.get(subject)
+	if open := c.open(); !c.partial || len(open) == 0 || !open[0].mayBeOlder() {
+		return false
+	}
+	e.disputed = append(e.disputed, subject)
+	return e.widens()
+}
+
 // widens reports that the history is to be read again, for disputed subjects whose latest version may have been left out.
 func (e *Events) widens() bool {
 	for _, subject := range e.disputed {
-		if c := e.subjects[subject]; c.partial && len(c.open()) > 0 && c.open()[0].mayBeOlder() {
+		if c := e.subjects.get(subject); c.partial && !slices.ContainsFunc(c.versions, func(v version) bool { return !v.mayBeOlder() }) {
 			c.partial, c.widenings = false, c.widenings+1
-			e.subjects[subject] = c
+			e.subjects.put(subject, c)
 			e.unread.Add(store.Span{From: e.from, To: e.x.unreleased().To})
 		}
 	}
@@ -202,7 +213,7 @@ func (e *Events) Owes(r packet.Record) bool {
 }
 
 func (e *Events) owed(subject uint64) (latest version, isOwed bool) {
-	c := e.subjects[subject]
+	c := e.subjects.get(subject)
 	latest = e.latestOf(c)
 	return latest, !latest.isCopyOf(c.holder)
 }

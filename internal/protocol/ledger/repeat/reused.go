@@ -24,7 +24,7 @@ func (x *Indexer) noteReuse(publisher packet.Publisher) {
 // to be reused. Two counters give the order if both inputs agree under the lower. It is Unreadable or Unindexed if it cannot tell.
 func (e *Events) CheckKey(now time.Duration, r packet.Record) Standing {
 	subject, hasSubject := SubjectOf(r)
-	held := e.subjects[subject].holder
+	held := e.subjects.get(subject).holder
 	if !hasSubject || !r.Recovered || e.x.reused[r.Publisher] || held.publisher != r.Publisher || held.counter == r.Counter || e.onOneSide(r.Origin, held.place) {
 		return Absent
 	}
