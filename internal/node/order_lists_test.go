@@ -143,3 +143,15 @@ func TestWhatTheStateGaveCanBeAcknowledgedAfterAStopWithNoLogOrLink(t *testing.T
 		t.Error(err)
 	}
 }
+
+func TestTheListOfOrdersHasEachAsSoonAsThePostHasDeliveredIt(t *testing.T) {
+	t.Parallel()
+	post, ctx := meshtest.Start(t, 3).Nodes[0], meshtest.Context(t)
+	for range 8 {
+		order := publishOrder(ctx, t, post, "", []byte("Stand by"))
+		post.Await("the order", func(s tidecast.Status) bool { return s.Delivered >= order.Seq })
+		if listed, err := post.Orders(); err != nil || len(listed) == 0 || listed[0].Cursor != order {
+			t.Fatalf("after order %d it lists %+v, %v", order.Seq, listed, err)
+		}
+	}
+}

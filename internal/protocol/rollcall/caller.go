@@ -169,7 +169,7 @@ func (c *caller) noteNewest(now time.Duration, order ledger.Order) {
 	r := c.rollOf(order)
 	if !c.isCalled(r) {
 		r.askedAt = now
-		c.callSoon(now)
+		c.callSoon(max(now, c.search.callAt))
 	}
 	c.newest = slices.Insert(c.newest, at, r)
 	c.newest = c.newest[max(len(c.newest)-mostNewest, 0):]

@@ -26,7 +26,7 @@ type Roll struct {
 	ledger.Update
 	// AskedAt is since when this post has been asking about it.
 	AskedAt time.Duration
-	// Gathering says that some tablets may not have had time to answer, or may have answered an earlier post.
+	// Gathering says that some tablets may not have had time to answer, or may have answered an earlier post, or so long ago that the post has forgotten.
 	Gathering bool
 	// Tablets is every member in good standing that it is for, but the post, and States has an entry for each. One that the post knows only by number has no Name.
 	Tablets []site.Member
@@ -73,7 +73,9 @@ func (c *caller) rollAt(search *ledger.OrderSearch, at ledger.Cursor) (*roll, er
 
 // Search does a turn of the post's search for its latest orders, and reports whether there is more to do.
 func (r *RollCall) Search(now time.Duration) (more bool) {
-	r.followPost(now)
+	if r.followPost(now); r.leads() {
+		r.caller.beginSpan(now)
+	}
 	for step := 0; r.leads() && step < turnSteps && (more || step == 0); step++ {
 		r.caller.searchOn(now, now+searchGap)
 		more = r.caller.isSearching()
@@ -140,7 +142,10 @@ func (c *caller) show(now time.Duration, r *roll, members members) Roll {
 	// No time is enough for an earlier post's order, since all that hold its sheets may be out of reach.
 	inherited := r.order.FirstPlace().Term != c.Stream.TermID()
 	gathering := unsaved || awaited && (inherited || now < r.askedAt+gatherTime || slices.Contains(c.wanted, r))
-	gathering = gathering || inherited && slices.ContainsFunc(states, func(s State) bool { return s != Acknowledged }) && c.awaitsWords(now)
+	mayBeForgotten := c.recorder.shelf.isFull(whoAcknowledged) && !slices.Contains(c.newest, r)
+	if !gathering && slices.ContainsFunc(states, func(s State) bool { return s != Acknowledged }) {
+		gathering = mayBeForgotten || inherited && c.awaitsWords(now)
+	}
 	return Roll{r.order.Update, r.askedAt, gathering, tablets, states, r.order.Label.To == "" && r.order.Label.For == "" && len(tablets) == len(members.tablets)}
 }
 

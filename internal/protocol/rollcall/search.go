@@ -19,8 +19,9 @@ type search struct {
 	// spans are still to be searched, the newest first. So are the packets from top on.
 	spans []span
 	top   uint64
-	// A new span is begun from topAt on, and gap later at the soonest.
-	topAt, gap time.Duration
+	// Unless somebody waits, a new span is begun from topAt on, and gap later at the soonest.
+	// What the last has found is called from callAt on.
+	topAt, gap, callAt time.Duration
 }
 
 type span struct {
@@ -45,14 +46,27 @@ func (c *caller) isSearching() bool {
 	return slices.ContainsFunc(c.search.spans, func(s span) bool { return !s.stuck })
 }
 
-// searchOn reads one packet, if any is due by then.
-func (c *caller) searchOn(now, by time.Duration) {
+// beginSpan takes in the packets since the last. For somebody who waits it may come early, but the call that follows does not.
+func (c *caller) beginSpan(now time.Duration) {
 	s := &c.search
-	if top, _ := c.Stream.Quiet(); top > s.top && now >= s.topAt {
+	top, _ := c.Stream.Quiet()
+	if top <= s.top {
+		return
+	}
+	s.spans, s.top, s.callAt = slices.Insert(s.spans, 0, span{from: s.top, to: top}), top, s.topAt
+	if now >= s.topAt {
 		if s.gap = min(max(2*s.gap, leastGap), mostGap); now-c.calledAt > s.gap {
 			s.gap = leastGap
 		}
-		s.spans, s.top, s.topAt = slices.Insert(s.spans, 0, span{from: s.top, to: top}), top, now+s.gap
+		s.topAt = now + s.gap
+	}
+}
+
+// searchOn reads one packet, if any is due by then.
+func (c *caller) searchOn(now, by time.Duration) {
+	s := &c.search
+	if now >= s.topAt {
+		c.beginSpan(now)
 	}
 	if at := slices.IndexFunc(s.spans, func(one span) bool { return one.due <= by }); at >= 0 {
 		c.searchLast(now, &s.spans[at])

@@ -25,13 +25,19 @@ const (
 	// ShelfName is that file.
 	ShelfName          = "rolls"
 	slotSize, slotHead = 512, 4 + 8 + 2
-	mostSheets         = 1 << 14
+	// mostOrders is for how many the shelf has acknowledgements. mostSlots only spares memory where the file's size is nonsense.
+	mostOrders, mostSlots = 1 << 14, 1 << 20
 	// readSlots are read at a time, so that a bad place on the disk hides only a few.
 	readSlots = 64
 )
 
-// shelfRoom keeps each kind from pushing out another.
-var shelfRoom = [sheetKinds]int{whoAcknowledged: mostSheets, whoReceived: mostRolls, ownWord: 2 * mostRolls, whenAcknowledged: mostSheets / 2}
+// shelfRoom keeps each kind from pushing out another. It counts places, as sharesPlaceWith has them.
+var shelfRoom = [sheetKinds]int{whoAcknowledged: mostOrders, whoReceived: mostRolls, ownWord: 2 * mostRolls, whenAcknowledged: 2 * mostOrders}
+
+// sharesPlaceWith is true of the sheets that make up one list. They stay or go together, however large the roster and however many the posts.
+func (s *sheet) sharesPlaceWith(other *sheet) bool {
+	return s.Order == other.Order && s.Kind == other.Kind && (s.Kind == whoAcknowledged || s.Kind == whoReceived)
+}
 
 // shelf has the sheets that this node has signed, or has been given as a post or a neighbour.
 type shelf struct {
@@ -80,7 +86,7 @@ func (s *shelf) open() error {
 		if err != nil {
 			return err
 		}
-		s.isMeasured, s.slots = true, min(size/slotSize, 2*mostSheets)
+		s.isMeasured, s.slots = true, min(size/slotSize, mostSlots)
 		for first := int64(0); first < s.slots; first += readSlots {
 			s.unread = append(s.unread, slotRange{first, min(first+readSlots, s.slots)})
 		}
@@ -183,10 +189,12 @@ func (s *shelf) nameAt(place packet.Origin) ledger.Name {
 func (s *shelf) enter(one sheet) *shelved {
 	held := s.versionOf(&one)
 	if held == nil {
-		if s.counts[one.Kind] < shelfRoom[one.Kind] {
-			s.counts[one.Kind]++
-		} else {
+		switch {
+		case slices.ContainsFunc(s.byOrder[one.Order], func(other *shelved) bool { return other.sharesPlaceWith(&one) }):
+		case s.isFull(one.Kind):
 			s.makeRoom(one)
+		default:
+			s.counts[one.Kind]++
 		}
 		held = &shelved{sheet: one, slot: noSlot}
 		s.sheets, s.byOrder[one.Order] = append(s.sheets, held), append(s.byOrder[one.Order], held)
@@ -196,25 +204,43 @@ func (s *shelf) enter(one sheet) *shelved {
 	return held
 }
 
-// makeRoom drops the oldest sheet of that kind. It prefers a word that a post has saved, and then a sheet with the same members,
-// so that a tablet which makes up orders pushes out only its own.
+func (s *shelf) isFull(kind sheetKind) bool { return s.counts[kind] == shelfRoom[kind] }
+
+// makeRoom frees a place of that kind.
 func (s *shelf) makeRoom(one sheet) {
-	at := -1
-	for _, isSpare := range []func(*shelved) bool{
-		func(old *shelved) bool { return old.Kind == ownWord && !old.Term.IsZero() },
-		func(old *shelved) bool { return old.Keys == one.Keys },
-		func(*shelved) bool { return true },
-	} {
-		if at < 0 {
-			at = slices.IndexFunc(s.sheets, func(old *shelved) bool { return old.Kind == one.Kind && isSpare(old) })
+	first := s.leastNeeded(one)
+	goes := func(old *shelved) bool { return old == first || old.sharesPlaceWith(&first.sheet) }
+	for _, old := range s.byOrder[first.Order] {
+		if goes(old) {
+			s.release(old.slot)
 		}
 	}
-	old := s.sheets[at]
-	s.sheets = slices.Delete(s.sheets, at, at+1)
-	if s.byOrder[old.Order] = slices.DeleteFunc(s.byOrder[old.Order], func(other *shelved) bool { return other == old }); len(s.byOrder[old.Order]) == 0 {
-		delete(s.byOrder, old.Order)
+	s.sheets = slices.DeleteFunc(s.sheets, goes)
+	if s.byOrder[first.Order] = slices.DeleteFunc(s.byOrder[first.Order], goes); len(s.byOrder[first.Order]) == 0 {
+		delete(s.byOrder, first.Order)
 	}
-	s.release(old.slot)
+}
+
+// leastNeeded is the oldest sheet of one's kind. It prefers a word that a post has saved, and then one of the same members, if those alone
+// have more than their share of the room. So a tablet that makes up orders soon pushes out only its own.
+func (s *shelf) leastNeeded(one sheet) *shelved {
+	const shares = 32
+	var oldest, oldestAlike *shelved
+	alike := 0
+	for _, old := range s.sheets {
+		if old.Kind != one.Kind {
+			continue
+		} else if old.Kind == ownWord && !old.Term.IsZero() {
+			return old
+		}
+		isAnothers := func(other *shelved) bool { return other.sharesPlaceWith(&old.sheet) && other.Keys != one.Keys }
+		if oldest = cmp.Or(oldest, old); old.Keys == one.Keys && !slices.ContainsFunc(s.byOrder[old.Order], isAnothers) {
+			if oldestAlike, alike = cmp.Or(oldestAlike, old), alike+1; one.Kind == ownWord || alike > shelfRoom[one.Kind]/shares {
+				return oldestAlike
+			}
+		}
+	}
+	return oldest
 }
 
 func (s *shelf) release(slot int64) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
@@ -145,5 +146,62 @@ func TestAShelfThatCouldNotBeReadIsReadLaterAndNeverWrittenOver(t *testing.T) {
 				t.Errorf("after failing %s the sheet is gone, or it goes on reading. It was written first: %t", name, putsFirst)
 			}
 		}
+	}
+}
+
+func unsignedSheet(order int, term uint32, member site.ID) sheet {
+	id := sheetID{Order: ledger.Name{1: byte(order), byte(order >> 8), 1}, Term: packet.Term{Count: term}, Part: uint8(member / sheetMembers)}
+	s := sheet{sheetHeading: sheetHeading{sheetID: id}, members: new(big.Int)}
+	s.add(&site.Member{ID: member, LinkKey: [32]byte{byte(member), byte(member >> 8)}})
+	return s
+}
+
+func TestAShelfKeepsAsManyOrdersWhateverTheRosterAndHoweverManyThePosts(t *testing.T) {
+	s := newRig(t).caller.recorder.shelf
+	enter := func(order int) {
+		for _, one := range []sheet{unsignedSheet(order, 1, 1), unsignedSheet(order, 1, 3100), unsignedSheet(order, 2, 1)} {
+			s.enter(one)
+		}
+	}
+	for order := range mostOrders {
+		enter(order)
+	}
+	oldest, next := unsignedSheet(0, 1, 1).Order, unsignedSheet(1, 1, 1).Order
+	if len(s.byOrder[oldest]) != 3 {
+		t.Fatalf("the oldest order has %d of its 3 sheets", len(s.byOrder[oldest]))
+	}
+	if enter(mostOrders); len(s.byOrder[oldest]) != 0 || len(s.byOrder[next]) != 3 {
+		t.Errorf("past the limit the oldest two have %d and %d", len(s.byOrder[oldest]), len(s.byOrder[next]))
+	}
+}
+
+func TestAFullShelfDropsTheOldestOrderUnlessOneTabletFloodsIt(t *testing.T) {
+	s := newRig(t).caller.recorder.shelf
+	for order := range mostOrders {
+		s.enter(unsignedSheet(order, 1, site.ID(1+order/(mostOrders-1))))
+	}
+	if s.enter(unsignedSheet(mostOrders, 1, 2)); s.find(unsignedSheet(mostOrders-1, 1, 2).sheetID) == nil {
+		t.Error("a crew's second order has pushed out its first")
+	}
+	for order := range 2000 {
+		s.enter(unsignedSheet(2*mostOrders+order, 1, 3))
+	}
+	if s.find(unsignedSheet(1000, 1, 1).sheetID) == nil {
+		t.Error("made-up orders have pushed out a thousand true ones")
+	}
+}
+
+func TestAListThatThePostMayHaveForgottenIsNeverFinal(t *testing.T) {
+	r := newRig(t)
+	r.roll.order.Cursor.Term, r.caller.newest = r.stream.TermID(), nil
+	isGathering := func() bool { return r.caller.show(time.Hour, r.roll, r.caller.members()).Gathering }
+	if isGathering() {
+		t.Fatal("with room on the shelf it is not final")
+	}
+	for order := range mostOrders {
+		r.caller.recorder.shelf.enter(unsignedSheet(order, 1, 1))
+	}
+	if !isGathering() {
+		t.Error("with a full shelf it is final")
 	}
 }
