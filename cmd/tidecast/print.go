@@ -29,18 +29,13 @@ func printer(cmd *cobra.Command, out *output, asJSON bool) func([]tidecast.Updat
 			case u.Part:
 				out.addUpdate(nil, u.Cursor)
 				continue
-			case u.Recovered || u.Removes || u.ToUnsure:
+			}
+			if remarks := remarksOn(u); len(remarks) > 0 {
 				if err := out.flush(); err != nil {
 					return err
 				}
-				if u.Recovered {
-					notice(cmd, "%s", describeRecovered(u))
-				}
-				if u.ToUnsure {
-					notice(cmd, "order %d may be for other crews: the post could not tell whom its names mean", u.Cursor.Seq)
-				}
-				if u.Removes {
-					notice(cmd, "the subject %q is removed", u.Subject)
+				for _, remark := range remarks {
+					notice(cmd, "%s", remark)
 				}
 			}
 			if line = line[:0]; terminal && u.To != "" {
@@ -72,6 +67,24 @@ func isPlainText(body []byte) bool {
 func jsonLine(value any) []byte {
 	line, _ := json.Marshal(value) // updates and problems always encode
 	return append(line, '\n')
+}
+
+// remarksOn has what a plain line has no room for. One that is wrapped has its marks in it.
+func remarksOn(u tidecast.Update) (remarks []string) {
+	for _, caveat := range u.Caveats() {
+		switch {
+		case caveat == "recovered":
+			remarks = append(remarks, describeRecovered(u))
+		case caveat == "to_unsure":
+			remarks = append(remarks, fmt.Sprintf("order %d may be for other crews: the post could not tell whom its names mean", u.Cursor.Seq))
+		case bytes.Equal(u.Attributed(), u.Body) && len(u.Body) > 0:
+			remarks = append(remarks, fmt.Sprintf("update %d may not be new or the latest: it is marked %s", u.Cursor.Seq, caveat))
+		}
+	}
+	if u.Removes {
+		remarks = append(remarks, fmt.Sprintf("the subject %q is removed", u.Subject))
+	}
+	return remarks
 }
 
 func describeRecovered(u tidecast.Update) string {

@@ -156,7 +156,10 @@ func printStored(out io.Writer, u tidecast.Update, stranded, asJSON bool) error 
 	if !u.Time.IsZero() {
 		when = u.Time.UTC().Format(timeLayout)
 	}
-	row := []string{strconv.FormatUint(u.Cursor.Seq, 10), when, marksOf(u, stranded), cell(string(u.Attributed()))}
+	if u.Sender != "" { // the marks have a column of their own, and a sender has none
+		u.Body = u.Attributed()
+	}
+	row := []string{strconv.FormatUint(u.Cursor.Seq, 10), when, marksOf(u, stranded), cell(string(u.Body))}
 	if u.To != "" {
 		row = append(row, cell(u.Subject), cell(u.To.String()))
 	} else if u.Subject != "" {
@@ -175,14 +178,8 @@ func marksOf(u tidecast.Update, stranded bool) string {
 	}
 	mark(u.Part, "part")
 	mark(u.Urgent, "urgent")
-	mark(u.Recovered && !u.Part, "recovered")
 	mark(u.Removes, "removed")
-	mark(u.Superseded, "superseded")
-	mark(u.Unjudged, "unjudged")
-	mark(u.Again, "again")
-	mark(u.MayRepeat, "may_repeat")
-	mark(u.Passed, "passed")
-	mark(u.ToUnsure, "to_unsure")
+	marks = append(marks, u.Caveats()...)
 	mark(stranded, "stranded")
 	return cmp.Or(strings.Join(marks, ","), "-")
 }

@@ -9,7 +9,6 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
-	"tidecast/internal/api/picture"
 	"tidecast/internal/base/bounded"
 )
 
@@ -44,7 +43,7 @@ A TEXT that begins with "SOS" or "Mayday" goes as urgent.`,
 // reports gives the subject to the text if there is one, since the file would otherwise replace it.
 func (o *sendOptions) reports(args []string) (reports []tidecast.Report, _ error) {
 	if len(args) > 0 && args[0] != "" {
-		reports = append(reports, tidecast.Report{Body: []byte(args[0]), Urgent: o.urgent || picture.SaysSOS(args[0]) && len(args[0]) <= tidecast.MaxUrgentReport})
+		reports = append(reports, tidecast.Report{Body: []byte(args[0]), Urgent: o.urgent})
 	}
 	if o.file != "" {
 		body, err := bounded.ReadFile(o.file, tidecast.MaxUpdate)

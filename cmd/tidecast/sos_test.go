@@ -137,11 +137,3 @@ func TestThePostListsAndMarksATrackersAlarmAndRoutineCalls(t *testing.T) {
 	at(post, "publish", "--subject", picture.DeviceSubject("T"), "tablet-1") // so the crew's report stands for the post's copy
 	expect(2, 1)
 }
-
-func TestACallInWordsIsSentAsUrgentUnasked(t *testing.T) {
-	for words, want := range map[string]bool{"SOS: taking water": true, " mayday": true, "Sossons is dry": false, "No SOS here": false, "SOS " + strings.Repeat("a", tidecast.MaxUrgentReport): false} {
-		if reports, err := new(sendOptions).reports([]string{words}); err != nil || reports[0].Urgent != want {
-			t.Errorf("%.20q is not sent as it should be: %v", words, err)
-		}
-	}
-}

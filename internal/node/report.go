@@ -1,16 +1,12 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"tidecast/internal/protocol/uplink/pool"
 	"tidecast/internal/protocol/uplink/try"
@@ -37,7 +33,7 @@ type Report struct {
 	Body []byte
 	// Subject is put under crews/NAME/. It replaces a routine report on that subject which still waits, unless either has a Key that DrawReportKey did not give.
 	Subject string
-	// Urgent has it pass routine ones.
+	// Urgent has it pass routine ones. A call for help, and the end of one, is urgent without this.
 	Urgent bool
 	// Key, if set, makes Send safe to try again: a tablet's reports with the same key and content are published once.
 	Key string
@@ -185,30 +181,4 @@ func (n *Node) AwaitReport(ctx context.Context, id string) (ReportStatus, error)
 			return status, context.Cause(ctx)
 		}
 	}
-}
-
-// Attributed is the Body for a format that has no room for a Sender. A crew's report becomes one line of JSON, with
-// "sender" and either "text" or "base64", so that no report can pass for the post's words or another crew's.
-func (u Update) Attributed() []byte {
-	if u.Sender == "" {
-		return u.Body
-	}
-	wrapped := struct {
-		Sender     string  `json:"sender"`
-		CallSign   string  `json:"call_sign,omitzero"`
-		MayRepeat  bool    `json:"may_repeat,omitzero"`
-		Passed     bool    `json:"passed,omitzero"`
-		Superseded bool    `json:"superseded,omitzero"`
-		Unjudged   bool    `json:"unjudged,omitzero"`
-		Again      bool    `json:"again,omitzero"`
-		Text       *string `json:"text,omitzero"`
-		Base64     []byte  `json:"base64,omitzero"`
-	}{Sender: u.Sender, CallSign: u.CallSign, MayRepeat: u.MayRepeat, Passed: u.Passed, Superseded: u.Superseded, Unjudged: u.Unjudged, Again: u.Again, Base64: u.Body}
-	// JSON leaves these as they are, though they can start a new line or reverse this one.
-	misleads := func(r rune) bool { return r > ' ' && unicode.In(r, unicode.Cc, unicode.Bidi_Control) }
-	if utf8.Valid(u.Body) && !bytes.ContainsFunc(u.Body, misleads) {
-		wrapped.Text, wrapped.Base64 = new(string(u.Body)), nil
-	}
-	line, _ := json.Marshal(wrapped) // it always encodes
-	return line
 }

@@ -153,7 +153,7 @@ func TestAReportThatIsSentAgainUnderItsKeyIsPublishedOnce(t *testing.T) {
 
 func TestAWrappedReportKeepsItsMarks(t *testing.T) {
 	late := tidecast.Update{Sender: "Boat", Body: []byte("safe"), Passed: true, Superseded: true, Unjudged: true}
-	if got := string(late.Attributed()); got != `{"sender":"Boat","passed":true,"superseded":true,"unjudged":true,"text":"safe"}` {
+	if got := string(late.Attributed()); got != `{"sender":"Boat","superseded":true,"unjudged":true,"passed":true,"text":"safe"}` {
 		t.Error(got)
 	}
 }

@@ -56,6 +56,10 @@ const (
 
 // AppendDelivery appends one delivery in the Framed3 format.
 func AppendDelivery(out []byte, u tidecast.Update) []byte {
+	return appendDelivery(out, u, u.Attributed())
+}
+
+func appendDelivery(out []byte, u tidecast.Update, body []byte) []byte {
 	flags := len(out)
 	out = appendPlace(append(append(out, 0), u.Cursor.Site[:]...), u.Cursor)
 	if u.Recovered {
@@ -72,7 +76,7 @@ func AppendDelivery(out []byte, u tidecast.Update) []byte {
 		out[flags] |= timeFlag
 		out = binary.BigEndian.AppendUint64(out, uint64(u.Time.UnixMilli()))
 	}
-	return AppendFrame(out, u.Attributed())
+	return AppendFrame(out, body)
 }
 
 // AppendLabelledDelivery is AppendDelivery for a reader that has sent LabelsHeader.
@@ -84,10 +88,10 @@ func AppendLabelledDelivery(out []byte, u tidecast.Update) []byte {
 		more = partFlag
 	}
 	if label != (packet.Label{}) {
-		u.Body, _ = label.Prefix(u.Body)    // it came out of a packet
-		u.Sender, more = "", more|labelFlag // the label has it
+		u.Body, _ = label.Prefix(u.Body) // it came out of a packet
+		more |= labelFlag
 	}
-	flags, out := len(out), AppendDelivery(out, u)
+	flags, out := len(out), appendDelivery(out, u, u.Body)
 	out[flags] |= more
 	return out
 }

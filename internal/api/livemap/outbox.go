@@ -14,6 +14,7 @@ import (
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/picture"
 	"tidecast/internal/base/crew"
+	"tidecast/internal/base/distress"
 	"tidecast/internal/host/sleep"
 )
 
@@ -121,7 +122,7 @@ func (d draft) message(here fix) (message, error) {
 	if m.Parts[0].Body = r.Encode(); d.Kind != crew.Note {
 		m.Parts[0].Subject, m.Parts[0].Urgent = string(crew.SOS), true
 	} else {
-		m.Parts[0].Urgent = picture.SaysSOS(r.Text)
+		m.Parts[0].Urgent = distress.OfReport(r) == distress.Raise
 	}
 	return m, nil
 }
@@ -138,7 +139,7 @@ func (o *outbox) add(m message) error {
 			waiting++
 		}
 	}
-	if m.Kind == crew.Note && !picture.SaysSOS(m.Text) && waiting >= mostWaiting {
+	if m.Kind == crew.Note && distress.OfWords(m.Text) == distress.None && waiting >= mostWaiting {
 		return fmt.Errorf("%d messages are still waiting to leave this tablet", waiting)
 	}
 	for i := range m.Parts {

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"tidecast"
 	"tidecast/internal/base/crew"
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
 )
 
@@ -87,21 +87,19 @@ func (p *Picture) Answers(mark tidecast.Name) (all []*Word) {
 
 // BearsOnCalls is false for an update that cannot raise, mark or end one.
 func (r Reading) BearsOnCalls() bool {
-	return packet.Label{Subject: r.Subject}.BearsOnCalls(nil) || r.Removes && isBridges(r.Subject) ||
+	return packet.BearsOnCalls(r.Subject) || r.Removes && isBridges(r.Subject) ||
 		slices.ContainsFunc(r.Words, func(w *Word) bool { return w.Kind >= Breach && w.Kind <= Deletion || w.IsSOS() })
 }
 
-var sosInWords = regexp.MustCompile(`(?i)^\s*(SOS|Mayday)\b`)
-
-// SaysSOS reports words that call for help. What a person types is then sent as urgent, whether or not that was asked for.
-func SaysSOS(words string) bool { return sosInWords.MatchString(words) }
-
 // IsSOS is true of a message that calls for help, with a button or in words.
 func (w *Word) IsSOS() bool {
-	if w.Kind != Message || w.Sender == "" && (w.Event == nil || !w.Urgent) || !w.Urgent && !packet.MayConcernACall(w.Body) {
+	switch {
+	case w.Kind != Message || w.Sender == "" && (w.Event == nil || !w.Urgent):
 		return false
+	case w.Event != nil:
+		return distress.OfEvent(w.Event) == distress.Raise
 	}
-	return w.Call != "" && !w.AllClear && (w.Event == nil || !w.Event.IsBreach()) || w.Call == "" && SaysSOS(w.SOSWords())
+	return distress.Of(w.Body) == distress.Raise
 }
 
 // SOSWords are the caller's own.

@@ -6,6 +6,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/base/crew"
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
 )
 
@@ -27,7 +28,7 @@ func FuzzThePostMarksEveryRoutineReportThatIsACall(f *testing.F) {
 	f.Fuzz(func(t *testing.T, subject string, body []byte) {
 		u := tidecast.Update{Sender: "Boat", Body: body}
 		u.Subject = subject
-		if r := Read(u); slices.ContainsFunc(r.Words, (*Word).IsSOS) && (!r.BearsOnCalls() || !(packet.Label{Sender: "Boat"}).BearsOnCalls(body)) {
+		if r := Read(u); slices.ContainsFunc(r.Words, (*Word).IsSOS) && (!r.BearsOnCalls() || !distress.Concerns(packet.Label{Sender: "Boat"}, body)) {
 			t.Errorf("%q is a call that the post would not list", body)
 		}
 	})

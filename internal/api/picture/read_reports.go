@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/base/cot"
 	"tidecast/internal/base/crew"
+	"tidecast/internal/base/distress"
 )
 
 func (r *Reading) readReport() {
@@ -68,7 +69,7 @@ func (r *Reading) readCrewsEvent(e *cot.Event) {
 	if kind != 0 {
 		r.addEvent(kind, uid, e)
 	}
-	isRepeat := isBridges(crew.OwnSubject(r.Subject)) // cot-out sends only an alarm's first as urgent
+	isRepeat := distress.MayRepeat(crew.OwnSubject(r.Subject))
 	if r.Urgent || e.IsChat() || kind == Alarm && !isRepeat {
 		w := r.addEvent(Message, message, e)
 		if w.ID = ID(r.Update); message != MessageUID(r.Update) {
@@ -121,7 +122,7 @@ func (r *Reading) readCrewsContent() {
 			note.UID = PhotoUID(r.Sender, note.Photo)
 		}
 	}
-	if r.Urgent || !isDrawn && (r.Subject == "" || sosInWords.Match(r.Body)) {
+	if r.Urgent || !isDrawn && (r.Subject == "" || distress.Of(r.Body) == distress.Raise) {
 		r.addWhole(Message, MessageUID(r.Update))
 	}
 	r.IsPlain = !r.Urgent && !isDrawn && r.Subject != ""

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/glance"
 	"tidecast/internal/protocol/ledger/lineage"
@@ -72,7 +73,7 @@ func (l *replica) sift(progress *Progress, limit int, into []Update) ([]Update, 
 		return into, err
 	}
 	last := all[len(all)-1].Cursor.Seq
-	mayBeEnd := func(u Update) bool { return u.Label.Subject != "" || u.Label.BearsOnCalls(u.Body) }
+	mayBeEnd := func(u Update) bool { return u.Label.Subject != "" || distress.Concerns(u.Label, u.Body) }
 	for _, update := range slices.DeleteFunc(all, func(u Update) bool { return !u.Urgent && (!walk.WithEnds || !mayBeEnd(u)) }) {
 		l.history.urgent.Gave(walk, update.Cursor.Seq)
 		into = append(into, update)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/table"
 )
@@ -96,7 +97,7 @@ func (d *Desk) isEnd(r packet.Record) bool {
 		return false
 	}
 	label, body, _ := r.CutLabel()
-	return label.BearsOnCalls(body) || !r.Superseded && label.Subject != "" && d.Subjects.MayBeUrgent(label.Subject)
+	return distress.Concerns(label, body) || !r.Superseded && label.Subject != "" && d.Subjects.MayBeUrgent(label.Subject)
 }
 
 // HasUrgent reports that an urgent update waits for admission.

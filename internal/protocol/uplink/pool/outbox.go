@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/uplink/try"
 )
@@ -49,6 +50,10 @@ type outbox struct {
 // Send queues a copy of a report. done hears once that is synced, or why it was refused, perhaps before Send returns.
 func (p *Pool) Send(now time.Duration, report Report, done func(Entry, error)) {
 	head := try.Head{Urgent: report.Urgent, Subject: report.Subject, Sent: report.Sent, First: report.Key == "" || report.New}
+	kind := distress.Of(report.Body)
+	if kind != distress.None && !distress.MayRepeat(report.Subject) && len(report.Body) <= try.MaxUrgent {
+		head.Urgent = true
+	}
 	if err := head.Check(p.Identity.Name, len(report.Body)); err != nil {
 		done(Entry{}, err)
 		return
@@ -68,7 +73,7 @@ func (p *Pool) Send(now time.Duration, report Report, done func(Entry, error)) {
 	} else if known != nil { // the lost try may be anywhere in the stream
 		head.First = false
 	}
-	if err := p.makeOwnRoom(now, &head, len(report.Body)); err != nil {
+	if err := p.makeOwnRoom(now, &head, kind, len(report.Body)); err != nil {
 		done(Entry{}, err)
 		return
 	}
@@ -183,8 +188,8 @@ func (p *Pool) dropOlderValues(now time.Duration, givesWay func(old, later *item
 	return latest
 }
 
-// makeOwnRoom lets routine reports give way to later ones on their subjects, even under bare keys.
-func (p *Pool) makeOwnRoom(now time.Duration, head *try.Head, size int) error {
+// makeOwnRoom lets routine reports give way to later ones on their subjects, even under bare keys. A call for help has room beyond the limit.
+func (p *Pool) makeOwnRoom(now time.Duration, head *try.Head, kind distress.Kind, size int) error {
 	values, other := &p.own.lanes[try.Values], &p.own.lanes[try.Notes]
 	if head.Urgent {
 		values, other = &p.own.lanes[try.Calls], &p.own.lanes[try.Pictures]
@@ -198,7 +203,7 @@ func (p *Pool) makeOwnRoom(now time.Duration, head *try.Head, size int) error {
 			return nil
 		}
 	}
-	if !fits(1) {
+	if !fits(1) && (kind == distress.None || !fits(2)) {
 		return fmt.Errorf("%w: %d reports of %d bytes in all wait for the post, and it holds %d, or %d bytes",
 			ErrFull, len(values.items)+len(other.items), values.bytes+other.bytes, MaxWaiting, MaxWaitingBytes)
 	}

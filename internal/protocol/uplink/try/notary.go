@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/site"
 )
 
@@ -73,6 +74,7 @@ func (n *Notary) Sign(head Head, body []byte) *Try {
 
 // finish names a try, and returns what its author signs.
 func (n *Notary) finish(t *Try) (statement []byte) {
+	t.Call = distress.Of(t.Body)
 	hash := sha256.New()
 	hash.Write(t.Author.SignKey)
 	hash.Write(protowire.AppendBytes(nil, t.head))

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 )
@@ -70,6 +71,8 @@ type Try struct {
 	Hash   Hash
 	// Publisher is the same for all tries of a report. The report is its only update.
 	Publisher packet.Publisher
+	// Call is what the body does to a call for help.
+	Call distress.Kind
 
 	head, signature []byte
 	oldPieces       []byte // see upgrade.go
