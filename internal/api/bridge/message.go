@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"tidecast"
@@ -35,6 +36,8 @@ type Message struct {
 	After  uint64 `json:"after,omitzero"`
 	Placed bool   `json:"placed,omitzero"` // After is known, even if it is zero
 	Key    uint64 `json:"key,omitzero"`
+	// File is the name under which one that is too long for an update is put as a file. It is never offered.
+	File string `json:"file,omitzero"`
 	// Delivery is how a broker that keeps the message too has named it.
 	Delivery Delivery `json:"delivery,omitzero"`
 	// Link is the fourth release's mark.
@@ -124,6 +127,12 @@ func (m *Message) Update() []byte {
 	}
 	return update
 }
+
+// Name is the same in every run, and no other message has it.
+func (m *Message) Name() string { return fmt.Sprint(m.spool.Name, "-", m.ID) }
+
+// Size is that of its body, wherever that is.
+func (m *Message) Size() int { return m.size }
 
 func (m *Message) IsOffered() bool { return m.Offer.Counter > 0 }
 

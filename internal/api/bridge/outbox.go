@@ -113,7 +113,9 @@ func (o *Outbox) AddLocked(m *Message) {
 	}
 	s := o.current
 	m.spool, m.ID, m.Arrived, m.size = s, s.lastID+1, time.Now(), len(m.Body)
-	o.OnAdd(m)
+	if o.OnAdd(m); m.File != "" {
+		s.format = formatWithFiles
+	}
 	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
 	if o.WritesAhead {
 		o.unwritten = append(o.unwritten, m)

@@ -98,7 +98,7 @@ func (o *Outbox) readSpool(s *spool) ([]*Message, error) {
 	site := o.facts.Site
 	o.mu.Unlock()
 	switch path := o.PathOf(s.Name); {
-	case s.facts.Format > spoolFormat:
+	case s.facts.Format > formatWithFiles:
 		o.foreign[s.Name] = true
 		o.Notice(path + " was written by a later release, and waits for that")
 	case s.facts.Site != "" && s.facts.Site != site:

@@ -44,6 +44,20 @@ func (o *Outbox) LastBefore(m *Message, counts func(*Message) bool) *Message {
 	return nil
 }
 
+// WithheldFirsts lists the withheld messages whose turn has come, and before which their subjects have no other. Like an offer, a file must first be saved.
+func (o *Outbox) WithheldFirsts() []*Message {
+	return slices.DeleteFunc(o.queue.withheldFirsts(), func(m *Message) bool { return m.File != "" && !m.released })
+}
+
+func (q *queue) withheldFirsts() (list []*Message) {
+	for _, s := range q.parked {
+		if s.offered == 0 && len(s.waiting) > 0 && s.waiting[0].Withheld {
+			list = append(list, s.waiting[0])
+		}
+	}
+	return list
+}
+
 // IsAdopted reports that a message which is being taken comes from another run's spool.
 func (o *Outbox) IsAdopted(m *Message) bool { return m.spool != o.current }
 

@@ -51,6 +51,11 @@ func (o *Outbox) Save() error {
 			}
 		}
 	}
+	for _, m := range o.queue.withheldFirsts() {
+		if m.File != "" && !m.released {
+			numbered[m] = m.Offer
+		}
+	}
 	o.mu.Unlock()
 
 	err := o.write()
@@ -123,7 +128,7 @@ func (o *Outbox) writeSpool(s *spool, withNew bool) error {
 			m.changed, written, copies = false, append(written, m), append(copies, *m)
 		}
 	}
-	facts, due := o.facts, len(written) > 0 || s.torn || s.Size > 0 && o.factsAreDue(s)
+	facts, due := o.factsOf(s), len(written) > 0 || s.torn || s.Size > 0 && o.factsAreDue(s)
 	s.changed = left
 	o.mu.Unlock()
 	if !due {
@@ -165,7 +170,13 @@ func (o *Outbox) writeSpool(s *spool, withNew bool) error {
 }
 
 // factsAreDue reports that a spool's facts must be saved though none of its messages has changed.
-func (o *Outbox) factsAreDue(s *spool) bool { return s.unsettled > 0 && s.facts != o.facts }
+func (o *Outbox) factsAreDue(s *spool) bool { return s.unsettled > 0 && s.facts != o.factsOf(s) }
+
+func (o *Outbox) factsOf(s *spool) spoolFacts {
+	facts := o.facts
+	facts.Format = max(facts.Format, s.facts.Format, s.format)
+	return facts
+}
 
 // Close is for when nothing else uses the outbox.
 func (o *Outbox) Close() error {

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// Format 2 had no stamps, marks of a repeat or bookmarks, and is read as it is.
-	spoolFormat   = 3
-	spoolSuffix   = ".spool"
-	damagedSuffix = ".damaged"
+	// Format 2 had no stamps, marks of a repeat or bookmarks, and is read as it is. Only a spool that has a file is of format 4.
+	spoolFormat, formatWithFiles = 3, 4
+	spoolSuffix                  = ".spool"
+	damagedSuffix                = ".damaged"
 	// spoolSize is the weight of messages after which a new spool is begun.
 	spoolSize = 8 << 20
 	// crampedSpoolSize takes its place on a disk that is nearly full, so that room comes back as the mesh accepts.
@@ -44,6 +44,7 @@ type spool struct {
 
 	// These belong to the outbox's lock.
 	facts     spoolFacts // as last saved
+	format    int        // the least that its messages need
 	changed   []*Message
 	unsettled int
 	lastID    uint64

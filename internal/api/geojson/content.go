@@ -18,7 +18,10 @@ import (
 // NotText stands for a photo or the like.
 const NotText = "It is a photo, or some other file that the map cannot show."
 
-const cleared = "This topic has been cleared."
+const (
+	cleared   = "This topic has been cleared."
+	mayRepeat = "THIS MAY BE AN OLD MESSAGE, SENT AGAIN."
+)
 
 // Content is what an update has to draw.
 type Content struct {
@@ -35,7 +38,9 @@ type Content struct {
 type Envelope struct {
 	// Arrived is when the bridge read it, if later ones may have gone ahead by another bridge.
 	Arrived time.Time
-	topic   string
+	// MayRepeat says that it may have been published before. Its words, or each of its features, then say so too.
+	MayRepeat bool
+	topic     string
 	// IsCollection says that the message lists all of its topic's features.
 	IsCollection bool
 }
@@ -98,8 +103,32 @@ func Read(text string) (c Content, drawn bool) {
 		return c, false
 	}
 	c.Envelope, stamps.topic = &stamps, topic
-	if c.Features, stamps.IsCollection, ok = members(payload); ok {
-		return c, true
+	if drawn = c.readPayload(topic, payload); stamps.MayRepeat {
+		c.warn(mayRepeat)
+	}
+	return c, drawn
+}
+
+func (c *Content) warn(warning string) {
+	if c.Words != "" {
+		c.Words = warning + " " + c.Words
+	}
+	for i, raw := range c.Features {
+		feature, properties := open(raw)
+		if properties == nil {
+			properties = Object{}
+		}
+		if feature != nil {
+			properties["WARNING"], _ = json.Marshal(warning)    // text always encodes
+			feature["properties"], _ = json.Marshal(properties) // they were read from JSON
+			c.Features[i], _ = json.Marshal(feature)
+		}
+	}
+}
+
+func (c *Content) readPayload(topic, payload string) (drawn bool) {
+	if c.Features, c.Envelope.IsCollection, drawn = members(payload); drawn {
+		return true
 	}
 	c.Words = topic + ": " + cmp.Or(payload, cleared)
 	var reading Object
@@ -109,13 +138,13 @@ func Read(text string) (c Content, drawn bool) {
 	lat, lon := degrees(reading.first("lat", "latitude")), degrees(reading.first("lon", "lng", "longitude"))
 	if lat == nil || lon == nil {
 		c.Unplaced = topic
-		return c, false
+		return false
 	}
 	if reading.first("name") == nil {
 		reading["name"], _ = json.Marshal(topic) // text always encodes
 	}
 	c.Features = NewFeature(topic, reading, GeometryOf("Point", []any{lon, lat}))
-	return c, true
+	return true
 }
 
 // openEnvelope returns the text of a message from the MQTT bridge. Other objects with a topic are not taken for one.
@@ -128,12 +157,17 @@ func openEnvelope(text string, stamps *Envelope) (topic, payload string, ok bool
 	delete(message, "ahead")                                // a mark that one bridge leaves for another
 	_ = json.Unmarshal(message["arrived"], &stamps.Arrived) // most have none
 	delete(message, "arrived")
+	stamps.MayRepeat = string(message["may_repeat"]) == "true"
 	delete(message, "may_repeat")
 	var raw []byte
 	switch rest := text[decoder.InputOffset():]; {
 	case message["json"] != nil:
 		return topic, string(message["json"]), true
+	case message["too_long"] != nil && json.Unmarshal(message["file"], &payload) == nil:
+		return topic, "A long message has come as the file " + payload + ".", true
 	case len(message) != 2:
+	case message["too_long"] != nil:
+		return topic, "Its latest message is too long for the state, and comes in the stream.", true
 	case message["bytes"] != nil:
 		return topic, cmp.Or(strings.TrimPrefix(rest, "\n"), NotText), true
 	case json.Unmarshal(message["text"], &payload) == nil:

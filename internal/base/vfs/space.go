@@ -14,11 +14,11 @@ func Space(path string) (free, size int64) {
 	if unix.Statfs(path, &disk) != nil {
 		return 0, 0
 	}
-	return spaceOf(&disk)
+	return spaceOf(&disk, func() bool { return refusesAFile(path) })
 }
 
-func spaceOf(disk *unix.Statfs_t) (free, size int64) {
-	if disk.Files > 0 && disk.Ffree == 0 { // it can take no more files, whatever bytes it has
+func spaceOf(disk *unix.Statfs_t, refusesAFile func() bool) (free, size int64) {
+	if disk.Files > 0 && disk.Ffree == 0 && refusesAFile() { // one that makes its files on demand never counts any as free
 		disk.Bavail = 0
 	}
 	return int64(disk.Bavail) * blockSize(disk), int64(disk.Blocks) * blockSize(disk)

@@ -37,9 +37,7 @@ func TestAMessageThatIsTooLongForAnUpdateIsPutAsAFileThoughTheBridgeIsKilled(t *
 	photo, video := strings.Repeat("x", tidecast.MaxUpdate-1), strings.Repeat("x", 17<<20)
 	back := s.without(1)
 	s.broker.sendLines("cameras/weir", photo+"\n")
-	camera := exec.CommandContext(t.Context(), "mosquitto_pub", "-h", "127.0.0.1", "-p", portOf(s.broker.address), "-q", "1", "-t", "cameras/mill", "-s")
-	camera.Stdin = strings.NewReader(video) // to read it as a line would take mosquitto_pub most of a minute on a busy machine
-	launch(t, camera)
+	s.sendWhole("cameras/mill", video)
 	if saved, err := os.ReadFile(bridge.await(`left out a message of 17825792 bytes on "cameras/mill".*saved as (\S+)`)); string(saved) != video {
 		t.Errorf("a video was saved as %d bytes: %v", len(saved), err)
 	}
@@ -49,28 +47,50 @@ func TestAMessageThatIsTooLongForAnUpdateIsPutAsAFileThoughTheBridgeIsKilled(t *
 	s.expectOnce("g/1", 0)
 	eventually(t, "the folder to be tidy", func() bool {
 		drafts, _ := filepath.Glob(filepath.Join(s.state, "*.draft"))
-		files, _ := filepath.Glob(filepath.Join(s.state, "*.put"))
-		return len(drafts)+len(files) == 0
+		return len(drafts) == 0
 	})
 }
 
-func TestALongMessageStaysWithTheBrokerWhileTheFolderHasNoRoom(t *testing.T) {
+func TestALongMessageIsPutAndHoldsUpNoOtherTopicThoughTheFolderHasNoRoom(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
 	s := startMQTTSite(t)
 	run(t, "mount", "-t", "tmpfs", "-o", "size=24m", "none", s.state)
 	t.Cleanup(func() { _ = syscall.Unmount(s.state, syscall.MNT_DETACH) })
-	bridge, filler, photo := s.with("--topic #"), filepath.Join(s.state, "filler"), strings.Repeat("x", 2<<20)
-	if err := os.WriteFile(filler, make([]byte, 16<<20), 0o600); err != nil {
+	bridge, photo := s.with("--topic #"), strings.Repeat("x", 9<<20)
+	if err := os.WriteFile(filepath.Join(s.state, "filler"), make([]byte, 16<<20), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	s.broker.sendLines("camera", photo+"\n")
-	bridge.await("no room")
-	bridge.stop(syscall.SIGTERM)
+	back := s.without(1)
+	s.sendWhole("camera", photo)
+	bridge.await("cannot write")
+	bridge.stop(syscall.SIGKILL) // so only the broker has it
 	bridge = bridge.again()
-	bridge.await("no room")
-	if err := os.Remove(filler); err != nil {
-		t.Fatal(err)
-	}
+	back()
 	s.expectFile(bridge, "camera", photo)
+	s.expectOnce("g/1", 0)
+}
+
+func TestTheStateNeverKeepsAValueThatALongMessageHasFollowed(t *testing.T) {
+	begin(t)
+	s := startMQTTSite(t)
+	s.with("--topic #")
+	for size, want := range map[int]string{40_000: `"too_long":true}`, 1 << 20: `"too_long":true,"file":"`} {
+		topic := fmt.Sprint("maps/", size)
+		s.sendWhole(topic, "short")
+		s.sendWhole(topic, strings.Repeat("x", size))
+		eventually(t, "a pointer in the state", func() bool {
+			state, _ := client.New(s.far, "").State(t.Context(), "mqtt/"+topic)
+			return len(state.Values) == 1 && strings.Contains(string(state.Values[0].Body), want)
+		})
+	}
+}
+
+// sendWhole gives no line, which would take mosquitto_pub most of a minute to read on a busy machine.
+func (s mqttSite) sendWhole(topic, payload string) {
+	sender := exec.CommandContext(s.t.Context(), "mosquitto_pub", "-h", "127.0.0.1", "-p", portOf(s.broker.address), "-q", "1", "-t", topic, "-s")
+	sender.Stdin = strings.NewReader(payload)
+	if printed, err := sender.CombinedOutput(); err != nil {
+		s.t.Fatalf("%v: %s", err, printed)
+	}
 }

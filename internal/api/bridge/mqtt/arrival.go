@@ -20,9 +20,11 @@ type arrival struct {
 	retained bool // it comes because the subscription is new
 	packetID uint16
 	ids      []int  // of the subscriptions for which it comes
-	payload  []byte // nil if it is too long for an update
+	payload  []byte // nil if it is too long for a file
 	size     int    // of the payload
 	hash     uint64 // of the topic and the payload
+	// isFile says that it is too long for an update.
+	isFile bool
 	// draft names the file that has a payload which is too long, if there was room.
 	draft string
 	// isUnprompted says that it came while no confirmation was on its way, and so had not been waiting for one.
@@ -31,8 +33,8 @@ type arrival struct {
 
 var errMalformed = errors.New("it sent a malformed message")
 
-// readArrival gives keep any payload that is too long for an update, to read as much of as it likes.
-func readArrival(input *bufio.Reader, keep func(payload io.Reader, size int) (draft string, _ error)) (*arrival, error) {
+// readArrival gives keep any payload that is too long for a file, to read as much of as it likes.
+func readArrival(input *bufio.Reader, keep func(payload io.Reader, size int) (draft string)) (*arrival, error) {
 	flags, _ := input.ReadByte() // the caller has seen it
 	length, err := binary.ReadUvarint(input)
 	if err != nil {
@@ -44,14 +46,13 @@ func readArrival(input *bufio.Reader, keep func(payload io.Reader, size int) (dr
 	}
 	a.readProperties(r)
 	hash := xxhash.New()
-	if a.size = r.left; fitsAnUpdate(a.topic, a.size) {
+	if a.size, a.isFile = r.left, !fitsAnUpdate(a.topic, r.left); a.size <= largestFile {
 		a.payload = r.take(a.size)
 		_, _ = hash.Write(a.payload) // it cannot fail
 	} else if r.err == nil {
 		rest := &io.LimitedReader{R: input, N: int64(a.size)}
-		if a.draft, r.err = keep(io.TeeReader(rest, hash), a.size); r.err == nil {
-			_, r.err = io.CopyN(hash, rest, rest.N)
-		}
+		a.draft = keep(io.TeeReader(rest, hash), a.size)
+		_, r.err = io.CopyN(hash, rest, rest.N)
 	}
 	a.hash = xxhash.Sum64String(a.topic) ^ hash.Sum64()<<1
 	return a, r.err

@@ -13,6 +13,7 @@ type modelReading struct {
 	topic  string
 	qos    byte
 	hash   uint64
+	isFile bool
 }
 
 type modelCopy struct {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +13,7 @@ import (
 )
 
 const (
-	// readAhead is how many packets may wait for the reader. Each may take a megabyte.
+	// readAhead is how many packets may wait for the reader. Each may take a megabyte, and the last a file's size.
 	readAhead = 64
 	// lookGap is how often a reader with nothing to do looks at the time.
 	lookGap = 100 * time.Millisecond
@@ -100,7 +99,7 @@ func (r *run) serve(ctx context.Context) (err error) {
 		}
 		context.AfterFunc(open, func() { _ = link.Close() })
 		l := line{link, make(chan any, readAhead)}
-		link.keep, lines[q] = func(payload io.Reader, size int) (string, error) { return r.draftLarge(ctx, payload, size) }, l
+		link.keep, lines[q] = r.draftHuge, l
 		readers.Go(func() { l.readAll(open, r.wake) })
 		if err := r.connected(q, &link.requester, link.isLocal); err != nil {
 			return err
@@ -146,6 +145,9 @@ func (l line) readAll(ctx context.Context, wake chan struct{}) {
 		case l.input <- packet:
 		case <-ctx.Done():
 			return
+		}
+		for a, ok := packet.(*arrival); ok && a.isFile && len(l.input) > 0 && sleep.For(ctx, bridge.SaveGap); {
+			sleep.Wake(wake)
 		}
 	}
 }

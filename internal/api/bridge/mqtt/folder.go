@@ -21,7 +21,8 @@ const (
 
 // newReader takes up what earlier runs have left. It waits a little for a spool that cannot be read.
 func newReader(ctx context.Context, b *bridge.Bridge, o Options, s session) *reader {
-	r := &reader{Outbox: b.NewOutbox(slices.Concat(s.Groups, ownerlessGroups(b))...), Options: o, session: s, group: s.Groups[0], byName: map[string]*queue{}}
+	r := &reader{Outbox: b.NewOutbox(slices.Concat(s.Groups, ownerlessGroups(b))...), Options: o, session: s, group: s.Groups[0], byName: map[string]*queue{}, endsTooLong: map[string]bool{}}
+	r.Withholds, r.SendWithheld = r.isLarge, r.keepSendingLarge
 	_ = r.Learn(bridge.Survey{Site: s.Site}) // it has no other site yet
 	var saved []*bridge.Message
 	for tries, whole := 0, false; !whole && tries <= bridge.ReadTries && (tries == 0 || sleep.For(ctx, bridge.RetryGap)); tries++ {
@@ -43,6 +44,7 @@ func newReader(ctx context.Context, b *bridge.Bridge, o Options, s session) *rea
 		}
 	}
 	r.AfterWrite = r.noteWrite
+	r.convertFiles()
 	return r
 }
 

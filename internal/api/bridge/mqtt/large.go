@@ -1,112 +1,163 @@
 package mqtt
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
 
+	"golang.org/x/sync/semaphore"
+
+	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
 	"tidecast/internal/host/sleep"
 )
 
-// A message that is too long for an update is saved in the folder, under a name that a repeat would have too, and then put as a file.
-// One that is longer than largestFile stays there, since every tablet would have to store it.
+// A large message has a record in the outbox like any other, and so its turn, its marks and its confirmation. It is withheld there
+// until all before it on its topic are accepted. One that is too long for an update is then put as a file. And since the state
+// takes neither kind, a pointer replaces the topic's earlier value.
+
 const (
-	draftSuffix, fileSuffix, keptSuffix = ".draft", ".put", ".large"
-	largestFile                         = 16 << 20
+	// markRoom is what an envelope's marks can add to it.
+	markRoom = 64
+	// mostLarge are dealt with at once.
+	mostLarge = 16
 )
 
-// draftLarge writes a payload as it comes. It gives no name for one that is past the limit, if the folder cannot take it.
-func (r *reader) draftLarge(ctx context.Context, payload io.Reader, size int) (draft string, _ error) {
-	for !r.DiskHasRoom(int64(size)) {
-		if size > largestFile || !sleep.For(ctx, bridge.RetryGap) {
-			return "", ctx.Err()
-		}
-		r.Say(bridge.NoRoom + ": leaving the rest with the broker")
-	}
-	draft = r.group + "-" + rand.Text()[:10] + draftSuffix
-	file, err := r.Disk.Open(draft, true)
-	if err == nil {
-		_, err = io.CopyN(io.NewOffsetWriter(file, 0), payload, int64(size))
-		err = errors.Join(err, file.Sync(), file.Close())
-	}
-	if err != nil {
-		if _ = r.Disk.Remove(draft); size > largestFile { // or else removeDrafts does
-			return "", nil
-		}
-		return "", fmt.Errorf("cannot save its message of %d bytes: %w", size, err)
-	}
-	return draft, nil
+// largePost is what a large message needs of the post.
+type largePost interface {
+	PutFile(context.Context, client.Upload) (tidecast.File, error)
+	State(ctx context.Context, prefix string) (tidecast.State, error)
+	Publish(context.Context, tidecast.Stream) error
 }
 
-// setAside is for a copy that is too long for an update. After an error it must not be confirmed.
-func (r *reader) setAside(a *arrival, counts bool) (err error) {
-	const tooLong = "left out a message of %d bytes on %.100q: the most is %d"
-	name := fmt.Sprintf("%.150s-%016x", url.PathEscape(strings.ReplaceAll(a.topic, "/", ".")), a.hash)
-	keepAs := func(suffix string) bool {
-		name = r.group + "-" + name + suffix
-		err = errors.Join(r.Disk.Rename(a.draft, name), r.Disk.SyncDir())
-		return err == nil
-	}
-	switch {
-	case !counts && a.draft != "":
-		_ = r.Disk.Remove(a.draft) // or else removeDrafts does
-	case !counts:
-	case a.draft == "":
-		r.Count(1, tooLong+", and the folder has no room to save it", a.size, a.topic, largestFile)
-	case a.size <= largestFile:
-		keepAs(fileSuffix)
-	case keepAs(keptSuffix):
-		r.Notice(fmt.Sprintf(tooLong+". It is saved as %s", a.size, a.topic, largestFile, r.PathOf(name)))
-	}
-	return err
+type postClient struct{ *client.Client }
+
+func (p postClient) PutFile(ctx context.Context, u client.Upload) (tidecast.File, error) {
+	return client.Nodes{p.Client}.PutFile(ctx, u)
 }
 
-// filesEnding lists the session's that have a suffix.
-func (r *reader) filesEnding(suffix string) []string {
-	names, _ := r.Disk.List() // the outbox tells of a failure
-	return keeping(names, func(name string) bool { return strings.HasPrefix(name, r.group+"-") && strings.HasSuffix(name, suffix) })
+func fileName(a *arrival) string {
+	return fmt.Sprintf("%.150s-%016x", url.PathEscape(strings.ReplaceAll(a.topic, "/", ".")), a.hash)
 }
 
-// removeDrafts is for when no connection is open.
-func (r *reader) removeDrafts() {
-	for _, name := range r.filesEnding(draftSuffix) {
-		_ = r.Disk.Remove(name) // it is tried again at the next connection
+// isLarge hears of each topic's messages in their order. One pointer serves a run of updates, which so need not wait for each other.
+func (r *reader) isLarge(m *bridge.Message) bool {
+	followsAnother := r.endsTooLong[m.Subject]
+	if delete(r.endsTooLong, m.Subject); m.Size() > tidecast.MaxValue && !m.IsOutdated && !m.IsOffered() {
+		r.endsTooLong[m.Subject] = true
 	}
+	return m.File != "" || m.Size()+markRoom > tidecast.MaxValue && !followsAnother && !m.IsOffered()
 }
 
-// keepPutting runs until ctx ends.
-func (r *reader) keepPutting(ctx context.Context) {
-	for sleep.For(ctx, bridge.SurveyGap) {
-		for _, saved := range r.filesEnding(fileSuffix) {
-			name := strings.TrimSuffix(strings.TrimPrefix(saved, r.group+"-"), fileSuffix)
-			if err := r.put(ctx, saved, name); err == nil {
-				r.Notice("a message was too long for an update, and has been put as the file " + name)
-			} else if ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) {
-				r.Say("cannot put %s: %v; retrying", r.PathOf(saved), err)
-				sleep.For(ctx, longestRetryGap)
+// keepSendingLarge runs until ctx ends. Urgent files and routine ones each go one at a time, and neither holds up a pointer.
+func (r *reader) keepSendingLarge(ctx context.Context, node *client.Client) {
+	type line struct{ isFile, isUrgent bool }
+	places := map[line]*semaphore.Weighted{{true, true}: semaphore.NewWeighted(1), {true, false}: semaphore.NewWeighted(1),
+		{false, true}: semaphore.NewWeighted(mostLarge), {false, false}: semaphore.NewWeighted(mostLarge)}
+	var begun sync.Map
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for sleep.For(ctx, lookGap) {
+		r.Lock()
+		for _, m := range r.WithheldFirsts() {
+			place := places[line{m.File != "", m.Urgent}]
+			if _, isBegun := begun.Load(m); isBegun || !place.TryAcquire(1) {
+				continue
 			}
+			begun.Store(m, true)
+			senders.Go(func() {
+				defer place.Release(1)
+				defer begun.Delete(m)
+				if err := r.sendLarge(ctx, postClient{node}, m); err != nil && ctx.Err() == nil {
+					r.Say("cannot publish a long message on %.100q, and later ones on that topic wait for it: %v; retrying", m.Subject, err)
+					sleep.For(ctx, longestRetryGap)
+				}
+			})
 		}
+		r.Unlock()
 	}
 }
 
-func (r *reader) put(ctx context.Context, saved, name string) error {
-	file, err := r.Disk.Open(saved, false)
+// sendLarge may be cut short anywhere, and run again.
+func (r *reader) sendLarge(ctx context.Context, post largePost, m *bridge.Message) (err error) {
+	var file tidecast.File
+	if m.File != "" {
+		if file, err = r.put(ctx, post, m); err != nil {
+			return err
+		}
+	}
+	if err := r.point(ctx, post, m, file); err != nil {
+		return err
+	}
+	r.Lock()
+	defer r.Unlock()
+	if m.Withheld = false; m.File != "" {
+		r.DropWithheld(m)
+	}
+	r.LookAgain()
+	return nil
+}
+
+// put gives no file for a message that the disk has lost, of which the outbox has told.
+func (r *reader) put(ctx context.Context, post largePost, m *bridge.Message) (tidecast.File, error) {
+	body, isLost := r.BodyOf(m)
+	if isLost {
+		return tidecast.File{}, nil
+	} else if body == nil {
+		return tidecast.File{}, bridge.ErrDamaged
+	}
+	_, payload, _ := bytes.Cut(body, []byte("\n"))
+	file, err := post.PutFile(ctx, client.Upload{Name: m.File, Key: m.Name(), Content: bytes.NewReader(payload), Size: int64(len(payload))})
+	if err == nil {
+		r.Notice("a message was too long for an update, and has been put as the file " + m.File)
+	}
+	return file, err
+}
+
+// point publishes a pointer if the state would otherwise keep an earlier value. A file has no marks and sounds nowhere, so its pointer does that.
+func (r *reader) point(ctx context.Context, post largePost, m *bridge.Message, file tidecast.File) error {
+	r.Lock()
+	mayRepeat, isOutdated, lastAccepted := m.MayRepeat, m.IsOutdated, r.lastAccepted
+	r.Unlock()
+	body, isFile := pointer(m.Subject, file.Name), file.Name != ""
+	label := labelOf(body)
+	if m.Subject == "" || label.Check(len(body)) != nil { // an earlier release's file, or a topic that the state cannot have
+		return nil
+	}
+	state, err := post.State(ctx, label.Subject)
+	if err == nil && state.Cursor.Seq < lastAccepted && sleep.For(ctx, bridge.RetryGap) {
+		state, err = post.State(ctx, label.Subject)
+	}
 	if err != nil {
 		return err
 	}
-	size, err := file.Size()
-	if err == nil {
-		_, err = r.Nodes().PutFile(ctx, client.Upload{Name: name, Key: name, Content: file, Size: size})
+	isDue := (state.Partial || state.Cursor.Seq < lastAccepted) && !isOutdated || isFile && (m.Urgent || mayRepeat)
+	if at := slices.IndexFunc(state.Values, func(u tidecast.Update) bool { return u.Subject == label.Subject }); at >= 0 {
+		held := state.Values[at]
+		isDone := isPointer(held.Body) && (isFile && held.Cursor.Seq > file.Cursor.Seq || !isFile && bytes.Equal(held.Body, body))
+		isDue = !isDone && (isDue || !isOutdated)
 	}
-	if _ = file.Close(); err != nil { // nothing was written
-		return err
+	if !isDue {
+		return nil
+	} else if isOutdated {
+		label = tidecast.Label{}
 	}
-	return r.Disk.Remove(saved)
+	if isFile && mayRepeat {
+		body = bridge.WithField(body, bridge.RepeatField)
+	}
+	bodies := make(chan []byte, 1)
+	bodies <- body
+	close(bodies)
+	return post.Publish(ctx, tidecast.Stream{
+		Publisher: tidecast.Publisher{Name: rand.Text(), New: true, Urgent: isFile && m.Urgent, MayLoseLabel: true},
+		Bodies:    bodies,
+		Label:     func([]byte) (tidecast.Label, error) { return label, nil },
+		Report:    r.TellOfLostLabel,
+	})
 }

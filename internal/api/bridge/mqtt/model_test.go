@@ -29,12 +29,12 @@ var (
 )
 
 func (m *modelCopy) arrival() *arrival {
-	return &arrival{topic: m.topic, qos: m.qos, again: m.wasSent, packetID: m.packetID, ids: m.ids, payload: strconv.AppendInt(nil, int64(m.number), 10), hash: m.hash}
+	return &arrival{topic: m.topic, qos: m.qos, again: m.wasSent, packetID: m.packetID, ids: m.ids, payload: strconv.AppendInt(nil, int64(m.number), 10), hash: m.hash, isFile: m.isFile}
 }
 
 // faults are those that a story may have, beside kills, power cuts at the bridge, broken connections and clean restarts of the broker.
 type faults struct {
-	changes, rollbacks, reusedIDs, failingDisk, readOnlyDisk, lostFolders bool
+	files, changes, rollbacks, reusedIDs, failingDisk, readOnlyDisk, lostFolders bool
 	// earlyBreaks lets a connection end before the broker has sent again all that it had.
 	earlyBreaks bool
 }
@@ -162,6 +162,7 @@ func (s *story) sense() {
 	if s.chance(8) {
 		r.hash = s.random.Uint64()
 	}
+	r.isFile = s.files && r.hash%3 == 0
 	s.publish(r)
 }
 
@@ -223,6 +224,7 @@ func (s *story) work() {
 	case choice < 9:
 		_ = s.reader.Save() // some stories have it fail
 	default:
+		s.sendLarge()
 		for kind := range uint8(2) {
 			for range s.random.IntN(20) {
 				s.streams.Offer(kind)
@@ -357,6 +359,9 @@ func TestNoReadingIsLostAndAnyRepeatIsMarked(t *testing.T) {
 		isExact, mayBeUnmarked bool
 	}{
 		"kills and restarts":                         {isExact: true},
+		"files, kills and restarts":                  {faults: faults{files: true}, isExact: true},
+		"files, and lost folders":                    {faults: faults{files: true, earlyBreaks: true, lostFolders: true}},
+		"files, and a failing disk":                  {faults: faults{files: true, earlyBreaks: true, failingDisk: true}},
 		"changes of topics":                          {faults: faults{changes: true}, isExact: true},
 		"breaks in a row":                            {faults: faults{changes: true, earlyBreaks: true}},
 		"reused packet ids":                          {faults: faults{changes: true, earlyBreaks: true, reusedIDs: true}},

@@ -96,9 +96,8 @@ func Run(ctx context.Context, b *bridge.Bridge, o Options) error {
 	r.lease = newLease(ctx, b, s, address, r.review)
 	r.review.begin()
 	r.restore()
-	defer bridge.InBackground(ctx, r.keepPutting)()
 	outbox := r.Outbox
-	outbox.OnAccept = func(*bridge.Message, tidecast.Cursor) { sleep.Wake(r.wake) }
+	outbox.OnAccept = func(_ *bridge.Message, at tidecast.Cursor) { r.lastAccepted = at.Seq; sleep.Wake(r.wake) }
 	switch err = outbox.RunBeside(ctx, r.lease.renew, r.keepConnected); {
 	case errors.Is(err, errMayFollow): // so it has no session, and the next start must not find one
 	case err != nil || !o.EndsSession:
@@ -112,7 +111,7 @@ func Run(ctx context.Context, b *bridge.Bridge, o Options) error {
 	return errors.Join(err, b.Disk.Remove(r.file()), b.Disk.SyncDir())
 }
 
-func (r *run) holdsAny() bool { return r.Unaccepted()+len(r.filesEnding(fileSuffix)) > 0 }
+func (r *run) holdsAny() bool { return r.Unaccepted() > 0 }
 
 func awaitSession(ctx context.Context, b *bridge.Bridge, site string, address brokerAddress, o Options) (s session, lock io.Closer, err error) {
 	for told := false; ; told = true {

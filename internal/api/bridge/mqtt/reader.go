@@ -33,6 +33,9 @@ type reader struct {
 	// isWhole is false while a write that has failed may have left a bookmark standing.
 	isWhole atomic.Bool
 	unsavedFlag
+	// endsTooLong has the topics whose last message was too long for the state, and lastAccepted is the number of the last update. The outbox's lock guards both.
+	endsTooLong  map[string]bool
+	lastAccepted uint64
 	// brokerCounts says that another client has been allowed trial messages, and given rising packet ids.
 	brokerCounts bool
 	// lastReader is who has had the session since the last connection.
@@ -189,8 +192,8 @@ func (r *reader) take(q *queue, a *arrival) error {
 			return err
 		}
 	} else if counts {
-		m = &bridge.Message{Subject: a.topic, Body: envelope(a.topic, a.payload), Urgent: matchesAny(r.UrgentTopics, a.topic) || q.name == r.Name+urgentSuffix && !matchesAny(r.Topics, a.topic)}
-		m.MayRepeat = a.retained && q.isLost
+		m = messageOf(a)
+		m.Urgent, m.MayRepeat = matchesAny(r.UrgentTopics, a.topic) || q.name == r.Name+urgentSuffix && !matchesAny(r.Topics, a.topic), a.retained && q.isLost
 	}
 	if a.qos == 0 {
 		r.takeUnkept(m, cmp.Or(q.pausedAt, time.Now()))
@@ -198,6 +201,13 @@ func (r *reader) take(q *queue, a *arrival) error {
 		r.takeKept(q, a, m, isKnown)
 	}
 	return nil
+}
+
+func messageOf(a *arrival) *bridge.Message {
+	if a.isFile {
+		return &bridge.Message{Subject: a.topic, Body: rawEnvelope(a.topic, a.payload), File: fileName(a)}
+	}
+	return &bridge.Message{Subject: a.topic, Body: envelope(a.topic, a.payload)}
 }
 
 func (r *reader) takeKept(q *queue, a *arrival, m *bridge.Message, isKnown bool) {
@@ -237,7 +247,7 @@ func (r *reader) takeUnkept(m *bridge.Message, arrived time.Time) {
 		return
 	}
 	r.Say("%.100q is sent at QoS 0, which the broker does not keep while this bridge is away; send it at QoS 1", m.Subject)
-	if m.Stamped = !r.FollowsUnstamped(m.Subject); m.Stamped {
+	if m.Stamped = m.File == "" && !r.FollowsUnstamped(m.Subject); m.Stamped {
 		m.Body = bridge.WithArrival(m.Body, arrived)
 	}
 	r.Add(m)

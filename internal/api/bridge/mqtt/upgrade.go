@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -323,4 +324,31 @@ func oldTrailer(envelope []byte) int {
 		return len("}")
 	}
 	return 0
+}
+
+// oldFileSuffix ends the name under which an earlier release has kept a message that it had yet to put as a file.
+const oldFileSuffix = ".put"
+
+// convertFiles gives those their records, the oldest first. Their names do not tell their topics exactly, so they share one line.
+func (r *reader) convertFiles() {
+	savedAt := func(name string) (at time.Time) {
+		if info, err := os.Stat(r.PathOf(name)); err == nil {
+			at = info.ModTime()
+		}
+		return at
+	}
+	names := r.filesEnding(oldFileSuffix)
+	slices.SortStableFunc(names, func(a, b string) int { return savedAt(a).Compare(savedAt(b)) })
+	for _, saved := range names {
+		payload, err := vfs.ReadFile(r.Disk, saved, largestFile)
+		if err == nil {
+			r.Add(&bridge.Message{Body: rawEnvelope("", payload), File: strings.TrimSuffix(strings.TrimPrefix(saved, r.group+"-"), oldFileSuffix)})
+			err = r.Save()
+		}
+		if err != nil {
+			r.Say("cannot convert %s, which the next start tries again: %v", r.PathOf(saved), err)
+		} else {
+			_, _ = r.Disk.Remove(saved), r.Disk.SyncDir() // or else it is put again
+		}
+	}
 }

@@ -1,0 +1,98 @@
+package mqtt
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/client"
+)
+
+// modelFiles enters each file in the model post's log as the update that it would otherwise have been.
+type modelFiles struct {
+	*story
+	message  *bridge.Message
+	state    []tidecast.Update
+	pointers []string
+}
+
+func (p *modelFiles) PutFile(_ context.Context, u client.Upload) (tidecast.File, error) {
+	payload, err := io.ReadAll(io.NewSectionReader(u.Content, 0, u.Size))
+	update := envelope(p.message.Subject, payload)
+	if p.message.MayRepeat {
+		update = bridge.WithField(update, bridge.RepeatField)
+	}
+	if len(p.post.Series[u.Key]) == 0 {
+		err = p.post.Take(u.Key, 1, update)
+	}
+	return tidecast.File{Name: u.Name, Cursor: tidecast.Cursor{Seq: uint64(len(p.post.Log))}}, err
+}
+
+func (p *modelFiles) State(context.Context, string) (tidecast.State, error) {
+	return tidecast.State{Values: p.state}, nil
+}
+
+func (p *modelFiles) Publish(_ context.Context, stream tidecast.Stream) error {
+	body := <-stream.Bodies
+	label, err := stream.Label(body)
+	p.pointers = append(p.pointers, map[bool]string{true: "urgent "}[stream.Publisher.Urgent]+label.Subject+" "+string(body))
+	return err
+}
+
+func (s *story) sendLarge(state ...tidecast.Update) (pointers []string) {
+	for _, m := range s.reader.WithheldFirsts() {
+		if post := (&modelFiles{story: s, message: m, state: state}); m.Withheld && !s.isDead {
+			_ = s.reader.sendLarge(s.t.Context(), post, m) // the disk may fail, and it is tried again
+			pointers = append(pointers, post.pointers...)
+		}
+	}
+	return pointers
+}
+
+func TestALongMessageLeavesNoEarlierValueInTheStateAndKeepsItsMarks(t *testing.T) {
+	const topic, toUpdate, toFile = `{"topic":"g/rain",`, `"too_long":true}`, `"too_long":true,"file":"g.rain-0000000000000007"`
+	for name, c := range map[string]struct {
+		isFile, isUrgent, mayRepeat bool
+		held, want                  string
+	}{
+		"the first of its topic": {},
+		"the first file":         {isFile: true},
+		"after a value":          {held: `"text":"1"}`, want: "mqtt/g/rain " + topic + toUpdate},
+		"after a pointer":        {held: toUpdate},
+		"after a file":           {held: toFile + "}", want: "mqtt/g/rain " + topic + toUpdate},
+		"a file after a value":   {isFile: true, held: `"text":"1"}`, want: "mqtt/g/rain " + topic + toFile + "}"},
+		"an urgent file":         {isFile: true, isUrgent: true, want: "urgent mqtt/g/rain " + topic + toFile + "}"},
+		"a file that may repeat": {isFile: true, mayRepeat: true, want: "mqtt/g/rain " + topic + toFile + `,"may_repeat":true}`},
+	} {
+		s, _ := oneGauge(t, true)
+		m := messageOf(&arrival{topic: "g/rain", payload: []byte(strings.Repeat("x", 40_000)), hash: 7, isFile: c.isFile})
+		m.Urgent, m.MayRepeat = c.isUrgent, c.mayRepeat
+		s.reader.Add(m)
+		var state []tidecast.Update
+		if c.held != "" {
+			state = append(state, tidecast.Update{Label: tidecast.Label{Subject: "mqtt/g/rain"}, Body: []byte(topic + c.held)})
+		}
+		s.streams.SendAll()
+		pointers := s.sendLarge(state...)
+		if s.streams.SendAll(); strings.Join(pointers, "\n") != c.want || len(s.post.Log) != 4 || s.reader.Unaccepted() > 0 {
+			t.Errorf("%s: the pointers are %q, and %d of 4 messages came", name, pointers, len(s.post.Log))
+		}
+	}
+}
+
+func TestAFileThatAnEarlierReleaseHadYetToPutIsPut(t *testing.T) {
+	s, _ := oneGauge(t, true)
+	if err := s.reader.ReplaceFile(s.reader.group+"-cameras.weir-07"+oldFileSuffix, []byte("photo")); err != nil {
+		t.Fatal(err)
+	}
+	s.start()
+	s.start()
+	s.comeToRest()
+	if !slices.Equal(s.post.Log[3:], []string{`{"topic":"","text":"photo"}`}) || len(s.reader.filesEnding(oldFileSuffix)) > 0 {
+		t.Errorf("the post has %q, and the folder %q", s.post.Log, s.reader.filesEnding(oldFileSuffix))
+	}
+}
