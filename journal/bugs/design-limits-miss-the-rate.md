@@ -9,9 +9,7 @@ The design pages list more misses with no row: a tablet that catches up inside a
 
 At 89f110f the evidence was in design/governor.md, scheduler.md and history.md, "Limits"; e982acc5.
 
-The test shows one case: a tablet in a full cut loses its disk, and a minute later lacks 5.2 s of the cut, with a p99 of 5.1 s. Seed 2 passes. The miss was not traced, and the other cases have no test.
-
-It has no fix yet.
+The test has one case, a tablet in a full cut that loses its disk. That [is mended](emptied-relay-cannot-place-its-reader.md). The other cases have no test, and no fix yet.
 
 Two of 80 drawn returns show the backlog near 45 s, with or without [the rule for a load that fits](../mass-returns.md): `TestDrawnReturns` with `-returns 2 -first-return 710020`. The first is 0.5 s late.
 In the second the post was making 1,180 packets/s as the partition healed, so the tablet took a backlog of 42.7 s for one of 53 s, and never asked for it to be cleared.

@@ -1,13 +1,13 @@
-# A district that returns behind two gates can slow the post, though the load fits
+# A district that returns behind two gates can gain too slowly
 - State: open
 - Kind: promise
 - Case: its test
 - Found by: a tester (a model)
 - Test: `test/open/links/district-behind-two-gates-slows-the-post.py`
 
-Fourteen tablets return behind two that stayed, on links of 100 under a load of 170. Two links in and two out at each gate would carry 396. On two seeds of three the others are 18 s stale, which breaks `delay`.
-They were 21 to 26 s stale before [the rules for mass returns](../mass-returns.md). Under a load of 120 every promise is kept.
+Fourteen tablets return behind two that stayed, on links of 100 under a load of 170. Two links in and two out at each gate would carry 396. The post [no longer slows](gate-lends-the-links-that-it-needs.md). But on three seeds of 14 the district gains only 81 to 85% of what is due, which breaks `rate`.
+Under a load of 120 every promise is kept.
 
-**Cause.** Not traced. The district's intake is probably too near the load while it holds three crossings or fewer, and it cannot know that more are to be had. It then asks the post to slow.
+**Cause.** Not traced. The district probably holds three crossings or fewer for too long.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences. The 396 above is the fluid bound, and it is over twice the load.

@@ -72,10 +72,8 @@ func TestADistrictThatWasCutOffWinsItsCrossingsBackAndKeepsThem(t *testing.T) {
 		{at: 20s, do: partition, nodes: [%s]}, {at: 45s, do: heal}]`, district), quick), 3, 44)
 }
 
-// Only tablets 12 and 13 hear the district, which lacks 7,200 packets. With one link to each it would gain 80 a second on the stream.
-func TestTwoGatesGiveAReturningDistrictMoreThanALinkEach(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
+// behindTwoGates is a site on which only tablets 12 and 13 hear a district of 14, which is off from 20 to 80 s.
+func behindTwoGates() string {
 	var links []string
 	for a := range 28 {
 		for b := a + 1; b < 28; b++ {
@@ -85,6 +83,36 @@ func TestTwoGatesGiveAReturningDistrictMoreThanALinkEach(t *testing.T) {
 		}
 	}
 	_, district := camps(14, 0, 0)
-	requireFresh(t, start(t, fmt.Sprintf(`nodes: 28, duration: 160s, load: [{pps: 120}], radio: {loss: 0.01}, links: [%s],
-		events: [{at: 20s, do: crash, nodes: [%s]}, {at: 80s, do: restart, nodes: [%[2]s]}]`, strings.Join(links, ","), district), quick), 8, 70)
+	return fmt.Sprintf(`nodes: 28, radio: {loss: 0.01}, links: [%s],
+		events: [{at: 20s, do: crash, nodes: [%s]}, {at: 80s, do: restart, nodes: [%[2]s]}], `, strings.Join(links, ","), district)
+}
+
+// The district lacks 7,200 packets. With one link to each gate it would gain 80 a second on the stream.
+func TestTwoGatesGiveAReturningDistrictMoreThanALinkEach(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	requireFresh(t, start(t, behindTwoGates()+"duration: 160s, load: [{pps: 120}]", quick), 8, 70)
+}
+
+// A gate that lent a third link would have 99 packets a second left for a stream of 170.
+func TestAGateKeepsTheLinksThatItsStreamNeeds(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, behindTwoGates()+"seed: 1, duration: 130s, load: [{pps: 170}]", quick)
+	if runUntil(t, run, 130); run.Accepted() < 170*128 {
+		t.Errorf("the post slowed, and accepted %d of %d", run.Accepted(), 170*130)
+	}
+}
+
+// The tablet relays for others, which leaves none of its links for the oldest block.
+func TestARelayInAFullCutThatLosesItsDiskIsCurrentInAMinute(t *testing.T) {
+	longtest.Only(t)
+	for _, seed := range []int{2, 10, 19} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			keepsPromises(t, start(t, fmt.Sprintf(`seed: %d, nodes: 6, duration: 200s, radio: {loss: 0.01, jitter: 2ms}, load: [{pps: max}],
+				links: [[0,1,400], [0,2,400], [1,2,400], [1,3,50], [2,4,50], [3,5,50], [4,5,400]],
+				events: [{at: 110s, do: restart, nodes: [3], disk: empty}]`, seed), quick), 0)
+		})
+	}
 }

@@ -77,12 +77,13 @@ func TestASpareThatLacksTheStreamIsNotReady(t *testing.T) {
 		}
 		return raw
 	}
+	m.unheard = func(to int, kind message.Kind) bool { return to == 1 && kind == message.KindParcel }
 	m.wipe(1)
 	m.makeSpare(1)
 	if m.run(5 * time.Second); m.status(1).Takeover {
 		t.Errorf("it says that it would take over\n%s", m)
 	}
-	m.tamper = nil
+	m.tamper, m.unheard = nil, nil
 	m.awaitReady(1, time.Minute)
 }
 
@@ -181,6 +182,7 @@ func TestASpareThatIsNotReadySaysWhy(t *testing.T) {
 				}
 				return raw
 			}
+			u.unheard = func(to int, kind message.Kind) bool { return to == 9 && kind == message.KindParcel }
 			u.wipe(9)
 			u.start(9)
 		},

@@ -1,4 +1,4 @@
-"""Under a load of 170, a district that returns behind two gates has the post keep updates waiting, though the load fits."""
+"""Under a load of 170, a district that returns behind two gates gains less than its crossings could bring."""
 import json
 
 from simulated import judge
