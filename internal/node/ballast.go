@@ -15,15 +15,17 @@ const (
 	ballastShare, greatestShare           = 100, 5
 	usualBlock                            = 4 << 10
 	orderBytes                            = 256 << 10
+	// factBytes lets the file of facts grow past a book and some hundred revocations.
+	factBytes = 1 << 20
 	// A report may take two files.
 	reportFiles, wardFiles, orderFiles = 32, 8, 4
 	refillGap                          = 10 * time.Second
 )
 
 // urgentDisks each have their own ballast, so that nothing uses up the room for the crew's SOS.
-type urgentDisks struct{ reports, wards, orders *urgentDisk }
+type urgentDisks struct{ reports, wards, orders, facts *urgentDisk }
 
-// urgentDisk does the jobs that must not fail for lack of room: saving an urgent report or an acknowledgement.
+// urgentDisk does the jobs that must not fail for lack of room: saving an urgent report, an acknowledgement or a revocation.
 type urgentDisk struct {
 	disk    disk
 	ballast vfs.Ballast
@@ -47,13 +49,14 @@ func (n *Node) newUrgentDisks(files vfs.FS, quota int64) urgentDisks {
 	}
 	d := urgentDisks{
 		with("", reportBlocks*block, reportFiles), with("-neighbours", wardBlocks*block, wardFiles), with("-orders", max(orderBytes, orderBlocks*block), orderFiles),
+		with("-facts", factBytes, 1),
 	}
 	d.orders.backer, d.orders.ballast.Backer = d.reports, &d.reports.ballast
 	return d
 }
 
 func (d urgentDisks) restock() {
-	for _, one := range []*urgentDisk{d.reports, d.orders, d.wards} {
+	for _, one := range []*urgentDisk{d.reports, d.orders, d.wards, d.facts} {
 		if !one.stocked.Load() {
 			one.restock()
 		}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/lab/cluster/disk"
 	"tidecast/internal/testkit/meshtest"
@@ -116,5 +118,21 @@ func TestACutOffTabletWhoseDiskTakesNoMoreFilesSavesAnSOS(t *testing.T) {
 	}
 	if _, err := boat.Send(ctx, tidecast.Report{Body: []byte("SOS"), Urgent: true}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestRevocationsOutlastAFullDisk(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 4)
+	_, authority, err := mesh.Office.Revoke("tablet-2")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fillDisk(t, mesh, 3)
+	for id := range site.ID(40) { // the file of facts must grow for so many
+		lost := site.Revocation{ID: 100 + id, Name: "lost", Key: bytes.Repeat([]byte{byte(id)}, ed25519.PublicKeySize), Unsure: true}
+		if err := mesh.Nodes[3].Revoke(authority.Sign(lost)); err != nil {
+			t.Fatalf("revocation %d: %v", id, err)
+		}
 	}
 }

@@ -125,7 +125,7 @@ func (n *Node) open(config Config) (err error) {
 	n.urgentDisks = n.newUrgentDisks(files, config.Quota)
 	n.core, err = core.New(n.now(), core.Config{
 		Ledger: ledger.Config{
-			Identity: n.identity, FS: files, Disk: n.disk, Verify: new(verify.Verifier).Verify,
+			Identity: n.identity, FS: files, Disk: n.disk, FactsDisk: n.urgentDisks.facts, Verify: new(verify.Verifier).Verify,
 			Capacity: packet.Capacity, Quota: config.Quota, NoTakeover: config.NoTakeover, WallClock: time.Now,
 			NoCompression: config.NoCompression,
 			InMemory:      vfs.InMemory(filepath.Join(config.Dir, site.LogFolder)) && os.Getenv(vfs.InMemoryVariable) != "1",

@@ -9,8 +9,8 @@ import (
 )
 
 // openFacts follows openState, since the state keeps a few facts of its own.
-func (l *Ledger) openFacts() (err error) {
-	l.facts, err = facts.Open(facts.Config{Node: host{l}, Me: l.me, Notary: l.notary, Folder: l.folder, Disk: l.disk, Linked: l.outbox != nil})
+func (l *Ledger) openFacts(urgent Disk) (err error) {
+	l.facts, err = facts.Open(facts.Config{Node: host{l}, Me: l.me, Notary: l.notary, Folder: l.folder, Disk: l.disk, Urgent: l.disk.sharedWith(urgent), Linked: l.outbox != nil})
 	l.keys, l.terms = l.facts.Keys, &l.facts.Terms
 	l.facts.AddAll(l.state.Promise)
 	l.state.promised = l.promise()
@@ -21,7 +21,27 @@ func (l *Ledger) openFacts() (err error) {
 	return err
 }
 
-func (h host) MoreFactsSaved(now time.Duration) { h.l.witness.Vouch(now) }
+func (h host) MoreFactsSaved(now time.Duration) {
+	if l := h.l; l.state.markWaits {
+		l.state.stale = true
+		l.choresBy(now + lazyMarkSave)
+	}
+	h.l.witness.Vouch(now)
+}
+
+// isUnsaved reports that a crash would leave the node unable to read that term's packets, or to judge its marks. Neither
+// may reach the disk meanwhile. A post has its own term in its record.
+func (l *replica) isUnsaved(term TermID) bool {
+	return l.facts.IsUnsaved(term) && (term != l.term.ID() || !l.election.OpenedHere())
+}
+
+// logAwaits is the store.Config.Awaits of the node's log.
+func (l *replica) logAwaits() (bool, error) {
+	if !l.isUnsaved(l.term.ID()) {
+		return false, nil
+	}
+	return l.facts.Err() == nil, l.facts.Err()
+}
 
 // FactsSaved reports that all the facts are durable, or else why the last save failed, if it did.
 func (l *Ledger) FactsSaved() (bool, error) {

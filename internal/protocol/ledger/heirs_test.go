@@ -316,3 +316,19 @@ func TestASpareThatHasOptedOutNeverStopsThePost(t *testing.T) {
 	m.run(5 * time.Second)
 	m.expectState(0, StateAccepting)
 }
+
+func TestASpareThatReturnsIsAnHeirAgainWheneverItDoes(t *testing.T) {
+	for away := takeover.StandbyLife - time.Second; away < takeover.StandbyLife+3*time.Second; away += 500 * time.Millisecond {
+		u := withOtherWitnesses(t, 9)
+		// The post then waits for the seats of a panel without the spare, which comes back before they do.
+		u.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindSeat }
+		u.partition(9)
+		u.work(away)
+		u.partition()
+		u.work(5 * time.Second)
+		u.unheard = nil
+		if u.work(10 * time.Second); !u.nodes[9].ledger.takeover.IsHeir() {
+			t.Errorf("after %v away it is no heir\n%s", away, u.mesh)
+		}
+	}
+}

@@ -39,7 +39,7 @@ func (l *replica) logConfig(folder vfs.FS) store.Config {
 	}
 	config.Clock, _ = l.disk.Disk.(store.Clock) // a tool keeps no time
 	if folder == l.folder {
-		config.Belongs, config.Hurried = l.InHistory, l.outbox != nil
+		config.Belongs, config.Awaits, config.Hurried = l.InHistory, l.logAwaits, l.outbox != nil
 	}
 	return config
 }
@@ -76,6 +76,9 @@ func (l *Ledger) CheckFiles(now time.Duration) {
 	}
 	l.state.value.Check(l.noteStateSaved)
 	l.facts.CheckFiles(host{l}.Learn)
+	if l.indexer != nil {
+		l.indexer.CheckManifest()
+	}
 	l.rereadState()
 	l.recallRecord()
 	l.forgetDoubts()

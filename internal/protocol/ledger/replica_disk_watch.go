@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -31,9 +32,21 @@ type watchedDisk struct {
 	slowCount       int
 }
 
-func (d *watchedDisk) Run(work func() error, done store.Done) {
+func (d *watchedDisk) Run(work func() error, done store.Done) { d.runOn(d.Disk, work, done) }
+
+// sharedWith watches another way into the same queue too, if there is one.
+func (d *watchedDisk) sharedWith(other Disk) Disk { return sharedDisk{d, cmp.Or(other, d.Disk)} }
+
+type sharedDisk struct {
+	watched *watchedDisk
+	through Disk
+}
+
+func (d sharedDisk) Run(work func() error, done store.Done) { d.watched.runOn(d.through, work, done) }
+
+func (d *watchedDisk) runOn(disk Disk, work func() error, done store.Done) {
 	d.pending++
-	d.Disk.Run(work, func(now time.Duration, err error) {
+	disk.Run(work, func(now time.Duration, err error) {
 		if d.waiting && now >= d.beganAt+slowJob {
 			d.slowCount, d.slowAt = d.slowCount+1, now
 		}

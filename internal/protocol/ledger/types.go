@@ -22,7 +22,9 @@ type Config struct {
 	Identity *site.Identity
 	FS       vfs.FS
 	Disk     Disk
-	Random   io.Reader
+	// FactsDisk, unless nil, is the same queue of jobs with room set aside, so that a revocation outlasts a full disk.
+	FactsDisk Disk
+	Random    io.Reader
 	// Verify is ed25519.Verify if nil.
 	Verify site.Verifier
 	// Capacity is packet.Capacity, also if 0, or less where a simulation carries short stand-in updates.

@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"time"
@@ -36,6 +37,8 @@ type Config struct {
 	Notary message.Notary
 	Folder vfs.FS
 	Disk   store.Runner
+	// Urgent, unless nil, saves the first of their files in place of Disk.
+	Urgent store.Runner
 	// Linked is false for a stick, or a folder that a tool has opened.
 	Linked bool
 }
@@ -47,6 +50,7 @@ type files struct {
 	// saving and saved count the facts that have been handed to the disk, and are durable.
 	saving, saved int
 	savedTerm     packet.Term
+	savedTerms    int   // of Terms
 	err           error // of the last save
 	// unread says that a file which may have more has failed to read.
 	unread bool
@@ -73,18 +77,18 @@ func Open(config Config) (*Set, error) {
 	s := &Set{known: map[site.FactName]bool{}, files: files{config: config}}
 	s.Keys = authority.New(config.Me, config.Notary, &s.Terms)
 	var err, copyErr error
-	s.value, _, err = s.read(FileName)
+	s.value, _, err = s.read(FileName, cmp.Or(config.Urgent, config.Disk))
 	s.saving, s.saved, s.savedTerm = len(s.all), len(s.all), s.Terms.Newest().ID()
-	s.copy.value, s.copy.saved, copyErr = s.read(copyName)
+	s.copy.value, s.copy.saved, copyErr = s.read(copyName, config.Disk)
 	copies, complete := store.Remnants(config.Folder, FileName)
 	s.AddAll(factsIn(copies)...)
-	s.unread = !complete
+	s.unread, s.savedTerms = !complete, s.Terms.Len()
 	return s, errors.Join(err, copyErr)
 }
 
-func (s *Set) read(name string) (_ *store.Value, count int, _ error) {
+func (s *Set) read(name string, disk store.Runner) (_ *store.Value, count int, _ error) {
 	var saved contents
-	value, err := savefile.Open(s.config.Folder, s.config.Disk, name, &saved, &saved.Version)
+	value, err := savefile.Open(s.config.Folder, disk, name, &saved, &saved.Version)
 	s.AddAll(saved.Facts...)
 	return value, len(saved.Facts), err
 }
@@ -120,7 +124,7 @@ func (s *Set) Save() {
 		return
 	}
 	s.saving = len(s.all)
-	term := s.Terms.Newest().ID()
+	term, terms := s.Terms.Newest().ID(), s.Terms.Len()
 	s.value.Set(s.encode(), func(now time.Duration, err error) {
 		if s.closed {
 			return
@@ -128,7 +132,7 @@ func (s *Set) Save() {
 		if s.noteSaved(now, err); err != nil {
 			s.saving = s.saved
 		} else {
-			s.saved, s.savedTerm = s.saving, term
+			s.saved, s.savedTerm, s.savedTerms = s.saving, term, terms
 			s.Save()
 			s.config.Node.MoreFactsSaved(now)
 		}
@@ -166,13 +170,29 @@ func (s *Set) AllSaved() bool { return s.saved == len(s.all) }
 // SavedTerm is the newest that the node would still know after a crash.
 func (s *Set) SavedTerm() packet.Term { return s.savedTerm }
 
+// IsUnsaved reports that the node knows a term, and would not after a crash.
+func (s *Set) IsUnsaved(id packet.Term) bool {
+	if s.savedTerms == s.Terms.Len() {
+		return false
+	}
+	term := s.Terms.Find(id)
+	return term != nil && term.Place >= s.savedTerms
+}
+
 // Err is that of the last save.
 func (s *Set) Err() error { return s.err }
 
-// CheckFiles saves the facts again if their file is damaged. It also tries again a file that could not be read at the
+// CheckFiles saves the facts again if either of their files is damaged. It also tries again a file that could not be read at the
 // start, since that may have a revocation which no neighbour knows. found gets each fact in it.
 func (s *Set) CheckFiles(found func(now time.Duration, fact []byte)) {
-	if s.value.Check(s.noteSaved); !s.unread {
+	s.value.Check(s.noteSaved)
+	s.copy.value.Check(func(now time.Duration, err error) {
+		if err != nil {
+			s.copy.saved = 0
+			s.config.Node.RetryLater(now)
+		}
+	})
+	if !s.unread {
 		return
 	}
 	s.unread = false

@@ -16,6 +16,8 @@ import (
 type Term struct {
 	message.Opening
 	parent *Term // nil at a root
+	// Place counts the terms that the tree had before this one.
+	Place int
 }
 
 // Tree is the terms heard of. The zero value is empty.
@@ -47,10 +49,10 @@ func (t *Tree) Add(opening message.Opening) {
 	}
 	term := t.terms[opening.Term]
 	if term == nil {
-		term = new(Term)
+		term = &Term{Place: len(t.terms)}
 		t.terms[opening.Term] = term
 	}
-	*term = Term{opening, parent}
+	term.Opening, term.parent = opening, parent
 	t.consider(term)
 	for {
 		at := slices.IndexFunc(t.orphans, func(o message.Opening) bool { return o.Parent == opening.Term })
@@ -79,6 +81,9 @@ func (t *Tree) Review() {
 
 // Find returns that term, or nil if it or an ancestor is unknown.
 func (t *Tree) Find(id packet.Term) *Term { return t.terms[id] }
+
+// Len counts the terms that Find knows.
+func (t *Tree) Len() int { return len(t.terms) }
 
 // Newest returns the newest term that Find knows and is not void, or nil.
 func (t *Tree) Newest() *Term { return t.newest }

@@ -76,6 +76,13 @@ func Open(folder vfs.FS, disk store.Runner) (*Index, Coverage) {
 	return x, saved.Coverage
 }
 
+// CheckManifest saves the list of tables again if its file is damaged. If that fails, the next call meets the same damage.
+func (x *Index) CheckManifest() {
+	if x.manifest != nil {
+		x.manifest.Check(func(time.Duration, error) {})
+	}
+}
+
 // Saving reports whether an earlier Save is unfinished.
 func (x *Index) Saving() bool { return x.saving != nil }
 

@@ -71,6 +71,7 @@ func (s *Shelf) moveTail(now time.Duration) {
 	if end == 0 {
 		s.salvages = s.salvages[1:]
 		m.tail.Close(now)
+		s.Claims.Review() // the packets may have turned out to be of other terms
 		s.tendBy(now)
 		return
 	}
@@ -149,11 +150,14 @@ func (s *Shelf) copyBack(now time.Duration, term *packet.Term, read reader, from
 }
 
 // branchOf is guess if packet n is in that term's history, and otherwise the packet's own term. A log that could not be
-// read when it was stranded is of no known term.
+// read when it was stranded is of no known term, and no post can ask for a packet in the name of a term that nobody knows.
 func (s *Shelf) branchOf(guess packet.Term, n uint64, raw []byte) packet.Term {
 	p, err := packet.Parse(raw)
-	if history := s.node.Terms.Find(guess); err == nil && (p.Term.After(guess) || history != nil && history.AtPacket(n).ID() != p.Term) {
-		return p.Term
+	history := s.node.Terms.Find(guess)
+	if err != nil || history != nil && history.AtPacket(n).ID() == p.Term {
+		return guess
+	} else if history == nil && s.node.Terms.Find(p.Term) == nil && !p.Term.After(guess) {
+		return guess
 	}
-	return guess
+	return p.Term
 }
