@@ -23,7 +23,7 @@ func (n *Node) SetBook(ctx context.Context, stored []byte) error {
 		err = n.look(func(now time.Duration) error {
 			l := n.core.Ledger()
 			if !l.IsChangingBook() && (l.Book() != name || !l.Leads()) {
-				return errors.New("the post's witnesses were too far behind, or it has lost its role or been given another book; see `tidecast status`, and try again")
+				return errors.New("too few of the post's panel were in reach and up to date, or it has lost its role or been given another book; see `tidecast status`, and try again")
 			}
 			isSet = !l.IsChangingBook() && l.Status(now).State == ledger.StateAccepting
 			return nil

@@ -27,7 +27,7 @@ type observers struct {
 // reviewObservers decides at the post, and elsewhere takes its word.
 func (n *Node) reviewObservers(leads bool) {
 	o, pulse := &n.observers, &n.gauge.Pulse
-	if !leads {
+	if n.ledger.NoteObservers(o.IDs); !leads {
 		if o.enoughAt = n.now; pulse.Stamp > 0 {
 			o.Observers = pulse.Added.Observers()
 		}

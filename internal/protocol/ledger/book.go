@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/book"
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // CheckBook says why those bytes cannot be a site's book.
@@ -26,34 +27,56 @@ func (l *Ledger) SetBook(now time.Duration, stored []byte) (book.Name, error) {
 		return book.Name{}, errors.New(l.notLeading().Reason)
 	} else if why := l.post.obstacle(now); why != "" || l.post.alone { // it might get no new term
 		return book.Name{}, fmt.Errorf("the post is not accepting: %s", why)
+	} else if l.history.backlog.Refilling(0) {
+		return book.Name{}, errors.New("the post is fetching history that its log lacks, and would accept nothing until that has come; try again then")
 	}
 	name, pieces, err := l.keys.SignBook(stored)
 	if l.post.nextBook = nil; err == nil && name != l.Book() {
-		l.post.nextBook = &bookChange{name, now + drainPatience}
+		beat, _ := l.post.tally.Beat(now)
+		l.post.nextBook = &bookChange{name: name, by: now + drainPatience, beat: beat}
 		l.post.ReviewBy(now)
 		l.learn(now, nil, pieces...)
 	}
 	return name, err
 }
 
-// A post first lets what it has numbered be accepted, so that the new term begins with nothing in doubt. After drainPatience it keeps its book.
+// A post cannot go back to a term that it has ended. So it first sees that the next can open, and then lets what it has numbered be
+// accepted, so that nothing is in doubt. After drainPatience it keeps its book.
 const drainPatience = 10 * time.Second
 
 type bookChange struct {
 	name book.Name
 	by   time.Duration
+	beat message.Beat // the last before it was asked for
+	// ready says that a poll would have needed no waiting, at the last look.
+	ready bool
+}
+
+// drainsForBook reports that the post is to number only what is urgent.
+func (p *post) drainsForBook() bool { return p.nextBook != nil && p.nextBook.ready }
+
+// couldReopen reports that the post has all that a poll would wait for: its whole log, and all but one of its panel since that beat.
+func (p *post) couldReopen(now time.Duration, beat message.Beat) bool {
+	l := p.l
+	members := l.clerk.Standing().Members
+	return p.obstacle(now) == "" && !l.history.backlog.Refilling(0) && !p.chair.Asking() &&
+		members.Quorate(p.tally.Echoing(now, members, beat).With(l.clerk.Me()))
 }
 
 // changesBook reports that it has ended the post's term for that.
 func (p *post) changesBook(now time.Duration) bool {
 	next := p.nextBook
-	if next == nil || !p.tally.Settled() && now < next.by {
-		return false
-	} else if p.nextBook = nil; !p.tally.Settled() || p.obstacle(now) != "" {
+	if next == nil {
 		return false
 	}
-	p.l.election.ReopenWith(now, next.name)
-	return true
+	if next.ready = p.couldReopen(now, next.beat); next.ready && p.tally.Settled() {
+		p.l.election.ReopenWith(now, next.name)
+		return true
+	}
+	if p.ReviewBy(now + reviewGap); now >= next.by {
+		p.nextBook = nil
+	}
+	return false
 }
 
 // IsChangingBook is also true while the node bids for a term for any other reason.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/book"
 	"tidecast/internal/base/packet"
 )
 
@@ -29,5 +30,47 @@ func TestOnlyABusyPostWhoseUpdatesShrinkALittleSaysThatABookMayHelp(t *testing.T
 		if post.BookMayHelp(50) != c.want || post.BookMayHelp(1) || m.nodes[1].ledger.BookMayHelp(50) {
 			t.Errorf("after %s it says %v", name, post.BookMayHelp(50))
 		}
+	}
+}
+
+// An optional act never stops a post that is accepting.
+func TestSettingABookCostsAWorkingPostAMomentAtMost(t *testing.T) {
+	for name, fault := range map[string]func(*unattended){
+		"none":                        func(*unattended) {},
+		"a member is lost":            func(u *unattended) { u.crash(3) },
+		"two are lost with a spare":   func(u *unattended) { u.crash(3, 4, 9) },
+		"two are cut off, and it not": func(u *unattended) { u.partition(3, 4) },
+	} {
+		for _, delay := range []time.Duration{0, 700 * time.Millisecond, 2 * time.Second, 6 * time.Second} {
+			pause := func(setsBook bool) time.Duration {
+				u := newUnattended(t, 1, 9)
+				u.work(5 * time.Second)
+				fault(u)
+				if u.work(delay); setsBook {
+					_, _ = u.nodes[0].ledger.SetBook(u.now, someBook(1)) // it may refuse
+					u.nodes[0].step()
+				}
+				longest := u.longestPause(12 * time.Second)
+				if setsBook && name == "none" && u.nodes[0].ledger.Book() == (book.Name{}) {
+					t.Error("a sound site keeps its book")
+				}
+				return longest
+			}
+			if with, without := pause(true), pause(false); with > without+2*time.Second {
+				t.Errorf("%s, and %v later it pauses for %v and not %v", name, delay, with, without)
+			}
+		}
+	}
+}
+
+func TestAPostThatIsFetchingOldHistoryKeepsItsBook(t *testing.T) {
+	s := newStory(t, triangle)
+	s.publishAt(0, 200)
+	s.run(3 * time.Second)
+	post := s.nodes[0].ledger
+	post.log.Withdraw(s.now, 0, packet.BlockSize)
+	s.nodes[0].step()
+	if _, err := post.SetBook(s.now, someBook(1)); err == nil || post.IsChangingBook() {
+		t.Error("it would wait for that in its poll")
 	}
 }

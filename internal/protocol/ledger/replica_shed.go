@@ -27,13 +27,14 @@ const (
 var errLastCopy = errors.New("there is no room, and this tablet keeps old updates that no other disk in reach is known to have, or only one")
 
 type shedding struct {
-	plan   *keep.Keeper
-	quota  int64  // less the digests' share
-	grown  uint64 // packets taken since the disk was last measured
-	shedAt time.Duration
-	metIn  TermID              // at the last noteMet
-	told   hearsay             // to the neighbours
-	heard  map[site.ID]hearsay // from each
+	plan      *keep.Keeper
+	quota     int64  // less the digests' share
+	grown     uint64 // packets taken since the disk was last measured
+	shedAt    time.Duration
+	observers []site.ID
+	metIn     TermID              // at the last noteMet
+	told      hearsay             // to the neighbours
+	heard     map[site.ID]hearsay // from each
 }
 
 // SegmentRoom is what a segment of that shape may take of a quota or a disk, with its digests.
@@ -119,6 +120,9 @@ func (l *replica) noteGrowth(now time.Duration, packets uint64) {
 	}
 }
 
+// NoteObservers gives the post's word on who only watches. Full tablets do not wait for those.
+func (l *replica) NoteObservers(ids []site.ID) { l.history.observers = ids }
+
 // shed answers the roll, and trims the log to its room as far as other disks have copies.
 func (l *replica) shed(now time.Duration) { l.shedAround(now, l.frontier()) }
 
@@ -130,6 +134,7 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Doubtful: l.log.Doubtful()}
 	self.DiskWait, self.HasSpare = l.log.TrimWait(), len(l.keepingSpares()) > 0
 	self.Overfull = len(held) - int(l.roomWithin(0))
+	self.Observers = h.observers
 	l.noteMet()
 	for from, to := range l.log.SyncedRuns {
 		self.Held.Add(store.Span{From: from, To: to})
@@ -144,7 +149,7 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 		self.Post = l.term.Holder
 	}
 	for term := range l.term.Line {
-		if !slices.Contains(self.Posts, term.Holder) {
+		if !slices.Contains(self.Posts, term.Holder) && (term.Holder != l.term.Home() || !l.term.StandIn) {
 			self.Posts = append(self.Posts, term.Holder)
 		}
 	}
@@ -199,6 +204,11 @@ func (l *replica) handOver(now time.Duration) bool {
 		}
 	}
 	return leaving
+}
+
+func (l *replica) answersRoll(now time.Duration, id site.ID) bool {
+	l.shedBy(now + shedGap/20)
+	return l.history.plan.Answers(now, id)
 }
 
 func (l *replica) newKeeper() *keep.Keeper {

@@ -49,27 +49,40 @@ func (s *story) publishSegments(at, segments int) {
 func TestTabletsThatShedKeepWhatAThiefHasRecovered(t *testing.T) {
 	for _, quota := range []bool{false, true} {
 		s := smallIslands(t, 4*segmentBytes, quota)
-		s.publishSegments(0, 4)
-		s.run(10 * time.Second)
-		s.meet()
-		s.publishAt(0, 10)
-		s.run(time.Second)
-		s.crash(0)
-		honest := s.owed
-		s.owed = map[string]bool{}
-		s.takeOver(3)
-		s.partition(6, 7, 8)
-		s.run(10 * time.Second)
-		s.expectEmptyShelves()
-		s.publishSegments(3, 2)
-		s.run(10 * time.Second)
-		s.crash(3)
-		s.takeOver(6)
-		s.revokeAt(6, 3)
-		s.partition()
-		s.owed = honest
-		s.await("every update of the true post", time.Minute, func() bool { s.run(time.Second); return s.lacking(6) == 0 })
+		s.loseTheBranchToAThief(func() { s.publishAt(0, 10) }, s.expectEmptyShelves)
 	}
+}
+
+func TestNoLimitOnRoomOutranksWhatAThiefHasRecovered(t *testing.T) {
+	longtest.Only(t)
+	for _, quota := range []bool{false, true} {
+		s := smallIslands(t, 4*segmentBytes, quota)
+		s.loseTheBranchToAThief(func() { s.publishSegments(0, 2) }, func() { s.run(30 * time.Second) })
+	}
+}
+
+// loseTheBranchToAThief has the post make a branch with nodes 1 and 2 and die. A thief recovers that, and is revoked.
+func (s *story) loseTheBranchToAThief(branch, afterRecovery func()) {
+	s.publishSegments(0, 4)
+	s.run(10 * time.Second)
+	s.meet()
+	branch()
+	s.run(time.Second)
+	s.crash(0)
+	honest := s.owed
+	s.owed = map[string]bool{}
+	s.takeOver(3)
+	s.partition(6, 7, 8)
+	s.run(10 * time.Second)
+	afterRecovery()
+	s.publishSegments(3, 2)
+	s.run(10 * time.Second)
+	s.crash(3)
+	s.takeOver(6)
+	s.revokeAt(6, 3)
+	s.partition()
+	s.owed = honest
+	s.await("every update of the true post", time.Minute, func() bool { s.run(time.Second); return s.lacking(6) == 0 })
 }
 
 // dismissedOnSmallTablets has a thief all but fill nodes 1 and 2, while the true post is in the last island.

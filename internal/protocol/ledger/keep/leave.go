@@ -51,12 +51,20 @@ func (k *Keeper) allowFor(took time.Duration) {
 
 // enough is how many other disks must prove a segment. Where the site has room for two copies it is two, however long that takes.
 // A disk that could hold everything counts though it has stopped answering, since it may only be restarting or stalled.
-// A post that has been replaced is worth only a quota: it keeps the history up to its end, and is usually destroyed.
+// A post that has been replaced is worth only a quota: it keeps the history up to its end, and is usually destroyed. So is an
+// observer that lacks the segment, since the stream does not wait for it.
 func (k *Keeper) enough(segment uint32, diskIsFull bool) int {
 	awaits := func(a answer) bool {
 		return a.Misses == message.OtherMember || a.Misses == message.FormerPost && !diskIsFull
 	}
-	if p := k.current(); p.roomForTwo || k.self.HasSpare || awaits(k.own) || slices.ContainsFunc(k.answers, awaits) || p.copies[segment] >= 2 && !k.mine.holds[segment] {
+	p, old := k.current(), k.own.Old
+	room := p.room
+	for _, a := range k.answers {
+		if diskIsFull && k.isObserver(a.ID) && !k.counts(a.held, segment) {
+			room -= int(min(a.Room, old))
+		}
+	}
+	if room >= 2*int(old) || k.self.HasSpare || awaits(k.own) || slices.ContainsFunc(k.answers, awaits) || p.copies[segment] >= 2 && !k.mine.holds[segment] {
 		return 2
 	}
 	return 1

@@ -46,6 +46,8 @@ func (k *Keeper) isReplaced(id site.ID) bool {
 	return slices.Contains(k.self.Posts, id) && !slices.Contains(k.returned, id)
 }
 
+func (k *Keeper) isObserver(id site.ID) bool { return slices.Contains(k.self.Observers, id) }
+
 // ForgetMet undoes the Met of each member but those to keep.
 func (k *Keeper) ForgetMet(keeps func(site.ID) bool) {
 	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return !keeps(id) })

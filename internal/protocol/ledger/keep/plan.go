@@ -42,16 +42,15 @@ type plan struct {
 	copies, coming []int
 	// Before any move, scarce counts the segments with too few copies, and single those with one.
 	scarce, single int
-	roomForTwo     bool // copies of every segment
+	room           int // for old segments, on all the disks
 }
 
 // newPlan takes the disks in an order that all nodes share, the roomiest first. Copies of the
 // segments from counted on may not have been reported yet, so none is fetched.
 func newPlan(disks []*disk, old, counted int) *plan {
 	p := &plan{disks: disks, copies: make([]int, old), coming: make([]int, old)}
-	room := 0
 	for _, d := range disks {
-		room += min(d.free, old)
+		p.room += min(d.free, old)
 		for segment, held := range d.holds {
 			if held {
 				p.copies[segment]++
@@ -67,7 +66,6 @@ func newPlan(disks []*disk, old, counted int) *plan {
 			p.single++
 		}
 	}
-	p.roomForTwo = room >= 2*old
 	for _, d := range slices.Backward(disks) { // the smallest have the least choice
 		for d.free < 0 && p.shed(d, 1) {
 		}

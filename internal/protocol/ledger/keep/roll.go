@@ -39,8 +39,10 @@ type Self struct {
 	Present, Doubtful store.Spans
 	// Post holds the term that Epoch names.
 	Post site.ID
-	// Posts has all that have held a term.
+	// Posts has all that have held a term, but not the one for which the present post only stands in.
 	Posts []site.ID
+	// Observers may be slower than the stream for good.
+	Observers []site.ID
 	// DiskWait is how long its last deletion waited for the disk.
 	DiskWait time.Duration
 	// HasSpare says that the site has a spare, and so room for a second copy of everything, whether or not that answers.
@@ -109,6 +111,14 @@ func New(me site.ID, segment uint64, node Node) *Keeper {
 
 func (k *Keeper) hears(id site.ID) bool {
 	return slices.ContainsFunc(k.answers, func(a answer) bool { return a.ID == id })
+}
+
+// Answers reports that a member answers the roll. It calls the first one, if that has not been needed yet.
+func (k *Keeper) Answers(now time.Duration, id site.ID) bool {
+	if k.round == 0 {
+		k.enter(now, 1)
+	}
+	return k.hears(id)
 }
 
 // Greeting is what a new neighbour is to be told, or nil. It has no answers: one that was kept is not recent.

@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 )
 
 // A receipt stays true, but says nothing of whether its witness is still there. So the post's duty carries a beat,
@@ -50,6 +51,17 @@ func (t *Tally) Overdue(now time.Duration) time.Duration {
 		return now
 	}
 	return max(0, now-b.madeAt[echo%uint64(len(b.madeAt))]-Lease)
+}
+
+// Echoing lists those of some members that have echoed a later beat than that one, and have been heard within two beats' time.
+func (t *Tally) Echoing(now time.Duration, members panel.Members, after message.Beat) (echoing panel.Members) {
+	for _, r := range t.receipts.among(members, nil) {
+		if r.echo > after.Count && t.isLive(now, &r) && now < r.heardUntil-EchoLife+2*beatGap {
+			member, _ := members.Find(r.witness, r.disk)
+			echoing = append(echoing, member)
+		}
+	}
+	return echoing
 }
 
 func urgencyOf(beat message.Beat) control.Urgency {

@@ -19,6 +19,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/lineage"
@@ -49,6 +50,9 @@ type Node struct {
 	Crowded func() bool
 	// Allowance is the most that the shelf's Spare may be, given what it is now.
 	Allowance func(spare int64) int64
+	// Answers reports that a member has lately answered the roll in this history. It calls the roll if nobody has.
+	Answers func(now time.Duration, id site.ID) bool
+	Me      site.ID
 	// Dismissed reports that the operator has ruled a withheld term's updates out.
 	Dismissed func(packet.Term) bool
 	// CameBackEarlier reports that the posts of earlier terms have published some packets again.

@@ -80,7 +80,7 @@ func (s *Shelf) retire(now time.Duration) {
 	run.To = min(run.To, run.From+step)
 	done := func(now time.Duration, err error) {
 		// A disk that takes neither the copy nor the log may need this very room.
-		if s.retired.saving = false; err != nil && !s.isFull() || s.closed || !w.proven.Covers(run) { // the node may be in another term by now
+		if s.retired.saving = false; err != nil && !(s.isFull() && s.mayDrop(now, run.Branch, s.term.ID())) || s.closed || !w.proven.Covers(run) { // the node may be in another term by now
 			s.tendBy(now + diskRetry)
 			return
 		}
@@ -91,7 +91,7 @@ func (s *Shelf) retire(now time.Duration) {
 		s.Claims.Review()
 		s.tendBy(now)
 	}
-	if moving := s.node.Log.Bytes(run.To - run.From); s.retiredBytes()+moving > s.node.Allowance(s.Spare()+moving) {
+	if moving := s.node.Log.Bytes(run.To - run.From); s.retiredBytes()+moving > s.node.Allowance(s.Spare()+moving) && s.mayDrop(now, run.Branch, s.term.Term) {
 		done(now, nil)
 		return
 	}
@@ -110,6 +110,13 @@ func (s *Shelf) retire(now time.Duration) {
 	}
 	s.retired.saving = true
 	p.log.Sync(now, done)
+}
+
+// mayDrop reports that a proven copy is not the last that could tell a branch's updates from a thief's: the post that made them is
+// here with its own, or has itself published them again. No limit on room outranks any other.
+func (s *Shelf) mayDrop(now time.Duration, branch, provedIn packet.Term) bool {
+	maker, prover := s.node.Terms.Find(branch).Leader(), s.node.Terms.Find(provedIn).Leader()
+	return prover == maker || prover == s.node.Me || s.node.Answers(now, maker)
 }
 
 // isUndone reports that some of a proof has left the node's history, and is withheld. One that is merely stranded

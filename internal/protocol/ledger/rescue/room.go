@@ -73,7 +73,7 @@ func (s *Shelf) dismissedFrom(b *branch) uint64 {
 }
 
 // giveWay frees some room if the log cannot do without it. What is idle goes to the post. If the proven copies
-// alone take too much, the largest goes.
+// alone take too much, the largest that may be dropped goes.
 func (s *Shelf) giveWay(now time.Duration) {
 	r, spare := &s.retired, s.Spare()
 	if r.lookedAt = s.occasion(); s.term == nil || spare == 0 || spare <= s.node.Allowance(spare) {
@@ -88,7 +88,11 @@ func (s *Shelf) giveWay(now time.Duration) {
 	if s.retiredBytes() <= s.node.Allowance(spare) {
 		return
 	}
-	if largest := slices.MaxFunc(r.copies, func(a, b *provenCopy) int { return cmp.Compare(a.log.Allocated(), b.log.Allocated()) }); !largest.recalled && !r.saving && s.removing == 0 {
+	droppable := slices.DeleteFunc(slices.Clone(r.copies), func(p *provenCopy) bool { return !s.mayDrop(now, p.term, p.in) })
+	if len(droppable) == 0 {
+		return
+	}
+	if largest := slices.MaxFunc(droppable, func(a, b *provenCopy) int { return cmp.Compare(a.log.Allocated(), b.log.Allocated()) }); !largest.recalled && !r.saving && s.removing == 0 {
 		s.remove(&largest.branch)
 		r.copies = slices.DeleteFunc(r.copies, func(p *provenCopy) bool { return p == largest })
 	}
