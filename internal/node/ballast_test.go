@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -134,5 +135,20 @@ func TestRevocationsOutlastAFullDisk(t *testing.T) {
 		if err := mesh.Nodes[3].Revoke(authority.Sign(lost)); err != nil {
 			t.Fatalf("revocation %d: %v", id, err)
 		}
+	}
+}
+
+func TestAStopSaysThatTheDiskLacksWhatWasDelivered(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 4)
+	fillDisk(t, mesh, 3)
+	noise := make([]byte, 200<<10)
+	_, _ = rand.Read(noise) // never fails
+	if _, err := mesh.Nodes[0].Publish(meshtest.Context(t), "", noise); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Nodes[3].Await("the update", func(s tidecast.Status) bool { return s.Delivered == 1 && s.DiskTrouble != "" })
+	if err := mesh.Nodes[3].Close(); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("it stops with %v", err)
 	}
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"tidecast/internal/base/mailbox"
@@ -53,8 +55,11 @@ func (n *Node) runJobs() bool {
 	return len(jobs) > 0
 }
 
-// closeLedger saves what the node holds. A failure to is not an error: all that it has vouched for
-// is synced already, and it fetches the rest again.
+// ErrUnsaved is in the error of a Close whose last saves have failed.
+var ErrUnsaved = errors.New("its folder may lack updates that the node has delivered, so export another node for the record")
+
+// closeLedger saves what the node holds. All that it has vouched for is synced already, and it would fetch the rest again.
+// But a folder may never run again, and nothing on a failing disk can say that it is short.
 func (n *Node) closeLedger(log *ledger.Ledger) error {
 	n.mu.Lock()
 	log.SettleTold()
@@ -66,5 +71,9 @@ func (n *Node) closeLedger(log *ledger.Ledger) error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return log.Close(n.now())
+	err := log.SaveFailure()
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrUnsaved, err)
+	}
+	return errors.Join(err, log.Close(n.now()))
 }

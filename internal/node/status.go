@@ -311,6 +311,12 @@ func (n *Node) ownWarnings() (warnings []string) {
 	} else if waiting := log.AwaitingPost(n.now()); waiting > 0 {
 		add(" knows of up to %d accepted packets from a split that are not in its stream. They wait for a post with two other nodes in reach.", waiting)
 	}
+	if n.core.Ledger().FilesAwaitRoom() {
+		add(" has too little room to publish the files of a stranded branch again. Free some space on its disk.")
+	}
+	if n.core.Ledger().Keys().HalfSpent() {
+		add(" has signed half of the facts that its key may, and leads no more once it has signed all. See that the site has a spare.")
+	}
 	if log := n.core.Ledger(); log.KeysWait() && log.ReadsFail() {
 		add(" cannot read some old history, and takes no update under a key that it does not know. Mend or replace its disk.")
 	} else if log.KeysWait() {

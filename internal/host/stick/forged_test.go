@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
+	"os"
 	"testing"
 
 	"tidecast/internal/base/site"
@@ -102,5 +103,25 @@ func TestReadTakesNoSharedKeyOnTheWordOfTheFolderThatItReads(t *testing.T) {
 	s.tell("one", s.revocation(site.Revocation{ID: site.Nobody, Key: forger.SharedKey}))
 	if honest, _, err := readCounting(t, folder, own); honest != 300 || err != nil {
 		t.Errorf("once the site had named that key it gave %d updates, and %v", honest, err)
+	}
+}
+
+func TestPacketsThatAnImportRefusesGiveThePostNoDoubt(t *testing.T) {
+	s, stick := exported(t)
+	s.stop()
+	s.alter(stick, func(log *store.Log, _ *manifest) {
+		for n := range uint64(200) {
+			log.Put(0, 300+n, log.Read(50, nil))
+		}
+	})
+	_, err := s.seed("post", stick)
+	wantError(t, err, "are altered")
+	must(t, os.RemoveAll(logFolder(s.Folder("two")))) // so that the panel cannot vouch for a post in doubt
+	s.start()
+	for range 1000 {
+		s.step()
+	}
+	if status := s.nodes[0].Status(s.now); !s.nodes[0].Leads() {
+		t.Errorf("the post is %+v", status)
 	}
 }

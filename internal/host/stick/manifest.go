@@ -1,9 +1,12 @@
 package stick
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
@@ -13,10 +16,11 @@ import (
 
 const (
 	manifestName    = "export"
-	manifestVersion = 4
+	manifestVersion = 5
 )
 
 // manifest is what an export holds beside its packets. Version 1 had only the first four fields. Before version 4 there were no receipts or index beside it.
+// Version 5 is written only with Unheard, which an earlier release would overlook.
 type manifest struct {
 	Version int
 	Proofs  [][]byte
@@ -33,6 +37,28 @@ type manifest struct {
 	Short uint64
 	// Unread is the packets of branches that each node had and did not give, at its latest export.
 	Unread map[site.ID]stretch.Set `json:",omitempty"`
+	// Unheard names the members that the post had gone without at its latest export. The name is empty for one that has been exported since.
+	Unheard map[site.ID]string `json:",omitempty"`
+}
+
+// noteUnheard takes a post's list, and keeps those struck off that the stick has had since they were first on it.
+func (m *manifest) noteUnheard(members []site.Member) {
+	before := m.Unheard
+	m.Unheard = map[site.ID]string{}
+	for _, member := range members {
+		if name, listed := before[member.ID]; listed && name == "" {
+			m.Unheard[member.ID] = ""
+		} else if member.ID == site.Nobody {
+			m.Unheard[member.ID] = "many tablets"
+		} else {
+			m.Unheard[member.ID] = cmp.Or(member.Name, fmt.Sprint("#", member.ID))
+		}
+	}
+}
+
+// awaited names those of Unheard that are still to be exported.
+func (m manifest) awaited() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Values(m.Unheard)), func(name string) bool { return name == "" })
 }
 
 // openManifest returns a manifest of version 0 where there is none.
@@ -48,7 +74,9 @@ func openManifest(folder vfs.FS, disk store.Runner) (value *store.Value, m manif
 }
 
 func (m manifest) save(value *store.Value, disk *jobs) error {
-	m.Version = manifestVersion
+	if m.Version = manifestVersion; len(m.awaited()) == 0 {
+		m.Version--
+	}
 	return saveJSON(value, disk, m)
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
 	"tidecast/internal/host/notice"
@@ -277,4 +278,35 @@ func TestAFalseMarkOnAStickDoesNotPushOutTheTrueOne(t *testing.T) {
 	_, err := s.seed("late", stick)
 	must(t, err)
 	s.expect("late", 0, 0, 300)
+}
+
+func TestARecordSaysWhomAPromotionWentWithout(t *testing.T) {
+	s, stick := exported(t)
+	post := s.nodes[0]
+	must(t, post.Promote(s.now))
+	for range 200 {
+		s.step()
+	}
+	s.publish(5)
+	expect := func(names string) {
+		t.Helper()
+		_, err := s.tryExport("post", stick)
+		_, readErr := Read(t.Context(), stick, Reading{Update: func(ledger.Update) error { return nil }})
+		if names == "" {
+			must(t, errors.Join(err, readErr))
+			return
+		}
+		wantError(t, err, "not heard from "+names+",")
+		wantError(t, readErr, "not heard from "+names+",")
+	}
+	expect("late, later")
+
+	post.NoteBack(s.now, func(id site.ID) bool { return id == s.members[3].ID })
+	s.step()
+	expect("later")
+
+	_, err := s.seed("later", stick)
+	must(t, err)
+	s.export("later", stick)
+	expect("")
 }

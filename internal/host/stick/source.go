@@ -27,7 +27,7 @@ type Source struct {
 	// roster is the signed one of a post's or a spare's folder.
 	roster []byte
 	isNode bool
-	// manifest is an export's. For a node it has only Owed and Short.
+	// manifest is an export's. For a node it has only Owed, Short and Unheard.
 	manifest manifest
 	// faults are why it may hold or know less than it did.
 	faults []error
@@ -53,6 +53,7 @@ func OpenNode(config ledger.Config) (*Source, error) {
 		s.faults = append(s.faults, errors.New("ledger.state is missing"))
 	}
 	s.manifest.Owed, _ = s.view.Claims()
+	s.manifest.noteUnheard(s.view.Unheard())
 	s.shelved = s.view.Shelved()
 	return s, nil
 }
@@ -185,6 +186,10 @@ func (s *Source) owed() error {
 	if count := s.view.Owed(s.manifest.Owed, s.view.Branches()); count > 0 {
 		return fmt.Errorf("the post had yet to publish again up to %d packets of a stranded branch: bring its tablets into reach, "+
 			"wait until the post's status has no Stranded line or warning, and export the post again", count)
+	}
+	if names := s.manifest.awaited(); len(names) > 0 {
+		return fmt.Errorf("since a promotion the post has not heard from %s, which may have accepted updates that nobody else has: "+
+			"bring those into reach or revoke them, and export the post again, or export their folders to the stick", strings.Join(names, ", "))
 	}
 	return nil
 }

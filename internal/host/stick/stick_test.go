@@ -222,7 +222,7 @@ func TestRefusals(t *testing.T) {
 	wantError(t, seed("late", t.TempDir()), "not a folder that")
 	wantError(t, seed("late", filepath.Join(stick, "absent")), "not a folder that")
 	wantError(t, seed("one", stick), "in use by another")
-	s.alter(stick, func(_ *store.Log, m *manifest) { m.Version++ })
+	s.alter(stick, func(_ *store.Log, m *manifest) { m.Version = manifestVersion + 1 })
 	wantError(t, seed("late", stick), "upgrade tidecast")
 
 	_, err := stranger.seed("late", foreign)

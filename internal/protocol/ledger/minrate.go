@@ -16,7 +16,13 @@ func (l *Ledger) SetMinRate(now time.Duration, rate float64, set bool) error {
 	if l.post == nil {
 		return errors.New(l.notLeading().Reason)
 	}
-	if word := l.keys.MinRate(); word.Term != l.term.Term || l.keys.MinRateIsRepeated() || word.Rate != rate || word.Set != set { // every node keeps each for good
+	word := l.keys.MinRate()
+	stands, lifts := word.Rate == rate && word.Set == set, word.Set && word.Rate > 0 && (!set || rate == 0)
+	switch spent := l.keys.MinRatesSpent(l.term.Term); {
+	case stands && (spent || word.Term == l.term.Term && !l.keys.MinRateIsRepeated()): // every node keeps each for good
+	case spent && !lifts:
+		return fmt.Errorf("this post's key has changed the minimum rate %d times, which is as often as it may; it can still lift it, and a spare can set it", authority.MinRatesSigned)
+	default:
 		l.learn(now, nil, l.keys.SignMinRate(l.term.Term, rate, set))
 	}
 	return nil

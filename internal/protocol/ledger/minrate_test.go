@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestANewPostKeepsTheMinimumRateAndARevokedOneCannotChangeIt(t *testing.T) {
@@ -51,5 +53,20 @@ func TestATakeoverUndoesNoLaterMinimumRate(t *testing.T) {
 	u.work(20 * time.Second)
 	if u.awaitSureTerm(0); post.keys.MinRate().Rate != 0 {
 		t.Errorf("the post goes by %+v", post.keys.MinRate())
+	}
+}
+
+func TestChangesOfTheMinimumRateNeverUseUpThePostsKey(t *testing.T) {
+	longtest.Only(t)
+	s := newStory(t, triangle)
+	s.crash(1, 2)
+	post, changes := s.nodes[0].ledger, 0
+	for ; !post.keys.Spent() && post.SetMinRate(s.now, float64(1+changes), true) == nil; changes++ {
+	}
+	if changes < 1000 || post.keys.Spent() || post.keys.HalfSpent() || !post.Leads() {
+		t.Fatalf("after %d changes the key is worn", changes)
+	}
+	if must(t, post.SetMinRate(s.now, 0, true)); post.keys.MinRate().Rate != 0 || post.SetMinRate(s.now, 0, false) == nil {
+		t.Error("the rate can be lifted once, and no more")
 	}
 }

@@ -85,10 +85,13 @@ func (l *Ledger) CheckFiles(now time.Duration) {
 	l.sweepDigests()
 }
 
+// SaveFailure says why the disk may lack some of what the node has delivered, or is nil.
+func (l *replica) SaveFailure() error { return cmp.Or(l.log.Err(), l.state.err, l.facts.Err()) }
+
 // diskTrouble says why the disk is not taking writes, or will not keep them, or is nil.
 func (l *replica) diskTrouble() error {
 	if l.inMemory {
 		return errInMemory
 	}
-	return cmp.Or(l.disk.err(), l.log.Err(), l.state.err, l.facts.Err())
+	return cmp.Or(l.disk.err(), l.SaveFailure())
 }

@@ -46,10 +46,30 @@ func (l *Ledger) Adopt(now time.Duration, proofs ...[]byte) {
 // Expect comes before the Blocks of a view. If they go further than this post's log ever did, the log is an old
 // copy, which they would hide. done hears when that is saved.
 func (l *replica) Expect(source View, done store.Done) {
-	if held := source.History(); len(held) > 0 { // the source's End may be no more than the length of a damaged file
-		l.election.Outgrown(l.reachIn(l.term, source.term, held[len(held)-1].To))
-	}
+	l.election.Outgrown(l.signedEndOf(source))
 	l.saveState(done)
+}
+
+// signedEndOf is how far a view has the node's history beyond its log, by the post's signatures, or 0. Any packets can be added to a stick.
+func (l *replica) signedEndOf(source View) uint64 {
+	for _, run := range slices.Backward(source.History()) {
+		for end := l.reachIn(l.term, source.term, run.To); end > max(run.From, l.log.End()); end = packet.BlockStart(end - 1) {
+			var block fetch.Block
+			b := Block{Term: source.term, Start: packet.BlockStart(end - 1), Packets: block[:]}
+			for n := b.Start; n < end; n++ {
+				block[n-b.Start] = source.packet(n)
+			}
+			b.Digests = source.l.digestsFor(b)
+			l.takeDigests(b)
+			good, _ := l.verifyEach(l.term.ID(), l.term.ID(), b.Start, &block)
+			for i, raw := range slices.Backward(good[:]) {
+				if raw != nil {
+					return b.Start + uint64(i) + 1
+				}
+			}
+		}
+	}
+	return 0
 }
 
 // mostSiteHoles is as many segments as an import may take beyond the tablet's room.

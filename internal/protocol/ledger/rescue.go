@@ -45,6 +45,9 @@ func (l *Ledger) isCrowded() bool {
 	return l.history.quota > 0 && l.log.Stats().Bytes > l.history.quota
 }
 
+// FilesAwaitRoom reports a post that has too little room to publish a branch's files again.
+func (l *Ledger) FilesAwaitRoom() bool { return l.post != nil && l.post.rescuer.FilesAwaitRoom() }
+
 func (p *post) Restate(now time.Duration) bool { return p.l.desk.Restate(now) }
 
 func (l *Ledger) heardOfBranch(now time.Duration, from *neighbour, raw []byte) {

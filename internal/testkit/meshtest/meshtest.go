@@ -3,6 +3,7 @@ package meshtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
+	inner "tidecast/internal/node"
 	"tidecast/internal/protocol/ledger/panel"
 	_ "tidecast/internal/testkit/anydisk" // for the nodes that tests start
 	"tidecast/internal/testkit/porttest"
@@ -126,7 +128,7 @@ func (m *Mesh) StartNode(i int) {
 	go func() { served <- server.Serve(ctx) }()
 	n.stop = func() {
 		cancel()
-		if serveErr, closeErr := <-served, node.Close(); serveErr != nil || closeErr != nil {
+		if serveErr, closeErr := <-served, node.Close(); serveErr != nil || closeErr != nil && !errors.Is(closeErr, inner.ErrUnsaved) { // a test may have broken its disk
 			n.t.Error("stopping:", serveErr, closeErr)
 		}
 	}

@@ -11,6 +11,9 @@ import (
 // MostMinRate is more packets a second than any post can make.
 const MostMinRate = 1e6
 
+// MinRatesSigned is how many one key may sign. They are facts, and must leave it most of its quota for terms.
+const MinRatesSigned = factsSigned / 3
+
 type minRate struct {
 	message.RepeatedMinRate
 	signer ed25519.PublicKey
@@ -53,6 +56,17 @@ func (k *Keys) lastMinRate(evenIfRevoked bool) (last message.RepeatedMinRate) {
 		}
 	}
 	return last
+}
+
+// MinRatesSpent reports that the post of that term has signed MinRatesSigned.
+func (k *Keys) MinRatesSpent(term packet.Term) bool {
+	key, count := k.PostKey(term), 0
+	for _, word := range k.minRates {
+		if word.signer.Equal(key) {
+			count++
+		}
+	}
+	return count >= MinRatesSigned
 }
 
 // SignMinRate is for the post of that term.

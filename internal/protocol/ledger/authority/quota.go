@@ -102,7 +102,14 @@ func (k *Keys) OverQuota() (signers []site.Member) {
 }
 
 // Spent reports that the key of this node's ballots has signed as many facts as an honest one does.
-func (k *Keys) Spent() bool {
-	a := k.accounts[string(k.envelopeSigner().SignKey)]
-	return a != nil && len(a.held) >= factsSigned
+func (k *Keys) Spent() bool { return k.signedFacts() >= factsSigned }
+
+// HalfSpent is time to warn of that.
+func (k *Keys) HalfSpent() bool { return k.signedFacts() >= factsSigned/2 && !k.Spent() }
+
+func (k *Keys) signedFacts() int {
+	if a := k.accounts[string(k.envelopeSigner().SignKey)]; a != nil {
+		return len(a.held)
+	}
+	return 0
 }

@@ -53,6 +53,13 @@ func (e *Election) latecomers() []site.ID {
 	return e.keys.Roster[first:]
 }
 
+// NotePassedOver keeps in the record whom the post has yet to hear from in its term.
+func (e *Election) NotePassedOver(ids []site.ID) {
+	if e.record.PassedOver = slices.Clone(ids); len(ids) > mostPassedOver {
+		e.record.PassedOver = []site.ID{site.Nobody}
+	}
+}
+
 // SilentLatecomers is for a post in its term.
 func (e *Election) SilentLatecomers() []site.ID { return e.silent(e.won, e.latecomers()) }
 

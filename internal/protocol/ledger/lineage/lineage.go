@@ -108,6 +108,16 @@ func (t *Tree) Forced() (count int) {
 	return count
 }
 
+// HasLed reports that a member has held some term.
+func (t *Tree) HasLed(id site.ID) bool {
+	for _, term := range t.terms {
+		if term.Holder == id {
+			return true
+		}
+	}
+	return false
+}
+
 // OnlyLoneAfter reports that every newer term is void or was opened alone.
 func (t *Tree) OnlyLoneAfter(id packet.Term) bool {
 	for _, term := range t.terms {

@@ -54,17 +54,20 @@ func (rs *Rescuer) publishedIn(span time.Duration) (packets uint64) {
 }
 
 // sparesDisk reports that the stream has its room. A put leaves it more of a small disk, but a file that is accepted should come back if it can.
-// Once a first reading has measured the files that wait, they need leave only half as much if they are small.
+// Once a first reading has measured the files that wait, they need leave only half as much, beyond their first fewPackets.
 func (rs *Rescuer) sparesDisk(measured bool) bool {
 	const streamRoom, fewPackets = 256 << 20, 1024
 	log := rs.shelf.node.Log
 	usable, size := log.Space()
 	room := min(size/10, streamRoom)
-	if measured && rs.files.left.Count()+rs.files.due.Minus(rs.done).Count() <= fewPackets {
-		room /= 2
+	if waiting := rs.files.left.Count() + rs.files.due.Minus(rs.done).Count(); measured {
+		room = min(room, room/2+log.Bytes(max(waiting, fewPackets)-fewPackets))
 	}
 	return size == 0 || usable-log.Allocated() >= room
 }
+
+// FilesAwaitRoom reports that a branch's files would come back if the disk had more room.
+func (rs *Rescuer) FilesAwaitRoom() bool { return len(rs.files.left) > 0 && !rs.sparesDisk(true) }
 
 func (rs *Rescuer) unread() stretch.Set { return rs.claimed().Minus(rs.done).Minus(rs.postponed) }
 

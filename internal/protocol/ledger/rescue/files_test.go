@@ -42,7 +42,7 @@ func TestAManifestWaitsForPartsWhoseHolderLeftBetweenTheReadings(t *testing.T) {
 }
 
 func TestOnlySmallFilesComeBackToAFairlyFullPost(t *testing.T) {
-	for manifest, last := range map[uint64]uint64{32: 32, 300: 30} {
+	for manifest, last := range map[uint64]uint64{32: 32, 300: 300, 1500: 30} {
 		branch, post := branchWithFile(manifest), newPost(t)
 		other, err := post.disk.Open("other", true)
 		post.must(err)
@@ -51,7 +51,9 @@ func TestOnlySmallFilesComeBackToAFairlyFullPost(t *testing.T) {
 		for post.disk.SetCapacity(40 << 20); post.now < time.Minute; post.run(time.Second) {
 			post.supply(branch, part(0, uint64(len(branch.packets))))
 		}
-		post.expectPublished(1, last)
+		if post.expectPublished(1, last); post.rescuer.FilesAwaitRoom() != (last != manifest) {
+			t.Errorf("with the manifest at %d, it is wrong about the room", manifest)
+		}
 	}
 }
 
