@@ -44,10 +44,11 @@ To be sure that the export is your own site's, give --site.`,
 	site := cmd.Flags().String("site", "", "print nothing unless the site of this `name` signed it, as in \"site\" of status --json")
 	asTable := cmd.Flags().Bool("csv", false, "print a table with plain columns: when each was sent and received, by whom and where")
 	asReceipts := cmd.Flags().Bool("acknowledgements", false, "print a table of who is known to have received and acknowledged each order, and when")
+	unconfirmed := cmd.Flags().Bool("unconfirmed", false, "print only the last updates, of which nothing here says whether they were accepted")
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
 	var sought search
 	sought.addFlags(cmd)
-	for _, other := range []string{"json", "files", "sender"} {
+	for _, other := range []string{"json", "files", "sender", "unconfirmed"} {
 		cmd.MarkFlagsMutuallyExclusive("acknowledgements", other)
 	}
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -88,7 +89,7 @@ To be sure that the export is your own site's, give --site.`,
 		}
 		reading := stick.Reading{
 			After: max(*from, 1) - 1, Count: *count, Site: *site, Wants: sought.wants, Progress: sayProgress(cmd, "read", time.Now),
-			Since: sought.period.since, Until: sought.period.until,
+			Since: sought.period.since, Until: sought.period.until, Unconfirmed: *unconfirmed,
 			Update:   func(stored ledger.Update) error { return show(stored, false) },
 			Stranded: func(stored ledger.Update) error { return show(stored, true) },
 			Gap: func(first, last uint64) {

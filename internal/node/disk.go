@@ -62,6 +62,7 @@ var ErrUnsaved = errors.New("its folder may lack updates that the node has deliv
 // But a folder may never run again, and nothing on a failing disk can say that it is short.
 func (n *Node) closeLedger(log *ledger.Ledger) error {
 	n.mu.Lock()
+	log.NoteStop()
 	log.SettleTold()
 	log.SaveIndex(n.now())
 	log.CheckFiles(n.now())

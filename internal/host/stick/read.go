@@ -40,6 +40,8 @@ type Reading struct {
 	Stranded func(ledger.Update) error
 	// Order, if set, takes the place of Update and Stranded. It hears only of the post's orders, each with what is known of who had it.
 	Order func(order ledger.Update, stranded bool, known []rollcall.Receipt) error
+	// Unconfirmed asks only for the updates that follow the last mark. Nothing here shows that they were accepted, so the reading fails.
+	Unconfirmed bool
 	// Gap hears of the missing updates that come before the next.
 	Gap func(first, last uint64)
 }
@@ -90,7 +92,23 @@ func (s *Source) Read(ctx context.Context, r Reading) error {
 	if r.Order != nil {
 		return s.readOrders(ctx, r)
 	}
+	if r.Unconfirmed {
+		return s.readUnconfirmed(ctx, r)
+	}
 	return s.read(ctx, r)
+}
+
+// ErrUnconfirmed follows the updates that Unconfirmed asks for.
+var ErrUnconfirmed = errors.New("these updates are signed by the post, but nothing here says whether they were accepted, and others may get their numbers")
+
+func (s *Source) readUnconfirmed(ctx context.Context, r Reading) error {
+	if s.view.Survey().Unmarked == 0 {
+		return nil
+	}
+	last, _ := s.view.Last() // without that packet, the accepted ones are shown too
+	whole := *s
+	whole.view.Accepted, r.After, r.Stranded = s.view.End, max(r.After, last), nil
+	return errors.Join(ErrUnconfirmed, whole.read(ctx, r))
 }
 
 func (s *Source) read(ctx context.Context, r Reading) error {
@@ -190,7 +208,7 @@ func (s *Source) unread() error {
 	var faults []error
 	if count := s.view.Survey().Unmarked; count > 0 {
 		faults = append(faults, fmt.Errorf("%d more packets are not shown, since nothing here says whether they were accepted: "+
-			"export this and a node that is up to date to one stick, and read that", count))
+			"export this and a node that is up to date to one stick, and read that, or see them with --unconfirmed", count))
 	}
 	if count := s.view.Stranded(); count > 0 {
 		faults = append(faults, fmt.Errorf("%d updates of a stranded branch are not in the stream, and can be shown only after it: import them into a node, and the post publishes them", count))

@@ -111,7 +111,12 @@ func TestUpdatesThatAreNotAcceptedAreNotReadFromAStick(t *testing.T) {
 	if count, err := s.read(stick); count != 300 || err == nil {
 		t.Errorf("the stick gives %d updates, and %v", count, err)
 	}
-	_, err := s.seed("late", stick)
+	var shown []uint64
+	_, err := Read(t.Context(), stick, Reading{Unconfirmed: true, Update: func(u ledger.Update) error { shown = append(shown, u.Cursor.Seq); return nil }})
+	if len(shown) != 1 || shown[0] != 301 || !errors.Is(err, ErrUnconfirmed) {
+		t.Errorf("on request it gives %v, and %v", shown, err)
+	}
+	_, err = s.seed("late", stick)
 	must(t, err)
 	s.expect("late", 0, 0, 300)
 }

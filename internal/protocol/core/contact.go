@@ -47,7 +47,7 @@ func (n *Node) Contact(now time.Duration) Contact {
 // isAdrift reports that no post is heard, and that nothing shows the node to reach the place where it was.
 func (c Contact) isAdrift() bool { return c == PostLost || c == CutOff }
 
-// Move is the post's role passing to another member, and when this node learnt of it.
+// Move is the post's role passing to another member, and when this node saw that.
 type Move struct {
 	From site.ID
 	At   time.Duration
@@ -60,15 +60,17 @@ type succession struct {
 	last   *Move
 }
 
-func (s *succession) note(now time.Duration, status ledger.Status) {
+func (s *succession) note(now time.Duration, status ledger.Status, sawPoll bool) {
 	if status.Term.IsZero() {
 		return
 	}
-	if s.held && status.Post != s.holder {
+	if moved := s.held && status.Post != s.holder; moved && sawPoll {
 		s.last = &Move{s.holder, now}
+	} else if moved {
+		s.last = nil
 	}
 	s.holder, s.held = status.Post, true
 }
 
-// LastMove is nil until the role has moved in this node's present life.
+// LastMove is nil unless this node saw the role move. One that was off or out of reach cannot tell how long ago that was.
 func (n *Node) LastMove() *Move { return n.succession.last }

@@ -39,5 +39,7 @@ func (n *Node) ReadTable(now time.Duration, w *TableWatch, turnIsOver func() boo
 	if makesDo := w.Stalled && news.Partial; news.Through != w.through && !makesDo {
 		w.through, w.movedAt = news.Through, now
 	}
+	// Readers here may have had those updates, and nobody in reach can give them their new numbers.
+	news.Partial = news.Partial || n.ledger.AwaitingPost(now) > 0
 	return news
 }

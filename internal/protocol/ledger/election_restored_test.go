@@ -62,7 +62,7 @@ func TestAPostWithNoAnchorKnowsACopyByItsFilesTimes(t *testing.T) {
 		disk timedDisk
 		want State
 	}{
-		"in use":                 {timedDisk{state: used, facts: used}, StateAccepting},
+		"rsync --inplace":        {timedDisk{state: used, facts: used}, StateNeedsPromote},
 		"cp -r to a new folder":  {timedDisk{state: made, facts: made}, StateNeedsPromote},
 		"cp -a to a new folder":  {timedDisk{state: madeWithOldTimes, facts: madeWithOldTimes}, StateNeedsPromote},
 		"cp -r over the folder":  {timedDisk{state: used, facts: used, lock: used}, StateNeedsPromote},
@@ -76,6 +76,17 @@ func TestAPostWithNoAnchorKnowsACopyByItsFilesTimes(t *testing.T) {
 			}).expectState(0, c.want)
 		})
 	}
+}
+
+func TestAPostWithNoAnchorGoesOnWithAllButOneTablet(t *testing.T) {
+	used := vfs.Ages{Written: time.Hour, Changed: time.Hour}
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {0, 4}, {1, 5}})
+	m.publisher('a').publish(10)
+	m.run(3 * time.Second)
+	m.crash(0, 5)
+	m.nodes[0].folder = timedDisk{Sim: m.nodes[0].disk, state: used, facts: used}
+	m.start(0)
+	m.awaitState(0, StateAccepting)
 }
 
 func TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain(t *testing.T) {

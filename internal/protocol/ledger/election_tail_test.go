@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -76,5 +77,40 @@ func TestATabletForgetsUnfinishedPiecesOfATermBeforeItAnswersAPoll(t *testing.T)
 	m.await("a promise", time.Minute, func() bool { return tablet.state.promised.After(term) })
 	if tablet.term.ID() != term || tablet.Missing(0) != end || tablet.Revision() == revision {
 		t.Errorf("it lacks packets from %d on, and its log ends at %d\n%s", tablet.Missing(0), end, m)
+	}
+}
+
+// Tablets 3 and 4 take away the only other copies of packets 100 to 109, and the post's own are damaged on both sides of its mark.
+func TestAPostThatHasStoppedGoesOnThoughItHasAHoleAtItsMark(t *testing.T) {
+	m, p := shortOfRoom(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {0, 4}}, 0)
+	p.publish(100)
+	m.run(5 * time.Second)
+	m.partition(1, 2)
+	p.publish(10)
+	m.run(5 * time.Second)
+	m.tamper = func(int, int, uint64, []byte) []byte { return nil }
+	tail := m.publisher('t')
+	tail.total = 20
+	m.await("a tail", time.Minute, func() bool { return m.status(0).Synced == 130 })
+	tail.total, m.tamper = 0, nil
+	m.crash(3, 4)
+	post := m.nodes[0]
+	post.ledger.NoteStop()
+	post.ledger.Flush(m.now, func(time.Duration, error) {})
+	m.run(time.Second)
+	m.crash(0)
+	for n := uint64(107); n < 113; n++ {
+		must(t, store.Flip(post.disk, n))
+	}
+	m.partition()
+	m.start(0)
+	m.await("the post", 100*time.Second, func() bool { return m.status(0).State == StateAccepting })
+	if next := m.offer(0, 'b', 1, nil); next.Verdict != Accepted || next.Cursor.Seq != 111 {
+		t.Fatalf("the next update gets %+v", next)
+	}
+	m.start(3, 4)
+	m.run(time.Minute)
+	if got, err := m.nodes[1].ledger.Read(Cursor{}, 1000, nil); err != nil || len(got) != 111 || !bytes.Equal(got[109].Body, p.body(110)) {
+		t.Errorf("a tablet has %d updates: %v\n%s", len(got), err, m)
 	}
 }

@@ -35,7 +35,7 @@ func TestABareNumberThatABranchUsedTooGetsANotice(t *testing.T) {
 	}
 }
 
-// No fix is possible, and this pins how far that goes: see journal/bugs/bare-number-does-not-say-what-was-read.md.
+// This pins how far a bare number can be judged: see journal/bugs/bare-number-does-not-say-what-was-read.md.
 func TestOnlyAWholeCursorTellsTheSidesOfASplitApart(t *testing.T) {
 	m, _, _ := splitSite(t)
 	m.run(5 * time.Second)
@@ -44,6 +44,11 @@ func TestOnlyAWholeCursorTellsTheSidesOfASplitApart(t *testing.T) {
 	if found, err := l.Read(stranded, 1, nil); len(found) > 0 || err == nil {
 		t.Errorf("a cursor from the other side gets %d updates and %v", len(found), err)
 	}
+	_, err := l.ReadPastNumber(new(Progress), stranded.Seq, Cursor{Seq: stranded.Seq}, 1)
+	if notice, _ := errors.AsType[*StrandedError](err); notice == nil || !notice.Unsure || notice.Resume.Seq != l.term.Before {
+		t.Errorf("a number that no reader has had from this node gets %v", err)
+	}
+	l.MayTell(m.now, m.nodes[4].reader.cursor, func() {})
 	if found, err := l.ReadPastNumber(new(Progress), stranded.Seq, Cursor{Seq: stranded.Seq}, 1); len(found) == 0 {
 		t.Errorf("a reader of this side is refused its own number: %v", err)
 	}

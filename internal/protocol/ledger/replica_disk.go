@@ -35,9 +35,8 @@ func (l *replica) openFailingLog(now time.Duration, folder vfs.FS) (*store.Log, 
 func (l *replica) logConfig(folder vfs.FS) store.Config {
 	config := store.Config{
 		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead, SegmentPackets: l.segmentPackets,
-		Vouch: l.signedWithin, Written: l.digests.Written, Newest: l.keys.Levels.Newest,
+		Vouch: l.signedWithin, Written: l.digests.Written, Newest: l.keys.Levels.Newest, Clock: l.disk,
 	}
-	config.Clock, _ = l.disk.Disk.(store.Clock) // a tool keeps no time
 	if folder == l.folder {
 		config.Belongs, config.Awaits, config.Hurried = l.InHistory, l.logAwaits, l.outbox != nil
 	}

@@ -34,6 +34,14 @@ type watchedDisk struct {
 
 func (d *watchedDisk) Run(work func() error, done store.Done) { d.runOn(d.Disk, work, done) }
 
+// Now stands still for a tool, which keeps no time.
+func (d *watchedDisk) Now() time.Duration {
+	if clock, keepsTime := d.Disk.(store.Clock); keepsTime {
+		return clock.Now()
+	}
+	return 0
+}
+
 // sharedWith watches another way into the same queue too, if there is one.
 func (d *watchedDisk) sharedWith(other Disk) Disk { return sharedDisk{d, cmp.Or(other, d.Disk)} }
 

@@ -15,7 +15,6 @@ import (
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
-	inner "tidecast/internal/node"
 	"tidecast/internal/protocol/ledger/panel"
 	_ "tidecast/internal/testkit/anydisk" // for the nodes that tests start
 	"tidecast/internal/testkit/porttest"
@@ -128,7 +127,7 @@ func (m *Mesh) StartNode(i int) {
 	go func() { served <- server.Serve(ctx) }()
 	n.stop = func() {
 		cancel()
-		if serveErr, closeErr := <-served, node.Close(); serveErr != nil || closeErr != nil && !errors.Is(closeErr, inner.ErrUnsaved) { // a test may have broken its disk
+		if serveErr, closeErr := <-served, node.Close(); serveErr != nil || closeErr != nil && !errors.Is(closeErr, tidecast.ErrUnsaved) { // a test may have broken its disk
 			n.t.Error("stopping:", serveErr, closeErr)
 		}
 	}

@@ -63,6 +63,9 @@ func anchorsIn(folder vfs.FS) (serials []uint64, err error) {
 // A backup's promotion may have been used since, so it needs the operator's word again.
 func (e *Election) NoticeRestore(isTool bool) {
 	r, anchored, serial := e.record, e.record.Anchor.Born != 0, e.record.Anchor.Serial
+	if _, dated := e.folder.(vfs.Dated); dated && serial == 0 && r.Opening != nil {
+		r.Unanchored = true
+	}
 	restored := e.isRestored()
 	suspect := restored || e.node.LooksBackdated()
 	if suspect {

@@ -17,8 +17,11 @@ func (e *Election) resumesLone() bool {
 
 // SawOpen reports that the node was in reach of a term's poll, and so has no working post beyond that reach to wait for.
 func (e *Election) SawOpen(term packet.Term) bool {
-	return e.call.Term == term && !e.call.InTerm && e.deposedIn != e.node.Term().ID()
+	return e.HeardPoll(term) && e.deposedIn != e.node.Term().ID()
 }
+
+// HeardPoll reports that the last call which the node has heard was for a term that was then yet to open.
+func (e *Election) HeardPoll(term packet.Term) bool { return e.call.Term == term && !e.call.InTerm }
 
 // Unheard lists the members that have not answered the post.
 func (e *Election) Unheard() []site.ID { return e.silent(e.won, e.keys.Roster) }

@@ -120,10 +120,48 @@ func (n *Notifier) JudgeNumber(number uint64, after lineage.Cursor) (mayRead boo
 	for branch, shared := range n.branchesUsing(number) {
 		resume, void = min(resume, shared), void || n.keys.Void(branch)
 	}
-	if resume < number {
+	if resume = min(resume, n.beforeUnheardSide(number)); resume < number {
 		return false, n.sendNumberBack(resume, void)
 	}
 	return true, nil
+}
+
+// beforeUnheardSide is the last number before a forced term whose other side may have used this one, or else the number itself.
+// It spares a number that this node has given to a reader, or a program that keeps only numbers would be sent back at every reconnection.
+func (n *Notifier) beforeUnheardSide(number uint64) (shared uint64) {
+	own := n.node.Term()
+	if n.covers(n.memory.Told, lineage.Cursor{Term: own.Term, Seq: number}) {
+		return number
+	}
+	shared = number
+	for term := range own.Line {
+		if !term.Sure && !term.Alone && !term.Parent.IsZero() && term.Before < shared && !n.knowsOtherSide(term) {
+			shared = term.Before
+		}
+	}
+	return shared
+}
+
+// knowsOtherSide reports that the node has some word of how far the history went that a forced term left.
+func (n *Notifier) knowsOtherSide(forced *lineage.Term) bool {
+	_, known := n.keys.LastMarked(forced.Parent)
+	note := func(id packet.Term, through uint64) {
+		branch := n.terms.Find(id)
+		known = known || through > forced.Before && (branch == nil || lineage.Share(branch, forced).Updates <= forced.Before)
+	}
+	for _, r := range n.memory.Reused {
+		note(r.Branch, r.Through)
+	}
+	for _, t := range n.memory.CutShort {
+		note(t.Term, t.ceiling())
+	}
+	for _, end := range n.account.Ends {
+		note(end.Term, end.Updates)
+	}
+	for id, through := range n.keys.RepaidThrough(forced.Before + 1) {
+		note(id, through)
+	}
+	return known
 }
 
 // JudgeRecovered is the notice for such a reader, if it has come to a recovered update that first had its number.

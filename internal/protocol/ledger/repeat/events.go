@@ -41,13 +41,17 @@ type Events struct {
 	subjects contests
 	latest   map[uint64]version
 	// disputed are the subjects of which a second copy has come to light since the last Restate.
-	disputed []uint64
+	disputed  []uint64
+	forkTimes map[uint64]time.Time // see timeOf
 }
 
 // Events is for the post, which must Add each update that it numbers from now on.
 func (x *Indexer) Events(timeOfDay func() time.Time) *Events {
 	end := x.unreleased().To
-	return &Events{x: x, timeOfDay: timeOfDay, from: end, looked: end, lookedAfter: math.MaxUint64, subjects: newContests(), latest: map[uint64]version{}, readableTo: map[packet.Publisher]uint64{}}
+	return &Events{
+		x: x, timeOfDay: timeOfDay, from: end, looked: end, lookedAfter: math.MaxUint64,
+		subjects: newContests(), latest: map[uint64]version{}, readableTo: map[packet.Publisher]uint64{}, forkTimes: map[uint64]time.Time{},
+	}
 }
 
 // nameOf stands in the index for a publisher, whose one update has packets in the place of blocks.
@@ -56,8 +60,12 @@ func nameOf(event packet.Event) (name packet.Publisher) {
 	return name
 }
 
-// Add takes an update that ends in packet n, as a term's number seq.
+// Add takes an update that has just been packed, and ends in packet n, as a term's number seq.
 func (e *Events) Add(r packet.Record, n uint64, term packet.Term, seq uint64) {
+	e.add(r, n, term, seq, e.timeOfDay())
+}
+
+func (e *Events) add(r packet.Record, n uint64, term packet.Term, seq uint64, loggedAt time.Time) {
 	if r.Unnumbered || r.Echo && !r.Urgent { // an alarm may have been raised again
 		e.Repeats(r)
 	}
@@ -72,7 +80,7 @@ func (e *Events) Add(r packet.Record, n uint64, term packet.Term, seq uint64) {
 		return
 	}
 	v := e.versionOf(r, n, term, seq)
-	if isEvent && !r.Superseded {
+	if v.loggedAt = loggedAt; isEvent && !r.Superseded {
 		e.latest[event.About] = e.laterOf(e.latest[event.About], v)
 	}
 	if subject, has := SubjectOf(r); has {
@@ -89,8 +97,8 @@ func (e *Events) ReadFor(now time.Duration, r packet.Record) bool {
 
 // ReadSince is ReadFor, for all that has been recovered since an event was heard.
 func (e *Events) ReadSince(now time.Duration, heard packet.Origin) bool {
-	for cost, had := 0, e.sharedWith(heard); e.looked > 0 && e.lookedAfter > had; cost++ {
-		if cost == eventStep {
+	for cost, had, began := 0, e.sharedWith(heard), e.x.clock(); e.looked > 0 && e.lookedAfter > had; cost++ {
+		if cost == eventStep || e.x.clock()-began >= LongStep {
 			return false
 		}
 		e.looked--
@@ -137,13 +145,13 @@ func (e *Events) readOn(now time.Duration) bool {
 	if now >= e.rereadAt || e.isMended() {
 		e.unread, e.missed = e.unread.With(e.missed), nil
 	}
-	for cost := 0; len(e.unread) > 0 && cost < eventStep; cost += packetCost {
+	for cost, began := 0, x.clock(); len(e.unread) > 0 && cost < eventStep && x.clock()-began < LongStep; cost += packetCost {
 		n, end := e.unread[0].From, e.unread[0].From+1
 		whole := e.x.readLabelled(n, func(found packet.Record, p packet.Packet, seq uint64) {
 			searched := x.Searched
 			e.CheckKey(now, found) // if the index cannot say yet, the next of that key asks again
 			cost += int(x.Searched-searched) * packetCost
-			e.Add(found, n, p.Term, seq)
+			e.add(found, n, p.Term, seq, p.Time())
 			subject, _ := SubjectOf(found)
 			cost += 1<<(2*e.subjects.get(subject).widenings) + len(found.Body)/packet.Capacity
 		})
@@ -199,7 +207,7 @@ func (e *Events) Admit(now time.Duration, r packet.Record, event packet.Event, h
 			e.x.readLabelled(n, func(found packet.Record, p packet.Packet, seq uint64) {
 				other, ok := found.Event()
 				v, mayBeSame := e.versionOf(found, n, p.Term, seq), r.Recovered || !found.Recovered || e.isRecoveredSince(heard, found.Origin, seq)
-				switch {
+				switch v.loggedAt = p.Time(); {
 				case !ok || found.Unnumbered || found.Restated:
 				case other.StandsFor(event):
 					count(found, v, mayBeSame)

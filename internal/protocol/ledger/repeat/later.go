@@ -32,6 +32,8 @@ type version struct {
 	// place is where it was first accepted, and twin where another side of a split had it: as the same event, or else retried on one of them. time is the earlier one's.
 	place, twin packet.Origin
 	time        time.Time
+	// loggedAt is the time of packet n, or zero.
+	loggedAt time.Time
 	// The post had heard of a recovered one before it made packet knownAt, and by knownBy if that is set.
 	knownAt uint64
 	knownBy time.Time
@@ -145,7 +147,7 @@ func (e *Events) HoleFor(r packet.Record) (end uint64, hasRival bool) {
 func (e *Events) AddHidden(holder packet.Entry) {
 	subject, _ := SubjectOf(holder.Record)
 	if held := e.subjects.get(subject).holder; holder.Seq > held.seq || held.unjudged { // the table may have dropped that one
-		e.Add(holder.Record, e.missed[0].From, holder.Origin.Term, holder.Seq)
+		e.add(holder.Record, e.missed[0].From, holder.Origin.Term, holder.Seq, time.Time{})
 	}
 }
 
@@ -180,18 +182,24 @@ func (e *Events) follows(late, held version) bool {
 	case !held.recovered && !held.backdated && (held.twin.Seq == 0 || besideTwin) && held.n >= late.knownAt:
 		return false
 	}
-	return late.time.After(held.time) && e.clocksAgree(fork.Packets, held.n, late)
+	return late.time.After(held.time) && e.clocksAgree(fork.Packets, held, late)
 }
 
 // clocksAgree is false if the times show that the branch's clock was ahead of this history's: the stranded update is from
 // the future, or this history's packets went back in time after the fork. An update's own time may be from any earlier branch.
-func (e *Events) clocksAgree(fork, heldIn uint64, late version) bool {
-	before, _ := packet.Parse(e.x.packet(max(fork, 1) - 1))
-	wentBack := func(n uint64) bool {
-		after, _ := packet.Parse(e.x.packet(n))
-		return !after.Time().IsZero() && before.Time().Sub(after.Time()) >= clockSlack
+func (e *Events) clocksAgree(fork uint64, held, late version) bool {
+	before := e.timeOf(max(fork, 1) - 1)
+	wentBack := func(after time.Time) bool { return !after.IsZero() && before.Sub(after) >= clockSlack }
+	return late.time.Sub(cmp.Or(late.knownBy, e.timeOfDay())) < clockSlack && !wentBack(e.timeOf(fork)) && !wentBack(held.loggedAt)
+}
+
+// timeOf is for the packets beside a fork, which are asked for with every update, and must not cost a read each time.
+func (e *Events) timeOf(n uint64) time.Time {
+	if e.forkTimes[n].IsZero() {
+		p, _ := packet.Parse(e.x.packet(n))
+		e.forkTimes[n] = p.Time()
 	}
-	return late.time.Sub(cmp.Or(late.knownBy, e.timeOfDay())) < clockSlack && !wentBack(fork) && !wentBack(heldIn)
+	return e.forkTimes[n]
 }
 
 func isAfter(a, b packet.Origin) bool {

@@ -149,8 +149,7 @@ func (e *Events) wasNeverAccepted(stranded version) bool {
 // isFromBeforeItsFork shows a branch whose clock was behind.
 func (e *Events) isFromBeforeItsFork(stranded version) bool {
 	fork := lineage.Share(e.x.terms.Find(stranded.place.Term), e.x.term)
-	before, _ := packet.Parse(e.x.packet(max(fork.Packets, 1) - 1))
-	return before.Time().Sub(stranded.time) >= clockSlack
+	return e.timeOf(max(fork.Packets, 1)-1).Sub(stranded.time) >= clockSlack
 }
 
 // Restate offers a copy of each subject's latest update, where readers hold another. It stops at one that is not taken, and reports whether all were.

@@ -7,6 +7,7 @@
 //	news.go     which notes when
 //	fetch.go    the post has the packets fetched, and verifies them
 //	rescuer.go  queues the updates that its log lacks, and says when they are accepted
+//	urgent.go   but first the urgent ones of a long branch
 //	sweep.go    the holder reads them in its own history
 //	borrow.go   or fetches them, if it has no room for them
 //	proven.go   and only then retires the branch, in case that history is undone

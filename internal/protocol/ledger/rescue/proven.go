@@ -113,10 +113,10 @@ func (s *Shelf) retire(now time.Duration) {
 }
 
 // mayDrop reports that a proven copy is not the last that could tell a branch's updates from a thief's: the post that made them is
-// here with its own, or has itself published them again. No limit on room outranks any other.
+// here with its own, or has itself published them again. That post gives up its own only once its disk takes nothing more.
 func (s *Shelf) mayDrop(now time.Duration, branch, provedIn packet.Term) bool {
 	maker, prover := s.node.Terms.Find(branch).Leader(), s.node.Terms.Find(provedIn).Leader()
-	return prover == maker || prover == s.node.Me || s.node.Answers(now, maker)
+	return prover == maker || prover == s.node.Me || maker == s.node.Me && s.isFull() || s.node.Answers(now, maker)
 }
 
 // isUndone reports that some of a proof has left the node's history, and is withheld. One that is merely stranded

@@ -1,0 +1,14 @@
+# A backup of the third release's post passed for the live folder
+- State: fixed
+- Kind: wrong
+- Case: `remains/third-releases-backup-put-back-by-rsync-uses-numbers-again`
+- Found by: a tester (a model)
+- Test: `TestAPostWithNoAnchorKnowsACopyByItsFilesTimes` and `TestAPostWithNoAnchorGoesOnWithAllButOneTablet` in `internal/protocol/ledger`
+
+**How it showed.** A backup was put back with `rsync -r --inplace` and upgraded, beside two tablets that were as old. The post gave out number 101 again.
+
+**Cause.** Such a folder has no anchor, so only its files' times could show a copy, and that way of copying leaves them plausible.
+
+**Fix.** A post that finds a term in its record and no anchor waits once for all but one of the tablets. Every accepted update is on two.
+
+**What it cost.** An upgrade from the third release or earlier with two tablets off needs one of them, or `promote`.
