@@ -80,7 +80,8 @@ func (s *Shelf) retire(now time.Duration) {
 	run.To = min(run.To, run.From+step)
 	done := func(now time.Duration, err error) {
 		// A disk that takes neither the copy nor the log may need this very room.
-		if s.retired.saving = false; err != nil && !(s.isFull() && s.mayDrop(now, run.Branch, s.term.ID())) || s.closed || !w.proven.Covers(run) { // the node may be in another term by now
+		goesAnyway := err != nil && s.isFull() && s.mayDrop(now, run.Branch, s.term.ID())
+		if s.retired.saving = false; err != nil && !goesAnyway || s.closed || !w.proven.Covers(run) { // the node may be in another term by now
 			s.tendBy(now + diskRetry)
 			return
 		}
