@@ -11,4 +11,4 @@
 
 **Fix.** The post also [walks a long branch by its skips](../urgent-first-after-a-split.md), and publishes the urgent updates and ends at once. Both now come within a second.
 
-**What it cost.** A block of the branch is fetched twice for each urgent update. A recovered order may pass its publisher's earlier updates.
+**What it cost.** Past the first 32, a block of the branch is fetched twice for each urgent update. A recovered order may pass its publisher's earlier updates.

@@ -37,6 +37,8 @@ type entry struct {
 	Urgent      bool `json:",omitzero"`
 	// Slots has the start of each in which any was sent or received, in Unix seconds.
 	Slots []int64
+	// FirstCopies lists the packets that have any ledger.FirstCopy.
+	FirstCopies []uint64 `json:",omitempty"`
 }
 
 // meets takes a zero time for no bound.
@@ -93,6 +95,31 @@ func entryAt(view ledger.View, start uint64) (e entry, isWhole bool) {
 			e.Last, hasGap = last, hasGap || e.Last > 0 && first != e.Last+1
 		},
 	})
-	e.Slots = slices.Sorted(maps.Keys(slots))
+	for found := range view.FirstCopies(start, start+indexedPackets) {
+		e.FirstCopies = append(e.FirstCopies, found.Packet)
+	}
+	e.Slots, e.FirstCopies = slices.Sorted(maps.Keys(slots)), slices.Compact(e.FirstCopies)
 	return e, isWhole && !hasGap
+}
+
+// firstTimes has the time of each report's earliest ledger.FirstCopy. The index only says where to look.
+func (x index) firstTimes(view ledger.View) map[ledger.PublisherID]time.Time {
+	times := map[ledger.PublisherID]time.Time{}
+	look := func(from, to uint64) {
+		for found := range view.FirstCopies(from, to) {
+			if known, has := times[found.Report]; !has || found.Time.Before(known) {
+				times[found.Report] = found.Time
+			}
+		}
+	}
+	for start := uint64(0); start < view.Accepted; start += indexedPackets {
+		one, isIndexed := x.Entries[start]
+		if !isIndexed {
+			look(start, start+indexedPackets)
+		}
+		for _, n := range one.FirstCopies {
+			look(n, n+1)
+		}
+	}
+	return times
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -121,8 +122,13 @@ func (s *Source) read(ctx context.Context, r Reading) error {
 	}
 	enough := false
 	view, found := s.view.Vetted()
+	firstTimes := sync.OnceValue(func() map[ledger.PublisherID]time.Time {
+		_, index, _ := openIndex(s.config.FS, readOnly{}, s.view) // without one, it only takes longer
+		return index.firstTimes(view)
+	})
 	skim := ledger.Skim{
-		Passed: func(first, through uint64) { passTo(first - 1); last = max(last, through) },
+		FirstTime: func(report ledger.PublisherID) time.Time { return firstTimes()[report] },
+		Passed:    func(first, through uint64) { passTo(first - 1); last = max(last, through) },
 		Progress: func(done, all uint64) bool {
 			if r.Progress != nil {
 				r.Progress(done, all)

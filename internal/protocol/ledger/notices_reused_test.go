@@ -165,6 +165,7 @@ func TestABareNumberGetsANoticeThoughAllOfTheBranchWasRetried(t *testing.T) {
 	m.offer(5, 'a', 11, west.body(11))
 	m.run(5 * time.Second)
 	l, progress := m.nodes[4].ledger, new(Progress)
+	l.MayTell(m.now, m.nodes[4].reader.cursor, func() {}) // or it would be told at once
 	early, _ := l.ReadPastNumber(progress, 11, Cursor{Seq: 11}, 10)
 	m.partition()
 	m.run(2 * time.Minute)

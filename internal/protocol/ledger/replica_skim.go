@@ -17,6 +17,8 @@ type Skim struct {
 	Passed func(first, last uint64)
 	// Leap, if set, returns how many of the packets from n up to end need not be read at all. It tells Passed of them itself.
 	Leap func(n, end uint64) uint64
+	// FirstTime, if set, is asked of each report since FirstSplit. It gives the earliest of its FirstCopies, or zero.
+	FirstTime func(report PublisherID) time.Time
 	// Progress hears, block by block, how many packets have been looked at. False ends the search.
 	Progress func(done, all uint64) bool
 }
@@ -28,7 +30,7 @@ func (v View) Skimmed(seq uint64, skim Skim) iter.Seq[Update] {
 	return func(yield func(Update) bool) {
 		var raw []byte
 		held, done := v.accepted(0), uint64(0)
-		all := held.Count()
+		all, split := held.Count(), v.FirstSplit()
 		for _, run := range held {
 			for n := run.From; n < run.To; n, done = n+1, done+1 {
 				if done%packet.BlockSize == 0 && !skim.Progress(done, all) {
@@ -46,7 +48,16 @@ func (v View) Skimmed(seq uint64, skim Skim) iter.Seq[Update] {
 					}
 				}
 				for e := range v.endings(stretch.Set{{Branch: run.Branch, From: n, To: n + 1}}, v.packet, seq) {
-					if e.whole && e.seq > 0 && !yield(v.l.update(e.in, e.seq, e.record)) {
+					if !e.whole || e.seq == 0 {
+						continue
+					}
+					u := v.l.update(e.in, e.seq, e.record)
+					if skim.FirstTime != nil && n >= split && u.Label.IsTry() {
+						if first := skim.FirstTime(e.record.Publisher); !first.IsZero() && first.Before(u.Time) {
+							u.Time = first
+						}
+					}
+					if !yield(u) {
 						return
 					}
 				}

@@ -79,7 +79,7 @@ func (d *Desk) recoverTry(now time.Duration, t *ticket) rescue.Fate {
 	switch isHidden := all.Standing == repeat.Unreadable || d.history.MayHide(t.Record) || earlier.MayRepeat && !t.MayRepeat; {
 	case all.Standing == repeat.Unindexed || d.byName.has(t.name()) || !isDated:
 		return rescue.Busy
-	case all.HasCopy && (all.Standing == repeat.Present || !t.isTry):
+	case all.HasCopy && (all.Standing == repeat.Present && !d.wasAcceptedEarlier(t, all) || !t.isTry):
 		return rescue.Taken
 	case all.Standing == repeat.Present || !t.isTry:
 		t.Unnumbered = true
@@ -98,6 +98,11 @@ func (d *Desk) recoverTry(now time.Duration, t *ticket) rescue.Fate {
 	}
 	d.enqueue(t, d.node.Holds())
 	return rescue.Taken
+}
+
+// wasAcceptedEarlier reports that the other side of a split had a report before this one did. The record takes its time from that copy.
+func (d *Desk) wasAcceptedEarlier(t *ticket, all repeat.Tries) bool {
+	return !t.Time.IsZero() && t.Time.Before(all.Earliest) && !d.term.SureSince(t.Origin.Term)
 }
 
 // isOfACrew is true of the stamped updates and the dates that recoverTry takes.

@@ -20,6 +20,8 @@ type Tries struct {
 	Stamp    packet.Stamp
 	// HasCopy says that one has the very bytes that were sought, where a stranded copy's holder would look for them.
 	HasCopy bool
+	// Earliest is the first time at which any post is known to have taken one.
+	Earliest time.Time
 }
 
 // FindTries looks for all that have r's publisher.
@@ -33,6 +35,9 @@ func (x *Indexer) FindTries(now time.Duration, r packet.Record) (all Tries) {
 		label, _, _ := found.CutLabel()
 		if all.Lowest.Counter == 0 || cmp.Or(label.Stamp.Compare(all.Stamp), cmp.Compare(n, all.LowestIn)) < 0 {
 			all.Lowest, all.LowestIn, all.Stamp = found, n, label.Stamp
+		}
+		if all.Earliest.IsZero() || found.Time.Before(all.Earliest) {
+			all.Earliest = found.Time
 		}
 		if seq > 0 && (all.Seq == 0 || seq < all.Seq) {
 			all.Seq = seq

@@ -37,6 +37,7 @@ type history struct {
 	term    packet.Term
 	packets [][]byte
 	updates []packet.Record
+	packer  *packet.Packer // one for all, so that the packets have a post's skips
 }
 
 // update has a body that fills that many packets.
@@ -56,7 +57,10 @@ func branchOf(count uint64, packets int) *history {
 }
 
 func (h *history) add(record packet.Record) {
-	packer := packet.NewPacker(capacity, h.term)
+	if h.packer == nil {
+		h.packer = packet.NewPacker(capacity, h.term)
+	}
+	packer := h.packer
 	for packed, whole := 0, false; !whole; {
 		n := uint64(len(h.packets))
 		packer.Start(n, uint64(len(h.updates)))

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	gatherTime, mostGathered = 5 * time.Second, 4 << 20
 	// blockPatience is how long the walk waits for the rest of a block, before it goes on from the last packet that verifies.
 	blockPatience = 2 * time.Second
+	// mostKept blocks wait for the reading in order, which then need not fetch them again.
+	mostKept = 32
 	// mostHops is how many packets it reads in a turn.
 	mostHops = 64
 )
@@ -40,6 +43,7 @@ type walkedBlock struct {
 	*fetch.Block
 	cameAt  time.Duration
 	arrival uint64 // see arrivalOf
+	kept    bool
 }
 
 // hasten takes a step of the walk, and reports whether there is more to do at once.
@@ -63,16 +67,33 @@ func (rs *Rescuer) hasten(now time.Duration) (busy bool) {
 			run.To, hops = from, hops+1
 		}
 	}
-	for at := range w.blocks {
-		if rest := (stretch.Set{restOfBlock(at.branch, at.start)}); len(rest.Within(todo).Minus(w.passed)) == 0 {
-			delete(w.blocks, at)
-		}
-	}
+	rs.handOnWalked(now, todo.Minus(w.passed))
 	if len(w.found) > 0 && (len(todo.Minus(w.passed)) == 0 || now >= w.foundAt+gatherTime || w.foundBytes >= mostGathered) {
 		slices.Reverse(w.found)
 		w.ready, w.found, w.foundBytes = w.found, nil, 0
 	}
 	return !rs.queueUrgent(now) || len(w.found) > 0 || hops == mostHops
+}
+
+// handOnWalked gives the reading in order the blocks that it has come to, and lets go of those that neither needs.
+func (rs *Rescuer) handOnWalked(now time.Duration, ahead stretch.Set) {
+	w := &rs.walk
+	if len(w.blocks) == 0 {
+		return
+	}
+	for _, run := range rs.lacking().Blocks() {
+		for start := run.From; start < run.To; start += packet.BlockSize {
+			if block := w.blocks[place{run.Branch, start}]; block != nil && block.kept {
+				block.kept = false
+				rs.takeInOrder(now, run.Branch, start, new(*block.Block))
+			}
+		}
+	}
+	unread := rs.unread()
+	maps.DeleteFunc(w.blocks, func(at place, block *walkedBlock) bool {
+		rest := restOfBlock(at.branch, at.start)
+		return !slices.ContainsFunc(ahead, rest.Overlaps) && (!block.kept || !slices.ContainsFunc(unread, rest.Overlaps))
+	})
 }
 
 // hop takes what is urgent out of packet n, and returns the first packet that needs no further look. That is n+1 if it must wait for a block.
@@ -151,7 +172,7 @@ func (rs *Rescuer) takeWalked(now time.Duration, at place, come *fetch.Block) fe
 	})
 	if verdict != fetch.Forged && (earlier == nil || count(good) > count(earlier.Block)) {
 		rs.hand.count++
-		w.blocks[at] = &walkedBlock{good, now, rs.hand.count}
+		w.blocks[at] = &walkedBlock{good, now, rs.hand.count, len(w.blocks) < mostKept}
 	}
 	return verdict
 }
