@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/testkit/longtest"
 )
@@ -94,8 +95,11 @@ func startRescue(t *testing.T, first Offer, later string) *story {
 	s.run(time.Second)
 	winner := s.nodes[winningPost].ledger
 	before := winner.Delivered()
+	if first.Urgent { // it would come back at once
+		s.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	}
 	s.partition()
-	s.await("the rescue's start", time.Minute, func() bool { return winner.Delivered() > before })
+	s.await("the rescue's start", time.Minute, func() bool { return winner.Delivered() > before || first.Urgent && winner.Status(s.now).Stranded > 0 })
 	return s
 }
 
@@ -115,6 +119,7 @@ func TestAnUrgentRetryDuringARescueGoesAtOnceWithNoVerdict(t *testing.T) {
 	order.Urgent, fresh.New = true, true
 	s := startRescue(t, order, "closed")
 	retried, other := s.say(winningPost, order).Cursor, s.say(winningPost, fresh).Cursor
+	s.unheard = nil
 	s.heal()
 	s.expectValue("a", "closed")
 	if stream := s.streamAt(winningPost); stream[retried.Seq-1].Recovered || !stream[retried.Seq-1].Unjudged || stream[other.Seq-1].Unjudged {
