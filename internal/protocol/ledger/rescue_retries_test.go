@@ -120,6 +120,7 @@ func TestAnUrgentRetryDuringARescueGoesAtOnceWithNoVerdict(t *testing.T) {
 	s := startRescue(t, order, "closed")
 	retried, other := s.say(winningPost, order).Cursor, s.say(winningPost, fresh).Cursor
 	s.unheard = nil
+	s.meet() // a link loses nothing unless it ends
 	s.heal()
 	s.expectValue("a", "closed")
 	if stream := s.streamAt(winningPost); stream[retried.Seq-1].Recovered || !stream[retried.Seq-1].Unjudged || stream[other.Seq-1].Unjudged {
