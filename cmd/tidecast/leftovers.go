@@ -1,11 +1,15 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"os"
+	"regexp"
+	"slices"
 )
 
 // outputMark says where a file ended, and tells it from another that has since taken its name.
@@ -45,11 +49,19 @@ func findLeftovers(file *os.File, saved *outputMark, announced byteRange) (*left
 
 func (l *leftovers) remain() bool { return l != nil && l.from < l.to }
 
+// lineHead is how a line of JSON starts. It names the update, whose other fields, such as for_others, may differ from node to node.
+var lineHead = regexp.MustCompile(`^\{"seq":\d+,"cursor":"[^"]+",`)
+
 // unprinted is what must be appended for the file to hold these lines next.
-func (l *leftovers) unprinted(text []byte) ([]byte, error) {
-	if !l.remain() {
-		return text, nil
+func (l *leftovers) unprinted(text []byte) (_ []byte, err error) {
+	for l.remain() && len(text) > 0 && err == nil {
+		text, err = l.passOver(text)
 	}
+	return text, err
+}
+
+// passOver takes off the start of text what the file has already, up to the first line that differs.
+func (l *leftovers) passOver(text []byte) ([]byte, error) {
 	found, same := make([]byte, min(int64(len(text)), l.to-l.from)), 0
 	if _, err := l.back.ReadAt(found, l.from); err != nil {
 		return nil, err
@@ -60,16 +72,31 @@ func (l *leftovers) unprinted(text []byte) ([]byte, error) {
 	if l.from += int64(same); same == len(found) {
 		return text[same:], nil
 	}
-	if found[same] != 0 || !l.isRemovable() {
-		// Something else wrote there. To repeat a line is safer than to skip one.
-		return text[bytes.LastIndexByte(text[:same], '\n')+1:], l.abandon()
+	start := bytes.LastIndexByte(text[:same], '\n') + 1
+	switch {
+	case found[same] == 0 && l.isRemovable():
+		return text[same:], l.truncate()
+	case lineHead.Match(text[start:same]):
+		rest, err := bufio.NewReader(io.NewSectionReader(l.back, l.from, l.to-l.from)).ReadBytes('\n')
+		if err == nil && json.Valid(slices.Concat(text[start:same], rest)) {
+			l.from += int64(len(rest))
+			_, later, _ := bytes.Cut(text[same:], []byte("\n"))
+			return later, nil
+		} else if l.from -= int64(same - start); l.isRemovable() {
+			return text[start:], l.truncate()
+		}
 	}
+	// Something else wrote there. To repeat a line is safer than to skip one.
+	return text[start:], l.abandon()
+}
+
+func (l *leftovers) truncate() error {
 	if err := l.file.Truncate(l.from); err != nil {
-		return nil, fmt.Errorf("removing the zeros that a power cut left: %w", err)
+		return fmt.Errorf("removing what a crash left of the last lines: %w", err)
 	}
 	l.to = l.from
 	_, err := l.file.Seek(0, io.SeekEnd)
-	return text[same:], err
+	return err
 }
 
 func (l *leftovers) isRemovable() bool {

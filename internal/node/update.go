@@ -31,7 +31,8 @@ type Update struct {
 	// may be older than updates before it: see Replaces.
 	Recovered bool
 	// Superseded marks a recovered or stamped update whose subject already had a later one, or an empty one that only fills a number. It changes nothing in the state.
-	// Unjudged marks one whose post did not say, since it had a hole in its log, had only just started, or ran an earlier release.
+	// Unjudged marks one whose post did not say, since it had a hole in its log, had only just started, was promoted without a tablet that may have had it before,
+	// had forgotten removals as old as its stamp, or ran an earlier release. A value of the state keeps that mark.
 	Superseded, Unjudged bool
 	// Again marks a second copy of an update or of an ATAK event. After a split, an older one had come behind the first.
 	Again bool
@@ -52,7 +53,7 @@ type Update struct {
 	For Members
 	// ForOthers says that it is an order, or an order's cancellation, and that this node is not among those whom it is for. It should raise no alarm here.
 	ForOthers bool
-	// ToUnsure says that the post could not tell whom To means. The order has gone to every crew, and may not be for this one.
+	// ToUnsure says that the post could not tell whom To means, or whose order this cancels. It has gone to every crew, and may not be for this one.
 	ToUnsure bool
 }
 
@@ -69,7 +70,11 @@ func UpdateOf(u ledger.Update) Update {
 	if u.Bulk {
 		u.Body = []byte{}
 	}
-	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Label.CallSign, u.Label.MayRepeat, u.Label.Passed, u.Recovered, u.Superseded, u.Unjudged, u.Again, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk, false, u.Label.For, false, u.Label.IsForUnknown()}
+	isForUnknown := u.Label.IsForUnknown()
+	if isForUnknown {
+		u.Label.For = ""
+	}
+	return Update{Cursor(u.Cursor), u.Name, u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Label.CallSign, u.Label.MayRepeat, u.Label.Passed, u.Recovered, u.Superseded, u.Unjudged, u.Again, Cursor(u.Origin), u.Urgent, u.Time, u.Bulk, false, u.Label.For, false, isForUnknown}
 }
 
 // updateFor is UpdateOf for this node's own readers.

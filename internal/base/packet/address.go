@@ -45,8 +45,8 @@ func (a *Address) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// IsForUnknown is true of a logged order whose post could not tell whom its address means, and so has left it to everybody.
-func (l Label) IsForUnknown() bool { return l.To != "" && l.For == "" }
+// IsForUnknown is true of a logged order or cancellation whose post could not tell whom it is for, and so has left it to everybody.
+func (l Label) IsForUnknown() bool { return l.To != "" && l.For == "" || l.For == Unknown }
 
 // AsShown gives an answer to a call its addressee's call sign. It is addressed by the enrolled name, which may now be another crew's.
 func (l Label) AsShown() Label {
@@ -60,8 +60,8 @@ func (l Label) AsShown() Label {
 // It has a bit for each number, and in place of a run of zero bytes, one of them and their count.
 type Members string
 
-// Nobody is the set that has no number.
-const Nobody Members = "\x00\x00"
+// Nobody is the set that has no number. Unknown is that of a cancellation whose order the post could not find. It is malformed, so every release takes it for everybody.
+const Nobody, Unknown Members = "\x00\x00", "\x00"
 
 // MembersOf takes the numbers in any order.
 func MembersOf[ID ~uint32](ids []ID) Members {

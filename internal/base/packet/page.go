@@ -179,11 +179,16 @@ func (page *Page) read(body []byte, first bool) bool {
 	return !in.short
 }
 
-func (e *Entry) entryFlags() byte { return e.flags() | flagIf(!e.Early, recordNamed) }
+// entryUnjudged is a flag that entries had no use for, and that earlier releases ignore.
+const entryUnjudged = recordGap
+
+func (e *Entry) entryFlags() byte {
+	return e.flags() | flagIf(!e.Early, recordNamed) | flagIf(e.Unjudged, entryUnjudged)
+}
 
 func (e *Entry) setEntryFlags(flags byte) {
 	e.setFlags(flags)
-	e.Early = flags&recordNamed == 0
+	e.Early, e.Unjudged = flags&recordNamed == 0, flags&entryUnjudged != 0
 }
 
 // AppendEntry writes one of a page's Entries.

@@ -45,66 +45,93 @@ var wholeNumber = regexp.MustCompile(`^(\d+)\.0+$`)
 
 // AddressKey is NameKey, and is also the same for a team's number as a spreadsheet may save it, or as a Japanese keyboard types it.
 func AddressKey(name string) string {
-	return NameKey(wholeNumber.ReplaceAllString(width.Fold.String(name), "$1"))
+	if name = width.Fold.String(name); strings.HasSuffix(name, "0") && strings.Contains(name, ".") {
+		name = wholeNumber.ReplaceAllString(name, "$1")
+	}
+	return NameKey(name)
+}
+
+// Addressed is Directory.Addressed for members whose call signs and teams are known already.
+func Addressed(names []string, members []Crew, hasLeft func(*Member) bool) (ids []ID, anyTeam bool, _ error) {
+	d := NewDirectory(nil)
+	for _, m := range members {
+		d.enrol(m)
+	}
+	return d.Addressed(names, hasLeft)
 }
 
 // Addressed returns the members that have any of some names as their call sign or team. A name that is nobody's call sign may be the one that a member was enrolled under.
 // It passes over those that have left.
 // A name that means nobody is an error, since somebody would wait for an order that was never sent to them.
-func Addressed(names []string, members []Crew, hasLeft func(*Member) bool) (ids []ID, anyTeam bool, _ error) {
-	known, meant := map[string]string{}, map[string][]ID{}
-	isTeam := map[string]bool{}
-	add := func(m *Member, name string, asTeam bool) {
-		key := AddressKey(name)
-		if known[key], isTeam[key] = name, isTeam[key] || asTeam; !hasLeft(m) {
-			meant[key] = append(meant[key], m.ID)
-		}
-	}
-	for _, m := range members {
-		add(&m.Member, m.CallSign, false)
-	}
-	for _, m := range members {
-		if m.CallSign != m.Name && len(meant[AddressKey(m.Name)]) == 0 {
-			add(&m.Member, m.Name, false)
-		}
-	}
-	for _, m := range members {
-		for _, team := range m.TeamNames() {
-			add(&m.Member, team, true)
-		}
-	}
+func (d *Directory) Addressed(names []string, hasLeft func(*Member) bool) (ids []ID, anyTeam bool, _ error) {
 	for _, name := range names {
-		switch key := AddressKey(name); {
-		case len(meant[key]) > 0:
-			ids, anyTeam = append(ids, meant[key]...), anyTeam || isTeam[key]
-		case isTeam[key]:
-			return nil, false, fmt.Errorf("nobody is left in the team %q", known[key])
-		case known[key] != "":
-			return nil, false, fmt.Errorf("%q is revoked", known[key])
-		default:
-			return nil, false, fmt.Errorf("no crew or team is called %q; the nearest are %s", name, nearest(key, known, meant))
+		key, before := AddressKey(name), len(ids)
+		add := func(holders holders) {
+			for _, e := range holders[key] {
+				if !hasLeft(&e.Member) {
+					ids = append(ids, e.ID)
+				}
+			}
+		}
+		if add(d.bySign); len(ids) == before {
+			add(d.byName)
+		}
+		add(d.byTeam)
+		if anyTeam = anyTeam || len(d.byTeam[key]) > 0; len(ids) == before {
+			return nil, false, d.whyNobodyIs(name, key, hasLeft)
 		}
 	}
 	return ids, anyTeam, nil
 }
 
+func (d *Directory) whyNobodyIs(name, key string, hasLeft func(*Member) bool) error {
+	switch {
+	case len(d.byTeam[key]) > 0:
+		return fmt.Errorf("nobody is left in the team %q", d.spelling(key))
+	case len(d.bySign[key])+len(d.byName[key]) > 0:
+		return fmt.Errorf("%q is revoked", d.spelling(key))
+	}
+	return fmt.Errorf("no crew or team is called %q; the nearest are %s", name, d.nearest(key, hasLeft))
+}
+
+// spelling takes a key that some member has.
+func (d *Directory) spelling(key string) string {
+	switch {
+	case len(d.byTeam[key]) > 0:
+		e := d.byTeam[key][0]
+		return e.TeamNames()[slices.Index(e.teamKeys, key)]
+	case len(d.bySign[key]) > 0:
+		return d.bySign[key][0].CallSign
+	}
+	return d.byName[key][0].Name
+}
+
 // nearest goes by how much of each name's two ends is the same, which one slip of the finger leaves alone.
-func nearest(key string, known map[string]string, meant map[string][]ID) string {
+func (d *Directory) nearest(key string, hasLeft func(*Member) bool) string {
 	const most = 3
 	var keys []string
-	unlike := map[string]int{}
-	for other := range meant {
-		shorter, start, end := min(len(key), len(other)), 0, 0
-		for ; start < shorter && key[start] == other[start]; start++ {
+	isNearer := func(a, b string) int { return cmp.Or(unlikeness(key, a)-unlikeness(key, b), cmp.Compare(a, b)) }
+	for _, all := range []holders{d.bySign, d.byName, d.byTeam} {
+		for other, holders := range all {
+			if len(keys) == most && isNearer(other, keys[most-1]) >= 0 || !slices.ContainsFunc(holders, func(e *listing) bool { return !hasLeft(&e.Member) }) {
+				continue
+			}
+			if at, isKnown := slices.BinarySearchFunc(keys, other, isNearer); !isKnown {
+				keys = slices.Insert(keys, at, other)[:min(len(keys)+1, most)]
+			}
 		}
-		for ; start+end < shorter && key[len(key)-1-end] == other[len(other)-1-end]; end++ {
-		}
-		keys, unlike[other] = append(keys, other), len(key)+len(other)-3*(start+end)
 	}
-	slices.SortFunc(keys, func(a, b string) int { return cmp.Or(unlike[a]-unlike[b], cmp.Compare(a, b)) })
-	keys = keys[:min(len(keys), most)]
 	for i, other := range keys {
-		keys[i] = fmt.Sprintf("%q", known[other])
+		keys[i] = fmt.Sprintf("%q", d.spelling(other))
 	}
 	return strings.Join(keys, ", ")
+}
+
+func unlikeness(a, b string) int {
+	shorter, start, end := min(len(a), len(b)), 0, 0
+	for ; start < shorter && a[start] == b[start]; start++ {
+	}
+	for ; start+end < shorter && a[len(a)-1-end] == b[len(b)-1-end]; end++ {
+	}
+	return len(a) + len(b) - 3*(start+end)
 }

@@ -21,19 +21,19 @@ func numberedBoats(count ID) (members []Member) {
 }
 
 func TestASiteHasFewObserversAndNoSpareAmongThem(t *testing.T) {
-	var c Changes
 	members := numberedBoats(13)
+	c := NewDirectory(members)
 	for _, m := range members[1:12] { // as a split may leave them
 		c.Set(RosterSubject(m.Name, RoleField), ObserverRole)
 	}
-	if got := c.Observers(members, nil, oddOnes{}); !slices.Equal(got, []ID{3, 4, 5, 6, 7, 8, 9, 10}) {
+	if got := c.Observers(nil, oddOnes{}); !slices.Equal(got, []ID{3, 4, 5, 6, 7, 8, 9, 10}) {
 		t.Errorf("they are %v", got)
 	}
 	for change, want := range map[[2]string]string{
 		{"Boat 2", ObserverRole}: "post or spare", {"Boat 12", ObserverRole}: "8 observers already", {"Boat 12", "admiral"}: "crew or observer",
 		{"Boat 3", ObserverRole}: "<nil>", {"Boat 12", CrewRole}: "<nil>",
 	} {
-		if err := c.Check(RosterSubject(change[0], RoleField), change[1], members, oddOnes{}); !strings.Contains(fmt.Sprint(err), want) {
+		if err := c.Check(RosterSubject(change[0], RoleField), change[1], oddOnes{}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%v: %v", change, err)
 		}
 	}
@@ -53,9 +53,10 @@ func TestTwoMembersInGoodStandingWithOneCallSignAreFound(t *testing.T) {
 
 func TestAnObserverStaysOneUntilANewPostHasReadItsRole(t *testing.T) {
 	for unsure, want := range map[bool][]ID{true: {3}, false: nil} {
-		c := Changes{Unsure: unsure}
+		c := NewDirectory(numberedBoats(5))
+		c.SetUnsure(unsure)
 		c.Set(RosterSubject("Boat 4", RoleField), CrewRole)
-		if got := c.Observers(numberedBoats(5), []ID{3, 4}, oddOnes{}); !slices.Equal(got, want) {
+		if got := c.Observers([]ID{3, 4}, oddOnes{}); !slices.Equal(got, want) {
 			t.Errorf("unsure %v: they are %v", unsure, got)
 		}
 	}

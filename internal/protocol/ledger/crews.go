@@ -5,11 +5,36 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/offers"
+	"tidecast/internal/protocol/uplink/try"
 )
 
-func (h host) Members() (listed []site.Member, unlisted []site.ID) {
+func (h host) Listed() []site.Member     { return h.l.keys.Members(h.l.keys.Roster...) }
+func (h host) RosterRevision() int       { return h.l.keys.Rosters }
+func (h host) ReviewBy(at time.Duration) { h.l.reviewPostBy(at) }
+
+func (h host) Unlisted() []site.ID {
 	keys := h.l.keys
-	return keys.Members(keys.Roster...), keys.Roster[len(keys.Roster)-keys.Unlisted():]
+	return keys.Roster[len(keys.Roster)-keys.Unlisted():]
+}
+
+func (h host) AuthorOf(proof string) (site.Member, bool) {
+	if author, _, _ := try.NewNotary(h.l.me, h.l.notary.Verify).Peek([]byte(proof)); author != nil {
+		return author.Member, true
+	}
+	return site.Member{}, false
+}
+
+func (h host) UrgentIn(n uint64) (found []offers.Urgent, quiet uint64, isRead bool) {
+	orders, quiet, isRead := h.l.OrdersIn(n)
+	for _, u := range orders {
+		found = append(found, offers.Urgent{Name: u.Name, Label: u.Label, Superseded: u.Superseded})
+	}
+	return found, quiet, isRead
+}
+
+func (h host) WentWithout(now time.Duration) bool {
+	return slices.ContainsFunc(h.l.post.PassedOver, func(id site.ID) bool { return !h.l.keys.Revoked(id) }) && !h.l.election.HeardAll(now)
 }
 
 func (h host) HasLeft(m *site.Member) bool { return h.l.keys.Shuns(m) }

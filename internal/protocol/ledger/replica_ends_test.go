@@ -24,7 +24,7 @@ func TestAReaderWithEndsGetsEveryUpdateThatEndsAnUrgentOneAndFewOthers(t *testin
 			label, body := packet.Label{Subject: fmt.Sprint(r.IntN(6)), Removes: r.IntN(3) == 0}, fmt.Sprint(n)
 			offer := Offer{Counter: 1, Urgent: r.IntN(4) == 0, Body: []byte(body)}
 			if n%25 == 0 {
-				label.Subject = packet.EndedPrefix + body
+				label.Subject = packet.EndedPrefix + Name{byte(n)}.String()
 			}
 			if offer.Urgent {
 				urgent = append(urgent, body)
@@ -34,12 +34,9 @@ func TestAReaderWithEndsGetsEveryUpdateThatEndsAnUrgentOneAndFewOthers(t *testin
 			} else {
 				routine++
 			}
-			var outcome Outcome
 			copy(offer.Publisher[:], "p"+body)
-			offer.Label, offer.Done, isUrgent[label.Subject] = label, func(_ time.Duration, o Outcome) { outcome = o }, offer.Urgent && !label.Removes
-			m.nodes[0].ledger.Offer(m.now, offer)
-			m.nodes[0].step()
-			m.await("acceptance", time.Minute, func() bool { return outcome.Verdict == Accepted })
+			offer.Label, isUrgent[label.Subject] = label, offer.Urgent && !label.Removes
+			(&story{mesh: m}).say(0, offer)
 			if p.publish(r.Uint64N(40)); r.IntN(20) == 0 {
 				m.crash(0)
 				m.start(0)

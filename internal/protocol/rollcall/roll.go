@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -95,14 +94,8 @@ func (r *RollCall) Newest(now time.Duration) (rolls []Roll) {
 	return rolls
 }
 
-// addressees takes an update that ends an order by its name to be for that order's, if the post has its roll.
 func (c *caller) addressees(r *roll, members members) []site.Member {
 	among := r.order.Label.For
-	if name, isEnding := strings.CutPrefix(r.order.Label.Subject, packet.EndedPrefix); isEnding && among == "" {
-		if at := slices.IndexFunc(c.rolls, func(ended *roll) bool { return ended.order.Name.String() == name }); at >= 0 {
-			among = c.rolls[at].order.Label.For
-		}
-	}
 	if among == "" {
 		return members.tablets
 	}

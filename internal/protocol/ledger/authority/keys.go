@@ -30,6 +30,8 @@ type Keys struct {
 	Recalling bool
 	// Roster has the numbers that SetRoster was given and any higher ones that are known to be in use, in order.
 	Roster []site.ID
+	// Rosters counts the calls of SetRoster.
+	Rosters int
 	// RosterCopy is as in a site.Identity, for the file that the node has read last.
 	RosterCopy uint64
 	// Levels is the range that this node speaks.

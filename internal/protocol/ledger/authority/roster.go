@@ -15,6 +15,7 @@ import (
 // waited for if the post lost its log.
 func (k *Keys) SetRoster(members []site.Member) {
 	k.members = make(map[site.ID]site.Member, len(members))
+	k.Rosters++
 	for _, m := range members {
 		k.members[m.ID] = m
 	}

@@ -124,6 +124,15 @@ func (k *Keeper) Advance(isOver func() bool) (paused bool) {
 // Exact reports that the table is the fold of the first At packets.
 func (k *Keeper) Exact() bool { return k.isLevel() && k.doubts.Len() == 0 }
 
+// IsAtMark reports that it waits for nothing but more packets to be accepted.
+func (k *Keeper) IsAtMark() bool { return k.Exact() && k.At >= k.history.Marked() }
+
+// Began is the time of the history's first packet, if that can be read.
+func (k *Keeper) Began() (_ time.Time, isKnown bool) {
+	first, err := packet.Parse(k.history.Packet(0))
+	return first.Time(), err == nil
+}
+
 // Updates is how many every subject's entry takes account of, at least.
 func (k *Keeper) Updates() uint64 { return max(k.last.through, k.pagedUpdates) }
 

@@ -29,6 +29,9 @@ func (k *Keeper) readOn() {
 		if len(k.cover) > 1 && k.cover.latest() <= k.At {
 			k.holes, k.cover = k.allHoles(), cover{{}}
 		}
+		if len(k.cover) == 1 {
+			k.Table.TrimRemovals()
+		}
 		if k.postKnowsBetter(n, p) {
 			k.startAfresh()
 			k.work = 0

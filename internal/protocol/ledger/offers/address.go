@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,133 +11,96 @@ import (
 	"tidecast/internal/base/site"
 )
 
-const (
-	// The roster's changes are read again after changesLife, or sooner if some were unread, and whenever the post has numbered one.
-	changesLife, unsureLife = time.Second, 50 * time.Millisecond
-	// An addressed order waits up to changesPatience for a post that cannot read them all, and is then for everybody.
-	changesPatience = 2 * time.Second
-)
-
-var errChangesUnread = errors.New("the post is reading the crews' call signs and teams")
-
-// remarkOn tells a publisher that its addressed order has gone to everybody. It is empty for any other update.
+// remarkOn tells a publisher that its update has gone to other crews than it meant. It is empty for any other.
 func remarkOn(r packet.Record) string {
-	if label, _, _ := r.CutLabel(); label.IsForUnknown() {
+	switch label, _, _ := r.CutLabel(); {
+	case label.For == packet.Unknown && label.To == "":
+		return "it has gone to EVERY crew: the post cannot find the order that it cancels, so it could not tell whom that was for"
+	case label.IsForUnknown():
 		return "it has gone to EVERY crew: the post cannot read all of the call signs and teams, so it could not check the names or tell whom they mean"
+	case label.For == packet.Nobody:
+		return "no crew is told, since the tablet that it is for is revoked or unknown"
 	}
 	return ""
 }
 
-// changes is what the state says of the roster.
-type changes struct {
-	site.Changes
-	until time.Duration
-	// patientUntil is zero unless an order has had to wait since the post was last sure of them.
-	patientUntil time.Duration
-}
-
-// RosterChanges is empty outside a term.
-func (d *Desk) RosterChanges(now time.Duration) site.Changes {
-	if c := &d.changes; d.term != nil && now >= c.until {
-		if c.Changes, c.until = d.readChanges(""), now+unsureLife; !c.Unsure {
-			c.until, c.patientUntil = now+changesLife, 0
-		}
-	}
-	return d.changes.Changes
-}
-
-// readChanges takes those whose subjects end so.
-func (d *Desk) readChanges(ending string) site.Changes {
-	held, isSure := d.Subjects.HeldUnder(site.RosterPrefix)
-	read := site.Changes{Unsure: !isSure}
-	for _, e := range held {
-		if strings.HasSuffix(e.Subject(), ending) {
-			label, value, _ := e.Record().CutLabel()
-			read.Set(label.Subject, string(value))
-		}
-	}
-	return read
-}
-
-// Observers reads them afresh, given those known before, which are all that it has outside a term.
-func (d *Desk) Observers(before []site.ID) []site.ID {
-	if d.term == nil {
-		return before
-	}
-	roles := d.readChanges("/" + site.RoleField)
-	if roles.IsEmpty() && len(before) == 0 {
-		return nil
-	}
-	members, _ := d.node.Members()
-	return roles.Observers(members, before, d.node)
-}
-
-// address adds to an offer's label what the roster says just now: a report's call sign, or whom an order is for.
-// A cancellation is for those who had the order. In doubt it is for everybody.
-func (d *Desk) address(now time.Duration, offer *Offer) (err error) {
+// address adds to an offer's label what the state says just now: a report's call sign, or whom an order or its cancellation is for.
+func (d *Desk) address(now time.Duration, t *ticket, offer *Offer) (err error) {
 	switch label := &offer.Label; {
 	case d.term == nil:
+	case d.awaitsTable(now, offer):
+		return errTableUnread
 	case label.Sender != "":
-		if sign := d.RosterChanges(now).CallSign(label.Sender); sign != label.Sender {
+		if sign := d.directory(now).CallSign(label.Sender); sign != label.Sender {
 			label.CallSign = cmp.Or(label.CallSign, sign)
 		}
 	case label.To != "" && !offer.Urgent:
 		return errors.New("only an urgent update can be addressed")
-	case strings.HasPrefix(label.Subject, site.RosterPrefix) && !label.Removes:
-		members, _ := d.node.Members()
-		return d.RosterChanges(now).Check(label.Subject, string(offer.Body), members, d.node)
+	case isChange(label.Subject) && !label.Removes:
+		return d.checkChange(now, t, label.Subject, string(offer.Body))
 	case label.To != "" && strings.HasPrefix(label.Subject, packet.SeenPrefix):
 		return d.addressAnswer(now, label)
 	case label.To != "":
-		label.For, err = d.addressed(now, *label)
-	case offer.Urgent && label.Removes:
-		if held, isSure := d.Subjects.Held(label.Subject); isSure && held.IsUrgent() {
-			order, _, _ := held.Record().CutLabel()
-			label.For = order.For
-		}
+		label.For, err = d.addressed(now, label.To)
+	case offer.Urgent && endsAnOrder(*label):
+		return d.addressEnd(now, label)
 	}
 	return err
 }
 
 // addressAnswer goes by a call's sender, whoever now has that name as a call sign. It adds the name that people are to see.
+// The answer marks the call, so it is taken even if the caller cannot be told.
 func (d *Desk) addressAnswer(now time.Duration, label *packet.Label) error {
-	members, _ := d.node.Members()
-	names := label.To.Names()
-	at := slices.IndexFunc(members, func(m site.Member) bool { return site.SameName(m.Name, names[0]) && !d.node.HasLeft(&m) })
+	names, directory := label.To.Names(), d.directory(now)
 	if len(names) > 1 {
 		return errors.New("an answer goes only to the tablet that called: send the others an order")
-	} else if at < 0 {
-		return fmt.Errorf("%q is revoked, or this post's roster.key has no tablet that was enrolled under that name", names[0])
 	}
-	label.For = packet.MembersOf([]site.ID{members[at].ID})
-	if sign := d.RosterChanges(now).CallSign(members[at].Name); sign != members[at].Name {
+	caller, isKnown := directory.Enrolled(names[0])
+	if proof := d.orders.proofs[names[0]]; proof != "" && (!isKnown || d.node.HasLeft(&caller)) {
+		caller, isKnown = d.node.AuthorOf(proof)
+	}
+	switch unlisted := d.node.Unlisted(); {
+	case isKnown && !d.node.HasLeft(&caller):
+		label.For = packet.MembersOf([]site.ID{caller.ID})
+	case !isKnown && d.awaitsOrders(now):
+		return errOrderUnread
+	case !isKnown && len(unlisted) > 0:
+		label.For = packet.MembersOf(unlisted)
+	default:
+		label.For = packet.Nobody
+	}
+	if sign := directory.CallSign(caller.Name); isKnown && sign != caller.Name {
 		label.CallSign = sign
 	}
 	return nil
 }
 
+// lastAddress spares a batch of orders for one team the work of finding its members for each.
+type lastAddress struct {
+	at      time.Duration
+	to      packet.Address
+	members packet.Members
+}
+
 // addressed takes members that are newer than the post's roster to be in every team, since it cannot know that they are not.
-func (d *Desk) addressed(now time.Duration, label packet.Label) (packet.Members, error) {
-	members, unlisted := d.node.Members()
-	changes := d.RosterChanges(now)
-	if changes.Unsure {
-		if d.accepted.Packets < d.term.First { // the table stops at the mark, and so would the order
-			d.changes.patientUntil = 0
-		}
-		if d.changes.patientUntil = cmp.Or(d.changes.patientUntil, now+changesPatience); now < d.changes.patientUntil {
-			return "", errChangesUnread
-		}
+func (d *Desk) addressed(now time.Duration, to packet.Address) (packet.Members, error) {
+	directory, unlisted := d.directory(now), d.node.Unlisted()
+	switch last := d.lastAddress; {
+	case directory.IsUnsure() && d.waits(now, &d.forTeams):
+		return "", errChangesUnread
+	case directory.IsUnsure():
 		return "", nil
+	case last.at == now && last.to == to:
+		return last.members, nil
 	}
-	crews := make([]site.Crew, len(members))
-	for i, m := range members {
-		crews[i] = changes.Crew(m)
-	}
-	ids, anyTeam, err := site.Addressed(label.To.Names(), crews, d.node.HasLeft)
+	ids, anyTeam, err := directory.Addressed(to.Names(), d.node.HasLeft)
 	if err != nil && len(unlisted) > 0 {
-		err = fmt.Errorf("%w; this post's roster.key lacks %d later members", err, len(unlisted))
+		return "", fmt.Errorf("%w; this post's roster.key lacks %d later members", err, len(unlisted))
+	} else if err != nil {
+		return "", err
 	} else if anyTeam {
 		ids = append(ids, unlisted...)
 	}
-	return packet.MembersOf(ids), err
+	d.lastAddress = lastAddress{now, to, packet.MembersOf(ids)}
+	return d.lastAddress.members, nil
 }

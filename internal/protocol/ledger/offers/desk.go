@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"tidecast/internal/base/assume"
@@ -24,7 +23,9 @@ const (
 	maxWait    = 3 * time.Second
 	MaxConfirm = 10 * time.Second
 	// SlowRetry is the Retry-After where the cause is not the pace.
-	SlowRetry  = 250 * time.Millisecond
+	SlowRetry = 250 * time.Millisecond
+	// earlyRetry is that where the answer depends on what the post has yet to read or number.
+	earlyRetry = 50 * time.Millisecond
 	leastRetry = 2 * time.Millisecond
 
 	meshIsFull = "the mesh is carrying all that it can"
@@ -40,14 +41,24 @@ type Node interface {
 	TimeOfDay() time.Time
 	// Grace is how much later than that the time may be.
 	Grace() time.Duration
-	// Members has those on the post's roster, and the numbers of any later ones.
-	Members() (listed []site.Member, unlisted []site.ID)
+	// Listed has the members on the post's roster, which changes only with RosterRevision. Unlisted has the numbers of any later ones.
+	Listed() []site.Member
+	RosterRevision() int
+	Unlisted() []site.ID
 	site.Standings
+	// AuthorOf is the member whose certificate is in a report's proof.
+	AuthorOf(proof string) (_ site.Member, isSound bool)
+	// UrgentIn lists the urgent updates that end in accepted packet n, if it can read them. No other ends from packet quiet on.
+	UrgentIn(n uint64) (_ []Urgent, quiet uint64, isRead bool)
+	// ReviewBy has TendCrews called by then.
+	ReviewBy(at time.Duration)
 	// Mending reports that a node in reach may fill a hole in the log, and HolesAreFinal that no tablet at all can.
 	Mending() bool
 	HolesAreFinal(now time.Duration) bool
 	// AwaitsBranch reports that updates which another post took may yet be recovered.
 	AwaitsBranch(now time.Duration) bool
+	// WentWithout reports that a promotion has passed over some tablet, which has not answered since.
+	WentWithout(now time.Duration) bool
 	// KnownBranches reports whether any is being recovered, and counts the packets that are owed though no node in reach claims them.
 	KnownBranches() (coming bool, unclaimed uint64)
 	// HeardAllSince reports that every tablet has answered from within this term since then, so that all earlier branches are known. Each call until then asks them.
@@ -94,7 +105,11 @@ type inTerm struct {
 	accepted  quorum.Position
 	echoes    echoes
 	settling  settling
-	changes   changes
+	roster    roster
+	orders    pastOrders
+
+	lastAddress                   lastAddress
+	forTable, forTeams, forOrders wait
 
 	retries, firstCopies patience
 	// unclaimed is as the node last gave it, and has been so since unclaimedAt.
@@ -114,6 +129,7 @@ type ticket struct {
 	wentOnAt           uint64       // see repeat.Events.WentOnAt
 	queue              *queue       // while it waits
 	namesake           *ticket      // see names
+	claims             []string     // while it waits
 	packed             int          // bytes of Body that are in packets already
 	firstPacket        uint64       // of those
 	awaited            bool         // its publisher does nothing until it is answered
@@ -134,7 +150,7 @@ type ticket struct {
 }
 
 func (t *ticket) noteLabel(label packet.Label) {
-	t.isOfRoster = strings.HasPrefix(label.Subject, site.RosterPrefix)
+	t.isOfRoster = isChange(label.Subject)
 	t.isStamped = !label.Stamp.IsZero()
 	t.isTry = label.Sender != "" && (t.isStamped || label.Subject != "") && !repeat.IsDate(label)
 }
@@ -151,7 +167,7 @@ func NewDesk(node Node, site [16]byte, capacity int) *Desk {
 
 // Lead opens the desk for a term of the node's own.
 func (d *Desk) Lead(term *lineage.Term, history History) {
-	d.inTerm = inTerm{term: term, history: history, waitingRoom: newWaitingRoom(d.capacity, assume.Stream)}
+	d.inTerm = inTerm{term: term, history: history, waitingRoom: newWaitingRoom(d.capacity, assume.Stream), orders: newPastOrders(term.First)}
 	d.settling.answers = map[string]*ticket{}
 }
 
@@ -174,8 +190,10 @@ func (d *Desk) queued() (all []*ticket) {
 // SetPace sizes the waiting room, and the Retry-After, for so many packets a second.
 func (d *Desk) SetPace(pace float64) { d.pace = pace }
 
-// Wanted reports that there is something to pack.
-func (d *Desk) Wanted() bool { return d.waiting > 0 || d.Bulk.Ready() > 0 }
+// Wanted reports that there is something to pack. Routine updates go no faster than the table takes them in, since orders need that current.
+func (d *Desk) Wanted() bool {
+	return (d.waiting > 0 || d.Bulk.Ready() > 0) && (d.HasUrgent() || !d.Subjects.IsFarBehind())
+}
 
 // Len counts the offers that wait for admission, but for the parts of files.
 func (d *Desk) Len() int { return d.waiting }
@@ -213,7 +231,8 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 		offer.Label.Grace = d.node.Grace()
 	}
 	var err error
-	unknown := d.address(now, &offer)
+	unknown := d.address(now, t, &offer)
+	_, isEarly := errors.AsType[retry](unknown)
 	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Bulk: offer.Bulk, Body: offer.Body}.WithLabel(offer.Label)
 	switch {
 	case err != nil:
@@ -230,8 +249,8 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	case !t.isTry && d.joinEarlier(now, t, offer.Alike, offer.Shared), d.refuseOutOfOrder(now, t, offer.Skips):
 	case d.node.Obstacle(now) != "":
 		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: d.node.Obstacle(now), RetryAfter: SlowRetry})
-	case errors.Is(unknown, errChangesUnread):
-		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: unknown.Error(), RetryAfter: SlowRetry})
+	case isEarly:
+		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: unknown.Error(), RetryAfter: earlyRetry})
 	case unknown != nil: // only now, since a retry is answered whatever its names have come to mean
 		d.refuseForGood(now, t, Outcome{Reason: unknown.Error()})
 	case t.Bulk:
@@ -266,7 +285,7 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 			t.takenAt, t.firstPacket = now, n // with its first piece, or the time that a large update takes to send would be hidden
 		}
 		record := d.judged(t)
-		record.End = d.isEnd(record)
+		record.End = d.isEnd(now, record)
 		taken, used, seq := add(record, t.packed, t.awaited || t.Urgent)
 		if t.queue == nil {
 			d.tookPart(t, taken, used)
@@ -283,8 +302,12 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 			d.numberedTry(t, record)
 			t.packets = n + 1
 		}
+		if record.Urgent && !record.Echo && !record.Unnumbered {
+			d.numberedUrgent(record, n)
+		}
 		if t.Body = nil; t.isOfRoster {
-			d.changes.until = 0
+			label, _, _ := record.CutLabel()
+			d.numberedChange(label.Subject)
 		}
 		if d.history.Add(t.Publisher, t.Counter, n/packet.BlockSize); t.skips {
 			d.history.AddBroken(t.Publisher, t.Counter)

@@ -14,6 +14,7 @@ import (
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/repeat"
 	"tidecast/internal/protocol/ledger/rescue"
+	"tidecast/internal/protocol/ledger/table"
 )
 
 const capacity = 100
@@ -33,12 +34,25 @@ func newOffice(count uint32) *office {
 	o := new(office)
 	o.Desk = NewDesk(o, [16]byte{}, capacity)
 	o.Lead(&lineage.Term{Opening: message.Opening{Term: packet.Term{Count: count}}}, o)
+	o.Subjects = emptyTable{}
 	return o
 }
 
-func (o *office) Members() ([]site.Member, []site.ID) { return nil, nil }
-func (o *office) HasLeft(*site.Member) bool           { return false }
-func (o *office) IsAppointed(*site.Member) bool       { return false }
+// emptyTable has room for anything.
+type emptyTable struct{ Subjects }
+
+func (emptyTable) IsLoading() bool   { return false }
+func (emptyTable) IsFarBehind() bool { return false }
+
+func (o *office) Listed() []site.Member                    { return nil }
+func (o *office) RosterRevision() int                      { return 0 }
+func (o *office) Unlisted() []site.ID                      { return nil }
+func (o *office) AuthorOf(string) (site.Member, bool)      { return site.Member{}, false }
+func (o *office) UrgentIn(uint64) ([]Urgent, uint64, bool) { return nil, 0, true }
+func (o *office) ReviewBy(time.Duration)                   {}
+func (o *office) WentWithout(time.Duration) bool           { return false }
+func (o *office) HasLeft(*site.Member) bool                { return false }
+func (o *office) IsAppointed(*site.Member) bool            { return false }
 
 func (o *office) NotLeading() Outcome                    { return Outcome{Verdict: Refused, Reason: "not the post"} }
 func (o *office) Obstacle(time.Duration) string          { return o.obstacle }
@@ -240,9 +254,9 @@ func TestAnEarlierCounterStaysBehindALaterOneOnlyWhileThatWaits(t *testing.T) {
 	}
 }
 
-type fullTable struct{ Subjects }
+type fullTable struct{ emptyTable }
 
-func (fullTable) Reserve(time.Duration, string, int, bool) (bool, error) {
+func (fullTable) Reserve(time.Duration, string, int, table.Need) (bool, error) {
 	return false, errors.New("full")
 }
 

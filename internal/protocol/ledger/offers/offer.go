@@ -3,6 +3,8 @@
 //	order.go  an offer is checked for a repeat, and for its publisher's order
 //	echoes.go and for an event that another side of a split has published
 //	tries.go  a stamped report, for its other tries instead
+//	ready.go  it is turned away while its answer depends on what the post has yet to read
+//	address.go it gets its addressees, from the roster (roster.go) or from the order that it ends (orders.go)
 //	room.go   it waits for its publisher's turn
 //	bulk.go   or, if it is a part of a file, for spare room
 //	desk.go   it is packed, and waits for its receipts

@@ -301,7 +301,10 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, heard rescue.Hea
 	record.Echo, record.Unnumbered, record.Superseded, record.Unjudged, record.Restated, record.Again = false, false, false, false, false, false
 	_, hasSubject := repeat.SubjectOf(record)
 	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now, claimed: heard, mayLoseLabel: true}
-	label, _, _ := record.CutLabel()
+	label, body, _ := record.CutLabel()
+	if !record.Urgent && d.awaitsTable(now, &Offer{Label: label, Body: body}) {
+		return rescue.Busy
+	}
 	if t.noteLabel(label); repeat.IsDate(label) && !d.logDate(now, label, &ticket{line: settleLine}) {
 		return rescue.Busy
 	} else if isOfACrew(label) || t.isTry && !d.history.FindTries(now, record).Stamp.IsZero() {

@@ -38,7 +38,8 @@ type waitingRoom struct {
 	begun   []*ticket // partly packed
 	// byName has all the tickets. All but one under a name are recovered, and all differ in content.
 	byName       names
-	waiting      int // tickets
+	claims       map[string]int // counts the tickets that have each
+	waiting      int            // tickets
 	waitingBytes int
 	opened       int        // queues so far
 	round        [2]float64 // the present one, by priority
@@ -50,7 +51,7 @@ type waitingRoom struct {
 }
 
 func newWaitingRoom(capacity int, pace float64) waitingRoom {
-	return waitingRoom{capacity: capacity, pace: pace, byOwner: map[owner]*queue{}, byName: names{}}
+	return waitingRoom{capacity: capacity, pace: pace, byOwner: map[owner]*queue{}, byName: names{}, claims: map[string]int{}}
 }
 
 // room is how many packets' worth may wait.
@@ -148,7 +149,7 @@ func (w *waitingRoom) enqueue(t *ticket, packetHolds int) {
 		w.byOwner[t.owner()], w.opened = t.queue, w.opened+1
 		heap.Push(&w.queues, t.queue)
 	}
-	t.queue.tickets = append(t.queue.tickets, t)
+	t.queue.tickets, t.claims = append(t.queue.tickets, t), claimsOf(t)
 	w.byName.add(t)
 	w.count(t, 1)
 }
@@ -200,6 +201,11 @@ func (w *waitingRoom) count(t *ticket, sign int) {
 		w.recovered += sign
 	} else if t.Urgent {
 		q.urgent += sign
+	}
+	for _, claim := range t.claims {
+		if w.claims[claim] += sign; w.claims[claim] == 0 {
+			delete(w.claims, claim)
+		}
 	}
 	if priority := min(q.urgent, 1); priority != q.priority {
 		q.priority, q.reached = priority, w.round[priority]+1

@@ -30,8 +30,13 @@ type settling struct {
 	recheckAt time.Duration
 }
 
-// TendCrews logs the true values of unsettled subjects, and removes those that are past a member's share. It returns when it is next due.
+// TendCrews looks for the orders that offers wait for, and settles crews' subjects. It returns when it is next due.
 func (d *Desk) TendCrews(now time.Duration) (due time.Duration) {
+	return min(d.recallOrders(now), d.settle(now))
+}
+
+// settle logs the true values of unsettled subjects, and removes those that are past a member's share.
+func (d *Desk) settle(now time.Duration) (due time.Duration) {
 	if d.node.Obstacle(now) != "" {
 		return control.Never
 	}

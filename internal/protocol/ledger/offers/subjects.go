@@ -2,20 +2,26 @@ package offers
 
 import (
 	"iter"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/table"
 )
 
 // Subjects is the post's table. See pager.Pager.
 type Subjects interface {
-	Reserve(now time.Duration, subject string, size int, optional bool) (wait bool, full error)
+	Reserve(now time.Duration, subject string, size int, need table.Need) (wait bool, full error)
 	Holder(subject string, packets uint64) (_ packet.Entry, known bool)
 	Held(subject string) (_ table.Entry, isSure bool)
 	HeldUnder(prefix string) (_ []table.Entry, isSure bool)
+	IsLoading() bool
+	HasLost() bool
+	IsFarBehind() bool
 	MayBeUrgent(subject string) bool
+	MayHaveForgotten(packet.Stamp) bool
 	Unsettled(onlyDisputed bool) iter.Seq[string]
 	Surplus() []table.Entry
 }
@@ -58,25 +64,27 @@ func (d *Desk) Restate(now time.Duration) (done bool) {
 
 // awaitsFirstCopy is for what may be a retry of an update on a branch that is being brought back, and would replace another publisher's.
 // One under a key of its own waits, for retryPatience in all. Any other goes with no verdict, since a feed or an order must not wait.
+// So does all such while a promotion lacks the answer of a tablet, which may have a branch that nobody here knows of.
 func (d *Desk) awaitsFirstCopy(now time.Duration, t *ticket, label packet.Label) bool {
 	if !t.mayRepeat || t.isStamped || label.Subject == "" || label.Sender != "" {
 		return false
 	}
-	if coming, _ := d.node.KnownBranches(); !coming {
+	coming, _ := d.node.KnownBranches()
+	if !coming && !d.node.WentWithout(now) {
 		return false
 	} else if held, _ := d.Subjects.Held(label.Subject); held != "" && held.Publisher() == t.Publisher {
 		return false
 	}
 	t.Unjudged = true
-	return t.Counter == 1 && !t.Urgent && d.firstCopies.lasts(now)
+	return coming && t.Counter == 1 && !t.Urgent && !packet.IsCommand(label.Subject) && d.firstCopies.lasts(now)
 }
 
 // refuseSubject reports whether the table has no room for t, and if so answers it.
 func (d *Desk) refuseSubject(now time.Duration, t *ticket, offer Offer) bool {
-	if offer.Label.Subject == "" || offer.Label.Removes && !t.isStamped || t.Unnumbered {
+	if offer.Label.Subject == "" || offer.Label.Removes || t.Unnumbered {
 		return false
 	}
-	switch wait, full := d.Subjects.Reserve(now, offer.Label.Subject, len(t.Body), offer.MayLoseLabel); {
+	switch wait, full := d.Subjects.Reserve(now, offer.Label.Subject, len(t.Body), d.needOf(now, offer)); {
 	case wait:
 		d.turnAway(now, t, d.busy("the post is finding out whether it has room for more subjects"))
 	case full == nil:
@@ -91,13 +99,46 @@ func (d *Desk) refuseSubject(now time.Duration, t *ticket, offer Offer) bool {
 	return true
 }
 
+func (d *Desk) needOf(now time.Duration, offer Offer) table.Need {
+	switch label := offer.Label; {
+	case packet.IsCommand(label.Subject) || d.namesACrew(now, label.Subject, offer.Body):
+		return table.Command
+	case offer.Urgent || label.Sender != "" && distress.Of(offer.Body) != distress.None:
+		return table.Urgent
+	case offer.MayLoseLabel:
+		return table.Optional
+	}
+	return table.Routine
+}
+
+// namesACrew tells the dispatcher's word on whose a device is from a feed that has the same prefix.
+func (d *Desk) namesACrew(now time.Duration, subject string, value []byte) bool {
+	if !strings.HasPrefix(subject, packet.DevicePrefix) || len(value) > 2*site.MaxName {
+		return false
+	}
+	directory, name := d.directory(now), site.CleanName(string(value))
+	return directory.Knows(name) || site.CheckName(name) == nil && (directory.IsUnsure() || len(d.node.Unlisted()) > 0)
+}
+
 // isEnd picks the routine updates that a screen must have read before it sounds an order, or the post before it lists the calls for help.
-func (d *Desk) isEnd(r packet.Record) bool {
+func (d *Desk) isEnd(now time.Duration, r packet.Record) bool {
 	if !r.Labelled || r.Urgent || r.Bulk || r.Echo || r.Unnumbered {
 		return false
 	}
 	label, body, _ := r.CutLabel()
-	return distress.Concerns(label, body) || !r.Superseded && label.Subject != "" && d.Subjects.MayBeUrgent(label.Subject)
+	switch {
+	case label.Sender != "" && distress.Of(body) != distress.None, packet.IsCommand(label.Subject) && !isChange(label.Subject), d.namesACrew(now, label.Subject, body):
+		return true
+	case r.Superseded || label.Subject == "":
+		return false
+	case strings.HasPrefix(label.Subject, packet.DevicePrefix):
+		if held, _ := d.Subjects.Held(label.Subject); held != "" {
+			if _, value, _ := held.Record().CutLabel(); d.namesACrew(now, label.Subject, value) {
+				return true
+			}
+		}
+	}
+	return d.Subjects.MayBeUrgent(label.Subject)
 }
 
 // HasUrgent reports that an urgent update waits for admission.

@@ -133,4 +133,7 @@ func (d *Desk) judgeByStamp(r *packet.Record) {
 	} else if !r.Recovered {
 		r.Unjudged = !isSure
 	}
+	if held == "" && !label.IsTry() && !label.Removes && !r.Recovered && d.Subjects.MayHaveForgotten(label.Stamp) {
+		r.Unjudged = true
+	}
 }

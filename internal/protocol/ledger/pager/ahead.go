@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/table"
@@ -11,6 +12,9 @@ import (
 
 // mostAhead bounds the bytes of the updates that are remembered while the table stands still. Past it the post gives no verdicts until that has caught up.
 const mostAhead = table.Limit / 4
+
+// mostLag is the same for a table that is only slower than the press. Routine updates then wait for it.
+const mostLag = mostAhead / 8
 
 // ahead has the updates with subjects that are numbered, and that the table has yet to take in, since it stops at the mark.
 type ahead struct {
@@ -96,6 +100,34 @@ func (p *Pager) MayBeUrgent(subject string) bool {
 // isCurrent reports that nothing lies between the table and the updates that are ahead of it.
 func (p *Pager) isCurrent() bool {
 	return p.Keeper.At >= p.ahead.from && (p.Keeper.Exact() || p.Keeper.At == 0)
+}
+
+// IsLoading reports that the table is not current, and needs only time to become so.
+func (p *Pager) IsLoading() bool { return !p.isCurrent() && !p.isHindered && !p.isEmpty() }
+
+// HasLost reports that the table is current, but has had to do without some packets.
+func (p *Pager) HasLost() bool { return p.isCurrent() && p.Keeper.Partial() }
+
+// IsFarBehind reports that updates are being numbered faster than the table takes them in.
+func (p *Pager) IsFarBehind() bool { return p.isBusy && !p.isHindered && p.ahead.weight > mostLag }
+
+// MayHaveForgotten reports that a removal with a stamp as high as that may have left the table.
+func (p *Pager) MayHaveForgotten(stamp packet.Stamp) bool {
+	const clockSlack = time.Hour // by which its publisher may have been ahead of the post
+	if oldest := p.Keeper.Table.Crowded(); oldest != "" && stamp.Clock.Compare(oldest.Stamp().Clock.Max(packet.ClockAt(oldest.Record().Time))) <= 0 {
+		return true
+	}
+	expired := p.WallClock().Add(-table.RemovalLife)
+	if stamp.Clock.Compare(packet.ClockAt(expired.Add(clockSlack))) >= 0 {
+		return false
+	}
+	if p.began.IsZero() {
+		began, isKnown := p.Keeper.Began()
+		if p.began = began; !isKnown {
+			return p.Keeper.At > 0
+		}
+	}
+	return !p.began.After(expired)
 }
 
 // Unsettled yields the subjects of such entries, or only of those that are disputed. Some may have been settled since the mark.

@@ -26,8 +26,12 @@ const (
 	mostPackets = packet.BlockSize - 2
 	// reviewGap is how often a pager with a table looks at it, and the least time between packets that only tell the time.
 	reviewGap = time.Second
+	// markGap is that for a table which offers wait for, and which waits for the mark.
+	markGap = 20 * time.Millisecond
 	// A table that is still partial is swept only once nothing has been mended for mendQuiet. A sweep for each piece would crowd out the rest of the hole.
 	mendQuiet = 10 * time.Second
+	// A feed counts as flat out for flatOutLife after it was last held back. The debt is then kept to flatOutDebt sweeps.
+	flatOutLife, flatOutDebt = 10 * time.Second, 3
 )
 
 // Queue is the updates that wait for packets.
@@ -72,6 +76,11 @@ type Pager struct {
 	// loaded says that the table has been exact in this term. blind is the growth that was let in before that.
 	loaded bool
 	blind  int
+	// isBusy says that the table's last turn left work that is ready. isHindered says that it waits for a hole, or is being made again since one was mended.
+	isBusy, isHindered, wasMended bool
+	flatOutUntil                  time.Duration
+	// began is zero until it has been looked for. See MayHaveForgotten.
+	began time.Time
 }
 
 // page is one that is being written.
@@ -107,8 +116,14 @@ func (p *Pager) Review(now time.Duration) (due time.Duration) {
 		p.sweep = sweep{}
 		return control.Never
 	}
-	paused := k.Advance(nil)
-	if p.ahead.forgetBefore(k.At); paused {
+	mends := k.Mends
+	p.isBusy = k.Advance(nil)
+	p.ahead.forgetBefore(k.At)
+	p.wasMended = !p.isCurrent() && (p.wasMended || k.Mends != mends)
+	if p.isHindered = p.wasMended || !p.isBusy && !k.IsAtMark(); p.isBusy {
+		if p.IsFarBehind() {
+			p.flatOutUntil = now + flatOutLife
+		}
 		return now + time.Millisecond
 	}
 	if p.seenMends != k.Mends {
@@ -121,6 +136,9 @@ func (p *Pager) Review(now time.Duration) (due time.Duration) {
 		return control.Never
 	}
 	due = min(now+reviewGap, p.sweep.review(now, k.Table.Weight, p.head, p.behind(), k.Exact()))
+	if p.IsLoading() {
+		due = min(due, now+markGap)
+	}
 	if expiry, any := k.Table.NextDue(); any {
 		at := max(now+min(expiry.Sub(p.WallClock()), reviewGap), p.madeAt+reviewGap)
 		if p.tickDue = at <= now && k.At == p.head; at > now {
@@ -153,7 +171,7 @@ func (p *Pager) Packet(now time.Duration, packer *packet.Packer, n, before uint6
 	if p.page != nil && p.givesWay(now) {
 		p.endPage(now)
 	}
-	if n%packet.BlockSize == 0 && !p.isEmpty() && (n%packet.PageGap == 0 || p.sweep.wants(n) && !p.isAwaited(now) && !p.Queue.HasUrgent()) {
+	if n%packet.BlockSize == 0 && !p.isEmpty() && (n%packet.PageGap == 0 || p.wantsExtraPage(now, n)) {
 		p.startPage(now, packer, n)
 	}
 	if p.sweep.paging = p.page != nil; p.page == nil {
@@ -164,6 +182,12 @@ func (p *Pager) Packet(now time.Duration, packer *packet.Packer, n, before uint6
 		p.endPage(now)
 	}
 	return raw
+}
+
+// wantsExtraPage is true in a lull, and under a feed that is as fast as a table can take in. A new tablet's is no faster, so it would take long to pay off the debt.
+func (p *Pager) wantsExtraPage(now time.Duration, n uint64) bool {
+	isFlatOut := now < p.flatOutUntil && n%packet.PageSlot == 0 && !p.sweep.blocked && p.sweep.debt() > max(leastDebt, flatOutDebt*p.sweep.size)
+	return !p.Queue.HasUrgent() && (isFlatOut || p.sweep.wants(n) && !p.isAwaited(now))
 }
 
 // behind counts the packets up to the last update that the table has yet to take in.

@@ -262,20 +262,20 @@ func TestAFullTableTakesOnlyNewsOfItsOwnSubjects(t *testing.T) {
 	entries := s.post.keeper.Table
 	s.feed(1, 1, 10)
 	entries.Weight = optionalLimit
-	if _, err := s.pager.Reserve(s.now, "a bridge's", 1, true); err == nil {
+	if _, err := s.pager.Reserve(s.now, "a bridge's", 1, table.Optional); err == nil {
 		t.Error("a bridge may take the last of the room")
 	}
 	taken := 0
 	for wait, err := false, error(nil); !wait; taken += packet.MaxValue {
-		if wait, err = s.pager.Reserve(s.now, "new", packet.MaxValue, false); err != nil || taken > table.Limit-optionalLimit {
+		if wait, err = s.pager.Reserve(s.now, "new", packet.MaxValue, table.Routine); err != nil || taken > table.Limit-optionalLimit {
 			t.Fatalf("with %d bytes on their way: %v", taken, err)
 		}
 	}
 	entries.Weight = table.Limit
-	if _, err := s.pager.Reserve(s.now, "new", 1, false); err == nil || !strings.Contains(err.Error(), "64 MiB") {
+	if _, err := s.pager.Reserve(s.now, "new", 1, table.Routine); err == nil || !strings.Contains(err.Error(), "64 MiB") {
 		t.Errorf("a new subject gets %v", err)
 	}
-	if wait, err := s.pager.Reserve(s.now, "s0", 1000, false); wait || err != nil {
+	if wait, err := s.pager.Reserve(s.now, "s0", 1000, table.Routine); wait || err != nil {
 		t.Errorf("one that it has gets %t, %v", wait, err)
 	}
 }
@@ -316,7 +316,7 @@ func TestAPostThatIsStillReadingItsTableLetsLittleIn(t *testing.T) {
 	s.pager = New(Config{Keeper: s.post.keeper, Queue: s, First: uint64(len(s.log)), WallClock: s.pager.WallClock})
 	taken := func(size int) (count int) {
 		for i := range 100 {
-			if wait, full := s.pager.Reserve(s.now, fmt.Sprint("new", i), size, false); !wait && full == nil {
+			if wait, full := s.pager.Reserve(s.now, fmt.Sprint("new", i), size, table.Routine); !wait && full == nil {
 				count++
 			}
 		}
@@ -340,5 +340,73 @@ func TestUrgentUpdatesKeepNoSweepFromPassingALongValue(t *testing.T) {
 	tablet := s.newNode()
 	if tablet.expectFold(); tablet.got[10] {
 		t.Error("a new tablet needs the whole log")
+	}
+}
+
+func TestNoTrafficUsesUpTheRoomOfAHigherNeed(t *testing.T) {
+	s := newSite(t)
+	s.feed(1, 1, 10)
+	entries := s.post.keeper.Table
+	for _, need := range []table.Need{table.Optional, table.Routine, table.Urgent} {
+		entries.Weight = limitFor(need, true)
+		s.pager.room = room{}
+		if wait, err := s.pager.Reserve(s.now, "new", packet.MaxValue, max(need+1, table.Urgent)); wait || err != nil {
+			t.Errorf("after all that need %d may take, the next gets %t, %v", need, wait, err)
+		}
+	}
+}
+
+func TestStampedRemovalsTakeNoRoomFromValuesAndTheOldestGiveWay(t *testing.T) {
+	s := newSite(t)
+	stampOf := func(n int) packet.Stamp { return packet.StampAt(s.wall.Add(time.Duration(n-100) * time.Second)) }
+	for n := range 3 {
+		s.publish(packet.Label{Subject: fmt.Sprint(n), Removes: true, Stamp: stampOf(n)}, 0)
+		s.pass(time.Second)
+	}
+	entries := s.post.keeper.Table
+	if entries.Removed != entries.Weight || s.pager.MayHaveForgotten(stampOf(0)) {
+		t.Fatalf("they weigh %d of %d, or one is forgotten already", entries.Removed, entries.Weight)
+	}
+	others := table.Limit - entries.Removed
+	entries.Weight, entries.Removed = entries.Weight+others, table.Limit
+	s.publish(packet.Label{Subject: "3", Removes: true, Stamp: stampOf(3)}, 0)
+	if s.pass(time.Second); entries.Get("0") != "" || entries.Get("2") == "" || !s.pager.MayHaveForgotten(stampOf(0)) || s.pager.MayHaveForgotten(stampOf(101)) {
+		t.Errorf("past their limit it has %d of them", entries.Len())
+	}
+	if wait, err := s.pager.Reserve(s.now, "new", packet.MaxValue, table.Optional); wait || err != nil {
+		t.Errorf("a value gets %t, %v", wait, err)
+	}
+}
+
+func TestAMembersShareGivesUpItsCallForHelpLast(t *testing.T) {
+	s := newSite(t)
+	for n := range uint64(20) {
+		body := []string{"SOS: we are sinking", strings.Repeat("x", packet.MaxValue)}[min(n, 1)]
+		label := packet.Label{Subject: fmt.Sprint("crews/b/", n), Sender: "b", Stamp: packet.Stamp{Clock: packet.Clock{Low: n + 1}, Run: 1}}
+		r, _ := packet.Record{Publisher: packet.Publisher{byte(n)}, Counter: 1, Urgent: true, Body: []byte(body)}.WithLabel(label)
+		e, _ := table.NewEntry(packet.Entry{Record: r}, n)
+		s.post.keeper.Table.Put(e)
+	}
+	if surplus := s.pager.surplusOf("crews/b/"); len(surplus) == 0 || surplus[0].Subject() != "crews/b/1" {
+		t.Errorf("%d go, and the call may be among them", len(surplus))
+	}
+}
+
+func TestATableThatIsSlowerThanThePressSaysSoLongBeforeItLosesTrack(t *testing.T) {
+	s := newSite(t)
+	s.feed(1, 1, 10)
+	s.unmarkedFrom = len(s.log)
+	for s.pager.ahead.weight < 2*mostLag {
+		s.publish(packet.Label{Subject: "position"}, 1000)
+	}
+	if s.pager.IsFarBehind() {
+		t.Error("it only waits for the mark")
+	}
+	s.unmarkedFrom = 0
+	if s.pager.Review(s.now); !s.pager.IsFarBehind() || !s.pager.isCurrent() {
+		t.Error("it does not hold the press back")
+	}
+	if s.pass(0); s.pager.IsFarBehind() {
+		t.Error("it has caught up")
 	}
 }

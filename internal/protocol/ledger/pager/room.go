@@ -13,6 +13,8 @@ const (
 	slack = table.Limit / 8
 	// optionalLimit is for the subjects that bridges give by themselves, which must not crowd out those that people ask for.
 	optionalLimit = table.Limit * 3 / 4
+	// reserve lies above the slack for urgent updates, and above that again for commands.
+	reserve = table.Limit / 8
 	// Until the post knows what its table weighs, it lets in blindRoom. Short values, as calls for help are, get more.
 	blindRoom, blindShortRoom, shortValue = slack / 64, slack / 8, 2048
 	// periodTime is longer than an offer waits for its packet.
@@ -31,33 +33,44 @@ type period struct {
 
 // Reserve makes room for an update with a subject, whose label and value have that size. If there is none, it says so, or
 // else reports that only the offers before this one stand in its way.
-func (p *Pager) Reserve(now time.Duration, subject string, size int, optional bool) (wait bool, _ error) {
+func (p *Pager) Reserve(now time.Duration, subject string, size int, need table.Need) (wait bool, _ error) {
 	k, r := p.Keeper, &p.room
+	weight := k.Table.Weight - k.Table.Removed
 	if now >= r[2].began+periodTime && k.At >= min(r[2].head, p.unfolded) || *r == (room{}) {
-		*r = room{r[1], r[2], {began: now, head: p.head, weight: k.Table.Weight}}
+		*r = room{r[1], r[2], {began: now, head: p.head, weight: weight}}
 	}
 	if !p.loaded {
-		p.loaded, r[2].weight = k.At >= p.First && (k.Exact() || p.First == 0), max(r[2].weight, k.Table.Weight)
+		p.loaded, r[2].weight = k.At >= p.First && (k.Exact() || p.First == 0), max(r[2].weight, weight)
 	}
-	held, limit := k.Table.WeightOf(subject), table.Limit
-	if held > 0 {
-		limit += slack
-	} else if optional {
-		limit = optionalLimit
-	}
+	held := k.Table.ValueWeight(subject)
+	limit := limitFor(need, held > 0)
 	growth := size + table.Overhead - held
 	switch most := max(max(r[0].weight+r[0].growth, r[1].weight)+r[1].growth, r[2].weight) + r[2].growth; {
 	case growth <= 0:
-	case k.Table.Weight+growth > limit:
+	case weight+growth > limit:
 		return false, fmt.Errorf("the site's subjects and their values are at the limit of %d MiB: remove some, or let them expire", limit>>20)
 	case most+growth > max(limit, table.Limit): // a bridge's alert must not wait for the sake of its subject
 		return true, nil
-	case !p.loaded && (p.blind+growth > blindShortRoom || p.blind+growth > blindRoom && size > shortValue):
+	case !p.loaded && need < table.Urgent && (p.blind+growth > blindShortRoom || p.blind+growth > blindRoom && size > shortValue):
 		return true, nil
 	default:
 		r[2].growth, p.blind = r[2].growth+growth, min(p.blind+growth, blindShortRoom)
 	}
 	return false, nil
+}
+
+func limitFor(need table.Need, isHeld bool) int {
+	switch {
+	case need == table.Command:
+		return table.Limit + slack + 2*reserve
+	case need == table.Urgent:
+		return table.Limit + slack + reserve
+	case isHeld:
+		return table.Limit + slack
+	case need == table.Optional:
+		return optionalLimit
+	}
+	return table.Limit
 }
 
 // Holder is the last update of a subject, if that is a value, and the table has had all of so many packets.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/table"
 )
@@ -43,28 +44,39 @@ func (p *Pager) Surplus() (surplus []table.Entry) {
 	return surplus
 }
 
-// surplusOf takes routine subjects before urgent ones, and the oldest first.
+// surplusOf takes routine subjects before urgent ones, and the oldest first. A call for help goes only to make room for the same member's later calls.
 func (p *Pager) surplusOf(prefix string) (surplus []table.Entry) {
 	type value struct {
 		table.Entry
 		stamp packet.Stamp
+		body  []byte
 		cost  int
 	}
-	var routine, urgent []value
+	var all, routine, urgent, calls []value
 	over := -MemberShare
 	for e := range p.Keeper.Table.Under(prefix) {
 		if e, _ = p.Held(e.Subject()); e == "" {
 			continue
 		}
 		label, body, _ := e.Record().CutLabel() // the table has read it
-		v := value{e, label.Stamp, SubjectCost + len(label.Subject) + len(body)}
-		if over += v.cost; e.IsUrgent() {
+		v := value{e, label.Stamp, body, SubjectCost + len(label.Subject) + len(body)}
+		over += v.cost
+		all = append(all, v)
+	}
+	if over <= 0 {
+		return nil
+	}
+	for _, v := range all {
+		switch {
+		case distress.Of(v.body) == distress.Raise:
+			calls = append(calls, v)
+		case v.IsUrgent():
 			urgent = append(urgent, v)
-		} else {
+		default:
 			routine = append(routine, v)
 		}
 	}
-	for _, values := range [...][]value{routine, urgent} {
+	for _, values := range [...][]value{routine, urgent, calls} {
 		slices.SortStableFunc(values, func(a, b value) int { return a.stamp.Compare(b.stamp) })
 		for ; over > 0 && len(values) > 0; values = values[1:] {
 			surplus, over = append(surplus, values[0].Entry), over-values[0].cost

@@ -39,10 +39,12 @@ const (
 	disputed
 	crossesHole
 	unsettled = disputed | crossesHole
+	// unjudged is for an entry that is no report. Nobody settles that.
+	unjudged = crossesHole
 )
 
-// removalLife is how long a stamped removal stays, to keep out older values that are still on their way.
-const removalLife = 24 * time.Hour
+// RemovalLife is how long a stamped removal stays, to keep out older values that are still on their way.
+const RemovalLife = 24 * time.Hour
 
 // NewEntry takes an update that ends in packet n. It reports false for one with no subject.
 func NewEntry(r packet.Entry, n uint64) (Entry, bool) {
@@ -75,13 +77,15 @@ func newEntry(r packet.Entry, label packet.Label, n uint64) Entry {
 	}
 	if !label.Stamp.IsZero() {
 		if flags |= stamped; label.Removes {
-			label.Expires = removalLife
+			label.Expires = RemovalLife
 		}
 	}
 	if label.Expires > 0 {
 		deadline = at + uint64(label.Life().Milliseconds())
 	}
-	if label.Sender != "" {
+	if label.Sender == "" && r.Unjudged && !r.Early {
+		flags |= unjudged
+	} else if label.Sender != "" {
 		if flags, deadline = flags&^removes|report, 0; !label.IsTry() {
 			deadline = n << rivalsBits
 		}
@@ -196,9 +200,9 @@ func (e Entry) deadline() int64 {
 	return int64(e.field(deadlineAt))
 }
 
-// Record is its update, which is Unjudged while the entry is unsettled. Its body is the caller's to keep.
+// Record is its update, which is Unjudged while the entry is unsettled, or if its post gave no verdict. Its body is the caller's to keep.
 func (e Entry) Record() packet.Entry {
-	r := packet.Record{Labelled: true, Body: []byte(e[bodyAt:e.rivalsAt()]), Origin: e.Place(), Recovered: e.Recovered(), Urgent: e.IsUrgent(), Unjudged: e.IsUnsettled()}
+	r := packet.Record{Labelled: true, Body: []byte(e[bodyAt:e.rivalsAt()]), Origin: e.Place(), Recovered: e.Recovered(), Urgent: e.IsUrgent(), Unjudged: e.has(unsettled | unjudged)}
 	r.Publisher, r.Counter, r.Early = e.Publisher(), e.field(counterAt), e.IsEarly()
 	if at := e.field(timeAt); at > 0 {
 		r.Time = time.UnixMilli(int64(at)).UTC()
@@ -209,7 +213,7 @@ func (e Entry) Record() packet.Entry {
 // Paged is the entry as a page has it. A byte that says how it is unsettled follows a stamped report's own.
 func (e Entry) Paged() packet.Entry {
 	r := e.Record()
-	if e.isRanked() {
+	if r.Unjudged = r.Unjudged && !e.IsReport(); e.isRanked() {
 		r.Body = e.appendRivals(r.Body)
 	} else if e.IsReport() {
 		r.Body = append(r.Body, e[flagsAt]&unsettled)

@@ -94,7 +94,7 @@ func (e Entry) beats(other Entry) bool {
 func (e Entry) IsDisputed() bool { return e.has(disputed) }
 
 // IsUnsettled reports that it is disputed, or was chosen by a post that had a hole in its log.
-func (e Entry) IsUnsettled() bool { return e.has(unsettled) }
+func (e Entry) IsUnsettled() bool { return e.IsReport() && e.has(unsettled) }
 
 func (e Entry) withFlags(flags byte) Entry {
 	return e[:flagsAt] + Entry([]byte{e[flagsAt] | flags}) + e[flagsAt+1:]

@@ -12,21 +12,34 @@ import (
 )
 
 const (
-	// Limit is the Weight at which a post takes no new subject. Each has that of its label and value, and Overhead.
+	// Limit is the weight of values at which a post takes no new subject. Each has that of its label and value, and Overhead.
+	// Stamped removals have as much again, and past that the oldest go.
 	Limit, Overhead = 64 << 20, 100
 	// mostChanges is how far a watcher may fall behind before it must compare whole views. It is several pages' worth.
 	mostChanges = 1 << 14
 	degree      = 32
 )
 
+// Need says how full a table may be for an update to get room. Nothing can use up that of a higher one.
+type Need uint8
+
+// An Optional update can go without its subject. A Command is a mark, an end or a change of crew.
+const (
+	Optional Need = iota
+	Routine
+	Urgent
+	Command
+)
+
 // Table belongs to one goroutine, but its views may go to any.
 type Table struct {
-	// Weight is that of all its entries. Changes counts those that it has gained or lost.
-	Weight  int
-	Changes uint64
+	// Weight is that of all its entries, and Removed that of the removals among them. Changes counts those that it has gained or lost.
+	Weight, Removed int
+	Changes         uint64
 
 	View
-	expiring *btree.BTreeG[packed]
+	// These are in the order of their deadlines.
+	expiring, removals *btree.BTreeG[packed]
 	// unsettled and disputed have the subjects of such entries.
 	unsettled, disputed *btree.BTreeG[string]
 	changed             []string // the subjects of the latest changes
@@ -34,11 +47,12 @@ type Table struct {
 
 // New returns an empty table.
 func New() *Table {
+	isDueSooner := func(a, b packed) bool {
+		return cmp.Or(cmp.Compare(a.deadline(), b.deadline()), strings.Compare(a.subject(), b.subject())) < 0
+	}
 	return &Table{
-		View: View{btree.NewG(degree, func(a, b packed) bool { return a.subject() < b.subject() }), new(models)},
-		expiring: btree.NewG(degree, func(a, b packed) bool {
-			return cmp.Or(cmp.Compare(a.deadline(), b.deadline()), strings.Compare(a.subject(), b.subject())) < 0
-		}),
+		View:     View{btree.NewG(degree, func(a, b packed) bool { return a.subject() < b.subject() }), new(models)},
+		expiring: btree.NewG(degree, isDueSooner), removals: btree.NewG(degree, isDueSooner),
 		unsettled: btree.NewOrderedG[string](degree), disputed: btree.NewOrderedG[string](degree),
 	}
 }
@@ -48,7 +62,10 @@ func (t *Table) Put(e Entry) {
 	p := t.models.pack(e)
 	if old, _ := t.entries.ReplaceOrInsert(p); old != p {
 		t.replaced(e.Subject(), old)
-		t.Weight += e.Weight()
+		if t.Weight += e.Weight(); e.Removes() && e.deadline() > 0 {
+			t.removals.ReplaceOrInsert(p)
+			t.Removed += e.Weight()
+		}
 	}
 	if e.deadline() > 0 {
 		t.expiring.ReplaceOrInsert(p)
@@ -80,6 +97,9 @@ func (t *Table) Delete(subject string) {
 func (t *Table) replaced(subject string, old packed) {
 	if t.Weight -= old.weight(); old != "" && old.deadline() > 0 {
 		t.expiring.Delete(old)
+		if _, wasRemoval := t.removals.Delete(old); wasRemoval {
+			t.Removed -= old.weight()
+		}
 	}
 	t.unsettled.Delete(subject)
 	t.disputed.Delete(subject)
@@ -134,6 +154,31 @@ func (t *Table) NextDue() (time.Time, bool) {
 	return time.UnixMilli(first.deadline()), true
 }
 
+// ValueWeight is the Weight of a subject's entry, or 0 if that is a removal.
+func (t *Table) ValueWeight(subject string) int {
+	p := t.find(subject)
+	if p != "" && p.deadline() > 0 && t.removals.Has(p) {
+		return 0
+	}
+	return p.weight()
+}
+
+// TrimRemovals forgets the oldest of those that are past their limit.
+func (t *Table) TrimRemovals() {
+	for t.Removed > Limit {
+		oldest, _ := t.removals.Min()
+		t.Delete(oldest.subject())
+	}
+}
+
+// Crowded is the oldest removal that it has, if older ones may have gone before their time, and otherwise "".
+func (t *Table) Crowded() Entry {
+	if oldest, _ := t.removals.Min(); t.Removed > Limit-Limit/16 {
+		return t.models.unpack(oldest)
+	}
+	return ""
+}
+
 // Snapshot is the table as it is now. It takes no time, and no memory until the table changes.
 func (t *Table) Snapshot() View { return View{t.entries.Clone(), t.models} }
 
@@ -177,9 +222,6 @@ func (v View) Len() int {
 
 // Get returns a subject's entry, or "".
 func (v View) Get(subject string) Entry { return v.models.unpack(v.find(subject)) }
-
-// WeightOf is the Weight of that entry.
-func (v View) WeightOf(subject string) int { return v.find(subject).weight() }
 
 func (v View) find(subject string) (p packed) {
 	if v.Len() > 0 {
