@@ -59,6 +59,7 @@ func (d *Desk) addressAnswer(now time.Duration, label *packet.Label) error {
 	if proof := d.orders.proofs[names[0]]; proof != "" && (!isKnown || d.node.HasLeft(&caller)) {
 		caller, isKnown = d.node.AuthorOf(proof)
 	}
+	_, isAnyRevoked := d.node.Rivals()
 	switch unlisted := d.node.Unlisted(); {
 	case isKnown && !d.node.HasLeft(&caller):
 		label.For = packet.MembersOf([]site.ID{caller.ID})
@@ -66,6 +67,8 @@ func (d *Desk) addressAnswer(now time.Duration, label *packet.Label) error {
 		return errOrderUnread
 	case !isKnown && len(unlisted) > 0:
 		label.For = packet.MembersOf(unlisted)
+	case !isKnown && d.orders.from == 0 && !d.history.HasHole() && (directory.Knows(names[0]) || !isAnyRevoked):
+		return fmt.Errorf("nobody called %q has called for help: this post's roster.key has no tablet that was enrolled under that name", names[0])
 	default:
 		label.For = packet.Nobody
 	}
