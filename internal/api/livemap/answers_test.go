@@ -98,6 +98,10 @@ func TestACrewsMapSaysWhatHasHappened(t *testing.T) {
 				{"other.pmtiles", "not a PMTiles file", meshtest.Noise(1, 20_000)},
 				{"area.pmtiles", "cut short", vectorArchive("")[:20_000]},
 				{"area.pmtiles", "gzipped twice", packedTwice},
+				{"zeroed.pmtiles", "tiles are damaged", archive(1, nil, func(int, int, int) []byte { return make([]byte, 200) })},
+				{"noise.pmtiles", "tiles are damaged", archive(1, nil, func(zoom, x, _ int) []byte { return meshtest.Noise(byte(zoom+x), 200) })},
+				{"photos.pmtiles", "tiles are damaged", archive(2, nil, func(int, int, int) []byte { return make([]byte, 200) })},
+				{"half.pmtiles", "tiles are damaged", zeroedTail(rasterArchive("Edition 2"))},
 			} {
 				put(c.name, c.content)
 				s.shows("#no-base", c.name, c.why, "This is the last good one")
@@ -112,6 +116,12 @@ func TestACrewsMapSaysWhatHasHappened(t *testing.T) {
 			s.Await("Edition 1")
 		},
 	})
+}
+
+// zeroedTail is as a download that was given its whole length, and then stopped.
+func zeroedTail(file []byte) []byte {
+	clear(file[len(file)*3/4:])
+	return file
 }
 
 func TestAMarkerAtNoPlaceIsRefusedWithTheCause(t *testing.T) {

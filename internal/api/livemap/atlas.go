@@ -32,6 +32,8 @@ type atlas struct {
 	// own has the labels of the orders that this screen's dispatcher is sending.
 	own     map[ownOrder]bool
 	untried untriedKeys
+	// placed has the keys of this run's markers, which the picture may have yet to read.
+	placed sync.Map
 	// owedAt has when the node last awaited each term's stranded updates.
 	owedAt    map[[2]uint64]time.Time
 	knownSite string

@@ -133,6 +133,8 @@ type newMarker struct {
 	Name string `json:"name"`
 	Kind string `json:"kind"`
 	crew.Place
+	// IsFirst is as in an order.
+	IsFirst bool `json:"first"`
 }
 
 func (d dispatcher) mark(ctx context.Context, m newMarker) error {
@@ -145,7 +147,14 @@ func (d dispatcher) mark(ctx context.Context, m newMarker) error {
 		return noPlace(m.Place)
 	}
 	properties := map[string]string{"name": name, "kind": m.Kind, "color": markerColours[m.Kind]}
-	return d.publish(ctx, m.Key, url.Values{"subject": {subject}}, pointAt(m.Place, subject, properties))
+	isOld, err := d.offer(ctx, m.Key, url.Values{"subject": {subject}}, pointAt(m.Place, subject, properties))
+	if err == nil {
+		d.atlas.placed.Store(m.Key, true)
+	}
+	if isOld && m.IsFirst {
+		return errSpent
+	}
+	return err
 }
 
 func pointAt(p crew.Place, id string, properties map[string]string) []byte {

@@ -13,7 +13,7 @@ import (
 
 // The page keeps each form's draft, with the key under which it was tried. See journal/drafts.md.
 
-// serveKey is the one place where a draft's key is drawn. The body has the words of an order, or nothing.
+// serveKey is the one place where a draft's key is drawn. The body has the words of an order or a marker, or nothing.
 func (s server) serveKey(w http.ResponseWriter, r *http.Request) {
 	order := r.PostFormValue("order")
 	if s.health.node().OnlyNewKeys { // one from its words could lie in the post's hole
@@ -46,14 +46,14 @@ func (u *untriedKeys) take(key string) (isNew bool) {
 }
 
 // drawKey gives the same words the same key on the post's screen and the spare's, until they have seen an order under it.
-// So an order that is tried at both is published once.
+// So an order or a marker that is tried at both is published once.
 func (a *atlas) drawKey(order string) string {
 	key := strings.Join(strings.Fields(strings.ToLower(order)), " ")
 	if key == "" {
 		return a.untried.draw()
 	}
 	for used := a.orderKeys(); ; {
-		if key = picture.Digest([]byte(key))[:24]; !used[key] {
+		if key = picture.Digest([]byte(key))[:24]; !used[key] && !a.hasMarker(key) {
 			return key
 		}
 	}
@@ -73,7 +73,8 @@ func (a *atlas) orderKeys() map[string]bool {
 }
 
 func (a *atlas) hasMarker(key string) bool {
-	return a.picture.Latest(markerSubjects+key) != nil
+	_, isPlaced := a.placed.Load(key)
+	return isPlaced || a.picture.Latest(markerSubjects+key) != nil
 }
 
 // spent has those of some keys that are in the stream, or in the crew's outbox, which sees them into it.

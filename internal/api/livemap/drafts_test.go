@@ -157,6 +157,21 @@ func TestTheDispatchersDraftIsSentOnceAndNeverSwallowed(t *testing.T) {
 			s.Until(`document.querySelector("#panel").hidden`)
 			expectCopies(t, mesh.Nodes[0], "Tent", 1)
 		},
+		"a comma is not everybody": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			s.open("order")
+			s.Type("#order-to", ",")
+			s.Type("#order-text", "Go")
+			s.press("#send-order")
+			s.shows("#order .outcome", "NOT SENT")
+			expectCopies(t, mesh.Nodes[0], "Go", 0)
+		},
+		"two markers with one name and place are two": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			for range 2 {
+				s.placeMarker("Tent", "51.5, 5.5")
+				s.Until(`document.querySelector("#panel").hidden`)
+			}
+			s.Await("Features: 2.")
+		},
 		"a refusal does not deny an earlier try": func(_ *testing.T, _ *meshtest.Mesh, s *screen) {
 			s.breakSending(false)
 			s.tryOrder("Go")
@@ -218,6 +233,36 @@ func TestACrewsDraftIsSentOnceAndKeepsItsWords(t *testing.T) {
 				s.reload()
 			}
 			expectCopies(t, mesh.Nodes[0], `"kind":"safe"`, 2)
+		},
+		"a late second tap on a note is no error": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			s.open("note")
+			s.Type("#note-text", "Levee")
+			s.press("#send-note")
+			s.holds("#note-text", "")
+			s.press("#send-note")
+			s.Until(`!document.querySelector("#send-note").disabled`)
+			if outcome := s.Value(`document.querySelector("#note .outcome").textContent`); outcome != "" {
+				t.Errorf("the form says %q", outcome)
+			}
+		},
+		"a note that waits has not gone out": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			mesh.Nodes[1].Stop()
+			s.loseAnswers()
+			s.open("note")
+			s.Type("#note-text", "Levee")
+			s.press("#send-note")
+			s.shows("#note .outcome", "Saved, and waiting")
+			mesh.StartNode(1)
+			s.shows("#note .outcome", "has gone out")
+		},
+		"a second tab has the same draft": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
+			s.open("note")
+			s.Type("#note-text", "Levee")
+			second := &screen{Tab: s.Beside("http://" + s.address + "/")}
+			second.holds("#note-text", "Levee")
+			second.press("#send-note")
+			second.shows("#sent li:only-child", "Got through")
+			s.holds("#note-text", "")
 		},
 		"a second press is the same SOS": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
 			s.Await("You are here")
@@ -304,6 +349,31 @@ func TestAnOrderThatIsTriedAtThePostAndAtTheSpareIsPublishedOnce(t *testing.T) {
 	post.press("#send-order")
 	post.shows("#order-list", "Leave now")
 	expectCopies(t, mesh.Nodes[0], "Leave now", 1)
+}
+
+func (s *screen) placeMarker(name, place string) {
+	s.open("marker")
+	s.Until(`!document.querySelector("#send-marker").disabled`)
+	s.Type("#marker-name", name)
+	s.Type("#marker-place", place)
+	s.press("#send-marker")
+}
+
+func TestAMarkerThatIsTriedAtThePostAndPlacedAtTheSpareIsOne(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh := startWithSpare(t, 5)
+	post, spare := openScreen(t, mesh.Nodes[0], "", keys.dispatchersLink, lonLat{5, 51}), openScreen(t, mesh.Nodes[1], "", keys.dispatchersLink, lonLat{5, 51})
+	mesh.Nodes[0].Stop()
+	post.breakSending(false)
+	post.placeMarker("Tent", "51.50001, 5.5")
+	post.shows("#marker .outcome", "trying again will not send it twice")
+	mesh.Nodes[1].Await("a takeover", accepts)
+	spare.placeMarker("Tent", "51.50002, 5.5")
+	spare.Until(named("Tent"))
+	mesh.StartNode(0)
+	post.shows("#marker .outcome", "has gone out")
+	post.holds("#marker-name", "")
 }
 
 func TestASpareThatWaitsSaysWhatToDoAndThatNothingWasSent(t *testing.T) {

@@ -12,8 +12,9 @@ import (
 	"tidecast/internal/base/packet"
 )
 
-// A pattern that has come feedSize times is a feed. The page is given its last feedSize messages as one, below the others.
-const feedSize = 8
+// A pattern that has come seriesSize times is given to the page as one message. If that many have come within feedSpan, nobody
+// has typed them: it is a feed, which goes below the others and is never counted as new.
+const seriesSize, feedSpan = 20, 10 * time.Minute
 
 // notice is a plain message of the post's, a file, or chat, as the page lists it.
 type notice struct {
@@ -24,39 +25,43 @@ type notice struct {
 	// Link opens a file, and needs no key.
 	Link      string `json:"link,omitzero"`
 	Chat      bool   `json:"chat,omitzero"`
+	Series    bool   `json:"series,omitzero"`
 	Feed      bool   `json:"feed,omitzero"`
 	Withdrawn bool   `json:"withdrawn,omitzero"`
 }
 
-func (s server) notices(w http.ResponseWriter, _ *http.Request) {
-	all, counts, feeds := []*notice{}, map[string]int{}, map[string]*notice{}
+func (s server) notices(w http.ResponseWriter, _ *http.Request) { reply(w, s.noticeList()) }
+
+func (s server) noticeList() []*notice {
+	all, times, folded := []*notice{}, map[string][]time.Time{}, map[string]*notice{}
 	words := s.atlas.plainForUs()
 	for _, said := range words {
-		counts[said.ID]++
+		times[said.ID] = append(times[said.ID], said.Time)
 	}
 	for _, said := range words {
 		n := &notice{Key: picture.MessageUID(said.Update), Seq: said.Cursor.Seq, Time: said.Time, Text: shortened(string(said.Body)), Withdrawn: said.Fate == picture.Withdrawn}
-		switch feed := feeds[said.ID]; {
+		switch newest := folded[said.ID]; {
 		case said.Form == picture.File && n.Withdrawn:
 			continue
 		case said.Form == picture.File:
 			n.Link = "open/" + s.keys.ticketFor(n.Text) + "/" + url.PathEscape(n.Text)
-		case said.Event != nil && feed != nil: // another bridge's copy, or another addressee's
+		case said.Event != nil && newest != nil: // another bridge's copy, or another addressee's
 			continue
 		case said.Event != nil:
-			n.Text, n.Chat, feeds[said.ID] = textOf(said.Word), true, n
+			n.Text, n.Chat, folded[said.ID] = textOf(said.Word), true, n
 		case n.Withdrawn:
-		case feed != nil:
-			if counts[said.ID]--; counts[said.ID] > 0 {
-				feed.Text += "\n" + n.Text
-			}
+		case newest != nil:
+			newest.Text += "\n" + n.Text
 			continue
-		case counts[said.ID] >= feedSize:
-			n.Feed, n.Key, feeds[said.ID], counts[said.ID] = true, "feed "+said.ID, n, feedSize
+		case len(times[said.ID]) >= seriesSize:
+			n.Series, n.Feed, folded[said.ID] = true, said.Time.Sub(times[said.ID][seriesSize-1]) < feedSpan, n
+			if n.Feed {
+				n.Key = "feed " + said.ID
+			}
 		}
 		all = append(all, n)
 	}
-	reply(w, all)
+	return all
 }
 
 func (a *atlas) plainForUs() (ours []picture.Said) {

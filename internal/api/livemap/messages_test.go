@@ -45,8 +45,8 @@ func TestNoFeedBuriesOrPushesOutAMessageInEitherOrderOfReading(t *testing.T) {
 		for _, u := range stream {
 			a.merge(u)
 		}
-		want := []string{`"Weir level 2995 cm\nWeir " true`, `"It is open" false`, `"bridge 5 is out" false`, `"bridge 4 is out" false`}
-		if got := noticesOf(t, a); !slices.Equal(got, want) || len(a.picture.Plain()) > 100 || len(sounding(a)) > 0 {
+		want := []string{`"2998\n2030-01-31 12:00,we" true`, `"Weir level 2995 cm\nWeir " true`, `"It is open" false`, `"bridge 5 is out" false`, `"bridge 4 is out" false`}
+		if got := noticesOf(t, a); !slices.Equal(got, want) || len(a.picture.Plain()) > 2*64+3 || len(sounding(a)) > 0 {
 			t.Errorf("the list has %s, of %d words", got, len(a.picture.Plain()))
 		}
 		slices.Reverse(stream)
@@ -304,4 +304,54 @@ func TestACallerSeesThatItIsSeenAndACrewOpensThePostsMessages(t *testing.T) {
 	boat.Type("#sos-text", "We are sinking")
 	boat.press("#send-sos")
 	boat.shows("#sos-state", "We are sinking”. Got through. Nobody is known")
+}
+
+func TestThePostsTextIsListedHoweverItLooks(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	texts := []string{"[URGENT] Water is unsafe [health dept]", "<<< fuel at the church >>>", "112", "51.81, 5.06", "{no boats}", "[7]", "<b>Go</b>", "Caf\ufffd is open", "⚠"}
+	publish(t, mesh, strings.Join(texts, "\n")+"\n"+`{"gauge":3}`+"\n"+`[{"gauge":3}]`+"\n"+`<reading cm="3"/>`+"\nlast")
+	s := openScreen(t, mesh.Nodes[1], "", keys.crewsLink, lonLat{5, 51})
+	s.open("reports")
+	s.shows("#report-list li", append(texts, "last")...)
+	s.count("#report-list li", len(texts)+1)
+}
+
+func TestOneMoreMessageOfASeriesIsNewAndComesFirst(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	s := openScreen(t, mesh.Nodes[1], "", keys.crewsLink, lonLat{5, 51})
+	s.Slow(1)
+	for i := 1; i <= 7; i++ {
+		publish(t, mesh, fmt.Sprint("Bridge ", i, " is out"))
+	}
+	publish(t, mesh, "Fuel at the church")
+	s.open("reports")
+	s.count("#report-list li", 8)
+	s.press("#close")
+	publish(t, mesh, "Bridge 8 is out")
+	s.shows("#crew-count", "1 new")
+	s.open("reports")
+	s.shows("#report-list li:first-child", "Bridge 8 is out")
+	sendReport(t, mesh.Nodes[2], callOf(crew.Report{Kind: crew.SOS}))
+	s.count("#report-list li.call", 1)
+	s.press("#close")
+	publish(t, mesh, "Bridge 9 is out")
+	s.shows("#crew-count", "1 call for help", "1 new")
+}
+
+func TestALongSeriesIsFoldedWholeAndIsAFeedOnlyIfItComesFast(t *testing.T) {
+	for gap, isFeed := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		a := newAtlas()
+		for i := range 40 {
+			u := labelled(t, uint64(i+1), "", fmt.Sprint("Bridge ", i, " is out"))
+			u.Time = time.Unix(0, 0).Add(time.Duration(i) * gap)
+			a.apply(u)
+		}
+		if all := (server{follower: follower{atlas: a}}).noticeList(); len(all) != 1 || all[0].Feed != isFeed || strings.Count(all[0].Text, "is out") != 40 {
+			t.Errorf("%v apart, they give %+v", gap, all[0])
+		}
+	}
 }

@@ -44,6 +44,7 @@ declare global {
     text: string;
     link?: string;
     chat?: boolean;
+    series?: boolean;
     feed?: boolean;
     withdrawn?: boolean;
   }

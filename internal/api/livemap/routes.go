@@ -111,13 +111,14 @@ func (s server) dismiss(_ context.Context, seen map[string]string) error {
 	return nil
 }
 
-// send takes a second press of SOS for the same call, unless it adds something or comes much later. It never takes the call's words away.
+// send takes a second press of SOS for the same call, unless it adds something, or comes much later or after an answer. It never takes the call's words away.
 func (s server) send(_ context.Context, d draft) error {
 	here := s.locator.last()
-	_, isRemoved := s.atlas.ownCall()
+	published, isRemoved := s.atlas.ownCall()
 	if call, stands := s.outbox.standingCall(s.atlas.member()); stands && d.Kind == crew.SOS && !isRemoved {
 		d.Text = cmp.Or(strings.TrimSpace(d.Text), call.Text)
-		if d.Text == call.Text && (call.Placed || !here.IsValid()) && (call.waits() || since(call.Time) < secondPress) {
+		isAnswered := len(published.Answers) > 0 && published.among(s.outbox.copy()).Made == call.Time.UnixMilli()
+		if d.Text == call.Text && !isAnswered && (call.Placed || !here.IsValid()) && (call.waits() || since(call.Time) < secondPress) {
 			return nil
 		}
 	}

@@ -2,12 +2,14 @@ package picture
 
 import (
 	"cmp"
+	"encoding/json"
+	"encoding/xml"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"tidecast/internal/base/packet"
 )
@@ -22,15 +24,32 @@ func shelfOf(pattern string) string { return fmt.Sprint(crc32.ChecksumIEEE([]byt
 
 func patternOf(text string) string { return figures.ReplaceAllString(fmt.Sprintf("%.100s", text), "#") }
 
-// addText passes over what is not meant to be read: JSON, XML, bytes, and bare figures.
+// addText passes over bytes, and records for programs.
 func (r *Reading) addText(text string) {
-	text = strings.TrimSpace(text)
-	if text == "" || strings.Contains("{} [] <>", text[:1]+text[len(text)-1:]) || strings.ContainsAny(text, "\x00\ufffd") {
-		return
-	}
-	if pattern := patternOf(text); strings.ContainsFunc(pattern, unicode.IsLetter) {
+	if text = strings.TrimSpace(text); text != "" && !isJSONRecord(text) && !isXMLRecord(text) {
+		pattern := patternOf(text)
 		r.add(plain, shelfOf(pattern), Whole, fmt.Appendf(nil, "%.*s", longestPlain, text)).ID = pattern
 	}
+}
+
+var jsonOpening = regexp.MustCompile(`^(\[\s*)*(\{\s*"|\[\s*\[)`)
+
+// isJSONRecord is false for what a person may have typed, such as 112 or [7].
+func isJSONRecord(text string) bool { return jsonOpening.MatchString(text) && json.Valid([]byte(text)) }
+
+// isXMLRecord wants a well-formed element with attributes or other elements in it, and no words of its own.
+func isXMLRecord(text string) bool {
+	var root struct {
+		Attributes []xml.Attr `xml:",any,attr"`
+		Elements   []struct{} `xml:",any"`
+		Words      string     `xml:",chardata"`
+	}
+	if text[0] != '<' {
+		return false
+	}
+	decoder := xml.NewDecoder(strings.NewReader(text))
+	decoder.CharsetReader = func(_ string, decoded io.Reader) (io.Reader, error) { return decoded, nil }
+	return decoder.Decode(&root) == nil && decoder.InputOffset() == int64(len(text)) && len(root.Attributes)+len(root.Elements) > 0 && strings.TrimSpace(root.Words) == ""
 }
 
 // readManifest lists a file by its name.

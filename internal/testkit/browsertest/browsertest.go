@@ -43,6 +43,17 @@ func Open(t testing.TB, address string) Tab {
 	return tab
 }
 
+// Beside shows an address in another tab of the same browser.
+func (tab Tab) Beside(address string) Tab {
+	tab.t.Helper()
+	ctx, cancel := chromedp.NewContext(tab.ctx)
+	tab.t.Cleanup(cancel)
+	other := Tab{tab.t, ctx}
+	other.Touchscreen(1280, 800)
+	other.Visit(address)
+	return other
+}
+
 // Visit returns once a page has loaded. The library's own wait ends early if the last page changes its address just then.
 func (tab Tab) Visit(address string) {
 	tab.t.Helper()

@@ -89,8 +89,8 @@ const deviceButton = ({key}) => onSecondTap(make("button", {textContent: "It is 
 });
 
 /** @param {Alert} alert */
-const newItem = alert => make("li", {}, make("div", {}, make("strong"), make("p", {dir: "auto"}), make("small")), deviceButton(alert), ...answerButtons(),
-  make("button", {textContent: "Show", className: "show"}), make("button", {textContent: "Acknowledge", className: "dismiss danger"}), make("p", {className: "outcome"}));
+const newItem = alert => make("li", {}, make("div", {}, make("strong"), make("p", {dir: "auto"}), make("small")), make("div", {className: "actions"}, deviceButton(alert), ...answerButtons(),
+  make("button", {textContent: "Show", className: "show"}), make("button", {textContent: "Acknowledge", className: "dismiss danger"}), make("p", {className: "outcome"})));
 
 /** @param {HTMLElement} item @param {Alert} alert */
 function drawItem(item, alert) {

@@ -1,5 +1,6 @@
 // What the post has said to a call for help, and the dispatcher's buttons for that.
 import {isDispatcher, read} from "./ask.js";
+import {lendOrderForm} from "./dispatch.js";
 import {sendOnce} from "./drafts.js";
 import {find, make} from "./lists.js";
 import {isolate} from "./names.js";
@@ -23,14 +24,11 @@ export function offerAnswers(item, call, afterMark) {
   reply.onclick = () => attempt(reply, () => draftReply(call));
 }
 
-/** draftReply shows the caller's present call sign, which still means that crew if the dispatcher adds others. @param {Alert} call */
+/** draftReply leaves any order as it was typed. It shows the caller's present call sign, which still means that crew if the dispatcher adds others. @param {Alert} call */
 async function draftReply({sender = "", mark = ""}) {
   /** @type {{name?: string, call_sign?: string, revoked?: boolean}[]} */
   const members = await read("dispatch/members"), caller = members.find(one => one.name === sender && !one.revoked);
-  find("input", "#order-to").value = (caller && caller.call_sign || sender).replace(/[,;]/g, " ");
-  find("input", "#order-caller").value = sender;
-  find("input", "#order-answers").value = mark;
-  find("form", "#order").dispatchEvent(new Event("input"));
+  await lendOrderForm(`reply ${mark}`, {"order-to": (caller && caller.call_sign || sender).replace(/[,;]/g, " "), "order-caller": sender, "order-answers": mark});
   open("order");
 }
 

@@ -2,7 +2,7 @@
 import {ask, atMost, reasonOf} from "./ask.js";
 
 export const vector = 1;
-const lastKnownType = 5, gzip = 2;
+const lastKnownType = 5, gzip = 2, layerTag = 0x1a, deepestDirectory = 4, samples = 16;
 const inTurn = atMost(2);
 
 /** A browser gives a TypeError both for a failed request and for bad gzip. @param {string} reason @param {unknown} error */
@@ -45,9 +45,31 @@ export async function openArchive(source, size) {
   return {archive, header, metadata};
 }
 
-/** checkArchive also tries the tile at its middle, before the file takes a good one's place. @param {import("pmtiles").Source} source @param {number} size */
+/**
+ * sampleOf picks a tile from the start of a directory, at 0, to its end, at 1.
+ * @param {import("pmtiles").PMTiles} archive @param {import("pmtiles").Header} header @param {number} share
+ */
+async function sampleOf({cache, source, decompress}, header, share) {
+  let [offset, length] = [header.rootDirectoryOffset, header.rootDirectoryLength];
+  for (let depth = 0; depth < deepestDirectory; depth++) {
+    const entries = await cache.getDirectory(source, offset, length, header), entry = entries[Math.round(share * (entries.length - 1))];
+    if (entry.runLength > 0) return {data: await decompress((await source.getBytes(header.tileDataOffset + entry.offset, entry.length)).data, header.tileCompression)};
+    [offset, length] = [header.leafDirectoryOffset + entry.offset, entry.length];
+  }
+  throw new Error("its directories are damaged");
+}
+
+/** The library reads zeros as a tile with nothing in it, so the first field must be a layer. @param {ArrayBuffer} data */
+async function decodeVector(data) {
+  if (data.byteLength > 0 && new Uint8Array(data)[0] !== layerTag) throw new Error("no layer");
+  await new protomapsL.PmtilesSource(/** @type {any} */ ({getZxy: async () => ({data})}), false).get({z: 0, x: 0, y: 0}, 256);
+}
+
+/** checkArchive also decodes tiles from all through a file, before that takes a good one's place. @param {import("pmtiles").Source} source @param {number} size */
 export async function checkArchive(source, size) {
-  const {archive, header} = await openArchive(source, size), middle = L.latLng((header.minLat + header.maxLat) / 2, (header.minLon + header.maxLon) / 2);
-  const {x, y} = L.CRS.EPSG3857.latLngToPoint(middle, header.minZoom).divideBy(256).floor();
-  await readTile(archive.getZxy(header.minZoom, x, y));
+  const {archive, header} = await openArchive(source, size);
+  for (let i = 0; i < samples; i++) {
+    const {data = new ArrayBuffer(0)} = await readTile(sampleOf(archive, header, i / (samples - 1))) || {};
+    await (header.tileType === vector ? decodeVector(data) : createImageBitmap(new Blob([data]))).catch(() => Promise.reject(new Error("its tiles are damaged")));
+  }
 }

@@ -56,9 +56,10 @@ const newReport = ({key}) => newCard(make("button", {className: "show", textCont
 const newNotice = () => newCard(make("a", {className: "button", textContent: "Open", target: "_blank", rel: "noreferrer"}));
 
 /** @param {HTMLElement} card @param {Notice} notice */
-function drawNotice(card, {seq, time, text, link, chat, feed, withdrawn}) {
-  const title = withdrawn ? "WITHDRAWN: this was sent under a key that is revoked." : chat ? "Chat" : link ? "A file from the post" : feed ? "A feed from the post, the newest first" : "From the post";
+function drawNotice(card, {seq, time, text, link, chat, series, withdrawn}) {
+  const title = withdrawn ? "WITHDRAWN: this was sent under a key that is revoked." : chat ? "Chat" : link ? "A file from the post" : series ? "A series from the post, the newest first" : "From the post";
   drawCard(card, {title, words: text, small: `Update ${seq}${time ? `, sent ${when(time)}` : ""}`});
+  card.className = series ? "series" : "";
   Object.assign(find("a", "", card), {hidden: !link, href: link || ""});
 }
 
@@ -76,8 +77,8 @@ function drawList() {
   const cards = [...all, ...notices], old = new Set(looked.value.ids);
   const news = cards.filter(one => rankOf(one) < 3 && !old.has(idOf(one)) && !("report" in one && one.report.sender === ownName));
   if (opened === "reports" && news.splice(0).length > 0) looked.save({ids: [...new Set([...cards.map(idOf), ...old])].slice(0, mostLooked)});
-  const counts = `${placed} on the map, ${counted(all.length, "report")}`;
-  showFate(find("small", "#crew-count"), calls > 0 ? ["failed", `${counted(calls, "call")} for help`] : news.length > 0 ? ["waiting", `${news.length} new. ${counts}`] : ["", counts]);
+  const unread = news.filter(one => rankOf(one) > 0).length, counts = `${placed} on the map, ${counted(all.length, "report")}`;
+  showFate(find("small", "#crew-count"), calls > 0 ? ["failed", `${counted(calls, "call")} for help${unread > 0 ? `. ${unread} new` : ""}`] : news.length > 0 ? ["waiting", `${news.length} new. ${counts}`] : ["", counts]);
   if (opened !== "reports") return;
   cards.sort((a, b) => rankOf(a) - rankOf(b) || b.seq - a.seq || timeOf(b) - timeOf(a));
   fill(find("ul", "#report-list"), cards.slice(0, most), one => "report" in one ? newReport(one) : newNotice(), (card, one) => "report" in one ? drawReport(card, one) : drawNotice(card, one));

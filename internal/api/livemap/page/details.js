@@ -6,14 +6,14 @@ import {byName, features, precedence, titleOf, under} from "./features.js";
 import {labelledAt} from "./labels.js";
 import {Choices, make, write} from "./lists.js";
 import {isolate} from "./names.js";
-import {onSecondTap, opened} from "./panel.js";
+import {onSecondTap, open, opened} from "./panel.js";
 import {showPhoto} from "./photos.js";
 import {point} from "./shapes.js";
 import {asText, mayBeOld, notAtPost, span, whenHeard, whenSent} from "./words.js";
 
 /** @typedef {import("./features.js").Feature} Feature */
 
-const longestText = 20000, closeZoom = 16;
+const longestText = 20000, closeZoom = 16, leastHeight = 100;
 const title = make("h2"), lines = make("div", {className: "lines"}), photo = make("div", {className: "photo"}), note = make("p", {className: "help"});
 const count = make("p", {className: "help"}), others = new Choices(make("div", {className: "choices"}), choose), outcome = make("p", {className: "outcome"});
 const remove = removeButton(() => ({target: chosen, name: (features.get(chosen || "") || {entry: {name: undefined}}).entry.name}));
@@ -107,7 +107,8 @@ function showDetails(feature, at) {
 export function goTo(key) {
   const feature = features.get(key);
   if (!feature) return;
-  map.fire("steer").fitBounds(feature.bounds, {padding: [40, 40], maxZoom: Math.max(map.getZoom(), closeZoom), animate: false});
+  if (map.getContainer().clientHeight < leastHeight || opened === "sos") open(""); // on a phone the panel has the map's room
+  map.invalidateSize({pan: false}).fire("steer").fitBounds(feature.bounds, {padding: [40, 40], maxZoom: Math.max(map.getZoom(), closeZoom), animate: false});
   showDetails(feature, feature.anchor);
 }
 

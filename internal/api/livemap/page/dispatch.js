@@ -50,7 +50,7 @@ const typedNames = () => addressees.includes(to.value.trim()) ? [to.value.trim()
 /** showAddressees offers ways to finish the last name, and has the button say whom the order is for. */
 function showAddressees() {
   const names = typedNames(), all = names.filter(Boolean), last = (names.pop() || "").toLowerCase();
-  write(find("button", "#send-order"), all.length > 0 ? `${answers.value ? "Reply" : "Send"} to ${all.map(isolate).join(", ")}` : "Send to every crew");
+  write(find("button", "#send-order"), all.length > 0 ? `${answers.value ? "Reply" : "Send"} to ${all.map(isolate).join(", ")}` : to.value.trim() ? "Send" : "Send to every crew");
   offered.textContent = "";
   offered.append(...addressees.filter(name => name.toLowerCase().includes(last)).slice(0, mostOffered).map(name => make("option", {value: [...names, name.replace(/[,;]/g, "")].join(", ")})));
 }
@@ -79,12 +79,15 @@ map.on("click", ({latlng}) => {
 onSubmit("marker", async send => {
   const at = typedPlace(places.marker);
   if (!at) throw new Error("tap the map first, or type a place in degrees, such as 51.82, 5.06");
-  await send("dispatch/marker", {name: find("input", "#marker-name").value, kind: find("select", "#marker-kind").value, lat: at.lat, lon: at.lng});
+  const name = find("input", "#marker-name").value, kind = find("select", "#marker-kind").value;
+  // Two taps on one spot differ a little, and must still draw one key.
+  await send("dispatch/marker", {name, kind, lat: at.lat, lon: at.lng}, ["marker", kind, at.lat.toFixed(3), at.lng.toFixed(3), name].join(" "));
   open("");
 });
-onSubmit("order", async send => {
+export const lendOrderForm = onSubmit("order", async send => {
   const text = find("textarea", "#order-text").value, at = typedPlace(places.order);
   const names = answers.value ? [find("input", "#order-caller").value] : typedNames().filter(Boolean);
+  if (names.length === 0 && to.value.trim()) throw new Error("type a call sign or a team, or leave To empty for every crew");
   if (!at && places.order.value.trim()) throw new Error("type a place in degrees, such as 51.82, 5.06, or leave it empty");
   await send("dispatch/order", {text, answers: answers.value || undefined, to: names, at: at && {lat: at.lat, lon: at.lng}, expires_s: Number(find("select", "#expiry").value)}, [...names, text].join(" "));
   find("input", "#order-words").value = "";

@@ -3,13 +3,16 @@ import {ask, reasonOf, Refusal} from "./ask.js";
 import {Stored} from "./stored.js";
 
 /**
- * @typedef {{kind: "" | "unsettled" | "failed" | "blocked" | "through", words: string}} Outcome One that is blocked was refused by a node that accepted nothing.
+ * @typedef {{kind: "" | "unsettled" | "failed" | "blocked" | "through", words: string, waitsFor?: string}} Outcome
+ * One that is blocked was refused by a node that accepted nothing. waitsFor is the key of a message that has yet to leave the tablet.
  * @typedef {{fields: Record<string, string>, isOpen: boolean, outcome: Outcome, tries: {content: string, key: string}[]}} Saved
  */
 
 const mostTries = 5;
 /** @type {Outcome} */
 export const noOutcome = {kind: "", words: ""};
+/** @type {Outcome} */
+const goneOut = {kind: "through", words: "It has gone out after all. Do not send it again."};
 /** @type {Map<string, Draft>} */
 const drafts = new Map();
 let isAccepting = true;
@@ -24,11 +27,11 @@ export const outcomeOf = error => error instanceof Unsettled ? {kind: "unsettled
 /** @param {string} reason */
 const unsettled = reason => new Unsettled(`it may have been sent, and trying again will not send it twice: ${reason}`);
 
-/** drawKey is the page's only source of keys. @param {string} order its words, if it is one @returns {Promise<string>} */
+/** drawKey is the page's only source of keys. @param {string} order the words of an order or a marker, or nothing @returns {Promise<string>} */
 const drawKey = order => ask("keys", {method: "POST", body: new URLSearchParams({order})}).then(answer => answer.json());
 
 /** @extends {Stored<Saved>} */
-export class Draft extends Stored {
+class Draft extends Stored {
   /** @param {string} name */
   constructor(name) {
     super(`draft ${name}`, {fields: {}, isOpen: false, outcome: noOutcome, tries: []});
@@ -76,34 +79,52 @@ export class Draft extends Stored {
     if (error) throw error;
   }
 
-  /** @param {string[]} spent */
-  hear(spent) {
+  /** @param {string[]} spent @param {Message[]} sent */
+  hear(spent, sent) {
+    /** @param {string} key @param {string[]} statuses */
+    const hasPart = (key, ...statuses) => sent.some(one => one.key === key && one.parts.some(({status}) => statuses.includes(status)));
+    /** @param {string} key */
+    const waits = key => hasPart(key, "unsent", "queued");
     const {tries, fields, outcome} = this.value, gone = tries.filter(one => spent.includes(one.key));
+    if (outcome.waitsFor && !waits(outcome.waitsFor)) {
+      this.save({outcome: hasPart(outcome.waitsFor, "accepted") ? goneOut : noOutcome});
+      this.onchange();
+    }
     if (this.isSending || gone.length === 0 && !(outcome.kind === "blocked" && isAccepting)) return;
     const wasTried = this.hasTried(fields);
     gone.forEach(one => this.spend(one.key));
-    if (wasTried && !this.hasTried(fields)) this.save({fields: {}, outcome: {kind: "through", words: "It has gone out after all. Do not send it again."}});
+    const waitsFor = gone.map(one => one.key).find(waits);
+    if (wasTried && !this.hasTried(fields)) this.save({fields: {}, outcome: waitsFor ? {kind: "through", words: "Saved, and waiting to leave this tablet. Do not send it again.", waitsFor} : goneOut});
     else if (gone.length === 0) this.save({outcome: {kind: "failed", words: "Not sent yet. This node can send it now."}});
-    else if (!wasTried) this.save({outcome: {kind: "through", words: "What you tried before this has gone out after all."}});
+    else if (!wasTried) this.save({outcome: {kind: "through", words: `What you tried before this ${waitsFor ? "was saved, and will go out" : "has gone out after all"}.`}});
     this.onchange();
   }
 }
+
+/** @param {string} name */
+export const draftOf = name => drafts.get(name) || new Draft(name);
+
+// Tabs share each draft, or what one has sent would stay in the other's form, to be sent again.
+addEventListener("storage", ({key}) => drafts.forEach(draft => {
+  if (key !== draft.name || draft.isSending) return;
+  draft.load();
+  draft.onchange();
+}));
 
 /**
  * sendOnce is for a button, whose request is all of its draft. Its tries end with the page, since the same request may later mean something new.
  * @param {string} path @param {Record<string, unknown>} request
  */
 export function sendOnce(path, request) {
-  const known = drafts.get(path), draft = known || new Draft(path);
-  if (!known) draft.save({tries: []});
-  return draft.send(path, request, JSON.stringify(request));
+  if (!drafts.has(path)) draftOf(path).save({tries: []});
+  return draftOf(path).send(path, request, JSON.stringify(request));
 }
 
 /** triedKeys asks the program which of them are spent. */
 export const triedKeys = () => [...drafts.values()].map(({value}) => value.tries.map(one => `&tried=${one.key}`).join("")).join("");
 
 /** @param {Changes} changes */
-export function refreshDrafts({spent = [], accepting = false}) {
+export function refreshDrafts({spent = [], sent = [], accepting = false}) {
   isAccepting = accepting;
-  drafts.forEach(draft => draft.hear(spent));
+  drafts.forEach(draft => draft.hear(spent, sent));
 }

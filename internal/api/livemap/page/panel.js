@@ -1,7 +1,8 @@
 // The panel beside the map, which shows one form or list at a time.
 import {isDispatcher} from "./ask.js";
-import {Draft, noOutcome, outcomeOf} from "./drafts.js";
+import {draftOf, noOutcome, outcomeOf} from "./drafts.js";
 import {find, write} from "./lists.js";
+import {Stored} from "./stored.js";
 
 /** @typedef {import("./drafts.js").Outcome} Outcome */
 
@@ -58,6 +59,7 @@ export async function attempt(button, work, keep = () => {}) {
   const rested = bounce(), outcome = await work().then(() => noOutcome, outcomeOf);
   keep(outcome);
   showOutcome(beside, outcome);
+  if (outcome.words) beside.scrollIntoView({block: "nearest"});
   await rested;
   button.disabled = false;
 }
@@ -65,22 +67,37 @@ export async function attempt(button, work, keep = () => {}) {
 /**
  * onSubmit keeps a form's draft as it is typed, and brings it back now. It locks the form while that is sent, and then empties it.
  * A script that sets a field must fire "input" at the form, and gets "restored" there when the draft has set them.
+ * It returns a function that lends the form to another draft, which starts with some fields, until the form is closed.
  * @param {string} id
- * @param {(send: (path: string, request: Record<string, unknown>, order?: string) => Promise<void>) => Promise<unknown>} work
+ * @param {(send: (path: string, request: Record<string, unknown>, words?: string) => Promise<void>) => Promise<unknown>} work
  */
 export function onSubmit(id, work) {
-  const form = find("form", `#${id}`), button = find("button", `#send-${id}`), outcome = find("p", ".outcome", form), draft = new Draft(id);
+  const form = find("form", `#${id}`), button = find("button", `#send-${id}`), outcome = find("p", ".outcome", form), loan = new Stored(`form ${id}`, {lentTo: ""});
   const fields = [.../** @type {NodeListOf<HTMLInputElement>} */ (form.querySelectorAll("input:not([type=file]), select, textarea"))];
   const typed = () => Object.fromEntries(fields.map(field => [field.id, field.value]));
   /** @param {boolean} locked */
   const lock = locked => form.querySelectorAll("input, select, textarea, .locks").forEach(field => field.toggleAttribute("disabled", locked));
+  let draft = draftOf(loan.value.lentTo || id), sending = Promise.resolve();
 
-  draft.onchange = () => {
+  function restore() {
+    draft.onchange = restore;
     form.reset();
     for (const field of fields) if (field.id in draft.value.fields) field.value = draft.value.fields[field.id];
     showOutcome(outcome, draft.value.outcome);
     form.dispatchEvent(new Event("restored"));
-  };
+  }
+
+  /** @param {string} name is empty for the form's own draft @param {Record<string, string>} [first] */
+  async function lend(name, first) {
+    await sending;
+    draft.save({isOpen: false});
+    draft.onchange = () => {};
+    loan.save({lentTo: name});
+    draft = draftOf(name || id);
+    draft.save({fields: {...draft.value.fields, ...first}, isOpen: opened === id});
+    restore();
+  }
+
   form.addEventListener("input", () => {
     draft.edit(typed());
     showOutcome(outcome, draft.value.outcome);
@@ -89,25 +106,28 @@ export function onSubmit(id, work) {
     event.preventDefault();
     if (button.disabled) return;
     lock(true);
-    const sent = work((path, request, order) => {
+    const sent = work((path, request, words) => {
       draft.save({fields: typed()});
-      return draft.send(path, request, JSON.stringify(typed()), order);
+      return draft.send(path, request, JSON.stringify(typed()), words);
     }).then(() => {
       draft.save({fields: {}, outcome: noOutcome});
-      draft.onchange();
+      restore();
     });
-    attempt(button, () => sent.finally(() => lock(false)), outcome => draft.save({outcome}));
+    sending = new Promise(resolve => attempt(button, () => sent.finally(() => lock(false)), outcome => resolve(draft.save({outcome}))));
   };
 
-  draft.onchange();
+  restore();
   const isOffered = find("button", `[data-opens=${id}]`).classList.contains(isDispatcher ? "for-dispatcher" : "for-crew");
   if (isOffered && draft.value.isOpen && (Object.keys(draft.value.fields).length > 0 || draft.value.outcome.kind)) open(id);
+  else if (isOffered && loan.value.lentTo) lend("");
   onOpen(() => {
+    if (isOffered && loan.value.lentTo && opened !== id) lend("");
     if (!isOffered || draft.value.isOpen === (opened === id)) return;
     const wasRead = opened !== id && draft.value.outcome.kind === "through";
     draft.save({isOpen: opened === id, outcome: wasRead ? noOutcome : draft.value.outcome});
     if (wasRead) showOutcome(outcome, noOutcome);
   });
+  return lend;
 }
 
 /**

@@ -18,6 +18,9 @@ const titles = {sos: "SOS", safe: "End of SOS", note: "Note"};
 const note = find("form", "#note"), photo = find("textarea", "#photo-data");
 /** @type {Promise<unknown>} */
 let shrinking = Promise.resolve();
+// A tap on the form that a note has just left empty is meant for that note.
+let hasSentNote = false;
+note.addEventListener("input", () => hasSentNote = false);
 
 /** @param {Message} message @param {boolean} withReason @returns {Fate} */
 function fateOf({parts}, withReason) {
@@ -83,5 +86,7 @@ onSubmit("sos", send => remind().then(() => send("send", {kind: "sos", text: fin
 onSecondTap(endCall, "Tap again if you need no help", () => remind().then(() => sendOnce("send", {kind: "safe"})));
 onSubmit("note", async send => {
   await Promise.all([shrinking, remind()]);
-  await send("send", {kind: "note", text: find("textarea", "#note-text").value, photo: photo.value.split(",")[1]});
+  const text = find("textarea", "#note-text").value;
+  if (text || photo.value || !hasSentNote) await send("send", {kind: "note", text, photo: photo.value.split(",")[1]});
+  hasSentNote = true;
 });

@@ -6,10 +6,14 @@ export class Stored {
   constructor(name, empty) {
     this.name = name;
     this.value = empty;
+    this.load();
+  }
+
+  load() {
     try {
-      Object.assign(empty, JSON.parse(localStorage.getItem(name) || "{}"));
+      Object.assign(this.value, JSON.parse(localStorage.getItem(this.name) || "{}"));
     } catch {
-      // It starts empty.
+      // It stays as it is.
     }
   }
 
