@@ -289,7 +289,7 @@ paths:
   /v1/calls:
     get:
       operationId: calls
-      summary: The calls for help that stand, the oldest first. Any node but the post answers 409.
+      summary: The calls for help that stand, the oldest first, with those that the post has only heard last. Any node but the post answers 409.
       responses:
         "200": {description: All of them., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Call"}}}}}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -938,14 +938,14 @@ components:
       type: object
       required: [seq, name, sender]
       properties:
-        seq: {type: integer}
+        seq: {type: integer, description: It is 0 until the post has published it.}
         name: {type: string, description: "To mark it as seen, publish an urgent update to its sender under the subject `seen/` and this."}
         sender: {type: string}
         time: {type: string, format: date-time}
         text: {type: string}
         call_sign: {type: string}
         seen: {type: string, format: date-time, description: When it was first marked or replied to.}
-        partial: {type: boolean, description: "The post cannot read all of the urgent updates, so there may be other calls. If it then knows of none, it answers 503."}
+        partial: {type: boolean, description: "The post has yet to read or recover some urgent updates, so there may be other calls, and this one may have been seen or have ended. If it then knows of none, it answers 503."}
     OrderCounts:
       description: OrderCounts counts each tablet once.
       type: object
@@ -971,7 +971,7 @@ components:
         to_unsure: {type: boolean, description: "The post could not tell whom they mean, so every tablet is listed."}
         first_post: {type: string, enum: [acknowledged, received, missing], description: "The list that has the site's first post, while another node is the post."}
         counts: {$ref: "#/components/schemas/OrderCounts"}
-        off_duty: {type: array, items: {type: string}, description: "Those that are, and have not acknowledged an order to all."}
+        off_duty: {type: array, items: {type: string}, description: "Those that are, and have not acknowledged an order to all or to their team."}
         acknowledged: {type: array, items: {type: string}}
         received: {type: array, items: {type: string}}
         missing: {type: array, items: {type: string}}

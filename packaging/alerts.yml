@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "Nobody has marked an SOS from {{ $labels.crew }} as seen. Open the dispatcher's screen, or run tidecast sos on the post."
 
+      - alert: TidecastCallsAreInDoubt
+        expr: tidecast_calls_in_doubt == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} may not know of every SOS. Watch the dispatcher's screen, and ask by voice radio."
+
       # Another post may be accepting out of reach, so the node will not go on by itself without these.
       - alert: TidecastWaitsForMembers
         expr: tidecast_awaited_info == 1

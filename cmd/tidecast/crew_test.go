@@ -58,7 +58,7 @@ func TestAReplacementTakesACallSignAndKeepsItThroughATakeover(t *testing.T) {
 		"tablet 5":          "Tablet 5; ",
 		"tablet-2":          "Tablet 5; ",
 		"tablet 5 (former)": "tablet-5 (former); ",
-		"Odd":               "Tablet 5, tablet-1, tablet-3, tablet-5 (former); ",
+		"Odd":               "Tablet 5, tablet-1, tablet-3; tablet-5 (former)",
 	} {
 		args := []string{"publish", "--urgent", "Go", "--to", to}
 		if to == "" {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +27,7 @@ and each alarm that the post has heard through cot-in.`,
 	}
 	cmd.AddCommand(sosSeen())
 	return asClientOfOne(cmd, func(post *client.Client, _ []string) error {
-		calls, err := post.Calls(cmd.Context())
+		calls, err := standingCalls(cmd, post)
 		for _, c := range calls {
 			seen := "NOT SEEN"
 			if !c.Seen.IsZero() {
@@ -35,10 +36,22 @@ and each alarm that the post has heard through cot-in.`,
 			fmt.Fprintf(cmd.OutOrStdout(), "%d\t%s\t%s\t%s\t%s\n", c.Seq, c.Time.UTC().Format(timeLayout), cell(cmp.Or(c.CallSign, c.Sender)), seen, cell(c.Text))
 		}
 		if len(calls) > 0 && calls[0].Partial {
-			notice(cmd, "the post cannot read all of the urgent updates just now, so there may be other calls")
+			notice(cmd, "%s", apiwire.CallsInDoubt)
+		}
+		if slices.ContainsFunc(calls, func(c apiwire.Call) bool { return c.Seq == 0 }) {
+			notice(cmd, "the post has heard the calls with the number 0, and cannot publish them yet: answer those by voice radio")
 		}
 		return err
 	})
+}
+
+// standingCalls does not take a post that is unsure of its list for one that gives no answer.
+func standingCalls(cmd *cobra.Command, post *client.Client) ([]apiwire.Call, error) {
+	calls, err := post.Calls(cmd.Context())
+	if errors.Is(err, client.ErrBusy) && strings.Contains(err.Error(), apiwire.CallsInDoubt) {
+		err = errors.New(apiwire.CallsInDoubt)
+	}
+	return calls, err
 }
 
 func sosSeen() *cobra.Command {
@@ -50,7 +63,7 @@ func sosSeen() *cobra.Command {
 		Args: arguments(2, 3),
 	}
 	return asClientOfOne(cmd, func(post *client.Client, args []string) error {
-		calls, err := post.Calls(cmd.Context())
+		calls, err := standingCalls(cmd, post)
 		at := slices.IndexFunc(calls, func(c apiwire.Call) bool {
 			return strconv.FormatUint(c.Seq, 10) == args[0] && slices.ContainsFunc([]string{c.Sender, c.CallSign}, func(name string) bool {
 				return name != "" && site.SameName(name, args[1])
@@ -58,6 +71,8 @@ func sosSeen() *cobra.Command {
 		})
 		if err != nil {
 			return err
+		} else if at < 0 && len(calls) > 0 && calls[0].Partial {
+			return fmt.Errorf("no SOS with the number %.20q from %.80q is listed, but %s", args[0], args[1], apiwire.CallsInDoubt)
 		} else if at < 0 {
 			return fmt.Errorf("no SOS with the number %.20q from %.80q stands: `tidecast sos` lists those that do", args[0], args[1])
 		}

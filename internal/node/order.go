@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"slices"
 	"time"
 	"unicode"
 
@@ -57,7 +58,7 @@ type Receipts struct {
 	Received []string `json:"received"`
 	// Missing are those of which this post has no receipt.
 	Missing []string `json:"missing"`
-	// OffDuty are those that are, and have not acknowledged an order to all. An addressed order has them on the other lists.
+	// OffDuty are those that are, and have not acknowledged. An order to their own call sign has them on the other lists.
 	OffDuty []string `json:"off_duty,omitzero"`
 }
 
@@ -147,7 +148,8 @@ func (n *Node) receiptsOf(roll rollcall.Roll, changes site.Changes) Receipts {
 	firstPost, offDuty := "", []string(nil)
 	for i, member := range roll.Tablets {
 		tablet := changes.Crew(member)
-		if tablet.OffDuty && roll.IsForAll && roll.States[i] != rollcall.Acknowledged {
+		isNamed := func(name string) bool { return site.SameName(name, tablet.CallSign) }
+		if tablet.OffDuty && !slices.ContainsFunc(roll.Label.AsShown().To.Names(), isNamed) && roll.States[i] != rollcall.Acknowledged {
 			offDuty = append(offDuty, tablet.CallSign)
 			continue
 		}

@@ -11,81 +11,78 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
-	"tidecast/internal/api/picture"
+	"tidecast/internal/host/sleep"
 )
 
-const patience = 3 * time.Second
+const (
+	// patience is how long a list waits to be whole.
+	patience = 3 * time.Second
+	// followGap is how often the newest updates are read while nobody asks.
+	followGap = 2 * time.Second
+)
 
-var errUnread = errors.New("the post cannot read all of the urgent updates just now, so it may not know of every call")
+var errInDoubt = errors.New(apiwire.CallsInDoubt)
 
-// List reads the post's urgent updates and their ends only when somebody asks, and goes on from there the next time.
+// List has the calls that a node has published or heard.
 type List struct {
 	node *tidecast.Node
+	life context.Context
 
-	mu      sync.Mutex
-	picture *picture.Picture
-	after   tidecast.Cursor
-	// numbers has what each call was first listed under, so that a tracker's repeat cannot change that while somebody types it.
-	numbers map[tidecast.Name]uint64
+	mu   sync.Mutex
+	fold *fold
 }
 
-// New reads nothing yet.
-func New(node *tidecast.Node) *List { return &List{node: node} }
-
-// Standing has the oldest first. Where some may be unknown, they are Partial, or if there are none that is an error.
-func (c *List) Standing(ctx context.Context) ([]apiwire.Call, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	all, numbers, err := []apiwire.Call{}, map[tidecast.Name]uint64{}, c.readOn(ctx)
-	keys, _ := c.picture.Keys()
-	for _, key := range keys {
-		for _, one := range c.picture.Calls(c.picture.Look(key)) {
-			numbers[one.Series] = cmp.Or(c.numbers[one.Series], one.Cursor.Seq)
-			call := apiwire.Call{Seq: numbers[one.Series], Name: one.Mark, Sender: one.Sender, CallSign: one.Caller(), Time: one.Time, Text: one.SOSWords(), Partial: err != nil}
-			if len(one.Answers) > 0 {
-				call.Seen = one.Answers[0].Time
+// New follows a post or a spare until that is closed, so that the list is whole by the time that somebody asks.
+func New(node *tidecast.Node) *List {
+	life, end := context.WithCancel(context.Background())
+	l := &List{node: node, life: life}
+	go func() {
+		defer end()
+		for more := true; more; more = sleep.For(life, followGap) {
+			if status, err := node.Status(); err != nil {
+				return
+			} else if status.Role != "tablet" {
+				_ = l.present().readOn(life) // it reads on next time
 			}
-			all = append(all, call)
 		}
-	}
-	slices.SortStableFunc(all, func(a, b apiwire.Call) int { return cmp.Compare(a.Seq, b.Seq) })
-	if c.numbers = numbers; len(all) > 0 {
-		err = nil
-	}
-	return all, err
+	}()
+	return l
 }
 
-func (c *List) readOn(ctx context.Context) error {
+// present starts afresh once the stream has left the updates that were read.
+func (l *List) present() *fold {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.fold == nil || l.fold.life.Err() != nil && l.life.Err() == nil {
+		l.fold = newFold(l.life, l.node)
+	}
+	return l.fold
+}
+
+func (l *List) isSettled() bool {
+	status, err := l.node.Status()
+	return err == nil && status.Stranded == 0
+}
+
+// Standing has the oldest first, and last those that the post has only heard. Unless it is sure of the list, they are Partial, or if there are none that is an error.
+func (l *List) Standing(ctx context.Context) ([]apiwire.Call, error) {
 	ctx, stop := context.WithTimeout(ctx, patience)
 	defer stop()
-	after, hasHole := c.after, false
-	for isCaughtUp := false; ; {
-		if c.picture == nil {
-			c.picture, c.after, after, hasHole = picture.New(), tidecast.Cursor{}, tidecast.Cursor{}, false
-		}
-		reader := c.node.NewReader(after).OnlyUrgent().WithEnds()
-		reader.CaughtUp = func(is bool) {
-			if isCaughtUp = is; is {
-				stop()
-			}
-		}
-		updates, err := reader.Read(ctx)
-		for _, u := range updates {
-			if r := picture.Read(u); r.BearsOnCalls() {
-				c.picture.Early(r)
-			}
-		}
-		if after = reader.Cursor(); !hasHole { // which may be mended by the next time
-			c.after = after
-		}
-		if hole, isHole := errors.AsType[*tidecast.HoleError](err); isHole {
-			after, hasHole = hole.Resume, true
-		} else if errors.As(err, new(*tidecast.BranchError)) {
-			c.picture, c.numbers = nil, nil
-		} else if isCaughtUp && !hasHole {
-			return nil
-		} else if err != nil {
-			return errUnread
-		}
+	// A branch's marks and ends may come long after its calls, which their tablets send again at once. It may also end while the list is read.
+	wasSettled, f := l.isSettled(), l.present()
+	isWhole := f.awaitWhole(ctx)
+	if f.life.Err() != nil {
+		f = l.present()
+		isWhole = f.awaitWhole(ctx)
 	}
+	all := f.calls()
+	isWhole = isWhole && wasSettled && l.isSettled()
+	for i := range all {
+		all[i].Partial = !isWhole
+	}
+	slices.SortStableFunc(all, func(a, b apiwire.Call) int { return cmp.Or(cmp.Compare(a.Seq-1, b.Seq-1), a.Time.Compare(b.Time)) })
+	if len(all) == 0 && !isWhole {
+		return all, errInDoubt
+	}
+	return all, nil
 }

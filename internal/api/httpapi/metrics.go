@@ -110,9 +110,13 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		if site.Post.DiskHours != nil {
 			add("disk_left_seconds", "How long the post's free space lasts, at the pace of the last hour.", *site.Post.DiskHours*time.Hour.Seconds())
 		}
-		standing, _ := c.Calls(context.Background()) // the next scrape reads on
-		const unseen = "1 for each SOS that nobody has marked as seen."
-		add("unseen_call_info", unseen, 0)
+		standing, err := c.Calls(context.Background())
+		isInDoubt := err != nil || len(standing) > 0 && standing[0].Partial
+		add("calls_in_doubt", "1 while the post's list of calls for help may be incomplete or out of date.", oneIf(isInDoubt))
+		const unseen = "1 for each SOS that nobody has marked as seen. The series with no labels is 0, and is absent while the list is in doubt."
+		if !isInDoubt {
+			add("unseen_call_info", unseen, 0)
+		}
 		isAdded := map[[2]string]bool{}
 		for _, call := range standing {
 			crew, name := call.Sender, call.Name.String()

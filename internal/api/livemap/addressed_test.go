@@ -83,3 +83,22 @@ func TestTheDispatcherConfirmsWhoseADeviceIs(t *testing.T) {
 		t.Errorf("the state has %v: %v", state.Values, err)
 	}
 }
+
+func TestAnAddressedMarkerIsOnlyOnItsAddresseesMaps(t *testing.T) {
+	for name, want := range map[string]int{"Boat 2": 1, "Boat 3": 0} {
+		a := newAtlas()
+		a.noteStatus(tidecast.Status{Name: name})
+		a.apply(reported(1, "Boat 1", "", event("private", "b-m-p-s-m", here, addressedTo("Boat 2"))))
+		if got := len(a.now().Features); got != want {
+			t.Errorf("%s has %d features", name, got)
+		}
+	}
+}
+
+func TestAnOrderThatThePostMayHaveGivenBeforeSaysSo(t *testing.T) {
+	a := newAtlas()
+	follower{atlas: a}.Live(tidecast.Update{Cursor: cursorOf(cursorAt(1, 1)), Urgent: true, MayRepeat: true, Body: []byte("Go")})
+	if all := a.list(a.ringing()); len(all) != 1 || !strings.Contains(all[0].headline(), "sent again") {
+		t.Errorf("the panel has %+v", all)
+	}
+}

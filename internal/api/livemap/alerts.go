@@ -41,6 +41,8 @@ type alert struct {
 	Sender string `json:"sender,omitzero"`
 	// Routine says that it is a call for help which was not sent as urgent, and so cannot be acknowledged.
 	Routine bool `json:"routine,omitzero"`
+	// IsCall says that it is a call for help, whether or not that still stands.
+	IsCall bool `json:"is_call,omitzero"`
 	// Removal says that it cancels an order.
 	Removal bool `json:"removal,omitzero"`
 	// Chat says that the post only heard it from ATAK. Own says that this screen's dispatcher sent it.
@@ -51,6 +53,8 @@ type alert struct {
 	// Leave is how far these words have been cleared to sound. HasRung says that they, or earlier ones under this key, have sounded.
 	Leave   leave `json:"leave,omitzero"`
 	HasRung bool  `json:"has_rung,omitzero"`
+	// MayRepeat says that the post, or a bridge's broker, may have given it before.
+	MayRepeat bool `json:"may_repeat,omitzero"`
 	// OutOfTurn is as in its word.
 	OutOfTurn bool `json:"out_of_turn,omitzero"`
 	// Dropped says that there was no room even to keep it.
@@ -58,6 +62,8 @@ type alert struct {
 	Fate    picture.Fate `json:"fate,omitzero"`
 	// ForOthers says that it is listed only to be looked up, whatever its Fate.
 	ForOthers bool `json:"for_others,omitzero"`
+	// Guessed says that whom it is for is unknown until it has been read again.
+	Guessed bool `json:"guessed,omitzero"`
 	// UID is that of its word. Earlier releases did not save it.
 	UID string `json:"uid,omitzero"`
 	// Alarm is set for one that a bridge has heard, and IsEnd then says that this is its cancellation or deletion.

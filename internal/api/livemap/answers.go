@@ -19,14 +19,14 @@ const unseenPatience = time.Minute
 // answer is the post's word to a crew that has called.
 type answer struct {
 	Time time.Time `json:"time"`
-	// Text is empty for a bare mark.
+	// Text is empty for a bare mark, and for a reply that has ended.
 	Text string `json:"text,omitzero"`
 }
 
-func answersOf(words []*picture.Word) (all []answer) {
+func answersOf(words []picture.Said) (all []answer) {
 	for _, w := range words {
-		one := answer{w.Time, textOf(w)}
-		if one.Text == picture.SeenWords {
+		one := answer{w.Time, textOf(w.Word)}
+		if one.Text == picture.SeenWords || !w.Stands() {
 			one.Text = ""
 		}
 		all = append(all, one)
@@ -54,7 +54,7 @@ func (a *atlas) noteCalls(unit picture.Unit) {
 		a.calls[unit.Key] = call
 	}
 	if isOnlyMarks := unit.Key.IsMessage() && len(unit.Words) == 0; had || has || isOnlyMarks {
-		a.board.version++
+		a.board.version, a.callsChanged = a.board.version+1, true
 	}
 }
 
@@ -88,21 +88,27 @@ func (a *atlas) callOf(one alert) (picture.Call, bool) {
 	return picture.Call{}, false
 }
 
-func (a *atlas) ringUnseen() {
+// ringCalls has the post's screen follow the picture's calls: one that is marked is silent, and any other rings again in time.
+func (a *atlas) ringCalls() {
 	for key, standing := range a.calls {
-		if time.Now().Before(standing.due) {
-			continue
+		isDue := !time.Now().Before(standing.due)
+		if isDue {
+			standing.due = time.Now().Add(unseenPatience)
+			a.calls[key] = standing
 		}
-		standing.due = time.Now().Add(unseenPatience)
-		if a.calls[key] = standing; !a.isPost {
+		if !a.isPost || !isDue && !a.callsChanged {
 			continue
 		}
 		for _, call := range a.picture.Calls(a.picture.Look(key)) {
-			if one := a.board.alerts[a.alertKeyOf(call)]; len(call.Answers) == 0 && one.Dismissed && one.Text != "" && one.Sender != a.name {
+			switch one := a.board.alerts[a.alertKeyOf(call)]; {
+			case len(call.Answers) > 0 && one.stands() && one.Text != "":
+				a.board.put(one.dismissed())
+			case len(call.Answers) == 0 && isDue && one.Dismissed && one.Text != "" && one.Sender != a.name:
 				a.board.put(one.raisedAgain())
 			}
 		}
 	}
+	a.callsChanged = false
 }
 
 // ownCall is this crew's last SOS from the map, as the post has answered it.

@@ -12,6 +12,7 @@ import (
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/picture"
 	"tidecast/internal/base/cot"
+	"tidecast/internal/base/site"
 )
 
 // atlas is what the page shows of a picture: the features that stand, and the alerts with what the crew has done about them.
@@ -22,13 +23,16 @@ type atlas struct {
 	sheet
 	board board
 	// name is that of this tablet, once its node has said. names are those of its ATAK.
-	name  string
-	names []string
-	// isCrew says that its node is not the post, or only stands in. Its crew then owes acknowledgements.
+	name, callSign string
+	names          []string
+	// isCrew says that its node is not the site's first post, or does not lead. Its crew then owes acknowledgements.
 	isCrew bool
-	// isPost says that it leads, even as a stand-in. calls ring again only there.
-	isPost bool
-	calls  map[picture.Key]standingCall
+	// isPost says that it leads, even as a stand-in, in its term. isSpare says that it may come to, or only stands in.
+	isPost, isSpare bool
+	term            uint32
+	// At the post, calls ring until they are marked. callsChanged says that some may have been since the last review.
+	calls        map[picture.Key]standingCall
+	callsChanged bool
 	// own has the labels of the orders that this screen's dispatcher is sending.
 	own     map[ownOrder]bool
 	untried untriedKeys
@@ -98,7 +102,7 @@ func (a *atlas) review() {
 		}
 	}
 	a.expireWithdrawn()
-	a.ringUnseen()
+	a.ringCalls()
 	for _, seen := range a.board.forgotten {
 		a.picture.Acknowledge(picture.KeyOfMessage(cmp.Or(seen.UID, seen.Key)))
 	}
@@ -108,6 +112,8 @@ func (a *atlas) review() {
 func (a *atlas) learnNames() {
 	if a.name == "" {
 		return
+	} else if sign := a.picture.CallSign(a.name); sign != a.callSign {
+		a.callSign, a.allDue = sign, true
 	}
 	self := a.picture.Look(picture.KeyOfUID(cot.Crew(a.name).Contact("").UID))
 	for _, w := range self.Words {
@@ -117,13 +123,35 @@ func (a *atlas) learnNames() {
 	}
 }
 
-// isForUs leaves out chat that is addressed to others. Every map has what is for the command post, and since it has no team, what is for any team or role.
+// isForUs leaves out the events that are addressed to others, but no alert, and no call for help where a dispatcher may be.
+// Every map has what is for the command post, and until it knows its ATAK's team, the chat of any team or role.
 func (a *atlas) isForUs(w *picture.Word) bool {
-	if w.Event == nil || !w.Event.IsChat() || w.Event.RoomAddress() != "" {
+	switch e := w.Event; {
+	case e == nil, e.IsEmergency(), w.Sender != "" && w.Sender == a.name, (a.isPost || a.isSpare) && w.IsSOS():
 		return true
 	}
-	return w.Sender != "" && w.Sender == a.name || a.name != "" && slices.ContainsFunc(w.To, cot.Crew(a.name).Called(a.picture.CallSign(a.name)).IsCalled) ||
-		cot.IsFor(w.To, append([]string{cot.Post.UID, cot.Post.Callsign}, a.names...))
+	us := cot.Recipient{Names: a.names, IsPost: true, InEveryTeam: len(a.names) == 0}
+	if a.name != "" {
+		us.Crew = cot.Crew(a.name).Called(a.picture.CallSign(a.name))
+	}
+	return us.Gets(w.Event)
+}
+
+// learnRole has a dispatcher who moves to this screen hear each unseen call at once, though the crew had silenced it.
+func (a *atlas) learnRole(s tidecast.Status) {
+	isPost, isSpare := s.Role == "post", s.Role == "spare" || s.StandIn && s.Role == "post"
+	if s.Role == "" || isPost == a.isPost && isSpare == a.isSpare && s.Term == a.term {
+		return
+	}
+	for key, call := range a.calls {
+		if isPost && !a.isPost && a.isSpare {
+			call.due = time.Now()
+			a.calls[key] = call
+		}
+	}
+	a.allDue = a.allDue || (isPost || isSpare) != (a.isPost || a.isSpare)
+	a.isPost, a.isSpare, a.term, a.callsChanged = isPost, isSpare, s.Term, true
+	a.board.version++ // what is for the dispatcher is listed with the alerts
 }
 
 func (a *atlas) noteStatus(s tidecast.Status) {
@@ -131,10 +159,10 @@ func (a *atlas) noteStatus(s tidecast.Status) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.learnName(s.Name)
-	a.learnMember(s.Key)
+	a.learnMember(s)
+	a.learnRole(s)
 	wasCrew := a.isCrew
-	a.isPost = s.Role == "post"
-	if a.isCrew = s.StandIn || s.PostContact == tidecast.PostHeard && s.Post != s.Name; wasCrew || !a.isCrew {
+	if a.isCrew = s.Number > uint32(site.PostID) || s.StandIn || s.PostContact == tidecast.PostHeard && s.Post != s.Name; wasCrew || !a.isCrew {
 		return
 	}
 	for _, order := range a.board.alerts {

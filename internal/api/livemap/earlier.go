@@ -39,6 +39,10 @@ type listed struct {
 	// Mark is the name to answer a crew's report or a call for help under, and Answers are the post's.
 	Mark    tidecast.Name `json:"mark,omitzero"`
 	Answers []answer      `json:"answers,omitzero"`
+	// Unseen says that it is a call for help which stands, and which nobody has marked.
+	Unseen bool `json:"unseen,omitzero"`
+	// ForCrew says that it is to ring for this tablet's crew, and not for a dispatcher.
+	ForCrew bool `json:"for_crew,omitzero"`
 	// Replaced and Expired say how it has ended.
 	Replaced bool `json:"replaced,omitzero"`
 	Expired  bool `json:"expired,omitzero"`
@@ -53,9 +57,9 @@ func (a *atlas) list(alerts []alert) []listed {
 	all := make([]listed, len(alerts))
 	for i, one := range alerts {
 		isExpired := one.Fate == picture.Expired
-		all[i] = listed{alert: one, Cursor: a.cursorAt(one.Place), Replaced: one.hasEnded() && !isExpired, Expired: isExpired}
+		all[i] = listed{alert: one, Cursor: a.cursorAt(one.Place), Replaced: one.hasEnded() && !isExpired, Expired: isExpired, ForCrew: one.Own || a.isEarlierPosts(one)}
 		if call, isCall := a.callOf(one); isCall {
-			all[i].Mark, all[i].Answers = call.Mark, answersOf(call.Answers)
+			all[i].Mark, all[i].Answers, all[i].Unseen = call.Mark, answersOf(call.Answers), len(call.Answers) == 0
 		} else if one.Sender != "" {
 			all[i].Mark, all[i].Answers = one.Name, answersOf(a.picture.Answers(one.Name))
 		}
@@ -66,6 +70,15 @@ func (a *atlas) list(alerts []alert) []listed {
 		}
 	}
 	return all
+}
+
+// isEarlierPosts reports an order that a dispatcher who has moved to this screen had sent from another. On a spare, that is any that is no alarm.
+func (a *atlas) isEarlierPosts(one alert) bool {
+	if !one.isOrder() || one.Alarm != nil || one.Shared || one.Chat || one.Astray == withdrawn || a.isPost && one.Place[0] >= uint64(a.term) {
+		return false
+	}
+	_, isAnswer := picture.Answered(one.Subject)
+	return a.isSpare || isAnswer || one.Removal || strings.HasPrefix(one.Subject, orderSubjects)
 }
 
 // earlier lists the alerts that have some words, whether or not they still stand.

@@ -104,7 +104,7 @@ func doubtOf(said *picture.Said, s picture.Sight, shown []*picture.Said) *doubt 
 		return &doubt{unplaced}
 	case said.Before(s.Unplaced) && said == s.Thing, said == s.Thing && said.Sender == "" && slices.ContainsFunc(shown, said.Before): // an alarm with no fix
 		return &doubt{noFix}
-	case said == s.Thing && said.MayBeOlder():
+	case said == s.Thing && (said.MayBeOlder() || said.Sender == "" && said.MayRepeat):
 		return &doubt{mayBeOld}
 	}
 	return nil

@@ -53,7 +53,7 @@ func openState(name string) (*stateFile, error) {
 	if errors.Is(err, errDamaged) {
 		log.Printf("%s cannot be read (%v): keeping it as %[1]s.damaged", name, err)
 		if err = nil; f.lock != nil && os.Rename(name, name+".damaged") == nil {
-			_ = writeSynced(name, os.O_CREATE, nil) // a save tells of any trouble with the disk
+			_ = writeSynced(name, os.O_CREATE, nil, 0) // a save tells of any trouble with the disk
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) { // whoever removed it wants a new map, with no old alerts or messages

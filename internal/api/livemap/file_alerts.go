@@ -129,7 +129,7 @@ func (f *stateFile) saveAlerts() (err error) {
 	if err := f.alerts.write(lines, whole); err != nil || !whole {
 		return err
 	}
-	return writeSynced(f.name, os.O_CREATE, nil) // alerts with no map beside them are not read
+	return f.alerts.room.lend(func() error { return writeSynced(f.name, os.O_CREATE, nil, 0) }) // alerts with no map beside them are not read
 }
 
 func (a *atlas) unsavedAlerts(file *journal) (records []alertRecord, whole bool) {

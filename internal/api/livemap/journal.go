@@ -26,6 +26,8 @@ type journal struct {
 	bytes int
 	// sound says that it holds all that was saved, and ends with a whole line.
 	sound bool
+	// room, if set, is given up for it on a full disk.
+	room *reserve
 }
 
 func withSum(text []byte) []byte {
@@ -52,21 +54,25 @@ func (j *journal) canGrow(holds int) bool { return j.sound && j.bytes <= 2*holds
 
 // write adds lines, or replaces the file with them if they are the whole.
 func (j *journal) write(lines []byte, whole bool) (err error) {
-	if !whole {
-		err = writeSynced(j.name, os.O_APPEND, lines)
-	} else {
-		j.bytes, err = 0, vfs.Replace(j.name, func(draft *os.File) error { _, err := draft.Write(lines); return err })
+	if whole {
+		j.bytes = 0
 	}
+	err = j.room.lend(func() error {
+		if whole {
+			return vfs.Replace(j.name, func(draft *os.File) error { _, err := draft.Write(lines); return err })
+		}
+		return writeSynced(j.name, 0, lines, int64(j.bytes)) // over whatever a failed try has left
+	})
 	j.bytes, j.sound = j.bytes+len(lines), err == nil
 	return err
 }
 
-func writeSynced(name string, flags int, data []byte) error {
+func writeSynced(name string, flags int, data []byte, at int64) error {
 	file, err := os.OpenFile(name, os.O_WRONLY|flags, 0o666)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	_, err = file.WriteAt(data, at)
 	return errors.Join(err, file.Sync(), file.Close())
 }
 

@@ -35,7 +35,7 @@ func (f follower) vet() {
 		one, given := a.board.alerts[key], leaveFor[verdict]
 		switch {
 		case !one.stands() || given == held || given == one.Leave || one.Leave.sounds():
-		case verdict == backfill.Recent || one.Leave != held || !a.endsWhatNeverRang(one):
+		case verdict == backfill.Recent && !one.AllClear || one.Leave != held || !a.endsWhatNeverRang(one):
 			one.Leave, one.HasRung = given, true // the crew may act on one that it has only seen
 			a.board.put(one)
 		default:
@@ -58,14 +58,27 @@ func (f follower) verdictOn(one alert) backfill.Verdict {
 func (a *atlas) endsWhatNeverRang(end alert) bool {
 	if end.Alarm != nil {
 		return end.IsEnd && !end.HasRung && end.Alarm.Seen.Seq == 0
-	} else if !end.Removal && !end.AllClear {
+	} else if end.AllClear {
+		return !a.hasRungSinceItsLastEnd(end)
+	} else if !end.Removal {
 		return false
 	}
 	for _, other := range a.board.alerts {
-		isItsOwn := end.AllClear && other.Call == end.Call || end.Removal && (other.Subject == end.Subject || picture.EndingOf(other.Name) == end.Subject)
-		if isItsOwn && !other.Removal && !other.AllClear && (other.HasRung || other.Dismissed) {
+		if (other.Subject == end.Subject || picture.EndingOf(other.Name) == end.Subject) && !other.Removal && (other.HasRung || other.Dismissed) {
 			return false
 		}
 	}
 	return true
+}
+
+// hasRungSinceItsLastEnd reports that the last that this crew was told of the all-clear's sender is a call.
+func (a *atlas) hasRungSinceItsLastEnd(end alert) bool {
+	var last alert
+	for _, other := range a.board.alerts {
+		isItsOwn := other.Call == end.Call || other.Call == "" && other.IsCall && other.Sender == end.Sender
+		if isItsOwn && other.Key != end.Key && (other.HasRung || other.Dismissed && !other.AllClear) && (last.Key == "" || last.SentAt < other.SentAt || last.SentAt == other.SentAt && !other.AllClear) {
+			last = other
+		}
+	}
+	return last.Key != "" && !last.AllClear
 }

@@ -2,7 +2,6 @@ package livemap
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/base64"
 	"log"
 
@@ -29,25 +28,28 @@ func (f follower) confirmMember(ctx context.Context) (string, error) {
 	status, err := f.node.status(ctx)
 	f.atlas.mu.Lock()
 	defer f.atlas.mu.Unlock()
-	f.atlas.learnMember(status.Key)
+	f.atlas.learnMember(status)
 	return f.atlas.board.member, err
 }
 
 // learnMember has a new crew read and acknowledge the orders for itself.
-func (a *atlas) learnMember(member ed25519.PublicKey) {
-	b, key := &a.board, base64.StdEncoding.EncodeToString(member)
+func (a *atlas) learnMember(s tidecast.Status) {
+	b, key := &a.board, base64.StdEncoding.EncodeToString(s.Key)
 	if key == "" || key == b.member {
 		return
 	} else if b.member != "" {
 		log.Print("the node is another member than before: what waited to be sent or acknowledged is dropped")
-		a.picture.ForgetAcknowledgements()
+		a.picture.BecomeMember(s.Number)
 		a.allDue = true
 		for _, seen := range b.alerts {
-			if seen.Owed != "" || seen.Receipt != "" {
-				seen.Owed, seen.Receipt, seen.Dismissed = "", "", seen.Text == "" || !seen.isOrder() || seen.Alarm != nil
-				a.board.put(seen)
+			if seen.isOrder() && seen.Alarm == nil && seen.Astray != withdrawn { // the picture gives it again
+				b.forget(seen.Key)
+			} else if seen.Owed != "" || seen.Receipt != "" {
+				seen.Owed, seen.Receipt = "", ""
+				b.put(seen)
 			}
 		}
+		b.version++
 	}
 	b.member, b.changed = key, nil
 }

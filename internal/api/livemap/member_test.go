@@ -3,6 +3,7 @@ package livemap
 import (
 	"context"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -44,5 +45,24 @@ func TestANewMemberSendsAndAcknowledgesNothingOfTheLastOnes(t *testing.T) {
 				t.Errorf("the %s member's node got %d requests, the SOS is %s, and the panel has %q", key, given.Load(), fate, sounding(f.atlas))
 			}
 		})
+	}
+}
+
+func TestANewMemberHearsJustTheOrdersThatAreForIt(t *testing.T) {
+	a := newAtlas()
+	a.noteStatus(tidecast.Status{Key: []byte("old"), Number: 4})
+	for i, members := range []string{`"to":["Old"],"for":[4]`, `"to":["North"],"for":[2,9],"for_others":true`, `"to":["South"],"for":[2],"for_others":true`, `"to":["Unsaved"]`} {
+		a.apply(labelled(t, uint64(i+1), `"urgent":true,`+members, "Go"))
+	}
+	follower{atlas: a, health: &health{}}.vet()
+	dismissAll(a)
+	a.noteStatus(tidecast.Status{Key: []byte("new"), Number: 9})
+	if got := sounding(a); len(got) != 2 || !strings.Contains(got[0], "Unsaved (MAYBE NOT YOU") || got[1] != "To North: Go" {
+		t.Errorf("at first it has %q", got)
+	}
+	follower{atlas: a, health: &health{}}.vet()
+	a.merge(labelled(t, 4, `"urgent":true,"to":["Unsaved"],"for":[4],"for_others":true`, "Go"))
+	if got := sounding(a); len(got) != 1 {
+		t.Errorf("once it has read them again it has %q", got)
 	}
 }

@@ -101,7 +101,7 @@ func TestAnSOSRingsAgainAtThePostUntilThatVeryCallIsMarked(t *testing.T) {
 		publish(mark(2, call(1)))
 		expectAfterAMinute("")
 		publish(labelled(t, 3, fmt.Sprintf(`"urgent":true,"removed":true,"for_others":true,"subject":%q`, picture.AnswerTo(call(1).Name)), ""))
-		expectAfterAMinute(`SOS from the crew "Boat 7": "1"`)
+		expectAfterAMinute("") // a mark is never undone
 		publish(mark(4, call(1)))
 		publish(call(5))
 		expectAfterAMinute(`SOS from the crew "Boat 7": "5"`)
@@ -149,7 +149,7 @@ func markAsSeen(t *testing.T, post *atlas, seq uint64) {
 		t.Fatalf("%+v cannot be marked", shown)
 	}
 	post.apply(labelled(t, seq, fmt.Sprintf(`"subject":%q`, picture.AnswerTo(shown[0].Mark)), picture.SeenWords))
-	if shown = post.list(post.ringing()); len(shown) != 1 || len(shown[0].Answers) != 1 {
+	if shown = post.list(post.earlier("")); len(sounding(post)) > 0 || len(shown) != 1 || len(shown[0].Answers) != 1 {
 		t.Fatalf("after the mark it has %+v", shown)
 	}
 }

@@ -67,7 +67,9 @@ declare global {
     feature?: string;
     sender?: string;
     cancels?: string;
-    own?: boolean;
+    for_crew?: boolean;
+    unseen?: boolean;
+    may_repeat?: boolean;
     for_others?: boolean;
     alarm?: object;
     shared?: boolean;

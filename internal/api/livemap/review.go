@@ -12,9 +12,9 @@ import (
 // The board follows the picture, and adds what only this tablet knows: what has rung, and what the crew has dismissed.
 
 func alertOf(w *picture.Word) alert {
-	a := alert{mark: markOf(w), tenure: tenureOf(w), Text: wordsOf(w), Time: w.Time, Sender: w.Sender, UID: w.UID, OutOfTurn: w.IsOutOfTurn()}
+	a := alert{mark: markOf(w), tenure: tenureOf(w), Text: wordsOf(w), Time: w.Time, Sender: w.Sender, UID: w.UID, OutOfTurn: w.IsOutOfTurn(), IsCall: w.IsSOS(), Guessed: w.Imported && w.ToUnsure}
 	if _, isEnding := picture.Ending(w.Subject); w.Sender == "" {
-		a.Removal = w.Removes || isEnding
+		a.Removal, a.MayRepeat = w.Removes || isEnding, w.MayRepeat && !w.Imported
 	} else {
 		a.Made, a.Routine = reportOf(w).Made, !w.Urgent && w.IsSOS()
 	}
@@ -65,7 +65,7 @@ func (a *atlas) reviewMessage(unit picture.Unit) {
 		return
 	}
 	fresh := old
-	if isKnown && (said.Imported || old.Seq == said.Cursor.Seq && old.Name == said.Name && old.Place == markOf(said.Word).Place && old.Cancels == said.Removes && old.MayBeOlder == said.MayBeOlder()) {
+	if isKnown && (said.Imported || !old.Guessed && old.Seq == said.Cursor.Seq && old.Name == said.Name && old.Place == markOf(said.Word).Place && old.Cancels == said.Removes && old.MayBeOlder == said.MayBeOlder()) {
 		fresh.Astray, fresh.Stranded = alertOf(said.Word).Astray, said.Footing >= picture.Stranded
 	} else {
 		fresh = alertOf(said.Word)
@@ -74,7 +74,7 @@ func (a *atlas) reviewMessage(unit picture.Unit) {
 	}
 	if fresh.Fate = said.Fate; said.Fate == picture.Withdrawn {
 		fresh.Fate = old.Fate
-	} else if said.Fate == picture.ForOthers && old.HasRung && old.Fate == picture.Stands && !old.Removal { // a retry on another side of a split may have meant other crews
+	} else if said.Fate == picture.ForOthers && old.HasRung && old.Fate == picture.Stands && !old.Removal && !old.Guessed { // a retry on another side of a split may have meant other crews
 		fresh.Fate = picture.Stands
 	}
 	fresh.ForOthers = fresh.Fate == picture.ForOthers || said.ForOthers && !old.HasRung && fresh.Fate != picture.Stands
@@ -86,9 +86,18 @@ func (a *atlas) reviewMessage(unit picture.Unit) {
 	case fresh.Astray == "" && old.Astray != "" && (old.Owed != "" || old.Receipt != ""): // it has another post, which has yet to hear of that
 		fresh.Owed, fresh.Receipt = strconv.FormatUint(fresh.Seq, 10), ""
 	}
+	if isKnown && fresh.Sender != "" && fresh.Sender == a.name && said.IsSOS() && old.Fate == picture.Stands && fresh.Fate == picture.Removed {
+		a.board.show(removalNotice(fresh))
+	}
 	if !isKnown || fresh != old {
 		a.board.show(fresh)
 	}
+}
+
+// removalNotice tells a crew that nobody is shown its call any more. It is of no update, so nothing is to acknowledge it.
+func removalNotice(call alert) alert {
+	const words = "The command post has taken your SOS off every map. Send it again if you still need help."
+	return alert{Key: "removal of " + call.Sender, Text: words, mark: mark{Seq: max(call.Seq, 1)}, Sender: call.Sender, Routine: true, Leave: inFull}
 }
 
 // warning is a thief's alert. One that the crew has acknowledged sounds again, since it may be acting on that.

@@ -58,6 +58,8 @@ func (l listed) headline() string {
 	}
 	if l.MayBeOlder && l.Sender == "" {
 		words += ". It may have changed or ended"
+	} else if l.MayRepeat {
+		words += ". It may be an old one, sent again"
 	} else if l.MayBeOlder {
 		words += ". It may be an old report, sent again"
 	}

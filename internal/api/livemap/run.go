@@ -60,12 +60,20 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 
 func serve(ctx context.Context, config Config, keys keys, file *stateFile, listener net.Listener) (err error) {
 	f := follower{node{client.New(config.Node, config.Token)}, file.atlas, &health{sentDamaged: file.sentDamaged, vetting: new(backfill.Vetting)}}
-	saveAlerts := func() { f.health.saved(alertsSuffix, file.saveAlerts()) }
+	var room *reserve
+	if file.lock != nil {
+		room = newReserve(config.State)
+		file.alerts.room, file.sent.room = room, room
+	}
+	restock := func() { f.health.saved(reserveSuffix, room.restock()) }
+	saveAlerts := func() { f.health.saved(alertsSuffix, file.saveAlerts()); restock() }
 	saveMessages := func(all []message, changed message) error {
 		err := file.saveMessages(all, changed)
 		f.health.saved(sentSuffix, err)
+		restock()
 		return err
 	}
+	restock()
 	dismissed := make(chan struct{}, 1)
 	s := server{
 		follower: f, keys: keys, outbox: newOutbox(file.messages, saveMessages), locator: &locator{},

@@ -163,6 +163,7 @@ func TestACrewsMapSurvivesSlips(t *testing.T) {
 		},
 		"an ended call stops ringing as a call": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
 			sendReport(t, mesh.Nodes[2], callOf(crew.Report{Kind: crew.SOS}))
+			s.shows("#alert-list li:only-child", "SOS from")
 			sendReport(t, mesh.Nodes[2], callOf(crew.Report{Kind: crew.Safe}))
 			s.shows("#alert-list li:only-child", "has ended its SOS")
 		},

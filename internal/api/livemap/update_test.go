@@ -38,6 +38,7 @@ type update struct {
 	Signed     bool   `json:"signed,omitzero"`
 
 	To        tidecast.Address `json:"to,omitzero"`
+	For       tidecast.Members `json:"for,omitzero"`
 	ForOthers bool             `json:"for_others,omitzero"`
 }
 
@@ -48,7 +49,7 @@ func (u update) native() tidecast.Update {
 		Label: tidecast.Label{Subject: u.Subject, Removes: u.Removed, Expires: time.Duration(u.Expires * float64(time.Second)).Round(time.Millisecond)},
 	}
 	n.Cursor.Seq, n.Stamp, n.Part, n.Body = max(n.Cursor.Seq, u.Seq), u.Stamp, u.Part, append([]byte(u.Text), u.Bytes...)
-	n.To, n.ForOthers = u.To, u.ForOthers
+	n.To, n.For, n.ForOthers = u.To, u.For, u.ForOthers
 	return n
 }
 

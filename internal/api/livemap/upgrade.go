@@ -154,6 +154,7 @@ func (r *savedMap) importInto(a *atlas) {
 		a.picture.Import(r.wordsOf(key, a)...)
 	}
 	r.importAlerts(&a.board)
+	r.keyBreaches(&a.board)
 }
 
 func (r *savedMap) wordsOf(key string, a *atlas) (words []*picture.Word) {
@@ -189,10 +190,12 @@ func (r *savedMap) wordsOf(key string, a *atlas) (words []*picture.Word) {
 	case isAlarm && e.Feature == nil && e.Behind == "":
 		w.Kind, w.UID = picture.Cancellation, uid
 	case isAlarm:
-		w.Kind, w.UID = picture.Alarm, uid
+		w.Kind, w.UID = cmp.Or(alertKindOf(uid, e.Feature), picture.Alarm), uid
 	case e.Seq > 0 && r.Features[alarmKey+w.UID].Seq == e.Seq: // it is that entry's copy
 	case f.Removes:
 		w.Kind = picture.Deletion
+	case alertKindOf(w.UID, e.Feature) != 0: // which the fifth release saved among its other features
+		w.Kind = alertKindOf(w.UID, e.Feature)
 	default:
 		if w.Kind = picture.Thing; strings.HasPrefix(key, namelessKey) {
 			w.UID = cot.MadeUp(picture.ID(w.Update) + "-" + key[strings.LastIndex(key, ".")+1:])
@@ -215,6 +218,20 @@ func (r *savedMap) wordsOf(key string, a *atlas) (words []*picture.Word) {
 		words = append(words, d)
 	}
 	return words
+}
+
+// alertKindOf goes by the type of the event that a saved feature was drawn from. It is 0 for one that is no alert.
+func alertKindOf(uid string, feature json.RawMessage) picture.Kind {
+	var saved struct {
+		Properties struct{ Type, Stale, Color string }
+	}
+	_ = json.Unmarshal(feature, &saved) // what is missing is no alert
+	if saved.Properties.Stale == "" || saved.Properties.Color != alarmColour {
+		return 0
+	} else if (cot.Event{UID: uid, Type: saved.Properties.Type}).IsBreach() {
+		return picture.Breach
+	}
+	return picture.Alarm
 }
 
 // wordAt says nothing yet.
@@ -304,6 +321,19 @@ func (r *savedMap) importAlerts(b *board) {
 	}
 	for n := range min(r.AlertsDropped, mostBoardBytes/alertBytes/2) { // it kept only their count
 		b.put(alert{Key: fmt.Sprint("dropped ", n), Dropped: true})
+	}
+}
+
+// keyBreaches gives them today's keys, since earlier releases kept them as alarms.
+func (r *savedMap) keyBreaches(b *board) {
+	for key, one := range maps.Clone(b.alerts) {
+		uid, isAlarm := strings.CutPrefix(key, alarmKey)
+		isBreach := func(key string) bool { return alertKindOf(uid, r.Features[key].Feature) == picture.Breach }
+		if isAlarm && !one.IsEnd && (isBreach(key) || isBreach(geojson.KeyOf(uid))) {
+			b.forget(key)
+			one.Key, b.changed = alarmKeyOf(&picture.Word{Kind: picture.Breach, UID: uid}), nil
+			b.put(one)
+		}
 	}
 }
 

@@ -11,7 +11,10 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/base/crew"
+	"tidecast/internal/base/distress"
+	"tidecast/internal/base/packet"
 )
 
 // The files are what the fifth release's map saved, and the stream that it had read.
@@ -124,5 +127,39 @@ func TestWhatAnEarlierReleaseHadInItsPanelHasRung(t *testing.T) {
 		if len(panel) == 0 || slices.ContainsFunc(panel, func(a alert) bool { return !a.HasRung || !a.Leave.sounds() }) {
 			t.Errorf("after %s it would wait to sound one of these, or would not sound its end: %+v", release, panel)
 		}
+	}
+}
+
+func TestAnAlertThatAnEarlierReleaseSavedIsOneAlertAndEnds(t *testing.T) {
+	for _, c := range []struct {
+		format    int
+		key, kind string
+	}{{5, "id T", "b-a-o-tbl"}, {5, "id T", "b-a-g"}, {6, "alarm T", "b-a-g"}} {
+		raised := update{Seq: 1, Cursor: cursorAt(1, 1), Urgent: true, Text: event("T", c.kind, here, "<emergency/>")}
+		word := picture.Read(raised.native()).Words[0]
+		old, _ := appendLine(nil, map[string]any{"cursor": raised.Cursor, "seq": 1, "format": c.format, "features": map[string]entry{c.key: {mark: markOf(word), Feature: featureOf(word)}}})
+		alerts, _ := appendLine(nil, alertRecord{Alert: &alert{Key: "alarm T", Text: wordsOf(word), mark: markOf(word), Alarm: new(alarm)}})
+		name := holding(t, string(old))
+		replace(t, name+alertsSuffix, alerts)
+		a := open(t, name).atlas
+		if a.merge(raised); a.drawnNow() != 1 || len(sounding(a)) != 1 {
+			t.Errorf("%+v gives %s", c, seen(a))
+		}
+		if add(a, event("T", "b-a-o-can", here, "")); a.drawnNow() != 0 || len(sounding(a)) != 1 {
+			t.Errorf("%+v and its cancellation give %s", c, seen(a))
+		}
+	}
+}
+
+func TestACallThatTheFifthReleaseRemovedStaysRemoved(t *testing.T) {
+	typed := reported(1, "Boat", "", "SOS: taking water")
+	typed.Urgent, typed.Name = true, tidecast.Name{} // that release named no update
+	removal := withGeometry(cot.Crew("Boat").Own(cot.MadeUp(picture.FormerID(typed.native())+"-0")), "null")
+	a := newAtlas()
+	if a.apply(typed); len(sounding(a)) != 1 {
+		t.Fatal("it does not ring")
+	}
+	if add(a, removal); len(sounding(a)) > 0 || len(a.now().Features) > 0 || !distress.Concerns(packet.Label{}, []byte(removal)) {
+		t.Errorf("the map has %s, or the post's list would not read the removal", seen(a))
 	}
 }

@@ -38,7 +38,7 @@ type Call struct {
 	// Mark is the name to answer it under. Series is the same for all of a tracker's repeats of one alarm.
 	Mark, Series tidecast.Name
 	// Answers are the post's, from the oldest.
-	Answers []*Word
+	Answers []Said
 }
 
 // Calls has those among a unit's words: a message that calls for help, or the alarms that the post has heard from a device.
@@ -72,16 +72,16 @@ func nameFrom(text string) tidecast.Name {
 	return tidecast.Name(sum[:])
 }
 
-// Answers are the post's under a name, from the oldest. One that is cancelled, or a thief's, says nothing of whether anybody has seen the call.
-func (p *Picture) Answers(mark tidecast.Name) (all []*Word) {
+// Answers are the post's under a name, from the oldest. A reply may expire or be cancelled, but the call has still been seen. A thief's says nothing of that.
+func (p *Picture) Answers(mark tidecast.Name) (all []Said) {
 	p.mu.Lock()
 	defer p.unlock()
 	for _, s := range p.judge(KeyOfMessage(mark.String())) {
-		if s.Kind == answer && s.Fate == Stands && s.Footing != Unvouched {
-			all = append(all, s.Word)
+		if s.Kind == answer && s.Fate != Withdrawn && s.Footing != Unvouched {
+			all = append(all, s)
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *Word) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(all, func(a, b Said) int { return a.Time.Compare(b.Time) })
 	return all
 }
 

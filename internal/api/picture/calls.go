@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/cot"
+	"tidecast/internal/base/crew"
 	"tidecast/internal/base/site"
 )
 
@@ -45,6 +46,20 @@ func (p *Picture) fateOfCall(message *Said) Fate {
 	}
 	return Stands
 }
+
+// fateOfWords ends a crew's call in words when the crew says that it is safe. The stream and the crew's clock must agree that that came later.
+func (p *Picture) fateOfWords(call *Word) Fate {
+	p.linkUp(call) // an earlier release's file has no such link
+	end := p.unit(keyOfSOS(call.Sender)).For(Anybody).Cancellation
+	if end != nil && !end.isInDoubt() && call.Before(end.Word) && !call.Sent.After(end.Sent) {
+		return Over
+	}
+	return Stands
+}
+
+func (w *Word) isCrewsCallInWords() bool { return w.Sender != "" && w.Call == "" && w.IsSOS() }
+
+func keyOfSOS(sender string) Key { return KeyOfUID(cot.Crew(sender).Own(string(crew.SOS))) }
 
 // isFirstCopyShown takes a crew's message that has come again. That is for the screens on which an older retry had ended it.
 func (p *Picture) isFirstCopyShown(again *Word) bool {

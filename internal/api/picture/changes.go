@@ -55,12 +55,17 @@ func (p *Picture) linkUp(w *Word) {
 	switch from := cot.Crew(w.Sender); {
 	case w.Call != "":
 		sources = append(sources, KeyOfUID(w.Call))
+	case w.isCrewsCallInWords():
+		sources = append(sources, keyOfSOS(w.Sender))
 	case w.Kind == twinAlarm || w.Kind == twinEnd:
 		sources = append(sources, KeyOfUID(from.Own(w.UID)), keyOfSubject(DeviceSubject(w.Event.Raiser())))
 	case w.Kind == Alarm && w.Sender != "":
 		if sources = append(sources, KeyOfUID(from.Contact("").UID)); w.Event != nil {
 			sources = append(sources, KeyOfUID(from.Own(w.Event.Raiser())))
 		}
+	}
+	for _, uid := range w.formerUIDs() {
+		sources = append(sources, KeyOfUID(uid))
 	}
 	if w.Kind == Message && w.Again {
 		sources = append(sources, KeyOfMessage(w.Name.String()))

@@ -246,12 +246,19 @@ func (p *Picture) Acknowledge(key Key) {
 	p.put(&Word{Kind: acknowledgement, UID: key.UID()})
 }
 
-// ForgetAcknowledgements is for a tablet that has become another member, whose crew must read the orders for itself. Any that was for others may be for it.
-func (p *Picture) ForgetAcknowledgements() {
+// BecomeMember is for a tablet that has been enrolled anew, whose crew must read the orders for itself. The number is 0 if it is not known.
+// An order that was saved with no addressees may be for it, until that has been read again.
+func (p *Picture) BecomeMember(number uint32) {
 	p.mu.Lock()
 	defer p.unlock()
+	isAddressed := func(w *Word) bool { return w.Sender == "" && (w.ForOthers || w.For != "" || w.Label.To != "") }
+	p.Orders = backfill.Orders{}
 	p.eachKey(func(h heading) bool { return h.kind == acknowledgement || h.kind == Message }, func(key Key) {
-		p.rewrite(key, func(w *Word) bool { return w.ForOthers }, func(w *Word) { w.ForOthers = false })
+		p.rewrite(key, isAddressed, func(w *Word) {
+			if w.ForOthers = number != 0 && !w.For.Has(number); number == 0 || w.For == "" {
+				w.ToUnsure, w.Imported = true, true
+			}
+		})
 		p.rewrite(key, func(w *Word) bool { return w.Kind == acknowledgement }, nil)
 	})
 }

@@ -123,22 +123,13 @@ func (r *Reading) readEvent(e *cot.Event) {
 	}
 }
 
+var kinds = map[cot.Kind]Kind{cot.Delete: Deletion, cot.Disconnect: Lost, cot.Cancel: Cancellation, cot.Breach: Breach, cot.Alarm: Alarm}
+
 func kindOf(e *cot.Event) Kind {
-	switch {
-	case e.Deletes != "":
-		return Deletion
-	case e.Disconnects != "":
-		return Lost
-	case e.IsCancel():
-		return Cancellation
-	case e.IsBreach():
-		return Breach
-	case e.IsEmergency():
-		return Alarm
-	case e.Lat == 0 && e.Lon == 0 && e.Form() == cot.MarkerForm:
+	if e.Kind() == cot.Plain && e.Lat == 0 && e.Lon == 0 && e.Form() == cot.MarkerForm {
 		return Unplaced
 	}
-	return Thing
+	return cmp.Or(kinds[e.Kind()], Thing)
 }
 
 // readContent is for GeoJSON, a message from MQTT, text, and a removal.

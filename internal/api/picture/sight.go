@@ -74,6 +74,10 @@ func (p *Picture) Look(key Key) Unit {
 			s.Fate = Replaced
 		case s.Kind == Message && s.Call != "":
 			s.Fate = p.fateOfCall(s)
+		case slices.ContainsFunc(s.formerUIDs(), func(uid string) bool { return p.isDeleted(s.Word, uid) }):
+			s.Fate = Removed
+		case s.isCrewsCallInWords():
+			s.Fate = p.fateOfWords(s.Word)
 		case s.Kind == Note && s.Photo != "":
 			s.Fate = p.fateOfPhoto(u)
 		case s.Sender == "" && (s.Kind == Alarm || s.Kind == Cancellation):

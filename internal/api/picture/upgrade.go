@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tidecast"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/base/packet"
 )
 
@@ -39,6 +40,15 @@ func ID(u tidecast.Update) string {
 		u.Cursor = u.Place()
 	}
 	return strings.ReplaceAll(u.Cursor.String(), ".", "_")
+}
+
+// formerUIDs are those under which a release without names removed a crew's words: as the map's note, or as text.
+func (w *Word) formerUIDs() []string {
+	const formerLength = 24
+	if w.Sender == "" || len(w.ID) != formerLength {
+		return nil
+	}
+	return []string{cot.Crew(w.Sender).Own(w.ID), cot.Crew(w.Sender).Own(cot.MadeUp(w.ID + "-0"))}
 }
 
 // FormerID is what releases that knew no stamps gave a report on a subject. One of those may have run beside an upgraded node.

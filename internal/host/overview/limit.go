@@ -103,6 +103,9 @@ func (d drawing) narrowest(leftOut map[string]bool) *Narrows {
 	guessed := d.joinUnreported(places, post, without)
 	var all []*Narrows
 	for cut := range cuts(len(d.live), append(d.edges(places), guessed...), post) {
+		if !slices.ContainsFunc(cut.Beyond, func(place int) bool { return !d.Stream.Observers.Excuse(d.live[place].ID) }) {
+			continue // the post waits for none of them, even while they keep up
+		}
 		next := d.describe(cut)
 		if len(all) > 0 && (!next.Limiting || next.Rate > alike*all[0].Rate && !next.LeftBehind || next.LeftBehind != all[0].LeftBehind) {
 			break

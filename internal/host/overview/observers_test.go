@@ -23,3 +23,10 @@ func TestAnObserverIsShownAndIsNotBlamedForThePace(t *testing.T) {
 		t.Errorf("the counts are %v, and the narrowest place is %+v", o.Counts, o.Narrowest)
 	}
 }
+
+func TestAnObserverThatKeepsUpWithASlowCrewIsNotNamedBesideIt(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	m := simulate(t, "{duration: 60s, nodes: 5, observers: [4], links: ["+triangle+", [1,3,60], [2,4,62]], load: [{pps: 100}]}", sim.Options{})
+	pageOf(t, m.at(20, 0), 0).Await("The narrowest place is the link to n3", "Let n3 fall behind")
+}

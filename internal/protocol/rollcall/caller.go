@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"crypto/hmac"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger"
 )
@@ -16,7 +18,9 @@ const (
 	// A call names the post's mostNewest latest orders, and the mostAsked that people have asked about last.
 	mostNewest, mostAsked = 16, 8
 	mostQuestions         = mostNewest + mostAsked
-	// One of the latter gives its place to another after leastStay.
+	// Past mostMarks, marks of calls for help give their places among the latest to other orders.
+	mostMarks = 2
+	// One of the asked gives its place to another after leastStay.
 	leastStay = time.Second
 	// mostRolls is for how many orders the post remembers who has received them.
 	mostRolls = 1024
@@ -163,7 +167,7 @@ func (c *caller) rollOf(order ledger.Order) *roll {
 // noteNewest puts an order in the call, if it is among the latest.
 func (c *caller) noteNewest(now time.Duration, order ledger.Order) {
 	at, found := slices.BinarySearchFunc(c.newest, order.Cursor.Seq, func(r *roll, seq uint64) int { return cmp.Compare(r.order.Cursor.Seq, seq) })
-	if found || at == 0 && len(c.newest) == mostNewest {
+	if found || at == 0 && len(c.newest) == mostNewest && (isMark(order) || c.marks() <= mostMarks) {
 		return
 	}
 	r := c.rollOf(order)
@@ -171,8 +175,25 @@ func (c *caller) noteNewest(now time.Duration, order ledger.Order) {
 		r.askedAt = now
 		c.callSoon(max(now, c.search.callAt))
 	}
-	c.newest = slices.Insert(c.newest, at, r)
-	c.newest = c.newest[max(len(c.newest)-mostNewest, 0):]
+	if c.newest = slices.Insert(c.newest, at, r); len(c.newest) > mostNewest {
+		oldest := slices.IndexFunc(c.newest, func(r *roll) bool { return isMark(r.order) || c.marks() <= mostMarks })
+		c.newest = slices.Delete(c.newest, oldest, oldest+1)
+	}
+}
+
+// isMark reports an order that only tells a crew that its call is seen. A reply has more after the call's name.
+func isMark(order ledger.Order) bool {
+	call, isAnswer := strings.CutPrefix(order.Label.Subject, packet.SeenPrefix)
+	return isAnswer && !strings.Contains(call, "/")
+}
+
+func (c *caller) marks() (count int) {
+	for _, r := range c.newest {
+		if isMark(r.order) {
+			count++
+		}
+	}
+	return count
 }
 
 // ask has an order called in its turn.

@@ -72,7 +72,7 @@ func (c *caller) searchOn(now, by time.Duration) {
 		c.searchLast(now, &s.spans[at])
 	}
 	s.spans = slices.DeleteFunc(s.spans, func(one span) bool {
-		return one.to <= one.from || len(c.newest) == mostNewest && one.to < c.newest[0].order.To
+		return one.to <= one.from || len(c.newest) == mostNewest && c.marks() <= mostMarks && one.to < c.newest[0].order.To
 	})
 }
 

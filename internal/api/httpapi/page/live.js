@@ -295,11 +295,15 @@ function showChoice() {
 
 const receiptLists = {missing: "Missing", received: "Received, not acknowledged", acknowledged: "Acknowledged", off_duty: "Off duty"};
 
+// The site's first post has no crew to answer.
+const ofCrews = order => !order.first_post ? order :
+  {...order, counts: {...order.counts, [order.first_post]: order.counts[order.first_post] - 1}, [order.first_post]: order[order.first_post]?.filter(name => name !== "post")};
+
 async function refreshOrders() {
-  const sent = site ? await ask("/v1/orders") : [];
+  const sent = site ? (await ask("/v1/orders")).map(ofCrews) : [];
   const shown = () => sent.find(order => order.cursor === chosenOrder) ?? sent[0];
   // The node may have stopped being the post since it listed them.
-  const receipts = shown() && await ask(`/v1/orders/${shown().cursor}?most=${mostOnRoll}`).catch(() => null);
+  const receipts = shown() && await ask(`/v1/orders/${shown().cursor}?most=${mostOnRoll}`).then(ofCrews).catch(() => null);
   if (($("receipts").hidden = !receipts) || receipts.cursor !== shown().cursor) return;
   fill($("orders"), sent, () => make("button"), (button, order) => {
     const {counts: {missing, received, acknowledged}, gathering} = order === shown() ? receipts : order;

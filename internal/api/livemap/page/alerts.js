@@ -21,6 +21,7 @@ const warnings = {
   untimed: "MAY HAVE EXPIRED: this tablet cannot be sure of the time at the post. Check the time that it is valid until.",
   unconfirmed: "NOT CONFIRMED: this has yet to be found among the present post's updates.",
   unordered: "THIS MAY HAVE CHANGED OR ENDED: two bridges have heard of it, in an order that is not known. Ask by voice radio.",
+  repeated: "THIS MAY BE AN OLD ONE, SENT AGAIN. Ask by voice radio.",
   withdrawn: "WITHDRAWN: this was sent under a key that is revoked. Do not act on it.",
   unsigned: "WITHDRAWN: a stolen post gave this, and nothing shows that the crew sent it. Ask by voice radio.",
 };
@@ -64,8 +65,8 @@ const isAlarm = alert => sounds(alert) && !alert.astray && !!(alert.sender || al
 export const sounds = alert => alert.leave !== "unsure";
 
 /** @param {Alert} alert */
-export const warningOf = ({seq, sender, astray, until, leave = "sure", said_over_by: crew, may_be_older: mayBeOlder}) =>
-  warnings[sender && astray === "withdrawn" ? "unsigned" : astray || leave] || until && Date.parse(until) <= mayBeAt && warnings.untimed ||
+export const warningOf = ({seq, sender, astray, until, leave = "sure", said_over_by: crew, may_be_older: mayBeOlder, may_repeat: mayRepeat}) =>
+  warnings[sender && astray === "withdrawn" ? "unsigned" : astray || leave] || until && Date.parse(until) <= mayBeAt && warnings.untimed || mayRepeat && warnings.repeated ||
   (mayBeOlder && !sender ? warnings.unordered : mayBeOlder ? `${mayBeOld}${seq === 0 ? ` ${notAtPost}` : ""}` : seq === 0 ? notAtPost : crew ? `${isolate(crew)} says this is over. The post has not confirmed that the device is that crew's.` : "");
 
 /** @param {Alert} alert */
@@ -89,7 +90,7 @@ const deviceButton = ({key}) => onSecondTap(make("button", {textContent: "It is 
 });
 
 /** @param {Alert} alert */
-const newItem = alert => make("li", {}, make("div", {}, make("strong"), make("p", {dir: "auto"}), make("small")), make("div", {className: "actions"}, deviceButton(alert), ...answerButtons(),
+const newItem = alert => make("li", {}, make("div", {}, make("strong"), make("p", {dir: "auto"}), make("small")), make("footer", {className: "actions"}, deviceButton(alert), ...answerButtons(),
   make("button", {textContent: "Show", className: "show"}), make("button", {textContent: "Acknowledge", className: "dismiss danger"}), make("p", {className: "outcome"})));
 
 /** @param {HTMLElement} item @param {Alert} alert */
@@ -114,11 +115,12 @@ function drawItem(item, alert) {
 export function refreshAlerts({alerts: listed, alerts_held: unlisted = 0, alerts_dropped: dropped, may_be_at: latest = ""}) {
   mayBeAt = Date.parse(latest);
   if (listed) held = unlisted;
-  const alerts = (listed || standing).filter(alert => !isDispatcher || !alert.own);
-  const hasNewer = alerts.length > 0 && standing.length > 0 && (alerts[0].seq > standing[0].seq || alerts[0].seq === 0 && !standing.some(({key}) => key === alerts[0].key));
+  const ours = (listed || standing).filter(alert => !isDispatcher || !alert.for_crew), calls = ours.filter(alert => isDispatcher && alert.unseen);
+  const alerts = [...calls, ...ours.filter(alert => !calls.includes(alert))];
+  const hasNewer = alerts.length > 0 && standing.length > 0 && (alerts[0].seq > standing[0].seq || (alerts[0].seq === 0 || calls.length > 0) && !standing.some(({key}) => key === alerts[0].key));
   fill(list, standing = alerts, newItem, drawItem);
   if (hasNewer) list.scrollTop = 0;
-  write(find("span", "#alert-count"), (standing.length === 1 ? "Urgent" : `${standing.length} urgent, the newest first`) + (dropped ? `. ${dropped} older ones did not fit` : ""));
+  write(find("span", "#alert-count"), (standing.length === 1 ? "Urgent" : `${standing.length} urgent, ${calls.length > 0 && calls.length < standing.length ? "calls" : "the newest"} first`) + (dropped ? `. ${dropped} older ones did not fit` : ""));
   all.hidden = standing.filter(isAlarm).length < 2;
   panel.hidden = standing.length === 0;
   document.body.classList.toggle("alerted", !panel.hidden);

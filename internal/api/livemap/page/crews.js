@@ -32,6 +32,9 @@ const isCall = ({name = "", report}) => report.kind === "sos" || callNames.has(n
 /** @param {string} [name] */
 export const isCalling = name => [...reports.values()].some(one => one.report.kind === "sos" && one.report.sender === name && one.key.endsWith("/sos"));
 
+/** hasCalledInWords reports a note or the like that is a call for help, and stands. @param {string} [name] */
+export const hasCalledInWords = name => [...reports.values()].some(one => one.report.kind !== "sos" && one.report.sender === name && isCall(one));
+
 /** listed leaves out a photo that belongs to a note. */
 function listed() {
   const all = [...reports.values()], attached = new Set(all.filter(({report}) => report.kind !== "photo").map(({report}) => report.sender + report.photo));

@@ -32,9 +32,10 @@ const lostContacts = {
   "silent": "The command post is silent. This tablet is not cut off, so moving will not help.",
   "lost": "No command post is heard. It may have stopped, or be out of reach. Crews in reach still hear each other, and an SOS rings on their tablets.",
   "cut off": "This tablet is cut off. It has no links: move towards another crew.",
+  "searching": "This tablet's node has just started, and has yet to hear the command post.",
   "revoked": "This tablet has been revoked. Moving will not help: it must be enrolled anew.",
 };
-const lostContact = () => lostContacts[last.post_contact || ""] && last.post_contact !== "revoked" && last.name && last.name === last.post ? `The post reaches ${last.post_contact === "cut off" ? "no" : "too few"} tablets.` : lostContacts[last.post_contact || ""];
+const lostContact = () => lostContacts[last.post_contact || ""] && !["revoked", "searching"].includes(last.post_contact || "") && last.name && last.name === last.post ? `The post reaches ${last.post_contact === "cut off" ? "no" : "too few"} tablets.` : lostContacts[last.post_contact || ""];
 const isStale = () => last.stale_s === null || last.stale_s >= freshSeconds;
 const isCatchingUp = () => !!last.backlog && !lostContact() && isStale();
 
@@ -65,7 +66,7 @@ function notices() {
     unread + gone > 0 && `This picture is partial: features ${lacksOrders ? "and urgent updates " : ""}may be missing or out of date.` +
       (unread ? ` Earlier updates still to read: ${whole(unread)}.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : "") +
       " They may change what is faded.",
-    last.previous_post && last.post_changed_s < newPostSeconds && `The command post is now ${isolate(last.post || "")}${/^#\d+$/.test(last.previous_post) ? "" : `, in place of ${isolate(last.previous_post)}`}.`,
+    last.post_contact === "heard" && !last.awaited && last.previous_post && last.post_changed_s < newPostSeconds && `The command post is now ${isolate(last.post || "")}${/^#\d+$/.test(last.previous_post) ? "" : `, in place of ${isolate(last.previous_post)}`}.`,
     last.left_out && `This picture is partial: the map was full. Features left out: ${whole(last.left_out)}.`,
     strays.length > 0 && `Far from the rest: ${strays.slice(0, 3).map(f => isolate(nameOf(f).slice(0, 40))).join(", ")}` +
       `${strays.length > 3 ? ` and ${whole(strays.length - 3)} more` : ""}. Find it by name to go there.`,

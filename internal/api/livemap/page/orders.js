@@ -53,7 +53,7 @@ function fateOf(order) {
   if (known) {
     const {acknowledged, received, missing, off_duty: offDuty} = known.counts, lacking = received + missing;
     if (acknowledged + lacking === 0 && !offDuty) return ["waiting", "No other tablet is among those that it is for."];
-    return [lacking > 0 ? "waiting" : "through", `${whole(acknowledged)} of ${whole(acknowledged + lacking)} have acknowledged.${known.to_unsure ? " That counts EVERY crew: the post could not tell whom it is for." : ""}${offDuty ? ` Off duty: ${whole(offDuty)}.` : ""}${known.gathering && lacking > 0 ? " The post is still asking." : ""}`];
+    return [lacking > 0 || acknowledged === 0 ? "waiting" : "through", `${whole(acknowledged)} of ${whole(acknowledged + lacking)} have acknowledged.${known.to_unsure ? " That counts EVERY crew: the post could not tell whom it is for." : ""}${offDuty ? ` Off duty: ${whole(offDuty)}.` : ""}${known.gathering && lacking > 0 ? " The post is still asking." : ""}`];
   }
   if (isDispatcher || order.sender) return ["", ""];
   if (order.for_others) return ["", "This is for other crews."];

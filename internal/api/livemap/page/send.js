@@ -1,7 +1,7 @@
 // This crew's SOS and notes, and whether each has got through.
 import {wordsOfAnswers} from "./answers.js";
 import {reasonOf} from "./ask.js";
-import {isCalling} from "./crews.js";
+import {hasCalledInWords, isCalling} from "./crews.js";
 import {sendOnce} from "./drafts.js";
 import {remind} from "./here.js";
 import {drawCard, fill, find, make, newCard, showFate, write} from "./lists.js";
@@ -55,7 +55,7 @@ export function refreshSent({sent = [], name, sos, sos_removed: isRemoved}) {
   const call = newest.find(message => message.kind !== "note");
   if (isRemoved && (!call || call.kind === "sos" && fateOf(call, false)[0] === "through")) showRemoval();
   else showCall(call, call && sos && call.kind === "sos" && sos.made_ms === Date.parse(call.time) ? sos.answers : undefined);
-  endCall.hidden = call ? call.kind !== "sos" : !isCalling(name);
+  endCall.hidden = !hasCalledInWords(name) && (call ? call.kind !== "sos" : !isCalling(name));
   showFate(find("small", "#note-fate"), notes.find(([kind]) => kind === "waiting") || notes[0] || ["", "Say what you see"]);
   fill(find("ul", "#sent"), newest, () => newCard(), (card, message) => drawCard(card, {
     title: titles[message.kind] + (message.parts.length > 1 ? " with a photo" : ""), words: message.text || "", small: when(message.time), fate: fateOf(message, true),

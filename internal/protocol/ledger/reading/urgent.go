@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/lineage"
 )
@@ -93,14 +94,19 @@ func (w *Walk) Waits() bool { return w.urgent == nil || len(w.spans) > 0 || w.Se
 
 // Begin starts a turn of the reader that has had update seq.
 func (u *Urgent) Begin(w *Walk, seq uint64, turnIsOver func() bool) {
+	newest := u.Newest
 	if w.urgent != u || w.given != seq {
 		*w = Walk{urgent: u, Seq: seq, WithEnds: w.WithEnds, given: seq, end: u.stream.PlaceOf(seq)}
+		// A mark does not say whether its post counted ends, and its last packet does.
+		if all := u.stream.Packets; w.WithEnds && newest < all && u.source.Has(all-1) {
+			newest = all
+		}
 	}
 	w.progress.TurnIsOver, w.progress.last, w.progress.Paused = turnIsOver, noPacket, false
-	if last := len(w.spans) - 1; w.end < u.Newest && last >= mostSpans {
-		w.spans[last].to = u.Newest
-	} else if w.end < u.Newest {
-		w.spans = append(w.spans, span{from: w.end, to: u.Newest})
+	if last := len(w.spans) - 1; w.end < newest && last >= mostSpans {
+		w.spans[last].to = newest
+	} else if w.end < newest {
+		w.spans = append(w.spans, span{from: w.end, to: newest})
 	}
 	w.end = u.stream.Packets
 }
@@ -207,7 +213,9 @@ func (t *turn) ruleOut(n uint64, p packet.Packet) (changed bool) {
 // deliver takes the urgent updates that end in packet n, which starts the first span.
 func (t *turn) deliver(n uint64, p packet.Packet) {
 	for seq, end := range p.Ends() {
-		if isEnd := end.End || end.Labelled && !p.SkipsToEnds; seq <= t.Seq || !end.Urgent && (!isEnd || !t.WithEnds) || end.Echo {
+		// A post that marked no ends removed a call with no label, which is looked for only where that costs no fetching.
+		mayBeEnd := t.WithEnds && !p.SkipsToEnds && !end.Labelled && !end.Urgent && t.holdsAllOf(n, p)
+		if isEnd := end.End || end.Labelled && !p.SkipsToEnds || mayBeEnd; seq <= t.Seq || !end.Urgent && (!isEnd || !t.WithEnds) || end.Echo {
 			continue
 		}
 		if t.isFull() {
@@ -223,6 +231,10 @@ func (t *turn) deliver(n uint64, p packet.Packet) {
 			}
 			return
 		}
+		if mayBeEnd && !distress.Concerns(packet.Label{}, record.Body) {
+			t.Seq = seq
+			continue
+		}
 		t.take(p, seq, record)
 		t.Gave(t.Walk, seq)
 		t.left, t.bytes, t.misses = t.left-1, t.bytes+len(record.Body), 0
@@ -230,6 +242,13 @@ func (t *turn) deliver(n uint64, p packet.Packet) {
 	if t.spans[0].from++; t.spans[0].from == t.spans[0].to {
 		t.spans = t.spans[1:]
 	}
+}
+
+// holdsAllOf reports that the node has the packets that any update which ends in packet n may need.
+func (t *turn) holdsAllOf(n uint64, p packet.Packet) bool {
+	from := packet.BlockStart(n - min(n, p.Back))
+	first, end := t.source.Run(from)
+	return first == from && end > n
 }
 
 // awaitPiece seeks a packet that update seq needs, which has no piece before packet first. The more it has needed, the more of those before are sought too.

@@ -58,6 +58,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidecastCallIsUnseen"}', value: 1}
 
+  - name: a list of calls that is in doubt for a minute, and one that stays so
+    interval: 1m
+    input_series:
+      - {series: 'tidecast_accepting{instance="post"}', values: 1x60}
+      - {series: 'tidecast_calls_in_doubt{instance="post"}', values: 1 1 0x60}
+      - {series: 'tidecast_calls_in_doubt{instance="spare"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="TidecastCallsAreInDoubt"}', value: 1}
+
   - name: a disk that will be full in five hours
     interval: 1m
     input_series:
