@@ -18,7 +18,8 @@ A draft that is changed after such a try is another message, and the form says t
 A button's tries end with the page. Its request has no words to tell one press from a later one, and a second end or removal does no harm.
 
 **An order's key is drawn from its words**, by a chain of hashes that skips each key which the map has seen an order under. So the post's screen and the spare's draw the same one, and
-[an order that is tried at both](bugs/order-sent-at-post-and-spare-comes-twice.md) is published once. If the post answers a first try with `repeat`, the map had not read that earlier order, and the page draws a random key instead. All other keys are random.
+[an order that is tried at both](bugs/order-sent-at-post-and-spare-comes-twice.md) is published once. If the post answers a first try with `repeat`, the map had not read that earlier order, and the page draws a random key instead. A marker's key is drawn in the same way, and all others are random.
+The chain begins with who is in command, since [two sides of a split once shared an order](bugs/two-dispatchers-equal-words-undo-an-order.md).
 
 ## Options
 
@@ -34,7 +35,7 @@ These were weighed by reasoning, and only the last column's tests were run.
 ## What it does not do
 
 - At a post that lacks old history an order's key is random, since one from its words [could lie in the hole](bugs/dispatcher-sends-nothing-beside-a-hole.md). An order that is typed again there, after a try at another screen, can come twice.
-- Markers that are placed on two screens are two markers, since no two taps are alike.
+- A place counts to three decimals, so two taps on one spot may still be two markers or orders.
 - A browser with no storage keeps a draft only until the page is closed.
 - Keys that an earlier release's page had in doubt are not carried over. They lasted an hour.
 

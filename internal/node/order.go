@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 	"slices"
+	"strings"
 	"time"
 	"unicode"
 

@@ -11,4 +11,4 @@
 
 **Fix.** It is drawn from the marker's name, its kind and its place to three decimals. A key that the screen has seen in use is passed over.
 
-**What it cost.** Two taps that round to different places are still two markers. The two sides of a split that each place the same name within about 100 m get one.
+**What it cost.** Two taps that round to different places are still two markers.

@@ -26,5 +26,5 @@ func (c *Client) Acknowledgements(ctx context.Context) ([]tidecast.Cursor, error
 
 // Calls lists the calls for help that stand. Only the post answers.
 func (c *Client) Calls(ctx context.Context) ([]apiwire.Call, error) {
-	return await[[]apiwire.Call](ctx, c, http.MethodGet, "/v1/calls", nil)
+	return askWithin[[]apiwire.Call](ctx, c, 3*callTime, http.MethodGet, "/v1/calls", nil)
 }

@@ -36,6 +36,8 @@ type atlas struct {
 	// own has the labels of the orders that this screen's dispatcher is sending.
 	own     map[ownOrder]bool
 	untried untriedKeys
+	// lastCommand is commandOf the node's last status.
+	lastCommand string
 	// placed has the keys of this run's markers, which the picture may have yet to read.
 	placed sync.Map
 	// owedAt has when the node last awaited each term's stranded updates.
@@ -160,7 +162,9 @@ func (a *atlas) noteStatus(s tidecast.Status) {
 	defer a.mu.Unlock()
 	a.learnName(s.Name)
 	a.learnMember(s)
-	a.learnRole(s)
+	if a.learnRole(s); s.Name != "" {
+		a.lastCommand = commandOf(s)
+	}
 	wasCrew := a.isCrew
 	if a.isCrew = s.Number > uint32(site.PostID) || s.StandIn || s.PostContact == tidecast.PostHeard && s.Post != s.Name; wasCrew || !a.isCrew {
 		return

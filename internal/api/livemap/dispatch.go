@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -185,7 +186,11 @@ func (d dispatcher) remove(ctx context.Context, r removal) error {
 	case e.isAlert && (e.Shared || r.Target != geojson.KeyOf(id)): // its subject may have a newer alarm, on the other side of a split
 		subject = picture.EndingOf(e.Name)
 	case ownsSubject:
-		return d.publish(ctx, r.Key, removalOf(e.Subject, e.mark), nil)
+		query := removalOf(e.Subject, e.mark)
+		if e.Urgent && !e.isAlert { // it is an order's place, and crews may be acting on that order
+			query.Set("urgent", "true")
+		}
+		return d.publish(ctx, r.Key, query, nil)
 	}
 	return d.publish(ctx, r.Key, url.Values{"subject": {subject}}, geojson.NewFeature(id, nil, nil)[0])
 }
@@ -289,13 +294,26 @@ func (a *atlas) entryAt(key string) (e entry, ownsSubject bool) {
 	return e, e.Subject != "" && len(a.leftOut) == 0
 }
 
-// sendingsBefore names a crew's reports of one thing that the named one hides. ATAK shows them to those whom that is not addressed to.
+// sendingsBefore names a crew's reports of one thing that the named one hides. ATAK shows them to those whom that is not addressed to,
+// and an earlier press of SOS would stand again with the next.
 func (a *atlas) sendingsBefore(key picture.Key, seen tidecast.Name) (names []tidecast.Name) {
 	words := a.picture.Look(key).Words
 	at := slices.IndexFunc(words, func(w picture.Said) bool { return w.Name == seen })
 	for _, w := range words {
 		if at >= 0 && w.Stands() && w.Sender != "" && w.Before(&words[at]) && (w.Kind == words[at].Kind || words[at].Kind == picture.Alarm) && !slices.Contains(names, w.Name) {
 			names = append(names, w.Name)
+		}
+	}
+	if at < 0 {
+		words, at = a.picture.Look(picture.KeyOfMessage(seen.String())).Words, 0
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, held := range slices.Sorted(maps.Keys(a.calls)) {
+		for _, call := range a.picture.Calls(a.picture.Look(held)) {
+			if at < len(words) && call.Call == key.UID() && call.Name != seen && call.Before(words[at].Word) && !slices.Contains(names, call.Name) {
+				names = append(names, call.Name)
+			}
 		}
 	}
 	return names

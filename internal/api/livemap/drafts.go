@@ -2,13 +2,16 @@ package livemap
 
 import (
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 
+	"tidecast"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/site"
 )
 
 // The page keeps each form's draft, with the key under which it was tried. See journal/drafts.md.
@@ -16,6 +19,11 @@ import (
 // serveKey is the one place where a draft's key is drawn. The body has the words of an order or a marker, or nothing.
 func (s server) serveKey(w http.ResponseWriter, r *http.Request) {
 	order := r.PostFormValue("order")
+	if order != "" { // the node may have been promoted since it was last asked
+		if status, err := s.node.status(r.Context()); err == nil {
+			s.atlas.noteStatus(status)
+		}
+	}
 	if s.health.node().OnlyNewKeys { // one from its words could lie in the post's hole
 		order = ""
 	}
@@ -46,17 +54,38 @@ func (u *untriedKeys) take(key string) (isNew bool) {
 }
 
 // drawKey gives the same words the same key on the post's screen and the spare's, until they have seen an order under it.
-// So an order or a marker that is tried at both is published once.
+// So an order or a marker that is tried at both is published once. The two sides of a split draw from different chains.
 func (a *atlas) drawKey(order string) string {
 	key := strings.Join(strings.Fields(strings.ToLower(order)), " ")
 	if key == "" {
 		return a.untried.draw()
 	}
+	key = a.command() + key
 	for used := a.orderKeys(); ; {
 		if key = picture.Digest([]byte(key))[:24]; !used[key] && !a.hasMarker(key) {
 			return key
 		}
 	}
+}
+
+// commandOf is the same for a post and whoever stands in for it, and for no post that may be working beside them. It is empty for the site's first.
+func commandOf(s tidecast.Status) string {
+	holder := s.Post
+	if s.StandIn {
+		holder = s.PreviousPost
+	}
+	if s.Forced() {
+		return fmt.Sprintf("%s in term %d\n", holder, s.Term)
+	} else if holder == "" || holder == site.PostName {
+		return ""
+	}
+	return holder + "\n"
+}
+
+func (a *atlas) command() string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.lastCommand
 }
 
 func (a *atlas) orderKeys() map[string]bool {

@@ -1,6 +1,7 @@
 package livemap
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -415,4 +418,43 @@ func TestASpareThatWaitsSaysWhatToDoAndThatNothingWasSent(t *testing.T) {
 	s.press("#send-order")
 	s.shows("#order-list", "Go")
 	expectCopies(t, spare, "Go", 1)
+}
+
+func TestOnlyAPostAndItsStandInDrawOneKeyForTheSameWords(t *testing.T) {
+	keyAt := func(s tidecast.Status) string {
+		a := newAtlas()
+		s.Role, s.Post = "post", s.Name
+		a.noteStatus(s)
+		a.noteStatus(tidecast.Status{}) // its node has stopped answering
+		return a.drawKey("Evacuate now")
+	}
+	keys := []string{
+		keyAt(tidecast.Status{Name: "post"}), keyAt(tidecast.Status{Name: "post", Term: 2, ForcedSteps: 1}),
+		keyAt(tidecast.Status{Name: "district", Term: 2, ForcedSteps: 1}), keyAt(tidecast.Status{Name: "district", Term: 3, Sure: true}),
+	}
+	if standIn := keyAt(tidecast.Status{Name: "spare", StandIn: true, PreviousPost: "post"}); standIn != keys[0] || len(slices.Compact(slices.Sorted(slices.Values(keys)))) != len(keys) {
+		t.Errorf("the stand-in draws %s, and the others %q", standIn, keys)
+	}
+}
+
+func TestAPressOfSOSIsSentAfterARestartWithTheClockBehind(t *testing.T) {
+	saved := message{Key: "a", Kind: "sos", Time: time.Now().Add(time.Hour).Round(0), Parts: []part{{progress: progress{Fate: tidecast.ReportAccepted}}}}
+	s := server{follower: follower{atlas: newAtlas()}, outbox: newOutbox([]message{saved}, func([]message, message) error { return nil }), locator: &locator{}}
+	if err := s.send(t.Context(), draft{Key: "b", Kind: "sos"}); err != nil || len(s.outbox.messages) != 2 {
+		t.Errorf("the crew has sent %+v: %v", s.outbox.messages, err)
+	}
+}
+
+func TestAnSOSThatItsNodeTakesBackFromAThiefIsNotThrough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(servedBy(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, `{"waiting":[{"id":"7","status":"queued"}]}`)
+		})), time.Minute)
+		defer stop()
+		o := newOutbox([]message{{Key: "a", Kind: "sos", Parts: []part{{Body: []byte("SOS")}}}}, func([]message, message) error { return nil })
+		o.change("a", 0, func(p *part) { p.ID, p.Fate = "7", tidecast.ReportAccepted })
+		if o.takeBack(ctx, follower{node: sourceAt("127.0.0.1:0"), health: &health{status: tidecast.Status{Revoked: []string{"spare"}}}}); !o.messages[0].waits() {
+			t.Error("it has got through")
+		}
+	})
 }

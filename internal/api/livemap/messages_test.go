@@ -191,6 +191,7 @@ func TestATrackersMarkCoversItsRepeatsAndNotItsNextAlarm(t *testing.T) {
 		"a repeat":            {3 * time.Minute, []string{trackersAlarm("T-9-1-1", "help")}, false},
 		"other words":         {0, []string{trackersAlarm("T-9-1-1", "fire")}, true},
 		"after its end":       {0, []string{cancellation, trackersAlarm("T-9-1-1", "help")}, true},
+		"after its deletion":  {0, []string{event("d", "t-x-d-d", nowhere, `<link uid="T-9-1-1" relation="none" type="none"/><__forcedelete/>`), trackersAlarm("T-9-1-1", "help")}, true},
 		"after ten minutes":   {9 * time.Minute, []string{trackersAlarm("T-9-1-1", "help")}, true},
 		"an end is no call":   {0, []string{cancellation}, false},
 		"another's is a call": {0, []string{trackersAlarm("U-9-1-1", "help")}, true},

@@ -44,7 +44,7 @@ type message struct {
 	Parts []part `json:"parts"`
 }
 
-// part is one report. It keeps its Body until it has ended, in case the node loses it.
+// part is one report. It keeps its Body in case the node loses it, unless it is a photo that has ended.
 type part struct {
 	Subject string `json:"subject,omitzero"`
 	Urgent  bool   `json:"urgent,omitzero"`
@@ -69,6 +69,11 @@ func (p part) waits() bool {
 }
 
 func (m message) waits() bool { return slices.ContainsFunc(m.Parts, part.waits) }
+
+// isFresh is false for a message that was read from the file. Its time has no steady clock, and the wall clock may have been put back.
+func (m message) isFresh() bool {
+	return m.Time != m.Time.Round(0) && since(m.Time) < secondPress //nolint:staticcheck // Equal would ignore the steady clock
+}
 
 // outbox sees this crew's messages into the stream, also while the node is down.
 type outbox struct {
@@ -202,7 +207,7 @@ func (o *outbox) change(key string, index int, edit func(*part)) {
 		}
 		p := &m.Parts[index]
 		before := *p
-		if edit(p); !p.waits() {
+		if edit(p); !p.waits() && index > 0 {
 			p.Body = nil
 		}
 		if before.ID != p.ID || before.Fate != p.Fate || before.Key != p.Key {
@@ -228,6 +233,23 @@ func (o *outbox) deliver(ctx context.Context, f follower) {
 		case <-ctx.Done():
 		case <-o.added:
 		case <-again:
+		}
+	}
+}
+
+// takeBack follows the node, which has a report wait again once the post that accepted it turns out to be a thief.
+func (o *outbox) takeBack(ctx context.Context, f follower) {
+	for sleep.For(ctx, askGap) {
+		if len(f.health.node().Revoked) == 0 {
+			continue
+		}
+		held, _ := f.node.Outbox(ctx) // it is asked again
+		for _, m := range o.copy() {
+			words := m.Parts[0]
+			if words.Fate == tidecast.ReportAccepted && words.Body != nil && slices.ContainsFunc(held.Waiting, func(s tidecast.ReportStatus) bool { return s.ID == words.ID }) {
+				o.change(m.Key, 0, func(p *part) { p.Fate = tidecast.ReportQueued })
+				sleep.Wake(o.added)
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package livemap
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -120,5 +121,48 @@ func TestAUnitMovesWithNoGapThoughTheStateIsAhead(t *testing.T) {
 	a.apply(labelled(t, 1, `"subject":"s"`, unit("a", "A", 5, 51)))
 	if exactly(a, labelled(t, 2, `"subject":"s"`, unit("a", "A", 5, 52))); seen(a) != "[2] []" {
 		t.Errorf("while the state is ahead it has %s", seen(a))
+	}
+}
+
+func TestARemovedSOSTakesItsEarlierPressesWithItForGood(t *testing.T) {
+	a := newAtlas()
+	ctx, desk := deskOf(t, a)
+	press := func(words string) {
+		_, seq := a.position()
+		a.apply(reported(seq+1, "Boat", "sos", string(crew.Report{Kind: crew.SOS, Text: words}.Encode())))
+	}
+	press("First")
+	press("Second")
+	if err := desk.remove(ctx, removal{Key: "k", Target: "crews/Boat/sos"}); err != nil {
+		t.Fatal(err)
+	}
+	if press("Third"); len(sounding(a)) != 1 {
+		t.Errorf("the panel has %q", sounding(a))
+	}
+}
+
+func TestRemovingAnOrdersPlaceCancelsItAloud(t *testing.T) {
+	post := newAtlas()
+	ctx, desk := deskOf(t, post)
+	if err := errors.Join(desk.order(ctx, newOrder{Key: "a", Text: "Go", At: &crew.Place{Lat: 51, Lon: 5}}), desk.remove(ctx, removal{Key: "b", Target: "id orders/a"})); err != nil {
+		t.Fatal(err)
+	}
+	if all := post.earlier(""); len(all) != 2 || !all[0].Removal {
+		t.Errorf("the orders are %+v", all)
+	}
+}
+
+func TestATrackersAlarmAfterItsRemovalIsUnseen(t *testing.T) {
+	post := newAtlas()
+	ctx, desk := deskOf(t, post)
+	raise := func(seq uint64) {
+		post.apply(labelled(t, seq, `"urgent":true,"subject":"cot/T/alert"`, trackersAlarm("T", "help")))
+	}
+	raise(1)
+	if err := errors.Join(desk.markSeen(ctx, sighting{Key: "a", Name: post.list(post.ringing())[0].Mark}), desk.remove(ctx, removal{Key: "b", Target: "id T"})); err != nil {
+		t.Fatal(err)
+	}
+	if raise(4); !post.list(post.earlier("help"))[0].Unseen {
+		t.Error("it counts as seen")
 	}
 }

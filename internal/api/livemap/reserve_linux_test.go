@@ -46,7 +46,7 @@ func TestAnSOSThatIsSentOnAFullDiskOutlastsARestart(t *testing.T) {
 		t.Error("the page does not say that the disk is full")
 	}
 	stop()
-	<-ended // its picture may have found no room
+	t.Log(<-ended) // its picture may have found no room
 	if kept := open(t, "map.json").messages; len(kept) != 1 || kept[0].Text != "Sinking" {
 		t.Errorf("after a restart it has %+v", kept)
 	}

@@ -94,10 +94,12 @@ func (a *atlas) reviewMessage(unit picture.Unit) {
 	}
 }
 
+const removalKey = "own call removed"
+
 // removalNotice tells a crew that nobody is shown its call any more. It is of no update, so nothing is to acknowledge it.
 func removalNotice(call alert) alert {
 	const words = "The command post has taken your SOS off every map. Send it again if you still need help."
-	return alert{Key: "removal of " + call.Sender, Text: words, mark: mark{Seq: max(call.Seq, 1)}, Sender: call.Sender, Routine: true, Leave: inFull}
+	return alert{Key: removalKey, Text: words, mark: mark{Seq: max(call.Seq, 1)}, Sender: call.Sender, Routine: true, Leave: inFull}
 }
 
 // warning is a thief's alert. One that the crew has acknowledged sounds again, since it may be acting on that.

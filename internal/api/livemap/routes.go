@@ -118,7 +118,7 @@ func (s server) send(_ context.Context, d draft) error {
 	if call, stands := s.outbox.standingCall(s.atlas.member()); stands && d.Kind == crew.SOS && !isRemoved {
 		d.Text = cmp.Or(strings.TrimSpace(d.Text), call.Text)
 		isAnswered := len(published.Answers) > 0 && published.among(s.outbox.copy()).Made == call.Time.UnixMilli()
-		if d.Text == call.Text && !isAnswered && (call.Placed || !here.IsValid()) && (call.waits() || since(call.Time) < secondPress) {
+		if d.Text == call.Text && !isAnswered && (call.Placed || !here.IsValid()) && (call.waits() || call.isFresh()) {
 			return nil
 		}
 	}
@@ -126,7 +126,9 @@ func (s server) send(_ context.Context, d draft) error {
 	if err != nil {
 		return err
 	}
-	m.Member = s.atlas.member()
+	if m.Member = s.atlas.member(); d.Kind != crew.Note {
+		s.atlas.dismiss(map[string]string{removalKey: removalNotice(alert{}).Text})
+	}
 	return s.outbox.add(m)
 }
 

@@ -93,6 +93,7 @@ func serve(ctx context.Context, config Config, keys keys, file *stateFile, liste
 	group.Go(func() error { f.acknowledge(ctx, dismissed); return nil })
 	group.Go(func() error { f.followBook(ctx, dismissed); return nil })
 	group.Go(func() error { s.outbox.deliver(ctx, f); return nil })
+	group.Go(func() error { s.outbox.takeBack(ctx, f); return nil })
 	group.Go(func() error { s.baseMaps.kept.keep(ctx, f.node); return nil })
 	group.Go(func() error { s.locator.tell(ctx, f.node); return nil })
 	group.Go(func() error {

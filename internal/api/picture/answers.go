@@ -62,10 +62,20 @@ func (p *Picture) Calls(u Unit) (all []Call) {
 		series := nameFrom(fmt.Sprintf("%q %q %q %q %s", alarm.UID, alarm.To, alarm.Event.Type, alarm.Event.Remarks, lastEnd))
 		span := alarm.Time.Unix() / int64(markSpan.Seconds())
 		mark, earlier := nameFrom(fmt.Sprint(series, span)), nameFrom(fmt.Sprint(series, span-1))
-		all = append(all, Call{alarm.Word, mark, series, append(p.Answers(earlier), p.Answers(mark)...)})
+		ends := p.Answers(removalsOf(alarm.UID))
+		if sight.Deletion != nil {
+			ends = append(ends, *sight.Deletion)
+		}
+		answers := slices.DeleteFunc(append(p.Answers(earlier), p.Answers(mark)...), func(answer Said) bool { // which was to an alarm that has since ended
+			return slices.ContainsFunc(ends, func(end Said) bool { return answer.BeforeInState(end.Word) })
+		})
+		all = append(all, Call{alarm.Word, mark, series, answers})
 	}
 	return all
 }
+
+// removalsOf is the name under which the post's removals of a uid's alarms are kept, like answers, since its next alarm takes their place.
+func removalsOf(uid string) tidecast.Name { return nameFrom("removals of " + uid) }
 
 func nameFrom(text string) tidecast.Name {
 	sum := sha256.Sum256([]byte(text))

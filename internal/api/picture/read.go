@@ -146,6 +146,10 @@ func (r *Reading) readContent() {
 	_, isEnding := Ending(r.Subject)
 	if !isEnding {
 		r.addFeatures(c.Features, func(id string) string { return id })
+	} else if len(c.Features) == 1 {
+		if f, err := geojson.Parse(c.Features[0]); err == nil && f.Removes && !isCrews(f.ID()) {
+			r.add(answer, removalsOf(f.ID()).String(), Whole, nil)
+		}
 	}
 	if c.Unplaced != "" {
 		r.add(Unplaced, c.Unplaced, Whole, nil)

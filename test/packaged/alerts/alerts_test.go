@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/api/calls"
+	"tidecast/internal/api/httpapi"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -63,14 +65,15 @@ func TestEachAlertFiresInItsStoryAndInNoOther(t *testing.T) {
 
 func TestAPostExportsAllThatTheRulesRead(t *testing.T) {
 	mesh := meshtest.New(t, 4)
+	post := mesh.Nodes[0]
+	post.Equip = func(s *httpapi.Server) { s.Calls = calls.New(post.Node).Standing }
 	for i := range 3 {
 		mesh.StartNode(i)
 	}
-	post := mesh.Nodes[0]
 	var metrics string
 	post.Await("two reports", func(tidecast.Status) bool {
 		metrics = scrape(t, post)
-		return strings.Contains(metrics, `tidecast_tablets{state="current"} 2`)
+		return strings.Contains(metrics, `tidecast_tablets{state="current"} 2`) && strings.Contains(metrics, "tidecast_calls_in_doubt 0")
 	})
 	wanted := regexp.MustCompile(`tidecast_\w+`).FindAllString(read(t, rulesFile), -1)
 	wanted = append(wanted, `tidecast_tablets{state="unheard"} 1`, `tidecast_tablets{state="silent"} 0`,

@@ -39,6 +39,9 @@ function typedPlace(place) {
   return numbers && L.latLng(Number(numbers[1]), Number(numbers[2]));
 }
 
+/** Two taps on one spot differ a little, and must still draw one key. @param {L.LatLng | null} at */
+const roughly = at => at ? [at.lat.toFixed(3), at.lng.toFixed(3)] : [];
+
 function showPin() {
   const at = opened in places && typedPlace(places[opened]);
   if (at) pin.setLatLng(at).addTo(map);
@@ -80,8 +83,7 @@ onSubmit("marker", async send => {
   const at = typedPlace(places.marker);
   if (!at) throw new Error("tap the map first, or type a place in degrees, such as 51.82, 5.06");
   const name = find("input", "#marker-name").value, kind = find("select", "#marker-kind").value;
-  // Two taps on one spot differ a little, and must still draw one key.
-  await send("dispatch/marker", {name, kind, lat: at.lat, lon: at.lng}, ["marker", kind, at.lat.toFixed(3), at.lng.toFixed(3), name].join(" "));
+  await send("dispatch/marker", {name, kind, lat: at.lat, lon: at.lng}, ["marker", kind, ...roughly(at), name].join(" "));
   open("");
 });
 export const lendOrderForm = onSubmit("order", async send => {
@@ -89,7 +91,7 @@ export const lendOrderForm = onSubmit("order", async send => {
   const names = answers.value ? [find("input", "#order-caller").value] : typedNames().filter(Boolean);
   if (names.length === 0 && to.value.trim()) throw new Error("type a call sign or a team, or leave To empty for every crew");
   if (!at && places.order.value.trim()) throw new Error("type a place in degrees, such as 51.82, 5.06, or leave it empty");
-  await send("dispatch/order", {text, answers: answers.value || undefined, to: names, at: at && {lat: at.lat, lon: at.lng}, expires_s: Number(find("select", "#expiry").value)}, [...names, text].join(" "));
+  await send("dispatch/order", {text, answers: answers.value || undefined, to: names, at: at && {lat: at.lat, lon: at.lng}, expires_s: Number(find("select", "#expiry").value)}, [...names, text, ...roughly(at)].join(" "));
   find("input", "#order-words").value = "";
   open("orders");
 });

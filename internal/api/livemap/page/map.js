@@ -66,7 +66,7 @@ function notices() {
     unread + gone > 0 && `This picture is partial: features ${lacksOrders ? "and urgent updates " : ""}may be missing or out of date.` +
       (unread ? ` Earlier updates still to read: ${whole(unread)}.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : "") +
       " They may change what is faded.",
-    last.post_contact === "heard" && !last.awaited && last.previous_post && last.post_changed_s < newPostSeconds && `The command post is now ${isolate(last.post || "")}${/^#\d+$/.test(last.previous_post) ? "" : `, in place of ${isolate(last.previous_post)}`}.`,
+    !lostContact() && !last.awaited && last.previous_post && last.post_changed_s < newPostSeconds && `The command post is now ${isolate(last.post || "")}${/^#\d+$/.test(last.previous_post) ? "" : `, in place of ${isolate(last.previous_post)}`}.`,
     last.left_out && `This picture is partial: the map was full. Features left out: ${whole(last.left_out)}.`,
     strays.length > 0 && `Far from the rest: ${strays.slice(0, 3).map(f => isolate(nameOf(f).slice(0, 40))).join(", ")}` +
       `${strays.length > 3 ? ` and ${whole(strays.length - 3)} more` : ""}. Find it by name to go there.`,
