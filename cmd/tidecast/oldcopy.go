@@ -35,7 +35,7 @@ func checkUpToDate(ctx context.Context, office enrol.Office, node *client.Client
 	for _, m := range known {
 		// The new roster would strike it off and leave it in the mesh, on none of the post's lists.
 		if m.Listed && !m.Revoked && authority.Revoked(site.ID(m.Number)) {
-			return 0, fmt.Errorf("%s has not been told that %q is revoked: first run `tidecast site revoke %[2]q` again", status.Name, m.Name)
+			return 0, fmt.Errorf("%s has not been told that %q is revoked: first run `tidecast site revoke %q` again", status.Name, m.Name, site.Show(m.CallSign, m.Name))
 		}
 		used = max(used, int(m.Number)+1)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -28,8 +29,9 @@ func siteRevoke(office *enrol.Office) *cobra.Command {
 		Use:   "revoke NAME",
 		Short: "Shut a tablet, a spare or a post out for good",
 		Long: "Any running node can spread the word. But what that node knows decides which of a post's or spare's updates stay in\n" +
-			"the stream, so run this at the post that you trust.",
-		Example: `  tidecast site revoke "Boat 5"`,
+			"the stream, so run this at the post that you trust.\n\n" +
+			"NAME is the one that it was enrolled under. If that is another's call sign, put it in brackets, as `tidecast status` does.",
+		Example: "  tidecast site revoke 'Boat 5'\n  tidecast site revoke 'Boat 5 [Spare 2]'",
 		Args:    arguments(1, 1),
 	}
 	sure := cmd.Flags().Bool("sure", false, "withhold all of its updates that the node has not heard of, even if the node is out of touch")
@@ -42,19 +44,19 @@ func siteRevoke(office *enrol.Office) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%q is NOT revoked, since the mesh has not been told; run this again with a node in reach: %w", args[0], err)
 		}
-		if site.SameName(status.Name, args[0]) {
+		name, err := nameToRevoke(cmd.Context(), *office, node, status, args[0])
+		if err != nil {
+			return fmt.Errorf("nobody is revoked: %w", err)
+		} else if site.SameName(status.Name, name) {
 			return fmt.Errorf("that node is %s itself, whose word on its own updates cannot be trusted: name another with --node", status.Name)
 		}
 		var appointed []ed25519.PublicKey
 		for _, m := range known {
-			if site.SameName(m.CallSign, args[0]) && !m.Revoked && !site.SameName(m.Name, args[0]) {
-				notice(cmd, "this goes by the names that tablets were enrolled under, so it does NOT revoke %q, whose call sign is %q", m.Name, m.CallSign)
-			}
 			if m.Appointed {
 				appointed = append(appointed, m.Key)
 			}
 		}
-		member, authority, err := office.RevokeUnder(status.Post, args[0], appointed...)
+		member, authority, err := office.RevokeUnder(status.Post, name, appointed...)
 		if err != nil {
 			return err
 		}
@@ -64,6 +66,30 @@ func siteRevoke(office *enrol.Office) *cobra.Command {
 		}
 		return r.revokeMember(member, known)
 	})
+}
+
+// nameToRevoke gives the enrolled name. Revoking is for good, so it guesses nothing.
+func nameToRevoke(ctx context.Context, office enrol.Office, node *client.Client, status tidecast.Status, typed string) (string, error) {
+	authority, err := office.Authority()
+	if err != nil {
+		return "", err
+	}
+	name, isShown := site.CutShown(typed, func(name string) bool { _, err := authority.Find(name); return err == nil })
+	if isShown {
+		return name, nil
+	} else if status.Term == 0 { // it has no state
+		return typed, nil
+	}
+	changes, err := changesAt(ctx, node)
+	if err != nil {
+		return "", fmt.Errorf("%w. For the tablet that was enrolled under that name, write %q", err, site.Exactly(typed))
+	}
+	tenure, err := node.Tenure(ctx, status.Key)
+	if err != nil {
+		return "", err
+	}
+	changes.Unsure = changes.Unsure || !tenure.Informed
+	return typed, checkMeansOnly(typed, authority.Members(), changes)
 }
 
 func siteUpgrade(office *enrol.Office) *cobra.Command {
