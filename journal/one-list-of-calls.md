@@ -4,7 +4,8 @@
 Testers (models) showed a gauge of 0 for 108 s and 120 s while an SOS stood, an empty list at a post that could not accept, and ended calls listed as standing. The dispatcher's screen had a third opinion, since only its own button silenced a marked call.
 
 **Invariant.** Whenever the list says that it is sure, it has just the calls that stand, and which are seen. The post's screen comes to ring for just the unseen ones.
-`TestTheListTheMetricAndTheDispatchersScreenAgreeAfterEachStep` draws stories of calls, ends, replies, restarts and a post with too few witnesses. All four of its seeds failed before the change.
+`TestTheListTheMetricAndTheDispatchersScreenAgreeAfterEachStep` draws stories of calls, ends, replies, removals, restarts and a post with too few witnesses. All four of its seeds failed before the change.
+It also showed that the list missed a call's removal by a feature with no label, which the screens obey. The post now marks that as an end.
 
 Only the chosen design was built. The others lost on reasoning.
 

@@ -1,7 +1,7 @@
 # On a full disk, a restart of the map forgot its unsent SOS and its acknowledgements
 - State: fixed
 - Kind: loss
-- Case: Q110
+- Case: Q110, `ended-sos-shows-as-through-after-a-full-disk`
 - Found by: a tester (a model)
 - Test: `TestAnSOSThatIsSentOnAFullDiskOutlastsARestart`
 

@@ -30,9 +30,10 @@ type callsStory struct {
 	*busyDay
 	screen string
 	// isSeen has the calls that stand, by their words, and from their senders.
-	isSeen map[string]bool
-	from   map[string]int
-	made   int
+	isSeen    map[string]bool
+	from      map[string]int
+	isPressed map[string]bool
+	made      int
 }
 
 func TestTheListTheMetricAndTheDispatchersScreenAgreeAfterEachStep(t *testing.T) {
@@ -48,7 +49,7 @@ func TestTheListTheMetricAndTheDispatchersScreenAgreeAfterEachStep(t *testing.T)
 				mesh.StartNode(i)
 			}
 			post.Await("a term", accepts)
-			s := &callsStory{busyDay: &busyDay{t: t, mesh: mesh}, isSeen: map[string]bool{}, from: map[string]int{}}
+			s := &callsStory{busyDay: &busyDay{t: t, mesh: mesh}, isSeen: map[string]bool{}, from: map[string]int{}, isPressed: map[string]bool{}}
 			s.screen, _ = start(t, post.HTTP, filepath.Join(t.TempDir(), "map.json"), "127.0.0.1:0")
 			for random := rand.New(rand.NewPCG(seed, 0)); s.made < 10; s.check() {
 				s.step(random)
@@ -59,7 +60,7 @@ func TestTheListTheMetricAndTheDispatchersScreenAgreeAfterEachStep(t *testing.T)
 
 func (s *callsStory) step(random *rand.Rand) {
 	post, boat := s.mesh.Nodes[0], 1+random.IntN(2)
-	switch standing, kind := slices.Sorted(maps.Keys(s.isSeen)), random.IntN(8); {
+	switch standing, kind := slices.Sorted(maps.Keys(s.isSeen)), random.IntN(9); {
 	case kind < 2:
 		s.call(boat, s.raise(boat, []crew.Kind{crew.SOS, crew.Note}[kind]))
 	case kind == 2:
@@ -82,6 +83,9 @@ func (s *callsStory) step(random *rand.Rand) {
 		if err != nil {
 			s.t.Fatal(err)
 		}
+	case kind == 8: // which leaves its calls in words
+		publish(s.t, s.mesh, withGeometry(fmt.Sprintf("crews/tablet-%d/sos", boat), "null"))
+		maps.DeleteFunc(s.isSeen, func(words string, _ bool) bool { return s.from[words] == boat && s.isPressed[words] })
 	case len(standing) > 0:
 		s.answer(standing[random.IntN(len(standing))], kind)
 	}
@@ -90,7 +94,7 @@ func (s *callsStory) step(random *rand.Rand) {
 func (s *callsStory) raise(boat int, kind crew.Kind) crew.Report {
 	s.made++
 	words := fmt.Sprint("Mayday ", s.made)
-	s.isSeen[words], s.from[words] = false, boat
+	s.isSeen[words], s.from[words], s.isPressed[words] = false, boat, kind == crew.SOS
 	return crew.Report{Kind: kind, Text: words}
 }
 

@@ -94,11 +94,11 @@ func OfEvent(e *cot.Event) Kind {
 
 // Concerns picks the routine updates that may raise, mark or end a call. Skips lead to them, so the post lists its calls without reading all of its log.
 func Concerns(label packet.Label, body []byte) bool {
-	return packet.BearsOnCalls(label.Subject) || label.Sender != "" && Of(body) != None || label.Sender == "" && mayRemoveAReport(body)
+	return packet.BearsOnCalls(label.Subject) || label.Sender != "" && Of(body) != None || label.Sender == "" && MayRemoveAReport(body)
 }
 
-// mayRemoveAReport knows a feature with a crew's id and no geometry, by which earlier releases removed a call.
-func mayRemoveAReport(body []byte) bool {
+// MayRemoveAReport knows a feature with a crew's id and no geometry, by which the post can take a call off every screen.
+func MayRemoveAReport(body []byte) bool {
 	const longest = 512
 	return len(body) <= longest && bytes.Contains(body, []byte(`"`+crew.Prefix)) && bytes.Contains(body, []byte("null"))
 }

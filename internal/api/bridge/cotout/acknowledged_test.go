@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/api/picture"
 	"tidecast/internal/base/crew"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/meshtest"
@@ -55,6 +56,15 @@ func TestACrewIsToldThatThePostHasRemovedItsSOS(t *testing.T) {
 			s.expect("ends " + uid)
 		}
 	}
+}
+
+func TestACrewIsToldThatThePostHasRemovedItsCallInWords(t *testing.T) {
+	s := newTablet(t)
+	call := s.next("Boat 2", "", true, "SOS engine out")
+	s.deliver(call)
+	s.screen.take(s.atak)
+	s.deliver(s.next("", picture.EndingOf(picture.NameOf(call)), false, ""))
+	s.expect("tidecast-post to A-2: " + callRemoved)
 }
 
 func TestASecondCopyIsServedThoughTheFirstWasAcknowledged(t *testing.T) {

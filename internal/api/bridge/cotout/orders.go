@@ -213,8 +213,11 @@ func (w *watcher) hasHadTheLike(l chatLine, p *picture.Picture) bool {
 
 const callRemoved = "The command post has taken your SOS off every map. Send it again if you still need help."
 
-// tellOfRemovedCall says so for as long as this crew's last word on a call is an SOS that the post has removed.
-func (r *rendering) tellOfRemovedCall(call *picture.Word) {
+// tellIfRemoved takes a crew's last word on a call, and says so if it is this crew's and the post has removed it.
+func (r *rendering) tellIfRemoved(call *picture.Said) {
+	if call.Fate != picture.Removed || call.Sender != string(r.own) || r.own == "" {
+		return
+	}
 	m := cot.Message{From: cot.Post, ID: call.Name.String() + "-removed", Text: callRemoved, Time: r.now}
 	if id := idOf(m.ID, r.client.device); r.client.greeted && !r.picture.Look(picture.KeyOfMessage(m.ID)).Acknowledged {
 		r.parts = append(r.parts, part{id: id, xml: r.client.address(m, nil, !slices.Contains(r.had, id))})

@@ -98,6 +98,9 @@ func (r *rendering) render() {
 		if !r.served.wasOutdone(sight.Message) {
 			r.renderMessage(unit, sight)
 		}
+		if call := unit.For(picture.Anybody).Message; call != nil && call.Call == "" && call.IsSOS() { // which is in words
+			r.tellIfRemoved(call)
+		}
 		return
 	} else if r.served.wasOutdone(sight.LastCall()) {
 		sight.Alarm, sight.Breach, sight.Cancellation = nil, nil, nil
@@ -110,8 +113,8 @@ func (r *rendering) render() {
 			r.parts = slices.Insert(r.parts, 0, part{id: idOf("taken back", e.Type), xml: xml})
 		}
 	}
-	if call := unit.For(picture.Anybody).LastCall(); call != nil && call.Kind == picture.Alarm && call.Fate == picture.Removed && call.Sender == string(r.own) && r.own != "" {
-		r.tellOfRemovedCall(call.Word)
+	if call := unit.For(picture.Anybody).LastCall(); call != nil && call.Kind == picture.Alarm {
+		r.tellIfRemoved(call)
 	}
 }
 

@@ -122,12 +122,16 @@ func (d *Desk) namesACrew(now time.Duration, subject string, value []byte) bool 
 
 // isEnd picks the routine updates that a screen must have read before it sounds an order, or the post before it lists the calls for help.
 func (d *Desk) isEnd(now time.Duration, r packet.Record) bool {
-	if !r.Labelled || r.Urgent || r.Bulk || r.Echo || r.Unnumbered {
+	if r.Urgent || r.Bulk || r.Echo || r.Unnumbered {
 		return false
+	} else if !r.Labelled {
+		return distress.MayRemoveAReport(r.Body)
 	}
 	label, body, _ := r.CutLabel()
 	switch {
 	case label.Sender != "" && distress.Of(body) != distress.None, packet.IsCommand(label.Subject) && !isChange(label.Subject), d.namesACrew(now, label.Subject, body):
+		return true
+	case label.Sender == "" && distress.MayRemoveAReport(body):
 		return true
 	case r.Superseded || label.Subject == "":
 		return false
