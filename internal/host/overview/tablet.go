@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/watch"
 )
 
@@ -74,6 +75,8 @@ func (d *drawing) tablet(c watch.Contact) Tablet {
 	note(low && !has(watch.DiskFailing), "disk nearly full")
 	note(has(watch.Damaged), "found damage on its disk")
 	note(has(watch.Forgeries), "was sent forged data")
+	note(c.IsSick() && c.Trouble() == admit.Starved, "short of processor time, or held up by its disk")
+	note(c.IsSick() && c.Trouble() == admit.Slack && t.CatchUp == nil, "takes in far less than its links could bring")
 	note(d.names[c.ID] == "", "not on this post's roster")
 	return t
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/watch"
 )
 
@@ -23,22 +24,37 @@ func (d *drawing) why(narrows *Narrows, leftBehind map[string]bool) string {
 	} else if name != "" {
 		return Isolate(name) + " is catching up"
 	}
-	asked := max(s.Ceiling, s.MinRate)
-	obeyed := s.Ceiling > 0 && s.Pace >= 0.9*asked && (s.Ceiling >= s.MinRate || nearly*s.Pace <= asked)
 	switch {
-	case obeyed && (!full || asked < nearly*narrows.Rate): // a tablet that asks for as much as the cut carries costs nothing
-		return fmt.Sprintf("%s %s, and holds the stream to %.0f packets/s", Isolate(d.name(s.Straggler)), d.stragglersPlight(), asked)
+	case s.Limit.Rule == admit.Ceiling && (!full || s.Limit.Rate < nearly*narrows.Rate): // a tablet that asks for as much as the cut carries costs nothing
+		return fmt.Sprintf("%s %s, and holds the stream to %.0f packets/s", Isolate(d.name(s.Straggler)), d.stragglersPlight(), s.Limit.Rate)
 	case full:
 		return narrows.String()
 	case !s.HoldingBack: // the reasons below say nothing of whether the load goes on
 		return ""
 	case s.WorstLag.Seconds() >= 0.5 && !leftBehind[d.name(s.Slowest)]:
 		return fmt.Sprintf("%s is %.1f s behind", Isolate(d.name(s.Slowest)), s.WorstLag.Seconds())
+	case s.Limit.Rule == admit.Bound, s.Limit.Rule == admit.Forming, s.Limit.Rule == admit.Restraint, s.Limit.Rule == admit.Trickle:
+		return Explain(s.Limit.Rule)
 	case narrows == nil && s.MinRate > 0:
 		return "the mesh is full, even without the tablets that --min-rate lets fall behind"
 	}
-	return "the post is still raising its pace"
+	return Explain(cmp.Or(s.Limit.Rule, admit.Search))
 }
+
+var rules = map[admit.Rule]string{
+	admit.Cut:       "the narrowest place carries no more",
+	admit.Search:    "the post is still raising its pace",
+	admit.Window:    "a tablet lacks all that it may",
+	admit.Changing:  "no more is getting through while the site changes",
+	admit.Ceiling:   "a tablet is catching up",
+	admit.Bound:     "no more has yet been seen to arrive",
+	admit.Forming:   "tablets are still joining",
+	admit.Restraint: "the slowest tablet has only just gone, and may be back",
+	admit.Trickle:   "the tablets share a channel that is full",
+}
+
+// Explain puts a rule of the governor in words.
+func Explain[Rule ~string](rule Rule) string { return cmp.Or(rules[admit.Rule(rule)], string(rule)) }
 
 func hasReturned(c watch.Contact) bool { return c.Flags&watch.Returned != 0 }
 

@@ -106,5 +106,5 @@ func (t Trial) judge(ctx context.Context, policy string) (*check.Result, error) 
 }
 
 func (f Fault) maySilenceAPost() bool {
-	return !slices.Contains([]FaultKind{RetryOld, ReuseKey, ReuseKeyNextPost, LatestReader, FrozenReader, Poser, NoGroupFrames}, f.Do)
+	return !slices.Contains([]FaultKind{RetryOld, ReuseKey, ReuseKeyNextPost, LatestReader, FrozenReader, Starved, SlowCard, Poser, NoGroupFrames}, f.Do)
 }

@@ -43,9 +43,9 @@ type Fault struct {
 	Peer  int           `yaml:"peer,omitempty"`
 	// Every is how many calls are made for each that fails.
 	Every int `yaml:"every,omitempty"`
-	// Free is the share of a crowded disk that other files leave.
+	// Free is the share of a crowded disk that other files leave, or of the time that a starved node runs.
 	Free float64 `yaml:"free,omitempty"`
-	// By is how far a wall clock is set forward.
+	// By is how far a wall clock is set forward, the beat of a starved node, or the time of a slow card's sync.
 	By time.Duration `yaml:"by,omitempty"`
 	// Stick names a USB stick, from 1.
 	Stick int `yaml:"stick,omitempty"`
@@ -67,6 +67,8 @@ const (
 	FailingSyncs     FaultKind = "failing_syncs"
 	FailingWrites    FaultKind = "failing_writes"
 	FrozenReader     FaultKind = "frozen_reader"
+	Starved          FaultKind = "starved"
+	SlowCard         FaultKind = "slow_card"
 	OneWay           FaultKind = "one_way" // the peer does not hear the node
 	Noise            FaultKind = "noise"   // one frame in five is damaged, replayed or replaced
 	Poser            FaultKind = "poser"   // a member forges one group frame in twenty
@@ -158,6 +160,13 @@ func (s *staging) stage(f Fault) error {
 		failing(failEvery(vfs.OpWrite, f.Every))
 	case FrozenReader:
 		lasting(func(run *sim.Sim, on bool) { run.FreezeReader(f.Node, on) })
+	case Starved:
+		if f.Until == 0 || f.By < time.Millisecond || !(f.Free > 0 && f.Free < 1) {
+			return fmt.Errorf("the %s node at %v needs until, by, and free between 0 and 1", f.Do, f.At)
+		}
+		s.options.Actions = append(s.options.Actions, sim.Starve(f.Node, f.At, f.Until, f.By, f.Free)...)
+	case SlowCard:
+		s.options.Actions = append(s.options.Actions, sim.SlowCard(f.Node, f.At, cmp.Or(f.Until, scenario.Never), f.By)...)
 	case OneWay:
 		s.tampers = append(s.tampers, sim.OneWay(f.Node, f.Peer, f.At, cmp.Or(f.Until, scenario.Never)))
 	case Noise:

@@ -11,7 +11,7 @@ import (
 const crowdOneIn = 8
 
 func hasCrowd(seed uint64) bool {
-	return seed&(crowded|districts|withTeams|observed) == 0 && seed%crowdOneIn == 2
+	return seed&(crowded|districts|withTeams|observed|sickness) == 0 && seed%crowdOneIn == 2
 }
 
 // wifiByteShare charges by the byte. If an ack took as much air as a packet, copies could not reach the cut that is owed on them.

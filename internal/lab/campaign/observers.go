@@ -33,13 +33,19 @@ func (d *drawing) addHeadquarters() {
 		s.Positions = append(s.Positions, scenario.Point{east[0] + s.Radio.Reach() - 20, east[1]})
 		return
 	}
-	free := slices.DeleteFunc(d.Perm(headquarters), func(node int) bool {
-		return len(slices.DeleteFunc(slices.Clone(s.Links), func(l scenario.Link) bool { return l.A != node && l.B != node })) == s.Radio.MaxLinks
-	})
+	free := d.withFreeSlots(headquarters)
 	if len(free) == 0 { // a mesh that full has no link that it needs
 		free, s.Links = []int{s.Links[0].A}, s.Links[1:]
 	}
 	for _, node := range free[:min(len(free), pick(d, 1, 1, 2))] {
 		s.Links = append(s.Links, scenario.Link{A: node, B: headquarters, PPS: pick(d, 40, 40, 80.0)})
 	}
+}
+
+// withFreeSlots shuffles those of the first so many nodes that have room for another listed link.
+func (d *drawing) withFreeSlots(nodes int) []int {
+	s := d.Scenario
+	return slices.DeleteFunc(d.Perm(nodes), func(node int) bool {
+		return len(slices.DeleteFunc(slices.Clone(s.Links), func(l scenario.Link) bool { return l.A != node && l.B != node })) == s.Radio.MaxLinks
+	})
 }

@@ -42,7 +42,7 @@ const (
 const unstaged = 1 << 62
 
 func isStaged(seed uint64) bool {
-	return seed&(unstaged|withTeams|observed|crowded|districts|revokedPost|boats) == 0 && (isTakeover(seed) || isTheft(seed) || isAimed(seed) || hasSpares(seed))
+	return seed&(unstaged|withTeams|observed|sickness|crowded|districts|revokedPost|boats) == 0 && (isTakeover(seed) || isTheft(seed) || isAimed(seed) || hasSpares(seed))
 }
 
 // Draw makes the trial with that seed.

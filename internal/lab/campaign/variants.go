@@ -7,6 +7,7 @@ const (
 	withBooks   = 1 << 49 // the operator changes the site's book during the faults
 	withTeams   = 1 << 50 // orders are addressed to teams
 	observed    = 1 << 51 // a headquarters on slow links is an observer
+	sickness    = 1 << 52 // some tablets are short of processor time, or have slow cards
 	harsh       = 1 << 55 // the radios fade or stall
 	boats       = 1 << 56 // one crew's tablet keeps losing its disk, its links and its time
 	revokedPost = 1 << 57 // the first post is lost and revoked
@@ -35,6 +36,7 @@ var variants = []variant{
 	{bit: districts, stage: (*drawing).drawDistrict, below: boats, oneIn: 17, remainder: 9},
 	{bit: boats, stage: (*drawing).drawBoat, below: boats, oneIn: 10, remainder: 4},
 	{bit: observed, stage: (*drawing).drawObservers, below: withBooks, oneIn: 13, remainder: 6},
+	{bit: sickness, stage: (*drawing).drawSickness},
 	{bit: harsh, amend: func(t *Trial) { drawHarshRadio(t.Scenario) }, below: harsh, oneIn: 7, remainder: 1},
 }
 

@@ -26,6 +26,8 @@ const (
 	nodeStopped mishapKind = iota
 	nodeStarted
 	nodeWiped
+	nodeSick
+	nodeWell
 	diskRotted
 	diskShortened
 	diskUnwritable
@@ -34,10 +36,10 @@ const (
 	boxHeard
 )
 
-// diskMishaps are the faults in the records that befall one node's disk.
-var diskMishaps = map[record.FaultKind]mishapKind{
+// nodeMishaps are the faults in the records that befall one node or its disk.
+var nodeMishaps = map[record.FaultKind]mishapKind{
 	record.Wiped: nodeWiped, record.Rotted: diskRotted, record.Shortened: diskShortened,
-	record.Unwritable: diskUnwritable, record.Writable: diskWritable,
+	record.Unwritable: diskUnwritable, record.Writable: diskWritable, record.Sick: nodeSick, record.Well: nodeWell,
 }
 
 type mishap struct {
@@ -136,8 +138,8 @@ func (j *judge) readFaults() {
 	var failures, silences breaches
 	for _, fault := range j.run.Faults {
 		switch fault.Kind {
-		case record.Wiped, record.Rotted, record.Shortened, record.Unwritable, record.Writable:
-			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: diskMishaps[fault.Kind], node: fault.Node})
+		case record.Wiped, record.Rotted, record.Shortened, record.Unwritable, record.Writable, record.Sick, record.Well:
+			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: nodeMishaps[fault.Kind], node: fault.Node})
 		case record.Usurped, record.Revoked, record.Forced, record.Dead, record.Revived, record.ToldOfGap, record.ToldToSkip, record.Frozen, record.Thawed: // see findCauses, diedWithItsDisk, checkGapNotices and freezesOf
 		case record.Jammed, record.Unjammed: // see districts
 		case record.Unreadable, record.Readable: // see mayLackHistory and startedBlind

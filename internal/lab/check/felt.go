@@ -80,7 +80,7 @@ func (j *judge) pacedUntil() time.Duration {
 	return j.scenario.Duration
 }
 
-// lastReturns is when each node that was ever off, paused or cut off last came back. A spare never does.
+// lastReturns is when each node that was ever off, paused or cut off last came back. A spare never does, nor one that was sick.
 func (j *judge) lastReturns() []time.Duration {
 	back := slices.Repeat([]time.Duration{neverAway}, j.scenario.Nodes)
 	set := func(at time.Duration, nodes ...int) {
@@ -104,6 +104,11 @@ func (j *judge) lastReturns() []time.Duration {
 			if event.Spare != nil {
 				set(never, *event.Spare)
 			}
+		}
+	}
+	for _, fault := range j.run.Faults {
+		if fault.Kind == record.Sick {
+			set(never, fault.Node)
 		}
 	}
 	return back

@@ -86,6 +86,8 @@ type player struct {
 	post    int
 	held    map[[2]int]bool
 	stopped []bool // with their box
+	// Nobody is owed what passes through a sick node, so the site is judged as if that were out of reach until it is well.
+	sick map[int]bool
 	// shortened has the nodes whose logs have lost their ends, and when each then first started as the post, or never.
 	shortened map[int]time.Duration
 	unheard   map[[2]int]bool
@@ -108,7 +110,7 @@ func onAllCores() *errgroup.Group {
 func (j *judge) playMesh() error {
 	p := &player{
 		judge: j, world: world.New(j.scenario), events: j.scenario.Events, mishaps: j.boxes.mishaps, holds: j.run.Holds,
-		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, shortened: map[int]time.Duration{}, logLost: -1,
+		held: map[[2]int]bool{}, sick: map[int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, shortened: map[int]time.Duration{}, logLost: -1,
 		cells: j.scenario.AllCells(), measuring: onAllCores(),
 	}
 	p.takeovers = slices.DeleteFunc(slices.Clone(j.tenures[1:]), func(t tenure) bool { return t.promoted })
@@ -254,6 +256,8 @@ func (p *player) noteMishap(m mishap) {
 		if d.wiped = m.at; m.node == p.post {
 			p.logLost = m.at
 		}
+	case nodeSick, nodeWell:
+		p.sick[m.node] = m.kind == nodeSick
 	case diskRotted:
 		if d.troubled = m.at; m.node == p.post {
 			p.mesh.harmPost(m.at)
@@ -284,7 +288,7 @@ func (p *player) moment() *moment {
 	}
 	usable := func(a, b int) bool {
 		boxA, boxB := p.boxes.of[a], p.boxes.of[b]
-		return m.running[a] && m.running[b] && (len(p.unheard) == 0 || !p.unheard[[2]int{boxA, boxB}] && !p.unheard[[2]int{boxB, boxA}])
+		return m.running[a] && m.running[b] && !p.sick[a] && !p.sick[b] && (len(p.unheard) == 0 || !p.unheard[[2]int{boxA, boxB}] && !p.unheard[[2]int{boxB, boxA}])
 	}
 	if !p.sameReach {
 		p.mesh.inReach, p.sameReach = p.pairsInReach(usable), true

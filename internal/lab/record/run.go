@@ -242,6 +242,9 @@ const (
 	// Frozen readers take nothing from their node, until Thawed.
 	Frozen FaultKind = "reader frozen"
 	Thawed FaultKind = "reader thawed"
+	// Sick nodes are short of processor time or have a slow card, until Well.
+	Sick FaultKind = "sick"
+	Well FaultKind = "well"
 	// Jammed says that the node's frames are lost or spoilt in a way that the scenario does not tell, until as many Unjammed.
 	Jammed   FaultKind = "jammed"
 	Unjammed FaultKind = "unjammed"

@@ -19,6 +19,7 @@ type disk struct {
 	files          *vfs.Sim
 	fault          vfs.Fault // a test's, or nil
 	full, readOnly bool
+	slowSync       time.Duration // in place of the scenario's, if that is less
 	// readFault fails reads, and openFault the opening of files. Either may be nil.
 	readFault, openFault func() error
 
@@ -114,7 +115,9 @@ func (d *disk) Run(work func() error, done func(now time.Duration, err error)) {
 // Now implements store.Clock.
 func (d *disk) Now() time.Duration { return d.host.clock() }
 
-func (d *disk) syncTime() time.Duration { return max(d.host.sim.scenario.Disk.SyncTime, tick) }
+func (d *disk) syncTime() time.Duration {
+	return max(d.host.sim.scenario.Disk.SyncTime, d.slowSync, tick)
+}
 
 func (d *disk) advance() {
 	h := d.host

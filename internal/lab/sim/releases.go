@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger/authority"
+	"tidecast/internal/protocol/watch"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -101,7 +102,8 @@ func (h *host) checkRelease() error {
 		if c.Build != laterBuild {
 			continue
 		}
-		if c.Added != laterFields.WithLevels(laterLevels) {
+		want := watch.Report{Added: laterFields.WithLevels(laterLevels)}
+		if want.SetTrouble(c.Trouble()); c.Added != want.Added {
 			return fmt.Errorf("member %d's report came with the added fields %x", c.ID, c.Added)
 		}
 		r.Reports++

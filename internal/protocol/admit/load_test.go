@@ -29,7 +29,7 @@ func TestThePostIsNotSlowedWhereTheLoadFits(t *testing.T) {
 			lag, head = lag+(pace-400)*dt, head+pace*dt
 			pulse := &wire.Pulse{
 				Stamp: stamps(100 + at), Changed: stamps(100), Head: uint64(head), ChangedHead: 50_000,
-				Pace: headroom * pace, HoldingBack: c.waiting || pace < c.load,
+				Pace: headroom * pace, Intake: 400, HoldingBack: c.waiting || pace < c.load,
 			}
 			if pace, _ = tablet.update(dt, uint64(max(lag, 0)), c.self, pulse, nil); !Lower(pace, c.load) {
 				pace = c.load
@@ -56,13 +56,6 @@ func TestALoadThatBeginsAfterTheReturnIsSeenUnderACeiling(t *testing.T) {
 	}
 	if l.fitsIn(400, Own{}) > 0 {
 		t.Errorf("it took a load of 400 for one of %.0f", l.rate)
-	}
-}
-
-func TestATabletThatIsSlowForGoodIsWaitedForInTheEnd(t *testing.T) {
-	l, self := load{rate: 600, watched: restlessWait + 1}, Own{Inflow: 1600, BestInflow: 1600, CurrentInflow: 1600}
-	if got := l.fitsIn(400, self); got != 400 {
-		t.Errorf("with an intake of 400 it would let the post make %.0f", got)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"tidecast/internal/base/level"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -15,7 +16,8 @@ const heldLately = 5 * time.Second
 // Status is what a node knows of the stream and its links.
 type Status struct {
 	Prefix, Head uint64  // packets held in order, and made by the post as last heard
-	Pace         float64 // packets a second that the post is making
+	Pace         float64 // packets a second that links plan for
+	Admitted     float64 // and that the post is making
 	HoldingBack  bool    // the post is offered more than it takes
 	HeldLately   bool    // this node is the post, and has held back in the last few seconds
 	MinRate      float64 // tablets slower than this may fall behind
@@ -27,6 +29,11 @@ type Status struct {
 	Ceiling    float64
 	Straggler  site.ID
 	CatchingUp bool // this node is far behind
+	// Limit is what holds the post back, if this node is that and has done so lately. It is set for the tablet LimitedBy, unless that is site.Nobody.
+	Limit     admit.Limit
+	LimitedBy site.ID
+	// Alone lists the tablets that are behind for a trouble of their own, if this node is the post.
+	Alone []site.ID
 	// Outdone says that a neighbour holds more of the stream in order.
 	Outdone bool
 	Links   []LinkStatus
@@ -53,7 +60,10 @@ func (n *Node) Status(now time.Duration) Status {
 		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: n.holdsBack(),
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
 		WorstLag: n.worstLag(now), PostWait: pulse.PostWait, MinRate: pulse.MinRate, HeldLately: now < n.heldUntil,
-		Observers: n.observers.Observers,
+		Observers: n.observers.Observers, Admitted: n.gauge.Admitted(), LimitedBy: site.Nobody,
+	}
+	if n.leads() {
+		n.describeLimit(now, &status)
 	}
 	if n.leads() || n.ledger.Keys().MinRate().Set {
 		status.MinRate = n.minRate()
@@ -68,6 +78,18 @@ func (n *Node) Status(now time.Duration) Status {
 		}
 	}
 	return status
+}
+
+func (n *Node) describeLimit(now time.Duration, status *Status) {
+	if status.HoldingBack || status.HeldLately {
+		status.Limit = admit.Limit{Rate: n.pacer.Limit(), Rule: n.pacer.Rule()}
+		status.LimitedBy = status.Limit.Tablet(&n.gauge.Pulse)
+	}
+	for _, c := range n.Watch().Troubled(now, n.observers.IDs) {
+		if c.IsSick() {
+			status.Alone = append(status.Alone, c.ID)
+		}
+	}
 }
 
 // worstLag is no more than this node can vouch for. The pulse has only packets, and those over the pace are far too much once the post has slowed.

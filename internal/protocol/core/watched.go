@@ -127,6 +127,7 @@ func (w watched) Condition() (watch.Report, bool) {
 	pulse, log := &w.gauge.Pulse, w.ledger.Status(w.now)
 	report := watch.Report{ID: w.id, Build: w.Build(), Behind: pulse.Head - min(pulse.Prefix, pulse.Head) + log.Lacking, Intake: pulse.Intake}
 	report.Shed, report.Added = w.ledger.Shed(), w.sealing.Card.Added
+	report.SetTrouble(w.gauge.Trouble())
 	set := func(flag watch.Flags, when bool) {
 		if when {
 			report.Flags |= flag

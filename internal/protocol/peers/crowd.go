@@ -126,6 +126,15 @@ func (c *crowd) find(addr radio.Addr) *peer {
 	return &c.peers[i]
 }
 
+// recall adds a peer that no scan has shown, unless it is known.
+func (c *crowd) recall(p peer) *peer {
+	i, known := slices.BinarySearchFunc(c.peers, p.addr, func(p peer, addr radio.Addr) int { return cmp.Compare(p.addr, addr) })
+	if !known {
+		c.peers = slices.Insert(c.peers, i, p)
+	}
+	return &c.peers[i]
+}
+
 // findFrom is find for addresses that mostly come in order. It moves next past them.
 func (c *crowd) findFrom(next *int, addr radio.Addr) *peer {
 	for ; *next < len(c.peers) && c.peers[*next].addr <= addr; *next++ {

@@ -1,0 +1,87 @@
+package admit
+
+import "time"
+
+// A tablet may slow the post only on evidence that its links are full: it is there to take what they bring, and those from neighbours
+// that hold what it lacks bring about all that they can. Any other falls behind alone. journal/evidence-to-slow-the-post.md has the figures.
+const (
+	// Radios' queues cover a node that is late by up to lateGrace. One spell counts for longestSpell at most, since a lone freeze is an absence.
+	lateGrace, longestSpell = 40 * time.Millisecond, 500 * time.Millisecond
+	// A node is starved from when it has been late for starvedShare of the last few seconds, until that has halved.
+	starvedShare = 0.25
+	// Links are full if they bring fullShare of their rates, which allows for error in those and for wasted frames.
+	fullShare = 0.5
+	// Evidence lapses after provenFor seconds without it. New links are given linking seconds to show it.
+	provenFor = 3.0
+)
+
+// Trouble says why a tablet that is behind may not slow the post. Its numbers are on the wire.
+type Trouble uint8
+
+const (
+	// NoTrouble is that of a tablet which is current, or whose links are full.
+	NoTrouble Trouble = iota
+	// Starved nodes are not run in time, for want of a processor or because the disk holds them up.
+	Starved
+	// Slack links have room for more than the tablet takes.
+	Slack
+	// Following tablets have all that their neighbours do, and those are behind.
+	Following
+)
+
+// evidence is what a tablet has seen of what holds it back.
+type evidence struct {
+	wokeAt  time.Duration
+	missed  time.Duration // since the last update
+	late    float64       // the share of the time
+	starved bool
+
+	doubted float64 // seconds for which its links have not been full, less those for which they have
+	lapsed  Trouble
+}
+
+// Woke says that the node has only now seen to something that was due at that time.
+func (g *Gauge) Woke(now, due time.Duration) {
+	e := &g.catchUp.evidence
+	if now-lateGrace > due {
+		e.missed += min(now-max(due+lateGrace, e.wokeAt), longestSpell)
+	}
+	e.wokeAt = now
+}
+
+// followLateness reports that the node has just ceased to be starved.
+func (e *evidence) followLateness(dt float64) (recovered bool) {
+	dt = min(dt, longestSpell.Seconds())
+	Smooth(&e.late, e.missed.Seconds()/dt, dt, slow)
+	was := e.starved
+	e.missed, e.starved = 0, e.late > starvedShare || was && e.late > starvedShare/2
+	return was && !e.starved
+}
+
+// followLinks takes in what the tablet gains, and what the links from neighbours that hold more could bring.
+func (e *evidence) followLinks(dt, intake, supply float64, following bool) {
+	doubt := NoTrouble
+	if intake < fullShare*min(supply, fastestRadios) {
+		doubt = Slack
+	} else if supply == 0 && following {
+		doubt = Following
+	}
+	if doubt == NoTrouble {
+		if e.doubted = max(e.doubted-dt, min(e.doubted+dt, 0)); e.doubted <= 0 {
+			e.lapsed = NoTrouble
+		}
+	} else if e.doubted = min(e.doubted+dt, provenFor); e.doubted == provenFor {
+		e.lapsed = doubt
+	}
+}
+
+// relink forgets the links of a tablet that has been away.
+func (e *evidence) relink() { e.doubted, e.lapsed = provenFor-linking, NoTrouble }
+
+// trouble is none for a tablet that outruns any radios. On cables it is always processors that set the pace.
+func (e *evidence) trouble(intake float64) Trouble {
+	if e.starved && intake < fastestRadios {
+		return Starved
+	}
+	return e.lapsed
+}

@@ -1,0 +1,36 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/admit"
+)
+
+const troubleTag = 2
+
+// SetTrouble adds nothing if there is none.
+func (r *Report) SetTrouble(trouble admit.Trouble) {
+	r.Added = r.Added.WithNumber(troubleTag, uint64(trouble))
+}
+
+// Trouble says why the tablet, though behind, asks nothing of the post.
+func (r *Report) Trouble() admit.Trouble { return admit.Trouble(r.Added.Field(troubleTag).Number) }
+
+// IsSick reports a lag that is the tablet's own doing, and neither its links' nor a neighbour's.
+func (r *Report) IsSick() bool {
+	return r.Flags&Lagging != 0 && (r.Trouble() == admit.Starved || r.Trouble() == admit.Slack)
+}
+
+// Troubled lists the tablets that last reported some, furthest behind first. It passes over those in except.
+func (w *Watch) Troubled(now time.Duration, except []site.ID) (troubled []*Contact) {
+	for id, c := range w.heard {
+		if c.Trouble() != admit.NoTrouble && id != w.id && w.contact(id) != nil && !c.Silent(now) && !slices.Contains(except, id) {
+			troubled = append(troubled, c)
+		}
+	}
+	slices.SortFunc(troubled, func(a, b *Contact) int { return cmp.Or(cmp.Compare(b.Behind, a.Behind), cmp.Compare(a.ID, b.ID)) })
+	return troubled
+}
