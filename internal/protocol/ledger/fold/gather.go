@@ -41,6 +41,8 @@ func (k *Keeper) wantsPages(marked uint64) bool {
 		return true
 	case len(s.open) > 0 || s.next > max(s.floor, k.At):
 		return false
+	case k.isBusy && marked < k.heldUntil:
+		return false // its time is going to making it exact, and it may never be faster than the post
 	case k.used > 0 && k.keepsToItsPages(marked) && !k.history.Has(marked-min(marked, packet.PageSlot)):
 		return false // its links are going to making it exact, which each newer page would put off
 	case k.At+packet.BlockSize < s.top && marked > s.top && (s.cut || packet.BlockStart(marked-1) >= s.top):

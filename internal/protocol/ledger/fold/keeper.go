@@ -79,6 +79,7 @@ type attempt struct {
 	begunAt uint64 // the mark then
 	holes   holes
 	whole   bool
+	isBusy  bool // its last turn left work that is ready
 	// pagedUpdates is how many updates pages have moved At past, if they have said.
 	pagedUpdates uint64
 	// heldUntil is the mark until which a reader that takes only an exact table is still thought to wait, and the pages are new enough for it.
@@ -118,7 +119,8 @@ func (k *Keeper) Advance(isOver func() bool) (paused bool) {
 		k.settleDoubts()
 	}
 	k.whole = k.whole || k.cover.oldestPage() > 0
-	return k.work <= 0
+	k.isBusy = k.work <= 0
+	return k.isBusy
 }
 
 // Exact reports that the table is the fold of the first At packets.
