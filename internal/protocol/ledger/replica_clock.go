@@ -55,6 +55,20 @@ func (h host) HeardTime(now time.Duration, term TermID, told time.Time, doubt ti
 	}
 }
 
+func (h host) PostNow(now time.Duration) time.Time { return h.l.PostNow(now) }
+
+func (h host) LacksPostsTime() bool {
+	l := h.l
+	return l.wallClock != nil && l.term != nil && l.term.Home() != l.me.ID && l.postClock.told.IsZero()
+}
+
+// HeardLeastTime only ever puts a slow clock forward.
+func (h host) HeardLeastTime(now time.Duration, least time.Time) {
+	if behind := least.Sub(h.TimeOfDay()); takeover.ClockSlack < behind && behind < longestAbsence && !h.l.keys.Void(h.l.term.ID()) {
+		h.HeardTime(now, h.l.term.ID(), least, 0)
+	}
+}
+
 // lastKnownTime is the post's time in the last packet, or in a saved briefing that came after it.
 func (l *Ledger) lastKnownTime() time.Time {
 	if heard := l.state.HeardTime; heard.Told != 0 && heard.After == l.PostTime().UnixMilli() {

@@ -39,27 +39,30 @@ func newMember(t *testing.T, nodes []*ledgertest.Node, id int) *member {
 
 type host struct{ m *member }
 
-func (h host) Term() *lineage.Term                 { return h.m.Term() }
-func (h host) LogTerm() packet.Term                { return packet.Term{} }
-func (h host) TimeOfDay() time.Time                { return time.Time{} }
-func (h host) Marked() uint64                      { return h.m.marked }
-func (h host) Verifiable() store.Spans             { return store.Spans{{To: h.m.Log.End()}} }
-func (h host) LooksCopied() bool                   { return false }
-func (h host) BranchWaits() bool                   { return false }
-func (h host) HeardCandidate(time.Duration, bool)  {}
-func (h host) LooksBackdated() bool                { return false }
-func (h host) CanWrite() bool                      { return true }
-func (h host) Shelved() bool                       { return false }
-func (h host) Index(time.Duration, uint64) bool    { return true }
-func (h host) SoundEnd() uint64                    { return h.m.Keys.SoundEnd(h.Term()) }
-func (h host) Promised() packet.Term               { return h.m.promised }
-func (h host) LeasedUntil() time.Duration          { return 0 }
-func (h host) FactsSaved() bool                    { return true }
-func (h host) Align(time.Duration)                 {}
-func (h host) Neighbours() []site.ID               { return nil }
-func (h host) Flood(_ control.Port, raw []byte)    { h.Tell(control.MaxPorts, 0, raw, control.Now) }
-func (h host) Lead(_ time.Duration, opened Opened) { h.m.opened = &opened }
-func (h host) Resign(time.Duration)                { h.m.opened = nil }
+func (h host) Term() *lineage.Term                   { return h.m.Term() }
+func (h host) LogTerm() packet.Term                  { return packet.Term{} }
+func (h host) TimeOfDay() time.Time                  { return time.Time{} }
+func (host) PostNow(time.Duration) time.Time         { return time.Time{} }
+func (host) LacksPostsTime() bool                    { return false }
+func (host) HeardLeastTime(time.Duration, time.Time) {}
+func (h host) Marked() uint64                        { return h.m.marked }
+func (h host) Verifiable() store.Spans               { return store.Spans{{To: h.m.Log.End()}} }
+func (h host) LooksCopied() bool                     { return false }
+func (h host) BranchWaits() bool                     { return false }
+func (h host) HeardCandidate(time.Duration, bool)    {}
+func (h host) LooksBackdated() bool                  { return false }
+func (h host) CanWrite() bool                        { return true }
+func (h host) Shelved() bool                         { return false }
+func (h host) Index(time.Duration, uint64) bool      { return true }
+func (h host) SoundEnd() uint64                      { return h.m.Keys.SoundEnd(h.Term()) }
+func (h host) Promised() packet.Term                 { return h.m.promised }
+func (h host) LeasedUntil() time.Duration            { return 0 }
+func (h host) FactsSaved() bool                      { return true }
+func (h host) Align(time.Duration)                   {}
+func (h host) Neighbours() []site.ID                 { return nil }
+func (h host) Flood(_ control.Port, raw []byte)      { h.Tell(control.MaxPorts, 0, raw, control.Now) }
+func (h host) Lead(_ time.Duration, opened Opened)   { h.m.opened = &opened }
+func (h host) Resign(time.Duration)                  { h.m.opened = nil }
 
 func (h host) Tell(port control.Port, _ uint64, raw []byte, _ control.Urgency) {
 	h.m.told[port] = append(h.m.told[port], raw)
