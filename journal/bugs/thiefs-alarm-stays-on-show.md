@@ -11,7 +11,7 @@ A thief's false alarm or marker stays on show, as NOT CONFIRMED, if it [names a 
 A node now checks that for its readers (`signed`), and the screens spare just those calls. One from a release that did not sign is marked WITHDRAWN, with the advice to ask the crew.
 
 **Fixed: a forgotten term on the map.** Only `cot-out` saved whose a term was. So on a map whose node had forgotten the term, a thief's order stayed however long the map had had it. The picture now keeps that key, and both screens ask through one function.
-The map asks within 2 s of a term's first update.
+The map asks before it takes a term's first update from the stream (`TestAThiefsOrderIsWithdrawnThoughTheNodeForgetsHisTermAtOnce`), and within 2 s for one that only the state has given.
 
 **What is left.** In each of the four cases a screen has the same updates and verdicts for a true event of the post's. A cure needs a proof of origin for each recovered update, such as its first signed packets. That has not been built.
 
@@ -22,6 +22,6 @@ By reading, the last three cases all need a node that has forgotten the term, wi
 | A missing branch is named | That branch is back | Yes, so no proof is offered. Each node would need the branch's own packets before it delivered their copies. A holder's word would not do, since the holder may leave before it gives it. |
 | The revocation was unsure | A working post lists the key's terms | Not before that: the term may be an honest restart that the revoking node had missed. No second reader has checked this. |
 | A part was republished | The term's opening comes | It comes with the ruling, from any node that has that. |
-| The node forgot the term first | A tablet of that side returns | Yes, if a screen asked whose a term was before it showed the first update. That would put a request in the way of every new term's first alarm, for a folder that is replaced within 2 s of it. |
+| The node forgot the term first | A tablet of that side returns | Yes, by asking whose a term is before its first update is shown, which the map now does for the stream. `cot-out` still asks up to a quarter of a second later. |
 
 A time limit on NOT CONFIRMED is no cure, since it would cancel a true alarm whose holders are away for longer. Nor can a screen check an origin by itself: the first post signed whole packets, and readers are given only updates.

@@ -17,6 +17,8 @@ type Client struct {
 	Last   func() tidecast.Status
 	// Tell hears of a hole, and of any trouble but a branch or another site. Its error ends the Follower.
 	Tell func(error) error
+	// Meet, if set, is called before a reader is given its first update of each term.
+	Meet func(context.Context, tidecast.Cursor)
 }
 
 // Branch is a branch notice, with the cursor that it answers. It speaks only for that cursor's term, since a branch may hold
@@ -60,6 +62,9 @@ func (c Client) Read(ctx context.Context, from string, filter Filter, take func(
 	subscribe := [...]func(context.Context, tidecast.Cursor, func([]tidecast.Update) error) error{All: node.Subscribe, Urgent: node.SubscribeUrgent, WithEnds: node.SubscribeWithEnds}[filter]
 	err = subscribe(reading, after, func(updates []tidecast.Update) (err error) {
 		for _, u := range updates {
+			if c.Meet != nil && u.Cursor.Term != after.Term {
+				c.Meet(reading, u.Cursor)
+			}
 			after, u.Body = u.Cursor, bytes.Clone(u.Body)
 			if err = pass(Update, u); err != nil {
 				break

@@ -20,6 +20,8 @@ const (
 	retryGap = 250 * time.Millisecond
 	// askGap is how often the node is asked about a cursor. A reader that asked without a break would be given the links.
 	askGap = 2 * time.Second
+	// holderPatience is how long an update waits for the node to say whose term it is of.
+	holderPatience = time.Second
 )
 
 // follower reads a node's stream into an atlas.
@@ -52,7 +54,7 @@ func (f follower) follow(ctx context.Context) error {
 }
 
 func (f follower) source() backfill.Client {
-	return backfill.Client{Client: f.node.Client, Last: f.health.node, Tell: func(err error) error {
+	return backfill.Client{Client: f.node.Client, Last: f.health.node, Meet: f.learnHolder, Tell: func(err error) error {
 		if errors.Is(err, client.ErrUnreachable) || errors.As(err, new(*tidecast.HoleError)) { // which the page tells of
 			return nil
 		}
@@ -80,14 +82,21 @@ func (f follower) add(u tidecast.Update, put func(picture.Reading)) {
 	f.atlas.noteRead(r)
 }
 
+// learnHolder comes before a term's first alert, since the node may forget whose term that was before its post is revoked.
+func (f follower) learnHolder(ctx context.Context, of tidecast.Cursor) {
+	if f.atlas.picture.Holder(of, nil) == nil {
+		asking, cancel := context.WithTimeout(ctx, holderPatience)
+		defer cancel()
+		holder, _ := f.node.Holder(asking, of, nil) // it is asked again
+		f.atlas.picture.Holder(of, holder.Key)
+	}
+}
+
 // keepAsking asks the node about the cursors from which nothing reads on. Its only error is a *backfill.Branch.
 func (f follower) keepAsking(ctx context.Context) error {
 	for ; ctx.Err() == nil; sleep.For(ctx, askGap) {
 		for _, tip := range f.atlas.picture.TipsRead() {
-			if f.atlas.picture.Holder(tip, nil) == nil {
-				holder, _ := f.node.Holder(ctx, tip, nil) // it is asked again
-				f.atlas.picture.Holder(tip, holder.Key)
-			}
+			f.learnHolder(ctx, tip)
 			// The node checks the live reader's own cursor anyway, and an urgent reader's beyond it.
 			if cursor, seq := f.atlas.position(); tip.String() == cursor || tip.Seq > seq {
 				continue

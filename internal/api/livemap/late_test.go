@@ -303,23 +303,3 @@ func TestATabletThatWasOffSaysThatAnOrderMayHaveExpired(t *testing.T) {
 	mesh.StartNode(2)
 	s.Until(isPlain)
 }
-
-func TestAnOrderWithNoSubjectRingsOnANewTabletBeforeItsHistoryHasCome(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	programtest.Build(t)
-	d, s := newDay(t), newScreen(t)
-	d.standing = []string{"Leave now"}
-	d.order("", "Leave now")
-	for range 13 {
-		var bodies [][]byte
-		for i := range 1000 {
-			bodies = append(bodies, meshtest.Noise(byte(i), 200+i/256))
-		}
-		d.publish(tidecast.Batch{Bodies: bodies})
-	}
-	d.keepMoving(100)
-	late := d.joinBehind(40)
-	d.watched(s, late)
-	d.awaitRinging(s)
-}

@@ -85,3 +85,16 @@ func TestAThiefsOrderIsWithdrawnThoughTheNodeHasForgottenHisTerm(t *testing.T) {
 		run("Stay:", "Cross:withdrawn")
 	})
 }
+
+func TestAThiefsOrderIsWithdrawnThoughTheNodeForgetsHisTermAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, a := &forkedNode{}, newAtlas()
+		time.AfterFunc(askGap/4, func() { node.change(func() { node.accept(2, "Cross") }) })
+		followFor(t, node, a, askGap*3/4)
+		expectPanel(t, a, "Cross:")
+		node.fork(0, map[uint64]leftTerm{2: {isForgotten: true, isRevoked: true}})
+		node.accept(9, "Stay")
+		followFor(t, node, a, 10*time.Second)
+		expectPanel(t, a, "Stay:", "Cross:withdrawn")
+	})
+}
