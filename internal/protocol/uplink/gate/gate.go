@@ -52,6 +52,7 @@ type Stream interface {
 	SharedPackets(mark packet.Origin) uint64
 	HasRead(from uint64) bool
 	Mending() bool
+	ReadsFail() bool
 	Offer(now time.Duration, offer ledger.Offer)
 	TermStart() uint64
 	Ends(n uint64) iter.Seq2[ledger.Cursor, packet.Piece]

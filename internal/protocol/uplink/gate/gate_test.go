@@ -31,6 +31,7 @@ type rig struct {
 	// The post has not read the packets before holeEnd.
 	holeEnd           uint64
 	isMending, isFull bool
+	readsFail         bool
 	revoked           string
 }
 
@@ -51,6 +52,7 @@ func (r *rig) StampOf(string) packet.Stamp             { return packet.Stamp{} }
 func (r *rig) SharedPackets(mark packet.Origin) uint64 { return mark.Seq }
 func (r *rig) HasRead(from uint64) bool                { return from >= r.holeEnd }
 func (r *rig) Mending() bool                           { return r.isMending }
+func (r *rig) ReadsFail() bool                         { return r.readsFail }
 func (r *rig) Waiting() (int, time.Duration)           { return 0, control.Never }
 
 func (r *rig) TermStart() uint64                     { return r.termStart }
@@ -364,6 +366,18 @@ func TestAReportIsNewOnlyIfNoHoleCanHideIt(t *testing.T) {
 			}
 			r.want(c.want)
 		})
+	}
+}
+
+func TestAReportWaitsForThePostsOwnDiskThoughNobodyElseCanMendIt(t *testing.T) {
+	for wait, changes := range map[time.Duration][]func(*try.Head){patience: nil, keyPatience: {urgent}} {
+		r := newRig(t)
+		r.holeEnd, r.readsFail = 50, true
+		r.bring(r.boat, r.note(1, changes...), 0)
+		r.wait(wait - time.Second)
+		r.want("")
+		r.wait(time.Second)
+		r.want("1 may repeat")
 	}
 }
 

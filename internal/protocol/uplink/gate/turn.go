@@ -185,7 +185,14 @@ func (g *Gate) judgeRepeat(now time.Duration, a *arrival, hidden bool) (mayRepea
 			wait = keyPatience
 		}
 	}
-	return true, stream.Mending() && now < a.since+wait
+	if !stream.Mending() {
+		if !stream.ReadsFail() { // or the post's own disk may yet give it, though no other node can
+			return true, false
+		} else if a.Urgent {
+			wait = keyPatience
+		}
+	}
+	return true, now < a.since+wait
 }
 
 // isWithinRation has a long report wait until the ration covers all of it, which leaves enough for a short one at any time.
