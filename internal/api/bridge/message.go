@@ -64,7 +64,7 @@ type progress struct {
 	Disowned bool `json:"disowned,omitzero"`
 	// MayRepeat has a reading's update say that it may have been published before.
 	MayRepeat bool `json:"may_repeat,omitzero"`
-	// IsOutdated says that another bridge has published a newer reading. This one then says when it arrived, and has no subject.
+	// IsOutdated says that a newer reading may have been published, by another bridge or after its first copy. This one then says when it arrived, and has no subject.
 	IsOutdated bool `json:"outdated,omitzero"`
 	// Follows is the update of an equal event that was heard before this one. No copy of this one lies at or before it.
 	Follows tidecast.Cursor `json:"follows,omitzero"`
@@ -78,6 +78,8 @@ type Delivery struct {
 	PacketID uint16 `json:"packet_id"`
 	Hash     uint64 `json:"hash"`
 	QoS      byte   `json:"qos"`
+	// Retained says that its sender has asked the broker to keep it.
+	Retained bool `json:"retained,omitzero"`
 	// Early says that it may be acknowledged before the mesh has accepted it.
 	Early bool `json:"early,omitzero"`
 
@@ -89,7 +91,10 @@ type Delivery struct {
 	// InDoubt says that a connection has been tried on which not all of them have yet come again, and IsWhole that no other has been published.
 	InDoubt bool `json:"in_doubt,omitzero"`
 	IsWhole bool `json:"whole,omitzero"`
-	// LostUpTo is the latest packet id of a broker that has gone back to an earlier save, until it has passed that again.
+	// Span is more than all the ids that the session has used, or 0 if that is not known. A broker can go back no further.
+	Span uint64 `json:"span,omitzero"`
+	// Doubted is how many of the next ids may bring repeats, since the broker may have gone back. LostUpTo is an earlier release's last such id.
+	Doubted  uint64 `json:"doubted,omitzero"`
 	LostUpTo uint16 `json:"lost_up_to,omitzero"`
 }
 

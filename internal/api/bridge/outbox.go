@@ -38,6 +38,8 @@ type Outbox struct {
 	// OnAdd and onAccept hear of each message that it takes and that the mesh accepts. Both are called under its lock.
 	OnAdd    func(*Message)
 	OnAccept func(*Message, tidecast.Cursor)
+	// OnFound, if set, hears of each message in a spool that it takes up, even one that is settled.
+	OnFound func(*Message)
 	// MakeRoom follows a write that has failed, and says whether that is worth trying again.
 	MakeRoom func() bool
 	// AfterWrite comes before any offer is let go, and before the next write. It asks for marks if a later run could give repeats of unsaved offers none.

@@ -93,6 +93,7 @@ func (o *Outbox) readSpool(s *spool) ([]*Message, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.onFound = o.OnFound
 	found, unreadable := s.parse(data)
 	o.mu.Lock()
 	site := o.facts.Site
@@ -121,7 +122,7 @@ func (o *Outbox) RunBeside(ctx context.Context, prepare func(context.Context, Su
 	defer stopTaking()
 	sending, sendingEnded := context.WithCancel(context.WithoutCancel(ctx))
 	var refusal error
-	if o.WritesAhead {
+	if o.stopBy = (time.Time{}); o.WritesAhead {
 		o.markRun()
 	}
 	stopWritingAhead := InBackground(context.WithoutCancel(ctx), o.keepWritingAhead)

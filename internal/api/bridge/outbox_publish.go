@@ -46,13 +46,16 @@ func (o *Outbox) Publish(ctx context.Context, allowed func(Survey) bool) error {
 	return cmp.Or(refusal, err)
 }
 
+// ErrOtherSite ends a bridge that has taken messages for one site.
+var ErrOtherSite = errors.New("the node now belongs to another site; start the bridge again")
+
 // Learn notes the site and the latest post.
 func (o *Outbox) Learn(s Survey) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	before := o.facts
 	if o.facts.Site = cmp.Or(o.facts.Site, s.Site); s.Site != "" && s.Site != o.facts.Site {
-		return errors.New("the node now belongs to another site; start the bridge again")
+		return ErrOtherSite
 	}
 	if s.Reader != nil {
 		o.delivered = s.Delivered

@@ -41,6 +41,7 @@ type spool struct {
 	// damaged has the file kept for a person to look at.
 	damaged bool
 	ahead   ahead
+	onFound func(*Message)
 
 	// These belong to the outbox's lock.
 	facts     spoolFacts // as last saved

@@ -53,6 +53,9 @@ func (s *spool) parse(data []byte) (found []*Message, unreadable int) {
 		}
 	}
 	convertMarks(found)
+	for i := 0; i < len(found) && s.onFound != nil; i++ {
+		s.onFound(found[i])
+	}
 	found = slices.DeleteFunc(found, (*Message).settled)
 	s.Size, s.unsettled, s.damaged = int64(len(data)), len(found), unreadable > 0
 	return found, unreadable

@@ -17,7 +17,7 @@ type arrival struct {
 	topic    string
 	qos      byte
 	again    bool // the broker may have sent it before
-	retained bool // it comes because the subscription is new
+	retained bool // its sender has asked the broker to keep it
 	packetID uint16
 	ids      []int  // of the subscriptions for which it comes
 	payload  []byte // nil if it is too long for a file

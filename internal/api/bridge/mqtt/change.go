@@ -91,7 +91,7 @@ func (r *reader) subscribe(p plan) bool {
 func (r *reader) request(list []meaning) bool {
 	for _, q := range r.queues {
 		for _, m := range keeping(list, func(m meaning) bool { return m.Queue == q.name && !r.isPassedOver(m.place) }) {
-			packet := q.subscribing(packets.SubOptions{Topic: m.Filter, QoS: 2, RetainHandling: retainedOnlyIfNew})
+			packet := q.subscribing(packets.SubOptions{Topic: m.Filter, QoS: 2, RetainHandling: retainedOnlyIfNew, RetainAsPublished: true})
 			if !r.LacksIDs {
 				packet.Properties.SubscriptionIdentifier = &m.ID
 			}

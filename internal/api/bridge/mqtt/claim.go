@@ -40,8 +40,8 @@ func (r *run) ownClaim() claim {
 
 func bitFilter(bit int) string { return fmt.Sprint("$tidecast/claim/", bit) }
 
-// swapClaim reads the claim, and makes this bridge's unless it must yield to that one. It gives the connection if it has made it.
-func (r *run) swapClaim(ctx context.Context, yields func(last claim) bool) (held *brokerLink, _ error) {
+// swapClaim reads the claim, and leaves the one that choose gives, which may be zero. It gives the connection if that is this bridge's.
+func (r *run) swapClaim(ctx context.Context, choose func(last, own claim) claim) (held *brokerLink, _ error) {
 	l, err := r.connect(ctx, r.Name+claimClient)
 	if err != nil {
 		return nil, err
@@ -49,19 +49,16 @@ func (r *run) swapClaim(ctx context.Context, yields func(last claim) bool) (held
 	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
 	var last claim
 	var filters []string
-	var bits []io.WriterTo
-	for bit, own := 0, r.ownClaim(); bit < claimBits; bit++ {
-		if filters = append(filters, bitFilter(bit)); own>>bit&1 == 1 {
-			bits = append(bits, l.subscribing(packets.SubOptions{Topic: bitFilter(bit)}))
-		}
+	for bit := range claimBits {
+		filters = append(filters, bitFilter(bit))
 	}
 	for bit, wasThere := range l.unsubscribe(filters...) {
 		if wasThere {
 			last |= 1 << bit
 		}
 	}
-	if last>>(claimBits-1) == 0 && !yields(last) {
-		if _, err := l.ask(bits...); err == nil {
+	if own := r.ownClaim(); last>>(claimBits-1) == 0 {
+		if next := choose(last, own); next != 0 && l.makeClaim(next) == nil && next == own {
 			return l, nil
 		}
 	}
@@ -69,19 +66,60 @@ func (r *run) swapClaim(ctx context.Context, yields func(last claim) bool) (held
 	return nil, nil
 }
 
+func (l *brokerLink) makeClaim(c claim) error {
+	var bits []io.WriterTo
+	for bit := range claimBits {
+		if c>>bit&1 == 1 {
+			bits = append(bits, l.subscribing(packets.SubOptions{Topic: bitFilter(bit)}))
+		}
+	}
+	_, err := l.ask(bits...)
+	return err
+}
+
+var errNeedsLease = errors.New("only the post can give it the session")
+
+// takeOwnClaim is for a bridge that no post answers. It takes over from no other, which may be the one that can reach a post.
+func (r *run) takeOwnClaim(ctx context.Context) (held *brokerLink, err error) {
+	was := unknownReader
+	if !r.HasOneQueue {
+		held, err = r.swapClaim(ctx, func(last, own claim) claim {
+			if last.isAnothers(own) {
+				was = anotherFolder
+				return last
+			} else if last != 0 {
+				was = thisFolder
+			}
+			return own
+		})
+	}
+	if err != nil && !errors.As(err, new(rejection)) {
+		return nil, err
+	} else if held != nil || was == anotherFolder {
+		r.review.hear(was)
+	}
+	if held == nil {
+		r.lease.insist()
+		return nil, errNeedsLease
+	}
+	return held, nil
+}
+
 // takeClaim waits while a bridge is alive that has the claim, and whose post is no earlier. It tells the review who had the session last.
 func (r *run) takeClaim(ctx context.Context) (held *brokerLink, err error) {
 	was := unknownReader
 	for asked := 0; !r.HasOneQueue; asked++ {
 		mustWait := false
-		held, err = r.swapClaim(ctx, func(last claim) bool {
-			own := r.ownClaim()
+		held, err = r.swapClaim(ctx, func(last, own claim) claim {
 			if mustWait = last.isAnothers(own) && (asked == 0 || last.term() >= own.term()); last.isAnothers(own) {
 				r.review.hear(anotherFolder)
 			} else if last != 0 {
 				was = thisFolder
 			}
-			return mustWait
+			if mustWait {
+				return 0
+			}
+			return own
 		})
 		if err != nil && !errors.As(err, new(rejection)) { // the session's own connection tells of any that matters
 			return nil, err
@@ -111,11 +149,14 @@ func (r *run) keepClaim(ctx context.Context, l *brokerLink, endTurn context.Canc
 			if !sleep.For(ctx, bridge.RetryGap) {
 				return
 			}
-			l, err = r.swapClaim(ctx, func(last claim) bool {
-				if last.isAnothers(r.ownClaim()) {
+			l, err = r.swapClaim(ctx, func(last, own claim) claim {
+				if last.isAnothers(own) {
 					endTurn(errLeased)
 				}
-				return ctx.Err() != nil
+				if ctx.Err() != nil {
+					return 0
+				}
+				return own
 			})
 		}
 	}

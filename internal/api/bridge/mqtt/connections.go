@@ -101,7 +101,7 @@ func (r *run) serve(ctx context.Context) (err error) {
 		l := line{link, make(chan any, readAhead)}
 		link.keep, lines[q] = r.draftHuge, l
 		readers.Go(func() { l.readAll(open, r.wake) })
-		if err := r.connected(q, &link.requester, link.isLocal); err != nil {
+		if err := r.connected(q, &link.requester, link.isLocal && r.isSiteSure.Load()); err != nil {
 			return err
 		}
 	}
@@ -173,7 +173,7 @@ func (r *run) exchange(ctx context.Context, lines map[*queue]line) error {
 		}
 		hasPaused := bridge.HasPassed(lookedAt, longestNap)
 		for _, q := range r.queues {
-			if hasPaused {
+			if q.known.Early = lines[q].isLocal && r.isSiteSure.Load(); hasPaused {
 				q.notePause(lookedAt)
 			}
 			if err := r.readBatch(q, lines[q].input); err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"tidecast/internal/api/bridge"
@@ -24,12 +25,15 @@ func newReader(ctx context.Context, b *bridge.Bridge, o Options, s session) *rea
 	r := &reader{Outbox: b.NewOutbox(slices.Concat(s.Groups, ownerlessGroups(b))...), Options: o, session: s, group: s.Groups[0], byName: map[string]*queue{}, endsTooLong: map[string]bool{}}
 	r.Withholds, r.SendWithheld = r.isLarge, r.keepSendingLarge
 	_ = r.Learn(bridge.Survey{Site: s.Site}) // it has no other site yet
+	r.loadRetained()
+	sightings := r.recollect()
 	var saved []*bridge.Message
 	for tries, whole := 0, false; !whole && tries <= bridge.ReadTries && (tries == 0 || sleep.For(ctx, bridge.RetryGap)); tries++ {
 		var more []*bridge.Message
 		more, whole = r.Adopt()
 		saved = append(saved, more...)
 	}
+	r.OnFound = nil
 	slices.SortFunc(saved, bridge.ByArrival)
 	r.MakeRoom = func() bool { return r.Disk.Remove(r.group+reserveSuffix) == nil }
 	names, _ := r.Disk.List() // the outbox tells of a failure
@@ -41,6 +45,7 @@ func newReader(ctx context.Context, b *bridge.Bridge, o Options, s session) *rea
 		r.mayRemember.Store(r.mayRemember.Load() || !isBookmark(m))
 		if r.byName[m.Delivery.Session] == nil {
 			r.byName[m.Delivery.Session] = newQueue(m.Delivery.Session, r.Outbox, saved)
+			maps.Copy(r.byName[m.Delivery.Session].sightings, sightings[m.Delivery.Session])
 		}
 	}
 	r.AfterWrite = r.noteWrite
@@ -99,11 +104,11 @@ func (r *reader) saveQueues(queues ...*queue) (isSaved bool) {
 func (r *reader) restore() {
 	names, listed := r.ListFolder()
 	if listed && !slices.Contains(names, r.file()) {
-		r.lastSaved = ""
+		r.lastSaved, r.retained.isSaved = "", false
 		r.isWhole.Store(false)
 	}
 	_ = r.save() // it tells of a failure itself
-	if listed && !slices.Contains(names, r.group+reserveSuffix) && r.DiskHasRoom(reserveSize) {
+	if r.saveRetained(); listed && !slices.Contains(names, r.group+reserveSuffix) && r.DiskHasRoom(reserveSize) {
 		filling := make([]byte, reserveSize)
 		rand.Read(filling)                                // which no file system can compress
 		_ = r.ReplaceFile(r.group+reserveSuffix, filling) // it is tried again

@@ -31,6 +31,8 @@ const (
 	oneIsEnough = ". WARNING: a takeover from another bridge on the same broker repeats and reorders readings. For each broker run only one, and name the post and its spares with --node"
 	// remindGap is how often it says so again.
 	remindGap = 10 * time.Minute
+	// leasePatience is how long a turn waits for a post's answer.
+	leasePatience = time.Second
 )
 
 // lease keeps a second bridge at the same post from the session, whatever the broker allows. The post gives it.
@@ -48,6 +50,7 @@ type lease struct {
 	renewed, toldAt time.Time
 	renewedBy       tidecast.Status
 	denied          error
+	isNeeded        bool
 	endTurn         context.CancelCauseFunc
 }
 
@@ -129,17 +132,25 @@ func (l *lease) deny(reason error) {
 	l.endTurn(reason)
 }
 
-// await returns a turn, which ends when the lease is denied.
+// insist has the next turn wait for the lease.
+func (l *lease) insist() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.isNeeded = true
+}
+
+// await returns a turn, which ends when the lease is denied. If no post answers, the turn begins without one.
 func (l *lease) await(ctx context.Context) (turn context.Context, end context.CancelCauseFunc) {
-	for isHeld := false; !isHeld; {
-		for !l.isHeld() && sleep.For(ctx, bridge.SaveGap) {
-		}
+	for began := time.Now(); end == nil; {
+		isHeld := l.isHeld()
 		l.mu.Lock()
-		if isHeld = l.denied == nil || ctx.Err() != nil; isHeld {
+		if l.denied == nil && (isHeld || !l.isNeeded && time.Since(began) > leasePatience) || ctx.Err() != nil {
 			turn, l.endTurn = context.WithCancelCause(ctx)
-			end = l.endTurn
+			end, l.isNeeded = l.endTurn, false
 		}
-		l.mu.Unlock()
+		if l.mu.Unlock(); end == nil {
+			sleep.For(ctx, bridge.SaveGap)
+		}
 	}
 	return turn, end
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidecast"
@@ -67,6 +68,8 @@ type run struct {
 	wake    chan struct{}
 	// isAlone says that the folder has no other session.
 	isAlone bool
+	// isSiteSure is false until a node has answered. The broker must keep what is read meanwhile, since this folder's site may have ended.
+	isSiteSure atomic.Bool
 }
 
 // Run publishes a broker's messages until ctx ends. It stands by while none of its nodes is the post, or another bridge has its session.
@@ -79,11 +82,38 @@ func Run(ctx context.Context, b *bridge.Bridge, o Options) error {
 		return err
 	}
 	b.LabelOf, o.Topics, o.UrgentTopics = labelOf, sortedSet(o.Topics), sortedSet(o.UrgentTopics)
-	survey, err := b.SurveyUntil(ctx, func(s bridge.Survey) bool { return s.Site != "" })
+	site, isSure, err := awaitSite(ctx, b, !o.EndsSession)
 	if err != nil {
 		return err
+	} else if err = runAt(ctx, b, site, address, o); isSure || !errors.Is(err, bridge.ErrOtherSite) {
+		return err
 	}
-	s, lock, err := awaitSession(ctx, b, survey.Site, address, o)
+	if site, _, err = awaitSite(ctx, b, false); err != nil {
+		return err
+	}
+	return runAt(ctx, b, site, address, o)
+}
+
+// awaitSite may take the folder's word while no node answers, since the broker keeps nothing on a topic until the bridge has asked for it.
+func awaitSite(ctx context.Context, b *bridge.Bridge, trustsFolder bool) (site string, isSure bool, _ error) {
+	sites := sitesInFolder(b)
+	survey, err := b.SurveyUntil(ctx, func(s bridge.Survey) bool {
+		if s.Site == "" && (len(sites) != 1 || !trustsFolder) {
+			b.Say(notSubscribed + " a node has named the site")
+			return false
+		}
+		return true
+	})
+	if survey.Site != "" || err != nil {
+		return survey.Site, true, err
+	}
+	return sites[0], false, nil
+}
+
+const notSubscribed = "the broker keeps nothing on any new topic, and no reading at QoS 0, until"
+
+func runAt(ctx context.Context, b *bridge.Bridge, site string, address brokerAddress, o Options) error {
+	s, lock, err := awaitSession(ctx, b, site, address, o)
 	if err != nil {
 		return err
 	}
@@ -98,7 +128,12 @@ func Run(ctx context.Context, b *bridge.Bridge, o Options) error {
 	r.restore()
 	outbox := r.Outbox
 	outbox.OnAccept = func(_ *bridge.Message, at tidecast.Cursor) { r.lastAccepted = at.Seq; sleep.Wake(r.wake) }
-	switch err = outbox.RunBeside(ctx, r.lease.renew, r.keepConnected); {
+	afterSurvey := func(ctx context.Context, s bridge.Survey) bool {
+		r.isSiteSure.Store(true)
+		r.clock.hear(s.Status.PostNow)
+		return r.lease.renew(ctx, s)
+	}
+	switch err = outbox.RunBeside(ctx, afterSurvey, r.keepConnected); {
 	case errors.Is(err, errMayFollow): // so it has no session, and the next start must not find one
 	case err != nil || !o.EndsSession:
 		return err
@@ -107,7 +142,9 @@ func Run(ctx context.Context, b *bridge.Bridge, o Options) error {
 	default:
 		b.Notice("ended session " + r.Name)
 	}
-	_, _ = b.Disk.Remove(r.group+wholeSuffix), b.Disk.Remove(r.group+reserveSuffix) // alone they mean nothing
+	for _, suffix := range []string{wholeSuffix, reserveSuffix, retainedSuffix} {
+		_ = b.Disk.Remove(r.group + suffix) // alone it means nothing
+	}
 	return errors.Join(err, b.Disk.Remove(r.file()), b.Disk.SyncDir())
 }
 
@@ -135,7 +172,11 @@ func (r *run) takeTurn(ctx context.Context, endTurn context.CancelCauseFunc) err
 	if err := r.probe(ctx); err != nil {
 		return err
 	}
-	held, err := r.takeClaim(ctx)
+	takeClaim := r.takeClaim
+	if !r.lease.isHeld() {
+		takeClaim = r.takeOwnClaim
+	}
+	held, err := takeClaim(ctx)
 	if err != nil {
 		return err
 	}
@@ -162,6 +203,8 @@ func (r *run) keepConnected(ctx context.Context) error {
 			for r.holdsAny() && sleep.For(ctx, bridge.SaveGap) {
 			}
 			return nil
+		case errors.Is(err, errNeedsLease):
+			r.Say(notSubscribed + " the post answers, since another bridge may have this session")
 		case !wasCalledOff:
 			r.Say("the broker at %s: %v; retrying", r.Options.Broker, err)
 		}

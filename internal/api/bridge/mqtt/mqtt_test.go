@@ -98,23 +98,6 @@ func TestAReadingsSubjectIsItsTopic(t *testing.T) {
 	}
 }
 
-func TestDropsAreToldOnlyOfABrokerThatCounts(t *testing.T) {
-	for want, runs := range map[int][][]uint16{
-		0:   {{1, 2, 3, 4, 5, 1, 2}, {5, 6, 7, 8, 9, 1, 2, 3, 4, 10}, {900, 17, 40_000, 3}, {65533, 65534, 65535, 1, 2}},
-		500: {{997, 998, 999, 1000, 1501}, {65530, 65531, 65532, 65533, 499}},
-	} {
-		for _, ids := range runs {
-			w, missing := new(dropWatch), 0
-			for _, id := range ids {
-				missing += w.missingBefore(id)
-			}
-			if missing != want {
-				t.Errorf("%v lack %d", ids, missing)
-			}
-		}
-	}
-}
-
 func TestOverlappingTopicsAreAskedForAsTheyAre(t *testing.T) {
 	got := plan{}.with((&session{Name: "s"}).places(Options{Topics: []string{"+/alarm", "gauges/#"}})).Filters
 	if !slices.Equal(got, placed("s", []string{"gauges/#", "+/alarm"})) {

@@ -11,15 +11,6 @@ import (
 	"tidecast/internal/api/bridge"
 )
 
-// packetIDs is how many there are. They run from 1.
-const packetIDs = 1<<16 - 1
-
-// isAfter says whether a broker that counts gives one packet id after another.
-func isAfter(id, other uint16) bool {
-	step := (int(id) - int(other) + packetIDs) % packetIDs
-	return step > 0 && step <= packetIDs/2
-}
-
 // delivery is a message that the broker may send again.
 type delivery struct {
 	id  uint16
@@ -47,6 +38,8 @@ type queue struct {
 	bookmark *bridge.Message
 	// savedID is the packet id of the last one that this run has saved.
 	savedID uint16
+	// sightings have what each packet id has last brought.
+	sightings map[uint16]sighting
 	connection
 }
 
@@ -61,7 +54,7 @@ type connection struct {
 	// isDrained says that the broker has sent all that it queued before watchForDrain, and isIdle that it then had nothing more.
 	watching, isDrained, isIdle bool
 	arrivals                    int
-	lastID                      uint16
+	numbering
 	// repeatsEnded says that the broker has sent again all that it will, and hasFreedIDs that it has read a confirmation.
 	repeatsEnded, hasFreedIDs bool
 	// stray is the last copy that came by another folder's filter. The plan's own copy of that reading may come next.
@@ -71,9 +64,9 @@ type connection struct {
 	// hasResumed says that it has shown where it begins with those.
 	hasResumed bool
 	// pausedAt is when the bridge stood still, until the broker has answered a later ping. What is read meanwhile may have lain in the socket since.
-	pausedAt       time.Time
-	hasSoughtGap   bool
-	drops          dropWatch
+	pausedAt time.Time
+	// hasNewFilters says that the broker may send it the messages that it retains.
+	hasNewFilters  bool
 	mustSave, ends bool
 }
 
@@ -87,7 +80,7 @@ type ping struct {
 
 // newQueue takes the saved messages in their order.
 func newQueue(name string, o *bridge.Outbox, saved []*bridge.Message) *queue {
-	q := &queue{name: name, outbox: o, known: bridge.Delivery{Session: name}}
+	q := &queue{name: name, outbox: o, known: bridge.Delivery{Session: name}, sightings: map[uint16]sighting{}}
 	for _, m := range keeping(saved, func(m *bridge.Message) bool { return m.IsAtBroker() && m.Delivery.Session == name }) {
 		if !isBookmark(m) {
 			q.owed = append(q.owed, &delivery{id: m.Delivery.PacketID, qos: m.Delivery.QoS, message: m, latest: m})
@@ -100,6 +93,9 @@ func newQueue(name string, o *bridge.Outbox, saved []*bridge.Message) *queue {
 		if d.isConfirmed, d.isInDoubt = q.known.Early || d.message.Accepted, q.known.InDoubt || q.bookmark == nil; q.bookmark == nil {
 			q.known.PacketID = d.id
 		}
+	}
+	if q.known.LostUpTo != 0 {
+		q.known.Doubted, q.known.LostUpTo = untilDrained, 0
 	}
 	return q
 }
@@ -119,7 +115,10 @@ func (q *queue) prepare(wasLent bool) {
 func (q *queue) connected(r *requester, isLocal bool) {
 	if q.requester, q.known.Early = r, isLocal; !r.SessionPresent {
 		q.endRepeats()
-		q.known.PacketID, q.known.LostUpTo = 0, 0
+		q.known.PacketID, q.known.Span, q.known.Doubted = 0, 1, 0
+		clear(q.sightings)
+	} else if q.known.Reuses { // so its ids show nothing
+		q.known.Doubted = untilDrained
 	}
 }
 
@@ -144,7 +143,7 @@ func (q *queue) forget(list ...*delivery) {
 // recall returns the remembered delivery that this one must be, or else may be. isKept says that it would have been remembered.
 func (q *queue) recall(a *arrival, isKept bool) (_ *delivery, isCertain bool) {
 	q.isDrained = q.isDrained || slices.ContainsFunc(a.ids, func(id int) bool { return q.proofs[id] })
-	if q.noteNumbering(a); !a.again {
+	if !a.again {
 		q.endRepeats()
 	}
 	at := q.find(a, isKept)
@@ -182,33 +181,6 @@ func (q *queue) find(a *arrival, isKept bool) int {
 		q.earlier = nil
 	}
 	return at
-}
-
-// advance notes a delivery's packet id, and says how far the ids have gone back, as they do when a broker returns to an earlier save.
-// One that has been sent before, and is not published again, shows no such thing.
-func (q *queue) advance(id uint16, isNews bool) (back int) {
-	switch k := &q.known; {
-	case k.PacketID == 0 || k.Reuses:
-		k.PacketID, k.LostUpTo = id, 0
-	case isAfter(id, k.PacketID):
-		if k.PacketID = id; isAfter(id, k.LostUpTo) {
-			k.LostUpTo = 0
-		}
-	case isNews:
-		back = (int(k.PacketID)-int(id)+packetIDs)%packetIDs + 1
-		k.PacketID, k.LostUpTo = id, cmp.Or(k.LostUpTo, k.PacketID)
-	}
-	return back
-}
-
-// noteNumbering finds out whether the broker counts its packet ids upwards, or uses free ones again. Gaps say nothing.
-func (q *queue) noteNumbering(a *arrival) {
-	if q.lastID != 0 && !isAfter(a.packetID, q.lastID) {
-		q.known.Counts, q.known.Reuses = false, true
-	} else if q.hasFreedIDs && a.isUnprompted && !a.again && !q.known.Reuses {
-		q.known.Counts = true
-	}
-	q.lastID, q.arrivals = a.packetID, q.arrivals+1
 }
 
 func (q *queue) watchForDrain(proofs []meaning) {
@@ -277,7 +249,7 @@ func (q *queue) answer(count int, mustPing bool) (out []io.WriterTo) {
 	}
 	q.confirming, q.owed = append(q.confirming, confirms...), q.owed[count:]
 	switch isQuiet := len(out)+len(q.pings)+len(q.owed)+len(q.confirming) == 0; {
-	case isQuiet && (!q.repeatsEnded || q.watching):
+	case isQuiet && (!q.repeatsEnded || q.watching || q.known.Doubted > 0):
 		q.pings = append(q.pings, ping{nil, q.arrivals, !q.pausedAt.IsZero()})
 	case count > 0 || mustPing:
 		q.pings = append(q.pings, ping{confirms, -1, !q.pausedAt.IsZero()})
@@ -299,6 +271,7 @@ func (q *queue) pingAnswered() {
 	}
 	if p.arrivals == q.arrivals {
 		q.endRepeats()
+		q.endDoubt()
 		q.isDrained, q.isIdle, q.watching = q.isDrained || q.watching, q.isIdle || q.watching, false
 	}
 }

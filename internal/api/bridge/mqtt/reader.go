@@ -33,6 +33,8 @@ type reader struct {
 	// isWhole is false while a write that has failed may have left a bookmark standing.
 	isWhole atomic.Bool
 	unsavedFlag
+	retained retainedMemory
+	clock    postsClock
 	// endsTooLong has the topics whose last message was too long for the state, and lastAccepted is the number of the last update. The outbox's lock guards both.
 	endsTooLong  map[string]bool
 	lastAccepted uint64
@@ -90,7 +92,9 @@ func (r *reader) prepare(name string) *queue {
 	r.byName[name] = q
 	r.Lock()
 	q.prepare(r.lastReader == anotherFolder)
+	q.known.Reuses = q.known.Reuses && (!r.brokerCounts || len(q.earlier) > 0) // a long gap looks the same
 	q.known.IsWhole, q.known.Counts = q.known.IsWhole && r.lastReader == thisFolder, q.known.Counts || r.brokerCounts && !q.known.Reuses
+	q.isTriedToCount, q.followsOwn = r.brokerCounts, q.known.IsWhole
 	r.Unlock()
 	r.saveQueues(q)
 	return q
@@ -106,6 +110,7 @@ func (r *reader) connected(q *queue, link *requester, isLocal bool) error {
 	r.MayHaveStrays = r.MayHaveStrays || link.SessionPresent && !slices.Contains(r.Used, q.name)
 	q.connected(link, isLocal)
 	q.isLost = !link.SessionPresent && slices.Contains(r.Used, q.name)
+	q.hasNewFilters = !link.SessionPresent || filtersIn(r.Ungranted, q.name) != nil
 	if q.name == r.Name+urgentSuffix {
 		r.queues = slices.Insert(r.queues, 0, q)
 	} else {
@@ -193,10 +198,10 @@ func (r *reader) take(q *queue, a *arrival) error {
 		}
 	} else if counts {
 		m = messageOf(a)
-		m.Urgent, m.MayRepeat = matchesAny(r.UrgentTopics, a.topic) || q.name == r.Name+urgentSuffix && !matchesAny(r.Topics, a.topic), a.retained && q.isLost
+		m.Urgent = matchesAny(r.UrgentTopics, a.topic) || q.name == r.Name+urgentSuffix && !matchesAny(r.Topics, a.topic)
 	}
 	if a.qos == 0 {
-		r.takeUnkept(m, cmp.Or(q.pausedAt, time.Now()))
+		r.takeUnkept(q, a, m)
 	} else if !r.isStopping || a.again {
 		r.takeKept(q, a, m, isKnown)
 	}
@@ -213,15 +218,13 @@ func messageOf(a *arrival) *bridge.Message {
 func (r *reader) takeKept(q *queue, a *arrival, m *bridge.Message, isKnown bool) {
 	r.Lock()
 	defer r.Unlock()
-	if missing := q.drops.missingBefore(a.packetID); missing > 0 {
-		r.Count(missing, "the broker has dropped %d readings or more, since its queue was full or they had expired; for mosquitto, set max_queued_messages 0", missing)
-	}
 	d, isCertain := q.recall(a, m != nil)
-	if back := q.advance(a.packetID, !a.again || d == nil && m != nil); back > 0 && q.known.Counts {
-		r.Count(back, "the broker has gone back to an earlier save, so up to %d readings may come twice, and any that it took since then and had not sent are lost", back)
+	jumped, isDoubted := q.advance(a, !a.again || d == nil && m != nil)
+	if r.tellOf(jumped); q.endOfDoubt != "" && string(a.payload) == q.endOfDoubt {
+		q.endDoubt()
 	}
 	// A topic that is no longer wanted may have moved to another bridge, which has had its own copy.
-	mayRepeat := d != nil || a.again && q.known.Reuses || !q.known.IsWhole || q.known.LostUpTo != 0 || !isKnown || !matchesAny(r.Topics, a.topic) && !matchesAny(r.UrgentTopics, a.topic)
+	mayRepeat := d != nil || isDoubted || a.again && q.known.Reuses || !q.known.IsWhole || !isKnown || !matchesAny(r.Topics, a.topic) && !matchesAny(r.UrgentTopics, a.topic)
 	if !isKnown {
 		q.stray = a
 	} else if m != nil {
@@ -234,21 +237,25 @@ func (r *reader) takeKept(q *queue, a *arrival, m *bridge.Message, isKnown bool)
 	if d.early, q.owed = q.known.Early && isKnown, append(q.owed, d); isCertain || m == nil {
 		return
 	} else if d.message == m {
-		m.Delivery = bridge.Delivery{Session: q.name, PacketID: a.packetID, Hash: a.hash, QoS: a.qos, Early: d.early}
+		m.Delivery = bridge.Delivery{Session: q.name, PacketID: a.packetID, Hash: a.hash, QoS: a.qos, Retained: a.retained, Early: d.early}
 	}
 	d.latest, q.mustSave = m, true
+	if first, isSeen := q.sight(a, isDoubted); isSeen && d.message == m {
+		r.outdate(m, first)
+	}
+	mayRepeat = r.judgeRetained(q, a, m) || mayRepeat
 	if r.AddLocked(m); mayRepeat {
 		r.MarkRepeats(m)
 	}
 }
 
-func (r *reader) takeUnkept(m *bridge.Message, arrived time.Time) {
+func (r *reader) takeUnkept(q *queue, a *arrival, m *bridge.Message) {
 	if m == nil {
 		return
 	}
 	r.Say("%.100q is sent at QoS 0, which the broker does not keep while this bridge is away; send it at QoS 1", m.Subject)
-	if m.Stamped = m.File == "" && !r.FollowsUnstamped(m.Subject); m.Stamped {
-		m.Body = bridge.WithArrival(m.Body, arrived)
+	if m.MayRepeat = r.judgeRetained(q, a, m); !m.IsOutdated && !r.FollowsUnstamped(m.Subject) {
+		r.stamp(m, cmp.Or(q.pausedAt, time.Now()))
 	}
 	r.Add(m)
 }
@@ -259,7 +266,7 @@ func (r *reader) flush(now time.Time, mustPing bool) map[*queue][]io.WriterTo {
 		r.resume()
 	}
 	r.announce()
-	r.seekGaps()
+	r.sendTrials()
 	if r.isTidy {
 		r.endQueues()
 	}
@@ -284,15 +291,6 @@ func (r *reader) flush(now time.Time, mustPing bool) map[*queue][]io.WriterTo {
 	}
 	r.queues = keeping(r.queues, func(q *queue) bool { return !q.ends })
 	return out
-}
-
-// seekGaps sends a message of its own through each queue that has given up its backlog. Its packet id shows what the broker dropped after the last reading.
-func (r *reader) seekGaps() {
-	for _, q := range r.queues {
-		if r.brokerCounts && q.isIdle && q.drops.counts() && !q.hasSoughtGap && !r.isStopping {
-			q.hasSoughtGap, q.out = true, append(q.out, q.trial(fmt.Sprintf("$tidecast/%s/%s", r.Site, shortHash(8, "%s", q.name)), "")...)
-		}
-	}
 }
 
 func (r *reader) announce() {

@@ -170,6 +170,17 @@ func readSessions(b *bridge.Bridge, site string) (all []session, _ error) {
 	return all, nil
 }
 
+// sitesInFolder leaves any trouble for readSessions to tell of.
+func sitesInFolder(b *bridge.Bridge) (sites []string) {
+	names, _ := b.Disk.List()
+	for _, name := range names {
+		if s := new(session); strings.HasSuffix(name, sessionSuffix) && readRecord(b, name, s) == nil {
+			sites = append(sites, s.Site)
+		}
+	}
+	return sortedSet(sites)
+}
+
 var spoolName = regexp.MustCompile(`^(mqtt-\w+)-\d+-.*\.spool$`)
 
 // ownerlessGroups names the spools that no session's file accounts for: those of one that is lost or damaged, and
