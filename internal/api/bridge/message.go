@@ -93,6 +93,8 @@ type Delivery struct {
 	IsWhole bool `json:"whole,omitzero"`
 	// Span is more than all the ids that the session has used, or 0 if that is not known. A broker can go back no further.
 	Span uint64 `json:"span,omitzero"`
+	// Skips is how many of the next ids a broker may pass over with no loss: one for each further filter that the last reading matched.
+	Skips uint64 `json:"skips,omitzero"`
 	// Doubted is how many of the next ids may bring repeats, since the broker may have gone back. LostUpTo is an earlier release's last such id.
 	Doubted  uint64 `json:"doubted,omitzero"`
 	LostUpTo uint16 `json:"lost_up_to,omitzero"`

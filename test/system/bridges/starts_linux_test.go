@@ -1,6 +1,7 @@
 package bridges
 
 import (
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -138,4 +139,57 @@ func TestTwoBridgesInOneFolderEachFindTheirSessionInEitherOrder(t *testing.T) {
 		s.expectOnce("gauges/4", 11*round+10)
 		s.expectOnce("orders/1", 11*round+10)
 	}
+}
+
+func TestATopicThatIsAddedWhileThePostIsDownLosesNoReading(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.subscribe("--topic", "gauges/#").stop(syscall.SIGTERM)
+	back := s.without(0)
+	s.subscribe("--topic", "gauges/#", "--topic", "rain/#")
+	s.broker.send("rain/1", 1, 20)
+	back()
+	s.expectOnce("rain/1", 20)
+}
+
+func TestABridgeThatNoPostAnswersTakesNoSessionFromAnotherFolder(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s, other := startMQTTSite(t), t.TempDir()
+	s.subscribe("--topic", "#", "--state", other).stop(syscall.SIGTERM)
+	s.subscribe("--topic", "#").stop(syscall.SIGTERM)
+	s.bridge("mqtt", "--broker", s.broker.address, "--topic", "#", "--state", other, "--node", newAddress()).await("until the post answers")
+	s.broker.send("gauges/4", 1, 20)
+	s.subscribe("--topic", "#")
+	if s.expectOnce("gauges/4", 20); strings.Contains(s.stream.String(), "may_repeat") {
+		t.Error("a reading was marked")
+	}
+}
+
+func TestABridgeOnACopiedFolderStandsBy(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s, copied := startMQTTSite(t), t.TempDir()
+	s.subscribe("--topic", "#").stop(syscall.SIGTERM)
+	if err := os.CopyFS(copied, os.DirFS(s.state)); err != nil {
+		t.Fatal(err)
+	}
+	s.subscribe("--topic", "#")
+	s.bridge("mqtt", "--broker", s.broker.address, "--topic", "#", "--state", copied).await("another bridge is using this session; standing by")
+	s.expectOnce("gauges/4", 0)
+}
+
+func TestTheBridgeFindsOutABrokerThatForgetsSharedSubscriptions(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	bridge := s.subscribe("--topic", "$share/rescue/gauges/#")
+	s.broker.await("-sharer disconnected")
+	if strings.Contains(bridge.printed.String(), "discards") {
+		t.Error("it warns before any restart")
+	}
+	s.broker.stop(syscall.SIGTERM)
+	s.broker.again()
+	bridge.await("discards readings on a shared subscription")
 }

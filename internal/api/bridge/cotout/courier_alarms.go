@@ -1,6 +1,7 @@
 package cotout
 
 import (
+	"strings"
 	"time"
 
 	"tidecast/internal/api/picture"
@@ -33,6 +34,11 @@ func (c *courier) repeatsAlarm(subject string, e cot.Event) bool {
 		last.At = time.Now()
 		c.alarms[subject] = last
 		return true
+	}
+	for other := range c.alarms {
+		if e.IsCancel() && strings.HasPrefix(other+"/", "cot/"+e.UID+"/") { // it ends breaches and addressed alarms too
+			c.forgetAlarm(other)
+		}
 	}
 	if c.forgetAlarm(subject); isAlarm && len(c.alarms) < mostAlarms {
 		c.alarms[subject] = raised{Subject: subject, Kind: e.Type, Remarks: e.Remarks, At: time.Now()}

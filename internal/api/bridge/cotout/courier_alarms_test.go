@@ -1,10 +1,12 @@
 package cotout
 
 import (
+	"bytes"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/picture"
 	"tidecast/internal/testkit/bridgetest"
@@ -54,5 +56,25 @@ func TestAnAlarmIsUrgentAfterARestartJustIfItIsANewOne(t *testing.T) {
 				c.isNew = false
 			}
 		})
+	}
+}
+
+func TestABreachAfterItsCancellationIsUrgentAgain(t *testing.T) {
+	client := newTablet(t).client()
+	breach := fromATAK("fence", "b-a-g", `<emergency type="Geo-fence Breached"/>`)
+	hearAll(client, breach, fromATAK("fence", "b-a-o-can", `<emergency cancel="true"/>`), breach)
+	if all := client.courier.waiting.alarms.all(); len(all) != 3 || !all[2].Report.Urgent {
+		t.Errorf("%d reports wait, and the last is not urgent", len(all))
+	}
+}
+
+func TestALateClientGetsACrewsAlarmThoughThePostsClockIsDaysSlow(t *testing.T) {
+	s := newTablet(t)
+	u := s.next("Boat 1", "cot/A-1-9-1-1", true, sosText())
+	u.Time = time.Now().Add(-48 * time.Hour)
+	s.deliver(u)
+	s.screen.picture.NoteStatus(tidecast.Status{Delivered: u.Cursor.Seq, PostTime: u.Time})
+	if got := bytes.Join(s.screen.take(s.screen.watch(nil)), nil); !bytes.Contains(got, []byte("b-a-o-tbl")) {
+		t.Errorf("it got %s", got)
 	}
 }

@@ -73,12 +73,18 @@ func (r *rendering) mention(w *picture.Word, words string) {
 }
 
 // isFresh leaves out what is stale, since ATAK times an event's life from its arrival. One that is live goes whatever the tablet's clock says.
+// The times of updates and of crews' events are the post's, and only its clock can judge them.
 func (r *rendering) isFresh(p part) bool {
+	clock, _ := r.picture.Now()
+	atPost, atSender := cmp.Or(clock.Reached, r.now), r.now
+	if p.word.Sender != "" || p.word.Form != picture.Event {
+		atSender = atPost
+	}
 	switch e := p.event; {
-	case e.Archived || r.now.Before(e.Stale) || slices.Contains(r.had, p.id):
+	case e.Archived || atSender.Before(e.Stale) || slices.Contains(r.had, p.id):
 		return true
 	case e.IsAlarm() || e.IsChat(): // a sender whose clock is behind must be heard too
-		if r.now.Before(slices.MaxFunc([]time.Time{e.Stale, cmp.Or(e.Arrived, p.word.Time)}, time.Time.Compare).Add(messageLife)) {
+		if atSender.Before(e.Stale.Add(messageLife)) || r.now.Before(e.Arrived.Add(messageLife)) || atPost.Before(p.word.Time.Add(messageLife)) {
 			return true
 		}
 	}

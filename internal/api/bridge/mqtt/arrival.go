@@ -27,6 +27,8 @@ type arrival struct {
 	isFile bool
 	// draft names the file that has a payload which is too long, if there was room.
 	draft string
+	// skips is as in a bookmark.
+	skips uint64
 	// isUnprompted says that it came while no confirmation was on its way, and so had not been waiting for one.
 	isUnprompted bool
 }

@@ -86,13 +86,23 @@ func (r *reader) keepSendingLarge(ctx context.Context, node *client.Client) {
 
 // sendLarge may be cut short anywhere, and run again.
 func (r *reader) sendLarge(ctx context.Context, post largePost, m *bridge.Message) (err error) {
+	r.Lock()
+	mayRepeat := m.MayRepeat && m.File != ""
+	r.Unlock()
+	var equals tidecast.State // which have its name, since that follows from its topic and content
+	if mayRepeat {
+		if equals, err = post.State(ctx, "files/"+m.File); err != nil {
+			return err
+		}
+	}
 	var file tidecast.File
 	if m.File != "" {
 		if file, err = r.put(ctx, post, m); err != nil {
 			return err
 		}
 	}
-	if err := r.point(ctx, post, m, file); err != nil {
+	mayRepeat = equals.Partial || slices.ContainsFunc(equals.Values, func(u tidecast.Update) bool { return u.Cursor.Seq != file.Cursor.Seq })
+	if err := r.point(ctx, post, m, file, mayRepeat); err != nil {
 		return err
 	}
 	r.Lock()
@@ -121,9 +131,9 @@ func (r *reader) put(ctx context.Context, post largePost, m *bridge.Message) (ti
 }
 
 // point publishes a pointer if the state would otherwise keep an earlier value. A file has no marks and sounds nowhere, so its pointer does that.
-func (r *reader) point(ctx context.Context, post largePost, m *bridge.Message, file tidecast.File) error {
+func (r *reader) point(ctx context.Context, post largePost, m *bridge.Message, file tidecast.File, mayRepeat bool) error {
 	r.Lock()
-	mayRepeat, isOutdated, lastAccepted := m.MayRepeat, m.IsOutdated, r.lastAccepted
+	isOutdated, lastAccepted := m.IsOutdated, r.lastAccepted
 	r.Unlock()
 	body, isFile := pointer(m.Subject, file.Name), file.Name != ""
 	label := labelOf(body)
@@ -148,7 +158,7 @@ func (r *reader) point(ctx context.Context, post largePost, m *bridge.Message, f
 	} else if isOutdated {
 		label = tidecast.Label{}
 	}
-	if isFile && mayRepeat {
+	if mayRepeat {
 		body = bridge.WithField(body, bridge.RepeatField)
 	}
 	bodies := make(chan []byte, 1)

@@ -32,7 +32,10 @@ func (p *modelFiles) PutFile(_ context.Context, u client.Upload) (tidecast.File,
 	return tidecast.File{Name: u.Name, Cursor: tidecast.Cursor{Seq: uint64(len(p.post.Log))}}, err
 }
 
-func (p *modelFiles) State(context.Context, string) (tidecast.State, error) {
+func (p *modelFiles) State(_ context.Context, prefix string) (tidecast.State, error) {
+	if strings.HasPrefix(prefix, "files/") { // as if every file had been put before
+		return tidecast.State{Values: make([]tidecast.Update, 1)}, nil
+	}
 	return tidecast.State{Values: p.state}, nil
 }
 

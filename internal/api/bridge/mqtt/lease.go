@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/client"
 	"tidecast/internal/base/hostname"
 	"tidecast/internal/host/sleep"
 )
@@ -41,6 +43,8 @@ type lease struct {
 	review *review
 	// name is after the session and the broker's address.
 	name, holder string
+	// copy tells this folder from one that was copied from it, and has the same holder.
+	copy string
 
 	// term is the post's, which a restart changes too. It is zero while no node is the post, or that has no term yet.
 	term, deniedIn uint32
@@ -60,20 +64,37 @@ func newLease(ctx context.Context, b *bridge.Bridge, s session, address brokerAd
 		address.host = "127.0.0.1"
 		name = groupOf(s.Site, address.name(), s.Name) + "-" + thisNetwork()
 	}
-	return &lease{notice: b.Notice, review: v, name: name, holder: s.Holder, endTurn: func(error) {}}
+	return &lease{notice: b.Notice, review: v, name: name, holder: s.Holder, copy: thisCopy(b.StateDir), endTurn: func(error) {}}
 }
 
 func (a brokerAddress) name() string { return fmt.Sprint(a) }
 
-// thisNetwork is the same for programs that share a loopback interface. Where the system tells neither of the last two, the host's name must do.
-func thisNetwork() string {
-	host, _ := os.Hostname()
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	namespace, _ := os.Readlink("/proc/self/ns/net")
-	if len(boot) > 0 {
-		host = "" // a container may have a name of its own
+// thisBoot is the host's name where the system tells of no boot. Elsewhere that will not do, since a container may have a name of its own.
+func thisBoot() string {
+	if boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id"); len(boot) > 0 {
+		return string(boot)
 	}
-	return fmt.Sprintf("%016x", xxhash.Sum64String(host+string(boot)+namespace))
+	host, _ := os.Hostname()
+	return host
+}
+
+// thisNetwork is the same for programs that share a loopback interface.
+func thisNetwork() string {
+	namespace, _ := os.Readlink("/proc/self/ns/net")
+	return fmt.Sprintf("%016x", xxhash.Sum64String(thisBoot()+namespace))
+}
+
+func thisCopy(folder string) string {
+	folder, _ = filepath.Abs(folder) // with none, the machine must do
+	return fmt.Sprintf("%016x", xxhash.Sum64String(thisBoot()+folder))
+}
+
+// ask takes the session's lease, and then the folder's own.
+func (l *lease) ask(ctx context.Context, post *client.Client) (held bool, err error) {
+	if held, err = post.Lease(ctx, l.name, l.holder); !held || err != nil {
+		return held, err
+	}
+	return post.Lease(ctx, "mqtt-folder-"+l.holder, l.copy)
 }
 
 // renew follows each survey. It lets the outbox send even while it stands by, since nobody else may have what waits there. A post that does not answer changes nothing.
@@ -89,7 +110,7 @@ func (l *lease) renew(ctx context.Context, s bridge.Survey) bool {
 		// Another post may be the real one, or this one knows of no lease, and the holder has yet to renew its own.
 	default:
 		asked := time.Now()
-		if held, err := s.Post.Lease(ctx, l.name, l.holder); err == nil && !held {
+		if held, err := l.ask(ctx, s.Post); err == nil && !held {
 			l.deny(errLeased)
 		} else if err == nil {
 			l.mu.Lock()

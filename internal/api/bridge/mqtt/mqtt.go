@@ -197,7 +197,7 @@ func (r *run) keepConnected(ctx context.Context) error {
 		case errors.As(err, new(refusal)):
 			return err
 		case r.EndsSession && len(r.Queues) == 0:
-			for _, client := range []string{r.Name + sentryClient, r.Name + claimClient, r.Name + unsavedClient, r.signClient()} {
+			for _, client := range []string{r.Name + sentryClient, r.Name + sharerClient, r.Name + claimClient, r.Name + unsavedClient, r.signClient()} {
 				r.visit(ctx, client, noLife, func(*brokerLink) {})
 			}
 			for r.holdsAny() && sleep.For(ctx, bridge.SaveGap) {

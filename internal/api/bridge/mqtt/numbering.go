@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"time"
@@ -48,36 +49,61 @@ type jump struct{ missing, back uint64 }
 func (q *queue) advance(a *arrival, isNews bool) (j jump, isDoubted bool) {
 	k := &q.known
 	step := stepTo(a.packetID, k.PacketID)
-	back := packetIDs + 1 - step
-	mayBeBack := k.PacketID != 0 && (k.Span == 0 || back < k.Span) && (step > 1 || q.isRecentLap(a))
+	missing, back := max(step, k.Skips+1)-k.Skips-1, packetIDs+1-step
+	mayBeBack := k.PacketID != 0 && (k.Span == 0 || back < k.Span) && (missing > 0 || q.isRecentLap(a))
 	wasCounting, isFirst := k.Counts, !q.hasHadNews
 	if q.noteNumbering(a); !isNews && (mayBeBack || k.PacketID != 0 && !isAfter(a.packetID, k.PacketID)) {
 		return j, k.Doubted > 0
 	}
 	switch {
-	case k.PacketID == 0 || !isNews:
+	case k.PacketID == 0:
+		k.Span = cmp.Or(k.Span, packetIDs/2) // of a session that this folder has not begun
+	case !isNews:
 	case isFirst && mayBeBack:
 		if j.back = back; back > packetIDs/2 && q.followsOwn {
-			j.missing = step - 1
+			j.missing = missing
 		}
 	case (!isFirst || q.followsOwn) && (k.Counts || wasCounting && q.isTriedToCount && a.packetID > 1):
-		j.missing = step - 1
+		j.missing = missing
 	}
-	if j.back == 0 {
-		if k.Doubted -= min(step-1, k.Doubted); k.Span > 0 {
-			k.Span += step
-		}
-	} else if k.Span == 0 && !q.hasBeenEmpty {
-		k.Doubted = untilDrained
-	} else if !q.hasBeenEmpty {
-		k.Doubted += back + (k.Span-back)/packetIDs*packetIDs
-	}
+	q.spend(step, j.back)
 	if isFirst && !k.Counts {
 		j = jump{}
 	}
 	isDoubted = k.Doubted > 0
-	k.PacketID, k.Doubted, q.hasHadNews = a.packetID, max(k.Doubted, 1)-1, q.hasHadNews || isNews
+	k.PacketID, k.Skips, k.Doubted, q.hasHadNews = a.packetID, a.skips, max(k.Doubted, 1)-1, q.hasHadNews || isNews
 	return j, isDoubted
+}
+
+// spend counts the ids that a step passes over. A step back puts as many in doubt as the session can have used.
+func (q *queue) spend(step, back uint64) {
+	switch k := &q.known; {
+	case back == 0:
+		if k.Doubted -= min(step-1, k.Doubted); k.Span > 0 {
+			k.Span += step
+		}
+	case q.hasBeenEmpty:
+	case k.Span == 0:
+		k.Doubted = untilDrained
+	default:
+		k.Doubted += back + (k.Span-back)/packetIDs*packetIDs
+	}
+}
+
+// skipsAfter counts the filters whose copies mosquitto may number and leave out, as it does for a queue that it has read from its disk.
+func (r *reader) skipsAfter(q *queue, a *arrival) (skips uint64) {
+	var own meaning
+	if len(a.ids) == 1 {
+		own, _ = r.meaningOf(q.name, a.ids[0], a.topic)
+	}
+	for _, list := range [][]place{r.Plan.Filters, r.Ending} {
+		for _, f := range list {
+			if f.Queue == q.name && own.Filter != "" && f.Filter != own.Filter && matches(f.Filter, a.topic) && byRank(own.Filter, f.Filter) < 0 {
+				skips++
+			}
+		}
+	}
+	return skips
 }
 
 // isRecentLap tells a broker that has gone back by just one round of ids, as far as the readings differ.

@@ -26,7 +26,7 @@ func (s *story) deliver(from, to int) {
 
 func TestNoRepeatIsUnmarkedHoweverFarTheBrokerGoesBack(t *testing.T) {
 	distances := []int{1, 20, 1000}
-	for seed := range longtest.Seeds(4) - 1 {
+	for seed := range longtest.Seeds(uint64(3)) {
 		distances = append(distances, 1+rand.New(rand.NewPCG(seed, 0)).IntN(2*packetIDs), []int{packetIDs / 2, packetIDs/2 + 2, packetIDs}[seed%3])
 	}
 	for i, distance := range distances {
@@ -60,14 +60,16 @@ func TestOnlyACopyThatWasSeenBeforeIsKeptFromTheState(t *testing.T) {
 		s.comeToRest()
 		report(2)
 		s.comeToRest()
+		s.flush()
+		_ = s.reader.Save() // this disk does not fail
 		if s.cutPower(); isKilled {
 			s.start()
 		}
 		report(3)
 		s.connect()
-		s.receive(s.reader.queues[0], 2)
+		s.receive(s.reader.byName["s"], 10)
 		if held := s.reader.HeldOf("g/rain"); len(held) != 2 || !held[0].IsOutdated || !held[0].Stamped || held[1].IsOutdated {
-			t.Errorf("it holds %+v", held)
+			t.Errorf("it holds %d, after %q", len(held), s.post.Log)
 		}
 	}
 }
@@ -145,5 +147,28 @@ func TestAReadingIsTimedByThePostsClock(t *testing.T) {
 	_ = s.reader.take(s.reader.queues[0], &arrival{topic: "g/rain", payload: []byte("unkept")})
 	if s.comeToRest(); !strings.Contains(s.post.Log[3], `"arrived":"2040-01-01T00:`) {
 		t.Errorf("it came as %s", s.post.Log[3])
+	}
+}
+
+func TestIDsThatABrokerPassesOverForOverlappingFiltersAreNoLoss(t *testing.T) {
+	s, tip := oneGauge(t, true)
+	s.options.Topics, s.broker.mergesCopies = []string{"g/+", "+/rain"}, false
+	s.start()
+	s.comeToRest()
+	s.reader.byName["s"].known.Span = 10 * packetIDs
+	s.reader.Notice = func(text string) {
+		if strings.Contains(text, "the broker has") {
+			t.Error(text)
+		}
+	}
+	for range 3 {
+		s.broker.save()
+		s.cutPower()
+		tip()
+		tip()
+		s.comeToRest()
+	}
+	if _, _, marked := s.judge(); marked > 0 {
+		t.Errorf("%d were marked", marked)
 	}
 }

@@ -279,6 +279,7 @@ func (q *queue) pingAnswered() {
 // released forgets a delivery at QoS 2. The broker may use its id again only once that is saved.
 func (q *queue) released(id uint16) {
 	isIt := func(d *delivery) bool { return d.id == id && d.qos == 2 }
+	q.arrivals++ // it has held a place in the broker's window, so more may follow
 	if at := slices.IndexFunc(q.confirming, func(d *delivery) bool { return isIt(d) && d.message != nil }); at >= 0 {
 		q.forget(q.confirming[at])
 		q.confirming[at].message = nil

@@ -219,6 +219,7 @@ func (r *reader) takeKept(q *queue, a *arrival, m *bridge.Message, isKnown bool)
 	r.Lock()
 	defer r.Unlock()
 	d, isCertain := q.recall(a, m != nil)
+	a.skips = r.skipsAfter(q, a)
 	jumped, isDoubted := q.advance(a, !a.again || d == nil && m != nil)
 	if r.tellOf(jumped); q.endOfDoubt != "" && string(a.payload) == q.endOfDoubt {
 		q.endDoubt()
