@@ -1,4 +1,4 @@
-# Catching what ATAK has written when its bridge is killed
+# Catching what a sender has written when its bridge is killed
 
 ## The problem
 
@@ -12,6 +12,22 @@ The catcher sleeps until the bridge's line closes. Then it saves what each socke
 With TLS the socket holds only ciphertext, so the bridge also passes the client's traffic key and the number of the next record. That limits TLS 1.2 to AES-GCM, with no session tickets.
 
 An event may be both saved and caught, if the kill comes between the sync and the taking out. Its key is made from its connection and its bytes, so the second copy is known.
+
+### In `cot-in`
+
+It reads through the same code (`cotnet.Keep`), and settles once its unsynced first write is made, or has hung for 250 ms. Its catcher also drains the datagram sockets.
+Its events have no keys, so each record has hashes of its connection and its bytes. The next run leaves out the longest start of a catch that equals the end of what was saved. To leave out every event that was saved would lose an alarm that is raised, cancelled and raised again in the same bytes.
+A caught event is stamped with the time of the catch, and after its run's last.
+
+### A catch that comes late
+
+A slow disk can keep the catcher past the 5 s that the next run waits. So that run looks again each second, each file names its run, and a small file names the last run that served.
+
+| Since the catch | Chat and alerts | Anything else |
+| --- | --- | --- |
+| No other run has served, and this one has not heard of the uid | Sent | Sent |
+| This run has heard of the uid | Sent, unless it has heard an end | Left out |
+| Another run has served | Sent | Left out, with a notice |
 
 ## Options
 

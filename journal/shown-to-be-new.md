@@ -19,7 +19,7 @@ A restart recovers that memory from the spools, which keep settled records too, 
 
 | Option | Result |
 | --- | --- |
-| Mark after any gap, with no count of ids | Without allowing for the ids that mosquitto passes over, 2 of 300 stories with no fault but a change of topics had marks, 148 in one. |
+| Mark after any gap | mosquitto leaves gaps of its own. Where the count of ids was unknown, 2 of 300 stories that should have had no mark had some, 148 in one. The bookmark now allows for those gaps. |
 | Give no doubted copy a subject | Not built. The readings that sensors send as the broker comes back are in the same backlog, and a slow gauge's would be missing from the state for its whole period. |
 | Take a gap before a repeated delivery for another folder's doing | False marks in 3 of 300 stories. It was taken out. |
 | Give no repeated retained reading a subject | Not built. A device that retains "online" would be "offline" for good after one message that is not retained. Only orders lose theirs. |

@@ -1,11 +1,14 @@
-# A `cot-in` that is killed loses the events that it has yet to read
-- State: open
+# A `cot-in` that was killed lost the events that it had yet to read
+- State: fixed
 - Kind: loss
 - Case: freeze it, send to it, and kill it
 - Found by: a developer (a model), while fixing a related bug
-- Test: `test/open/record2/killed-cot-in-loses-its-socket.py`
+- Test: `TestWhatASenderHasWrittenOutlivesAKillOfCotIn`, `TestOnlyWhatWasSavedLastIsLeftOutOfACatch`
 
-**How it shows.** Bytes that are still in a socket go with the process, and so does an event between its reading and [its first write](killed-cot-in-loses-what-waits-for-a-sync.md). A bridge that keeps up has those for an instant, and one that is frozen or overloaded has more.
-CoT has no acknowledgement, so the sender does not send them again. The next run says that the last did not stop in good order.
+**How it showed.** Ten markers that were sent to a frozen bridge went with it when it was killed. CoT has no acknowledgement, so their sender never knew.
 
-**What a cure needs.** [`cot-out`'s catcher](../catching-a-killed-bridge.md) could hold these sockets too, and be settled after that first write. It would have to take datagrams. An event that is both written and caught needs a key, and a caught one must not be stamped above newer ones.
+**Cause.** Only `cot-out` had a second process to hold its sockets.
+
+**Fix.** Both bridges read through [the catcher](../catching-a-killed-bridge.md), by one piece of code. It holds `cot-in`'s connections, listeners and datagram sockets. A datagram that had been read and not yet written can still be lost, as on any network.
+
+**What it cost.** A sleeping process, and 50 bytes in each event's record.

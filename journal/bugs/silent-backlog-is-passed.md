@@ -33,3 +33,6 @@ That has since been built, as above. What is left is the proof's case: bytes of 
 
 **A second reader upholds this** as it is now (a model, and not the author). The order of two SYNs does not give the order of the two writes, so the proof also covers handshakes that end out of turn, and a cancellation with no time or after a restart.
 Nor need the old connection be idle: a second program with a slow clock may send without a pause, so any wait must have a limit. Bytes that had reached the host before the new call are read first, since the 16 MiB that a new connection waits for exceed a socket's usual buffer.
+
+**Fixed: the missing mark.** The proof shows only that the order is unknown. An event that comes over a connection which may be the earlier, and is timed before its uid's last, now says so in its remarks, which every screen shows. It is not reordered.
+A cancellation with no time ends nothing if its connection is surely the earlier (`TestWhatALaterConnectionHasPassedIsMarkedAndEndsNothing`). The bridge still forgets its senders' calls at a restart.

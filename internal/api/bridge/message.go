@@ -36,6 +36,11 @@ type Message struct {
 	After  uint64 `json:"after,omitzero"`
 	Placed bool   `json:"placed,omitzero"` // After is known, even if it is zero
 	Key    uint64 `json:"key,omitzero"`
+	// Source and Sum are hashes of the connection that it came over, and of its event. A catcher may have that too.
+	Source uint64 `json:"source,omitzero"`
+	Sum    uint64 `json:"sum,omitzero"`
+	// IsCaught says that it came to an earlier run, at a place in the stream that is not known.
+	IsCaught bool `json:"-"`
 	// File is the name under which one that is too long for an update is put as a file. It is never offered.
 	File string `json:"file,omitzero"`
 	// Delivery is how a broker that keeps the message too has named it.

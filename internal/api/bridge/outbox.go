@@ -62,15 +62,18 @@ type Outbox struct {
 	mu sync.Mutex
 	// unwritten are the new messages that are yet to be written ahead.
 	unwritten []*Message
-	queue     *queue
-	spools    []*spool
-	current   *spool // takes the new messages
-	serial    int    // the highest of any spool's
-	facts     spoolFacts
-	series    [LaneCount]Offer // the last that this run has numbered
-	feeds     [LaneCount]*feed
-	lastTurn  uint64
-	arrivals  arrivals
+	// written is closed once all that have been added are, and is then nil. The disk has been at that since unwrittenSince.
+	written        chan struct{}
+	unwrittenSince time.Time
+	queue          *queue
+	spools         []*spool
+	current        *spool // takes the new messages
+	serial         int    // the highest of any spool's
+	facts          spoolFacts
+	series         [LaneCount]Offer // the last that this run has numbered
+	feeds          [LaneCount]*feed
+	lastTurn       uint64
+	arrivals       arrivals
 	// delivered is how many updates the stream had when a node last told.
 	delivered uint64
 	postName  string // of the node that it sends to
@@ -120,6 +123,12 @@ func (o *Outbox) AddLocked(m *Message) {
 	}
 	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
 	if o.WritesAhead {
+		if o.written == nil {
+			o.unwrittenSince = m.Arrived
+		}
+		if o.unwritten == nil {
+			o.written = make(chan struct{})
+		}
 		o.unwritten = append(o.unwritten, m)
 		sleep.Wake(o.added)
 	}

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"tidecast/internal/base/vfs"
 )
@@ -57,8 +60,11 @@ func (o *Outbox) writeAhead() {
 			m.isAhead, copies = true, append(copies, *m)
 		}
 	}
+	written := o.written
 	o.unwritten = nil
-	o.mu.Unlock()
+	if o.mu.Unlock(); written != nil {
+		defer o.noteWritten(written)
+	}
 	records := map[*spool][]byte{}
 	for i := range copies {
 		m := &copies[i]
@@ -70,6 +76,53 @@ func (o *Outbox) writeAhead() {
 			if _, err := s.ahead.file.WriteAt(data, s.ahead.size); err == nil {
 				s.ahead.size += int64(len(data))
 			}
+		}
+	}
+}
+
+func (o *Outbox) noteWritten(written chan struct{}) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if close(written); o.written == written {
+		o.written = nil
+	} else {
+		o.unwrittenSince = time.Now()
+	}
+}
+
+// writePatience is how long a sender may be kept waiting for a disk that hangs.
+const writePatience = 250 * time.Millisecond
+
+// AwaitWriting returns once a kill would lose none of the messages that have been added, or the disk has failed or hangs.
+func (o *Outbox) AwaitWriting(ctx context.Context) {
+	o.mu.Lock()
+	written, since := o.written, o.unwrittenSince
+	if o.mu.Unlock(); written == nil {
+		return
+	}
+	ctx, cancel := context.WithDeadline(ctx, since.Add(writePatience))
+	defer cancel()
+	select {
+	case <-written:
+	case <-ctx.Done():
+	}
+}
+
+// lastSpools are read to recollect what has come in a run's last moments.
+const lastSpools = 8
+
+// Recollect gives see the latest messages of earlier runs, settled or not, in their order. It takes none of them up.
+func (o *Outbox) Recollect(see func(*Message)) {
+	names, _ := o.Disk.List() // the outbox tells of a failure
+	names = slices.DeleteFunc(names, func(name string) bool { _, ok := serialOf(name, o.groups[0]); return !ok })
+	for _, name := range names[max(len(names)-lastSpools, 0):] {
+		byID := map[uint64]*Message{}
+		for _, file := range []string{name + aheadSuffix, name} {
+			data, _ := vfs.ReadFile(o.Disk, file, math.MaxInt32) // what is missing only comes twice
+			(&spool{RecordFile: RecordFile{Name: name}, onFound: func(m *Message) { byID[m.ID] = m }}).parse(data)
+		}
+		for _, id := range slices.Sorted(maps.Keys(byID)) {
+			see(byID[id])
 		}
 	}
 }

@@ -95,6 +95,11 @@ func MayHaveChanged(e Event) []byte {
 	return withWarning(e, "THIS MAY HAVE CHANGED OR ENDED: two bridges have heard of it, in an order that is not known. ")
 }
 
+// MayBeLate is an event that its sender may have written before the last that was heard of its uid.
+func MayBeLate(e Event) []byte {
+	return withWarning(e, "THIS MAY HAVE CHANGED OR ENDED: it came over its sender's earlier connection, and may be out of turn. ")
+}
+
 func withWarning(e Event, words string) []byte {
 	remarks, from, to := findTag(e.XML, "event/detail/remarks")
 	if remarks == nil {

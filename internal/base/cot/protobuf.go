@@ -2,6 +2,7 @@ package cot
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
 	"strconv"
@@ -12,6 +13,44 @@ import (
 
 // protobufHeader begins a datagram of version 1 of the TAK protocol. The field numbers below are from its .proto files.
 const protobufHeader = "\xbf\x01\xbf"
+
+// splitFrame cuts a stream of that version, in which each message has the header's first byte and its length before it.
+// It gives only the start of one that is too long.
+func (s *splitter) splitFrame(data []byte, atEOF bool) (advance int, frame []byte, _ error) {
+	skipped := int(min(s.owed, uint64(len(data))))
+	if s.owed, data = s.owed-uint64(skipped), data[skipped:]; len(data) == 0 {
+		return skipped, nil, nil
+	}
+	length, size := binary.Uvarint(data[1:])
+	head := 1 + size
+	switch {
+	case data[0] != protobufHeader[0] || size < 0 || bytes.HasPrefix(data, []byte(protobufHeader)): // nothing tells where the next begins
+		return 0, nil, ErrNotXML
+	case size > 0 && length > LongestEvent:
+		s.owed, data = length, data[:head]
+	case size > 0 && head+int(length) <= len(data):
+		data = data[:head+int(length)]
+	case !atEOF:
+		s.pending = len(data)
+		return skipped, nil, nil
+	}
+	s.begun = true
+	return skipped + len(data), data, nil
+}
+
+func parseFrame(frame []byte, yield func(Event, error) bool) bool {
+	length, size := binary.Uvarint(frame[1:])
+	text, err := fromProtobuf(frame[1+size:])
+	switch {
+	case length > LongestEvent:
+		return yield(Event{}, ErrTooLong)
+	case err != nil || size == 0 || int(length) != len(frame)-1-size:
+		return yield(Event{}, errDamaged)
+	}
+	return len(text) == 0 || yield(Parse(text))
+}
+
+var errDamaged = errors.New("it is damaged TAK protobuf")
 
 // message is a protobuf message's fields by number. One that is absent reads as zero.
 type message struct {
@@ -78,7 +117,7 @@ func fromProtobuf(data []byte) ([]byte, error) {
 		writeEvent(&out, tak.inner(2))
 	}
 	if damaged {
-		return nil, errors.New("it is damaged TAK protobuf")
+		return nil, errDamaged
 	}
 	return out.Bytes(), nil
 }

@@ -15,23 +15,34 @@ var (
 	startTag = regexp.MustCompile(`<event[\s/>]`)
 	// lastTag ends an event: its end tag, or the start tag of a ping that has no content.
 	lastTag = regexp.MustCompile(`</event\s*>|<event\s[^<>]*["']t-x-c-t["'][^<>]*/>`)
-	// otherProtocol begins a request from a web page, which could slip events in behind its headers, TLS, or protobuf.
+	// otherProtocol begins a request from a web page, which could slip events in behind its headers, or TLS.
 	otherProtocol = regexp.MustCompile(`^([A-Z]{3,7} /|\x16\x03)`)
 )
 
 // Read yields each event of a stream or a datagram, or the reason why one is left out. A faulty
 // event costs only itself. It ends with the input, or with ErrNotXML at the start of another protocol.
-func Read(input io.Reader) iter.Seq2[Event, error] {
+func Read(input io.Reader) iter.Seq2[Event, error] { return new(Stream).Read(input) }
+
+// Stream is Read for an input that needs to know where events end.
+type Stream struct{ splitter }
+
+// Pending is for the input, as it is asked for more. It counts the last bytes that it has given, which are yet to make an event.
+func (s *Stream) Pending() (bytes int, isKnown bool) { return s.pending, s.begun }
+
+func (s *Stream) Read(input io.Reader) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		pieces := bufio.NewScanner(fromUTF16(input))
 		pieces.Buffer(nil, LongestEvent+4*MaxEvent)
-		s := new(splitter)
 		timed := func(e Event, err error) bool {
 			e.Began = s.began
 			return yield(e, err)
 		}
+		parse := parsePiece
 		for pieces.Split(s.split); pieces.Scan(); s.began = (time.Time{}) {
-			if !parsePiece(pieces.Bytes(), timed) {
+			if s.isProtobuf {
+				parse = parseFrame
+			}
+			if !parse(pieces.Bytes(), timed) {
 				return
 			}
 		}
@@ -81,7 +92,11 @@ type splitter struct {
 	// began is when the piece's last start tag had come, or zero if that was with its end.
 	began time.Time
 	// looked is the bytes that have been searched for one.
-	looked int
+	looked  int
+	pending int
+	// isProtobuf says that the stream has frames in place of XML, and owed is the rest of one that is too long.
+	isProtobuf bool
+	owed       uint64
 }
 
 func (s *splitter) noteStart(data []byte, end []int) {
@@ -97,8 +112,10 @@ func (s *splitter) noteStart(data []byte, end []int) {
 }
 
 func (s *splitter) split(data []byte, atEOF bool) (advance int, piece []byte, err error) {
-	if !s.begun && len(data) > 0 && (data[0] == protobufHeader[0] || otherProtocol.Match(data)) {
+	if s.pending = 0; !s.begun && otherProtocol.Match(data) {
 		return 0, nil, ErrNotXML
+	} else if s.isProtobuf = s.isProtobuf || !s.begun && len(data) > 0 && data[0] == protobufHeader[0]; s.isProtobuf {
+		return s.splitFrame(data, atEOF)
 	}
 	found := lastTag.FindIndex(data[s.searched:])
 	s.noteStart(data, found)
@@ -113,6 +130,7 @@ func (s *splitter) split(data []byte, atEOF bool) (advance int, piece []byte, er
 		}
 	} else {
 		s.searched = max(s.searched+max(bytes.LastIndexByte(data[s.searched:], '<'), 0), len(data)-MaxEvent) // no last tag is longer
+		s.pending = len(bytes.TrimLeft(data, padding))
 		return 0, nil, nil
 	}
 	s.begun, s.searched, s.looked = true, 0, 0

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ type rig struct {
 
 func newRig(t *testing.T, client *tls.Config) *rig {
 	r := &rig{listener: must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})), troubles: make(chan error, 100)}
-	r.Catcher, _ = Start(filepath.Join(t.TempDir(), "door"), func(err error) { r.troubles <- err })
+	r.Catcher = Start(filepath.Join(t.TempDir(), "door"), func(err error) { r.troubles <- err }, func([]Caught) bool { return false })
 	r.client = must(net.Dial("tcp", r.listener.Addr().String()))
 	socket := must(r.listener.AcceptTCP())
 	t.Cleanup(func() { r.Stop(); _, _, _ = r.client.Close(), socket.Close(), r.listener.Close() })
@@ -73,11 +74,11 @@ func (r *rig) pass(text string) {
 func (r *rig) die() string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	_, _ = r.line.Close(), r.lock.Close()
+	_, _ = r.line.Close(), unix.Dup3(int(must(os.CreateTemp(filepath.Dir(r.stem), "")).Fd()), int(r.lock.Fd()), unix.O_CLOEXEC) // which closes the lock, though it is still looked at
 	lock := must(os.Open(r.lock.Name()))
 	_, _ = unix.Flock(int(lock.Fd()), unix.LOCK_EX), lock.Close()
 	var all []string
-	for _, c := range caught(r.stem) {
+	for _, c := range caught(r.stem, nil) {
 		all = append(all, fmt.Sprint(c.ID == r.tap.ID, " ", string(c.Data)))
 	}
 	return strings.Join(all, ", ")
@@ -125,6 +126,43 @@ func TestAClientThatWasNeverAcceptedIsCaughtThoughTheFirstCatcherHasEnded(t *tes
 	_ = waiting.Close()
 	if got := r.die(); got != "false help" {
 		t.Errorf("it caught %q", got)
+	}
+}
+
+func TestACatcherEndsThoughItsClientHasALongBacklogAndNeverHangsUp(t *testing.T) {
+	t.Parallel()
+	r, sent := newRig(t, nil), strings.Repeat("position ", 1<<20)
+	go func() { _, _ = io.WriteString(r.client, sent) }() // what is missing fails the test
+	if got := r.die(); len(got) < 1000 || !strings.HasPrefix("true "+sent, got) {
+		t.Errorf("it caught %d bytes", len(got))
+	}
+}
+
+func TestWhatIsCaughtSaysWhichRunsHaveServedSince(t *testing.T) {
+	t.Parallel()
+	stem, turns := filepath.Join(t.TempDir(), "door"), make(chan Turn, 1)
+	start := func() *Catcher {
+		return Start(stem, func(err error) { t.Error(err) }, func(all []Caught) bool { turns <- all[0].Turn; return true })
+	}
+	leave := func(run string) {
+		if err := os.WriteFile(stem+caughtMark+run+"0000-"+newID(), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	leave("") // as an earlier release did
+	first := start()
+	got := []Turn{<-turns}
+	first.Stop()
+	leave(first.run)
+	second := start()
+	got = append(got, <-turns)
+	leave(first.run)
+	got = append(got, <-turns)
+	second.Stop()
+	leave(first.run)
+	start().Stop()
+	if got = append(got, <-turns); !slices.Equal(got, []Turn{NoRunSince, NoRunSince, ThisRunSince, OtherRunsSince}) {
+		t.Errorf("the turns are %v", got)
 	}
 }
 

@@ -10,9 +10,10 @@ import (
 // Catcher catches nothing here, where no ATAK runs.
 type Catcher struct{}
 
-func Start(stem string, _ func(error)) (*Catcher, []Caught) { return nil, caught(stem) }
-func (*Catcher) HoldListener(*net.TCPListener)              {}
-func (*Catcher) Stop()                                      {}
+func Start(string, func(error), func([]Caught) bool) *Catcher        { return nil }
+func (*Catcher) HoldListener(*net.TCPListener) (release func())      { return func() {} }
+func (*Catcher) HoldDatagrams(string, *net.UDPConn) (release func()) { return func() {} }
+func (*Catcher) Stop()                                               {}
 
 // Tap takes what it reads.
 type Tap struct {

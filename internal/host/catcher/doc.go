@@ -7,33 +7,67 @@ package catcher
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
-const caughtMark = ".caught-"
+// A caught file's name has the mark, its run, its place among that run's sockets, a dash and its socket's ID. An earlier release's has no run.
+const (
+	caughtMark, placeDigits = ".caught-", 4
+	// datagramsMark begins the ID of a socket for those.
+	datagramsMark = "datagrams."
+)
+
+// Turn says which runs have served since something was caught. What they heard is newer.
+type Turn int
+
+const (
+	NoRunSince Turn = iota
+	ThisRunSince
+	OtherRunsSince
+)
 
 // Caught is what a client had written, and an earlier run may not have saved. It may begin and end in the middle of a message.
 type Caught struct {
-	// ID is that of its Tap.
-	ID   string
-	Data []byte
-	path string
+	// ID is that of its Tap, or the name of a socket whose Datagrams it has.
+	ID        string
+	Data      []byte
+	Datagrams []Datagram
+	// At is when it was saved, by this machine's clock.
+	At   time.Time
+	Turn Turn
+
+	path, run string
 }
 
-// Remove is due once it has been saved elsewhere.
-func (c Caught) Remove() { _ = os.Remove(c.path) } // or the next run has it too
+// Datagram comes with the control messages that its socket has asked for.
+type Datagram struct{ Data, Control []byte }
 
 func newID() string { return rand.Text() }
 
-// caught has the oldest connection's first.
-func caught(stem string) (all []Caught) {
+// caught has each run's oldest connection first. It leaves out those that are known, and any that cannot be read yet.
+func caught(stem string, known map[string]bool) (all []Caught) {
 	files, _ := os.ReadDir(filepath.Dir(stem)) // the program tells of a folder that it cannot read
 	for _, file := range files {
-		if rest, found := strings.CutPrefix(file.Name(), filepath.Base(stem)+caughtMark); found {
-			c := Caught{ID: rest[strings.Index(rest, "-")+1:], path: filepath.Join(filepath.Dir(stem), file.Name())}
-			c.Data, _ = os.ReadFile(c.path)
+		rest, isCaught := strings.CutPrefix(file.Name(), filepath.Base(stem)+caughtMark)
+		runAndPlace, id, _ := strings.Cut(rest, "-")
+		c := Caught{ID: id, path: filepath.Join(filepath.Dir(stem), file.Name()), run: runAndPlace[:max(len(runAndPlace)-placeDigits, 0)]}
+		if !isCaught || known[c.path] {
+			continue
+		}
+		info, err := file.Info()
+		if err == nil {
+			c.At = info.ModTime()
+			c.Data, err = os.ReadFile(c.path)
+		}
+		if name, isDatagrams := strings.CutPrefix(id, datagramsMark); isDatagrams {
+			_ = json.Unmarshal(c.Data, &c.Datagrams) // a damaged file has none
+			c.ID, c.Data = name, nil
+		}
+		if err == nil {
 			all = append(all, c)
 		}
 	}

@@ -42,7 +42,7 @@ func (t *Tap) Hold(secured *tls.Conn) {
 		h.Secret = t.tls.secretOf(secured)
 		t.Settle(t.Place())
 	}
-	t.release = t.catcher.hold(h)
+	t.release = sync.OnceFunc(t.catcher.hold(h))
 }
 
 // Read gives no more than the rest of one record, if the connection is secured. So each Place is where a record begins.
@@ -77,8 +77,11 @@ func (t *Tap) Place() int {
 	return t.read
 }
 
-// Kept is the bytes that have been read, and are still in the socket.
+// Kept is the bytes that have been read, and are still in the socket. A nil tap has none.
 func (t *Tap) Kept() int {
+	if t == nil {
+		return 0
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.read - t.settled
@@ -101,5 +104,5 @@ func (t *Tap) Settle(place int) {
 	}
 }
 
-// Close lets the socket end when its owner closes it.
+// Close lets the socket end when its owner closes it. It may be called again.
 func (t *Tap) Close() { t.release() }

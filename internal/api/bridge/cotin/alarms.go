@@ -15,14 +15,21 @@ type alarms struct {
 	mu sync.Mutex
 	// raised has each uid's alerts, by their subjects.
 	raised recent[string, map[string]alert]
+	// latest has each uid's last event that nothing has passed.
+	latest recent[string, sending]
 	say    func(more int, format string, args ...any)
+}
+
+// sending is when an event was sent by its sender's clock, and over which call.
+type sending struct {
+	sent time.Time
+	call cotnet.Call
 }
 
 // alert may have ended unknown to the bridge, so nothing that raises an alert may depend on it.
 type alert struct {
-	to   []string
-	sent time.Time
-	call cotnet.Call
+	to []string
+	sending
 }
 
 func raises(e cot.Event) bool { return e.IsEmergency() && !e.IsCancel() }
@@ -30,9 +37,25 @@ func raises(e cot.Event) bool { return e.IsEmergency() && !e.IsCancel() }
 // isReachedBy reports that an end would take the alert from one of its addressees.
 func (a alert) isReachedBy(end cot.Event) bool { return len(a.to) == 0 || cot.IsFor(end.To, a.to) }
 
-// hasPassed takes the sender's clock and the order of its calls together, since either alone may mislead.
-func (a alert) hasPassed(e cot.Event, call cotnet.Call) bool {
-	return e.HasTime() && !e.Time.After(a.sent) && call.MayBringWhatPreceded(a.call)
+// hasPassed takes the sender's clock and the order of its calls together, since either alone may mislead. With no clock, the order must be sure.
+func (s sending) hasPassed(e cot.Event, call cotnet.Call) bool {
+	return call.MayBringWhatPreceded(s.call) && (e.HasTime() && !e.Time.After(s.sent) || !e.HasTime() && call.Precedes(s.call))
+}
+
+// withDoubt warns in the remarks of what a later event of its uid may have passed. It still counts as the latest, since a second program on that host may have a slow clock.
+func (a *alarms) withDoubt(e cot.Event, call cotnet.Call) cot.Event {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if call == (cotnet.Call{}) || e.IsChat() {
+		return e
+	}
+	last, _ := a.latest.get(e.Subject())
+	if !last.hasPassed(e, call) || e.Time.Equal(last.sent) && !call.Precedes(last.call) {
+		a.latest.put(e.Subject(), sending{e.Time, call})
+	} else if marked := cot.MayBeLate(e); !e.IsCancel() && e.Subject() == e.UID && len(marked) <= cot.LongestEvent {
+		e.XML = marked
+	}
+	return e
 }
 
 // hear sets Passed only on a cancellation or a deletion, so that doubt can keep an alert on show and never hide one.
@@ -47,9 +70,9 @@ func (a *alarms) hear(e cot.Event, call cotnet.Call) cot.Event {
 			raised = map[string]alert{}
 		}
 		if stands && call == (cotnet.Call{}) { // a datagram says nothing of the order of its sender's calls
-			raised[e.Label()] = alert{e.To, slices.MaxFunc([]time.Time{last.sent, e.Time}, time.Time.Compare), last.call}
+			raised[e.Label()] = alert{e.To, sending{slices.MaxFunc([]time.Time{last.sent, e.Time}, time.Time.Compare), last.call}}
 		} else if !last.hasPassed(e, call) { // or the older alert's end would end the newer too
-			raised[e.Label()] = alert{e.To, e.Time, call}
+			raised[e.Label()] = alert{e.To, sending{e.Time, call}}
 		}
 	case !isKnown:
 		return e

@@ -47,7 +47,7 @@ func TestWhatAHostSendsOverOneConnectionAfterAnotherKeepsItsOrder(t *testing.T) 
 	stop()
 	var mu sync.Mutex
 	var got string
-	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listenAndCall(t, strings.Split(letters, "")...), func(c *cotnet.Caller) {
+	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listenAndCall(t, strings.Split(letters, "")...), nil, func(c *cotnet.Caller) {
 		text, _ := io.ReadAll(c)
 		if string(text) == "a" {
 			time.Sleep(cotnet.LastCall) // to let the others pass, if they can
@@ -112,7 +112,7 @@ func TestAPingIsNotAnsweredPartWayThroughAnEvent(t *testing.T) {
 	cut := strings.Index(event, "/>") + 2 // after its point
 	_, _ = io.WriteString(sender, strings.Replace(event, "a-f-G", "t-x-c-t", 1)+event[:cut])
 	defer bridge.InBackground(t.Context(), func(ctx context.Context) {
-		serveSender(ctx, &bridge.Bridge{Notice: func(string) {}}, cotnet.NewCaller(connection), func(cot.Event) {})
+		serveSender(ctx, &bridge.Outbox{Bridge: &bridge.Bridge{Notice: func(string) {}}}, cotnet.NewCaller(connection), func(cot.Event) {})
 	})()
 	defer func() { _ = sender.Close() }()
 	for _, wait := range []time.Duration{4 * bridge.RetryGap, time.Minute} {
@@ -140,7 +140,7 @@ func TestASenderThatNeverReadsLosesNothingByAPing(t *testing.T) {
 		}
 	}
 	taken := 0
-	serveSender(t.Context(), &bridge.Bridge{Notice: func(string) {}}, cotnet.NewCaller(connection), func(cot.Event) {
+	serveSender(t.Context(), &bridge.Outbox{Bridge: &bridge.Bridge{Notice: func(string) {}}}, cotnet.NewCaller(connection), func(cot.Event) {
 		if taken++; taken == 1 {
 			time.Sleep(2 * bridge.RetryGap) // for an answer to come, if it does
 			_ = sender.Close()
@@ -185,7 +185,7 @@ func orderOfTwoCalls(t *testing.T, stopping bool) string {
 		stop()
 	}
 	read := make(chan string, 2)
-	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listener, func(c *cotnet.Caller) {
+	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listener, nil, func(c *cotnet.Caller) {
 		first, _ := io.ReadAll(io.LimitReader(c, 1))
 		if string(first) == "a" {
 			time.Sleep(cotnet.LastCall) // to let the other pass, if it can
@@ -218,7 +218,7 @@ func TestABusyOrIdleSenderDoesNotHoldUpItsHostsNextConnection(t *testing.T) {
 		})
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		context.AfterFunc(ctx, func() { _, _ = calls[0].Close(), calls[1].Close() })
-		cotnet.Serve(ctx, &bridge.Bridge{Notice: func(string) {}}, listener, func(c *cotnet.Caller) {
+		cotnet.Serve(ctx, &bridge.Bridge{Notice: func(string) {}}, listener, nil, func(c *cotnet.Caller) {
 			for read, err := make([]byte, 1024), error(nil); err == nil; {
 				if _, err = c.Read(read); read[0] == 'b' {
 					stop()
@@ -238,7 +238,7 @@ func TestEachConnectionThatIsResetIsToldOf(t *testing.T) {
 	for range 2 {
 		sender, connection := bothEnds(t)
 		_, _ = sender.SetLinger(0), sender.Close()
-		serveSender(t.Context(), b, cotnet.NewCaller(connection), func(cot.Event) {})
+		serveSender(t.Context(), &bridge.Outbox{Bridge: b}, cotnet.NewCaller(connection), func(cot.Event) {})
 		_ = connection.Close()
 	}
 	if b.LastNotices(); !strings.Contains(said, "was reset") || !strings.Contains(said, "2 so far") {

@@ -11,7 +11,6 @@ import (
 
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
-	"tidecast/internal/api/bridge/socket"
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/cot"
 	"tidecast/internal/host/sleep"
@@ -65,16 +64,18 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 		case <-in.stamper.isReady:
 		case <-time.After(firstLook):
 		}
+		catching := in.startCatching(o, ports)
+		defer catching.Stop()
 		for _, port := range ports {
 			b.Notice("taking events " + port.String())
 			readers.Go(func() {
-				readDatagrams(ctx, b, port, in.taking(cotnet.Call{}, func(e heardEvent) { addDatagram(o, port, e) }))
+				readDatagrams(ctx, b, port, catching, in.taking(cotnet.Call{}, func(e heardEvent) { addDatagram(o, port, e) }))
 			})
 			if port.streams != nil {
 				serve := func(c *cotnet.Caller) {
-					serveSender(ctx, b, c, in.taking(c.Call, func(e heardEvent) { addFrom(ctx, o, c, e) }))
+					serveSender(ctx, o, c, in.taking(c.Call, func(e heardEvent) { addFrom(ctx, o, c, e) }))
 				}
-				readers.Go(func() { cotnet.Serve(ctx, b, port.streams, serve) })
+				readers.Go(func() { cotnet.Serve(ctx, b, port.streams, catching, serve) })
 			}
 		}
 		readers.Wait()
@@ -99,28 +100,36 @@ func messageOf(o *bridge.Outbox, e heardEvent) *bridge.Message {
 // addFrom gives a backlog the room of alerts while another connection waits for it, since that one may bring an alert.
 func addFrom(ctx context.Context, o *bridge.Outbox, c *cotnet.Caller, e heardEvent) {
 	m := messageOf(o, e)
+	if c.Tap != nil {
+		e.noteSource(m, c.Tap.ID)
+	}
 	o.AwaitRoom(ctx, func() bool { return m.Urgent || c.HoldsUpAnother() })
 	o.Add(m)
 }
 
+func (p *Port) messageOf(o *bridge.Outbox, e heardEvent) *bridge.Message {
+	m := messageOf(o, e)
+	if p.group != nil {
+		m.Group, m.Key = p.group.String(), keyOf(e.Event)
+	}
+	return m
+}
+
 // addDatagram cannot make its sender wait.
 func addDatagram(o *bridge.Outbox, port *Port, e heardEvent) {
-	m := messageOf(o, e)
-	if port.group != nil {
-		m.Group, m.Key = port.group.String(), keyOf(e.Event)
-	}
-	if o.HasRoom(m.Urgent) {
+	if m := port.messageOf(o, e); o.HasRoom(m.Urgent) {
 		o.Add(m)
 	} else {
 		o.Count(1, "lost event %q: "+bridge.NoRoom, e.UID)
 	}
 }
 
-func serveSender(ctx context.Context, b *bridge.Bridge, connection *cotnet.Caller, take func(cot.Event)) {
+func serveSender(ctx context.Context, o *bridge.Outbox, connection *cotnet.Caller, take func(cot.Event)) {
+	b := o.Bridge
 	// A sender that sees the stream end and stops writing loses nothing. Its time for that runs from when it is told.
 	told, tell := context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, func() { _ = connection.CloseWrite(); tell() })()
-	w := cotnet.NewWindDown(told, b, connection.SetReadDeadline, lingerTime, func() int { return socket.UnreadBytes(connection.TCPConn) })
+	w := cotnet.NewWindDown(told, b, connection.SetReadDeadline, lingerTime, connection.Unread)
 	defer w.End()
 	var lastRead atomic.Pointer[time.Time]
 	ended, end := context.WithCancel(context.Background())
@@ -141,7 +150,7 @@ func serveSender(ctx context.Context, b *bridge.Bridge, connection *cotnet.Calle
 	mayAnswer := func(asked time.Time) bool {
 		whole, lull := connection.WholeReads(), time.Since(*lastRead.Load())
 		isDone := whole > 1 && lull >= bridge.RetryGap || whole > 0 && lull >= longLull
-		return socket.UnreadBytes(connection.TCPConn) == 0 && (isDone || time.Since(asked) >= pongPatience && whole >= leastWholeReads)
+		return connection.Unread() == 0 && (isDone || time.Since(asked) >= pongPatience && whole >= leastWholeReads)
 	}
 	pings := make(chan time.Time, 64)
 	var answerer sync.WaitGroup
@@ -155,12 +164,16 @@ func serveSender(ctx context.Context, b *bridge.Bridge, connection *cotnet.Calle
 			}
 		}
 	})
-	cotnet.ReadStream(b, input, connection.RemoteAddr(), take, func(cot.Event) {
-		select {
-		case pings <- time.Now():
-		default:
+	for event, err := range cotnet.Keep(input, connection.Tap, func(ctx context.Context, _ bool) { o.AwaitWriting(ctx) }) {
+		switch {
+		case err != nil:
+			b.Count(1, "left out an event from %v: %v", connection.RemoteAddr(), err)
+		case event.IsPing() && len(pings) < cap(pings):
+			pings <- time.Now()
+		case !event.IsControl():
+			take(event)
 		}
-	})
+	}
 	end()
 	close(pings)
 	defer time.AfterFunc(cotnet.LastCall, func() { _ = connection.Close() }).Stop()

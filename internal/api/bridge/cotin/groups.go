@@ -77,10 +77,10 @@ func watchGroups(o *bridge.Outbox, ports []*Port) *groupWatch {
 	o.SendWithheld, o.DropsOffers = named.sendTo, true
 	o.Withholds = func(m *bridge.Message) bool {
 		named.note(m)
-		return isNamed(m) || m.Group != "" && (o.IsAdopted(m) || !w.leased[m.Group] || w.unsure > 0 || bridge.HasPassed(w.lookedAt, groupGrace))
+		return isNamed(m) || m.Group != "" && (o.IsAdopted(m) || m.IsCaught || !w.leased[m.Group] || w.unsure > 0 || bridge.HasPassed(w.lookedAt, groupGrace))
 	}
 	o.OnAdd = func(m *bridge.Message) {
-		if m.Key != 0 {
+		if m.Key != 0 && !m.IsCaught {
 			m.After, m.Placed, m.Follows = w.heardAfter, w.isPlaced, w.lastEqual[m.Key]
 		}
 	}

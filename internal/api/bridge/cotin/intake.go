@@ -11,8 +11,9 @@ import (
 
 // intake judges each event as it is read, before it may have to wait for room.
 type intake struct {
-	stamper *stamper
-	alarms  alarms
+	stamper   *stamper
+	alarms    alarms
+	seniority cotnet.Seniority
 
 	mu sync.Mutex
 	// lastTimes has the last that each sender gave.
@@ -26,22 +27,31 @@ type heardEvent struct {
 	// clockRuns says that its sender has given another time before. Such a clock tells its events apart however wrong it is,
 	// so the post may take equal ones from both sides of a split for one.
 	clockRuns bool
+	// sum is a hash of it as it came. It is zero for one that the bridge has made from another.
+	sum uint64
 }
 
-// taking passes each event on. A deletion also goes under a subject of its own, so that the state keeps it beside any alert that it ends.
+// taking is for the events of a socket.
 func (in *intake) taking(call cotnet.Call, take func(heardEvent)) func(cot.Event) {
-	return func(e cot.Event) {
-		heard := heardEvent{Event: in.alarms.hear(e, call), clockRuns: in.noteTime(e)}
-		if time.Since(e.Began) < heldUp {
+	return in.judging(call, func(e cot.Event) tidecast.Stamp {
+		if in.seniority.Note(e); time.Since(e.Began) < heldUp {
 			e.Began = time.Time{}
 		}
+		return in.stamper.stamp(e.Began)
+	}, take)
+}
+
+// judging passes each event on. A deletion also goes under a subject of its own, so that the state keeps it beside any alert that it ends.
+func (in *intake) judging(call cotnet.Call, stamp func(cot.Event) tidecast.Stamp, take func(heardEvent)) func(cot.Event) {
+	return func(e cot.Event) {
+		heard := heardEvent{Event: in.alarms.withDoubt(in.alarms.hear(e, call), call), clockRuns: in.noteTime(e), sum: keyOf(e)}
 		if heard.Bridge = 0; !e.IsChat() {
-			if heard.stamp = in.stamper.stamp(e.Began); heard.stamp.IsZero() {
+			if heard.stamp = stamp(e); heard.stamp.IsZero() {
 				heard.Bridge = in.stamper.bridge
 			}
 		}
 		if kept := heard; e.Deletes != "" && !heard.Passed {
-			kept.Event = heard.Kept()
+			kept.Event, kept.sum = heard.Kept(), 0
 			if kept.Bridge = heard.Bridge; len(kept.XML) <= cot.LongestEvent {
 				take(kept)
 			}

@@ -149,3 +149,35 @@ func TestAnEndGivesWayOnlyToAnAlertThatItWouldEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatALaterConnectionHasPassedIsMarkedAndEndsNothing(t *testing.T) {
+	now, first := time.Now(), callFromHere(t)
+	next := callFromHere(t)
+	for ; !first.Precedes(next); next = callFromHere(t) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	timeless := func(xml []byte) cot.Event { return eventIn(t, filledInTimes.ReplaceAll(xml, nil)) }
+	for name, c := range map[string]struct {
+		newer, late        cot.Event
+		isMarked, isPassed bool
+	}{
+		"an older position":   {newer: eventIn(t, []byte(worded("T", "a-f-G", "", now))), late: eventIn(t, []byte(worded("T", "a-f-G", "", now.Add(-time.Minute)))), isMarked: true},
+		"a newer position":    {newer: eventIn(t, []byte(worded("T", "a-f-G", "", now))), late: eventIn(t, []byte(worded("T", "a-f-G", "", now.Add(time.Minute))))},
+		"another's position":  {newer: eventIn(t, []byte(worded("T", "a-f-G", "", now))), late: eventIn(t, []byte(worded("U", "a-f-G", "", now.Add(-time.Minute))))},
+		"a cancelled alert":   {newer: eventIn(t, cot.Cancellation("T", now)), late: eventIn(t, []byte(worded("T", "b-a-o-tbl", "", now.Add(-time.Minute)))), isMarked: true},
+		"an end with no time": {newer: eventIn(t, []byte(worded("T", "b-a-o-tbl", "", now))), late: timeless(cot.Cancellation("T", now)), isPassed: true},
+	} {
+		for _, isOutOfTurn := range []bool{true, false} {
+			in, calls := &intake{stamper: newStamper(), alarms: alarms{say: quietAlarms().say}}, []cotnet.Call{first, next}
+			if isOutOfTurn {
+				calls = []cotnet.Call{next, first}
+			}
+			var late heardEvent
+			in.taking(calls[0], func(heardEvent) {})(c.newer)
+			in.taking(calls[1], func(e heardEvent) { late = e })(c.late)
+			if bytes.Contains(late.XML, []byte("out of turn")) != (c.isMarked && isOutOfTurn) || late.Passed != (c.isPassed && isOutOfTurn) {
+				t.Errorf("%s, out of turn %v: it is passed %v, as %s", name, isOutOfTurn, late.Passed, late.XML)
+			}
+		}
+	}
+}

@@ -23,6 +23,7 @@ import (
 	"tidecast/internal/base/cot"
 	"tidecast/internal/base/mailbox"
 	"tidecast/internal/base/rebind"
+	"tidecast/internal/host/catcher"
 	"tidecast/internal/host/sleep"
 )
 
@@ -140,6 +141,12 @@ func (p *Port) listensOn(network int) bool {
 	return len(p.networks) == 0 || p.memberships[network] != nil
 }
 
+// wants takes a datagram with its control messages.
+func (p *Port) wants(data, arrival []byte, copies *groupCopies) bool {
+	var way ipv4.ControlMessage
+	return p.group == nil || way.Parse(arrival) != nil || p.listensOn(way.IfIndex) && copies.isFirst(time.Now(), data, way.IfIndex)
+}
+
 // watchPort keeps a port in its group, and tells of datagrams that the system dropped, until ctx ends.
 func watchPort(ctx context.Context, b *bridge.Bridge, p *Port) {
 	var told uint32
@@ -169,7 +176,8 @@ type datagram struct {
 
 // readDatagrams reads until ctx ends, and closes the socket. It parses apart from reading, since a
 // sender is quicker than the parser, and the system may allow the socket only a small buffer.
-func readDatagrams(ctx context.Context, b *bridge.Bridge, p *Port, take func(cot.Event)) {
+func readDatagrams(ctx context.Context, b *bridge.Bridge, p *Port, catching *catcher.Catcher, take func(cot.Event)) {
+	release := catching.HoldDatagrams(p.name(), p.datagrams)
 	unparsed, room := mailbox.New[datagram](), semaphore.NewWeighted(datagramRoom)
 	var parser sync.WaitGroup
 	parser.Go(func() {
@@ -200,14 +208,14 @@ func readDatagrams(ctx context.Context, b *bridge.Bridge, p *Port, take func(cot
 			b.Say("reading a datagram: %v", err)
 			continue
 		}
-		var way ipv4.ControlMessage
-		if p.group != nil && way.Parse(arrival[:told]) == nil && (!p.listensOn(way.IfIndex) || !copies.isFirst(time.Now(), buffer[:size], way.IfIndex)) {
+		if !p.wants(buffer[:size], arrival[:told], &copies) {
 			continue
 		}
 		_ = room.Acquire(context.Background(), int64(size+datagramCost)) // it fails only with its context
 		unparsed.Put(datagram{bytes.Clone(buffer[:size]), from})
 	}
 	stopWatching()
+	release()
 	_ = p.datagrams.Close()
 	unparsed.Put(datagram{})
 	parser.Wait()

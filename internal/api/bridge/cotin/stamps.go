@@ -69,5 +69,17 @@ func (s *stamper) stamp(began time.Time) tidecast.Stamp {
 	return tidecast.Stamp{Clock: s.last, Run: s.bridge}
 }
 
+// stampAfter is for an event that came at about that time, and after one whose stamp is last. It moves that on.
+func (s *stamper) stampAfter(last *packet.Clock, came time.Time) tidecast.Stamp {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.hasTime || !s.hasState {
+		return tidecast.Stamp{}
+	}
+	*last = last.Next().Max(s.at(came))
+	s.last = s.last.Max(*last)
+	return tidecast.Stamp{Clock: *last, Run: s.bridge}
+}
+
 // heldUp is how long the rest of an event may take before the event counts from its first bytes.
 const heldUp = 100 * time.Millisecond

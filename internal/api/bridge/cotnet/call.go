@@ -29,6 +29,9 @@ func callOf(connection *net.TCPConn) Call {
 	return Call{connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), now.Add(-age), now}
 }
 
+// Precedes reports that this call was surely begun before the other.
+func (c Call) Precedes(other Call) bool { return c.latest.Before(other.earliest) }
+
 // MayBringWhatPreceded reports that bytes which come over this call now may have been written before their host made the other.
 // The network can hold them back for longer than that one waits, and can complete the two handshakes out of turn.
 func (c Call) MayBringWhatPreceded(other Call) bool {

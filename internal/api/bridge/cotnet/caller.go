@@ -55,12 +55,13 @@ func NewCaller(connection *net.TCPConn) *Caller {
 }
 
 func (c *Caller) Read(into []byte) (int, error) {
-	source, kept := io.Reader(c.TCPConn), 0
+	source := io.Reader(c.TCPConn)
 	if c.Tap != nil {
-		source, kept = c.Tap, c.Tap.Kept()
+		source = c.Tap
 	}
+	isEmpty := c.Unread() == 0
 	c.mu.Lock()
-	if c.idleSince = time.Now(); c.burst > 0 && socket.UnreadBytes(c.TCPConn) <= kept {
+	if c.idleSince = time.Now(); c.burst > 0 && isEmpty {
 		c.endBurst(socket.InflowOf(c.TCPConn).Segment)
 	}
 	c.mu.Unlock()
@@ -69,6 +70,15 @@ func (c *Caller) Read(into []byte) (int, error) {
 	defer c.mu.Unlock()
 	c.note(into[:size])
 	return size, err
+}
+
+// Unread counts the bytes that have come, and that no read has given.
+func (c *Caller) Unread() int {
+	for {
+		if kept, held := c.Tap.Kept(), socket.UnreadBytes(c.TCPConn); kept == c.Tap.Kept() { // or some were settled in between
+			return max(held-kept, 0)
+		}
+	}
 }
 
 func (c *Caller) note(read []byte) {
@@ -98,6 +108,13 @@ func (c *Caller) WholeReads() int {
 
 // HoldsUpAnother reports that a later connection waits for this one's backlog, which is of a bounded size.
 func (c *Caller) HoldsUpAnother() bool { return c.awaited.Load() > 0 }
+
+// idleAt is how far a tap has read, if its reader has dealt with all that.
+func (c *Caller) idleAt() (place int, isIdle bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int(c.taken), c.Tap != nil && !c.idleSince.IsZero()
+}
 
 func (c *Caller) isDone() bool { return bridge.IsClosed(c.done) }
 
@@ -140,6 +157,8 @@ func (b backlog) await() {
 		unsent := 0
 		if b.seen {
 			unsent, _ = socket.UnsentByPeer(b.of.TCPConn) // a socket that has gone holds nothing
+		} else if place, isIdle := b.of.idleAt(); isIdle && time.Since(b.since) >= resendTime {
+			b.of.Tap.Settle(place) // or the start of an event would pass for bytes that wait behind a gap
 		}
 		if b.isOver(time.Now(), unsent, socket.InflowOf(b.of.TCPConn)) {
 			return

@@ -4,7 +4,6 @@ package cotnet
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/socket"
 	"tidecast/internal/base/cot"
+	"tidecast/internal/host/catcher"
 )
 
 const (
@@ -25,11 +25,12 @@ const (
 )
 
 // Serve handles connections until ctx ends, and then waits for the handlers. It closes the listener.
-// What a host had sent before it called again is handled before its new connection is.
-func Serve(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, handle func(*Caller)) {
+// What a host had sent before it called again is handled before its new connection is. A catcher is for plain TCP, and may be nil.
+func Serve(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, catching *catcher.Catcher, handle func(*Caller)) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	defer func() { _ = listener.Close() }()
+	defer catching.HoldListener(listener)()
 	// A connection that the system has answered looks taken to its sender, who may have written and gone.
 	w := NewWindDown(ctx, b, listener.SetDeadline, LastCall, func() int { return socket.UnacceptedConnections(listener) })
 	defer w.End()
@@ -52,6 +53,10 @@ func Serve(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, han
 			_, _ = c.SetLinger(0), c.Close()
 			continue
 		}
+		if catching != nil {
+			c.Tap = catching.Tap(connection)
+			c.Tap.Hold(nil)
+		}
 		var earlier []backlog
 		for _, other := range open {
 			if other.host == c.host {
@@ -66,6 +71,9 @@ func Serve(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, han
 			}
 			c.queued.Store(false)
 			handle(c)
+			if c.Tap != nil {
+				c.Tap.Close()
+			}
 			_ = c.Close()
 			close(c.done)
 		})
@@ -78,20 +86,6 @@ func awaitPlace(open []*Caller) []*Caller {
 		open = slices.DeleteFunc(open, (*Caller).isDone)
 		if len(open) < maxConnections || time.Since(began) > bridge.RetryGap && !slices.ContainsFunc(open, (*Caller).hasHungUp) {
 			return slices.DeleteFunc(open, (*Caller).isDone)
-		}
-	}
-}
-
-// ReadStream reads a connection to its end. It gives pings to pinged, and events that are for others to take.
-func ReadStream(b *bridge.Bridge, input io.Reader, from net.Addr, take, pinged func(cot.Event)) {
-	for event, err := range cot.Read(input) {
-		switch {
-		case err != nil:
-			b.Count(1, "left out an event from %v: %v", from, err)
-		case event.IsPing():
-			pinged(event)
-		case !event.IsControl():
-			take(event)
 		}
 	}
 }

@@ -45,13 +45,11 @@ func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, lock 
 	c := newCourier(b, b.Node, shown.tellAll)
 	b.Node = append(client.Nodes{b.Node}, b.Spares...).Any()
 	c.load(name)
-	var catching *catcher.Catcher
+	var catching, catchingPlain *catcher.Catcher
 	if b.Disk != nil && b.StateDir != "" {
-		var caught []catcher.Caught
-		catching, caught = catcher.Start(b.PathOf(name), func(err error) { b.Say("if this bridge is killed, what ATAK has just sent may be lost: %v", err) })
-		defer catching.Stop()
-		if c.takeCaught(shown, caught); lock == nil {
-			catching.HoldListener(listener)
+		tell := func(err error) { b.Say("if this bridge is killed, what ATAK has just sent may be lost: %v", err) }
+		if catching = catcher.Start(b.PathOf(name), tell, func(all []catcher.Caught) bool { return c.takeCaught(shown, all) }); lock == nil {
+			catchingPlain = catching
 		}
 	}
 	looking, looked := context.WithTimeout(ctx, firstLook)
@@ -61,11 +59,11 @@ func Run(ctx context.Context, b *bridge.Bridge, listener *net.TCPListener, lock 
 	defer bridge.InBackground(lasting, c.keepSaving)()
 	defer bridge.InBackground(lasting, c.run)()
 	defer c.listen()()
+	defer catching.Stop()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		cotnet.Serve(ctx, b, listener, func(caller *cotnet.Caller) {
+		cotnet.Serve(ctx, b, listener, catchingPlain, func(caller *cotnet.Caller) {
 			if connection, err := admit(ctx, caller, lock, catching); err == nil {
-				defer connection.tap.Close()
 				serveClient(ctx, connection, shown, c)
 			} else if ctx.Err() == nil {
 				b.Count(1, "refused a client: import %s into ATAK, and remove any TCP server with this port (%v)", b.PathOf(takcert.PackageName), err)
@@ -89,8 +87,6 @@ func serveClient(ctx context.Context, connection line, s *screen, courier *couri
 	})
 	var c *takClient
 	courier.retell(func(chat [][]byte) { c = newClient(s, courier, s.watch(hangUp, chat...), connection.tap.ID) })
-	input, stopSaving := c.saving(connection)
-	defer stopSaving()
 	defer s.leave(c.watcher)
 	defer courier.leave(c)
 	defer time.AfterFunc(namePatience, func() { s.greet(c.watcher, "") }).Stop()
@@ -103,7 +99,7 @@ func serveClient(ctx context.Context, connection line, s *screen, courier *couri
 				s.tell(c.watcher, chat)
 			}
 		})
-		for event, err := range cot.Read(input) {
+		for event, err := range cotnet.Keep(connection.Conn, connection.tap, c.save) {
 			switch {
 			case err != nil:
 				courier.refuse(&errand{What: "Something from ATAK", Fleeting: true}, err.Error())
@@ -111,6 +107,7 @@ func serveClient(ctx context.Context, connection line, s *screen, courier *couri
 				s.tell(c.watcher, cot.Pong(time.Now()))
 			case !event.IsControl():
 				tellOfLosses()
+				courier.seniority.Note(event)
 				c.hear(event)
 			}
 		}

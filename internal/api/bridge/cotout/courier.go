@@ -12,6 +12,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/cot"
 	"tidecast/internal/base/crew"
@@ -51,6 +52,8 @@ type courier struct {
 	leader    *takClient
 	leaderUID string
 	alarms    map[string]raised // by subject
+
+	seniority cotnet.Seniority
 }
 
 func newCourier(b *bridge.Bridge, node *client.Client, tell func([]byte)) *courier {

@@ -20,7 +20,7 @@ type courierFile struct {
 	unsaved   []courierRecord
 	changed   chan struct{}
 	hasFailed bool
-	// loaded has an earlier run's errands by their keys, until what was caught has been heard.
+	// loaded has an earlier run's errands by their keys, since a catcher may have them too.
 	loaded map[string]*errand
 	// thisRun is as it is saved, and lastRun as it was found.
 	thisRun, lastRun runMark

@@ -5,13 +5,9 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/tls"
 	"encoding/base32"
-	"io"
-	"sync/atomic"
 	"time"
 
-	"tidecast/internal/api/bridge"
 	"tidecast/internal/base/cot"
 	"tidecast/internal/host/catcher"
 	"tidecast/internal/host/sleep"
@@ -63,20 +59,18 @@ func (c *courier) newsForSender() [][]byte {
 }
 
 // takeCaught hears what an earlier run's clients had written when it died. It leaves out what that run had saved, and old positions.
-func (c *courier) takeCaught(s *screen, all []catcher.Caught) {
+func (c *courier) takeCaught(s *screen, all []catcher.Caught) (isSaved bool) {
 	for _, caught := range all {
-		client := newClient(s, c, &watcher{conversation: newConversation()}, caught.ID)
+		client := newClient(s, c, newWatcher(func() {}), caught.ID)
 		client.isCaught = true
 		for event, err := range cot.Read(bytes.NewReader(caught.Data)) {
-			if err == nil && !event.IsControl() && !event.IsDevice() {
-				client.hear(event)
+			if err == nil && !event.IsControl() && !event.IsDevice() && c.seniority.Admit(event, caught.Turn, client.hear) && !event.IsReceipt() {
+				c.refuse(&errand{What: "What you shared or cancelled just before tidecast once stopped"}, "it was found too late, and may be out of date")
 			}
 		}
-		if client.chat.flush(); c.save() {
-			caught.Remove()
-		}
+		client.chat.flush()
 	}
-	c.file.loaded = nil
+	return c.save()
 }
 
 // keyOf is the same if the next run hears an event again, so that is published once. An event that comes twice in the same bytes gets a new one.
@@ -91,51 +85,14 @@ func (c *takClient) keyOf(e cot.Event) string {
 	return base32.StdEncoding.EncodeToString(sum[:15])
 }
 
-const mostKeyed, endTag = 1 << 14, "</event>"
+const mostKeyed = 1 << 14
 
-// saving reads a client's connection. Its caller must have heard all that it has read before it reads again.
-// Those bytes leave the socket once the courier has saved what came of them. stop does that with the rest.
-func (c *takClient) saving(connection line) (_ io.Reader, stop func()) {
-	// These are places between two events: the last that has been read, and the last that has been heard.
-	var read int
-	var heard atomic.Int64
-	due, tap := make(chan struct{}, 1), connection.tap
-	settle := func(place int) {
-		c.courier.save() // if that fails the crew is told, and the client must still be read
-		tap.Settle(place)
+// save is a cotnet.Saver. If it fails the crew is told, and the client must still be read.
+func (c *takClient) save(ctx context.Context, isPressed bool) {
+	if isPressed {
+		c.chat.flush()
 	}
-	stopSettling := bridge.InBackground(context.Background(), func(ctx context.Context) {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-due:
-			}
-			place := int(heard.Load())
-			for c.chat.isHolding() && sleep.For(ctx, copyPatience/4) {
-			}
-			if ctx.Err() == nil {
-				settle(place)
-			}
-		}
-	})
-	return bridge.ReaderFunc(func(into []byte) (int, error) {
-		if heard.Swap(int64(read)) != int64(read) {
-			sleep.Wake(due)
-		}
-		for _, place := range []int{read, tap.Place()} { // the second only for an event that is too long to be sent
-			if tap.IsFull() {
-				c.chat.flush()
-				settle(place)
-			}
-		}
-		n, err := connection.Read(into)
-		_, isSecured := connection.Conn.(*tls.Conn)
-		if at := bytes.LastIndex(into[:n], []byte(endTag)); at >= 0 && !isSecured {
-			read = tap.Place() - len(bytes.TrimLeft(into[at+len(endTag):n], " \r\n"))
-		} else if n < len(into) && bytes.HasSuffix(bytes.TrimSpace(into[:n]), []byte(endTag)) { // and so ends its record
-			read = tap.Place()
-		}
-		return n, err
-	}), func() { stopSettling(); c.chat.flush(); settle(tap.Place()) }
+	for c.chat.isHolding() && sleep.For(ctx, copyPatience/4) {
+	}
+	c.courier.save()
 }

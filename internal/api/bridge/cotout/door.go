@@ -18,20 +18,22 @@ type line struct {
 	unread func() (bytes int, isSeen bool)
 }
 
-// admit has a client show its certificate, unless lock is nil. Close the line's tap.
+// admit has a client show its certificate, unless lock is nil.
 func admit(ctx context.Context, caller *cotnet.Caller, lock *tls.Config, catching *catcher.Catcher) (line, error) {
-	l := line{caller, caller.TCPConn, catching.Tap(caller.TCPConn), func() (int, bool) { return socket.UnreadByPeer(caller.TCPConn) }}
-	caller.Tap = l.tap
-	var secured *tls.Conn
-	if lock != nil {
-		ctx, cancel := context.WithTimeout(ctx, cotnet.HangUpTime)
-		defer cancel()
-		secured = l.tap.Secure(l.Conn, lock)
-		if err := secured.HandshakeContext(ctx); err != nil {
-			return l, err
-		}
-		l.Conn = secured
+	if caller.Tap == nil {
+		caller.Tap = catching.Tap(caller.TCPConn)
 	}
+	l := line{caller, caller.TCPConn, caller.Tap, func() (int, bool) { return socket.UnreadByPeer(caller.TCPConn) }}
+	if lock == nil {
+		return l, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, cotnet.HangUpTime)
+	defer cancel()
+	secured := l.tap.Secure(l.Conn, lock)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return l, err
+	}
+	l.Conn = secured
 	l.tap.Hold(secured)
 	return l, nil
 }

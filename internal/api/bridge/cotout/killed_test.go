@@ -11,6 +11,8 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/host/catcher"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"
 )
@@ -81,5 +83,36 @@ func TestAClientGetsEverythingAtTwiceTheOldBounds(t *testing.T) {
 	}
 	if got != count {
 		t.Errorf("it got %d", got)
+	}
+}
+
+func TestWhatWasCaughtLateNeverEndsALaterAlarm(t *testing.T) {
+	marker := fromATAK("sandbags", "a-f-G", "")
+	for name, c := range map[string]struct {
+		turn         catcher.Turn
+		live, caught string
+		want         []string
+	}{
+		"an end, in its turn":            {catcher.ThisRunSince, "", cancelText() + marker, []string{"Your cancellation", "What you shared"}},
+		"an end, after a new alarm":      {catcher.ThisRunSince, sosText(), cancelText(), nil},
+		"an end, after other runs":       {catcher.OtherRunsSince, "", cancelText() + marker, nil},
+		"an alarm, after other runs":     {catcher.OtherRunsSince, "", sosText(), []string{"Your emergency alert"}},
+		"an alarm, after its end":        {catcher.ThisRunSince, cancelText(), sosText(), nil},
+		"an alarm, after another's news": {catcher.ThisRunSince, marker, sosText(), []string{"Your emergency alert"}},
+	} {
+		s := newTablet(t)
+		s.deliver(s.next("Boat 1", "cot/A-1-9-1-1", true, sosText())) // so that the picture has something to queue
+		courier := s.client().courier
+		for e := range cot.Read(strings.NewReader(c.live)) {
+			courier.seniority.Note(e)
+		}
+		courier.takeCaught(s.screen, []catcher.Caught{{ID: "tap", Data: []byte(c.caught), Turn: c.turn}})
+		var got []string
+		for _, e := range courier.waiting.all() {
+			got = append(got, e.What)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: it sends %q", name, got)
+		}
 	}
 }

@@ -36,6 +36,10 @@ type watcher struct {
 	queued          map[picture.Key]queued
 }
 
+func newWatcher(hangUp func()) *watcher {
+	return &watcher{ready: make(chan struct{}, 1), hangUp: hangUp, conversation: newConversation(), sent: map[uint64][]uint64{}, queued: map[picture.Key]queued{}}
+}
+
 type queued struct {
 	key      picture.Key
 	isUrgent bool
@@ -80,7 +84,7 @@ func (w *watcher) put(notice []byte) {
 func (s *screen) watch(hangUp func(), notices ...[]byte) *watcher {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	w := &watcher{ready: make(chan struct{}, 1), hangUp: hangUp, conversation: newConversation(), sent: map[uint64][]uint64{}, queued: map[picture.Key]queued{}}
+	w := newWatcher(hangUp)
 	for _, chat := range append(notices, s.incomplete, s.trouble) {
 		if chat != nil {
 			w.put(chat)

@@ -62,7 +62,7 @@ func (r *run) probe(ctx context.Context) error {
 		}()
 		defer context.AfterFunc(ctx, func() { _ = l.Close() })()
 		if probes > 0 && !r.HasOneQueue {
-			r.brokerCounts = l.countsIDs(r.Site)
+			r.brokerCounts, r.firstID = l.countsIDs(r.Site)
 		}
 	}
 	return nil

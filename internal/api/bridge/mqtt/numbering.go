@@ -149,7 +149,7 @@ func (r *reader) sendTrials() {
 		case q.known.Doubted > 0 && q.endOfDoubt == "":
 			q.endOfDoubt = rand.Text()
 			send(q.endOfDoubt)
-		case q.isIdle && !q.hasSoughtGap && filtersIn(r.Plan.Filters, q.name) != nil:
+		case q.isIdle && q.SessionPresent && !q.hasSoughtGap && filtersIn(r.Plan.Filters, q.name) != nil:
 			q.hasSoughtGap = true
 			send("")
 		}

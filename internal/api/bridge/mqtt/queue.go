@@ -115,7 +115,7 @@ func (q *queue) prepare(wasLent bool) {
 func (q *queue) connected(r *requester, isLocal bool) {
 	if q.requester, q.known.Early = r, isLocal; !r.SessionPresent {
 		q.endRepeats()
-		q.known.PacketID, q.known.Span, q.known.Doubted = 0, 1, 0
+		q.known.PacketID, q.known.Span, q.known.Skips, q.known.Doubted = 0, 1, 0, 0
 		clear(q.sightings)
 	} else if q.known.Reuses { // so its ids show nothing
 		q.known.Doubted = untilDrained

@@ -40,6 +40,7 @@ type reader struct {
 	lastAccepted uint64
 	// brokerCounts says that another client has been allowed trial messages, and given rising packet ids.
 	brokerCounts bool
+	firstID      uint16 // of those
 	// lastReader is who has had the session since the last connection.
 	lastReader lastReader
 	// unanswered counts the connections in a row that have ended on a request to unsubscribe.
@@ -108,7 +109,9 @@ func (r *reader) connected(q *queue, link *requester, isLocal bool) error {
 	r.Lock()
 	defer r.Unlock()
 	r.MayHaveStrays = r.MayHaveStrays || link.SessionPresent && !slices.Contains(r.Used, q.name)
-	q.connected(link, isLocal)
+	if q.connected(link, isLocal); !link.SessionPresent && r.brokerCounts && r.firstID == 1 {
+		q.known.PacketID = packetIDs // so that a gap before its first reading shows too
+	}
 	q.isLost = !link.SessionPresent && slices.Contains(r.Used, q.name)
 	q.hasNewFilters = !link.SessionPresent || filtersIn(r.Ungranted, q.name) != nil
 	if q.name == r.Name+urgentSuffix {

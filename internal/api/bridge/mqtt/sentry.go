@@ -94,11 +94,11 @@ func (l *brokerLink) sendTrial(topic, token string) uint16 {
 	return id
 }
 
-// countsIDs reports a broker that passes over a packet id which is free. Where no trial is allowed, the readings must show that.
-func (l *brokerLink) countsIDs(site string) bool {
+// countsIDs reports a broker that passes over a packet id which is free, and gives a new session's first. Where no trial is allowed, the readings must show that.
+func (l *brokerLink) countsIDs(site string) (counts bool, first uint16) {
 	topic := fmt.Sprintf("$tidecast/%s/%s", site, rand.Text())
-	first := l.sendTrial(topic, "1")
-	return first != 0 && l.sendTrial(topic, "2") == first+1
+	first = l.sendTrial(topic, "1")
+	return first != 0 && l.sendTrial(topic, "2") == first+1, first
 }
 
 // collectTrial leaves the sentry subscribed. Only ending a subscription shows whether it was there.

@@ -1,0 +1,90 @@
+package cotin
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tidecast"
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/bridge/cotnet"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/host/catcher"
+)
+
+// startCatching takes what an earlier run's sockets held when it was killed, before anything newer is read.
+func (in *intake) startCatching(o *bridge.Outbox, ports []*Port) *catcher.Catcher {
+	if len(ports) == 0 {
+		return nil
+	}
+	tell := func(err error) {
+		o.Say("if this bridge is killed, the events that it has yet to read are lost: %v", err)
+	}
+	return catcher.Start(o.PathOf("cot-in-"+ports[0].name()), tell, func(all []catcher.Caught) bool {
+		saved, last := map[uint64][]uint64{}, packet.Clock{}
+		o.Recollect(func(m *bridge.Message) {
+			if saved[m.Source] = append(saved[m.Source], m.Sum); m.Arrived.Before(all[0].At) || all[0].Turn == catcher.NoRunSince {
+				last = last.Max(m.Stamp.Clock)
+			}
+		})
+		for _, c := range all {
+			in.takeCaught(o, ports, c, saved[xxhash.Sum64String(c.ID)], &last)
+		}
+		return o.Save() == nil
+	})
+}
+
+// takeCaught takes the sums of the events that were saved from its connection, and the last stamp that was given before it.
+func (in *intake) takeCaught(o *bridge.Outbox, ports []*Port, c catcher.Caught, saved []uint64, last *packet.Clock) {
+	var events []cot.Event
+	var sums []uint64
+	collect := func(e cot.Event) { events, sums = append(events, e), append(sums, keyOf(e)) }
+	for e, err := range cot.Read(bytes.NewReader(c.Data)) {
+		if err == nil && !e.IsControl() {
+			collect(e)
+		}
+	}
+	port, copies := new(Port), new(groupCopies)
+	if at := slices.IndexFunc(ports, func(p *Port) bool { return p.name() == c.ID }); at >= 0 {
+		port = ports[at]
+	}
+	for _, d := range c.Datagrams {
+		if port.wants(d.Data, d.Control, copies) {
+			parseDatagram(o.Bridge, datagram{data: d.Data}, collect)
+		}
+	}
+	arrived := slices.MinFunc([]time.Time{c.At, time.Now()}, time.Time.Compare)
+	take := in.judging(cotnet.Call{}, func(cot.Event) tidecast.Stamp { return in.stamper.stampAfter(last, arrived) }, func(e heardEvent) {
+		m := port.messageOf(o, e)
+		if m.Body, m.IsCaught = e.Stamped(arrived), true; c.Datagrams == nil {
+			e.noteSource(m, c.ID)
+		}
+		o.Add(m)
+	})
+	for _, e := range events[overlap(saved, sums):] {
+		if in.seniority.Admit(e, c.Turn, take) {
+			o.Count(1, "left out the event %q, which came just before an earlier run was killed: it was found too late, and may be out of date", e.UID)
+		}
+	}
+}
+
+// noteSource lets a later run know the message among those that were caught on its connection.
+func (e heardEvent) noteSource(m *bridge.Message, tapID string) {
+	if e.sum != 0 {
+		m.Source, m.Sum = xxhash.Sum64String(tapID), e.sum
+	}
+}
+
+// overlap counts the caught events that had been saved too. Those are the last that were saved, and the first that were caught.
+func overlap(saved, caught []uint64) (count int) {
+	for count = min(len(saved), len(caught)); !slices.Equal(saved[len(saved)-count:], caught[:count]); count-- {
+	}
+	return count
+}
+
+// name is the same in each run that has the same flags.
+func (p *Port) name() string { return fmt.Sprintf("%016x", xxhash.Sum64String(p.String())) }
