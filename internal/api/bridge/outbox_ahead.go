@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/vfs"
@@ -109,11 +110,14 @@ func (o *Outbox) AwaitWriting(ctx context.Context) {
 }
 
 // lastSpools are read to recollect what has come in a run's last moments.
-const lastSpools = 8
+const lastSpools = 4
 
-// Recollect gives see the latest messages of earlier runs, settled or not, in their order. It takes none of them up.
+// Recollect gives see the latest messages of a run that has ended badly, settled or not, in their order. It must come before any is taken up.
 func (o *Outbox) Recollect(see func(*Message)) {
 	names, _ := o.Disk.List() // the outbox tells of a failure
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, aheadSuffix) }) {
+		return
+	}
 	names = slices.DeleteFunc(names, func(name string) bool { _, ok := serialOf(name, o.groups[0]); return !ok })
 	for _, name := range names[max(len(names)-lastSpools, 0):] {
 		byID := map[uint64]*Message{}

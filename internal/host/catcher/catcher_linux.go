@@ -143,7 +143,7 @@ func (c *Catcher) send(h holding) {
 	text, _ := json.Marshal(h) // it always encodes
 	send := func(rights []byte) {
 		err := error(unix.EINTR)
-		for c.process != nil && err == unix.EINTR {
+		for c.process != nil && errors.Is(err, unix.EINTR) {
 			err = unix.Sendmsg(int(c.line.Fd()), text, rights, nil, unix.MSG_NOSIGNAL)
 		}
 		if c.process != nil && err != nil {

@@ -16,8 +16,22 @@ import (
 	"tidecast/internal/host/catcher"
 )
 
+// lastWords is what a run that was killed had saved: the sums of each connection's events, and its last stamp.
+type lastWords struct {
+	sums  map[uint64][]uint64
+	stamp packet.Clock
+}
+
+func recollect(o *bridge.Outbox) *lastWords {
+	w := &lastWords{sums: map[uint64][]uint64{}}
+	o.Recollect(func(m *bridge.Message) {
+		w.sums[m.Source], w.stamp = append(w.sums[m.Source], m.Sum), w.stamp.Max(m.Stamp.Clock)
+	})
+	return w
+}
+
 // startCatching takes what an earlier run's sockets held when it was killed, before anything newer is read.
-func (in *intake) startCatching(o *bridge.Outbox, ports []*Port) *catcher.Catcher {
+func (in *intake) startCatching(o *bridge.Outbox, ports []*Port, saved *lastWords) *catcher.Catcher {
 	if len(ports) == 0 {
 		return nil
 	}
@@ -25,21 +39,14 @@ func (in *intake) startCatching(o *bridge.Outbox, ports []*Port) *catcher.Catche
 		o.Say("if this bridge is killed, the events that it has yet to read are lost: %v", err)
 	}
 	return catcher.Start(o.PathOf("cot-in-"+ports[0].name()), tell, func(all []catcher.Caught) bool {
-		saved, last := map[uint64][]uint64{}, packet.Clock{}
-		o.Recollect(func(m *bridge.Message) {
-			if saved[m.Source] = append(saved[m.Source], m.Sum); m.Arrived.Before(all[0].At) || all[0].Turn == catcher.NoRunSince {
-				last = last.Max(m.Stamp.Clock)
-			}
-		})
 		for _, c := range all {
-			in.takeCaught(o, ports, c, saved[xxhash.Sum64String(c.ID)], &last)
+			in.takeCaught(o, ports, c, saved)
 		}
 		return o.Save() == nil
 	})
 }
 
-// takeCaught takes the sums of the events that were saved from its connection, and the last stamp that was given before it.
-func (in *intake) takeCaught(o *bridge.Outbox, ports []*Port, c catcher.Caught, saved []uint64, last *packet.Clock) {
+func (in *intake) takeCaught(o *bridge.Outbox, ports []*Port, c catcher.Caught, saved *lastWords) {
 	var events []cot.Event
 	var sums []uint64
 	collect := func(e cot.Event) { events, sums = append(events, e), append(sums, keyOf(e)) }
@@ -58,14 +65,14 @@ func (in *intake) takeCaught(o *bridge.Outbox, ports []*Port, c catcher.Caught, 
 		}
 	}
 	arrived := slices.MinFunc([]time.Time{c.At, time.Now()}, time.Time.Compare)
-	take := in.judging(cotnet.Call{}, func(cot.Event) tidecast.Stamp { return in.stamper.stampAfter(last, arrived) }, func(e heardEvent) {
+	take := in.judging(cotnet.Call{}, func(cot.Event) tidecast.Stamp { return in.stamper.stampAfter(&saved.stamp, arrived) }, func(e heardEvent) {
 		m := port.messageOf(o, e)
 		if m.Body, m.IsCaught = e.Stamped(arrived), true; c.Datagrams == nil {
 			e.noteSource(m, c.ID)
 		}
 		o.Add(m)
 	})
-	for _, e := range events[overlap(saved, sums):] {
+	for _, e := range events[overlap(saved.sums[xxhash.Sum64String(c.ID)], sums):] {
 		if in.seniority.Admit(e, c.Turn, take) {
 			o.Count(1, "left out the event %q, which came just before an earlier run was killed: it was found too late, and may be out of date", e.UID)
 		}

@@ -40,7 +40,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	b.ConvertOldEvents("")
 	o := b.NewOutbox(bridge.EventsGroup)
 	o.WritesAhead = true
-	groups := watchGroups(o, ports)
+	groups, saved := watchGroups(o, ports), recollect(o)
 	in := &intake{stamper: newStamper(), alarms: alarms{say: b.Count}}
 	in.stamper.bridge = ownNumber(b)
 	withholds := o.Withholds
@@ -64,7 +64,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 		case <-in.stamper.isReady:
 		case <-time.After(firstLook):
 		}
-		catching := in.startCatching(o, ports)
+		catching := in.startCatching(o, ports, saved)
 		defer catching.Stop()
 		for _, port := range ports {
 			b.Notice("taking events " + port.String())

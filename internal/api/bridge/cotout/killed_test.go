@@ -103,7 +103,7 @@ func TestWhatWasCaughtLateNeverEndsALaterAlarm(t *testing.T) {
 		s := newTablet(t)
 		s.deliver(s.next("Boat 1", "cot/A-1-9-1-1", true, sosText())) // so that the picture has something to queue
 		courier := s.client().courier
-		for e := range cot.Read(strings.NewReader(c.live)) {
+		if e, err := cot.Parse([]byte(c.live)); err == nil {
 			courier.seniority.Note(e)
 		}
 		courier.takeCaught(s.screen, []catcher.Caught{{ID: "tap", Data: []byte(c.caught), Turn: c.turn}})
