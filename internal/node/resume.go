@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tidecast/internal/protocol/ledger"
@@ -11,22 +12,39 @@ func (n *Node) ResumeReader(number uint64) *Reader {
 	return &Reader{node: n, after: Cursor{Seq: number}, number: number}
 }
 
+// keptBytes is the most that a reader holds while it waits for the disk. Hundreds may wait at once.
+const keptBytes = 64 << 10
+
 // read calls none, on the loop, if it has nothing to return. It returns only numbers that the node will know of
-// after a crash. What it has to give up waiting for is kept for its next call.
+// after a crash. What it has to give up waiting for is kept for its next call, or read again if that is large.
 func (r *Reader) read(ctx context.Context, limit int, none func(outruns bool)) (updates []Update, err error) {
-	if r.unsaved == nil {
+	for {
+		if r.mustAwait {
+			if err := r.node.awaitTold(ctx, r.awaited); err != nil {
+				return nil, err
+			}
+			if r.mustAwait = false; r.unsaved != nil {
+				updates, r.after, r.unsaved = r.unsaved, r.awaited, nil
+				return updates, nil
+			}
+		}
 		before := r.after
 		if updates, err = r.readNext(ctx, limit, none); len(updates) == 0 || r.mayTell {
 			return updates, err
 		}
-		r.after, r.unsaved = before, updates
+		if last := slices.IndexFunc(updates, func(u Update) bool { return u.Cursor == r.awaited }); last >= 0 {
+			r.after = r.awaited
+			return updates[:last+1], nil
+		}
+		r.after, r.awaited, r.mustAwait = before, updates[len(updates)-1].Cursor, true
+		size := 0
+		for _, u := range updates {
+			size += len(u.Body)
+		}
+		if size <= keptBytes {
+			r.unsaved = updates
+		}
 	}
-	last := r.unsaved[len(r.unsaved)-1].Cursor
-	if err := r.node.awaitTold(ctx, last); err != nil {
-		return nil, err
-	}
-	updates, r.after, r.unsaved = r.unsaved, last, nil
-	return updates, nil
 }
 
 func (n *Node) awaitTold(ctx context.Context, update Cursor) error {

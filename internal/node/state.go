@@ -2,12 +2,15 @@ package node
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"time"
 
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
 )
+
+var errStateTooSlow = errors.New("the state changed too much while slow readers were reading it: read it again")
 
 // State is the latest update of each subject that has not been removed and has not expired.
 type State struct {
@@ -91,6 +94,10 @@ func (n *Node) watch(ctx context.Context, place ledger.Watch) iter.Seq2[Event, e
 			if !w.tell(news, yield) {
 				return
 			}
+			if place.OnlyExact && w.told.Kind != Exact && w.place.MustStartAgain() { // such a reader expects no Reset
+				yield(Event{}, errStateTooSlow)
+				return
+			}
 		}
 	}
 }
@@ -151,6 +158,10 @@ func (w *watcher) tell(news ledger.TableNews, yield func(Event, error) bool) boo
 		if w.turns.node.noteOrder(u); !say(Event{Kind: Value, Update: w.turns.node.updateFor(u)}) {
 			return false
 		}
+	}
+	if w.place.MustStartAgain() {
+		w.changed = nil
+		return true
 	}
 	isNewlyPaged := news.Paged > 0 && (news.Paged != w.paged || news.Reset) && !w.place.OnlyExact
 	switch w.paged = news.Paged; {

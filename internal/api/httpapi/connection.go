@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,14 +16,22 @@ import (
 	"tidecast/internal/host/sleep"
 )
 
-// resetPoll is how often a request whose client has stopped sending looks whether it has gone too.
-const resetPoll = 20 * time.Millisecond
+const (
+	// resetPoll is how often a request whose client has stopped sending looks whether it has gone too.
+	resetPoll = 20 * time.Millisecond
+	// writePolls is how often a write that waits is tried again within its patience. By itself the kernel wakes
+	// a writer only once a third of its buffer has drained, which can take a steady reader minutes.
+	writePolls = 30
+)
 
 // connection tells a client that has gone from one that has only shut its sending side, as ncat does. Both look the same
-// until something is written, which one that has gone answers with a reset.
+// until something is written, which one that has gone answers with a reset. It also gives up on a client that takes nothing.
 type connection struct {
 	*net.TCPConn
-	shut atomic.Bool
+	patience time.Duration
+	shut     atomic.Bool
+	// mayPause exempts the present request from patience. answered says that it only lingers.
+	mayPause, answered atomic.Bool
 
 	mu sync.Mutex
 	// answering says that the present request's final answer has begun, and early that only its first byte has gone.
@@ -34,7 +43,7 @@ type listener struct{ net.Listener }
 func (l listener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
 	if tcp, ok := accepted.(*net.TCPConn); ok {
-		return &connection{TCPConn: tcp}, nil
+		return &connection{TCPConn: tcp, patience: stallPatience}, nil
 	}
 	return accepted, err
 }
@@ -65,8 +74,26 @@ func (c *connection) Write(data []byte) (int, error) {
 	}
 	c.answering = c.answering || len(data) > 0 && !bytes.HasPrefix(data, []byte("HTTP/1.1 1"))
 	c.mu.Unlock()
-	n, err := c.TCPConn.Write(data[skip:])
+	n, err := c.writeWhileTaken(data[skip:])
 	return skip + n, err
+}
+
+// writeWhileTaken sets deadlines without looking at the errors: one fails only on a dead connection, as the write then does.
+func (c *connection) writeWhileTaken(data []byte) (sent int, _ error) {
+	if c.mayPause.Load() {
+		return c.TCPConn.Write(data)
+	}
+	defer func() { _ = c.SetWriteDeadline(time.Time{}) }()
+	for idle := 0; ; {
+		_ = c.SetWriteDeadline(time.Now().Add(c.patience / writePolls))
+		n, err := c.TCPConn.Write(data[sent:])
+		if sent, idle = sent+n, idle+1; n > 0 {
+			idle = 0
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || idle == writePolls {
+			return sent, err
+		}
+	}
 }
 
 // awaitReset sends the byte with which every answer starts, unless the answer has begun. A stream then sends its heartbeat instead.
@@ -78,7 +105,7 @@ func (c *connection) awaitReset(ctx context.Context) {
 	}
 	c.mu.Unlock()
 	for wait := time.Millisecond; sleep.For(ctx, wait); wait = min(2*wait, resetPoll) {
-		if _, err := c.TCPConn.Write(nil); err != nil {
+		if _, err := c.TCPConn.Write(nil); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
 	}
@@ -98,6 +125,7 @@ func untilClientLeaves(serving context.Context, next http.Handler) http.HandlerF
 		c.mu.Lock()
 		c.answering = false
 		c.mu.Unlock()
+		c.mayPause.Store(false)
 		ctx, end := context.WithCancelCause(context.WithoutCancel(sending))
 		defer end(nil)
 		defer context.AfterFunc(serving, func() { end(context.Cause(serving)) })()

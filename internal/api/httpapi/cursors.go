@@ -36,7 +36,7 @@ func (s *Server) giveCursors(w http.ResponseWriter, r *http.Request) {
 		select {
 		case <-ready:
 			line, _ := json.Marshal(apiwire.GivenCursor{Asked: last.asked, Cursor: last.Cursor}) // always encodes
-			writeInTime(w, append(line, '\n'))
+			writeNow(w, append(line, '\n'))
 			ready = nil
 		default:
 		}
@@ -46,7 +46,7 @@ func (s *Server) giveCursors(w http.ResponseWriter, r *http.Request) {
 		case <-ctx.Done():
 			return
 		case <-beat.C:
-			writeInTime(w, []byte("\n"))
+			writeNow(w, []byte("\n"))
 		case <-ready:
 			answer()
 		case ask, more := <-asks:

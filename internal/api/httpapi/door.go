@@ -18,7 +18,7 @@ import (
 const (
 	mostConnections = 4096
 	mostReaders     = 512
-	// One connection in urgentPart is kept for urgent requests.
+	// One connection in urgentPart is kept for urgent requests, and urgent readers have that many more places.
 	urgentPart = 16
 	// ownFiles is how many of the process's open files are kept for the log and the mesh.
 	ownFiles = 64
@@ -40,7 +40,7 @@ type door struct {
 	open    map[net.Conn]time.Time // since when each has had no request, or zero during one
 	reading int
 	sweptAt time.Time
-	serving atomic.Int64 // requests that are not urgent
+	serving atomic.Int64 // requests below orderRank
 }
 
 func newDoor() *door {
@@ -85,7 +85,7 @@ func (d *door) enter(connection net.Conn) bool {
 		if len(d.open) < d.connections {
 			break
 		}
-		if !idleSince.IsZero() && time.Since(idleSince) > idleGrace && !hasUnread(other) {
+		if onlyLingers(other) || !idleSince.IsZero() && time.Since(idleSince) > idleGrace && !hasUnread(other) {
 			_ = other.Close()
 			delete(d.open, other)
 		}
@@ -95,6 +95,11 @@ func (d *door) enter(connection net.Conn) bool {
 	}
 	d.open[connection] = time.Now()
 	return true
+}
+
+func onlyLingers(c net.Conn) bool {
+	served, ok := c.(*connection)
+	return ok && served.answered.Load()
 }
 
 // hasUnread tells a client that is silent from one whose request a stalled node has not looked at.
@@ -123,25 +128,26 @@ func (d *door) turnAway(connection net.Conn) {
 	_ = connection.Close()
 }
 
-// keepRoomForUrgent refuses other requests before they hold every connection. An order needs the status to find the post.
+// keepRoomForUrgent refuses requests of each rank before they hold the connections of those above it.
 func (d *door) keepRoomForUrgent(next http.Handler) http.HandlerFunc {
-	most := int64(d.connections - d.connections/urgentPart)
+	limits := map[rank]int{routineRank: d.connections - d.connections/urgentPart, rescueRank: d.connections - d.connections/urgentPart/2}
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !isUrgent(r) && r.URL.Path != "/v1/status" {
-			defer d.serving.Add(-1)
-			if d.serving.Add(1) > most {
+		if most, isLimited := limits[rankOf(r)]; isLimited {
+			if d.serving.Add(1) > int64(most) {
+				d.serving.Add(-1)
 				refuseUnread(w, r, fmt.Errorf("%w with its limit of %d requests at once", errBusy, most))
 				return
 			}
+			defer d.serving.Add(-1)
 		}
 		next.ServeHTTP(w, r)
 	}
 }
 
-func (d *door) admitReader() error {
+func (d *door) admitReader(rank rank) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.reading == d.readers {
+	if d.reading >= d.readers && (rank == routineRank || d.reading >= d.readers+d.readers/urgentPart) {
 		if time.Since(d.sweptAt) > sweepGap {
 			d.sweptAt = time.Now()
 			go d.closeVanished(slices.Collect(maps.Keys(d.open))) // their places are free by the next try

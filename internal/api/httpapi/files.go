@@ -56,6 +56,7 @@ func (s *Server) getFile(w http.ResponseWriter, r *http.Request, name string) {
 		return
 	}
 	defer s.door.readerLeft()
+	connectionOf(r).mayPause.Store(true) // it holds one part at a time
 	file, err := s.node.OpenFile(r.Context(), name)
 	if err != nil {
 		fail(w, readErrorCode(err), err)

@@ -17,13 +17,15 @@ const (
 	ownBytes = 64 << 10
 	// Beyond that, streams, urgent requests and all others each have a budget, so that no kind can shut out another.
 	bodyBytes, streamBytes, urgentBytes = 96 << 20, 48 << 20, 32 << 20
+	// answerBytes is for long answers that are sent whole, such as the overview of a large site.
+	answerBytes = 48 << 20
 	// perUpdate is what an update costs beside its body: its books in the pipeline and the ledger, and its answer.
 	perUpdate = 640
 
 	// A request waits memoryPatience for memory. A stream waits streamPatience, since its client must
 	// otherwise send its whole window again.
 	memoryPatience, streamPatience = time.Second, 30 * time.Second
-	// stallPatience is how long a body of a limited length may go without a byte.
+	// stallPatience is how long a client may send none of a body, or take none of an answer.
 	stallPatience = 30 * time.Second
 )
 
@@ -33,12 +35,12 @@ var (
 )
 
 // The budgets are the process's, as memory is.
-var uploads, streams, urgentUploads = newBudget(bodyBytes), newBudget(streamBytes), newBudget(urgentBytes)
+var uploads, streams, urgentUploads, longAnswers = newBudget(bodyBytes), newBudget(streamBytes), newBudget(urgentBytes), newBudget(answerBytes)
 
 func newBudget(size int64) *budget { return &budget{size: size, free: size} }
 
 func joinBudget(r *http.Request, routine *budget, patience time.Duration) (*share, error) {
-	if isUrgent(r) {
+	if rankOf(r) > routineRank {
 		return urgentUploads.join(patience)
 	}
 	return routine.join(patience)
@@ -100,6 +102,17 @@ func (s *share) take(ctx context.Context, bytes int64) error {
 		}
 	}
 	return nil
+}
+
+// takeIfAmple takes the bytes only if that leaves half of the budget free.
+func (s *share) takeIfAmple(bytes int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	isAmple := s.free-bytes >= max(s.size/2, s.used+bytes)
+	if isAmple {
+		s.resize(s.used + bytes)
+	}
+	return isAmple
 }
 
 // try returns nil once it has the bytes, or else a channel that is closed when it is worth trying again.

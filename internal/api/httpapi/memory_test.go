@@ -19,7 +19,7 @@ func TestAStreamWaitsForMemoryAndGivesAllOfItBack(t *testing.T) {
 		b := &budget{free: free}
 		memory, _ := b.join(streamPatience)
 		input := strings.NewReader(strings.Repeat(strings.Repeat("x", size)+"\n", 500))
-		m := &meter{ctx: t.Context(), memory: memory, body: input, sizes: mailbox.New[int]()}
+		m := &meter{ctx: t.Context(), memory: memory, body: input, guarded: input, sizes: mailbox.New[int]()}
 		read, open := 0, make(chan struct{}, 500)
 		go func() {
 			for range 300 {
@@ -89,20 +89,5 @@ func TestNoNumberOfGreedyStreamsShutsOutAPhoto(t *testing.T) {
 		if all[0].try(1<<20) != nil {
 			t.Errorf("beside %d streams, %d bytes are free", greedy, b.free)
 		}
-	}
-}
-
-// deafClient takes no answer, as a connection whose buffers are full.
-type deafClient struct {
-	*httptest.ResponseRecorder
-	deadline time.Time
-}
-
-func (c *deafClient) SetWriteDeadline(at time.Time) error { c.deadline = at; return nil }
-
-func TestNoAnswerToAStreamIsWrittenWithoutADeadline(t *testing.T) {
-	client := &deafClient{ResponseRecorder: httptest.NewRecorder()}
-	if writeInTime(client, []byte("a")); client.deadline.IsZero() || time.Until(client.deadline) > stallPatience || client.Body.String() != "a" {
-		t.Errorf("it wrote %q by %v", client.Body, client.deadline)
 	}
 }

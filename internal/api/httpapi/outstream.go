@@ -16,7 +16,7 @@ type outStream struct {
 	mu      sync.Mutex
 	beat    *time.Timer
 	closed  bool
-	flushAt time.Time // zero until sendSoon
+	flushAt time.Time
 }
 
 // openStream starts an answer that sends idle after each heartbeat of silence.
@@ -40,9 +40,6 @@ func (s *outStream) send(data []byte) bool {
 	if s.closed {
 		return false
 	}
-	if !s.flushAt.IsZero() {
-		s.expectProgress()
-	}
 	_, err := s.w.Write(data)
 	if err == nil {
 		err = http.NewResponseController(s.w).Flush()
@@ -54,21 +51,16 @@ func (s *outStream) send(data []byte) bool {
 // flushTime is how long what sendSoon has written may wait for more.
 const flushTime = 5 * time.Millisecond
 
-// sendSoon is send for many small writes. It gives up on a reader that has stalled, which would keep an old copy of the state in memory.
+// sendSoon is send for many small writes.
 func (s *outStream) sendSoon(data []byte) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now := time.Now(); now.After(s.flushAt) {
 		s.flushAt = now.Add(flushTime)
-		s.expectProgress()
 		time.AfterFunc(flushTime, func() { s.send(nil) })
 	}
 	_, err := s.w.Write(data)
 	return err == nil
-}
-
-func (s *outStream) expectProgress() {
-	_ = http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(stallPatience)) // fails only as the write would
 }
 
 func (s *outStream) close() {

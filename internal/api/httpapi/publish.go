@@ -78,7 +78,6 @@ func (s *Server) publishMany(w http.ResponseWriter, r *http.Request) {
 	for i, outcome := range outcomes {
 		answers[i] = apiwire.NewOutcome(outcome)
 	}
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallPatience)) // fails only as the reply would
 	reply(w, code, answers)
 }
 

@@ -134,13 +134,17 @@ func answerUnread(w http.ResponseWriter, r *http.Request, answer func()) {
 // linger reads on for a moment, once others have stopped, and to the end of a body of known length that keeps coming.
 // Closing on a client that is still sending would reset the connection, and lose it the last answer. Errors mean that it has gone.
 func linger(w http.ResponseWriter, r *http.Request, awaitOthers func()) {
-	connection, began := http.NewResponseController(w), time.Now()
-	_ = connection.Flush()
-	_ = connection.SetReadDeadline(began.Add(lingerTime))
+	control, began := http.NewResponseController(w), time.Now()
+	_ = control.Flush()
+	if c, ok := r.Context().Value(connectionKey{}).(*connection); ok {
+		c.answered.Store(true)
+	}
+	_ = control.SetReadDeadline(began.Add(lingerTime))
 	awaitOthers()
+	_ = control.SetReadDeadline(began.Add(lingerTime)) // a stallGuard may have lifted it
 	for err := error(nil); err == nil; {
 		if _, err = io.CopyN(io.Discard, r.Body, ownBytes); r.ContentLength > 0 && time.Since(began) < stallPatience {
-			_ = connection.SetReadDeadline(time.Now().Add(lingerTime))
+			_ = control.SetReadDeadline(time.Now().Add(lingerTime))
 		}
 	}
 }

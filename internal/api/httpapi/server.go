@@ -176,9 +176,27 @@ func answering[T any](ask func(*http.Request) (T, error)) http.HandlerFunc {
 		} else if err != nil {
 			fail(w, readErrorCode(err), err)
 		} else {
-			reply(w, http.StatusOK, answer)
+			replyAtLength(w, r, answer)
 		}
 	}
+}
+
+// replyAtLength refuses a long answer while slow clients hold the memory for those. Only a GET has one, so nothing has changed.
+func replyAtLength(w http.ResponseWriter, r *http.Request, answer any) {
+	text := encodeAnswer(w, answer)
+	if len(text) > ownBytes && r.Method == http.MethodGet {
+		memory, err := longAnswers.join(0)
+		if err == nil {
+			defer memory.leave()
+			err = memory.take(r.Context(), min(int64(len(text)), answerBytes))
+		}
+		if err != nil {
+			w.Header().Set("Retry-After", "1")
+			fail(w, http.StatusServiceUnavailable, err)
+			return
+		}
+	}
+	writeAnswer(w, http.StatusOK, text)
 }
 
 // viewOf serves what the node knows. Only a closed node fails to say.
@@ -187,7 +205,10 @@ func viewOf[T any](look func() (T, error)) http.HandlerFunc {
 }
 
 func reply(w http.ResponseWriter, code int, answer any) {
-	w.Header().Set("Content-Type", "application/json")
+	writeAnswer(w, code, encodeAnswer(w, answer))
+}
+
+func encodeAnswer(w http.ResponseWriter, answer any) []byte {
 	text, _ := json.Marshal(answer) // every answer encodes
 	if text = append(text, '\n'); w.Header().Get("Content-Encoding") == "gzip" {
 		var packed bytes.Buffer
@@ -196,6 +217,11 @@ func reply(w http.ResponseWriter, code int, answer any) {
 		_ = zip.Close()
 		text = packed.Bytes()
 	}
+	return text
+}
+
+func writeAnswer(w http.ResponseWriter, code int, text []byte) {
+	w.Header().Set("Content-Type", "application/json")
 	// With its length, an answer is whole even while the node reads on, and the live page can pace itself.
 	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 	w.WriteHeader(code)

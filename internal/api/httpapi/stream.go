@@ -44,7 +44,7 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", apiwire.OutcomeLines)
 
 	ctx, cancel := context.WithCancel(r.Context())
-	meter := &meter{ctx: ctx, memory: memory, body: r.Body, sizes: mailbox.New[int]()}
+	meter := &meter{ctx: ctx, memory: memory, body: r.Body, guarded: stallGuard{r.Body, connection}, sizes: mailbox.New[int]()}
 	bodies, readErr := apiwire.Feed(ctx, meter.updates(bodyFormat(r)))
 	defer func() {
 		cancel()
@@ -69,7 +69,7 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 		},
 		Flush: func() {
 			if len(answers) > 0 {
-				writeInTime(w, answers)
+				writeNow(w, answers)
 				answers, started = answers[:0], true
 			}
 		},
@@ -83,7 +83,6 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	} else if readErr() != nil {
 		code, last = refusal(readErr())
 	} else {
-		writeInTime(w, nil) // for a new deadline
 		return
 	}
 	if !started {
@@ -92,50 +91,76 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 		}
 		w.WriteHeader(cmp.Or(code, codeFor(w, last)))
 	}
-	writeInTime(w, apiwire.NewOutcome(last).AppendLine(nil))
+	writeNow(w, apiwire.NewOutcome(last).AppendLine(nil))
 }
 
-// writeInTime fails only if the client has gone or has stopped reading. That ends the request, and frees its memory.
-func writeInTime(w http.ResponseWriter, text []byte) {
-	connection := http.NewResponseController(w)
-	_ = connection.SetWriteDeadline(time.Now().Add(stallPatience))
+// writeNow fails only if the client has gone or has stopped reading. That ends the request, and frees its memory.
+func writeNow(w http.ResponseWriter, text []byte) {
 	_, _ = w.Write(text)
-	_ = connection.Flush()
+	_ = http.NewResponseController(w).Flush()
 }
 
 // meter charges a stream for each update from its first byte until it is accepted.
 type meter struct {
 	ctx    context.Context
 	memory *share
-	body   io.Reader
-	inHand int // bytes charged for the update that is being read
+	// guarded is the body with a limit on silence, for while a part of an update holds memory that others could use.
+	body, guarded io.Reader
+	// inHand is how much of the next update has been read, and charged is what is set aside for it.
+	inHand, charged int
 
 	sizes *mailbox.Box[int] // of the updates that are read, for accepted
 	open  []int
 }
 
 // longestInHand is more than any update takes as a line of base64. Beyond it a reader is only passing over blank lines.
-const longestInHand = 2 * tidecast.MaxUpdate
+const longestInHand = tidecast.MaxUpdate * 3 / 2
 
 func (m *meter) Read(into []byte) (int, error) {
-	n, err := m.body.Read(into)
-	charge := min(n, longestInHand-m.inHand)
-	if err := m.memory.take(m.ctx, int64(charge)); err != nil {
+	source := m.body
+	if m.inHand > ownBytes {
+		source = m.guarded
+	}
+	if err := context.Cause(m.ctx); err != nil {
 		return 0, err
 	}
-	m.inHand += charge
+	n, err := source.Read(into)
+	m.inHand = min(m.inHand+n, longestInHand)
+	// Parts of large updates may fill only half of the budget. Past that a stream waits for room for the whole
+	// of its update, and so never waits again. Otherwise each could hold a part, and wait for the others.
+	need := max(m.inHand, m.charged)
+	if need > max(m.charged, ownBytes) {
+		if m.memory.takeIfAmple(int64(need - m.charged)) {
+			m.charged = need
+		} else {
+			need = longestInHand
+		}
+	}
+	if err := m.charge(need); err != nil {
+		return 0, err
+	}
 	return n, err
+}
+
+// charge sets what is set aside for the next update.
+func (m *meter) charge(bytes int) error {
+	if bytes < m.charged {
+		m.memory.give(int64(m.charged - bytes))
+	} else if err := m.memory.take(m.ctx, int64(bytes-m.charged)); err != nil {
+		return err
+	}
+	m.charged = bytes
+	return nil
 }
 
 func (m *meter) updates(format apiwire.Format) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for body, err := range apiwire.ReadBodies(m, format) {
-			weight := len(body) + perUpdate
-			m.memory.give(int64(m.inHand))
-			if m.inHand = 0; err == nil {
-				err = m.memory.take(m.ctx, int64(weight))
+			if err == nil {
+				err = m.charge(len(body) + perUpdate)
 			}
-			if m.sizes.Put(weight); !yield(body, err) || err != nil {
+			m.sizes.Put(m.charged)
+			if m.inHand, m.charged = 0, 0; !yield(body, err) || err != nil {
 				return
 			}
 		}

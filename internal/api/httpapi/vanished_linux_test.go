@@ -18,7 +18,7 @@ func serveReaders(t *testing.T) (d *door, dial func() net.Conn) {
 	d.readers, d.patience = 2, 0
 	entered := make(chan struct{})
 	server := httptest.NewUnstartedServer(untilClientLeaves(context.Background(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if d.admitReader() != nil {
+		if d.admitReader(routineRank) != nil {
 			t.Error("a reader was refused")
 		}
 		defer d.readerLeft()
@@ -51,7 +51,7 @@ func serveReaders(t *testing.T) (d *door, dial func() net.Conn) {
 
 func awaitPlaces(t *testing.T, d *door, places int) {
 	for began := time.Now(); places > 0; time.Sleep(10 * time.Millisecond) {
-		if d.admitReader() == nil {
+		if d.admitReader(routineRank) == nil {
 			places--
 		} else if time.Since(began) > time.Minute {
 			t.Fatal("the place is still held")
@@ -87,7 +87,7 @@ func TestAReaderWhoseMachineHasVanishedGivesUpItsPlace(t *testing.T) {
 		}
 	}
 	d.mu.Unlock()
-	if awaitPlaces(t, d, 1); d.admitReader() == nil {
+	if awaitPlaces(t, d, 1); d.admitReader(routineRank) == nil {
 		t.Error("the reader that is still there has lost its place too")
 	}
 }

@@ -19,11 +19,14 @@ type Watch struct {
 	// Stalled says that no post is heard and nothing comes. It is then given a Partial table, rather than wait for what no node in reach has.
 	Stalled bool
 
-	table   *table.Table // of which it has had view, at so many changes
-	view    table.View
-	changes uint64
-	due     uint64 // the packets that were accepted when it first saw that table
+	table *table.Table // of which it has had view
+	view  *table.Loan
+	due   uint64 // the packets that were accepted when it first saw that table
 }
+
+// MustStartAgain says that the reader was so slow that the table has taken its view back. Its last News may
+// then have lacked some Changes, and nothing else in it holds. The next says Reset.
+func (w *Watch) MustStartAgain() bool { return w.view.IsGone() }
 
 // News is what one turn tells a reader.
 type News struct {
@@ -55,9 +58,9 @@ func (k *Keeper) Serve(w *Watch, made uint64, isOver func() bool) (_ News, pause
 // Tell follows Advance. The node has heard that the post had made so many packets, though it may lack their mark.
 func (k *Keeper) Tell(w *Watch, made uint64) (news News) {
 	marked := k.history.Marked()
-	if w.table != k.Table {
-		news.Reset = w.view != table.View{}
-		w.table, w.view, w.due = k.Table, table.View{}, marked
+	if w.table != k.Table || w.MustStartAgain() {
+		news.Reset = w.view != nil
+		w.table, w.view, w.due = k.Table, nil, marked
 	}
 	if k.term == nil {
 		news.Behind = true
@@ -78,9 +81,8 @@ func (k *Keeper) Tell(w *Watch, made uint64) (news News) {
 		news.Paged = k.pagedUpdates
 	}
 	news.Behind = !news.Exact || k.At < marked || len(k.holes.missing) > 0
-	if isNew := w.view == (table.View{}); (isNew || w.changes != k.Table.Changes) && (news.Exact || !w.OnlyExact) {
-		w.view, news.Changes = k.Table.Since(w.view, w.changes, w.Prefix)
-		w.changes = k.Table.Changes
+	if w.view.IsBehind(k.Table) && (news.Exact || !w.OnlyExact) {
+		w.view, news.Changes = k.Table.Since(w.view, w.Prefix)
 	}
 	return news
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"weak"
 
 	"github.com/google/btree"
 )
@@ -43,6 +44,10 @@ type Table struct {
 	// unsettled and disputed have the subjects of such entries.
 	unsettled, disputed *btree.BTreeG[string]
 	changed             []string // the subjects of the latest changes
+
+	loans     []weak.Pointer[Loan] // the oldest first
+	discarded uint64               // the bytes of all entries that it has lost
+	auditDue  int
 }
 
 // New returns an empty table.
@@ -101,6 +106,7 @@ func (t *Table) replaced(subject string, old packed) {
 			t.Removed -= old.weight()
 		}
 	}
+	t.discarded, t.auditDue = t.discarded+uint64(len(old)), t.auditDue-1
 	t.unsettled.Delete(subject)
 	t.disputed.Delete(subject)
 	if len(t.changed) == mostChanges {
@@ -182,30 +188,6 @@ func (t *Table) Crowded() Entry {
 // Snapshot is the table as it is now. It takes no time, and no memory until the table changes.
 func (t *Table) Snapshot() View { return View{t.entries.Clone(), t.models} }
 
-// Since returns a Snapshot, and how that differs under a prefix from the one taken at so many Changes. It yields each such subject
-// in order, with its value, its stamped removal or "". The work is left to whoever reads them.
-func (t *Table) Since(old View, changes uint64, prefix string) (View, iter.Seq2[string, Entry]) {
-	now, behind, changed := t.Snapshot(), t.Changes-changes, t.changed
-	return now, func(yield func(string, Entry) bool) {
-		if old.entries == nil {
-			now.Under(prefix)(func(e Entry) bool { return e.Removes() || yield(e.Subject(), e) })
-			return
-		}
-		var subjects []string
-		if behind <= uint64(len(changed)) {
-			subjects = slices.Clone(changed[len(changed)-int(behind):])
-		} else {
-			subjects = now.appendSubjects(old.appendSubjects(nil, prefix), prefix)
-		}
-		slices.Sort(subjects)
-		for _, subject := range slices.Compact(subjects) {
-			if e := now.Get(subject); strings.HasPrefix(subject, prefix) && e.value() != old.Get(subject).value() && !yield(subject, e) {
-				return
-			}
-		}
-	}
-}
-
 // View is a table's entries. The zero value has none.
 type View struct {
 	entries *btree.BTreeG[packed]
@@ -254,11 +236,4 @@ func (v View) under(prefix string) iter.Seq[packed] {
 	return func(yield func(packed) bool) {
 		v.from(prefix)(func(p packed) bool { return strings.HasPrefix(p.subject(), prefix) && yield(p) })
 	}
-}
-
-func (v View) appendSubjects(to []string, prefix string) []string {
-	for p := range v.under(prefix) {
-		to = append(to, p.subject())
-	}
-	return to
 }

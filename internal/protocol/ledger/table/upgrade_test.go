@@ -29,9 +29,9 @@ func TestRivalsStayWithinAPage(t *testing.T) {
 func TestAWatcherHearsNothingOfARival(t *testing.T) {
 	table, held := New(), reportOf(2, "", 1)
 	table.Put(held)
-	view, changes := table.Snapshot(), table.Changes
+	view, _ := table.Since(nil, "")
 	table.Put(Merge(held, reportOf(1, "", 1)))
-	_, news := table.Since(view, changes, "")
+	_, news := table.Since(view, "")
 	for subject := range news {
 		t.Errorf("it got %s again", subject)
 	}
