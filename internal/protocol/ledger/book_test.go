@@ -9,6 +9,8 @@ import (
 
 	"tidecast/internal/base/book"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestOnlyABusyPostWhoseUpdatesShrinkALittleSaysThatABookMayHelp(t *testing.T) {
@@ -35,11 +37,14 @@ func TestOnlyABusyPostWhoseUpdatesShrinkALittleSaysThatABookMayHelp(t *testing.T
 
 // An optional act never stops a post that is accepting.
 func TestSettingABookCostsAWorkingPostAMomentAtMost(t *testing.T) {
+	longtest.Only(t)
 	for name, fault := range map[string]func(*unattended){
-		"none":                        func(*unattended) {},
-		"a member is lost":            func(u *unattended) { u.crash(3) },
-		"two are lost with a spare":   func(u *unattended) { u.crash(3, 4, 9) },
-		"two are cut off, and it not": func(u *unattended) { u.partition(3, 4) },
+		"none":                      func(*unattended) {},
+		"a member is lost":          func(u *unattended) { u.crash(3) },
+		"two are lost with a spare": func(u *unattended) { u.crash(3, 4, 9) },
+		"two fall silent with a spare": func(u *unattended) {
+			u.unheard = func(to int, _ message.Kind) bool { return to == 3 || to == 4 || to == 9 }
+		},
 	} {
 		for _, delay := range []time.Duration{0, 700 * time.Millisecond, 2 * time.Second, 6 * time.Second} {
 			pause := func(setsBook bool) time.Duration {
