@@ -873,7 +873,7 @@ components:
         post_contact: {type: string, description: "`heard`, `silent`, `lost`, `cut off`, `revoked`, or `searching` in a node's first 10 s."}
         post_heard_s: {type: number, nullable: true, description: "How long ago a post was heard."}
         previous_post: {type: string}
-        post_changed_s: {type: number, description: "How long ago the role moved from `previous_post`."}
+        post_changed_s: {type: number, description: "How long ago the role moved from `previous_post`. A node that was off or out of reach then has neither field."}
         next_post: {type: string, description: "Who is taking the role over."}
         number: {type: integer, description: "This node's, as a member."}
         highest_member: {type: integer}

@@ -32,8 +32,7 @@ func (l *Ledger) tellEnrolment(now time.Duration) {
 
 // welcomeLateMembers tells that this node has saved their count, unless another earlier member does so first.
 func (l *Ledger) welcomeLateMembers(now time.Duration) {
-	highest, late := l.keys.Welcomed()
-	if !late || l.me.ID > highest || l.me.ID == l.terms.Newest().Leader() || l.outbox == nil || l.keys.Shuns(&l.me.Member) || l.facts.Err() != nil {
+	if l.outbox == nil || !l.keys.OwesWelcome() || l.keys.Shuns(&l.me.Member) || l.facts.Err() != nil {
 		return
 	}
 	turn := time.Duration(bits.Len(uint(l.me.ID))) * enrolmentTurn

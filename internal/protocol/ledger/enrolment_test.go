@@ -110,3 +110,26 @@ func TestRevokingThePostThatToldTheFirstCountWelcomesNobody(t *testing.T) {
 		t.Error("a late tablet may be a witness, though no earlier one knows of it")
 	}
 }
+
+func TestASpareThatHadTheRosterFirstCountsTheLateTablets(t *testing.T) {
+	m := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {1, 2}, {0, 3}, {0, 4}, {1, 3}, {1, 4}, {3, 4}})
+	post, all := m.nodes[0], m.nodes[0].identity.Roster
+	post.identity.Roster = all[:3]
+	m.start(0, 1, 2)
+	m.makeSpare(1)
+	post.ledger.TellRoster(m.now, nil)
+	m.publisher('a').publish(10)
+	for _, id := range []int{1, 0} {
+		m.nodes[id].ledger.SetRoster(m.now, all, nil)
+		m.nodes[id].step()
+		m.run(10 * time.Second)
+	}
+	m.start(3, 4)
+	m.run(10 * time.Second)
+	m.takeover, m.nodes[1].identity.Roster = true, all
+	m.crash(2)
+	m.restart(1)
+	m.run(20 * time.Second)
+	m.crash(0)
+	m.awaitState(1, StateAccepting)
+}

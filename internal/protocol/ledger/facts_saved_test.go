@@ -13,10 +13,10 @@ import (
 	"tidecast/internal/testkit/longtest"
 )
 
-func failWrites(prefix string) vfs.Fault {
+func failWrites(prefix string, err error) vfs.Fault {
 	return func(op vfs.Op, name string) error {
 		if op != vfs.OpRead && strings.HasPrefix(name, prefix) {
-			return syscall.ENOSPC
+			return err
 		}
 		return nil
 	}
@@ -46,7 +46,7 @@ func TestATabletDeliversWhatItHadSavedWhicheverFileFailsAfterwards(t *testing.T)
 				}
 				s.run(3 * time.Second)
 				saved := s.status(tablet).Delivered
-				s.nodes[tablet].disk.SetFault(failWrites(file))
+				s.nodes[tablet].disk.SetFault(failWrites(file, syscall.ENOSPC))
 				for range 1 + random.IntN(3) {
 					step()
 				}
@@ -65,7 +65,7 @@ func TestATabletDeliversWhatItHadSavedWhicheverFileFailsAfterwards(t *testing.T)
 
 func TestATabletStoresAgainOnceItsFactsAreSaved(t *testing.T) {
 	s := newStory(t, chain)
-	s.nodes[3].disk.SetFault(failWrites("facts"))
+	s.nodes[3].disk.SetFault(failWrites("facts", syscall.ENOSPC))
 	s.crash(0)
 	s.start(0)
 	s.awaitState(0, StateAccepting)

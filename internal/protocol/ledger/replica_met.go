@@ -96,6 +96,9 @@ func (l *replica) noteMet() {
 			break
 		}
 	}
+	if l.term != nil {
+		plan.Leads(l.term.Holder)
+	}
 	for _, id := range met {
 		plan.Met(id)
 	}
@@ -104,6 +107,17 @@ func (l *replica) noteMet() {
 	}
 	l.shareRoomiest()
 	m.Rooms, m.Returned, l.history.metIn = plan.Meetings(), plan.Returned(), l.term.ID()
+}
+
+// noteBackInPlace has a former post count as room again once it stands by. No roll is called until a disk is nearly full.
+func (l *replica) noteBackInPlace(now time.Duration, id site.ID) {
+	if l.term == nil || id == l.term.Holder || slices.Contains(l.state.Met.Returned, id) || !l.terms.HasLed(id) {
+		return
+	}
+	l.history.plan.Returns(id)
+	l.noteMet()
+	l.state.stale = true
+	l.choresBy(now + lazyMarkSave)
 }
 
 func (l *replica) isNeighbour(id site.ID) bool {

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/keep"
 	"tidecast/internal/protocol/ledger/message"
@@ -106,6 +107,7 @@ func (l *replica) affords(spare int64) bool { return spare < l.allowance(spare)/
 func (l *replica) reviewRoom() uint32 {
 	room := l.room()
 	if segments := max(l.log.End(), l.mark.packets)/l.log.SegmentPackets() + 1; uint64(room) > segments+segments/4 && l.log.Trimmed() > 0 {
+		l.state.OnceShed, l.state.stale = max(l.state.OnceShed, l.log.Trimmed()), true
 		l.log.Untrim(0)
 	}
 	return room
@@ -132,7 +134,8 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	h, size := &l.history, l.log.SegmentPackets()
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Doubtful: l.log.Doubtful()}
-	self.DiskWait, self.HasSpare = l.log.TrimWait(), len(l.keepingSpares()) > 0
+	self.DiskWait = l.log.TrimWait()
+	self.HasSpare = slices.ContainsFunc(l.keepingSpares(), func(spare site.Member) bool { return !h.plan.IsFull(spare.ID) })
 	self.Overfull = len(held) - int(l.roomWithin(0))
 	self.Observers = h.observers
 	l.noteMet()
@@ -141,6 +144,9 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	}
 	for from, to := range l.log.Runs {
 		self.Present.Add(store.Span{From: from, To: to})
+	}
+	if room == keep.Unlimited && vfs.IsFull(l.SaveFailure()) { // it sheds nothing, but nobody is to wait for it to take more
+		self.Room = keep.Recent + uint32(self.Held.Within(store.Span{To: self.Held.End()})/size)
 	}
 	if l.inMemory { // it claims no copy, and offers no room for one
 		self.Held, self.Room = nil, keep.Recent

@@ -249,3 +249,27 @@ func TestRandomDamageToARevokedKeysHistoryCostsOnlyWhatIsLostEverywhere(t *testi
 		})
 	}
 }
+
+func TestATabletThatHoldsPartOfAVolumeCanProveItAfterARestart(t *testing.T) {
+	m, _ := rewritten(t, 4200)
+	m.revokeAt(1, 0)
+	m.run(10 * time.Second)
+	m.wipe(honestHolder)
+	m.full = true // so that only the scheduler brings packets
+	m.tamper = func(_, to int, n uint64, raw []byte) []byte {
+		if to == honestHolder && n >= 1024 {
+			return nil
+		}
+		return raw
+	}
+	m.start(honestHolder)
+	m.run(20 * time.Second)
+	m.partition(latecomer, honestHolder)
+	m.restart(honestHolder)
+	m.full, m.tamper = false, nil
+	m.start(latecomer)
+	held := m.status(honestHolder).Delivered
+	if m.run(time.Minute); held == 0 || held >= 4096 || m.status(latecomer).Delivered < held {
+		t.Errorf("its neighbour holds %d updates\n%s", held, m)
+	}
+}

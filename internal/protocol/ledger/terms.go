@@ -133,6 +133,7 @@ func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 		l.state.Aligned = TermID{}
 		l.noteAligned(now)
 	}
+	l.state.OnceShed = min(l.state.OnceShed, l.log.End())
 	l.intake.reset()
 	l.startReading()
 	l.vouchers.Review(now)

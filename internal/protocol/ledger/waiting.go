@@ -60,6 +60,9 @@ func (l *Ledger) WhyNoTakeover(now time.Duration) string {
 	if !l.takeover.Thwarted() || len(l.neighbours) == 0 {
 		return ""
 	}
+	if len(l.takeover.Awaited()) == 0 && l.isStillReading() {
+		return stillReading
+	}
 	if len(l.takeover.Awaited()) == 0 && !(host{l}).Progress(now).Fit {
 		return "it lacks part of the stream, or cannot write to its disk" + l.awaiting(nil)
 	}
@@ -75,6 +78,8 @@ func (l *Ledger) whyUnready() string {
 		return "it has heard no working post since it started"
 	case !l.holdsStream():
 		return "it lacks part of the stream"
+	case l.isStillReading():
+		return stillReading
 	case !l.takeover.IsHeir():
 		return "it has yet to hear of a panel that names it as an heir"
 	case !l.clerk.Traits(l.term.ID(), l.mark.packets).Has(message.Briefed):
@@ -82,6 +87,10 @@ func (l *Ledger) whyUnready() string {
 	}
 	return ""
 }
+
+const stillReading = "it is still reading its log, so as to know every key that has been used"
+
+func (l *Ledger) isStillReading() bool { return l.term != nil && l.index().IsFarBehind(l.mark.packets) }
 
 // whyUnsure is for a spare that is Thwarted.
 func (l *Ledger) whyUnsure() string {

@@ -33,7 +33,20 @@ func (k *Keys) noteWelcome(w welcome) {
 
 // Welcomed is the highest number of a member that may be a witness. late reports that the site has higher ones.
 func (k *Keys) Welcomed() (highest site.ID, late bool) {
-	post, last := k.tree.Newest().Leader(), site.ID(0)
+	return k.welcomedUnder(k.tree.Newest().Leader())
+}
+
+// OwesWelcome reports that this member's word would let late ones count, under the post or under any spare that may follow it.
+func (k *Keys) OwesWelcome() bool {
+	owes := func(post site.ID) bool {
+		highest, late := k.welcomedUnder(post)
+		return late && k.me.ID <= highest && k.me.ID != post
+	}
+	return owes(k.tree.Newest().Leader()) || slices.ContainsFunc(k.Appointees(), func(spare site.Member) bool { return owes(spare.ID) })
+}
+
+func (k *Keys) welcomedUnder(post site.ID) (highest site.ID, late bool) {
+	last := site.ID(0)
 	highest = site.MaxMembers
 	for i := range k.musters {
 		if m := &k.musters[i]; m.proven || !k.Shuns(&m.by) { // a thief's low count would stop the site

@@ -88,14 +88,30 @@ func (k *Keeper) Missed(spares []site.Member) []site.ID {
 	return slices.DeleteFunc(slices.Compact(ids), k.hears)
 }
 
-func (k *Keeper) isOverfull(a answer) bool {
-	var held uint32
+// Lagging lists the members that answer, have room for every old segment and lack some, if a tablet is over its own room.
+func (k *Keeper) Lagging() (ids []site.ID) {
+	if !slices.ContainsFunc(k.answers, k.isOverfull) {
+		return nil
+	}
+	for _, a := range k.answers {
+		if a.Room >= k.own.Old && k.heldBy(a) < k.own.Old && !k.isObserver(a.ID) {
+			ids = append(ids, a.ID)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (k *Keeper) isOverfull(a answer) bool { return k.heldBy(a) > a.Room }
+
+// heldBy counts the old segments of which a member has any part.
+func (k *Keeper) heldBy(a answer) (held uint32) {
 	for segment := range k.own.Old {
 		if a.held.Within(k.packetsOf(segment)) > 0 {
 			held++
 		}
 	}
-	return held > a.Room
+	return held
 }
 
 // noteWait dates the last progress of a segment's other copies.

@@ -38,12 +38,29 @@ func (k *Keeper) Roomiest(own uint32) (roomiest site.ID, room uint32) {
 	return roomiest, room
 }
 
-// Returned lists the former posts that have answered since they last led.
+// Returns says that a former post is back.
+func (k *Keeper) Returns(id site.ID) {
+	if k.Met(id); !slices.Contains(k.returned, id) {
+		k.returned = append(k.returned, id)
+	}
+}
+
+// Leads undoes Returns.
+func (k *Keeper) Leads(post site.ID) {
+	k.returned = slices.DeleteFunc(k.returned, func(id site.ID) bool { return id == post })
+}
+
+// Returned lists the former posts that have answered or stood by since they last led.
 func (k *Keeper) Returned() []site.ID { return slices.Clone(k.returned) }
 
 // isReplaced reports that a member has been the post, and has not answered since.
 func (k *Keeper) isReplaced(id site.ID) bool {
 	return slices.Contains(k.self.Posts, id) && !slices.Contains(k.returned, id)
+}
+
+// IsFull reports that a post or spare answers that it has no more room.
+func (k *Keeper) IsFull(id site.ID) bool {
+	return slices.ContainsFunc(k.answers, func(a answer) bool { return a.ID == id && a.Room != Unlimited })
 }
 
 func (k *Keeper) isObserver(id site.ID) bool { return slices.Contains(k.self.Observers, id) }

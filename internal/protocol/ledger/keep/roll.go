@@ -160,7 +160,7 @@ func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) 
 		k.rooms[heard.ID] = heard.Room
 	}
 	if heard.ID != k.self.Post && k.isReplaced(heard.ID) {
-		k.returned = append(k.returned, heard.ID)
+		k.Returns(heard.ID)
 	}
 	heard.Room = usefulRoom(heard)
 	a := answer{heard, missed, decodeRuns(runs, k.segment), control.Never}
@@ -209,7 +209,7 @@ func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (
 	}
 	maps.DeleteFunc(k.rooms, func(id site.ID, _ uint32) bool { return gone(id) })
 	k.Met(self.Post)
-	k.returned = slices.DeleteFunc(k.returned, func(id site.ID) bool { return id == self.Post })
+	k.Leads(self.Post)
 	k.forgetProofs(now, gone)
 	before := len(k.answers)
 	k.answers = slices.DeleteFunc(k.answers, func(a answer) bool { return a.Epoch != self.Epoch || now >= a.dropAt || gone(a.ID) })

@@ -93,7 +93,7 @@ func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
 	}
 	if c.Standby {
 		w.node.Spread(from, uint64(fields.Spare), raw, control.Soon)
-		w.node.HeardSpare(now)
+		w.node.HeardSpare(now, c.Spare)
 		w.brief(now, c)
 		return
 	}

@@ -67,8 +67,8 @@ type Node interface {
 	CanWrite() bool
 	// HeardPost is called whenever a spare stands by.
 	HeardPost()
-	// HeardSpare says that StandingBy may have changed.
-	HeardSpare(now time.Duration)
+	// HeardSpare says that a member hears the post, and that StandingBy may have changed.
+	HeardSpare(now time.Duration, id site.ID)
 	// TimeOfDay is the stream's, or zero. HeardTime has one that a term's post read at most doubt ago.
 	TimeOfDay() time.Time
 	HeardTime(now time.Duration, term packet.Term, told time.Time, doubt time.Duration)

@@ -4,6 +4,7 @@
 //	sums.go   the tree of sums
 //	check.go  judges packets that arrive
 //	lists.go  fetches and serves the tree's lists, which any holder works out from its log
+//	shelf.go  saves those that a node could not
 //	sign.go   has the post vouch for all that it holds
 package voucher
 
@@ -14,6 +15,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/lineage"
@@ -47,7 +49,7 @@ type Fetcher interface {
 	HandOverAgain(term packet.Term, start uint64)
 }
 
-// Book is one node's part in vouching. It keeps nothing on disk.
+// Book is one node's part in vouching.
 type Book struct {
 	node    Node
 	keys    *authority.Keys
@@ -60,6 +62,7 @@ type Book struct {
 	vouchers []*authority.Voucher
 	// lists has those that have been fetched and checked, or worked out from the log.
 	lists map[store.Span]list
+	shelf shelf
 
 	doubts []*doubt
 	ahead  []listID // see readAhead
@@ -72,9 +75,9 @@ type Book struct {
 }
 
 // New is in no term until Review.
-func New(node Node, keys *authority.Keys, log Log, fetcher Fetcher) *Book {
+func New(node Node, keys *authority.Keys, log Log, fetcher Fetcher, folder vfs.FS, disk store.Runner) *Book {
 	return &Book{
-		node: node, keys: keys, log: log, fetcher: fetcher, lists: map[store.Span]list{},
+		node: node, keys: keys, log: log, fetcher: fetcher, lists: map[store.Span]list{}, shelf: shelf{folder: folder, disk: disk},
 		doubtsAt: control.Never, workAt: control.Never, planAt: control.Never,
 	}
 }
@@ -88,6 +91,7 @@ func (b *Book) Review(now time.Duration) {
 	}
 	b.suspect, b.vouchers = b.keys.SignedByRevoked(term), b.keys.Vouchers(term)
 	b.vouchers = slices.DeleteFunc(b.vouchers, func(v *authority.Voucher) bool { return uint64(len(v.Sums)) != countParts(v.Span) })
+	b.unshelve()
 	if b.siftAgain(now); len(b.suspect) > 0 && b.node.Leads() && b.planAt == control.Never {
 		b.planAt = now
 	}

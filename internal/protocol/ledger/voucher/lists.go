@@ -81,6 +81,7 @@ func (b *Book) isAbsent(id listID) bool {
 func (b *Book) keep(s store.Span, l list) {
 	if len(b.lists) >= mostLists {
 		clear(b.lists)
+		b.unshelve()
 	}
 	b.lists[s] = l
 }
@@ -122,6 +123,7 @@ func (b *Book) Take(now time.Duration, name packet.Term, start uint64, come *fet
 		if id, found := b.find(name, start+uint64(i)); found && raw != nil && b.isLacking(id) {
 			if sum, _ := b.sumOf(id); decodeList(raw).isOf(id.span(), sum) {
 				b.keep(id.span(), decodeList(raw))
+				b.shelve(id.span(), decodeList(raw))
 			} else {
 				verdict = fetch.Forged
 			}
