@@ -173,7 +173,7 @@ func TestAStickWithBothSidesOfASplitGivesBoth(t *testing.T) {
 	mesh.Strand(3, 4)
 	use(t, post, newPublishCommand(), "", "1\n", "winner")
 	_, _, err = run(t, "export", post.Config.Dir, export)
-	noError(t, err)
+	refusedWith(t, err, "has not heard from tablet-1, tablet-2")
 	if out, _, err := run(t, "read", export); !strings.Contains(out, "\t-\twinner\n") || !strings.HasSuffix(out, "\tstranded\tloser\n") || err == nil {
 		t.Errorf("it gave %q, %v", out, err)
 	}

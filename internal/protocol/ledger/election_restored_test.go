@@ -78,12 +78,12 @@ func TestAPostWithNoAnchorKnowsACopyByItsFilesTimes(t *testing.T) {
 	}
 }
 
-func TestAPostWithNoAnchorGoesOnWithAllButOneTablet(t *testing.T) {
+func TestAPostWithNoAnchorGoesOnWithAllButOneOfItsNeighbours(t *testing.T) {
 	used := vfs.Ages{Written: time.Hour, Changed: time.Hour}
 	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {0, 4}, {1, 5}})
 	m.publisher('a').publish(10)
 	m.run(3 * time.Second)
-	m.crash(0, 5)
+	m.crash(0, 4, 5)
 	m.nodes[0].folder = timedDisk{Sim: m.nodes[0].disk, state: used, facts: used}
 	m.start(0)
 	m.awaitState(0, StateAccepting)
