@@ -9,6 +9,6 @@
 
 **Cause.** The map kept no room for what the node cannot give back.
 
-**Fix.** It keeps a ballast, which those two files draw on. The bar warns for as long as any is lent.
+**Fix.** It keeps a ballast, which those two files draw on. The bar then warns until the disk has room again.
 
 **What it cost.** 512 KiB of disk. A disk that was full before the map first ran, or that fails, still saves nothing.

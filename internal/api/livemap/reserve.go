@@ -2,13 +2,14 @@ package livemap
 
 import (
 	"errors"
+	"path/filepath"
 	"sync"
 
 	"tidecast/internal/base/vfs"
 )
 
-// The node cannot give back an unsent SOS or a dismissal, so room is kept for them, in a folder with reserveSuffix.
-const reserveSuffix, reserveBytes, reserveFiles = ".room", 512 << 10, 4
+// The node cannot give back an unsent SOS or a dismissal, so room is kept for them.
+const reserveBytes, reserveFiles = 512 << 10, 2
 
 var errOnReserve = errors.New("the disk is full, so acknowledgements and messages are using up the room that was kept for them")
 
@@ -16,16 +17,12 @@ var errOnReserve = errors.New("the disk is full, so acknowledgements and message
 type reserve struct {
 	mu             sync.Mutex
 	ballast        vfs.Ballast
+	folder         string
 	isFull, isLent bool
 }
 
-// newReserve is nil where its folder may not be written to, and then neither may the map's files.
 func newReserve(state string) *reserve {
-	folder, err := vfs.ShareFolder(state + reserveSuffix)
-	if err != nil {
-		return nil
-	}
-	return &reserve{ballast: vfs.Ballast{Folder: folder, Bytes: reserveBytes, Files: reserveFiles}}
+	return &reserve{folder: filepath.Dir(state), ballast: vfs.Ballast{Folder: vfs.Beside(state), Bytes: reserveBytes, Files: reserveFiles}}
 }
 
 func (r *reserve) lend(save func() error) error {
@@ -39,7 +36,7 @@ func (r *reserve) lend(save func() error) error {
 	return err
 }
 
-// restock returns an error for as long as it cannot take back what it has lent.
+// restock returns an error from a loan until the disk has room again.
 func (r *reserve) restock() error {
 	if r == nil {
 		return nil
@@ -47,8 +44,11 @@ func (r *reserve) restock() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.isFull = r.isFull || r.ballast.Fill() == nil
-	if r.isLent = r.isLent && !r.isFull; r.isLent {
+	if !r.isLent {
+		return nil
+	} else if free, size := vfs.Space(r.folder); !r.isFull || size > 0 && free < reserveBytes {
 		return errOnReserve
 	}
+	r.isLent = false
 	return nil
 }

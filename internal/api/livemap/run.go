@@ -18,6 +18,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/client"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/sleep"
 )
 
@@ -65,7 +66,7 @@ func serve(ctx context.Context, config Config, keys keys, file *stateFile, liste
 		room = newReserve(config.State)
 		file.alerts.room, file.sent.room = room, room
 	}
-	restock := func() { f.health.saved(reserveSuffix, room.restock()) }
+	restock := func() { f.health.saved(vfs.BallastName, room.restock()) }
 	saveAlerts := func() { f.health.saved(alertsSuffix, file.saveAlerts()); restock() }
 	saveMessages := func(all []message, changed message) error {
 		err := file.saveMessages(all, changed)

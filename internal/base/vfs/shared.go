@@ -8,9 +8,14 @@ import (
 // Shared is a directory on a real disk that several processes write to. Each locks the files that it uses.
 type Shared struct{ *Folder }
 
+func sharedAt(path string) Shared { return Shared{&Folder{path: filepath.Clean(path), ready: true}} }
+
+// Beside has the files whose names are a path's, a dot and more. Whoever holds that path keeps others from them.
+func Beside(path string) FS { return Prefixed(sharedAt(filepath.Dir(path)), filepath.Base(path)+".") }
+
 // ShareFolder makes the directory if need be. If the disk is read-only or full, it is made along with its first file.
 func ShareFolder(path string) (Shared, error) {
-	s := Shared{&Folder{path: filepath.Clean(path), ready: true}}
+	s := sharedAt(path)
 	lock, err := s.Lock(LockName) // to learn now whether this user may write here
 	if err == nil {
 		err = lock.Close()
