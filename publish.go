@@ -125,6 +125,7 @@ type Label = node.Label
 type Address = node.Address
 
 // To is the address of those call signs and teams, for a Label. Case and punctuation do not matter.
+// An update with the address of no names is refused. For everybody, leave the Label's To unset.
 func To(names ...string) Address { return node.To(names...) }
 
 // Stamp says when an update was made. Stamps can be compared with ==, and as text one is 40 hexadecimal digits, which sort as the stamps do.

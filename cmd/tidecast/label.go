@@ -18,7 +18,9 @@ func addLabelFlags(cmd *cobra.Command, l *tidecast.Labelling) {
 
 // chooseLabels refuses at once what no input could make right.
 func (o *publishOptions) chooseLabels(cmd *cobra.Command, args []string) (err error) {
-	o.labelling.To = tidecast.To(o.to...)
+	if len(o.to) > 0 {
+		o.labelling.To = tidecast.To(o.to...)
+	}
 	switch l := o.labelling; {
 	case l.To != "" && !o.urgent:
 		return errors.New("--to needs --urgent")

@@ -39,8 +39,6 @@ It logs each change of its role, state, disk and warnings to standard error.`,
 	flags.IntVar(&config.MaxLinks, "max-links", 4, "most links to hold at once")
 	flags.Float64Var(&config.MinRate, "min-rate", 0, "on the post, let tablets slower than this many `packets`/s fall behind")
 	flags.BoolVar(&config.NoTakeover, "no-takeover", false, "on a spare or post, never take the role from another without \"tidecast promote\"")
-	flags.Bool("allow-reports", false, "")
-	_ = flags.MarkDeprecated("allow-reports", "every site takes reports") // the flag exists
 	flags.BoolVar(&config.NoCompression, "no-compression", false, "on the post, send and store updates as they are")
 	address := flags.String("http", httpapi.DefaultAddress, "`address` of the HTTP API; anywhere but loopback needs a token")
 	pages := flags.StringSlice("allow-origin", nil, "let web pages from this `origin`, such as https://app.example, use the HTTP API; repeat for more")

@@ -56,6 +56,9 @@ export class Client {
    */
   async publish(body, key, parameters = {}, patienceMs = 60_000) {
     if (!key.trim()) throw new TypeError("the key is empty, so a second attempt could publish twice");
+    for (const [name, values] of Object.entries(parameters)) { // an order with no "to" would be for everybody
+      if (![values].flat().length) throw new TypeError(`${name} is empty: give it a value, or leave it out`);
+    }
     const headers = new Headers(this.headers), deadline = performance.now() + patienceMs;
     headers.set("Idempotency-Key", key);
     const query = new URLSearchParams(Object.entries(parameters).flatMap(([name, values]) => [values].flat().map(value => [name, value])));

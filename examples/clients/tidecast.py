@@ -35,6 +35,9 @@ class Client:
         """
         if not key.strip():
             raise ValueError("the key is empty, so a second attempt could publish twice")
+        for name, values in parameters.items():
+            if not urlencode({name: values}, doseq=True):  # an order with no "to" would be for everybody
+                raise ValueError(f"{name} is empty: give it a value, or leave it out")
         body = body.encode() if isinstance(body, str) else body
         deadline, in_doubt = time.monotonic() + patience_s, False
         while True:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,8 +54,8 @@ type Label struct {
 // Address is some call signs and teams.
 type Address = packet.Address
 
-// To is the address of those names.
-func To(names ...string) Address { return packet.To(names...) }
+// To is the address of those names. With none it has an empty name, which is refused, since the empty address is everybody's.
+func To(names ...string) Address { return cmp.Or(packet.To(names...), packet.To("")) }
 
 // Stamp orders updates. As text it is 40 hexadecimal digits, which sort as the stamps do. The zero value is no stamp.
 type Stamp = packet.Stamp

@@ -107,3 +107,59 @@ func TestARequestThatAStalledNodeHasYetToReadKeepsItsPlace(t *testing.T) {
 		t.Error("an idle connection did not make way")
 	}
 }
+
+func TestARefusedRequestMakesWayAtOnce(t *testing.T) {
+	t.Parallel()
+	_, refused := connected(t, time.Minute)
+	_, order := connected(t, time.Minute)
+	d := &door{connections: 1, open: map[net.Conn]time.Time{refused: {}}}
+	if d.enter(order) {
+		t.Fatal("a request that has no answer yet made way")
+	}
+	refuseUnread(httptest.NewRecorder(), httptest.NewRequestWithContext(withConnection(t.Context(), refused), http.MethodPost, "/", nil), errBusy)
+	if !d.enter(order) {
+		t.Error("it kept its connection")
+	}
+}
+
+func TestNoRankOfRequestsUsesUpTheRoomOfAHigherOne(t *testing.T) {
+	t.Parallel()
+	ranks := [][]string{
+		{"POST /v1/updates/stream", "GET /v1/updates", "GET /v1/state", "PUT /v1/files/map", "POST /v1/updates?subject=seen/feed"},
+		{"GET /v1/updates?urgent=true", "GET /v1/heard", "GET /v1/calls", "GET /v1/orders/7", "POST /v1/promote"},
+		{"POST /v1/updates?urgent=true", "POST /v1/outbox", "POST /v1/updates?subject=roster/7", "GET /v1/status"},
+	}
+	d, hold := doorFor(256), make(chan struct{})
+	defer close(hold)
+	isServed := func(line string) bool {
+		method, target, _ := strings.Cut(line, " ")
+		served := make(chan bool, 2)
+		go func() {
+			stay := func(http.ResponseWriter, *http.Request) { served <- true; <-hold }
+			d.keepRoomForUrgent(http.HandlerFunc(stay))(httptest.NewRecorder(), httptest.NewRequest(method, target, nil))
+			served <- false
+		}()
+		return <-served
+	}
+	open := 0
+	for rank, lines := range ranks {
+		for _, line := range lines {
+			if !isServed(line) {
+				t.Errorf("%s is refused", line)
+			}
+			open++
+		}
+		for rank < int(orderRank) && open < d.connections && isServed(lines[open%len(lines)]) {
+			open++
+		}
+	}
+	if open > d.connections {
+		t.Errorf("they need %d of %d connections", open, d.connections)
+	}
+	for d.admitReader(routineRank) == nil {
+		continue
+	}
+	if err := d.admitReader(rescueRank); err != nil {
+		t.Error("an urgent reader is refused: ", err)
+	}
+}

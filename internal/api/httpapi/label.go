@@ -14,7 +14,10 @@ import (
 func labelRule(r *http.Request) (func([]byte) (tidecast.Label, error), error) {
 	query := r.URL.Query()
 	l := tidecast.Labelling{Label: tidecast.Label{Subject: query.Get("subject"), Removes: isSet(r, "remove")}, SubjectFrom: query.Get("subject_from")}
-	if l.To = tidecast.To(query["to"]...); l.To != "" && !isUrgent(r) {
+	if query.Has("to") {
+		l.To = tidecast.To(query["to"]...)
+	}
+	if l.To != "" && !isUrgent(r) {
 		return nil, errors.New("only an urgent update can be addressed")
 	}
 	if text := query.Get("expires"); text != "" {

@@ -28,8 +28,8 @@ func isLocal(host string) bool {
 }
 
 // Lookup returns a host's addresses.
-func Lookup(ctx context.Context, host string) ([]netip.Addr, error) {
-	resolver, err := chooseResolver(androidSocket)
+func (w Way) Lookup(ctx context.Context, host string) ([]netip.Addr, error) {
+	resolver, err := w.chooseResolver(androidSocket)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func Lookup(ctx context.Context, host string) ([]netip.Addr, error) {
 		found, _ := resolver.LookupNetIP(seeking, "ip", host) // it is expected to fail
 		answers <- found
 	}()
-	go func() { answers <- askNeighbours(seeking, host) }()
+	go func() { answers <- w.askNeighbours(seeking, host) }()
 	for range cap(answers) {
 		if found := <-answers; len(found) > 0 {
 			return found, nil
@@ -60,13 +60,13 @@ func Lookup(ctx context.Context, host string) ([]netip.Addr, error) {
 func Dial(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
 	host, port, _ := net.SplitHostPort(address) // the dialer tells of a bad one
 	if !isLocal(host) {
-		resolver, err := chooseResolver(androidSocket)
+		resolver, err := Way{}.chooseResolver(androidSocket)
 		if err != nil {
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 		}
 		return (&net.Dialer{Timeout: timeout, Resolver: resolver}).DialContext(ctx, "tcp", address)
 	}
-	found, err := Lookup(ctx, host)
+	found, err := Way{}.Lookup(ctx, host)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}

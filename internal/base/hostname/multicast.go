@@ -26,7 +26,7 @@ const (
 var groupIPv4, groupIPv6 = net.ParseIP("224.0.0.251"), net.ParseIP("ff02::fb")
 
 // askNeighbours makes a one-shot query (RFC 6762, 5.1), which is answered to its own port. It returns nil if ctx ends first.
-func askNeighbours(ctx context.Context, host string) []netip.Addr {
+func (w Way) askNeighbours(ctx context.Context, host string) []netip.Addr {
 	select {
 	case <-ctx.Done():
 		return nil
@@ -42,7 +42,7 @@ func askNeighbours(ctx context.Context, host string) []netip.Addr {
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	for answer := make([]byte, longestAnswer); ctx.Err() == nil; {
-		ask(socket, name)
+		w.ask(socket, name)
 		for err := socket.SetReadDeadline(time.Now().Add(askGap)); err == nil; {
 			var size int
 			var from netip.AddrPort
@@ -56,7 +56,7 @@ func askNeighbours(ctx context.Context, host string) []netip.Addr {
 }
 
 // ask names each card, since a field network may have no route for multicasts. One that cannot send costs only its own answers.
-func ask(socket *net.UDPConn, name dnsmessage.Name) {
+func (w Way) ask(socket *net.UDPConn, name dnsmessage.Name) {
 	running, err := cards.Running()
 	if err != nil { // the system must then choose
 		running = []cards.Card{{Interface: net.Interface{Flags: net.FlagMulticast}}}
@@ -66,7 +66,7 @@ func ask(socket *net.UDPConn, name dnsmessage.Name) {
 			Header: dnsmessage.Header{ID: uint16(rand.Uint32())}, Questions: []dnsmessage.Question{{Name: name, Type: kind, Class: dnsmessage.ClassINET}},
 		}).Pack()
 		for _, card := range running {
-			if err != nil || card.Flags&net.FlagMulticast == 0 {
+			if err != nil || card.Flags&net.FlagMulticast == 0 || !w.allows(card.Index) {
 				continue
 			}
 			_ = ipv4.NewPacketConn(socket).SetMulticastInterface(&card.Interface)

@@ -20,8 +20,7 @@ const (
 )
 
 // chooseResolver prefers the user's name server, then Android's resolver if it is at that socket, and then resolv.conf.
-func chooseResolver(socket string) (*net.Resolver, error) {
-	var dialer net.Dialer
+func (w Way) chooseResolver(socket string) (*net.Resolver, error) {
 	if given := strings.TrimSpace(os.Getenv(serverVariable)); given != "" {
 		server, err := netip.ParseAddrPort(given)
 		if address, notBare := netip.ParseAddr(given); notBare == nil {
@@ -30,14 +29,17 @@ func chooseResolver(socket string) (*net.Resolver, error) {
 			return nil, fmt.Errorf("$%s is %.60q: want a name server's address, such as 10.0.0.1", serverVariable, given)
 		}
 		return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return dialer.DialContext(ctx, network, server.String())
+			return w.dial(ctx, network, server.String())
 		}}, nil
 	}
 	if !exists(socket) {
-		return net.DefaultResolver, nil
+		if w.Card == 0 && !w.Shut {
+			return net.DefaultResolver, nil
+		}
+		return &net.Resolver{PreferGo: true, Dial: w.dial}, nil
 	}
 	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		connection, err := dialer.DialContext(ctx, "unix", socket)
+		connection, err := w.dial(ctx, "unix", socket)
 		return androidQuery{connection}, err
 	}}, nil
 }

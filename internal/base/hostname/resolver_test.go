@@ -53,10 +53,10 @@ func TestAndroidsResolverIsAskedWhereThereIsOne(t *testing.T) {
 	}
 	defer func() { _ = listener.Close() }()
 	go serveAsAndroid(listener)
-	if resolver, _ := chooseResolver("absent"); resolver != net.DefaultResolver {
+	if resolver, _ := new(Way).chooseResolver("absent"); resolver != net.DefaultResolver {
 		t.Error("with no such socket, resolv.conf is not used")
 	}
-	resolver, err := chooseResolver("resolver")
+	resolver, err := new(Way).chooseResolver("resolver")
 	if err != nil || resolver == net.DefaultResolver {
 		t.Fatal("the socket is not used:", err)
 	}
@@ -84,11 +84,11 @@ func TestANameServerCanBeGiven(t *testing.T) {
 		}
 	}()
 	t.Setenv(serverVariable, server.LocalAddr().String()+"\r")
-	if found, err := Lookup(t.Context(), "post.test."); fmt.Sprint(found) != "[127.0.0.7]" {
+	if found, err := new(Way).Lookup(t.Context(), "post.test."); fmt.Sprint(found) != "[127.0.0.7]" {
 		t.Errorf("found %v, %v", found, err)
 	}
 	t.Setenv(serverVariable, "router")
-	if _, err := Lookup(t.Context(), "post.test."); err == nil || !strings.Contains(err.Error(), serverVariable) {
+	if _, err := new(Way).Lookup(t.Context(), "post.test."); err == nil || !strings.Contains(err.Error(), serverVariable) {
 		t.Errorf("a server that is no address gave %v", err)
 	}
 }

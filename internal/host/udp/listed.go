@@ -58,8 +58,8 @@ func (l *listing) isFixed() bool {
 }
 
 // lookUp finds all the host's addresses, since any of them may be the one that works.
-func (l *listing) lookUp(ctx context.Context) ([]netip.AddrPort, error) {
-	found, err := hostname.Lookup(ctx, l.host)
+func (l *listing) lookUp(ctx context.Context, way hostname.Way) ([]netip.AddrPort, error) {
+	found, err := way.Lookup(ctx, l.host)
 	if err != nil {
 		return nil, l.failed(err)
 	}
@@ -94,7 +94,7 @@ func Resolve(peer string) (netip.AddrPort, error) {
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
-	addresses, err := l.lookUp(context.Background())
+	addresses, err := l.lookUp(context.Background(), hostname.Way{})
 	if err != nil {
 		return netip.AddrPort{}, err
 	}

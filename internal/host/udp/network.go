@@ -10,9 +10,11 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"tidecast/internal/base/hostname"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/host/sleep"
 )
@@ -49,8 +51,9 @@ type driver struct {
 	local     netip.AddrPort // where it listens, or will once that card is plugged in
 	boundCard int            // of an address with a zone
 	listings  []*listing
-	relisting bool    // a lookup has ended since the radio was last told
-	discovery *Socket // or nil
+	nameWay   atomic.Pointer[hostname.Way] // as of the last survey
+	relisting bool                         // a lookup has ended since the radio was last told
+	discovery *Socket                      // or nil
 	stop      context.CancelFunc
 	workers   sync.WaitGroup
 
@@ -144,6 +147,7 @@ func (d *driver) Addr() netip.AddrPort { return d.local }
 
 func (d *driver) survey() lan {
 	found := surveyLAN(d.local.Addr())
+	d.nameWay.Store(&hostname.Way{Card: found.home.card, IsNear: new(found.home).isNear, Shut: found.home.lost})
 	if d.discovery == nil {
 		found.broadcasts, found.groups = nil, nil
 	}
@@ -188,7 +192,7 @@ func (d *driver) followName(ctx context.Context, l *listing, turns chan struct{}
 	var last []netip.AddrPort
 	for pause := time.Duration(0); sleep.For(ctx, pause); {
 		turns <- struct{}{}
-		found, err := l.lookUp(ctx)
+		found, err := l.lookUp(ctx, *d.nameWay.Load())
 		<-turns
 		if last == nil || err == nil && !slices.Equal(found, last) {
 			last = found

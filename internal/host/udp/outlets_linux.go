@@ -3,6 +3,7 @@
 package udp
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"net/netip"
@@ -19,8 +20,18 @@ import (
 type outlets struct {
 	byCard map[int]*outlet
 	cardOf map[netip.Addr]int // by each of the machine's addresses; nil if all is sent from the socket itself
-	routed map[netip.Addr]int // the card that the routing table has for a destination
+	routed map[ends]int       // the card that the routing table has for each
 }
+
+// ends is all that the routing table is told of a datagram.
+type ends struct{ from, to netip.Addr }
+
+const (
+	// mostOutlets keeps a machine with many cards within the open files that the HTTP API leaves for the mesh and the log.
+	mostOutlets = 24
+	// greetingCharge is more than greetings alone put on a card in a round.
+	greetingCharge = 16 << 10
+)
 
 type outlet struct {
 	fd      int // or -1 if it could not be opened
@@ -33,7 +44,7 @@ type outlet struct {
 func (s *Socket) follow(found *lan) {
 	s.Flush()
 	moved := s.home.card != found.home.card
-	s.home, s.cardOf, s.routed = found.home, found.own, map[netip.Addr]int{}
+	s.home, s.cardOf, s.routed = found.home, found.own, map[ends]int{}
 	maps.DeleteFunc(s.byCard, func(card int, o *outlet) bool {
 		gone := found.names[card] == "" || moved || o.fd < 0
 		if gone && o.fd >= 0 {
@@ -49,7 +60,7 @@ func (s *Socket) closeOutlets() { s.follow(&lan{}) }
 func (s *Socket) outletFor(route Route) (*outlet, error) {
 	card := route.Card
 	if card == 0 && s.cardOf != nil {
-		card = s.routedCard(route.To.Addr())
+		card = s.routedCard(route)
 	}
 	if card == 0 || s.cardOf == nil {
 		return nil, nil
@@ -58,24 +69,42 @@ func (s *Socket) outletFor(route Route) (*outlet, error) {
 	strict := card == s.home.card && s.home.address.Is6() && !s.home.address.IsLinkLocalUnicast()
 	o := s.byCard[card]
 	if o == nil {
-		o = new(outlet)
-		o.fd, o.trouble = s.openOutlet(card, strict)
-		s.byCard[card] = o
+		if o = (&outlet{fd: -1}); strict || len(s.byCard) < mostOutlets || s.closeIdleOutlet() {
+			o.fd, o.trouble = s.openOutlet(card, strict)
+			s.byCard[card] = o
+		}
 	}
 	switch {
 	case o.fd >= 0:
 		return o, nil
-	case strict && s.routedCard(route.To.Addr()) != card:
+	case strict && s.routedCard(route) != card:
 		return nil, o.trouble
 	}
 	return nil, nil
 }
 
-func (s *Socket) routedCard(to netip.Addr) int {
-	card, known := s.routed[to]
+// closeIdleOutlet closes one that has carried only greetings, and has sent them all.
+func (s *Socket) closeIdleOutlet() (closed bool) {
+	for card, o := range s.byCard {
+		isQueued := slices.ContainsFunc(s.departures[:s.queued], func(d departure) bool { return d.outlet == o })
+		if o.fd >= 0 && !isQueued && o.charges[0]+o.charges[1] < greetingCharge && o.held() == 0 {
+			_ = unix.Close(o.fd) // it holds nothing
+			delete(s.byCard, card)
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Socket) routedCard(route Route) int {
+	key := ends{cmp.Or(route.Source, s.home.address), route.To.Addr()}
+	card, known := s.routed[key]
 	if !known {
-		if card = s.cardOf[cards.SourceFor(to)]; len(s.routed) < maxPeers {
-			s.routed[to] = card
+		if card = cards.Route(key.from, key.to); card == 0 { // Android may not say
+			card = s.cardOf[cards.SourceFor(key.to)]
+		}
+		if len(s.routed) < maxPeers {
+			s.routed[key] = card
 		}
 	}
 	return card
@@ -135,19 +164,26 @@ func (o *outlet) charge(size int) {
 	}
 }
 
+func (o *outlet) held() int {
+	bytes, _ := unix.IoctlGetInt(o.fd, unix.SIOCOUTQ) // one that is not open holds nothing
+	return bytes
+}
+
 func (s *Socket) endRound() {
+	// What kept one from opening may pass, as an IPv6 address's check for duplicates does.
+	maps.DeleteFunc(s.byCard, func(_ int, o *outlet) bool { return o.fd < 0 })
 	for _, o := range s.byCard {
 		copy(o.charges[1:], o.charges[:])
 		o.charges[0] = 0
 	}
 	forgotten := 0
-	maps.DeleteFunc(s.routed, func(netip.Addr, int) bool { forgotten++; return forgotten <= mostSilentCalls }) // routes change
+	maps.DeleteFunc(s.routed, func(ends, int) bool { forgotten++; return forgotten <= mostSilentCalls }) // routes change
 }
 
 // stuckCards are those that hold more than they were given in stuckRounds.
 func (s *Socket) stuckCards() (stuck []int) {
 	for card, o := range s.byCard {
-		held, _ := unix.IoctlGetInt(o.fd, unix.SIOCOUTQ) // one that is not open holds nothing
+		held := o.held()
 		for _, charge := range o.charges {
 			held -= charge
 		}

@@ -92,3 +92,20 @@ console.log(JSON.stringify(await new Client(process.argv[1]).publish("Go", proce
 		}
 	}
 }
+
+func TestNoClientTakesAnEmptyListOfCrewsForEverybody(t *testing.T) {
+	t.Parallel()
+	for _, words := range [][]string{
+		{"python3", "-Bc", `import json, sys, tidecast
+print(json.dumps(tidecast.Client(sys.argv[1]).publish("Evacuate", "order", urgent="true", to=[])))`},
+		{"node", "--input-type=module", "-e", `import {Client} from "./tidecast.js";
+console.log(JSON.stringify(await new Client(process.argv[1]).publish("Evacuate", "order", {urgent: "true", to: []})))`},
+	} {
+		if got, err := start(t, words, answering(t, accepted), "").try(); !strings.Contains(fmt.Sprint(err), "to is empty") {
+			t.Errorf("%s gave %+v, %v", words[0], got, err)
+		}
+	}
+	if (tidecast.Label{To: tidecast.To()}).Check(1) == nil {
+		t.Error("Go takes it")
+	}
+}

@@ -113,17 +113,8 @@ func TestNothingLeavesByAnotherCardWhileTheOneThatIsListenedOnIsOut(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
-			hub, at := s.newHost("hub"), func(net, host int) string { return fmt.Sprintf(c.net, net, host) }
-			for _, h := range []*host{hub, s.post, s.tablet} {
-				h.sh("cd /proc/sys/net/ipv6/conf/default; echo 0 >accept_dad; echo 0 >disable_ipv6; echo 1 >keep_addr_on_down")
-			}
-			hub.sh("echo 1 >/proc/sys/net/ipv4/ip_forward; echo 1 >/proc/sys/net/ipv6/conf/all/forwarding")
-			cable(hub, s.post, "outer", at(9, 1)+c.mask, at(9, 2)+c.mask)
-			s.post.sh("ip route add default via %s", at(9, 1))
-			for i, card := range []string{"paid", "free"} {
-				cable(hub, s.tablet, card, at(i+1, 1)+c.mask, at(i+1, 2)+c.mask)
-				s.tablet.sh("ip route add default via %s metric %d", at(i+1, 1), 100+i)
-			}
+			at := func(net, host int) string { return fmt.Sprintf(c.net, net, host) }
+			hub := s.beyondAHub(at, c.mask)
 			check := hub.forbid("paid")
 			s.post.start()
 			s.tablet.start("--listen", c.listen, "--peer", at(9, 2), "--peer", at(2, 7))
@@ -131,8 +122,7 @@ func TestNothingLeavesByAnotherCardWhileTheOneThatIsListenedOnIsOut(t *testing.T
 			for _, h := range []*host{hub, s.tablet} { // first the carrier goes, and then the card
 				h.sh("ip link set free down")
 				s.tablet.awaitTrouble("no network card is up")
-				since := s.tablet.answer().Uptime
-				s.tablet.await("a few calls", func(s tidecast.Status) bool { return s.Uptime > since+2 })
+				s.tablet.letRun(2)
 				h.sh("ip link set free up")
 				s.tablet.sh("ip route replace default via %s metric 101", at(2, 1))
 				s.stream(100)
