@@ -6,6 +6,7 @@
 //	read.go    reads on from there
 //	doubt.go   judges the recovered updates that their post did not
 //	holes.go   remembers what it has had to do without, and notices when that is mended
+//	debt.go    remembers how far back the last sweep of pages began
 //	watch.go   tells a reader what has changed
 package fold
 
@@ -88,6 +89,7 @@ type attempt struct {
 	cover  cover
 	search search
 	doubts doubts
+	trail  trail
 }
 
 // New returns a keeper that has yet to read anything.

@@ -19,6 +19,9 @@ func (k *Keeper) readOn() {
 			}
 		}
 		if k.At++; !p.Term.IsZero() {
+			if p.Page || p.Through() > p.Before {
+				k.trail.add(p.Page)
+			}
 			k.expire(k.Table, n, p)
 			k.expire(k.doubts.Table, n, p)
 			k.last.through, k.last.time = p.Through(), p.Time()

@@ -113,7 +113,7 @@ func (p *Pager) isEmpty() bool {
 func (p *Pager) Review(now time.Duration) (due time.Duration) {
 	k := p.Keeper
 	if p.tickDue = false; p.isEmpty() && p.head > p.First {
-		p.sweep = sweep{}
+		p.sweep = sweep{hasInherited: true}
 		return control.Never
 	}
 	mends := k.Mends
@@ -134,6 +134,9 @@ func (p *Pager) Review(now time.Duration) (due time.Duration) {
 	}
 	if p.isEmpty() {
 		return control.Never
+	}
+	if !p.sweep.hasInherited && p.isCurrent() && p.First > 0 {
+		p.sweep.inherit(k.Table.Weight, k.Debt)
 	}
 	due = min(now+reviewGap, p.sweep.review(now, k.Table.Weight, p.head, p.behind(), k.Exact()))
 	if p.IsLoading() {
@@ -199,7 +202,7 @@ func (p *Pager) isAwaited(now time.Duration) bool { return p.Queue.Since() <= no
 func (p *Pager) givesWay(now time.Duration) bool {
 	age := now - p.page.began
 	return p.Queue.HasUrgent() && age >= urgentTime && (p.page.Entries > 0 || !p.thwarted) ||
-		p.page.Entries > 0 && (p.page.packets >= leastPackets || age >= leastTime) && p.isAwaited(now)
+		p.page.Entries > 0 && (p.page.packets >= leastPackets && now >= p.flatOutUntil || age >= leastTime) && p.isAwaited(now)
 }
 
 // startPage gives the page an empty range while the table is not exact. To write none would say that there are no subjects.

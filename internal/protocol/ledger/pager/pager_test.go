@@ -410,3 +410,17 @@ func TestATableThatIsSlowerThanThePressSaysSoLongBeforeItLosesTrack(t *testing.T
 		t.Error("it has caught up")
 	}
 }
+
+func TestANewTermWritesTheSweepThatTheLastOneOwedAndNoOther(t *testing.T) {
+	s := newSite(t)
+	s.feed(4200, 300, 900)
+	for _, isOwed := range []bool{true, false} {
+		from := len(s.log)
+		s.open(from)
+		s.publish(packet.Label{Subject: "road"}, 10)
+		s.idle(30 * time.Second)
+		if written := s.pagePackets(from); written > 100 != isOwed {
+			t.Errorf("it has written %d packets of pages, and owed a sweep: %t", written, isOwed)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package pager
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,10 +39,11 @@ func (p position) isBefore(other position) bool {
 type sweep struct {
 	next position
 	// cost is the frames that all of this term's updates take to fetch. written has it as of each page of the latest sweep.
-	cost       float64
-	written    []writtenPage
-	costAtPage float64
-	usual      float64 // the cost of one of the latest packets
+	cost         float64
+	written      []writtenPage
+	hasInherited bool
+	costAtPage   float64
+	usual        float64 // the cost of one of the latest packets
 	// packets and weight are fading sums over pages, which say how well the table shrinks.
 	packets, weight float64
 	size            float64 // about how many packets a sweep takes
@@ -88,6 +90,17 @@ func (s *sweep) wrote(from, to string, packets, weight int, behind uint64) {
 	}
 }
 
+// inherit takes over the debt that earlier terms have left on a table of that weight. How well that shrinks, and how full their packets were, are guesses.
+func (s *sweep) inherit(weight int, debtOf func(sweep int) int) {
+	const shrink, fullness = 2, 0.5
+	if s.hasInherited = true; s.weight == 0 {
+		s.packets, s.weight = 1, shrink*packet.Capacity
+	}
+	if debt := fullness * float64(debtOf(1+int(float64(weight)*s.packets/s.weight))); debt > max(leastDebt, s.debt()) {
+		s.written = slices.Insert(s.written, 0, writtenPage{position{lap: -1}, s.cost - debt})
+	}
+}
+
 func (s *sweep) rest(until time.Duration) { s.restUntil, s.hurrying = until, false }
 
 func (s *sweep) isOn() bool {
@@ -102,7 +115,7 @@ func (s *sweep) wants(n uint64) bool {
 	return s.isOn() || !s.blocked && s.size <= mostPackets && s.cost-s.costAtPage > max(leastDebt, busyFactor*s.size) && s.debt() > 0
 }
 
-// debt is 0 until the first page.
+// debt is 0 until the first page, unless some is inherited.
 func (s *sweep) debt() float64 {
 	if len(s.written) == 0 {
 		return 0
