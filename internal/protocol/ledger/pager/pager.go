@@ -116,14 +116,14 @@ func (p *Pager) Review(now time.Duration) (due time.Duration) {
 		p.sweep = sweep{hasInherited: true}
 		return control.Never
 	}
+	if p.IsFarBehind() {
+		p.flatOutUntil = now + flatOutLife
+	}
 	mends := k.Mends
 	p.isBusy = k.Advance(nil)
 	p.ahead.forgetBefore(k.At)
 	p.wasMended = !p.isCurrent() && (p.wasMended || k.Mends != mends)
 	if p.isHindered = p.wasMended || !p.isBusy && !k.IsAtMark(); p.isBusy {
-		if p.IsFarBehind() {
-			p.flatOutUntil = now + flatOutLife
-		}
 		return now + time.Millisecond
 	}
 	if p.seenMends != k.Mends {

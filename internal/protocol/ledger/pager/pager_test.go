@@ -409,6 +409,11 @@ func TestATableThatIsSlowerThanThePressSaysSoLongBeforeItLosesTrack(t *testing.T
 	if s.pass(0); s.pager.IsFarBehind() {
 		t.Error("it has caught up")
 	}
+	from := len(s.log)
+	s.waitingSince, s.pager.sweep.size = 0, 2*mostPackets
+	if s.feed(3*packet.PageSlot, 200, 1000); s.pagePackets(from) < 2*mostPackets {
+		t.Errorf("such a feed has brought only %d packets of pages", s.pagePackets(from))
+	}
 }
 
 func TestANewTermWritesTheSweepThatTheLastOneOwedAndNoOther(t *testing.T) {
