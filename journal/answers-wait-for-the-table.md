@@ -26,4 +26,4 @@
 
 ## A wrong guess
 
-Holding the feed back was expected to mend `state` on a new tablet too. It kept the post's table within 12,000 updates, at 12,600 a second, but a new tablet still took 54 s, against 76 s and more. It must read all since the oldest page of a sweep, with a table that is no faster than the post's. So such a feed now brings more pages.
+Holding the feed back was expected to mend `state` on a new tablet too. It kept the post's table within 12,000 updates, at 12,600 a second, but a new tablet still took 54 s, against 76 s and more. It must read all since the oldest page of a sweep, with a table that is no faster than the post's. So such a feed now brings more pages, and it takes 3 s. Two attempts at that gave 27 and 29 s, and seemed to be gains. Neither wrote any more pages: the lag was looked at just after the table's turn, when it is always under the limit.

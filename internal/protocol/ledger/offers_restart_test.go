@@ -16,7 +16,7 @@ import (
 func withLargeTable(t *testing.T) *story {
 	s := newStory(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}})
 	var filler []Offer
-	for n := range uint64(1500) {
+	for n := range uint64(6000) {
 		filler = append(filler, valueOf('f', n+1, fmt.Sprint("gauges/", n), strings.Repeat("x", 2*testCapacity)))
 	}
 	s.sayAll(0, filler)
@@ -62,12 +62,16 @@ func (s *story) answerTo(offer Offer) string {
 }
 
 func TestARestartChangesWhenAnOfferIsAnsweredAndNeverTheAnswer(t *testing.T) {
-	for seed := range longtest.Seeds[uint64](8) {
+	longtest.Only(t)
+	for seed := range uint64(4) {
 		calm, restarted := withLargeTable(t), withLargeTable(t)
 		for step, offer := range dispatchersDay(rand.New(rand.NewPCG(seed, 4)), 24) {
 			restarted.restart(0)
 			for end := restarted.now + time.Minute; !restarted.accepting(0) && restarted.now < end; {
 				restarted.run(restarted.events[0].at - restarted.now) // to the very moment
+			}
+			if restarted.nodes[0].ledger.keeper.Exact() {
+				t.Fatal("the post has read its table already, so this shows nothing")
 			}
 			if got, want := restarted.answerTo(offer), calm.answerTo(offer); got != want {
 				t.Fatalf("seed %d, step %d: %+v gets\n%s, and with no restart\n%s", seed, step, offer.Label, got, want)

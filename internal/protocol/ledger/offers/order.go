@@ -302,7 +302,7 @@ func (d *Desk) Recover(now time.Duration, record packet.Record, heard rescue.Hea
 	_, hasSubject := repeat.SubjectOf(record)
 	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now, claimed: heard, mayLoseLabel: true}
 	label, body, _ := record.CutLabel()
-	if !record.Urgent && d.awaitsTable(now, &Offer{Label: label, Body: body}) {
+	if !record.Urgent && d.awaitsTable(now, &Offer{Label: label, Body: body}) && d.node.Obstacle(now) == "" { // a lone term may have no mark to read up to
 		return rescue.Busy
 	}
 	if t.noteLabel(label); repeat.IsDate(label) && !d.logDate(now, label, &ticket{line: settleLine}) {
