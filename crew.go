@@ -45,7 +45,7 @@ type ReportStatus = node.ReportStatus
 
 // Outbox is what a node has yet to see in the stream.
 //
-// Fields: Waiting, Damaged, Lost, WithoutSubject, Withheld.
+// Fields: Waiting, Damaged, Lost, WithoutSubject, Withheld, Kept.
 // See [tidecast/internal/node.Outbox] for what each means.
 type Outbox = node.Outbox
 

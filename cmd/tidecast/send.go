@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -124,6 +126,9 @@ func newOutboxCommand() *cobra.Command {
 		}
 		for _, r := range outbox.WithoutSubject {
 			notice(cmd, "number %d, on %s: %s", r.Seq, r.Subject, r.Warning)
+		}
+		for _, name := range slices.Sorted(maps.Keys(outbox.Kept)) {
+			notice(cmd, "reports of the tablet enrolled as %q that wait here for the post, and may have no other copy: %d", name, outbox.Kept[name])
 		}
 		out := newOutput(cmd.OutOrStdout())
 		for _, r := range outbox.Waiting {

@@ -84,7 +84,7 @@ func (n *Node) Heard(ctx context.Context) iter.Seq2[HeardReport, error] {
 }
 
 func heardReportOf(change heard.Change) HeardReport {
-	u := ledger.Update{Name: change.Name(), Label: change.Label(), Urgent: change.Urgent, Unjudged: heard.MayBeOlder(change.Try) && change.Subject != ""}
+	u := ledger.Update{Name: change.Name(), Label: change.Label(), Urgent: change.Urgent, Unjudged: change.MayBeOlder() && change.Subject != ""}
 	if change.Fate == heard.Waiting {
 		u.Body = bytes.Clone(change.Body)
 	}

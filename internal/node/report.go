@@ -78,7 +78,7 @@ func (n *Node) statusOfReport(e pool.Entry) ReportStatus {
 	return s
 }
 
-// Loss says which report the disk has lost, and what to do. It is nil for any other fate.
+// Loss says which report is lost, and what to do. It is nil for any other fate.
 func (s ReportStatus) Loss() error {
 	if s.Fate != ReportLost {
 		return nil
@@ -88,6 +88,9 @@ func (s ReportStatus) Loss() error {
 	kind := "routine"
 	if s.Urgent {
 		kind = "urgent"
+	}
+	if s.Reason == pool.ErrRevoked.Error() {
+		return fmt.Errorf("%w, so the post will not take its %s report that was queued at %s: use a voice radio or another tablet", pool.ErrRevoked, kind, s.Since.Format(time.RFC3339))
 	}
 	return fmt.Errorf("the disk has lost the %s report %s, of %d bytes, queued at %s: send it again unless it is in the stream%s",
 		kind, s.ID, s.Bytes, s.Since.Format(time.RFC3339), strings.TrimSuffix("; "+s.Reason, "; "))
@@ -105,6 +108,8 @@ type Outbox struct {
 	WithoutSubject []ReportStatus `json:"without_subject,omitempty"`
 	// Withheld has, of each revoked post's term, the last report that the node is too late to send again. Only `republish` brings those back.
 	Withheld []Cursor `json:"withheld,omitempty"`
+	// Kept counts, by enrolled name, other tablets' reports that wait here for the post. This node may have their last copies.
+	Kept map[string]int `json:"kept,omitempty"`
 }
 
 func (n *Node) DrawReportKey() (key string, err error) {
@@ -139,6 +144,7 @@ func (n *Node) Outbox() (Outbox, error) {
 	err := n.look(func(time.Duration) error {
 		var entries []pool.Entry
 		entries, outbox.Damaged = n.core.Uplink().Waiting()
+		outbox.Kept = n.core.Uplink().Kept()
 		for _, e := range entries {
 			outbox.Waiting = append(outbox.Waiting, n.statusOfReport(e))
 		}

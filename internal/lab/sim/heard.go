@@ -28,7 +28,7 @@ func (r *heardReader) read(h *host) {
 	for _, change := range r.board.News(&r.watch) {
 		h.checkSender(&ledger.Update{Body: change.Body, Label: change.Label()})
 		row := record.HeardReport{At: h.now, Node: h.number, Step: record.HeardStep(change.Fate), Hash: record.Hash(change.Body)}
-		if row.Unordered = heard.MayBeOlder(change.Try) && h.sim.mayRetry(change.Author.Name); change.Author.ID == h.identity.ID {
+		if row.Unordered = change.MayBeOlder() && h.sim.mayRetry(change.Author.Name); change.Author.ID == h.identity.ID {
 			row.Crews = change.Crews
 		} else if change.Fate == heard.Waiting && r.waiting[row.Hash] {
 			continue // only the count has changed

@@ -13,28 +13,41 @@ import (
 const (
 	// MostCrews is where the count stops.
 	MostCrews = 255
-	// crewsGap is the least time between such messages on a link, whatever the number of reports.
+	// crewsGap is the time in which a link takes a frame of such messages, whatever the number of reports.
 	crewsGap = 100 * time.Millisecond
+	// crewsWrapping is about what a frame adds to each.
+	crewsWrapping = 8
 )
 
-// sendCrews picks among the reports by the time, so that none waits for good.
+// sendCrews serves first the sets that go towards their authors. It starts among them by the time, so that none waits for good.
 func (b *Board) sendCrews(now time.Duration, l *link, all []*entry) {
 	if now < l.crewsFreeAt {
 		return
 	}
 	owed := slices.DeleteFunc(slices.Clone(all), func(e *entry) bool { return !e.crewsOwed.has(l.port) || e.owed.has(l.port) })
-	if len(owed) == 0 || b.config.Outbox.Waiting(l.port) >= mostSpare {
+	if len(owed) == 0 {
 		return
 	}
-	e := owed[int(now/crewsGap)%len(owed)]
-	m, last := &message{urgent: true}, site.ID(0)
-	m.add(hashOf(e.Try))
-	for _, id := range e.crews {
-		m.data, last = binary.AppendUvarint(m.data, uint64(id-last)), id
+	first := int(now/crewsGap) % len(owed)
+	owed, room := slices.Concat(owed[first:], owed[:first]), control.MaxMessage
+	for _, homeward := range []bool{true, false} {
+		for _, e := range owed {
+			if e.homeward == l.port != homeward {
+				continue
+			}
+			m, last := &message{urgent: true}, site.ID(0)
+			m.add(hashOf(e.Try))
+			for _, id := range e.crews {
+				m.data, last = binary.AppendUvarint(m.data, uint64(id-last)), id
+			}
+			if room -= len(m.fields().Append(nil)) + crewsWrapping; room < 0 || b.config.Outbox.Waiting(l.port) >= mostSpare {
+				return
+			}
+			b.tell(l.port, kindCrews, m)
+			e.crewsOwed.set(l.port, false)
+			l.crewsFreeAt = now + crewsGap
+		}
 	}
-	b.tell(l.port, kindCrews, m)
-	e.crewsOwed.set(l.port, false)
-	l.crewsFreeAt = now + crewsGap
 }
 
 func (b *Board) heardCrews(now time.Duration, port control.Port, m *message) {

@@ -1,6 +1,7 @@
 // Package heard spreads short reports that cannot get to the post, so that crews who lose it still hear each other.
 //
 //	shelf.go   what a node holds in memory: the newest of each subject, and when it is full the nearest
+//	calls.go   a call for help stays until its end
 //	spread.go  it sends each new one to its neighbours, and offers them all by hash (message.go)
 //	crews.go   who holds an urgent one, for its author to count
 //	settle.go  one leaves when the stream or the post's answer shows it
@@ -62,6 +63,8 @@ type Board struct {
 	hints           map[hint]int // of the slots
 	// gone has the newest report that each slot has lost, so that no older one comes back.
 	gone recent[slot, departure]
+	// stories has the same of each subject's calls.
+	stories recent[topic, story]
 	// declined has when each report was found to be of no use, so that it is not fetched at every offer.
 	declined recent[hash, time.Duration]
 	// changes counts what readers can see, and touched has the reports of the latest.
@@ -70,7 +73,8 @@ type Board struct {
 
 	epoch uint64
 	// unread has the packets of the stream, up to end, that are yet to be looked through. So will be those from lookFrom.
-	unread        store.Spans
+	// With no post to ask, so will be those in older, which may have an urgent report that is held here.
+	unread, older store.Spans
 	end, lookFrom uint64
 	values        recent[uint64, value] // by number
 	hasPost       bool                  // at the last look
@@ -98,6 +102,13 @@ func (b *Board) Spread(now time.Duration, t *try.Try) {
 		held.saved, held.hops = true, min(held.hops, e.hops)
 	} else {
 		b.admit(now, e)
+	}
+}
+
+// Unsaved says that a report which was given to Spread no longer waits on this node's disk.
+func (b *Board) Unsaved(t *try.Try) {
+	if e := b.byHash[hashOf(t)]; e != nil {
+		e.saved = false
 	}
 }
 

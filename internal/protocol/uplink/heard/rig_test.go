@@ -61,7 +61,7 @@ func (b *boat) HeldRun(from uint64) (first, end uint64) { return max(from, b.gap
 
 func (b *boat) UpdateAt(seq uint64) (ledger.Update, bool) {
 	b.unpacked++
-	return ledger.Update{Label: b.log[seq-1].Label()}, true
+	return ledger.Update{Label: b.log[seq-1].Label(), Body: b.log[seq-1].Body}, true
 }
 
 func (b *boat) StampOf(subject string) (stamp packet.Stamp) {

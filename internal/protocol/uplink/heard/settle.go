@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/protocol/uplink/try"
@@ -40,6 +41,8 @@ func (b *Board) fateOf(t *try.Try, at slot) Fate {
 		if stamp := b.config.Stream.StampOf(at.subject); !stamp.IsZero() && stamp.Compare(t.Stamp) >= 0 {
 			return Published
 		}
+	} else if bearsOnACall(t) && !t.Stamp.IsZero() && b.config.Stream.StampOf(t.Label().Subject) == t.Stamp {
+		return Published
 	}
 	if call := b.bySlot[slot{urgent: true, subject: at.subject, author: at.author}]; call != nil && !at.urgent && ageOf(call.Try).compare(ageOf(t)) > 0 {
 		return Replaced
@@ -48,7 +51,7 @@ func (b *Board) fateOf(t *try.Try, at slot) Fate {
 	switch order := gone.compare(ageOf(t)); {
 	case known && gone.published && gone.epoch == b.epoch && (order >= 0 || at.subject == ""):
 		return Published
-	case known && order > 0 && at.subject != "":
+	case known && order > 0 && at.subject != "", b.isPassedByACall(t):
 		return Replaced
 	}
 	return Waiting
@@ -69,7 +72,7 @@ func (b *Board) followPost(now time.Duration) {
 }
 
 func (b *Board) lookAfresh() {
-	b.unread, b.end, b.lookFrom = nil, b.config.Stream.ReadablePackets(), math.MaxUint64
+	b.unread, b.older, b.end, b.lookFrom = nil, nil, b.config.Stream.ReadablePackets(), math.MaxUint64
 }
 
 // lookFor goes back to where a report's author had got in this history, or further if it may have an earlier try.
@@ -80,6 +83,9 @@ func (b *Board) lookFor(now time.Duration, e *entry) {
 	b.lookFrom, b.lookAt, e.doubtful = min(b.lookFrom, max(from, earliest)), now, from < earliest
 	if !e.First && e.shown {
 		b.lookFrom = earliest
+	}
+	if e.doubtful && e.Urgent {
+		b.older.Add(store.Span{From: from, To: earliest})
 	}
 }
 
@@ -99,6 +105,11 @@ func (b *Board) look(now time.Duration) {
 		case b.lookFrom < end && now >= b.backAt:
 			b.unread.Add(store.Span{From: b.lookFrom, To: end})
 			b.lookFrom, b.backAt = math.MaxUint64, now+time.Duration(end-b.lookFrom)*lookBackGap/lookBack
+		case len(b.older) > 0 && now >= b.backAt && !b.hasPost && slices.ContainsFunc(b.urgent.entries, func(e *entry) bool { return e.doubtful }):
+			next := store.Span{From: b.older[0].From, To: min(b.older[0].To, b.older[0].From+lookBack)}
+			b.older.Remove(next)
+			b.unread.Add(next)
+			b.backAt = now + lookBackGap
 		default:
 			b.lookAt, left = control.Never, 0
 		}
@@ -119,6 +130,7 @@ func (b *Board) firstUnread() store.Span {
 type value struct {
 	subject string
 	stamp   packet.Stamp
+	isEnd   bool // of a call
 }
 
 // lookThrough unpacks only the updates that may be by the author of a report here, for a later one on its subject.
@@ -133,11 +145,14 @@ func (b *Board) lookThrough(n uint64) (cost int) {
 		if !known {
 			u, isRead := b.config.Stream.UpdateAt(at.Seq)
 			if cost += unpackCost + len(u.Body)/packet.Capacity; u.Label.Sender != "" {
-				v = value{strings.Clone(u.Label.Subject), u.Label.Stamp}
+				v = value{strings.Clone(u.Label.Subject), u.Label.Stamp, distress.Of(u.Body) == distress.End && !u.Label.MayRepeat}
 			}
 			if isRead {
 				b.values.put(at.Seq, v)
 			}
+		}
+		if v.isEnd {
+			b.settleCalls(v.subject, v.stamp)
 		}
 		for _, urgent := range []bool{true, false} {
 			switch e := b.bySlot[slot{urgent: urgent, subject: v.subject, author: author}]; {
@@ -177,7 +192,7 @@ func (b *Board) mayBring(now time.Duration, e *entry) bool {
 		return false
 	case e.Urgent && e.doubtful:
 		return true
-	case e.Urgent || MayBeOlder(e.Try): // the stream shows no second copy of a retry, so only the post can say
+	case e.Urgent || e.MayBeOlder(): // the stream shows no second copy of a retry, so only the post can say
 		wait += urgentBringWait - routineBringWait
 	}
 	return now >= max(e.since, b.postSince)+wait

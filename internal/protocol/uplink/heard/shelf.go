@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/distress"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/uplink/carrier"
@@ -30,7 +31,7 @@ func hashOf(t *try.Try) hash { return hash(t.Hash[:]) }
 // hint is how all of an author's publishers begin, and few others.
 type hint [2]byte
 
-// slot has room for one report: the newest on an author's subject, or one with no subject.
+// slot has room for one report: the newest on an author's subject, or one with no subject, or a call or its end.
 // An urgent one ends an older routine one. A routine one never ends an urgent one, since it would not spread as fast.
 type slot struct {
 	urgent    bool
@@ -39,12 +40,13 @@ type slot struct {
 	publisher packet.Publisher
 }
 
-// MayBeOlder is true of a try that may be a forgotten retry under a new stamp. It replaces nothing, and nothing replaces it.
-func MayBeOlder(t *try.Try) bool { return t.Bare && !t.First }
-
+// A try that MayBeOlder replaces nothing, and nothing replaces it. Calls and their ends have rules of their own.
 func slotOf(t *try.Try) slot {
-	if t.Subject == "" || MayBeOlder(t) {
+	switch {
+	case t.Subject == "" || t.MayBeOlder():
 		return slot{publisher: t.Publisher}
+	case bearsOnACall(t):
+		return slot{publisher: t.Publisher, author: hint(t.Publisher[:])}
 	}
 	return slot{urgent: t.Urgent, subject: t.Label().Subject, author: hint(t.Publisher[:])}
 }
@@ -81,6 +83,8 @@ type entry struct {
 	slot   slot
 	author *author
 	hops   int // from its author, by the shortest way that was told
+	// homeward is the port on which that way began.
+	homeward control.Port
 	// It counts as waiting since the reports that it has replaced came, until the stream shows a stamp above seen on its subject.
 	came, since time.Duration
 	seen        packet.Stamp
@@ -116,17 +120,20 @@ func (b *Board) hurry(now time.Duration) {
 }
 
 type author struct {
-	entries int
-	brought bool // one of those is being
-	rations [control.MaxPorts]carrier.Ration
+	entries, calls int
+	brought        bool // one of those is being
+	rations        [control.MaxPorts]carrier.Ration
 }
 
 // weight says which author gives way: one that has many reports here, and is far off.
-func (e *entry) weight() int { return e.author.entries * (e.hops + 1) }
-
-func (s *shelf) heaviest() *entry {
-	return slices.MaxFunc(s.entries, func(a, b *entry) int { return a.weight() - b.weight() })
+func (e *entry) weight() int {
+	if e.Call != distress.None {
+		return e.author.calls * (e.hops + 1)
+	}
+	return e.author.entries * (e.hops + 1)
 }
+
+func byWeight(a, b *entry) int { return a.weight() - b.weight() }
 
 func (b *Board) shelfOf(urgent bool) *shelf {
 	if urgent {
@@ -144,6 +151,9 @@ func (b *Board) entries() []*entry { return slices.Concat(b.urgent.entries, b.ro
 func (b *Board) admit(now time.Duration, e *entry) {
 	b.followPost(now)
 	e.slot, e.came, e.since, e.owed = slotOf(e.Try), now, now, allPorts
+	if !b.config.Stream.Shuns(&e.Author.Member) {
+		b.noteCall(e.Try)
+	}
 	held := b.bySlot[e.slot]
 	if !e.IsShort() || b.fateOf(e.Try, e.slot) != Waiting || held != nil && ageOf(held.Try).compare(ageOf(e.Try)) > 0 {
 		b.declined.put(hashOf(e.Try), now)
@@ -170,7 +180,9 @@ func (b *Board) admit(now time.Duration, e *entry) {
 	}
 	b.bySlot[e.slot], b.byHash[hashOf(e.Try)], b.byPublisher[e.Publisher] = e, e, e
 	s.entries, e.author.entries, e.held = append(s.entries, e), e.author.entries+1, true
-	b.hints[e.slot.author]++
+	if b.hints[e.slot.author]++; e.Call != distress.None {
+		e.author.calls++
+	}
 	if older := b.bySlot[slot{subject: e.slot.subject, author: e.slot.author}]; older != nil && b.fateOf(older.Try, older.slot) == Replaced {
 		b.remove(older, Replaced)
 	}
@@ -194,11 +206,15 @@ func (b *Board) show(now time.Duration, e *entry) {
 	}
 }
 
-// evict drops the oldest report of the heaviest author.
+// evict drops the oldest report of the heaviest author. Calls go last.
 func (b *Board) evict(now time.Duration, s *shelf) {
-	oldest := s.heaviest()
-	for _, e := range s.entries {
-		if e.author == oldest.author && ageOf(e.Try).compare(ageOf(oldest.Try)) < 0 {
+	spare := slices.DeleteFunc(slices.Clone(s.entries), (*entry).isKept)
+	if len(spare) == 0 {
+		spare = s.entries
+	}
+	oldest := slices.MaxFunc(spare, byWeight)
+	for _, e := range spare {
+		if e.author == oldest.author && (e.Call == distress.None) == (oldest.Call == distress.None) && ageOf(e.Try).compare(ageOf(oldest.Try)) < 0 {
 			oldest = e
 		}
 	}
@@ -210,7 +226,9 @@ func (b *Board) remove(e *entry, why Fate) {
 	s := b.shelfOf(e.Urgent)
 	at := slices.Index(s.entries, e)
 	s.entries, e.held = slices.Delete(s.entries, at, at+1), false
-	b.hints[e.slot.author]--
+	if b.hints[e.slot.author]--; e.Call != distress.None {
+		e.author.calls--
+	}
 	delete(b.bySlot, e.slot)
 	delete(b.byHash, hashOf(e.Try))
 	delete(b.byPublisher, e.Publisher)

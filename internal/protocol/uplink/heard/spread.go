@@ -127,7 +127,7 @@ func (b *Board) heardPart(now time.Duration, port control.Port, signer *try.Auth
 	if err != nil || b.noteHeld(port, hashOf(t), m.hops) {
 		return
 	}
-	e := &entry{Try: t, hops: min(int(m.hops)+1, mostHops)}
+	e := &entry{Try: t, hops: min(int(m.hops)+1, mostHops), homeward: port}
 	b.admit(now, e)
 	if e.owed.set(port, false); e.held && b.config.Stream.Leads() {
 		b.config.Arrived(now, t)
@@ -139,7 +139,9 @@ func (b *Board) noteHeld(port control.Port, h hash, hops uint8) bool {
 	e := b.byHash[h]
 	if e != nil {
 		e.owed.set(port, false)
-		e.hops = min(e.hops, int(hops)+1)
+		if int(hops)+1 < e.hops {
+			e.hops, e.homeward = int(hops)+1, port
+		}
 	}
 	return e != nil
 }
@@ -177,7 +179,7 @@ func (b *Board) heardOffer(now time.Duration, port control.Port, offer *message)
 	b.followPost(now)
 	want, tooFar := &message{urgent: offer.urgent}, mostHops+1
 	if s := b.shelfOf(offer.urgent); len(s.entries) >= s.room {
-		tooFar = s.heaviest().weight() - 2
+		tooFar = slices.MaxFunc(s.entries, byWeight).weight() - 2
 	}
 	for i, hops := range offer.data {
 		h := offer.hash(i)

@@ -66,6 +66,19 @@ func (c *clock) stamp(now time.Duration) packet.Stamp {
 	return packet.Stamp{Clock: c.reading, Run: c.run}
 }
 
+// draftStamp has no Run, so it orders nothing by itself. It has that beside the reading instead.
+func (c *clock) draftStamp(now time.Duration, nonce uint32) packet.Stamp {
+	return packet.Stamp{Clock: packet.Clock{High: uint64(nonce)<<32 | uint64(c.run), Low: c.stamp(now).Clock.Low}}
+}
+
+// placeOfDraft undoes draftStamp, or gives zero once the drafts that it was drawn among have been stamped again.
+func (c *clock) placeOfDraft(drawn packet.Stamp) packet.Stamp {
+	if c.isGreeted || uint32(drawn.Clock.High) != c.run || drawn.Clock.Low > c.reading.Low {
+		return packet.Stamp{}
+	}
+	return packet.Stamp{Clock: packet.Clock{High: c.reading.High, Low: drawn.Clock.Low}, Run: c.run}
+}
+
 // savedClock is a clock on the disk. A message has only its reading.
 type savedClock struct {
 	reading, offset packet.Clock

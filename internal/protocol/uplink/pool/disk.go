@@ -126,7 +126,12 @@ func (p *Pool) admitAll(now time.Duration, found []*item) {
 		} else {
 			p.clock.hear(now, it.Stamp.Clock)
 		}
-		switch {
+		switch twin := p.byHash[it.hash]; {
+		case twin != nil && twin.key != it.key: // which a neighbour has handed back
+			if twin.isSaved || twin.fate == Accepted {
+				p.forget(now, it)
+			}
+			continue
 		case it.try == nil && !it.isOwn:
 			if p.byKey[it.key] == nil {
 				p.forget(now, it)

@@ -282,6 +282,8 @@ func (p *Pool) describe(it *item) Entry {
 		if e.Cursor = it.at; it.lostSubject {
 			e.Warning = lostSubject
 		}
+	} else if e.Fate == Lost && p.Stream.Shuns(&p.Identity.Member) {
+		e.Why = ErrRevoked.Error()
 	} else if e.Fate == Lost && it.toldBy != "" {
 		if e.Why = fmt.Sprintf("%q has word of it", it.toldBy); it.lostWith > 0 {
 			e.Why += fmt.Sprintf(", and of up to %d earlier reports that may be lost too", it.lostWith)
@@ -317,6 +319,17 @@ func (p *Pool) Waiting() (entries []Entry, damaged []string) {
 		}
 	}
 	return entries, append(p.journal.Damaged(p.disk.isOverdue), p.disk.old.damaged...)
+}
+
+// Kept counts the reports that wait here for each other member. The node may have their last copies.
+func (p *Pool) Kept() map[string]int {
+	kept := map[string]int{}
+	for _, s := range p.shelves[1:] {
+		if count := len(s.all()); count > 0 {
+			kept[s.author.Name] += count
+		}
+	}
+	return kept
 }
 
 // Holds reports whether any try waits, the node's own or another's.

@@ -24,6 +24,7 @@ const MaxWaiting, MaxWaitingBytes = 4096, 64 << 20
 var (
 	ErrFull    = errors.New("the outbox is full")
 	ErrUnsaved = errors.New("the report cannot be saved")
+	ErrRevoked = errors.New("this tablet is revoked")
 )
 
 // ErrInDoubt says that the disk failed while it saved a report, and that it may be published all the same.
@@ -58,7 +59,7 @@ func (p *Pool) Send(now time.Duration, report Report, done func(Entry, error)) {
 		done(Entry{}, err)
 		return
 	} else if p.Stream.Shuns(&p.Identity.Member) {
-		done(Entry{}, errors.New("this tablet is revoked"))
+		done(Entry{}, ErrRevoked)
 		return
 	}
 	stamp, isDrawn := p.cutStamp(&report.Key)
@@ -77,7 +78,10 @@ func (p *Pool) Send(now time.Duration, report Report, done func(Entry, error)) {
 		done(Entry{}, err)
 		return
 	}
-	head.Stamp, head.Bare = stamp, report.Key != "" && stamp.IsZero() && (!isDrawn || !head.First)
+	if head.Stamp = stamp; isDrawn && stamp.Run == 0 {
+		head.Stamp = p.clock.placeOfDraft(stamp)
+	}
+	head.Bare = report.Key != "" && head.Stamp.IsZero() && (!isDrawn || !head.First)
 	it := p.queue(now, head, slices.Clone(report.Body))
 	it.callers, it.isNew = append(it.callers, done), true
 }
@@ -90,7 +94,7 @@ func (r Report) keyedID() try.ID {
 
 // queue stamps a report of the node's own, unless its key has, and starts to save it.
 func (p *Pool) queue(now time.Duration, head try.Head, body []byte) *item {
-	isDraft := head.Stamp.IsZero() && !p.clock.isGreeted
+	isDraft := (head.Stamp.IsZero() || head.Stamp.Run == p.clock.run) && !p.clock.isGreeted
 	if p.clock.raise(now, head.Stamp.Clock); head.Stamp.IsZero() {
 		head.Stamp = p.clock.stamp(now)
 	}
@@ -211,10 +215,10 @@ func (p *Pool) makeOwnRoom(now time.Duration, head *try.Head, kind distress.Kind
 }
 
 // DrawKey returns a key for a report that is about to be sent. It holds that report's stamp, so no retry under it is any newer,
-// even from a tablet that has lost its disk. Until the run has heard a neighbour's clock, it holds only a random number.
+// even from a tablet that has lost its disk. Until the run has heard a neighbour's clock, it holds only a place among that run's drafts.
 func (p *Pool) DrawKey(now time.Duration) string {
 	if !p.clock.isGreeted {
-		return p.keyFor(packet.Stamp{Clock: packet.Clock{High: p.draw(), Low: p.draw()}})
+		return p.keyFor(p.clock.draftStamp(now, uint32(p.draw())))
 	}
 	return p.keyFor(p.clock.stamp(now))
 }
@@ -233,8 +237,6 @@ func (p *Pool) cutStamp(key *string) (stamp packet.Stamp, isDrawn bool) {
 	if stamp.UnmarshalText([]byte(text)) != nil || p.keyFor(stamp) != drawn {
 		return packet.Stamp{}, false
 	}
-	if *key = cmp.Or(own, drawn); stamp.Run == 0 {
-		return packet.Stamp{}, true
-	}
+	*key = cmp.Or(own, drawn)
 	return stamp, true
 }

@@ -69,6 +69,7 @@ type Carrier interface {
 // Spreader shows short tries to the crews in reach, until they are published.
 type Spreader interface {
 	Spread(now time.Duration, t *try.Try)
+	Unsaved(t *try.Try)
 	Settled(report packet.Publisher)
 }
 

@@ -274,4 +274,5 @@ func (p porter) HasLeft(hash carrier.Hash) bool { return p.n.hasWay && hash != c
 func (p porter) HasWay() bool                   { return p.n.hasWay }
 func (porter) HasRoom(carrier.Parcel) bool      { return true }
 func (porter) Spread(time.Duration, *try.Try)   {}
+func (porter) Unsaved(*try.Try)                 {}
 func (porter) Settled(packet.Publisher)         {}

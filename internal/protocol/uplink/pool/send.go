@@ -36,9 +36,14 @@ func (p *Pool) send(now time.Duration) {
 	if hasWay := p.Carrier.HasWay(); hasWay != p.sender.hasWay {
 		p.sender.hasWay, p.sender.since = hasWay, now
 	}
-	for _, s := range p.shelves[1:] {
-		if p.Stream.Shuns(&s.author.Member) {
-			for _, it := range s.all() {
+	for _, s := range p.shelves {
+		if !p.Stream.Shuns(&s.author.Member) {
+			continue
+		}
+		for _, it := range s.all() {
+			if it.isOwn {
+				p.end(now, it, Lost)
+			} else {
 				p.unshelve(it)
 				p.forget(now, it)
 			}

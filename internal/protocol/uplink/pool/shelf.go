@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/distress"
 	"tidecast/internal/protocol/uplink/carrier"
 	"tidecast/internal/protocol/uplink/gate"
 	"tidecast/internal/protocol/uplink/journal"
@@ -44,6 +45,8 @@ type item struct {
 	given    uint16
 	isCopied bool
 }
+
+func (it *item) isCall() bool { return it.try.Call != distress.None }
 
 // shelf has one author's tries that wait.
 type shelf struct {
@@ -102,6 +105,9 @@ func (p *Pool) unshelve(it *item) {
 	l := &it.shelf.lanes[it.try.Lane()]
 	at, _ := slices.BinarySearchFunc(l.items, it, byAge)
 	l.items, l.bytes = slices.Delete(l.items, at, at+1), l.bytes-it.Bytes
+	if it.isSpread {
+		p.Spreader.Unsaved(it.try)
+	}
 	it.shelf, it.why, it.given, it.isSpread, p.due = nil, "", 0, false, 0
 	p.takeBack(it)
 	p.stopAwaiting(it)
@@ -139,7 +145,7 @@ func (p *Pool) roomFor(of try.Lane) (bytes int, lanes []try.Lane) {
 }
 
 // makeRoom takes from the author that has most, and reports false if this try would be the one to go. An author loses its
-// oldest urgent tries, since its newest may be the SOS, and its newest routine ones, which cannot go without the others.
+// oldest urgent tries, and its newest routine ones, which cannot go without the others. It loses its calls for help last.
 func (p *Pool) makeRoom(now time.Duration, t *try.Try) bool {
 	room, lanes := p.roomFor(t.Lane())
 	cost := len(t.Body) + itemCost
@@ -167,11 +173,18 @@ func (p *Pool) makeRoom(now time.Duration, t *try.Try) bool {
 		if len(items) == 0 {
 			items = fullest.lanes[lanes[1]].items
 		}
+		if chatter := slices.DeleteFunc(slices.Clone(items), (*item).isCall); len(chatter) > 0 {
+			items = chatter
+		}
 		loser := items[len(items)-1]
 		if t.Urgent {
 			loser = items[0]
 		}
-		if fullest.author.Key() == t.Author.Key() && (!t.Urgent || loser.Stamp.Compare(t.Stamp) > 0) {
+		givesWay := !t.Urgent || loser.Stamp.Compare(t.Stamp) > 0
+		if loser.isCall() != (t.Call != distress.None) {
+			givesWay = loser.isCall()
+		}
+		if givesWay && fullest.author.Key() == t.Author.Key() {
 			return false
 		}
 		p.giveUpCopy(now, loser)

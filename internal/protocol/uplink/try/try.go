@@ -144,6 +144,9 @@ func (h *Head) LaneOf(size int) Lane {
 	return Notes
 }
 
+// MayBeOlder is true of a try that may be a forgotten retry under a new stamp.
+func (h *Head) MayBeOlder() bool { return h.Bare && !h.First }
+
 // IsCoveredBy reports that a history which has the report with that stamp has no use for this try.
 func (h *Head) IsCoveredBy(logged packet.Stamp) bool {
 	return h.Subject == "" || logged.Compare(h.Stamp) <= 0
@@ -156,7 +159,10 @@ func (t *Try) Follows(old *Try) bool {
 }
 
 // Outdates reports that whoever holds t need not hold old. A bare try is kept, since it may prove that a retry is older than it seems.
-func (t *Try) Outdates(old *Try) bool { return t.Follows(old) && !old.Urgent && !old.Bare && !t.Bare }
+// A beacon's routine repeat gives way only to the next, or to its end.
+func (t *Try) Outdates(old *Try) bool {
+	return t.Follows(old) && !old.Urgent && !old.Bare && !t.Bare && (old.Call == distress.None || t.Call != distress.None)
+}
 
 // Label is what readers are told of the report, but for what the post adds.
 func (t *Try) Label() packet.Label {

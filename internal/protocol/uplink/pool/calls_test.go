@@ -1,0 +1,118 @@
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/crew"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/uplink/try"
+	"tidecast/internal/testkit/longtest"
+)
+
+const alarm = `<event uid="a" type="b-a-o-tbl" time="2000-01-01T00:00:00Z" stale="2000-01-01T00:01:00Z"><point lat="1" lon="2"/></event>`
+
+func TestACallAndItsEndGoAsUrgentUnaskedAndNothingReplacesThem(t *testing.T) {
+	for body, isCall := range map[string]bool{
+		"SOS: taking water": true, " mayday": true, alarm: true, string(crew.Report{Kind: crew.SOS}.Encode()): true, string(crew.Report{Kind: crew.Safe}.Encode()): true,
+		"Sossons is dry": false, "No SOS here": false,
+	} {
+		n := newTablet(t)
+		first := n.send(Report{Body: []byte(body), Subject: "status"})
+		if n.send(Report{Body: []byte("engine off"), Subject: "status"}); first.Urgent != isCall || n.fate(first) == Queued != isCall {
+			t.Errorf("%q is %+v, and now %s", body, first, n.fate(first))
+		}
+	}
+	for _, routine := range []Report{{Body: []byte(alarm), Subject: "cot/a"}, {Body: []byte("SOS " + strings.Repeat("a", try.MaxUrgent))}} {
+		if newTablet(t).send(routine).Urgent {
+			t.Errorf("%.20q is urgent", routine.Body)
+		}
+	}
+}
+
+func TestAnOutboxThatIsFullOfChatterTakesACall(t *testing.T) {
+	longtest.Middling(t)
+	n := newTablet(t)
+	for i := range MaxWaiting {
+		n.Send(n.now, Report{Body: fmt.Append(nil, i), Urgent: true}, func(Entry, error) {})
+	}
+	if err := n.try(Report{Body: []byte("news"), Urgent: true}); !errors.Is(err, ErrFull) {
+		t.Fatal(err)
+	}
+	n.send(Report{Body: []byte("SOS")})
+}
+
+func TestAKeeperGivesUpChatterBeforeACall(t *testing.T) {
+	w := newWorld(t)
+	boat, keeper := w.next(), w.next()
+	keeper.quota = 1
+	keeper.restart().link(boat)
+	boat.send(Report{Body: []byte("SOS")})
+	for range 200 {
+		boat.send(Report{Body: make([]byte, try.MaxShort), Urgent: true})
+	}
+	w.wait(time.Minute)
+	if kept := keeper.shelves[1].all(); len(kept) > 200 || string(kept[0].try.Body) != "SOS" {
+		t.Errorf("of the %d that it keeps, the first has %d bytes", len(kept), kept[0].Bytes)
+	}
+}
+
+func TestAKeyThatIsDrawnOutOfReachKeepsItsPlaceAmongTheRunsReports(t *testing.T) {
+	n := newTablet(t).restart()
+	earlier := n.DrawKey(n.now)
+	n.wait(time.Second)
+	n.send(Report{Body: []byte("sinking"), Subject: "sos", Urgent: true, Key: n.DrawKey(n.now), New: true})
+	n.wait(time.Second)
+	n.send(Report{Body: []byte("safe"), Subject: "sos", Urgent: true, Key: earlier})
+	n.greet().wantSending("safe", "sinking")
+}
+
+func TestARevokedTabletsReportsEndAndSayWhy(t *testing.T) {
+	n := newTablet(t)
+	call := n.send(Report{Body: []byte("SOS")})
+	n.revoked = n.identity.Name
+	n.wait(time.Second)
+	if got := n.Find(call.ID.String()); got.Fate != Lost || got.Why != ErrRevoked.Error() || len(n.Lost()) != 1 {
+		t.Errorf("it is %+v", got)
+	}
+}
+
+func TestAKeeperCountsWhatWaitsForEachNeighbour(t *testing.T) {
+	w := newWorld(t)
+	boat, keeper := w.next(), w.next()
+	keeper.link(boat)
+	boat.send(Report{Body: []byte("two left on the roof"), Urgent: true})
+	if w.wait(time.Minute); keeper.restart().Kept()[boat.identity.Name] != 1 {
+		t.Errorf("it keeps %v", keeper.Kept())
+	}
+}
+
+func TestATryThatIsHandedBackBeforeTheDiskGivesItWaitsOnce(t *testing.T) {
+	w := newWorld(t)
+	boat, keeper := w.next(), w.next()
+	keeper.link(boat)
+	boat.send(words("note"))
+	w.wait(time.Minute)
+	unreadable := boat.journalFiles()
+	boat.files.SetFault(func(op vfs.Op, name string) error {
+		if op == vfs.OpRead && slices.Contains(unreadable, name) {
+			return errors.New("input/output error")
+		}
+		return nil
+	})
+	boat.restart().link(keeper)
+	w.wait(10 * time.Second)
+	boat.files.SetFault(nil)
+	w.wait(time.Minute)
+	for range 2 {
+		if waiting := len(boat.own.all()); waiting != 1 {
+			t.Fatalf("it waits %d times", waiting)
+		}
+		boat.wait(time.Minute)
+		boat.restart()
+	}
+}
