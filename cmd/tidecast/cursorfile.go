@@ -186,6 +186,10 @@ func (c *cursorFile) print(text []byte, last tidecast.Cursor) (err error) {
 // printToPipe returns once the text has been read. If the command is stopped before that has begun,
 // it takes the text out again and gives context.Canceled, so that the next run neither repeats nor skips it.
 func (c *cursorFile) printToPipe(text []byte, last tidecast.Cursor) error {
+	if err := c.pipe.takeTurn(); err != nil {
+		return err
+	}
+	defer c.pipe.endTurn()
 	fits, err := c.pipe.makeRoom(len(text))
 	if c.piped = (pipedWrite{}); !fits {
 		c.piped = pipedWrite{pipe: c.pipe.name, mayBeCut: true}
@@ -204,7 +208,7 @@ func (c *cursorFile) printToPipe(text []byte, last tidecast.Cursor) error {
 		err = c.pipe.awaitRead(c.pipe.stop)
 	}
 	if errors.Is(err, context.Canceled) {
-		if c.piped = (pipedWrite{pipe: c.pipe.name, mayBeCut: true}); c.write() != nil || !c.pipe.takeBack(len(text)) {
+		if c.piped = (pipedWrite{pipe: c.pipe.name, mayBeCut: true}); c.write() != nil || !c.pipe.takeBack(text) {
 			c.piped = pipedWrite{pipe: c.pipe.name, last: last.Seq}
 			err = errors.Join(c.write(), c.pipe.awaitRead(nil))
 		}

@@ -79,9 +79,29 @@ func (p *watchedPipe) unread() int {
 	return count
 }
 
-// takeBack leaves the pipe as it was, unless that holds all of a write of this length.
-func (p *watchedPipe) takeBack(length int) bool {
-	if p.isSocket || p.unread() != length {
+// takeTurn keeps other subscribers out of the pipe until endTurn, so that none finds another's write there.
+func (p *watchedPipe) takeTurn() error {
+	lock := func(how int) error { return unix.FcntlFlock(p.file.Fd(), how, &unix.Flock_t{Type: unix.F_WRLCK}) }
+	if !errors.Is(lock(unix.F_SETLK), unix.EAGAIN) {
+		return nil
+	}
+	taken := make(chan error, 1)
+	go func() { taken <- lock(unix.F_SETLKW) }()
+	select {
+	case err := <-taken:
+		return err
+	case <-p.stop:
+		return context.Canceled
+	}
+}
+
+func (p *watchedPipe) endTurn() {
+	_ = unix.FcntlFlock(p.file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}) // the process's end also does
+}
+
+// takeBack leaves the pipe as it was, unless that holds just this write.
+func (p *watchedPipe) takeBack(text []byte) bool {
+	if p.isSocket || p.unread() != len(text) {
 		return false
 	}
 	other, err := unix.Open(fmt.Sprint("/proc/self/fd/", p.file.Fd()), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
@@ -89,10 +109,11 @@ func (p *watchedPipe) takeBack(length int) bool {
 		return false
 	}
 	defer func() { _ = unix.Close(other) }()
-	left := make([]byte, length)
+	left := make([]byte, len(text))
 	count, _ := unix.Read(other, left) // it fails if the reader has just taken all
-	if count < length {
-		_, _ = p.file.Write(left[:max(count, 0)]) // the reader has just begun, and the pipe is empty
+	if left = left[:max(count, 0)]; bytes.Equal(left, text) {
+		return true
 	}
-	return count == length
+	_, _ = p.file.Write(left) // the reader has just begun, or these are another program's
+	return false
 }

@@ -199,3 +199,19 @@ func TestALineThatAKillHasCutIsNeverJoinedToAnother(t *testing.T) {
 		t.Errorf("a new pipe got %d bytes", len(printed))
 	}
 }
+
+func TestAStopLeavesWhatAnotherWriterHasPutInThePipe(t *testing.T) {
+	reading, writing, err := os.Pipe()
+	noError(t, err)
+	pipe, err := watchPipe(writing, nil, func(string) {})
+	noError(t, err)
+	_, err = writing.WriteString("south 1\n")
+	if noError(t, err); pipe.takeBack([]byte("north 1\n")) {
+		t.Error("it took the other's line for its own")
+	}
+	noError(t, writing.Close())
+	left, err := io.ReadAll(reading)
+	if noError(t, err, reading.Close()); string(left) != "south 1\n" {
+		t.Errorf("the pipe has %q", left)
+	}
+}

@@ -9,4 +9,6 @@ import "os"
 func identifyPipe(*os.File) (string, bool)           { return "", false }
 func (*watchedPipe) makeRoom(int) (bool, error)      { return false, nil }
 func (*watchedPipe) awaitRead(<-chan struct{}) error { return nil }
-func (*watchedPipe) takeBack(int) bool               { return false }
+func (*watchedPipe) takeBack([]byte) bool            { return false }
+func (*watchedPipe) takeTurn() error                 { return nil }
+func (*watchedPipe) endTurn()                        {}

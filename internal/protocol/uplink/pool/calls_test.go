@@ -116,3 +116,14 @@ func TestATryThatIsHandedBackBeforeTheDiskGivesItWaitsOnce(t *testing.T) {
 		boat.restart()
 	}
 }
+
+func TestAThiefsTermIsNotAskedForWhenALaterReportHasReplacedAllThatItHad(t *testing.T) {
+	n := newTablet(t)
+	for _, place := range []string{"here", "there"} {
+		n.send(position(place))
+		n.accept()
+	}
+	if n.leaveBranch(true); len(n.Withheld()) > 0 {
+		t.Errorf("it asks for %v", n.Withheld())
+	}
+}
