@@ -215,3 +215,23 @@ func TestAStopLeavesWhatAnotherWriterHasPutInThePipe(t *testing.T) {
 		t.Errorf("the pipe has %q", left)
 	}
 }
+
+func TestSubscribersTakeTurnsInOnePipe(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	use(t, post, newPublishCommand(), "north 1\n", "1\n")
+	reading, writing, err := os.Pipe()
+	noError(t, err)
+	other := program(t, "subscribe", "--node", post.HTTP, "--cursor", filepath.Join(t.TempDir(), "cursor"), "--count=1")
+	other.Stdout = writing
+	noError(t, other.Start())
+	unreadIn(post, writing)
+	stopped := make(chan struct{})
+	close(stopped)
+	pipe, err := watchPipe(writing, stopped, func(string) {})
+	if noError(t, err); !errors.Is(pipe.takeTurn(), context.Canceled) {
+		t.Error("it got a turn while the other's write was unread")
+	}
+	_, err = reading.Read(make([]byte, atomicWrite))
+	noError(t, err, other.Wait(), reading.Close(), writing.Close())
+}
