@@ -81,7 +81,8 @@ func (p *watchedPipe) unread() int {
 
 // takeTurn keeps other subscribers out of the pipe until endTurn, so that none finds another's write there.
 func (p *watchedPipe) takeTurn() error {
-	lock := func(how int) error { return unix.FcntlFlock(p.file.Fd(), how, &unix.Flock_t{Type: unix.F_WRLCK}) }
+	pipe := p.file.Fd()
+	lock := func(how int) error { return unix.FcntlFlock(pipe, how, &unix.Flock_t{Type: unix.F_WRLCK}) }
 	if !errors.Is(lock(unix.F_SETLK), unix.EAGAIN) {
 		return nil
 	}
