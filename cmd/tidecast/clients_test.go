@@ -72,7 +72,7 @@ func TestPublishAndSubscribe(t *testing.T) {
 		t.Errorf("the status is %+v, %v", status, err)
 	}
 	post.Stop()
-	use(t, post, newPublishCommand(), "", "error: no answer from a node at "+post.HTTP, "x")
+	use(t, post, newPublishCommand(), "", "error: ", "--patience=1ms", "x")
 }
 
 func TestPublishRefusesSlips(t *testing.T) {

@@ -36,8 +36,10 @@ func TestAFileGoesFromThePostToATablet(t *testing.T) {
 
 	// A reader of lines gets none for the parts, and its cursor goes past them.
 	cursor := "--cursor=" + filepath.Join(t.TempDir(), "cursor")
-	prints("", "subscribe", "--count=5", cursor, tablet)
 	prints(`{"size":100000,`, "subscribe", "--count=1", cursor, tablet)
+	if place, err := os.ReadFile(strings.TrimPrefix(cursor, "--cursor=")); !bytes.HasPrefix(place, []byte("6@")) {
+		t.Errorf("the cursor is %.60q, %v", place, err)
+	}
 
 	for _, left := range [][]byte{nil, content[:40_000], content, make([]byte, 40_000), make([]byte, 200_000)} {
 		draft, unlock, err := openDraft(saved, sum)

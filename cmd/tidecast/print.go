@@ -18,7 +18,7 @@ import (
 
 // printer returns a function that prints updates, one to a line.
 func printer(cmd *cobra.Command, out *output, asJSON bool) func([]tidecast.Update) error {
-	terminal := isTerminal(cmd)
+	terminal := isTerminal(cmd.OutOrStdout())
 	var line []byte
 	return func(updates []tidecast.Update) error {
 		for _, u := range updates {
@@ -55,8 +55,8 @@ func printer(cmd *cobra.Command, out *output, asJSON bool) func([]tidecast.Updat
 	}
 }
 
-func isTerminal(cmd *cobra.Command) bool {
-	file, isFile := cmd.OutOrStdout().(*os.File)
+func isTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))
 }
 

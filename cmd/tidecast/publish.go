@@ -102,9 +102,6 @@ func (p *publishing) run(cmd *cobra.Command, nodes client.Nodes, args []string) 
 	if err != nil {
 		return err
 	}
-	if err := checkAddress(cmd, nodes); err != nil {
-		return err
-	}
 	bodies, inputErr := apiwire.Feed(ctx, updates)
 
 	out := newOutput(cmd.OutOrStdout())
@@ -191,7 +188,7 @@ func (p *publishing) afterCutLine(cmd *cobra.Command, nodes client.Nodes, counte
 	defer cancel()
 	wasCut := false
 	_ = nodes.Current().Subscribe(ctx, tidecast.Cursor{Seq: last - 1}, func(updates []tidecast.Update) error { // if it fails, the refusal stands
-		wasCut = len(updates[0].Body) > 0 && bytes.HasPrefix(line, updates[0].Body)
+		wasCut = len(updates[0].Body) > 0 && len(updates[0].Body) < len(line) && bytes.HasPrefix(line, updates[0].Body)
 		return errCounted
 	})
 	if !wasCut {
@@ -231,7 +228,8 @@ func (o *publishOptions) updates(cmd *cobra.Command, args []string) (iter.Seq2[[
 	case o.labelling.Removes:
 		args = []string{""}
 	case len(args)+len(o.files) == 0:
-		return apiwire.ReadBodies(&wholeLines{ctx: cmd.Context(), source: cmd.InOrStdin()}, o.format()), nil
+		lines := &wholeLines{ctx: cmd.Context(), source: cmd.InOrStdin(), now: time.Now, tell: func(text string) { notice(cmd, "%s", text) }}
+		return apiwire.ReadBodies(lines, o.format()), nil
 	}
 	var bodies [][]byte
 	for _, arg := range args {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
@@ -68,12 +69,29 @@ func (s *search) names(name string) bool {
 func (s *search) wants(u ledger.Update) bool {
 	switch {
 	case !s.mayWant(u.Time, &u.Label), u.Bulk && s.isNarrow():
-	case s.text != "" && !strings.Contains(folded(plainOf(tidecast.UpdateOf(u)).text), s.text):
+	case s.text != "" && !hasWords(tidecast.UpdateOf(u), s.text):
 	case s.isTimed() && u.Time.IsZero():
 		s.untimed++
 	default:
 		s.found++
 		return true
+	}
+	return false
+}
+
+// hasWords takes folded words.
+func hasWords(u tidecast.Update, words string) bool { return holds(plainOf(u).text, words) }
+
+// holds looks inside the strings of JSON too, which may be JSON in their turn, as a message from MQTT is.
+func holds(text, words string) bool {
+	if strings.Contains(folded(text), words) {
+		return true
+	}
+	for tokens := json.NewDecoder(strings.NewReader(text)); strings.Contains(text, `\`); {
+		token, err := tokens.Token()
+		if inner, isText := token.(string); err != nil || isText && holds(inner, words) {
+			return err == nil
+		}
 	}
 	return false
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -52,10 +53,24 @@ func plainOf(u tidecast.Update) plain {
 		return plain{kind: string(report.Kind), text: report.Text, at: report.At, fixAge: report.FixAge}
 	} else if e, err := cot.Parse(u.Body); err == nil {
 		return plain{kind: e.Type, text: strings.TrimSpace(e.Callsign + " " + e.Remarks), at: crew.Place{Lat: e.Lat, Lon: e.Lon}}
-	} else if text := geojson.Legible(u.Body); text != "" {
-		return plain{text: text}
 	}
-	return plain{text: string(u.Body)}
+	text := cmp.Or(geojson.Legible(u.Body), string(u.Body))
+	if u.Urgent {
+		if content, isDrawn := geojson.Read(text); isDrawn && content.Envelope == nil { // as an order with a place is
+			return plain{text: content.Describe(text), at: pointOf(content)}
+		}
+	}
+	return plain{text: text}
+}
+
+// pointOf is zero unless the content is one point.
+func pointOf(content geojson.Content) crew.Place {
+	if len(content.Features) == 1 {
+		if feature, err := geojson.Parse(content.Features[0]); err == nil && len(feature.Marker().Path) == 1 {
+			return crew.Place{Lat: feature.Marker().Path[0].Lat, Lon: feature.Marker().Path[0].Lon}
+		}
+	}
+	return crew.Place{}
 }
 
 // printRow quotes all text, since a spreadsheet may also split at semicolons and spaces.

@@ -8,6 +8,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
 )
 
 // Batch is some updates to publish in order.
@@ -38,7 +41,7 @@ func (n *Node) PublishBatch(ctx context.Context, batch Batch) ([]Outcome, error)
 	if ctx.Err() != nil && len(bodies) > 0 {
 		return failFrom(nil, len(bodies), unanswered(context.Cause(ctx)))
 	}
-	return n.publishChecked(ctx, Publisher{Name: nameFor(batch.Key, copies), Urgent: batch.Urgent, New: batch.New || batch.Key == "", Labelled: labelled}, copies)
+	return n.publishChecked(ctx, Publisher{Name: n.nameOfBatch(batch, copies), Urgent: batch.Urgent, New: batch.New || batch.Key == "", Labelled: labelled}, copies)
 }
 
 // failFrom gives a setback to all of so many updates that have no outcome yet.
@@ -71,6 +74,33 @@ func (n *Node) publishChecked(ctx context.Context, from Publisher, bodies [][]by
 		}
 	}
 	return outcomes, nil
+}
+
+// nameOfBatch goes by whom each update is for, and not by how they are spelt. The log may have it from a release that did not.
+func (n *Node) nameOfBatch(batch Batch, bodies [][]byte) string {
+	if batch.Key == "" || batch.Label == nil || !batch.Urgent {
+		return nameFor(batch.Key, bodies)
+	}
+	meant := make([][]byte, len(bodies))
+	for i, labelled := range bodies {
+		label, body, _ := packet.CutPrefix(labelled) // it has been checked
+		label.To = site.MeaningOf(label.To)
+		if meant[i], _ = label.Prefix(body); meant[i] == nil { // a key can be longer than its name
+			meant[i] = labelled
+		}
+	}
+	name, asSpelt := nameFor(batch.Key, meant), nameFor(batch.Key, bodies)
+	if name != asSpelt && !batch.New && n.hasPublished(asSpelt) {
+		return asSpelt
+	}
+	return name
+}
+
+func (n *Node) hasPublished(publisher string) bool {
+	return n.look(func(now time.Duration) error {
+		_, _, err := n.core.Ledger().Published(now, publisherID(publisher), 1)
+		return err
+	}) == nil
 }
 
 // nameFor covers the bodies too. Otherwise a key used twice by mistake would have its second update

@@ -113,20 +113,35 @@ func (s *partSpool) ReadParts(after, limit uint64, take func(seq uint64, body []
 // save gives the file its name only once it is whole.
 func (s *partSpool) save(ctx context.Context, manifest ledger.Update, folder string) error {
 	name := strings.TrimPrefix(manifest.Label.Subject, files.Prefix)
-	reader, err := files.NewReader(manifest, &s.searches)
-	if err = cmp.Or(err, files.CheckName(name), os.MkdirAll(folder, 0o700)); err != nil {
+	if err := cmp.Or(files.CheckName(name), os.MkdirAll(folder, 0o700)); err != nil {
 		return err
 	}
-	return vfs.Replace(filepath.Join(folder, name), func(draft *os.File) (err error) {
-		for offset := int64(0); offset < reader.Size && err == nil; {
-			var more []byte
-			if more, err = reader.From(s, offset); more == nil && !reader.Paused {
-				err = cmp.Or(err, errPartMissing)
-			}
-			if offset, err = offset+int64(len(more)), cmp.Or(err, context.Cause(ctx)); err == nil {
-				_, err = draft.Write(more)
-			}
-		}
-		return err
+	return saveUnderAnyName(folder, name, func(path string) error {
+		return vfs.Replace(path, func(draft *os.File) error { return s.copy(ctx, manifest, draft) })
 	})
+}
+
+func (s *partSpool) copy(ctx context.Context, manifest ledger.Update, to *os.File) error {
+	reader, err := files.NewReader(manifest, &s.searches)
+	for offset := int64(0); err == nil && offset < reader.Size; {
+		var more []byte
+		if more, err = reader.From(s, offset); more == nil && !reader.Paused {
+			err = cmp.Or(err, errPartMissing)
+		}
+		if offset, err = offset+int64(len(more)), cmp.Or(err, context.Cause(ctx)); err == nil {
+			_, err = to.Write(more)
+		}
+	}
+	return err
+}
+
+// notOnFAT escapes what a stick's names cannot hold.
+var notOnFAT = strings.NewReplacer(`"`, "%22", "*", "%2A", ":", "%3A", "<", "%3C", ">", "%3E", "?", "%3F", "|", "%7C")
+
+func saveUnderAnyName(folder, name string, save func(path string) error) error {
+	err := save(filepath.Join(folder, name))
+	if escaped := notOnFAT.Replace(name); err != nil && escaped != name {
+		return save(filepath.Join(folder, escaped))
+	}
+	return err
 }

@@ -155,9 +155,24 @@ func (t *ticket) noteLabel(label packet.Label) {
 	t.isTry = label.Sender != "" && (t.isStamped || label.Subject != "") && !repeat.IsDate(label)
 }
 
-// repeats takes another record under t's publisher and counter.
+// repeats takes another record under t's publisher and counter. A routine one cannot stand for an order, since it has sounded nowhere.
 func (t *ticket) repeats(other packet.Record) bool {
-	return t.SameContent(other) || t.mayLoseLabel && t.SameButForLabel(other)
+	if t.Urgent && !other.Urgent && !t.Recovered && !t.IsAttempt() {
+		return false
+	}
+	return t.SameContent(other) || t.mayLoseLabel && t.SameButForLabel(other) || t.Urgent && isRespelt(t.Record, other)
+}
+
+// isRespelt reports that two orders differ only in how they name their addressees.
+func isRespelt(r, other packet.Record) bool {
+	label, body, _ := r.CutLabel()
+	theirs, _, _ := other.CutLabel()
+	if label.To == theirs.To || site.MeaningOf(label.To) != site.MeaningOf(theirs.To) {
+		return false
+	}
+	label.To = theirs.To
+	r.Body, _ = label.Prefix(body) // one that is too long is not the other
+	return r.SameContent(other)
 }
 
 // NewDesk is for packets of that capacity. It turns offers away until Lead.
