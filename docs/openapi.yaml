@@ -549,7 +549,7 @@ components:
     password: {type: http, scheme: basic, description: The token as the password of any user.}
 
   parameters:
-    key: {name: Idempotency-Key, in: header, schema: {type: string}, description: "Requests with the same key and body publish once. Quotes around it are ignored. Keep the same subject, expiry and stamp too."}
+    key: {name: Idempotency-Key, in: header, schema: {type: string}, description: "Requests with the same key and body publish once. Quotes around it are ignored. Keep the same subject, expiry, stamp, urgency and addressees too."}
     urgent: {name: urgent, in: query, schema: {type: boolean}, description: Go before routine updates.}
     subject: {name: subject, in: query, schema: {type: string}, description: What the update is about.}
     subject_from: {name: subject_from, in: query, schema: {type: string}, description: The field of the update's JSON that gives its subject.}
@@ -735,7 +735,7 @@ components:
 
         - `waiting`: it is not known to have reached the post. An urgent one comes again when `crews` changes.
         - `published`: the post has it, or a later one on its subject. After a change of post it can be `waiting` again, so ring only once for each name.
-        - `replaced`: a later one on its subject has been heard. No routine one replaces an urgent one, and an `unjudged` one replaces nothing.
+        - `replaced`: a later one on its subject has been heard. Only its end replaces a call for help, no routine one replaces an urgent one, and an `unjudged` one replaces nothing.
         - `revoked`: its sender is revoked.
         - `forgotten`: this tablet had no room for it.
         - `reset`, `current`: all that are waiting come between these two, at the start of each connection.
@@ -778,6 +778,7 @@ components:
         damaged: {type: array, items: {type: string}, description: The files of reports that the disk has spoilt.}
         lost: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
         withheld: {type: array, items: {type: string}, description: "Of each revoked post's term, the cursor of the last report that is too old to send again."}
+        kept: {type: object, additionalProperties: {type: integer}, description: "How many reports of each other tablet wait here, by enrolled name."}
         without_subject: {type: array, items: {$ref: "#/components/schemas/ReportStatus"}}
     Published:
       description: Published lists some of one publisher's accepted updates, in order.
