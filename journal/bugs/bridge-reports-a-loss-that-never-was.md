@@ -1,7 +1,7 @@
 # The MQTT bridge told of dropped readings when none was lost
 - State: fixed
 - Kind: wrong
-- Case: `edges/bridge-reports-a-loss-that-never-was`
+- Case: `bridge-reports-a-loss-that-never-was`
 - Found by: a tester (a model)
 - Test: `TestIDsThatABrokerPassesOverForOverlappingFiltersAreNoLoss`
 

@@ -1,7 +1,7 @@
 # Two bridges on copies of one folder repeated readings with no mark
 - State: fixed
 - Kind: wrong
-- Case: `edges/copied-bridge-repeats-readings-unmarked`
+- Case: `copied-bridge-repeats-readings-unmarked`
 - Found by: a tester (a model)
 - Test: `TestABridgeOnACopiedFolderStandsBy`
 

@@ -1,7 +1,7 @@
 # A second breach from a crew's ATAK sounded nowhere
 - State: fixed
 - Kind: wrong
-- Case: `edges/second-breach-from-atak-sounds-nowhere`
+- Case: `second-breach-from-atak-sounds-nowhere`
 - Found by: a tester (a model)
 - Test: `TestABreachAfterItsCancellationIsUrgentAgain`
 

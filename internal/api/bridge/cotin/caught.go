@@ -67,6 +67,7 @@ func (in *intake) takeCaught(o *bridge.Outbox, ports []*Port, c catcher.Caught, 
 	arrived := slices.MinFunc([]time.Time{c.At, time.Now()}, time.Time.Compare)
 	take := in.judging(cotnet.Call{}, func(cot.Event) tidecast.Stamp { return in.stamper.stampAfter(&saved.stamp, arrived) }, func(e heardEvent) {
 		m := port.messageOf(o, e)
+		m.Placed = m.Group != "" && isDated(e.Event, arrived) // it may have lain in its socket for long, so any equal update is its copy
 		if m.Body, m.IsCaught = e.Stamped(arrived), true; c.Datagrams == nil {
 			e.noteSource(m, c.ID)
 		}

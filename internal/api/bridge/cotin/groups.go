@@ -49,7 +49,9 @@ type groupWatch struct {
 	// accounted are the updates that can be no copy of such a one.
 	heardAfter uint64
 	isPlaced   bool
-	accounted  recent[tidecast.Cursor, bool]
+	// isFirstCount says that heardAfter is from this run's first look, and so a datagram may have come before it.
+	isFirstCount bool
+	accounted    recent[tidecast.Cursor, bool]
 	// lastEqual has the latest of those for each key, while that lies beyond heardAfter.
 	lastEqual map[uint64]tidecast.Cursor
 
@@ -81,7 +83,7 @@ func watchGroups(o *bridge.Outbox, ports []*Port) *groupWatch {
 	}
 	o.OnAdd = func(m *bridge.Message) {
 		if m.Key != 0 && !m.IsCaught {
-			m.After, m.Placed, m.Follows = w.heardAfter, w.isPlaced, w.lastEqual[m.Key]
+			m.After, m.Placed, m.Follows = w.heardAfter, w.isPlaced && (!w.isFirstCount || w.heardAfter == 0), w.lastEqual[m.Key]
 		}
 	}
 	o.OnAccept = func(m *bridge.Message, update tidecast.Cursor) {
@@ -130,6 +132,9 @@ func (w *groupWatch) search(ctx context.Context, s bridge.Survey, withheld []*br
 	looked := make(map[*bridge.Message]bool, len(withheld))
 	for _, m := range withheld {
 		after := cmp.Or(m.After, s.Delivered-min(s.Delivered, lookedAtUnplaced))
+		if !m.Placed && m.After > 0 {
+			after -= min(after, lookedAtUnplaced)
+		}
 		if !w.looked[m] && (len(w.looked) == 0 && len(looked) == 0 || after < w.place.Seq) {
 			w.place = tidecast.Cursor{Seq: after}
 		}
@@ -188,7 +193,7 @@ func (w *groupWatch) noteLook(s bridge.Survey) (lapsed bool) {
 	}
 	if w.lookedAt = time.Now(); s.Reader != nil && (s.Post == nil || s.Status.Accepting) {
 		w.counts = append(w.counts[max(len(w.counts)-looksBack, 0):], s.Delivered)
-		w.heardAfter, w.isPlaced = slices.Min(w.counts), true
+		w.heardAfter, w.isPlaced, w.isFirstCount = slices.Min(w.counts), true, len(w.counts) <= looksBack
 		maps.DeleteFunc(w.lastEqual, func(_ uint64, update tidecast.Cursor) bool { return update.Seq < w.heardAfter })
 	}
 	return lapsed

@@ -97,6 +97,18 @@ func TestAnUpdateStandsForOneEventThoughItWasPublishedBeforeThatWasHeard(t *test
 	}
 }
 
+func TestAnEventThatCameAsTheBridgeStartedIsLookedForBeforeItsFirstCount(t *testing.T) {
+	h := newHearer(t, published(gate(atNine), time.Now().Add(time.Minute))) // so that a slow test is in time too
+	h.lookOnce()
+	m := h.hear(gate(atNine))
+	for h.lookOnce(); h.place.Seq < 2; { // a look may run out of time
+		h.lookOnce()
+	}
+	if !m.Accepted {
+		t.Error("the other bridge's copy was not found")
+	}
+}
+
 func TestWhatIsReadAfterAPauseIsWithheldWhateverLeaseWasHeld(t *testing.T) {
 	h := newHearer(t)
 	h.lookOnce()

@@ -2,6 +2,7 @@ package cotout
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/bridgetest"
 )
 
@@ -76,5 +78,20 @@ func TestALateClientGetsACrewsAlarmThoughThePostsClockIsDaysSlow(t *testing.T) {
 	s.screen.picture.NoteStatus(tidecast.Status{Delivered: u.Cursor.Seq, PostTime: u.Time})
 	if got := bytes.Join(s.screen.take(s.screen.watch(nil)), nil); !bytes.Contains(got, []byte("b-a-o-tbl")) {
 		t.Errorf("it got %s", got)
+	}
+}
+
+func TestALateClientGetsJustTheLivePositionsWhateverTheTabletsClock(t *testing.T) {
+	for _, off := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+		s, now := newTablet(t), time.Now().Add(off)
+		for uid, age := range map[string]time.Duration{"live": time.Second, "silent": time.Hour} {
+			u := s.next("", "cot/"+uid, false, string(cot.Contact{UID: uid}.Position(cot.Point{Lat: 1, Lon: 1}, now.Add(-age), time.Minute)))
+			u.Time = now.Add(-age)
+			s.deliver(u)
+		}
+		s.screen.picture.NoteStatus(tidecast.Status{Delivered: s.seq, PostTime: now, LiveStale: new(0.0)})
+		if got := string(bytes.Join(s.screen.take(s.screen.watch(nil)), nil)); !strings.Contains(got, `uid="live" type="a-`) || strings.Contains(got, `uid="silent" type="a-`) {
+			t.Errorf("with the others' clocks %v off, it got %s", off, got)
+		}
 	}
 }

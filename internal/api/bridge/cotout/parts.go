@@ -73,18 +73,20 @@ func (r *rendering) mention(w *picture.Word, words string) {
 }
 
 // isFresh leaves out what is stale, since ATAK times an event's life from its arrival. One that is live goes whatever the tablet's clock says.
-// The times of updates and of crews' events are the post's, and only its clock can judge them.
+// Its age goes by the post's clock alone. A stale time that its sender gave may be right by either.
 func (r *rendering) isFresh(p part) bool {
 	clock, _ := r.picture.Now()
-	atPost, atSender := cmp.Or(clock.Reached, r.now), r.now
-	if p.word.Sender != "" || p.word.Form != picture.Event {
-		atSender = atPost
+	e, atPost := p.event, cmp.Or(clock.Reached, r.now)
+	age, earliest := atPost.Sub(cmp.Or(p.word.Time, atPost)), atPost
+	isYoung := age < e.Stale.Sub(e.Time)
+	if p.word.Sender == "" && p.word.Form == picture.Event && !r.now.After(atPost) {
+		earliest, isYoung = r.now, isYoung || !r.picture.MayBeAt().IsZero() // a node that is not current may not know the post's time
 	}
-	switch e := p.event; {
-	case e.Archived || atSender.Before(e.Stale) || slices.Contains(r.had, p.id):
+	switch {
+	case e.Archived || earliest.Before(e.Stale) && isYoung || slices.Contains(r.had, p.id):
 		return true
 	case e.IsAlarm() || e.IsChat(): // a sender whose clock is behind must be heard too
-		if atSender.Before(e.Stale.Add(messageLife)) || r.now.Before(e.Arrived.Add(messageLife)) || atPost.Before(p.word.Time.Add(messageLife)) {
+		if earliest.Before(e.Stale.Add(messageLife)) || r.now.Before(e.Arrived.Add(messageLife)) || !p.word.Time.IsZero() && age < messageLife {
 			return true
 		}
 	}
