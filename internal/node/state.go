@@ -91,7 +91,7 @@ func (n *Node) watch(ctx context.Context, place ledger.Watch) iter.Seq2[Event, e
 				yield(Event{}, err)
 				return
 			}
-			if !w.tell(news, yield) {
+			if !w.tell(ctx, news, yield) {
 				return
 			}
 			if place.OnlyExact && w.told.Kind != Exact && w.place.MustStartAgain() { // such a reader expects no Reset
@@ -146,7 +146,7 @@ func (w *watcher) next(ctx context.Context) (news ledger.TableNews, _ error) {
 }
 
 // tell reports whether the caller wants more.
-func (w *watcher) tell(news ledger.TableNews, yield func(Event, error) bool) bool {
+func (w *watcher) tell(ctx context.Context, news ledger.TableNews, yield func(Event, error) bool) bool {
 	say := func(event Event) bool {
 		w.told, w.whole = event, event.Kind == Whole || w.whole && event.Kind == Value
 		return yield(event, nil)
@@ -154,7 +154,12 @@ func (w *watcher) tell(news ledger.TableNews, yield func(Event, error) bool) boo
 	if news.Reset && !say(Event{Kind: Reset}) {
 		return false
 	}
+	stint := 0
 	for u := range news.Updates() {
+		if stint += valueBytes + len(u.Body); stint > stintBytes {
+			stint = 0
+			w.turns.node.giveWay(ctx)
+		}
 		if w.turns.node.noteOrder(u); !say(Event{Kind: Value, Update: w.turns.node.updateFor(u)}) {
 			return false
 		}

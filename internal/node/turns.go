@@ -21,6 +21,8 @@ const (
 	idleYield = 100 * time.Microsecond
 	// longestRead bounds what a turn is charged for, since the process may have been stopped during it.
 	longestRead = 10 * time.Millisecond
+	// A reader of the state gives way after each stintBytes, at valueBytes a value and its body. That is about half of stintRest's work.
+	stintBytes, valueBytes, stintRest = 128 << 10, 512, 2 * time.Millisecond
 )
 
 // queue lets one goroutine in at a time, in the order in which they came. The zero value is ready.
@@ -81,6 +83,15 @@ func (n *Node) yield(until time.Duration) {
 		if runtime.Gosched(); n.now()-began < idleYield {
 			return
 		}
+	}
+}
+
+// giveWay is for a reader that has much to do between its turns, as with the whole state. Hundreds of those would
+// otherwise leave the loop no processor. It returns early if ctx ends.
+func (n *Node) giveWay(ctx context.Context) {
+	if history := &n.readers.history; history.enter(ctx) {
+		defer history.leave()
+		n.yield(n.now() + stintRest)
 	}
 }
 

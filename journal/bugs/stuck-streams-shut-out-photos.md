@@ -4,6 +4,7 @@
 - Case: `clients/stuck-streams-shut-out-photos`
 - Found by: an independent tester (a model)
 - Test: `TestNoAnswerToAStreamIsWrittenWithoutADeadline` in `internal/api/httpapi`
+- Now tested by: `TestAClientThatTakesNothingIsGivenUp`
 
 **How it showed.** Five stuck streams made every photo get 503 on an idle mesh.
 

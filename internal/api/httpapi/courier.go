@@ -12,7 +12,7 @@ import (
 // courier carries updates to one reader. While that keeps it waiting it holds ownBytes at most: the rest is on the shelf, or in the log.
 type courier struct {
 	shelf        *shelf
-	send         func([]byte) bool
+	send         func(piece []byte, isMidway bool) bool
 	appendUpdate func([]byte, tidecast.Update) []byte
 	// reread gives some of the updates that follow a cursor, as the reader had them.
 	reread func(context.Context, tidecast.Cursor) ([]tidecast.Update, error)
@@ -77,7 +77,7 @@ func (c *courier) shelve(updates []tidecast.Update) ticket {
 
 // deliver sends what pack has made, and reports whether the answer can go on.
 func (c *courier) deliver(ctx context.Context, parcels []parcel) bool {
-	ok := c.send(c.own)
+	ok := c.send(c.own, false)
 	for _, p := range parcels {
 		ok = ok && c.sendParcel(ctx, &p)
 		c.shelf.release(p.ticket)
@@ -90,10 +90,9 @@ func (c *courier) sendParcel(ctx context.Context, p *parcel) bool {
 	c.own = slices.Grow(c.own[:0], ownBytes)
 	for sent := 0; sent == 0 || sent < p.size; {
 		piece := c.own[:c.shelf.copyFrom(p.ticket, sent, c.own[:ownBytes])]
-		if len(piece) == 0 && !c.makeAgain(ctx, p) || !c.send(piece) {
+		if sent += len(piece); len(piece) == 0 && !c.makeAgain(ctx, p) || len(piece) > 0 && !c.send(piece, sent < p.size) {
 			return false
 		}
-		sent += len(piece)
 	}
 	return true
 }

@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
@@ -35,7 +39,7 @@ func TestEveryReaderGetsEveryByteFromAShelfThatIsTooSmall(t *testing.T) {
 			read := func(_ context.Context, after tidecast.Cursor) ([]tidecast.Update, error) {
 				return slices.Clone(log[after.Seq:min(int(after.Seq)+1+random.IntN(9), len(log))]), nil
 			}
-			c := courier{shelf: small, appendUpdate: apiwire.AppendDelivery, reread: read, send: func(piece []byte) bool {
+			c := courier{shelf: small, appendUpdate: apiwire.AppendDelivery, reread: read, send: func(piece []byte, _ bool) bool {
 				if got = append(got, piece...); random.IntN(4) == 0 { // others come by while it waits
 					small.release(small.put(make([]byte, size)))
 				}
@@ -65,7 +69,7 @@ func TestHalfOfAnUpdateIsNeverFinishedWithAnother(t *testing.T) {
 	}
 	c := courier{shelf: small, appendUpdate: apiwire.AppendDelivery}
 	c.reread = func(context.Context, tidecast.Cursor) ([]tidecast.Update, error) { return update("b"), nil }
-	c.send = func(piece []byte) bool {
+	c.send = func(piece []byte, _ bool) bool {
 		if len(piece) > 0 {
 			pieces++
 			small.release(small.put(make([]byte, 4*ownBytes)))
@@ -75,4 +79,24 @@ func TestHalfOfAnUpdateIsNeverFinishedWithAnother(t *testing.T) {
 	if c.deliver(t.Context(), c.pack(tidecast.Cursor{}, update("a"))) || pieces != 1 {
 		t.Errorf("it went on, and sent %d pieces", pieces)
 	}
+}
+
+func TestNoHeartbeatComesWithinAnUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sending, shut := context.WithCancel(t.Context())
+		answer, update := httptest.NewRecorder(), tidecast.Update{Body: make([]byte, 3*ownBytes)}
+		out := openStream(answer, httptest.NewRequestWithContext(context.WithValue(t.Context(), shutKey{}, sending), http.MethodGet, "/", nil), []byte("♥"))
+		c := courier{shelf: newShelf(shelfBytes), appendUpdate: apiwire.AppendDelivery, send: func(piece []byte, isMidway bool) bool {
+			isThere := out.sendPiece(piece, isMidway)
+			if len(piece) > 0 {
+				shut()
+			}
+			time.Sleep(heartbeat * 3 / 2)
+			return isThere
+		}}
+		c.deliver(t.Context(), c.pack(tidecast.Cursor{}, []tidecast.Update{update}))
+		if out.close(); answer.Body.String() != "♥"+string(apiwire.AppendDelivery(nil, update))+"♥" {
+			t.Errorf("the answer has %d heartbeats", bytes.Count(answer.Body.Bytes(), []byte("♥")))
+		}
+	})
 }

@@ -13,10 +13,11 @@ type outStream struct {
 	w         http.ResponseWriter
 	unchunked *net.TCPConn // set for HTTP/1.0, which nginx speaks by default
 
-	mu      sync.Mutex
-	beat    *time.Timer
-	closed  bool
-	flushAt time.Time
+	mu       sync.Mutex
+	beat     *time.Timer
+	closed   bool
+	isMidway bool // through an update, so that a heartbeat would become a part of that
+	flushAt  time.Time
 }
 
 // openStream starts an answer that sends idle after each heartbeat of silence.
@@ -28,15 +29,30 @@ func openStream(w http.ResponseWriter, r *http.Request, idle []byte) *outStream 
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.beat = time.AfterFunc(heartbeat, func() { s.send(idle) })
-	onShut(r, func() { s.send(idle) }) // a reader that has gone answers with a reset
+	beat := func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if !s.isMidway {
+			s.write(idle)
+		}
+	}
+	s.beat = time.AfterFunc(heartbeat, beat)
+	onShut(r, beat) // a reader that has gone answers with a reset
 	return s
 }
 
 // send reports whether the reader is still there.
-func (s *outStream) send(data []byte) bool {
+func (s *outStream) send(data []byte) bool { return s.sendPiece(data, false) }
+
+// sendPiece is send for what may end midway through an update.
+func (s *outStream) sendPiece(data []byte, isMidway bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.isMidway = isMidway
+	return s.write(data)
+}
+
+func (s *outStream) write(data []byte) bool {
 	if s.closed {
 		return false
 	}

@@ -25,7 +25,9 @@ func rankOf(r *http.Request) rank {
 	path, posts := r.URL.Path, r.Method == http.MethodPost
 	isUnder := func(route string) bool { return strings.HasPrefix(path, route) }
 	switch {
-	// Only its body shows that a report is a call for help.
+	case path == "/v1/outbox" && r.ContentLength > ownBytes && !isUrgent(r):
+		return routineRank
+	// Only its body shows that a short report is a call for help.
 	case path == "/v1/status" || posts && (isUrgent(r) || isUnder("/v1/outbox") || packet.IsCommand(r.URL.Query().Get("subject"))):
 		return orderRank
 	case isUrgent(r) || slices.ContainsFunc(rescueRoutes, isUnder):

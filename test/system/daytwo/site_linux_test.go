@@ -44,7 +44,8 @@ type node struct {
 	*client.Client
 	UDP, HTTP string
 	dir       string
-	openFiles int // the process's limit, or 0 to leave it
+	openFiles int      // the process's limit, or 0 to leave it
+	env       []string // added to the process's
 	process   *exec.Cmd
 }
 
@@ -105,7 +106,7 @@ func (n *node) start(flags []string, peers ...*node) {
 		command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, n.openFiles), "sh"}, command...)
 	}
 	n.process = exec.Command(command[0], command[1:]...)
-	n.process.Stderr = os.Stderr
+	n.process.Stderr, n.process.Env = os.Stderr, append(os.Environ(), n.env...)
 	ready, err := n.process.StdoutPipe()
 	n.must(errors.Join(err, n.process.Start()))
 	n.Cleanup(n.stop)
