@@ -64,7 +64,7 @@ func (d *drawing) drawSickOnAMesh() (healthy int, cut float64) {
 	return healthy, min(cut, sickLink*(1-s.Radio.Loss))
 }
 
-// drawSickSlice makes a camp in which all hear each other, and up to a quarter are sick.
+// drawSickSlice makes a camp in which all hear each other, and up to a quarter are sick. Its cut leaves out one link of each tablet, which that may have lent.
 func (d *drawing) drawSickSlice() (healthy int, cut float64) {
 	s, rate := d.Scenario, pick(d, 100, 150.0)
 	s.Nodes, s.Radio.RateByRange = 20+d.IntN(5), []scenario.RangeRate{{Metres: 300, PPS: rate}, {Metres: 900, PPS: 40}}
@@ -72,5 +72,5 @@ func (d *drawing) drawSickSlice() (healthy int, cut float64) {
 		s.Positions = append(s.Positions, scenario.Point{float64(d.IntN(150)), float64(d.IntN(150))})
 	}
 	slices.SortFunc(s.Positions, func(a, b scenario.Point) int { return cmp.Compare(a[0], b[0]) })
-	return s.Nodes - 1 - d.IntN(s.Nodes/4), float64(s.Radio.MaxLinks) * rate * (1 - s.Radio.Loss)
+	return s.Nodes - 1 - d.IntN(s.Nodes/4), float64(s.Radio.MaxLinks-1) * rate * (1 - s.Radio.Loss)
 }

@@ -106,3 +106,16 @@ func TestATabletBehindAnObserverIsAsPromptAsBehindAnyRelay(t *testing.T) {
 		t.Errorf("the p99 delay is %v s", p99)
 	}
 }
+
+// The map keeps jumping to the present, and fetches pages of the state there.
+func TestAnObserversReaderOfTheStreamHasItsShareBesideAMap(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, "nodes: 5, observers: [4], links: ["+boatsAt200+`, [0,4,400]], duration: 1h, load: [{pps: 100, subjects: 20}],
+		events: [{at: 10s, do: link, a: 0, b: 4, pps: 40}]`, Options{StandIn: true, UrgentEvery: 301})
+	run.ReadUrgent(4)
+	run.ReadState(4)
+	if read, _ := pace(t, run, 4, 70, 270); read < 0.05*40 {
+		t.Error("it is due 7% of a link of 40")
+	}
+}

@@ -106,3 +106,16 @@ func TestACrowdThatReturnsToManyOrdersStillCatchesUp(t *testing.T) {
 	}
 	keepsPromises(t, run, 10_000)
 }
+
+// The boat's link could never bring the stream, so it is the orders' to take.
+func TestANewOrderDoesNotWaitLongBehindThoseThatATabletMissed(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, "nodes: 4, links: ["+fastCore+`, [2,3,100]], radio: {loss: 0.01}, duration: 1h, load: [{pps: 300}],
+		events: [{at: 0s, do: crash, nodes: [3]}, {at: 200s, do: restart, nodes: [3]}]`, Options{StandIn: true, MinRate: 200, UrgentEvery: 101})
+	run.ReadUrgent(3)
+	runUntil(t, run, 235)
+	if delays := orderDelays(t, run.recorder.Take(), 3, 230*time.Second); slices.Max(delays[len(delays)-5:]) > 5*time.Second {
+		t.Errorf("its last orders came after %v", delays[len(delays)-5:])
+	}
+}

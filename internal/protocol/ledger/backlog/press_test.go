@@ -31,15 +31,18 @@ func TestHistoryGivesWayToALiveReaderThatStaysAndNotToOneThatPasses(t *testing.T
 
 func TestAReaderOfHistoryHasItsShareOfALinkThatIsSlowerThanTheStream(t *testing.T) {
 	r := jumped(t, 640000)
-	readers := []func(){r.readerAt(segment, 640000), func() { r.Live(r.Frontier()) }}
+	at := uint64(segment)
+	readers := []func(){func() { r.readerAt(at, 640000)() }, func() { r.Live(r.Frontier()) }}
 	r.shareLink(promise.Settle, 400, readers...)
-	before := r.fetched
 	for range 100 {
-		if r.shareLink(lookGap, 400, readers...); r.priorities()[0] == fmt.Sprint(fetch.Pressing, "@", segment) {
-			r.fetched += block
+		r.fetched += 100 // pages of the state, which are of no use to that reader
+		if r.shareLink(lookGap, 400, readers...); r.priorities()[0] == fmt.Sprint(fetch.Pressing, "@", at) {
+			r.put(at, at+block)
+			r.Advanced(at, at+block, at+block)
+			r.fetched, at = r.fetched+block, at+block
 		}
 	}
-	if share := float64(r.fetched-before) / (100 * 300); share < 0.06 || share > 0.08 {
+	if share := float64(at-segment) / (100 * 300); share < 0.06 || share > 0.08 {
 		t.Errorf("it has %.3f of the link", share)
 	}
 }

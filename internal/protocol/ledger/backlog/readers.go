@@ -86,7 +86,9 @@ func (b *Backlog) FollowFile(from, to, n uint64, gap *Gap) (lost bool) {
 func (b *Backlog) advance(from, to, n uint64, forFile bool) {
 	if w := b.findWait(from, forFile); w != nil && from != to {
 		b.waits = append(slices.DeleteFunc(b.waits, func(other *wait) bool { return other == w || other.seq == to && other.forFile == forFile }), w)
-		w.gap.Resume = max(w.gap.Resume, to)
+		if w.gap.Resume = max(w.gap.Resume, to); w == b.served {
+			b.read += n - min(n, w.packet)
+		}
 		if w.seq, w.packet, w.guesses, w.question = to, n, 0, (question{}); n < b.Floor() { // one in the live run needs nothing fetched
 			w.seen, b.moved = true, true
 		} else {

@@ -61,3 +61,17 @@ func TestALiveReaderThatIsJumpedOverGoesBeforeALongBacklog(t *testing.T) {
 		t.Errorf("the status tells of %+v", wait)
 	}
 }
+
+// The node takes in 300 packets a second.
+func TestSkippedHistoryGoesBeforeTheStreamOnlyOnLinksWithRoom(t *testing.T) {
+	for goodput, goesFirst := range map[float64]bool{310: false, 600: true} {
+		r := newRig(t)
+		r.link.Goodput, r.marked = goodput, 64000
+		r.Skip(64000)
+		r.put(64000, 64000+block)
+		r.run(20*time.Second, 300, func() { r.Live(r.Frontier()) })
+		if wants := r.priorities(); slices.Contains(wants, fmt.Sprint(fetch.Pressing, "@", 64000-block)) != goesFirst {
+			t.Errorf("on links of %v it wants %v", goodput, wants)
+		}
+	}
+}

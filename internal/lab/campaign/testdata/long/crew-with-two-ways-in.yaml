@@ -1,3 +1,4 @@
+# A reader's jump left the backlog to the fetcher, and tablets at both links of the cut ordered the same packets.
 seed: 61
 nodes: 7
 duration: 129s

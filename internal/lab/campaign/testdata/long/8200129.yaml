@@ -1,3 +1,4 @@
+# A tablet that was 3 s behind jumped for a reader, and never caught up on its gap.
 name: "campaign-8200129"
 seed: 8200129
 duration: 1m51.1352s
