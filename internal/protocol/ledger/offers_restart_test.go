@@ -29,7 +29,7 @@ func dispatchersDay(random *rand.Rand, count int) (offers []Offer) {
 	for i := range count {
 		tablet, sign, subject := fmt.Sprint("node", 1+random.IntN(3)), []string{"Heron", "Egret"}[random.IntN(2)], fmt.Sprint(random.IntN(2))
 		offer := Offer{Publisher: keyNumber(i + 1), Counter: 1, New: true, Body: fmt.Append(nil, "word ", i)}
-		switch label := &offer.Label; random.IntN(7) {
+		switch label := &offer.Label; random.IntN(8) {
 		case 0:
 			label.Subject, offer.Body = site.RosterSubject(tablet, site.CallSignField), []byte(sign)
 		case 1:
@@ -40,6 +40,8 @@ func dispatchersDay(random *rand.Rand, count int) (offers []Offer) {
 			label.Subject, label.Removes, offer.Urgent, offer.Body = "orders/"+subject, true, true, nil
 		case 4:
 			label.Subject, offer.Urgent = packet.EndedPrefix+append(orders, Name{1})[random.IntN(len(orders)+1)].String(), true
+		case 5:
+			label.Subject, label.To, offer.Urgent = packet.SeenPrefix+Name{byte(i)}.String(), packet.To(tablet), true
 		default:
 			label.Subject, label.To, offer.Urgent = []string{"", "orders/" + subject}[random.IntN(2)], packet.To([]string{tablet, sign}[random.IntN(2)]), true
 			record, _ := packet.Record{Publisher: offer.Publisher, Counter: 1, Body: offer.Body}.WithLabel(*label)
@@ -56,7 +58,7 @@ func (s *story) answerTo(offer Offer) string {
 	answer := fmt.Sprint(outcome.Verdict, outcome.Cursor.Seq, outcome.Reason)
 	l.readAt(outcome.Cursor.Seq, func(_ packet.Packet, r packet.Record) {
 		label, _, _ := r.CutLabel()
-		answer += fmt.Sprintf(" for %q, superseded %t, unjudged %t, an end %t", label.For, r.Superseded, r.Unjudged, r.End)
+		answer += fmt.Sprintf(" for %q as %q, superseded %t, unjudged %t, an end %t", label.For, label.CallSign, r.Superseded, r.Unjudged, r.End)
 	})
 	return answer
 }

@@ -3,6 +3,7 @@ package offers
 import (
 	"cmp"
 	"errors"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/distress"
@@ -44,7 +45,8 @@ func (d *Desk) awaitsTable(now time.Duration, offer *Offer) bool {
 	case label.Sender != "":
 		return !offer.Urgent && distress.Of(offer.Body) == distress.None
 	case offer.Urgent || packet.IsCommand(label.Subject):
-		return !label.Stamp.IsZero() && d.waits(now, &d.forTable)
+		isAnswer := label.To != "" && strings.HasPrefix(label.Subject, packet.SeenPrefix) // which shows its caller's call sign
+		return (isAnswer || !label.Stamp.IsZero()) && d.waits(now, &d.forTable)
 	}
 	return true
 }
