@@ -282,11 +282,21 @@ func TestAFalseMarkOnAStickDoesNotPushOutTheTrueOne(t *testing.T) {
 
 func TestARecordSaysWhomAPromotionWentWithout(t *testing.T) {
 	s, stick := exported(t)
-	post := s.nodes[0]
-	must(t, post.Promote(s.now))
-	for range 200 {
-		s.step()
+	promote := func() *testNode {
+		must(t, s.nodes[0].Promote(s.now))
+		for range 200 {
+			s.step()
+		}
+		return s.nodes[0]
 	}
+	promote() // on its panel's word, which shows that nothing is missing
+	s.export("post", stick)
+	s.stop()
+	must(t, os.RemoveAll(logFolder(s.Folder("post"))))
+	_, err := s.seed("post", stick)
+	must(t, err)
+	s.start()
+	post := promote()
 	s.publish(5)
 	expect := func(names string) {
 		t.Helper()
@@ -305,7 +315,7 @@ func TestARecordSaysWhomAPromotionWentWithout(t *testing.T) {
 	s.step()
 	expect("later")
 
-	_, err := s.seed("later", stick)
+	_, err = s.seed("later", stick)
 	must(t, err)
 	s.export("later", stick)
 	expect("")

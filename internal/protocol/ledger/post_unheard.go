@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,12 +18,13 @@ func (l *Ledger) NoteBack(now time.Duration, isBack func(site.ID) bool) {
 	}
 }
 
-// Unheard lists the members that may have accepted updates of which this post knows nothing, since a promotion went without them.
+// Unheard lists the members that may have accepted updates of which this post knows nothing, since a forced term went without them.
 // site.Nobody stands for very many. A former post alone is not listed: its witnesses have told all that it accepted.
 func (v View) Unheard() (members []site.Member) {
 	l := v.l
 	ids := slices.DeleteFunc(slices.Clone(l.state.PassedOver), l.keys.Revoked)
-	if !l.election.OpenedHere() || len(ids) == 1 && l.terms.HasLed(ids[0]) {
+	neverForced := l.term.SureSince(TermID{Count: 1, Nonce: math.MaxUint64}) // but for the site's first
+	if !l.election.OpenedHere() || neverForced || len(ids) == 1 && l.terms.HasLed(ids[0]) {
 		return nil
 	}
 	for _, id := range ids {
