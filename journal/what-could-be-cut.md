@@ -31,7 +31,7 @@ That is 1,358 in all, and other work added more than that meanwhile. The last tw
 Without the rig, nothing sets real nodes against NORM, or runs them over the kernel's own sockets on a channel that charges for air time.
 
 **`--allow-reports` went because users gain.** On a site from before the fifth release an SOS waited until somebody gave the post that flag. The price is that a program of that age must now
-check `sender`, which the upgrade steps say. The flag is still accepted, since a post whose service has it would otherwise not start.
+check `sender`, which the upgrade steps say. The flag was accepted for one more release, and then went with an upgrade step.
 
 ## What was left alone
 
