@@ -820,7 +820,7 @@ components:
         listed: {type: boolean}
         appointed: {type: boolean}
         teams: {type: array, items: {type: string}}
-        call_sign: {type: string, description: "Only the post has this, `off_duty` and the present `teams`."}
+        call_sign: {type: string, description: "Only the post and its spares have this, `off_duty` and the present `teams`."}
         off_duty: {type: boolean}
         unsure: {type: boolean, description: "The post cannot read all of the changes, so those three may be out of date."}
         observer: {type: boolean, description: "The subject `roster/NAME/role` is `observer`, so the post does not wait for it."}
@@ -944,7 +944,7 @@ components:
         sender: {type: string}
         time: {type: string, format: date-time}
         text: {type: string}
-        call_sign: {type: string}
+        call_sign: {type: string, description: "What the caller is called now, if not by its name."}
         seen: {type: string, format: date-time, description: When it was first marked or replied to.}
         partial: {type: boolean, description: "The post has yet to read or recover some urgent updates, so there may be other calls, and this one may have been seen or have ended. If it then knows of none, it answers 503."}
     OrderCounts:

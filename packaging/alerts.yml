@@ -38,7 +38,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: >-
-            {{ $labels.instance }} takes no updates, and waits for {{ $labels.members }}, or for tidecast promote.
+            {{ $labels.instance }} takes no updates, and waits {{ with $labels.members }}for {{ . }}, or {{ end }}for tidecast promote.
             If another post is still accepting, promoting gives one number to two updates.
 
       # Each listed spare or tablet says so, so one alert stands for all.

@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"strings"
+	"slices"
 	"time"
 
 	"tidecast/internal/api/client"
@@ -28,23 +28,10 @@ func changesAt(ctx context.Context, node *client.Client) (changes site.Changes, 
 	return changes, nil
 }
 
-// checkMeansOnly refuses a name that is, or may be, the call sign of another member than the one that was enrolled under it.
-func checkMeansOnly(typed string, members []site.Member, changes site.Changes) error {
-	var meant []string
-	isGiven, isOthers := false, false
-	for _, m := range members {
-		isEnrolled, isCalled := site.AddressKey(m.Name) == site.AddressKey(typed), site.AddressKey(changes.CallSign(m.Name)) == site.AddressKey(typed)
-		if isGiven, isOthers = isGiven || isCalled, isOthers || isCalled && !isEnrolled; isEnrolled || isCalled {
-			meant = append(meant, fmt.Sprintf("%q", strings.TrimSuffix(changes.Show(m.Name), " "+site.Exactly(m.Name))+" "+site.Exactly(m.Name)))
-		}
-	}
-	switch {
-	case isOthers:
-		return fmt.Errorf("%q is a call sign, and those pass from tablet to tablet. Add the enrolled name in brackets: %s", typed, strings.Join(meant, " or "))
-	case !isGiven && changes.IsCallSign(typed):
-		return fmt.Errorf("%q is the call sign of a tablet that this copy of the site lacks. For the one that was enrolled under that name, write %q", typed, site.Exactly(typed))
-	case changes.Unsure && changes.HasCallSigns() && len(meant) > 0:
-		return fmt.Errorf("the node may have missed a change of call sign. For the tablet that was enrolled under that name, write %q", site.Exactly(typed))
+// checkNoCallSign keeps a new tablet from a name under which its orders would go to another.
+func checkNoCallSign(names []string, changes site.Changes) error {
+	if at := slices.IndexFunc(names, changes.IsCallSign); at >= 0 {
+		return fmt.Errorf("%q has been given to another tablet as its call sign. Enrol this one under another name, and `tidecast crew` can then move the call sign", names[at])
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -57,7 +58,7 @@ func (e *enrolment) listed(typed []string) ([]string, error) {
 }
 
 // pick returns the names to enrol beside members, and those members that a roster lists again.
-func (e *enrolment) pick(listed []string, members []site.Member) (names []string, again []site.Member) {
+func (e *enrolment) pick(listed []string, members []site.Member, changes site.Changes) (names []string, again []site.Member) {
 	byKey := map[string]site.Member{}
 	for _, member := range members {
 		byKey[site.NameKey(member.Name)] = member
@@ -71,7 +72,7 @@ func (e *enrolment) pick(listed []string, members []site.Member) (names []string
 		}
 	}
 	for n := 1; len(names) < e.count; n++ {
-		if name := fmt.Sprint("tablet-", n); byKey[site.NameKey(name)].Name == "" {
+		if name := fmt.Sprint("tablet-", n); byKey[site.NameKey(name)].Name == "" && !changes.IsCallSign(name) {
 			names = append(names, name)
 		}
 	}
@@ -113,7 +114,7 @@ func siteInit(office *enrol.Office) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		names, _ := tablets.pick(listed, nil)
+		names, _ := tablets.pick(listed, nil, site.Changes{})
 		if _, err := office.InitUntil(cmd.Context(), append([]string{site.PostName}, names...), tablets.teams); err != nil {
 			return err
 		}
@@ -141,19 +142,23 @@ func siteAdd(office *enrol.Office) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		used, err := checkUpToDate(cmd.Context(), *office, post)
+		used, changes, err := checkUpToDate(cmd.Context(), *office, post)
 		if err != nil {
 			return err
 		}
 		var authority *site.Authority
 		var again []site.Member
+		var clash error
 		added, err := office.Add(cmd.Context(), tablets.teams, func(a *site.Authority) (names []string) {
 			authority = a
 			a.SkipTo(used)
-			names, again = tablets.pick(listed, a.Members())
+			names, again = tablets.pick(listed, a.Members(), changes)
+			if clash = checkNoCallSign(slices.DeleteFunc(slices.Clone(names), func(name string) bool { _, err := a.Find(name); return err == nil }), changes); clash != nil {
+				return nil
+			}
 			return names
 		})
-		if err != nil {
+		if err = errors.Join(err, clash); err != nil {
 			return err
 		}
 		out := cmd.OutOrStdout()

@@ -89,7 +89,7 @@ func nameToRevoke(ctx context.Context, office enrol.Office, node *client.Client,
 		return "", err
 	}
 	changes.Unsure = changes.Unsure || !tenure.Informed
-	return typed, checkMeansOnly(typed, authority.Members(), changes)
+	return site.DirectoryOf(authority.Members(), changes).AsEnrolled(typed)
 }
 
 func siteUpgrade(office *enrol.Office) *cobra.Command {

@@ -2,11 +2,13 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"tidecast/internal/api/client"
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
 )
@@ -43,21 +45,46 @@ func siteInstall(office *enrol.Office) *cobra.Command {
 }
 
 func siteSpare(office *enrol.Office) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "spare NAME",
 		Short: "Appoint a tablet as a spare, which takes over if the post is lost",
+		Long:  "This is for good: only revoking the tablet ends it. It needs no running node, but with one it checks the call signs and observers.",
 		Args:  arguments(1, 1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			member, err := office.Spare(args[0])
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s is a spare post; guard it like the post.\n"+
-				"If it is already in the field, copy %s and %s from %s into its folder, and restart it.\n",
-				member.Name, enrol.PostFile, enrol.RosterFile, office.Folder(member.Name))
-			return nil
-		},
 	}
+	return asClient(cmd, func(node *client.Client, args []string) error {
+		name, err := nameToAppoint(cmd.Context(), *office, node, args[0])
+		if err != nil {
+			return err
+		}
+		member, err := office.Spare(name)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s is a spare post; guard it like the post.\n"+
+			"If it is already in the field, copy %s and %s from %s into its folder, and restart it.\n",
+			member.Name, enrol.PostFile, enrol.RosterFile, office.Folder(member.Name))
+		return nil
+	})
+}
+
+// nameToAppoint gives the enrolled name.
+func nameToAppoint(ctx context.Context, office enrol.Office, node *client.Client, typed string) (string, error) {
+	authority, err := office.Authority()
+	if err != nil {
+		return "", err
+	}
+	var changes site.Changes
+	if status, err := node.Status(ctx); err == nil && status.Term > 0 && status.Site == fmt.Sprintf("%x", authority.Site()) {
+		if changes, err = changesAt(ctx, node); err != nil {
+			return "", err
+		}
+	}
+	name, err := site.DirectoryOf(authority.Members(), changes).AsEnrolled(typed)
+	if member, _ := authority.Find(name); err == nil && changes.IsMarkedObserver(member.Name) {
+		err = fmt.Errorf("%q is an observer, and a spare can never be one: the post would wait for its link from then on. "+
+			"Choose another tablet, or first run `tidecast crew %q --no-observer`", member.Name, site.Exactly(member.Name))
+	}
+	return name, err
 }
 
 func siteList(office *enrol.Office) *cobra.Command {
@@ -76,7 +103,7 @@ func siteList(office *enrol.Office) *cobra.Command {
 				if authority.Revoked(member.ID) {
 					standing = "revoked"
 				}
-				fmt.Fprintf(out, "%d\t%s\t%s\t%s\n", member.ID, member.Name, site.FolderName(member.Name), strings.TrimSpace(standing+"\t"+member.Teams))
+				fmt.Fprintf(out, "%d\t%s\t%s\t%s\n", member.ID, cell(member.Name), site.FolderName(member.Name), strings.TrimSpace(standing+"\t"+cell(member.Teams)))
 			}
 			return out.Flush()
 		},

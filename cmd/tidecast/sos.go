@@ -65,9 +65,8 @@ func sosSeen() *cobra.Command {
 	return asClientOfOne(cmd, func(post *client.Client, args []string) error {
 		calls, err := standingCalls(cmd, post)
 		at := slices.IndexFunc(calls, func(c apiwire.Call) bool {
-			return strconv.FormatUint(c.Seq, 10) == args[0] && slices.ContainsFunc([]string{c.Sender, c.CallSign}, func(name string) bool {
-				return name != "" && site.SameName(name, args[1])
-			})
+			caller := site.Crew{Member: site.Member{Name: c.Sender}, CallSign: cmp.Or(c.CallSign, c.Sender)}
+			return strconv.FormatUint(c.Seq, 10) == args[0] && caller.CallSign != "" && (caller.IsNamedBy(args[1]) || c.Sender != "" && site.SameName(c.Sender, args[1]))
 		})
 		if err != nil {
 			return err

@@ -33,16 +33,17 @@ func TestAnSOSIsUnseenUntilItIsMarkedEvenAtTheNextPost(t *testing.T) {
 		noError(t, err)
 		return strings.TrimSpace(out)
 	}
-	expect := func(node *meshtest.Node, standing, unseen int) {
+	expect := func(node *meshtest.Node, standing, unseen int) (_, _ string) {
 		t.Helper()
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.HTTP+"/metrics", nil)
 		listed := at(node, "sos")
 		answer, err := http.DefaultClient.Do(request)
 		noError(t, err)
 		metrics, _ := io.ReadAll(answer.Body)
-		if _ = answer.Body.Close(); strings.Count(listed, "tablet-") != standing || strings.Count(listed, "NOT SEEN") != unseen || strings.Count(string(metrics), "unseen_call_info{") != unseen {
+		if _ = answer.Body.Close(); strings.Count(listed, "Z\ttablet-")+strings.Count(listed, "Z\tHeron\t") != standing || strings.Count(listed, "NOT SEEN") != unseen || strings.Count(string(metrics), "unseen_call_info{") != unseen {
 			t.Errorf("the list is %q, and the metrics have %d", listed, strings.Count(string(metrics), "unseen_call_info{"))
 		}
+		return listed, string(metrics)
 	}
 	expect(post, 0, 0)
 	call := func(from int, kind crew.Kind) string {
@@ -63,6 +64,9 @@ func TestAnSOSIsUnseenUntilItIsMarkedEvenAtTheNextPost(t *testing.T) {
 	expect(spare, 2, 1)
 	at(spare, "crew", "tablet-2", "--call-sign", "Heron")
 	at(spare, "crew", "tablet-3", "--call-sign", "tablet-2")
+	if listed, metrics := expect(spare, 2, 1); strings.Contains(listed, "tablet-2") || !strings.Contains(metrics, `crew="Heron [tablet-2]"`) {
+		t.Errorf("the list or the alert names another crew: %q", listed)
+	}
 	reply := at(spare, "sos", "seen", second, "tablet-2", "Boat 2 is coming")
 	expect(spare, 2, 0)
 	if got := at(spare, "order", "status", "--json", reply); !strings.Contains(strings.Join(strings.Fields(got), ""), `"to":["Heron"]`) {

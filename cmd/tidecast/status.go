@@ -16,6 +16,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/level"
+	"tidecast/internal/base/site"
 	"tidecast/internal/host/overview"
 )
 
@@ -47,11 +48,28 @@ func newStatusCommand() *cobra.Command {
 		if site != nil {
 			site.Warnings = slices.DeleteFunc(site.Warnings, func(w string) bool { return slices.Contains(status.Warnings, w) })
 		}
-		if err := printStatus(cmd.OutOrStdout(), status); err != nil || site == nil {
+		members, err := node.Members(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if err := printStatus(cmd.OutOrStdout(), withCallSigns(status, members)); err != nil || site == nil {
 			return err
 		}
 		return printOverview(cmd.OutOrStdout(), site, *all)
 	})
+}
+
+// withCallSigns adds them to the names that the status keeps as they were enrolled, for programs.
+func withCallSigns(s tidecast.Status, members []tidecast.Member) tidecast.Status {
+	signs := map[string]string{}
+	for _, m := range members {
+		signs[m.Name] = m.CallSign
+	}
+	s.Name, s.Post = site.Show(signs[s.Name], s.Name), site.Show(signs[s.Post], s.Post)
+	for i, l := range s.Links {
+		s.Links[i].Peer = site.Show(signs[l.Peer], l.Peer)
+	}
+	return s
 }
 
 var contactWords = map[string]string{

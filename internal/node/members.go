@@ -22,11 +22,11 @@ type Member struct {
 	Revoked bool              `json:"revoked,omitzero"`
 	// Appointed says that the node knows it to be a post or a spare in good standing.
 	Appointed bool `json:"appointed,omitzero"`
-	// Only the post has these as they are now. CallSign is empty where that is its Name.
+	// Only the post and its spares have these as they are now. CallSign is empty where that is its Name.
 	Teams    []string `json:"teams,omitzero"`
 	CallSign string   `json:"call_sign,omitzero"`
 	OffDuty  bool     `json:"off_duty,omitzero"`
-	// Unsure says that the post cannot read all of the changes just now, so its Teams and CallSign may be out of date, and it counts as on duty.
+	// Unsure says that such a node cannot read all of the changes just now, so its Teams and CallSign may be out of date, and it counts as on duty.
 	Unsure bool `json:"unsure,omitzero"`
 	// Observer says that the post does not wait for it. Other nodes have this as the post last told them.
 	Observer bool `json:"observer,omitzero"`
@@ -35,7 +35,7 @@ type Member struct {
 func (n *Node) Members() (members []Member, err error) {
 	err = n.look(func(now time.Duration) error {
 		keys, added := n.core.Ledger().Keys(), map[string]bool{}
-		numbers, appointees, changes := map[site.ID]bool{}, keys.Appointees(), n.core.Ledger().RosterChanges(now)
+		numbers, appointees, changes := map[site.ID]bool{}, keys.Appointees(), n.changes(now)
 		observers := n.core.Observers()
 		add := func(listed bool, all ...site.Member) {
 			for _, m := range all {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidecast/internal/base/build"
@@ -51,6 +52,7 @@ type Node struct {
 	close   func() error
 
 	readers readerQueues
+	crews   atomic.Pointer[crews] // see followCrews
 
 	// mu is the node's loop: whichever goroutine has an input takes it, and does the work itself.
 	mu           sync.Mutex
@@ -86,6 +88,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{dir: config.Dir, clock: clock.Start(), drift: config.Emulation.ClockDrift}
+	n.crews.Store(new(crews))
 	n.disk = disk{mailbox.New[job](), n}
 	n.life, n.stop = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
@@ -96,6 +99,7 @@ func Start(config Config) (*Node, error) {
 	n.workers.Go(n.serveNotice)
 	if n.identity.IsPost() {
 		n.workers.Go(n.followRoster)
+		n.workers.Go(n.followCrews)
 	}
 	n.workers.Go(n.keepBallast)
 	n.workers.Go(func() { n.alarm.Serve(n.ring) })
@@ -128,6 +132,7 @@ func (n *Node) open(config Config) (err error) {
 			Identity: n.identity, FS: files, Disk: n.disk, FactsDisk: n.urgentDisks.facts, Verify: new(verify.Verifier).Verify,
 			Capacity: packet.Capacity, Quota: config.Quota, NoTakeover: config.NoTakeover, WallClock: time.Now,
 			NoCompression: config.NoCompression,
+			ShowName:      func(name string) string { return n.crews.Load().changes.Show(name) },
 			InMemory:      vfs.InMemory(filepath.Join(config.Dir, site.LogFolder)) && os.Getenv(vfs.InMemoryVariable) != "1",
 		},
 		UrgentDisk: n.urgentDisks.reports, WardDisk: n.urgentDisks.wards, OrderDisk: n.urgentDisks.orders,

@@ -148,8 +148,7 @@ func (n *Node) receiptsOf(roll rollcall.Roll, changes site.Changes) Receipts {
 	firstPost, offDuty := "", []string(nil)
 	for i, member := range roll.Tablets {
 		tablet := changes.Crew(member)
-		isNamed := func(name string) bool { return site.SameName(name, tablet.CallSign) }
-		if tablet.OffDuty && !slices.ContainsFunc(roll.Label.AsShown().To.Names(), isNamed) && roll.States[i] != rollcall.Acknowledged {
+		if tablet.OffDuty && !slices.ContainsFunc(roll.Label.AsShown().To.Names(), tablet.IsNamedBy) && roll.States[i] != rollcall.Acknowledged {
 			offDuty = append(offDuty, tablet.CallSign)
 			continue
 		}

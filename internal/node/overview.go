@@ -23,7 +23,7 @@ func (n *Node) Overview() (*Overview, error) {
 			return nil
 		}
 		sources, history = overview.Gather(now, n.core, n.identity.ID, n.roster), n.tally.History(now)
-		sources.Changes = n.core.Ledger().RosterChanges(now)
+		sources.Changes = n.changes(now)
 		backlog, sources.Files = n.intake.Backlog(now), n.spreadingFiles(now)
 		if warnings = n.ownWarnings(); sources.Polled != nil { // a recovering post gets no reports, not even its own
 			warnings = n.warnings(sources.Stream.Links)

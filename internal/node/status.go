@@ -18,6 +18,7 @@ import (
 )
 
 // Status is what a node knows of the stream and its links. Times are in seconds, and rates are a second.
+// Name, Post, Revoked and the peers are enrolled names. Elsewhere a post or spare names a member with a call sign as "Boat 5 [Spare 2]".
 type Status struct {
 	Name   string  `json:"name"`
 	Site   string  `json:"site"`
@@ -227,13 +228,14 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		status.Revoked, status.Key, status.RevokedKeys = n.revokedNames(revoked), n.identity.SignKey, keysOf(revoked)
 		status.HighestMember = uint32(n.highestMember(revoked, stream.Links))
 		n.describePost(now, &status, &log, stream.Links)
+		changes := n.changes(now)
 		for _, member := range log.Unanswered {
 			if !n.core.Watch().HeardSince(member.ID, n.core.Ledger().Election().OpenedAt()) {
-				status.Unanswered = append(status.Unanswered, cmp.Or(member.Name, bareName(member.ID)))
+				status.Unanswered = append(status.Unanswered, changes.Show(cmp.Or(member.Name, bareName(member.ID))))
 			}
 		}
 		for _, member := range log.Awaited {
-			status.Awaited = append(status.Awaited, cmp.Or(member.Name, bareName(member.ID)))
+			status.Awaited = append(status.Awaited, changes.Show(cmp.Or(member.Name, bareName(member.ID))))
 		}
 		// The pulse leaves out the tablets that are catching up, since the post does not wait for them.
 		id, lag, outdated := n.core.Watch().Slowest(now, stream.Observers.Excused()...)
@@ -241,7 +243,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 			stream.Slowest, stream.WorstLag = id, lag
 		}
 		if status.WorstLag = stream.WorstLag.Seconds(); stream.WorstLag > 0 {
-			status.Slowest = n.nameOf(stream.Slowest, stream.Links)
+			status.Slowest = changes.Show(n.nameOf(stream.Slowest, stream.Links))
 		}
 		if log.Role == ledger.RolePost {
 			status.LagUnknown = n.unreported() + outdated
@@ -340,12 +342,18 @@ func (n *Node) ownWarnings() (warnings []string) {
 		add(" has two tablets with the call sign %s, so an order to that sounds on both: %s and %s. Rename one with `tidecast crew`.",
 			overview.Isolate(pair[0].CallSign), overview.Isolate(pair[0].Name), overview.Isolate(pair[1].Name))
 	}
+	for _, spare := range n.core.Ledger().Keys().Appointees() {
+		if name := n.nameOfKey(spare.ID, spare.SignKey, nil); n.core.Ledger().Leads() && n.changes(n.now()).IsMarkedObserver(name) {
+			add(" waits for %s, which is marked as an observer but has been made a spare. To make it an observer again, revoke it and enrol it anew. "+
+				"To keep it a spare, run `tidecast crew --no-observer` for it.", overview.Isolate(n.shown(name)))
+		}
+	}
 	for _, signer := range n.core.Ledger().Keys().OverQuota() {
 		advice := "Revoke it."
 		if n.core.Ledger().Keys().Shuns(&signer) {
 			advice = "If history or withheld updates are missing here, revoke it again at a node that has them."
 		}
-		add(" takes no more facts from %s, whose key has signed more than any node would. %s", overview.Isolate(n.nameOfKey(signer.ID, signer.SignKey, nil)), advice)
+		add(" takes no more facts from %s, whose key has signed more than any node would. %s", overview.Isolate(n.shown(n.nameOfKey(signer.ID, signer.SignKey, nil))), advice)
 	}
 	if lost := n.core.Uplink().Lost(); len(lost) > 0 {
 		add(": %v. `tidecast outbox` lists every lost report (%d).", n.statusOfReport(lost[len(lost)-1]).Loss(), len(lost))
@@ -355,12 +363,12 @@ func (n *Node) ownWarnings() (warnings []string) {
 			count, overview.Isolate(strings.Join(authors, ", ")))
 	}
 	if source, recent := n.core.ForgerySource(n.now()); recent {
-		add(" was sent forged data, and delivered none of it. It came first from %s, which may only have passed it on. The post says where it began.", overview.Isolate(source.Name))
+		add(" was sent forged data, and delivered none of it. It came first from %s, which may only have passed it on. The post says where it began.", overview.Isolate(n.shown(source.Name)))
 	} else if forgery, recent := n.core.UnnamedForgery(n.now()); recent {
 		add(" was sent forged data, delivered none of it, and cannot tell who forged it. %s", describeWays(forgery))
 	}
 	for _, speaker := range n.core.ShunnedSpeakers(n.now()) {
-		add(" ignores the broadcasts of %s for now, since they have brought forged data.", overview.Isolate(speaker.Name))
+		add(" ignores the broadcasts of %s for now, since they have brought forged data.", overview.Isolate(n.shown(speaker.Name)))
 	}
 	if n.hasFormer {
 		add(" has set aside another member's reports and acknowledgements, and will not send them. Delete %s/%s* and restart it.", site.LogFolder, formerPrefix)
@@ -374,7 +382,7 @@ func (n *Node) ownWarnings() (warnings []string) {
 func (n *Node) warnings(links []core.LinkStatus) []string {
 	warnings := n.ownWarnings()
 	add := func(name, format string, args ...any) {
-		warnings = append(warnings, overview.Isolate(name)+fmt.Sprintf(format, args...))
+		warnings = append(warnings, overview.Isolate(n.shown(name))+fmt.Sprintf(format, args...))
 	}
 	for _, l := range links {
 		if l.Forger {

@@ -55,16 +55,16 @@ func (n *Node) describePost(now time.Duration, status *Status, log *ledger.Statu
 		log.Panel = nil
 	}
 	for _, id := range log.Panel {
-		status.Panel = append(status.Panel, name(id))
+		status.Panel = append(status.Panel, n.shown(name(id)))
 	}
 	if status.Term == 0 {
 		return
 	}
 	status.Post = name(log.Post)
 	if move := n.core.LastMove(); move != nil {
-		status.PreviousPost, status.PostChanged = name(move.From), new((now - move.At).Seconds())
+		status.PreviousPost, status.PostChanged = n.shown(name(move.From)), new((now - move.At).Seconds())
 	}
 	if ballot := n.core.Ledger().Keys().Ballot; ballot.Term.After(log.Term) && ballot.Holder != log.Post {
-		status.NextPost = name(ballot.Holder)
+		status.NextPost = n.shown(name(ballot.Holder))
 	}
 }

@@ -64,6 +64,25 @@ func (l *List) isSettled() bool {
 	return err == nil && status.Stranded == 0
 }
 
+// nameCallers gives each its present call sign, since the one that it had may now be another crew's.
+func (l *List) nameCallers(calls []apiwire.Call) {
+	if len(calls) == 0 {
+		return
+	}
+	members, _ := l.node.Members() // a closed node has none
+	signs := map[string]string{}
+	for _, m := range members {
+		if m.Listed && !m.Unsure {
+			signs[m.Name] = m.CallSign
+		}
+	}
+	for i, call := range calls {
+		if sign, isKnown := signs[call.Sender]; isKnown {
+			calls[i].CallSign = sign
+		}
+	}
+}
+
 // Standing has the oldest first, and last those that the post has only heard. Unless it is sure of the list, they are Partial, or if there are none that is an error.
 func (l *List) Standing(ctx context.Context) ([]apiwire.Call, error) {
 	ctx, stop := context.WithTimeout(ctx, patience)
@@ -76,6 +95,7 @@ func (l *List) Standing(ctx context.Context) ([]apiwire.Call, error) {
 		isWhole = f.awaitWhole(ctx)
 	}
 	all := f.calls()
+	l.nameCallers(all)
 	isWhole = isWhole && wasSettled && l.isSettled()
 	for i := range all {
 		all[i].Partial = !isWhole

@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tidecast"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/base/site"
 	"tidecast/internal/host/overview"
 )
 
@@ -119,8 +121,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		isAdded := map[[2]string]bool{}
 		for _, call := range standing {
-			crew, name := call.Sender, call.Name.String()
-			if crew == "" { // a tracker's call changes its name, which would start the alert's wait afresh
+			crew, name := callerOf(call), call.Name.String()
+			if call.Sender == "" { // a tracker's call changes its name, which would start the alert's wait afresh
 				crew, name = call.CallSign, ""
 			}
 			if key := [2]string{crew, name}; call.Seen.IsZero() && !isAdded[key] {
@@ -160,7 +162,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	add("post_changed_seconds", "Time since this node saw the role move to that post, or +Inf if it has not.", changed)
 	labels = prometheus.Labels{"members": strings.Join(s.Awaited[:min(len(s.Awaited), 20)], ", ")}
-	add("awaited_info", "1 while this post or spare waits for other nodes. The label names up to 20.", oneIf(len(s.Awaited) > 0))
+	add("awaited_info", "1 while this post or spare waits for other nodes, or for `promote`. The label names up to 20.", oneIf(len(s.Awaited) > 0 || s.State == "waiting for promote"))
 	labels = prometheus.Labels{"name": s.Name, "site": s.Site, "role": s.Role, "state": s.State}
 	add("node_info", "Always 1. The labels say what the node is.", 1)
 	labels = prometheus.Labels{"version": s.Version}
@@ -173,3 +175,5 @@ func oneIf(condition bool) float64 {
 	}
 	return 0
 }
+
+func callerOf(call apiwire.Call) string { return site.Show(call.CallSign, call.Sender) }

@@ -19,6 +19,7 @@ import (
 	"tidecast/internal/api/geojson"
 	"tidecast/internal/api/picture"
 	"tidecast/internal/base/crew"
+	"tidecast/internal/base/site"
 	"tidecast/internal/host/sleep"
 )
 
@@ -206,7 +207,12 @@ func (d dispatcher) confirmDevice(ctx context.Context, o deviceOwner) error {
 	if o.Device == "" || o.Crew == "" {
 		return errors.New("it needs a device and a crew")
 	}
-	return d.publish(ctx, o.Key, url.Values{"subject": {picture.DeviceSubject(o.Device)}}, []byte(o.Crew))
+	query := url.Values{"subject": {picture.DeviceSubject(o.Device)}}
+	err := d.publish(ctx, o.Key, query, []byte(o.Crew))
+	if err != nil && strings.Contains(err.Error(), site.Exactly(o.Crew)) { // it is another's call sign. Earlier releases' screens know only the plain form.
+		return d.publish(ctx, o.Key, query, []byte(site.Exactly(o.Crew)))
+	}
+	return err
 }
 
 func (d dispatcher) publish(ctx context.Context, key string, query url.Values, body []byte) error {

@@ -90,7 +90,7 @@ func (p *Picture) fateOfPhoto(u Unit) (fate Fate) {
 // owns reports that the post has said whose a device is. A crew's word is not enough, or a thief could end any tracker's alarm.
 func (p *Picture) owns(crew, device string) bool {
 	owner := p.subject(DeviceSubject(device)).latest
-	return crew == p.own || owner != nil && string(owner.Body) == crew && p.fateBySubject(owner) == Stands
+	return crew == p.own || owner != nil && (site.Crew{Member: site.Member{Name: crew}, CallSign: crew}).IsNamedBy(string(owner.Body)) && p.fateBySubject(owner) == Stands
 }
 
 // CallSign is the one that the post has given a tablet, or empty.

@@ -52,9 +52,14 @@ func (l Label) IsForUnknown() bool { return l.To != "" && l.For == "" || l.For =
 func (l Label) AsShown() Label {
 	if l.To != "" && l.CallSign != "" {
 		l.To, l.CallSign = To(l.CallSign), ""
+	} else if l.LacksCallSign() {
+		l.CallSign = ""
 	}
 	return l
 }
+
+// LacksCallSign is true of a report that the post took before it had read the call signs. It says so by giving the sender's own name as one.
+func (l Label) LacksCallSign() bool { return l.Sender != "" && l.CallSign == l.Sender }
 
 // Members is the numbers of those whom an order is for. The empty set stands for everybody.
 // It has a bit for each number, and in place of a run of zero bytes, one of them and their count.

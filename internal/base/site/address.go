@@ -51,41 +51,38 @@ func AddressKey(name string) string {
 	return NameKey(name)
 }
 
-// Addressed is Directory.Addressed for members whose call signs and teams are known already.
-func Addressed(names []string, members []Crew, hasLeft func(*Member) bool) (ids []ID, anyTeam bool, _ error) {
-	d := NewDirectory(nil)
-	for _, m := range members {
-		d.enrol(m)
-	}
-	return d.Addressed(names, hasLeft)
-}
-
 // Addressed returns the members that have any of some names as their call sign or team. A name that is nobody's call sign may be the one that a member was enrolled under.
 // It passes over those that have left.
 // A name that means nobody is an error, since somebody would wait for an order that was never sent to them.
 func (d *Directory) Addressed(names []string, hasLeft func(*Member) bool) (ids []ID, anyTeam bool, _ error) {
 	for _, name := range names {
 		key, before := AddressKey(name), len(ids)
-		add := func(holders holders) {
-			for _, e := range holders[key] {
-				if !hasLeft(&e.Member) {
-					ids = append(ids, e.ID)
-				}
+		for _, e := range d.called(name, hasLeft) {
+			ids = append(ids, e.ID)
+		}
+		if _, isShown := CutShown(name, d.Knows); isShown && len(ids) > before {
+			continue
+		}
+		for _, e := range d.byTeam[key] {
+			if !hasLeft(&e.Member) {
+				ids = append(ids, e.ID)
 			}
 		}
-		if add(d.bySign); len(ids) == before {
-			add(d.byName)
-		}
-		add(d.byTeam)
 		if anyTeam = anyTeam || len(d.byTeam[key]) > 0; len(ids) == before {
-			return nil, false, d.whyNobodyIs(name, key, hasLeft)
+			return nil, false, d.whyNobodyIs(name, hasLeft)
 		}
 	}
 	return ids, anyTeam, nil
 }
 
-func (d *Directory) whyNobodyIs(name, key string, hasLeft func(*Member) bool) error {
+func (d *Directory) whyNobodyIs(name string, hasLeft func(*Member) bool) error {
+	enrolled, isShown := CutShown(name, d.isPlain)
+	key := AddressKey(cmp.Or(enrolled, name))
 	switch {
+	case isShown && len(d.byName[key]) == 0:
+		return fmt.Errorf("no tablet was enrolled as %q", enrolled)
+	case !isShown && d.isOfUnlisted(key):
+		return fmt.Errorf("%q is the call sign of a tablet that was enrolled later", name)
 	case len(d.byTeam[key]) > 0:
 		return fmt.Errorf("nobody is left in the team %q", d.spelling(key))
 	case len(d.bySign[key])+len(d.byName[key]) > 0:

@@ -103,13 +103,13 @@ func (a *Authority) checkNewNames(names []string) error {
 	}
 	taken := make(map[string]string, len(a.members)+len(names))
 	for _, member := range a.members {
-		taken[NameKey(member.Name)] = member.Name
+		taken[AddressKey(member.Name)] = member.Name
 	}
 	for _, name := range names {
 		if err := CheckName(name); err != nil {
 			return err
 		}
-		folder := NameKey(name)
+		folder := AddressKey(name)
 		if other, clash := taken[folder]; clash {
 			return fmt.Errorf("the name %q is taken: the site has a member %q", name, other)
 		}

@@ -113,3 +113,8 @@ type Standings interface {
 	HasLeft(m *Member) bool
 	IsAppointed(m *Member) bool
 }
+
+// IsMarkedObserver takes the name that a member was enrolled under. The mark does not count for a spare.
+func (c Changes) IsMarkedObserver(name string) bool {
+	return c.values[RosterSubject(name, RoleField)] == ObserverRole
+}

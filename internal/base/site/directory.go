@@ -10,6 +10,9 @@ import (
 
 // Directory finds members by their names. It is kept up change by change, so that no question costs as much as the roster.
 type Directory struct {
+	// LacksMembers says that the site has later members than those listed.
+	LacksMembers bool
+
 	changes Changes
 	// isLent says that somebody has those, who may read them on another goroutine.
 	isLent bool
@@ -54,6 +57,16 @@ func excluding(list []*listing, e *listing) []*listing {
 		return slices.Delete(list, at, at+1)
 	}
 	return list
+}
+
+// DirectoryOf has the members as those changes leave them.
+func DirectoryOf(members []Member, changes Changes) *Directory {
+	d := NewDirectory(members)
+	for subject, value := range changes.values {
+		d.Set(subject, value)
+	}
+	d.SetUnsure(changes.Unsure)
+	return d
 }
 
 // NewDirectory has the members as they were enrolled.
@@ -201,8 +214,7 @@ func (d *Directory) Check(subject, value string, standing Standings) error {
 		folder, _, _ := strings.Cut(strings.TrimPrefix(subject, RosterPrefix), "/")
 		return fmt.Errorf("the post's roster has no member whose folder is called %.80q", folder)
 	case field == TeamsField:
-		_, err := CleanTeams(value)
-		return err
+		return d.checkTeams(own, value, standing)
 	case field == DutyField && (value == OnDuty || value == OffDuty), field == RoleField && value == CrewRole:
 		return nil
 	case field == RoleField && value == ObserverRole:
@@ -211,7 +223,22 @@ func (d *Directory) Check(subject, value string, standing Standings) error {
 		return fmt.Errorf("under %s a member has only a %s, %s, a %s that is %s or %s, and a %s that is %s or %s",
 			RosterPrefix, CallSignField, TeamsField, DutyField, OnDuty, OffDuty, RoleField, CrewRole, ObserverRole)
 	}
-	for _, other := range d.bySign[AddressKey(value)] {
+	return d.checkCallSign(own, value, standing)
+}
+
+func (d *Directory) checkCallSign(own *listing, value string, standing Standings) error {
+	key := AddressKey(value)
+	switch {
+	case value != own.Name && checkEnding(value) != nil:
+		return checkEnding(value)
+	case key == own.signKey && len(d.bySign[key]) == 1:
+		return CheckName(value)
+	case d.isOfUnlisted(key):
+		return fmt.Errorf("%q is the call sign of a tablet that this post's roster.key lacks", value)
+	case slices.ContainsFunc(d.byTeam[key], func(e *listing) bool { return e != own && !standing.HasLeft(&e.Member) }):
+		return fmt.Errorf("%q is a team, so an order to that would sound on others too", value)
+	}
+	for _, other := range d.bySign[key] {
 		switch {
 		case other == own || standing.HasLeft(&other.Member):
 		case d.changes.values[RosterSubject(other.Name, CallSignField)] != "":
@@ -221,6 +248,31 @@ func (d *Directory) Check(subject, value string, standing Standings) error {
 		}
 	}
 	return CheckName(value)
+}
+
+func checkEnding(name string) error {
+	if strings.HasSuffix(AddressKey(name), "-"+AddressKey(Former)) || strings.HasSuffix(name, "]") {
+		return fmt.Errorf("a name cannot end as %q does, since that is how tablets that have shared a call sign are told apart", name)
+	}
+	return nil
+}
+
+// checkTeams lets a member join any team that exists, since a roster may name one after a tablet.
+func (d *Directory) checkTeams(own *listing, value string, standing Standings) error {
+	teams, err := CleanTeams(value)
+	for _, team := range (Member{Teams: teams}).TeamNames() {
+		if len(d.byTeam[AddressKey(team)]) > 0 {
+			continue
+		} else if err := checkEnding(team); err != nil {
+			return err
+		}
+		for _, other := range d.called(team, standing.HasLeft) {
+			if other != own {
+				return fmt.Errorf("%q is a name of the tablet %q, so it cannot be a team's", team, other.Name)
+			}
+		}
+	}
+	return err
 }
 
 func (d *Directory) checkObserver(m *Member, standing Standings) error {

@@ -26,12 +26,12 @@ func TestADirectoryThatIsKeptUpAnswersAsOneThatIsMadeAfresh(t *testing.T) {
 			for subject, value := range values {
 				afresh.Set(subject, value)
 			}
-			var crews []Crew
+			made := NewDirectory(nil)
 			for _, m := range members {
-				crews = append(crews, afresh.Crew(m))
+				made.enrol(afresh.Crew(m))
 			}
 			for _, name := range append(names, "Nobody") {
-				got, want := fmt.Sprint(kept.Addressed([]string{name}, oddOnes{}.HasLeft)), fmt.Sprint(Addressed([]string{name}, crews, oddOnes{}.HasLeft))
+				got, want := fmt.Sprint(kept.Addressed([]string{name}, oddOnes{}.HasLeft)), fmt.Sprint(made.Addressed([]string{name}, oddOnes{}.HasLeft))
 				if got != want || fmt.Sprint(lent) != lentBefore {
 					t.Fatalf("seed %d, step %d: %q means %s and not %s, or changes that were lent have changed", seed, step, name, got, want)
 				}

@@ -29,10 +29,22 @@ func CutShown(typed string, isPlain func(string) bool) (enrolled string, isShown
 }
 
 // Show takes the name that a member was enrolled under.
-func (c Changes) Show(name string) string { return Show(c.CallSign(name), name) }
+func (c Changes) Show(name string) string {
+	if strings.HasPrefix(name, "#") && strings.Trim(name, "#0123456789") == "" { // only its number is known
+		return name
+	}
+	return Show(c.CallSign(name), name)
+}
 
 // HasCallSigns reports that some member has been given one.
 func (c Changes) HasCallSigns() bool { return len(c.taken) > 0 }
 
 // IsCallSign reports that some member has been given that one. It may have left since.
 func (c Changes) IsCallSign(name string) bool { return c.taken[AddressKey(name)] > 0 }
+
+// IsNamedBy reports that a name is the member's call sign, or its enrolled name unless another has taken that.
+func (c Crew) IsNamedBy(name string) bool {
+	isEnrolled := func(name string) bool { return AddressKey(name) == AddressKey(c.Name) }
+	_, isShown := CutShown(name, isEnrolled)
+	return isShown || AddressKey(name) == AddressKey(c.CallSign) || isEnrolled(name) && c.CallSign != c.Name+Former
+}

@@ -163,7 +163,7 @@ func WriteFolder(a *site.Authority, folder string, identity *site.Identity) erro
 
 func makeFolderFor(folder string, identity *site.Identity) error {
 	if held, err := Load(folder); err == nil && !held.SignKey.Equal(identity.SignKey) {
-		return fmt.Errorf("%s already holds the keys of %q", folder, held.Name)
+		return fmt.Errorf("%s already holds the keys of %q: use another folder, or first revoke that member with this copy of the site", folder, held.Name)
 	}
 	return os.MkdirAll(folder, 0o700)
 }

@@ -3,8 +3,10 @@ package enrol
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tidecast/internal/base/site"
 )
@@ -23,6 +25,9 @@ func (o Office) Install(name, folder string) (member site.Member, first bool, er
 		return member, false, fmt.Errorf("%q is revoked", member.Name)
 	}
 	source := o.Folder(member.Name)
+	if err := removeRevokedKeys(authority, source, folder); err != nil {
+		return member, false, err
+	}
 	// A service may be waiting for the keys, so they come last.
 	err = copyKeys(source, folder, func() error {
 		if member.ID != site.PostID {
@@ -36,6 +41,24 @@ func (o Office) Install(name, folder string) (member site.Member, first bool, er
 		return nil
 	})
 	return member, first && err == nil, err
+}
+
+// removeRevokedKeys makes way for the keys in source. The node sets aside the old member's reports when it starts.
+func removeRevokedKeys(a *site.Authority, source, folder string) error {
+	held, err := Load(folder)
+	isRevoked := func(m site.Member) bool { return m.SignKey.Equal(held.SignKey) && a.Revoked(m.ID) }
+	if err != nil || !slices.ContainsFunc(a.Members(), isRevoked) {
+		return nil //nolint:nilerr // it holds no keys
+	}
+	if _, err := Load(source); err != nil {
+		return err
+	}
+	for _, name := range []string{PostFile, RosterFile, IdentityFile} {
+		if err := os.Remove(filepath.Join(folder, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // copyKeys calls prepare once the folder is known to be fit for them.

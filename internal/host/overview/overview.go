@@ -196,9 +196,7 @@ func (s *Sources) drawing() *drawing {
 	d := &drawing{Sources: s, names: make(map[site.ID]string, len(s.Roster)), offDuty: map[site.ID]bool{}}
 	for _, member := range s.Roster {
 		crew := s.Changes.Crew(member)
-		if d.names[member.ID], d.offDuty[member.ID] = member.Name, crew.OffDuty; crew.CallSign != member.Name {
-			d.names[member.ID] = crew.CallSign + " [" + member.Name + "]"
-		}
+		d.names[member.ID], d.offDuty[member.ID] = site.Show(crew.CallSign, member.Name), crew.OffDuty
 	}
 	return d
 }

@@ -102,13 +102,13 @@ func entryAt(view ledger.View, start uint64) (e entry, isWhole bool) {
 	return e, isWhole && !hasGap
 }
 
-// firstTimes has the time of each report's earliest ledger.FirstCopy. The index only says where to look.
-func (x index) firstTimes(view ledger.View) map[ledger.PublisherID]time.Time {
-	times := map[ledger.PublisherID]time.Time{}
+// firstCopies has each report's earliest. The index only says where to look.
+func (x index) firstCopies(view ledger.View) map[ledger.PublisherID]ledger.FirstCopy {
+	copies := map[ledger.PublisherID]ledger.FirstCopy{}
 	look := func(from, to uint64) {
 		for found := range view.FirstCopies(from, to) {
-			if known, has := times[found.Report]; !has || found.Time.Before(known) {
-				times[found.Report] = found.Time
+			if known, has := copies[found.Report]; !has || found.Time.Before(known.Time) {
+				copies[found.Report] = found
 			}
 		}
 	}
@@ -121,5 +121,5 @@ func (x index) firstTimes(view ledger.View) map[ledger.PublisherID]time.Time {
 			look(n, n+1)
 		}
 	}
-	return times
+	return copies
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -122,13 +121,11 @@ func (s *Source) read(ctx context.Context, r Reading) error {
 	}
 	enough := false
 	view, found := s.view.Vetted()
-	firstTimes := sync.OnceValue(func() map[ledger.PublisherID]time.Time {
-		_, index, _ := openIndex(s.config.FS, readOnly{}, s.view) // without one, it only takes longer
-		return index.firstTimes(view)
-	})
+	past := s.newHindsight(ctx, view)
 	skim := ledger.Skim{
-		FirstTime: func(report ledger.PublisherID) time.Time { return firstTimes()[report] },
-		Passed:    func(first, through uint64) { passTo(first - 1); last = max(last, through) },
+		FirstTime:     func(report ledger.PublisherID) time.Time { return past.firstCopies()[report].Time },
+		FirstCallSign: func(report ledger.PublisherID) string { return past.firstCopies()[report].CallSign },
+		Passed:        func(first, through uint64) { passTo(first - 1); last = max(last, through) },
 		Progress: func(done, all uint64) bool {
 			if r.Progress != nil {
 				r.Progress(done, all)
@@ -137,10 +134,12 @@ func (s *Source) read(ctx context.Context, r Reading) error {
 		},
 	}
 	if r.Site == "" {
+		r.MayWant = past.widen(r.MayWant)
 		s.narrow(&skim, r)
 	}
 	for update := range view.Skimmed(r.After, skim) {
 		passTo(update.Cursor.Seq - 1)
+		past.name(&update)
 		if last = update.Cursor.Seq; r.Wants != nil && !r.Wants(update) {
 			continue
 		}

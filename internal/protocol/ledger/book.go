@@ -88,11 +88,16 @@ func (l *Ledger) IsChangingBook() bool {
 func (l *replica) Book() book.Name { return l.keys.BookOf(l.term.ID()) }
 
 // BookMayHelp reports a post whose updates shrink, though by much less than with a book that knows them. pace is its packets a second.
+// The site's own book is taken to know them, until they shrink half as well as they have done in this term.
 func (l *Ledger) BookMayHelp(pace float64) bool {
 	const busy, leastGain, goodGain = 5, 1.2, 6
 	if l.post == nil {
 		return false
 	}
 	gain := float64(l.post.press.Holds()) / float64(l.capacity)
-	return pace >= busy && gain > leastGain && gain < goodGain
+	if pace < busy {
+		return false
+	}
+	l.post.bestGain = max(l.post.bestGain, gain)
+	return gain > leastGain && gain < goodGain && (l.Book() == book.Name{} || gain < l.post.bestGain/2)
 }

@@ -79,3 +79,27 @@ func TestAPostThatIsFetchingOldHistoryKeepsItsBook(t *testing.T) {
 		t.Error("it would wait for that in its poll")
 	}
 }
+
+func TestAPostAsksForAnotherBookOnlyOnceItsUpdatesHaveChanged(t *testing.T) {
+	m := compressing(t, 1, triangle, packet.Capacity)
+	post, random, offered, accepted := m.nodes[0].ledger, rand.NewChaCha8([32]byte{}), uint64(0), uint64(0)
+	m.await("leave to set a book", time.Minute, func() bool { _, err := post.SetBook(m.now, someBook(1)); return err == nil })
+	m.await("the book", time.Minute, func() bool { return !post.IsChangingBook() && post.Book().String() != "" })
+	m.run(5 * time.Second)
+	advisesAfter := func(isNoisy bool) bool {
+		for i := range 200 {
+			body, noise := bytes.Repeat([]byte("level "), 100), make([]byte, 300)
+			if _, _ = random.Read(noise); isNoisy {
+				body = fmt.Appendf(nil, "%x", noise)
+			}
+			offered++
+			offer := Offer{Publisher: PublisherID{1}, Counter: offered, Body: body, Streamed: true, Done: func(time.Duration, Outcome) { accepted++ }}
+			m.after(time.Duration(i)*hop, func() { post.Offer(m.now, offer); m.nodes[0].step() })
+		}
+		m.await("the feed's end", time.Minute, func() bool { return accepted == offered })
+		return post.BookMayHelp(50)
+	}
+	if got := fmt.Sprint(advisesAfter(true), advisesAfter(false), advisesAfter(true)); got != "false false true" {
+		t.Errorf("it advises %s", got)
+	}
+}

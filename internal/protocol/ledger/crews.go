@@ -48,3 +48,14 @@ func (l *Ledger) Observers(before []site.ID) []site.ID { return l.desk.Observers
 
 // RosterChanges is empty on any node but the post. It has nobody off duty while the post cannot be sure of that.
 func (l *Ledger) RosterChanges(now time.Duration) site.Changes { return l.desk.RosterChanges(now) }
+
+// Naming is for an update under site.RosterPrefix.
+func (u Update) Naming() site.Naming {
+	if u.Label.Removes {
+		return site.Naming{Subject: u.Label.Subject, Seq: u.Cursor.Seq}
+	}
+	return site.Naming{Subject: u.Label.Subject, Value: string(u.Body), Seq: u.Cursor.Seq}
+}
+
+// MayReadCrews is false while a reader of the table would take links from the history that the node is fetching.
+func (l *Ledger) MayReadCrews() bool { return l.Leads() || l.term != nil && !l.Behind() }

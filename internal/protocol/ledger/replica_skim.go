@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -19,6 +20,8 @@ type Skim struct {
 	Leap func(n, end uint64) uint64
 	// FirstTime, if set, is asked of each report since FirstSplit. It gives the earliest of its FirstCopies, or zero.
 	FirstTime func(report PublisherID) time.Time
+	// FirstCallSign goes with it, and gives that copy's.
+	FirstCallSign func(report PublisherID) string
 	// Progress hears, block by block, how many packets have been looked at. False ends the search.
 	Progress func(done, all uint64) bool
 }
@@ -55,6 +58,9 @@ func (v View) Skimmed(seq uint64, skim Skim) iter.Seq[Update] {
 					if skim.FirstTime != nil && n >= split && u.Label.IsTry() {
 						if first := skim.FirstTime(e.record.Publisher); !first.IsZero() && first.Before(u.Time) {
 							u.Time = first
+							if skim.FirstCallSign != nil {
+								u.Label.CallSign = cmp.Or(skim.FirstCallSign(e.record.Publisher), u.Label.CallSign)
+							}
 						}
 					}
 					if !yield(u) {

@@ -45,6 +45,8 @@ type Config struct {
 	NoTakeover bool
 	// WallClock is the time of day, which only stamps updates. If it is nil they have no time.
 	WallClock func() time.Time
+	// ShowName, if set, turns an enrolled name into what a reason says.
+	ShowName func(string) string
 }
 
 // What the ledger's users name of its parts.

@@ -23,6 +23,9 @@ const mostNamed = 6
 func (l *Ledger) named(ids []site.ID) string {
 	var names []string
 	for _, m := range l.members(ids[:min(len(ids), mostNamed)]) {
+		if l.showName != nil && m.Name != "" {
+			m.Name = l.showName(m.Name)
+		}
 		names = append(names, cmp.Or(m.Name, fmt.Sprint("#", m.ID)))
 	}
 	if len(ids) > mostNamed {
@@ -46,7 +49,9 @@ func (l *Ledger) awaiting(ids []site.ID) string {
 	if names := l.named(near); names != "" {
 		parts = append(parts, names+english.PluralWord(len(near), " is in reach but has", " are in reach but have")+" given no answer that counts")
 	}
-	if names := l.named(far); names != "" {
+	if names := l.named(far); names != "" && l.election.MayNeedPromote() {
+		parts = append(parts, "it has no word from "+names+" that counts, and may go on waiting even when they are back, since its roster may be an old one")
+	} else if names != "" {
 		parts = append(parts, "it has no word from "+names+" that counts, and goes on by itself when enough are back")
 	}
 	if len(parts) == 0 {

@@ -99,7 +99,8 @@ function outOfTouch(status) {
 const lastHeard = status => status.post_heard_s >= quietSeconds ? ` It was last heard ${span(status.post_heard_s)} ago, and may have stopped.` : "";
 
 // advice is for a node that waits because another may be the post.
-const advice = status => "First ask by voice radio whether they are running, and bring them into reach. It then goes on by itself.\n" +
+const advice = status => "First ask by voice radio whether they are running, and bring them into reach. " +
+  (status.reason?.includes("may go on waiting") ? "It may go on waiting even then.\n" : "It then goes on by itself.\n") +
   `Only if no other post is running, open a terminal on ${isolate(status.name)} and run: sudo tidecast promote`;
 
 function ownVerdict(status) {

@@ -15,10 +15,11 @@ const pin = L.circleMarker([0, 0], {radius: 12, color: "#17212e", weight: 3, das
 let locked = false;
 
 /** @param {Changes} changes */
-function waiting({name = "", state, awaited = []}) {
+function waiting({name = "", state, reason = "", awaited = []}) {
   const others = awaited.length - mostNamed, names = awaited.slice(0, mostNamed).map(isolate).join(", ") + (others > 0 ? ` and ${others} more` : "");
   return `This node can send nothing yet. It waits for ${names}.` + (state === "recovering" ? "" :
-    "\nFirst ask by voice radio whether they are running, and bring them into reach. It then goes on by itself." +
+    "\nFirst ask by voice radio whether they are running, and bring them into reach. " +
+    (reason.includes("may go on waiting") ? "It may go on waiting even then." : "It then goes on by itself.") +
     `\nOnly if no other post is running, open a terminal on ${isolate(name)} and run: sudo tidecast promote`);
 }
 

@@ -31,17 +31,23 @@ func (d *Desk) address(now time.Duration, t *ticket, offer *Offer) (err error) {
 	case d.awaitsTable(now, offer):
 		return errTableUnread
 	case label.Sender != "":
-		if sign := d.directory(now).CallSign(label.Sender); sign != label.Sender {
+		if d.Subjects.IsLoading() { // a call for help does not wait
+			label.CallSign = cmp.Or(label.CallSign, label.Sender)
+		} else if sign := d.directory(now).CallSign(label.Sender); sign != label.Sender {
 			label.CallSign = cmp.Or(label.CallSign, sign)
 		}
 	case label.To != "" && !offer.Urgent:
 		return errors.New("only an urgent update can be addressed")
 	case isChange(label.Subject) && !label.Removes:
 		return d.checkChange(now, t, label.Subject, string(offer.Body))
+	case !offer.Urgent && d.namesACrew(now, label.Subject, offer.Body): // screens go by the enrolled name
+		_, err = d.directory(now).AsEnrolled(string(offer.Body))
 	case label.To != "" && strings.HasPrefix(label.Subject, packet.SeenPrefix):
 		return d.addressAnswer(now, label)
 	case label.To != "":
-		label.For, err = d.addressed(now, label.To)
+		if label.For, err = d.addressed(now, label.To); err == nil && label.For != "" {
+			t.remark = d.lastAddress.doubt
+		}
 	case offer.Urgent && endsAnOrder(*label):
 		return d.addressEnd(now, label)
 	}
@@ -83,6 +89,7 @@ type lastAddress struct {
 	at      time.Duration
 	to      packet.Address
 	members packet.Members
+	doubt   string
 }
 
 // addressed takes members that are newer than the post's roster to be in every team, since it cannot know that they are not.
@@ -104,6 +111,6 @@ func (d *Desk) addressed(now time.Duration, to packet.Address) (packet.Members, 
 	} else if anyTeam {
 		ids = append(ids, unlisted...)
 	}
-	d.lastAddress = lastAddress{now, to, packet.MembersOf(ids)}
+	d.lastAddress = lastAddress{now, to, packet.MembersOf(ids), directory.Doubt(to.Names(), d.node.HasLeft)}
 	return d.lastAddress.members, nil
 }

@@ -35,6 +35,7 @@ func (d *Desk) directory(now time.Duration) *site.Directory {
 			r.until, d.forTeams = now+changesLife, wait{}
 		}
 	}
+	d.roster.LacksMembers = len(d.node.Unlisted()) > 0
 	return d.roster.Directory
 }
 

@@ -117,7 +117,8 @@ func (d *Desk) namesACrew(now time.Duration, subject string, value []byte) bool 
 		return false
 	}
 	directory, name := d.directory(now), site.CleanName(string(value))
-	return directory.Knows(name) || site.CheckName(name) == nil && (directory.IsUnsure() || len(d.node.Unlisted()) > 0)
+	_, isShown := site.CutShown(name, directory.Knows)
+	return isShown || directory.Knows(name) || site.CheckName(name) == nil && (directory.IsUnsure() || len(d.node.Unlisted()) > 0)
 }
 
 // isEnd picks the routine updates that a screen must have read before it sounds an order, or the post before it lists the calls for help.
