@@ -12,12 +12,18 @@ import (
 // Fields: Name, Site, Uptime, Number, Version, Level, OldestLevel, NewestLevel, Warnings, Role, State, Accepting, Reason, OnlyNewKeys, Term, Post, Sure, ForcedSteps, StandIn, Panel,
 // Takeover, PostContact, PostHeard, PreviousPost, PostChanged, NextPost, HighestMember, Revoked, Key, RevokedKeys, Unanswered, Awaited,
 // Delivered, Cursor, PostTime, PostNow, Stale, NeverCurrent, LiveStale, HistoryMissing, WaitingFor, Packets, PacketsMade, Pace,
-// HoldingBack, MinRate, MinRateSet, Observer, Book, BookMayHelp, WorstLag, Slowest, LagUnknown, Waiting, PostWait, Stranded, Withheld, LogBytes, DiskFree, DiskTrouble,
+// HoldingBack, Limit, FallingBehind, MinRate, MinRateSet, Observer, Book, BookMayHelp, WorstLag, Slowest, LagUnknown, Waiting, PostWait, Stranded, Withheld, LogBytes, DiskFree, DiskTrouble,
 // RadioTrouble, Links, Counters.
 //
 // Methods: Forced.
 // See [tidecast/internal/node.Status] for what each means.
 type Status = node.Status
+
+// Limit is the packets a second that the post may admit, and the rule that allows no more.
+//
+// Fields: Rate, Rule, Tablet.
+// See [tidecast/internal/node.Limit] for what each means.
+type Limit = node.Limit
 
 // Wait is the updates from First to Last, which the node is fetching for a reader. Where the node
 // holds none after them, Last is a lower limit.

@@ -896,6 +896,8 @@ components:
         packets_made: {type: integer, format: int64, description: "How many the post has made."}
         pace_pps: {type: number, description: "What the post sends."}
         holding_back: {type: boolean, description: "The post is offered more than that."}
+        limit: {$ref: "#/components/schemas/Limit"}
+        falling_behind: {type: array, items: {type: string}, description: "The tablets that this post does not slow for, since it is not their links that hold them back."}
         level: {type: integer, description: "The site's level. This release speaks those from `oldest_level` to `newest_level`."}
         oldest_level: {type: integer}
         newest_level: {type: integer}
@@ -1040,6 +1042,14 @@ components:
       properties:
         term: {$ref: "#/components/schemas/Term"}
         packets: {type: integer, format: int64}
+    Limit:
+      description: What holds this post back.
+      type: object
+      required: [rate_pps, rule]
+      properties:
+        rate_pps: {type: number, description: "What it may admit."}
+        rule: {type: string, enum: [cut, search, window, changing, ceiling, bound, forming, restraint, channel], description: "The part of the governor that allows no more."}
+        tablet: {type: string, description: "The one for which the limit is set."}
     Wait:
       description: Wait is the updates from First to Last, which the node is fetching for a reader.
       type: object

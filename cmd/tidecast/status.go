@@ -122,6 +122,11 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	}
 	row(!s.HoldingBack, "Pace\t%.0f packets/s", s.Pace)
 	row(s.HoldingBack, "Pace\t%.0f packets/s, and the post is holding back", s.Pace)
+	if l := s.Limit; l != nil {
+		row(l.Tablet == "", "Limit\t%.0f packets/s: %s", l.Rate, overview.Explain(l.Rule))
+		row(l.Tablet != "", "Limit\t%.0f packets/s: %s (%s)", l.Rate, overview.Explain(l.Rule), overview.Isolate(l.Tablet))
+	}
+	row(len(s.FallingBehind) > 0, "Falling behind\t%s", countedNames(s.FallingBehind, 20))
 	row(s.MinRate > 0 || s.MinRateSet, "Min rate\t%s", describeMinRate(s))
 	row(s.Observer, "Observer\tthis node may fall behind, and gets orders and the present state first")
 	row(s.Book != "", "Book\t%s", s.Book)

@@ -103,6 +103,10 @@ type Status struct {
 	// Pace is the packets that the post is making, and HoldingBack whether it is offered more.
 	Pace        float64 `json:"pace_pps"`
 	HoldingBack bool    `json:"holding_back"`
+	// Limit is what holds this post back, and nil while nothing does.
+	Limit *Limit `json:"limit,omitzero"`
+	// FallingBehind names the tablets that this post does not slow for, since it is not their links that hold them back.
+	FallingBehind []string `json:"falling_behind,omitzero"`
 	// MinRate is the post's. MinRateSet says that it is from Node.SetMinRate, and not from a Config.
 	MinRate    float64 `json:"min_rate_pps,omitzero"`
 	MinRateSet bool    `json:"min_rate_set,omitzero"`
@@ -150,6 +154,15 @@ type Wait struct {
 	OutOfReach bool `json:"out_of_reach"`
 }
 
+// Limit is the packets a second that the post may admit, and the rule that allows no more.
+type Limit struct {
+	Rate float64 `json:"rate_pps"`
+	// Rule is "cut", "search", "window", "changing", "ceiling", "bound", "forming", "restraint" or "channel".
+	Rule string `json:"rule"`
+	// Tablet names the one for which it is set, if there is one.
+	Tablet string `json:"tablet,omitzero"`
+}
+
 // LinkStatus is one authenticated link.
 type LinkStatus struct {
 	Peer      string  `json:"peer"`
@@ -193,7 +206,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 			Name: n.Name(), Number: n.Number(), Site: hex.EncodeToString(n.identity.Site[:]), Uptime: now.Seconds(),
 			Role: string(log.Role), State: string(log.State), Accepting: log.State == ledger.StateAccepting, Reason: log.Reason,
 			Term: log.Term.Count, Delivered: log.Delivered, Packets: stream.Prefix, PacketsMade: stream.Head,
-			Pace: stream.Pace, HoldingBack: stream.HoldingBack, MinRate: stream.MinRate, MinRateSet: n.core.Ledger().Keys().MinRate().Set,
+			Pace: stream.Admitted, HoldingBack: stream.HoldingBack, MinRate: stream.MinRate, MinRateSet: n.core.Ledger().Keys().MinRate().Set,
 			Observer: stream.Observers.Has(n.identity.ID), OnlyNewKeys: n.core.Ledger().KeysWait(),
 			Book: n.core.Ledger().Book().String(), BookMayHelp: n.core.Ledger().BookMayHelp(stream.Pace),
 			Stranded: log.Stranded, LogBytes: log.Bytes, DiskTrouble: log.DiskTrouble, RadioTrouble: air.Trouble,
@@ -237,6 +250,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		for _, member := range log.Awaited {
 			status.Awaited = append(status.Awaited, changes.Show(cmp.Or(member.Name, bareName(member.ID))))
 		}
+		n.describeLimit(&status, &stream)
 		// The pulse leaves out the tablets that are catching up, since the post does not wait for them.
 		id, lag, outdated := n.core.Watch().Slowest(now, stream.Observers.Excused()...)
 		if lag > stream.WorstLag {
@@ -258,6 +272,17 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		return nil
 	})
 	return status, err
+}
+
+func (n *Node) describeLimit(status *Status, stream *core.Status) {
+	if limit := stream.Limit; limit.Rule != "" {
+		if status.Limit = (&Limit{Rate: limit.Rate, Rule: string(limit.Rule)}); stream.LimitedBy != site.Nobody {
+			status.Limit.Tablet = n.nameOf(stream.LimitedBy, stream.Links)
+		}
+	}
+	for _, id := range stream.Alone {
+		status.FallingBehind = append(status.FallingBehind, n.nameOf(id, stream.Links))
+	}
 }
 
 // unreported is all of the tablets at a post that is starting, since it gets no reports.

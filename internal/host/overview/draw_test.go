@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/watch"
 )
 
@@ -224,5 +225,15 @@ func BenchmarkDraw(b *testing.B) {
 				b.ReportMetric(float64(len(text)), "bytes")
 			}
 		})
+	}
+}
+
+func TestTheReasonIsTheGovernorsOwn(t *testing.T) {
+	s := twoRings(10)
+	s.Stream.Pace, s.Stream.HoldingBack, s.Stream.Straggler = 5, true, 3
+	for rule, want := range map[admit.Rule]string{admit.Ceiling: "is behind, and holds the stream to 23 packets/s", admit.Bound: "no more has yet been seen to arrive"} {
+		if s.Stream.Limit = (admit.Limit{Rate: 23, Rule: rule}); !strings.HasSuffix(s.Draw().Why, want) {
+			t.Errorf("under the %s, the reason is %q", rule, s.Draw().Why)
+		}
 	}
 }
