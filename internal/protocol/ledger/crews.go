@@ -33,8 +33,11 @@ func (h host) UrgentIn(n uint64) (found []offers.Urgent, quiet uint64, isRead bo
 	return found, quiet, isRead
 }
 
+// WentWithout stays false once all have answered, though the post may ask them again for other reasons.
 func (h host) WentWithout(now time.Duration) bool {
-	return slices.ContainsFunc(h.l.post.PassedOver, func(id site.ID) bool { return !h.l.keys.Revoked(id) }) && !h.l.election.HeardAll(now)
+	p := h.l.post
+	p.allAreBack = p.allAreBack || !slices.ContainsFunc(p.PassedOver, func(id site.ID) bool { return !h.l.keys.Revoked(id) }) || h.l.election.HeardAll(now)
+	return !p.allAreBack
 }
 
 func (h host) HasLeft(m *site.Member) bool { return h.l.keys.Shuns(m) }
