@@ -54,7 +54,7 @@ func (l *List) present() *fold {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.fold == nil || l.fold.life.Err() != nil && l.life.Err() == nil {
-		l.fold = newFold(l.life, l.node)
+		l.fold = newFold(l.life, l.node, patience/3)
 	}
 	return l.fold
 }

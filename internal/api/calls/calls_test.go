@@ -36,7 +36,7 @@ func TestALongHistoryIsReadFromTheNewestAndWithoutBeingAsked(t *testing.T) {
 	}
 	send(t, mesh.Nodes[1], crew.Report{Kind: crew.Safe})
 	send(t, mesh.Nodes[2], crew.Report{Kind: crew.SOS, Text: "Stands"})
-	f := New(post.Node).present()
+	f := newFold(ctx, post.Node, time.Hour)
 	for isWhole := false; !isWhole; {
 		isWhole = f.unread.Load() == 0
 		all := f.calls()

@@ -17,8 +17,6 @@ import (
 const (
 	// firstStep is how many updates of the history are read first. Each step back is twice as long as the last.
 	firstStep = 1024
-	// A step that has found nothing for stuckAfter holds up the earlier ones no longer.
-	stuckAfter = time.Second
 	// holeGap is how often a step with a hole is tried again.
 	holeGap = 2 * time.Second
 	lookGap = 10 * time.Millisecond
@@ -31,6 +29,8 @@ type fold struct {
 	// life ends when the stream leaves that history.
 	life context.Context
 	end  context.CancelFunc
+	// A reader that has taken stuckAfter holds up the others no longer.
+	stuckAfter time.Duration
 	// unread counts the readers that have yet to give the picture what was there before them.
 	unread atomic.Int64
 
@@ -41,8 +41,8 @@ type fold struct {
 	numbers map[tidecast.Name]uint64
 }
 
-func newFold(ctx context.Context, node *tidecast.Node) *fold {
-	f := &fold{node: node, picture: picture.New()}
+func newFold(ctx context.Context, node *tidecast.Node, stuckAfter time.Duration) *fold {
+	f := &fold{node: node, picture: picture.New(), stuckAfter: stuckAfter}
 	f.life, f.end = context.WithCancel(ctx)
 	f.unread.Add(1)
 	go f.picture.FollowHeard(f.life, f.listen(sync.OnceFunc(func() { f.unread.Add(-1) })), func() {})
@@ -79,7 +79,7 @@ func (f *fold) awaitWhole(ctx context.Context) bool {
 
 // readOn reports whether it has caught up. If it has not, it leaves what it lacks to the history, so that no new call waits behind that.
 func (f *fold) readOn(ctx context.Context) (isCaughtUp bool) {
-	ctx, stop := context.WithTimeout(ctx, stuckAfter)
+	ctx, stop := context.WithTimeout(ctx, f.stuckAfter)
 	defer stop()
 	f.mu.Lock()
 	after := f.after
@@ -124,7 +124,7 @@ func (f *fold) readBack(after, through uint64) {
 		for isMoving := true; isMoving; {
 			select {
 			case _, isMoving = <-moved:
-			case <-time.After(stuckAfter):
+			case <-time.After(f.stuckAfter):
 				isMoving = false
 			}
 		}

@@ -19,8 +19,17 @@ import (
 
 func filePath(name string) string { return "/v1/files/" + url.PathEscape(name) }
 
-// Files is tidecast.Node.Files.
+// Files is tidecast.Node.Files. That may rightly take long, so it gives up only on a node that does not even give its status.
 func (c *Client) Files(ctx context.Context) ([]tidecast.File, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for sleep.For(ctx, callTime) {
+			if _, err := c.Status(ctx); errors.Is(err, ErrUnreachable) && !errors.Is(err, ErrBusy) {
+				stop(silentFor(2 * callTime))
+			}
+		}
+	}()
 	list, err := await[apiwire.Files](ctx, c, http.MethodGet, "/v1/files", nil)
 	return list.Files, err
 }

@@ -151,9 +151,11 @@ func TestTheEndOfACallThatATabletMissedIsSilent(t *testing.T) {
 	day.call(1, crew.Report{Kind: crew.SOS, Text: "Second"})
 	day.call(1, crew.Report{Kind: crew.Safe})
 	day.order("orders/1", "Last")
+	last, _ := mesh.Nodes[0].Newest()
+	mesh.Nodes[3].Await("the order", func(s tidecast.Status) bool { return s.Delivered >= last.Seq })
 	startWith(t, s.config, s.address)
 	s.shows("#alert-list", "Last")
-	s.Until(`fetch("changes").then(answer => answer.json()).then(now => window.isVetted = now.has_orders && !now.alerts_held) && window.isVetted`)
+	s.Until(`fetch("changes").then(answer => answer.json()).then(now => window.isVetted = now.has_orders && !now.alerts_held, () => {}) && window.isVetted`)
 	s.shows("#alert-list li:only-child", "Last")
 }
 
