@@ -26,7 +26,7 @@ and each alarm that the post has heard through cot-in.`,
 		Args: cobra.NoArgs,
 	}
 	cmd.AddCommand(sosSeen())
-	return asClientOfOne(cmd, func(post *client.Client, _ []string) error {
+	return asClient(cmd, func(post *client.Client, _ []string) error {
 		calls, err := standingCalls(cmd, post)
 		for _, c := range calls {
 			seen := "NOT SEEN"
@@ -62,7 +62,7 @@ func sosSeen() *cobra.Command {
 			"A device that the post hears through cot-in is told nothing. Its mark covers its repeats for five to ten minutes.",
 		Args: arguments(2, 3),
 	}
-	return asClientOfOne(cmd, func(post *client.Client, args []string) error {
+	return asClient(cmd, func(post *client.Client, args []string) error {
 		calls, err := standingCalls(cmd, post)
 		at := slices.IndexFunc(calls, func(c apiwire.Call) bool {
 			caller := site.Crew{Member: site.Member{Name: c.Sender}, CallSign: cmp.Or(c.CallSign, c.Sender)}

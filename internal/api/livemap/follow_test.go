@@ -88,6 +88,9 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"post_contact":"heard",%s"delivered":%d,"packets_made":%d,"live_stale_s":%[3]d.3,"post_wait_s":%v}`,
 			now.news, len(now.texts), now.behind, now.postWait)
 		return
+	case r.URL.Path == "/v1/holder":
+		http.NotFound(w, r)
+		return
 	case r.URL.Path == "/v1/state":
 		n.serveState(w, r, now.texts)
 		return
