@@ -32,7 +32,10 @@ func (n *Node) followCrews() {
 		if err != nil {
 			return
 		}
-		if n.crews.Store(n.crews.Load().with(news)); !news.Paused {
+		if read := n.crews.Load().with(news); !place.MustStartAgain() {
+			n.crews.Store(read)
+		}
+		if !news.Paused {
 			select {
 			case <-n.nextSecond():
 			case <-n.life.Done():

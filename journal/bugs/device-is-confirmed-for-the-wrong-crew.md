@@ -2,6 +2,7 @@
 
 - State: fixed
 - Kind: wrong
+- Case: `device-is-confirmed-for-the-wrong-crew`
 - Found by: a tester (a model)
 - Test: `TestWhatOutlastsAShiftTakesNoCallSign`
 

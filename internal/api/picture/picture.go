@@ -188,7 +188,7 @@ func (p *Picture) add(r Reading) {
 	}
 	before := p.store.pinned
 	for _, w := range r.Words {
-		if w.Footing == Heard { // no post has named its sender
+		if w.Footing == Heard || w.CallSign == "" && w.Sender != "" && w.IsSOS() { // no post has named its sender, or one that knew no call signs
 			w.CallSign = p.callSign(w.Sender)
 		}
 		p.put(w)
