@@ -649,13 +649,13 @@ components:
         may_repeat: {type: boolean, description: "It may have come before, in a part of the log that the post lacked."}
         to: {type: array, items: {type: string}, description: "The call signs and teams that an order is addressed to, as its publisher gave them."}
         call_sign: {type: string, description: "What the report's sender was called when the post took it, if not by its name."}
-        to_unsure: {type: boolean, description: "The post could not tell whom `to` means, so the order has gone to every crew."}
+        to_unsure: {type: boolean, description: "The post could not tell whom `to` means, or whose order this cancels, so it has gone to every crew."}
         for: {type: array, items: {type: integer}, description: "The numbers of the members whom an order, or its cancellation, is for. Every node gives the same. See `number` in the status."}
         for_others: {type: boolean, description: "It is an order, or its cancellation, and this node is not among those that it is for. Raise no alarm."}
         signed: {type: boolean, description: "It is an urgent report, and this node has checked its sender's own signature on it."}
         passed: {type: boolean, description: "It is a report that may have passed an earlier one of its sender's, or been passed by a later. Its stamp gives its place."}
         again: {type: boolean, description: "It is a second copy of an update or an event. After a split, an older one had come behind the first."}
-        unjudged: {type: boolean, description: "Nobody could say whether it is superseded, since an earlier release recovered it, its post had a hole in its log, or it may be a retry of one on a branch that was being brought back."}
+        unjudged: {type: boolean, description: "Nobody could say whether it is superseded, since an earlier release recovered it, its post had a hole in its log, it may be a retry of one on a branch, or a forgotten removal may have had a higher stamp. Where both updates have stamps, compare those."}
         origin: {$ref: "#/components/schemas/Cursor"}
         urgent: {type: boolean}
         time: {type: string, format: date-time, description: "When the post sent it, by the post's clock. Never sort by it. Updates from early releases have none."}
