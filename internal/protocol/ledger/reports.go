@@ -95,6 +95,12 @@ func (l *Ledger) Withholds(at Cursor) bool {
 	return suspect && at.Seq > limit.Updates && l.HasLeft(at)
 }
 
+// IsDismissed reports that the operator has chosen to leave such a place out.
+func (l *Ledger) IsDismissed(at Cursor) bool {
+	shown, dismissed := l.keys.LastDismissed(at.Term)
+	return dismissed && at.Seq <= shown.To.Updates
+}
+
 // Shuns reports that a member is revoked.
 func (l *Ledger) Shuns(member *site.Member) bool { return l.keys.Shuns(member) }
 

@@ -117,13 +117,16 @@ func TestATryThatIsHandedBackBeforeTheDiskGivesItWaitsOnce(t *testing.T) {
 	}
 }
 
-func TestAThiefsTermIsNotAskedForWhenALaterReportHasReplacedAllThatItHad(t *testing.T) {
+func TestAThiefsTermIsAskedForOnlyUntilItIsDismissed(t *testing.T) {
 	n := newTablet(t)
 	for _, place := range []string{"here", "there"} {
 		n.send(position(place))
 		n.accept()
 	}
-	if n.leaveBranch(true); len(n.Withheld()) > 0 {
-		t.Errorf("it asks for %v", n.Withheld())
+	if n.leaveBranch(true); len(n.Withheld()) != 1 {
+		t.Errorf("it asks for %v, though the first report is gone", n.Withheld())
+	}
+	if n.isDismissed = true; len(n.Withheld()) > 0 {
+		t.Errorf("it still asks for %v", n.Withheld())
 	}
 }

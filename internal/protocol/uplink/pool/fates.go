@@ -353,9 +353,10 @@ func (p *Pool) Lost() (entries []Entry) {
 }
 
 // Withheld gives, of each revoked post's term, the last report that it accepted and this node can no longer send again.
+// One that a later report has replaced counts until the operator dismisses its term.
 func (p *Pool) Withheld() (last []ledger.Cursor) {
 	for _, it := range p.fates.remembered {
-		if it.fate != Accepted || p.fateOf(it) != Lost {
+		if it.fate != Accepted || !p.Stream.Withholds(it.at) || it.isOutdated && p.Stream.IsDismissed(it.at) {
 			continue
 		}
 		if i := slices.IndexFunc(last, func(at ledger.Cursor) bool { return at.Term == it.at.Term }); i < 0 {

@@ -54,6 +54,7 @@ type Stream interface {
 	UpdateAt(seq uint64) (u ledger.Update, known bool)
 	HasLeft(at ledger.Cursor) bool
 	Withholds(at ledger.Cursor) bool
+	IsDismissed(at ledger.Cursor) bool
 	Shuns(member *site.Member) bool
 }
 
