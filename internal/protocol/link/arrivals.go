@@ -27,7 +27,8 @@ const (
 	// lossGap is the least time from an ack to one that leaves only to tell of a loss.
 	lossGap = 25 * time.Millisecond
 	// The longest that a frame has come behind a later one is remembered for one or two reorderMemory.
-	maxReorder, reorderMemory = 100 * time.Millisecond, 15 * time.Second
+	// One frame is believed up to plainReorder, or up to the wait for it. So only many can put off the news of losses for long.
+	plainReorder, reorderMemory = 80 * time.Millisecond, 15 * time.Second
 )
 
 // ackWait is how long an ack may wait, by what the frame wants.
@@ -45,7 +46,7 @@ type flaw struct {
 type Arrivals struct {
 	highest   uint64
 	at        time.Duration          // when highest arrived
-	times     [remembered / 2]uint32 // the latest arrivals, in ticks, by number
+	times     [remembered / 2]uint32 // when the latest frames arrived or were missed, in ticks, by number
 	flaws     []flaw                 // after confirmed, in order
 	told      uint64                 // the fates up to here have been sent
 	confirmed uint64                 // and up to here the peer has them
@@ -76,13 +77,8 @@ func (a *Arrivals) Note(now time.Duration, number uint64, want wire.Want, awaiti
 		a.owe(now, now+min(ackWait[want], a.lull(now)))
 		a.wanted = max(a.wanted, number)
 	}
-	a.Date(number, now)
 	if number <= a.highest {
-		if i, found := a.find(number); found {
-			a.reorder[0] = max(a.reorder[0], now-a.flaws[i].noticed)
-			a.flaws = slices.Delete(a.flaws, i, i+1)
-			a.findDoubt()
-		}
+		a.cameLate(now, number)
 		return false
 	}
 	awaiting = awaiting || want != wire.WantNothing
@@ -97,10 +93,26 @@ func (a *Arrivals) Note(now time.Duration, number uint64, want wire.Want, awaiti
 	forgotten := number - min(number, remembered)
 	for n := max(a.highest, forgotten) + 1; n < number; n++ {
 		a.flaws = append(a.flaws, flaw{number: n, noticed: now, awaited: awaiting})
+		a.Date(n, now)
 	}
+	a.Date(number, now)
 	a.highest, a.at = number, now
 	a.Confirmed(forgotten)
 	return true
+}
+
+// cameLate learns from a frame that was overtaken, even if the peer has long been told that it was lost.
+func (a *Arrivals) cameLate(now time.Duration, number uint64) {
+	var late time.Duration
+	if i, found := a.find(number); found {
+		late = now - a.flaws[i].noticed
+		a.flaws = slices.Delete(a.flaws, i, i+1)
+		a.findDoubt()
+	} else if number+uint64(len(a.times)) > a.highest {
+		late = time.Duration(wire.TicksBetween(a.times[number%uint64(len(a.times))], uint32(now/wire.Tick))) * wire.Tick
+	}
+	a.reorder[0] = max(a.reorder[0], min(late, max(a.lateness(), plainReorder)))
+	a.Date(number, now)
 }
 
 // Date says when a frame arrived, which may be before it was noted.
@@ -158,7 +170,7 @@ func (a *Arrivals) findDoubt() {
 
 // lateness is how long a missing frame may yet come.
 func (a *Arrivals) lateness() time.Duration {
-	return min(max(a.reorder[0], a.reorder[1])*5/4, maxReorder)
+	return max(a.reorder[0], a.reorder[1]) * 5 / 4
 }
 
 // AckDue is when an ack must leave. A loss is reported as soon as the frame cannot just be late.

@@ -62,19 +62,20 @@ type departure struct {
 // Departures is the sending half of a link.
 type Departures struct {
 	pace
-	log       []departure // frames from number first on; the meter has taken in those before
-	first     uint64
-	highest   uint64        // the highest frame acknowledged
-	awaited   int           // unsettled frames that want an ack
-	ackBy     time.Duration // the earliest of theirs
-	heardAt   time.Duration // when an ack last settled a frame
-	lastSent  time.Duration
-	probedAt  time.Duration
-	probes    int // requests for an ack since heardAt
-	unplanned int // frames that the meter has taken in since the queue was last worked out
-	rtt       time.Duration
-	dating    dating
-	wayBack   wayBack
+	log        []departure // frames from number first on; the meter has taken in those before
+	first      uint64
+	highest    uint64        // the highest frame acknowledged
+	awaited    int           // unsettled frames that want an ack
+	ackBy      time.Duration // the earliest of theirs
+	heardAt    time.Duration // when an ack last settled a frame
+	lastSent   time.Duration
+	probedAt   time.Duration
+	probes     int // requests for an ack since heardAt
+	unplanned  int // frames that the meter has taken in since the queue was last worked out
+	rtt        time.Duration
+	dating     dating
+	wayBack    wayBack
+	overtaking overtaking
 }
 
 // NewDepartures returns a link whose rate is yet to be measured. All of a node's links have the same warning.
@@ -109,7 +110,7 @@ func (d *Departures) ResumeAt(now time.Duration) time.Duration {
 	return control.Never
 }
 
-// RoundTrip is the smoothed time from sending a frame to its earliest possible ack.
+// RoundTrip is the smoothed time from sending a frame of data to its earliest possible ack.
 func (d *Departures) RoundTrip() time.Duration { return d.rtt }
 
 // LastSent is when the last frame left.
@@ -146,7 +147,7 @@ func (d *Departures) Troubled(now time.Duration) bool {
 
 // Stalled reports that no data may go: acks have stopped, so that it would probably be lost, or it waits for ResumeAt.
 func (d *Departures) Stalled(now time.Duration) bool {
-	if d.allowance.spent(now) || d.flightFull() || d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && d.awaited >= mostQueued) {
+	if d.allowance.spent(now) || d.flightFull() || d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && d.awaited >= d.mostUnmeasured()) {
 		return true
 	}
 	overdueAt := d.overdueAt()
@@ -195,7 +196,7 @@ func (d *Departures) Send(now time.Duration, bytes int, want wire.Want, cargo Ca
 	if d.sharing.isShared {
 		d.allowance.charge(now, float64(bytes)/d.dataBytes)
 	}
-	frame := departure{Cargo: cargo, at: now, ackBy: control.Never, planned: d.freeAt - now, bytes: bytes, alone: d.flight.lastFull <= d.highest}
+	frame := departure{Cargo: cargo, at: now, ackBy: control.Never, planned: d.freeAt - now, bytes: bytes, alone: !d.dataOnItsWay()}
 	frame.behind = len(d.log)
 	if cargo.Tag != 0 || d.train > 0 {
 		d.flight.lastFull = d.Next()
@@ -245,6 +246,9 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 			d.rtt = trip
 		}
 		d.dating.acked(now, frames[len(frames)-1].at, trip)
+		if d.isShort(&frames[len(frames)-1]) {
+			trip += d.overtaking.lead
+		}
 		d.highest, d.rtt = highest, d.rtt+(trip-d.rtt)/8
 		d.longTrip, d.far = 2*max(trip, d.rtt).Seconds(), d.dating.quickest >= cableTrip
 	}
@@ -257,6 +261,7 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 	for i := range frames {
 		frame := &frames[i]
 		if i < closed {
+			d.followOrder(frame)
 			d.pass(frame)
 			d.followUse(frame)
 			d.flight.carry(now, frame, float64(frame.bytes)/d.dataBytes)
@@ -303,7 +308,7 @@ func (d *Departures) close(frames int) {
 func (d *Departures) boundAir(frames []departure, ackedAt time.Duration) {
 	arrived := 0
 	for _, frame := range slices.Backward(frames) {
-		if !frame.missing && float64(frame.bytes) > 0.9*d.dataBytes {
+		if !frame.missing && !d.isShort(&frame) {
 			arrived++
 			d.crossed(arrived, (ackedAt - frame.at).Seconds())
 		}

@@ -35,3 +35,26 @@ func TestTheAcksOfALongLinkLeaveRoomForDataTheOtherWay(t *testing.T) {
 		t.Errorf("%d frames of data left in 3 s", got.frames-got.bare)
 	}
 }
+
+// expectLoadCarried checks that a load which the link has room for gets through, with no frame taken for lost.
+func (r *rig) expectLoadCarried(t *testing.T) {
+	t.Helper()
+	const span = 10 * time.Second
+	a := r.stations[0]
+	got := r.run(span)
+	if rate := float64(got.frames-got.bare) / span.Seconds(); rate < 0.95*a.load || a.sent.Goodput() < 2*a.load || got.wronglyLost > 0 {
+		t.Errorf("%.0f frames a second left, of %g, by a link said to carry %.0f; %d were taken for lost", rate, a.load, a.sent.Goodput(), got.wronglyLost)
+	}
+}
+
+func TestALinkTooFastAndFarToMeasureCarriesItsLoad(t *testing.T) {
+	for _, latency := range []time.Duration{330 * ms, 750 * ms, 2400 * ms} {
+		t.Run(latency.String(), func(t *testing.T) {
+			r := newRig(t, scenario.Radio{Latency: latency}, 100_000, 1)
+			r.run(10 * time.Second)
+			r.stations[0].load = 150
+			r.run(14 * latency)
+			r.expectLoadCarried(t)
+		})
+	}
+}

@@ -47,11 +47,18 @@ func (f *flight) carry(now time.Duration, frame *departure, size float64) {
 
 // flightFull reports that no more data may go until an ack comes. Its own acks do not count: on a long link they alone would fill it.
 func (d *Departures) flightFull() bool {
-	return d.flight.lastFull > d.highest && (d.flight.wait > jamWait || float64(d.awaited) >= d.mostInFlight())
+	return d.dataOnItsWay() && (d.flight.wait > jamWait || float64(d.awaited) >= d.mostInFlight())
 }
 
 func (d *Departures) mostInFlight() float64 {
 	return firstFlight + flightGrowth*d.flight.proven + float64(d.loss.fade)
+}
+
+// mostUnmeasured is the flight of a link whose rate is a guess. That is what a radio surely holds, and more for the frames that
+// have been seen to be past the radio and on their way. A far link may be too fast ever to be measured.
+func (d *Departures) mostUnmeasured() int {
+	rate := d.flight.proven / (d.flight.trip + flightTime).Seconds()
+	return mostQueued + int(flightGrowth*rate*d.dating.quickest.Seconds())
 }
 
 // BareAt is the earliest that a frame without data is worth sending. Behind a queue, news that waits

@@ -44,6 +44,7 @@ type rig struct {
 	radio     scenario.Radio
 	rate      float64
 	detour    time.Duration // added to the latency
+	passed    time.Duration // and this too, for all but short frames
 	random    *rand.Rand
 	queue     []air.Message
 	stations  [2]*station
@@ -125,7 +126,9 @@ func (r *rig) Held(int, int, bool) {}
 func (r *rig) Carry(m *air.Message) {
 	kept := *m
 	if m.Kind == air.Frame {
-		kept.At += r.detour
+		if kept.At += r.detour; len(m.Frame) >= 300 {
+			kept.At += r.passed
+		}
 	}
 	kept.Frame = slices.Clone(m.Frame)
 	i := len(r.queue)
