@@ -24,7 +24,7 @@ type choice struct {
 // tendPaths is called once a round for each open link.
 func (r *Radio) tendPaths(now time.Duration, l *link) {
 	for _, p := range l.to.paths {
-		if p.volley.flying && now-p.volley.sentAt >= volleyTime {
+		if p.volley.flying && now-p.volley.sentAt >= p.distance.wait(volleyTime) {
 			r.endVolley(now, l, p, false)
 		}
 	}

@@ -14,27 +14,12 @@ const (
 	answerTime = dialTries * redialTime
 )
 
-// lastDial times the answer to the last dial by a path, even one that was given up. So a distant peer is given
-// longer the next time, and a deaf one is not.
-type lastDial struct {
-	link uint32
-	at   time.Duration // of its first try
-	took time.Duration // until the first answer to the last dial that had one
-	open bool          // no answer has come
-}
-
-func (d *lastDial) answered(now time.Duration, link uint32) {
-	if d.open && d.link == link {
-		d.took, d.open = now-d.at, false
-	}
-}
-
 // redial sends a dial's next try. Together they span two round trips.
 func (r *Radio) redial(now time.Duration, l *link) {
 	gap := redialTime
 	for _, p := range l.to.paths {
-		if gap = max(gap, 2*p.dialled.took/dialTries); l.tries == 0 {
-			p.dialled = lastDial{link: l.id, at: now, took: p.dialled.took, open: true}
+		if gap = max(gap, p.distance.wait(answerTime)/dialTries); l.tries == 0 {
+			p.distance.dial(now, l.id)
 		}
 	}
 	l.tries, l.due = l.tries+1, now+gap
@@ -223,6 +208,7 @@ func (r *Radio) hearDial(now time.Duration, back Route, m message, node radio.Li
 		return
 	}
 	p.dials, p.heard = m.dials, now
+	p.pathBy(now, back).distance.echoed(r.round - m.round)
 	if held != nil && held.state == dialling {
 		// Both ends dialled. The lower one's link stands.
 		if m.from < r.self {
@@ -248,7 +234,7 @@ func (r *Radio) hearDial(now time.Duration, back Route, m message, node radio.Li
 func (r *Radio) hearAccept(now time.Duration, back Route, m message, node radio.Listener) {
 	if p := r.peers[m.from]; p != nil {
 		if by := p.knownPath(back); by != nil {
-			by.dialled.answered(now, m.link)
+			by.distance.answered(now, m.link)
 		}
 	}
 	l := r.linkTo(m.from)

@@ -41,8 +41,8 @@ type path struct {
 
 	lostTrains int // in a row, of those that were sent to find out
 
-	volley  volley
-	dialled lastDial
+	volley   volley
+	distance distance
 }
 
 func (p *peer) knownPath(route Route) *path {

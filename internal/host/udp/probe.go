@@ -104,6 +104,7 @@ func (r *Radio) hearEcho(now time.Duration, m message) {
 		if !v.flying || number != v.number {
 			continue
 		}
+		p.distance.within(now - v.sentAt)
 		switch v.controlled = v.controlled || size == v.control; {
 		case size == bareProbe:
 			r.endVolley(now, l, p, true)

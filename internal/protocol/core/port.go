@@ -11,8 +11,8 @@ import (
 	"tidecast/internal/protocol/seal"
 )
 
-// handshakeTimeout is how long a new link may take over each of its two round trips: to agree on keys, and to use them.
-const handshakeTimeout = 3 * time.Second
+// A new link has handshakeTime for each of its two steps, which are to agree on keys and to use them. A distant peer has handshakeTrips.
+const handshakeTime, handshakeTrips = 3 * time.Second, 2
 
 // port is one held link.
 type port struct {
@@ -20,6 +20,7 @@ type port struct {
 	addr      radio.Addr
 	session   *seal.Session
 	stepAt    time.Duration // when it was linked, and then when it was keyed
+	stepTime  time.Duration // how long each of those steps may take
 	keyed     bool
 	heardAt   time.Duration // of the last authentic frame
 	leftAt    time.Duration // when the newest with a pulse left the peer, or earlier
@@ -92,7 +93,7 @@ func (n *Node) Linked(now time.Duration, peer radio.Addr) {
 	for i, p := range n.ports {
 		if p == nil {
 			n.ports[i] = &port{
-				number: control.Port(i), addr: peer, session: seal.New(now, &n.sealing), stepAt: now,
+				number: control.Port(i), addr: peer, session: seal.New(now, &n.sealing), stepAt: now, stepTime: n.stepTime(peer),
 				greet: true, sent: link.NewDepartures(now, n.warningFor(peer)), soonAt: now - soonGap,
 			}
 			n.handshake(n.ports[i])
@@ -107,6 +108,17 @@ func (n *Node) Unlinked(now time.Duration, peer radio.Addr) {
 	n.now = now
 	n.close(n.portOf(peer))
 	n.chooser.Unlinked(now, peer)
+}
+
+// stepTime follows the round trip, if the radio knows it. On another, a handshake that has failed may have been too slow.
+func (n *Node) stepTime(peer radio.Addr) time.Duration {
+	if ranger, ok := n.radio.(radio.Ranger); ok {
+		return max(handshakeTime, handshakeTrips*ranger.RoundTrip(peer))
+	}
+	if n.chooser.WorthWaitingFor(peer) {
+		return 2 * handshakeTime
+	}
+	return handshakeTime
 }
 
 func (n *Node) handshake(p *port) {

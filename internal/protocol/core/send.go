@@ -70,11 +70,11 @@ func (n *Node) serveNew(p *port) time.Duration {
 	if !p.keyed && p.session.Peer() != nil {
 		p.keyed, p.stepAt = true, n.now
 	}
-	if n.now-p.stepAt >= handshakeTimeout {
+	if n.now-p.stepAt >= p.stepTime {
 		n.reject(p)
 		return control.Never
 	}
-	due := min(p.stepAt+handshakeTimeout, p.session.Deadline())
+	due := min(p.stepAt+p.stepTime, p.session.Deadline())
 	if !p.keyed {
 		return due
 	}
