@@ -1,10 +1,24 @@
-# Behind two slow links whose losses come in runs, tablets can be 6 s late
-- State: open
+# Behind two slow links whose losses come in runs, tablets were 6 s late
+- State: fixed
 - Kind: promise
 - Case: campaign seed 2251799813685944
 - Found by: the campaign
-- Test: `test/open/links/slow-links-that-fade-in-a-row-are-late.py`
+- Test: `TestTrialsThatOnceBrokeAPromise`, with `2251799813685944.yaml`
 
-**How it shows.** Three tablets and an observer lie behind two links of 40 packets/s in a row, which lose 5% of their frames in runs of 10. The load is over the cut. The p99 delay is 6.0 s, which breaks `admission` too. Three of eight other seeds fail, with as little as 84% of the cut.
+**How it showed.** Three tablets and an observer lie behind two links of 40 packets/s in a row, which lose 5% of their frames in runs of 10. The load is over the cut. The p99 delay was 4 to 7 s, and four seeds of six broke a promise.
 
-**What is known.** The site's observers are no cause: with none, three of eight fail. With the same losses one by one, all eight pass. The slowest tablet's lag is 2 to 3.5 s all the time, and a block alone takes 1.7 s on such a link, so a fade has little room. It is not traced further.
+**Cause.** A tablet's only way in should carry whole blocks, as plain packets. But the scheduler knew a dead end only if all beyond it was a tree, and here a loop lies behind the bridge. So the bridge had a quota for a pace of 49 on a link of 38, and every block waited for repairs.
+
+**Fix.** The chooser of links already finds bridges, by a checksum of each branch. The scheduler now asks it (`Chooser.OnlyWay`). Eight seeds of nine keep every promise, with a p99 of 1.4 to 2.6 s. Seed 6 gets 84% in its worst 20 s, and is not traced.
+
+The first form believed the checksum at once. That was tried on 16 sites under churn, each a ring behind one or two bridges, and lost. A checksum now counts once it has stood for 4.5 s.
+
+| mean share under churn | before | at once | once it has stood |
+| --- | --- | --- | --- |
+| The site that differed most | 0.93 | 0.83 | 0.93 |
+| The next | 0.20 | 0.15 | 0.20 |
+| The third | 0.86 | 0.82 | 0.86 |
+
+The first form also failed the kept trial `many-equal-cuts`, where the site ended on poorer links. [That trial passes by luck](trials-pass-after-a-redraw.md) still.
+
+**What it cost.** Nothing that was measured. The wire is unchanged.

@@ -1,3 +1,4 @@
+# A bridge with a loop behind it was given a quota, and sent mixtures that needed repairs.
 name: "campaign-2251799813685944"
 seed: 2251799813685944
 duration: 1m41.4059s
