@@ -76,7 +76,7 @@ func TestAStuckCardIsKnownThoughARuleChoosesIt(t *testing.T) {
 	s.tablet.start("--no-discovery", "--peer", "10.9.0.1")
 	s.offer(3000)
 	s.tablet.await("the stream", func(s tidecast.Status) bool { return s.Delivered > 3000 })
-	s.post.sh("tc qdisc add dev usb root handle 1: tbf rate 8bit burst 100000 limit 100000000; tc qdisc add dev usb parent 1:1 pfifo limit 10000")
+	s.post.sh("tc qdisc add dev usb root handle 1: tbf rate 8bit burst 1600 limit 100000000; tc qdisc add dev usb parent 1:1 pfifo limit 10000")
 	status := s.post.await("word of a stuck card", func(s tidecast.Status) bool { return strings.Contains(fmt.Sprint(s.RadioTrouble), "is stuck") })
 	if said := fmt.Sprint(status.RadioTrouble); strings.Contains(said, "mate is stuck") {
 		t.Errorf("the post says %s", said)
