@@ -97,10 +97,14 @@ func TestTwoGatesGiveAReturningDistrictMoreThanALinkEach(t *testing.T) {
 // A gate that lent a third link would have 99 packets a second left for a stream of 170.
 func TestAGateKeepsTheLinksThatItsStreamNeeds(t *testing.T) {
 	longtest.Only(t)
-	t.Parallel()
-	run := start(t, behindTwoGates()+"seed: 1, duration: 130s, load: [{pps: 170}]", quick)
-	if runUntil(t, run, 130); run.Accepted() < 170*128 {
-		t.Errorf("the post slowed, and accepted %d of %d", run.Accepted(), 170*130)
+	for _, seed := range []int{1, 4} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			run := start(t, behindTwoGates()+fmt.Sprintf("seed: %d, duration: 130s, load: [{pps: 170}]", seed), Options{StandIn: true, Workers: 1})
+			if runUntil(t, run, 130); run.Accepted() < 170*128 {
+				t.Errorf("the post slowed, and accepted %d of %d", run.Accepted(), 170*130)
+			}
+		})
 	}
 }
 

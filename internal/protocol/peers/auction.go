@@ -91,7 +91,7 @@ func (c *Chooser) choose(now time.Duration) {
 	c.auction.age(now, c.backlog.demand)
 	c.noteIslands(now)
 	c.hope()
-	if c.answerBid(now) || c.fill(now) && c.auction.hopeful() || now < c.auction.restTo {
+	if c.answerBid(now) || c.fill(now) && c.auction.hopeful() || now < c.auction.restTo || c.takesOnlyFreeSlots() {
 		c.auction.withdraw()
 		return
 	}

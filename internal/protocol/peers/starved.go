@@ -13,6 +13,9 @@ func (c *Chooser) keepsAside() bool {
 	return c.backlog.Starved && c.around.current >= crewSize*c.config.MaxLinks
 }
 
+// takesOnlyFreeSlots reports that a starved tablet has a link, and so is to take no other tablet's.
+func (c *Chooser) takesOnlyFreeSlots() bool { return c.keepsAside() && c.holds(joined) }
+
 // hasItsShare reports that a starved tablet may take no more links, even if it gives up one.
 func (c *Chooser) hasItsShare(given *slot) bool {
 	held := len(c.slots)
