@@ -185,7 +185,7 @@ func (a *atlas) learnName(name string) {
 	a.name, a.names, a.allDue = name, nil, true
 	a.picture.SetOwn(name)
 	for _, call := range a.board.byClaim() {
-		if call.Sender == name {
+		if call.Sender == name && call.Key != removalKey {
 			a.board.put(call.dismissed())
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidecast"
 	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/picture"
 	"tidecast/internal/base/crew"
@@ -164,5 +165,20 @@ func TestATrackersAlarmAfterItsRemovalIsUnseen(t *testing.T) {
 	}
 	if raise(4); !post.list(post.earlier("help"))[0].Unseen {
 		t.Error("it counts as seen")
+	}
+}
+
+func TestWordOfACrewsRemovedCallOutlastsARestart(t *testing.T) {
+	name := holding(t, "")
+	file := open(t, name)
+	file.atlas.noteStatus(tidecast.Status{Name: "Boat"})
+	file.atlas.apply(reported(1, "Boat", "sos", string(crew.Report{Kind: crew.SOS}.Encode())))
+	file.atlas.now()
+	add(file.atlas, withGeometry("crews/Boat/sos", "null"))
+	saved(t, file)
+	file.close()
+	a := open(t, name).atlas
+	if a.noteStatus(tidecast.Status{Name: "Boat"}); len(sounding(a)) != 1 {
+		t.Errorf("the panel has %q", sounding(a))
 	}
 }
