@@ -35,7 +35,7 @@ An answer to a ping with no delivery before it seemed to show an empty queue. At
 
 ## When a reading is confirmed
 
-On the broker's machine a reading is confirmed once it is synced there, and not once the mesh has it. To wait would be no safer.
+On the broker's machine a reading is confirmed once it is synced there, and not once the mesh has it. To wait would be no safer. This follows from the limits, and was not measured.
 
 | Fault while the mesh is down | Confirm once synced | Confirm once accepted |
 | --- | --- | --- |
