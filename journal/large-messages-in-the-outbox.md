@@ -15,6 +15,7 @@ The same step serves a message of 32 KiB to 1 MiB, which the state cannot take: 
 | --- | --- |
 | A record that names a file beside the spool | Two things to keep in step through a power cut, and a low or failing disk needs rules of its own. A spool has those already. |
 | A pointer for every long message | It needs no question to the post, but a camera's topic would double its updates, and readers expect one for each message. |
+| A pointer in the form of an envelope, with `too_long` for a payload | It was built. Two load scripts, which read envelopes as the manual describes them, failed on it. Words are passed over like any other update. |
 | A removal in place of the pointer | The screens sweep away all that the topic has drawn, and an urgent one reads as a cancellation. |
 
 ## A wrong guess

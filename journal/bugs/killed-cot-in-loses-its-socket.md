@@ -11,4 +11,4 @@
 
 **Fix.** Both bridges read through [the catcher](../catching-a-killed-bridge.md), by one piece of code. It holds `cot-in`'s connections, listeners and datagram sockets. A datagram that had been read and not yet written can still be lost, as on any network.
 
-**What it cost.** A sleeping process, and 50 bytes in each event's record.
+**What it cost.** A sleeping process, and 50 bytes in each event's record. In three alternate runs on a busy machine, one stream gave 9,600 to 12,300 events a second against 10,800 to 14,200, and a connection for each event 540 to 750 against 830 to 880.

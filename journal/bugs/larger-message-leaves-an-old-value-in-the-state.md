@@ -9,6 +9,6 @@
 
 **Cause.** The bridge published it with no subject, and left the subject alone.
 
-**Fix.** The bridge first asks the post what the topic holds, and replaces any value with a pointer that says `too_long`.
+**Fix.** The bridge first asks the post what the topic holds, and replaces any value with a line that says where the message is.
 
 **What it cost.** One more update each time that a topic grows past the limit.

@@ -163,11 +163,7 @@ func openEnvelope(text string, stamps *Envelope) (topic, payload string, ok bool
 	switch rest := text[decoder.InputOffset():]; {
 	case message["json"] != nil:
 		return topic, string(message["json"]), true
-	case message["too_long"] != nil && json.Unmarshal(message["file"], &payload) == nil:
-		return topic, "A long message has come as the file " + payload + ".", true
 	case len(message) != 2:
-	case message["too_long"] != nil:
-		return topic, "Its latest message is too long for the state, and comes in the stream.", true
 	case message["bytes"] != nil:
 		return topic, cmp.Or(strings.TrimPrefix(rest, "\n"), NotText), true
 	case json.Unmarshal(message["text"], &payload) == nil:

@@ -7,7 +7,7 @@ import (
 
 func TestAReadingThatMayRepeatSaysSoInItsWordsAndFeatures(t *testing.T) {
 	const point = `{"type":"Feature","geometry":{"type":"Point","coordinates":[1,2]}}`
-	for _, payload := range []string{`"text":"Cross"`, `"base64":"Q3Jvc3M="`, `"json":{"lat":1,"lon":2}`, `"json":` + point, `"too_long":true,"file":"plan"`} {
+	for _, payload := range []string{`"text":"Cross"`, `"base64":"Q3Jvc3M="`, `"json":{"lat":1,"lon":2}`, `"json":` + point} {
 		for mark, isMarked := range map[string]bool{"": false, `,"may_repeat":true`: true} {
 			c, _ := Read(`{"topic":"t",` + payload + mark + "}")
 			if c.Envelope == nil || strings.Contains(c.Describe(""), mayRepeat) != isMarked {

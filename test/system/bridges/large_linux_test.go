@@ -75,7 +75,7 @@ func TestTheStateNeverKeepsAValueThatALongMessageHasFollowed(t *testing.T) {
 	begin(t)
 	s := startMQTTSite(t)
 	s.with("--topic #")
-	for size, want := range map[int]string{40_000: `"too_long":true}`, 1 << 20: `"too_long":true,"file":"`} {
+	for size, want := range map[int]string{40_000: "is in the stream", 1 << 20: "is the file maps."} {
 		topic := fmt.Sprint("maps/", size)
 		s.sendWhole(topic, "short")
 		s.sendWhole(topic, strings.Repeat("x", size))

@@ -42,6 +42,20 @@ func (p postClient) PutFile(ctx context.Context, u client.Upload) (tidecast.File
 	return client.Nodes{p.Client}.PutFile(ctx, u)
 }
 
+const pointerOpening = "Too long for the state: "
+
+// pointer stands in the state for a message, and names any file that has that. It is in words, so that no program takes it for an envelope.
+func pointer(topic, file string, mayRepeat bool) []byte {
+	place := "in the stream."
+	if file != "" {
+		place = "the file " + file
+	}
+	if mayRepeat {
+		place += " (may_repeat: it may be an old one, sent again)"
+	}
+	return fmt.Appendf(nil, "%sthe latest message on %s is %s", pointerOpening, topic, place)
+}
+
 func fileName(a *arrival) string {
 	return fmt.Sprintf("%.150s-%016x", url.PathEscape(strings.ReplaceAll(a.topic, "/", ".")), a.hash)
 }
@@ -135,8 +149,8 @@ func (r *reader) point(ctx context.Context, post largePost, m *bridge.Message, f
 	r.Lock()
 	isOutdated, lastAccepted := m.IsOutdated, r.lastAccepted
 	r.Unlock()
-	body, isFile := pointer(m.Subject, file.Name), file.Name != ""
-	label := labelOf(body)
+	body, isFile := pointer(m.Subject, file.Name, mayRepeat), file.Name != ""
+	label := tidecast.Label{Subject: subjectPrefix + m.Subject}
 	if m.Subject == "" || label.Check(len(body)) != nil { // an earlier release's file, or a topic that the state cannot have
 		return nil
 	}
@@ -150,16 +164,13 @@ func (r *reader) point(ctx context.Context, post largePost, m *bridge.Message, f
 	isDue := (state.Partial || state.Cursor.Seq < lastAccepted) && !isOutdated || isFile && (m.Urgent || mayRepeat)
 	if at := slices.IndexFunc(state.Values, func(u tidecast.Update) bool { return u.Subject == label.Subject }); at >= 0 {
 		held := state.Values[at]
-		isDone := isPointer(held.Body) && (isFile && held.Cursor.Seq > file.Cursor.Seq || !isFile && bytes.Equal(held.Body, body))
+		isDone := bytes.HasPrefix(held.Body, []byte(pointerOpening)) && (isFile && held.Cursor.Seq > file.Cursor.Seq || !isFile && bytes.Equal(held.Body, body))
 		isDue = !isDone && (isDue || !isOutdated)
 	}
 	if !isDue {
 		return nil
 	} else if isOutdated {
 		label = tidecast.Label{}
-	}
-	if mayRepeat {
-		body = bridge.WithField(body, bridge.RepeatField)
 	}
 	bodies := make(chan []byte, 1)
 	bodies <- body

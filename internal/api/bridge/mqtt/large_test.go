@@ -57,19 +57,20 @@ func (s *story) sendLarge(state ...tidecast.Update) (pointers []string) {
 }
 
 func TestALongMessageLeavesNoEarlierValueInTheStateAndKeepsItsMarks(t *testing.T) {
-	const topic, toUpdate, toFile = `{"topic":"g/rain",`, `"too_long":true}`, `"too_long":true,"file":"g.rain-0000000000000007"`
+	const value, latest = `{"topic":"g/rain","text":"1"}`, "Too long for the state: the latest message on g/rain is "
+	const toUpdate, toFile = latest + "in the stream.", latest + "the file g.rain-0000000000000007"
 	for name, c := range map[string]struct {
 		isFile, isUrgent, mayRepeat bool
 		held, want                  string
 	}{
 		"the first of its topic": {},
 		"the first file":         {isFile: true},
-		"after a value":          {held: `"text":"1"}`, want: "mqtt/g/rain " + topic + toUpdate},
+		"after a value":          {held: value, want: "mqtt/g/rain " + toUpdate},
 		"after a pointer":        {held: toUpdate},
-		"after a file":           {held: toFile + "}", want: "mqtt/g/rain " + topic + toUpdate},
-		"a file after a value":   {isFile: true, held: `"text":"1"}`, want: "mqtt/g/rain " + topic + toFile + "}"},
-		"an urgent file":         {isFile: true, isUrgent: true, want: "urgent mqtt/g/rain " + topic + toFile + "}"},
-		"a file that may repeat": {isFile: true, mayRepeat: true, want: "mqtt/g/rain " + topic + toFile + `,"may_repeat":true}`},
+		"after a file":           {held: toFile, want: "mqtt/g/rain " + toUpdate},
+		"a file after a value":   {isFile: true, held: value, want: "mqtt/g/rain " + toFile},
+		"an urgent file":         {isFile: true, isUrgent: true, want: "urgent mqtt/g/rain " + toFile},
+		"a file that may repeat": {isFile: true, mayRepeat: true, want: "mqtt/g/rain " + toFile + " (may_repeat: it may be an old one, sent again)"},
 	} {
 		s, _ := oneGauge(t, true)
 		m := messageOf(&arrival{topic: "g/rain", payload: []byte(strings.Repeat("x", 40_000)), hash: 7, isFile: c.isFile})
@@ -77,7 +78,7 @@ func TestALongMessageLeavesNoEarlierValueInTheStateAndKeepsItsMarks(t *testing.T
 		s.reader.Add(m)
 		var state []tidecast.Update
 		if c.held != "" {
-			state = append(state, tidecast.Update{Label: tidecast.Label{Subject: "mqtt/g/rain"}, Body: []byte(topic + c.held)})
+			state = append(state, tidecast.Update{Label: tidecast.Label{Subject: "mqtt/g/rain"}, Body: []byte(c.held)})
 		}
 		s.streams.SendAll()
 		pointers := s.sendLarge(state...)
