@@ -186,7 +186,12 @@ func (s *site) reaches(label string, nodes ...int) {
 	numbers := s.accepted[label]
 	for _, i := range nodes {
 		number := numbers[len(numbers)-1]
-		r := s.follow(i, strconv.Itoa(number))
+		// After a promotion, a reader that claims a number which the node has given to nobody is rightly sent back. So this one claims none.
+		start := view{cursor: strconv.Itoa(number - 1)}
+		if s.promoted.Load() && !slices.Contains(s.reusedNumbers, number-1) {
+			start = view{}
+		}
+		r := s.resume(i, strconv.Itoa(number), start)
 		v := r.awaitUpdate(label)
 		r.stop()
 		if slices.Contains(s.reusedNumbers, number-1) { // the reader's bare cursor has two meanings, so it may be sent back
