@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -28,10 +29,16 @@ func TestASpareNamesThoseItWaitsForAsTheyAreCalledNow(t *testing.T) {
 	for _, change := range [][2]string{{"tablet-1", "Heron"}, {"tablet-2", "Egret"}, {"tablet-3", "tablet-1"}} {
 		expect(t, post, "POST /v1/updates?subject=roster/"+change[0]+"/call-sign", change[1], 200, "")
 	}
-	spare.Await("the call signs", func(s tidecast.Status) bool { return s.Takeover && slices.Contains(s.Panel, "tablet-1 [tablet-3]") })
-	var lost errgroup.Group // at once, or the post would choose another panel
+	spare.Await("the call signs", func(s tidecast.Status) bool {
+		return s.Takeover && slices.Equal(slices.Sorted(slices.Values(s.Panel)), []string{"Egret [tablet-2]", "Heron [tablet-1]", "tablet-1 [tablet-3]", "tablet-4"})
+	})
+	// The post goes first, or it would choose another panel. No disk is waited for, or the spare could take over meanwhile.
+	var lost errgroup.Group
 	for _, node := range mesh.Nodes[:3] {
 		lost.Go(node.Close)
+		for _, err := node.Newest(); err == nil; _, err = node.Newest() {
+			runtime.Gosched()
+		}
 	}
 	if err := lost.Wait(); err != nil {
 		t.Fatal(err)
