@@ -117,11 +117,11 @@ func TestNoCrowdOnAnyRouteTakesTheMemoryOrKeepsAnOrderOut(t *testing.T) {
 				})
 			}
 			arrivals.Wait()
-			for tries := 1; ; tries++ {
+			for {
 				outcome, err := post.Offer(s.ctx, method+path, url.Values{"urgent": {"true"}}, []byte("Leave the levee"))
 				if err == nil {
 					break
-				} else if strings.Contains(err.Error(), "the node is busy") || tries == 100 {
+				} else if strings.Contains(err.Error(), "the node is busy") || s.ctx.Err() != nil {
 					t.Fatalf("beside a crowd at %s %s, an order got %+v, %v", method, path, outcome, err)
 				}
 				time.Sleep(100 * time.Millisecond) // a busy machine may have cost the post its witnesses
