@@ -9,12 +9,18 @@ import (
 	"io"
 	"strings"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"tidecast/internal/base/bounded"
 	"tidecast/internal/base/packet"
 )
 
 // MaxBytes is the most that a file may hold, unzipped.
 const MaxBytes = 256 << 20
+
+// A carriage return ends a line by itself too, as in `tidecast publish`.
+var lineEnds = strings.NewReplacer("\r\n", "\r\n", "\r", "\n")
 
 // Sample has at least one update.
 type Sample struct {
@@ -38,7 +44,9 @@ func Read(path string) (*Sample, error) {
 		return nil, fmt.Errorf("%s unzips to more than the limit of %d MiB", path, MaxBytes>>20)
 	}
 	s := &Sample{path: path, printed: map[int]printedUpdate{}}
-	for rest := bytes.TrimPrefix(text, []byte("\ufeff")); len(rest) > 0; {
+	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // it replaces what it cannot decode
+	text = []byte(lineEnds.Replace(string(text)))
+	for rest := text; len(rest) > 0; {
 		var line []byte
 		var printed printedUpdate
 		if line, printed, rest = cutUpdate(rest); len(line) > packet.MaxUpdate {

@@ -1,8 +1,14 @@
 package sample
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 func updatesIn(t *testing.T, text string) (updates []string) {
@@ -27,4 +33,18 @@ func TestAFeedsUpdateMayHaveSeveralLines(t *testing.T) {
 func FuzzAFeedIsReadToItsEnd(f *testing.F) {
 	f.Add("{\n}\n[1,\n\r\n")
 	f.Fuzz(func(t *testing.T, text string) { updatesIn(t, text) })
+}
+
+func TestASampleAsWindowsOrAnOldMacSavesItHasTheSameUpdates(t *testing.T) {
+	const clean = "{\"at\":\"Zürich\"}\nweir 0.88\nbridge 4\n"
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, "\n", "\r\n"))
+	for _, text := range []string{clean, "\ufeff" + clean, wide, strings.ReplaceAll(clean, "\n", "\r")} {
+		path := filepath.Join(t.TempDir(), "sample")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if s, err := Read(path); err != nil || string(bytes.Join(s.Updates, []byte("\n")))+"\n" != clean || len(s.Updates) != 3 {
+			t.Errorf("%q gives %+v, %v", text, s, err)
+		}
+	}
 }
