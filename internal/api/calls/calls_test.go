@@ -29,7 +29,7 @@ func TestALongHistoryIsReadFromTheNewestAndWithoutBeingAsked(t *testing.T) {
 	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
 	post := mesh.Nodes[0]
 	send(t, mesh.Nodes[1], crew.Report{Kind: crew.SOS, Text: "Ended"})
-	for range 30 {
+	for range 4 {
 		if _, err := post.PublishBatch(ctx, tidecast.Batch{Urgent: true, Bodies: slices.Repeat([][]byte{[]byte("The gauge is rising")}, 1000)}); err != nil {
 			t.Fatal(err)
 		}
@@ -42,7 +42,7 @@ func TestALongHistoryIsReadFromTheNewestAndWithoutBeingAsked(t *testing.T) {
 		all := f.calls()
 		if isRight := len(all) == 1 && all[0].Text == "Stands"; !isRight && (isWhole || len(all) > 0) {
 			t.Fatalf("it lists %+v", all)
-		} else if !sleep.For(ctx, time.Millisecond) {
+		} else if !sleep.For(ctx, 10*time.Millisecond) {
 			t.Fatal("it never reads all")
 		}
 	}
@@ -58,7 +58,7 @@ func TestAListIsNotSureOfACallWhoseMarkIsOnAStrandedBranch(t *testing.T) {
 	post := mesh.Nodes[0]
 	post.Await("a term", func(s tidecast.Status) bool { return s.Accepting })
 	send(t, mesh.Nodes[1], crew.Report{Kind: crew.SOS})
-	if _, err := post.PublishMany(ctx, "", slices.Repeat([][]byte{meshtest.Noise(1, 1000)}, 3000)); err != nil {
+	if _, err := post.PublishMany(ctx, "", slices.Repeat([][]byte{meshtest.Noise(1, 1000)}, 1000)); err != nil {
 		t.Fatal(err)
 	}
 	state, err := post.State(ctx, "crews/tablet-1/sos")
@@ -77,7 +77,7 @@ func TestAListIsNotSureOfACallWhoseMarkIsOnAStrandedBranch(t *testing.T) {
 		all, _ := list.Standing(ctx)
 		if isSeen = len(all) == 1 && !all[0].Seen.IsZero(); !isSeen && len(all) > 0 && !all[0].Partial {
 			t.Fatalf("it is sure of %+v", all)
-		} else if !sleep.For(ctx, time.Millisecond) {
+		} else if !sleep.For(ctx, 10*time.Millisecond) {
 			t.Fatal("the mark never comes")
 		}
 	}

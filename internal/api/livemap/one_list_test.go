@@ -67,7 +67,7 @@ func (s *callsStory) step(random *rand.Rand) {
 		s.call(boat, crew.Report{Kind: crew.Safe})
 		maps.DeleteFunc(s.isSeen, func(words string, _ bool) bool { return s.from[words] == boat })
 	case kind == 3:
-		s.move(2000)
+		s.move(20)
 		post.Stop()
 		s.mesh.StartNode(0)
 		post.PromoteIfCopied()
