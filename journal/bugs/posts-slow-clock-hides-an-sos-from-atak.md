@@ -10,3 +10,5 @@
 **Cause.** Their times are the post's, and were compared with the tablet's clock.
 
 **Fix.** They are compared with the post's clock, as the node knows it. A tracker's own stale time may be right by either clock, and its age goes by the post's, so a tablet's wrong clock hides no live unit either.
+
+**A wrong turn.** The first fix used the picture's clock. That is late while a node catches up, so an expired position was once sent as live (`TestAfterAHealAClientGetsWhatStandsAndNoOldPositionAsLive`). The difference is now taken only from a node that is current, and only if it is over 30 s.

@@ -75,7 +75,7 @@ func TestALateClientGetsACrewsAlarmThoughThePostsClockIsDaysSlow(t *testing.T) {
 	u := s.next("Boat 1", "cot/A-1-9-1-1", true, sosText())
 	u.Time = time.Now().Add(-48 * time.Hour)
 	s.deliver(u)
-	s.screen.picture.NoteStatus(tidecast.Status{Delivered: u.Cursor.Seq, PostTime: u.Time})
+	s.screen.noteClocks(tidecast.Status{PostNow: u.Time, LiveStale: new(0.0)})
 	if got := bytes.Join(s.screen.take(s.screen.watch(nil)), nil); !bytes.Contains(got, []byte("b-a-o-tbl")) {
 		t.Errorf("it got %s", got)
 	}
@@ -89,7 +89,7 @@ func TestALateClientGetsJustTheLivePositionsWhateverTheTabletsClock(t *testing.T
 			u.Time = now.Add(-age)
 			s.deliver(u)
 		}
-		s.screen.picture.NoteStatus(tidecast.Status{Delivered: s.seq, PostTime: now, LiveStale: new(0.0)})
+		s.screen.noteClocks(tidecast.Status{PostNow: now, LiveStale: new(0.0)})
 		if got := string(bytes.Join(s.screen.take(s.screen.watch(nil)), nil)); !strings.Contains(got, `uid="live" type="a-`) || strings.Contains(got, `uid="silent" type="a-`) {
 			t.Errorf("with the others' clocks %v off, it got %s", off, got)
 		}

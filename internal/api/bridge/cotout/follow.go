@@ -86,6 +86,7 @@ func (f *follower) start(status tidecast.Status, own cot.Crew, atPost bool) {
 	})
 	f.picture.SetOwn(string(own))
 	f.picture.NoteStatus(status)
+	f.screen.noteClocks(status)
 	f.picture.WithPlace(func(p *backfill.Place) {
 		if *p = (backfill.Place{}); status.Delivered > 0 {
 			p.Cursor, p.Seq, p.Gaps = strconv.FormatUint(status.Delivered-1, 10), status.Delivered-1, []backfill.Gap{{After: "0", Through: status.Delivered}}
@@ -213,6 +214,7 @@ func (f *follower) keepLooking(ctx context.Context) error {
 		}
 		f.present.note(time.Now(), status)
 		f.picture.NoteStatus(status)
+		f.screen.noteClocks(status)
 		f.courier.members.Store(status.HighestMember)
 		f.contact.mayBeLate = !f.picture.MayBeAt().IsZero()
 		if news, stands := f.contact.note(status); news != "" {

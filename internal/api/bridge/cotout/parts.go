@@ -73,14 +73,13 @@ func (r *rendering) mention(w *picture.Word, words string) {
 }
 
 // isFresh leaves out what is stale, since ATAK times an event's life from its arrival. One that is live goes whatever the tablet's clock says.
-// Its age goes by the post's clock alone. A stale time that its sender gave may be right by either.
+// Where the post's clock is not the tablet's, its age goes by the post's. A stale time that its sender gave may be right by either.
 func (r *rendering) isFresh(p part) bool {
-	clock, _ := r.picture.Now()
-	e, atPost := p.event, cmp.Or(clock.Reached, r.now)
+	e, atPost := p.event, r.now.Add(time.Duration(r.postIsAhead.Load()))
 	age, earliest := atPost.Sub(cmp.Or(p.word.Time, atPost)), atPost
-	isYoung := age < e.Stale.Sub(e.Time)
-	if p.word.Sender == "" && p.word.Form == picture.Event && !r.now.After(atPost) {
-		earliest, isYoung = r.now, isYoung || !r.picture.MayBeAt().IsZero() // a node that is not current may not know the post's time
+	isYoung := age < e.Stale.Sub(e.Time) || atPost.Equal(r.now)
+	if p.word.Sender == "" && p.word.Form == picture.Event && r.now.Before(atPost) {
+		earliest = r.now
 	}
 	switch {
 	case e.Archived || earliest.Before(e.Stale) && isYoung || slices.Contains(r.had, p.id):

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidecast"
@@ -16,6 +17,9 @@ const incompletePicture = "This tablet has no room for all the units and markers
 
 // screen keeps its clients up with a picture.
 type screen struct {
+	// postIsAhead is how far the post's clock is ahead of this tablet's, in nanoseconds. It is 0 unless they are known to differ.
+	postIsAhead atomic.Int64
+
 	mu       sync.Mutex
 	watchers map[*watcher]bool
 	// leftUnread has the perishables of a client that was dropped, for its next connection.
@@ -68,6 +72,21 @@ func (s *screen) startAfresh(p *picture.Picture) {
 	for w := range s.watchers {
 		w.conversation, w.sent = newConversation(), map[uint64][]uint64{}
 	}
+}
+
+// clockSlack is how late a node's word of the post's time may be.
+const clockSlack = 30 * time.Second
+
+// noteClocks believes only a node that is current. The picture's own clock will not do, since it is late while updates are caught up on.
+func (s *screen) noteClocks(status tidecast.Status) {
+	if status.PostNow.IsZero() || status.LiveStale == nil || *status.LiveStale > clockSlack.Seconds()/2 {
+		return
+	}
+	ahead := time.Until(status.PostNow)
+	if ahead.Abs() < clockSlack {
+		ahead = 0
+	}
+	s.postIsAhead.Store(int64(ahead))
 }
 
 func (s *screen) with(use func()) {
