@@ -31,6 +31,6 @@ A key that is drawn before a run has heard a clock held a random number. The obv
 a later retry under such a key would date its report before drafts that were made earlier, and an old "safe" could end an SOS. To shift all of a run's readings at the greeting would mend that within the run, but not after another restart.
 So the key orders only drafts of its own run, and otherwise the post marks a retried end.
 
-Only ends are marked. To mark every such value would put a doubt on each position of a program that never says `new=true`, and the checker would have to allow the mark where no history is missing.
+Only ends are marked, and under a program's own key only on a disk that may have replaced another. To mark all ends was tried: a program that never says `new=true` could then never end its SOS. To mark every such value would put a doubt on each position of a program that never says `new=true`, and the checker would have to allow the mark where no history is missing.
 
-The wire and the stored formats are unchanged.
+A try gains one field, and no stored format changes its number.

@@ -3,12 +3,14 @@
 - Kind: wrong
 - Case: `remains/own-key-retry-of-safe-ends-a-later-sos`
 - Found by: a tester (a model)
-- Test: `TestAnEndThatMayBeAForgottenRetryIsMarked`
+- Test: `TestAnEndIsInDoubtOnlyIfItsFirstTryMayHaveBeenMissed`, `TestAnEndThatMayBeAForgottenRetryIsMarked`
 
 **How it showed.** The retry held the subject with no mark, and `tidecast sos` listed nothing.
 
-**Cause.** The try says that it may be a retry and has no stamp in its key. Heard reports heeded that, and the post did not.
+**Cause.** The try said that it might be a retry and had no stamp in its key. Heard reports heeded that, and the post did not.
 
-**Fix.** The post marks such an end `may_repeat`, which no screen or list lets end a call. [Other values](retry-that-the-log-cannot-date-stands-as-new.md) still have no mark.
+**Fix.** In the first hour of a disk that has joined a running site, the tablet flags such an end, and the post marks it `may_repeat`. No screen or list lets that end a call. The first fix marked every end that did not say `new=true`, and a load script showed that a program with keys of its own could then never end its SOS.
 
-**What it cost.** A program with keys of its own must say `new=true` on its first try of an end.
+[Other values, later retries and restored disks](retry-that-the-log-cannot-date-stands-as-new.md) still have no mark.
+
+**What it cost.** In that hour, a program with keys of its own must say `new=true` on its first try of an end. A try has one more field, which earlier releases pass on.

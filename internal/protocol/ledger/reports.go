@@ -101,6 +101,11 @@ func (l *Ledger) IsDismissed(at Cursor) bool {
 	return dismissed && at.Seq <= shown.To.Updates
 }
 
+// SawFounding reports that this run was there when the site began, so that the member has had no other disk.
+func (l *Ledger) SawFounding() bool {
+	return l.election.SawFounding || l.post != nil && l.term.Term.Count == 1
+}
+
 // Shuns reports that a member is revoked.
 func (l *Ledger) Shuns(member *site.Member) bool { return l.keys.Shuns(member) }
 

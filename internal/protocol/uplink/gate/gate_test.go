@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/base/crew"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger"
@@ -458,11 +457,7 @@ func FuzzParcel(f *testing.F) {
 }
 
 func TestAnEndThatMayBeAForgottenRetryIsMarked(t *testing.T) {
-	for want, isFirst := range map[bool]bool{true: false, false: true} {
-		r := newRig(t)
-		head := r.note(1, urgent, func(h *try.Head) { h.Subject, h.Bare, h.First = "sos", true, isFirst }).Head
-		if r.bring(r.boat, r.boat.Sign(head, crew.Report{Kind: crew.Safe}.Encode()), 0); r.log[0].Label.MayRepeat != want {
-			t.Errorf("its label is %+v, and its first try is %v", r.log[0].Label, isFirst)
-		}
-	}
+	r := newRig(t)
+	r.bring(r.boat, r.note(1, func(h *try.Head) { h.MayBeOldEnd = true }), 0)
+	r.want("1 may repeat")
 }

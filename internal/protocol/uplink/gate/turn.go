@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/base/distress"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/uplink/try"
 )
@@ -180,7 +179,7 @@ func (g *Gate) judgeRepeat(now time.Duration, a *arrival, hidden bool) (mayRepea
 	stream, wait := g.config.Stream, patience
 	if !hidden && stream.HasRead(stream.SharedPackets(a.Heard)) {
 		if a.First || stream.HasRead(0) {
-			return a.Call == distress.End && a.MayBeOlder(), false // its first try may never have come, and a call may have followed that
+			return a.MayBeOldEnd, false
 		}
 		if a.Urgent {
 			wait = keyPatience

@@ -130,3 +130,23 @@ func TestAThiefsTermIsAskedForOnlyUntilItIsDismissed(t *testing.T) {
 		t.Errorf("it still asks for %v", n.Withheld())
 	}
 }
+
+func TestAnEndIsInDoubtOnlyIfItsFirstTryMayHaveBeenMissed(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(n *tablet) (key string)
+		isNew   bool
+		want    bool
+	}{
+		"on a new card":          {func(*tablet) string { return "own" }, false, true},
+		"said to be new":         {func(*tablet) string { return "own" }, true, false},
+		"on the site's first":    {func(n *tablet) string { n.isFounding = true; return "own" }, false, false},
+		"on a card that is used": {func(n *tablet) string { n.send(words("hello")); n.accept(); n.restart().greet(); return "own" }, false, false},
+		"drawn out of reach":     {func(n *tablet) string { defer n.greet(); return n.restart().DrawKey(n.now) }, false, true},
+	} {
+		n := newTablet(t)
+		n.send(Report{Body: crew.Report{Kind: crew.Safe}.Encode(), Subject: "sos", Key: c.prepare(n), New: c.isNew})
+		if got := n.sending()[0].MayBeOldEnd; got != c.want {
+			t.Errorf("%s, its doubt is %v", name, got)
+		}
+	}
+}

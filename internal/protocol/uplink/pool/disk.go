@@ -47,7 +47,9 @@ type disk struct {
 	unread             error
 	openedAt, rereadAt time.Duration
 	isOverdue          bool
-	old                oldFiles
+	// wasBlank says that no earlier run had left its clock there.
+	wasBlank bool
+	old      oldFiles
 }
 
 func (p *Pool) open(now time.Duration) {
@@ -56,9 +58,16 @@ func (p *Pool) open(now time.Duration) {
 		Disks: [...]ledger.Disk{journal.OwnUrgent: p.UrgentDisk, journal.KeptUrgent: p.WardDisk, journal.Routine: p.Disk},
 	})
 	p.disk.openedAt, p.disk.old.taken = now, map[string]bool{}
-	if p.load(now); len(p.own.all()) > 0 { // the last run may have died before it had synced them
+	p.load(now)
+	if p.disk.wasBlank = !p.clock.hasHeard; len(p.own.all()) > 0 { // the last run may have died before it had synced them
 		p.journal.Write(journal.Routine, func(time.Duration, error) {})
 	}
+}
+
+// mayReplaceAnother reports that programs may still be retrying what they gave to an earlier disk of this member's.
+func (p *Pool) mayReplaceAnother(now time.Duration) bool {
+	const longestRetry = time.Hour
+	return p.disk.wasBlank && !p.Stream.SawFounding() && now < p.disk.openedAt+longestRetry
 }
 
 // load adds what the disk has not given before.

@@ -82,6 +82,7 @@ func (p *Pool) Send(now time.Duration, report Report, done func(Entry, error)) {
 		head.Stamp = p.clock.placeOfDraft(stamp)
 	}
 	head.Bare = report.Key != "" && head.Stamp.IsZero() && (!isDrawn || !head.First)
+	head.MayBeOldEnd = kind == distress.End && head.MayBeOlder() && (isDrawn || p.mayReplaceAnother(now))
 	it := p.queue(now, head, slices.Clone(report.Body))
 	it.callers, it.isNew = append(it.callers, done), true
 }

@@ -55,6 +55,7 @@ type Stream interface {
 	HasLeft(at ledger.Cursor) bool
 	Withholds(at ledger.Cursor) bool
 	IsDismissed(at ledger.Cursor) bool
+	SawFounding() bool
 	Shuns(member *site.Member) bool
 }
 

@@ -29,11 +29,11 @@ type world struct {
 	members []*site.Identity
 	tablets []*tablet
 	// term is the stream's. It has left every earlier one, which was a thief's if isStolen.
-	term                  packet.Term
-	seq                   uint64
-	isStolen, isDismissed bool
-	revoked               string
-	logged                ledger.Update // the only one that can be read
+	term                              packet.Term
+	seq                               uint64
+	isStolen, isDismissed, isFounding bool
+	revoked                           string
+	logged                            ledger.Update // the only one that can be read
 }
 
 // tablet is a pool, and all that it needs.
@@ -233,6 +233,7 @@ func (s stream) UpdateAt(seq uint64) (ledger.Update, bool) {
 func (s stream) HasLeft(at ledger.Cursor) bool   { return at.Term != s.term }
 func (s stream) Withholds(at ledger.Cursor) bool { return s.isStolen && s.HasLeft(at) }
 func (s stream) IsDismissed(ledger.Cursor) bool  { return s.isDismissed }
+func (s stream) SawFounding() bool               { return s.isFounding }
 func (s stream) Shuns(member *site.Member) bool  { return member.Name == s.revoked }
 
 type radio struct{ n *tablet }
