@@ -54,6 +54,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [A deep site under churn](a-deep-site-under-churn.md) | Tablets measure their own gain, and a lost link hides nothing beyond it. Not kept as it stands. | A valley of 55 hops was 5.3 s stale, from 9.6 s, but slow channels got half |
 | [A far end that comes and goes](a-far-end-that-comes-and-goes.md) | When the least rank falls, other tablets are being heard, and the cut has not collapsed. | A valley of 900 is 4.5 to 5.1 s stale, from 5.6 to 8.8; one of 6,000 is 5 s |
 | [Fades and the plan](fades-and-the-plan.md) | Raise a low plan though queues stand, and keep the window steady. No order of service helps. | The trial that fades passes 17 of 20 seeds, from 12 |
+| [Evidence to slow the post](evidence-to-slow-the-post.md) | A tablet slows the post only while it is run in time and its links are full. Any other falls behind alone. | Beside starved tablets that return, the others are about 4 s stale, from 33 to 42 |
+| [A jump keeps the scheduler](a-jump-keeps-the-scheduler.md) | A reader's jump moves the live run, and leaves the scheduler on the backlog. | A crew with two ways in gains 87 to 91% of its flow, from 60 to 64% |
 
 ## Choosing links
 
@@ -202,6 +204,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Vouching by content](vouching-by-content.md) | A post in good standing signs sums of a revoked key's history, and a term stands only on packets that its post had in hand. | Three ways in for a thief are closed |
 | [A revocation ends its term](a-revocation-ends-its-term.md) | A revoked key's term stops at what the revoking node knew, and the rest is withheld. | None of a thief's 70 updates gets in, where all did |
 | [A quota of facts](a-quota-of-facts.md) | Each key has one quota, and the site names a revoked key's true facts. | A revoked key adds 1,024 facts at most, where it had no limit |
+| [One directory of names](one-directory-of-names.md) | How a typed name finds its tablet, and why revoking takes no call sign. | It closes its kind of bug. |
 
 ## Battery
 
@@ -226,6 +229,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Proving a line new](proving-a-line-new.md) | Only a traced rotation makes a file new. The post's list judges any other, or the command stops. | No failure in 6,000 seeds under logrotate |
 | [A file's place in a log](a-files-place-in-a-log.md) | Names and times each count only where they cannot be wrong. Otherwise the command says that it does not know. | No failure in 2,500 seeds of 14 namings |
 | [Web apps and clients](web-apps-and-clients.md) | Let in exact origins only, and compare a hand-kept OpenAPI file with the server. | A page, Python and JavaScript can publish and read. The clients follow a cursor through a branch. |
+| [What a node holds for its clients](memory-for-clients.md) | Share long texts on a shelf and read again what it drops, lend views of the state, and judge clients by progress. | 500 readers of photos take 252 MB where they took 1,430, for about twice the processor time. |
 
 ## The map
 
