@@ -1,6 +1,6 @@
-# The checker excused more than the promises do
+# A post that lacks the log accepts nothing until it has fetched it, and the checker excuses that
 - State: open
-- Kind: promise
+- Kind: hang
 - Case: K38
 - Found by: review
 - Test: `TestOneCauseExcusesOneBranch`, `TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds` and `TestAWindowOfFewUpdatesIsSparedOnlyOne` in `internal/lab/check`, and there `TestATheftExcusesNoBranchAtALaterRestart` and `TestABranchNeedsAForcedStepAndAnOccasionForIt`, and `test/open/links/branch-waits-for-a-refilling-post.py`

@@ -1,9 +1,9 @@
 # A bare number from the other side of a split gets no notice until the sides have met
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: K20
 - Found by: review
-- Test: `TestOnlyAWholeCursorTellsTheSidesOfASplitApart` in `internal/protocol/ledger`, which pins it
+- Test: `TestOnlyAWholeCursorTellsTheSidesOfASplitApart` in `internal/protocol/ledger`, which pins it, and `test/open/remains/bare-number-does-not-say-what-was-read.py`
 
 **How it shows.** A reader has read up to 15 on one side of a split. It moves to a node on the other side, and asks for `after=15`. It gets that side's 16.
 
@@ -24,3 +24,5 @@ between the two runs. [Once word has come](bare-number-skips-an-order-after-a-sp
 The west holds and hears the same in both. The first reader must be served, or `eventual` fails whenever a spare is off. The second needs a notice.
 
 **A second reader upholds this.** That was a tester (a model) who had written neither the proof nor the code.
+
+**Open again.** The proof covers only the side that kept the post. The promoted side knows that its term is forced, and [now gives the notice](bare-number-crosses-to-the-promoted-side-unwarned.md), but not at a node that has already given that number to any reader. The script shows that. Taking only whole cursors would end it on both sides.

@@ -1,6 +1,6 @@
 # Some checks ask for less than the promises, and could hide a wrong answer
 - State: open
-- Kind: promise
+- Kind: wrong
 - Case: the rows below
 - Found by: a reader (a model) of the checks at 89f110f
 - Test: `TestAStateOnABranchThatNoReaderHadIsJudged` in `internal/lab/check`, which skips while N144 shows

@@ -1,4 +1,4 @@
-# A levee of 200 with 21 orders a second missed `delay`
+# A levee of 200 with 21 orders a second is up to 47 s late after a return
 - State: open
 - Kind: promise
 - Case: N85

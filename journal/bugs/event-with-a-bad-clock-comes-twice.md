@@ -1,5 +1,5 @@
 # A CoT event that both sides of a split heard comes twice if nothing shows that its sender's clock runs
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: N90
 - Found by: a reader (a model) of the manual and the journal at 89f110f
@@ -15,3 +15,5 @@ Every node sees the same, also after the heal. The first run needs one update, a
 
 **A second reader upholds this.** A tester (a model) had said so for an event with no time or from a stopped clock, and another reader (a model) has checked the last sentence.
 Later events from that sender do not settle it either: a tracker that restarts at 1970 sends the same bytes twice, and then its clock runs. The repeat looks just like a true second event, and to drop one could lose an alarm.
+
+**Open again,** for the mark. The proof shows that the second copy may not be dropped. The post could still compare it without its stamp, as it does a dated event, and mark a match `may_repeat`.

@@ -1,6 +1,6 @@
-# A speaker that forges can keep its crowd on copies for a minute or more, though another could speak. Revoke it when the post names it
+# A speaker that forges can keep its crowd on copies for a minute or more, though another could speak
 - State: open
-- Kind: promise
+- Kind: security
 - Case: none
 - Found by: CI, in `TestASpeakerThatForgesIsShunnedAndNamedAndItsCrowdHearsAnother`
 - Test: `TestACrowdKeepsItsRateWhileASpeakerForges` in `internal/lab/sim`, which skips while this shows

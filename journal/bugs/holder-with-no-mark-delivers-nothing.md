@@ -1,9 +1,9 @@
 # A tablet that holds an accepted update does not deliver it, if all who knew of its acceptance are gone
 - State: open
-- Kind: promise
-- Case: N147
+- Kind: hang
+- Case: N147, `remains/holders-of-an-accepted-order-never-deliver-it`
 - Found by: a reader (a model) of the checker's allowances
-- Test: `TestTabletsDeliverAnAcceptedUpdateWhoseMarkDiedWithThePost` in `internal/protocol/ledger`, which skips while it shows
+- Test: `TestTabletsDeliverAnAcceptedUpdateWhoseMarkDiedWithThePost` in `internal/protocol/ledger`, which skips while it shows, and `test/open/remains/holders-of-an-accepted-order-never-deliver-it.py`
 
 **How it shows.** An update's packets reach two far tablets, and its mark does not. The post and its panel then die. `eventual` owes the update to whoever is connected to a copy, and both tablets wait until a node with the mark, or a post, is in reach. Nothing is deleted.
 
@@ -17,3 +17,5 @@ Had the far tablets delivered, one number would have two updates with no operato
 **Does the argument hold?** A tester (a model) rejected an earlier one, which counted two disks in run 2, though the post syncs before it sends. This one rests on the takeover, and no second reader has checked it.
 
 Two testers (models) who had not written the proof uphold it only while packets may outrun their mark. To keep unmarked packets at the witnesses, and accept once they have saved the mark, would mend it. That is not built.
+
+**Mended in part.** `read --unconfirmed` shows such an update. A tester (a model) staged the bug on real nodes, where it still shows: the holders deliver nothing, and their status does not mention it.

@@ -1,6 +1,6 @@
 # Moving an MQTT topic between bridges leaves a gap unless the gaining one starts first
 - State: open
-- Kind: promise
+- Kind: loss
 - Case: N74
 - Found by: a reader (a model) of the manual and the journal at 89f110f
 - Test: `TestARemovedTopicIsDrainedAndThenNotKept` and `TestAnOverlappingChangeIsRefusedAtABrokerWithoutIdentifiersAndNothingIsLost` in `test/system/bridges`, which pin it

@@ -1,6 +1,6 @@
 # Behind a slow link, a long backlog that holds many pages of the state may not shrink
 - State: open
-- Kind: promise
+- Kind: hang
 - Case: other seeds of campaign seed 1152921504668147039
 - Found by: a developer (a model), with [nearest first](../nearest-first.md)
 - Test: `test/open/links/old-pages-slow-a-backlog.py`

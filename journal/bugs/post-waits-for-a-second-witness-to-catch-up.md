@@ -1,6 +1,6 @@
 # The post accepts nothing while its only second witness refills an old disk
 - State: open
-- Kind: promise
+- Kind: hang
 - Case: campaign seed 2251799813685961
 - Found by: the campaign
 - Test: `test/open/links/post-waits-for-a-second-witness-to-catch-up.py`

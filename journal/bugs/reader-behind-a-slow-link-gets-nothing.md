@@ -1,6 +1,6 @@
 # After splits and a nearly full disk, a reader behind a slow link can get almost nothing while the post publishes flat out
 - State: open
-- Kind: promise
+- Kind: hang
 - Case: none
 - Found by: the campaign, in a trial of a boat with many faults
 - Test: `test/open/links/reader-behind-a-slow-link-gets-nothing.py`

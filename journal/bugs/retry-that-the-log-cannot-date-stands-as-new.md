@@ -1,9 +1,9 @@
 # After a lost disk, a retry under a caller's own key counts as the newest if nothing is left of its first try
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: none
 - Found by: a developer (a model), by reading
-- Test: `TestARetryThatNeverSeesItsFirstTryIsNoNewer`, `TestAFirstTryInAHoleStillDatesItsRetry`, `TestARetryUndoesNoSOSThatNamesIt`, `TestANewPostKnowsThatAnyReportHasNamedARetry`, `TestAReportIsAsOldAsAnythingInTheLogProves`, `TestDatesAndOldTriesCountOnAnySideOfASplit`
+- Test: `test/open/remains/retry-that-the-log-cannot-date-stands-as-new.py`. The parts that are fixed have `TestARetryThatNeverSeesItsFirstTryIsNoNewer`, `TestAFirstTryInAHoleStillDatesItsRetry`, `TestARetryUndoesNoSOSThatNamesIt`, `TestANewPostKnowsThatAnyReportHasNamedARetry`, `TestAReportIsAsOldAsAnythingInTheLogProves`, `TestDatesAndOldTriesCountOnAnySideOfASplit`
 
 **How it showed.** It took a lost disk, and a retry of a report that a newer one on its subject had followed. The retry had the rank of the run that retried. It stood as the newest if the stream left its branch before the tablet had the first try, or if an earlier release had saved it.
 
@@ -23,3 +23,5 @@ That evidence first lived in the gate's memory, so a later post missed most of i
 
 **A second reader upholds this** proof where nothing names the first try, which is all that is left.
 Another (a model) found that a hole could hide a date. The retry is then marked `may_repeat`, and is dated once the hole is filled (`TestADateInAHoleStillDatesItsRetry`).
+
+**Open again.** The order cannot be known, but the post can notice the doubt: such a try has no stamp in its key, and does not say that it is the first. [It now marks an end of a call](own-key-retry-of-safe-ends-a-later-sos.md) for that. Any other value still replaces the later one with no mark, which the script shows.

@@ -1,5 +1,5 @@
 # A copy that may be a new sending must be given whole, and unmarked
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: its test
 - Found by: a second reader
@@ -27,3 +27,5 @@ Its offers are the same, and only trusted clocks could tell the runs apart. The 
 The third reader upheld that proof. [Two wider cases](second-copy-is-sometimes-given-whole.md) are fixed.
 
 A second reader upholds this in full, given that no clock is trusted.
+
+**Open again,** for the mark. The proof covers only that the copy must be whole. The post knows of the equal first copy, and could mark the second `may_repeat`.

@@ -1,5 +1,5 @@
 # A CoT sender that calls again can pass its own backlog, so that units move back
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: N91
 - Found by: a reader (a model) of the manual and the journal at 89f110f
@@ -36,3 +36,5 @@ Nor need the old connection be idle: a second program with a slow clock may send
 
 **Fixed: the missing mark.** The proof shows only that the order is unknown. An event that comes over a connection which may be the earlier, and is timed before its uid's last, now says so in its remarks, which every screen shows. It is not reordered.
 A cancellation with no time ends nothing if its connection is surely the earlier (`TestWhatALaterConnectionHasPassedIsMarkedAndEndsNothing`). The bridge still forgets its senders' calls at a restart.
+
+**Open again,** for that restart. The proof covers the order, and not the missing mark, which needs what the bridge knows of its senders' calls to be saved. The test pins the order, and the restart has none yet.
