@@ -72,7 +72,9 @@ func TestPublishAndSubscribe(t *testing.T) {
 		t.Errorf("the status is %+v, %v", status, err)
 	}
 	post.Stop()
-	use(t, post, newPublishCommand(), "", "error: ", "--patience=1ms", "x")
+	if said := use(t, post, newPublishCommand(), "", "error: ", "--patience=1s", "x"); !strings.Contains(said, "no answer from a node at "+post.HTTP) {
+		t.Errorf("with the post stopped, it said %q", said)
+	}
 }
 
 func TestPublishRefusesSlips(t *testing.T) {

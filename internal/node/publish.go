@@ -7,10 +7,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/base/site"
 )
 
 // Batch is some updates to publish in order.
@@ -76,31 +76,47 @@ func (n *Node) publishChecked(ctx context.Context, from Publisher, bodies [][]by
 	return outcomes, nil
 }
 
-// nameOfBatch goes by whom each update is for, and not by how they are spelt. The log may have it from a release that did not.
+// nameOfBatch is that of an earlier try which spelt the same addressees in another way, if the post knows of one.
+// Otherwise it goes by the batch as it is, so that any post of any release finds an exact retry.
 func (n *Node) nameOfBatch(batch Batch, bodies [][]byte) string {
-	if batch.Key == "" || batch.Label == nil || !batch.Urgent {
-		return nameFor(batch.Key, bodies)
+	name := nameFor(batch.Key, bodies)
+	if batch.Key == "" || batch.New || batch.Label == nil || len(bodies) == 0 {
+		return name
 	}
-	meant := make([][]byte, len(bodies))
-	for i, labelled := range bodies {
-		label, body, _ := packet.CutPrefix(labelled) // it has been checked
-		label.To = site.MeaningOf(label.To)
-		if meant[i], _ = label.Prefix(body); meant[i] == nil { // a key can be longer than its name
-			meant[i] = labelled
+	first, _, _ := packet.CutPrefix(bodies[0]) // it has been checked
+	if first.To == "" {
+		return name
+	}
+	var spellings []packet.Address
+	_ = n.look(func(time.Duration) error { spellings = slices.Clone(n.core.Ledger().Spellings(first.To)); return nil }) // a closed node refuses the batch
+	if spellings = slices.DeleteFunc(spellings, func(to packet.Address) bool { return to == first.To }); len(spellings) == 0 || n.hasTaken(name) {
+		return name
+	}
+	for _, to := range spellings {
+		if earlier := nameFor(batch.Key, respelt(bodies, first.To, to)); n.hasTaken(earlier) {
+			return earlier
 		}
-	}
-	name, asSpelt := nameFor(batch.Key, meant), nameFor(batch.Key, bodies)
-	if name != asSpelt && !batch.New && n.hasPublished(asSpelt) {
-		return asSpelt
 	}
 	return name
 }
 
-func (n *Node) hasPublished(publisher string) bool {
-	return n.look(func(now time.Duration) error {
-		_, _, err := n.core.Ledger().Published(now, publisherID(publisher), 1)
-		return err
-	}) == nil
+func respelt(bodies [][]byte, from, to packet.Address) [][]byte {
+	bodies = slices.Clone(bodies)
+	for i, labelled := range bodies {
+		if label, body, _ := packet.CutPrefix(labelled); label.To == from {
+			label.To = to
+			bodies[i], _ = label.Prefix(body) // one that is too long was never taken
+		}
+	}
+	return bodies
+}
+
+func (n *Node) hasTaken(publisher string) (taken bool) {
+	_ = n.look(func(now time.Duration) error {
+		taken = n.core.Ledger().HasTaken(now, publisherID(publisher))
+		return nil
+	})
+	return taken
 }
 
 // nameFor covers the bodies too. Otherwise a key used twice by mistake would have its second update

@@ -3,12 +3,14 @@
 - Kind: wrong
 - Case: `programs/retry-of-an-order-comes-twice`
 - Found by: a tester (a model)
-- Test: `TestARetryOfAnOrderMaySpellItsAddresseesInAnyWay`, `TestARetryFindsAnOrderThatTheSeventhReleaseNamedByItsSpelling`, `TestARerunIsKnownByItsMeaning`
+- Test: `TestARetryOfAnOrderMaySpellItsAddresseesInAnyWay`, `TestAnOrderKeepsTheNameThatTheSeventhReleaseGivesIt`, `TestARerunIsKnownByItsMeaning`
 
 **How it showed.** Four runs of a script with one key, and `to` from a set, made three orders. `tablet-1` and `Tablet-1` made two.
 
-**Cause.** The publisher's name hashed the address as it was typed, and the post compared those bytes.
+**Cause.** The publisher's name hashes the address as it was typed, and the post compared those bytes.
 
-**Fix.** Both go by `site.MeaningOf`: the sorted keys of the names. The log keeps the first spelling, so readers see what was typed. A retry first looks for the name that the seventh release would have given.
+**Fix.** The post compares addresses by `site.MeaningOf`, the sorted keys of their names. It remembers how its orders have spelt each meaning, and a keyed order goes under the name of any such spelling that it has taken.
 
-**What it cost.** One more search for a keyed order with addressees. A post of the seventh release does not find such an order that this one accepted, so spares are upgraded first.
+The first fix hashed the meaning itself. A tester (a model) showed that even an exact retry then came twice, at a post that had just been upgraded, or at a spare of the last release. So names are as they were, and [a respelt retry at another post](respelt-retry-at-a-new-post-comes-twice.md) is still open.
+
+**What it cost.** A search for each other spelling that has been used.

@@ -26,11 +26,11 @@ var (
 		`|math/rand/v2\.(N|Int.*|Uint.*|.*Float\d+|Perm|Shuffle)` +
 		`|syscall\.[A-Z][a-z].*` +
 		`|` + internal + `base/site\.(Load|Office|SaveRoster)` +
-		`|` + internal + `base/cot\.(Read.*|Chat|Withdrawal|Retraction|Deletion|Marker|Crew)` +
+		`|` + internal + `base/cot\.(Parse|Read.*|Chat|Withdrawal|Retraction|Deletion|Marker|Crew)` +
 		`)$`)
 
-	// seams also hold the real world's side of their interfaces, so they are not followed. Of an event, the core
-	// asks only what kind it is, which depends on no clock.
+	// seams also hold the real world's side of their interfaces, so they are not followed. Of base/cot, the core
+	// may use only what reads no clock.
 	seams = []string{"base/site", "base/vfs", "base/cot"}
 )
 

@@ -49,7 +49,10 @@ var (
 
 // Parse reads one event. Where ATAK would drop it and its meaning is plain, the Event's XML is mended.
 // Otherwise that is the event byte for byte, in memory of its own.
-func Parse(text []byte) (Event, error) {
+func Parse(text []byte) (Event, error) { return ParseAt(text, time.Now()) }
+
+// ParseAt is Parse with the time to give an event that has none.
+func ParseAt(text []byte, now time.Time) (Event, error) {
 	if text = bytes.Trim(text, padding); !bytes.HasPrefix(text, []byte("<")) {
 		return Event{}, ErrNotXML
 	}
@@ -61,12 +64,12 @@ func Parse(text []byte) (Event, error) {
 		return Event{}, errNotOne
 	}
 	text = joinSurrogates(asDeclared(opening, text))
-	event, err := decode(text)
+	event, err := decode(text, now)
 	if errors.As(err, new(*xml.SyntaxError)) {
-		event, err = decode(escapeAmpersands(attribute.ReplaceAllFunc(text, escapeBare)))
+		event, err = decode(escapeAmpersands(attribute.ReplaceAllFunc(text, escapeBare)), now)
 	}
 	if errors.As(err, new(*xml.SyntaxError)) {
-		event, err = decode(escapeAmpersands(attribute.ReplaceAllFunc(mendWords(text), escapeBare)))
+		event, err = decode(escapeAmpersands(attribute.ReplaceAllFunc(mendWords(text), escapeBare)), now)
 	}
 	switch {
 	case err != nil:
@@ -99,6 +102,7 @@ func escapeLone(pattern *regexp.Regexp, text []byte) []byte {
 // reading is an event that has been read up to some tag.
 type reading struct {
 	Event
+	now    time.Time
 	open   []string       // the names of the elements around this point
 	seen   map[string]int // how often each path has begun
 	stale  string         // as written, if it is no time
@@ -107,8 +111,8 @@ type reading struct {
 	all    bool // it is addressed to everybody, whoever else is named
 }
 
-func decode(text []byte) (Event, error) {
-	r, decoder := reading{seen: map[string]int{}}, xml.NewDecoder(bytes.NewReader(text))
+func decode(text []byte, now time.Time) (Event, error) {
+	r, decoder := reading{now: now, seen: map[string]int{}}, xml.NewDecoder(bytes.NewReader(text))
 	out := bytes.NewBuffer(make([]byte, 0, len(text)))
 	for from := int64(0); from == 0 || len(r.open) > 0; from = decoder.InputOffset() {
 		token, err := decoder.RawToken()
@@ -227,7 +231,7 @@ func (r *reading) startEvent(t *tag) {
 	if r.Stale, ok = mendTime(t, "stale", time.Time{}); !ok {
 		r.stale = t.get("stale")
 	}
-	r.Time, ok = mendTime(t, "time", slices.MinFunc([]time.Time{time.Now(), r.Stale}, time.Time.Compare))
+	r.Time, ok = mendTime(t, "time", slices.MinFunc([]time.Time{r.now, r.Stale}, time.Time.Compare))
 	r.timeless = !ok
 	mendTime(t, "start", r.Time)
 	if strings.TrimSpace(t.get("how")) == "" {

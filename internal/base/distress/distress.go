@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"regexp"
 	"strings"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -33,7 +34,7 @@ var (
 // Of judges a report by its body.
 func Of(body []byte) Kind {
 	if mayBeParsed(body) {
-		if event, err := cot.Parse(body); err == nil {
+		if event, err := cot.ParseAt(body, time.Time{}); err == nil {
 			return OfEvent(&event)
 		} else if report, isMaps := crew.Parse("", body); isMaps {
 			return OfReport(report)

@@ -196,3 +196,23 @@ func TestWhatMayBeARetryIsMarkedWhileAPromotionLacksATabletsAnswer(t *testing.T)
 		t.Error("updates are still marked once all have answered")
 	}
 }
+
+func TestARestartDoesNotSendARoutineValuesRemovalToAnOlderOrdersCrew(t *testing.T) {
+	longtest.Middling(t)
+	s := withLargeTable(t)
+	s.answerTo(Offer{Publisher: keyNumber(901), Counter: 1, Urgent: true, Body: []byte("Go"), Label: packet.Label{Subject: "road", To: packet.To("node1")}})
+	s.answerTo(Offer{Publisher: keyNumber(902), Counter: 1, Body: []byte("open"), Label: packet.Label{Subject: "road"}})
+	s.restart(0)
+	for end := s.now + time.Minute; !s.accepting(0) && s.now < end; {
+		s.run(s.events[0].at - s.now)
+	}
+	var said Outcome
+	removal := Offer{Publisher: keyNumber(903), Counter: 1, New: true, Urgent: true, Label: packet.Label{Subject: "road", Removes: true}}
+	removal.Done = func(_ time.Duration, outcome Outcome) { said = outcome }
+	for end := s.now + time.Minute; said.Verdict != Accepted && s.now < end; s.run(s.events[0].at - s.now) { // at every moment, as the table loads
+		s.nodes[0].ledger.Offer(s.now, removal)
+	}
+	if u, isRead := s.nodes[0].ledger.UpdateAt(said.Cursor.Seq); !isRead || !u.Label.For.Has(2) {
+		t.Errorf("the publisher gets %+v, and the removal is for %q", said, u.Label.For)
+	}
+}

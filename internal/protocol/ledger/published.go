@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/repeat"
 )
 
@@ -30,3 +31,15 @@ func (l *Ledger) Published(now time.Duration, publisher PublisherID, counter uin
 	}
 	return nil, 0, nil
 }
+
+// HasTaken reports that the post has given a publisher's first update a number, as far as it has read its log.
+func (l *Ledger) HasTaken(now time.Duration, publisher PublisherID) bool {
+	if l.post == nil {
+		return false
+	}
+	_, _, s := l.indexer.Body(now, publisher, 1)
+	return s == repeat.Present
+}
+
+// Spellings is offers.Desk.Spellings.
+func (l *Ledger) Spellings(to packet.Address) []packet.Address { return l.desk.Spellings(to) }

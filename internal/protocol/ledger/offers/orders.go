@@ -8,6 +8,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	recallStep, recallRetry = 8, 100 * time.Millisecond
 	// It goes on for recallLife after an offer last needed it.
 	recallLife = 2 * time.Second
+	// mostSpellings bounds the searches for a retry that may be spelt in another way.
+	mostSpellings = 32
 )
 
 var errOrderUnread = retry{errors.New("the post is looking through its log for what this ends or answers")}
@@ -35,6 +38,8 @@ type pastOrders struct {
 	// bySubject has each one's latest order, and proofs has one of each sender's.
 	bySubject map[string]packet.Members
 	proofs    map[string]string
+	// spellings has the ways in which each set of addressees has been typed, the latest last.
+	spellings map[packet.Address][]packet.Address
 	weight    int
 	// It has all that end from packet from on.
 	from        uint64
@@ -42,7 +47,8 @@ type pastOrders struct {
 }
 
 func newPastOrders(from uint64) pastOrders {
-	return pastOrders{byName: map[packet.Name]packet.Members{}, bySubject: map[string]packet.Members{}, proofs: map[string]string{}, from: from}
+	return pastOrders{byName: map[packet.Name]packet.Members{}, bySubject: map[string]packet.Members{}, proofs: map[string]string{},
+		spellings: map[packet.Address][]packet.Address{}, from: from}
 }
 
 func (p *pastOrders) add(u Urgent, isLatest bool) {
@@ -51,9 +57,18 @@ func (p *pastOrders) add(u Urgent, isLatest bool) {
 	if _, has := p.bySubject[label.Subject]; label.Subject != "" && !label.Removes && !u.Superseded && (isLatest || !has) {
 		p.bySubject[label.Subject] = addressees
 	}
+	if meaning := site.MeaningOf(label.To); label.To != "" && !slices.Contains(p.spellings[meaning], label.To) {
+		known := p.spellings[meaning]
+		p.spellings[meaning], p.weight = append(known[max(len(known)+1-mostSpellings, 0):], label.To), p.weight+recallCost+2*len(label.To)
+	}
 	if label.Proof != "" && (isLatest || p.proofs[label.Sender] == "") {
 		p.proofs[label.Sender] = label.Proof
 	}
+}
+
+// Spellings lists the ways in which the orders that it knows of have named the same addressees.
+func (d *Desk) Spellings(to packet.Address) []packet.Address {
+	return d.orders.spellings[site.MeaningOf(to)]
 }
 
 // addresseesOf is what an order's cancellation is to have for its own.
@@ -117,6 +132,9 @@ func (d *Desk) addressEnd(now time.Duration, label *packet.Label) error {
 		label.For, isFound = addresseesOf(order), true
 	} else {
 		label.For, isFound = d.orders.bySubject[label.Subject]
+		if label.For != "" && d.Subjects.IsLoading() { // a routine value for all may have followed that order
+			label.For = packet.Unknown
+		}
 	}
 	switch {
 	case isFound:

@@ -46,7 +46,7 @@ func (d *Desk) awaitsTable(now time.Duration, offer *Offer) bool {
 		return !offer.Urgent && distress.Of(offer.Body) == distress.None
 	case offer.Urgent || packet.IsCommand(label.Subject):
 		isAnswer := label.To != "" && strings.HasPrefix(label.Subject, packet.SeenPrefix) // which shows its caller's call sign
-		return (isAnswer || !label.Stamp.IsZero()) && d.waits(now, &d.forTable)
+		return (isAnswer || label.Removes || !label.Stamp.IsZero()) && d.waits(now, &d.forTable)
 	}
 	return true
 }
