@@ -144,7 +144,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [The reader nearest the present goes first](nearest-the-present-first.md) | History gives way to the state, tablets jump to a cursor and over short packets, and the map watches the state. | A slow tablet's map has 20,000 features in 21 s, where it had 15 in a minute |
 | [The state yields to a stream that will bring it](the-state-yields.md) | After a lull, and for what a settled tablet has shed, the reader of the state takes only spare frames. | 200,000 subjects are exact in 33 to 56 s, where they took 130 |
 | [Files lie in the log](files-in-the-log.md) | Name each part by its hash, and pause for a returning tablet as late as will do. A changed minimum rate is a signed fact. | 200 MB gets 95% of what the stream leaves, whose p99 is 1.2 s |
-| [Answers wait for the table](answers-wait-for-the-table.md) | What a post does with an offer while its table is loading, behind or holed. | It closes its kind of bug. |
+| [Answers wait for the table](answers-wait-for-the-table.md) | What a post does with an offer while its table is loading, behind or holed. | A restart changes when an offer is answered, and not the answer |
 | [What a call is](what-is-a-call.md) | Parse every form of a call for help in one place, below the protocol. | No report, limit or retry displaces a call |
 
 ## Losing the post
@@ -163,7 +163,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [When the panel dies with the post](when-the-panel-dies-with-the-post.md) | A spare forces a term on most of the roster, but only for something that waits on its side. | 15 s on real nodes, where the site waited for ever. A split whose publisher is served moves nothing |
 | [A post for every branch](a-post-for-every-branch.md) | A spare beside a stranded branch forces a term when it hears no post. | The branch is back in about half a minute, where it waited for an operator |
 | [Settling by rounds](settling-by-rounds.md) | Make a settlement the start of a round of claims, and keep a rescue's progress as sets of packets. | One flood in place of two, at the same speed; an update across two holders comes back |
-| [Urgent updates first after a split](urgent-first-after-a-split.md) | The post walks a long branch by its skips, beside the reading in order. | It closes its kind of bug. |
+| [Urgent updates first after a split](urgent-first-after-a-split.md) | The post walks a long branch by its skips, beside the reading in order. | A branch's alarm is back in about a second, from 61 s |
 
 ## Fetching history
 
@@ -204,7 +204,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Vouching by content](vouching-by-content.md) | A post in good standing signs sums of a revoked key's history, and a term stands only on packets that its post had in hand. | Three ways in for a thief are closed |
 | [A revocation ends its term](a-revocation-ends-its-term.md) | A revoked key's term stops at what the revoking node knew, and the rest is withheld. | None of a thief's 70 updates gets in, where all did |
 | [A quota of facts](a-quota-of-facts.md) | Each key has one quota, and the site names a revoked key's true facts. | A revoked key adds 1,024 facts at most, where it had no limit |
-| [One directory of names](one-directory-of-names.md) | How a typed name finds its tablet, and why revoking takes no call sign. | It closes its kind of bug. |
+| [One directory of names](one-directory-of-names.md) | How a typed name finds its tablet, and why revoking takes no call sign. | A name means one tablet, or is refused |
 
 ## Battery
 
@@ -240,7 +240,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Pictures in any order](pictures-in-any-order.md) | Order a unit's events by a vote of the stream and two clocks, and read history around what the node lacks. | No one wrong clock, gap or revoked post leaves a false picture |
 | [A map to work from](a-map-to-work-from.md) | Leaflet with canvases of our own, an outbox in the map, and a key for the dispatcher. | 6,000 moving units are at most 0.55 s behind on a slow tablet |
 | [One follower](one-follower.md) | The map and `cot-out` follow the stream with one piece of code. | One rule for leaping, orders, the state, history and holes |
-| [One list of calls](one-list-of-calls.md) | How the post's list, its alert and its screen came to agree, and what they say when in doubt. | It closes its kind of bug. |
+| [One list of calls](one-list-of-calls.md) | How the post's list, its alert and its screen came to agree, and what they say when in doubt. | No list is empty while a call has been heard |
 
 ## The bridges
 
@@ -256,8 +256,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [One MQTT bridge](mqtt-one-bridge.md) | One bridge follows the post, saves each reading before it confirms it, and never swaps a subscription. | Half the code, no notes at the broker, and repeats are marked |
 | [Whose an MQTT session is](whose-session-it-is.md) | A start that could be meant for two sessions is refused, and the broker keeps a claim in subscriptions. | Five losses and two wrong answers closed |
 | [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
-| [Large MQTT messages wait in the outbox](large-messages-in-the-outbox.md) | One record for each, in place of a folder that served as a second queue. | It closes its kind of bug. |
-| [An MQTT reading is marked unless it is shown to be new](shown-to-be-new.md) | One judge of packet ids, what may keep a copy from the state, and when a reading is confirmed. | It closes its kind of bug. |
+| [Large MQTT messages wait in the outbox](large-messages-in-the-outbox.md) | One record for each, in place of a folder that served as a second queue. | They keep their order, their marks and their confirmation |
+| [An MQTT reading is marked unless it is shown to be new](shown-to-be-new.md) | One judge of packet ids, what may keep a copy from the state, and when a reading is confirmed. | None of a rewound broker's 40,000 repeats is unmarked |
 
 ## ATAK
 
