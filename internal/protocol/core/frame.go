@@ -16,6 +16,9 @@ const (
 	mostBody = radio.MaxFrame - (seal.Overhead - seal.Header) - 2
 	// leastAck is the room that an ack has even if a message must wait for it.
 	leastAck = 40
+	// longestRider is the longest message, on the wire, that waits for room beside data. The mark is as long as
+	// control.MaxRider, and a field that a later release adds to it must not make each one take a frame.
+	longestRider = control.MaxRider + 16 + wire.MessageOverhead
 	// idleRide is how long an Idle message waits before it rides beside data, in case a newer one replaces it.
 	idleRide = 200 * time.Millisecond
 	// pulseGap is the longest that frames of data go without a pulse that has no news.
@@ -84,7 +87,7 @@ func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told
 
 	// A message that would fit takes the pulse's place, but not twice running. A pulse that does not fit waits for a shorter report.
 	message, ackRoom := p.outbox.Foremost(), 0
-	if withData && message > control.MaxRider+wire.MessageOverhead {
+	if withData && message > longestRider {
 		message = 0
 	}
 	if acks {

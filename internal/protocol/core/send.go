@@ -6,7 +6,6 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/link"
 	"tidecast/internal/protocol/seal"
-	"tidecast/internal/protocol/wire"
 )
 
 const (
@@ -90,7 +89,7 @@ func (n *Node) messagesOverdue(p *port) bool {
 	for urgency := control.Idle; urgency <= control.Now && !overdue && p.outbox.HasFrom(urgency); urgency++ {
 		size, since := p.outbox.First(urgency)
 		overdue = size > 0 && n.now-since >= riderWait[urgency] ||
-			size > control.MaxRider+wire.MessageOverhead && n.now-since >= longMessageWait[urgency]
+			size > longestRider && n.now-since >= longMessageWait[urgency]
 	}
 	return overdue && !p.sent.Stalled(n.now) && n.now >= p.bareAt+n.bareGap(p)
 }
