@@ -38,6 +38,9 @@ type listener struct {
 	keptUpAt time.Duration // when it last carried news, or had none to carry
 	helpedAt time.Duration // when it last raised a rank here,
 	newest   uint64        // and of which block
+
+	shortOf    uint64        // the newest block, when this node last found that it had missed some of it,
+	shortSince time.Duration // and since when it has, or 0
 }
 
 func (l *listener) aired(now time.Duration, t *tally) {
@@ -168,6 +171,9 @@ func (g *group) listen(now time.Duration) time.Duration {
 		l.airFrom = prefix / packet.BlockSize
 	}
 	pleading := g.pleadForAll(now)
+	if g.staysShort(now) && l.airFrom == l.newest {
+		l.airFrom++
+	}
 	var wishAt time.Duration
 	l.replaysFrom, wishAt = g.wishForHistory(now)
 	l.airFrom, l.dueAt = min(l.airFrom, l.replaysFrom), min(l.dueAt, wishAt)
@@ -175,6 +181,19 @@ func (g *group) listen(now time.Duration) time.Duration {
 		return control.Never
 	}
 	return l.dueAt
+}
+
+// staysShort reports that spares and pleas have not made good a miss in the newest block. Each new symbol starts the pleas afresh,
+// and on a slow stream that block may be the newest for half a minute.
+func (g *group) staysShort(now time.Duration) bool {
+	l := &g.listener
+	switch t := g.tallies.find(l.newest); {
+	case t == nil || g.lack(t) <= 0:
+		l.shortSince = 0
+	case l.shortSince == 0 || l.shortOf != l.newest:
+		l.shortOf, l.shortSince = l.newest, now
+	}
+	return l.shortSince > 0 && now-l.shortSince > airPatience
 }
 
 // pleadForAll sends the pleas that are due, and leaves to the air the blocks that it is still busy with. It reports whether more are planned.
