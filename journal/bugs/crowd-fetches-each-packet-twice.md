@@ -42,4 +42,6 @@ The post all but stops from 30 s to 80 s, as for a short backlog, and the crowd 
 
 **Why it is open.** Having no repeats is not enough. Nine copies of 6,100 packets take 137 s of that channel, so they could end at 169 s at best. The checker reckons each tablet's time by the cell's whole air, and wants them by about 122 s. To meet that, the post would have had to admit less.
 
+In the first seed, 4,300 packets are accepted while the crowd is cut off. Nine copies of those alone take 97 s of the channel, and are due in about 82 s. The second gets 44% since [the trickle rises faster](trickle-rises-slowly-on-an-empty-channel.md), and got 25%.
+
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

@@ -22,4 +22,7 @@ What is left is in the fetching. In 704274 the post all but stops from 36 s on, 
 Copies of history take only idle air, even with no stream to give way to. Without that rule they come at 58 a second, and are done at 79 s, which is still late. The trickle then starts from 5 a second, and takes over 30 s to reach 80.
 So it needs both that and a quicker start, and neither was built.
 
+**Two more causes are mended:** [the slow start](trickle-rises-slowly-on-an-empty-channel.md), and [a backlog that grew](crowds-backlog-grows-for-45-seconds.md). 704274 now passes on five seeds of six, and 694082 keeps `eventual` on four of four, though with little to spare.
+It still breaks `admission` and `delay`. Its tablets gain 25 to 30 a second of 40 with the post all but stopped, and the post runs free whenever the crowd's one way in fades. 693978 fails on its own seed, when its cut falls by half at 88 s, and passes on four others.
+
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

@@ -11,6 +11,8 @@
 
 **Fix.** The chooser of links already finds bridges, by a checksum of each branch. The scheduler now asks it (`Chooser.OnlyWay`). Eight seeds of nine keep every promise, with a p99 of 1.4 to 2.6 s. Seed 6 gets 84% in its worst 20 s, and is not traced.
 
+Campaign seed 2251799821395528 has such a bridge too, and was 6.6 s late. Six other seeds of it had a p99 of 1.9 to 3.5 s, and now have at most 2.0 s.
+
 The first form believed the checksum at once. That was tried on 16 sites under churn, each a ring behind one or two bridges, and lost. A checksum now counts once it has stood for 4.5 s.
 
 | mean share under churn | before | at once | once it has stood |

@@ -302,3 +302,19 @@ func TestABacklogIsNotMadeLongWhileItsReadersPlaceIsUnknown(t *testing.T) {
 		t.Error("its reader lacks 35 s, and it took that for a long backlog")
 	}
 }
+
+func TestACrowdLetsNoLongBacklogGrow(t *testing.T) {
+	const intake, pace = 30, 200
+	for _, inCrowd := range []bool{true, false} {
+		tablet, ceiling := catchUp{active: true}, 0.0
+		for at := 0.0; at < 12; at += Period.Seconds() {
+			made := uint64(pace * at)
+			pulse := &wire.Pulse{Stamp: stamps(100 + at), Changed: stamps(100), Head: 5000 + made, ChangedHead: 5000, Pace: pace, Intake: intake}
+			tablet.gained, tablet.load.rate = intake*Period.Seconds(), pace
+			ceiling, _ = tablet.update(Period.Seconds(), 3000+made-uint64(intake*at), Own{InCrowd: inCrowd}, pulse, nil)
+		}
+		if Lower(ceiling, intake) != inCrowd {
+			t.Errorf("in a crowd %v: with an intake of %d it asked for a pace of %.0f", inCrowd, intake, ceiling)
+		}
+	}
+}
