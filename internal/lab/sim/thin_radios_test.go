@@ -39,9 +39,20 @@ func TestACrowdOfTwoHundredWithNoGroupFramesKeepsEveryPromise(t *testing.T) {
 		Options{StandIn: true, Workers: 1, CopiesOnly: true})
 	if result, err := run.Judge(t.Context()); err != nil {
 		t.Fatal(err)
-	} else if p := result.Promises; !*p.Durable || !*p.Prefix || !*p.Eventual {
+	} else if p := result.Promises; !*p.Durable || !*p.Prefix || !*p.Eventual || !*p.Delay {
 		t.Error(result.Summary())
 	} else if !result.OK() {
 		t.Skipf("open bug, journal/bugs/large-crowd-without-group-frames-is-late.md:\n%s", result.Summary())
+	}
+}
+
+func TestAPostWaitsForACrowdOfTwoHundredToLink(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, `seed: 3, nodes: 201, duration: 2m, load: [{pps: max}], layout: {kind: even, width: 100, height: 100}, radio: {byte_share: 0.966, channel: {pps: 863}}`,
+		Options{StandIn: true, Workers: 1, CopiesOnly: true})
+	const cut = 863.0 / 200
+	if runUntil(t, run, 60); float64(run.Accepted()-run.leastRead()) > 10*cut {
+		t.Errorf("after a minute the slowest tablet has %d of %d updates, and copies carry %.1f a second", run.leastRead(), run.Accepted(), cut)
 	}
 }
