@@ -9,8 +9,8 @@
 
 **Cause.** The mark is just as long as the longest message that waits for room beside data. The simulated later release adds 8 bytes to it. Each mark then took a frame of its own, and the link carried 25 packets a second. The post's window was sized for 36.
 
-**Fix.** Messages up to 16 bytes longer wait for room too, and may take the pulse's place. Four seeds have a p99 of 0.6 to 0.7 s, where three of them had over 5 s.
+**Fix.** That length now follows the mark's, by up to 16 bytes. Four seeds have a p99 of 0.6 to 0.7 s, where three of them had over 5 s.
 
-I first let a long message wait for eight frames of data on a slow link. That changed nothing here.
+I first let a long message wait for eight frames of data on a slow link. That changed nothing here. I then gave all messages the 16 bytes, whatever the mark's length. Two kept trials that fetch history missed `rate`, and I did not trace which messages had come to wait.
 
-**What it cost.** A message of 91 to 106 bytes that finds no room waits longer for a frame of its own, by up to 150 ms. A release that adds over 16 bytes to the mark would meet the same trouble.
+**What it cost.** Nothing with one release. Under a longer mark, another message of that length that finds no room waits longer for a frame of its own, by up to 150 ms. A release that adds over 16 bytes to the mark would meet the same trouble.

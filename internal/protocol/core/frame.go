@@ -16,9 +16,8 @@ const (
 	mostBody = radio.MaxFrame - (seal.Overhead - seal.Header) - 2
 	// leastAck is the room that an ack has even if a message must wait for it.
 	leastAck = 40
-	// longestRider is the longest message, on the wire, that waits for room beside data. The mark is as long as
-	// control.MaxRider, and a field that a later release adds to it must not make each one take a frame.
-	longestRider = control.MaxRider + 16 + wire.MessageOverhead
+	// markGrowth is how far past control.MaxRider a mark still finds room beside data.
+	markGrowth = 16
 	// idleRide is how long an Idle message waits before it rides beside data, in case a newer one replaces it.
 	idleRide = 200 * time.Millisecond
 	// pulseGap is the longest that frames of data go without a pulse that has no news.
@@ -64,6 +63,12 @@ func (n *Node) send(p *port, data []byte, tag uint64) {
 	n.transmit(p, frame)
 }
 
+// longestRider is the longest message, on the wire, that waits for room beside data. A field that a later release adds
+// to the mark must not make each one take a frame.
+func (n *Node) longestRider() int {
+	return min(max(control.MaxRider, len(n.ledger.SignedMark())), control.MaxRider+markGrowth) + wire.MessageOverhead
+}
+
 // appendState starts a frame. Beside data it has only what is news or due. It also returns what its ack told.
 func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told uint64) {
 	f := &n.out
@@ -87,7 +92,7 @@ func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told
 
 	// A message that would fit takes the pulse's place, but not twice running. A pulse that does not fit waits for a shorter report.
 	message, ackRoom := p.outbox.Foremost(), 0
-	if withData && message > longestRider {
+	if withData && message > n.longestRider() {
 		message = 0
 	}
 	if acks {

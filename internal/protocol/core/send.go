@@ -89,7 +89,7 @@ func (n *Node) messagesOverdue(p *port) bool {
 	for urgency := control.Idle; urgency <= control.Now && !overdue && p.outbox.HasFrom(urgency); urgency++ {
 		size, since := p.outbox.First(urgency)
 		overdue = size > 0 && n.now-since >= riderWait[urgency] ||
-			size > longestRider && n.now-since >= longMessageWait[urgency]
+			size > n.longestRider() && n.now-since >= longMessageWait[urgency]
 	}
 	return overdue && !p.sent.Stalled(n.now) && n.now >= p.bareAt+n.bareGap(p)
 }
