@@ -11,6 +11,6 @@
 
 **Fix.** On a site that has been still for 30 s, only a load that has lasted for a trip and 3 s gets the large step. All 12 runs now keep every promise, with 4.1 to 4.8 s.
 
-Links could also ignore the waste in blocks from before a leap. Alone, that mended 2 runs of 12, and it broke two other days and a ring, so it was left out.
+Links could also ignore the waste in blocks from before a leap. Alone, that mended 2 runs of 12, and it broke two other days and a ring, so it was left out ([the patch](../lost/old-blocks-teach-nothing.patch)).
 
 **What it cost.** A lasting load on such a site takes small steps for its first seconds. One day with fades, `bridges-far-880100-photos-fades`, lies at the limit either way: it kept `delay` on 3 seeds of 5, and now on 1.

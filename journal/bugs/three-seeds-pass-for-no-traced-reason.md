@@ -8,4 +8,4 @@
 
 **How it showed.** On the seventh release, a tablet lacked 5.5 s of the cut in the first trial. One got 84.6% of its rate in the second, and was 6.6 s late in the third.
 
-**Why it is open.** All three pass after many changes to the governor and the links. Nobody has shown which change mends which, or tried their other seeds.
+**Why it is open.** All three pass after many changes to the governor and the links. The second has [a likely cause](listener-stays-short-of-a-slow-stream.md) that is mended, and so has [the third](slow-links-that-fade-in-a-row-are-late.md). Both passed before those mends too, and pass on at least six other seeds. The first is not traced.
