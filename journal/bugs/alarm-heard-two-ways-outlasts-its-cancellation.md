@@ -4,7 +4,7 @@
 - Kind: wrong
 - Case: `sos-heard-by-multicast-too-is-never-cleared`
 - Found by: a reader (a model) of the manual and the journal
-- Test: `test/restaged/sos-heard-by-multicast-too-is-never-cleared.py`, which pins it by confirming the device first
+- Test: `test/open/remains/alarm-heard-two-ways-outlasts-its-cancellation.py`
 
 **How it shows.** The post's copy stays, with the remark that the crew says it is over.
 

@@ -1,4 +1,4 @@
-# `publish --follow` can leave out lines of a log that has two writers, a dated heading or a clock that goes back
+# `publish --follow` can leave out a dated heading, or a file from after the clock went back
 
 - State: open
 - Kind: loss
@@ -6,6 +6,6 @@
 - Found by: a reader (a model) of the manual and the journal
 - Test: no test yet
 
-**How it shows.** Each is what an earlier fix left: [two writers](follow-drops-lines-at-logrotate.md), [a heading whose lines begin like readings](follow-drops-a-heading-with-two-dates.md), [names that are no count](follow-learns-a-naming-after-the-clock-goes-back.md), and [a copied folder](follow-repeats-a-log-whose-folder-was-copied.md).
+**How it shows.** Each is what an earlier fix left: [a heading whose lines begin like readings](follow-drops-a-heading-with-two-dates.md), [names that are no count](follow-learns-a-naming-after-the-clock-goes-back.md), and [a copied folder](follow-repeats-a-log-whose-folder-was-copied.md). [A second writer's late line](follow-drops-lines-at-logrotate.md) in a renamed file was staged once, and was published.
 
 **Cause.** The command infers a file's place in a log from its name, its times and its first lines.

@@ -10,4 +10,4 @@
 
 **Cause.** Not traced. Such an order is not in the state, so the map finds it by [reading urgent updates backward](../order-of-reading.md).
 
-**Why it is open.** Nothing has been changed for it. Three stagings of those steps rang within 20 s, on the seventh release too, so the script lacks some part of the trigger.
+**Why it is open.** Nothing has been changed for it. Sixteen later stagings did not show it, three of them on the seventh release too. So they may lack some part of the trigger.

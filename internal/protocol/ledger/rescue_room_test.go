@@ -61,6 +61,16 @@ func TestNoLimitOnRoomOutranksWhatAThiefHasRecovered(t *testing.T) {
 	}
 }
 
+func TestABranchOutlastsAThiefThoughItsPostIsBackOnAnEmptyDisk(t *testing.T) {
+	longtest.Only(t)
+	s := smallIslands(t, 4*segmentBytes, true)
+	s.loseTheBranchToAThief(func() { s.publishSegments(0, 2) }, func() {
+		s.wipe(0)
+		s.start(0)
+		s.run(30 * time.Second)
+	})
+}
+
 // loseTheBranchToAThief has the post make a branch with nodes 1 and 2 and die. A thief recovers that, and is revoked.
 func (s *story) loseTheBranchToAThief(branch, afterRecovery func()) {
 	s.publishSegments(0, 4)

@@ -111,10 +111,10 @@ class Atak:
 
 
 class Map:
-    def __init__(self, m, n):
+    def __init__(self, m, n, folder="."):
         self.port, self.log = 7390 + n, f"{HOME}/map{n}.log"
         out = open(self.log, "a")
-        self.proc = spawn(beside("tidecast-map"), "--node", m.api(n), "--state", f"{HOME}/map{n}.json", "--port", self.port, stdout=out, stderr=out)
+        self.proc = spawn(beside("tidecast-map"), "--node", m.api(n), "--state", f"{HOME}/{folder}/map{n}.json", "--port", self.port, stdout=out, stderr=out)
         assert until(self.look, 20), "the map did not start"
 
     def ask(self, path, body=None, headers={}):
