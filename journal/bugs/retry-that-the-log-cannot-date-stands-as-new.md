@@ -24,4 +24,4 @@ That evidence first lived in the gate's memory, so a later post missed most of i
 **A second reader upholds this** proof where nothing names the first try, which is all that is left.
 Another (a model) found that a hole could hide a date. The retry is then marked `may_repeat`, and is dated once the hole is filled (`TestADateInAHoleStillDatesItsRetry`).
 
-**Open again.** The order cannot be known, but the post can notice the doubt: such a try has no stamp in its key, and does not say that it is the first. [It now marks an end of a call](own-key-retry-of-safe-ends-a-later-sos.md) for that. Any other value still replaces the later one with no mark, which the script shows.
+**Open again.** The order cannot be known, but the post can notice the doubt: such a try has no stamp in its key, and does not say that it is the first. [It now marks an end of a call](own-key-retry-of-safe-ends-a-later-sos.md) for that, in a replaced disk's first hour. Any other value still replaces the later one with no mark, which the script shows. So does an end that is retried later, or from a restored disk.
