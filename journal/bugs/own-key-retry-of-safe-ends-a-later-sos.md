@@ -1,7 +1,7 @@
 # After a lost disk, a retried "safe" under the program's own key ended a later SOS
 - State: fixed
 - Kind: wrong
-- Case: `remains/own-key-retry-of-safe-ends-a-later-sos`
+- Case: `remains/own-key-retry-of-safe-ends-a-later-sos`, and after the first fix `first-safe-under-an-own-key-ends-nothing`
 - Found by: a tester (a model)
 - Test: `TestAnEndIsInDoubtOnlyIfItsFirstTryMayHaveBeenMissed`, `TestAnEndThatMayBeAForgottenRetryIsMarked`
 

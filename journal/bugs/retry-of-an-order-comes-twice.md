@@ -1,7 +1,7 @@
 # A retry that listed its addressees in another order was a second order
 - State: fixed
 - Kind: wrong
-- Case: `programs/retry-of-an-order-comes-twice`
+- Case: `programs/retry-of-an-order-comes-twice`, and after the first fix `retry-at-a-just-upgraded-post-comes-twice` and `older-spare-publishes-an-order-twice`
 - Found by: a tester (a model)
 - Test: `TestARetryOfAnOrderMaySpellItsAddresseesInAnyWay`, `TestAnOrderKeepsTheNameThatTheSeventhReleaseGivesIt`, `TestARerunIsKnownByItsMeaning`
 
