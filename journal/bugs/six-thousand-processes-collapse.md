@@ -17,6 +17,6 @@ With spells of a fifth of a second or less, the post now accepts all the load. W
 
 [The fourth](../where-the-time-goes-when-machines-fail.md#the-same-hour-again) had the same hour and more cores. It carried everything until the post died, and then broke `rate` and `delay`. Repeating it takes about 1,000 cores, and `tools/phases/valley-6000-machines-lost.json` is its scenario.
 
-Small simulated sites showed the same stop, and [that is mended](../returns-and-a-new-post.md). No run of real processes has had that fix, so this stays open.
+Small simulated sites showed the same stop, and [that is mended](../returns-and-a-new-post.md). A fifth run found two holes in that, and [the rule has been turned round](../evidence-to-slow-the-post.md). No run of that size has had this, so it stays open.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out processor time.

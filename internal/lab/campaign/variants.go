@@ -36,7 +36,7 @@ var variants = []variant{
 	{bit: districts, stage: (*drawing).drawDistrict, below: boats, oneIn: 17, remainder: 9},
 	{bit: boats, stage: (*drawing).drawBoat, below: boats, oneIn: 10, remainder: 4},
 	{bit: observed, stage: (*drawing).drawObservers, below: withBooks, oneIn: 13, remainder: 6},
-	{bit: sickness, stage: (*drawing).drawSickness},
+	{bit: sickness, stage: (*drawing).drawSickness, below: withBooks, oneIn: 47, remainder: 13},
 	{bit: harsh, amend: func(t *Trial) { drawHarshRadio(t.Scenario) }, below: harsh, oneIn: 7, remainder: 1},
 }
 

@@ -3,6 +3,7 @@ package core
 import (
 	"testing"
 
+	"tidecast/internal/protocol/wire"
 	"tidecast/internal/testkit/wiretest"
 )
 
@@ -13,5 +14,6 @@ func TestTheWireIsAsRecorded(t *testing.T) {
 		"carrier": {carrierParty}, "heard": {heardParty}, "guard": {guardParty},
 	}
 	wiretest.EveryKind(t, "Party$", samples)
+	samples["waits for all"] = []byte(wire.Added("").WithNumber(waitsForAllTag, 1))
 	wiretest.Pin(t, samples)
 }

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/level"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/wire"
 	"tidecast/internal/testkit/wiretest"
 )
@@ -37,6 +38,11 @@ func TestTheWireIsAsRecorded(t *testing.T) {
 	})
 	told.Tell(0, 0, s.fillRider(), control.Idle)
 	wiretest.EveryKind(t, "Message$", wiretest.Samples(told))
+	for name, trouble := range map[string]admit.Trouble{"starved": admit.Starved, "slack": admit.Slack, "following": admit.Following} {
+		var report Report
+		report.SetTrouble(trouble)
+		told[name] = []byte(report.Added)
+	}
 	wiretest.Pin(t, wiretest.Samples(told))
 }
 
