@@ -6,7 +6,7 @@ One visit by a reader of the latest made a tablet jump, and handed its whole bac
 
 ## The design
 
-A reader's jump moves the live run, and not the scheduler (`backlog/refill.go`). The scheduler's first window stays on the backlog while a reader waits there, and its second brings the live run. A tablet with one link needs no mixtures, and leaves the gap to the fetcher as before. The wire is unchanged.
+A reader's jump moves the live run, and not the scheduler (`backlog/refill.go`). The scheduler's first window stays on the backlog while a reader waits there, and its second brings the live run. A tablet with one link needs no mixtures, and leaves the gap to the fetcher as before. So does one whose current neighbour needs packets from between the two windows, which would otherwise wait for them. The wire is unchanged.
 
 ## What was tried
 

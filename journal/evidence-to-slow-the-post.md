@@ -22,7 +22,9 @@ Two things keep the rule from letting the post run away from the whole site.
 - **Where most tablets are in trouble for 10 s, the post waits for all,** until the load has fitted for 30 s. It counts them from their reports, and says so in its pulse. Without that, four starved tablets of six lacked 13,000 to 17,000 updates after 100 s, against under 3,500.
 - **A tablet that takes in more than four radios could bring is never in trouble.** On cables it is always processors that set the pace.
 
-Both are added fields. A tablet of the last release knows neither, and slows the post as before. A post of that release never waits for all.
+A starved tablet that relays for others, on a site with no other links to choose, stays in the window for as long as it makes up for each freeze within 3 s. One that says it is catching up relays poorly: a slice that every packet must cross carried 76% of a load that it could have carried whole.
+
+The trouble and the post's word are added fields. A tablet of the last release knows neither, and slows the post as before. A post of that release never waits for all.
 
 Freeing the post was half of the work. Healthy tablets kept their links to the sick, which brought them nothing, and were then truly the cut. So `peers/returning.go` and `peers/starved.go` add these, among twelve or more peers:
 
