@@ -50,7 +50,7 @@ The site has 24 tablets in two camps, under a load of 400 on links of about 200.
 | Also count doors among eight to eleven current peers (not kept) | the same 10 | 2.9 to 4.6, and 5.2 |
 | The same site with nobody starved | 4 | 2.7 to 3.3 |
 
-The aim was 5 s on every seed. About one seed in ten misses it, when churn leaves a healthy tablet two useful links just as the takeover adds its 3.3 s. The last three kept rows gain nothing here. They are for a healthy tablet that returns among starved ones, which the campaign showed gaining 53 to 64% of its flow.
+The aim was 5 s on every seed. On ten more that nothing was tuned on, the finished design gave 3.2 to 4.5 s on nine, and 7.2 on one. In the two misses that were traced, churn had left healthy tablets 2 s behind just as the takeover added its 3.3 s. The last three kept rows gain nothing here. They are for a healthy tablet that returns among starved ones, which the campaign showed gaining 53 to 64% of its flow.
 
 Five real processes ran on links of 400 under a load of 600, with one tablet stopped for 99% of each 0.6 s. Each row is one run.
 
@@ -61,6 +61,8 @@ Five real processes ran on links of 400 under a load of 600, with one tablet sto
 | The three other tablets | 599 | 5,500 | 25 s |
 | The post and one tablet | 601 | 5,200 | 23 s |
 | The starved tablet | 599 | 3,200 | 3 s |
+
+Against the last release, on new seeds and with other changes of that day too: 40 of 40 drawn sites flat out keep every promise, from 39, and 38 of 40 drawn days, from 39. Three valleys of 120 are 2.7, 0.7 and 1.3 s stale, from 1.2, 0.9 and 1.0. An earlier build with this design passed the lost day, and gave 1.0 s for the first valley.
 
 ## What it costs
 
