@@ -54,7 +54,7 @@ func newCrewCommand() *cobra.Command {
 		}
 		if err != nil {
 			return err
-		} else if crews.areUnsure() {
+		} else if crews = crews.inGoodStanding(); crews.areUnsure() {
 			notice(cmd, "the post cannot read all of the changes just now, so these call signs, teams and duties may be OUT OF DATE")
 		}
 		if *asJSON {
@@ -70,27 +70,43 @@ func newCrewCommand() *cobra.Command {
 	})
 }
 
-// crewList has the members in good standing, as the post knows them.
+// crewList has the members as the post knows them.
 type crewList []tidecast.Member
+
+func (c crewList) inGoodStanding() crewList {
+	return slices.DeleteFunc(slices.Clone(c), func(m tidecast.Member) bool { return !m.Listed || m.Revoked })
+}
+
+// directory has the revoked too, and knows of the unlisted, since their call signs must mean no other.
+func (c crewList) directory(changes site.Changes) *site.Directory {
+	var listed []site.Member
+	for _, m := range c {
+		if m.Listed {
+			listed = append(listed, site.Member{ID: site.ID(m.Number), Name: m.Name, Teams: strings.Join(m.Teams, ", ")})
+		}
+	}
+	d := site.DirectoryOf(listed, changes)
+	d.LacksMembers = slices.ContainsFunc(c, func(m tidecast.Member) bool { return !m.Listed && !m.Revoked })
+	return d
+}
 
 func (c crewList) areUnsure() bool {
 	return slices.ContainsFunc(c, func(m tidecast.Member) bool { return m.Unsure })
 }
 
 func (c crewList) only(id site.ID) crewList {
-	return slices.DeleteFunc(slices.Clone(c), func(m tidecast.Member) bool { return site.ID(m.Number) != id })
+	return slices.DeleteFunc(slices.Clone(c), func(m tidecast.Member) bool { return site.ID(m.Number) != id || !m.Listed })
 }
 
 // HasLeft and IsAppointed make it a site.Standings.
-func (crewList) HasLeft(*site.Member) bool { return false }
+func (c crewList) HasLeft(m *site.Member) bool { return c.only(m.ID)[0].Revoked }
 
 func (c crewList) IsAppointed(m *site.Member) bool {
 	return m.ID == site.PostID || c.only(m.ID)[0].Appointed
 }
 
 func crewsAt(cmd *cobra.Command, post *client.Client) (crewList, error) {
-	all, err := post.Members(cmd.Context())
-	return slices.DeleteFunc(all, func(m tidecast.Member) bool { return !m.Listed || m.Revoked }), err
+	return post.Members(cmd.Context())
 }
 
 // checkIsPost can wait until it accepts. Before that, it may lack changes that another post has made.
@@ -147,12 +163,8 @@ func changeCrew(cmd *cobra.Command, post *client.Client, crews crewList, name st
 	if err != nil {
 		return nil, err
 	}
-	members := make([]site.Member, len(crews))
-	for i, m := range crews {
-		members[i] = site.Member{ID: site.ID(m.Number), Name: m.Name, Teams: strings.Join(m.Teams, ", ")}
-	}
 	changes.Unsure = false // a hole may last, and what is printed then says so
-	directory := site.DirectoryOf(members, changes)
+	directory := crews.directory(changes)
 	crew, err := directory.Resolve(name, crews.HasLeft)
 	if err != nil {
 		return nil, err

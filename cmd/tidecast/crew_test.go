@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/base/site"
 	"tidecast/internal/host/overview"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -105,4 +106,24 @@ func TestAnObserverIsMarkedShownAndUnmarked(t *testing.T) {
 		t.Errorf("it is still %q", got)
 	}
 	headquarters.Await("its old role", func(s tidecast.Status) bool { return !s.Observer })
+}
+
+func TestACallSignWhoseTabletIsRevokedOrUnlistedChangesNoOther(t *testing.T) {
+	var changes site.Changes
+	changes.Set(site.RosterSubject("Boat 1", site.CallSignField), "Heron")
+	changes.Set(site.RosterSubject("Spare", site.CallSignField), "Boat 1")
+	for want, holder := range map[string]tidecast.Member{
+		"is revoked":         {Number: 2, Name: "Spare", Listed: true, Revoked: true},
+		"was enrolled later": {Number: 2},
+	} {
+		members := crewList{{Number: 1, Name: "Boat 1", Listed: true}, holder}
+		directory := members.directory(changes)
+		_, err := directory.Resolve("Boat 1", members.HasLeft)
+		refusedWith(t, err, want)
+		heron, err := directory.Resolve("Heron", members.HasLeft)
+		noError(t, err)
+		if _, err := planChanges(directory, members, heron, [][2]string{{site.CallSignField, "Boat 1"}}); (err == nil) != holder.Revoked {
+			t.Errorf("taking the call sign of one that %s gives %v", want, err)
+		}
+	}
 }

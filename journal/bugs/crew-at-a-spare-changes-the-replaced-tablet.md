@@ -1,11 +1,15 @@
-# At a spare with an old roster, `crew` changes the tablet that was replaced
+# `crew` at a spare with an older roster changed the wrong tablet
 
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: `crew-at-a-spare-changes-the-replaced-tablet`
 - Found by: a tester (a model)
-- Test: `test/open/remains/crew-at-a-spare-changes-the-replaced-tablet.py`
+- Test: `TestACallSignWhoseTabletIsRevokedOrUnlistedChangesNoOther`
 
-**How it shows.** The command exited 0, and set a crew that was at work off duty. [An order to the same name](order-after-a-takeover-goes-to-the-replaced-tablet.md) is rightly refused there.
+**How it showed.** A tablet that was enrolled late took the call sign tablet-3, and a spare whose roster lacked it took over. `crew tablet-3 --off-duty` exited with 0, and changed the tablet that was enrolled as tablet-3.
 
-**Cause.** The command builds its own directory, and does not tell it that the roster lacks members.
+**Cause.** The command made its directory from the listed members in good standing alone, so the call sign seemed to be nobody's.
+
+**Fix.** A call sign [never falls back](revoked-call-sign-means-another-crew.md) to an enrolled name. The command's directory also has the revoked, and knows that it lacks members, so its refusal gives the true reason.
+
+**What it cost.** Nothing.

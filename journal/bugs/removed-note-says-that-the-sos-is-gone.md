@@ -1,11 +1,15 @@
-# A crew is told that its SOS is gone when only a note of its was removed
+# A crew was told that its SOS was gone when only its note was removed
 
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: `removed-note-says-that-the-sos-is-gone`
 - Found by: a tester (a model)
-- Test: `test/open/remains/removed-note-says-that-the-sos-is-gone.py`
+- Test: `TestACrewIsToldOfARemovalOnlyOnceNoCallOfItsOwnStands`
 
-**How it shows.** A crew pressed SOS and added the note "SOS: one is injured". The dispatcher removed the note as a duplicate.
+**How it showed.** A crew pressed SOS, and added a note that began with "SOS". The dispatcher removed the note. The tablet rang to say that the SOS was off every map, where it still stood. No release had this.
 
-**Cause.** It came with [telling a crew of any removed call](removed-sos-in-words-is-never-told.md), which does not look for another that stands.
+**Cause.** The notice was decided by one call alone, though it speaks of all of the crew's.
+
+**Fix.** It is decided at the end of a review, and is shown only if none of the crew's calls stands.
+
+**What it cost.** A crew with two calls hears nothing until the second is removed.

@@ -1,11 +1,15 @@
-# A revoked tablet's call sign means the crew that was enrolled under that name
+# A revoked tablet's call sign meant the crew that was enrolled under that name
 
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: `revoked-call-sign-means-another-crew`
 - Found by: a tester (a model)
-- Test: `test/open/remains/revoked-call-sign-means-another-crew.py`
+- Test: `TestTheCallSignOfARevokedMemberMeansNoOther`
 
-**How it shows.** Tablet 2 was renamed Heron. Tablet 3 took its name, and was revoked. An order to that name rang on Heron, and `crew` set Heron off duty.
+**How it showed.** tablet-2 became Heron, and another tablet took the call sign tablet-2 and was then revoked. An order to tablet-2 rang on Heron, and `crew tablet-2 --off-duty` set Heron off duty.
 
-**Cause.** `called` in `base/site/resolve.go` falls back on the enrolled name when every holder of the call sign has left.
+**Cause.** The directory went on to the enrolled names whenever no holder of a call sign was in good standing.
+
+**Fix.** A name that has been given as a call sign never falls back. The refusal says that its tablet is revoked, and how to write the other.
+
+**What it cost.** Until that call sign is given again, the tablet that was enrolled under it needs its own call sign, or brackets.

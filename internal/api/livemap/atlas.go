@@ -33,6 +33,8 @@ type atlas struct {
 	// At the post, calls ring until they are marked. callsChanged says that some may have been since the last review.
 	calls        map[picture.Key]standingCall
 	callsChanged bool
+	// ownRemoved is a call of this crew's that the present review has found removed.
+	ownRemoved *alert
 	// own has the labels of the orders that this screen's dispatcher is sending.
 	own     map[ownOrder]bool
 	untried untriedKeys
@@ -103,6 +105,7 @@ func (a *atlas) review() {
 			a.put(key, e)
 		}
 	}
+	a.tellOfRemoval()
 	a.expireWithdrawn()
 	a.ringCalls()
 	for _, seen := range a.board.forgotten {

@@ -182,3 +182,23 @@ func TestWordOfACrewsRemovedCallOutlastsARestart(t *testing.T) {
 		t.Errorf("the panel has %q", sounding(a))
 	}
 }
+
+func TestACrewIsToldOfARemovalOnlyOnceNoCallOfItsOwnStands(t *testing.T) {
+	pressed, note := reported(1, "Boat", "sos", string(crew.Report{Kind: crew.SOS}.Encode())), reported(2, "Boat", "", "SOS: one is injured")
+	note.Urgent = true
+	for _, calls := range [][]update{{note, pressed}, {pressed, note}} {
+		a := newAtlas()
+		a.noteStatus(tidecast.Status{Name: "Boat"})
+		for _, u := range []update{pressed, note, reported(3, "Other", "sos", pressed.Text)} {
+			a.apply(u)
+		}
+		dismissAll(a)
+		for i, call := range calls {
+			ending := picture.EndingOf(call.Name)
+			a.apply(labelled(t, uint64(4+i), `"subject":"`+ending+`"`, "removed"))
+			if got := sounding(a); len(got) != i || i == 1 && got[0] != removalNotice(alert{}).Text {
+				t.Errorf("after %d of its 2 calls are removed, it rings for %q", i+1, got)
+			}
+		}
+	}
+}

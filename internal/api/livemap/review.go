@@ -87,7 +87,7 @@ func (a *atlas) reviewMessage(unit picture.Unit) {
 		fresh.Owed, fresh.Receipt = strconv.FormatUint(fresh.Seq, 10), ""
 	}
 	if isKnown && fresh.Sender != "" && fresh.Sender == a.name && said.IsSOS() && old.Fate == picture.Stands && fresh.Fate == picture.Removed {
-		a.board.show(removalNotice(fresh))
+		a.ownRemoved = new(fresh)
 	}
 	if !isKnown || fresh != old {
 		a.board.show(fresh)
@@ -95,6 +95,20 @@ func (a *atlas) reviewMessage(unit picture.Unit) {
 }
 
 const removalKey = "own call removed"
+
+// tellOfRemoval keeps silent while another of the crew's calls stands, since it has still called for help.
+func (a *atlas) tellOfRemoval() {
+	removed := a.ownRemoved
+	if a.ownRemoved = nil; removed == nil {
+		return
+	}
+	for key := range a.calls {
+		if slices.ContainsFunc(a.picture.Calls(a.picture.Look(key)), func(c picture.Call) bool { return c.Sender == a.name }) {
+			return
+		}
+	}
+	a.board.show(removalNotice(*removed))
+}
 
 // removalNotice tells a crew that nobody is shown its call any more. It is of no update, so nothing is to acknowledge it.
 func removalNotice(call alert) alert {

@@ -166,7 +166,7 @@ func findTag(text []byte, path string) (_ *tag, from, to int) {
 }
 
 func deletion(now time.Time, e Event, forced bool) []byte {
-	return compose(MadeUp(rand.Text()), deleteType, now, time.Minute, func(out *bytes.Buffer) {
+	return compose(MadeUp(rand.Text()), DeleteType, now, time.Minute, func(out *bytes.Buffer) {
 		newTag("link", "uid", e.UID, "relation", "none", "type", e.Type).write(out, "/>")
 		if forced {
 			out.WriteString("<__forcedelete/>")

@@ -16,9 +16,11 @@ const (
 	LongestEvent = 1<<20 - 128
 	// MaxUID is in bytes.
 	MaxUID = 256
+	// DeleteType is that of an event which deletes another, or says that its device has gone.
+	DeleteType = "t-x-d-d"
 
 	pingType, pongType, negotiationTypes = "t-x-c-t", "t-x-c-t-r", "t-x-takp"
-	deleteType, chatType                 = "t-x-d-d", "b-t-f"
+	chatType                             = "b-t-f"
 	// Alerts are alarms, which a person raises and cancels, and breaches of a geofence.
 	alertTypes, cancelType = "b-a-", "b-a-o-can"
 	breachType, atomTypes  = "b-a-g", "a-"

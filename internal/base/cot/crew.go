@@ -74,7 +74,7 @@ func (e Event) IsOnTheGround() bool {
 func (c Crew) Attribute(e Event, uid string, since time.Time) []byte {
 	life := e.Stale.Sub(e.Time)
 	switch {
-	case e.Type == deleteType && e.Subject() != e.UID:
+	case e.Type == DeleteType && e.Subject() != e.UID:
 		return deletion(since, Event{UID: uid, Type: "none"}, e.Deletes != "")
 	case e.IsCancel():
 		return Cancellation(uid, since)

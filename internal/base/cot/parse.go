@@ -190,7 +190,7 @@ func (r *reading) start(t *tag) {
 	case "event/detail/__group":
 		r.device, r.team, r.role = true, t.get("name"), t.get("role")
 	case "event/detail/link":
-		if r.link = t.get("uid"); r.Type == deleteType {
+		if r.link = t.get("uid"); r.Type == DeleteType {
 			t.set("relation", cmp.Or(t.get("relation"), "none"))
 			t.set("type", cmp.Or(t.get("type"), "none"))
 		}
@@ -283,9 +283,9 @@ func mendTime(t *tag, name string, fallback time.Time) (time.Time, bool) {
 func formatTime(at time.Time) string { return at.UTC().Format(timeLayout) }
 
 func (r *reading) finish() (Event, error) {
-	if r.Type == deleteType && r.forced {
+	if r.Type == DeleteType && r.forced {
 		r.Deletes = r.link
-	} else if r.Type == deleteType {
+	} else if r.Type == DeleteType {
 		r.Disconnects = r.link
 	}
 	if r.To = slices.Compact(slices.Sorted(slices.Values(r.To))); r.all {

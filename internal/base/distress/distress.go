@@ -29,6 +29,10 @@ var (
 	inWords = regexp.MustCompile(`(?i)^[\s\pZ\x{FEFF}]*(SOS|Mayday)\b`)
 	// Every event and feature that bears on a call has one of these, or an escape that may spell one. Positions have none, and are never parsed.
 	signs = bytes.Fields([]byte(`sos ſ mayday safe b-a emergency \u &#`))
+
+	noGeometry = regexp.MustCompile(`"geometry"\s*:\s*null`)
+	// escapedPrefix is as PHP and Android write it in JSON.
+	escapedPrefix = strings.ReplaceAll(crew.Prefix, "/", `\/`)
 )
 
 // Of judges a report by its body.
@@ -98,8 +102,8 @@ func Concerns(label packet.Label, body []byte) bool {
 	return packet.BearsOnCalls(label.Subject) || label.Sender != "" && Of(body) != None || label.Sender == "" && MayRemoveAReport(body)
 }
 
-// MayRemoveAReport knows a feature with a crew's id and no geometry, by which the post can take a call off every screen.
+// MayRemoveAReport knows the two ways in which the post can take a call off every screen by its id: a feature with no geometry, and ATAK's deletion.
 func MayRemoveAReport(body []byte) bool {
-	const longest = 512
-	return len(body) <= longest && bytes.Contains(body, []byte(`"`+crew.Prefix)) && bytes.Contains(body, []byte("null"))
+	has := func(part string) bool { return bytes.Contains(body, []byte(part)) }
+	return (has(crew.Prefix) || has(escapedPrefix)) && (has(cot.DeleteType) || noGeometry.Match(body))
 }

@@ -1,6 +1,7 @@
 package distress
 
 import (
+	"strings"
 	"testing"
 
 	"tidecast/internal/base/cot"
@@ -48,4 +49,22 @@ func FuzzNoCallIsPassedOverUnparsed(f *testing.F) {
 			t.Errorf("the report %q is judged in two ways", body)
 		}
 	})
+}
+
+func TestEachFormOfARemovalIsKnownWhateverItsLength(t *testing.T) {
+	for _, remarks := range []string{"", strings.Repeat("a duplicate ", 1000)} {
+		for body, want := range map[string]bool{
+			event("t-x-d-d", `<link uid="crews/Boat/sos"/><__forcedelete/><remarks>`+remarks+`</remarks>`):        true,
+			event("t-x-d-d", `<link uid='crews/Boat/sos'/><__forcedelete/><remarks>`+remarks+`</remarks>`):        true,
+			event("t-x-d-d", `<link uid="tent"/><__forcedelete/><remarks>`+remarks+`</remarks>`):                  false,
+			`{"id":"crews/Boat/sos","geometry":null,"properties":{"why":"` + remarks + `"}}`:                      true,
+			`{"id": "crews\/Boat\/sos", "geometry" :` + "\n" + ` null, "properties": {"why": "` + remarks + `"}}`: true,
+			`{"id":"crews/Boat/sos","geometry":{},"properties":{"by":null,"why":"` + remarks + `"}}`:              false,
+			`{"id":"tent","geometry":null,"properties":{"why":"` + remarks + `"}}`:                                false,
+		} {
+			if MayRemoveAReport([]byte(body)) != want {
+				t.Errorf("%.200s, of %d bytes, should give %v", body, len(body), want)
+			}
+		}
+	}
 }

@@ -85,6 +85,8 @@ func (d *Directory) whyNobodyIs(name string, hasLeft func(*Member) bool) error {
 		return fmt.Errorf("%q is the call sign of a tablet that was enrolled later", name)
 	case len(d.byTeam[key]) > 0:
 		return fmt.Errorf("nobody is left in the team %q", d.spelling(key))
+	case !isShown && slices.ContainsFunc(d.byName[key], func(e *listing) bool { return !hasLeft(&e.Member) }):
+		return fmt.Errorf("the tablet with the call sign %q is revoked. For the one that was enrolled under that name, write %s", name, eitherOf(d.byName[key]))
 	case len(d.bySign[key])+len(d.byName[key]) > 0:
 		return fmt.Errorf("%q is revoked", d.spelling(key))
 	}

@@ -9,22 +9,18 @@ import (
 
 // A name means one member or is refused, and whatever Show writes means the member that it was written for. See journal/one-directory-of-names.md.
 
-// called lists the members, teams apart, that a name means. A call sign comes before an enrolled name.
+// called lists the members, teams apart, that a name means. A call sign hides an enrolled name, even if its holder has left or is not listed.
 func (d *Directory) called(name string, hasLeft func(*Member) bool) (meant []*listing) {
-	key, lists := AddressKey(name), []holders{d.bySign, d.byName}
+	key := AddressKey(name)
+	holders := d.bySign[key]
 	if enrolled, isShown := CutShown(name, d.isPlain); isShown {
-		key, lists = AddressKey(enrolled), lists[1:]
-	} else if d.isOfUnlisted(key) {
-		lists = lists[:1]
+		holders = d.byName[AddressKey(enrolled)]
+	} else if len(holders) == 0 && d.changes.taken[key] == 0 {
+		holders = d.byName[key]
 	}
-	for _, holders := range lists {
-		for _, e := range holders[key] {
-			if !hasLeft(&e.Member) {
-				meant = append(meant, e)
-			}
-		}
-		if len(meant) > 0 {
-			break
+	for _, e := range holders {
+		if !hasLeft(&e.Member) {
+			meant = append(meant, e)
 		}
 	}
 	return meant

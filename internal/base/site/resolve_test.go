@@ -111,3 +111,18 @@ func FuzzAShownNameGivesBackTheEnrolledOne(f *testing.F) {
 		}
 	})
 }
+
+func TestTheCallSignOfARevokedMemberMeansNoOther(t *testing.T) {
+	s := &drawnSite{members: numberedBoats(5), revoked: map[ID]bool{3: true}}
+	d := NewDirectory(s.members)
+	d.Set(RosterSubject("Boat 2", CallSignField), "Heron")
+	d.Set(RosterSubject("Boat 3", CallSignField), "Boat 2")
+	ids, _, orderErr := d.Addressed([]string{"Boat 2"}, s.HasLeft)
+	crew, err := d.Resolve("Boat 2", s.HasLeft)
+	if orderErr == nil || err == nil || !strings.Contains(err.Error(), "is revoked") || !strings.Contains(err.Error(), "Heron [Boat 2]") {
+		t.Errorf("an order is for %v, %v, and a change for %q, %v", ids, orderErr, crew.Name, err)
+	}
+	if crew, err := d.Resolve("Heron [Boat 2]", s.HasLeft); crew.ID != 2 {
+		t.Errorf("its enrolled name means %q, %v", crew.Name, err)
+	}
+}
