@@ -31,6 +31,6 @@ A third day is kept beside them. On `lake-far-7302-photos`, bursts of photos lea
 
 **`lake-far-441-photos`, traced.** A burst lasts 4 s at the post, and its shortfall of a tenth shows only as it ends. So no search concludes, and the plan is back at 556 for a cut of 466 by the next burst. Concluding on a shortfall that comes just after the load has not been tried.
 
-**Bursts are [mended](bursts-are-planned-past-the-cut.md),** and `lake-far-441-photos` and `lake-far-7302-photos` are now kept trials. The leaps and the days with fades are as they were.
+**Repeated bursts are [mended](bursts-are-planned-past-the-cut.md),** and `lake-far-441-photos` is now a kept trial. `lake-far-7302-photos`, the leaps and the days with fades still miss.
 
 **[The ideal scheme](../the-ideal-scheme.md#the-figures)** gets 0.88 at 0.8 s on the ring of the test, and is under 1.2 s late on each of the days.

@@ -1,16 +1,26 @@
 # Bursts on a far site were planned past the cut, and came late
 - State: fixed
 - Kind: promise
-- Case: `lake-far-441-photos` and `lake-far-7302-photos`
+- Case: `lake-far-441-photos`
 - Found by: review
-- Test: `TestTrialsThatOnceBrokeAPromise`, with those two trials
+- Test: `TestTrialsThatOnceBrokeAPromise`, with that trial and `mixed-far-770177-shifts.yaml`
 
-**How it showed.** Two far sites with bursts of photos had a p99 of 5.2 to 6.0 s on each of six seeds. It was one part of [a wider bug](K31.md).
+**How it showed.** A far site with bursts of photos had a p99 of 5.3 to 6.0 s on each of six seeds. It was one part of [a wider bug](K31.md).
 
 **Cause.** A search plans for 1.3 times the peak until links report a shortfall. A burst of 4 s is over before that shows, so no search ended, and each burst was planned for 515 on a cut of 466.
 
-**Fix.** On a site that has been still for 30 s, only a load that has lasted for a trip and 3 s gets the large step. All 12 runs now keep every promise, with 4.1 to 4.8 s.
+**Fix.** Once a load has ended in the middle of a search on a still site, only one that has lasted for a trip and 3 s gets the large step.
 
-Links could also ignore the waste in blocks from before a leap. Alone, that mended 2 runs of 12, and it broke two other days and a ring, so it was left out ([the patch](../lost/old-blocks-teach-nothing.patch)).
+The first form gave small steps to every new load. It mended a second lake too, but a load that came in shifts then ended its search at 326 of a cut of 589.
 
-**What it cost.** A lasting load on such a site takes small steps for its first seconds. One day with fades, `bridges-far-880100-photos-fades`, lies at the limit either way: it kept `delay` on 3 seeds of 5, and now on 1.
+| seeds that keep every promise | `lake-far-441-photos` | `lake-far-7302-photos` | `mixed-far-770177-shifts` |
+| --- | --- | --- | --- |
+| Before | 0 of 6 | 0 of 6 | 4 of 4 |
+| Small steps for every new load | 6 of 6 | 6 of 6 | 1 of 4 |
+| The same, and no search ends meanwhile | 3 of 3 | 3 of 3 | 1 of 3 |
+| Only after a gross shortfall | 1 of 3 | 1 of 3 | 3 of 3 |
+| **Only after a search was cut short** | 3 of 3 | 0 of 3 | 3 of 3 |
+
+The last won since it left none of the three worse than before, and mended one. Links could also ignore the waste in blocks from before a leap. Alone, that mended 2 runs of 12, and it broke two other days and a ring ([the patch](../lost/old-blocks-teach-nothing.patch)).
+
+**What it cost.** After such a burst, a lasting load takes small steps for its first seconds.
