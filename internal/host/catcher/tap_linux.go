@@ -62,12 +62,22 @@ func (t *Tap) Read(into []byte) (n int, err error) {
 		if size > kept {
 			n = copy(into, t.tls.nextOf(t.buffer[kept:size]))
 			t.read += n
-		} else if events[0].Revents != 0 || failure != nil && failure != unix.EAGAIN {
-			err = io.EOF
+		} else if failure != nil && failure != unix.EAGAIN {
+			err = failure
+		} else if events[0].Revents != 0 {
+			err = endOf(int(fd))
 		}
 		return n > 0 || err != nil
 	})
 	return n, cmp.Or(waitErr, err)
+}
+
+// endOf says what a read would, if no bytes were kept. EPIPE is for a reset that came after the sender's last byte.
+func endOf(socket int) error {
+	if code, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_ERROR); code != 0 && unix.Errno(code) != unix.EPIPE {
+		return unix.Errno(code)
+	}
+	return io.EOF
 }
 
 // Place is how far it has read.

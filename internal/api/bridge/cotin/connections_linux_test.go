@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"tidecast/internal/api/bridge/socket"
 	"tidecast/internal/base/cot"
 	"tidecast/internal/base/rebind"
+	"tidecast/internal/host/catcher"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"
 )
@@ -233,15 +235,24 @@ func TestABusyOrIdleSenderDoesNotHoldUpItsHostsNextConnection(t *testing.T) {
 }
 
 func TestEachConnectionThatIsResetIsToldOf(t *testing.T) {
-	var said string
-	b := &bridge.Bridge{Notice: func(text string) { said = text }}
-	for range 2 {
-		sender, connection := bothEnds(t)
-		_, _ = sender.SetLinger(0), sender.Close()
-		serveSender(t.Context(), &bridge.Outbox{Bridge: b}, cotnet.NewCaller(connection), func(cot.Event) {})
-		_ = connection.Close()
+	var said []string
+	b := &bridge.Bridge{Notice: func(text string) { said = append(said, text) }}
+	for _, isReset := range []bool{true, false} {
+		for _, sent := range []string{"", "<event "} { // the start of an event stays in the socket
+			sender, connection := bothEnds(t)
+			if _, _ = io.WriteString(sender, sent); isReset {
+				_ = sender.SetLinger(0)
+			}
+			_ = sender.Close()
+			caller := cotnet.NewCaller(connection)
+			caller.Tap = new(catcher.Catcher).Tap(connection)
+			serveSender(t.Context(), &bridge.Outbox{Bridge: b}, caller, func(cot.Event) {})
+			_ = connection.Close()
+		}
 	}
-	if b.LastNotices(); !strings.Contains(said, "was reset") || !strings.Contains(said, "2 so far") {
-		t.Errorf("it last said %q", said)
+	if b.LastNotices(); !slices.ContainsFunc(said, func(text string) bool {
+		return strings.Contains(text, "was reset") && strings.Contains(text, "2 so far")
+	}) {
+		t.Errorf("it said %q", said)
 	}
 }
