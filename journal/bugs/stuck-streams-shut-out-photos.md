@@ -4,7 +4,7 @@
 - Case: `clients/stuck-streams-shut-out-photos`
 - Found by: an independent tester (a model)
 - Test: `TestNoAnswerToAStreamIsWrittenWithoutADeadline` in `internal/api/httpapi`
-- Now tested by: `TestAClientThatTakesNothingIsGivenUp`
+- Now tested by: `TestAClientThatTakesNothingIsGivenUp`, `TestAStreamWhoseAnswersAreNotReadIsEnded`
 
 **How it showed.** Five stuck streams made every photo get 503 on an idle mesh.
 

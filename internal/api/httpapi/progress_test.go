@@ -32,7 +32,9 @@ func connected(t *testing.T, patience time.Duration) (client net.Conn, served *c
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = client.Close(), accepted.Close() })
-	served = accepted.(*connection)
+	if served = accepted.(*connection); served.patience <= 0 || served.patience > stallPatience {
+		t.Errorf("a new connection has a patience of %v", served.patience)
+	}
 	served.patience = patience
 	return client, served
 }

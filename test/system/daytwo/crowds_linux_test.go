@@ -108,31 +108,53 @@ func TestNoCrowdOnAnyRouteTakesTheMemoryOrKeepsAnOrderOut(t *testing.T) {
 			if method != http.MethodGet { // so that the file stays
 				name = "2"
 			}
-			ctx, leave := context.WithCancel(s.ctx)
-			var arrivals, visits sync.WaitGroup
-			for number := range crowd {
-				arrivals.Add(1)
-				visits.Go(func() {
-					post.visit(ctx, number, method, placeholder.ReplaceAllString(path, name), sync.OnceFunc(arrivals.Done))
-				})
-			}
-			arrivals.Wait()
-			for {
-				outcome, err := post.Offer(s.ctx, method+path, url.Values{"urgent": {"true"}}, []byte("Leave the levee"))
-				if err == nil {
-					break
-				} else if strings.Contains(err.Error(), "the node is busy") || s.ctx.Err() != nil {
-					t.Fatalf("beside a crowd at %s %s, an order got %+v, %v", method, path, outcome, err)
-				}
-				time.Sleep(100 * time.Millisecond) // a busy machine may have cost the post its witnesses
-			}
-			leave()
-			visits.Wait()
+			post.orderBesideCrowd(t, method, placeholder.ReplaceAllString(path, name), method+path)
 			if peak := post.peakMegabytes(); peak > mostMegabytes {
 				t.Fatalf("a crowd at %s %s took the post to %d MB", method, path, peak)
 			}
 		}
 	}
+}
+
+// orderBesideCrowd returns once the node has let the crowd go. On a machine that stalls, one crowd would otherwise be added
+// to the next, past the node's stated limits.
+func (n *node) orderBesideCrowd(t *testing.T, method, path, key string) {
+	inTime, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	ctx, leave := context.WithCancel(inTime)
+	var arrivals, visits sync.WaitGroup
+	defer visits.Wait()
+	defer leave()
+	for number := range crowd {
+		arrivals.Add(1)
+		visits.Go(func() { n.visit(ctx, number, method, path, sync.OnceFunc(arrivals.Done)) })
+	}
+	arrivals.Wait()
+	for {
+		outcome, err := n.Offer(inTime, key, url.Values{"urgent": {"true"}}, []byte("Leave the levee"))
+		if err == nil {
+			break
+		} else if strings.Contains(err.Error(), "the node is busy") || inTime.Err() != nil {
+			t.Fatalf("beside a crowd at %s %s, an order got %+v, %v", method, path, outcome, err)
+		}
+		time.Sleep(100 * time.Millisecond) // a busy machine may have cost the post its witnesses
+	}
+	for leave(); n.sockets() > crowd/10; time.Sleep(20 * time.Millisecond) {
+		if inTime.Err() != nil {
+			t.Fatalf("after a crowd at %s %s had left, the node still had %d sockets", method, path, n.sockets())
+		}
+	}
+}
+
+func (n *node) sockets() (count int) {
+	files, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.process.Process.Pid))
+	n.must(err)
+	for _, file := range files {
+		if target, _ := os.Readlink(file); strings.HasPrefix(target, "socket:") {
+			count++
+		}
+	}
+	return count
 }
 
 var placeholder = regexp.MustCompile(`{\w+}`)
