@@ -26,4 +26,4 @@ A file now waits for that save, as an offer does. 400 stories of each of three k
 ## What it costs
 
 - Later messages on a topic wait for its file. At another machine's broker all later confirmations do, and readings stop once 32,767 are unconfirmed.
-- A spool that has a file is of format 4, which earlier releases leave alone.
+- Files have [spools of their own](bugs/rollback-strands-readings-beside-a-file.md), of format 4, which earlier releases leave alone.

@@ -13,7 +13,7 @@ One function judges each packet id against the bookmark (`numbering.go`).
 - Otherwise all is marked until the queue has been seen empty, or a trial message has come through it, or as many ids have passed as can be repeats.
 
 Marking is cheap, and withholding a subject is not: a new reading without one would leave the state stale. So that needs evidence (`sightings.go`). The copy's id must have brought the same bytes before, and so must every doubted id before it.
-A restart recovers that memory from the spools, which keep settled records too, so it costs no write. Retained messages have a small file.
+A restart recovers that memory from the spools, which keep settled records too, and from [a file that is written before any is removed](bugs/shared-power-cut-puts-an-old-reading-on-show.md). Retained messages have a small file.
 
 ## Options
 
@@ -22,7 +22,7 @@ A restart recovers that memory from the spools, which keep settled records too, 
 | Mark after any gap | mosquitto leaves gaps of its own. Where the count of ids was unknown, 2 of 300 stories that should have had no mark had some, 148 in one. The bookmark now allows for those gaps. |
 | Give no doubted copy a subject | Not built. The readings that sensors send as the broker comes back are in the same backlog, and a slow gauge's would be missing from the state for its whole period. |
 | Take a gap before a repeated delivery for another folder's doing | False marks in 3 of 300 stories. It was taken out. |
-| Give no repeated retained reading a subject | Not built. A device that retains "online" would be "offline" for good after one message that is not retained. Only orders lose theirs. |
+| Give no repeated retained reading a subject | Not built. A device that retains "online" would be "offline" for good after one message that is not retained. Orders lost theirs at first, and [that was as wrong](bugs/retained-order-given-again-leaves-the-state.md). |
 
 ## A wrong guess
 
@@ -31,7 +31,7 @@ An answer to a ping with no delivery before it seemed to show an empty queue. At
 ## What is left
 
 - A return by an exact multiple of 65,535 ids is seen only if the bridge remembers the first reading, and that differs from the last.
-- After a restart the bridge remembers only the spools that it still had, so an older copy may then take its subject, marked.
+- After a restart on a disk that was full or failing, the bridge remembers only the spools that it still had. An older copy may then take its subject, marked.
 
 ## When a reading is confirmed
 

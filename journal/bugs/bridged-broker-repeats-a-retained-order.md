@@ -9,6 +9,6 @@
 
 **Cause.** The bridge did not ask to be told which messages are retained, so those looked like any other.
 
-**Fix.** It asks, and marks one that equals the last. On an urgent topic that has no subject either.
+**Fix.** It asks, and marks one that equals the last. It keeps its subject, since [a sender may mean the same again](retained-order-given-again-leaves-the-state.md).
 
 **What it cost.** A gauge that retains the same value twice in a row has the second marked.

@@ -40,6 +40,8 @@ type Outbox struct {
 	OnAccept func(*Message, tidecast.Cursor)
 	// OnFound, if set, hears of each message in a spool that it takes up, even one that is settled.
 	OnFound func(*Message)
+	// Summarize, if set, is called under its lock before spools are removed. What it returns is called once all that it has taken by then is saved.
+	Summarize func() (save func())
 	// MakeRoom follows a write that has failed, and says whether that is worth trying again.
 	MakeRoom func() bool
 	// AfterWrite comes before any offer is let go, and before the next write. It asks for marks if a later run could give repeats of unsaved offers none.
@@ -53,6 +55,9 @@ type Outbox struct {
 	saving   sync.Mutex // is taken before mu, and guards the spools' files
 	failures map[string]int
 	foreign  map[string]bool // spools that are not for this bridge
+
+	// summarizedBelow is the serial of the first spool that may have messages which the last summary lacks.
+	summarizedBelow int
 
 	// writingAhead is taken after saving and before mu.
 	writingAhead  sync.Mutex
@@ -113,7 +118,8 @@ func (o *Outbox) Add(m *Message) {
 
 // AddLocked is Add for a caller that has the lock.
 func (o *Outbox) AddLocked(m *Message) {
-	if o.current == nil || o.current.weight >= spoolSize || o.isCramped && o.current.weight >= crampedSpoolSize {
+	// Files share no spool with other messages, which an earlier release must be able to publish.
+	if s := o.current; s == nil || s.weight >= spoolSize || o.isCramped && s.weight >= crampedSpoolSize || (m.File != "") != (s.format == formatWithFiles) {
 		o.beginSpool()
 	}
 	s := o.current

@@ -86,6 +86,11 @@ func (o *Outbox) write() (err error) {
 			live = append(live, s)
 		}
 	}
+	var saveSummary func()
+	serial := o.serial
+	if o.Summarize != nil && len(done) > 0 && done[len(done)-1].serial >= o.summarizedBelow {
+		saveSummary = o.Summarize()
+	}
 	o.mu.Unlock()
 	for _, s := range live {
 		// With no room for new messages there may still be room to note which of the old have gone.
@@ -93,6 +98,10 @@ func (o *Outbox) write() (err error) {
 			err, _ = failed, o.writeSpool(s, false)
 		}
 		o.retireAhead(s)
+	}
+	if saveSummary != nil && err == nil {
+		saveSummary()
+		o.summarizedBelow = serial
 	}
 	for _, s := range done {
 		o.retireAhead(s)

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Format 2 had no stamps, marks of a repeat or bookmarks, and is read as it is. Only a spool that has a file is of format 4.
+	// Format 2 had no stamps, marks of a repeat or bookmarks, and is read as it is. Only a spool of files is of format 4.
 	spoolFormat, formatWithFiles = 3, 4
 	spoolSuffix                  = ".spool"
 	damagedSuffix                = ".damaged"

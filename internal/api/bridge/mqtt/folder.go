@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 
 	"tidecast/internal/api/bridge"
@@ -26,7 +25,8 @@ func newReader(ctx context.Context, b *bridge.Bridge, o Options, s session) *rea
 	r.Withholds, r.SendWithheld = r.isLarge, r.keepSendingLarge
 	_ = r.Learn(bridge.Survey{Site: s.Site}) // it has no other site yet
 	r.loadRetained()
-	sightings := r.recollect()
+	r.loadSightings()
+	r.OnFound, r.Summarize = r.recollect, r.summarize
 	var saved []*bridge.Message
 	for tries, whole := 0, false; !whole && tries <= bridge.ReadTries && (tries == 0 || sleep.For(ctx, bridge.RetryGap)); tries++ {
 		var more []*bridge.Message
@@ -35,6 +35,8 @@ func newReader(ctx context.Context, b *bridge.Bridge, o Options, s session) *rea
 	}
 	r.OnFound = nil
 	slices.SortFunc(saved, bridge.ByArrival)
+	stranded := keeping(saved, func(m *bridge.Message) bool { return !r.ReadsFiles && m.File != "" && !m.Accepted })
+	r.ReadsFiles = len(stranded) == 0
 	r.MakeRoom = func() bool { return r.Disk.Remove(r.group+reserveSuffix) == nil }
 	names, _ := r.Disk.List() // the outbox tells of a failure
 	// The save lets a later start find its spools. A disk that fails it may not have let the last run remove that file either.
@@ -45,10 +47,12 @@ func newReader(ctx context.Context, b *bridge.Bridge, o Options, s session) *rea
 		r.mayRemember.Store(r.mayRemember.Load() || !isBookmark(m))
 		if r.byName[m.Delivery.Session] == nil {
 			r.byName[m.Delivery.Session] = newQueue(m.Delivery.Session, r.Outbox, saved)
-			maps.Copy(r.byName[m.Delivery.Session].sightings, sightings[m.Delivery.Session])
+			r.byName[m.Delivery.Session].sightings = r.sightingsOf(m.Delivery.Session)
 		}
 	}
-	r.AfterWrite = r.noteWrite
+	if r.AfterWrite = r.noteWrite; len(stranded) > 0 {
+		r.outdateStrandedFiles(stranded)
+	}
 	r.convertFiles()
 	return r
 }

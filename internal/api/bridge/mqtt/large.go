@@ -63,10 +63,22 @@ func fileName(a *arrival) string {
 // isLarge hears of each topic's messages in their order. One pointer serves a run of updates, which so need not wait for each other.
 func (r *reader) isLarge(m *bridge.Message) bool {
 	followsAnother := r.endsTooLong[m.Subject]
-	if delete(r.endsTooLong, m.Subject); m.Size() > tidecast.MaxValue && !m.IsOutdated && !m.IsOffered() {
+	if delete(r.endsTooLong, m.Subject); m.File == "" && m.Size() > tidecast.MaxValue && !m.IsOutdated && !m.IsOffered() {
 		r.endsTooLong[m.Subject] = true
 	}
 	return m.File != "" || m.Size()+markRoom > tidecast.MaxValue && !followsAnother && !m.IsOffered()
+}
+
+// outdateStrandedFiles is for those that have waited while an earlier release had the folder, and published what came after them.
+func (r *reader) outdateStrandedFiles(files []*bridge.Message) {
+	r.Lock()
+	for _, m := range files {
+		m.IsOutdated = true
+		r.Touch(m)
+	}
+	r.MarkRepeats(files...)
+	r.Unlock()
+	r.ReadsFiles = r.Save() == nil // or else the next start does this again
 }
 
 // keepSendingLarge runs until ctx ends. Urgent files and routine ones each go one at a time, and neither holds up a pointer.

@@ -1,8 +1,10 @@
 package mqtt
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
+	"tidecast/internal/base/vfs"
 )
 
 // modelFiles enters each file in the model post's log as the update that it would otherwise have been.
@@ -98,5 +101,69 @@ func TestAFileThatAnEarlierReleaseHadYetToPutIsPut(t *testing.T) {
 	s.comeToRest()
 	if !slices.Equal(s.post.Log[3:], []string{`{"topic":"","text":"photo"}`}) || len(s.reader.filesEnding(oldFileSuffix)) > 0 {
 		t.Errorf("the post has %q, and the folder %q", s.post.Log, s.reader.filesEnding(oldFileSuffix))
+	}
+}
+
+// photo is too long for the state.
+func photo(isFile bool) *bridge.Message {
+	return messageOf(&arrival{topic: "g/rain", payload: []byte(strings.Repeat("x", 40_000)), hash: 7, isFile: isFile})
+}
+
+func (s *story) putPhoto() {
+	s.reader.Add(photo(true))
+	s.streams.SendAll()
+	s.sendLarge()
+}
+
+func TestALongUpdateAfterAFileGetsAPointerOfItsOwn(t *testing.T) {
+	s, _ := oneGauge(t, true)
+	s.putPhoto()
+	s.reader.Add(photo(false))
+	s.streams.SendAll()
+	held := tidecast.Update{Label: tidecast.Label{Subject: "mqtt/g/rain"}, Body: pointer("g/rain", "the first", false)}
+	if pointers := s.sendLarge(held); len(pointers) != 1 || !strings.HasSuffix(pointers[0], "in the stream.") {
+		t.Errorf("the pointers are %q", pointers)
+	}
+}
+
+func TestOnlyFilesAreInSpoolsThatAnEarlierReleaseLeavesAlone(t *testing.T) {
+	s, tip := oneGauge(t, true)
+	for range 2 {
+		s.reader.Add(photo(true))
+		tip()
+		s.receive(s.reader.byName["s"], 10)
+		s.flush()
+	}
+	files := 0
+	for _, name := range s.reader.filesEnding(".spool") {
+		data, err := vfs.ReadFile(s.disk, name, math.MaxInt32)
+		if err != nil {
+			t.Fatal(err)
+		} else if !bytes.Contains(data, []byte(`"format":4`)) {
+			continue
+		} else if files += bytes.Count(data, []byte(`"file":`)); bytes.Contains(data, []byte(`"delivery":`)) {
+			t.Errorf("%s has a reading or a bookmark too", name)
+		}
+	}
+	if files != 2 {
+		t.Errorf("%d of 2 files are in spools of format 4", files)
+	}
+}
+
+func TestAFileThatWaitedThroughARollbackReplacesNoValue(t *testing.T) {
+	for _, wentBack := range []bool{false, true} {
+		s, _ := oneGauge(t, true)
+		s.reader.Add(photo(true))
+		if s.reader.ReadsFiles = s.reader.ReadsFiles && !wentBack; s.reader.Save() != nil || s.reader.save() != nil {
+			t.Fatal("the disk failed")
+		}
+		s.start()
+		s.reader.restore()
+		s.start()
+		s.streams.SendAll()
+		pointers := s.sendLarge(tidecast.Update{Label: tidecast.Label{Subject: "mqtt/g/rain"}, Body: []byte("newer")})
+		if len(pointers) != 1 || strings.HasPrefix(pointers[0], "mqtt/g/rain") == wentBack || strings.Contains(pointers[0], "may_repeat") != wentBack {
+			t.Errorf("with a rollback %t, the pointers are %q", wentBack, pointers)
+		}
 	}
 }

@@ -74,6 +74,44 @@ func TestOnlyACopyThatWasSeenBeforeIsKeptFromTheState(t *testing.T) {
 	}
 }
 
+func TestACopyIsKnownAfterARestartThoughItsSpoolHasGone(t *testing.T) {
+	for name, changeSpools := range map[string]func(*story){
+		"a restart": (*story).start,
+		"a file":    (*story).putPhoto,
+	} {
+		s, _ := oneGauge(t, true)
+		report := func(hash uint64) {
+			s.publish(modelReading{number: len(s.readings), topic: "g/rain", qos: 1, hash: hash})
+		}
+		s.hangUp()
+		report(1)
+		s.broker.save()
+		s.comeToRest()
+		s.settle()
+		changeSpools(s)
+		report(2)
+		s.comeToRest()
+		s.settle()
+		s.cutPower()
+		s.start()
+		report(3)
+		s.connect()
+		s.receive(s.reader.byName["s"], 10)
+		if held := s.reader.HeldOf("g/rain"); len(held) != 2 || !held[0].IsOutdated || held[1].IsOutdated {
+			t.Errorf("after %s it holds %d, and the post has %q", name, len(held), s.post.Log)
+		}
+	}
+}
+
+// settle has the broker's answers heard, and the spools that are done with removed.
+func (s *story) settle() {
+	for range 3 {
+		s.flush()
+		s.receive(s.reader.byName["s"], 10)
+		_ = s.reader.Save() // this disk does not fail
+	}
+}
+
 func TestDropsAreToldOnlyOfABrokerThatCounts(t *testing.T) {
 	const reconnect = 0
 	for _, c := range []struct {
@@ -122,7 +160,7 @@ func TestARetainedMessageThatComesAgainIsMarked(t *testing.T) {
 		wantsMark, wantsToBeKeptFromTheState bool
 	}{
 		{hash: 1}, {hash: 1, wantsMark: true}, {hash: 2}, {hash: 2, restarts: true, wantsMark: true},
-		{hash: 2, isUrgent: true, wantsMark: true, wantsToBeKeptFromTheState: true},
+		{hash: 2, isUrgent: true, wantsMark: true}, {hash: 2, isUrgent: true, subscribes: true, wantsMark: true, wantsToBeKeptFromTheState: true},
 		{hash: 2, restarts: true, subscribes: true, wantsMark: true, wantsToBeKeptFromTheState: true}, {hash: 3, subscribes: true},
 	} {
 		if c.restarts {

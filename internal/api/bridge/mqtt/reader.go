@@ -35,7 +35,9 @@ type reader struct {
 	unsavedFlag
 	retained retainedMemory
 	clock    postsClock
-	// endsTooLong has the topics whose last message was too long for the state, and lastAccepted is the number of the last update. The outbox's lock guards both.
+	// sightings are each queue's, under the outbox's lock.
+	sightings map[string]map[uint16]sighting
+	// endsTooLong has the topics whose last message was an update that is too long for the state, and lastAccepted is the number of the last update. The outbox's lock guards both.
 	endsTooLong  map[string]bool
 	lastAccepted uint64
 	// brokerCounts says that another client has been allowed trial messages, and given rising packet ids.
@@ -79,6 +81,7 @@ func (r *reader) begin() error {
 		if !slices.Contains(r.Queues, name) {
 			q.forgetAll()
 			delete(r.byName, name)
+			delete(r.sightings, name)
 		}
 	}
 	r.resume, r.stop = iter.Pull(r.arrange)
@@ -93,6 +96,7 @@ func (r *reader) prepare(name string) *queue {
 	r.byName[name] = q
 	r.Lock()
 	q.prepare(r.lastReader == anotherFolder)
+	q.sightings = r.sightingsOf(name)
 	q.known.Reuses = q.known.Reuses && (!r.brokerCounts || len(q.earlier) > 0) // a long gap looks the same
 	q.known.IsWhole, q.known.Counts = q.known.IsWhole && r.lastReader == thisFolder, q.known.Counts || r.brokerCounts && !q.known.Reuses
 	q.isTriedToCount, q.followsOwn = r.brokerCounts, q.known.IsWhole
@@ -207,6 +211,9 @@ func (r *reader) take(q *queue, a *arrival) error {
 		r.takeUnkept(q, a, m)
 	} else if !r.isStopping || a.again {
 		r.takeKept(q, a, m, isKnown)
+	}
+	if a.isFile { // which ends a spool
+		r.saveRetained()
 	}
 	return nil
 }

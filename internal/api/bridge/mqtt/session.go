@@ -43,6 +43,8 @@ type session struct {
 	Used   []string `json:"used,omitzero"`
 	// GaveNoSubjects says that the third or fourth release had it last, so nothing would show that its spare's bridge has had it since.
 	GaveNoSubjects bool `json:"no_subjects,omitzero"`
+	// ReadsFiles is dropped by an earlier release, which leaves the spools of files alone.
+	ReadsFiles bool `json:"reads_files,omitzero"`
 	// HasOneQueue says that the broker names its clients itself, so that a second connection would end the first.
 	HasOneQueue bool `json:"one_queue,omitzero"`
 	// LacksIDs says that it has no subscription identifiers.

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 // A copy that may be a repeat is always published, and marked. What the bridge has seen before decides whether it may also replace its topic's latest reading.
 
 const (
-	retainedSuffix = ".retained"
+	retainedSuffix, seenSuffix = ".retained", ".seen"
 	// mostRetained bounds the topics whose retained messages are remembered.
 	mostRetained = 1 << 16
 	// leastAge is that of an outdated copy, by its stamp. The screens go by the stream's order for any that is newer.
@@ -70,7 +71,7 @@ func (k *retainedMemory) note(topic string, s sighting) {
 
 // judgeRetained reports a retained message that may have come before. The broker sends one again to each new subscription, and then it is
 // outdated too. A bridged broker does at each of its connections, which cannot be told from a sender that means the same again.
-// So a reading keeps its subject, or a gauge could be stuck for good. An order does not, since it is heard either way.
+// So that one keeps its subject, or the state could be wrong for good, with no mark.
 func (r *reader) judgeRetained(q *queue, a *arrival, m *bridge.Message) (mayRepeat bool) {
 	if !a.retained {
 		return false
@@ -79,7 +80,7 @@ func (r *reader) judgeRetained(q *queue, a *arrival, m *bridge.Message) (mayRepe
 	isSeen, mayBeStored := isKnown && last.Hash == a.hash, q.hasNewFilters && !q.isIdle
 	if !isSeen {
 		r.retained.note(a.topic, sighting{Hash: a.hash, At: time.Now()})
-	} else if mayBeStored || m.Urgent {
+	} else if mayBeStored {
 		r.outdate(m, last)
 	}
 	return isSeen || mayBeStored && (q.isLost || !isKnown && !r.retained.IsWhole)
@@ -99,23 +100,67 @@ func (r *reader) saveRetained() {
 	}
 }
 
-// recollect takes the messages of earlier runs, the oldest first. Its result has each queue's sightings.
-func (r *reader) recollect() (sightings map[string]map[uint16]sighting) {
-	sightings = map[string]map[uint16]sighting{}
-	r.OnFound = func(m *bridge.Message) {
-		d := m.Delivery
-		if d.QoS == 0 {
-			return
-		} else if sightings[d.Session] == nil {
-			sightings[d.Session] = map[uint16]sighting{}
-		}
-		s := sighting{Hash: d.Hash, At: m.Arrived}
-		if !m.IsOutdated || sightings[d.Session][d.PacketID].Hash != d.Hash {
-			sightings[d.Session][d.PacketID] = s
-		}
-		if d.Retained && !m.MayRepeat && s.At.After(r.retained.Last[xxhash.Sum64String(m.Subject)].At) {
-			r.retained.note(m.Subject, s)
+// recollect takes the messages of earlier runs' spools, the oldest first.
+func (r *reader) recollect(m *bridge.Message) {
+	d := m.Delivery
+	if d.QoS == 0 {
+		return
+	}
+	s, sightings := sighting{Hash: d.Hash, At: m.Arrived}, r.sightingsOf(d.Session)
+	if last := sightings[d.PacketID]; !last.At.After(s.At) && (!m.IsOutdated || last.Hash != d.Hash) {
+		sightings[d.PacketID] = s
+	}
+	if d.Retained && !m.MayRepeat && s.At.After(r.retained.Last[xxhash.Sum64String(m.Subject)].At) {
+		r.retained.note(m.Subject, s)
+	}
+}
+
+func (r *reader) sightingsOf(queue string) map[uint16]sighting {
+	if r.sightings[queue] == nil {
+		r.sightings[queue] = map[uint16]sighting{}
+	}
+	return r.sightings[queue]
+}
+
+// savedSighting is packed, since a queue can have 65,535.
+type savedSighting struct {
+	PacketID    uint16
+	Hash        uint64
+	At          int64
+	NeverWaited bool
+}
+
+// summarize keeps the sightings when their spools go, since a broker can go back to a save that is older than any spool.
+func (r *reader) summarize() (save func()) {
+	lists := map[string][]savedSighting{}
+	for name, sightings := range r.sightings {
+		for id, s := range sightings {
+			lists[name] = append(lists[name], savedSighting{id, s.Hash, s.At.UnixNano(), s.neverWaited})
 		}
 	}
-	return sightings
+	return func() {
+		packed := map[string][]byte{}
+		for name, list := range lists {
+			packed[name], _ = binary.Append(nil, binary.LittleEndian, list) // this type always encodes
+		}
+		content, _ := json.Marshal(packed)
+		// Without it a copy is still marked.
+		if name := r.group + seenSuffix; r.DiskHasRoom(int64(len(content))) {
+			_ = r.ReplaceFile(name, bridge.AppendRecord(nil, name, content))
+		}
+	}
+}
+
+// loadSightings comes before the spools are read.
+func (r *reader) loadSightings() {
+	var packed map[string][]byte
+	r.sightings = map[string]map[uint16]sighting{}
+	_ = readRecord(r.Bridge, r.group+seenSuffix, &packed) // the spools have the latest
+	for name, data := range packed {
+		list := make([]savedSighting, len(data)/binary.Size(savedSighting{}))
+		_, _ = binary.Decode(data, binary.LittleEndian, list) // it has room for just those
+		for _, s := range list {
+			r.sightingsOf(name)[s.PacketID] = sighting{s.Hash, time.Unix(0, s.At), s.NeverWaited}
+		}
+	}
 }
