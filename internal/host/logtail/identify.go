@@ -19,7 +19,7 @@ func (l *Log) identify() bool {
 	if !slices.EqualFunc(entries, l.list(), func(a, b entry) bool { return os.SameFile(a.info, b.info) }) {
 		return false
 	}
-	m := matching{Log: l, places: map[*file]int{}, shapeOf: map[*file]*Shape{}}
+	m := matching{Log: l, room: l.spareRoom(), places: map[*file]int{}, shapeOf: map[*file]*Shape{}}
 	defer func() {
 		for _, f := range slices.Concat(m.strangers, m.aside) {
 			f.source.close()
@@ -67,6 +67,7 @@ type matching struct {
 	strangers []*file          // listed, and not known so far
 	shapeOf   map[*file]*Shape // see entry
 	aside     []*file          // strangers from before their shape was learnt, which are no known file's copies
+	room      int              // for more files to be held
 	unread    bool             // a new file cannot be read yet, so it may be any that is missing
 }
 
@@ -156,8 +157,10 @@ func (m *matching) learnRising() bool {
 // recognise gives the known file that an entry is, or else a stranger.
 func (m *matching) recognise(e entry, sameInode []*file) (*file, error) {
 	for _, f := range sameInode {
-		if f.source != nil && os.SameFile(f.source.info, e.info) {
+		if f.source != nil && f.source.isListedAs(e) {
 			return f, nil
+		} else if f.source != nil && os.SameFile(f.source.info, e.info) { // it was not held, so only its text can tell
+			f.letGo()
 		}
 	}
 	source, err := openSource(e.path, m.sync)
@@ -165,7 +168,13 @@ func (m *matching) recognise(e entry, sameInode []*file) (*file, error) {
 		source.close()
 		return nil, cmp.Or(err, fs.ErrNotExist)
 	}
-	defer func() { source.reread = rereading{looked: m.now(), done: m.now()} }()
+	defer func() {
+		if source.reread = (rereading{looked: m.now(), done: m.now()}); m.room <= 0 && !e.live {
+			source.release()
+		} else if source.held != nil {
+			m.room--
+		}
+	}()
 	for _, f := range sameInode {
 		isSame, isOther := f.Born != 0 && f.Born == source.id.Born, f.Born != 0 && source.id.Born != 0 && f.Born != source.id.Born
 		// With no time of birth, only the text can show that the inode has not gone to a new file.
@@ -202,7 +211,7 @@ func (m *matching) unmaskLive() bool {
 				continue
 			}
 			beginsAlike, err := f.source.holds(c.Sample)
-			info, statErr := f.source.file.Stat()
+			info, statErr := f.source.stat()
 			if err != nil || statErr != nil {
 				continue
 			}

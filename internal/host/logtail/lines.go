@@ -2,6 +2,7 @@ package logtail
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -119,7 +120,9 @@ func (l *Log) readOn(f *file) (text []byte, ok bool) {
 	} else if f.offset+int64(len(text)) == f.Size {
 		f.source.rest()
 	}
-	if err != nil {
+	if errors.Is(err, errLeft) {
+		l.listDue = time.Time{}
+	} else if err != nil {
 		l.warnOnce("%v; trying again", err)
 	}
 	return text, err == nil

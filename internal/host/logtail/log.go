@@ -10,11 +10,13 @@
 //	adopt.go     says of each other file whether a rotation proves it new
 //	place.go     has the list of published lines judge the rest, or reports a doubt
 //	lines.go     reads on in each from where it had got to
+//	handle.go    keeps only so many of them open
 //
 // A line is given only once it is known to be new: it follows a known line in its file, a rotation began its file, or Place has judged it.
 package logtail
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -108,6 +110,8 @@ type Log struct {
 	warn func(string)
 	now  func() time.Time
 	sync func(*os.File) error // see Durable
+	// mostHeld is how many files it keeps open.
+	mostHeld int
 
 	mu     sync.Mutex
 	files  []*file // in the order of reading
@@ -128,7 +132,7 @@ type Log struct {
 
 // Open goes on from a position, or from the start of the oldest file. Its path need not exist yet. No fault ends it: warn hears of each, and it tries again.
 func Open(path string, from Position, warn func(string)) *Log {
-	l := &Log{path: path, warn: warn, now: time.Now, counts: from.Counts, damaged: map[uint64]fs.FileInfo{}, warned: map[string]bool{}}
+	l := &Log{path: path, warn: warn, now: time.Now, mostHeld: mostHeld(), counts: from.Counts, damaged: map[uint64]fs.FileInfo{}, warned: map[string]bool{}}
 	for _, shape := range from.Shapes {
 		l.shapes = append(l.shapes, l.withOwnNumbers(shape))
 	}
@@ -173,6 +177,7 @@ func (l *Log) Look() (whole bool) {
 	if l.listDue = (time.Time{}); !l.identify() {
 		return false
 	}
+	l.shareRoom()
 	l.listDue, l.waitingSince = l.now().Add(listGap+time.Duration(len(l.files))*listCost), time.Time{}
 	return true
 }
@@ -190,7 +195,7 @@ func (l *Log) refreshAll(files []*file) (intact bool) {
 func (l *Log) refresh(f *file) bool {
 	before, reread := f.source.info, &f.source.reread
 	defer func() { reread.looked = l.now() }()
-	info, err := f.source.file.Stat()
+	info, err := f.source.stat()
 	isStill := err == nil && isUnchanged(info, before) && info.Size() == f.Stored && (f.source.isPacked() || !l.isFresh(info)) && !f.source.hasFilledRoom()
 	whole := reread.isDue(l.now(), f.Size, !isStill)
 	if isStill && !whole {
@@ -199,6 +204,9 @@ func (l *Log) refresh(f *file) bool {
 	sample, sampleErr := f.source.sample(f.Sample)
 	held, err := f.source.matches(f.Sample, whole)
 	switch {
+	case errors.Is(errors.Join(sampleErr, err), errLeft): // it is looked for as after a stop
+		f.letGo()
+		return false
 	case err != nil: // it is opened afresh, which a disk that has been mounted again needs
 		l.warnOnce("%v; trying again", err)
 		f.letGo()

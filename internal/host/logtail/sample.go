@@ -27,8 +27,13 @@ func (s Sample) tailStart() int64 { return s.Size - int64(len(s.Tail)) }
 
 // sample takes the file as it is now, and sums only what an earlier sample has not. What it covers outlasts a power cut.
 func (s *source) sample(earlier Sample) (taken Sample, err error) {
+	err = s.use(func() error { taken, err = s.sampleHeld(earlier); return err })
+	return taken, err
+}
+
+func (s *source) sampleHeld(earlier Sample) (taken Sample, err error) {
 	defer s.rest()
-	info, err := s.file.Stat()
+	info, err := s.held.Stat()
 	if err != nil {
 		return taken, err
 	}
@@ -51,7 +56,7 @@ func (s *source) sample(earlier Sample) (taken Sample, err error) {
 	sum, sumErr := s.sumOn(earlier, taken.tailStart())
 	_, tailErr := s.ReadAt(taken.Tail, taken.tailStart())
 	taken.Sum = sum
-	return taken, errors.Join(headErr, sumErr, tailErr, s.durable.Secure(s.file))
+	return taken, errors.Join(headErr, sumErr, tailErr, s.durable.Secure(s.held))
 }
 
 func (s *source) sumOn(from Sample, end int64) (sum uint32, err error) {

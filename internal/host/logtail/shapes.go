@@ -150,8 +150,8 @@ func seriesOf(path string) string {
 
 // whereabouts lists the files that a missing one may have become.
 func (l *Log) whereabouts(f *file) []string {
-	if f.source != nil {
-		path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", f.source.file.Fd()))
+	if f.source != nil && f.source.held != nil {
+		path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", f.source.held.Fd()))
 		if last, isDeleted := strings.CutSuffix(path, " (deleted)"); err == nil && !isDeleted {
 			return []string{path}
 		} else if err == nil && last != f.Path { // it was renamed, and then perhaps compressed

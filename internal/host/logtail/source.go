@@ -19,8 +19,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
-
-	"tidecast/internal/base/vfs"
 )
 
 var errDamaged = errors.New("cannot be unpacked")
@@ -48,12 +46,11 @@ func unpackedName(name string) string {
 	return name
 }
 
-// source is the text of an open file, compressed or not. While it is open, it can be read though it is deleted, and no new file can get its inode.
+// source is the text of a file, compressed or not.
 type source struct {
-	file    *os.File
-	info    fs.FileInfo // as of the last sample
-	id      FileID
-	length  int64 // of its text, as of the last sample
+	handle
+	name    string // when it was found, which says how it is packed
+	length  int64  // of its text, as of the last sample
 	durable Durable
 	reread  rereading
 
@@ -63,31 +60,27 @@ type source struct {
 }
 
 func openSource(path string, sync func(*os.File) error) (*source, error) {
-	file, err := os.Open(path)
+	opened, err := openHandle(path)
 	if err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &source{file: file, info: info, id: FileID{inodeOf(info), vfs.BornAt(file)}, durable: Durable{Sync: sync}}, nil
+	return &source{handle: opened, name: path, durable: Durable{Sync: sync}}, nil
 }
 
 func (s *source) close() {
 	if s != nil {
-		_ = s.file.Close() // it was only read
+		s.release()
 	}
 }
 
-func (s *source) isPacked() bool { return isPacked(s.file.Name()) }
+func (s *source) isPacked() bool { return isPacked(s.name) }
 
 // written is when the text was last added to. Other packers keep that time, but a zip has it inside.
 func (s *source) written() time.Time {
-	if filepath.Ext(s.file.Name()) != ".zip" {
+	if filepath.Ext(s.name) != ".zip" {
 		return s.info.ModTime()
 	}
-	archive, err := zip.NewReader(s.file, s.info.Size())
+	archive, err := zip.NewReader(&s.handle, s.info.Size())
 	if err != nil || len(archive.File) != 1 || archive.File[0].Modified.Year() <= 1980 { // which stands for none
 		return s.info.ModTime()
 	}
@@ -101,7 +94,7 @@ func (s *source) written() time.Time {
 // ReadAt is slow when it goes back in a compressed file to before the last read.
 func (s *source) ReadAt(into []byte, offset int64) (int, error) {
 	if !s.isPacked() {
-		return s.file.ReadAt(into, offset)
+		return s.handle.ReadAt(into, offset)
 	}
 	var kept int
 	if back := s.at - offset; back > 0 && back <= int64(min(len(s.last), len(into))) {
@@ -118,7 +111,7 @@ func (s *source) ReadAt(into []byte, offset int64) (int, error) {
 
 func (s *source) skipTo(offset int64) error {
 	if s.unpacked == nil || offset < s.at {
-		unpacked, err := unpackers[filepath.Ext(s.file.Name())](io.NewSectionReader(s.file, 0, s.info.Size()))
+		unpacked, err := unpackers[filepath.Ext(s.name)](io.NewSectionReader(&s.handle, 0, s.info.Size()))
 		if errors.Is(err, io.EOF) {
 			return io.ErrUnexpectedEOF
 		} else if err != nil {
@@ -149,13 +142,13 @@ func (s *source) hasFilledRoom() bool {
 func (s *source) textEnd(isSameRoom bool) (int64, error) {
 	end, piece := s.info.Size(), make([]byte, 4096)
 	for at := s.length; isSameRoom && at < end; at += int64(len(piece)) {
-		if n, _ := s.file.ReadAt(piece, at); len(bytes.TrimRight(piece[:n], "\x00")) == 0 {
+		if n, _ := s.handle.ReadAt(piece, at); len(bytes.TrimRight(piece[:n], "\x00")) == 0 {
 			end = at
 		}
 	}
 	for end > 0 {
 		start := max(end-int64(len(piece)), 0)
-		n, err := s.file.ReadAt(piece[:end-start], start)
+		n, err := s.handle.ReadAt(piece[:end-start], start)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
 		} else if text := bytes.TrimRight(piece[:n], "\x00"); len(text) > 0 {
@@ -170,10 +163,10 @@ func (s *source) textEnd(isSameRoom bool) (int64, error) {
 func (s *source) unpackedSize() (int64, error) {
 	s.rest()
 	if err := s.skipTo(math.MaxInt64); !errors.Is(err, io.EOF) {
-		if errors.As(err, new(*fs.PathError)) {
+		if errors.As(err, new(*fs.PathError)) || errors.Is(err, errLeft) {
 			return 0, err
 		}
-		return 0, fmt.Errorf("%s %w: %w", s.file.Name(), errDamaged, err)
+		return 0, fmt.Errorf("%s %w: %w", s.name, errDamaged, err)
 	}
 	return s.at, nil
 }
