@@ -12,4 +12,4 @@
 
 **Fix.** Before a spool is removed, what each packet id last brought is saved in one file. A start reads that, and then the spools. The list is taken before the spools are written and saved after, so it never has a reading that a kill could keep from being published.
 
-**What it cost.** A write of up to 1.7 MB a queue when a spool ends. A disk that is failing, or down to its reserve, skips it: an old copy may then take its subject, marked.
+**What it cost.** A write of up to 1.7 MB a queue when a spool ends. If the disk takes no write, the spools go all the same, to make room: an old copy may then take its subject, marked.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -78,6 +79,10 @@ func TestACopyIsKnownAfterARestartThoughItsSpoolHasGone(t *testing.T) {
 	for name, changeSpools := range map[string]func(*story){
 		"a restart": (*story).start,
 		"a file":    (*story).putPhoto,
+		"a file on a low disk": func(s *story) {
+			s.reader.Disk = lowDisk{s.disk}
+			s.putPhoto()
+		},
 	} {
 		s, _ := oneGauge(t, true)
 		report := func(hash uint64) {
@@ -102,6 +107,10 @@ func TestACopyIsKnownAfterARestartThoughItsSpoolHasGone(t *testing.T) {
 		}
 	}
 }
+
+type lowDisk struct{ *bridgetest.SimDisk }
+
+func (lowDisk) Space() (free, size int64) { return 100 << 20, 8 << 30 }
 
 // settle has the broker's answers heard, and the spools that are done with removed.
 func (s *story) settle() {

@@ -144,9 +144,8 @@ func (r *reader) summarize() (save func()) {
 			packed[name], _ = binary.Append(nil, binary.LittleEndian, list) // this type always encodes
 		}
 		content, _ := json.Marshal(packed)
-		// Without it a copy is still marked.
-		if name := r.group + seenSuffix; r.DiskHasRoom(int64(len(content))) {
-			_ = r.ReplaceFile(name, bridge.AppendRecord(nil, name, content))
+		if name := r.group + seenSuffix; r.ReplaceFile(name, bridge.AppendRecord(nil, name, content)) != nil {
+			_ = r.Disk.Remove(name + ".new") // readings need the room more, and a copy is still marked
 		}
 	}
 }
