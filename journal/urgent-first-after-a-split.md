@@ -26,5 +26,6 @@ A walk finds the newest first. It keeps what it finds for up to 5 s, and publish
 
 - A branch of under 256 packets, or one that takes under 5 s and has under 1,024, is only read in order.
 - So are the terms of a revoked key, and packets from before skips led to ends.
+- So is an update that was marked `superseded`, or that has a stamp, unless it is a crew's or ATAK's. [Stamps commute only if every value of the subject has one](bugs/recovered-order-loses-to-an-older-value.md).
 - Each hop costs a block and a round trip, so hundreds of scattered orders take a minute or more.
 - Where there have been three sides, the reading in order waits for the first copies of retries, and the walk does not. The post restates a subject if one turns up.

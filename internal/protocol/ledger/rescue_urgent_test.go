@@ -64,3 +64,59 @@ func TestALongBranchsOrdersAndEndsComeBackFirstAndNothingComesTwice(t *testing.T
 		}
 	}
 }
+
+// recoverValues has a losing side publish some values of one subject, each after 1,000 readings. It returns them as they come back.
+func recoverValues(t *testing.T, values ...Offer) (recovered []Update) {
+	s := newStory(t, twoCamps, 5)
+	s.publishAt(0, 5)
+	s.run(3 * time.Second)
+	s.partition(3, 4, 5)
+	s.takeOver(5)
+	var offers []Offer
+	for _, value := range values {
+		value.Label.Subject = "road"
+		for range 1000 {
+			offers = append(offers, Offer{Body: fmt.Appendf(nil, "%050d", len(offers))})
+		}
+		offers = append(offers, value)
+	}
+	open := 0
+	for i, offer := range offers {
+		offer.Publisher, offer.Counter, offer.Streamed = PublisherID{'g'}, uint64(i+1), true
+		offer.Done = func(time.Duration, Outcome) { open-- }
+		open++
+		s.nodes[0].ledger.Offer(s.now, offer)
+		if s.nodes[0].step(); open == 40 || i == len(offers)-1 {
+			s.await("acceptance", time.Minute, func() bool { return open == 0 })
+		}
+	}
+	s.run(3 * time.Second)
+	s.pace, s.nodes[4].reader.paused = 1, false
+	s.partition()
+	reader := &s.nodes[4].reader
+	s.await("the whole branch", 3*time.Minute, func() bool { return len(reader.got) >= 5+len(offers) })
+	return slices.DeleteFunc(reader.got, func(u Update) bool { return u.Label.Subject == "" })
+}
+
+func stampedValue(body string, second int64, urgent bool) Offer {
+	return Offer{Body: []byte(body), Urgent: urgent, Label: packet.Label{Stamp: packet.StampAt(time.Unix(1_700_000_000+second, 0))}}
+}
+
+func TestARecoveredOrderOutlastsAnOlderValueWithAHigherStamp(t *testing.T) {
+	var shown string
+	for _, u := range recoverValues(t, stampedValue("open", 900, false), Offer{Body: []byte("unknown")}, stampedValue("closed", 100, true)) {
+		if !u.Superseded {
+			shown = string(u.Body)
+		}
+	}
+	if shown != "closed" {
+		t.Errorf("the subject ends as %q", shown)
+	}
+}
+
+func TestASupersededOrderComesBackSuperseded(t *testing.T) {
+	got := recoverValues(t, stampedValue("closed", 900, false), stampedValue("open", 100, true))
+	if len(got) != 2 || slices.ContainsFunc(got, func(u Update) bool { return u.Superseded != (string(u.Body) == "open") }) {
+		t.Errorf("the values come back as %+v", got)
+	}
+}

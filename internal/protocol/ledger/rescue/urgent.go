@@ -3,6 +3,7 @@ package rescue
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -123,7 +124,7 @@ func (rs *Rescuer) hop(now time.Duration, branch packet.Term, n uint64) (from ui
 		record, lacking, whole := rs.shelf.bodies.Update(source, n, p, last)
 		if !whole && rs.awaitsBlock(now, branch, lacking) {
 			return n + 1
-		} else if whole && !record.IsOfAFile() {
+		} else if whole && mayPass(record) {
 			found = append(found, rs.strandedAt(record, branch, n, packet.Origin{Term: p.Term, Seq: seq}, rs.walkedArrival(branch, n)))
 		}
 	}
@@ -135,6 +136,13 @@ func (rs *Rescuer) hop(now time.Duration, branch packet.Term, n uint64) (from ui
 		w.found, w.foundBytes = append(w.found, update), w.foundBytes+len(update.Body)
 	}
 	return max(n-min(n, p.Skip), maker.First) // a post speaks only for its own term
+}
+
+// mayPass reports that an update gets the same verdict ahead of its turn. Stamps order a subject's values only if all have one, as a crew's and ATAK's do.
+func mayPass(record packet.Record) bool {
+	label, _, _ := record.CutLabel()
+	mayMixStamps := label.Subject != "" && !packet.IsCommand(label.Subject) && !strings.HasPrefix(label.Subject, "cot/")
+	return !record.IsOfAFile() && (label.Sender != "" || !record.Superseded && (label.Stamp.IsZero() || !mayMixStamps))
 }
 
 // walkedSource gives only verified packets. It checks those of the post's own disk as it comes to them.
