@@ -168,6 +168,9 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	}
 	m.Unread[target.Identity.ID] = s.shelved.Minus(stretch.Join(stick.offered))
 	m.Short = max(m.Short, s.manifest.Short)
+	if err := m.saveUnheard(target.FS, &stick.disk); err != nil {
+		return result, err
+	}
 	if err := m.save(value, &stick.disk); err != nil {
 		return result, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,11 +17,12 @@ import (
 
 const (
 	manifestName    = "export"
-	manifestVersion = 5
+	manifestVersion = 4
+	// unheardName has a second copy of the manifest's Unheard, which an earlier release's export drops.
+	unheardName = "unheard"
 )
 
 // manifest is what an export holds beside its packets. Version 1 had only the first four fields. Before version 4 there were no receipts or index beside it.
-// Version 5 is written only with Unheard, which an earlier release would overlook.
 type manifest struct {
 	Version int
 	Proofs  [][]byte
@@ -70,13 +72,23 @@ func openManifest(folder vfs.FS, disk store.Runner) (value *store.Value, m manif
 	if m.Version > manifestVersion {
 		err = fmt.Errorf("%w: upgrade tidecast", store.ErrNewerFormat)
 	}
+	if _, data, _ := store.OpenValue(folder, disk, unheardName); m.Unheard == nil && data != nil { // OpenExport reports its damage
+		err = errors.Join(err, json.Unmarshal(data, &m.Unheard))
+	}
 	return value, m, err
 }
 
-func (m manifest) save(value *store.Value, disk *jobs) error {
-	if m.Version = manifestVersion; len(m.awaited()) == 0 {
-		m.Version--
+// saveUnheard makes no file on a stick that has never needed one.
+func (m manifest) saveUnheard(folder vfs.FS, disk *jobs) error {
+	value, data, err := store.OpenValue(folder, disk, unheardName)
+	if value == nil || err == nil && data == nil && len(m.Unheard) == 0 {
+		return err
 	}
+	return saveJSON(value, disk, m.Unheard)
+}
+
+func (m manifest) save(value *store.Value, disk *jobs) error {
+	m.Version = manifestVersion
 	return saveJSON(value, disk, m)
 }
 

@@ -311,6 +311,19 @@ func TestARecordSaysWhomAPromotionWentWithout(t *testing.T) {
 	}
 	expect("late, later")
 
+	// The last release must open the stick, and its export keeps only the fields that it knows.
+	folder, err := vfs.OpenFolder(stick)
+	must(t, err)
+	var disk jobs
+	value, m, err := openManifest(folder, &disk)
+	if must(t, err); m.Version != 4 {
+		t.Errorf("the stick has version %d", m.Version)
+	}
+	m.Unheard = nil
+	must(t, errors.Join(m.save(value, &disk), folder.Close()))
+	_, err = Read(t.Context(), stick, Reading{Update: func(ledger.Update) error { return nil }})
+	wantError(t, err, "not heard from late, later,")
+
 	post.NoteBack(s.now, func(id site.ID) bool { return id == s.members[3].ID })
 	s.step()
 	expect("later")

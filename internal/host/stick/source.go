@@ -126,7 +126,7 @@ var errNoExport = errors.New(`it is not a folder that "tidecast export" made`)
 func OpenExport(config ledger.Config, folder vfs.FS) (*Source, error) {
 	folder = vfs.ReadOnly(folder)
 	_, m, err := openManifest(folder, readOnly{})
-	faults := damagedFiles(folder, manifestName, "log", "facts", "ledger")
+	faults := damagedFiles(folder, manifestName, unheardName, "log", "facts", "ledger")
 	switch {
 	case errors.Is(err, store.ErrDamaged):
 	case err != nil:
