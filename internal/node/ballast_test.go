@@ -44,6 +44,7 @@ func fillDisk(t *testing.T, mesh *meshtest.Mesh, node int) disk.Node {
 		t.Fatal(err)
 	}
 	card.full.Store(new(folder.Limit(card.FS, size)))
+	boat.DiskIsBroken = true
 	return folder
 }
 
@@ -105,6 +106,7 @@ func TestACutOffTabletWhoseDiskTakesNoMoreFilesSavesAnSOS(t *testing.T) {
 	mesh, ctx, card := meshtest.New(t, 3), meshtest.Context(t), new(crampedDisk)
 	boat := mesh.Nodes[2]
 	boat.Config.Emulation.Disk = func(folder vfs.FS) vfs.FS { card.FS = folder; return card }
+	boat.DiskIsBroken = true
 	mesh.StartNode(2)
 	boat.Await("its last ballast", func(tidecast.Status) bool {
 		names, _ := card.List()
@@ -136,6 +138,12 @@ func TestRevocationsOutlastAFullDisk(t *testing.T) {
 			t.Fatalf("revocation %d: %v", id, err)
 		}
 	}
+	for _, node := range slices.Backward(mesh.Nodes) { // so that nobody can tell it again
+		node.Stop()
+	}
+	mesh.Nodes[3].Config.Emulation.Disk = nil
+	mesh.StartNode(3)
+	mesh.Nodes[3].Await("its revocations", func(s tidecast.Status) bool { return len(s.Revoked) == 40 })
 }
 
 func TestAStopSaysThatTheDiskLacksWhatWasDelivered(t *testing.T) {
@@ -148,7 +156,7 @@ func TestAStopSaysThatTheDiskLacksWhatWasDelivered(t *testing.T) {
 		t.Fatal(err)
 	}
 	mesh.Nodes[3].Await("the update", func(s tidecast.Status) bool { return s.Delivered == 1 && s.DiskTrouble != "" })
-	if err := mesh.Nodes[3].Close(); !errors.Is(err, syscall.ENOSPC) {
+	if err := mesh.Nodes[3].Close(); !errors.Is(err, syscall.ENOSPC) || !errors.Is(err, tidecast.ErrUnsaved) {
 		t.Errorf("it stops with %v", err)
 	}
 }

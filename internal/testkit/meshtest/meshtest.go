@@ -34,6 +34,8 @@ type Node struct {
 	Origins     []httpapi.Origin
 	// Equip, if set, is given the server at each start.
 	Equip func(*httpapi.Server)
+	// DiskIsBroken lets the node stop with ErrUnsaved. Any other must save all that it has.
+	DiskIsBroken bool
 
 	t    testing.TB
 	stop func()
@@ -127,7 +129,7 @@ func (m *Mesh) StartNode(i int) {
 	go func() { served <- server.Serve(ctx) }()
 	n.stop = func() {
 		cancel()
-		if serveErr, closeErr := <-served, node.Close(); serveErr != nil || closeErr != nil && !errors.Is(closeErr, tidecast.ErrUnsaved) { // a test may have broken its disk
+		if serveErr, closeErr := <-served, node.Close(); serveErr != nil || closeErr != nil && (!n.DiskIsBroken || !errors.Is(closeErr, tidecast.ErrUnsaved)) {
 			n.t.Error("stopping:", serveErr, closeErr)
 		}
 	}

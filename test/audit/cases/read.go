@@ -186,20 +186,43 @@ func (s *site) reaches(label string, nodes ...int) {
 	numbers := s.accepted[label]
 	for _, i := range nodes {
 		number := numbers[len(numbers)-1]
-		// After a promotion, a reader that claims a number which the node has given to nobody is rightly sent back. So this one claims none.
-		start := view{cursor: strconv.Itoa(number - 1)}
-		if s.promoted.Load() && !slices.Contains(s.reusedNumbers, number-1) {
-			start = view{}
+		v := s.claim(i, number, label)
+		if v.branches > 0 && !slices.Contains(s.reusedNumbers, number-1) {
+			// A node may send back a number that it has given to nobody, but only once, and only to the start of a promotion's term.
+			expect(v.branches == 1 && s.startsPromotion(i, v.updates[0]), "node %d sent a reader of number %d back %d times, to before %q", i, number, v.branches, v.updates[0].Cursor)
+			v = s.claim(i, number, label)
+			expect(v.branches == 0, "node %d sent back a number that it had just given: %d", i, number-1)
 		}
-		r := s.resume(i, strconv.Itoa(number), start)
-		v := r.awaitUpdate(label)
-		r.stop()
 		if slices.Contains(s.reusedNumbers, number-1) { // the reader's bare cursor has two meanings, so it may be sent back
 			v.updates = slices.DeleteFunc(slices.Clone(v.updates), func(u event) bool { return u.Seq < number && u.Text != label })
 		}
 		expect(v.updates[0].Text == label && v.updates[0].Seq == number, "node %d has %s as number %d, which was given to %s", i, v.updates[0].Text, v.updates[0].Seq, label)
 	}
 	s.note("%s has reached %v", label, nodes)
+}
+
+// claim reads up to an update, as a reader that has kept only the number before it.
+func (s *site) claim(i, number int, label string) view {
+	r := s.follow(i, strconv.Itoa(number))
+	defer r.stop()
+	return r.awaitUpdate(label)
+}
+
+// startsPromotion reports that a promotion came between an update and the one before it.
+func (s *site) startsPromotion(i int, u event) bool {
+	if u.Seq == 1 {
+		return promotionsBefore(u.Cursor) > 0
+	}
+	r := s.resume(i, strconv.Itoa(u.Seq-1), view{})
+	defer r.stop()
+	v := r.await(func(v view) string { return unless(len(v.updates) > 0, "lacks number %d", u.Seq-1) })
+	return v.updates[0].Seq == u.Seq && promotionsBefore(u.Cursor) > 0 || promotionsBefore(u.Cursor) > promotionsBefore(v.updates[0].Cursor) // the one before may be in a hole
+}
+
+// promotionsBefore goes by a cursor's term, which each promotion puts a million higher.
+func promotionsBefore(cursor string) int {
+	count, _ := strconv.Atoi(strings.Split(cursor, ".")[1]) // a node wrote it
+	return count / 1_000_000
 }
 
 // lacks complains if more than most of the accepted updates are not in a view.

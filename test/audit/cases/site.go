@@ -81,8 +81,6 @@ type site struct {
 	doubtful map[string]bool
 	// reusedNumbers were delivered from a term that turned out to be void, or from its stranded end.
 	reusedNumbers []int
-	// promoted says that some node has been told to take over, so that two posts may have used a number.
-	promoted atomic.Bool
 	// nobody is an address of ours with no node, so that no command falls back on the default one.
 	nobody netip.AddrPort
 }
@@ -185,9 +183,6 @@ func (r result) String() string {
 
 // try runs a command to its end. It may be called beside the script.
 func (s *site) try(input string, args ...string) result {
-	if args[0] == "promote" {
-		s.promoted.Store(true)
-	}
 	return s.pipe(strings.NewReader(input), args...)
 }
 
