@@ -9,6 +9,6 @@
 
 **Cause.** Each change is a fact, which every node keeps for good, and shared its quota with the terms.
 
-**Fix.** A key may change the rate 4,096 times. Further changes are refused with the reason, except one that lifts it. The status warns when a key has signed half of its facts.
+**Fix.** A key may change the rate 4,096 times. Further changes are refused with the reason, except 64 that lift or reset it. (At first there was one, so `reset` was refused after `min-rate 0`.) The status warns when a key has signed half of its facts.
 
 **What it cost.** A program that steers the rate is refused after that many changes. Keeping only the newest would end that, but nodes compare their facts by a sum, which nodes of the last release would then never match.

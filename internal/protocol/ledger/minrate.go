@@ -17,10 +17,13 @@ func (l *Ledger) SetMinRate(now time.Duration, rate float64, set bool) error {
 		return errors.New(l.notLeading().Reason)
 	}
 	word := l.keys.MinRate()
-	stands, lifts := word.Rate == rate && word.Set == set, word.Set && word.Rate > 0 && (!set || rate == 0)
-	switch spent := l.keys.MinRatesSpent(l.term.Term); {
+	over := l.keys.MinRatesBy(l.term.Term) - authority.MinRatesSigned
+	stands, spent, mayLift := word.Rate == rate && word.Set == set, over >= 0, over < authority.LiftsSigned
+	switch {
 	case stands && (spent || word.Term == l.term.Term && !l.keys.MinRateIsRepeated()): // every node keeps each for good
-	case spent && !lifts:
+	case !mayLift:
+		return errors.New("this post's key has changed the minimum rate as often as it may; a spare can change it")
+	case spent && set && rate > 0:
 		return fmt.Errorf("this post's key has changed the minimum rate %d times, which is as often as it may; it can still lift it, and a spare can set it", authority.MinRatesSigned)
 	default:
 		l.learn(now, nil, l.keys.SignMinRate(l.term.Term, rate, set))

@@ -66,7 +66,13 @@ func TestChangesOfTheMinimumRateNeverUseUpThePostsKey(t *testing.T) {
 	if changes < 1000 || post.keys.Spent() || post.keys.HalfSpent() || !post.Leads() {
 		t.Fatalf("after %d changes the key is worn", changes)
 	}
-	if must(t, post.SetMinRate(s.now, 0, true)); post.keys.MinRate().Rate != 0 || post.SetMinRate(s.now, 0, false) == nil {
-		t.Error("the rate can be lifted once, and no more")
+	lifts := 0
+	for ; lifts < 1000 && post.SetMinRate(s.now, 0, lifts%2 == 0) == nil; lifts++ {
+		if word := post.keys.MinRate(); word.Rate != 0 || word.Set != (lifts%2 == 0) || post.SetMinRate(s.now, 5, true) == nil {
+			t.Fatalf("after %d lifts the word is %+v, or a rate can be set", lifts, word)
+		}
+	}
+	if lifts != 64 || post.keys.HalfSpent() {
+		t.Errorf("the rate can be lifted and reset %d times", lifts)
 	}
 }

@@ -12,7 +12,8 @@ import (
 const MostMinRate = 1e6
 
 // MinRatesSigned is how many one key may sign. They are facts, and must leave it most of its quota for terms.
-const MinRatesSigned = factsSigned / 3
+// It may sign LiftsSigned more that lift the rate, or give it back to the post's flag.
+const MinRatesSigned, LiftsSigned = factsSigned / 3, 64
 
 type minRate struct {
 	message.RepeatedMinRate
@@ -58,15 +59,15 @@ func (k *Keys) lastMinRate(evenIfRevoked bool) (last message.RepeatedMinRate) {
 	return last
 }
 
-// MinRatesSpent reports that the post of that term has signed MinRatesSigned.
-func (k *Keys) MinRatesSpent(term packet.Term) bool {
-	key, count := k.PostKey(term), 0
+// MinRatesBy counts those that the post of that term has signed.
+func (k *Keys) MinRatesBy(term packet.Term) (count int) {
+	key := k.PostKey(term)
 	for _, word := range k.minRates {
 		if word.signer.Equal(key) {
 			count++
 		}
 	}
-	return count >= MinRatesSigned
+	return count
 }
 
 // SignMinRate is for the post of that term.
