@@ -28,6 +28,8 @@ type index struct {
 	Term packet.Term
 	// Entries are by their first packets. There is none for a part with a packet that could not be read, or an update with no time.
 	Entries map[uint64]entry
+	// HasFirstCopies is false if an earlier release saved it, since that leaves them out of every entry.
+	HasFirstCopies bool
 }
 
 // entry is of the updates that end in some packets.
@@ -53,11 +55,14 @@ func openIndex(folder vfs.FS, disk store.Runner, view ledger.View) (*store.Value
 	var saved index
 	value, data, err := store.OpenValue(folder, disk, indexName)
 	if json.Unmarshal(data, &saved) != nil || saved.Entries == nil {
-		return value, index{view.Term(), map[uint64]entry{}}, err
+		return value, index{view.Term(), map[uint64]entry{}, true}, err
 	}
 	shared := view.Shares(saved.Term)
+	if !saved.HasFirstCopies {
+		shared = min(shared, view.FirstSplit()) // there are none before that
+	}
 	maps.DeleteFunc(saved.Entries, func(start uint64, _ entry) bool { return start+indexedPackets > shared })
-	return value, index{view.Term(), saved.Entries}, err
+	return value, index{view.Term(), saved.Entries, true}, err
 }
 
 // renewIndex adds the entries that an export's index lacks, and saves those even if it is interrupted.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/longtest"
@@ -160,5 +161,36 @@ func TestAnExportMakesItsLostIndexAgain(t *testing.T) {
 			t.Errorf("it leapt %d times, and said %q", leaps, said)
 		}
 		s.export("post", stick)
+	}
+}
+
+func TestAnEarlierReleasesIndexIsNotAskedForFirstCopies(t *testing.T) {
+	s, stick := exported(t)
+	s.stop()
+	must(t, os.RemoveAll(logFolder(s.Folder("post"))))
+	_, err := s.seed("post", stick)
+	must(t, err)
+	s.start()
+	must(t, s.nodes[0].Promote(s.now))
+	for range 200 {
+		s.step()
+	}
+	s.publish(2 * indexedPackets)
+	view := s.nodes[0].View()
+	for range 2 { // the next export makes them again
+		_, err = s.tryExport("post", stick)
+		wantError(t, err, "not heard from")
+		folder, err := vfs.OpenFolder(stick)
+		must(t, err)
+		var disk jobs
+		value, before, err := openIndex(folder, &disk, view)
+		must(t, err)
+		before.HasFirstCopies = false
+		must(t, saveJSON(value, &disk, before))
+		_, after, err := openIndex(folder, &disk, view)
+		must(t, errors.Join(err, folder.Close()))
+		if want := int(view.FirstSplit() / indexedPackets); len(after.Entries) != want || len(before.Entries) <= want {
+			t.Errorf("of %d entries %d are believed, and %d are before the split", len(before.Entries), len(after.Entries), want)
+		}
 	}
 }
