@@ -11,4 +11,4 @@
 
 **Fix.** Until that word comes, a number beyond the fork gets the notice, unless this node has already given that number to a reader. So a program that keeps only numbers is sent back once, and not at every reconnection.
 
-**What it cost.** A reader that moves between nodes of the promoted side may get a needless notice. One that comes to a node whose other readers are already past its number [still gets none](bare-number-does-not-say-what-was-read.md).
+**What it cost.** A reader that moves between nodes of the promoted side may get a needless notice, [until the post has heard from all](bare-numbers-are-sent-back-for-good.md). One that comes to a node whose other readers are already past its number [still gets none](bare-number-does-not-say-what-was-read.md).

@@ -9,6 +9,6 @@
 
 **Cause.** The post saves whom its promotion went without, but the tools never looked at that list. Nor did the list shrink until the post's next start, so they could not have relied on it.
 
-**Fix.** The post strikes each member off as it hears from it. An export copies the rest to the stick, and `export` and `read` name them and exit 1 until each is back, revoked or exported to that stick. A former post alone does not count, since its witnesses have answered, and nor does anybody on a site that has never forced a term.
+**Fix.** The post strikes each member off as it hears from it. An export copies the rest to the stick, and `export` and `read` name them and exit 1 until each is back, revoked or exported to that stick. A former post alone does not count, [if its witnesses have answered](export-passes-once-the-old-posts-witnesses-are-revoked.md), and nor does anybody on a site that has never forced a term.
 
 **What it cost.** A promoted site with a lost tablet must revoke it to get a clean export. [Earlier releases overlook the list](old-tablet-refuses-a-promoted-posts-stick.md). An export of a tablet alone knows nothing of the list.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
 )
@@ -87,6 +88,20 @@ func (k *Keys) LastMarked(term packet.Term) (update uint64, told bool) {
 		}
 	}
 	return update, told
+}
+
+// SignAllHeard says that the post of a term has heard from all who could hold a branch of its line, such as the rest of left.
+func (k *Keys) SignAllHeard(term, left packet.Term) []byte {
+	return k.SignRepayment(term, stretch.Stretch{Branch: left}, 0)
+}
+
+// OtherSideIsTold reports that a post has signed how far the history went that a forced term left, or that no more is to be heard of it.
+func (k *Keys) OtherSideIsTold(forced *lineage.Term) bool {
+	_, told := k.LastMarked(forced.Parent)
+	return told || slices.ContainsFunc(k.repayments, func(r repayment) bool {
+		isAllHeard := r.To == 0 && !r.Branch.IsZero() && r.Branch != r.Term
+		return isAllHeard && r.key.Equal(k.terms[r.Term]) && !k.IsRevoked(r.key) && !k.Void(r.Term) && k.tree.Find(r.Term).IsOrFollows(forced.Term)
+	})
 }
 
 // Ruled lists the withheld packets that the operator has asked to be published.

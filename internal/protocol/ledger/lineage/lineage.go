@@ -179,6 +179,9 @@ func (t *Term) SureSince(id packet.Term) bool {
 	return !t.ID().After(id) || t.Sure && t.parent.SureSince(id)
 }
 
+// IsForced reports that the term went on from another with no proof that that one had ended.
+func (t *Term) IsForced() bool { return !t.Sure && !t.Alone && !t.Parent.IsZero() }
+
 // AtPacket returns the term in which packet n of t's history was made.
 func (t *Term) AtPacket(n uint64) *Term {
 	for t != nil && t.First > n {

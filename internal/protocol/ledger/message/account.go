@@ -19,6 +19,7 @@ type Repayment struct {
 	From, To     uint64
 	// Updates is the last number that Branch is known to have given out. Where Branch is Term, nothing is repaid:
 	// the term has ended, and Updates is the last number that its marks covered.
+	// With another Branch and no packets, the post has heard from all who could hold a branch of its line.
 	Updates uint64
 }
 

@@ -135,7 +135,7 @@ func (n *Notifier) beforeUnheardSide(number uint64) (shared uint64) {
 	}
 	shared = number
 	for term := range own.Line {
-		if !term.Sure && !term.Alone && !term.Parent.IsZero() && term.Before < shared && !n.knowsOtherSide(term) {
+		if term.IsForced() && term.Before < shared && !n.knowsOtherSide(term) {
 			shared = term.Before
 		}
 	}
@@ -144,7 +144,7 @@ func (n *Notifier) beforeUnheardSide(number uint64) (shared uint64) {
 
 // knowsOtherSide reports that the node has some word of how far the history went that a forced term left.
 func (n *Notifier) knowsOtherSide(forced *lineage.Term) bool {
-	_, known := n.keys.LastMarked(forced.Parent)
+	known := n.keys.OtherSideIsTold(forced)
 	note := func(id packet.Term, through uint64) {
 		branch := n.terms.Find(id)
 		known = known || through > forced.Before && (branch == nil || lineage.Share(branch, forced).Updates <= forced.Before)
