@@ -53,6 +53,7 @@ func TestAnExportFailsIfItsNodeHasDeliveredWhatItCannotSave(t *testing.T) {
 	post, tablet := mesh.Nodes[0], mesh.Nodes[3]
 	post.Config.NoCompression = true
 	tablet.Config.Emulation.Disk = func(folder vfs.FS) vfs.FS { return wornDisk{folder, worn, ""} }
+	tablet.DiskIsBroken = true
 	for i := range mesh.Nodes {
 		mesh.StartNode(i)
 	}

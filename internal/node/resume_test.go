@@ -97,6 +97,7 @@ func TestABareNumberGetsANoticeFromAKilledTabletThatHasChangedSides(t *testing.T
 			t.Fatal(err)
 		}
 	}
+	tablet.DiskIsBroken = true
 	disk.dead.Store(time.Since(began) < time.Second) // a disk that has kept the reader longer has counted as hung
 
 	mesh.Strand(4, 5)
