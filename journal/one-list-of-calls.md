@@ -24,3 +24,6 @@ A reader that cannot catch up within a second leaves what it lacks to the histor
 After a branch the list starts afresh. The screens keep a branch's words as unconfirmed, but that needs their verdicts on thieves too, and tablets send their calls again anyway.
 
 **A mark is for good.** An earlier design let a cancelled mark ring again, so that a slip could be undone. But a reply that expired then undid it as well, and the crew was told that nobody had seen its call.
+
+**What is only heard counts both ways.** A tester's judge from before this list compares it with the stream alone, and objected to 68 entries in three runs under faults. In 31 a call that stood in the stream was missing,
+and each time that node had heard the crew's later all-clear, which was yet to be published. The other 37 were calls that it had only heard. An all-clear that may be an old retry ends none.

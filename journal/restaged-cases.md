@@ -63,6 +63,12 @@ These pass on [the picture](one-picture.md). Their new stagings were not run on 
 | --- | --- |
 | `spare-listed-for-alerts-has-no-map` | It read the map with no key. It uses the key of the link that the map prints, as a crew must. |
 
+## Since the list has calls that are only heard
+
+| case | why its staging broke, and what it does now |
+| --- | --- |
+| `sos-after-a-restart-loses-its-call-sign` | It took a full list of calls for their publication, and so could pass on none. It waits for all twelve in the stream, after a restart and again after a takeover. On ab9c3f18 the restart alone fails only by a race. |
+
 ## Since the one MQTT bridge
 
 | case | why its staging broke, and what it does now |
