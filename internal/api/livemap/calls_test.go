@@ -68,6 +68,49 @@ func TestAReplyAndAnOrderKeepTheirOwnDrafts(t *testing.T) {
 	expectCopies(t, mesh.Nodes[0], "Go north", 0)
 }
 
+func TestAReplyThatIsReaddressedIsAnOrdersDraft(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	_, desk, _ := deskAndBoat(t)
+	holds := func(want string) {
+		desk.Until(fmt.Sprintf(`["order-to", "order-text"].map(id => document.getElementById(id).value).join("|") === %q`, want))
+	}
+	desk.open("order")
+	desk.Type("#order-text", "Go north")
+	desk.press("#alerts .reply")
+	holds("tablet-1|")
+	desk.Type("#order-text", "Fetch them")
+	desk.Value(`document.querySelector("#order-to").value = ""`)
+	desk.Type("#order-to", "tablet-2")
+	desk.press("#close")
+	desk.open("order")
+	holds("tablet-2|Fetch them")
+	desk.press("#alerts .reply")
+	holds("tablet-1|")
+	desk.press("#close")
+	desk.open("order")
+	holds("tablet-2|Fetch them")
+	desk.press("#send-order")
+	desk.shows("#order-list", "Fetch them")
+	desk.open("order")
+	holds("|Go north")
+}
+
+func TestTheButtonsOfACallWithAPlaceLeaveThreeLinesOfItInSight(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	desk := openScreen(t, mesh.Nodes[0], "", keys.dispatchersLink, lonLat{5, 51})
+	desk.Slow(1)
+	desk.Touchscreen(360, 640)
+	sendReport(t, mesh.Nodes[1], callOf(crew.Report{Kind: crew.SOS, At: crew.Place{Lat: 51, Lon: 5}, Text: "Taking water, and the engine has stopped. Four on board."}))
+	desk.count("#alert-list li", 1)
+	desk.isInSight("#alerts .show")
+	desk.isInSight("#alerts .seen")
+	desk.Picture("call-with-a-place")
+	desk.Until(`document.querySelector("#alert-list .actions").getBoundingClientRect().top >= document.querySelector("#alert-list p").getBoundingClientRect().bottom`)
+}
+
 func TestTheButtonsUnderACallsWordsAreItsOwn(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

@@ -45,11 +45,25 @@ func TestNoFeedBuriesOrPushesOutAMessageInEitherOrderOfReading(t *testing.T) {
 		for _, u := range stream {
 			a.merge(u)
 		}
-		want := []string{`"2998\n2030-01-31 12:00,we" true`, `"Weir level 2995 cm\nWeir " true`, `"It is open" false`, `"bridge 5 is out" false`, `"bridge 4 is out" false`}
-		if got := noticesOf(t, a); !slices.Equal(got, want) || len(a.picture.Plain()) > 2*64+3 || len(sounding(a)) > 0 {
+		want := []string{`"2998\n2993\n2988\n2983\n2978" true`, `"2030-01-31 12:00,weir,0." true`, `"Weir level 2995 cm\nWeir " true`, `"It is open" false`, `"bridge 5 is out" false`, `"bridge 4 is out" false`}
+		if got := noticesOf(t, a); !slices.Equal(got, want) || len(a.picture.Plain()) != 2*64+3 || len(sounding(a)) > 0 {
 			t.Errorf("the list has %s, of %d words", got, len(a.picture.Plain()))
 		}
 		slices.Reverse(stream)
+	}
+}
+
+func TestTypedFiguresOutlastAFeedOfAnotherForm(t *testing.T) {
+	for _, feed := range [][2]string{{"", "0.%d"}, {"", "2030-01-31 12:00,weir,0.%d"}, {`"subject":"gauges/%d"`, "%d"}} {
+		a := newAtlas()
+		a.apply(labelled(t, 1, "", "112"))
+		a.apply(labelled(t, 2, "", "51.81, 5.06"))
+		for i := range 300 {
+			a.apply(labelled(t, uint64(3+i), strings.ReplaceAll(feed[0], "%d", fmt.Sprint(i)), fmt.Sprintf(feed[1], i)))
+		}
+		if got := noticesOf(t, a); len(got) != 3 || !slices.Equal(got[1:], []string{`"51.81, 5.06" false`, `"112" false`}) || len(a.picture.Plain()) != 64 {
+			t.Errorf("beside %q the list has %s, of %d words", feed, got, len(a.picture.Plain()))
+		}
 	}
 }
 

@@ -28,8 +28,22 @@ func patternOf(text string) string { return figures.ReplaceAllString(fmt.Sprintf
 func (r *Reading) addText(text string) {
 	if text = strings.TrimSpace(text); text != "" && !isJSONRecord(text) && !isXMLRecord(text) {
 		pattern := patternOf(text)
-		r.add(plain, shelfOf(pattern), Whole, fmt.Appendf(nil, "%.*s", longestPlain, text)).ID = pattern
+		r.add(plain, shelfOf(pattern), Whole, fmt.Appendf(nil, "%.*s", longestPlain, text)).ID = pattern + r.typedForm(text)
 	}
+}
+
+var wholeNumber, typedPlace = regexp.MustCompile(`^\d+$`), regexp.MustCompile(`^-?\d+\.\d+,? -?\d+\.\d+$`)
+
+// typedForm keeps the bare figures that people type apart from a feed of others, which has the same pattern.
+func (r *Reading) typedForm(text string) string {
+	switch {
+	case r.Subject != "":
+	case wholeNumber.MatchString(text):
+		return " number"
+	case typedPlace.MatchString(text):
+		return " place"
+	}
+	return ""
 }
 
 var jsonOpening = regexp.MustCompile(`^(\[\s*)*(\{\s*"|\[\s*\[)`)

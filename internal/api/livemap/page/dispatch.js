@@ -95,7 +95,7 @@ export const lendOrderForm = onSubmit("order", async send => {
   await send("dispatch/order", {text, answers: answers.value || undefined, to: names, at: at && {lat: at.lat, lon: at.lng}, expires_s: Number(find("select", "#expiry").value)}, [...names, text, ...roughly(at)].join(" "));
   find("input", "#order-words").value = "";
   open("orders");
-});
+}, fields => !!fields["order-text"] && !fields["order-answers"]);
 
 document.body.classList.toggle("dispatcher", isDispatcher);
 const tryKey = () => isDispatcher && read("dispatch/receipts").then(() => locked = false, error => locked = error instanceof Refusal && error.status === 401);

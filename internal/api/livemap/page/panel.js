@@ -70,8 +70,9 @@ export async function attempt(button, work, keep = () => {}) {
  * It returns a function that lends the form to another draft, which starts with some fields, until the form is closed.
  * @param {string} id
  * @param {(send: (path: string, request: Record<string, unknown>, words?: string) => Promise<void>) => Promise<unknown>} work
+ * @param {(fields: Record<string, string>) => boolean} [isOwn] is true of a lent draft that has been made into one of the form's own kind. That comes back before the form's own.
  */
-export function onSubmit(id, work) {
+export function onSubmit(id, work, isOwn = () => false) {
   const form = find("form", `#${id}`), button = find("button", `#send-${id}`), outcome = find("p", ".outcome", form), loan = new Stored(`form ${id}`, {lentTo: ""});
   const fields = [.../** @type {NodeListOf<HTMLInputElement>} */ (form.querySelectorAll("input:not([type=file]), select, textarea"))];
   const typed = () => Object.fromEntries(fields.map(field => [field.id, field.value]));
@@ -92,6 +93,13 @@ export function onSubmit(id, work) {
     await sending;
     draft.save({isOpen: false});
     draft.onchange = () => {};
+    const aside = draftOf(`${id} aside`);
+    // One that may have been sent stays with its keys.
+    if (loan.value.lentTo && isOwn(draft.value.fields) && draft.value.tries.length === 0 && !isOwn(aside.value.fields)) {
+      aside.save({fields: draft.value.fields, outcome: draft.value.outcome});
+      draft.save({fields: {}, outcome: noOutcome});
+    }
+    if (!name && isOwn(aside.value.fields)) name = `${id} aside`;
     loan.save({lentTo: name});
     draft = draftOf(name || id);
     draft.save({fields: {...draft.value.fields, ...first}, isOpen: opened === id});
