@@ -71,6 +71,7 @@ func TestAMistakeInATrialsFileIsNamed(t *testing.T) {
 		"faults: [{do: full_disk, node: 3}]":    "names a node",
 		"faults: [{do: import, node: 1}]":       "needs a stick",
 		"faults: [{do: crowded_disk, node: 1}]": "needs free",
+		"faults: [{do: slow_card, by: 1s}]":     "needs until",
 	} {
 		trial, err := parse([]byte(site + conditions))
 		if err == nil {

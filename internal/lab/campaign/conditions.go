@@ -166,7 +166,10 @@ func (s *staging) stage(f Fault) error {
 		}
 		s.options.Actions = append(s.options.Actions, sim.Starve(f.Node, f.At, f.Until, f.By, f.Free)...)
 	case SlowCard:
-		s.options.Actions = append(s.options.Actions, sim.SlowCard(f.Node, f.At, cmp.Or(f.Until, scenario.Never), f.By)...)
+		if f.Until == 0 { // a run ends only after its last action
+			return fmt.Errorf("the %s at %v needs until", f.Do, f.At)
+		}
+		s.options.Actions = append(s.options.Actions, sim.SlowCard(f.Node, f.At, f.Until, f.By)...)
 	case OneWay:
 		s.tampers = append(s.tampers, sim.OneWay(f.Node, f.Peer, f.At, cmp.Or(f.Until, scenario.Never)))
 	case Noise:
