@@ -72,6 +72,26 @@ func TestAStarvedTabletFallsBehindAloneAndLosesNothing(t *testing.T) {
 	}
 }
 
+const oneThinWayIn = "nodes: 5, links: [[0,1,400], [0,2,400], [0,3,400], [1,2,400], [2,3,400], [1,3,400], [3,4,100]], "
+
+// The radio's queue covers each freeze, so the tablet takes all that its link carries.
+func TestAStarvedTabletWhoseLinkIsFullSlowsThePost(t *testing.T) {
+	longtest.Middling(t)
+	for _, until := range []time.Duration{30 * time.Second, 90 * time.Second} {
+		t.Run(fmt.Sprint("until ", until), func(t *testing.T) {
+			t.Parallel()
+			run := start(t, oneThinWayIn+"radio: {queue: 32}, duration: 90s, load: [{pps: 250}]",
+				Options{StandIn: true, Workers: 1, Actions: Starve(4, 8*time.Second, until, 300*time.Millisecond, 0.4)})
+			for at := 20.0; at < 90; at += 10 {
+				read, accepted := pace(t, run, 4, at, at+10)
+				if lacks := run.Accepted() - run.Cursor(4).Seq; read < 85 || accepted < 85 || lacks > 500 {
+					t.Errorf("from %g s the post accepted %.0f a second, and the tablet read %.0f and lacks %d", at, accepted, read, lacks)
+				}
+			}
+		})
+	}
+}
+
 // As on one machine that is too busy for all its nodes. Two witnesses still run freely, so nothing else would hold the post back.
 func TestThePostWaitsWhereMostTabletsAreStarved(t *testing.T) {
 	longtest.Only(t)

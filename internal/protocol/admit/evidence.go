@@ -1,6 +1,9 @@
 package admit
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A tablet may slow the post only on evidence that its links are full: it is there to take what they bring, and those from neighbours
 // that hold what it lacks bring about all that they can. Any other falls behind alone. journal/evidence-to-slow-the-post.md has the figures.
@@ -11,6 +14,11 @@ const (
 	starvedShare = 0.25
 	// Links are full if they bring fullShare of their rates, which allows for error in those and for wasted frames.
 	fullShare = 0.5
+	// A starved tablet's links are full from when they have brought brimShare over the last few seconds, until that is under ebbShare.
+	// Its bursts alone pass fullShare.
+	brimShare, ebbShare = 0.85, 0.8
+	// Frames that overflow a frozen node's queues talk its links' rates down to what it takes. Those are trusted only if it was late for under punctualShare.
+	punctualShare = 0.05
 	// Evidence lapses after provenFor seconds without it. New links are given linking seconds to show it.
 	provenFor = 3.0
 )
@@ -36,6 +44,11 @@ type evidence struct {
 	late    float64       // the share of the time
 	starved bool
 
+	punctual float64 // seconds for which it has been run in time
+	rated    float64 // what its links could bring when it last was, or 0
+	filled   float64 // the share of its links' rates that it takes in
+	brimming bool
+
 	doubted float64 // seconds for which its links have not been full, less those for which they have
 	lapsed  Trouble
 }
@@ -56,6 +69,24 @@ func (e *evidence) followLateness(dt float64) (recovered bool) {
 	was := e.starved
 	e.missed, e.starved = 0, e.late > starvedShare || was && e.late > starvedShare/2
 	return was && !e.starved
+}
+
+// followFill goes by all the links while no neighbour is ahead, since a post that has slowed for the tablet leaves it level.
+// Links that it could win count too. The rates of those that share a channel prove nothing.
+func (e *evidence) followFill(dt, intake float64, self Own) {
+	dt = min(dt, longestSpell.Seconds())
+	if e.punctual += dt; e.late > punctualShare {
+		e.punctual = 0
+	} else if e.punctual > provenFor {
+		e.rated = self.Inflow
+	}
+	share := 0.0
+	if e.rated > 0 && self.Inflow > 0 && !self.InCrowd && !self.Overhears && self.Sharers == 0 {
+		room := cmp.Or(self.Supply, self.Inflow) * max(e.rated/self.Inflow, 1)
+		share = min(intake/max(room, self.CurrentInflow), 1)
+	}
+	Smooth(&e.filled, share, dt, slow)
+	e.brimming = e.filled > brimShare || e.brimming && e.filled > ebbShare
 }
 
 // followLinks takes in what the tablet gains, and what the links from neighbours that hold more could bring.
@@ -80,7 +111,7 @@ func (e *evidence) relink() { e.doubted, e.lapsed = provenFor-linking, NoTrouble
 
 // trouble is none for a tablet that outruns any radios. On cables it is always processors that set the pace.
 func (e *evidence) trouble(intake float64) Trouble {
-	if e.starved && intake < fastestRadios {
+	if e.starved && !e.brimming && intake < fastestRadios {
 		return Starved
 	}
 	return e.lapsed

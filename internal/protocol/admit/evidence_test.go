@@ -12,6 +12,7 @@ func TestATabletSlowsThePostOnlyOnEvidenceThatItsLinksAreFull(t *testing.T) {
 	for name, c := range map[string]struct {
 		self    Own
 		late    time.Duration // in each second
+		rated   float64       // its links, before it was late
 		leader  *wire.Pulse
 		trouble Trouble
 	}{
@@ -19,13 +20,17 @@ func TestATabletSlowsThePostOnlyOnEvidenceThatItsLinksAreFull(t *testing.T) {
 		"a full crossing":               {self: Own{Inflow: 1600, Supply: 410}},
 		"a little late":                 {self: Own{Inflow: 410, Supply: 410}, late: 100 * time.Millisecond},
 		"starved":                       {self: Own{Inflow: 410, Supply: 410}, late: 500 * time.Millisecond, trouble: Starved},
+		"starved, on full links":        {self: Own{Inflow: 410, Supply: 410}, late: 500 * time.Millisecond, rated: 410},
+		"starved, on links talked down": {self: Own{Inflow: 410, Supply: 410}, late: 500 * time.Millisecond, rated: 600, trouble: Starved},
+		"starved, with more to be had":  {self: Own{Inflow: 410, Supply: 410, CurrentInflow: 700}, late: 500 * time.Millisecond, rated: 410, trouble: Starved},
+		"starved, in a crowd":           {self: Own{Inflow: 410, InCrowd: true}, late: 500 * time.Millisecond, rated: 410, trouble: Starved},
 		"links with room":               {self: Own{Inflow: 1600, Supply: 1600}, trouble: Slack},
 		"a gap, on links with room":     {self: Own{Inflow: 1600, Supply: 1600, Awaited: 1}, trouble: Slack},
 		"one link, with more to be had": {self: Own{Inflow: 410, Supply: 410, CurrentInflow: 1600}, trouble: Slack},
 		"level with one that is behind": {self: Own{Inflow: 410}, leader: &wire.Pulse{CatchingUp: true}, trouble: Following},
 	} {
 		for _, c.self.WaitsForAll = range []bool{false, true} {
-			tablet, lag, head, slowed := catchUp{away: true}, 16_000.0, 50_000.0, false
+			tablet, lag, head, slowed := catchUp{away: true, evidence: evidence{rated: c.rated}}, 16_000.0, 50_000.0, false
 			for at, dt := 0.0, Period.Seconds(); at < 50; at += dt {
 				tablet.gained, tablet.evidence.missed = 400*dt, time.Duration(float64(c.late)*dt)
 				lag, head = lag-10*dt, head+390*dt
