@@ -897,7 +897,7 @@ components:
         pace_pps: {type: number, description: "What the post sends."}
         holding_back: {type: boolean, description: "The post is offered more than that."}
         limit: {$ref: "#/components/schemas/Limit"}
-        falling_behind: {type: array, items: {type: string}, description: "The tablets that this post does not slow for, since it is not their links that hold them back."}
+        falling_behind: {type: array, items: {type: string}, description: "The tablets that this post does not slow for, since it is not their links that hold them back. Each comes after any starved relay beside it."}
         level: {type: integer, description: "The site's level. This release speaks those from `oldest_level` to `newest_level`."}
         oldest_level: {type: integer}
         newest_level: {type: integer}

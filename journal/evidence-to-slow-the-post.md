@@ -17,6 +17,8 @@ A tablet may slow the post only while it has evidence that its links are what ho
 
 A tablet in any of those troubles leaves the window, and asks for no ceiling. A gap is judged as any backlog is. That replaces two exceptions in `admit/load.go`: the one for a gap, and the one that waited for a slow tablet after two minutes.
 
+A late tablet that still [fills its links](bugs/busy-tablet-with-a-full-link-is-left-behind.md) is not starved.
+
 Two things keep the rule from letting the post run away from the whole site.
 
 - **Where most tablets are in trouble for 10 s, the post waits for all,** until the load has fitted for 30 s. It counts them from their reports, and says so in its pulse. Without that, four starved tablets of six lacked 13,000 to 17,000 updates after 100 s, against under 3,500.

@@ -106,6 +106,7 @@ type Status struct {
 	// Limit is what holds this post back, and nil while nothing does.
 	Limit *Limit `json:"limit,omitzero"`
 	// FallingBehind names the tablets that this post does not slow for, since it is not their links that hold them back.
+	// Each comes after any starved relay beside it.
 	FallingBehind []string `json:"falling_behind,omitzero"`
 	// MinRate is the post's. MinRateSet says that it is from Node.SetMinRate, and not from a Config.
 	MinRate    float64 `json:"min_rate_pps,omitzero"`

@@ -22,6 +22,7 @@
 | N163, N164 | One audit case lets a bare number be sent back, and the audit's nodes seldom stall. |
 | N166 | CI runs two of the recorded check's seeds, and none of [the restaged cases](../restaged-cases.md#on-a-busy-machine). |
 | N168 | Of the open bugs' scripts, CI runs only those that replay trials. The rest are long, or depend on the machine's load. |
+| Sick relays | The checker does not judge `rate`, `delay` or `admission` for a healthy tablet whose only way is through a starved one, or one with a slow card. |
 
 These later changes also ask for less than before. Each was weighed against the promises by a reader (a model) who had not made it, from its description and without putting it back.
 

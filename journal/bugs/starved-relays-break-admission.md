@@ -1,11 +1,10 @@
-# Among starved tablets, one lacks 8.8 s of the cut
-
+# One simulated site with starved tablets breaks `admission`. The cause is not known
 - State: open
 - Kind: promise
 - Case: campaign seed 4503599627370508
 - Found by: a tester (a model)
 - Test: `test/open/links/starved-relays-break-admission.py`
 
-**How it shows.** One of 24 trials with sick tablets breaks `admission`. No campaign draws such trials unless it is given their seeds.
+It is campaign seed 4503599627370508, the one failure among 24 seeds with sick tablets. The post fell 8.8 s of the cut short, and 6.7 s since [starved tablets with full links slow it](busy-tablet-with-a-full-link-is-left-behind.md).
 
-**Cause.** Not traced. The checker's cut of 154 leaves the starved relays out while 255 a second arrive, so the fault may be the checker's.
+It is not traced. The tester's guess is that the fault is the checker's: its cut of 154 leaves out starved relays, while 255 a second arrive.

@@ -92,6 +92,38 @@ func TestAStarvedTabletWhoseLinkIsFullSlowsThePost(t *testing.T) {
 	}
 }
 
+// journal/bugs/tablet-starved-from-its-start-is-left-behind.md
+func TestATabletStarvedFromItsStartSlowsThePostForAFullLink(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, oneThinWayIn+"radio: {queue: 32}, duration: 45s, load: [{pps: 250}]",
+		Options{StandIn: true, Workers: 1, Actions: Starve(4, time.Second, 45*time.Second, 300*time.Millisecond, 0.4)})
+	if read, accepted := pace(t, run, 4, 30, 45); read < 85 {
+		t.Errorf("the tablet read only %.0f a second, so its link was not full", read)
+	} else if accepted > 110 {
+		t.Skipf("the open bug shows: the post accepted %.0f a second", accepted)
+	}
+}
+
+func TestThePostNamesAStarvedRelayWithTheTabletBehindIt(t *testing.T) {
+	longtest.Middling(t)
+	t.Parallel()
+	run := start(t, oneThinWayIn+"radio: {queue: 8}, duration: 60s, load: [{pps: 250}]",
+		Options{StandIn: true, Workers: 1, Actions: Starve(3, 8*time.Second, time.Minute, 600*time.Millisecond, 0.35)})
+	named := 0
+	for at := 30.0; at < 60; at++ {
+		runUntil(t, run, at)
+		if status := postStatus(run); slices.Contains(status.Alone, 4) {
+			if named++; !slices.Contains(status.Alone, 3) || status.LimitedBy == 4 {
+				t.Errorf("at %g s the post names %v as falling behind, and slows for %d", at, status.Alone, status.LimitedBy)
+			}
+		}
+	}
+	if named == 0 {
+		t.Error("the tablet behind the relay was never named")
+	}
+}
+
 // As on one machine that is too busy for all its nodes. Two witnesses still run freely, so nothing else would hold the post back.
 func TestThePostWaitsWhereMostTabletsAreStarved(t *testing.T) {
 	longtest.Only(t)

@@ -35,6 +35,8 @@ const (
 	Slack
 	// Following tablets have all that their neighbours do, and those are behind.
 	Following
+	// Strained relays are starved but keep up, so it is the tablets behind them that lag. It is only reported, and decides nothing.
+	Strained
 )
 
 // evidence is what a tablet has seen of what holds it back.

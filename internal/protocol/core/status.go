@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"tidecast/internal/base/level"
@@ -32,7 +33,7 @@ type Status struct {
 	// Limit is what holds the post back, if this node is that and has done so lately. It is set for the tablet LimitedBy, unless that is site.Nobody.
 	Limit     admit.Limit
 	LimitedBy site.ID
-	// Alone lists the tablets that are behind for a trouble of their own, if this node is the post.
+	// Alone lists the tablets that are behind for a trouble of their own, each after any starved relay beside it, if this node is the post.
 	Alone []site.ID
 	// Outdone says that a neighbour holds more of the stream in order.
 	Outdone bool
@@ -86,8 +87,13 @@ func (n *Node) describeLimit(now time.Duration, status *Status) {
 		status.LimitedBy = status.Limit.Tablet(&n.gauge.Pulse)
 	}
 	for _, c := range n.Watch().Troubled(now, n.observers.IDs) {
-		if c.IsSick() {
-			status.Alone = append(status.Alone, c.ID)
+		if !c.IsSick() {
+			continue
+		}
+		for _, id := range append(n.Watch().StrainedBeside(now, c), c.ID) {
+			if id != status.LimitedBy && !slices.Contains(status.Alone, id) {
+				status.Alone = append(status.Alone, id)
+			}
 		}
 	}
 }

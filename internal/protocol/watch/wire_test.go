@@ -38,7 +38,7 @@ func TestTheWireIsAsRecorded(t *testing.T) {
 	})
 	told.Tell(0, 0, s.fillRider(), control.Idle)
 	wiretest.EveryKind(t, "Message$", wiretest.Samples(told))
-	for name, trouble := range map[string]admit.Trouble{"starved": admit.Starved, "slack": admit.Slack, "following": admit.Following} {
+	for name, trouble := range map[string]admit.Trouble{"starved": admit.Starved, "slack": admit.Slack, "following": admit.Following, "strained": admit.Strained} {
 		var report Report
 		report.SetTrouble(trouble)
 		told[name] = []byte(report.Added)

@@ -1,4 +1,4 @@
-"""Among tablets that are short of processor time, one lacks 8.8 s of the cut."""
+"""On a drawn site with sick tablets, the post accepts less than the cut for several seconds."""
 import pathlib
 
 from simulated import judge
