@@ -19,6 +19,9 @@ type Report struct {
 	Found, HasSubject bool
 	Seq               uint64
 	Stamp             packet.Stamp
+	// Recovered says that a rescue brought that try, which ends in the packet Packet.
+	Recovered bool
+	Packet    uint64
 	// Busy says to ask again soon, as when a try is on its way to being accepted.
 	Busy bool
 	// Hidden says that the log has had it, or may have, in packets that cannot be read now.
@@ -37,7 +40,7 @@ func (d *Desk) FindReport(now time.Duration, publisher packet.Publisher) Report 
 		return Report{Busy: true}
 	}
 	label, _, _ := all.Lowest.CutLabel()
-	return Report{Found: true, HasSubject: label.Subject != "", Seq: all.Seq, Stamp: all.Stamp}
+	return Report{Found: true, HasSubject: label.Subject != "", Seq: all.Seq, Stamp: all.Stamp, Recovered: all.Lowest.Recovered, Packet: all.LowestIn}
 }
 
 func (d *Desk) hasAccepted(all repeat.Tries) bool {

@@ -28,6 +28,7 @@ type rig struct {
 	log              []ledger.Offer
 	accepted         int
 	searched         int
+	rescuedIn        map[ledger.PublisherID]uint64 // which packet
 	// The post has not read the packets before holeEnd.
 	holeEnd           uint64
 	isMending, isFull bool
@@ -80,6 +81,7 @@ func (r *rig) FindReport(_ time.Duration, publisher ledger.PublisherID) (s ledge
 			s.At.Seq = uint64(i + 1)
 		}
 		s.Found, s.HasSubject = !s.Busy, offer.Label.Subject != ""
+		s.Packet, s.Recovered = r.rescuedIn[publisher]
 	}
 	return s
 }
@@ -338,6 +340,21 @@ func TestAReportDoesNotWaitForOneThatARescueHasPublished(t *testing.T) {
 	r.bring(r.boat, r.note(3), 0)
 	r.wait(time.Second)
 	r.want("1, 2, 3")
+}
+
+// A thief accepted 1 and his successor 2, which alone is rescued. The boat may have sent 3 before it recalled 1.
+func TestARescuedReportVouchesForNoneBeforeItUntilItsAuthorHasJoinedTheHistory(t *testing.T) {
+	for _, c := range []struct {
+		heard, termStart uint64
+		want             string
+	}{{43, 93, "2, 3 passed"}, {94, 93, "2, 3"}, {100, 200, "2, 3 passed"}, {101, 200, "2, 3"}} {
+		r := newRig(t)
+		rescued := r.note(2)
+		r.log, r.accepted = []ledger.Offer{{Publisher: rescued.Publisher, Body: rescued.Body}}, 1
+		r.termStart, r.rescuedIn = c.termStart, map[ledger.PublisherID]uint64{rescued.Publisher: 100}
+		r.bring(r.boat, r.note(3, func(h *try.Head) { h.Heard.Seq = c.heard }), 0)
+		r.want(c.want)
+	}
 }
 
 func TestAReportIsNewOnlyIfNoHoleCanHideIt(t *testing.T) {

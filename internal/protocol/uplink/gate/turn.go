@@ -70,7 +70,7 @@ func (g *Gate) advance(now time.Duration, l *line, a *arrival) bool {
 	if mayHaveSubject := a.Urgent || a.Stamp.IsZero(); mayHaveSubject && !l.hasHadTurn(Turn{a.After, a.AfterRun}) {
 		follows = a.Author.Publisher(a.Urgent, a.After)
 	}
-	label.Passed = label.Passed || !s.Found && (a.MayPass || g.mayBeLate(l, a) || g.followsOnlyARetry(now, l, a))
+	label.Passed = label.Passed || !s.Found && (a.MayPass || g.mayBeLate(l, a) || g.mayPassUnseen(now, l, a))
 	if a.Urgent && !a.Stamp.IsZero() {
 		label.Proof = string(a.Proof())
 	}
@@ -112,14 +112,17 @@ func (l *line) noteTurn(h *try.Head) {
 	}
 }
 
-// followsOnlyARetry reports that the log has the report before this one from an earlier disk, which vouches for none between them.
-// Only their author knows of those.
-func (g *Gate) followsOnlyARetry(now time.Duration, l *line, a *arrival) bool {
-	if now < a.byAuthor.until || l.hasHadTurn(Turn{a.After, a.AfterRun}) {
+// mayPassUnseen reports that the report before this one is in the log, but vouches for none before it: it is a retry from an earlier
+// disk, or a rescue brought it. Only their author knows of those, and what it said on another branch is void, since it had yet to recall them.
+func (g *Gate) mayPassUnseen(now time.Duration, l *line, a *arrival) bool {
+	if l.hasHadTurn(Turn{a.After, a.AfterRun}) {
 		return false
 	}
-	s := g.find(now, a.Author.Publisher(a.Urgent, a.After))
-	return s.Found && s.Stamp.Run != a.AfterRun
+	stream, s := g.config.Stream, g.find(now, a.Author.Publisher(a.Urgent, a.After))
+	if s.Recovered && stream.SharedPackets(a.Heard) <= min(s.Packet, stream.TermStart()) {
+		return true
+	}
+	return s.Found && s.Stamp.Run != a.AfterRun && now >= a.byAuthor.until
 }
 
 func (l *line) hasHadTurn(t Turn) bool {

@@ -183,6 +183,7 @@ func (p *Pool) save(now time.Duration, it *item) {
 
 func (p *Pool) heardWrite(now time.Duration, it *item, err error) {
 	wasNew := it.isNew && it.leaveAt > now
+	mayWait := it.Urgent && (!wasNew || p.Carrier.HasWay()) // for the post to accept it; see tendDisk
 	it.isWriting, it.isSaved, p.due = false, it.isSaved || err == nil, now
 	switch {
 	case it.shelf == nil: // it has ended meanwhile
@@ -201,14 +202,12 @@ func (p *Pool) heardWrite(now time.Duration, it *item, err error) {
 		p.outdate(now, it)
 	case it.isOwn && it.Urgent && vfs.IsFull(err) && p.giveUpAccepted(now):
 		p.save(now, it)
-	case wasNew && (!it.Urgent || !p.Carrier.HasWay()):
-		if errors.Is(err, journal.ErrMayStay) {
-			p.refuse(now, it, fmt.Errorf("%w: %w", ErrInDoubt, err))
-		} else {
-			p.refuse(now, it, fmt.Errorf("%w: %w", ErrUnsaved, err))
+	case wasNew && !mayWait && !errors.Is(err, journal.ErrMayStay):
+		p.refuse(now, it, fmt.Errorf("%w: %w", ErrUnsaved, err))
+	default: // it leaves from memory, and so keeps its turn if a restart finds it after all
+		if it.leaveAt, it.saveAt = min(it.leaveAt, now), now+retryGap; !mayWait {
+			p.answer(it, fmt.Errorf("%w: %w", ErrInDoubt, err))
 		}
-	default: // it leaves from memory
-		it.leaveAt, it.saveAt = min(it.leaveAt, now), now+retryGap
 	}
 }
 

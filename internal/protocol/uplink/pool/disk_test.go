@@ -54,6 +54,30 @@ func TestAReportIsRefusedOnlyIfNoRestartCanFindIt(t *testing.T) {
 	}
 }
 
+func TestAReportThatTheDiskMayHaveKeptKeepsItsTurn(t *testing.T) {
+	n := newTablet(t)
+	n.send(words("first"))
+	n.files.SetFault(func(op vfs.Op, _ string) error {
+		if op == vfs.OpSync {
+			return syscall.EIO
+		}
+		return nil
+	})
+	for range 2 {
+		answer := n.offer(Report{Body: []byte("doubted"), Key: "k"})
+		n.wait(2 * retryGap)
+		if _, err := answer(); !errors.Is(err, ErrInDoubt) {
+			t.Fatal(err)
+		}
+	}
+	n.files.SetFault(nil)
+	n.send(words("last"))
+	n.wantSending("first", "doubted", "last")
+	n.wait(2 * retryGap)
+	n.restart().wait(0)
+	n.wantSending("first", "doubted", "last")
+}
+
 func TestAnSOSThatCannotBeSavedLeavesFromMemoryIfThereIsAWay(t *testing.T) {
 	n := newTablet(t)
 	n.files.SetFault(failing(vfs.OpWrite, syscall.EROFS))

@@ -1,3 +1,4 @@
+# A report that was sent before its tablet recalled a thief's ones followed a rescued one, and passed those with no mark.
 name: "campaign-77154"
 seed: 77154
 duration: 36.1519s

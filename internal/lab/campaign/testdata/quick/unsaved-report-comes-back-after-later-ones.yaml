@@ -1,3 +1,4 @@
+# A report whose save was in doubt lost its turn, and an old disk brought it back after later ones.
 name: "campaign-4611686018504898027"
 seed: 77510123
 duration: 13.6643s
