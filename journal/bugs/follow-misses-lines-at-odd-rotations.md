@@ -9,3 +9,5 @@
 **How it shows.** Each is what an earlier fix left: [a heading whose lines begin like readings](follow-drops-a-heading-with-two-dates.md), [names that are no count](follow-learns-a-naming-after-the-clock-goes-back.md), and [a copied folder](follow-repeats-a-log-whose-folder-was-copied.md). [A second writer's late line](follow-drops-lines-at-logrotate.md) in a renamed file was staged once, and was published.
 
 **Cause.** The command infers a file's place in a log from its name, its times and its first lines.
+
+A log with [more old files than the command may hold open](follow-stops-for-good-with-many-old-files.md) also loses one that is deleted before it is read, with a warning.

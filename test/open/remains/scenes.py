@@ -1,5 +1,4 @@
 """What these cases share. Import it first, since it puts the kit and the restaged cases' helpers on the path."""
-import itertools
 import json
 import os
 import re
@@ -7,14 +6,13 @@ import signal
 import struct
 import subprocess
 import sys
-import threading
 import time
 import urllib.parse
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../restaged"))
 from common import Json, Mesh, level, must, site
-from stage import ERRORS, HOME, accepting, bulk, feed, mesh, until
+from stage import ERRORS, HOME, accepting, bulk, until
 
 MARKS = ("superseded", "unjudged", "again", "may_repeat", "passed")
 
@@ -77,20 +75,3 @@ def shift_clock(m: Mesh, n: int, seconds: int) -> None:
         os.pwrite(memory.fileno(), bytes.fromhex("b8e40000000f0585ff750d48b9") + struct.pack("<q", seconds) + bytes.fromhex("48010ec3"), stub)
         os.pwrite(memory.fileno(), b"\xe9" + struct.pack("<i", stub - entry - 5), entry)
     process.send_signal(signal.SIGCONT)
-
-
-def beside_a_starved_node(starved: int, beat: float, share: float) -> Mesh:
-    """Tablet 4 is behind tablet 3 on a link of 100, under a load of 250. For 40 s and on, one node runs for only that share of each beat."""
-    def starve() -> None:
-        while share < 1:
-            for how, part in (signal.SIGSTOP, 1 - share), (signal.SIGCONT, share):
-                m.procs[starved].send_signal(how)
-                time.sleep(beat * part)
-    m = mesh(5, itertools.combinations(range(4), 2), 400)
-    m.links[3, 4] = 100
-    m.shape()
-    feed(begin(m), "gauge", 250)
-    time.sleep(8)
-    threading.Thread(target=starve, daemon=True).start()
-    time.sleep(40)
-    return m
