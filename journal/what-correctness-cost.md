@@ -89,3 +89,17 @@ This is how the sixth release stood. Each fix bought its answer with room, time 
 - **Rate.** A site of 200 hops gets about 4% less, since the post bounds its backlog by what has arrived. While an emptied tablet finds its reader's place, the site goes at that tablet's rate, for 16 s at most. Beside a live reader on a full link, a reader of history gets about 7%.
 - **Availability.** Nothing is accepted until nodes return, or `promote` is run, if the post is lost with two of its panel or while the spare is away, if it loses its panel and a spare together, or if it is emptied while any tablet is off. A takeover needs all but one of the tablets if the spare, or two of the panel, restart while the post is lost. A late tablet is a witness only once an earlier member has heard of it.
 - **The operator.** A revoked post's updates that the revoking node had not heard of wait for `republish`, which a later branch may need again. A post that never read a lost part of the log turns away unknown keys until `promote --forget-keys`.
+
+## The eighth release's fixes
+
+ab9c3f18 and 9ad19e50 were timed in turn, three runs each, on a quiet machine of 32 cores, with `BenchmarkMesh` and `BenchmarkWaiters`. The figures are updates a second.
+
+| case | ab9c3f18 | with the fixes | change of the median |
+| --- | --- | --- | --- |
+| Flat out, 100 bytes | 152,137; 161,572; 168,927 | 167,353; 175,018; 148,746 | +4% |
+| Flat out, 1 KB | 29,061; 29,476; 28,483 | 24,132; 26,171; 26,096 | -10% |
+| 1 program that waits | 339; 390; 363 | 408; 395; 367 | +9% |
+| 8 | 1,476; 1,454; 1,321 | 1,329; 1,531; 1,412 | -3% |
+| 64 | 5,679; 5,979; 5,169 | 6,121; 5,983; 5,761 | +5% |
+
+Only the loss at 1 KB is outside the spread, and its worst run is 17% under the earlier median. Which fix costs that was not traced.

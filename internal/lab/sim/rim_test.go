@@ -24,9 +24,8 @@ func TestATabletOnTheRimOfACampGivesUpSlowLinksThatAreTheCut(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	runUntil(t, run, 80)
-	before := run.Accepted()
-	if runUntil(t, run, 85); run.Accepted()-before < 3000 {
-		t.Errorf("the post accepted %d in 5 s, under a load of 600", run.Accepted()-before)
+	const offered, onTheirWay = 40*20 + 45*600, 600 / 4
+	if runUntil(t, run, 85); run.Accepted() < offered-onTheirWay {
+		t.Errorf("the post has accepted %d of %d, so a pile is left", run.Accepted(), offered)
 	}
 }
