@@ -87,7 +87,7 @@ func (w *World) measure(moved func(node int) bool) {
 		near = near[:0]
 		for i, centre := 0, square(a); i < 9; i++ {
 			for _, b := range grid[[2]int{centre[0] + i/3 - 1, centre[1] + i%3 - 1}] {
-				if (b > a || !moved(b)) && byRange(a, b) > 0 {
+				if w.keeps(a, b) && (b > a || !moved(b)) && byRange(a, b) > 0 {
 					near = append(near, b)
 				}
 			}

@@ -57,6 +57,8 @@ func search(reach []Pair, peer int) (int, bool) {
 
 func pairKey(a, b int) [2]int32 { return [2]int32{int32(min(a, b)), int32(max(a, b))} }
 
+func (w *World) keeps(a, b int) bool { return w.own[a] || w.own[b] }
+
 // pair finds or makes a pair. The pointer is valid until the next call.
 func (w *World) pair(a, b int) *pair {
 	key := pairKey(a, b)

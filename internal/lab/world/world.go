@@ -4,6 +4,7 @@ package world
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tidecast/internal/lab/scenario"
@@ -24,6 +25,7 @@ const (
 // World is a scenario at one moment. Its readers may run in parallel with each other, but not with Advance.
 type World struct {
 	scenario  *scenario.Scenario
+	own       []bool // by node
 	nextEvent int
 	states    []State
 	post      int
@@ -42,9 +44,14 @@ type World struct {
 }
 
 // New returns the world before its first event. Advance(0) applies the events at 0s.
-func New(s *scenario.Scenario) *World {
+func New(s *scenario.Scenario) *World { return Around(s, slices.Repeat([]bool{true}, s.Nodes)) }
+
+// Around is New for a driver of only the nodes that are marked. It keeps just the pairs with an end among them, so its work
+// follows what they can hear. No pair's story depends on another's, so it agrees with the whole world about those nodes.
+func Around(s *scenario.Scenario, own []bool) *World {
 	w := &World{
 		scenario:  s,
+		own:       own,
 		states:    make([]State, s.Nodes),
 		index:     map[[2]int32]int32{},
 		reach:     make([][]Pair, s.Nodes),
@@ -79,6 +86,9 @@ func (w *World) joinCells() {
 }
 
 func (w *World) list(link scenario.Link) {
+	if !w.keeps(link.A, link.B) {
+		return
+	}
 	p := w.pair(link.A, link.B)
 	p.base, p.fixed = link.PPS, true
 	if w.refresh(p); link.Delay != nil {
@@ -135,6 +145,9 @@ func (w *World) Advance(to time.Duration) []Change {
 func (w *World) apply(event scenario.Event) {
 	switch event.Do {
 	case scenario.SetLink:
+		if !w.keeps(event.A, event.B) {
+			return
+		}
 		p := w.pair(event.A, event.B)
 		p.base, p.fixed, p.factor, p.outUntil = event.PPS, true, 0, 0
 		if event.Loss != nil {

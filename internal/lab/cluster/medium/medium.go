@@ -84,8 +84,12 @@ func Open(config Config) (*Medium, error) {
 	if err := config.checkCells(); err != nil {
 		return nil, err
 	}
+	own := make([]bool, len(config.BoxOf))
+	for node, box := range config.BoxOf {
+		own[node] = box == config.Box
+	}
 	m := &Medium{
-		config: config, world: world.New(config.Scenario), byNode: map[int32]*station{},
+		config: config, world: world.Around(config.Scenario, own), byNode: map[int32]*station{},
 		stop: make(chan struct{}),
 	}
 	m.rules, m.scanner.Beacon = air.NewRules(config.Scenario, m.world), m.beacon
