@@ -71,6 +71,11 @@ func justMissesItsRate(t *testing.T, run *Sim) {
 	if len(result.Why) != 1 || len(result.Why["rate"]) == 0 || result.Settled.Share < 0.845 || len(result.Problems)+len(result.Unserved) > 0 {
 		t.Fatal("the open bug has changed:\n", result.Summary())
 	}
+	for node := range run.hosts {
+		if got := run.Cursor(node).Seq; got < max(1000, run.Accepted()) {
+			t.Fatalf("node %d has %d of %d accepted updates", node, got, run.Accepted())
+		}
+	}
 	t.Skip("the open bug shows: ", result.Broken())
 }
 
