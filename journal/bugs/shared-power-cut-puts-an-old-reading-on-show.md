@@ -4,7 +4,7 @@
 - Kind: wrong
 - Case: `shared-power-cut-puts-an-old-reading-on-show`
 - Found by: a tester (a model)
-- Test: `TestACopyIsKnownAfterARestartThoughItsSpoolHasGone`
+- Test: `TestOnlyACopyThatWasSeenBeforeIsKeptFromTheState`
 
 **How it showed.** A boat went back to its earlier position. It needs the bridge to have changed spools since the broker's last save, as it does after 8 MiB or a restart.
 

@@ -4,7 +4,7 @@
 - Case: `edge7/sole-shared-topic-cannot-be-replaced`
 - Found by: an independent tester (a model)
 - Test: `test/open/edge7/sole-shared-topic-cannot-be-replaced.py`
-- Now tested by: `TestASharedTopicThatWasTheOnlyOneIsReplacedInTwoStarts`
+- Now tested by: `TestASharedFilterOfAnEarlierRunGivesWayToAPlainOneWithNoGap`
 
 **How it shows.** A shared topic is removed in one start, and the new one is added in the next. If it was the bridge's only one, the second start exits with a refusal. 89f110f subscribes. Nothing is lost or repeated.
 

@@ -4,7 +4,7 @@
 - Case: `brg9/visited-bridge-loses-readings-in-a-shared-change`
 - Found by: an independent tester (a model)
 - Test: `TestASharedTopicIsNotReplacedInOneStartThoughAnotherBridgeHasReadItsSession` in `test/system/bridges`
-- Now tested by: `TestASharedTopicThatWasTheOnlyOneIsReplacedInTwoStarts`. No bridge reads another folder's session any more.
+- Now tested by: `TestASharedFilterOfAnEarlierRunGivesWayToAPlainOneWithNoGap`. No bridge reads another folder's session any more.
 
 **How it showed.** A bridge was stopped while a second first started. Its change from `$share/all/g/+` to `$share/all/g/#` in one start was then made, not refused, and 5 or 6 of 289 readings on `g/1` were lost. No release had this.
 

@@ -62,20 +62,6 @@ func TestARemovedTopicIsDrainedAndThenNotKept(t *testing.T) {
 	}
 }
 
-func TestASharedTopicIsReplacedOnlyInTwoStarts(t *testing.T) {
-	longtest.Only(t)
-	begin(t)
-	s := startMQTTSite(t)
-	s.with("--topic z --topic $share/all/g/+").stop(syscall.SIGTERM)
-	s.broker.send("g/1", 1, 5)
-	s.bridge("mqtt", strings.Fields("--topic z --topic $share/all/g/# --broker "+s.broker.address)...).await("shared subscription.*is not made")
-	removed := s.with("--topic z")
-	s.repeats("g/1", 5)
-	removed.stop(syscall.SIGTERM)
-	s.with("--topic z --topic $share/all/g/#")
-	s.expectOnce("g/1", 5)
-}
-
 func TestAChangeThatTheBrokerRefusesLeavesTheTopicsAsTheyWere(t *testing.T) {
 	begin(t)
 	s := startMQTTSite(t)

@@ -105,6 +105,11 @@ func TestWhatAnEarlierReleaseLeftIsPublishedOnceAndInOrder(t *testing.T) {
 				s.broker.send("g/1", 1, 30)
 				return "--topic g/1 --topic g/orders"
 			},
+			"a shared subscription": func(s mqttSite) string {
+				s.with("--topic $share/all/g/# --topic unkept").stop(syscall.SIGTERM)
+				s.broker.send("g/1", 1, 30)
+				return "--topic g/# --topic unkept"
+			},
 			"a folder that moves to the broker's machine": func(s mqttSite) string {
 				s.brokerIsRemote = !strings.Contains(program, "da554ec") // whose file is known only by the address
 				s.stopWithSaved(s.with(earlierFlags), "g/1", 1, 30)

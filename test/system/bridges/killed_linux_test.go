@@ -40,6 +40,12 @@ func TestWhatATAKHasWrittenOutlivesAKillOfItsBridge(t *testing.T) {
 		bridge = bridge.again()
 	}
 	bridge.await("serving TAK clients")
+	expectEachOnce(t, stream, address, written)
+}
+
+// expectEachOnce sends a last event, behind which no repeat can hide.
+func expectEachOnce(t *testing.T, stream *output, address string, written []string) {
+	t.Helper()
 	write(t, dial(t, "tcp", address), event("last", "b-m-p", time.Hour, "<remarks>the last</remarks>"))
 	for _, words := range append(written, "the last") {
 		eventually(t, words, func() bool { return strings.Contains(stream.String(), words) })
@@ -83,15 +89,7 @@ func TestWhatASenderHasWrittenOutlivesAKillOfCotIn(t *testing.T) {
 		bridge = bridge.again()
 	}
 	bridge.await("taking events")
-	write(t, dial(t, "tcp", address), event("last", "b-m-p", time.Hour, "<remarks>the last</remarks>"))
-	for _, words := range append(written, "the last") {
-		eventually(t, words, func() bool { return strings.Contains(stream.String(), words) })
-	}
-	for _, words := range written {
-		if count := strings.Count(stream.String(), words); count != 1 {
-			t.Errorf("%q came %d times", words, count)
-		}
-	}
+	expectEachOnce(t, stream, address, written)
 }
 
 // freeze waits until every thread has stopped.

@@ -180,16 +180,7 @@ func TestABridgeOnACopiedFolderStandsBy(t *testing.T) {
 	s.expectOnce("gauges/4", 0)
 }
 
-func TestTheBridgeFindsOutABrokerThatForgetsSharedSubscriptions(t *testing.T) {
-	longtest.Only(t)
+func TestASharedSubscriptionIsRefusedWithItsCure(t *testing.T) {
 	begin(t)
-	s := startMQTTSite(t)
-	bridge := s.subscribe("--topic", "$share/rescue/gauges/#")
-	s.broker.await("-sharer disconnected")
-	if strings.Contains(bridge.printed.String(), "discards") {
-		t.Error("it warns before any restart")
-	}
-	s.broker.stop(syscall.SIGTERM)
-	s.broker.again()
-	bridge.await("discards readings on a shared subscription")
+	startMQTTSite(t).refused("--topic z --urgent-topic $share/rescue/gauges/#", `shared subscription, which loses readings.* Give "gauges/#" in its place`)
 }

@@ -191,22 +191,6 @@ func TestAnOverlappingChangeIsRefusedAtABrokerWithoutIdentifiersAndNothingIsLost
 	s.expectOnce("g/2", 0)
 }
 
-func TestASharedTopicThatWasTheOnlyOneIsReplacedInTwoStarts(t *testing.T) {
-	begin(t)
-	s := startMQTTSite(t)
-	s.with("--topic $share/all/g/+").stop(syscall.SIGTERM)
-	s.broker.send("g/1", 1, 5)
-	s.bridge("mqtt", "--topic", "$share/all/g/#", "--broker", s.broker.address).await("shared subscription.*is not made.*in the next")
-	session := s.refusal("--topic z")
-	s.with("--topic z" + session).stop(syscall.SIGTERM)
-	s.broker.send("z", 1, 5)
-	s.with("--topic z --topic $share/all/g/#" + session)
-	s.broker.send("g/1/deep", 1, 5)
-	s.expectOnce("g/1/deep", 5)
-	s.expectOnce("g/1", 5)
-	s.expectOnce("z", 5)
-}
-
 func TestWhatWaitedIsPublishedWhateverTopicsTheFolderHasHad(t *testing.T) {
 	begin(t)
 	s := startMQTTSite(t)

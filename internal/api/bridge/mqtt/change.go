@@ -43,7 +43,8 @@ func (r *reader) arrange(yield func(struct{}) bool) {
 		}
 		return true
 	}
-	if !r.unsubscribe() || !r.changeTopics() {
+	// A shared filter stays until the one that replaces it is in force.
+	if !r.unsubscribe(keeping(r.Ending, func(f place) bool { return !f.isShared() })) || !r.changeTopics() || !r.unsubscribe(r.Ending) {
 		return
 	}
 	r.subscribedAt = r.now
@@ -72,7 +73,7 @@ func (r *reader) changeTopics() bool {
 	if r.Plan.Topics = topics; !r.subscribe(r.Plan) {
 		return false
 	}
-	if removed := keeping(earlier, func(filter string) bool { return !coveredByAny(topics, filter) }); len(removed) > 0 {
+	if removed := keeping(earlier, func(filter string) bool { return !coveredByAny(topics, unshared(filter)) }); len(removed) > 0 {
 		r.Notice(fmt.Sprintf("the broker keeps no readings on %q from now on, but for those that another topic or bridge takes", removed))
 	}
 	r.Ungranted = keeping(r.Ungranted, r.isPassedOver)
@@ -121,19 +122,20 @@ func (r *reader) refused(f place, code byte) error {
 }
 
 // unsubscribe gives up on a broker that keeps hanging up on it.
-func (r *reader) unsubscribe() bool {
-	if r.unanswered++; r.unanswered > mostUnanswered {
-		r.Ending = nil
+func (r *reader) unsubscribe(ending []place) bool {
+	if len(ending) == 0 {
+		return true
 	}
-	for _, q := range r.queues {
-		for _, packet := range q.unsubscribing(filtersIn(r.Ending, q.name)) {
+	r.unanswered++
+	for _, q := range keeping(r.queues, func(*queue) bool { return r.unanswered <= mostUnanswered }) {
+		for _, packet := range q.unsubscribing(filtersIn(ending, q.name)) {
 			q.out, q.asked[packet.PacketID] = append(q.out, packet), ""
 		}
 	}
 	if !r.await(func() bool { return !slices.ContainsFunc(r.queues, func(q *queue) bool { return len(q.asked) > 0 }) }) {
 		return false
 	}
-	r.Ending, r.unanswered = nil, 0
+	r.Ending, r.unanswered = keeping(r.Ending, func(f place) bool { return !slices.Contains(ending, f) }), 0
 	return true
 }
 
@@ -160,7 +162,7 @@ func (r *reader) tidy() bool {
 		return true
 	}
 	// Now the identifiers that a folder with no history would know.
-	r.isTidy = r.unsubscribe() && r.subscribe(r.Plan)
+	r.isTidy = r.unsubscribe(r.Ending) && r.subscribe(r.Plan)
 	return r.isTidy
 }
 

@@ -51,6 +51,8 @@ func (o Options) check() error {
 	for _, topic := range all {
 		if !isFilter(topic) {
 			return fmt.Errorf("%.100q is not a topic: + stands for one whole level, and a last # for the rest", topic)
+		} else if isShared(topic) {
+			return fmt.Errorf("%.100q is a shared subscription, which loses readings: mosquitto forgets it at each restart. Give %.100q in its place", topic, unshared(topic))
 		}
 	}
 	if slices.ContainsFunc(append(all, o.User, o.Password, o.Session+unsavedClient), func(text string) bool { return len(text) > maxText }) {
@@ -197,7 +199,7 @@ func (r *run) keepConnected(ctx context.Context) error {
 		case errors.As(err, new(refusal)):
 			return err
 		case r.EndsSession && len(r.Queues) == 0:
-			for _, client := range []string{r.Name + sentryClient, r.Name + sharerClient, r.Name + claimClient, r.Name + unsavedClient, r.signClient()} {
+			for _, client := range []string{r.Name + sentryClient, r.Name + claimClient, r.Name + unsavedClient, r.signClient()} {
 				r.visit(ctx, client, noLife, func(*brokerLink) {})
 			}
 			for r.holdsAny() && sleep.For(ctx, bridge.SaveGap) {

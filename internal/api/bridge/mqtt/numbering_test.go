@@ -50,35 +50,11 @@ func TestNoRepeatIsUnmarkedHoweverFarTheBrokerGoesBack(t *testing.T) {
 }
 
 func TestOnlyACopyThatWasSeenBeforeIsKeptFromTheState(t *testing.T) {
-	for _, isKilled := range []bool{false, true} {
-		s, _ := oneGauge(t, true)
-		report := func(hash uint64) {
-			s.publish(modelReading{number: len(s.readings), topic: "g/rain", qos: 1, hash: hash})
-		}
-		s.hangUp()
-		report(1)
-		s.broker.save()
-		s.comeToRest()
-		report(2)
-		s.comeToRest()
-		s.flush()
-		_ = s.reader.Save() // this disk does not fail
-		if s.cutPower(); isKilled {
-			s.start()
-		}
-		report(3)
-		s.connect()
-		s.receive(s.reader.byName["s"], 10)
-		if held := s.reader.HeldOf("g/rain"); len(held) != 2 || !held[0].IsOutdated || !held[0].Stamped || held[1].IsOutdated {
-			t.Errorf("it holds %d, after %q", len(held), s.post.Log)
-		}
-	}
-}
-
-func TestACopyIsKnownAfterARestartThoughItsSpoolHasGone(t *testing.T) {
 	for name, changeSpools := range map[string]func(*story){
-		"a restart": (*story).start,
-		"a file":    (*story).putPhoto,
+		"no restart": nil,
+		"no change":  func(*story) {},
+		"a restart":  (*story).start,
+		"a file":     (*story).putPhoto,
 		"a file on a low disk": func(s *story) {
 			s.reader.Disk = lowDisk{s.disk}
 			s.putPhoto()
@@ -92,17 +68,19 @@ func TestACopyIsKnownAfterARestartThoughItsSpoolHasGone(t *testing.T) {
 		report(1)
 		s.broker.save()
 		s.comeToRest()
-		s.settle()
-		changeSpools(s)
+		if s.settle(); changeSpools != nil {
+			changeSpools(s)
+		}
 		report(2)
 		s.comeToRest()
 		s.settle()
-		s.cutPower()
-		s.start()
+		if s.cutPower(); changeSpools != nil {
+			s.start()
+		}
 		report(3)
 		s.connect()
 		s.receive(s.reader.byName["s"], 10)
-		if held := s.reader.HeldOf("g/rain"); len(held) != 2 || !held[0].IsOutdated || held[1].IsOutdated {
+		if held := s.reader.HeldOf("g/rain"); len(held) != 2 || !held[0].IsOutdated || !held[0].Stamped || held[1].IsOutdated {
 			t.Errorf("after %s it holds %d, and the post has %q", name, len(held), s.post.Log)
 		}
 	}

@@ -132,27 +132,28 @@ func byRank(a, b string) int {
 	return slices.Compare(key(a), key(b))
 }
 
-func isShared(filter string) bool { return strings.HasPrefix(filter, sharedPrefix) }
-
-// next is the plan for other wanted places. A filter that cannot stay in force and serve nothing is left out at once: a shared one
-// would take its group's readings, and without identifiers no copy could be told from another.
+// next is the plan for other wanted places. A filter that cannot stay in force and serve nothing is left out at once: an earlier release's
+// shared one would take its group's readings, and without identifiers no copy could be told from another.
 func (p plan) next(wanted []place, withIDs bool) (plan, error) {
-	if !withIDs {
-		p = plan{Topics: p.Topics}.with(apart(p.Filters))
+	if withIDs {
+		p.Routes = keeping(p.Routes, func(r place) bool { return !r.isShared() })
+		return p.without(place.isShared).with(wanted), nil
 	}
-	isFixed := func(f place) bool { return !withIDs || isShared(f.Filter) }
+	p = plan{Topics: p.Topics}.with(apart(p.Filters))
 	for _, pair := range [][2][]place{{p.Routes, wanted}, {wanted, p.Routes}} {
 		for _, changed := range keeping(pair[0], func(f place) bool { return !slices.Contains(pair[1], f) }) {
 			for _, other := range pair[1] {
-				if (isFixed(changed) || isFixed(other)) && matches(changed.Filter, other.Filter) {
-					return p, refusal{fmt.Errorf("readings would pass between %q and %q. With a shared subscription, or a broker that has no subscription identifiers, "+
+				if matches(changed.Filter, other.Filter) {
+					return p, refusal{fmt.Errorf("readings would pass between %q and %q. At a broker that has no subscription identifiers "+
 						"that could repeat them, so the change is not made. Remove both in one start, and add the new topics in the next", changed.Filter, other.Filter)}
 				}
 			}
 		}
 	}
-	return p.without(func(f place) bool { return isFixed(f) && !slices.Contains(wanted, f) }).with(wanted), nil
+	return p.without(func(f place) bool { return !slices.Contains(wanted, f) }).with(wanted), nil
 }
+
+func (f place) isShared() bool { return isShared(f.Filter) }
 
 // apart widens each queue's filters until no two of them overlap.
 func apart(list []place) (widened []place) {

@@ -186,7 +186,7 @@ func (r *reader) judge(q *queue, a *arrival) (counts, isKnown bool) {
 		if q.isIdle && !q.current[id] && matchesAny(r.Plan.Topics, a.topic) {
 			continue // the plan's own filter has a copy too
 		} else if ok && m.counts(a.topic) {
-			return true, true
+			return true, !m.isShared() // the filter that replaces that may have a copy too
 		}
 		isKnown = isKnown && ok
 	}

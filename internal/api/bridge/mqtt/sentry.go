@@ -11,7 +11,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 )
 
-const sentryClient, sharerClient = "-sentry", "-sharer"
+const sentryClient = "-sentry"
 
 // tryBroker finds out one that keeps a session, but not all that comes for it. No packet id shows that loss. The sentry is a
 // second session that is nearly always away, and so fares as the bridge did while it was. isResumed says that anything could have been lost.
@@ -29,9 +29,6 @@ func (r *run) tryBroker(ctx context.Context, isResumed bool) {
 				"always where it does not grant the topic, and after each of its restarts where no `pattern` line does", r.all())
 		}
 	})
-	if slices.ContainsFunc(r.all(), isShared) && !r.HasOneQueue {
-		r.visit(ctx, r.Name+sharerClient, sessionLife, r.trySharing)
-	}
 	// No wildcard matches the first root, but some brokers forbid it.
 	for _, root := range []string{"$tidecast", "tidecast"} {
 		topic := fmt.Sprintf("%s/%s/offers-%016x/trial", root, r.Site, xxhash.Sum64String(sentry))
@@ -54,15 +51,6 @@ func (r *run) tryBroker(ctx context.Context, isResumed bool) {
 		r.Say("cannot test whether the broker kept the readings that came while this bridge was away, as mosquitto with an access list may not after its own restart; " +
 			"the test needs a second client id, and leave to read and write $tidecast/#")
 	}
-}
-
-// trySharing finds out a broker that keeps a session, but not its shared subscriptions.
-func (r *run) trySharing(l *brokerLink) {
-	filter := sharedPrefix + "tidecast/$tidecast/" + r.Site
-	if slices.Equal(l.unsubscribe(filter), []bool{false}) && l.SessionPresent {
-		r.Notice("the broker discards readings on a shared subscription after each of its restarts, until this bridge is back, and any that have just come are lost; take $share/ and the group out of the topics")
-	}
-	_, _ = l.ask(l.subscribing(packets.SubOptions{Topic: filter})) // or else the next visit warns
 }
 
 // hear confirms all that the broker has for a connection, and gives the packet id of the token, if that is among it.

@@ -288,3 +288,22 @@ func TestAnEqualReadingIsNotTakenForOneThatAReadOnlyFolderRemembers(t *testing.T
 		}
 	}
 }
+
+func TestASharedFilterOfAnEarlierRunGivesWayToAPlainOneWithNoGap(t *testing.T) {
+	for seed := range longtest.Seeds(*seeds) {
+		s := newStory(t, seed, faults{})
+		s.options = Options{Session: "s", Topics: []string{"$share/all/g/#"}}
+		s.start()
+		s.comeToRest()
+		s.options.Topics = []string{"g/#"}
+		for s.start(); !s.isAtRest() || len(s.readings) < 20; s.work() {
+			if len(s.readings) < 200 && s.chance(2) {
+				s.publish(modelReading{number: len(s.readings), topic: "g/1", qos: 1, hash: s.random.Uint64()})
+			}
+		}
+		if _, unmarked, _ := s.judge(); unmarked > 0 || len(s.broker.clients["s"].subscriptions) != 1 {
+			t.Errorf("seed %d: %d came again with no mark, and the broker has %v", seed, unmarked, s.broker.clients["s"].subscriptions)
+		}
+		s.hangUp()
+	}
+}

@@ -7,6 +7,8 @@ import (
 
 const sharedPrefix = "$share/"
 
+func isShared(filter string) bool { return strings.HasPrefix(filter, sharedPrefix) }
+
 func isFilter(filter string) bool {
 	levels := strings.Split(filter, "/")
 	for i, level := range levels {
