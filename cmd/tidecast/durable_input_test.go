@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"tidecast/internal/host/logtail"
 )
@@ -19,7 +18,7 @@ func TestAPowerCutTakesNoLineOfStandardInputOutOfItsFile(t *testing.T) {
 	defer func() { _ = file.Close() }()
 	var synced []string
 	sync := func(f *os.File) error { synced = append(synced, filepath.Base(f.Name())); return nil }
-	lines := wholeLines{now: time.Now, ctx: t.Context(), source: file, durable: logtail.Durable{Sync: sync}}
+	lines := wholeLines{ctx: t.Context(), source: file, durable: logtail.Durable{Sync: sync}}
 	if n, err := lines.Read(make([]byte, 9)); n != 2 || err != nil {
 		t.Fatal(n, err)
 	}

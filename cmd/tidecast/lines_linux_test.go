@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"tidecast/internal/testkit/meshtest"
 )
@@ -32,10 +31,10 @@ func TestHalfALineIsNoLineIfItsWriterWasStoppedOrIsStillThere(t *testing.T) {
 	_ = feeder.Close()
 	signalled, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := io.ReadAll(&wholeLines{now: time.Now, ctx: signalled, source: pipe}); !errors.Is(err, context.Canceled) {
+	if _, err := io.ReadAll(&wholeLines{ctx: signalled, source: pipe}); !errors.Is(err, context.Canceled) {
 		t.Errorf("the pipe ended with %v", err)
 	}
-	if _, err := io.ReadAll(&wholeLines{now: time.Now, ctx: t.Context(), source: file}); !errors.Is(err, errUnfinished) {
+	if _, err := io.ReadAll(&wholeLines{ctx: t.Context(), source: file}); !errors.Is(err, errUnfinished) {
 		t.Errorf("the open file ended with %v", err)
 	}
 }

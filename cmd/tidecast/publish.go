@@ -228,8 +228,7 @@ func (o *publishOptions) updates(cmd *cobra.Command, args []string) (iter.Seq2[[
 	case o.labelling.Removes:
 		args = []string{""}
 	case len(args)+len(o.files) == 0:
-		lines := &wholeLines{ctx: cmd.Context(), source: cmd.InOrStdin(), now: time.Now, tell: func(text string) { notice(cmd, "%s", text) }}
-		return apiwire.ReadBodies(lines, o.format()), nil
+		return apiwire.ReadBodies(&wholeLines{ctx: cmd.Context(), source: cmd.InOrStdin()}, o.format()), nil
 	}
 	var bodies [][]byte
 	for _, arg := range args {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"tidecast"
 	"tidecast/internal/testkit/meshtest"
@@ -55,31 +54,20 @@ func TestPublishWaitsForAPostThatIsRestarting(t *testing.T) {
 	noError(t, notices.Close())
 }
 
-// dyingFeeder has printed a line and a half, and ends a while later.
-type dyingFeeder struct{ clock *time.Time }
-
-func (f dyingFeeder) Read([]byte) (int, error) {
-	*f.clock = f.clock.Add(2 * feederLag)
-	return 0, io.EOF
-}
-
-func TestHalfALineThatItsFeederHadLeftOpenIsNotPublished(t *testing.T) {
-	var clock time.Time
-	source := io.MultiReader(strings.NewReader("level 12.75\nlevel 1"), dyingFeeder{&clock})
-	if _, err := io.ReadAll(&wholeLines{ctx: t.Context(), source: source, now: func() time.Time { return clock }}); !errors.Is(err, errLeftOpen) {
-		t.Errorf("the input ended with %v", err)
-	}
-}
-
-func TestAPipesLastLineWithNoEndIsNamed(t *testing.T) {
-	pipe, feeder, err := os.Pipe()
-	noError(t, err)
-	_, err = feeder.WriteString("level 12.75\nlevel 1")
-	noError(t, err, feeder.Close())
-	var said string
-	_, err = io.ReadAll(&wholeLines{ctx: t.Context(), source: pipe, now: func() time.Time { return time.Time{} }, tell: func(text string) { said = text }})
-	if noError(t, err, pipe.Close()); !strings.Contains(said, "no line end") {
-		t.Errorf("it said %q", said)
+func TestAPipesLastLineWithNoEndIsPublishedOnlyIfItCannotBeHalfOfOne(t *testing.T) {
+	t.Parallel()
+	for text, want := range map[string]error{
+		"level 12.75\nlevel 1": errLeftOpen, "12.75\n1": errLeftOpen, "{}\n{\"level\":1": errLeftOpen,
+		"level 12.75\r\n ": nil, "{}\n{\"level\":1}": nil, "the only line": nil,
+	} {
+		pipe, feeder, err := os.Pipe()
+		noError(t, err)
+		_, err = feeder.WriteString(text)
+		noError(t, err, feeder.Close())
+		if _, err = io.ReadAll(&wholeLines{ctx: t.Context(), source: pipe}); !errors.Is(err, want) {
+			t.Errorf("%q ended with %v", text, err)
+		}
+		noError(t, pipe.Close())
 	}
 }
 

@@ -1,11 +1,15 @@
-# A bridge says that the mesh is behind, whatever it is waiting for
+# A bridge said that the mesh was behind, whatever it was waiting for
 
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: none
 - Found by: a tester (a model)
-- Test: `test/open/remains/bridge-blames-the-mesh-for-its-own-wait.py`
+- Test: `TestABridgeSaysWhatItIsWaitingFor`
 
-**How it shows.** On an idle mesh, a `cot-in` that could reach no node said "the mesh is behind". A tester had reported a notice of this kind and kept its case back, so there may be others.
+**How it showed.** On an idle mesh, a `cot-in` that could reach no node said "the mesh is behind".
 
-**Cause.** `NoRoom` and the count of replaced positions in `api/bridge/outbox.go` are fixed words. They are also said when the bridge's own node is down.
+**Cause.** The notices of a full outbox and of a replaced position were fixed words.
+
+**Fix.** Both give the cause that the last survey found: no node answers, none is the post, the post is not accepting, or the bridge is holding back. Otherwise they say only that the post has yet to accept what came earlier.
+
+**What it cost.** The notices' words have changed.

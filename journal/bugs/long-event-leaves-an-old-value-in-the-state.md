@@ -1,11 +1,16 @@
-# A CoT event that grows past 32 KiB leaves its older value in the state
+# A CoT event that grew past 32 KiB left its older value in the state
 
-- State: open
+- State: fixed
 - Kind: wrong
-- Case: what is left of `remains/larger-message-leaves-an-old-value-in-the-state`
+- Case: what was left of `remains/larger-message-leaves-an-old-value-in-the-state`
 - Found by: a reader (a model) of the manual and the journal
-- Test: `test/open/remains/long-event-leaves-an-old-value-in-the-state.py`
+- Test: `TestALongEventLeavesNoOlderValueInTheState`
 
-**How it shows.** An outline grew from 20 to 40 KB, and `tidecast state` went on giving the smaller one as exact.
+**How it showed.** An outline grew from 20 to 40 KB, and `tidecast state` went on giving the smaller one as exact.
 
-**Cause.** The bridge publishes it with no subject. [Only the MQTT bridge](larger-message-leaves-an-old-value-in-the-state.md) then replaces the value.
+**Cause.** The bridge published it with no subject. [Only the MQTT bridge](larger-message-leaves-an-old-value-in-the-state.md) then replaced the value.
+
+**Fix.** If the state may have a value for it, `cot-in` first publishes a short form of the event, with the same subject, type, place and times. Its remarks begin `Too long for the state`.
+A line of text, as for MQTT, would have taken a standing alarm out of the state.
+
+**What it cost.** One more short update for each such event. The bridge keeps the name of each `cot/` subject in memory.

@@ -35,6 +35,9 @@ That has since been built, as above. What is left is the proof's case: bytes of 
 Nor need the old connection be idle: a second program with a slow clock may send without a pause, so any wait must have a limit. Bytes that had reached the host before the new call are read first, since the 16 MiB that a new connection waits for exceed a socket's usual buffer.
 
 **Fixed: the missing mark.** The proof shows only that the order is unknown. An event that comes over a connection which may be the earlier, and is timed before its uid's last, now says so in its remarks, which every screen shows. It is not reordered.
-A cancellation with no time ends nothing if its connection is surely the earlier (`TestWhatALaterConnectionHasPassedIsMarkedAndEndsNothing`). The bridge still forgets its senders' calls at a restart.
+A cancellation with no time ends nothing if its connection is surely the earlier (`TestWhatALaterConnectionHasPassedIsMarkedAndEndsNothing`).
 
-**Open again,** for that restart. The proof covers the order, and not the missing mark, which needs what the bridge knows of its senders' calls to be saved. The test pins the order, and the restart has none yet.
+**Fixed: a restart.** Only what a killed run's sockets held can come after a restart. That is now judged against the events in that run's last spools and the alerts in the state, as if any other connection may have been the later
+(`TestWhatAKilledRunsConnectionHeldIsJudgedByWhatThatRunHadHeard`). So an older end gives way, and an older event is marked. A connection's event is also marked if a datagram has passed it.
+
+**What is left of that.** A spool goes once the mesh has accepted its 8 MiB. If the newer event's has gone, a position that was caught has no mark. So has an end, if no node gives the state within 250 ms of the restart. A late datagram has no mark unless it is an end.

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -42,8 +43,6 @@ type Outbox struct {
 	OnFound func(*Message)
 	// Summarize, if set, is called under its lock before spools are removed. What it returns is called once all that it has taken by then is saved.
 	Summarize func() (save func())
-	// MakeRoom follows a write that has failed, and says whether that is worth trying again.
-	MakeRoom func() bool
 	// AfterWrite comes before any offer is let go, and before the next write. It asks for marks if a later run could give repeats of unsaved offers none.
 	AfterWrite func(error) (mustMark bool)
 	// SendWithheld runs beside the lanes, for withheld messages that the bridge sends in a way of its own.
@@ -82,6 +81,7 @@ type Outbox struct {
 	// delivered is how many updates the stream had when a node last told.
 	delivered uint64
 	postName  string // of the node that it sends to
+	obstacle  string // that keeps it from sending, by the last survey
 	held      int    // messages that the mesh has not accepted
 	memory    int    // of those
 	// shelved counts those of them that the queue does not have. Only the loose ones take memory.
@@ -98,12 +98,12 @@ func (b *Bridge) NewOutbox(groups ...string) *Outbox {
 		Withholds:    func(m *Message) bool { return m.Withheld },
 		SendWithheld: func(context.Context, *client.Client) {},
 		OnAdd:        func(*Message) {}, OnAccept: func(*Message, tidecast.Cursor) {},
-		AfterWrite: func(error) bool { return false }, MakeRoom: func() bool { return false },
-		failures: map[string]int{}, foreign: map[string]bool{}, calledFor: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
+		AfterWrite: func(error) bool { return false },
+		failures:   map[string]int{}, foreign: map[string]bool{}, calledFor: map[string]bool{}, obstacle: noAnswer, facts: spoolFacts{Format: spoolFormat}, serial: 1,
 	}
 	o.queue = newQueue(func(old *Message) {
 		o.finish(old)
-		o.Count(1, "the mesh is behind: replaced a waiting position with the unit's newer one")
+		o.Count(1, "replaced a waiting position with the unit's newer one, since %s", o.whyWaiting())
 	})
 	o.listSpools()
 	return o
@@ -217,11 +217,21 @@ func (o *Outbox) Unaccepted() int {
 	return o.held
 }
 
-const NoRoom = "the mesh is behind, and the bridge has no room for more in memory or on its disk"
+// whyWaiting needs the lock.
+func (o *Outbox) whyWaiting() string {
+	return cmp.Or(o.obstacle, "the post has yet to accept what came earlier")
+}
+
+// NoRoom says that the outbox is full, and why.
+func (o *Outbox) NoRoom() string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return "the bridge has no room for more in memory or on its disk, since " + o.whyWaiting()
+}
 
 // AwaitRoom waits no longer once ctx has ended, since a socket holds only so much.
 func (o *Outbox) AwaitRoom(ctx context.Context, isUrgent func() bool) {
 	for !o.HasRoom(isUrgent()) && sleep.For(ctx, SaveGap) {
-		o.Say(NoRoom + ": senders must wait")
+		o.Say("%s: senders must wait", o.NoRoom())
 	}
 }

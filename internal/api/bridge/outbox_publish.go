@@ -27,7 +27,9 @@ func (o *Outbox) Publish(ctx context.Context, allowed func(Survey) bool) error {
 		if refusal = o.Learn(s); refusal != nil {
 			return true
 		}
-		if o.preferPost(s); !allowed(s) {
+		o.preferPost(s)
+		isAllowed := allowed(s)
+		if o.noteObstacle(s, isAllowed); !isAllowed {
 			halt()
 			return false
 		}
@@ -44,6 +46,23 @@ func (o *Outbox) Publish(ctx context.Context, allowed func(Survey) bool) error {
 		return false
 	})
 	return cmp.Or(refusal, err)
+}
+
+const noAnswer = "no node answers the bridge"
+
+func (o *Outbox) noteObstacle(s Survey, isAllowed bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch o.obstacle = ""; {
+	case s.Reader == nil:
+		o.obstacle = noAnswer
+	case s.Post == nil:
+		o.obstacle = "no node that answers the bridge is the post"
+	case !s.Status.Accepting:
+		o.obstacle = "the post is not accepting"
+	case !isAllowed:
+		o.obstacle = "the bridge is holding back what another may have published"
+	}
 }
 
 // ErrOtherSite ends a bridge that has taken messages for one site.

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"slices"
@@ -19,6 +20,22 @@ func (b *Bridge) ListFolder() (names []string, listed bool) {
 	}
 	return names, err == nil
 }
+
+// ReserveSuffix ends the name of a file that only holds room, for when another program fills the disk.
+const ReserveSuffix, reserveSize = ".reserve", 4 << 20
+
+// KeepReserve makes that file if it is missing, and the disk has room.
+func (o *Outbox) KeepReserve() {
+	name := o.groups[0] + ReserveSuffix
+	if names, listed := o.ListFolder(); listed && !slices.Contains(names, name) && o.DiskHasRoom(reserveSize) {
+		filling := make([]byte, reserveSize)
+		rand.Read(filling)               // which no file system can compress
+		_ = o.ReplaceFile(name, filling) // it is tried again
+	}
+}
+
+// MakeRoom follows a write that has failed, and says whether that is worth trying again.
+func (o *Outbox) MakeRoom() bool { return o.Disk.Remove(o.groups[0]+ReserveSuffix) == nil }
 
 // restoreSpools writes again those that have been deleted. A file that is open can still be read.
 func (o *Outbox) restoreSpools() (err error) {

@@ -120,14 +120,20 @@ func (e Event) heededCancellation() Event {
 // Cancellation ends the alarm with that uid.
 func Cancellation(uid string, since time.Time, to ...string) []byte {
 	return compose(uid, cancelType, since, time.Minute, func(out *bytes.Buffer) {
-		if newTag("emergency", "cancel", "true").write(out, "/>"); len(to) > 0 {
-			out.WriteString("<marti>")
-			for _, name := range to {
-				newTag("dest", "uid", name).write(out, "/>")
-			}
-			out.WriteString("</marti>")
-		}
+		newTag("emergency", "cancel", "true").write(out, "/>")
+		out.Write(addressedTo(to))
 	})
+}
+
+func addressedTo(names []string) []byte {
+	if len(names) == 0 {
+		return nil
+	}
+	out := bytes.NewBufferString("<marti>")
+	for _, name := range names {
+		newTag("dest", "uid", name).write(out, "/>")
+	}
+	return append(out.Bytes(), "</marti>"...)
 }
 
 // MarkerForm and ShapeForm are the forms of a Marker with one point, and with more.

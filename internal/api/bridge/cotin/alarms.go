@@ -20,11 +20,14 @@ type alarms struct {
 	say    func(more int, format string, args ...any)
 }
 
-// sending is when an event was sent by its sender's clock, and over which call.
+// sending is when an event was sent by its sender's clock, over which call, and when it came.
 type sending struct {
 	sent time.Time
 	call cotnet.Call
+	came time.Time
 }
+
+func sendingOf(e cot.Event, call cotnet.Call) sending { return sending{e.Time, call, time.Now()} }
 
 // alert may have ended unknown to the bridge, so nothing that raises an alert may depend on it.
 type alert struct {
@@ -39,19 +42,30 @@ func (a alert) isReachedBy(end cot.Event) bool { return len(a.to) == 0 || cot.Is
 
 // hasPassed takes the sender's clock and the order of its calls together, since either alone may mislead. With no clock, the order must be sure.
 func (s sending) hasPassed(e cot.Event, call cotnet.Call) bool {
+	if call.IsDatagram() {
+		return s.isTimedAfter(e) && call.MayHaveBeenOvertaken(s.call, s.came)
+	}
 	return call.MayBringWhatPreceded(s.call) && (e.HasTime() && !e.Time.After(s.sent) || !e.HasTime() && call.Precedes(s.call))
 }
 
+func (s sending) isTimedAfter(e cot.Event) bool { return e.HasTime() && e.Time.Before(s.sent) }
+
+// mayHaveSent reports that an event may be this one's copy. ATAK sends each to its server and to a group too.
+func (s sending) mayHaveSent(e cot.Event, call cotnet.Call) bool {
+	return !s.isTimedAfter(e) && (s.call.IsDatagram() || !call.Precedes(s.call))
+}
+
 // withDoubt warns in the remarks of what a later event of its uid may have passed. It still counts as the latest, since a second program on that host may have a slow clock.
+// A datagram keeps its bytes, by which the bridges that hear it know each other's copies.
 func (a *alarms) withDoubt(e cot.Event, call cotnet.Call) cot.Event {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if call == (cotnet.Call{}) || e.IsChat() {
+	if e.IsChat() {
 		return e
 	}
 	last, _ := a.latest.get(e.Subject())
-	if !last.hasPassed(e, call) || e.Time.Equal(last.sent) && !call.Precedes(last.call) {
-		a.latest.put(e.Subject(), sending{e.Time, call})
+	if call.IsDatagram() || !last.hasPassed(e, call) || last.mayHaveSent(e, call) {
+		a.latest.put(e.Subject(), sendingOf(e, call))
 	} else if marked := cot.MayBeLate(e); !e.IsCancel() && e.Subject() == e.UID && len(marked) <= cot.LongestEvent {
 		e.XML = marked
 	}
@@ -69,21 +83,35 @@ func (a *alarms) hear(e cot.Event, call cotnet.Call) cot.Event {
 		if !isKnown {
 			raised = map[string]alert{}
 		}
-		if stands && call == (cotnet.Call{}) { // a datagram says nothing of the order of its sender's calls
-			raised[e.Label()] = alert{e.To, sending{slices.MaxFunc([]time.Time{last.sent, e.Time}, time.Time.Compare), last.call}}
-		} else if !last.hasPassed(e, call) { // or the older alert's end would end the newer too
-			raised[e.Label()] = alert{e.To, sending{e.Time, call}}
+		if stands && call.IsDatagram() && !e.Time.After(last.sent) { // it may be a copy, which says nothing of the order of its sender's calls
+			raised[e.Label()] = alert{e.To, last.sending}
+		} else if !last.hasPassed(e, call) || last.call.IsDatagram() && last.mayHaveSent(e, call) { // or the older alert's end would end the newer too
+			raised[e.Label()] = alert{e.To, sendingOf(e, call)}
 		}
 	case !isKnown:
 		return e
 	case e.IsCancel() || e.Deletes != "":
 		e.Passed = slices.ContainsFunc(slices.Collect(maps.Values(raised)), func(a alert) bool { return a.isReachedBy(e) && a.hasPassed(e, call) })
 		if e.Passed {
-			a.say(1, "kept the alert of %q, since its end is not timed after it, and came over a connection that may be the earlier", e.Subject())
+			a.say(1, "kept the alert of %q, since its end is not timed after it, and may have been held up on its way", e.Subject())
 		} else {
 			maps.DeleteFunc(raised, func(_ string, a alert) bool { return len(e.To) == 0 || slices.Equal(e.To, a.to) })
 		}
 	}
 	a.raised.put(e.Subject(), raised)
 	return e
+}
+
+// recall notes what an earlier run had heard, against which its last connections' events are judged.
+func (a *alarms) recall(e cot.Event, source uint64) {
+	if !e.Passed {
+		a.withDoubt(a.hear(e, cotnet.Lost(source)), cotnet.Lost(source))
+	}
+}
+
+func (a *alarms) knows(uid string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_, isKnown := a.latest.get(uid)
+	return isKnown
 }

@@ -16,16 +16,20 @@ import (
 	"tidecast/internal/host/catcher"
 )
 
-// lastWords is what a run that was killed had saved: the sums of each connection's events, and its last stamp.
+// lastWords is what a run that was killed had saved: the sums of each connection's events, its last stamp, and the messages themselves.
 type lastWords struct {
 	sums  map[uint64][]uint64
 	stamp packet.Clock
+	// latest has the last message of each uid, and its alerts.
+	latest map[string][]*bridge.Message
 }
 
 func recollect(o *bridge.Outbox) *lastWords {
-	w := &lastWords{sums: map[uint64][]uint64{}}
+	w := &lastWords{sums: map[uint64][]uint64{}, latest: map[string][]*bridge.Message{}}
 	o.Recollect(func(m *bridge.Message) {
 		w.sums[m.Source], w.stamp = append(w.sums[m.Source], m.Sum), w.stamp.Max(m.Stamp.Clock)
+		m.Body = bytes.Clone(m.Body) // so that its spool's content is not kept
+		w.latest[m.Subject] = append(slices.DeleteFunc(w.latest[m.Subject], func(old *bridge.Message) bool { return !old.Urgent && !m.Urgent }), m)
 	})
 	return w
 }
@@ -65,7 +69,7 @@ func (in *intake) takeCaught(o *bridge.Outbox, ports []*Port, c catcher.Caught, 
 		}
 	}
 	arrived := slices.MinFunc([]time.Time{c.At, time.Now()}, time.Time.Compare)
-	take := in.judging(cotnet.Call{}, func(cot.Event) tidecast.Stamp { return in.stamper.stampAfter(&saved.stamp, arrived) }, func(e heardEvent) {
+	take := in.judging(cotnet.Lost(xxhash.Sum64String(c.ID)), func(cot.Event) tidecast.Stamp { return in.stamper.stampAfter(&saved.stamp, arrived) }, func(e heardEvent) {
 		m := port.messageOf(o, e)
 		m.Placed = m.Group != "" && isDated(e.Event, arrived) // it may have lain in its socket for long, so any equal update is its copy
 		if m.Body, m.IsCaught = e.Stamped(arrived), true; c.Datagrams == nil {
@@ -74,8 +78,23 @@ func (in *intake) takeCaught(o *bridge.Outbox, ports []*Port, c catcher.Caught, 
 		o.Add(m)
 	})
 	for _, e := range events[overlap(saved.sums[xxhash.Sum64String(c.ID)], sums):] {
-		if in.seniority.Admit(e, c.Turn, take) {
+		if in.recall(e.Subject(), saved); in.seniority.Admit(e, c.Turn, take) {
 			o.Count(1, "left out the event %q, which came just before an earlier run was killed: it was found too late, and may be out of date", e.UID)
+		}
+	}
+}
+
+// recall learns what a caught event of that uid may have been passed by. The state has the alerts whose spools have gone.
+func (in *intake) recall(uid string, saved *lastWords) {
+	if in.alarms.knows(uid) {
+		return
+	}
+	for _, e := range in.state.alertsOf(uid) {
+		in.alarms.recall(e, 0)
+	}
+	for _, m := range saved.latest[uid] {
+		if e, err := cot.Parse(m.Body); err == nil {
+			in.alarms.recall(e, m.Source)
 		}
 	}
 }

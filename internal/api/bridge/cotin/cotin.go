@@ -11,7 +11,6 @@ import (
 
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
-	"tidecast/internal/api/client"
 	"tidecast/internal/base/cot"
 	"tidecast/internal/host/sleep"
 )
@@ -42,7 +41,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	o.WritesAhead = true
 	groups, saved := watchGroups(o, ports), recollect(o)
 	in := &intake{stamper: newStamper(), alarms: alarms{say: b.Count}}
-	in.stamper.bridge = ownNumber(b)
+	in.stamper.bridge, in.state = ownNumber(b), &stateKeeper{stamper: in.stamper}
 	withholds := o.Withholds
 	o.Withholds = func(m *bridge.Message) bool { // which hears of an earlier run's too
 		in.stamper.hear(m.Stamp)
@@ -57,9 +56,12 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	}
 	return o.RunBeside(ctx, prepare, func(ctx context.Context) error {
 		var readers sync.WaitGroup
-		nodes, keeper := append(client.Nodes{b.Node}, b.Spares...), &stateKeeper{stamper: in.stamper}
-		readers.Go(func() { keeper.follow(ctx, nodes.Any()) })
-		readers.Go(func() { keeper.keepRemoving(ctx, nodes) })
+		readers.Go(func() { in.state.follow(ctx, b.Nodes().Any()) })
+		readers.Go(func() { in.state.keepRemoving(ctx, b.Nodes()) })
+		readers.Go(func() {
+			for o.KeepReserve(); sleep.For(ctx, time.Second); o.KeepReserve() {
+			}
+		})
 		select {
 		case <-in.stamper.isReady:
 		case <-time.After(firstLook):
@@ -69,7 +71,9 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 		for _, port := range ports {
 			b.Notice("taking events " + port.String())
 			readers.Go(func() {
-				readDatagrams(ctx, b, port, catching, in.taking(cotnet.Call{}, func(e heardEvent) { addDatagram(o, port, e) }))
+				readDatagrams(ctx, b, port, catching, func(call cotnet.Call) func(cot.Event) {
+					return in.taking(call, func(e heardEvent) { addDatagram(o, port, e) })
+				})
 			})
 			if port.streams != nil {
 				serve := func(c *cotnet.Caller) {
@@ -120,7 +124,7 @@ func addDatagram(o *bridge.Outbox, port *Port, e heardEvent) {
 	if m := port.messageOf(o, e); o.HasRoom(m.Urgent) {
 		o.Add(m)
 	} else {
-		o.Count(1, "lost event %q: "+bridge.NoRoom, e.UID)
+		o.Count(1, "lost event %q: %s", e.UID, o.NoRoom())
 	}
 }
 

@@ -5,12 +5,18 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"tidecast"
+	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/bridge/cotnet"
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/cot"
+	"tidecast/internal/host/catcher"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -40,7 +46,7 @@ func eventIn(t *testing.T, xml []byte) cot.Event {
 
 func TestNoAlertGivesWayToAnything(t *testing.T) {
 	o, now, r := newBarn(t).open().Outbox, time.Now(), rand.New(rand.NewPCG(1, 0))
-	raised, calls := quietAlarms(), []cotnet.Call{{}, callFromHere(t), callFromHere(t)}
+	raised, calls := quietAlarms(), []cotnet.Call{datagramFromHere(), callFromHere(t), callFromHere(t)}
 	for range 1000 {
 		uid, sent := []string{"T", "T-9-1-1"}[r.IntN(2)], now.Add(-time.Duration(r.IntN(100))*time.Second)
 		e := eventIn(t, [][]byte{
@@ -76,18 +82,60 @@ func TestAnEndThatWasPassedHasNoSubjectAndKeepsItsName(t *testing.T) {
 	}
 }
 
+func datagramFromHere() cotnet.Call { return cotnet.DatagramFrom(netip.MustParseAddr("127.0.0.1")) }
+
 func TestADatagramLeavesAnAlertProtected(t *testing.T) {
 	now, first, next := time.Now(), callFromHere(t), callFromHere(t)
 	for _, later := range []time.Duration{-time.Minute, 0, time.Minute} {
 		raised := quietAlarms()
 		raised.hear(eventIn(t, []byte(worded("T", "b-a-o-tbl", "", now))), next)
-		raised.hear(eventIn(t, []byte(worded("T", "b-a-o-tbl", "", now.Add(later)))), cotnet.Call{})
+		raised.hear(eventIn(t, []byte(worded("T", "b-a-o-tbl", "", now.Add(later)))), datagramFromHere())
 		end := eventIn(t, cot.Cancellation("T", now.Add(-time.Second)))
 		if !raised.hear(end, first).Passed {
 			t.Errorf("after a datagram that is timed %v later, an older cancellation ends the alert", later)
 		}
-		if raised.hear(end, next).Passed {
-			t.Errorf("after a datagram that is timed %v later, the alert's own connection cannot end it", later)
+		if isNewAlert := later > 0; raised.hear(end, next).Passed != isNewAlert {
+			t.Errorf("after a datagram that is timed %v later, the alert's own connection is misjudged", later)
+		}
+	}
+}
+
+func TestAnOlderEndNeverEndsAnAlertThatCameAnotherWay(t *testing.T) {
+	now, connection := time.Now(), callFromHere(t)
+	ways := map[string]func() cotnet.Call{"a connection": func() cotnet.Call { return connection }, "a datagram": datagramFromHere}
+	for _, c := range [][2]string{{"a datagram", "a connection"}, {"a connection", "a datagram"}, {"a datagram", "a datagram"}} {
+		for _, later := range []time.Duration{-time.Second, time.Second} {
+			raised, endsWay := quietAlarms(), ways[c[1]]()
+			raised.hear(eventIn(t, []byte(worded("T", "b-a-o-tbl", "", now))), ways[c[0]]())
+			if isPassed := raised.hear(eventIn(t, cot.Cancellation("T", now.Add(later))), endsWay).Passed; isPassed != (later < 0) {
+				t.Errorf("an alert by %s, and an end by %s that is timed %v later: passed is %v", c[0], c[1], later, isPassed)
+			}
+		}
+	}
+}
+
+func TestWhatAKilledRunsConnectionHeldIsJudgedByWhatThatRunHadHeard(t *testing.T) {
+	now := time.Now()
+	alert, position := worded("T", "b-a-o-tbl", "", now), worded("U", "a-f-G", "", now)
+	backlog := string(cot.Cancellation("T", now.Add(-time.Minute))) + worded("U", "a-f-G", "", now.Add(-time.Minute))
+	for _, c := range []struct {
+		tap                      string
+		isInState                bool
+		wantsPassed, wantsMarked bool
+	}{{"earlier", false, true, true}, {"later", false, false, false}, {"earlier", true, true, false}} {
+		o, saved := newBarn(t).open().Outbox, &lastWords{latest: map[string][]*bridge.Message{}}
+		in := &intake{stamper: newStamper(), alarms: alarms{say: quietAlarms().say}}
+		in.state = &stateKeeper{stamper: in.stamper}
+		if in.state.take(tidecast.Event{Kind: tidecast.Reset}); c.isInState {
+			in.state.take(tidecast.Event{Kind: tidecast.Value, Update: tidecast.Update{Label: tidecast.Label{Subject: "cot/T/alert"}, Body: []byte(alert)}})
+		} else {
+			source := xxhash.Sum64String("later")
+			saved.latest["T"], saved.latest["U"] = []*bridge.Message{{Body: []byte(alert), Source: source}}, []*bridge.Message{{Body: []byte(position), Source: source}}
+		}
+		in.takeCaught(o, nil, catcher.Caught{ID: c.tap, Data: []byte(backlog), At: now}, saved)
+		isPassed, isMarked := eventIn(t, o.HeldOf("T")[0].Body).Passed, bytes.Contains(o.HeldOf("U")[0].Body, []byte("out of turn"))
+		if isPassed != c.wantsPassed || isMarked != c.wantsMarked {
+			t.Errorf("%+v: the end is passed %v, and the position marked %v", c, isPassed, isMarked)
 		}
 	}
 }

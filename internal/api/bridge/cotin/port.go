@@ -176,7 +176,7 @@ type datagram struct {
 
 // readDatagrams reads until ctx ends, and closes the socket. It parses apart from reading, since a
 // sender is quicker than the parser, and the system may allow the socket only a small buffer.
-func readDatagrams(ctx context.Context, b *bridge.Bridge, p *Port, catching *catcher.Catcher, take func(cot.Event)) {
+func readDatagrams(ctx context.Context, b *bridge.Bridge, p *Port, catching *catcher.Catcher, taking func(cotnet.Call) func(cot.Event)) {
 	release := catching.HoldDatagrams(p.name(), p.datagrams)
 	unparsed, room := mailbox.New[datagram](), semaphore.NewWeighted(datagramRoom)
 	var parser sync.WaitGroup
@@ -186,7 +186,7 @@ func readDatagrams(ctx context.Context, b *bridge.Bridge, p *Port, catching *cat
 				if d.from == nil {
 					return
 				}
-				parseDatagram(b, d, take)
+				parseDatagram(b, d, taking(cotnet.DatagramFrom(d.from.AddrPort().Addr())))
 				room.Release(int64(len(d.data) + datagramCost))
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/picture"
+	"tidecast/internal/base/cot"
 	"tidecast/internal/host/sleep"
 )
 
@@ -21,6 +22,8 @@ type stateKeeper struct {
 	// words has the state's alerts and ends, by uid and subject. uids has the uid of each of those subjects.
 	words map[string]map[string]picture.Reading
 	uids  map[string]string
+	// held has all the subjects that have a value.
+	held map[string]bool
 	// due has the uids that may have an alert to remove. isExact says that the state has been so since the watch began.
 	due     map[string]bool
 	isExact bool
@@ -39,13 +42,16 @@ func (k *stateKeeper) take(e tidecast.Event) {
 	defer k.mu.Unlock()
 	switch e.Kind {
 	case tidecast.Reset:
-		k.isExact = false
+		k.isExact, k.held = false, map[string]bool{}
 		k.words, k.uids, k.due = map[string]map[string]picture.Reading{}, map[string]string{}, map[string]bool{}
 	case tidecast.Exact:
 		k.isExact = true
 		k.stamper.learn(&k.stamper.hasState)
 	case tidecast.Value:
 		k.stamper.hear(e.Stamp)
+		if delete(k.held, e.Subject); !e.Removes {
+			k.held[e.Subject] = true
+		}
 		k.takeValue(picture.ReadEvent(e))
 	}
 }
@@ -65,6 +71,23 @@ func (k *stateKeeper) takeValue(r picture.Reading) {
 		k.words[uid] = map[string]picture.Reading{}
 	}
 	k.words[uid][r.Subject], k.uids[r.Subject], k.due[uid] = r, uid, true
+}
+
+func (k *stateKeeper) mayHold(subject string) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !k.isExact || k.held[subject]
+}
+
+func (k *stateKeeper) alertsOf(uid string) (alerts []cot.Event) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, r := range k.words[uid] {
+		if e := r.Words[0].Event; e != nil && raises(*e) {
+			alerts = append(alerts, *e)
+		}
+	}
+	return alerts
 }
 
 // removals has a label for each alert that has ended. That has the stamp of its end, so it cannot remove a newer alert, and any bridge may repeat it.

@@ -209,7 +209,7 @@ func (r *run) exchange(ctx context.Context, lines map[*queue]line) error {
 func (r *run) readBatch(q *queue, input chan any) error {
 	for range localWindow {
 		if !r.HasRoom(q.name != r.Name) {
-			r.Say(bridge.NoRoom + ": leaving the rest with the broker")
+			r.Say("%s: leaving the rest with the broker", r.NoRoom())
 			return nil
 		} else if len(input) == 0 {
 			return nil

@@ -2,7 +2,6 @@ package mqtt
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"io/fs"
 	"slices"
@@ -11,13 +10,8 @@ import (
 	"tidecast/internal/host/sleep"
 )
 
-const (
-	// wholeSuffix ends the name of an empty file without which no bookmark counts. Even a full disk lets a file be removed.
-	wholeSuffix = ".whole"
-	// reserveSuffix ends that of one which only holds room, for when another program fills the disk. A bridge that can save nothing
-	// must still publish, and a kill would then repeat readings.
-	reserveSuffix, reserveSize = ".reserve", 4 << 20
-)
+// wholeSuffix ends the name of an empty file without which no bookmark counts. Even a full disk lets a file be removed.
+const wholeSuffix = ".whole"
 
 // newReader takes up what earlier runs have left. It waits a little for a spool that cannot be read.
 func newReader(ctx context.Context, b *bridge.Bridge, o Options, s session) *reader {
@@ -37,7 +31,6 @@ func newReader(ctx context.Context, b *bridge.Bridge, o Options, s session) *rea
 	slices.SortFunc(saved, bridge.ByArrival)
 	stranded := keeping(saved, func(m *bridge.Message) bool { return !r.ReadsFiles && m.File != "" && !m.Accepted })
 	r.ReadsFiles = len(stranded) == 0
-	r.MakeRoom = func() bool { return r.Disk.Remove(r.group+reserveSuffix) == nil }
 	names, _ := r.Disk.List() // the outbox tells of a failure
 	// The save lets a later start find its spools. A disk that fails it may not have let the last run remove that file either.
 	if r.isWhole.Store(slices.Contains(names, r.group+wholeSuffix)); r.save() != nil || !r.isWhole.Load() {
@@ -112,11 +105,8 @@ func (r *reader) restore() {
 		r.isWhole.Store(false)
 	}
 	_ = r.save() // it tells of a failure itself
-	if r.saveRetained(); listed && !slices.Contains(names, r.group+reserveSuffix) && r.DiskHasRoom(reserveSize) {
-		filling := make([]byte, reserveSize)
-		rand.Read(filling)                                // which no file system can compress
-		_ = r.ReplaceFile(r.group+reserveSuffix, filling) // it is tried again
-	}
+	r.saveRetained()
+	r.KeepReserve()
 }
 
 func (r *reader) save() error {

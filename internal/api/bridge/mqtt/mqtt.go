@@ -144,7 +144,7 @@ func runAt(ctx context.Context, b *bridge.Bridge, site string, address brokerAdd
 	default:
 		b.Notice("ended session " + r.Name)
 	}
-	for _, suffix := range []string{wholeSuffix, reserveSuffix, retainedSuffix, seenSuffix} {
+	for _, suffix := range []string{wholeSuffix, bridge.ReserveSuffix, retainedSuffix, seenSuffix} {
 		_ = b.Disk.Remove(r.group + suffix) // alone it means nothing
 	}
 	return errors.Join(err, b.Disk.Remove(r.file()), b.Disk.SyncDir())

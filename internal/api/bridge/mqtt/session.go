@@ -53,7 +53,7 @@ type session struct {
 	Plan plan `json:"plan"`
 	// Ungranted are filters of the plan that may never have been in force, and Ending are others that may still be.
 	Ungranted []place `json:"ungranted,omitzero"`
-	Ending    []place `json:"ending,omitzero"`
+	Ending    []place `json:"ending,omitempty"`
 	// MayHaveStrays says that there may be yet others.
 	MayHaveStrays bool      `json:"may_have_strays,omitzero"`
 	Meanings      []meaning `json:"meanings"`

@@ -1,0 +1,115 @@
+package bridges
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidecast/internal/api/client"
+	"tidecast/internal/base/cot"
+	"tidecast/internal/testkit/longtest"
+)
+
+func (r *row) valueOf(subject string) string {
+	state, _ := client.New(r.far, "").State(r.t.Context(), subject) // what is missing fails the test
+	for _, u := range state.Values {
+		if u.Subject == subject {
+			return string(u.Body)
+		}
+	}
+	return ""
+}
+
+func TestAHeldUpCancellationLeavesAnSOSThatCameAsADatagram(t *testing.T) {
+	begin(t)
+	r := startRow(t)
+	stream := r.follow()
+	_, in := r.cotIn()
+	connection, heldUp := dial(t, "tcp", in), string(cot.Cancellation("T-9-1-1", time.Now().Add(-time.Second)))
+	write(t, connection, marker(1))
+	awaitText(t, stream, "marker-1")
+	write(t, dial(t, "udp", in), event("T-9-1-1", "b-a-o-tbl", time.Hour, ""))
+	awaitText(t, stream, "b-a-o-tbl")
+	write(t, connection, heldUp)
+	awaitText(t, stream, "b-a-o-can")
+	if value := r.valueOf("cot/T-9-1-1"); !strings.Contains(value, "b-a-o-tbl") {
+		t.Errorf("the state has %q", value)
+	}
+}
+
+func TestALongEventLeavesNoOlderValueInTheState(t *testing.T) {
+	begin(t)
+	r := startRow(t)
+	stream := r.follow()
+	bridge, in := r.cotIn()
+	kinds := map[string]string{"outline": "u-d-f", "T-9-1-1": "b-a-o-tbl"}
+	send := func(words string, size int) {
+		for uid, kind := range kinds {
+			write(t, dial(t, "tcp", in), event(uid, kind, time.Hour, fmt.Sprintf("<remarks>%s%*s of %s.</remarks>", words, size, "", uid)))
+			awaitText(t, stream, fmt.Sprintf("%s%*s of %s.", words, size, "", uid))
+		}
+	}
+	send("first", 20_000)
+	for _, words := range []string{"second", "after a restart"} {
+		send(words, 40_000)
+		for uid, kind := range kinds {
+			value := r.valueOf("cot/" + uid)
+			if e, err := cot.Parse([]byte(value)); err != nil || e.Type != kind || !strings.Contains(e.Remarks, "Too long for the state") || !strings.Contains(e.Remarks, words) {
+				t.Errorf("the state has %.400q", value)
+			}
+		}
+		bridge.stop(syscall.SIGTERM)
+		bridge = bridge.again()
+		bridge.await("taking events")
+	}
+}
+
+func TestABridgeSaysWhatItIsWaitingFor(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	r := startRow(t)
+	for node, cause := range map[string]string{newAddress(): "no node answers", r.far: "no node that answers the bridge is the post"} {
+		bridge, in := r.cotIn("--node", node, "--state", t.TempDir())
+		sender := dial(t, "tcp", in)
+		eventually(t, cause, func() bool {
+			write(t, sender, marker(1))
+			return strings.Contains(bridge.printed.String(), "newer one, since "+cause)
+		})
+	}
+}
+
+func TestWhatCotInTakesOnceItsDiskHasFilledOutlivesAKill(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	r := startRow(t)
+	run(t, "mount", "-t", "tmpfs", "-o", "size=16m", "none", r.state)
+	t.Cleanup(func() { _ = syscall.Unmount(r.state, syscall.MNT_DETACH) })
+	stream := r.follow()
+	bridge, in := r.cotIn()
+	contentOf := func(pattern string) (all string) {
+		names, _ := filepath.Glob(filepath.Join(r.state, pattern))
+		for _, name := range names {
+			content, _ := os.ReadFile(name) // it is read again
+			all += string(content)
+		}
+		return all
+	}
+	eventually(t, "the reserve", func() bool { return contentOf("*.reserve") != "" })
+	back := r.without(0)
+	if os.WriteFile(filepath.Join(r.state, "photos"), make([]byte, 16<<20), 0o600) == nil {
+		t.Fatal("the disk is not full")
+	}
+	sender := dial(t, "tcp", in)
+	for n := 1; n <= 20; n++ {
+		write(t, sender, marker(n))
+	}
+	eventually(t, "the last to be saved", func() bool { return strings.Contains(contentOf("*.spool"), "marker-20") })
+	bridge.stop(syscall.SIGKILL)
+	back()
+	bridge.again()
+	expectMarkersOnce(t, stream, 20)
+}
