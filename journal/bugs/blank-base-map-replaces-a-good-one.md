@@ -11,4 +11,4 @@
 
 **Fix.** It decodes 16 tiles from the file's first to its last.
 
-**What it cost.** A new base map is shown after up to 16 more reads. Damage between those tiles is still not found.
+**What it cost.** A new base map is shown after up to 16 more reads. [A later check](damaged-base-map-passes-its-samples.md) finds damage between those tiles.

@@ -101,6 +101,7 @@ func TestACrewsMapSaysWhatHasHappened(t *testing.T) {
 				{"zeroed.pmtiles", "tiles are damaged", archive(1, nil, func(int, int, int) []byte { return make([]byte, 200) })},
 				{"noise.pmtiles", "tiles are damaged", archive(1, nil, func(zoom, x, _ int) []byte { return meshtest.Noise(byte(zoom+x), 200) })},
 				{"photos.pmtiles", "tiles are damaged", archive(2, nil, func(int, int, int) []byte { return make([]byte, 200) })},
+				{"spot.pmtiles", "tiles are damaged", withSecondLastTileZeroed(rasterArchive("Edition 3"))},
 				{"half.pmtiles", "tiles are damaged", zeroedTail(rasterArchive("Edition 2"))},
 			} {
 				put(c.name, c.content)
@@ -116,6 +117,14 @@ func TestACrewsMapSaysWhatHasHappened(t *testing.T) {
 			s.Await("Edition 1")
 		},
 	})
+}
+
+// withSecondLastTileZeroed takes a file of PNG tiles, and damages it where the page's samples do not fall.
+func withSecondLastTileZeroed(file []byte) []byte {
+	opening := []byte("\x89PNG")
+	last := bytes.LastIndex(file, opening)
+	clear(file[bytes.LastIndex(file[:last], opening):last])
+	return file
 }
 
 // zeroedTail is as a download that was given its whole length, and then stopped.

@@ -3,11 +3,14 @@ package livemap
 import (
 	"context"
 	"errors"
+	"io"
 	"log"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
+	"tidecast/internal/api/livemap/pmtiles"
 	"tidecast/internal/host/sleep"
 )
 
@@ -23,6 +26,8 @@ type keptMap struct {
 	// folder has it under its SHA-256.
 	folder string
 	wanted chan baseMap
+	// damaged has the fault of each version that was not let replace another.
+	damaged *sync.Map
 }
 
 func (k keptMap) path(version string) string { return filepath.Join(k.folder, version) }
@@ -63,7 +68,7 @@ func (k keptMap) keep(ctx context.Context, n node) {
 // copy relies on the node, which checks each part by its hash.
 func (k keptMap) copy(ctx context.Context, n node, wanted baseMap) error {
 	old := k.held().Version
-	if old == wanted.Version {
+	if _, isDamaged := k.damaged.Load(wanted.Version); old == wanted.Version || isDamaged && old != "" {
 		return nil
 	}
 	file, err := n.OpenFile(ctx, wanted.Name)
@@ -74,7 +79,14 @@ func (k keptMap) copy(ctx context.Context, n node, wanted baseMap) error {
 	if err := errors.Join(os.MkdirAll(k.folder, 0o777), checkRoom(k.folder, file.Size)); err != nil {
 		return errors.Join(err, k.drop(old)) // or the page would show that one for ever
 	}
-	if err := replaceFile(k.path(wanted.Version), file); err != nil {
+	check := pmtiles.Check
+	if old == "" { // most of a map is better than none
+		check = func(io.ReaderAt, int64) error { return nil }
+	}
+	if err := replaceFile(k.path(wanted.Version), file, check); errors.Is(err, pmtiles.ErrDamaged) {
+		k.damaged.Store(wanted.Version, err.Error())
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return k.drop(old)

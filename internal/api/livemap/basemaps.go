@@ -18,13 +18,14 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"tidecast"
+	"tidecast/internal/api/livemap/pmtiles"
 	"tidecast/internal/base/vfs"
 )
 
 const (
 	baseMapSuffix  = ".pmtiles"
 	draftSuffix    = ".new"
-	baseMapOpening = "PMTiles\x03"
+	baseMapOpening = pmtiles.Opening
 	// spareBytes of the disk are left to the node.
 	spareBytes = 256 << 20
 )
@@ -39,7 +40,7 @@ type baseMaps struct {
 }
 
 func newBaseMaps(n node, config Config) *baseMaps {
-	return &baseMaps{node: n, named: config.BaseMap, copied: config.State + baseMapSuffix, kept: keptMap{config.State + keptSuffix, make(chan baseMap, 1)}}
+	return &baseMaps{node: n, named: config.BaseMap, copied: config.State + baseMapSuffix, kept: keptMap{config.State + keptSuffix, make(chan baseMap, 1), new(sync.Map)}}
 }
 
 // baseMap is one that the page may choose.
@@ -85,7 +86,9 @@ func (b *baseMaps) list(w http.ResponseWriter, r *http.Request) {
 		Partial bool `json:"partial,omitzero"`
 		// Kept is to be shown until the one that the page wants has taken its place. It wants only one that it can draw.
 		Kept baseMap `json:"kept,omitzero"`
-	}{Maps: []baseMap{}, Kept: b.kept.held()}
+		// Damaged says, by version, why one that it wanted has not.
+		Damaged map[string]any `json:"damaged"`
+	}{Maps: []baseMap{}, Damaged: map[string]any{}, Kept: b.kept.held()}
 	if file, err := os.Stat(b.named); err == nil && file.Mode().IsRegular() {
 		answer.Maps = append(answer.Maps, baseMap{file.Name(), "named", file.Size(), versionOf(file)})
 	} else if b.named != "" {
@@ -102,7 +105,9 @@ func (b *baseMaps) list(w http.ResponseWriter, r *http.Request) {
 	for _, f := range files {
 		if isBaseMap(f.Name) {
 			answer.Maps = append(answer.Maps, baseMap{f.Name, "files/" + f.Name, f.Size, f.SHA256})
-			if f.SHA256 == r.FormValue("want") {
+			if why, isDamaged := b.kept.damaged.Load(f.SHA256); isDamaged && answer.Kept.Version != "" {
+				answer.Damaged[f.SHA256] = why
+			} else if f.SHA256 == r.FormValue("want") {
 				b.kept.want(f.Name, f.SHA256)
 			}
 		}
@@ -143,7 +148,9 @@ func (b *baseMaps) copy(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "it is not a PMTiles file of version 3, with a known length", http.StatusBadRequest)
 	} else if err := checkRoom(filepath.Dir(b.copied), r.ContentLength); err != nil {
 		http.Error(w, err.Error(), http.StatusInsufficientStorage)
-	} else if err := replaceFile(b.copied, body); err != nil {
+	} else if err := replaceFile(b.copied, body, pmtiles.Check); errors.Is(err, pmtiles.ErrDamaged) {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
 }
@@ -166,12 +173,15 @@ func checkRoom(folder string, bytes int64) error {
 	return nil
 }
 
-func replaceFile(name string, content io.Reader) error {
+func replaceFile(name string, content io.Reader, check func(io.ReaderAt, int64) error) error {
 	file, err := os.Create(name + draftSuffix)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, content)
+	size, err := io.Copy(file, content)
+	if err == nil {
+		err = check(file, size)
+	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}

@@ -20,6 +20,8 @@ let awaited;
 let shown = {version: "", dropped: new AbortController()};
 /** @type {Map<string, {isGood?: boolean, trouble?: string, dueAt: number}>} What is known of each of the post's, by its version. */
 const checks = new Map();
+/** @type {Record<string, string>} What the program has found on reading all of one, by its version. */
+let damaged = {};
 let wanted = "", missing = "", broken = "", passedOver = "";
 try {
   wanted = localStorage.getItem(choiceName) || "";
@@ -89,7 +91,7 @@ function checked(baseMap) {
 function showChosen() {
   const preferred = wanted === none ? undefined : offered.find(one => one.path === wanted) || offered[0];
   /** @param {BaseMap} one */
-  const troubleOf = one => isNewFromPost(one) && checked(one).trouble || "";
+  const troubleOf = one => isNewFromPost(one) && (damaged[one.version] || checked(one).trouble) || "";
   const chosen = preferred && ([preferred, ...offered].find(one => !troubleOf(one)) || kept);
   passedOver = preferred && chosen !== preferred ? `The base map ${isolate(preferred.name)} cannot be drawn: ${troubleOf(preferred)}.${chosen ? " This is the last good one." : ""}` : "";
   awaited = chosen && isNewFromPost(chosen) ? chosen : undefined;
@@ -115,9 +117,9 @@ function choose(path) {
 }
 
 async function look() {
-  /** @type {{maps: BaseMap[], trouble?: string, partial?: boolean, kept?: BaseMap}} */
-  const {maps, trouble, partial, kept: copy} = await read(`base?want=${awaited && checked(awaited).isGood ? awaited.version : ""}`);
-  kept = copy;
+  /** @type {{maps: BaseMap[], trouble?: string, partial?: boolean, kept?: BaseMap, damaged: Record<string, string>}} */
+  const {maps, trouble, partial, kept: copy, damaged: faults} = await read(`base?want=${awaited && checked(awaited).isGood ? awaited.version : ""}`);
+  [kept, damaged] = [copy, faults];
   offered = partial ? [...maps, ...offered.filter(one => one.path.startsWith("files/"))] : maps;
   missing = trouble ? `The base map cannot be read: ${trouble}.` : "";
   showChosen();
