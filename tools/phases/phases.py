@@ -39,7 +39,7 @@ class Run:
         self.taken = {int(row["seq"]): float(row["taken_s"]) for row in accepted}
         self.lasts = [max(seq for seq, at in self.offered.items() if at < phase.end) for phase in hour.phases]
         self.samples = [seq for seq in self.offered if seq % SAMPLE_EVERY == 0]
-        with ProcessPoolExecutor(4) as pool:
+        with ProcessPoolExecutor() as pool:
             self.boxes = list(pool.map(functools.partial(read_box, hour=hour, numbers={*self.samples, *self.lasts}), folders))
         self.delivered = {node: times for box in self.boxes for node, times in box.delivered.items()}
         self.box_of = {node: box for box in self.boxes for node in box.delivered}
@@ -107,7 +107,7 @@ class Run:
         order, line = sorted(finishes, key=finishes.__getitem__), dict[str, list[str]]()
         for nodes in (order[:len(order) * 9 // 10], order[len(order) * 9 // 10:]):
             air, time = self.air_of(nodes, index), len(nodes) * (phase.end - phase.start)
-            beats = [self.box_of[node].machine[index] for node in nodes if node in self.box_of]
+            beats = [self.box_of[node].machine.get(index, {}) for node in nodes if node in self.box_of]
             for name, cell in {
                 "had been off": f"{sum(any(left < phase.end for left, _ in self.hour.absences.get(n, [])) for n in nodes) / len(nodes):.0%}",
                 "km from the post": f"{quantile((math.dist(self.hour.positions[0], self.hour.positions[n]) for n in nodes), 0.5) / 1000:.0f}",
