@@ -21,8 +21,8 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
-// nodesPerCore is how many nodes' air and readers one core can serve with time to spare.
-const nodesPerCore = 16
+// readersPerCore is how many nodes' readers one core can serve with time to spare.
+const readersPerCore = 128
 
 // Config is one box's part in a run.
 type Config struct {
@@ -96,14 +96,13 @@ func Run(ctx context.Context, config Config) (err error) {
 	if placement.Publisher(b.Scenario, meta.Boxes) != b.boxOf[0] {
 		b.doorToken = fmt.Sprintf("%016x", runID(meta))
 	}
-	// Many small boxes may share a machine, and each would otherwise keep threads for all its cores.
-	// The air keeps one processor to itself, even asleep.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0)+1, 3+len(meta.Owns)/nodesPerCore)))
 	b.air, err = medium.Open(medium.Config{Scenario: b.Scenario, BoxOf: b.boxOf, Box: b.Box, Boxes: b.Boxes, RunID: runID(meta)})
 	if err != nil {
 		return err
 	}
 	defer b.air.Close()
+	// Many small boxes may share a machine, and each would otherwise keep threads for all its cores.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(b.air.Threads() + min(runtime.GOMAXPROCS(0), 2+len(meta.Owns)/readersPerCore)))
 	if b.past, err = readPast(b.Out, meta); err != nil {
 		return err
 	}

@@ -30,29 +30,39 @@ func askForStamps(s socket) { _ = unix.SetsockoptInt(int(s), unix.SOL_SOCKET, un
 // longestWait bounds the error from a wall clock that is set while a datagram waits.
 const longestWait = time.Second
 
-// inbox is the memory that a datagram is read into.
+// inbox is the memory that datagrams are read into.
 type inbox struct {
-	buffer [udp.MaxDatagram]byte
-	stamp  struct {
+	buffers [inboxSize][udp.MaxDatagram]byte
+	stamps  [inboxSize]struct {
 		unix.Cmsghdr
 		at unix.Timeval
 	}
-	vector unix.Iovec
-	header unix.Msghdr
+	vectors [inboxSize]unix.Iovec
+	headers [inboxSize]struct { // the kernel's mmsghdr
+		unix.Msghdr
+		size uint32
+	}
 }
 
-// read returns a socket's next datagram, or nil, and how long it had waited.
-func (in *inbox) read(s socket) ([]byte, time.Duration) {
-	in.vector.Base, in.header.Iov, in.header.Iovlen = &in.buffer[0], &in.vector, 1
-	in.vector.SetLen(len(in.buffer))
-	in.stamp.Type, in.header.Control = 0, (*byte)(unsafe.Pointer(&in.stamp))
-	in.header.SetControllen(int(unsafe.Sizeof(in.stamp)))
-	size, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(s), uintptr(unsafe.Pointer(&in.header)), 0)
-	switch {
-	case errno != 0:
-		return nil, 0
-	case in.stamp.Type != unix.SCM_TIMESTAMP:
-		return in.buffer[:size], 0
+// read hands over some of a socket's datagrams, each with how long it had waited. It reports whether there may be more.
+func (in *inbox) read(s socket, handle func(datagram []byte, waited time.Duration)) bool {
+	for i := range in.headers {
+		header, stamp := &in.headers[i], &in.stamps[i]
+		in.vectors[i].Base, header.Iov, header.Iovlen = &in.buffers[i][0], &in.vectors[i], 1
+		in.vectors[i].SetLen(udp.MaxDatagram)
+		stamp.Type, header.Control = 0, (*byte)(unsafe.Pointer(stamp))
+		header.SetControllen(int(unsafe.Sizeof(*stamp)))
 	}
-	return in.buffer[:size], min(max(time.Since(time.Unix(in.stamp.at.Unix())), 0), longestWait)
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s), uintptr(unsafe.Pointer(&in.headers[0])), inboxSize, 0, 0, 0)
+	if errno != 0 {
+		return false
+	}
+	for i := range count {
+		var waited time.Duration
+		if stamp := &in.stamps[i]; stamp.Type == unix.SCM_TIMESTAMP {
+			waited = min(max(time.Since(time.Unix(stamp.at.Unix())), 0), longestWait)
+		}
+		handle(in.buffers[i][:in.headers[i].size], waited)
+	}
+	return count == inboxSize
 }

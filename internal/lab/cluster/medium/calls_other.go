@@ -23,11 +23,14 @@ func askForStamps(socket) {}
 // inbox is the memory that a datagram is read into.
 type inbox struct{ buffer [udp.MaxDatagram]byte }
 
-// read returns a socket's next datagram, or nil. How long it had waited is not known here.
-func (in *inbox) read(s socket) ([]byte, time.Duration) {
-	size, err := unix.Read(int(s), in.buffer[:])
-	if err != nil {
-		return nil, 0
+// read hands over some of a socket's datagrams, and reports whether there may be more. How long they had waited is not known here.
+func (in *inbox) read(s socket, handle func(datagram []byte, waited time.Duration)) bool {
+	for range inboxSize {
+		size, err := unix.Read(int(s), in.buffer[:])
+		if err != nil {
+			return false
+		}
+		handle(in.buffer[:size], 0)
 	}
-	return in.buffer[:size], 0
+	return true
 }

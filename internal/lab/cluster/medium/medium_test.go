@@ -174,7 +174,7 @@ func TestAStallShowsInTheHealth(t *testing.T) {
 	t.Parallel()
 	m, _ := start(t, Config{Scenario: pair(t), BoxOf: []int{0, 0}}, time.Now())
 	defer m.Close()
-	ask(m, func() bool { time.Sleep(300 * time.Millisecond); return true })
+	ask(m.loops[0], func() bool { time.Sleep(300 * time.Millisecond); return true })
 	if health := m.TakeHealth(time.Second); health.Late < 250*time.Millisecond || health.Stalled < 250*time.Millisecond {
 		t.Errorf("after a stall of 300 ms: %+v", health)
 	}
@@ -190,7 +190,7 @@ func TestALinkGoesOnWhileItsBoxIsStalled(t *testing.T) {
 	from, to := attach(t, m, 0), attach(t, m, 1)
 	link(t, from, to)
 	// Read together, the two bursts would overflow the queue. The link had time for 5 frames between them.
-	ask(m, func() bool {
+	ask(m.loops[0], func() bool {
 		send(from, air.QueueLength)
 		time.Sleep(55 * time.Millisecond)
 		send(from, 5)
@@ -212,7 +212,7 @@ func FuzzOtherBoxes(f *testing.F) {
 		}
 		defer m.Close()
 		m.trunk.receive(append(slices.Clip(header), rest...), 0)
-		for _, waiting := range m.due.waiting {
+		for _, waiting := range m.loops[0].due.waiting {
 			if waiting.From != 1 || waiting.To != 0 {
 				t.Errorf("took a message from %d to %d", waiting.From, waiting.To)
 			}

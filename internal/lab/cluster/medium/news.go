@@ -3,13 +3,11 @@ package medium
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
 	"tidecast/internal/base/radio"
 	"tidecast/internal/lab/record"
-	"tidecast/internal/lab/world"
 )
 
 const (
@@ -32,16 +30,15 @@ type Progress struct {
 type news struct {
 	nextRound time.Duration
 	rounds    int
-	audience  [][]*peerBox   // by station: the boxes with a node in its reach
-	told      []remoteBeacon // by station
-	beacons   map[int]*remoteBeacon
+	audiences []audience
 	progress  Progress
 }
 
-type remoteBeacon struct {
-	beacon []byte
-	heard  bool
-	at     time.Duration
+// audience is the boxes with a node in reach of one of this box's.
+type audience struct {
+	node  int
+	boxes []*peerBox
+	told  *shownBeacon
 }
 
 // Share adds this box's progress to the run's, and returns that.
@@ -49,7 +46,7 @@ func (m *Medium) Share(own Progress) Progress {
 	if m.trunk == nil {
 		return own
 	}
-	return ask(m, func() Progress {
+	return ask(m.trunk.loop, func() Progress {
 		m.trunk.progress.raise(own)
 		return m.trunk.progress
 	})
@@ -60,69 +57,66 @@ func (p *Progress) raise(other Progress) {
 	p.Published = max(p.Published, other.Published)
 }
 
-func (t *trunk) beacon(node int) ([]byte, bool) {
-	last := t.beacons[node]
-	if last == nil {
-		return nil, false
-	}
-	return last.beacon, last.heard && t.now-last.at < unheardAfter && t.world.State(node) == world.Running
-}
-
 func (t *trunk) spreadNews() {
 	full := t.rounds%fullEvery == 0
 	t.rounds, t.nextRound = t.rounds+1, t.now+NewsEvery
 	if full {
-		t.findAudience()
+		t.findAudiences()
 	}
-	for i, s := range t.stations {
-		beacon, heard := s.end.Beacon()
-		told := &t.told[i]
-		if !full && heard == told.heard && bytes.Equal(beacon, told.beacon) {
+	t.sending.Lock()
+	defer t.sending.Unlock()
+	for i := range t.audiences {
+		a := &t.audiences[i]
+		shown := t.beacons[a.node].Load()
+		if !full && shown == a.told {
 			continue
 		}
-		told.beacon, told.heard = append(told.beacon[:0], beacon...), heard
-		kind := silentEntry
-		if heard {
-			kind = beaconEntry
+		kind, beacon := silentEntry, []byte(nil)
+		if a.told = shown; shown != nil {
+			kind, beacon = beaconEntry, shown.beacon
 		}
-		for _, p := range t.audience[i] {
-			t.begin(p, kind, 4+len(beacon))
-			p.datagram = append(order.AppendUint32(p.datagram, uint32(s.node)), beacon...)
+		for _, p := range a.boxes {
+			t.beginEntry(t.now, p, kind, 4+len(beacon))
+			p.datagram = append(order.AppendUint32(p.datagram, uint32(a.node)), beacon...)
 		}
 	}
-	for box, p := range t.peers {
+	for box := range t.peers {
+		p := &t.peers[box]
 		if !p.needed {
 			continue
 		}
 		if full || t.now >= t.config.Scenario.Duration {
-			t.begin(p, progressEntry, binary.Size(t.progress))
+			t.beginEntry(t.now, p, progressEntry, binary.Size(t.progress))
 			p.datagram, _ = binary.Append(p.datagram, order, t.progress) // fails only for types with no fixed size
 		}
 		t.watch(box, p)
 	}
+	t.sendFilled()
 }
 
-// findAudience works out which boxes this one needs, as nodes move and pairs come and go.
-func (t *trunk) findAudience() {
-	if t.audience == nil {
-		t.audience, t.told = make([][]*peerBox, len(t.stations)), make([]remoteBeacon, len(t.stations))
-	}
-	needed := map[*peerBox]bool{}
-	for i, s := range t.stations {
-		t.audience[i] = t.audience[i][:0]
-		for _, pair := range t.world.Reach(s.node) {
-			if box := t.config.BoxOf[pair.Peer]; box != t.config.Box && !slices.Contains(t.audience[i], t.peer(box)) {
-				t.audience[i], needed[t.peer(box)] = append(t.audience[i], t.peer(box)), true
+// findAudiences works out which boxes this one needs, as nodes move and pairs come and go.
+func (t *trunk) findAudiences() {
+	t.audiences = t.audiences[:0]
+	needed := make([]bool, len(t.peers))
+	for node, s := range t.byNode {
+		if s == nil {
+			continue
+		}
+		a := audience{node: node}
+		for _, pair := range t.world.Reach(node) {
+			if box := t.config.BoxOf[pair.Peer]; box != t.config.Box && !slices.Contains(a.boxes, &t.peers[box]) {
+				a.boxes, needed[box] = append(a.boxes, &t.peers[box]), true
 			}
 		}
+		t.audiences = append(t.audiences, a)
 	}
-	for _, p := range t.peers {
-		if needed[p] && !p.needed {
+	for box := range t.peers {
+		p := &t.peers[box]
+		if needed[box] && !p.needed {
 			p.neededAt = t.now
 		}
-		p.needed = needed[p]
+		p.needed = needed[box]
 	}
-	maps.DeleteFunc(t.beacons, func(_ int, last *remoteBeacon) bool { return t.now-last.at > unheardAfter })
 }
 
 // watch records a box that should be heard and is not, since no scenario ordered that.
@@ -151,10 +145,10 @@ func (t *trunk) hearNews(box int, kind byte, data []byte) {
 		if !t.owns(box, node) {
 			return
 		}
-		if t.beacons[node] == nil {
-			t.beacons[node] = &remoteBeacon{}
+		var shown *shownBeacon
+		if kind == beaconEntry {
+			shown = &shownBeacon{bytes.Clone(data[4:]), t.now + unheardAfter}
 		}
-		last := t.beacons[node]
-		last.beacon, last.heard, last.at = append(last.beacon[:0], data[4:]...), kind == beaconEntry, t.now
+		t.beacons[node].Store(shown)
 	}
 }

@@ -16,18 +16,25 @@ import (
 	"tidecast/radiotest"
 )
 
+const plainLinks = "links: [[0, 1, 100], [0, 2, 100], [1, 2, 100]]"
+
 func TestEmulatedRadioKeepsTheRules(t *testing.T) {
 	t.Parallel()
-	if checkRules(t, "links: [[0, 1, 100], [0, 2, 100], [1, 2, 100]]") {
+	if checkRules(t, plainLinks, stationsPerLoop) {
 		t.Error("plain links were taken for a group")
 	}
+}
+
+func TestTheRulesHoldBetweenLoops(t *testing.T) {
+	t.Parallel()
+	checkRules(t, plainLinks, 1)
 }
 
 const oneCell = "links: [[0, 1, 1000]], cells: [{nodes: [0, 1, 2], pps: 1000, group: {hold: 20ms}}]"
 
 func TestACellKeepsTheRulesOfGroupFramesToo(t *testing.T) {
 	t.Parallel()
-	if !checkRules(t, oneCell) {
+	if !checkRules(t, oneCell, 1) {
 		t.Error("the cell was not taken for a group")
 	}
 }
@@ -47,9 +54,9 @@ func threeNodes(t *testing.T, site string) *scenario.Scenario {
 }
 
 // checkRules reports whether those of group frames were among them.
-func checkRules(t *testing.T, site string) bool {
+func checkRules(t *testing.T, site string, stationsEach int) bool {
 	var spoke atomic.Bool
-	m, err := Open(Config{Scenario: threeNodes(t, site), BoxOf: []int{0, 0, 0}})
+	m, err := open(Config{Scenario: threeNodes(t, site), BoxOf: []int{0, 0, 0}}, stationsEach)
 	if err != nil {
 		t.Fatal(err)
 	}

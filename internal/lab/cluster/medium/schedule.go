@@ -2,6 +2,7 @@ package medium
 
 import (
 	"container/heap"
+	"sync"
 	"time"
 
 	"tidecast/internal/lab/air"
@@ -13,24 +14,28 @@ type pending struct {
 	turn uint64 // keeps messages of one time in order
 }
 
-// schedule holds messages until they are due, and reuses their memory.
+// spare is shared, since more messages flow from one loop to another than back.
+var spare = sync.Pool{New: func() any { return new(pending) }}
+
+func keep(message *air.Message) *pending {
+	p := spare.Get().(*pending)
+	frame := append(p.Frame[:0], message.Frame...)
+	p.Message = *message
+	p.Frame = frame
+	return p
+}
+
+func (p *pending) recycle() { spare.Put(p) }
+
+// schedule holds messages until they are due.
 type schedule struct {
 	waiting byTime
-	spare   []*pending
 	turns   uint64
 }
 
-func (s *schedule) push(message *air.Message) {
-	var p *pending
-	if last := len(s.spare) - 1; last >= 0 {
-		p, s.spare = s.spare[last], s.spare[:last]
-	} else {
-		p = new(pending)
-	}
-	frame := append(p.Frame[:0], message.Frame...)
+func (s *schedule) push(p *pending) {
 	s.turns++
-	p.Message, p.turn = *message, s.turns
-	p.Frame = frame
+	p.turn = s.turns
 	heap.Push(&s.waiting, p)
 }
 
@@ -41,8 +46,7 @@ func (s *schedule) next() time.Duration {
 	return s.waiting[0].At
 }
 
-func (s *schedule) pop() *pending      { return heap.Pop(&s.waiting).(*pending) }
-func (s *schedule) recycle(p *pending) { s.spare = append(s.spare, p) }
+func (s *schedule) pop() *pending { return heap.Pop(&s.waiting).(*pending) }
 
 type byTime []*pending
 

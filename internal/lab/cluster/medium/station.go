@@ -14,7 +14,7 @@ import (
 // station is the air's side of one node. Each life of the node gets a socket of its own, so nothing
 // of one life reaches the next.
 type station struct {
-	medium      *Medium
+	loop        *loop
 	node, index int
 	end         *air.End
 	nextScan    time.Duration
@@ -27,22 +27,22 @@ type station struct {
 func (m *Medium) Attach(node int) (netip.AddrPort, error) {
 	fd, address, err := bind(netip.MustParseAddrPort("127.0.0.1:0"))
 	if err == nil {
-		s := m.byNode[int32(node)]
-		m.order(func() {
+		s := m.byNode[node]
+		s.loop.order(func() {
 			s.unplug()
-			s.socket, m.polled[s.index].Fd = fd, int32(fd)
+			s.socket, s.loop.polled[s.index].Fd = fd, int32(fd)
 		})
 	}
 	return address, err
 }
 
 // Detach says that a node has died.
-func (m *Medium) Detach(node int) { m.order(m.byNode[int32(node)].unplug) }
+func (m *Medium) Detach(node int) { m.byNode[node].loop.order(m.byNode[node].unplug) }
 
 // Pause says whether a node is frozen.
 func (m *Medium) Pause(node int, paused bool) {
-	s := m.byNode[int32(node)]
-	m.order(func() {
+	s := m.byNode[node]
+	s.loop.order(func() {
 		if s.end != nil {
 			s.end.Pause(paused)
 		}
@@ -50,9 +50,9 @@ func (m *Medium) Pause(node int, paused bool) {
 }
 
 func (s *station) unplug() {
-	if polled := &s.medium.polled[s.index]; polled.Fd >= 0 {
+	if polled := &s.loop.polled[s.index]; polled.Fd >= 0 {
 		polled.Fd = -1
-		s.medium.senders.add(s.index, s.socket, nil)
+		_ = unix.Close(int(s.socket)) // its node is gone
 	}
 	if s.line != nil {
 		s.end.Stop()
@@ -61,19 +61,20 @@ func (s *station) unplug() {
 }
 
 func (s *station) read() {
+	const most = 64 // a node that floods its socket must not stall the others' frames
 	if s.line == nil {
 		// The first to speak is the node; connecting shuts out everyone else.
-		_, from, err := unix.Recvfrom(int(s.socket), s.medium.inbox.buffer[:], unix.MSG_PEEK)
+		_, from, err := unix.Recvfrom(int(s.socket), make([]byte, 1), unix.MSG_PEEK)
 		if err != nil || unix.Connect(int(s.socket), from) != nil {
 			return
 		}
-		s.line = tether.NewLine(func(datagram []byte) { s.medium.senders.add(s.index, s.socket, datagram) })
+		s.line = tether.NewLine(func(datagram []byte) { write(s.socket, datagram) }) // it fails only if the node has just died
 		s.end.Start(s)
 	}
-	if datagram, sent := s.medium.read(s.socket); datagram != nil {
+	s.loop.read(s.socket, most, func(datagram []byte, sent time.Duration) {
 		s.line.Receive(datagram, func(entry tether.Entry) { s.obey(sent, entry) })
-		s.medium.lost, s.line.Lost = s.medium.lost+s.line.Lost, 0
-	}
+	})
+	s.loop.lost, s.line.Lost = s.loop.lost+s.line.Lost, 0
 }
 
 func (s *station) obey(sent time.Duration, entry tether.Entry) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,16 +31,18 @@ const (
 
 var order = binary.LittleEndian
 
-// trunk is a box's one socket to the other boxes.
+// trunk is a box's one socket to the other boxes. The first loop reads it and spreads the news, and any may call carry.
 type trunk struct {
-	*Medium
+	*loop
 	socket socket
-	peers  map[int]*peerBox
-	filled []*peerBox // those with a datagram to send
+	peers  []peerBox // by box
 	news
+
+	sending sync.Mutex // guards filled, and each peer's datagram and its number
+	filled  []*peerBox // those with a datagram to send
 }
 
-// peerBox is a box that this one has talked to.
+// peerBox is another box.
 type peerBox struct {
 	address                   unix.Sockaddr
 	datagram                  []byte
@@ -54,25 +57,21 @@ type peerBox struct {
 	unheard           bool
 }
 
-func openTrunk(m *Medium) (*trunk, error) {
-	own := m.config.Boxes[m.config.Box]
-	fd, _, err := bind(own)
+func openTrunk(first *loop) (*trunk, error) {
+	config := first.config
+	fd, _, err := bind(config.Boxes[config.Box])
 	if err != nil {
-		return nil, fmt.Errorf("box %d cannot listen at its address in --boxes: %w", m.config.Box, err)
+		return nil, fmt.Errorf("box %d cannot listen at its address in --boxes: %w", config.Box, err)
 	}
-	return &trunk{Medium: m, socket: fd, peers: map[int]*peerBox{}, news: news{beacons: map[int]*remoteBeacon{}}}, nil
+	t := &trunk{loop: first, socket: fd, peers: make([]peerBox, len(config.Boxes))}
+	for box, address := range config.Boxes {
+		t.peers[box].address = sockaddr(netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
+	}
+	return t, nil
 }
 
-func (t *trunk) peer(box int) *peerBox {
-	if t.peers[box] == nil {
-		address := t.config.Boxes[box]
-		t.peers[box] = &peerBox{address: sockaddr(netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))}
-	}
-	return t.peers[box]
-}
-
-// begin starts an entry of that many bytes, which the caller appends to the peer's datagram.
-func (t *trunk) begin(p *peerBox, kind byte, length int) {
+// beginEntry starts one of that many bytes, which the caller appends to the peer's datagram.
+func (t *trunk) beginEntry(now time.Duration, p *peerBox, kind byte, length int) {
 	if len(p.datagram) == 0 {
 		t.filled = append(t.filled, p)
 	} else if len(p.datagram)+3+length > trunkDatagram {
@@ -81,15 +80,22 @@ func (t *trunk) begin(p *peerBox, kind byte, length int) {
 	if len(p.datagram) == 0 {
 		p.datagramsOut++
 		p.datagram = order.AppendUint32(order.AppendUint64(p.datagram, t.config.RunID), uint32(t.config.Box))
-		p.datagram = order.AppendUint64(order.AppendUint32(p.datagram, p.datagramsOut), uint64(t.now))
+		p.datagram = order.AppendUint64(order.AppendUint32(p.datagram, p.datagramsOut), uint64(now))
 	}
 	p.datagram = order.AppendUint16(append(p.datagram, kind), uint16(length))
 }
 
-func (t *trunk) carry(box int, message *air.Message) {
-	p := t.peer(box)
-	t.begin(p, messageEntry, air.HeaderSize+len(message.Frame))
-	p.datagram = message.Append(p.datagram)
+// carry sends messages to their boxes, and recycles them.
+func (t *trunk) carry(now time.Duration, messages []*pending) {
+	t.sending.Lock()
+	defer t.sending.Unlock()
+	for _, message := range messages {
+		p := &t.peers[t.config.BoxOf[message.To]]
+		t.beginEntry(now, p, messageEntry, air.HeaderSize+len(message.Frame))
+		p.datagram = message.Append(p.datagram)
+		message.recycle()
+	}
+	t.sendFilled()
 }
 
 func (t *trunk) send(p *peerBox) {
@@ -97,10 +103,7 @@ func (t *trunk) send(p *peerBox) {
 	p.datagram = p.datagram[:0]
 }
 
-func (t *trunk) flush() {
-	if t.now >= t.nextRound {
-		t.spreadNews()
-	}
+func (t *trunk) sendFilled() {
 	for _, p := range t.filled {
 		t.send(p)
 	}
@@ -108,13 +111,8 @@ func (t *trunk) flush() {
 }
 
 func (t *trunk) read() {
-	for range 64 {
-		datagram, at := t.Medium.read(t.socket)
-		if datagram == nil {
-			return
-		}
-		t.receive(datagram, at)
-	}
+	const most = 4096 // a stranger that floods the socket must not stop the air
+	t.loop.read(t.socket, most, t.receive)
 }
 
 func (t *trunk) receive(datagram []byte, at time.Duration) {
@@ -125,7 +123,7 @@ func (t *trunk) receive(datagram []byte, at time.Duration) {
 	if box < 0 || box >= len(t.config.Boxes) || box == t.config.Box {
 		return
 	}
-	p := t.peer(box)
+	p := &t.peers[box]
 	offset := t.arrived(p, order.Uint32(datagram[12:]), at-time.Duration(order.Uint64(datagram[16:])))
 	for rest := datagram[trunkHeader:]; len(rest) >= 3; {
 		end := 3 + int(order.Uint16(rest[1:]))
@@ -138,8 +136,8 @@ func (t *trunk) receive(datagram []byte, at time.Duration) {
 			t.hearNews(box, kind, data)
 		} else if m, err := air.Decode(data); err == nil && t.owns(box, int(m.From)) && t.owns(t.config.Box, int(m.To)) {
 			m.At, m.Up = m.At+offset, m.Up+offset
-			t.due.push(&m)
-			t.lateness.messages[min(max(t.now-m.At, 0)/tick, mostLate)]++
+			t.lateness.addMessage(t.now - m.At)
+			t.Carry(&m)
 		}
 	}
 }
