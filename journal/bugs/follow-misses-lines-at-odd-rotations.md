@@ -4,7 +4,7 @@
 - Kind: loss
 - Case: none
 - Found by: a reader (a model) of the manual and the journal
-- Test: no test yet
+- Test: `TestANamingThatIsNoCountIsLearntThoughTheClockWentBack`, which is expected to fail
 
 **How it shows.** Each is what an earlier fix left: [a heading whose lines begin like readings](follow-drops-a-heading-with-two-dates.md), [names that are no count](follow-learns-a-naming-after-the-clock-goes-back.md), and [a copied folder](follow-repeats-a-log-whose-folder-was-copied.md). [A second writer's late line](follow-drops-lines-at-logrotate.md) in a renamed file was staged once, and was published.
 

@@ -425,3 +425,28 @@ func TestAPositionThatAnAlarmHasJustPassedDoesNotReplaceIt(t *testing.T) {
 		t.Error("the position is in front")
 	}
 }
+
+func TestAMarkerThatIsPastItsCrewsShareOfTheStateStays(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2, 3}, {3, 2, 1, 0}, {3, 0, 2, 1}} {
+		s := newScreen(t)
+		report := func(subject, uid, kind, remarks string) tidecast.Update {
+			u := s.next("Boat", subject, s.event(uid, kind, remarks))
+			u.Stamp = tidecast.StampAt(s.now)
+			return u
+		}
+		removalOf := func(value tidecast.Update) tidecast.Update {
+			u := s.next("", value.Subject, "")
+			u.Removes, u.Stamp = true, value.Stamp
+			return u
+		}
+		kept, moved, unread := report("a", "A", position, "kept"), report("b", "B", position, "moved since"), report("b", "B", position, "unread")
+		updates := []tidecast.Update{kept, moved, removalOf(kept), removalOf(unread)}
+		for _, i := range order {
+			s.read(updates[i])
+		}
+		s.exactly()
+		s.expect("", "kept")
+		s.read(report("a", "A", deletion, ""))
+		s.expect("", "")
+	}
+}

@@ -18,6 +18,13 @@ type subject struct {
 	valueSeq, sweepSeq uint64
 	// stamp is the highest that it has had in the stream, but for superseded values.
 	stamp tidecast.Stamp
+	// shed is the stamp of a crew's value that the post has taken out of the state only to make room. That has not ended it.
+	shed tidecast.Stamp
+}
+
+// sheds reports the post's removal of a crew's value that is past that crew's share. It has that value's stamp, and nobody else can remove one.
+func (w *Word) sheds(value *Word) bool {
+	return w.Removes && w.Sender == "" && value.Sender != "" && !w.Stamp.IsZero() && w.Stamp == value.Stamp && w.Footing != Void
 }
 
 // isStraight reports that nothing but its number orders a word of the post's.
@@ -55,14 +62,20 @@ func subjectOf(name string, words map[slot]*Word, v *Word) subject {
 			s.stamp = w.Stamp
 		}
 	}
-	for _, w := range inOrder(words) {
+	all := inOrder(words)
+	for _, w := range all {
+		if w.Stamp.Compare(s.shed) > 0 && slices.ContainsFunc(all, w.sheds) {
+			s.shed = w.Stamp
+		}
+	}
+	for _, w := range all {
 		if w.Kind == value && w.isStraight() {
 			s.valueSeq = w.Cursor.Seq
 		} else if w.Kind == sweep && w.isStraight() {
 			s.sweepSeq = w.Cursor.Seq
 		}
 		switch {
-		case w.Kind >= verdict || w.Footing == Void || w.isSuperseded() || s.isOutdated(w):
+		case w.Kind >= verdict || w.Footing == Void || w.isSuperseded() || s.isOutdated(w) || w.Removes && s.hasShed(w):
 		case w.Kind == sweep:
 			if s.sweep == nil || s.sweep.Before(w) {
 				s.sweep = w
@@ -75,11 +88,13 @@ func subjectOf(name string, words map[slot]*Word, v *Word) subject {
 	return s.withAlertKept(name, words)
 }
 
+func (s subject) hasShed(w *Word) bool { return !s.shed.IsZero() && w.Stamp == s.shed }
+
 // isAbsent reports that the state has taken account of a word's update, and does not have it.
 func (s subject) isAbsent(w *Word) bool {
 	v := s.verdict
 	switch {
-	case v == nil || w.Footing != InStream || w.Cursor.Seq > v.Cursor.Seq:
+	case v == nil || w.Footing != InStream || w.Cursor.Seq > v.Cursor.Seq || v.Removes && s.hasShed(w):
 		return false
 	case w.Removes:
 		return !v.Removes

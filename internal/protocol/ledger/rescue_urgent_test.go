@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -74,7 +75,7 @@ func recoverValues(t *testing.T, values ...Offer) (recovered []Update) {
 	s.takeOver(5)
 	var offers []Offer
 	for _, value := range values {
-		value.Label.Subject = "road"
+		value.Label.Subject = cmp.Or(value.Label.Subject, "road")
 		for range 1000 {
 			offers = append(offers, Offer{Body: fmt.Appendf(nil, "%050d", len(offers))})
 		}
@@ -111,6 +112,18 @@ func TestARecoveredOrderOutlastsAnOlderValueWithAHigherStamp(t *testing.T) {
 	}
 	if shown != "closed" {
 		t.Errorf("the subject ends as %q", shown)
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/recovered-cot-event-can-lose-to-an-older-value.md.
+func TestARecoveredCoTEventOutlastsAnOlderValueThatHasNoStamp(t *testing.T) {
+	values := []Offer{stampedValue("open", 900, false), {Body: []byte("unknown")}, stampedValue("closed", 100, true)}
+	for i := range values {
+		values[i].Label.Subject = "cot/road"
+	}
+	shown := slices.DeleteFunc(recoverValues(t, values...), func(u Update) bool { return u.Superseded })
+	if last := string(shown[len(shown)-1].Body); last != "closed" {
+		t.Skipf("a known issue: the subject ends as %q", last)
 	}
 }
 

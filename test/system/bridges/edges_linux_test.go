@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"tidecast"
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/cot"
 	"tidecast/internal/testkit/longtest"
@@ -112,4 +114,25 @@ func TestWhatCotInTakesOnceItsDiskHasFilledOutlivesAKill(t *testing.T) {
 	back()
 	bridge.again()
 	expectMarkersOnce(t, stream, 20)
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/marker-deleted-in-atak-stays-elsewhere.md.
+func TestAMarkerThatItsCrewHasDeletedIsOnNoOtherScreen(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	r := startRow(t)
+	stream := r.follow()
+	_, out := r.cotOut()
+	crew, _ := r.takClient(out)
+	write(t, crew, event("tent", "b-m-p-s-m", time.Hour, "<archive/>"))
+	awaitText(t, stream, `uid="tent"`)
+	// The crew deletes it here, for which ATAK writes nothing.
+	write(t, crew, event("later", "b-m-p-s-m", time.Hour, "<archive/>"))
+	awaitText(t, stream, `uid="later"`)
+	state, err := client.New(r.far, "").State(t.Context(), "crews/")
+	if err != nil {
+		t.Fatal(err)
+	} else if slices.ContainsFunc(state.Values, func(u tidecast.Update) bool { return strings.Contains(string(u.Body), `uid="tent"`) }) {
+		t.Skip("a known issue: every state still has it")
+	}
 }

@@ -307,3 +307,21 @@ func TestASharedFilterOfAnEarlierRunGivesWayToAPlainOneWithNoGap(t *testing.T) {
 		s.hangUp()
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/mqtt-bridge-can-take-a-reading-for-a-repeat.md.
+func TestAnEqualReadingIsPublishedThoughDropsHaveBroughtItsIDRound(t *testing.T) {
+	s, tip := oneGauge(t, true)
+	tip()
+	s.receive(s.reader.queues[0], 10)
+	s.flush()
+	for range 10 {
+		s.broker.readOne("s")
+	}
+	s.broker.clients["s"].lastID-- // as after it has dropped a round of them, less one
+	tip()
+	s.start()
+	if s.comeToRest(); len(s.post.Log) < len(s.readings) {
+		t.Skipf("a known issue: %d readings came as %d", len(s.readings), len(s.post.Log))
+	}
+	s.judge()
+}
