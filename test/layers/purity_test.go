@@ -26,13 +26,18 @@ var (
 		`|math/rand/v2\.(N|Int.*|Uint.*|.*Float\d+|Perm|Shuffle)` +
 		`|syscall\.[A-Z][a-z].*` +
 		`|` + internal + `base/site\.(Load|Office|SaveRoster)` +
-		`|` + internal + `base/cot\.(Parse|Read.*|Chat|Withdrawal|Retraction|Deletion|Marker|Crew)` +
 		`)$`)
 
-	// seams also hold the real world's side of their interfaces, so they are not followed. Of base/cot, the core
-	// may use only what reads no clock.
+	// allowedOfCoT is all that the core may name of base/cot, whose parsers otherwise read the clock.
+	allowedOfCoT = []string{"ParseAt", "Event", "Alarm", "Cancel", "DeleteType"}
+
+	// seams also hold the real world's side of their interfaces, so they are not followed.
 	seams = []string{"base/site", "base/vfs", "base/cot"}
 )
+
+func isForbidden(imported, name string) bool {
+	return forbiddenName.MatchString(imported+"."+name) || imported == internal+"base/cot" && !slices.Contains(allowedOfCoT, name)
+}
 
 // inspect returns the ways in which a file leaves the seams, and the internal packages that it imports.
 func inspect(t *testing.T, name string, source any) (faults, imports []string) {
@@ -64,7 +69,7 @@ func inspect(t *testing.T, name string, source any) (faults, imports []string) {
 		case *ast.GoStmt:
 			fault(node, "starts a goroutine")
 		case *ast.SelectorExpr:
-			if left, ok := node.X.(*ast.Ident); ok && forbiddenName.MatchString(packages[left.Name]+"."+node.Sel.Name) {
+			if left, ok := node.X.(*ast.Ident); ok && isForbidden(packages[left.Name], node.Sel.Name) {
 				fault(node, "uses "+left.Name+"."+node.Sel.Name)
 			}
 		}
@@ -99,9 +104,9 @@ func TestCoreAndAllItImportsDoNoIO(t *testing.T) {
 
 func TestEachKindOfFaultIsSeen(t *testing.T) {
 	faults, _ := inspect(t, "planted.go", `package planted
-		import ("os"; "net/http"; clock "time"; "math/rand/v2"; "syscall")
-		func f(r *rand.Rand) { go f(r); clock.Now(); rand.IntN(2); r.IntN(2); _ = syscall.ENOSPC }`)
-	if len(faults) != 5 {
-		t.Errorf("want two imports, a goroutine, a clock and a global draw; got %q", faults)
+		import ("os"; "net/http"; clock "time"; "math/rand/v2"; "syscall"; "tidecast/internal/base/cot")
+		func f(r *rand.Rand) { go f(r); clock.Now(); rand.IntN(2); r.IntN(2); _ = syscall.ENOSPC; new(cot.Stream).Read(nil); _ = cot.Alarm }`)
+	if len(faults) != 6 {
+		t.Errorf("want two imports, a goroutine, a clock, a global draw and a parser with a clock; got %q", faults)
 	}
 }

@@ -23,9 +23,9 @@ func (e Event) Fitted() Event {
 	default:
 		text = e.withOnly(remarks)
 	}
-	fitted, err := Parse(text)
+	fitted, err := ParseAt(text, e.Time)
 	if err != nil || len(text) > MaxEvent { // its very type is too long
-		fitted, _ = Parse(e.TooLong())
+		fitted, _ = ParseAt(e.TooLong(), e.Time)
 	}
 	fitted.To, fitted.Arrived = e.To, e.Arrived
 	return fitted
