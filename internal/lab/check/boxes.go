@@ -137,9 +137,12 @@ func (j *judge) readFaults() {
 	}
 	var failures, silences breaches
 	for _, fault := range j.run.Faults {
+		if kind, befallsNode := nodeMishaps[fault.Kind]; befallsNode {
+			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: kind, node: fault.Node})
+			continue
+		}
 		switch fault.Kind {
-		case record.Wiped, record.Rotted, record.Shortened, record.Unwritable, record.Writable, record.Sick, record.Well:
-			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: nodeMishaps[fault.Kind], node: fault.Node})
+		case record.Followed: // see findTenures
 		case record.Usurped, record.Revoked, record.Forced, record.Dead, record.Revived, record.ToldOfGap, record.ToldToSkip, record.Frozen, record.Thawed: // see findCauses, diedWithItsDisk, checkGapNotices and freezesOf
 		case record.Jammed, record.Unjammed: // see districts
 		case record.Unreadable, record.Readable: // see mayLackHistory and startedBlind

@@ -80,7 +80,7 @@ func (j *judge) pacedUntil() time.Duration {
 	return j.scenario.Duration
 }
 
-// lastReturns is when each node that was ever off, paused or cut off last came back. A spare never does, nor one that was sick.
+// lastReturns is when each node that was ever off, paused, cut off or sick last came back. A spare never does.
 func (j *judge) lastReturns() []time.Duration {
 	back := slices.Repeat([]time.Duration{neverAway}, j.scenario.Nodes)
 	set := func(at time.Duration, nodes ...int) {
@@ -107,8 +107,8 @@ func (j *judge) lastReturns() []time.Duration {
 		}
 	}
 	for _, fault := range j.run.Faults {
-		if fault.Kind == record.Sick {
-			set(never, fault.Node)
+		if fault.Kind == record.Well {
+			back[fault.Node] = max(back[fault.Node], fault.At)
 		}
 	}
 	return back

@@ -54,3 +54,17 @@ func TestAPauseThatOutlastsTheLoadIsCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestATabletThatWasSickCatchesUpFromWhenItIsWell(t *testing.T) {
+	st := newStory(t, twoBridges+light, 100)
+	st.faults = []record.Fault{{At: 40 * sec, Node: 5, Kind: record.Sick}, {At: 60 * sec, Node: 5, Kind: record.Well}}
+	st.retime(5, func(d delivery) time.Duration {
+		if d.at >= 40*sec {
+			return max(d.at, 75*sec)
+		}
+		return d.at
+	})
+	if felt := st.judge().Felt; math.Abs(felt.CatchUpS-15) > 0.3 || felt.StaleWorstS > 0.2 {
+		t.Errorf("got %+v", felt)
+	}
+}

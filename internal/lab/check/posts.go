@@ -10,7 +10,8 @@ import (
 )
 
 // tenure is a time for which one node is the post. It begins when the operator promotes that node, or else when the
-// publisher sent it the first offer that it acknowledged. What a node says of its own role counts for nothing.
+// publisher sent it the first offer that it acknowledged. What a node says of its own role counts only
+// once no later offer is acknowledged, and only if the publisher turned to it for that.
 type tenure struct {
 	from     time.Duration
 	post     int
@@ -52,6 +53,12 @@ func (j *judge) findTenures() {
 		}
 		if since := j.tenures[len(j.tenures)-1].from; turnedAt >= since || j.stream.born[answer.Term] > since {
 			begin(tenure{from: answer.Sent, post: answer.Post})
+		}
+	}
+	for _, fault := range j.run.Faults {
+		if fault.Kind == record.Followed && fault.At > j.stream.lastAcceptance(never) {
+			promoteUntil(fault.At)
+			begin(tenure{from: fault.At, post: fault.Node})
 		}
 	}
 	promoteUntil(never)

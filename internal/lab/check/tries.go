@@ -270,7 +270,7 @@ func (j *judge) mayLackHistory(at time.Duration) bool {
 // isUntroubledUntil reports that no event or fault had come by then.
 func (j *judge) isUntroubledUntil(at time.Duration) bool {
 	s := j.scenario
-	return (len(s.Events) == 0 || s.Events[0].At > at) && !slices.ContainsFunc(j.run.Faults, func(f record.Fault) bool { return f.At <= at }) && !j.boxes.died
+	return (len(s.Events) == 0 || s.Events[0].At > at) && !slices.ContainsFunc(j.run.Faults, func(f record.Fault) bool { return f.At <= at && f.Kind != record.Followed }) && !j.boxes.died
 }
 
 // isOutdatedIn reports that a history has a later report that may replace r.

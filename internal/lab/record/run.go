@@ -259,6 +259,8 @@ const (
 	ToldOfGap FaultKind = "told of a gap"
 	// ToldToSkip says that the post told a publisher that an update was published into what is now a hole. The note may have its ID.
 	ToldToSkip FaultKind = "told to skip"
+	// Followed says that the publisher turned to this node, which said that it accepts.
+	Followed FaultKind = "followed"
 	// Failed nodes panicked, exited, would not start or gave a reader an error. The run fails.
 	Failed FaultKind = "failed"
 )

@@ -18,7 +18,7 @@ const (
 type drain struct {
 	lastProgress time.Duration // the last whole second in which anything was accepted or delivered
 	mendedBy     time.Duration // when a running node must have saved again the last state file that was cut
-	observed     int64         // bytes in the observers' logs
+	mostStored   int64         // bytes in all logs, at a second of the drain that brought no update
 }
 
 func (s *Sim) drained() bool {
@@ -41,16 +41,17 @@ func (s *Sim) drained() bool {
 	return (!s.publisher.awaitsAnswer() || !s.publisher.post.running()) && s.allCurrent() && !s.awaitsReceipts()
 }
 
-// observersGain reports that one has stored more since the last call. It takes the state first, so its reader may wait for minutes.
-func (s *Sim) observersGain() bool {
-	before := s.drain.observed
-	s.drain.observed = 0
-	for _, node := range s.scenario.Observers {
-		if h := s.hosts[node]; h.running() {
-			s.drain.observed += h.node.Ledger().Status(h.clock()).Bytes
+// logsGain reports that the logs hold more than ever before. A node may fetch the state first, so its reader can wait for minutes.
+func (s *Sim) logsGain() bool {
+	var stored int64
+	for _, h := range s.hosts {
+		if h.running() {
+			stored += h.node.Ledger().Status(h.clock()).Bytes
 		}
 	}
-	return s.drain.observed > before
+	before := s.drain.mostStored
+	s.drain.mostStored = max(before, stored)
+	return stored > before
 }
 
 // allCurrent reports whether every running node's reader has all that was accepted, and the same as

@@ -22,6 +22,7 @@ func (p *publisher) follow() {
 	}
 	if p.follower.Hear(claims); p.follower.Post != p.post.number {
 		p.moveTo(p.sim.hosts[p.follower.Post])
+		p.post.record(record.Followed, "")
 	}
 }
 

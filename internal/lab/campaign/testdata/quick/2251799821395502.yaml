@@ -1,3 +1,4 @@
+# The checker missed a takeover that came after the last offer.
 name: "campaign-2251799821395502"
 seed: 2251799821395502
 duration: 22.3266s
