@@ -6,6 +6,9 @@ import (
 	"tidecast/internal/base/assume"
 )
 
+// crowdFlicker is how many tablets of a crowd may go unheard with none gone, since its links rest and lose frames.
+const crowdFlicker = 2
+
 // restraint keeps the post from racing ahead while its slowest tablet may just have gone. The post hears of a
 // return up to 3 s late, and at twenty times that tablet's rate would by then have made a backlog that
 // is owed within a minute into one that cannot be cleared in two. It ends when the backlog is too long to be owed.
