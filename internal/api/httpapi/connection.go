@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidecast/internal/host/doze"
 	"tidecast/internal/host/sleep"
 )
 
@@ -32,6 +33,8 @@ type connection struct {
 	shut     atomic.Bool
 	// mayPause exempts the present request from patience. answered says that it only lingers.
 	mayPause, answered atomic.Bool
+	// moreFollows says that each write is followed at once by another.
+	moreFollows atomic.Bool
 
 	mu sync.Mutex
 	// answering says that the present request's final answer has begun, and early that only its first byte has gone.
@@ -81,7 +84,7 @@ func (c *connection) Write(data []byte) (int, error) {
 // writeWhileTaken sets deadlines without looking at the errors: one fails only on a dead connection, as the write then does.
 func (c *connection) writeWhileTaken(data []byte) (sent int, _ error) {
 	if c.mayPause.Load() {
-		return c.TCPConn.Write(data)
+		return doze.Send(c.TCPConn, data, c.moreFollows.Load())
 	}
 	defer func() { _ = c.SetWriteDeadline(time.Time{}) }()
 	for idle := 0; ; {

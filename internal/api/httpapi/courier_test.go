@@ -85,7 +85,7 @@ func TestNoHeartbeatComesWithinAnUpdate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sending, shut := context.WithCancel(t.Context())
 		answer, update := httptest.NewRecorder(), tidecast.Update{Body: make([]byte, 3*ownBytes)}
-		out := openStream(answer, httptest.NewRequestWithContext(context.WithValue(t.Context(), shutKey{}, sending), http.MethodGet, "/", nil), []byte("♥"))
+		out := openStream(answer, httptest.NewRequestWithContext(context.WithValue(withConnection(t.Context(), new(connection)), shutKey{}, sending), http.MethodGet, "/", nil), []byte("♥"))
 		c := courier{shelf: newShelf(shelfBytes), appendUpdate: apiwire.AppendDelivery, send: func(piece []byte, isMidway bool) bool {
 			isThere := out.sendPiece(piece, isMidway)
 			if len(piece) > 0 {

@@ -10,8 +10,9 @@ import (
 // outStream is an answer that goes on for long. It is never silent, and its reader can tell its end
 // from a break: a chunked one lacks its last chunk, and any other is reset.
 type outStream struct {
-	w         http.ResponseWriter
-	unchunked *net.TCPConn // set for HTTP/1.0, which nginx speaks by default
+	w          http.ResponseWriter
+	connection *connection
+	unchunked  *net.TCPConn // set for HTTP/1.0, which nginx speaks by default
 
 	mu       sync.Mutex
 	beat     *time.Timer
@@ -22,9 +23,9 @@ type outStream struct {
 
 // openStream starts an answer that sends idle after each heartbeat of silence.
 func openStream(w http.ResponseWriter, r *http.Request, idle []byte) *outStream {
-	s := &outStream{w: w}
+	s := &outStream{w: w, connection: connectionOf(r)}
 	if !r.ProtoAtLeast(1, 1) {
-		s.unchunked = connectionOf(r).TCPConn
+		s.unchunked = s.connection.TCPConn
 		_ = s.unchunked.SetLinger(0) // it also holds if the process is killed
 	}
 	s.mu.Lock()
@@ -56,8 +57,10 @@ func (s *outStream) write(data []byte) bool {
 	if s.closed {
 		return false
 	}
+	// A long chunk leaves in three writes, of which the last is the flush of its end.
+	s.connection.moreFollows.Store(s.unchunked == nil)
 	_, err := s.w.Write(data)
-	if err == nil {
+	if s.connection.moreFollows.Store(false); err == nil {
 		err = http.NewResponseController(s.w).Flush()
 	}
 	s.beat.Reset(heartbeat)
