@@ -107,12 +107,17 @@ func (n *Node) step(now time.Duration) {
 		due = min(n.stepCore(now), n.radio.Deadline(), n.intake.Deadline(), n.secondAt)
 	}
 	n.radio.Flush()
+	counted := n.core.Counters()
+	if was := n.naps.on; n.napper != nil {
+		if due = n.naps.plan(now, due, counted.FramesReceived, n.core.MayNap); n.naps.on != was {
+			n.napper.Nap(n.naps.on)
+		}
+	}
 	if due != n.armed {
 		n.armed = due
 		n.alarm.Set(due - n.now())
 	}
 
-	counted := n.core.Counters()
 	n.load.Note(now, counted.FramesSent+counted.FramesReceived+n.bytesRead>>10+n.pipelines*threads.RequestWork)
 
 	n.giveCursor()
@@ -148,4 +153,11 @@ func (s *signal) fire() {
 	}
 }
 
-func (n *Node) ring() { n.turn(func(time.Duration) { n.armed = -1 }) }
+func (n *Node) ring() {
+	n.turn(func(now time.Duration) {
+		n.naps.rang(now)
+		if n.armed = -1; n.naps.on {
+			n.naps.flooded = n.napper.Collect(now, n.core)
+		}
+	})
+}

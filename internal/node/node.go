@@ -58,6 +58,8 @@ type Node struct {
 	mu           sync.Mutex
 	core         *core.Node // nil once closed
 	radio        radio.Driver
+	napper       radio.Napper // the radio, or nil
+	naps         naps
 	roster       []site.Member // empty on a tablet
 	rosterErr    error         // why the file that was last copied in cannot be read
 	armed        time.Duration // when the alarm will ring

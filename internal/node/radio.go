@@ -23,6 +23,7 @@ func (n *Node) attachRadio(config Config) (err error) {
 	}, config.MaxLinks)
 	if err == nil {
 		n.radio = attached
+		n.napper, _ = attached.(radio.Napper)
 	}
 	return err
 }

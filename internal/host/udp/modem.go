@@ -27,6 +27,8 @@ type Modem interface {
 	Datagram(now time.Duration, from netip.AddrPort, datagram []byte, node radio.Listener)
 	Deadline() time.Duration
 	Wake(now time.Duration, node radio.Listener)
+	// Emit hands the Sender what the modem has gathered, before the node sleeps.
+	Emit()
 	// Close is the last call, when the node stops cleanly. What it sends still leaves.
 	Close()
 }
@@ -39,11 +41,7 @@ func AttachModem(address string, newModem func(Sender) Modem) radio.Attach {
 			return nil, err
 		}
 		d := &modemDriver{Modem: newModem(socket), Socket: socket}
-		d.reader.Go(func() {
-			socket.feed(loop, func(now time.Duration, a *Arrival, node radio.Listener) {
-				d.Datagram(now, a.From, a.Datagram, node)
-			})
-		})
+		d.reader.Go(func() { socket.feed(loop, d.hear) })
 		return d, nil
 	}
 }
@@ -52,6 +50,15 @@ type modemDriver struct {
 	Modem
 	*Socket
 	reader sync.WaitGroup
+}
+
+func (d *modemDriver) hear(now time.Duration, a *Arrival, node radio.Listener) {
+	d.Datagram(now, a.From, a.Datagram, node)
+}
+
+func (d *modemDriver) Flush() {
+	d.Emit()
+	d.Socket.Flush()
 }
 
 func (d *modemDriver) Close() error {

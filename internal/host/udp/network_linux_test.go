@@ -5,7 +5,6 @@ package udp
 import (
 	"net/netip"
 	"testing"
-	"time"
 )
 
 func TestADatagramLeavesThoughItsSourceHasGone(t *testing.T) {
@@ -26,11 +25,10 @@ func TestADatagramLeavesThoughItsSourceHasGone(t *testing.T) {
 	if from.Flush(); from.unsent > 0 {
 		t.Fatalf("%d were not sent: %v", from.unsent, from.lastRefusal)
 	}
-	_ = to.conn.SetReadDeadline(time.Now().Add(time.Minute))
+	served := serving(to)
 	for _, want := range []string{"one", "two", "three"} {
-		got := make([]byte, 10)
-		if n, err := to.conn.Read(got); string(got[:n]) != want {
-			t.Errorf("got %q, %v", got[:n], err)
+		if got := nextServed(t, served); got != want {
+			t.Errorf("got %q", got)
 		}
 	}
 }

@@ -41,8 +41,7 @@ func (d *departure) flags() uintptr {
 // batches is the part of a Socket that only Linux has.
 type batches struct {
 	outlets
-	raw          syscall.RawConn
-	longestIn    int // bytes of one message that is received
+	intake
 	ipv6, trains bool
 	trainless    map[Route]bool
 	out          *batch
@@ -51,16 +50,21 @@ type batches struct {
 	sendQueued   func(fd uintptr)
 }
 
-func (s *Socket) prepare() (err error) {
-	if s.raw, err = s.conn.SyscallConn(); err != nil {
+func (s *Socket) prepare(conn *net.UDPConn) (err error) {
+	if s.file, err = leavePoller(conn); err != nil {
 		return err
 	}
-	s.ipv6 = s.conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is6()
+	if s.raw, err = s.file.SyscallConn(); err != nil {
+		return err
+	}
+	s.ipv6 = s.address.Addr().Is6()
 	s.longestIn, s.byCard = MaxDatagram, map[int]*outlet{}
 	s.out, s.sendQueued, s.trainless = newBatch(16*MaxDatagram), s.send, map[Route]bool{}
-	return s.raw.Control(func(fd uintptr) {
-		_, err := unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT)
+	return s.control(func(fd int) (err error) {
+		_, err = unix.GetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT)
 		s.trains = err == nil
+		s.bell, err = newBell(fd)
+		return err
 	})
 }
 

@@ -3,9 +3,7 @@
 package udp
 
 import (
-	"errors"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,10 +35,10 @@ func TestRefusedTrainIsSentSinglyAndAffectsOnlyItsRoute(t *testing.T) {
 	if first, second, elsewhere := queue(refusing), queue(refusing), queue(other); first != 1 || second != 5 || elsewhere != 1 {
 		t.Errorf("five datagrams made %d messages, then %d, and %d on another route", first, second, elsewhere)
 	}
+	served := serving(refusing)
 	for i := range 10 {
-		deadlineErr := refusing.conn.SetReadDeadline(time.Now().Add(10 * time.Second))
-		if size, err := refusing.conn.Read(make([]byte, 1000)); size != 100 || from.unsent > 0 {
-			t.Fatalf("datagram %d has %d bytes, and %d are unsent: %v", i, size, from.unsent, errors.Join(deadlineErr, err))
+		if size := len(nextServed(t, served)); size != 100 || from.unsent > 0 {
+			t.Fatalf("datagram %d has %d bytes, and %d are unsent", i, size, from.unsent)
 		}
 	}
 }

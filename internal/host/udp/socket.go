@@ -35,10 +35,11 @@ type Arrival struct {
 	Waited time.Duration
 }
 
-// Socket sends and receives datagrams in batches. One goroutine calls Serve; SendTo, SendOn and Flush
+// Socket sends and receives datagrams in batches. One goroutine calls Serve; SendTo, SendOn, Flush and Nap
 // are called by one at a time.
 type Socket struct {
-	conn *net.UDPConn
+	address netip.AddrPort
+	raw     syscall.RawConn
 	batches
 	home home
 
@@ -58,48 +59,50 @@ func Listen(address string) (*Socket, error) {
 }
 
 func newSocket(conn *net.UDPConn) (*Socket, error) {
-	s := &Socket{conn: conn}
+	s := &Socket{address: conn.LocalAddr().(*net.UDPAddr).AddrPort()}
 	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer) // the defaults work too
-	if err := errors.Join(s.prepare(), s.control(func(fd int) (err error) {
-		s.sendBuffer, err = syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_SNDBUF)
-		return err
-	})); err != nil {
-		return nil, errors.Join(err, conn.Close())
+	err := s.prepare(conn)
+	if err == nil {
+		err = s.control(func(fd int) (err error) {
+			s.sendBuffer, err = syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_SNDBUF)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
 
-func (s *Socket) control(use func(fd int) error) error {
-	raw, err := s.conn.SyscallConn()
-	if err != nil {
-		return err
-	}
-	controlErr := raw.Control(func(fd uintptr) { err = use(int(fd)) })
+func (s *Socket) control(use func(fd int) error) (err error) {
+	controlErr := s.raw.Control(func(fd uintptr) { err = use(int(fd)) })
 	return errors.Join(controlErr, err)
 }
 
 // Addr is where the socket is bound.
-func (s *Socket) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
+func (s *Socket) Addr() netip.AddrPort { return unmap(s.address) }
 
 // SendTo implements Sender.
 func (s *Socket) SendTo(to netip.AddrPort, datagram []byte) { s.SendOn(Route{To: to}, datagram) }
 
-// feed hands each batch of arrivals to a node's loop, until the socket is closed.
-func (s *Socket) feed(loop radio.Loop, hear func(time.Duration, *Arrival, radio.Listener)) {
-	var batch []Arrival
-	input := func(now time.Duration, node radio.Listener) {
-		for i := range batch {
-			hear(now, &batch[i], node)
-		}
+// hearer takes one arrival on a node's loop.
+type hearer func(time.Duration, *Arrival, radio.Listener)
+
+func (hear hearer) all(now time.Duration, arrivals []Arrival, node radio.Listener) {
+	for i := range arrivals {
+		hear(now, &arrivals[i], node)
 	}
+}
+
+// feed hands each batch of arrivals to a node's loop, until the socket is closed.
+func (s *Socket) feed(loop radio.Loop, hear hearer) {
+	var batch []Arrival
+	input := func(now time.Duration, node radio.Listener) { hear.all(now, batch, node) }
 	s.Serve(func(arrivals []Arrival) {
 		batch = arrivals
 		loop(input)
 	})
 }
-
-// Close ends Serve. It must not be called from Serve's handler, nor while holding what that waits for.
-func (s *Socket) Close() error { return s.conn.Close() }
 
 func unmap(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())

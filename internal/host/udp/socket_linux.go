@@ -5,14 +5,19 @@ package udp
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"net/netip"
+	"os"
 	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tidecast/internal/base/radio"
 )
 
 // The calls below never block, and are made raw: an ordinary system call wakes the runtime's monitor
@@ -56,36 +61,89 @@ func (b *batch) call(trap, fd, flags uintptr, from, to int) (int, syscall.Errno)
 	return int(count), errno
 }
 
+// intake is the receiving half of a Socket.
+type intake struct {
+	file      *os.File
+	bell      *bell
+	longestIn int // bytes of one message that is received
+
+	reading  sync.Mutex // is held until what was read has been handed over, which keeps the order
+	in       *batch
+	arrivals []Arrival
+	emptyAt  time.Time // what is read since came later
+}
+
 // Serve hands over arrivals, valid only during the call, until the socket is closed.
 func (s *Socket) Serve(handle func([]Arrival)) {
-	in, arrivals := newBatch(batchSize*s.longestIn), make([]Arrival, 0, batchSize)
-	for i := range batchSize {
-		in.point(i, in.data[i*s.longestIn:][:s.longestIn])
-		in.headers[i].SetControllen(optionsSize)
+	answer := func(bell uintptr) (more bool) {
+		heed(bell)
+		s.reading.Lock()
+		defer s.reading.Unlock()
+		return s.readBatch(handle)
 	}
-	emptyAt := time.Now() // what is read since came later
-	drain := func(fd uintptr) (more bool) {
-		var wall unix.Timeval
-		now, _ := time.Now(), unix.Gettimeofday(&wall) // the clock of the kernel's stamps; without it no datagram seems to have waited
-		count, errno := in.call(unix.SYS_RECVMMSG, fd, 0, 0, batchSize)
-		if errno != 0 {
-			return errno != unix.EAGAIN
-		}
-		for i := range count {
-			// A node answers between batches, so many long trains are not handed over as one.
-			if arrivals = in.unpack(i, arrivals, time.Unix(wall.Unix()), now.Sub(emptyAt)); i == count-1 || len(arrivals) >= mostArrivals {
-				handle(arrivals)
-				arrivals = arrivals[:0]
-			}
-		}
-		if count < batchSize {
-			emptyAt = now
-		}
-		return count == batchSize // a short batch emptied the socket, and the next arrival wakes the poller
-	}
-	for s.raw.Read(drain) == nil {
+	for s.bell.raw.Read(answer) == nil {
 		runtime.Gosched()
 	}
+}
+
+// Nap implements radio.Napper.
+func (s *Socket) Nap(on bool) { s.bell.silence(on) }
+
+// collect is for a node's loop, during a nap. If Serve is still reading, that is about to bring what has gathered.
+func (s *Socket) collect(now time.Duration, node radio.Listener, hear hearer) (more bool) {
+	if !s.reading.TryLock() {
+		return false
+	}
+	defer s.reading.Unlock()
+	return s.readBatch(func(arrivals []Arrival) { hear.all(now, arrivals, node) })
+}
+
+// Collect implements radio.Napper.
+func (d *driver) Collect(now time.Duration, node radio.Listener) bool {
+	return d.collect(now, node, d.hear)
+}
+
+// Collect implements radio.Napper.
+func (d *modemDriver) Collect(now time.Duration, node radio.Listener) bool {
+	return d.collect(now, node, d.hear)
+}
+
+// readBatch reports false if it has emptied the socket.
+func (s *Socket) readBatch(handle func([]Arrival)) (more bool) {
+	now := time.Now()
+	if s.in == nil {
+		s.in, s.emptyAt = newBatch(batchSize*s.longestIn), now
+		for i := range batchSize {
+			s.in.point(i, s.in.data[i*s.longestIn:][:s.longestIn])
+			s.in.headers[i].SetControllen(optionsSize)
+		}
+	}
+	var wall unix.Timeval
+	_ = unix.Gettimeofday(&wall) // the clock of the kernel's stamps; without it no datagram seems to have waited
+	// The file outlives the bell, and the loop collects nothing once it is closed.
+	count, errno := s.in.call(unix.SYS_RECVMMSG, uintptr(s.bell.socket), 0, 0, batchSize)
+	if errno != 0 {
+		return errno != unix.EAGAIN
+	}
+	for i := range count {
+		// A node answers between batches, so many long trains are not handed over as one.
+		if s.arrivals = s.in.unpack(i, s.arrivals, time.Unix(wall.Unix()), now.Sub(s.emptyAt)); i == count-1 || len(s.arrivals) >= mostArrivals {
+			handle(s.arrivals)
+			s.arrivals = s.arrivals[:0]
+		}
+	}
+	if count < batchSize {
+		s.emptyAt = now
+	}
+	return count == batchSize
+}
+
+// Close ends Serve. It must not be called from Serve's handler, nor while holding what that waits for.
+func (s *Socket) Close() (err error) {
+	if s.bell != nil {
+		err = s.bell.file.Close() // waits for Serve's handler
+	}
+	return errors.Join(err, s.file.Close())
 }
 
 // unpack appends the datagrams of a message that was received, and readies its place for the next.

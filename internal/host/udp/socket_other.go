@@ -7,9 +7,16 @@ import (
 	"net"
 )
 
-type batches struct{}
+type batches struct{ conn *net.UDPConn }
 
-func (s *Socket) prepare() error { return nil }
+func (s *Socket) prepare(conn *net.UDPConn) (err error) {
+	s.conn = conn
+	s.raw, err = conn.SyscallConn()
+	return err
+}
+
+// Close ends Serve. It must not be called from Serve's handler, nor while holding what that waits for.
+func (s *Socket) Close() error { return s.conn.Close() }
 
 // followRoutes does nothing: here the routing table alone chooses a datagram's source and card.
 func (s *Socket) followRoutes() error { return nil }

@@ -146,6 +146,21 @@ func (m *Modem) handle(now time.Duration, entry Entry, node radio.Listener) {
 	}
 }
 
+// Deadline implements udp.Modem. Frames need no Wake, which would cost the node a second step.
+func (m *Modem) Deadline() time.Duration {
+	if m.repeatAt == never && len(m.unconfirmed) > 0 {
+		return 0
+	}
+	return m.repeatAt
+}
+
+// Emit implements udp.Modem.
+func (m *Modem) Emit() {
+	if len(m.datagram) > 0 {
+		m.emit()
+	}
+}
+
 // Wake implements udp.Modem.
 func (m *Modem) Wake(now time.Duration, _ radio.Listener) { m.Flush(now) }
 
