@@ -85,7 +85,7 @@ type Order = node.Order
 // See [tidecast/internal/node.OrderCounts] for what each means.
 type OrderCounts = node.OrderCounts
 
-// Receipts has every member but the post and the revoked on one of three lists, by name.
+// Receipts has every member that the order is for, but the post and the revoked, on one list, by its call sign.
 //
 // Fields: Order, Acknowledged, Received, Missing, OffDuty.
 // See [tidecast/internal/node.Receipts] for what each means.

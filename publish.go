@@ -101,7 +101,6 @@ func (n *Node) PublishStream(ctx context.Context, stream Stream) error {
 
 // ReportWait tells the post that the caller holds an update which has waited that long to be published.
 // It counts towards Status.PostWait for two or three seconds, so repeat it each second. A Stream does this itself.
-// A spare that hears no post takes it, like any offer, as a reason to take over even without the panel.
 func (n *Node) ReportWait(waited time.Duration) { n.inner().ReportWait(waited) }
 
 // MaxSubject is the longest subject in bytes, and MaxValue the longest update that has one.

@@ -5,7 +5,7 @@ info:
   version: "1"
   description: >-
     A node's HTTP API. Publish on the post, and read on any node. operating/api.md explains it.
-    An unknown, empty or repeated parameter gets 400, and so does a compressed or multipart body. Fields that end in _s are seconds, and those in _pps are packets a second.
+    An unknown or empty parameter gets 400, as does a repeated one that is not a list, and so does a compressed or multipart body. Fields that end in _s are seconds, and those in _pps are packets a second.
 servers: [{url: "http://127.0.0.1:7380"}]
 security: [{}, {token: []}, {password: []}]
 
@@ -32,7 +32,7 @@ paths:
         "200":
           description: |
             Server-Sent Events. One with no name holds an Update. "place" holds {"cursor":…}, and "caught_up" holds {"caught_up":…}.
-            One named after the kind of a Problem holds that, and is the last. `unknown_term` always comes in that way, so that a browser goes on
+            One named after the kind of a Problem holds that, and is the last. In this format `unknown_term` always comes in that way, so that a browser goes on
             reconnecting, and so does `too_many_readers` with `Accept: text/event-stream`. The line `:` comes every 10 s while there are no updates.
             As it passes over other subjects, the node sends the new cursor at most once a second, as an `id` alone.
 
@@ -619,7 +619,7 @@ components:
         - `ended/NAME` ends the report, alarm or order that has that `name`, and nothing else. `removed/ID` removes a feature that has no subject of its own.
         - `seen/NAME` marks a call for help as seen. For each reply, add a slash and a key of your own. Address it to the call's `sender` alone, and readers get that crew's present call sign in `to`.
         - `devices/UID` holds the name of the crew whose device that is.
-        - `roster/FOLDER/call-sign`, `…/teams` (with commas between) and `…/duty` (`on` or `off`) are what `tidecast crew` publishes.
+        - `roster/FOLDER/call-sign`, `…/teams` (with commas between), `…/duty` (`on` or `off`) and `…/role` (`crew` or `observer`) are what `tidecast crew` publishes.
           The post refuses a wrong value. Removing one goes back to the roster.
         - `mqtt/TOPIC` is a sensor's reading.
         - `cot/UID` is a CoT event. `/lost` is added for a lost connection, `/breach` for a geofence's alert, `/alert` for an alarm or cancellation
@@ -644,7 +644,7 @@ components:
         base64: {type: string, format: byte}
         part: {type: boolean, description: This number went to a part of a file. Pass over it.}
         recovered: {type: boolean, description: "It comes late, from the other side of a split."}
-        superseded: {type: boolean, description: It was recovered when its subject already had a later update.}
+        superseded: {type: boolean, description: Its subject already had a later update when it was published or recovered.}
         stamp: {type: string, description: "When it was made, if its publisher said. It is 40 hexadecimal digits, and sorts as text."}
         may_repeat: {type: boolean, description: "It may have come before, in a part of the log that the post lacked."}
         to: {type: array, items: {type: string}, description: "The call signs and teams that an order is addressed to, as its publisher gave them."}
@@ -823,7 +823,7 @@ components:
         call_sign: {type: string, description: "Only the post and its spares have this, `off_duty` and the present `teams`."}
         off_duty: {type: boolean}
         unsure: {type: boolean, description: "The post cannot read all of the changes, so those three may be out of date."}
-        observer: {type: boolean, description: "The subject `roster/NAME/role` is `observer`, so the post does not wait for it."}
+        observer: {type: boolean, description: "The subject `roster/FOLDER/role` is `observer`, so the post does not wait for it."}
         revoked: {type: boolean}
     Holder:
       description: Holder says whose a term was.

@@ -343,6 +343,7 @@ These record what was found, and decide nothing by themselves.
 | [Where real processes differed](where-real-processes-differed.md) | Do they still? | At radio rates, mostly. A LAN and a link of 100 kbit/s each showed faults. |
 | [Working by the round](work-by-the-round.md) | Can a relay and the post take half the processor time? | On a LAN the post takes 0.41 and a relay 0.55. Witnesses, and tablets on slow radios, gain little. |
 | [Winning back speed](winning-back-speed.md) | Why had real processes slowed since the second release? | JSON answers, a pause that outlasted its cause, and a timer. Short runs on a LAN mostly time the governor's start. |
+| [Promises that the cut dropped](what-the-cut-dropped.md) | Put back what a test or a trial shows. | Sixteen are back, some in part. Ten are yet to be tried. |
 | [Reading the manual back](reading-the-manual-back.md) | Can a model that has not seen the code follow the manual? | In outline, yes. Rules for rare cases came back wrong where they had no example, and were rewritten. |
 | [A paused node that left in silence](a-paused-node-that-left-in-silence.md) | Why did a test's post end with no word? | The shell that had started the test ended while the post was paused, so the kernel sent it SIGHUP. |
 | [What neighbours keep](what-neighbours-keep.md) | How does an acknowledgement or a routine report outlive its tablet? | Two neighbours keep a signed word of the first. The post takes a neighbour's copy of the second only when its log shows that it is next. |

@@ -104,7 +104,7 @@ func newCoTOutCommand() *cobra.Command {
 		Use:   "cot-out",
 		Short: "On a tablet, connect a TAK client to the mesh, both ways",
 		Long: `Act as a TAK streaming server on loopback. A client that connects gets the latest
-event for each uid, and then every new one. Orders come as chat, and GeoJSON as markers. The client's own position, chat,
+event for each uid, less stale positions, and then every new one. Orders come as chat, and GeoJSON as markers. The client's own position, chat,
 markers and alerts are sent as this tablet's reports.
 With a token it serves only by TLS, to a client that has imported ` + takcert.PackageName + ` from the --state folder. Otherwise it serves plain TCP.`,
 	}

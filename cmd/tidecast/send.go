@@ -32,7 +32,7 @@ A TEXT that begins with "SOS" or "Mayday" goes as urgent.`,
 		Args:    arguments(0, 1),
 	}
 	flags := cmd.Flags()
-	flags.BoolVar(&options.urgent, "urgent", false, "pass routine reports, and have the neighbours keep it too")
+	flags.BoolVar(&options.urgent, "urgent", false, "go ahead of routine reports")
 	flags.StringVar(&options.subject, "subject", "", "`name` what it is about, under crews/NAME/; it replaces a routine report on that which has not left")
 	flags.StringVar(&options.file, "file", "", "send the file at this `path`, of up to 1 MiB")
 	flags.BoolVar(&options.wait, "wait", false, "wait until it is published, and print its number in the stream")
