@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/keep"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
 
@@ -137,7 +138,7 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	self.DiskWait = l.log.TrimWait()
 	self.HasSpare = slices.ContainsFunc(l.keepingSpares(), func(spare site.Member) bool { return !h.plan.IsFull(spare.ID) })
 	self.Overfull = len(held) - int(l.roomWithin(0))
-	self.Observers = h.observers
+	self.Observers, self.Branches = h.observers, l.shelf.Promise()
 	l.noteMet()
 	for from, to := range l.log.SyncedRuns {
 		self.Held.Add(store.Span{From: from, To: to})
@@ -212,9 +213,9 @@ func (l *replica) handOver(now time.Duration) bool {
 	return leaving
 }
 
-func (l *replica) answersRoll(now time.Duration, id site.ID) bool {
+func (l *replica) keptBy(now time.Duration, id site.ID) stretch.Set {
 	l.shedBy(now + shedGap/20)
-	return l.history.plan.Answers(now, id)
+	return l.history.plan.KeptBy(now, id)
 }
 
 func (l *replica) newKeeper() *keep.Keeper {

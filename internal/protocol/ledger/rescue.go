@@ -17,7 +17,7 @@ func (l *Ledger) openShelf(now time.Duration) (err error) {
 		Verified: l.verified, Proven: l.proven, SignedByPost: l.keys.SignedByPost, OpenLog: l.openBranchLog, OpenFailingLog: l.openFailingLog,
 		Rescuer: func() *rescue.Rescuer { return l.office.rescuer },
 		Fetcher: l.history.fetcher, Crowded: l.isCrowded, Allowance: l.allowance, Affords: l.affords, Dismissed: l.keys.Dismissed, HandOverBy: l.shedBy,
-		Answers: l.answersRoll, Me: l.me.ID,
+		KeptBy: l.keptBy, Me: l.me.ID,
 		News:            &l.state.News,
 		CameBackEarlier: l.cameBackEarlier,
 		Marked:          func() uint64 { return l.mark.packets },

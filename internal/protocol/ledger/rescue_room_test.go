@@ -63,12 +63,43 @@ func TestNoLimitOnRoomOutranksWhatAThiefHasRecovered(t *testing.T) {
 
 func TestABranchOutlastsAThiefThoughItsPostIsBackOnAnEmptyDisk(t *testing.T) {
 	longtest.Only(t)
-	s := smallIslands(t, 4*segmentBytes, true)
-	s.loseTheBranchToAThief(func() { s.publishSegments(0, 2) }, func() {
-		s.wipe(0)
-		s.start(0)
+	for _, segments := range []int{2, 3} { // the second is more than a tablet's allowance
+		s := smallIslands(t, 4*segmentBytes, true)
+		s.loseTheBranchToAThief(func() { s.publishSegments(0, segments) }, func() {
+			s.wipe(0)
+			s.start(0)
+			s.run(30 * time.Second)
+		})
+	}
+}
+
+func TestSmallTabletsLetGoOfARecoveredBranchOnlyIfItsPostStillHasIt(t *testing.T) {
+	longtest.Only(t)
+	for _, isWiped := range []bool{false, true} {
+		s := smallIslands(t, 4*segmentBytes, true)
+		s.publishSegments(0, 4)
+		s.run(10 * time.Second)
+		s.meet()
+		s.publishSegments(0, 3)
+		s.run(time.Second)
+		s.crash(0)
+		s.takeOver(3)
+		s.partition()
+		s.await("the branch", time.Minute, func() bool { s.run(time.Second); return s.lacking(3) == 0 })
 		s.run(30 * time.Second)
-	})
+		held := func() int64 { return s.nodes[1].ledger.shelf.Allocated() + s.nodes[2].ledger.shelf.Allocated() }
+		before := held()
+		if isWiped {
+			s.wipe(0)
+		}
+		s.start(0)
+		s.run(time.Minute)
+		s.publishSegments(3, 2)
+		s.run(time.Minute)
+		if held() >= before != isWiped {
+			t.Errorf("the post is wiped: %t, and the tablets keep %d bytes of %d", isWiped, held(), before)
+		}
+	}
 }
 
 // loseTheBranchToAThief has the post make a branch with nodes 1 and 2 and die. A thief recovers that, and is revoked.

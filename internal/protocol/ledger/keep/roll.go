@@ -9,8 +9,11 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
+	"tidecast/internal/base/tagged"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/protocol/wire"
 )
 
 const (
@@ -47,6 +50,8 @@ type Self struct {
 	DiskWait time.Duration
 	// HasSpare says that the site has a spare, and so room for a second copy of everything, whether or not that answers.
 	HasSpare bool
+	// Branches is what it has promised to keep of the branches that it made as a post.
+	Branches stretch.Set
 }
 
 // Node is what a Keeper needs of its node.
@@ -68,7 +73,11 @@ type answer struct {
 	missed site.ID // if it Misses an OtherMember
 	held   store.Spans
 	dropAt time.Duration
+	// keeps is one of its Branches. They take turns, since an answer has room for no more.
+	keeps stretch.Set
 }
+
+const keepsTag tagged.Tag = 2
 
 // compare puts the roomiest first.
 func (a answer) compare(b answer) int {
@@ -113,12 +122,15 @@ func (k *Keeper) hears(id site.ID) bool {
 	return slices.ContainsFunc(k.answers, func(a answer) bool { return a.ID == id })
 }
 
-// Answers reports that a member answers the roll. It calls the first one, if that has not been needed yet.
-func (k *Keeper) Answers(now time.Duration, id site.ID) bool {
+// KeptBy is what a member's answer says that it has of its own branches. It calls the first roll, if that has not been needed yet.
+func (k *Keeper) KeptBy(now time.Duration, id site.ID) stretch.Set {
 	if k.round == 0 {
 		k.enter(now, 1)
 	}
-	return k.hears(id)
+	if at := slices.IndexFunc(k.answers, func(a answer) bool { return a.ID == id }); at >= 0 {
+		return k.answers[at].keeps
+	}
+	return nil
 }
 
 // Greeting is what a new neighbour is to be told, or nil. It has no answers: one that was kept is not recent.
@@ -163,7 +175,7 @@ func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) 
 		k.Returns(heard.ID)
 	}
 	heard.Room = usefulRoom(heard)
-	a := answer{heard, missed, decodeRuns(runs, k.segment), control.Never}
+	a := answer{heard, missed, decodeRuns(runs, k.segment), control.Never, stretch.Decode(message.AddedTo(raw).Field(keepsTag).Bytes)}
 	if heard.Round != k.round {
 		a.dropAt = now + k.answerTime()
 	}
@@ -287,6 +299,10 @@ func (k *Keeper) answer(now time.Duration) time.Duration {
 	if holding.Misses == message.OtherMember {
 		tail = binary.BigEndian.AppendUint32(nil, uint32(k.said.missed))
 	}
-	k.node.Flood(uint64(k.own.ID), encode(holding, append(tail, encodeRuns(k.said.held, k.segment, runsRoom)...)))
+	var fields message.Fields = holding
+	if own := k.self.Branches; len(own) > 0 {
+		fields = message.With(holding, wire.Added(tagged.AppendBytes(nil, keepsTag, stretch.Set{own[k.round%uint32(len(own))]}.Encode(wire.MaxAdded-2))))
+	}
+	k.node.Flood(uint64(k.own.ID), encode(fields, append(tail, encodeRuns(k.said.held, k.segment, runsRoom)...)))
 	return now + k.turn()
 }

@@ -51,9 +51,9 @@ type Node struct {
 	Crowded func() bool
 	// Allowance is the most that the shelf's Spare may be, given what it is now.
 	Allowance func(spare int64) int64
-	// Answers reports that a member has lately answered the roll in this history. It calls the roll if nobody has.
-	Answers func(now time.Duration, id site.ID) bool
-	Me      site.ID
+	// KeptBy is what a member has lately told the roll of its Shelf.Promise. It calls the roll if nobody has.
+	KeptBy func(now time.Duration, id site.ID) stretch.Set
+	Me     site.ID
 	// Dismissed reports that the operator has ruled a withheld term's updates out.
 	Dismissed func(packet.Term) bool
 	// CameBackEarlier reports that the posts of earlier terms have published some packets again.

@@ -35,6 +35,8 @@ type provenCopy struct {
 	branch
 	proof
 	recalled bool // its packets are on their way back to the shelf
+	// isPromised says that other holders may have let go of theirs on this node's word.
+	isPromised bool
 }
 
 type proof struct {
@@ -48,7 +50,9 @@ func (s *Shelf) openRetired(now time.Duration, names []string) {
 		var term packet.Term
 		var by proof
 		if _, err := fmt.Sscanf(name, retiredPrefix, &term.Count, &term.Nonce, &by.in.Count, &by.in.Nonce, &by.packets); err == nil {
-			_, _ = s.provenCopy(now, term, by)
+			if p, err := s.provenCopy(now, term, by); err == nil {
+				p.isPromised = true // an earlier run may have said so
+			}
 		}
 	}
 }
@@ -80,7 +84,7 @@ func (s *Shelf) retire(now time.Duration) {
 	run.To = min(run.To, run.From+step)
 	done := func(now time.Duration, err error) {
 		// A disk that takes neither the copy nor the log may need this very room.
-		goesAnyway := err != nil && s.isFull() && s.mayDrop(now, run.Branch, s.term.ID())
+		goesAnyway := err != nil && s.isFull() && s.mayDrop(now, run.Branch, stretch.Set{run}, s.term.ID())
 		if s.retired.saving = false; err != nil && !goesAnyway || s.closed || !w.proven.Covers(run) { // the node may be in another term by now
 			s.tendBy(now + diskRetry)
 			return
@@ -92,7 +96,7 @@ func (s *Shelf) retire(now time.Duration) {
 		s.Claims.Review()
 		s.tendBy(now)
 	}
-	if moving := s.node.Log.Bytes(run.To - run.From); s.retiredBytes()+moving > s.node.Allowance(s.Spare()+moving) && s.mayDrop(now, run.Branch, s.term.Term) {
+	if moving := s.node.Log.Bytes(run.To - run.From); s.retiredBytes()+moving > s.node.Allowance(s.Spare()+moving) && s.mayDrop(now, run.Branch, stretch.Set{run}, s.term.Term) {
 		done(now, nil)
 		return
 	}
@@ -113,11 +117,44 @@ func (s *Shelf) retire(now time.Duration) {
 	p.log.Sync(now, done)
 }
 
-// mayDrop reports that a proven copy is not the last that could tell a branch's updates from a thief's: the post that made them is
-// here with its own, or has itself published them again. That post gives up its own only once its disk takes nothing more.
-func (s *Shelf) mayDrop(now time.Duration, branch, provedIn packet.Term) bool {
+// mayDrop reports that a proven copy is not the last that could tell a branch's updates from a thief's: the post that made them
+// has promised to keep those very packets, or has itself published them again. That post gives up its own only once its disk
+// takes nothing more, and only if it has not promised them.
+func (s *Shelf) mayDrop(now time.Duration, branch packet.Term, packets stretch.Set, provedIn packet.Term) bool {
 	maker, prover := s.node.Terms.Find(branch).Leader(), s.node.Terms.Find(provedIn).Leader()
-	return prover == maker || prover == s.node.Me || maker == s.node.Me && s.isFull() || s.node.Answers(now, maker)
+	switch {
+	case prover == maker || prover == s.node.Me:
+		return true
+	case maker == s.node.Me:
+		return s.isFull() && len(packets.Within(s.promised())) == 0
+	}
+	shared := stretch.Set{{Branch: branch, To: s.shared(branch, stretch.Limit)}}
+	return len(packets.Minus(shared).Minus(s.node.KeptBy(now, maker))) == 0
+}
+
+// Promise lists the packets of the node's own branches that it will keep for good. It adds to them only while it has room.
+func (s *Shelf) Promise() stretch.Set {
+	for _, p := range s.retired.copies {
+		if !p.isPromised && s.isOwn(p.term) && s.isSwept() && !s.retired.saving {
+			p.isPromised = s.Spare() <= s.node.Allowance(s.Spare())
+		}
+	}
+	return s.promised()
+}
+
+func (s *Shelf) promised() stretch.Set {
+	var all []stretch.Stretch
+	for _, p := range s.retired.copies {
+		if p.isPromised && s.isOwn(p.term) {
+			all = append(all, stretch.Of(p.term, p.log.SyncedRuns, stretch.Limit)...)
+		}
+	}
+	return stretch.Join(all)
+}
+
+func (s *Shelf) isOwn(id packet.Term) bool {
+	term := s.node.Terms.Find(id)
+	return term != nil && term.Holder == s.node.Me
 }
 
 // isUndone reports that some of a proof has left the node's history, and is withheld. One that is merely stranded

@@ -88,7 +88,9 @@ func (s *Shelf) giveWay(now time.Duration) {
 	if s.retiredBytes() <= s.node.Allowance(spare) {
 		return
 	}
-	droppable := slices.DeleteFunc(slices.Clone(r.copies), func(p *provenCopy) bool { return !s.mayDrop(now, p.term, p.in) })
+	droppable := slices.DeleteFunc(slices.Clone(r.copies), func(p *provenCopy) bool {
+		return !s.mayDrop(now, p.term, stretch.Of(p.term, p.log.Runs, stretch.Limit), p.in)
+	})
 	if len(droppable) == 0 {
 		return
 	}
