@@ -156,6 +156,28 @@ func TestOnlyCommandsUnderTheirPrefixesAreEnds(t *testing.T) {
 	}
 }
 
+func TestARemovalKeepsOutOlderValuesForAnyNumberOfDays(t *testing.T) {
+	s, ahead := newStory(t, triangle), time.Duration(0)
+	s.wallClock = func() time.Time { return s.trueClock().Add(ahead) }
+	s.takeOver(0)
+	removal, older := valueOf(1, 1, "hazard", ""), packet.StampAt(s.trueClock().Add(-time.Minute))
+	removal.Label.Stamp = packet.StampAt(s.trueClock().Add(2 * time.Hour))
+	s.say(0, removal)
+	for i, days := range []int{1, 3, 400} {
+		ahead = time.Duration(days*24+1) * time.Hour
+		s.say(0, valueOf(2, uint64(i+1), "tick", "tock"))
+		s.run(3 * time.Second)
+		late := valueOf(3, uint64(i+1), "hazard", "older")
+		late.Label.Stamp = older
+		s.say(0, late)
+		s.run(time.Second)
+		if value, isBack := s.stateAt(1)["hazard"]; isBack {
+			t.Fatalf("after %d days the state has %q", days, value.Body)
+		}
+	}
+}
+
+// An earlier release's post may have forgotten such a removal, and no later one can tell.
 func TestAValueAsOldAsAForgottenRemovalIsMarkedInEveryState(t *testing.T) {
 	s, ahead := newStory(t, triangle), time.Duration(0)
 	s.wallClock = func() time.Time { return s.trueClock().Add(ahead) }
@@ -166,7 +188,7 @@ func TestAValueAsOldAsAForgottenRemovalIsMarkedInEveryState(t *testing.T) {
 		return offer
 	}
 	before := s.trueClock().Add(-time.Minute)
-	s.say(0, stamped(1, "hazard", "", s.trueClock()))
+	s.say(0, valueOf(1, 1, "first", "day"))
 	ahead = 25 * time.Hour
 	s.say(0, valueOf(2, 1, "tick", "tock"))
 	s.run(3 * time.Second)

@@ -117,7 +117,7 @@ func (p *Pager) MayHaveForgotten(stamp packet.Stamp) bool {
 	if oldest := p.Keeper.Table.Crowded(); oldest != "" && stamp.Clock.Compare(oldest.Stamp().Clock.Max(packet.ClockAt(oldest.Record().Time))) <= 0 {
 		return true
 	}
-	expired := p.WallClock().Add(-table.RemovalLife)
+	expired := p.WallClock().Add(-table.LeastRemovalLife)
 	if stamp.Clock.Compare(packet.ClockAt(expired.Add(clockSlack))) >= 0 {
 		return false
 	}

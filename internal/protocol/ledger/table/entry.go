@@ -43,8 +43,11 @@ const (
 	unjudged = crossesHole
 )
 
-// RemovalLife is how long a stamped removal stays, to keep out older values that are still on their way.
-const RemovalLife = 24 * time.Hour
+// A stamped removal keeps out older values that are still on their way, so it goes only for lack of room. Its deadline just says which is the oldest.
+const removalLife = 200 * 365 * 24 * time.Hour
+
+// LeastRemovalLife is how long earlier releases keep one. Their pages lack it after that.
+const LeastRemovalLife = 24 * time.Hour
 
 // NewEntry takes an update that ends in packet n. It reports false for one with no subject.
 func NewEntry(r packet.Entry, n uint64) (Entry, bool) {
@@ -77,7 +80,7 @@ func newEntry(r packet.Entry, label packet.Label, n uint64) Entry {
 	}
 	if !label.Stamp.IsZero() {
 		if flags |= stamped; label.Removes {
-			label.Expires = RemovalLife
+			label.Expires = removalLife
 		}
 	}
 	if label.Expires > 0 {
