@@ -234,7 +234,7 @@ func (g *Gate) Asked(now time.Duration, holder *try.Author, _ carrier.Hash, star
 			a = l.byID[head.ID]
 		}
 	}
-	if s := g.config.Stream.FindReport(now, member.Publisher(head.Urgent, head.ID)); isDone(s, &head) {
+	if s := g.standing(now, member, &head); isDone(s, &head) {
 		if l.hasHadTurn(w.Behind) {
 			l.noteTurn(&head)
 		}

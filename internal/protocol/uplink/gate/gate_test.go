@@ -478,3 +478,16 @@ func TestAnEndThatMayBeAForgottenRetryIsMarked(t *testing.T) {
 	r.bring(r.boat, r.note(1, func(h *try.Head) { h.MayBeOldEnd = true }), 0)
 	r.want("1 may repeat")
 }
+
+func TestARetryOfACallThatAnEarlierReleaseSentAsRoutineIsAnsweredWithThatNumber(t *testing.T) {
+	r := newRig(t)
+	r.bring(r.boat, r.note(1), 0)
+	retry := r.note(1, urgent, func(h *try.Head) { h.First = false })
+	for _, holder := range []*try.Notary{r.boat, r.keeper} {
+		if got := r.bring(holder, retry, 0); got.At.Seq != 1 {
+			t.Errorf("its holder is told %+v", got)
+		}
+	}
+	r.wait(time.Minute)
+	r.want("1")
+}

@@ -43,7 +43,8 @@ func (g *Gate) advance(now time.Duration, l *line, a *arrival) bool {
 		a.why = rationIsUsed
 		return false
 	}
-	s := g.find(now, a.Publisher)
+	g.searches--
+	s := g.standing(now, a.Author, &a.Head)
 	if isDone(s, &a.Head) { // as when a rescue has brought it, and its holder has let it go
 		l.noteStamp(s.Stamp)
 		if g.drop(l, a); isClear {
@@ -97,6 +98,18 @@ func (g *Gate) advance(now time.Duration, l *line, a *arrival) bool {
 // isDone reports that the stream has no use for a try.
 func isDone(s ledger.ReportStanding, h *try.Head) bool {
 	return s.Found && h.IsCoveredBy(s.Stamp)
+}
+
+// standing also looks for an urgent retry among the routine reports, where an earlier release sent a call whose caller had not asked for more.
+// An ID covers what was asked for, so no other report can be found there.
+func (g *Gate) standing(now time.Duration, author *try.Author, h *try.Head) ledger.ReportStanding {
+	s := g.config.Stream.FindReport(now, author.Publisher(h.Urgent, h.ID))
+	if h.Urgent && !h.First && !s.Found && !s.Busy {
+		if routine := g.config.Stream.FindReport(now, author.Publisher(false, h.ID)); isDone(routine, h) {
+			return routine
+		}
+	}
+	return s
 }
 
 func (g *Gate) find(now time.Duration, publisher ledger.PublisherID) ledger.ReportStanding {
