@@ -41,7 +41,7 @@ func (n *Node) PublishBatch(ctx context.Context, batch Batch) ([]Outcome, error)
 	if ctx.Err() != nil && len(bodies) > 0 {
 		return failFrom(nil, len(bodies), unanswered(context.Cause(ctx)))
 	}
-	return n.publishChecked(ctx, Publisher{Name: n.nameOfBatch(batch, copies), Urgent: batch.Urgent, New: batch.New || batch.Key == "", Labelled: labelled}, copies)
+	return n.publishChecked(ctx, Publisher{Name: n.nameOfBatch(ctx, batch, copies), Urgent: batch.Urgent, New: batch.New || batch.Key == "", Labelled: labelled}, copies)
 }
 
 // failFrom gives a setback to all of so many updates that have no outcome yet.
@@ -76,9 +76,12 @@ func (n *Node) publishChecked(ctx context.Context, from Publisher, bodies [][]by
 	return outcomes, nil
 }
 
+// spellingGap is how often an order asks a new post how far it has read back.
+const spellingGap = 10 * time.Millisecond
+
 // nameOfBatch is that of an earlier try which spelt the same addressees in another way, if the post knows of one.
 // Otherwise it goes by the batch as it is, so that any post of any release finds an exact retry.
-func (n *Node) nameOfBatch(batch Batch, bodies [][]byte) string {
+func (n *Node) nameOfBatch(ctx context.Context, batch Batch, bodies [][]byte) string {
 	name := nameFor(batch.Key, bodies)
 	if batch.Key == "" || batch.New || batch.Label == nil || len(bodies) == 0 {
 		return name
@@ -87,14 +90,20 @@ func (n *Node) nameOfBatch(batch Batch, bodies [][]byte) string {
 	if first.To == "" {
 		return name
 	}
-	var spellings []packet.Address
-	_ = n.look(func(time.Duration) error { spellings = slices.Clone(n.core.Ledger().Spellings(first.To)); return nil }) // a closed node refuses the batch
-	if spellings = slices.DeleteFunc(spellings, func(to packet.Address) bool { return to == first.To }); len(spellings) == 0 || n.hasTaken(name) {
-		return name
-	}
-	for _, to := range spellings {
-		if earlier := nameFor(batch.Key, respelt(bodies, first.To, to)); n.hasTaken(earlier) {
-			return earlier
+	for mayGrow := true; mayGrow && ctx.Err() == nil && !n.hasTaken(name); {
+		var spellings []packet.Address
+		mayGrow = false // if the node is closed, which refuses the batch
+		_ = n.try(func(now time.Duration) error {
+			spellings, mayGrow = n.core.Ledger().Spellings(now, first.To)
+			return nil
+		})
+		for _, to := range spellings {
+			if earlier := nameFor(batch.Key, respelt(bodies, first.To, to)); n.hasTaken(earlier) {
+				return earlier
+			}
+		}
+		if mayGrow {
+			time.Sleep(spellingGap)
 		}
 	}
 	return name

@@ -51,6 +51,6 @@ func TestARespeltRetryIsKnownAtTheNextPost(t *testing.T) {
 	mesh.StartNode(0)
 	mesh.Nodes[0].Await("a term", func(s tidecast.Status) bool { return s.State == "accepting" })
 	if got, err := mesh.Nodes[0].PublishBatch(meshtest.Context(t), orderTo("tablet-2", "tablet-1")); err != nil || got[0].Cursor.Seq != 1 {
-		t.Skipf("the open bug shows: %+v, %v", got, err)
+		t.Errorf("%+v, %v", got, err)
 	}
 }

@@ -1,10 +1,12 @@
-# After a restart or a change of post, a retry that spells its addressees in another way is a second order
-- State: open
+# After a restart or a change of post, a retry that spelt its addressees in another way was a second order
+- State: fixed
 - Kind: wrong
 - Case: give an order under a key, restart the post, and retry it with `to` in another order
 - Found by: a developer (a model), while fixing a related bug
-- Test: `TestARespeltRetryIsKnownAtTheNextPost` (skips while it shows)
+- Test: `TestARespeltRetryIsKnownAtTheNextPost` in `internal/node`
 
-**Cause.** A post knows only [the spellings](retry-of-an-order-comes-twice.md) of the orders that it has numbered, or has read back for a cancellation. An exact retry is always known.
+**Cause.** A post knew only [the spellings](retry-of-an-order-comes-twice.md) of the orders that it had numbered, or had read back for a cancellation. An exact retry was always known.
 
-**What a cure needs.** Either a keyed order waits for that reading back, or a new level names orders by their meaning.
+**Fix.** An addressed order under a key that the post does not know now has the post read back its orders, as a cancellation does, and waits for that.
+
+**What it cost.** The first such order of a term waits for the reading, which skips all but urgent packets. It shares the 2 s for which any order waits, and then goes as it is spelt. An order that says that it is new never waits.

@@ -11,6 +11,6 @@
 
 **Fix.** The post compares addresses by `site.MeaningOf`, the sorted keys of their names. It remembers how its orders have spelt each meaning, and a keyed order goes under the name of any such spelling that it has taken.
 
-The first fix hashed the meaning itself. A tester (a model) showed that even an exact retry then came twice, at a post that had just been upgraded, or at a spare of the last release. So names are as they were, and [a respelt retry at another post](respelt-retry-at-a-new-post-comes-twice.md) is still open.
+The first fix hashed the meaning itself. A tester (a model) showed that even an exact retry then came twice, at a post that had just been upgraded, or at a spare of the last release. So names are as they were, and [a respelt retry at another post](respelt-retry-at-a-new-post-comes-twice.md) needed a fix of its own.
 
 **What it cost.** A search for each other spelling that has been used.

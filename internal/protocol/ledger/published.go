@@ -42,4 +42,6 @@ func (l *Ledger) HasTaken(now time.Duration, publisher PublisherID) bool {
 }
 
 // Spellings is offers.Desk.Spellings.
-func (l *Ledger) Spellings(to packet.Address) []packet.Address { return l.desk.Spellings(to) }
+func (l *Ledger) Spellings(now time.Duration, to packet.Address) (known []packet.Address, mayGrow bool) {
+	return l.desk.Spellings(now, to)
+}
