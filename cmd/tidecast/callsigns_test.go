@@ -57,6 +57,28 @@ func TestRevokingNeverGuessesWhichTabletANameMeans(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasMissedEveryCallSignRevokesNoTabletByAPlainName(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh, post := startAccepting(t, 6)
+	mustRunAt(t, post, "publish", "first")
+	stale := mesh.Nodes[3]
+	stale.Await("the stream", func(s tidecast.Status) bool { return s.Delivered == 1 })
+	stale.Stop()
+	mustRunAt(t, post, "crew", "tablet-4", "--off-duty")
+	mustRunAt(t, post, "crew", "tablet-5", "--call-sign", "tablet-4")
+	for _, node := range mesh.Nodes {
+		node.Stop()
+	}
+	mesh.StartNode(3)
+	_, err := runAt(t, stale, "site", "revoke", "--dir", string(mesh.Office), "tablet-4")
+	refusedWith(t, err, `write "[tablet-4]"`)
+	mustRunAt(t, stale, "site", "revoke", "--dir", string(mesh.Office), "[tablet-5]")
+	if status, _ := stale.Status(); !slices.Equal(status.Revoked, []string{"tablet-5"}) {
+		t.Errorf("it has revoked %v", status.Revoked)
+	}
+}
+
 func TestACallSignPassesThroughAnyNumberOfShifts(t *testing.T) {
 	t.Parallel()
 	_, post := startAccepting(t, 4)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -44,7 +43,7 @@ func siteRevoke(office *enrol.Office) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%q is NOT revoked, since the mesh has not been told; run this again with a node in reach: %w", args[0], err)
 		}
-		name, err := nameToRevoke(cmd.Context(), *office, node, status, args[0])
+		name, err := nameToRevoke(cmd, *office, node, known, args[0])
 		if err != nil {
 			return fmt.Errorf("nobody is revoked: %w", err)
 		} else if site.SameName(status.Name, name) {
@@ -69,7 +68,7 @@ func siteRevoke(office *enrol.Office) *cobra.Command {
 }
 
 // nameToRevoke gives the enrolled name. Revoking is for good, so it guesses nothing.
-func nameToRevoke(ctx context.Context, office enrol.Office, node *client.Client, status tidecast.Status, typed string) (string, error) {
+func nameToRevoke(cmd *cobra.Command, office enrol.Office, node *client.Client, known []tidecast.Member, typed string) (string, error) {
 	authority, err := office.Authority()
 	if err != nil {
 		return "", err
@@ -77,16 +76,29 @@ func nameToRevoke(ctx context.Context, office enrol.Office, node *client.Client,
 	name, isShown := site.CutShown(typed, func(name string) bool { _, err := authority.Find(name); return err == nil })
 	if isShown {
 		return name, nil
-	} else if status.Term == 0 { // it has no state
-		return typed, nil
 	}
-	changes, err := changesAt(ctx, node)
-	if err != nil {
-		return "", fmt.Errorf("%w. For the tablet that was enrolled under that name, write %q", err, site.Exactly(typed))
+	// A lost post or spare must be revoked just when no post can be heard, so that is no cause to refuse its name.
+	member, err := authority.Find(typed)
+	isTablet := err == nil && member.ID != site.PostID &&
+		!slices.ContainsFunc(office.Posts(authority), func(m site.Member) bool { return m.ID == member.ID }) &&
+		!slices.ContainsFunc(known, func(m tidecast.Member) bool { return m.Appointed && m.Key.Equal(member.SignKey) })
+	asker := revoker{cmd: cmd, node: node}
+	if isTablet {
+		asker.patientUntil = time.Now().Add(livePatience)
 	}
-	tenure, err := node.Tenure(ctx, status.Key)
+	tenure, err := asker.tenure(authority.Members()[0].SignKey) // any key will do
 	if err != nil {
 		return "", err
+	}
+	var changes site.Changes
+	if tenure.Post != nil { // it has a state
+		changes, err = changesAt(cmd.Context(), node)
+	}
+	if err == nil && isTablet && !tenure.Informed && !changes.HasCallSigns() {
+		err = errors.New("the node is out of touch, so it cannot tell whether another tablet has taken that name as its call sign")
+	}
+	if err != nil {
+		return "", fmt.Errorf("%w. For the tablet that was enrolled under that name, write %q", err, site.Exactly(typed))
 	}
 	changes.Unsure = changes.Unsure || !tenure.Informed
 	return site.DirectoryOf(authority.Members(), changes).AsEnrolled(typed)

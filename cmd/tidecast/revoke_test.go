@@ -421,12 +421,12 @@ func TestRevokingThroughANodeThatCanTellNobodySaysSo(t *testing.T) {
 		out, err := program(t, "site", "revoke", name, "--dir", string(mesh.Office), "--node", mesh.Nodes[1].HTTP).CombinedOutput()
 		return string(out), err
 	}
-	if out, err := revoke("tablet-2"); err != nil || !strings.Contains(out, "nobody has been told") || strings.Contains(out, "is telling") {
+	if out, err := revoke("[tablet-2]"); err != nil || !strings.Contains(out, "nobody has been told") || strings.Contains(out, "is telling") {
 		t.Errorf("with no link: %v: %s", err, out)
 	}
 	member, authority, err := mesh.Office.Revoke("tablet-1")
 	noError(t, err, mesh.Nodes[1].Revoke(authority.Revoke(member.ID)))
-	if out, err := revoke("tablet-3"); err == nil || !strings.Contains(out, "is itself revoked") {
+	if out, err := revoke("[tablet-3]"); err == nil || !strings.Contains(out, "is itself revoked") {
 		t.Errorf("through a revoked node: %v: %s", err, out)
 	}
 }
@@ -437,7 +437,7 @@ func TestRevokingThroughNodesThatHearNoPostSaysSo(t *testing.T) {
 	mesh.StartNode(0)
 	mesh.StartNode(1)
 	mesh.Nodes[0].Await("a link", func(s tidecast.Status) bool { return len(s.Links) > 0 })
-	out, err := program(t, "site", "revoke", "tablet-2", "--dir", string(mesh.Office), "--node", mesh.Nodes[0].HTTP).CombinedOutput()
+	out, err := program(t, "site", "revoke", "[tablet-2]", "--dir", string(mesh.Office), "--node", mesh.Nodes[0].HTTP).CombinedOutput()
 	if err != nil || !strings.Contains(string(out), "through a node that is in the mesh") {
 		t.Errorf("%v: %s", err, out)
 	}
@@ -450,7 +450,7 @@ func TestARevocationGoesThroughOneNodeThatItDoesNotRevokeOrIsNotBegun(t *testing
 	mesh.StartNode(1)
 	dir, post, stolen := string(mesh.Office), mesh.Nodes[0].HTTP, mesh.Nodes[1].HTTP
 	for nodes, want := range map[string]string{post + "," + stolen: "one node", stolen: "itself", mesh.Nodes[2].HTTP: "NOT revoked"} {
-		if _, err := runSite(t, dir, "revoke", "Tablet 1", "--node", nodes); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := runSite(t, dir, "revoke", "[Tablet 1]", "--node", nodes); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

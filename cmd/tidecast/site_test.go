@@ -91,7 +91,7 @@ func TestSiteAddPassesOverOnlyTheSameName(t *testing.T) {
 	if _, err := runSite(t, dir, "add", "--roster", saveFile(t, "name\nCrew A-")); err == nil || !strings.Contains(err.Error(), "is taken") {
 		t.Errorf("a new name with an old folder gave %v", err)
 	}
-	mustRunSite(t, dir, "revoke", "Boat 5")
+	mustRunSite(t, dir, "revoke", "[Boat 5]")
 	if out := mustRunSite(t, dir, "add", "--roster", saveFile(t, "name\nCREW A+\nBoat 5")); !strings.HasPrefix(out, "Boat 5 stays revoked") {
 		t.Errorf("a roster with a revoked name gave %q", out)
 	}
@@ -170,7 +170,7 @@ func TestSiteRevokeHandsOverASignedStatementAndCanBeRepeated(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "the mesh has not been told") {
 		t.Errorf("with no node: %v", err)
 	}
-	mustRunSite(t, dir, "revoke", "boat 2", "--node", node)
+	mustRunSite(t, dir, "revoke", "[boat 2]", "--node", node)
 	if r, err := tablet.CheckRevocation(<-revocations, nil); r.ID != 2 {
 		t.Errorf("revoked member %d: %v", r.ID, err)
 	}

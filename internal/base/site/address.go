@@ -53,12 +53,14 @@ func AddressKey(name string) string {
 
 // Addressed returns the members that have any of some names as their call sign or team. A name that is nobody's call sign may be the one that a member was enrolled under.
 // It passes over those that have left.
-// A name that means nobody is an error, since somebody would wait for an order that was never sent to them.
+// A name that means nobody is an error, since somebody would wait for an order that was never sent to them. So is a call sign that several have.
 func (d *Directory) Addressed(names []string, hasLeft func(*Member) bool) (ids []ID, anyTeam bool, _ error) {
 	for _, name := range names {
 		key, before := AddressKey(name), len(ids)
-		for _, e := range d.called(name, hasLeft) {
-			ids = append(ids, e.ID)
+		if meant := d.called(name, hasLeft); len(meant) > 1 {
+			return nil, false, errSeveral(meant)
+		} else if len(meant) == 1 {
+			ids = append(ids, meant[0].ID)
 		}
 		if _, isShown := CutShown(name, d.Knows); isShown && len(ids) > before {
 			continue

@@ -1,7 +1,6 @@
 package site
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,12 +39,17 @@ func (d *Directory) Resolve(name string, hasLeft func(*Member) bool) (Crew, erro
 	switch meant := d.called(name, hasLeft); {
 	case len(meant) == 1:
 		return d.changes.Crew(meant[0].enrolled), nil
-	case len(meant) > 1: // as after a split
-		return Crew{}, fmt.Errorf("several tablets have that call sign: write %s", eitherOf(meant))
+	case len(meant) > 1:
+		return Crew{}, errSeveral(meant)
 	case len(d.byTeam[AddressKey(name)]) > 0 && !d.Knows(name):
 		return Crew{}, fmt.Errorf("%q is a team: name one tablet", name)
 	}
 	return Crew{}, d.whyNobodyIs(name, hasLeft)
+}
+
+// errSeveral is for a call sign that each side of a split has given out.
+func errSeveral(meant []*listing) error {
+	return fmt.Errorf("several tablets have that call sign: write %s", eitherOf(meant))
 }
 
 // AsEnrolled is for what outlasts a shift. It gives the enrolled name that was meant, and refuses one that is, or may be, another member's call sign.
@@ -91,8 +95,6 @@ func (d *Directory) Yielding(sign string, hasLeft func(*Member) bool) (all []Mem
 func (d *Directory) Doubt(names []string, hasLeft func(*Member) bool) (doubt string) {
 	for _, name := range names {
 		switch meant := d.called(name, hasLeft); {
-		case len(meant) > 1:
-			doubt = cmp.Or(doubt, fmt.Sprintf("%d tablets have the call sign %q, and it is for all of them", len(meant), meant[0].CallSign))
 		case len(meant) == 1 && d.changes.Crew(meant[0].enrolled).OffDuty:
 			return fmt.Sprintf("%q is off duty", Show(meant[0].CallSign, meant[0].Name))
 		case d.LacksMembers && len(d.byTeam[AddressKey(name)]) > 0:

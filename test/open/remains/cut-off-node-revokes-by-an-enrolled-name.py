@@ -1,4 +1,4 @@
-"""Tablet 3 is cut off before the first call sign. Tablet 5 then takes the name of tablet 4, and is stolen. That name is revoked at tablet 3.
+"""Tablet 3 is cut off before the first call sign. Tablet 5 then takes the name of tablet 4, a spare, and is stolen. That name is revoked at tablet 3.
 
 The command should refuse, or leave tablet 4 in. `control` keeps tablet 3 in reach."""
 import time
@@ -7,7 +7,7 @@ from scenes import begin
 from common import must, publish, site, status
 from stage import CONTROL, finish, until
 
-m = begin(site(6))
+m = begin(site(6, 4))
 if not CONTROL:
     m.split([3])
 must(m, 0, "crew", "tablet-4", "--off-duty")
