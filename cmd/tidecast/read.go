@@ -15,6 +15,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/host/stick"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/rollcall"
@@ -31,7 +32,7 @@ func newReadCommand() *cobra.Command {
 number, its time in UTC by the post's clock, whether it is urgent, recovered or a removal, its text,
 and its subject and its addressees if it has them.
 It checks the post's signatures, and exits 1 if an accepted update is or may be missing or altered.
-To be sure that the export is your own site's, give --site.`,
+Beside the folder "site" it exits 1 unless that site has signed them. Elsewhere, or for another site's record, give --site.`,
 		Example: "  tidecast read /media/usb/stream\n  tidecast read --json /media/usb/stream > incident.ndjson\n" +
 			"  tidecast read --acknowledgements /media/usb/stream > orders.csv\n" +
 			"  tidecast read --csv --sender 'Boat 12' --since '2030-01-31 14:00' --until 15:00 /media/usb/stream",
@@ -97,6 +98,9 @@ To be sure that the export is your own site's, give --site.`,
 				notice(cmd, "updates %d to %d are not in %s", first, last, args[0])
 			},
 		}
+		if authority, err := enrol.Office(defaultSiteFolder).Authority(); err == nil && *site == "" {
+			reading.Own = authority.Reader()
+		}
 		if sought.isNarrow() {
 			reading.MayWant = sought.mayWant
 		}
@@ -110,6 +114,9 @@ To be sure that the export is your own site's, give --site.`,
 			return err
 		} else if err == nil || sought.found+sought.untimed > 0 {
 			sought.explain(cmd)
+		}
+		if errors.Is(err, stick.ErrNotOwn) {
+			err = fmt.Errorf("%w than the one in the folder %q, so anybody may have written it. If you expect that, give its name with --site", err, defaultSiteFolder)
 		}
 		if err = errors.Join(out.Flush(), err, errors.Join(unsaved...)); withheld > 0 {
 			notice(cmd, "%d packets that were published under a revoked key are withheld, and not shown", withheld)

@@ -13,11 +13,13 @@ import (
 	"tidecast/internal/host/enrol"
 )
 
+const defaultSiteFolder = "site"
+
 func newSiteCommand() *cobra.Command {
 	var office enrol.Office
 	cmd := newParentCommand("site", "Make a site's keys, and enrol or revoke its tablets",
 		siteInit(&office), siteInstall(&office), siteAdd(&office), siteRevoke(&office), siteSpare(&office), siteUpgrade(&office), siteList(&office))
-	cmd.PersistentFlags().StringVar((*string)(&office), "dir", "site", "the site's `folder`")
+	cmd.PersistentFlags().StringVar((*string)(&office), "dir", defaultSiteFolder, "the site's `folder`")
 	return cmd
 }
 

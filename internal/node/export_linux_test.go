@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -110,8 +111,13 @@ func exportDuringRescue(t *testing.T, shelvesLate bool) {
 	_, exportErr := stick.Export(t.Context(), holder.Config.Dir, to, func(_, _ uint64) { rescue() })
 	_, err := stick.Read(t.Context(), to, stick.Reading{Update: func(ledger.Update) error { count++; return nil }, Gap: func(_, _ uint64) {}})
 	// An export that had the branch's file open can still read it once the node has deleted it, and then carries the branch itself.
-	inStream := count == all && err == nil
-	asBranch := count == shared && fmt.Sprint(err) == fmt.Sprint(all-shared,
+	// Either way, the post may not have said yet that it has heard from everybody.
+	said := strings.TrimSpace(strings.Replace(fmt.Sprint(cmp.Or(err, errors.New(""))), stick.ErrUnlisted.Error(), "", 1))
+	if fmt.Sprint(exportErr) == fmt.Sprint(stick.ErrIncomplete, ": ", stick.ErrUnlisted) {
+		exportErr = nil
+	}
+	inStream := count == all && said == ""
+	asBranch := count == shared && said == fmt.Sprint(all-shared,
 		" updates of a stranded branch are not in the stream, and can be shown only after it: import them into a node, and the post publishes them")
 	if exportErr != nil || !inStream && !asBranch {
 		t.Errorf("the export gave %v, and the stick %d updates and %v", exportErr, count, err)

@@ -144,6 +144,11 @@ func (a *Authority) certify(random io.Reader, id ID, name string) (*Identity, er
 // Site names the site, as in an Identity.
 func (a *Authority) Site() [16]byte { return NameOf(public(a.siteSecret)) }
 
+// Reader has only the public keys that check the site's record.
+func (a *Authority) Reader() *Identity {
+	return &Identity{Member: Member{ID: Nobody}, Site: a.Site(), SiteKey: public(a.siteSecret), SharedKey: a.sharedKey}
+}
+
 // Find returns the member, revoked or not, that has this name or this folder.
 func (a *Authority) Find(name string) (Member, error) {
 	members := a.Members()

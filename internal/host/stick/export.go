@@ -156,10 +156,7 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	view.Reread(s.view)
 	survey := view.Survey()
 	m.Finished, m.Packets, m.Branches = true, survey.Held, stretch.Join(append(m.Branches, view.Branches()...))
-	if claimed, isPost := s.view.Claims(); isPost && s.view.Term() == view.Term() {
-		m.Owed, m.Short = claimed, 0
-		m.noteUnheard(s.view.Unheard())
-	}
+	m.noteWaits(s.view, view)
 	if _, listed := m.Unheard[target.Identity.ID]; listed {
 		m.Unheard[target.Identity.ID] = ""
 	}

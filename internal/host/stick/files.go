@@ -18,7 +18,7 @@ import (
 // SaveFiles writes every version of every file in an export or a node's folder as folder/NUMBER/NAME, where NUMBER is that of
 // the update which put it. It saves all that it can, and fails if any is not whole. only, unless nil, has the numbers that are wanted.
 func SaveFiles(ctx context.Context, path, folder string, only map[uint64]bool, progress Progress) (saved int, err error) {
-	source, err := openForReading(path)
+	source, err := openForReading(path, nil)
 	if err != nil {
 		return 0, fmt.Errorf("cannot read %s: %w", path, err)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
@@ -41,6 +42,18 @@ type manifest struct {
 	Unread map[site.ID]stretch.Set `json:",omitempty"`
 	// Unheard names the members that the post had gone without at its latest export. The name is empty for one that has been exported since.
 	Unheard map[site.ID]string `json:",omitempty"`
+	// ListedIn is the term of that export. Unlisted says that a later promotion may have gone without others.
+	ListedIn ledger.TermID `json:",omitzero"`
+	Unlisted bool          `json:",omitempty"`
+}
+
+// noteWaits takes what a source knows to be missing from a history, which may be newer than its own.
+func (m *manifest) noteWaits(source, history ledger.View) {
+	if claimed, isPost := source.Claims(); isPost && source.Term() == history.Term() {
+		m.Owed, m.Short, m.ListedIn = claimed, 0, source.Term()
+		m.noteUnheard(source.Unheard())
+	}
+	m.Unlisted = history.UntoldPromotion().After(m.ListedIn)
 }
 
 // noteUnheard takes a post's list, and keeps those struck off that the stick has had since they were first on it.

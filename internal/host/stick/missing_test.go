@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func (s *testSite) read(path string) (count uint64, err error) {
 	if identity, loadErr := enrol.Load(path); loadErr == nil {
 		source, err = OpenNode(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(path))})
 	} else {
-		source, err = openForReading(path)
+		source, err = openForReading(path, nil)
 	}
 	if err != nil {
 		return 0, err
@@ -332,4 +333,54 @@ func TestARecordSaysWhomAPromotionWentWithout(t *testing.T) {
 	must(t, err)
 	s.export("later", stick)
 	expect("")
+}
+
+func TestATabletsRecordDoesNotPassWhileAPromotionMayHaveLeftABranch(t *testing.T) {
+	s, stick := exported(t)
+	wait := func() {
+		for range 200 {
+			s.step()
+		}
+	}
+	s.stop()
+	must(t, os.RemoveAll(logFolder(s.Folder("post"))))
+	_, err := s.seed("post", stick)
+	must(t, err)
+	s.start()
+	must(t, s.nodes[0].Promote(s.now))
+	wait()
+	s.publish(5)
+	faults := func(name, to string) (all []error) {
+		_, err := s.tryExport(name, to)
+		for _, path := range []string{to, s.Folder(name)} {
+			_, readErr := Read(t.Context(), path, Reading{Update: func(ledger.Update) error { return nil }})
+			all = append(all, readErr)
+		}
+		return append(all, err)
+	}
+	fresh := t.TempDir()
+	for _, err := range slices.Concat(faults("one", stick), faults("one", fresh)) { // the first has the post's export from before
+		wantError(t, err, "only the post knows")
+	}
+	for _, name := range []string{"post", "two"} {
+		wantError(t, faults(name, stick)[0], "not heard from late, later,")
+	}
+	s.nodes[0].NoteBack(s.now, func(site.ID) bool { return true })
+	wait()
+	s.nodes[0].NoteBack(s.now, func(site.ID) bool { return true })
+	wait()
+	must(t, errors.Join(faults("one", fresh)...))
+}
+
+func TestATabletsRecordPassesOnceAllHaveAnsweredAPromotionWithNoHistory(t *testing.T) {
+	s := newSite(t)
+	must(t, s.nodes[0].Promote(s.now))
+	s.publish(5)
+	_, err := s.tryExport("one", t.TempDir())
+	wantError(t, err, "only the post knows")
+	for range 200 {
+		s.nodes[0].NoteBack(s.now, func(site.ID) bool { return true })
+		s.step()
+	}
+	s.export("one", t.TempDir())
 }

@@ -26,7 +26,9 @@ type Reading struct {
 	// After is the update before the first that is wanted. Count is how many are, or 0 for all.
 	After, Count uint64
 	// Site, if set, is the name in hexadecimal of the site that must have signed them.
-	Site   string
+	Site string
+	// Own, if set, is the site whose keys must have signed them, whatever keys the record names itself.
+	Own    *site.Identity
 	Update func(ledger.Update) error
 	// Wants, if set, picks the updates that are handed over and counted.
 	Wants func(ledger.Update) bool
@@ -49,8 +51,12 @@ type Reading struct {
 // Read hands over, in order, the accepted updates that an export or a node's folder holds. It changes nothing there, and fails
 // if any that was wanted is or may be missing. withheld counts the packets of void terms, which it leaves out.
 func Read(ctx context.Context, path string, r Reading) (withheld uint64, err error) {
-	source, err := openForReading(path)
-	if err != nil {
+	source, err := openForReading(path, r.Own)
+	if r.Own != nil && errors.Is(err, ErrOtherSite) { // an earlier incident's must stay readable
+		r.Own = nil
+		withheld, err = Read(ctx, path, r)
+		return withheld, errors.Join(err, fmt.Errorf("%s %w", path, ErrNotOwn))
+	} else if err != nil {
 		return 0, fmt.Errorf("cannot read %s: %w", path, err)
 	}
 	if err := source.checkSite(r.Site); err != nil {
@@ -64,6 +70,9 @@ func Read(ctx context.Context, path string, r Reading) (withheld uint64, err err
 
 // ErrNotOfSite means that nothing was read, since it could be anybody's.
 var ErrNotOfSite = errors.New("is not shown to be of that site")
+
+// ErrNotOwn follows updates that Reading.Own has not signed, and so could be a forger's.
+var ErrNotOwn = errors.New("is the record of another site")
 
 func (s *Source) checkSite(wanted string) error {
 	switch name := hex.EncodeToString(s.ledger.Keys().Me().Site[:]); {
@@ -221,13 +230,17 @@ func (s *Source) unread() error {
 	return errors.Join(faults...)
 }
 
-func openForReading(path string) (*Source, error) {
-	if _, err := os.Stat(filepath.Join(path, enrol.IdentityFile)); err != nil {
+func openForReading(path string, own *site.Identity) (*Source, error) {
+	if _, err := os.Stat(filepath.Join(path, enrol.IdentityFile)); err != nil && own != nil {
+		return OpenExport(ledger.Config{Identity: own, Verify: ed25519.Verify}, vfs.ReadFolder(path))
+	} else if err != nil {
 		return OpenKeyless(vfs.ReadFolder(path), 0, ed25519.Verify)
 	}
 	identity, err := enrol.Load(path)
 	if err != nil {
 		return nil, err
+	} else if own != nil && (identity.Site != own.Site || identity.SharedKey != nil && !identity.SharedKey.Equal(own.SharedKey)) {
+		return nil, ErrOtherSite
 	}
 	// The site's key has not signed the shared key in an identity, so a forger can put its own there.
 	var usesShared atomic.Bool

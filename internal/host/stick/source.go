@@ -27,7 +27,7 @@ type Source struct {
 	// roster is the signed one of a post's or a spare's folder.
 	roster []byte
 	isNode bool
-	// manifest is an export's. For a node it has only Owed, Short and Unheard.
+	// manifest is an export's. For a node it has only what owed needs.
 	manifest manifest
 	// faults are why it may hold or know less than it did.
 	faults []error
@@ -53,7 +53,7 @@ func OpenNode(config ledger.Config) (*Source, error) {
 		s.faults = append(s.faults, errors.New("ledger.state is missing"))
 	}
 	s.manifest.Owed, _ = s.view.Claims()
-	s.manifest.noteUnheard(s.view.Unheard())
+	s.manifest.noteWaits(s.view, s.view)
 	s.shelved = s.view.Shelved()
 	return s, nil
 }
@@ -174,6 +174,9 @@ func (s *Source) damage() error {
 
 var errUnreadBranch = errors.New("a node had a stranded branch that could not be read")
 
+// ErrUnlisted means that the record comes only from nodes that cannot tell whether a branch is missing.
+var ErrUnlisted = errors.New("a promotion may have gone without nodes that have accepted updates, and only the post knows which: export the post to the stick too")
+
 // owed says that a node knew of updates that its disk did not have, and that have not come since.
 func (s *Source) owed() error {
 	if s.view.Accepted < s.manifest.Short {
@@ -190,6 +193,9 @@ func (s *Source) owed() error {
 	if names := s.manifest.awaited(); len(names) > 0 {
 		return fmt.Errorf("since a promotion the post has not heard from %s, which may have accepted updates that nobody else has: "+
 			"bring those into reach or revoke them, and export the post again, or export their folders to the stick", strings.Join(names, ", "))
+	}
+	if s.manifest.Unlisted {
+		return ErrUnlisted
 	}
 	return nil
 }

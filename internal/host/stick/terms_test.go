@@ -47,14 +47,18 @@ func (s *testSite) tell(name string, proofs ...[]byte) {
 	n.close()
 }
 
+func lacksOnlyThePostsList(err error) bool {
+	return err != nil && err.Error() == ErrIncomplete.Error()+": "+ErrUnlisted.Error()
+}
+
 func TestANodeThatHoldsOnlyABranchIsExported(t *testing.T) {
 	s, stick := newSite(t), t.TempDir()
 	s.publish(200)
 	opening := s.opening(0, s.members[0].Post.Appointment)
 	s.stop()
 	s.tell("one", opening)
-	if got := s.export("one", stick); got.Packets != 200 {
-		t.Errorf("the export gave %+v", got)
+	if got, err := s.tryExport("one", stick); got.Packets != 200 || !lacksOnlyThePostsList(err) {
+		t.Errorf("the export gave %+v, %v", got, err)
 	}
 	_, err := s.read(stick)
 	wantError(t, err, "200 updates of a stranded branch")

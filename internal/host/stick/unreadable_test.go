@@ -77,7 +77,9 @@ func TestAStickSaysThatItLacksABranchWhichItsNodeCouldNotRead(t *testing.T) {
 	if _, err := s.read(stick); !errors.Is(err, errUnreadBranch) {
 		t.Errorf("reading gave %v", err)
 	}
-	must(t, s.exportThrough(1, stick))
+	if err := s.exportThrough(1, stick); !lacksOnlyThePostsList(err) {
+		t.Errorf("the second export gave %v", err)
+	}
 	if _, err := s.read(stick); errors.Is(err, errUnreadBranch) {
 		t.Errorf("after a whole export, reading gave %v", err)
 	}

@@ -1,11 +1,14 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/quorum"
 )
 
@@ -42,12 +45,19 @@ func (p *post) tellAllHeard(now time.Duration) {
 		return
 	}
 	p.toldAllHeard = true
+	if term := l.untoldPromotion(); term != nil {
+		l.learn(now, nil, l.keys.SignAllHeard(p.term, cmp.Or(term.Parent, TermID{Count: 1}))) // one with no parent has left the site's first
+	}
+}
+
+// untoldPromotion is the latest forced term of the history of whose other side no post has signed anything, or nil.
+func (l *replica) untoldPromotion() *lineage.Term {
 	for term := range l.term.Line {
-		if term.IsForced() && !l.keys.OtherSideIsTold(term) {
-			l.learn(now, nil, l.keys.SignAllHeard(p.term, term.Parent))
-			return
+		if term.MayHaveBranched() && !term.Alone && !l.keys.OtherSideIsTold(term) {
+			return term
 		}
 	}
+	return nil
 }
 
 func (p *post) mayLackABranch() bool {
@@ -81,4 +91,16 @@ func (v View) Unheard() (members []site.Member) {
 		members = append(members, append(l.keys.Members(id), site.Member{ID: id})[0])
 	}
 	return members
+}
+
+// UntoldPromotion is zero, or the latest forced term of which only the post can say whom it went without.
+// An early release's are left out, since its posts signed no such word.
+func (v View) UntoldPromotion() TermID {
+	term := v.l.untoldPromotion()
+	if term == nil {
+		return TermID{}
+	} else if first, err := packet.Parse(v.packet(term.First)); err == nil && first.IsOfAnEarlierRelease() {
+		return TermID{}
+	}
+	return term.Term
 }

@@ -101,7 +101,7 @@ func (t *Tree) NewestOf(passes func(*Term) bool) (newest *Term) {
 // Forced counts the terms that may have made a branch.
 func (t *Tree) Forced() (count int) {
 	for _, term := range t.terms {
-		if !term.Sure && (term.Term.Count > 1 || !term.Parent.IsZero()) {
+		if term.MayHaveBranched() {
 			count++
 		}
 	}
@@ -178,6 +178,9 @@ func (t *Term) Home() site.ID {
 func (t *Term) SureSince(id packet.Term) bool {
 	return !t.ID().After(id) || t.Sure && t.parent.SureSince(id)
 }
+
+// MayHaveBranched reports that the term is not sure, and is not the site's first.
+func (t *Term) MayHaveBranched() bool { return !t.Sure && (t.Term.Count > 1 || !t.Parent.IsZero()) }
 
 // IsForced reports that the term went on from another with no proof that that one had ended.
 func (t *Term) IsForced() bool { return !t.Sure && !t.Alone && !t.Parent.IsZero() }
