@@ -109,7 +109,8 @@ func (n *Node) Acknowledgements() ([]Cursor, error) { return n.inner().Acknowled
 // It asks the tablets about its latest orders by itself, and about any other from the first such call on.
 func (n *Node) Receipts(order Cursor) (Receipts, error) { return n.inner().Receipts(order) }
 
-// Orders lists the post's latest 16 urgent updates, the newest first, without crews' reports. It is empty on any other node.
+// Orders lists the post's latest 16 urgent updates, the newest first, without crews' reports. It is empty on any other node,
+// and fails while a post is opening its term.
 func (n *Node) Orders() ([]Order, error) { return n.inner().Orders() }
 
 // Hearing is what a HeardReport says.

@@ -281,9 +281,10 @@ paths:
   /v1/orders:
     get:
       operationId: orders
-      summary: The post's latest 16 urgent updates, the newest first, without crews' reports.
+      summary: The post's latest 16 urgent updates, the newest first, without crews' reports. A post that is opening its term answers 503.
       responses:
         "200": {description: It is empty on any node but the post., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Order"}}}}}
+        "503": {$ref: "#/components/responses/Problem"}
         "400": {$ref: "#/components/responses/BadRequest"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/calls:

@@ -21,6 +21,8 @@ var (
 	ErrNoReceiptsHere         = rollcall.ErrNotPost
 )
 
+var errOrdersUnread = errors.New("the post is opening its term, and cannot list its orders yet: ask again")
+
 // Order is an urgent update, with how many tablets are on each of the lists in its Receipts.
 type Order struct {
 	Seq    uint64    `json:"seq"`
@@ -120,7 +122,9 @@ func (n *Node) Orders() ([]Order, error) {
 	var changes site.Changes
 	for searching := true; searching; {
 		err := n.try(func(now time.Duration) error {
-			if searching = n.core.RollCall().Search(now); !searching {
+			if n.core.Ledger().Election().Polling() {
+				return errOrdersUnread
+			} else if searching = n.core.RollCall().Search(now); !searching {
 				rolls, changes = n.core.RollCall().Newest(now), n.core.Ledger().RosterChanges(now)
 			}
 			return nil

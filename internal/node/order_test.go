@@ -85,3 +85,28 @@ func TestAnAcknowledgementCountsForAnOrderThatBothSidesOfASplitLogged(t *testing
 		}
 	}
 }
+
+func TestAPostThatIsOpeningItsTermGivesNoEmptyListOfOrders(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	post := mesh.Nodes[0]
+	if _, err := post.PublishUrgent(meshtest.Context(t), "", []byte("Evacuate")); err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range mesh.Nodes {
+		node.Stop()
+	}
+	mesh.StartNode(0)
+	if orders, err := post.Orders(); err == nil {
+		t.Errorf("with no tablet in reach it lists %v", orders)
+	}
+	mesh.StartNode(1)
+	mesh.StartNode(2)
+	post.Await("the list", func(tidecast.Status) bool {
+		orders, err := post.Orders()
+		if err == nil && len(orders) != 1 {
+			t.Fatalf("it lists %v", orders)
+		}
+		return err == nil
+	})
+}

@@ -199,7 +199,7 @@ func replyAtLength(w http.ResponseWriter, r *http.Request, answer any) {
 	writeAnswer(w, http.StatusOK, text)
 }
 
-// viewOf serves what the node knows. Only a closed node fails to say.
+// viewOf serves what the node knows. A node that cannot say answers 503.
 func viewOf[T any](look func() (T, error)) http.HandlerFunc {
 	return answering(func(*http.Request) (T, error) { return look() })
 }

@@ -301,7 +301,8 @@ const ofCrews = order => !order.first_post ? order :
   {...order, counts: {...order.counts, [order.first_post]: order.counts[order.first_post] - 1}, [order.first_post]: order[order.first_post]?.filter(name => name !== "post")};
 
 async function refreshOrders() {
-  const sent = site ? (await ask("/v1/orders")).map(ofCrews) : [];
+  // A post that is opening its term has no list to show, and the status says why.
+  const sent = site ? (await ask("/v1/orders").catch(error => error.status === 503 ? [] : Promise.reject(error))).map(ofCrews) : [];
   const shown = () => sent.find(order => order.cursor === chosenOrder) ?? sent[0];
   // The node may have stopped being the post since it listed them.
   const receipts = shown() && await ask(`/v1/orders/${shown().cursor}?most=${mostOnRoll}`).then(ofCrews).catch(() => null);
