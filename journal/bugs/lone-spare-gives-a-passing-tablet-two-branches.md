@@ -11,3 +11,5 @@
 **Cause.** A node holds out against a lone term for only 15 s (`holdsOut` in `ledger/terms_lone.go`), even if entering it takes marked updates out of its stream.
 
 **What a cure needs.** Such a node could hold out until it hears a post that accepts. That has not been tried.
+
+By reading, that cure breaks `eventual`. Each of the two holds accepted updates that the other is owed within 60 s, and only a shared term can number both. A longer wait would spare only the visits that are shorter than it.

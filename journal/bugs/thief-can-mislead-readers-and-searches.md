@@ -4,9 +4,9 @@
 - Kind: security
 - Case: none
 - Found by: a reader (a model) of the manual and the journal
-- Test: no test yet
+- Test: `TestAReplayOfAnOldSOSIsNotShownWithNoPostAndNoState` in `internal/protocol/uplink/heard`, which skips while it shows
 
-**How it shows.** By reading. None of these has been staged.
+**How it shows.** The test shows the first of these. The others are by reading.
 
 - With no post and no state, a node shows [a replayed SOS](../crews-hear-each-other.md#what-is-left) as waiting unless its own log has it. Replayed pieces also [spend that crew's ration](../down-a-height.md#what-is-left).
 - Searches for history are not signed, so a liar can [hide holders](K4.md) beyond it.

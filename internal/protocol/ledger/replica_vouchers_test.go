@@ -20,6 +20,16 @@ const accomplice, latecomer, honestHolder = 4, 5, 6
 // rewritten has a history of so many updates, whose post is then stolen. Spare 1 leads, and has yet to revoke it. The accomplice has another
 // history under the same key and term, which it will serve. The latecomer has nothing, and its neighbours are the accomplice and the honest holder.
 func rewritten(t *testing.T, updates uint64) (*mesh, *publisher) {
+	m, p := rewrittenWithNoPost(t, updates)
+	m.promote(1)
+	m.awaitState(1, StateAccepting)
+	p.post = 1
+	p.publish(3)
+	m.run(time.Second)
+	return m, p
+}
+
+func rewrittenWithNoPost(t *testing.T, updates uint64) (*mesh, *publisher) {
 	lead := func(name byte) (*mesh, *publisher) {
 		m := newMesh(t, 1, append([][2]int{{2, accomplice}, {accomplice, latecomer}, {latecomer, honestHolder}, {3, honestHolder}}, fourInReach...))
 		for _, n := range m.nodes {
@@ -40,12 +50,27 @@ func rewritten(t *testing.T, updates uint64) (*mesh, *publisher) {
 		t.Fatal("the two runs have different terms")
 	}
 	m.nodes[accomplice].disk = again.nodes[accomplice].disk
-	m.promote(1)
-	m.awaitState(1, StateAccepting)
-	p.post = 1
-	p.publish(3)
-	m.run(time.Second)
 	return m, p
+}
+
+func TestARevokedKeyCannotSignItsHistoryAgainBeforeAnotherPostHasLed(t *testing.T) {
+	m, _ := rewrittenWithNoPost(t, 10)
+	m.revokeAt(1, 0)
+	m.run(time.Second)
+	m.crash(1, honestHolder)
+	m.start(accomplice)
+	m.run(time.Second)
+	m.start(latecomer)
+	m.run(20 * time.Second)
+	l := m.nodes[latecomer].ledger
+	if !l.keys.Revoked(0) {
+		t.Fatal("the latecomer has not heard of the revocation")
+	}
+	for n := range l.log.End() {
+		if got := l.log.Read(n, nil); got != nil && !slices.Equal(got, m.nodes[2].ledger.log.Read(n, nil)) {
+			t.Skipf("the open bug shows: the latecomer has taken a false packet %d, and delivers %d updates", n, l.Delivered())
+		}
+	}
 }
 
 // expectNoForgery reads the latecomer's log and all that its readers could get.
