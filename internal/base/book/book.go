@@ -19,7 +19,10 @@ import (
 )
 
 // Book has a table for each context that it knows.
-type Book struct{ tables map[uint32]*table }
+type Book struct {
+	tables map[uint32]*table
+	index  index // of one that was parsed
+}
 
 type table struct {
 	entries []entry        // the likeliest first, and the escape last
@@ -53,7 +56,7 @@ var ErrMalformed = errors.New("malformed book")
 func Parse(stored []byte) (*Book, error) {
 	mostInflated := mostInflation * max(len(stored), MaxSize)
 	raw, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(stored)), int64(mostInflated)+1))
-	sound, all, b := err == nil && len(raw) <= mostInflated, string(raw), &Book{map[uint32]*table{}}
+	sound, all, b := err == nil && len(raw) <= mostInflated, string(raw), &Book{tables: map[uint32]*table{}}
 	number := func(most uint64) uint64 {
 		value, size := binary.Uvarint(raw)
 		if sound = sound && size > 0 && value <= most; !sound {
@@ -84,6 +87,7 @@ func Parse(stored []byte) (*Book, error) {
 	if !sound {
 		return nil, ErrMalformed
 	}
+	b.index = indexOf(b.tables)
 	return b, nil
 }
 

@@ -21,6 +21,11 @@ type Coder struct {
 	Own *Book
 
 	text
+	// started has only the words of startedAt, which a packet's updates share. builtIn is nil until it has any.
+	started   text
+	startedAt time.Time
+	builtIn   *Book
+
 	writer, reader ranger
 	usesOwn        bool
 	kept           []byte
@@ -66,7 +71,13 @@ func (c *Coder) encode(plain []byte, clock time.Time, shunsOwn int) []byte {
 }
 
 func (c *Coder) begin(r *ranger, clock time.Time, shunsOwn int) {
-	c.start(clock)
+	if c.builtIn == nil || !clock.Equal(c.startedAt) {
+		c.started.start(clock)
+		c.builtIn, c.startedAt = builtIn(), clock
+	}
+	bytes, words := append(c.bytes[:0], c.started.bytes...), append(c.words[:0], c.started.words...)
+	c.text = c.started
+	c.bytes, c.words = bytes, words
 	c.usesOwn = c.Own != nil && r.pick(rarely, shunsOwn) == 0
 }
 
@@ -104,9 +115,9 @@ const steps = ownLevels + levels
 func (c *Coder) table(step int) *table {
 	switch {
 	case step >= ownLevels:
-		return builtIn().tables[c.context(step-ownLevels)]
+		return c.builtIn.index.slotOf(c.context(step - ownLevels)).table
 	case c.usesOwn:
-		return c.Own.tables[c.context(step)]
+		return c.Own.index.slotOf(c.context(step)).table
 	}
 	return nil
 }

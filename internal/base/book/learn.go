@@ -87,7 +87,7 @@ func (l *learner) draft(least int) *Book {
 			}
 		}
 	})
-	b := &Book{map[uint32]*table{}}
+	b := &Book{tables: map[uint32]*table{}}
 	for at, t := range tallies {
 		all, word := tallies[place{context: at.context}].words, l.words[at.way]
 		cost := price(math.Log2(float64(all) / float64(t.words)))
@@ -133,7 +133,7 @@ func (l *learner) uses(b *Book) counts {
 
 func (l *learner) bookOf(uses counts) *Book {
 	const leastSurprise = 128
-	b := &Book{map[uint32]*table{}}
+	b := &Book{tables: map[uint32]*table{}}
 	for context, weights := range uses {
 		escapes, total := 2*weights[0]+1, 0
 		delete(weights, 0)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // A way makes a word. Its top byte is its kind, the next its size, and the low half its subject.
@@ -91,6 +90,9 @@ func (t *text) options(all []option, next []byte) []option {
 func (t *table) cheapest(options []option, next []byte, least price) (index int, best option, _ price) {
 	index = -1
 	for _, o := range options {
+		if o.extra >= least { // no entry has a price below zero
+			continue
+		}
 		if i := t.find(o.way); i >= 0 && t.entries[i].price+o.extra < least && (o.kind() != literal || t.entries[i].word == string(next)) {
 			index, best, least = i, o, t.entries[i].price+o.extra
 		}
@@ -102,5 +104,10 @@ func (t *table) find(w way) int {
 	if t.places != nil {
 		return int(t.places[w]) - 1
 	}
-	return slices.IndexFunc(t.entries, func(e entry) bool { return e.way == w })
+	for i := range t.entries {
+		if t.entries[i].way == w {
+			return i
+		}
+	}
+	return -1
 }
