@@ -56,10 +56,10 @@ const (
 
 // AppendDelivery appends one delivery in the Framed3 format.
 func AppendDelivery(out []byte, u tidecast.Update) []byte {
-	return appendDelivery(out, u, u.Attributed())
+	return appendDelivery(out, u, nil, u.Attributed())
 }
 
-func appendDelivery(out []byte, u tidecast.Update, body []byte) []byte {
+func appendDelivery(out []byte, u tidecast.Update, prefix, body []byte) []byte {
 	flags := len(out)
 	out = appendPlace(append(append(out, 0), u.Cursor.Site[:]...), u.Cursor)
 	if u.Recovered {
@@ -76,7 +76,7 @@ func appendDelivery(out []byte, u tidecast.Update, body []byte) []byte {
 		out[flags] |= timeFlag
 		out = binary.BigEndian.AppendUint64(out, uint64(u.Time.UnixMilli()))
 	}
-	return AppendFrame(out, body)
+	return append(append(binary.BigEndian.AppendUint32(out, uint32(len(prefix)+len(body))), prefix...), body...)
 }
 
 // AppendLabelledDelivery is AppendDelivery for a reader that has sent LabelsHeader.
@@ -87,11 +87,12 @@ func AppendLabelledDelivery(out []byte, u tidecast.Update) []byte {
 	if u.Part {
 		more = partFlag
 	}
+	var prefix []byte
 	if label != (packet.Label{}) {
-		u.Body, _ = label.Prefix(u.Body) // it came out of a packet
+		prefix, _ = label.Prefix(nil) // it came out of a packet
 		more |= labelFlag
 	}
-	flags, out := len(out), appendDelivery(out, u, u.Body)
+	flags, out := len(out), appendDelivery(out, u, prefix, u.Body)
 	out[flags] |= more
 	return out
 }
