@@ -149,12 +149,29 @@ func (k *Keeper) takeArrived() {
 }
 
 func (k *Keeper) takeAt(start uint64) {
+	if k.isPastOwnPage(start) {
+		return
+	}
 	switch page, found := k.readPage(start); {
 	case found && (!page.Partial || !k.history.Leads()):
 		k.take(page, start)
 	case found && start < k.term.First:
 		k.Mends++ // this post may have what that one lacked
 	}
+}
+
+// isPastOwnPage spares a post that lags behind its press the decoding of pages which it has made from this very table.
+func (k *Keeper) isPastOwnPage(start uint64) bool {
+	if !k.history.Leads() || start < k.term.First {
+		return false
+	}
+	head, found := k.history.Bodies().Fresh().Page(func(n uint64) []byte {
+		if n != start {
+			return nil
+		}
+		return k.packet(n)
+	}, start)
+	return found && head.Through <= k.At
 }
 
 // seek has some packets fetched, and reports whether the first is absent.

@@ -183,6 +183,7 @@ type node struct {
 	values    map[string]string
 	ever      map[string]bool // the subjects that it has been given
 	resets    int
+	reads     int // of pages' packets
 }
 
 func (s *site) newNode() *node {
@@ -217,6 +218,9 @@ func (n *node) Seek(at uint64) bool {
 func (n *node) Packet(at uint64) []byte {
 	if !n.Has(at) {
 		return nil
+	}
+	if p, _ := packet.Parse(n.log[at]); p.Page {
+		n.reads++
 	}
 	return n.log[at]
 }

@@ -1,0 +1,23 @@
+package pager
+
+import (
+	"testing"
+
+	"tidecast/internal/base/packet"
+)
+
+func TestAPostThatLagsDoesNotDecodeItsOwnPages(t *testing.T) {
+	s := newSite(t)
+	s.feed(300, 300, 900)
+	s.unmarkedFrom = len(s.log)
+	s.feed(3*packet.PageGap, 300, 900)
+	from := s.unmarkedFrom
+	s.unmarkedFrom, s.post.reads = 0, 0
+	s.pass(0)
+	// A search looks at each packet of a page once, and so does reading on. Decoding takes several looks more.
+	pages := s.pagePackets(from)
+	if s.post.reads > 3*pages || pages == 0 {
+		t.Errorf("it has read its %d packets of pages %d times", pages, s.post.reads)
+	}
+	s.post.expectFold()
+}
