@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/lineage"
@@ -35,6 +36,17 @@ func (h host) Mending() bool {
 }
 
 func (h host) Shelved() bool { return len(h.l.shelf.Held()) > 0 }
+
+// SkipOldHistory keeps the whole of any update that the post is yet to accept, since its disk counts as one of the three.
+// It skips nothing that a revoked key has made: the post must read that to tell what is sound, and to vouch for it.
+func (h host) SkipOldHistory(packets uint64) uint64 {
+	l, marked := h.l, h.l.mark.packets
+	if _, grounds := l.keys.Unread(l.term); grounds > 0 || l.vouchers.LacksSuspect() {
+		return 0
+	}
+	p, _ := l.parsed(marked)
+	return min(l.history.backlog.PassLong(min(packets, marked)), packet.BlockStart(marked-min(p.Back, marked)))
+}
 
 // HolesAreFinal waits for the searches to fail, where the answers leave any doubt.
 func (h host) HolesAreFinal(now time.Duration) bool {

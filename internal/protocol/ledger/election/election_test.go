@@ -46,6 +46,7 @@ func (host) PostNow(time.Duration) time.Time         { return time.Time{} }
 func (host) LacksPostsTime() bool                    { return false }
 func (host) HeardLeastTime(time.Duration, time.Time) {}
 func (h host) Marked() uint64                        { return h.m.marked }
+func (h host) SkipOldHistory(uint64) uint64          { return 0 }
 func (h host) Verifiable() store.Spans               { return store.Spans{{To: h.m.Log.End()}} }
 func (h host) LooksCopied() bool                     { return false }
 func (h host) BranchWaits() bool                     { return false }

@@ -207,6 +207,9 @@ func (x *Indexer) searchBlocks(now time.Duration, publisher packet.Publisher, co
 				if found.Counter != counter || found.Publisher != publisher {
 					continue
 				}
+				if x.awaitsSync(now, n-min(p.Back, n), n) {
+					return 0, Unindexed
+				}
 				if verdict := judge(n, number, p, found); verdict > s {
 					seq, s = number, verdict
 				}
@@ -221,6 +224,21 @@ func (x *Indexer) searchBlocks(now time.Duration, publisher packet.Publisher, co
 		}
 	}
 	return seq, s
+}
+
+// awaitsSync reports that the post has fetched some of those packets since its term began, and has them only in memory.
+// It accepts nothing that its own disk lacks.
+func (x *Indexer) awaitsSync(now time.Duration, from, last uint64) bool {
+	log := x.node.Log
+	for x.tail != nil && last < x.term.First && from <= last {
+		unsynced := log.Unsynced(from)
+		if unsynced <= last && log.Has(unsynced) {
+			log.Sync(now, nil)
+			return true
+		}
+		from = unsynced + 1
+	}
+	return false
 }
 
 // update reads the one that ends in packet n.
