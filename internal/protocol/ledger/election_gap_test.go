@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 )
 
 // postWithABacklog returns a site whose emptied post has just started. It would need a minute for the log, in the middle of which is key 1's update.
-// No parcel reaches it until the function is called.
+// Only the parcels of its last block reach it, until release is called.
 func postWithABacklog(t *testing.T, promoted bool) (m *mesh, p *publisher, release func()) {
 	m = newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {1, 2}, {2, 3}})
 	m.pace = 16
@@ -21,11 +22,17 @@ func postWithABacklog(t *testing.T, promoted bool) (m *mesh, p *publisher, relea
 	p.publish(6000)
 	m.run(5 * time.Second)
 	m.wipe(0)
-	m.pace, m.unheard = 1, func(to int, kind message.Kind) bool { return to == 0 && kind == message.KindParcel }
+	end := m.nodes[1].ledger.MarkedPackets()
+	m.pace, m.rewrite = 1, func(to int, raw []byte) []byte {
+		if parcel, _, is := message.Decode[message.Parcel](raw); is && to == 0 && parcel.Number+packet.BlockSize < end {
+			return raw[:1]
+		}
+		return raw
+	}
 	if m.start(0); promoted {
 		m.promote(0)
 	}
-	return m, p, func() { m.unheard = nil }
+	return m, p, func() { m.rewrite = nil }
 }
 
 func TestAPostThatLacksOldHistoryTakesWhatIsSurelyNewAndNoRepeat(t *testing.T) {

@@ -38,14 +38,19 @@ func (h host) Mending() bool {
 func (h host) Shelved() bool { return len(h.l.shelf.Held()) > 0 }
 
 // SkipOldHistory keeps the whole of any update that the post is yet to accept, since its disk counts as one of the three.
-// It skips nothing that a revoked key has made: the post must read that to tell what is sound, and to vouch for it.
 func (h host) SkipOldHistory(packets uint64) uint64 {
 	l, marked := h.l, h.l.mark.packets
-	if _, grounds := l.keys.Unread(l.term); grounds > 0 || l.vouchers.LacksSuspect() {
+	if l.needsOldHistory() {
 		return 0
 	}
 	p, _ := l.parsed(marked)
 	return min(l.history.backlog.PassLong(min(packets, marked)), packet.BlockStart(marked-min(p.Back, marked)))
+}
+
+// needsOldHistory is true where a revoked key has made some. A post must read that to tell what is sound, and to vouch for it.
+func (l *Ledger) needsOldHistory() bool {
+	_, grounds := l.keys.Unread(l.term)
+	return grounds > 0 || l.vouchers.LacksSuspect()
 }
 
 // HolesAreFinal waits for the searches to fail, where the answers leave any doubt.

@@ -72,7 +72,7 @@ func (n TableNews) update(subject string, e table.Entry) Update {
 	return updateAt(at, e.Record().Record)
 }
 
-// foldHost is the ledger as a fold.History. A post fetches all that it lacks anyway, so there it asks for nothing.
+// foldHost is the ledger as a fold.History. A post fetches all that it lacks anyway, so there it asks only for what would wait behind a long gap.
 type foldHost struct{ host }
 
 func (h foldHost) Packet(n uint64) []byte { return h.l.history.glances.Packet(n, nil) }
@@ -93,8 +93,13 @@ func (h foldHost) absence(n uint64) fetch.Absence {
 	return absence
 }
 
+func (h foldHost) isInLongGap(n uint64) bool {
+	b := h.l.history.backlog
+	return n < b.Floor() && h.absence(n) == 0 && b.Lacking() > packet.PageGap
+}
+
 func (h foldHost) Seek(n uint64) (absent bool) {
-	if !h.Leads() {
+	if !h.Leads() || h.isInLongGap(n) {
 		h.l.history.glances.SeekPage(n)
 	}
 	return h.absence(n) >= fetch.OutOfReach
@@ -103,6 +108,9 @@ func (h foldHost) Seek(n uint64) (absent bool) {
 func (h foldHost) Await(n uint64) (lost bool) {
 	switch b := h.l.history.backlog; {
 	case h.Leads():
+		if h.isInLongGap(n) {
+			b.AwaitOnward(n)
+		}
 		return h.absence(n) >= fetch.Lost
 	case n >= min(b.Frontier(), h.Marked()):
 		b.Live(min(n, h.Marked()))
