@@ -184,3 +184,24 @@ func TestASlowTabletsStateDoesNotWaitForAFile(t *testing.T) {
 		t.Errorf("it is exact at number %d, of %d", run.hosts[3].stateReader.recorded.Seq, run.Cursor(0).Seq)
 	}
 }
+
+// At one page in 16 blocks, the last whole sweep of this state would lie 45 s of the tablet's link back.
+func TestANewTabletGetsALargeStateSoonUnderASteadyFeed(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t)
+	const joins, subjects = 130 * time.Second, 1800
+	run := start(t, fmt.Sprintf(`nodes: 4, links: [[0,1,2000], [0,2,2000], [1,2,2000], [2,3,600]], duration: 1h, load: [{pps: 200, subjects: %d}],
+		events: [{at: 1s, do: crash, nodes: [3]}, {at: %v, do: restart, nodes: [3], disk: empty}]`, subjects, joins), Options{StandIn: true})
+	run.ReadState(3)
+	run.FreezeReader(3, true)
+	r := run.hosts[3].stateReader
+	runUntil(t, run, joins.Seconds())
+	before := run.Accepted()
+	for run.Now() < joins+time.Minute && r.recorded.At < joins {
+		runUntil(t, run, run.Now().Seconds()+1)
+	}
+	took, rate := run.Now()-joins, float64(run.Accepted()-before)/(run.Now()-joins).Seconds()
+	if t.Logf("it took %v, beside %.0f updates a second", took, rate); took > 20*time.Second || rate < 180 || len(r.watched.values) != subjects {
+		t.Errorf("it has %d values", len(r.watched.values))
+	}
+}

@@ -96,7 +96,9 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 	case message.KindClaim, message.KindSettlement:
 		l.heardOfBranch(now, from, raw)
 	case message.KindFloor, message.KindTrail, message.KindOrder, message.KindParcel, message.KindRefusal, message.KindWithdrawal, message.KindComplaint:
-		l.heardHistory(now, from, raw)
+		if l.heardHistory(now, from, raw); l.post != nil {
+			l.post.heardTrail(now, raw)
+		}
 	case message.KindRoll, message.KindHolding, message.KindChallenge, message.KindProof:
 		l.heardOfKeeping(now, from, raw)
 	case message.KindPlea, message.KindCustody:

@@ -2,11 +2,14 @@ package ledger
 
 import (
 	"iter"
+	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/backlog"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/fold"
 	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/table"
 )
 
@@ -72,6 +75,14 @@ func (n TableNews) update(subject string, e table.Entry) Update {
 	return updateAt(at, e.Record().Record)
 }
 
+// heardTrail passes on to the pager a search that asks for a sweep.
+func (p *post) heardTrail(now time.Duration, raw []byte) {
+	if trail, _, ok := message.Decode[message.Trail](raw); ok && trail.Term == backlog.SweepOf(p.term) {
+		p.pager.AskForSweep(now)
+		p.ReviewBy(now)
+	}
+}
+
 // foldHost is the ledger as a fold.History. A post fetches all that it lacks anyway, so there it asks only for what would wait behind a long gap.
 type foldHost struct{ host }
 
@@ -99,6 +110,9 @@ func (h foldHost) isInLongGap(n uint64) bool {
 }
 
 func (h foldHost) Seek(n uint64) (absent bool) {
+	if !h.Leads() {
+		h.l.history.backlog.StateNeeds(n)
+	}
 	if !h.Leads() || h.isInLongGap(n) {
 		h.l.history.glances.SeekPage(n)
 	}
@@ -116,6 +130,7 @@ func (h foldHost) Await(n uint64) (lost bool) {
 		b.Live(min(n, h.Marked()))
 		return false
 	default:
+		b.StateNeeds(n)
 		return b.AwaitOnward(n)
 	}
 }

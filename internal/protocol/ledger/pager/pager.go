@@ -151,6 +151,9 @@ func (p *Pager) Review(now time.Duration) (due time.Duration) {
 	return due
 }
 
+// AskForSweep says that a tablet would need long for the debt.
+func (p *Pager) AskForSweep(now time.Duration) { p.sweep.askedUntil = now + askLife }
+
 // Wanted reports that packets should be made even if no update waits.
 func (p *Pager) Wanted() bool { return p.page != nil || p.tickDue || p.sweep.hurrying && !p.isEmpty() }
 

@@ -24,6 +24,9 @@ const (
 	// In a lull the stream takes under lullRate frames a second to fetch, and under lullShare of the pace.
 	lullRate, lullShare = 20, 0.5
 	lullTime            = 2 * time.Second
+	// A tablet that asks has a sweep under a faster stream too, if that is under askedShare of the pace, and the debt is askedFactor sweeps.
+	// So pages take at most a quarter of the packets, however often anybody asks. The request stands for askLife.
+	askedShare, askedFactor, askLife = 0.75, 3, 10 * time.Second
 )
 
 // position is a place in the endless round of subjects.
@@ -53,7 +56,10 @@ type sweep struct {
 	// made counts the packets of updates since measuredAt.
 	pace, costBefore, made float64
 	measuredAt             time.Duration
-	lull                   bool
+	lull, hasRoom          bool
+	// asked says that the sweep up to goal is for a tablet.
+	asked      bool
+	askedUntil time.Duration
 
 	// A sweep at once goes on until goal, or after a mend until mended. Between its pages it rests, and it is then hurrying to the next block.
 	goal, mended position
@@ -104,7 +110,7 @@ func (s *sweep) inherit(weight int, debtOf func(sweep int) int) {
 func (s *sweep) rest(until time.Duration) { s.restUntil, s.hurrying = until, false }
 
 func (s *sweep) isOn() bool {
-	return s.lull && !s.blocked && (s.next.isBefore(s.goal) || s.next.isBefore(s.mended))
+	return (s.lull || s.asked && s.hasRoom) && !s.blocked && (s.next.isBefore(s.goal) || s.next.isBefore(s.mended))
 }
 
 // wants reports whether the block at packet n is to start with a page.
@@ -128,11 +134,18 @@ func (s *sweep) debt() float64 {
 func (s *sweep) review(now time.Duration, weight int, head, behind uint64, exact bool) (due time.Duration) {
 	if span := now - s.measuredAt; span >= lullTime {
 		s.lull = s.cost-s.costBefore < lullRate*span.Seconds() && s.made <= lullShare*s.pace*span.Seconds() // the pace is 0 until the term's first packet
+		s.hasRoom = s.made <= askedShare*s.pace*span.Seconds()
 		s.costBefore, s.made, s.measuredAt = s.cost, 0, now
 	}
 	s.size = float64(weight) * s.packets / max(s.weight, 1)
-	if empty := float64(-head % packet.PageSlot); s.lull && !s.isOn() && s.debt()-s.usual*float64(behind) > max(leastDebt, debtFactor*(empty+s.size)) {
+	debt, price := s.debt()-s.usual*float64(behind), float64(-head%packet.PageSlot)+s.size
+	s.asked = s.asked && s.next.isBefore(s.goal)
+	switch {
+	case s.isOn():
+	case s.lull && debt > max(leastDebt, debtFactor*price):
 		s.goal = position{s.next.lap + 1, s.next.after}
+	case now < s.askedUntil && s.hasRoom && debt > askedFactor*price:
+		s.goal, s.asked = position{s.next.lap + 1, s.next.after}, true
 	}
 	if s.hurrying = s.isOn() && exact && now >= s.restUntil; s.isOn() && now < s.restUntil {
 		return s.restUntil
