@@ -347,6 +347,8 @@ func (n *Node) ownWarnings() (warnings []string) {
 	}
 	if log := n.core.Ledger(); log.KeysWait() && log.ReadsFail() {
 		add(" cannot read some old history, and takes no update under a key that it does not know. Mend or replace its disk.")
+	} else if log.KeysWait() && log.Mending() {
+		add(" lacks old history, and takes no update under a key that it does not know. It is fetching that history.")
 	} else if log.KeysWait() {
 		add(" lacks old history, and takes no update under a key that it does not know. " +
 			"Bring every tablet into reach, or run `tidecast promote --forget-keys`.")

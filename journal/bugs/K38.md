@@ -1,9 +1,22 @@
-# A post that lacks the log accepts nothing until it has fetched it, and the checker excuses that
-- State: open
+# A post that lacked the log accepted nothing until it had fetched it, and the checker excused that
+- State: fixed
 - Kind: hang
 - Case: K38
 - Found by: review
-- Test: `TestOneCauseExcusesOneBranch`, `TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds` and `TestAWindowOfFewUpdatesIsSparedOnlyOne` in `internal/lab/check`, and there `TestATheftExcusesNoBranchAtALaterRestart` and `TestABranchNeedsAForcedStepAndAnOccasionForIt`, and `test/open/links/branch-waits-for-a-refilling-post.py`
+- Test: `TestAPostThatLacksOldHistoryTakesWhatIsSurelyNewAndNoRepeat`, `TestARetryIsAcceptedOnlyOnceThePostsOwnDiskHasWhatItFetched`, `TestWhatAWipedPostHasYetToFetchIsNoHoleWhileItsHoldersAreAway` and `TestASpareThatLacksARevokedPostsHistoryLeadsWhileItFetchesThat`; and in `internal/lab/check`, `TestOneCauseExcusesOneBranch`, `TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds`, `TestAWindowOfFewUpdatesIsSparedOnlyOne`, `TestATheftExcusesNoBranchAtALaterRestart` and `TestABranchNeedsAForcedStepAndAnOccasionForIt`
+
+## The wait
+
+**How it showed.** A wiped or promoted post took nothing, not even an SOS, until it held all that its voters did. In campaign seed 288230376159812712 one was promoted behind a link of 53 packets/s. It had the log at 146 s, which broke `eventual`.
+
+**Cause.** The poll asked for the whole log, though only its end decides the next number.
+
+**Fix.** [The post leads with a gap](../leading-with-a-gap.md). That seed is now a kept trial. On real processes, a wiped post with 8,000 updates behind two links of 60 accepted after 3.5 s, and had the log after 66 s.
+
+**What still waits for the log.** An update under a key that may have been used there, since nothing else can show whether it is a repeat. The checker's allowance stays for such publishers.
+So does a spare that bids only to bring a branch back, and a post whose revoked forerunner has no cutoff and relied on a thief, since only the packets say where the sound history ends.
+
+## The checker
 
 **How it showed.** After one promotion, the checker let every later term use a number again. So a plain restart of the post, an hour later, could have forked the stream unnoticed.
 
@@ -26,10 +39,3 @@ when word of the revocation came. So a cause now lasts until every node must hav
 | A backlog that peaks as its reader is frozen | `TestAFreezeDoesNotHideTheBacklogThatCameBeforeIt` |
 
 **A feed's large update** is due only once the cut could have carried it, and its last packet has made its trip. No system can do better: at a light load one photo can be most of a window, and be offered in its last instant.
-
-**Still open.** One allowance that the promises do not list. A post that must fetch over 45 s of log gets the time that 85% of its links need, since it cannot tell a retry from a new update without the log.
-A spare that lacks the log never takes over by itself, so this takes a `promote`, or a wiped post with no spare. To end it, the post would have to accept new updates while it fetches.
-
-The wait can also break `eventual`, which has no such allowance. In campaign seed 288230376159812712, a post that lacks nearly all the log is promoted behind a link of 53 packets/s. It has the log at 146 s, and the other tablets get their last updates only then.
-
-**Cost.** None to the product.

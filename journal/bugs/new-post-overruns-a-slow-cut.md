@@ -21,6 +21,8 @@ On seed 18 the new post has dropped its own branch, and must fetch all 2,812 pac
 The checker excuses a post that lacks over 45 s, but does not excuse this one. By reading, `postRefilled` counts as held what the post's reader had of the dropped branch. The check has not been changed, since that wants a second reader.
 The product could avoid the wait only by reusing those updates, or by accepting before its log is whole.
 
+**Since a post [leads with a gap](../leading-with-a-gap.md),** it opens at once, but this publisher's retries still wait for the log. That now ends about 6 s later. Seeds 5, 13, 16 and 18 break `admission`, since the tablet behind the post is the last to get it, and two of them miss `rate` too.
+
 [The bound](../one-bound-on-the-backlog.md) does not bear on these seeds, since the post accepts too little on them, and not too much.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out faults and changes of post.

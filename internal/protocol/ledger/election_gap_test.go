@@ -9,6 +9,16 @@ import (
 	"tidecast/internal/protocol/ledger/message"
 )
 
+// withoutOldParcels spoils those for a node, but for the last block's worth of so many packets.
+func withoutOldParcels(id int, packets uint64) func(to int, raw []byte) []byte {
+	return func(to int, raw []byte) []byte {
+		if parcel, _, is := message.Decode[message.Parcel](raw); is && to == id && parcel.Number+packet.BlockSize < packets {
+			return raw[:1]
+		}
+		return raw
+	}
+}
+
 // postWithABacklog returns a site whose emptied post has just started. It would need a minute for the log, in the middle of which is key 1's update.
 // Only the parcels of its last block reach it, until release is called.
 func postWithABacklog(t *testing.T, promoted bool) (m *mesh, p *publisher, release func()) {
@@ -22,13 +32,7 @@ func postWithABacklog(t *testing.T, promoted bool) (m *mesh, p *publisher, relea
 	p.publish(6000)
 	m.run(5 * time.Second)
 	m.wipe(0)
-	end := m.nodes[1].ledger.MarkedPackets()
-	m.pace, m.rewrite = 1, func(to int, raw []byte) []byte {
-		if parcel, _, is := message.Decode[message.Parcel](raw); is && to == 0 && parcel.Number+packet.BlockSize < end {
-			return raw[:1]
-		}
-		return raw
-	}
+	m.pace, m.rewrite = 1, withoutOldParcels(0, m.nodes[1].ledger.MarkedPackets())
 	if m.start(0); promoted {
 		m.promote(0)
 	}
@@ -94,4 +98,35 @@ func TestWhatAWipedPostHasYetToFetchIsNoHoleWhileItsHoldersAreAway(t *testing.T)
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestASpareThatLacksARevokedPostsHistoryLeadsWhileItFetchesThat(t *testing.T) {
+	m := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}})
+	m.pace = 16
+	m.makeSpare(3)
+	m.startAll()
+	m.awaitState(0, StateAccepting)
+	m.crash(3)
+	p := m.publisher('a')
+	p.window = 200
+	p.publish(12000)
+	m.crash(0)
+	m.pace, m.rewrite = 1, withoutOldParcels(3, m.nodes[1].ledger.MarkedPackets())
+	m.start(3)
+	m.run(time.Second)
+	m.revokeAt(3, 0)
+	m.promote(3)
+	post := m.nodes[3].ledger
+	m.await("the spare's term", 10*time.Second, post.Leads)
+	m.restart(3)
+	post = m.nodes[3].ledger
+	m.promote(3)
+	m.await("its next term", 10*time.Second, post.Leads)
+	m.rewrite = nil
+	m.await("the history", 5*time.Minute, func() bool { return post.log.Missing(0) >= post.term.First })
+
+	m.wipe(1)
+	m.pace = 16
+	m.start(1)
+	m.await("a tablet to get it by the post's vouchers", 2*time.Minute, func() bool { return m.nodes[1].ledger.log.Missing(0) >= post.term.First })
 }

@@ -47,10 +47,10 @@ func (h host) SkipOldHistory(packets uint64) uint64 {
 	return min(l.history.backlog.PassLong(min(packets, marked)), packet.BlockStart(marked-min(p.Back, marked)))
 }
 
-// needsOldHistory is true where a revoked key has made some. A post must read that to tell what is sound, and to vouch for it.
+// needsOldHistory is true where a post must read that to tell how much of it is sound.
 func (l *Ledger) needsOldHistory() bool {
 	_, grounds := l.keys.Unread(l.term)
-	return grounds > 0 || l.vouchers.LacksSuspect()
+	return grounds > 0
 }
 
 // HolesAreFinal waits for the searches to fail, where the answers leave any doubt.

@@ -163,6 +163,8 @@ var (
 		"can show whether it was published: bring every tablet into reach, or revoke those that are lost"}
 	overtaken  = Outcome{Verdict: Unknown, Untaken: true, Reason: "a later update of this publisher is waiting", RetryAfter: SlowRetry}
 	earlierTry = Outcome{Verdict: Unknown, Untaken: true, Reason: "an earlier attempt at this update is waiting", RetryAfter: SlowRetry}
+	fetching   = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
+		"wait while it fetches that, or publish without a key"}
 	untraced   = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
 		"bring every tablet into reach, publish without a key, or run `tidecast promote --forget-keys`"}
 )
@@ -210,7 +212,11 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket, alike, shared bool) boo
 	case !t.Recovered && d.laterWaits(t):
 		d.turnAway(now, t, overtaken)
 	case s == repeat.Untraced && t.mayRepeat && !d.byName.has(name{t.Publisher, t.Counter - 1}) && !d.goesInDoubt(now, t):
-		d.turnAway(now, t, untraced)
+		if d.node.Mending() {
+			d.turnAway(now, t, fetching)
+		} else {
+			d.turnAway(now, t, untraced)
+		}
 	default:
 		return false
 	}

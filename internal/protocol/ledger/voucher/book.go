@@ -70,6 +70,8 @@ type Book struct {
 	// beside has the post's packets that share a part with a hole. It last grew at besideAt.
 	beside   store.Spans
 	besideAt time.Duration
+	// held counts the suspect packets that the log had at the post's last look.
+	held uint64
 
 	doubtsAt, workAt, planAt time.Duration
 }

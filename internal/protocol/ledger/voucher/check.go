@@ -66,11 +66,6 @@ func (b *Book) Suspects(start uint64) bool {
 	return b.suspect.Within(store.Span{From: start, To: start + packet.BlockSize}) > 0
 }
 
-// LacksSuspect reports that the log lacks some packet that needs a voucher.
-func (b *Book) LacksSuspect() bool {
-	return slices.ContainsFunc(b.suspect, func(s store.Span) bool { return !b.holds(s) })
-}
-
 // Sift returns those of a block's new packets that may be taken if their signatures hold. If it keeps some back, the verdict is
 // Incomplete, and the node is asked to sift them again. own is what the node has already.
 func (b *Book) Sift(now time.Duration, start uint64, come *fetch.Block, own packet.Source) (*fetch.Block, fetch.Verdict) {

@@ -1,6 +1,7 @@
 package voucher
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// mendTime is how long it lets a hole be mended, before it vouches afresh for what lies beside it.
 	mendTime = 5 * time.Second
 	mostJobs = 16
+	// gatherShare is in letsGather: one part in so many.
+	gatherShare = 4
 )
 
 // job is the working out of a span's list from the log.
@@ -82,7 +85,7 @@ func (b *Book) plan(now time.Duration, before uint64) {
 	}
 	b.planAt = now + planGap
 	todo := b.unvouched(now).Clip(store.Span{To: before})
-	if len(todo) == 0 || slices.ContainsFunc(b.jobs, func(j *job) bool { return j.toSign }) {
+	if len(todo) == 0 || before == math.MaxUint64 && b.letsGather(todo) || slices.ContainsFunc(b.jobs, func(j *job) bool { return j.toSign }) {
 		return
 	}
 	next := todo[len(todo)-1]
@@ -90,6 +93,17 @@ func (b *Book) plan(now time.Duration, before uint64) {
 		next.From = partAt(next, parts-mostParts).From
 	}
 	b.jobs, b.workAt = append(b.jobs, &job{Span: next, toSign: true}), min(b.workAt, now)
+}
+
+// letsGather is true while a long gap is filling, until a good share of what has come is new. So the vouchers stay few.
+func (b *Book) letsGather(todo store.Spans) bool {
+	var held, all, fresh uint64
+	for _, s := range b.suspect {
+		held, all, fresh = held+b.log.CountWithin(s.From, s.To), all+s.To-s.From, fresh+todo.Within(s)
+	}
+	isFilling := held > b.held && held+step < all
+	b.held = held
+	return isFilling && fresh*gatherShare < held
 }
 
 // unvouched is the suspect packets that the post holds, and others could not check by its lists. Once a packet is lost

@@ -1,3 +1,4 @@
+# A post was promoted behind a slow link, and published nothing until it had fetched the log.
 name: "campaign-288230376159812712"
 seed: 288230376159812712
 duration: 1m1.7631s
