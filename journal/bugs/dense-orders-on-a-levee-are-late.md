@@ -12,6 +12,18 @@ At 89f110f the evidence was in 6aed9cbd; bugs/dense-orders-make-a-tablet-late.
 **Rebuilt, it is worse than that.** The last quarter is off for 40 s under 150 packets/s, with 1 update in 7 urgent. A minute after its return it still lacks 8 to 11 s of the cut, a tablet that never left gets 13 to 20% of its rate, and the p99 is 36 to 47 s.
 Those are one run before [the bound](../one-bound-on-the-backlog.md) and one after.
 
-**Why it is open.** It is not traced. It was run as a trial, whose readers roam and jump, and not without orders. So the orders may not be the cause.
+**Mended in part.** A tablet that had jumped for a passing reader gave its gap to the fetcher if a neighbour needed packets from between its two windows, and all the others followed. Its second window now goes back for those instead.
+The first tablet that the checker names gains 62% of its flow, from 36%. On a levee of 30, three seeds give 62%, and over 85% twice, where two gave 23% and 35% (`TestALeveeThatReturnsUnderManyOrdersCatchesUpThoughSomeTabletsJump`).
+
+**Why it is open.** For the first 20 s, missed orders that are fetched early take up to half of each link of the cut, since every tablet has an allowance of its own. They come again with the backlog. Tablets that relay the live stream unasked take more.
+The post then nearly stops for the backlog, which breaks `delay`. These were tried on the levee of 30, and none is kept, since each takes from what it was made for:
+
+| option | `rate` | stale at the 95th percentile |
+| --- | --- | --- |
+| As it is | Kept on 2 seeds of 3 | 29 to 32 s |
+| A burst of 2 s for early orders, and not 10 | 0 of 2 | 17 and 29 s |
+| Only 16 old orders at a time are fetched early | 0 of 2 | 3 and 25 s |
+| No relaying unasked | 2 of 2 | 22 and 35 s |
+| The last two together | 3 of 3 | 19 to 25 s |
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.
