@@ -165,7 +165,7 @@ var (
 	earlierTry = Outcome{Verdict: Unknown, Untaken: true, Reason: "an earlier attempt at this update is waiting", RetryAfter: SlowRetry}
 	fetching   = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
 		"wait while it fetches that, or publish without a key"}
-	untraced   = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
+	untraced = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
 		"bring every tablet into reach, publish without a key, or run `tidecast promote --forget-keys`"}
 )
 
