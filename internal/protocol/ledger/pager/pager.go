@@ -79,6 +79,9 @@ type Pager struct {
 	// isBusy says that the table's last turn left work that is ready. isHindered says that it waits for a hole, or is being made again since one was mended.
 	isBusy, isHindered, wasMended bool
 	flatOutUntil                  time.Duration
+	// repaidAt is the count of updates before which such a feed brings no extra page. Its updates are not compressed and pages are,
+	// so by packets alone most of the post's time would go on pages.
+	repaidAt uint64
 	// began is zero until it has been looked for. See MayHaveForgotten.
 	began time.Time
 }
@@ -177,13 +180,14 @@ func (p *Pager) Packet(now time.Duration, packer *packet.Packer, n, before uint6
 	if p.page != nil && p.givesWay(now) {
 		p.endPage(now)
 	}
-	if n%packet.BlockSize == 0 && !p.isEmpty() && (n%packet.PageGap == 0 || p.wantsExtraPage(now, n)) {
+	if n%packet.BlockSize == 0 && !p.isEmpty() && (n%packet.PageGap == 0 || p.wantsExtraPage(now, n, before)) {
 		p.startPage(now, packer, n)
 	}
 	if p.sweep.paging = p.page != nil; p.page == nil {
 		return nil
 	}
 	raw := p.page.Packet(n, before, !p.NoCompression)
+	p.repaidAt = before + flatOutDebt*uint64(p.page.Entries)
 	if p.page.packets++; p.page.Done || p.page.packets == mostPackets {
 		p.endPage(now)
 	}
@@ -191,8 +195,8 @@ func (p *Pager) Packet(now time.Duration, packer *packet.Packer, n, before uint6
 }
 
 // wantsExtraPage is true in a lull, and under a feed that is as fast as a table can take in. A new tablet's is no faster, so it would take long to pay off the debt.
-func (p *Pager) wantsExtraPage(now time.Duration, n uint64) bool {
-	isFlatOut := now < p.flatOutUntil && n%packet.PageSlot == 0 && !p.sweep.blocked && p.sweep.debt() > max(leastDebt, flatOutDebt*p.sweep.size)
+func (p *Pager) wantsExtraPage(now time.Duration, n, before uint64) bool {
+	isFlatOut := now < p.flatOutUntil && before >= p.repaidAt && n%packet.PageSlot == 0 && !p.sweep.blocked && p.sweep.debt() > max(leastDebt, flatOutDebt*p.sweep.size)
 	return !p.Queue.HasUrgent() && (isFlatOut || p.sweep.wants(n) && !p.isAwaited(now))
 }
 
