@@ -106,14 +106,14 @@ func (a *atlas) hasMarker(key string) bool {
 	return isPlaced || a.picture.Latest(markerSubjects+key) != nil
 }
 
-// spent has those of some keys that are in the stream, or in the crew's outbox, which sees them into it.
+// spent has those of some keys that are in the stream, or safe in the crew's outbox, which sees them into it.
 func (s server) spent(tried []string) []string {
 	if len(tried) == 0 {
 		return nil
 	}
 	used := s.atlas.orderKeys()
 	for _, m := range s.outbox.copy() {
-		used[m.Key] = true
+		used[m.Key] = !s.outbox.isOnlyInMemory(m.Key)
 	}
 	return slices.DeleteFunc(tried, func(key string) bool { return !used[key] && !s.atlas.hasMarker(key) })
 }

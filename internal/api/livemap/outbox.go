@@ -26,9 +26,14 @@ const (
 	// The same SOS sounds again only once secondPress has passed.
 	secondPress = time.Minute
 
+	// keepPatience is how long the node is given to take a message that cannot be saved.
+	keepPatience = 5 * time.Second
+
 	// unsent is the fate of a part until the node has it.
 	unsent tidecast.Fate = "unsent"
 )
+
+var errUnkept = errors.New("NOT SAVED, and the node has not taken it. The map keeps trying, but only until it is stopped")
 
 // message is an SOS, its end or a note, which this crew has sent.
 type message struct {
@@ -153,6 +158,27 @@ func (o *outbox) add(m message) error {
 	o.messages = withoutOldest(append(o.messages, m))
 	o.unsaved = o.save(o.messages, m)
 	sleep.Wake(o.added)
+	return nil
+}
+
+// isOnlyInMemory reports a message that neither this program's disk nor the node is known to have.
+func (o *outbox) isOnlyInMemory(key string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.unsaved != nil && slices.ContainsFunc(o.messages, func(m message) bool {
+		return m.Key == key && slices.ContainsFunc(m.Parts, func(p part) bool { return p.Fate == unsent })
+	})
+}
+
+// awaitKept leaves such a message unsettled, so that the page keeps its draft.
+func (o *outbox) awaitKept(ctx context.Context, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, keepPatience)
+	defer cancel()
+	for o.isOnlyInMemory(key) {
+		if !sleep.For(ctx, keepPatience/100) {
+			return errUnkept
+		}
+	}
 	return nil
 }
 

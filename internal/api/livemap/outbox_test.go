@@ -217,3 +217,24 @@ func TestADrillsSOSGoesWithItsMap(t *testing.T) {
 		f.close()
 	}
 }
+
+func TestAMessageThatIsKeptNowhereIsNotCalledSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s server
+		s.atlas, s.locator, s.outbox = newAtlas(), new(locator), newOutbox(nil, func([]message, message) error { return errors.New("the disk is full") })
+		press := func() (code int) {
+			answer := httptest.NewRecorder()
+			action(s.send)(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/send", strings.NewReader(`{"key":"k","kind":"sos","text":"Sinking"}`)))
+			return answer.Code
+		}
+		for range 2 {
+			if code := press(); code != http.StatusGatewayTimeout || len(s.spent([]string{"k"})) > 0 || len(s.outbox.copy()) != 1 {
+				t.Fatalf("it answers %d, and holds %+v", code, s.outbox.copy())
+			}
+		}
+		time.AfterFunc(time.Second, func() { s.outbox.change("k", 0, func(p *part) { p.Fate = tidecast.ReportQueued }) })
+		if code := press(); code != http.StatusOK || len(s.spent([]string{"k"})) != 1 {
+			t.Errorf("once the node has it, it answers %d", code)
+		}
+	})
+}

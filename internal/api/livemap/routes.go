@@ -112,14 +112,14 @@ func (s server) dismiss(_ context.Context, seen map[string]string) error {
 }
 
 // send takes a second press of SOS for the same call, unless it adds something, or comes much later or after an answer. It never takes the call's words away.
-func (s server) send(_ context.Context, d draft) error {
+func (s server) send(ctx context.Context, d draft) error {
 	here := s.locator.last()
 	published, isRemoved := s.atlas.ownCall()
 	if call, stands := s.outbox.standingCall(s.atlas.member()); stands && d.Kind == crew.SOS && !isRemoved {
 		d.Text = cmp.Or(strings.TrimSpace(d.Text), call.Text)
 		isAnswered := len(published.Answers) > 0 && published.among(s.outbox.copy()).Made == call.Time.UnixMilli()
 		if d.Text == call.Text && !isAnswered && (call.Placed || !here.IsValid()) && (call.waits() || call.isFresh()) {
-			return nil
+			return s.outbox.awaitKept(ctx, call.Key)
 		}
 	}
 	m, err := d.message(here)
@@ -129,7 +129,10 @@ func (s server) send(_ context.Context, d draft) error {
 	if m.Member = s.atlas.member(); d.Kind != crew.Note {
 		s.atlas.dismiss(map[string]string{removalKey: removalNotice(alert{}).Text})
 	}
-	return s.outbox.add(m)
+	if err := s.outbox.add(m); err != nil {
+		return err
+	}
+	return s.outbox.awaitKept(ctx, m.Key)
 }
 
 // action serves a request in JSON. The page shows any error as it is.
@@ -140,7 +143,7 @@ func action[T any](do func(context.Context, T) error) http.HandlerFunc {
 		if err == nil {
 			err = do(r.Context(), request)
 		}
-		if errors.Is(err, errUnsettled) {
+		if errors.Is(err, errUnsettled) || errors.Is(err, errUnkept) {
 			http.Error(w, err.Error(), http.StatusGatewayTimeout)
 		} else if errors.Is(err, errSpent) {
 			http.Error(w, err.Error(), http.StatusConflict)
