@@ -11,4 +11,4 @@
 
 **Fix.** An unbroken count gives the order, in the direction that needs the clock to be set back less often. Each file that is left out is named. See [a file's place in a log](../a-files-place-in-a-log.md).
 
-**Cost.** One warning for each earlier file, when a naming is learnt. With names that are no count, a file from after the clock went back can still be left out, with that warning.
+**Cost.** One warning for each earlier file, when a naming is learnt. With names that are no count, a file from after the clock went back [can still be left out](follow-misses-lines-at-odd-rotations.md), with that warning.

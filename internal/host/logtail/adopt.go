@@ -38,7 +38,7 @@ func (m *matching) isInSeries(c *file) bool {
 	return isCounted || slices.ContainsFunc(m.files, func(f *file) bool { return f.isInChain() && !f.Live && seriesOf(f.Path) == series })
 }
 
-// adoptStrangers gives each new file its origin and its turn.
+// adoptStrangers gives each new file its origin and its turn, unless it finds suspects.
 func (m *matching) adoptStrangers() {
 	m.strangers = slices.DeleteFunc(m.strangers, func(c *file) bool {
 		isBlank := c.Live && c.Size < sampleBytes && !bytes.ContainsAny(c.Head, lineEnds) // it has nothing to give yet, and may prove a copy
@@ -63,6 +63,9 @@ func (m *matching) adoptStrangers() {
 		if c.Live && c.Origin == align.Unknown && newest != nil && c.beginsWith(newest.Sample) {
 			c.Inherited = newest.Size
 		}
+	}
+	if m.doubtEarlier(newest); m.suspects != nil {
+		return
 	}
 	m.markCopies()
 	if newest != nil && !m.isFound(newest) {

@@ -40,12 +40,14 @@ func (l *Log) identify() bool {
 	if m.isMidRotation() && l.mayWait() || !l.refreshAll(l.files) {
 		return false
 	}
-	if m.findUnlisted(entries) {
+	if m.mayHaveMissedFiles = l.wasAway || l.suspects != nil; m.findUnlisted(entries) {
 		return l.identify()
 	} else if l.suspects != nil { // no later file's lines may go ahead of theirs
 		return true
 	}
-	m.adoptStrangers()
+	if m.adoptStrangers(); m.suspects != nil {
+		return true
+	}
 	for i := range l.shapes {
 		l.shapes[i].Since = time.Time{}
 	}
@@ -69,6 +71,8 @@ type matching struct {
 	aside     []*file          // strangers from before their shape was learnt, which are no known file's copies
 	room      int              // for more files to be held
 	unread    bool             // a new file cannot be read yet, so it may be any that is missing
+	// mayHaveMissedFiles says that the log may have been rotated unwatched since the files were last paired.
+	mayHaveMissedFiles bool
 }
 
 func (m *matching) missing() []*file {

@@ -194,6 +194,31 @@ func isListed(info os.FileInfo, listed []entry) bool {
 	return slices.ContainsFunc(listed, func(e entry) bool { return os.SameFile(e.info, info) })
 }
 
+// doubtEarlier is for the files that only their times put before the one from which their shape was learnt. If the log itself
+// is timed before that too, the clock has gone back, and they may as well have followed.
+func (m *matching) doubtEarlier(newest *file) {
+	isSetBack := m.mayHaveMissedFiles && m.isFound(newest) &&
+		slices.ContainsFunc(m.strangers, func(c *file) bool { return c.Live && newest.Written.Sub(c.Written) > time.Minute })
+	earlier := slices.DeleteFunc(slices.Clone(m.strangers), func(c *file) bool {
+		shape := m.shapeOf[c]
+		return !isSetBack || shape == nil || shape.Since.IsZero() || c.Origin != align.Stray || seriesOf(c.Path) != seriesOf(newest.Path)
+	})
+	if len(earlier) == 0 {
+		return
+	} else if counts := countsOf(append(earlier, newest)); counts != nil && slices.Max(counts)-slices.Min(counts) == len(earlier) {
+		return // a count has shown their turn
+	}
+	for _, c := range earlier {
+		switch m.choice {
+		case "":
+			m.suspects = append(m.suspects, c.Path)
+		case Publish:
+			c.Origin = align.Fresh
+		case Skip:
+		}
+	}
+}
+
 // leaveOutEarlier settles the files that were there before their shape was learnt, whose lines would now come out of turn.
 // They are known by their text from then on, like any other, whatever becomes of their names and times.
 func (m *matching) leaveOutEarlier(newest *file) {
