@@ -13,7 +13,7 @@ The MQTT bridge had grown to 5,945 lines, and eight of its bugs were open. They 
 It is in `internal/api/bridge/mqtt`. Three rules replace all of the above.
 
 1. **One bridge reads a broker, and follows the post.** A takeover is then a retry under the outbox's own counters. Nothing is kept at the broker but [a claim](whose-session-it-is.md).
-2. **A reading is saved with its packet id and hash before it is confirmed.** A broker on the same machine is answered once the spool is synced. Any other is answered once the mesh has
+2. **A reading is saved with its packet id and hash before it is confirmed.** A broker on the same machine [may be answered](when-a-reading-is-confirmed.md) once the spool is synced. Any other is answered once the mesh has
    accepted the reading, so that nothing depends on one disk. A delivery is left out only where it *must* be a remembered one. Where it merely may be, it is published with `"may_repeat":true`.
 3. **A change of topics gives no reading another owner.** Filters and routes grow only at their ends, and each subscription identifier keeps its meaning in the folder. So it does not matter where a change is cut short.
 

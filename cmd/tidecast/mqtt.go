@@ -16,8 +16,8 @@ func newMQTTCommand() *cobra.Command {
 		Short: "Publish a broker's messages with their topics",
 		Long: `Subscribe to an MQTT 5 broker, and publish each message as {"topic":…,"json":…}, or with "text" or "base64".
 Run one bridge for a broker, best on the broker's machine, and name the post and its spares with --node.
-A message is acknowledged once it is saved in the --state folder. If the broker is on another machine, it is
-acknowledged once the mesh has accepted it. While the mesh is behind, urgent topics go first and the others take turns.
+A message is saved in the --state folder, and acknowledged once the mesh has accepted it. On the broker's machine, a long
+backlog is acknowledged from the folder. While the mesh is behind, urgent topics go first and the others take turns.
 The broker's password is read from $TIDECAST_MQTT_PASSWORD.`,
 		Example: "  tidecast bridge mqtt --node 10.0.0.1,10.0.0.2 --topic 'gauges/#' --urgent-topic 'orders/#'",
 	}

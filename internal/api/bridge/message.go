@@ -85,7 +85,7 @@ type Delivery struct {
 	QoS      byte   `json:"qos"`
 	// Retained says that its sender has asked the broker to keep it.
 	Retained bool `json:"retained,omitzero"`
-	// Early says that it may be acknowledged before the mesh has accepted it.
+	// Early says that it may be acknowledged before the mesh has accepted it. In a bookmark, it says that some may have been.
 	Early bool `json:"early,omitzero"`
 
 	// The rest is for a bookmark, which has no body and a QoS of 0, and tells of all its session's deliveries up to PacketID.

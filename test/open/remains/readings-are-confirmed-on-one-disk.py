@@ -1,8 +1,7 @@
-"""The post is off. A bridge on the broker's machine takes 20 readings, and its folder is lost.
+"""The post is off. A bridge on the broker's machine takes 20 readings and is stopped, and its folder is lost.
 
 The broker, which survives, should still have them. `control` keeps the folder."""
 import shutil
-import signal
 import time
 
 from scenes import begin
@@ -21,7 +20,7 @@ bridge = mqtt(m, "--topic", "gauges/#")
 m.kill(0)
 sense(("gauges/weir", f"level-{i}") for i in range(20))
 time.sleep(3)
-bridge.stop(signal.SIGKILL)
+bridge.stop()
 if not CONTROL:
     shutil.rmtree(f"{HOME}/state")
 m.start(0)

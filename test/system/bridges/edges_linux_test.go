@@ -26,6 +26,37 @@ func (r *row) valueOf(subject string) string {
 	return ""
 }
 
+// contentOf reads some of the bridge's files.
+func (r *row) contentOf(pattern string) (all string) {
+	names, _ := filepath.Glob(filepath.Join(r.state, pattern))
+	for _, name := range names {
+		content, _ := os.ReadFile(name) // it is read again
+		all += string(content)
+	}
+	return all
+}
+
+func (r *row) awaitSaved(text string) {
+	r.t.Helper()
+	eventually(r.t, "a message to be saved", func() bool { return strings.Contains(r.contentOf("*.spool"), text) })
+}
+
+func TestThisMachinesBrokerStillHasWhatALostFolderHadWaiting(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	bridge := s.with("--topic g/#")
+	back := s.without(0)
+	s.broker.send("g/1", 1, 19)
+	s.awaitSaved(reading(19))
+	s.broker.send("g/1", 20, 20)
+	s.awaitSaved(reading(20)) // so it has answered the others
+	bridge.stop(syscall.SIGKILL)
+	back()
+	s.with("--topic g/# --state " + t.TempDir())
+	s.repeats("g/1", 20)
+}
+
 func TestAHeldUpCancellationLeavesAnSOSThatCameAsADatagram(t *testing.T) {
 	begin(t)
 	r := startRow(t)
@@ -92,15 +123,7 @@ func TestWhatCotInTakesOnceItsDiskHasFilledOutlivesAKill(t *testing.T) {
 	t.Cleanup(func() { _ = syscall.Unmount(r.state, syscall.MNT_DETACH) })
 	stream := r.follow()
 	bridge, in := r.cotIn()
-	contentOf := func(pattern string) (all string) {
-		names, _ := filepath.Glob(filepath.Join(r.state, pattern))
-		for _, name := range names {
-			content, _ := os.ReadFile(name) // it is read again
-			all += string(content)
-		}
-		return all
-	}
-	eventually(t, "the reserve", func() bool { return contentOf("*.reserve") != "" })
+	eventually(t, "the reserve", func() bool { return r.contentOf("*.reserve") != "" })
 	back := r.without(0)
 	if os.WriteFile(filepath.Join(r.state, "photos"), make([]byte, 16<<20), 0o600) == nil {
 		t.Fatal("the disk is not full")
@@ -109,7 +132,7 @@ func TestWhatCotInTakesOnceItsDiskHasFilledOutlivesAKill(t *testing.T) {
 	for n := 1; n <= 20; n++ {
 		write(t, sender, marker(n))
 	}
-	eventually(t, "the last to be saved", func() bool { return strings.Contains(contentOf("*.spool"), "marker-20") })
+	r.awaitSaved("marker-20")
 	bridge.stop(syscall.SIGKILL)
 	back()
 	bridge.again()

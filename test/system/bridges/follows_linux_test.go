@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -399,11 +398,7 @@ func TestThisMachinesBrokerNeedKeepNothingThroughAnOutage(t *testing.T) {
 	bridge := s.with("--session s --topic g/#")
 	back := s.without(1)
 	s.broker.send("g/1", 1, 50)
-	eventually(t, "the confirmations", func() bool {
-		said := s.broker.printed.String()
-		return len(regexp.MustCompile(`Sending PUBLISH to s .*'g/1'`).FindAllString(said, -1)) == 50 &&
-			strings.Count(said, "Received PUBACK from s ") == strings.Count(said, "Sending PUBLISH to s ")
-	})
+	s.awaitSaved(reading(50))
 	bridge.stop(syscall.SIGKILL)
 	s.broker.restart()
 	back()

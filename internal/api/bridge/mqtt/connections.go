@@ -161,7 +161,9 @@ func (r *run) exchange(ctx context.Context, lines map[*queue]line) error {
 	defer looks.Stop()
 	for pingedAt, lookedAt := time.Now(), time.Now(); len(r.queues) > 0; {
 		if cause := context.Cause(ctx); cause != nil && !r.isStopping {
-			r.isStopping = true
+			// A bridge for another broker may take this folder up, and would forget what this one has yet to be told.
+			r.isStopping, r.mostOwed = true, backlog{}
+			defer func() { r.mostOwed = fullBacklog }()
 			defer bridge.InBackground(finished, func(ctx context.Context) {
 				if !errors.As(cause, new(standby)) {
 					r.Drain(ctx)
@@ -173,7 +175,7 @@ func (r *run) exchange(ctx context.Context, lines map[*queue]line) error {
 		}
 		hasPaused := bridge.HasPassed(lookedAt, longestNap)
 		for _, q := range r.queues {
-			if q.known.Early = lines[q].isLocal && r.isSiteSure.Load(); hasPaused {
+			if q.isLocal = lines[q].isLocal && r.isSiteSure.Load(); hasPaused {
 				q.notePause(lookedAt)
 			}
 			if err := r.readBatch(q, lines[q].input); err != nil {
@@ -207,7 +209,7 @@ func (r *run) exchange(ctx context.Context, lines map[*queue]line) error {
 }
 
 func (r *run) readBatch(q *queue, input chan any) error {
-	for range localWindow {
+	for range batch {
 		if !r.HasRoom(q.name != r.Name) {
 			r.Say("%s: leaving the rest with the broker", r.NoRoom())
 			return nil

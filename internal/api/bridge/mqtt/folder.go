@@ -15,7 +15,7 @@ const wholeSuffix = ".whole"
 
 // newReader takes up what earlier runs have left. It waits a little for a spool that cannot be read.
 func newReader(ctx context.Context, b *bridge.Bridge, o Options, s session) *reader {
-	r := &reader{Outbox: b.NewOutbox(slices.Concat(s.Groups, ownerlessGroups(b))...), Options: o, session: s, group: s.Groups[0], byName: map[string]*queue{}, endsTooLong: map[string]bool{}}
+	r := &reader{Outbox: b.NewOutbox(slices.Concat(s.Groups, ownerlessGroups(b))...), Options: o, session: s, group: s.Groups[0], mostOwed: fullBacklog, byName: map[string]*queue{}, endsTooLong: map[string]bool{}}
 	r.Withholds, r.SendWithheld = r.isLarge, r.keepSendingLarge
 	_ = r.Learn(bridge.Survey{Site: s.Site}) // it has no other site yet
 	r.loadRetained()

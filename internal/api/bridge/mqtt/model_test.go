@@ -37,6 +37,8 @@ type faults struct {
 	files, changes, rollbacks, reusedIDs, failingDisk, readOnlyDisk, lostFolders bool
 	// earlyBreaks lets a connection end before the broker has sent again all that it had.
 	earlyBreaks bool
+	// keepsBacklog has a local broker, which is left to keep half its window.
+	keepsBacklog bool
 }
 
 // story is a bridge's runs at a model broker, a step at a time.
@@ -48,7 +50,9 @@ type story struct {
 	disk    *bridgetest.SimDisk
 	post    *bridgetest.ModelPost
 	isLocal bool
-	now     time.Time
+	// mostOwed is the reader's. With none, every reading at a local broker overflows.
+	mostOwed backlog
+	now      time.Time
 
 	options Options
 	reader  *reader
@@ -77,6 +81,9 @@ func newStory(t *testing.T, seed uint64, f faults) *story {
 	s.broker = &modelBroker{
 		clients: map[string]*modelClient{}, connections: map[string]*modelConnection{}, window: 2 << s.random.IntN(5),
 		reusesIDs: f.reusedIDs, mergesCopies: s.chance(3), onConfirm: func(r modelReading) { s.unconfirmed[r.number]-- },
+	}
+	if f.keepsBacklog {
+		s.isLocal, s.mostOwed = true, backlog{s.broker.window / 2, fullBacklog.bytes}
 	}
 	s.newFolder()
 	s.changeTopics()
@@ -120,6 +127,7 @@ func (s *story) start() {
 		s.t.Fatal(err)
 	}
 	s.reader = newReader(s.t.Context(), b, s.options, session)
+	s.reader.mostOwed = s.mostOwed
 	s.reader.visitFlag = func(isWanted func(bool) bool) error {
 		if s.keepsNoFlag {
 			return errNoFlag
@@ -362,6 +370,8 @@ func TestNoReadingIsLostAndAnyRepeatIsMarked(t *testing.T) {
 		"files, kills and restarts":                  {faults: faults{files: true}, isExact: true},
 		"files, and lost folders":                    {faults: faults{files: true, earlyBreaks: true, lostFolders: true}},
 		"files, and a failing disk":                  {faults: faults{files: true, earlyBreaks: true, failingDisk: true}},
+		"kills and restarts, below the overflow":     {faults: faults{keepsBacklog: true}, isExact: true},
+		"rollbacks, below the overflow":              {faults: faults{keepsBacklog: true, earlyBreaks: true, rollbacks: true}},
 		"changes of topics":                          {faults: faults{changes: true}, isExact: true},
 		"breaks in a row":                            {faults: faults{changes: true, earlyBreaks: true}},
 		"reused packet ids":                          {faults: faults{changes: true, earlyBreaks: true, reusedIDs: true}},

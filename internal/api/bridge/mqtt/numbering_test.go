@@ -17,7 +17,7 @@ func (s *story) deliver(from, to int) {
 	for n := from; n < to; n++ {
 		q := s.reader.byName["s"]
 		_ = s.reader.take(q, &arrival{topic: "g/rain", qos: 1, packetID: uint16(n%packetIDs + 1), payload: strconv.AppendInt(nil, int64(n), 10), hash: uint64(n) + 1})
-		if n%localWindow == 0 || n == to-1 {
+		if n%batch == 0 || n == to-1 {
 			s.flush()
 			q.pingAnswered()
 		}

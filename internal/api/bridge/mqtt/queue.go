@@ -15,9 +15,11 @@ import (
 type delivery struct {
 	id  uint16
 	qos byte
+	// size is that of its payload.
+	size int
 	// message is its record. It is nil for one that is left out, as it would be again. latest is that, or a marked copy that has been added since.
 	message, latest *bridge.Message
-	// early lets it be confirmed once it is saved, and isConfirmed says that it may have been.
+	// early lets it be confirmed once it is saved, if it is in the way, and isConfirmed says that it may have been.
 	early, isConfirmed bool
 	// isInDoubt says that a connection has passed without it. If the broker had lost its state by then, it may have sent
 	// an equal reading under the same id into that connection, and would now call that a repeat.
@@ -49,6 +51,10 @@ type connection struct {
 	out   []io.WriterTo
 	asked map[uint16]string // the filters of unanswered requests
 	pings []ping
+	// isLocal says that the broker is on this machine, so a reading may be left to the spool.
+	isLocal bool
+	// owedBytes is the size of the deliveries that are owed.
+	owedBytes int
 	// current are the identifiers that it has subscribed with, and proofs those whose copies show that it is drained.
 	current, proofs map[int]bool
 	// isDrained says that the broker has sent all that it queued before watchForDrain, and isIdle that it then had nothing more.
@@ -113,7 +119,7 @@ func (q *queue) prepare(wasLent bool) {
 }
 
 func (q *queue) connected(r *requester, isLocal bool) {
-	if q.requester, q.known.Early = r, isLocal; !r.SessionPresent {
+	if q.requester, q.isLocal, q.known.Early = r, isLocal, false; !r.SessionPresent {
 		q.endRepeats()
 		q.known.PacketID, q.known.Span, q.known.Skips, q.known.Doubted = 0, 1, 0, 0
 		clear(q.sightings)
@@ -225,13 +231,31 @@ func newBookmark(known bridge.Delivery) *bridge.Message {
 	return m
 }
 
+// backlog is an amount of deliveries.
+type backlog struct{ count, bytes int }
+
+// fullBacklog leaves the broker's window room for two batches.
+var fullBacklog = backlog{window - 2*batch, 64 << 20}
+
 // ready counts the deliveries that the next save makes safe to confirm, if it succeeds or does not. MQTT wants them confirmed in order.
-func (q *queue) ready(isSaved bool) int {
-	at := slices.IndexFunc(q.owed, func(d *delivery) bool { return d.latest != nil && !d.latest.Accepted && (!d.early || !isSaved) })
-	if at < 0 {
-		return len(q.owed)
+//
+// The broker keeps its copy until the mesh has the reading. But once its window is full, new readings are only in its memory.
+// And one that a later reading has passed would keep that unconfirmed too. So on this machine, those are left to the spool. See journal/when-a-reading-is-confirmed.md.
+func (q *queue) ready(isSaved bool, most backlog) int {
+	rest, passed := backlog{len(q.owed), q.owedBytes}, 0
+	for i := len(q.owed) - 1; i > 0 && passed == 0 && isSaved && q.isLocal; i-- {
+		if m := q.owed[i].latest; m != nil && m.Accepted {
+			passed = i
+		}
 	}
-	return at
+	for i, d := range q.owed {
+		isInTheWay := i < passed || rest.count > most.count || rest.bytes > most.bytes
+		if d.latest != nil && !d.latest.Accepted && (!d.early || !isSaved || !isInTheWay) {
+			return i
+		}
+		rest = backlog{rest.count - 1, rest.bytes - d.size}
+	}
+	return len(q.owed)
 }
 
 // answer gives what is to be sent, with so many confirmations.
@@ -241,7 +265,7 @@ func (q *queue) answer(count int, mustPing bool) (out []io.WriterTo) {
 	}
 	confirms := q.owed[:count:count]
 	for _, d := range confirms {
-		if d.isConfirmed = true; d.qos == 1 {
+		if d.isConfirmed, q.owedBytes = true, q.owedBytes-d.size; d.qos == 1 {
 			out = append(out, &packets.Puback{PacketID: d.id, Properties: new(packets.Properties)})
 		} else {
 			out = append(out, &packets.Pubrec{PacketID: d.id, Properties: new(packets.Properties)})

@@ -45,6 +45,8 @@ type reader struct {
 	firstID      uint16 // of those
 	// lastReader is who has had the session since the last connection.
 	lastReader lastReader
+	// mostOwed is what a broker on this machine is left to keep for a queue.
+	mostOwed backlog
 	// unanswered counts the connections in a row that have ended on a request to unsubscribe.
 	unanswered int
 	sitting
@@ -244,8 +246,9 @@ func (r *reader) takeKept(q *queue, a *arrival, m *bridge.Message, isKnown bool)
 	if d == nil {
 		d = &delivery{id: a.packetID, qos: a.qos, message: m}
 	}
+	d.size, q.owedBytes = a.size, q.owedBytes+a.size
 	// A copy that this folder has not asked for may be another's, which must find it at the broker until the mesh has it.
-	if d.early, q.owed = q.known.Early && isKnown, append(q.owed, d); isCertain || m == nil {
+	if d.early, q.owed = q.isLocal && isKnown, append(q.owed, d); isCertain || m == nil {
 		return
 	} else if d.message == m {
 		m.Delivery = bridge.Delivery{Session: q.name, PacketID: a.packetID, Hash: a.hash, QoS: a.qos, Retained: a.retained, Early: d.early}
@@ -284,7 +287,8 @@ func (r *reader) flush(now time.Time, mustPing bool) map[*queue][]io.WriterTo {
 	ready := map[*queue][2]int{}
 	r.Lock()
 	for _, q := range r.queues {
-		ready[q] = [2]int{q.ready(true), q.ready(false)}
+		ready[q] = [2]int{q.ready(true, r.mostOwed), q.ready(false, r.mostOwed)}
+		q.known.Early = q.known.Early || ready[q][0] > ready[q][1] // which is saved before they are confirmed
 		q.mustSave = q.mustSave || ready[q][0] > 0
 	}
 	r.Unlock()
@@ -326,5 +330,5 @@ func (r *reader) announce() {
 func (r *reader) isSettled() bool {
 	r.Lock()
 	defer r.Unlock()
-	return !slices.ContainsFunc(r.queues, func(q *queue) bool { return len(q.confirming)+len(q.earlier)+q.ready(true) > 0 })
+	return !slices.ContainsFunc(r.queues, func(q *queue) bool { return len(q.confirming)+len(q.earlier)+q.ready(true, r.mostOwed) > 0 })
 }

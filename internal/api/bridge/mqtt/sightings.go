@@ -34,7 +34,7 @@ func (q *queue) sight(a *arrival, isDoubted bool) (first sighting, isSeen bool) 
 	isSeen = isDoubted && q.known.Counts && !q.isPastRepeats && first.Hash == a.hash && (a.again || !first.neverWaited)
 	if !isSeen {
 		q.isPastRepeats = q.isPastRepeats || isDoubted
-		q.sightings[a.packetID] = sighting{a.hash, time.Now(), q.isIdle && a.isUnprompted && q.known.Early}
+		q.sightings[a.packetID] = sighting{a.hash, time.Now(), q.isIdle && a.isUnprompted && q.isLocal}
 	}
 	return first, isSeen
 }

@@ -325,3 +325,19 @@ func TestAnEqualReadingIsPublishedThoughDropsHaveBroughtItsIDRound(t *testing.T)
 	}
 	s.judge()
 }
+
+func TestThisMachinesBrokerKeepsAllThatWaitsButWhatOverflows(t *testing.T) {
+	for most, want := range map[backlog]int{fullBacklog: 5, {2, 100}: 2, {100, 30}: 3} {
+		s, _ := oneGauge(t, true)
+		s.mostOwed = most
+		s.start()
+		s.comeToRest()
+		q := s.reader.queues[0]
+		for n := range uint16(5) {
+			_ = s.reader.take(q, &arrival{topic: "g/rain", qos: 1, packetID: q.known.PacketID + 1, payload: []byte("level"), size: 10, hash: uint64(n) + 1})
+		}
+		if s.flush(); len(q.owed) != want || q.bookmark.Delivery.Early != (want < 5) {
+			t.Errorf("with room for %+v, %d are unconfirmed, and the bookmark is %+v", most, len(q.owed), q.bookmark.Delivery)
+		}
+	}
+}
