@@ -26,7 +26,7 @@ A post that is away does the same under a heavy load, since as the post its link
 
 ## What failed
 
-- **An index that reads only what is synced.** A first attempt kept `durable` that way, and gave a wrong exact state in kept trial 8100223. For a moment the log had the whole gap and the index did not. The post then took the hole for one that nobody could mend, and let a forgotten retry of a report through as new.
+- **An index that reads only what is synced.** A first attempt kept `durable` that way, and gave a wrong exact state in kept trial 8100223. For a moment the log had the whole gap and the index did not. The post then let a forgotten retry of a report through as new. An idle post was also slow to index a mended hole, which may have had a part in it.
   The index now reads all that the log holds, and only the answer waits for the sync.
 - **Moving the live run at once.** Where the last block could not be had, nothing else came either. A promoted post then gave up after 10 s, and opened its term on 38 of 410 accepted packets. An existing test showed it.
 - **Going by the mark.** A mark can name packets that nobody on this side has, with the same result. That was found by reading.
@@ -36,7 +36,8 @@ A post that is away does the same under a heavy load, since as the post its link
 
 In trial 7742949 the refill ends about 6 s later, since the fetcher drops its unfinished blocks at each new term. The table's pages also take half of the link from a reader behind the post, which [now breaks `admission` there](bugs/new-post-overruns-a-slow-cut.md).
 
-A report whose sender last heard a mark inside the gap waits for up to 30 s, and then goes marked.
+A report that may have an earlier try in the gap waits for 2 s if it is urgent and 30 s if not, and then goes marked. A routine value under a key that holds no stamp waits for the gap. In a run with a gap of over a minute, forgotten retries of those had replaced later positions.
+Such a retry is heard as waiting until its first try has come. In that run it took over the checker's minute, which broke `heard`.
 
 ## A witness with a gap
 

@@ -26,3 +26,6 @@ func (l *Ledger) FindReport(now time.Duration, publisher PublisherID) (s ReportS
 
 // Mending reports that a node in reach may fill a hole in the log.
 func (l *Ledger) Mending() bool { return host{l}.Mending() }
+
+// FillsGap is Mending at a post that has opened its term without its old history. That may take hours.
+func (l *Ledger) FillsGap() bool { return l.election.OpenedEarly() && l.Mending() }

@@ -52,6 +52,7 @@ type Stream interface {
 	SharedPackets(mark packet.Origin) uint64
 	HasRead(from uint64) bool
 	Mending() bool
+	FillsGap() bool
 	ReadsFail() bool
 	Offer(now time.Duration, offer ledger.Offer)
 	TermStart() uint64

@@ -30,10 +30,10 @@ type rig struct {
 	searched         int
 	rescuedIn        map[ledger.PublisherID]uint64 // which packet
 	// The post has not read the packets before holeEnd.
-	holeEnd           uint64
-	isMending, isFull bool
-	readsFail         bool
-	revoked           string
+	holeEnd             uint64
+	isMending, isFull   bool
+	readsFail, fillsGap bool
+	revoked             string
 }
 
 func newRig(t testing.TB) *rig {
@@ -52,6 +52,7 @@ func (r *rig) Shuns(member *site.Member) bool          { return member.Name == r
 func (r *rig) StampOf(string) packet.Stamp             { return packet.Stamp{} }
 func (r *rig) SharedPackets(mark packet.Origin) uint64 { return mark.Seq }
 func (r *rig) HasRead(from uint64) bool                { return from >= r.holeEnd }
+func (r *rig) FillsGap() bool                          { return r.fillsGap }
 func (r *rig) Mending() bool                           { return r.isMending }
 func (r *rig) ReadsFail() bool                         { return r.readsFail }
 func (r *rig) Waiting() (int, time.Duration)           { return 0, control.Never }
@@ -490,4 +491,25 @@ func TestARetryOfACallThatAnEarlierReleaseSentAsRoutineIsAnsweredWithThatNumber(
 	}
 	r.wait(time.Minute)
 	r.want("1")
+}
+
+func TestAPostThatFillsAGapHoldsNoCallAndLetsNoForgottenRetryReplaceAValue(t *testing.T) {
+	r := newRig(t)
+	r.holeEnd, r.isMending, r.fillsGap = 50, true, true
+	retry := r.note(1, func(h *try.Head) { h.Subject, h.First, h.Bare = "position", false, true })
+	call := r.note(2, urgent, func(h *try.Head) { h.After = 0 })
+	keepAsking := func(seconds int) {
+		for range seconds {
+			r.bring(r.boat, retry, 0)
+			r.bring(r.boat, call, 0)
+			r.wait(time.Second)
+		}
+	}
+	keepAsking(3)
+	r.want("2 may repeat")
+	keepAsking(120)
+	r.want("2 may repeat")
+	r.holeEnd, r.isMending, r.fillsGap = 0, false, false
+	keepAsking(2)
+	r.want("2 may repeat, 1")
 }

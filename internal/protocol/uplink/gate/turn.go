@@ -201,6 +201,11 @@ func (g *Gate) judgeRepeat(now time.Duration, a *arrival, hidden bool) (mayRepea
 			wait = keyPatience
 		}
 	}
+	if stream.FillsGap() && a.Urgent {
+		wait = keyPatience
+	} else if stream.FillsGap() && a.Bare && a.Lane() == try.Values {
+		return true, true // a forgotten retry would replace its subject's later values for as long as the gap lasts
+	}
 	if !stream.Mending() {
 		if !stream.ReadsFail() { // or the post's own disk may yet give it, though no other node can
 			return true, false
