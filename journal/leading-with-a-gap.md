@@ -2,7 +2,7 @@
 
 ## The problem
 
-A post opened its term only once it held all that its voters did. For [a wiped or promoted post](bugs/K38.md) on the third day that is hours with no order or SOS. [One that came back under full load](bugs/hand-back-waits-for-a-long-backlog.md) waited 21 minutes for its role.
+A post opened its term only once it held all that its voters did. For [a wiped or promoted post](bugs/K38.md) on the third day that is hours with no order or SOS.
 
 ## The design
 
@@ -15,13 +15,10 @@ A post could already lead over a hole, and a holder could already come back to m
 5. Unless it was promoted, it calls none of the gap lost until every tablet has said that it lacks those packets.
 6. It vouches for a revoked post's packets as they come, each time that a quarter of them are new.
 
-A post that is away does the same under a heavy load, since as the post its links bring it nothing else. Under a light one it first catches up, as keyed updates would wait about as long at the whole site.
-
 | | before | after |
 | --- | --- | --- |
 | A wiped post with 8,000 updates behind two links of 60, on real processes: first acceptance | About 66 s, the time of the fetch | 3.5 s |
 | Campaign seed 288230376159812712 | Breaks `eventual` | Keeps every promise |
-| A post that was frozen for 66 s, flat out: its role is back after | 1,277 s | 40 s |
 | Trial 7742949, whose publisher retries into the gap: seeds of 20 that fail | 3 | 4 |
 
 ## What failed
@@ -29,6 +26,7 @@ A post that is away does the same under a heavy load, since as the post its link
 - **An index that reads only what is synced.** A first attempt kept `durable` that way, and gave a wrong exact state in kept trial 8100223. For a moment the log had the whole gap and the index did not. The post then let a forgotten retry of a report through as new. An idle post was also slow to index a mended hole, which may have had a part in it.
   The index now reads all that the log holds, and only the answer waits for the sync.
 - **Moving the live run at once.** Where the last block could not be had, nothing else came either. A promoted post then gave up after 10 s, and opened its term on 38 of 410 accepted packets. An existing test showed it.
+- **Taking the role back with a gap.** A post that was frozen for 66 s under full load had it back after 40 s, and not 1,277. But keyed updates that its stand-in would have taken then wait for 100 s. So [that bug](bugs/hand-back-waits-for-a-long-backlog.md) stays open, and a post leads with a gap only where there is no other.
 - **Going by the mark.** A mark can name packets that nobody on this side has, with the same result. That was found by reading.
 - **Refusing a gap in a revoked post's packets.** The guard saw only earlier terms, and so missed the usual case. The only harm in such a gap was a voucher every 2 s, which rule 6 ends.
 

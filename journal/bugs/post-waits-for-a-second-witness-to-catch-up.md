@@ -9,4 +9,6 @@
 
 **Cause.** A tablet catches up before it gives receipts, and this one uses its whole link to do so. The site's observer is no cause: with that node off, six of eight seeds fail alike.
 
+No faster refill can help: 5,060 packets at 400 a second take 12.7 s, and 5 are allowed.
+
 **Why it is open.** A receipt from a tablet that has not caught up would break the rule that such a node does not vote. The checker takes any two tablets with working disks for enough. To teach it otherwise would be a new excuse, which needs a bound on the refill and a second reader.

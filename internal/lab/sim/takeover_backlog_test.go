@@ -60,19 +60,3 @@ func TestANewPostGoesOnForTabletsThatAreShortOfProcessorTime(t *testing.T) {
 	requireFresh(t, start(t, site+`spares: [1], duration: 120s, load: [{pps: 400}], events: [{at: 5s, do: crash, nodes: [16,17,18,19]},
 		{at: 45s, do: restart, nodes: [16,17,18,19]}, {at: 60s, do: power_loss, nodes: [0]}`+events.String()+"]", quick), 10, 60)
 }
-
-// As a tablet it would gain 7% of its links on the stream, and need 21 minutes.
-func TestAPostWithALongBacklogHasItsRoleBackUnderFullLoad(t *testing.T) {
-	t.Parallel()
-	longtest.Only(t)
-	run := start(t, `nodes: 8, spares: [5], duration: 240s, radio: {loss: 0.01}, load: [{pps: max}],
-		links: [[0,1,139], [0,2,138], [1,2,139], [1,3,222], [2,4,210], [3,4,140], [3,5,254], [4,6,116], [5,6,143], [5,7,253], [6,7,115]],
-		events: [{at: 20s, do: pause, nodes: [0]}, {at: 86s, do: resume, nodes: [0]}]`, Options{StandIn: true})
-	if runUntil(t, run, 86); run.Post() != 5 {
-		t.Fatal("the spare did not take over")
-	}
-	if runUntil(t, run, 146); run.Post() != 0 {
-		t.Error("the spare still stands in, a minute after the post woke")
-	}
-	keepsPromises(t, run, 55000)
-}

@@ -40,17 +40,11 @@ func (h host) Shelved() bool { return len(h.l.shelf.Held()) > 0 }
 // SkipOldHistory keeps the whole of any update that the post is yet to accept, since its disk counts as one of the three.
 func (h host) SkipOldHistory(packets uint64) uint64 {
 	l, marked := h.l, h.l.mark.packets
-	if l.needsOldHistory() {
+	if _, grounds := l.keys.Unread(l.term); grounds > 0 { // only the packets say where the sound history ends
 		return 0
 	}
 	p, _ := l.parsed(marked)
 	return min(l.history.backlog.PassLong(min(packets, marked)), packet.BlockStart(marked-min(p.Back, marked)))
-}
-
-// needsOldHistory is true where a post must read that to tell how much of it is sound.
-func (l *Ledger) needsOldHistory() bool {
-	_, grounds := l.keys.Unread(l.term)
-	return grounds > 0
 }
 
 // HolesAreFinal waits for the searches to fail, where the answers leave any doubt.

@@ -59,8 +59,6 @@ type Node interface {
 	// Unaccepted is the age of the oldest update that it has numbered as the post, and has yet to accept.
 	Unaccepted(now time.Duration) time.Duration
 	Progress(now time.Duration) Progress
-	// ForgoBacklog has the node go to the live stream, if as the post it would get its backlog much sooner. It reports that the node could then lead.
-	ForgoBacklog(now time.Duration) bool
 	// BranchWaits reports that nodes on this side hold accepted updates which only a post can give back to readers.
 	BranchWaits() bool
 	// HoldsBranch reports that this node may be one of them.
@@ -258,9 +256,6 @@ func (w *Watch) look(now time.Duration) {
 		return
 	}
 	progress := w.node.Progress(now)
-	if !progress.Fit && w.isAway() && now < suspectAt && now >= w.trial.since+probation {
-		progress.Fit = w.node.ForgoBacklog(now)
-	}
 	if !progress.Writable || now >= w.heardAt+silence {
 		w.trial = newTrial(now)
 	} else if !progress.Fit {
