@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/mailbox"
+	"tidecast/internal/host/notice"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
 )
@@ -59,7 +60,7 @@ func (n *Node) runJobs() bool {
 var ErrUnsaved = errors.New("its folder may lack updates that the node has delivered, so export another node for the record")
 
 // closeLedger saves what the node holds. All that it has vouched for is synced already, and it would fetch the rest again.
-// But a folder may never run again, and nothing on a failing disk can say that it is short.
+// But a folder may never run again, and a failing disk may not take the word that it is short.
 func (n *Node) closeLedger(log *ledger.Ledger) error {
 	n.mu.Lock()
 	log.NoteStop()
@@ -72,9 +73,10 @@ func (n *Node) closeLedger(log *ledger.Ledger) error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	err := log.SaveFailure()
+	err, unsaved := log.SaveFailure(), notice.Notice{}
 	if err != nil {
-		err = fmt.Errorf("%w: %w", ErrUnsaved, err)
+		err, unsaved = fmt.Errorf("%w: %w", ErrUnsaved, err), noticeOf(log)
 	}
+	_ = notice.Leave(n.dir, unsaved) // err says the same
 	return errors.Join(err, log.Close(n.now()))
 }

@@ -123,3 +123,32 @@ func exportDuringRescue(t *testing.T, shelvesLate bool) {
 		t.Errorf("the export gave %v, and the stick %d updates and %v", exportErr, count, err)
 	}
 }
+
+func TestAnExportFailsIfItsNodeHasStoppedWithoutSavingWhatItDelivered(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh, worn := meshtest.New(t, 4), new(atomic.Bool)
+	post, tablet := mesh.Nodes[0], mesh.Nodes[3]
+	post.Config.NoCompression = true
+	tablet.Config.Emulation.Disk = func(folder vfs.FS) vfs.FS { return wornDisk{folder, worn, ""} }
+	tablet.DiskIsBroken = true
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	post.Await("its term", func(s tidecast.Status) bool { return s.Accepting })
+	runUntil := func(last int, isWorn bool) error {
+		worn.Store(isWorn)
+		publishSeries(t, post, last-9, last, 1024)
+		expectSeries(t, tablet, tidecast.Cursor{}, last, 1024)
+		tablet.Stop()
+		_, err := stick.Export(t.Context(), tablet.Config.Dir, filepath.Join(t.TempDir(), "stick"), func(_, _ uint64) {})
+		worn.Store(false)
+		mesh.StartNode(3)
+		return err
+	}
+	for i, isWorn := range []bool{false, true, false} {
+		if err := runUntil(10*(i+1), isWorn); errors.Is(err, stick.ErrIncomplete) != isWorn || err != nil && !isWorn {
+			t.Errorf("in run %d the export gave %v", i, err)
+		}
+	}
+}

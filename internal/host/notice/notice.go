@@ -2,6 +2,7 @@
 //
 // A node whose disk fails cannot write that down, so it is not written. The node holds a lock on a range of its folder,
 // and the range is the message. That needs no working disk and no network, and ends with the process.
+// While its saves fail, it also tries to leave the notice as the name of a file.
 package notice
 
 // A range starts at a place that stands for the term, and is one longer than the count of packets.

@@ -113,7 +113,7 @@ func openRunning(config ledger.Config, ask func() notice.Notice, pause func()) (
 // openFolder opens the log in a node's folder. The node may be running.
 func openFolder(nodeFolder string, identity *site.Identity, verify site.Verifier) (*Source, error) {
 	s, err := openRunning(ledger.Config{Identity: identity, Verify: verify, FS: vfs.ReadFolder(logFolder(nodeFolder))},
-		func() notice.Notice { return notice.Read(nodeFolder) }, func() { time.Sleep(savePause) })
+		func() notice.Notice { return notice.Latest(nodeFolder) }, func() { time.Sleep(savePause) })
 	if err == nil && identity.IsPost() {
 		s.roster, _ = enrol.SignedRoster(nodeFolder) // it has just been loaded, and an inquiry says if it has none
 	}

@@ -1,4 +1,4 @@
-"""A tablet's card fails every write, and the tablet delivers 200 more updates from memory. It is stopped, and its folder is exported.
+"""A tablet's card fails every write and makes no file, and the tablet delivers 200 more updates from memory. It is stopped, and its folder is exported.
 
 `export` or `read` should give them all, or fail. `control` exports while it runs."""
 import subprocess
@@ -8,7 +8,7 @@ from scenes import begin
 from common import level, site, stop
 from stage import CONTROL, HOME, bulk, finish, spawn
 
-WRITES = "pwrite64,pwritev,pwritev2,fallocate,ftruncate,fsync,fdatasync"
+WRITES = "pwrite64,pwritev,pwritev2,fallocate,ftruncate,fsync,fdatasync,openat"
 m = begin(site(4, padded=True))
 time.sleep(4)
 tracer = spawn("strace", "-f", "-o", "/dev/null", "-p", m.procs[3].pid, f"-etrace={WRITES}", f"-einject={WRITES}:error=EIO", stderr=subprocess.PIPE)

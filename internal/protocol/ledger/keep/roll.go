@@ -79,6 +79,10 @@ type answer struct {
 
 const keepsTag tagged.Tag = 2
 
+func keepsField(s stretch.Stretch) wire.Added {
+	return wire.Added(tagged.AppendBytes(nil, keepsTag, stretch.Set{s}.Encode(stretch.Size)))
+}
+
 // compare puts the roomiest first.
 func (a answer) compare(b answer) int {
 	return cmp.Or(cmp.Compare(b.Room, a.Room), cmp.Compare(a.ID, b.ID))
@@ -301,7 +305,7 @@ func (k *Keeper) answer(now time.Duration) time.Duration {
 	}
 	var fields message.Fields = holding
 	if own := k.self.Branches; len(own) > 0 {
-		fields = message.With(holding, wire.Added(tagged.AppendBytes(nil, keepsTag, stretch.Set{own[k.round%uint32(len(own))]}.Encode(wire.MaxAdded-2))))
+		fields = message.With(holding, keepsField(own[k.round%uint32(len(own))]))
 	}
 	k.node.Flood(uint64(k.own.ID), encode(fields, append(tail, encodeRuns(k.said.held, k.segment, runsRoom)...)))
 	return now + k.turn()

@@ -68,7 +68,8 @@ func (p *pastOrders) add(u Urgent, isLatest bool) {
 
 // Spellings lists the ways in which the orders that it knows of have named the same addressees. mayGrow says to ask again, since it is reading back for more.
 func (d *Desk) Spellings(now time.Duration, to packet.Address) (known []packet.Address, mayGrow bool) {
-	return slices.Clone(d.orders.spellings[site.MeaningOf(to)]), d.term != nil && d.orders.weight <= mostRecalled && d.awaitsOrders(now)
+	return slices.Clone(d.orders.spellings[site.MeaningOf(to)]),
+		d.term != nil && d.node.Obstacle(now) == "" && d.orders.weight <= mostRecalled && d.awaitsOrders(now)
 }
 
 // addresseesOf is what an order's cancellation is to have for its own.
