@@ -23,6 +23,9 @@ import (
 const (
 	// corruptBits is at how many places a corrupt event flips bits on each disk.
 	corruptBits = 3
+	// crowd is how many nodes can keep their own box from a core. A real radio never waits for one, so that many give way to the box.
+	// Fewer do not, since they would give way to every other program too.
+	crowd = 32
 	// promoteWait is how long `tidecast promote` watches its node. It then says that the promotion stands.
 	promoteWait = time.Minute
 )
@@ -257,6 +260,9 @@ func (m *member) start(ctx context.Context) error {
 	started, err := startLife(ctx, m.Program, args, string(m.disk), m.tokenOf(m.node))
 	if err != nil {
 		return err
+	}
+	if len(m.members) >= crowd {
+		giveWay(started.command.Process.Pid)
 	}
 	started.client = client.New(started.http, m.tokenOf(m.node))
 	started.users.Go(func() { m.read(started) })

@@ -28,3 +28,10 @@ func spawn(command *exec.Cmd) error {
 	spawner() <- func() { result <- command.Start() }
 	return <-result
 }
+
+// giveWay has a process that spawn started wait for a core while this one wants it.
+func giveWay(pid int) {
+	const nicer = 10                                              // a ninth of the weight
+	own, _ := syscall.Getpriority(syscall.PRIO_PROCESS, 0)        // 20 less the niceness; it cannot fail for oneself
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, 20-own+nicer) // fails only if it has exited
+}
