@@ -10,7 +10,7 @@ The rules themselves are the simulator's, unchanged: an end for each node, and t
 
 One goroutine owns a box's air. Every 2 ms it polls a socket for each node, delivers what is due, and sends each node
 at most one datagram. The sockets are kept out of the runtime's poller, so an arrival wakes nobody. Above 95 nodes the writes go
-to other threads, since each pays for waking a process.
+to other threads, since each pays for waking a process. [Several loops have since replaced that](the-air-at-800.md).
 
 I expected the tick to matter a good deal. On a saturated 32-core machine it hardly did. These are 48 nodes flat out for 40 s,
 three variants at a time beside the default:

@@ -1,4 +1,4 @@
-# 6,000 real processes carried 82% of their load, and were 69 s stale, since a new post slowed for tablets on starved machines
+# 6,000 real processes carried 53% of their load, and were 103 s stale, since the post slowed for tablets on one starved machine
 - State: open
 - Kind: promise
 - Case: N34
@@ -15,8 +15,14 @@ With spells of a fifth of a second or less, the post now accepts all the load. W
 
 [The third run](../where-the-time-goes-when-machines-fail.md) had that fix, worse machines and a harder hour, and carried 46%.
 
-[The fourth](../where-the-time-goes-when-machines-fail.md#the-same-hour-again) had the same hour and more cores. It carried everything until the post died, and then broke `rate` and `delay`. Repeating it takes about 1,000 cores, and `tools/phases/valley-6000-machines-lost.json` is its scenario.
+[The fourth](../where-the-time-goes-when-machines-fail.md#the-same-hour-again) had the same hour and more cores. It carried everything until the post died, 82% in all, and then broke `rate` and `delay`. Repeating it takes about 1,000 cores, and `tools/phases/valley-6000-machines-lost.json` is its scenario.
 
-Small simulated sites showed the same stop, and [that is mended](../returns-and-a-new-post.md). A fifth run found two holes in that, and [the rule has been turned round](../evidence-to-slow-the-post.md). No run of that size has had this, so it stays open.
+Small simulated sites showed the same stop, and [that was mended](../returns-and-a-new-post.md).
+
+[The fifth](../where-the-time-goes-at-the-fifth-run.md), of ab9c3f18, had that fix, accepted 53% and broke `rate` and `delay`. For 69 s the new post admitted about 20 updates a second, for 24 tablets on a machine that had 61% of its time stolen.
+The fix had two holes, so [the rule has been turned round](../evidence-to-slow-the-post.md).
+
+Since then, 54 real processes in six boxes have lived through such an hour with one box stopped for 70% of the time. All the load was accepted. That box's nine tablets were up to 45 s stale and the others 4.8 s.
+`rate` and `delay` were broken for those nine alone, and the post's status named each. No run of 6,000 has had the new rule, so this stays open.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out processor time.
