@@ -94,6 +94,28 @@ Of the 32 cases above, 31 passed as they were. Each row below passes now, and it
 
 `late-update-replaces-its-publishers-newer-one` could not be staged in one run of eight. It gave the command 90 s to wait for a promotion, and the command gave up after its own 60. It now has `--patience 0`.
 
+## Since a copied post waits
+
+Fifteen more ended before their verdict, on the seventh release or since. Each passes now, without its control, and its new staging was run on the release named.
+
+| case | why its staging broke, and what it does now | on the old release |
+| --- | --- | --- |
+| `rebuilt-post-uses-its-term-again` | It copied one site 16 times. It makes each afresh. | da554ec: term 1 twice |
+| `chmod-makes-the-post-a-copy` | Its post was copied to a card, and is now promoted at its first start. | cc24e33: it waits |
+| `empty-partial-state-fills-every-disk` | The same | 89f110f: 2,112 packets |
+| `small-files-fill-the-posts-disk` | The same | 89f110f: the photo is taken |
+| `unreadable-index-file-stops-the-post` | The same | da554ec: 0 of 10 |
+| `older-release-opens-a-newer-log` | Its post was made by the second release and never ran. It is promoted. | da554ec: it runs |
+| `shared-key-lets-in-a-revoked-spares-promotion` | The same, but the first release runs the site first. | da554ec: 10 of 10 |
+| `withheld-warning-names-a-number-and-counts-0` | The same | da554ec: "0 updates" |
+| `old-settlement-hides-a-branch` | The post was at times split from its panel. The case chooses the panel. | da554ec: no photo |
+| `read-only-card-trims-everything` | A node now sets 1 MB more aside, so the card has 127 MB in place of 125. | da554ec: five segments are lost |
+| `one-unreadable-report-refuses-an-sos-at-every-start` | Reports no longer have files of their own. It spoils both files that have the report. | 89f110f: refused for 30 s |
+| `recovered-reports-hold-up-an-outbox-for-minutes` | It required that the boat's reports still waited when it was killed. They now come back too soon for that, so **it may not meet its trigger.** | 89f110f: 27 wait |
+| `team-message-holds-up-an-sos` | **Its verdict is changed,** since chat does not ring. A member's map must list the line once, and none may ring. | 89f110f: no SOS in 15 s |
+| `runbooks-command-is-refused-after-a-new-file` | The runbook's command now names addresses that the case did not serve. It puts its own post there. | Not run: the old bug was the old runbook's command. |
+| `runbooks-tail-skips-a-whole-file` | The same. It wants every line once and in order, with no replay. | The same |
+
 ## On a busy machine
 
 All 41 take about 150 s, sixteen at a time. These runs shared 32 cores with other work.

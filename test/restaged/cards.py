@@ -9,7 +9,7 @@ import subprocess
 from collections.abc import Iterator
 
 from common import Mesh
-from stage import HOME, accepting, spawn, until
+from stage import HOME, accepting, flip, spawn, until
 
 EXT4_IOC_SHUTDOWN, WITH_NO_FLUSH = 0x8004587D, 2
 
@@ -22,13 +22,23 @@ class Card:
     """A stopped node's log, moved to an ext4 file system of its own."""
 
     def __init__(self, m: Mesh, n: int, megabytes: int) -> None:
-        self.path, image, old = m.log(n), f"{HOME}/card{n}", f"{HOME}/log{n}"
+        self.path, self.image, old = m.log(n), f"{HOME}/card{n}", f"{HOME}/log{n}"
         os.makedirs(self.path, exist_ok=True)
         shutil.move(self.path, old)
         os.mkdir(self.path)
-        run("truncate", "-s", f"{megabytes}M", image)
-        run("mkfs.ext4", "-q", "-m0", "-b4096", "-d", old, image)
-        run("mount", "-o", "loop,errors=continue", image, self.path)
+        run("truncate", "-s", f"{megabytes}M", self.image)
+        run("mkfs.ext4", "-q", "-m0", "-b4096", "-d", old, self.image)
+        self.mount()
+
+    def mount(self) -> None:
+        run("mount", "-o", "loop,errors=continue", self.image, self.path)
+
+    def spoil_inode(self, name: str) -> None:
+        """Flips a bit in the file system's own record of one file of a stopped node."""
+        run("umount", self.path)
+        words = subprocess.check_output(["debugfs", "-R", f"imap /{name}", self.image], text=True).replace(",", "").split()
+        flip(self.image, int(words[words.index("at") + 2]) * 4096 + int(words[words.index("offset") + 1], 16) + 8)
+        self.mount()
 
     def die(self) -> None:
         """What was not synced is gone, and every call gives EIO."""

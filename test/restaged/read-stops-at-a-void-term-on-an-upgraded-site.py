@@ -1,12 +1,9 @@
 """On a site of the first release, a spare is promoted out of reach before `site upgrade`. `read` must print all of a later export."""
-from common import must, names, promote, seat, site, stop
-from stage import BIN, accepting, beside, bulk, finish, until
+from common import must, names, promote, seat, site, start_first_release_site
+from stage import accepting, beside, bulk, finish, until
 
 m = site(6, 3, padded=True, maker=beside("fe4f3d9"))
-for m.binary in beside("fe4f3d9"), BIN:  # a post that an earlier release made, and never ran, waits for `promote`
-    m.start(*m.nodes)
-    accepting(m)
-    stop(m, *m.nodes)
+start_first_release_site(m)
 seat(m)
 m.split([3, 4, 5])
 promote(m, 3, rank=2)
