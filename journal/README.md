@@ -175,6 +175,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Pressing for a gap](pressing-for-a-gap.md) | Send history first on a starved tablet's links, and never move its live run back. | No guess at whether it will help, and it works on a read-only card |
 | [The nearest to the present goes first](nearest-first.md) | Serve the live run, then live readers that a jump has left behind, then history, and tell the governor of them in that order. | Behind a slow link, a reader of the latest is current in a minute, where it got nothing for two |
 | [Beside a hole](beside-a-hole.md) | Answer `unknown` for a repeat that cannot be compared, or a key that an unread hole may hold. Mend one bad bit in a branch. | A rerun over a lost segment repeats nothing, from 12,288 updates |
+| [Leading with a gap](leading-with-a-gap.md) | Can a post accept before it has its log? | Yes, once it has the last block. The rest is a hole that is being mended, so only answers that depend on it wait. |
 
 ## Disks and copies
 
@@ -258,6 +259,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
 | [Large MQTT messages wait in the outbox](large-messages-in-the-outbox.md) | One record for each, in place of a folder that served as a second queue. | They keep their order, their marks and their confirmation |
 | [An MQTT reading is marked unless it is shown to be new](shown-to-be-new.md) | One judge of packet ids, what may keep a copy from the state, and when a reading is confirmed. | None of a rewound broker's 40,000 repeats is unmarked |
+| [When an MQTT reading is confirmed](when-a-reading-is-confirmed.md) | Once the mesh has it, unless it is in the way. Waiting always would lose 17,233 of 50,000 at a broker's power cut. | See the entry. |
 
 ## ATAK
 
@@ -350,3 +352,6 @@ These record what was found, and decide nothing by themselves.
 | [Reports in their sender's order](reports-in-their-senders-order.md) | Which of a crew's reports is a subject's value? | The one that is proved later, or else has the higher signed rank. Marking old ones mended only a case at a time. |
 | [A value from its tries](a-value-from-its-tries.md) | How do a log and a table of one entry compute a report's lowest stamp? | The earlier try is logged first, each table marks its entry, and the post reads back to a page. |
 | [A key for each speaker](a-key-for-each-speaker.md) | Who chooses the secret for group frames? | Each speaker, and it signs it. Any member could replace one that all shared. |
+| [Where the time goes: the fifth run](where-the-time-goes-at-the-fifth-run.md) | Which rule holds the post back at 6,000 real processes? | A ceiling for 24 tablets on one starved machine. They carried 53% of the load |
+| [The air for 800 nodes](the-air-at-800.md) | Why did 800 real processes leave half of a machine idle? | The radio was one thread. It is now a loop for each 64 nodes, which keeps only its own pairs and runs before them |
+| [Where the time goes: the sixth run](where-the-time-goes-at-the-sixth-run.md) | Do 6,000 real processes now carry a bad hour? | Not yet run |
