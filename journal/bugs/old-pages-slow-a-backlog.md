@@ -12,4 +12,6 @@ The fetcher also packs short packets together, so the tablet asks for a pace of 
 
 **Why it is open.** Asking for no more than the link's rate less its 7% held the post to 36, and the seeds that failed fell from 8 of 12 to 6. The post is due 34, so there is room for 1.5 a second at most, and the governor would have to count updates' bytes.
 
+Traced again on seed 0, the tablet's link is full throughout. It gains 40 to 52 packets a second while the post makes 38 to 45, so the backlog shrinks in packets, and not in updates. Seeds 0 and 2 still break `rate`.
+
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the history that follows them.

@@ -8,7 +8,7 @@
 
 Two tablets are 11,500 updates behind, on a link of 40 packets/s. Every third update is urgent. A reader of the state joins on one of them at 65 s, and needs about 550 packets of pages.
 The site then gets 35 to 44% of its cut. Orders that are fetched early have 13 of the link's 40 frames a second, and come again with the history. So history can have 67% at best, and the governor holds the post to that.
-The rest of the loss is not traced. [Serving the nearest first](../nearest-first.md) does not help.
+The rest of the loss is not traced. [Serving the nearest first](../nearest-first.md) does not help. It got 51% in the latest run.
 
 [Yielding after a lull](../the-state-yields.md) at first took this trial to 0%. The slowed post looked like a lull, and history gave way to a state that crawled. A lull no longer counts while another reader waits in a gap.
 
