@@ -3,7 +3,6 @@ package livemap
 import (
 	"context"
 	"errors"
-	"io"
 	"log"
 	"os"
 	"path/filepath"
@@ -79,11 +78,7 @@ func (k keptMap) copy(ctx context.Context, n node, wanted baseMap) error {
 	if err := errors.Join(os.MkdirAll(k.folder, 0o777), checkRoom(k.folder, file.Size)); err != nil {
 		return errors.Join(err, k.drop(old)) // or the page would show that one for ever
 	}
-	check := pmtiles.Check
-	if old == "" { // most of a map is better than none
-		check = func(io.ReaderAt, int64) error { return nil }
-	}
-	if err := replaceFile(k.path(wanted.Version), file, check); errors.Is(err, pmtiles.ErrDamaged) {
+	if err := replaceFile(k.path(wanted.Version), file, old != ""); errors.Is(err, pmtiles.ErrDamaged) {
 		k.damaged.Store(wanted.Version, err.Error())
 		return nil
 	} else if err != nil {

@@ -148,11 +148,17 @@ func (b *baseMaps) copy(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "it is not a PMTiles file of version 3, with a known length", http.StatusBadRequest)
 	} else if err := checkRoom(filepath.Dir(b.copied), r.ContentLength); err != nil {
 		http.Error(w, err.Error(), http.StatusInsufficientStorage)
-	} else if err := replaceFile(b.copied, body, pmtiles.Check); errors.Is(err, pmtiles.ErrDamaged) {
+	} else if err := replaceFile(b.copied, body, b.hasAny()); errors.Is(err, pmtiles.ErrDamaged) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
+}
+
+func (b *baseMaps) hasAny() bool {
+	_, named := os.Stat(b.named)
+	_, copied := os.Stat(b.copied)
+	return named == nil || copied == nil || b.kept.held().Version != ""
 }
 
 // removeDrafts frees the room of copies that an earlier run did not finish.
@@ -173,14 +179,15 @@ func checkRoom(folder string, bytes int64) error {
 	return nil
 }
 
-func replaceFile(name string, content io.Reader, check func(io.ReaderAt, int64) error) error {
+// replaceFile takes a damaged base map only if that displaces no other, since most of a map is better than none.
+func replaceFile(name string, content io.Reader, displacesAnother bool) error {
 	file, err := os.Create(name + draftSuffix)
 	if err != nil {
 		return err
 	}
 	size, err := io.Copy(file, content)
-	if err == nil {
-		err = check(file, size)
+	if err == nil && displacesAnother {
+		err = pmtiles.Check(file, size)
 	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))

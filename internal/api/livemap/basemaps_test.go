@@ -113,3 +113,19 @@ func TestTheOldBaseMapStaysUntilTheNewOneHasCome(t *testing.T) {
 	tab.Await("Edition 1")
 	first.Until(`document.querySelector("img.leaflet-tile-loaded") && document.querySelector("#no-base").hidden`)
 }
+
+func TestADamagedFileFromAStickIsTakenOnlyByATabletThatHasNoBaseMap(t *testing.T) {
+	b, damaged := newBaseMaps(node{}, Config{State: filepath.Join(t.TempDir(), "map.json")}), withSecondLastTileZeroed(rasterArchive(""))
+	for i, c := range []struct {
+		file []byte
+		want int
+	}{{damaged, http.StatusOK}, {rasterArchive(""), http.StatusOK}, {damaged, http.StatusBadRequest}} {
+		answer := httptest.NewRecorder()
+		if b.copy(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/base/copied", bytes.NewReader(c.file))); answer.Code != c.want {
+			t.Errorf("copy %d got %d: %s", i, answer.Code, answer.Body)
+		}
+	}
+	if !bytes.Equal(contentsOf(t, b.copied), rasterArchive("")) {
+		t.Error("the good one is gone")
+	}
+}
